@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Installs those Debian packages of the named groups that are missing.
+# Usage: install-packages.sh build|test|lint|package...
+set -euo pipefail
+
+declare -A groups=(
+  [build]="g++ make cmake ninja-build pkg-config mold ccache etcd-server libssl-dev libxxhash-dev
+    libcli11-dev nlohmann-json3-dev libtomlplusplus-dev libfmt-dev libgrpc++-dev libprotobuf-dev
+    protobuf-compiler protobuf-compiler-grpc libgtest-dev libgmock-dev librapidcheck-dev"
+  [test]="git etcd-client iproute2 nftables memcached prometheus chromium"
+  [lint]="git clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev llvm-19 shellcheck"
+  [package]="dpkg-dev file"
+)
+
+missing=()
+for group in "$@"; do
+  for package in ${groups[$group]}; do
+    [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+      missing+=("$package")
+  done
+done
+((${#missing[@]})) || exit 0
+
+echo "Installing ${missing[*]}" >&2
+as_root=()
+((EUID == 0)) || as_root=(sudo)
+apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
+"${apt[@]}" update
+"${apt[@]}" install --no-install-recommends "${missing[@]}" >&2
