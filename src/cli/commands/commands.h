@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace sheaf {
+
+// Each function adds the commands of one file in this folder to `sheaf`. main.cc calls them all.
+
+void AddCertsCommand(Command& parent);
+void AddClusterCommands(Command& parent);
+
+}  // namespace sheaf

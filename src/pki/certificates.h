@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// The three PEM files that one party needs for mutual TLS.
+struct CertificateFiles {
+  std::string ca;
+  std::string cert;
+  std::string key;
+};
+
+// Makes `dir` hold a cluster's certificates. Whatever is already there is kept, so it is safe to run again.
+//
+//   ca.{pem,key}                the cluster's authority
+//   node.{pem,key}              shard nodes and controllers: rights node, read, publish, admin
+//   router.{pem,key}            rights node, read
+//   reader.{pem,key}            right read
+//   publisher.{pem,key}         rights read, publish
+//   admin.{pem,key}             rights read, publish, admin
+//   etcd/ca.{pem,key}           a second authority, the only one that etcd trusts
+//   etcd/member.{pem,key}       etcd members; valid for loopback and `hosts`
+//   etcd/controller.{pem,key}   controllers, as etcd's clients
+//
+// Keys are ECDSA P-256, in files of mode 0600.
+Status MakeClusterCertificates(const std::filesystem::path& dir, const std::vector<std::string>& hosts = {});
+
+// The files of `name` under the authority in `dir`: (dir, "reader") or (dir / "etcd", "controller").
+CertificateFiles CertificateFilesOf(const std::filesystem::path& dir, std::string_view name);
+
+struct CertificateRequest {
+  std::string name;                 // The common name, and the stem of the two files.
+  std::vector<std::string> rights;  // One OU field each: "read", "publish", "admin" or "node".
+  std::vector<std::string> hosts;   // DNS names and IP addresses, for peers that check them.
+  int days = 3650;
+};
+
+// Signs one more certificate with the authority in `dir`. Refuses to replace an existing one.
+Result<CertificateFiles> IssueCertificate(const std::filesystem::path& dir, const CertificateRequest& request);
+
+}  // namespace sheaf
