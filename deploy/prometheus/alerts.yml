@@ -1,0 +1,74 @@
+# Alert rules for one Sheaf cluster, scraped under the job name "sheaf". docs/monitoring.md says what to do
+# about each.
+groups:
+  - name: sheaf
+    rules:
+      - alert: SheafLookupsFailing
+        expr: >
+          sum(rate(sheaf_router_requests_total{outcome!~"ok|invalid"}[2m]))
+          / sum(rate(sheaf_router_requests_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of lookups are refused, late or partial"
+
+      - alert: SheafLookupsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(sheaf_router_request_seconds_bucket[2m]))) > 0.012
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The routers' p99 latency is above 12 ms
+
+      - alert: SheafShardUnavailable
+        expr: max(sheaf_controller_unavailable_shards and on (instance) sheaf_controller_leader == 1) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Shards with no live replica: {{ $value }}"
+
+      - alert: SheafUnderReplicated
+        expr: max(sheaf_controller_under_replicated_shards and on (instance) sheaf_controller_leader == 1) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shards with a replica down or behind: {{ $value }}"
+
+      - alert: SheafNoLeader
+        expr: absent(sheaf_controller_leader == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No controller leads, so nothing can be published
+
+      - alert: SheafRouterStale
+        expr: sheaf_router_version < scalar(max(sheaf_controller_version))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Router {{ $labels.instance }} still serves version {{ $value }}"
+
+      - alert: SheafNoRecentPublish
+        expr: time() - (max(sheaf_controller_last_publish_timestamp_seconds) > 0) > 3 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: Nothing has been published for three hours
+
+      - alert: SheafNodeMemoryHigh
+        expr: sheaf_shard_memory_bytes / (sheaf_shard_memory_limit_bytes > 0) > 0.9
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit"
+
+      - alert: SheafCorruptionFound
+        expr: increase(sheaf_shard_corruptions_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.instance }} found damaged data on its disk"
+
+      - alert: SheafProcessDown
+        expr: up{job="sheaf"} == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"

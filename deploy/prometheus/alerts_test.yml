@@ -1,0 +1,115 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: failures page, but a caller's own mistakes do not
+    interval: 30s
+    input_series:
+      - {series: 'sheaf_router_requests_total{outcome="ok"}', values: 0+900x40}
+      - {series: 'sheaf_router_requests_total{outcome="invalid"}', values: 0+100x20 2000x20}
+      - {series: 'sheaf_router_requests_total{outcome="overloaded"}', values: 0x20 100+100x19}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SheafLookupsFailing, exp_alerts: []}
+      - eval_time: 18m
+        alertname: SheafLookupsFailing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "10% of lookups are refused, late or partial"}
+
+  - name: a slow tail pages
+    interval: 30s
+    input_series:
+      - {series: 'sheaf_router_request_seconds_bucket{le="0.008"}', values: 0+1000x20 20900+900x20}
+      - {series: 'sheaf_router_request_seconds_bucket{le="0.032"}', values: 0+1000x41}
+      - {series: 'sheaf_router_request_seconds_bucket{le="+Inf"}', values: 0+1000x41}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SheafLookupsSlow, exp_alerts: []}
+      - eval_time: 19m
+        alertname: SheafLookupsSlow
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The routers' p99 latency is above 12 ms"}
+
+  - name: replication is judged by the leader alone
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_controller_leader{instance="a"}', values: 1x30}
+      - {series: 'sheaf_controller_leader{instance="b"}', values: 0x30}
+      - {series: 'sheaf_controller_under_replicated_shards{instance="a"}', values: 2x30}
+      - {series: 'sheaf_controller_under_replicated_shards{instance="b"}', values: 60x30}
+      - {series: 'sheaf_controller_unavailable_shards{instance="a"}', values: 0x10 1x19}
+      - {series: 'sheaf_controller_unavailable_shards{instance="b"}', values: 60x30}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: SheafUnderReplicated, exp_alerts: []}
+      - {eval_time: 10m, alertname: SheafShardUnavailable, exp_alerts: []}
+      - {eval_time: 10m, alertname: SheafNoLeader, exp_alerts: []}
+      - eval_time: 20m
+        alertname: SheafUnderReplicated
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Shards with a replica down or behind: 2"}
+      - eval_time: 20m
+        alertname: SheafShardUnavailable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Shards with no live replica: 1"}
+
+  - name: a missing leader and a dead process are noticed
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_controller_leader{instance="b"}', values: 0x15}
+      - {series: 'up{job="sheaf",instance="a"}', values: 0x15}
+      - {series: 'up{job="sheaf",instance="b"}', values: 1x15}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SheafNoLeader
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No controller leads, so nothing can be published"}
+      - eval_time: 12m
+        alertname: SheafProcessDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: sheaf, instance: a}
+            exp_annotations: {summary: a does not answer}
+
+  - name: a router that misses a cut-over, and a publisher that stops
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_controller_version{instance="c"}', values: 8x200}
+      - {series: 'sheaf_controller_last_publish_timestamp_seconds{instance="c"}', values: 60x200}
+      - {series: 'sheaf_router_version{instance="r0"}', values: 7 8x199}
+      - {series: 'sheaf_router_version{instance="r1"}', values: 7x200}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SheafRouterStale
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: r1}
+            exp_annotations: {summary: Router r1 still serves version 7}
+      - {eval_time: 170m, alertname: SheafNoRecentPublish, exp_alerts: []}
+      - eval_time: 190m
+        alertname: SheafNoRecentPublish
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: Nothing has been published for three hours}
+
+  - name: a full node and a rotting disk are noticed, and a node with no limit is not full
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_shard_memory_bytes{instance="full"}', values: 95x20}
+      - {series: 'sheaf_shard_memory_limit_bytes{instance="full"}', values: 100x20}
+      - {series: 'sheaf_shard_memory_bytes{instance="unlimited"}', values: 95x20}
+      - {series: 'sheaf_shard_memory_limit_bytes{instance="unlimited"}', values: 0x20}
+      - {series: 'sheaf_shard_corruptions_total{instance="full"}', values: 0x20}
+      - {series: 'sheaf_shard_corruptions_total{instance="unlimited"}', values: 0x10 1x9}
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: SheafNodeMemoryHigh
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: full}
+            exp_annotations: {summary: Node full uses 95% of its memory limit}
+      - eval_time: 18m
+        alertname: SheafCorruptionFound
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: unlimited}
+            exp_annotations: {summary: Node unlimited found damaged data on its disk}
