@@ -1,0 +1,105 @@
+// One shard of one version, in memory and ready to serve.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/uid.h"
+#include "store/records.h"
+
+namespace sheaf {
+
+class Snapshot;
+
+struct CopyKey {
+  Uid version;
+  uint32_t shard = 0;
+  SHEAF_FIELDS(version, shard)
+
+  auto operator<=>(const CopyKey&) const = default;
+};
+
+struct CopyTable {
+  std::string name;
+  uint32_t row_bytes = 0;
+  Digest digest;
+  SHEAF_FIELDS(name, row_bytes, digest)
+
+  bool operator==(const CopyTable&) const = default;
+};
+
+// The next `count` IDs of a gather belong to the copy's table number `table`.
+struct GatherSection {
+  uint32_t table = 0;
+  uint32_t count = 0;
+};
+
+// Where a scan stands. It starts default-constructed and may travel between processes.
+struct ScanCursor {
+  uint32_t table = 0;
+  uint64_t layout = 0;
+  uint64_t position = 0;
+  SHEAF_FIELDS(table, layout, position)
+};
+
+struct ScanChunk {
+  std::vector<RecordBatch> batches;  // May be empty before the end.
+  ScanCursor next;
+  bool done = false;
+  SHEAF_FIELDS(batches, next, done)
+};
+
+// Immutable, so any thread may use it. Every method works on memory alone and takes no lock.
+class Copy {
+ public:
+  // The status bytes that Gather writes.
+  static constexpr uint8_t kFound = 0;
+  static constexpr uint8_t kMissing = 1;
+
+  Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots);
+
+  const CopyKey& key() const { return key_; }
+
+  // In the order of the SealSpec.
+  const std::vector<CopyTable>& tables() const { return tables_; }
+
+  // Looks up the IDs of a whole call. `ids` holds the sections' IDs end to end, at any alignment. Writes their
+  // rows end to end to `rows`, zeros for a missing one, and one byte for each ID to `statuses`. The caller has
+  // checked that every table number is below tables().size().
+  void Gather(std::span<const GatherSection> sections, const void* ids, void* rows, uint8_t* statuses) const;
+
+  // The row of one ID, valid while the copy lives, or null.
+  const void* Find(uint32_t table, uint64_t id) const;
+
+  // Returns about `max_bytes` of records from `cursor` on, for peer repair and rebalancing.
+  //
+  // With a `base`, a table for which base->HasTable holds yields only the upserts and deletes that turn the
+  // base's table into this one: seal it with kPatch. Every other table yields all its rows: seal it with
+  // kReplace. Use the same base throughout a scan.
+  //
+  // A scan of one Copy object yields each record once. A cursor also works on another object with the same
+  // content, after a restart or on another node; if the layout differs there, the current table starts again,
+  // and a draft accepts the repeats. Any cursor is safe to pass.
+  ScanChunk Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base = nullptr) const;
+
+  bool HasTable(std::string_view name, uint32_t row_bytes) const;
+
+ private:
+  const Snapshot* FindSnapshot(std::string_view name, uint32_t row_bytes) const;
+
+  CopyKey key_;
+  std::vector<CopyTable> tables_;
+  std::vector<std::shared_ptr<const Snapshot>> snapshots_;
+};
+
+// Keeps a copy's memory alive, even past Store::Drop. Releasing it never frees memory while the store lives.
+using CopyHandle = std::shared_ptr<const Copy>;
+
+}  // namespace sheaf

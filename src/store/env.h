@@ -1,0 +1,82 @@
+// The file system as the store sees it, so that tests and the simulation can supply a faulty one.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// A new file, written from start to end. Destroying it closes it without a sync.
+class WritableFile {
+ public:
+  virtual ~WritableFile() = default;
+
+  // Appends the pieces in order, where readers see them at once. After a failure the tail is undefined.
+  virtual Status Append(std::span<const std::string_view> pieces) = 0;
+
+  // Starts writing what was appended to the disk, without waiting, so that Sync has less to do.
+  virtual void StartWriteback() = 0;
+
+  // Makes the content durable; the name also needs Env::SyncFolder. After a failure the content is lost for
+  // good, even if a later Sync succeeds.
+  virtual Status Sync() = 0;
+};
+
+class ReadableFile {
+ public:
+  virtual ~ReadableFile() = default;
+
+  // Fills `out` with `size` bytes from `offset`, or fails.
+  virtual Status Read(uint64_t offset, size_t size, void* out) = 0;
+
+  virtual Result<uint64_t> Size() = 0;
+
+  // Drops the file from the page cache, so that it uses no memory and the next Read tests the disk.
+  virtual void DropCache() = 0;
+};
+
+// One flat folder. The store owns the names "copies*" and "segment-*" and ignores all others.
+// Calls on different files may come from different threads.
+class Env {
+ public:
+  virtual ~Env() = default;
+
+  // Creates the file, or replaces it with an empty one.
+  virtual Result<std::unique_ptr<WritableFile>> Create(const std::string& name) = 0;
+
+  // Fails with kNotFound if there is no such file.
+  virtual Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) = 0;
+
+  // Every file's name, sorted.
+  virtual Result<std::vector<std::string>> List() = 0;
+
+  // Replaces `to` atomically.
+  virtual Status Rename(const std::string& from, const std::string& to) = 0;
+
+  // Succeeds if there is no such file.
+  virtual Status Remove(const std::string& name) = 0;
+
+  // Makes earlier creations, renames and removals durable.
+  virtual Status SyncFolder() = 0;
+};
+
+// The real folder at `path`, which is created, durably, if needed. It stays locked while the Env lives: a
+// second Env on the same folder is refused.
+Result<std::unique_ptr<Env>> OpenDiskEnv(const std::string& path);
+
+// Replaces the small file `name` with `content` under a format number and a checksum, atomically and durably.
+// After a failure or a crash the file holds the old content or the new.
+Status WriteCheckedFile(Env& env, const std::string& name, std::string_view content);
+
+// Returns what WriteCheckedFile wrote. Fails with kNotFound if the file is absent, and with kCorruption if it
+// is damaged.
+Result<std::string> ReadCheckedFile(Env& env, const std::string& name);
+
+}  // namespace sheaf

@@ -1,0 +1,88 @@
+// A folder in memory that loses unsynced writes and fails on demand, for tests and the simulation.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/env.h"
+
+namespace sheaf {
+
+// Deterministic: the same calls with the same seeds have the same outcome. Thread-safe. It must outlive its
+// open files.
+class MemoryEnv final : public Env {
+ public:
+  Result<std::unique_ptr<WritableFile>> Create(const std::string& name) override;
+  Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override;
+  Result<std::vector<std::string>> List() override;
+  Status Rename(const std::string& from, const std::string& to) override;
+  Status Remove(const std::string& name) override;
+  Status SyncFolder() override;
+
+  // Cuts the power. `seed` decides which unsynced changes to the folder survive, in any combination, and how
+  // much of each file's unsynced tail. Destroy the store first. Also undoes FailAfter and FailSyncs.
+  void Crash(uint64_t seed);
+
+  // Erases every file.
+  void Wipe();
+
+  // Becomes what a backup of `other` would hold now, to play an old disk later. Destroy the store first.
+  void CopyFrom(const MemoryEnv& other);
+
+  // Lets `changes` more creations, appends, syncs, renames and removals succeed, then fails them all with no
+  // effect, as if the process had died there. No value ends the fault.
+  void FailAfter(std::optional<uint64_t> changes);
+
+  // While set, syncs of files and of the folder fail, and a file's unsynced bytes will not survive a crash.
+  void FailSyncs(bool fail);
+
+  // Appends fail once all files together would exceed `bytes`. No value means no limit.
+  void SetCapacity(std::optional<uint64_t> bytes);
+
+  // Flips one bit, at `offset` modulo the size. Returns false if the file is absent or empty.
+  bool Corrupt(const std::string& name, uint64_t offset);
+
+  // Shortens a file to at most `size` bytes. Returns false if it is absent.
+  bool Truncate(const std::string& name, uint64_t size);
+
+  uint64_t TotalBytes() const;
+
+ private:
+  struct Inode {
+    std::string content;
+    size_t durable_bytes = 0;
+    bool sync_failed = false;
+  };
+  using Folder = std::map<std::string, std::shared_ptr<Inode>>;
+
+  // An unsynced change to the folder: `removed` and `added` are names, and either may be empty.
+  struct FolderChange {
+    std::string removed;
+    std::string added;
+    std::shared_ptr<Inode> inode;
+
+    void ApplyTo(Folder& folder) const;
+  };
+
+  class Writer;
+  class Reader;
+
+  Status AdmitChangeLocked();
+  void ChangeFolderLocked(FolderChange change);
+  uint64_t TotalBytesLocked() const;
+
+  mutable std::mutex mutex_;  // Guards every field, and every Inode.
+  Folder folder_;
+  Folder durable_folder_;
+  std::vector<FolderChange> unsynced_;
+  std::optional<uint64_t> changes_left_;
+  std::optional<uint64_t> capacity_bytes_;
+  bool fail_syncs_ = false;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,61 @@
+// How a draft and a base copy become a new copy.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "store/copy.h"
+#include "store/records.h"
+
+namespace sheaf {
+
+// A draft's identity and the shard that it fills.
+using DraftKey = CopyKey;
+
+enum class TableAction : uint8_t {
+  kCarry = 0,    // The base's table, unchanged.
+  kReplace = 1,  // The draft's upserts alone. The base need not have the table.
+  kPatch = 2,    // The base's table with the draft's upserts and deletes. Deleting an absent ID is fine.
+};
+
+struct SealTable {
+  std::string name;
+  uint32_t row_bytes = 0;
+  TableAction action = TableAction::kCarry;
+  std::optional<Digest> expected;  // If set, the seal fails unless the new table has this content.
+  SHEAF_FIELDS(name, row_bytes, action, expected)
+};
+
+// One writer's own account of what it sent to this shard. Tables that it sent nothing for may be left out.
+struct WriterTally {
+  std::string writer;
+  std::vector<TableTally> tables;
+  SHEAF_FIELDS(writer, tables)
+};
+
+struct SealSpec {
+  CopyKey key;
+
+  // The version's number. Of copies that share rows, the one with the highest gets the fastest layout.
+  uint64_t number = 0;
+
+  // Needed if a table is carried or patched. It may be newer than the draft.
+  std::optional<CopyKey> base;
+
+  // Without a draft there are no records: a rollback carries every table of an old base.
+  std::optional<DraftKey> draft;
+
+  // Every table of the new copy. The base's other tables are dropped.
+  std::vector<SealTable> tables;
+
+  // The writers whose records count. Records from any other, such as an attempt that died, are ignored.
+  // If empty and every replaced or patched table has an `expected` digest, as in a repair, all records count.
+  std::vector<WriterTally> writers;
+
+  SHEAF_FIELDS(key, number, base, draft, tables, writers)
+};
+
+}  // namespace sheaf

@@ -1,0 +1,111 @@
+// Everything that one shard node keeps, on disk and in memory. docs/storage-format.md describes the files.
+//
+//   BeginDraft -> Append ... -> Seal (again, for another base) -> CloseDraft       Seal -> Find ... -> Drop
+//
+// The store owns no thread or clock. Find and usage may be called from any thread and never wait. All other
+// methods may block on the disk, and must be called by one thread at a time, away from the serving threads.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sheaf/status.h"
+#include "store/copy.h"
+#include "store/env.h"
+#include "store/records.h"
+#include "store/seal_spec.h"
+
+namespace sheaf {
+
+struct StoreOptions {
+  uint64_t memory_limit_bytes = 0;  // On rows, indexes and what drafts have reserved. 0 means none.
+};
+
+struct StoreUsage {
+  uint64_t memory_bytes = 0;    // Rows and indexes.
+  uint64_t reserved_bytes = 0;  // Promised to drafts.
+  uint64_t disk_bytes = 0;      // Segments, drafts' included.
+};
+
+// What a load or a scrub found wrong.
+struct Damage {
+  std::vector<std::string> findings;  // One line each, for the log.
+  std::vector<CopyKey> lost;          // Copies that are gone as a result, to be fetched from peers.
+};
+
+struct ScrubProgress {
+  Damage damage;
+  uint64_t checked_bytes = 0;
+  bool pass_complete = false;  // The next step starts a new pass.
+};
+
+// The memory that a table of `rows` rows needs on a node.
+uint64_t MemoryForRows(uint64_t rows, uint32_t row_bytes);
+
+class Store {
+ public:
+  // Loads and verifies every copy in `env`, which must outlive the store, and removes unsealed drafts. Damage
+  // is not a failure: the copies that it affects are left out and reported in `damage`. If the list of copies
+  // itself is damaged, the store starts empty, with a finding. Fails, changing nothing, if the folder cannot
+  // be read or has a newer format. The memory limit does not apply to what is already on disk.
+  static Result<std::unique_ptr<Store>> Open(Env& env, const StoreOptions& options, Damage* damage);
+
+  virtual ~Store() = default;
+
+  // The copy, or null if the node lacks it. Wait-free.
+  virtual CopyHandle Find(const CopyKey& key) const = 0;
+
+  virtual StoreUsage usage() const = 0;
+
+  // Every copy's key, sorted.
+  virtual std::vector<CopyKey> List() const = 0;
+
+  // Starts a draft and reserves `memory_bytes` for it (a sum of MemoryForRows, or 0 if unknown), or fails with
+  // the shortfall. For a draft that is already open it can only raise the reservation. A draft does not survive
+  // a restart.
+  virtual Status BeginDraft(const DraftKey& draft, uint64_t memory_bytes) = 0;
+
+  // Writes the batches to the draft's segment. `writer` names one attempt at one part, and appears in error
+  // messages. A (writer, sequence) pair that was already appended is ignored, so retries are safe; sequence
+  // numbers may come in any order. An invalid batch changes nothing. A disk error, or outgrowing the memory
+  // limit, frees the draft's file and reservation, and its later Appends and Seals return the same error.
+  // Fails with kNotFound if the draft is not open.
+  virtual Status Append(const DraftKey& draft, const std::string& writer, uint64_t sequence,
+                        std::span<const RecordBatch> batches) = 0;
+
+  // Makes the copy `spec.key`. On success it is durable, inherited tables included, and Find returns it. Its
+  // tables() hold the digests. If the copy exists already, it is only compared with `spec.tables`.
+  //
+  // Fails if the base or the draft is absent (kNotFound), what arrived differs from a writer's tally, one ID
+  // has two different rows or an upsert and a delete, a row size or an expected digest differs, or memory or
+  // disk fails. Identical duplicates are accepted. A failure harms no other copy.
+  //
+  // Once the tallies have matched, the draft takes no more records. It stays open whatever the outcome, and
+  // may be sealed again with the same writers, under another key and on another base.
+  virtual Result<CopyHandle> Seal(const SealSpec& spec) = 0;
+
+  // Forgets a draft, sealed or not, and frees whatever no copy needs. An unknown draft is fine.
+  virtual void CloseDraft(const DraftKey& draft) = 0;
+
+  // Every open draft's key, sorted.
+  virtual std::vector<DraftKey> ListDrafts() const = 0;
+
+  // Stops serving a copy and frees what nothing else refers to, even on a full disk. An unknown key is fine.
+  // If the disk fails, Maintain retries, and a restart before then may bring the copy back or report it lost.
+  virtual void Drop(const CopyKey& key) = 0;
+
+  // Does one bounded step of upkeep: frees memory that readers have released, folds one table's deltas into a
+  // flat array, or writes a few megabytes of a compaction. Never changes a copy's content. Returns whether
+  // there is more to do at once: if so, call again after a pause. Otherwise call it after each Seal, Drop and
+  // Scrub, and every second or so: it is cheap when idle. After an error, wait some seconds.
+  virtual Result<bool> Maintain() = 0;
+
+  // Verifies the next `max_bytes` or so of the disk and of memory. A damaged file is rewritten from memory by
+  // Maintain, and damaged memory is reloaded from disk at once. Copies are lost only if both are bad.
+  virtual ScrubProgress Scrub(uint64_t max_bytes) = 0;
+};
+
+}  // namespace sheaf
