@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(sheaf VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+
+option(SHEAF_TESTS "Build the tests" ON)
+option(SHEAF_FUZZ "Build the libFuzzer targets (needs Clang)" OFF)
+
+find_package(Threads REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+if(SHEAF_TESTS)
+  find_package(GTest REQUIRED)
+  enable_testing()
+endif()
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+include(cmake/targets.cmake)
+
+file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt)
+foreach(list_file ${folders})
+  cmake_path(GET list_file PARENT_PATH folder)
+  add_subdirectory(${folder})
+endforeach()

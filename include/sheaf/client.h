@@ -1,0 +1,106 @@
+// The client that rankers use.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sheaf/lookup.h"
+#include "sheaf/status.h"
+#include "sheaf/table.h"
+
+namespace sheaf {
+
+struct ClientOptions {
+  // A client configuration file, or the folder of a local cluster.
+  std::string cluster;
+  // Route inside this process and talk to the shard nodes, instead of going through routers.
+  bool direct = false;
+  // Threads that do the client's work. One serves about 8,000 requests/s of 4,000 IDs.
+  int threads = 1;
+  // If not empty, thread i runs on cpus[i % size].
+  std::vector<int> cpus;
+  // The first floor, usually another client's floor().
+  uint64_t min_version = 0;
+  // How long Connect() waits for the cluster.
+  std::chrono::milliseconds connect_timeout = std::chrono::seconds(10);
+  // For measuring what they are worth. Through routers, the cache is the router's own setting.
+  bool cache = true;     // the hot cache of direct mode
+  bool defences = true;  // hedging and steering
+};
+
+// Caller-owned memory for an answer; see Answer::CopyTo. It is written only if the lookup succeeds, and never
+// after the lookup has finished.
+struct Output {
+  std::span<std::byte> rows;
+  std::span<RowStatus> statuses;
+};
+
+struct Outcome {
+  uint64_t version = 0;
+  bool complete = true;
+  std::vector<TableShape> shapes;  // one for each feature
+  LookupStats stats;
+};
+
+struct VersionInfo {
+  uint64_t version = 0;
+  std::vector<TableInfo> tables;  // by name
+};
+
+// Totals since Connect(). A call is one message to a shard node (direct mode) or to a router.
+struct ClientCounters {
+  uint64_t calls = 0;
+  uint64_t hedges = 0;
+  uint64_t refused = 0;
+};
+
+// Something to look rows up in. All methods may be called from any thread, but the blocking ones not from a
+// callback.
+//
+// A lookup either gives every ID its row, byte for byte, from the one version that it names, or fails:
+//   kInvalidArgument, kTooLarge  the request is malformed or above a limit
+//   kUnknownTable                the version has no such table
+//   kDeadlineExceeded            it was not answered in time
+//   kOverloaded                  it was refused early, because it would not have been answered in time
+//   kUnavailable                 no router, or no replica of some shard, can be reached
+//   kVersionUnavailable          the version asked for is retired or not published
+//   kCancelled                   the client was destroyed first
+class Reader {
+ public:
+  virtual ~Reader() = default;
+
+  // The cheapest form: no output memory is tied up while the request is in flight.
+  virtual void LookupAsync(const Request& request, AnswerCallback done) = 0;
+  // The tables of the version that a lookup would read now. Blocks.
+  virtual Result<VersionInfo> Describe() = 0;
+
+  // `done` is called as an AnswerCallback is.
+  void LookupAsync(const Request& request, Output output, std::function<void(Result<Outcome>)> done);
+  // Blocks until `done` has run, on one of the library's threads.
+  void Lookup(const Request& request, const AnswerCallback& done);
+  Result<Outcome> Lookup(const Request& request, Output output);
+};
+
+// Reads the newest version, and never goes back: once a callback has begun with some version, no callback of
+// this client is running with an older one, and none will.
+class Client : public Reader {
+ public:
+  // Returns once lookups can be sent. It needs no controller, and works before the first publish.
+  static Result<std::unique_ptr<Client>> Connect(const ClientOptions& options);
+  // Waits for callbacks that are running, and fails the other lookups in flight with kCancelled.
+  ~Client() override = default;
+
+  // The newest version handed to a caller, or the first floor if that is higher.
+  virtual uint64_t floor() const = 0;
+  // Reads exactly `version` while it is retained, and leaves the floor alone. The client must outlive it.
+  virtual std::unique_ptr<Reader> Snapshot(uint64_t version) = 0;
+  virtual ClientCounters counters() const = 0;
+};
+
+}  // namespace sheaf

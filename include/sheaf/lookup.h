@@ -1,0 +1,66 @@
+// A batch lookup: the question and the answer.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "sheaf/status.h"
+#include "sheaf/table.h"
+
+namespace sheaf {
+
+// A request above any of these is refused with kTooLarge.
+inline constexpr size_t kMaxRequestIds = 500'000;
+inline constexpr size_t kMaxRequestFeatures = 4096;
+inline constexpr size_t kMaxAnswerBytes = size_t{512} << 20;
+
+// A list of features, each a table's name and some IDs. Several features may name one table, a feature may be
+// empty, and IDs may repeat. The spans are borrowed until the lookup has finished.
+struct Request {
+  std::span<const std::string> tables;  // one for each feature
+  std::span<const uint32_t> lengths;    // one for each feature: how many of `ids` are its own
+  std::span<const uint64_t> ids;        // flat, by feature
+  // Counted from the call. Choose it honestly: batching, hedging and early refusal all scale with it.
+  std::chrono::microseconds deadline = std::chrono::milliseconds(100);
+  // The answer comes from this version or a newer one. The client's own floor always applies as well.
+  uint64_t min_version = 0;
+  // At the deadline, mark unanswered IDs kUnavailable rather than fail the request.
+  bool allow_partial = false;
+};
+
+// What the lookup cost.
+struct LookupStats {
+  uint32_t cached_ids = 0;  // IDs answered by a hot cache
+  uint32_t shards = 0;      // shards that the other IDs were read from
+};
+
+// A finished lookup whose rows are still in the library's buffers. It is valid only during the callback that
+// receives it. Unless status() is ok, nothing else may be called.
+class Answer {
+ public:
+  virtual const Status& status() const = 0;
+  // The one version that every row comes from.
+  virtual uint64_t version() const = 0;
+  // False if some ID is kUnavailable, which needs allow_partial.
+  virtual bool complete() const = 0;
+  // The shape of each feature's table in this version.
+  virtual std::span<const TableShape> shapes() const = 0;
+  // The size of all rows together.
+  virtual size_t row_bytes() const = 0;
+  // Writes one row and one status for each requested ID, in request order and without padding. The row of an
+  // ID that is not kFound is zeroed. If either span is too small, writes nothing and returns kInvalidArgument.
+  virtual Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const = 0;
+
+ protected:
+  ~Answer() = default;
+};
+
+// Called exactly once for each lookup, on one of the library's threads, or on the caller's if the request is
+// refused at once. It must not block or throw: other lookups wait behind it.
+using AnswerCallback = std::function<void(const Answer&)>;
+
+}  // namespace sheaf

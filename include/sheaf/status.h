@@ -1,0 +1,82 @@
+// How Sheaf reports expected failures.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace sheaf {
+
+// The numbers travel on the wire and never change.
+enum class Code : uint16_t {
+  kOk = 0,
+  // The caller's doing. Sending the same thing again will fail again.
+  kInvalidArgument = 1,
+  kUnknownTable = 2,
+  kTooLarge = 3,
+  kPermissionDenied = 4,
+  kNotFound = 5,
+  kConflict = 6,  // the state is not the one that the call assumed
+  kCancelled = 7,
+  // The cluster's doing. Trying again may work.
+  kDeadlineExceeded = 20,
+  kUnavailable = 21,
+  kOverloaded = 22,
+  kVersionUnavailable = 23,  // retired, or not held by the node that was asked
+  kNotLeader = 24,
+  kNoSpace = 25,         // disk or memory
+  kUnknownOutcome = 26,  // a change may or may not have been applied
+  // Something is broken.
+  kCorrupt = 40,
+  kIoError = 41,
+  kInternal = 42,
+};
+
+// "deadline_exceeded" and the like.
+std::string_view CodeName(Code code);
+
+class [[nodiscard]] Status {
+ public:
+  Status() = default;
+  Status(Code code, std::string message) : code_(code), message_(std::move(message)) {}
+
+  bool ok() const { return code_ == Code::kOk; }
+  Code code() const { return code_; }
+  const std::string& message() const { return message_; }
+
+  // "code: message", or "ok".
+  std::string ToString() const;
+  // The same failure, with "context: " before its message.
+  Status Within(std::string_view context) const;
+
+ private:
+  Code code_ = Code::kOk;
+  std::string message_;
+};
+
+// A value, or the failure that stands in its place. Reading the value of a failure stops the process.
+template <class T>
+class [[nodiscard]] Result {
+ public:
+  Result(T value) : value_(std::move(value)) {}          // NOLINT(google-explicit-constructor)
+  Result(Status failure) : status_(std::move(failure)) {}  // NOLINT(google-explicit-constructor)
+
+  bool ok() const { return value_.has_value(); }
+  const Status& status() const { return status_; }
+
+  // NOLINTBEGIN(bugprone-unchecked-optional-access): value() is the check.
+  T& operator*() & { return value_.value(); }
+  const T& operator*() const& { return value_.value(); }
+  T&& operator*() && { return std::move(value_.value()); }
+  T* operator->() { return &value_.value(); }
+  const T* operator->() const { return &value_.value(); }
+  // NOLINTEND(bugprone-unchecked-optional-access)
+
+ private:
+  Status status_;
+  std::optional<T> value_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,56 @@
+#include "base/file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+
+#include "base/status.h"
+
+namespace sheaf {
+
+Fd::~Fd() {
+  if (valid()) close(fd_);
+}
+
+Result<std::string> ReadFile(const std::string& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.valid()) return ErrnoError(path);
+  std::string contents;
+  std::array<char, 16384> chunk{};
+  for (;;) {
+    const ssize_t size = read(file.get(), chunk.data(), chunk.size());
+    if (size < 0) return ErrnoError(path);
+    if (size == 0) return contents;
+    contents.append(chunk.data(), size);
+  }
+}
+
+Status WriteFile(const std::string& path, std::string_view contents, mode_t mode) {
+  const std::string temporary = Cat(path, ".", gettid(), ".tmp");
+  const Fd file(open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
+  if (!file.valid()) return ErrnoError(path);
+  while (!contents.empty()) {
+    const ssize_t size = write(file.get(), contents.data(), contents.size());
+    if (size < 0) break;
+    contents.remove_prefix(size);
+  }
+  if (contents.empty() && std::rename(temporary.c_str(), path.c_str()) == 0) return {};
+  Status failure = ErrnoError(path);
+  unlink(temporary.c_str());
+  return failure;
+}
+
+TempDir::TempDir() : path_(std::filesystem::temp_directory_path() / "sheaf-XXXXXX") {
+  SHEAF_CHECK(mkdtemp(path_.data()) != nullptr);
+}
+
+TempDir::~TempDir() {
+  std::error_code ignored;
+  std::filesystem::remove_all(path_, ignored);
+}
+
+}  // namespace sheaf

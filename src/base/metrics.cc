@@ -1,0 +1,97 @@
+#include "base/metrics.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+#include "base/text.h"
+
+namespace sheaf {
+namespace {
+
+template <class Metric>
+class Registry {
+ public:
+  // Never destroyed, since threads may outlive main().
+  static Registry& Instance() {
+    static auto* const registry = new Registry;
+    return *registry;
+  }
+
+  Metric& Get(std::string_view name, std::string_view help) {
+    const std::lock_guard lock(mutex_);
+    Family& family = families_[std::string(name.substr(0, name.find('{')))];
+    family.help = help;
+    return family.members[std::string(name)];
+  }
+
+  void Render(std::string_view type, std::string& out) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [family_name, family] : families_) {
+      out += Cat("# HELP ", family_name, " ", family.help, "\n# TYPE ", family_name, " ", type, "\n");
+      for (const auto& [name, metric] : family.members) {
+        if constexpr (std::is_same_v<Metric, Histogram>) {
+          metric.Render(name, out);
+        } else {
+          out += Cat(name, " ", metric.value(), "\n");
+        }
+      }
+    }
+  }
+
+ private:
+  struct Family {
+    std::string help;
+    std::map<std::string, Metric> members;
+  };
+
+  std::mutex mutex_;
+  std::map<std::string, Family> families_;
+};
+
+}  // namespace
+
+void Histogram::Observe(Duration duration) {
+  counts_[std::ranges::lower_bound(kBounds, duration) - kBounds.begin()].Add();
+  total_ns_.Add(duration.count());
+}
+
+void Histogram::Render(std::string_view name, std::string& out) const {
+  uint64_t count = 0;
+  for (size_t i = 0; i < counts_.size(); ++i) {
+    count += counts_[i].value();
+    const std::string bound = i < kBounds.size() ? Cat(Seconds(kBounds[i])) : "+Inf";
+    out += Cat(name, "_bucket{le=\"", bound, "\"} ", count, "\n");
+  }
+  out += Cat(name, "_sum ", Seconds(Duration(total_ns_.value())), "\n", name, "_count ", count, "\n");
+}
+
+Counter& GetCounter(std::string_view name, std::string_view help) {
+  return Registry<Counter>::Instance().Get(name, help);
+}
+
+Gauge& GetGauge(std::string_view name, std::string_view help) {
+  return Registry<Gauge>::Instance().Get(name, help);
+}
+
+Histogram& GetHistogram(std::string_view name, std::string_view help) {
+  return Registry<Histogram>::Instance().Get(name, help);
+}
+
+std::string RenderMetrics() {
+  std::string out;
+  Registry<Counter>::Instance().Render("counter", out);
+  Registry<Gauge>::Instance().Render("gauge", out);
+  Registry<Histogram>::Instance().Render("histogram", out);
+  return out;
+}
+
+std::optional<double> FindMetric(std::string_view rendered, std::string_view name) {
+  const std::string label = Cat("\n", name, " ");
+  const size_t start = rendered.find(label);
+  if (start == std::string_view::npos) return std::nullopt;
+  rendered.remove_prefix(start + label.size());
+  return ParseNumber<double>(rendered.substr(0, rendered.find('\n')));
+}
+
+}  // namespace sheaf

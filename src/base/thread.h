@@ -1,0 +1,31 @@
+// The calling thread's place in the scheduler, and the process's life.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// Shown by top and perf; cut to 15 bytes.
+void NameThread(const std::string& name);
+
+// For loading, compaction and repair: the thread yields to those that serve reads. This cannot be undone, and
+// threads that it starts inherit it.
+void LowerThreadPriority();
+
+Status PinThread(std::span<const int> cpus);
+
+// The processors that this thread may run on.
+int AllowedCpuCount();
+
+// For a role's main function, before it starts any thread: holds back SIGTERM and SIGINT for
+// WaitForStopSignal(), ignores SIGPIPE, and raises the limit on open files.
+void PrepareServerProcess();
+void WaitForStopSignal();
+
+// Lets the process open as many files as its hard limit allows.
+void RaiseOpenFileLimit();
+
+}  // namespace sheaf

@@ -1,0 +1,1 @@
+sheaf_library(model DEPS sheaf_base)

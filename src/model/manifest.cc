@@ -1,0 +1,55 @@
+#include "model/manifest.h"
+
+#include <algorithm>
+
+namespace sheaf {
+
+std::optional<uint32_t> Manifest::FindTable(std::string_view name) const {
+  const auto found = std::ranges::lower_bound(tables, name, std::less<>(), &TableEntry::name);
+  if (found == tables.end() || found->name != name) return std::nullopt;
+  return found - tables.begin();
+}
+
+Status Manifest::Validate() const {
+  SHEAF_TRY(ValidatePlan(plan));
+  if (tables.size() > kMaxTables) {
+    return Error(Code::kTooLarge, "a version has at most ", kMaxTables, " tables, not ", tables.size());
+  }
+  for (size_t i = 0; i < tables.size(); ++i) {
+    SHEAF_TRY(ValidateTableName(tables[i].name));
+    SHEAF_TRY(ValidateShape(tables[i].shape).Within(Cat("table ", tables[i].name)));
+    if (i > 0 && tables[i - 1].name >= tables[i].name) {
+      return Error(Code::kInvalidArgument, "table ", tables[i].name, " is repeated or out of order");
+    }
+  }
+  return {};
+}
+
+Status ValidateTableName(std::string_view name) {
+  const auto forbidden = [](unsigned char c) { return c < ' ' || c == 0x7f || c == '/' || c == '='; };
+  if (name.empty() || name.size() > kMaxTableNameBytes || std::ranges::any_of(name, forbidden)) {
+    return Error(Code::kInvalidArgument, "\"", name.substr(0, kMaxTableNameBytes), "\" cannot name a table: use 1 to ",
+                 kMaxTableNameBytes, " bytes, with no control character, '/' or '='");
+  }
+  return {};
+}
+
+Status ValidateShape(TableShape shape) {
+  if (shape.type > ElementType::kUint8) return Error(Code::kInvalidArgument, "unknown element type");
+  if (shape.dim == 0 || shape.row_bytes() > kMaxRowBytes) {
+    return Error(Code::kInvalidArgument, "a row has 1 to ", kMaxRowBytes, " bytes, not ", shape.row_bytes());
+  }
+  return {};
+}
+
+Status ValidatePlan(Plan plan) {
+  if (plan.shards == 0 || plan.shards > kMaxShards) {
+    return Error(Code::kInvalidArgument, "a plan has 1 to ", kMaxShards, " shards, not ", plan.shards);
+  }
+  if (plan.lanes == 0 || plan.lanes > plan.shards) {
+    return Error(Code::kInvalidArgument, plan.shards, " shards make 1 to ", plan.shards, " lanes, not ", plan.lanes);
+  }
+  return {};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,87 @@
+// What one version holds and where each ID lives. A manifest never changes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "base/random.h"
+#include "sheaf/table.h"
+
+namespace sheaf {
+
+inline constexpr uint32_t kMaxShards = 4000;
+
+// Lane l is the shards [l * lane_size(), (l + 1) * lane_size()). Any shards left over hold wide tables only.
+struct Plan {
+  uint32_t shards = 1;
+  uint32_t lanes = 1;
+  SHEAF_FIELDS(shards, lanes)
+
+  uint32_t lane_size() const { return shards / lanes; }
+  bool operator==(const Plan&) const = default;
+};
+
+struct TableEntry {
+  std::string name;
+  TableShape shape;
+  uint64_t rows = 0;   // distinct IDs, however many lanes hold them
+  bool laned = false;  // copied into every lane; otherwise wide, hashed once over all shards
+  SHEAF_FIELDS(name, shape, rows, laned)
+
+  bool operator==(const TableEntry&) const = default;
+};
+
+struct Manifest {
+  uint64_t number = 0;
+  Uid identity;
+  std::string label;
+  Plan plan;
+  std::vector<TableEntry> tables;  // sorted by name, bytewise; shard calls name a table by its position here
+  SHEAF_FIELDS(number, identity, label, plan, tables)
+
+  std::optional<uint32_t> FindTable(std::string_view name) const;
+  // Checks everything that Placement and the readers rely on.
+  Status Validate() const;
+  bool operator==(const Manifest&) const = default;
+};
+
+// A name is 1 to kMaxTableNameBytes bytes, with no control character, '/' or '='.
+Status ValidateTableName(std::string_view name);
+Status ValidateShape(TableShape shape);
+Status ValidatePlan(Plan plan);
+
+inline uint64_t TableSalt(std::string_view table_name) { return Checksum(table_name); }
+
+// An ID's key, one to one within a table. Its high half picks the shard; indexes are built on the whole of it.
+constexpr uint64_t KeyOf(uint64_t id, uint64_t salt) { return Mix(id ^ salt); }
+
+// Where one table's rows live under a plan: there are copies() of each row, and a reader in lane l reads
+// copy l % copies().
+class Placement {
+ public:
+  Placement(Plan plan, const TableEntry& table)
+      : salt_(TableSalt(table.name)),
+        width_(table.laned ? plan.lane_size() : plan.shards),
+        copies_(table.laned ? plan.lanes : 1) {}
+
+  uint64_t salt() const { return salt_; }
+  uint32_t copies() const { return copies_; }
+  // One copy is spread over the shards [FirstShard(copy), FirstShard(copy) + width()).
+  uint32_t width() const { return width_; }
+  uint32_t FirstShard(uint32_t copy) const { return copy * width_; }
+  uint32_t OffsetOfKey(uint64_t key) const { return Reduce(static_cast<uint32_t>(key >> 32), width_); }
+
+  uint32_t ShardOf(uint64_t id, uint32_t copy = 0) const { return FirstShard(copy) + OffsetOfKey(KeyOf(id, salt_)); }
+
+ private:
+  uint64_t salt_;
+  uint32_t width_;
+  uint32_t copies_;
+};
+
+}  // namespace sheaf

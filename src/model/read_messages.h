@@ -1,0 +1,51 @@
+// The message types of the read path (1 to 99), and those of its messages that use the codec.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "model/view.h"
+
+namespace sheaf {
+
+// Type 1, kGetMetrics, is in net/server.h.
+inline constexpr uint16_t kShardCall = 10;        // reader -> shard node; model/shard_call.h
+inline constexpr uint16_t kGetView = 11;          // anyone -> shard node or router
+inline constexpr uint16_t kRouterLookup = 20;     // client -> router; routing/router_call.h
+inline constexpr uint16_t kGetRouterState = 21;   // Empty -> RouterState
+inline constexpr uint16_t kGetTraffic = 22;       // Empty -> Traffic
+inline constexpr uint16_t kRouterHeartbeat = 23;  // RouterHeartbeat -> Empty; to each controller, every second
+
+struct GetViewRequest {
+  Revision known;
+  SHEAF_FIELDS(known)
+};
+
+struct GetViewReply {
+  std::optional<View> view;  // only if it is newer than the known one
+  SHEAF_FIELDS(view)
+};
+
+// Asking also makes the router look for a newer view at once.
+struct RouterState {
+  uint64_t version = 0;  // the one that it gives a lookup with no floor: the newest whose cache is warm
+  SHEAF_FIELDS(version)
+};
+
+// What a router has been asked lately.
+struct Traffic {
+  uint64_t requests = 0;
+  std::map<std::string, uint64_t> ids;  // by table, over those requests
+  SHEAF_FIELDS(requests, ids)
+};
+
+struct RouterHeartbeat {
+  NodeInfo router;
+  uint64_t version = 0;  // as in RouterState
+  SHEAF_FIELDS(router, version)
+};
+
+}  // namespace sheaf

@@ -1,0 +1,57 @@
+// All that a reader needs to know of the cluster. Controllers write it; shard nodes and routers pass it on.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "model/manifest.h"
+
+namespace sheaf {
+
+// Orders views. A new leader has a higher epoch, also after the catalog was lost.
+struct Revision {
+  uint64_t epoch = 0;
+  uint64_t sequence = 0;
+  SHEAF_FIELDS(epoch, sequence)
+
+  auto operator<=>(const Revision&) const = default;
+};
+
+struct NodeInfo {
+  std::string name;     // its identity
+  std::string address;  // host:port, which may change
+  std::string zone;
+  SHEAF_FIELDS(name, address, zone)
+
+  bool operator==(const NodeInfo&) const = default;
+};
+
+struct VersionView {
+  Manifest manifest;
+  // For each shard, the nodes to ask, as positions in View::nodes: its replicas, then any parked copies. A
+  // listed node may lack the version for a while, and then refuses.
+  std::vector<std::vector<uint32_t>> holders;
+  SHEAF_FIELDS(manifest, holders)
+
+  bool operator==(const VersionView&) const = default;
+};
+
+struct View {
+  Uid cluster;  // empty until a node has heard from a controller or a peer
+  Revision revision;
+  std::vector<NodeInfo> nodes;
+  std::vector<NodeInfo> routers;
+  std::vector<VersionView> versions;  // published and not retired, oldest first; never a draft
+  SHEAF_FIELDS(cluster, revision, nodes, routers, versions)
+
+  // Null if there is none.
+  const VersionView* Newest() const { return versions.empty() ? nullptr : &versions.back(); }
+  const VersionView* Find(uint64_t number) const;
+  Status Validate() const;
+  bool operator==(const View&) const = default;
+};
+
+}  // namespace sheaf
