@@ -9,6 +9,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 
 option(SHEAF_TESTS "Build the tests" ON)
 option(SHEAF_FUZZ "Build the libFuzzer targets (needs Clang)" OFF)
+option(SHEAF_PRECOMPILE "Use precompiled headers" ON)
 
 find_package(Threads REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
@@ -17,7 +18,9 @@ if(SHEAF_TESTS)
   enable_testing()
 endif()
 
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition
+                    -ffunction-sections -fdata-sections)
+add_link_options(-Wl,--gc-sections)
 include(cmake/targets.cmake)
 
 file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt)
@@ -25,3 +28,8 @@ foreach(list_file ${folders})
   cmake_path(GET list_file PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+if(SHEAF_PRECOMPILE)
+  include(cmake/precompile.cmake)
+  sheaf_precompile(${PROJECT_SOURCE_DIR})
+endif()

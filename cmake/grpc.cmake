@@ -21,6 +21,9 @@ add_library(sheaf::grpc_static ALIAS grpc_static)
 target_link_libraries(grpc_static INTERFACE "-Wl,--start-group,${archives},--end-group" OpenSSL::SSL
                                             OpenSSL::Crypto Threads::Threads ${CMAKE_DL_LIBS})
 
+# All that protoc writes, for tools that read the sources without building them.
+add_custom_target(generated_sources)
+
 # sheaf_grpc_library(NAME PROTO file.proto): a static library of the file's messages and stubs, whose headers
 # are included as "file.pb.h" and "file.grpc.pb.h".
 function(sheaf_grpc_library name)
@@ -36,7 +39,10 @@ function(sheaf_grpc_library name)
             --plugin=protoc-gen-grpc=${SHEAF_GRPC_PLUGIN} ${ARG_PROTO}
     DEPENDS ${ARG_PROTO}
     VERBATIM)
+  add_custom_target(${name}_sources DEPENDS ${out}/${stem}.pb.cc)
+  add_dependencies(generated_sources ${name}_sources)
   add_library(${name} STATIC ${out}/${stem}.pb.cc ${out}/${stem}.grpc.pb.cc)
+  add_dependencies(${name} ${name}_sources)
   target_include_directories(${name} SYSTEM PUBLIC ${out})
   target_compile_options(${name} PRIVATE -w)
   target_link_libraries(${name} PUBLIC sheaf::grpc_static)
