@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -43,6 +44,15 @@ Status WriteFile(const std::string& path, std::string_view contents, mode_t mode
   unlink(temporary.c_str());
   return failure;
 }
+
+Status MakeFolders(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  errno = error.value();
+  return error ? ErrnoError(path) : Status();
+}
+
+bool PathExists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
 TempDir::TempDir() : path_(std::filesystem::temp_directory_path() / "sheaf-XXXXXX") {
   SHEAF_CHECK(mkdtemp(path_.data()) != nullptr);

@@ -35,6 +35,11 @@ Result<std::string> ReadFile(const std::string& path);
 // Replaces the file by renaming, so that readers see all of it or none. It is not synced.
 Status WriteFile(const std::string& path, std::string_view contents, mode_t mode = 0644);
 
+// Makes the folder and any parents that are missing.
+Status MakeFolders(const std::string& path);
+
+bool PathExists(const std::string& path);
+
 // A new folder under $TMPDIR, removed with its contents on destruction.
 class TempDir {
  public:

@@ -49,6 +49,9 @@ class Command {
 
   Command& OnRun(std::function<Status()> action);
 
+  // Leaves the command out of its parent's help.
+  Command& Hide();
+
   // Parses the arguments and runs the chosen action. Returns the exit code: 0 on success, 1 if the action
   // failed, 2 for bad usage. Failures are printed to standard error.
   int Main(int argc, const char* const* argv) const;
@@ -69,6 +72,7 @@ class Command {
   std::vector<std::unique_ptr<Command>> children_;
   std::vector<std::shared_ptr<void>> flags_;
   std::function<Status()> action_;
+  bool hidden_ = false;
 };
 
 }  // namespace sheaf

@@ -1,5 +1,7 @@
+// etcd, over gRPC. Only controllers and the local cluster's launcher talk to it.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
@@ -21,5 +23,15 @@ struct EtcdOptions {
 //
 // Calls go to the member that last answered, and move to the next when it is down, silent or has no leader.
 Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options);
+
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string name;  // Empty until the member has started.
+  std::string peer_url;
+};
+
+// Makes room for a member that lost its disk: removes the member at `peer_url`, and adds one there that has
+// not started. Returns all members. It needs a quorum of the others, and can be repeated after any failure.
+Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdOptions& options, const std::string& peer_url);
 
 }  // namespace sheaf

@@ -45,6 +45,9 @@ struct KvTransaction {
   std::vector<Condition> conditions;
   std::vector<Put> puts;
   std::vector<std::string> deletes;
+
+  // Refuses an empty key, a key written twice, and a transaction above the limits.
+  Status Validate() const;
 };
 
 enum class KvOutcome : uint8_t {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -20,7 +21,7 @@ struct CertificateFiles {
 //
 //   ca.{pem,key}                the cluster's authority
 //   node.{pem,key}              shard nodes and controllers: rights node, read, publish, admin
-//   router.{pem,key}            rights node, read
+//   router.{pem,key}            rights node, read; valid for loopback and `hosts`
 //   reader.{pem,key}            right read
 //   publisher.{pem,key}         rights read, publish
 //   admin.{pem,key}             rights read, publish, admin
@@ -35,13 +36,16 @@ Status MakeClusterCertificates(const std::filesystem::path& dir, const std::vect
 CertificateFiles CertificateFilesOf(const std::filesystem::path& dir, std::string_view name);
 
 struct CertificateRequest {
+  static constexpr uint32_t kDefaultDays = 3650;
+
   std::string name;                 // The common name, and the stem of the two files.
   std::vector<std::string> rights;  // One OU field each: "read", "publish", "admin" or "node".
   std::vector<std::string> hosts;   // DNS names and IP addresses, for peers that check them.
-  int days = 3650;
+  uint32_t days = kDefaultDays;
 };
 
 // Signs one more certificate with the authority in `dir`. Refuses to replace an existing one.
-Result<CertificateFiles> IssueCertificate(const std::filesystem::path& dir, const CertificateRequest& request);
+Result<CertificateFiles> IssueCertificate(const std::filesystem::path& dir,
+                                          const CertificateRequest& request);
 
 }  // namespace sheaf

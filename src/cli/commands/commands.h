@@ -7,6 +7,5 @@ namespace sheaf {
 // Each function adds the commands of one file in this folder to `sheaf`. main.cc calls them all.
 
 void AddCertsCommand(Command& parent);
-void AddClusterCommands(Command& parent);
 
 }  // namespace sheaf

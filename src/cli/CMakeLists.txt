@@ -1,0 +1,2 @@
+sheaf_library(cli DEPS sheaf_base)
+add_subdirectory(commands)

@@ -1,0 +1,62 @@
+// sheaf certs
+#include <iostream>
+
+#include "base/status.h"
+#include "cli/commands/commands.h"
+#include "cli/json.h"
+#include "pki/certificates.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint32_t kDefaultDays = CertificateRequest::kDefaultDays;
+
+struct CertsFlags {
+  std::string dir;
+  std::vector<std::string> hosts;
+  std::string name;
+  std::vector<std::string> rights;
+  std::optional<uint32_t> days;
+  bool json = false;
+};
+
+Result<CertificateFiles> MakeCertificates(const CertsFlags& flags) {
+  if (!flags.name.empty()) {
+    if (flags.rights.empty()) return Error(Code::kInvalidArgument, "--name needs at least one --right");
+    return IssueCertificate(flags.dir,
+                            {flags.name, flags.rights, flags.hosts, flags.days.value_or(kDefaultDays)});
+  }
+  if (!flags.rights.empty() || flags.days)
+    return Error(Code::kInvalidArgument, "--right and --days need --name");
+  SHEAF_TRY(MakeClusterCertificates(flags.dir, flags.hosts));
+  return CertificateFilesOf(flags.dir, "admin");
+}
+
+Status RunCerts(const CertsFlags& flags) {
+  SHEAF_ASSIGN(const CertificateFiles files, MakeCertificates(flags));
+  if (flags.json) {
+    PrintJson(Json::Object({{"ca", files.ca}, {"cert", files.cert}, {"key", files.key}}));
+  } else if (flags.name.empty()) {
+    std::cout << "The certificates are in " << flags.dir
+              << ". Keep ca.key and etcd/ca.key off the servers.\n";
+  } else {
+    std::cout << "Wrote " << files.cert << " and " << files.key << "\n";
+  }
+  return {};
+}
+
+}  // namespace
+
+void AddCertsCommand(Command& parent) {
+  Command& command = parent.Add("certs", "Make a cluster's certificates, or with --name one more");
+  auto& flags = command.MakeFlags<CertsFlags>();
+  command.Required("--dir", &flags.dir, "The folder of the certificates; files already there are kept")
+      .Option("--host", &flags.hosts, "A name or IP address of an etcd member or a gRPC router; repeatable")
+      .Option("--name", &flags.name, "Sign one more certificate, as NAME.pem and NAME.key")
+      .Option("--right", &flags.rights, "With --name: read, publish, admin or node; repeatable")
+      .Option("--days", &flags.days, Cat("With --name: how long it is valid (default ", kDefaultDays, ")"))
+      .Option("--json", &flags.json, "Print JSON")
+      .OnRun([&flags] { return RunCerts(flags); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,16 @@
+#include <iostream>
+
+#include "base/thread.h"
+#include "cli/commands/commands.h"
+
+int main(int argc, char** argv) {
+  sheaf::RaiseOpenFileLimit();  // A publisher or a direct reader connects to every shard node.
+
+  sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
+  AddCertsCommand(root);
+  root.Add("release", "Print this program's release number").OnRun([] {
+    std::cout << "sheaf " SHEAF_RELEASE "\n";
+    return sheaf::Status();
+  });
+  return root.Main(argc, argv);
+}

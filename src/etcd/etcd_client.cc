@@ -1,0 +1,299 @@
+#include "etcd/etcd_client.h"
+
+#include <absl/synchronization/mutex.h>
+#include <grpcpp/grpcpp.h>
+
+#include <algorithm>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/status.h"
+#include "etcd.grpc.pb.h"
+
+namespace sheaf {
+namespace {
+
+namespace pb = ::etcdserverpb;
+using Channel = std::shared_ptr<grpc::Channel>;
+
+// A repeatable call tries each member in turn, first briefly, since a paused member must not cost a lease,
+// then more patiently, since a member with a busy disk is slow too.
+constexpr Duration kFirstAttemptTimeout = 400ms;
+constexpr Duration kPauseBetweenRounds = 100ms;
+constexpr Duration kCallTimeout = 3s;
+
+// True if the member understood the request and rejected it, so that no other member would take it either.
+bool IsRejection(const grpc::Status& status) {
+  return status.error_code() == grpc::INVALID_ARGUMENT || status.error_code() == grpc::NOT_FOUND ||
+         status.error_code() == grpc::OUT_OF_RANGE;
+}
+
+Status FromGrpc(const grpc::Status& status) {
+  if (status.ok()) return {};
+  const Code code = status.error_code() == grpc::NOT_FOUND ? Code::kNotFound
+                    : IsRejection(status)                  ? Code::kInvalidArgument
+                                                           : Code::kUnavailable;
+  return Error(code, "etcd: ", status.error_message());
+}
+
+// The connection to whichever member last answered. Thread-safe.
+class Members {
+ public:
+  using Call = std::function<grpc::Status(const Channel&, grpc::ClientContext&)>;
+
+  static Result<std::unique_ptr<Members>> Create(const EtcdOptions& options) {
+    // Debian builds Abseil with deadlock detection on, which slows every lock inside gRPC.
+    absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+    if (options.endpoints.empty()) return Error(Code::kInvalidArgument, "no etcd member is configured");
+    auto members = std::make_unique<Members>();
+    members->endpoints_ = options.endpoints;
+    if (options.insecure) {
+      members->credentials_ = grpc::InsecureChannelCredentials();
+    } else {
+      grpc::SslCredentialsOptions tls;
+      SHEAF_ASSIGN(tls.pem_root_certs, ReadFile(options.ca_path));
+      SHEAF_ASSIGN(tls.pem_cert_chain, ReadFile(options.cert_path));
+      SHEAF_ASSIGN(tls.pem_private_key, ReadFile(options.key_path));
+      members->credentials_ = grpc::SslCredentials(tls);
+    }
+    return members;
+  }
+
+  // Makes a call that is safe to repeat, on one member after another, until one answers.
+  Status Retry(const Call& call) {
+    const Time give_up = Now() + kCallTimeout;
+    Duration timeout = kFirstAttemptTimeout;
+    for (size_t attempt = 1;; ++attempt) {
+      const grpc::Status status = Once(call, std::min(timeout, give_up - Now()));
+      if (status.ok() || IsRejection(status)) return FromGrpc(status);
+      if (Now() + kPauseBetweenRounds >= give_up) return FromGrpc(status);
+      if (attempt % endpoints_.size() == 0) {
+        timeout *= 2;
+        std::this_thread::sleep_for(kPauseBetweenRounds);
+      }
+    }
+  }
+
+  // Sends the call to the current member, and moves on to the next if it gives no answer.
+  grpc::Status Once(const Call& call, Duration timeout = kCallTimeout) {
+    const Channel channel = Current();
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + timeout);
+    context.AddMetadata("hasleader", "true");  // A member that is cut off then fails at once.
+    grpc::Status status = call(channel, context);
+    if (!status.ok() && !IsRejection(status)) Abandon(channel);
+    return status;
+  }
+
+  // Comes before a call that must not be repeated: a linearizable read finds a member that has a
+  // quorum, so that a dead member or a lost quorum is a plain failure instead of an unknown outcome.
+  Status FindLiveMember() {
+    pb::RangeRequest request;
+    request.set_key("\x01");
+    return Range(request).status();
+  }
+
+  Result<pb::RangeResponse> Range(const pb::RangeRequest& request) {
+    pb::RangeResponse response;
+    SHEAF_TRY(Retry([&](const Channel& channel, grpc::ClientContext& context) {
+      return pb::KV::Stub(channel).Range(&context, request, &response);
+    }));
+    return response;
+  }
+
+ private:
+  // Each visit to a member gets a new channel. A channel that has failed waits out a back-off, and a
+  // connection to a machine that vanished stays open for minutes.
+  Channel Current() {
+    const std::lock_guard lock(mutex_);
+    if (!channel_) {
+      grpc::ChannelArguments arguments;
+      arguments.SetMaxReceiveMessageSize(-1);
+      arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+      arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+      arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+      channel_ = grpc::CreateCustomChannel("dns:///" + endpoints_[current_], credentials_, arguments);
+    }
+    return channel_;
+  }
+
+  void Abandon(const Channel& channel) {
+    const std::lock_guard lock(mutex_);
+    if (channel_ != channel) return;  // Another thread has moved on already.
+    channel_ = nullptr;
+    current_ = (current_ + 1) % endpoints_.size();
+  }
+
+  std::vector<std::string> endpoints_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  std::mutex mutex_;  // Guards the two below.
+  size_t current_ = 0;
+  Channel channel_;
+};
+
+// The first key after all those that start with `prefix`. To etcd, one zero byte means no end.
+std::string PrefixEnd(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  ++prefix.back();
+  return prefix;
+}
+
+KvEntry ToEntry(const pb::KeyValue& entry) {
+  return {entry.key(), entry.value(), entry.mod_revision(), entry.lease()};
+}
+
+pb::TxnRequest ToRequest(const KvTransaction& transaction) {
+  pb::TxnRequest request;
+  for (const KvTransaction::Condition& condition : transaction.conditions) {
+    pb::Compare& compare = *request.add_compare();
+    compare.set_target(pb::Compare::MOD);
+    compare.set_key(condition.key);
+    compare.set_mod_revision(condition.mod_revision);
+  }
+  for (const KvTransaction::Put& put : transaction.puts) {
+    pb::PutRequest& operation = *request.add_success()->mutable_request_put();
+    operation.set_key(put.key);
+    operation.set_value(put.value);
+    operation.set_lease(put.lease);
+  }
+  for (const std::string& key : transaction.deletes) {
+    request.add_success()->mutable_request_delete_range()->set_key(key);
+  }
+  return request;
+}
+
+class EtcdStore final : public KvStore {
+ public:
+  explicit EtcdStore(std::unique_ptr<Members> members) : members_(std::move(members)) {}
+
+  Result<std::optional<KvEntry>> Get(const std::string& key) override {
+    pb::RangeRequest request;
+    request.set_key(key);
+    SHEAF_ASSIGN(const pb::RangeResponse response, members_->Range(request));
+    return response.kvs().empty() ? std::nullopt : std::optional(ToEntry(response.kvs(0)));
+  }
+
+  Result<KvRange> List(const std::string& prefix) override {
+    pb::RangeRequest request;
+    request.set_key(prefix);
+    request.set_range_end(PrefixEnd(prefix));
+    SHEAF_ASSIGN(const pb::RangeResponse response, members_->Range(request));
+    KvRange range{.revision = response.header().revision()};
+    for (const pb::KeyValue& entry : response.kvs()) range.entries.push_back(ToEntry(entry));
+    return range;
+  }
+
+  KvCommit Commit(const KvTransaction& transaction) override {
+    Status ready = transaction.Validate();
+    if (ready.ok()) ready = members_->FindLiveMember();
+    if (!ready.ok()) return {KvOutcome::kFailed, 0, std::move(ready)};
+
+    pb::TxnResponse response;
+    const grpc::Status status = members_->Once([&](const Channel& channel, grpc::ClientContext& context) {
+      return pb::KV::Stub(channel).Txn(&context, ToRequest(transaction), &response);
+    });
+    if (IsRejection(status)) return {KvOutcome::kFailed, 0, FromGrpc(status)};
+    if (!status.ok()) {
+      return {KvOutcome::kUnknown, 0, Error(Code::kUnknownOutcome, "etcd: ", status.error_message())};
+    }
+    if (!response.succeeded()) return {KvOutcome::kConflict};
+    return {KvOutcome::kCommitted, response.header().revision()};
+  }
+
+  Result<LeaseId> GrantLease(std::chrono::seconds ttl) override {
+    pb::LeaseGrantRequest request;
+    request.set_ttl(ttl.count());
+    pb::LeaseResponse response;
+    // A repeat may leave a lease that nobody knows of. It has no keys, and expires.
+    SHEAF_TRY(members_->Retry([&](const Channel& channel, grpc::ClientContext& context) {
+      return pb::Lease::Stub(channel).LeaseGrant(&context, request, &response);
+    }));
+    return response.id();
+  }
+
+  Result<bool> RenewLease(LeaseId lease) override {
+    pb::LeaseRequest request;
+    request.set_id(lease);
+    pb::LeaseResponse response;
+    SHEAF_TRY(members_->Retry([&](const Channel& channel, grpc::ClientContext& context) {
+      pb::Lease::Stub stub(channel);
+      const auto stream = stub.LeaseKeepAlive(&context);
+      const bool answered = stream->Write(request) && stream->WritesDone() && stream->Read(&response);
+      const grpc::Status status = stream->Finish();
+      if (answered) return grpc::Status::OK;
+      return status.ok() ? grpc::Status(grpc::UNAVAILABLE, "the member closed the stream") : status;
+    }));
+    return response.ttl() > 0;
+  }
+
+  Status RevokeLease(LeaseId lease) override {
+    pb::LeaseRequest request;
+    request.set_id(lease);
+    pb::Ignored response;
+    const Status status = members_->Retry([&](const Channel& channel, grpc::ClientContext& context) {
+      return pb::Lease::Stub(channel).LeaseRevoke(&context, request, &response);
+    });
+    return status.code() == Code::kNotFound ? Status() : status;
+  }
+
+  Status Compact(int64_t revision) override {
+    pb::CompactionRequest request;
+    request.set_revision(revision);
+    pb::Ignored response;
+    const Status status = members_->Retry([&](const Channel& channel, grpc::ClientContext& context) {
+      return pb::KV::Stub(channel).Compact(&context, request, &response);
+    });
+    // etcd gives a past and a future revision the same code.
+    return status.message().ends_with("has been compacted") ? Status() : status;
+  }
+
+ private:
+  std::unique_ptr<Members> members_;
+};
+
+std::vector<EtcdMember> ToMembers(const google::protobuf::RepeatedPtrField<pb::Member>& members) {
+  std::vector<EtcdMember> list;
+  for (const pb::Member& member : members) {
+    list.push_back({member.id(), member.name(), member.peer_urls().empty() ? "" : member.peer_urls(0)});
+  }
+  return list;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options) {
+  SHEAF_ASSIGN(auto members, Members::Create(options));
+  return std::unique_ptr<KvStore>(std::make_unique<EtcdStore>(std::move(members)));
+}
+
+Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdOptions& options, const std::string& peer_url) {
+  SHEAF_ASSIGN(const auto members, Members::Create(options));
+  pb::MemberListResponse listed;
+  SHEAF_TRY(members->Retry([&](const Channel& channel, grpc::ClientContext& context) {
+    return pb::Cluster::Stub(channel).MemberList(&context, {}, &listed);
+  }));
+  std::vector<EtcdMember> list = ToMembers(listed.members());
+  if (const auto old = std::ranges::find(list, peer_url, &EtcdMember::peer_url); old != list.end()) {
+    if (old->name.empty()) return list;  // An earlier attempt added it.
+    pb::MemberRemoveRequest request;
+    request.set_id(old->id);
+    pb::Ignored ignored;
+    SHEAF_TRY(FromGrpc(members->Once([&](const Channel& channel, grpc::ClientContext& context) {
+      return pb::Cluster::Stub(channel).MemberRemove(&context, request, &ignored);
+    })));
+  }
+  pb::MemberAddRequest request;
+  request.add_peer_urls(peer_url);
+  pb::MemberAddResponse added;
+  SHEAF_TRY(FromGrpc(members->Once([&](const Channel& channel, grpc::ClientContext& context) {
+    return pb::Cluster::Stub(channel).MemberAdd(&context, request, &added);
+  })));
+  return ToMembers(added.members());
+}
+
+}  // namespace sheaf

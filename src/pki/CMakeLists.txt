@@ -1,0 +1,1 @@
+sheaf_library(pki DEPS sheaf_base OpenSSL::Crypto)

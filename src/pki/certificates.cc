@@ -1,0 +1,239 @@
+#include "pki/certificates.h"
+
+#include <openssl/bn.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <memory>
+
+#include "base/file.h"
+#include "base/random.h"
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kAuthorityName = "ca";
+constexpr std::array<std::string_view, 4> kRights = {"read", "publish", "admin", "node"};
+constexpr uint32_t kAuthorityDays = 20 * 365;
+constexpr int kSerialBits = 127;
+constexpr size_t kMaxNameBytes = 64;  // X.509's limit on a common name.
+// A certificate starts a day early, so that a machine whose clock is behind accepts it.
+constexpr int kBackdateDays = 1;
+
+template <auto Free>
+struct Deleter {
+  void operator()(auto* object) const { Free(object); }
+};
+template <class T, auto Free>
+using Owned = std::unique_ptr<T, Deleter<Free>>;
+
+using Certificate = Owned<X509, X509_free>;
+
+struct Identity {
+  Certificate certificate;
+  Owned<EVP_PKEY, EVP_PKEY_free> key;
+};
+
+Status Checked(bool succeeded, std::string_view what) {
+  if (succeeded) return {};
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  return Error(Code::kInvalidArgument, "cannot ", what, ": ", reason != nullptr ? reason : "unknown cause");
+}
+
+bool IsPlainText(std::string_view text, std::string_view punctuation) {
+  return !text.empty() && std::ranges::all_of(text, [punctuation](unsigned char c) {
+    return std::isalnum(c) != 0 || punctuation.find(static_cast<char>(c)) != std::string_view::npos;
+  });
+}
+
+Status Validate(const CertificateRequest& request) {
+  if (!IsPlainText(request.name, "-_.") || request.name.size() > kMaxNameBytes) {
+    return Error(Code::kInvalidArgument, "the name '", request.name, "' must be 1 to ", kMaxNameBytes,
+                 " letters, digits, '-', '_' or '.'");
+  }
+  for (const std::string& right : request.rights) {
+    if (std::ranges::find(kRights, right) == kRights.end()) {
+      return Error(Code::kInvalidArgument, "'", right, "' is not a right: use read, publish, admin or node");
+    }
+  }
+  for (const std::string& host : request.hosts) {
+    const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
+    if (!address && !IsPlainText(host, "-_.*")) {
+      return Error(Code::kInvalidArgument, "'", host, "' is neither a host name nor an IP address");
+    }
+  }
+  if (request.days < 1 || request.days > kAuthorityDays) {
+    return Error(Code::kInvalidArgument, "a certificate lasts from 1 to ", kAuthorityDays, " days");
+  }
+  return {};
+}
+
+std::string AlternativeNames(const std::vector<std::string>& hosts) {
+  std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
+  for (const std::string& host : hosts) {
+    const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
+    names += Cat(address ? ",IP:" : ",DNS:", host);
+  }
+  return names;
+}
+
+bool AddNameField(X509* certificate, int field, const std::string& value) {
+  return X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1, 0) == 1;
+}
+
+bool AddExtensions(X509* certificate, X509* issuer, const std::vector<std::string>& hosts) {
+  X509V3_CTX context;
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  const auto add = [&](int kind, const std::string& value) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
+    return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+  };
+  if (!add(NID_subject_key_identifier, "hash")) return false;
+  if (issuer == certificate) {
+    return add(NID_basic_constraints, "critical,CA:TRUE,pathlen:0") &&
+           add(NID_key_usage, "critical,keyCertSign,cRLSign");
+  }
+  return add(NID_authority_key_identifier, "keyid") && add(NID_basic_constraints, "critical,CA:FALSE") &&
+         add(NID_key_usage, "critical,digitalSignature") && add(NID_ext_key_usage, "serverAuth,clientAuth") &&
+         add(NID_subject_alt_name, AlternativeNames(hosts));
+}
+
+// A new key and its certificate, signed by `authority`, or by itself as a new authority if that is null.
+Result<Identity> MakeIdentity(const CertificateRequest& request, const Identity* authority) {
+  Identity made{Certificate(X509_new()), Owned<EVP_PKEY, EVP_PKEY_free>(EVP_EC_gen("P-256"))};
+  const Owned<BIGNUM, BN_free> serial(BN_new());
+  SHEAF_TRY(Checked(made.certificate && made.key && serial, "make a key"));
+  const Identity& issuer = authority != nullptr ? *authority : made;
+  X509* certificate = made.certificate.get();
+
+  const bool signed_ok =
+      X509_set_version(certificate, X509_VERSION_3) == 1 &&
+      BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+      BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)) != nullptr &&
+      X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdateDays, 0, nullptr) != nullptr &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), static_cast<int>(request.days), 0, nullptr) !=
+          nullptr &&
+      std::ranges::all_of(request.rights,
+                          [certificate](const std::string& right) {
+                            return AddNameField(certificate, NID_organizationalUnitName, right);
+                          }) &&
+      AddNameField(certificate, NID_commonName, request.name) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
+      X509_set_pubkey(certificate, made.key.get()) == 1 &&
+      AddExtensions(certificate, issuer.certificate.get(), request.hosts) &&
+      X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
+  SHEAF_TRY(Checked(signed_ok, Cat("sign the certificate of ", request.name)));
+  return made;
+}
+
+std::string_view Contents(BIO* memory) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(memory, &data);
+  return {data, static_cast<size_t>(size)};
+}
+
+// The certificate is written last, so one that exists has its key.
+Status Save(const Identity& identity, const CertificateFiles& files) {
+  const Owned<BIO, BIO_free> key(BIO_new(BIO_s_mem()));
+  const Owned<BIO, BIO_free> certificate(BIO_new(BIO_s_mem()));
+  SHEAF_TRY(Checked(key && certificate &&
+                        PEM_write_bio_PrivateKey(key.get(), identity.key.get(), nullptr, nullptr, 0, nullptr,
+                                                 nullptr) == 1 &&
+                        PEM_write_bio_X509(certificate.get(), identity.certificate.get()) == 1,
+                    Cat("encode ", files.cert)));
+  SHEAF_TRY(WriteFile(files.key, Contents(key.get()), 0600));
+  return WriteFile(files.cert, Contents(certificate.get()));
+}
+
+Result<Certificate> LoadCertificate(const std::string& path) {
+  SHEAF_ASSIGN(const std::string text, ReadFile(path));
+  const Owned<BIO, BIO_free> pem(BIO_new_mem_buf(text.c_str(), -1));
+  Certificate certificate(PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr));
+  SHEAF_TRY(Checked(certificate != nullptr, Cat("read ", path)));
+  return certificate;
+}
+
+Result<Identity> LoadAuthority(const fs::path& dir) {
+  const CertificateFiles files = CertificateFilesOf(dir, kAuthorityName);
+  Identity authority;
+  SHEAF_ASSIGN(authority.certificate, LoadCertificate(files.cert));
+  SHEAF_ASSIGN(const std::string text, ReadFile(files.key));
+  const Owned<BIO, BIO_free> pem(BIO_new_mem_buf(text.c_str(), -1));
+  authority.key.reset(PEM_read_bio_PrivateKey(pem.get(), nullptr, nullptr, nullptr));
+  SHEAF_TRY(Checked(authority.key != nullptr, Cat("read ", files.key)));
+  SHEAF_TRY(Checked(X509_check_private_key(authority.certificate.get(), authority.key.get()) == 1,
+                    Cat("sign with ", files.key)));
+  return authority;
+}
+
+// An existing certificate is kept, which must not hide that it lacks a host that was asked for.
+Status CheckHosts(const std::string& path, const std::vector<std::string>& hosts) {
+  SHEAF_ASSIGN(const Certificate certificate, LoadCertificate(path));
+  for (const std::string& host : hosts) {
+    if (X509_check_ip_asc(certificate.get(), host.c_str(), 0) != 1 &&
+        X509_check_host(certificate.get(), host.c_str(), 0, 0, nullptr) != 1) {
+      return Error(Code::kConflict, path, " is not valid for ", host, ": delete it and run this again");
+    }
+  }
+  return {};
+}
+
+// Makes the authority and the certificates that `dir` lacks.
+Status Complete(const fs::path& dir, const std::vector<CertificateRequest>& requests) {
+  for (const CertificateRequest& request : requests) SHEAF_TRY(Validate(request));
+  SHEAF_TRY(MakeFolders(dir));
+  const CertificateFiles authority_files = CertificateFilesOf(dir, kAuthorityName);
+  if (!PathExists(authority_files.cert)) {
+    for (const CertificateRequest& request : requests) {
+      if (PathExists(CertificateFilesOf(dir, request.name).cert)) {
+        return Error(Code::kConflict, dir, " holds certificates but not their authority, ca.pem");
+      }
+    }
+    // A name of its own makes another cluster's certificate fail as "unknown CA", not as a bad signature.
+    const CertificateRequest request{.name = Cat("Sheaf CA ", Uid::New()), .days = kAuthorityDays};
+    SHEAF_ASSIGN(const Identity authority, MakeIdentity(request, nullptr));
+    SHEAF_TRY(Save(authority, authority_files));
+  }
+  for (const CertificateRequest& request : requests) {
+    const std::string path = CertificateFilesOf(dir, request.name).cert;
+    SHEAF_TRY(PathExists(path) ? CheckHosts(path, request.hosts) : IssueCertificate(dir, request).status());
+  }
+  return {};
+}
+
+}  // namespace
+
+CertificateFiles CertificateFilesOf(const fs::path& dir, std::string_view name) {
+  return {dir / Cat(kAuthorityName, ".pem"), dir / Cat(name, ".pem"), dir / Cat(name, ".key")};
+}
+
+Result<CertificateFiles> IssueCertificate(const fs::path& dir, const CertificateRequest& request) {
+  SHEAF_TRY(Validate(request));
+  CertificateFiles files = CertificateFilesOf(dir, request.name);
+  if (PathExists(files.cert)) return Error(Code::kConflict, files.cert, " already exists");
+  SHEAF_ASSIGN(const Identity authority, LoadAuthority(dir));
+  SHEAF_ASSIGN(const Identity identity, MakeIdentity(request, &authority));
+  SHEAF_TRY(Save(identity, files));
+  return files;
+}
+
+Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts) {
+  SHEAF_TRY(Complete(dir, {{"node", {"node", "read", "publish", "admin"}},
+                           {"router", {"node", "read"}, hosts},
+                           {"reader", {"read"}},
+                           {"publisher", {"read", "publish"}},
+                           {"admin", {"read", "publish", "admin"}}}));
+  return Complete(dir / "etcd", {{"member", {}, hosts}, {"controller"}});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,103 @@
+#include "pki/certificates.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+
+#include "base/file.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+
+Certificate Load(const std::string& path) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
+  return {PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr), X509_free};
+}
+
+bool SignedBy(const std::string& cert, const std::string& ca) {
+  return X509_verify(Load(cert).get(), X509_get0_pubkey(Load(ca).get())) == 1;
+}
+
+std::vector<std::string> RightsOf(const std::string& path) {
+  const Certificate certificate = Load(path);
+  const X509_NAME* name = X509_get_subject_name(certificate.get());
+  std::vector<std::string> rights;
+  for (int i = -1; (i = X509_NAME_get_index_by_NID(name, NID_organizationalUnitName, i)) >= 0;) {
+    const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(name, i));
+    rights.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+                        ASN1_STRING_length(value));
+  }
+  return rights;
+}
+
+class CertificatesTest : public ::testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(MakeClusterCertificates(dir_, {"etcd1.example", "192.0.2.7"}).ok()); }
+
+  TempDir temp_;
+  fs::path dir_ = fs::path(temp_.path()) / "certs";
+};
+
+TEST_F(CertificatesTest, EachHolderHasOnlyItsRightsAndCannotSignOthers) {
+  EXPECT_THAT(RightsOf(dir_ / "reader.pem"), ElementsAre("read"));
+  EXPECT_THAT(RightsOf(dir_ / "publisher.pem"), ElementsAre("read", "publish"));
+  EXPECT_THAT(RightsOf(dir_ / "admin.pem"), ElementsAre("read", "publish", "admin"));
+  EXPECT_EQ(X509_check_ca(Load(dir_ / "admin.pem").get()), 0);
+}
+
+TEST_F(CertificatesTest, EtcdHasItsOwnAuthorityAndNamesItsHosts) {
+  EXPECT_TRUE(SignedBy(dir_ / "node.pem", dir_ / "ca.pem"));
+  EXPECT_FALSE(SignedBy(dir_ / "node.pem", dir_ / "etcd/ca.pem"));
+  EXPECT_TRUE(SignedBy(dir_ / "etcd/controller.pem", dir_ / "etcd/ca.pem"));
+  const Certificate member = Load(dir_ / "etcd/member.pem");
+  EXPECT_EQ(X509_check_host(member.get(), "etcd1.example", 0, 0, nullptr), 1);
+  EXPECT_EQ(X509_check_ip_asc(member.get(), "192.0.2.7", 0), 1);
+  EXPECT_EQ(X509_check_ip_asc(member.get(), "192.0.2.8", 0), 0);
+}
+
+TEST_F(CertificatesTest, OnlyTheOwnerCanReadKeys) {
+  int keys = 0;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(dir_)) {
+    if (entry.path().extension() != ".key") continue;
+    ++keys;
+    EXPECT_EQ(entry.status().permissions(), fs::perms::owner_read | fs::perms::owner_write) << entry.path();
+  }
+  EXPECT_EQ(keys, 9);
+}
+
+TEST_F(CertificatesTest, RunningAgainRemakesOnlyWhatIsMissing) {
+  const std::string authority = *ReadFile(dir_ / "ca.key");
+  const std::string admin = *ReadFile(dir_ / "admin.pem");
+  fs::remove(dir_ / "reader.pem");
+  ASSERT_TRUE(MakeClusterCertificates(dir_).ok());
+  EXPECT_EQ(*ReadFile(dir_ / "ca.key"), authority);
+  EXPECT_EQ(*ReadFile(dir_ / "admin.pem"), admin);
+  EXPECT_TRUE(SignedBy(dir_ / "reader.pem", dir_ / "ca.pem"));
+  EXPECT_TRUE(MakeClusterCertificates(dir_, {"192.0.2.7"}).ok());
+  EXPECT_THAT(MakeClusterCertificates(dir_, {"new.example"}).message(),
+              HasSubstr("not valid for new.example"));
+
+  fs::remove(dir_ / "ca.pem");
+  EXPECT_EQ(MakeClusterCertificates(dir_).code(), Code::kConflict);
+  EXPECT_EQ(*ReadFile(dir_ / "ca.key"), authority);
+}
+
+TEST_F(CertificatesTest, BadRequestsAreRefusedByName) {
+  EXPECT_THAT(IssueCertificate(dir_, {"x", {"write"}}).status().message(),
+              HasSubstr("'write' is not a right"));
+  EXPECT_THAT(IssueCertificate(dir_, {"../x", {"read"}}).status().message(), HasSubstr("../x"));
+  EXPECT_THAT(IssueCertificate(dir_, {"x", {"read"}, {"a,DNS:b"}}).status().message(), HasSubstr("a,DNS:b"));
+  EXPECT_EQ(IssueCertificate(dir_, {"ca", {"read"}}).status().code(), Code::kConflict);
+  EXPECT_THAT(IssueCertificate(temp_.path(), {"x", {"read"}}).status().message(), HasSubstr("ca.pem"));
+}
+
+}  // namespace
+}  // namespace sheaf
