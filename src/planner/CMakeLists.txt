@@ -1,0 +1,1 @@
+sheaf_library(planner DEPS sheaf_model)
