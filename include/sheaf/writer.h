@@ -1,0 +1,175 @@
+// Publishing versions, from files or from memory, by one process or by many.
+//
+//   auto publisher = Publisher::Connect({.cluster = "client.toml"});
+//   auto draft = (*publisher)->Begin({.tables = {{.name = "user", .shape = {32, ElementType::kFloat16}}}});
+//   auto part = (*publisher)->OpenPart(draft->key, 0);
+//   (*part)->Write("user", ids, rows);  // As often as needed. Check each result.
+//   (*part)->Finish();
+//   Result<Published> published = (*publisher)->Commit(draft->key);
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sheaf/status.h"
+#include "sheaf/table.h"
+
+namespace sheaf {
+
+struct Progress {
+  enum class Stage : uint8_t {
+    kWriting,     // `done` of `total` rows and deletes of a folder have been sent.
+    kCommitting,  // The nodes are syncing and loading the version.
+    kNotice,      // Something that the user should know, such as a replica that was left behind.
+  };
+  Stage stage = Stage::kWriting;
+  uint64_t done = 0;
+  uint64_t total = 0;
+  std::string notice;
+};
+
+struct PublisherOptions {
+  // A client configuration file with the right to publish, or the folder of a local cluster.
+  std::string cluster;
+  // How long a call goes on trying while no controller leads, or a shard has too few replicas answering.
+  std::chrono::milliseconds patience = std::chrono::seconds(30);
+  // Both are called only on the thread of a call in progress, and may be empty.
+  std::function<void(const Progress&)> on_progress;
+  // Polled several times a second. If it returns true, the call gives up, and fails with kCancelled.
+  std::function<bool()> interrupted;
+};
+
+enum class TableMode : uint8_t {
+  kReplace = 0,  // The rows written become the whole table, which need not exist yet.
+  kPatch = 1,    // The rows written are added or overwritten, and the deleted IDs removed.
+  kDrop = 2,
+};
+
+struct TableSpec {
+  std::string name;
+  TableMode mode = TableMode::kReplace;
+  // A patch may leave the dimension 0 to mean the table's present shape. Ignored for a drop.
+  TableShape shape;
+  // About how many rows all parts together will write, or 0 if that is not known. With it, a version that
+  // does not fit is refused before the upload, and the planner can place the table in lanes.
+  uint64_t expected_rows = 0;
+};
+
+struct PublishOptions {
+  // Names the publish, so that repeating it never applies it twice. If empty, a random key is made.
+  std::string key;
+  std::string label;
+  // Publish only if no table that it touches has changed since this version.
+  std::optional<uint64_t> base;
+  // Fixes the plan's lane count, for a publish that replaces every table. The cluster remembers it for later
+  // plans; 0 gives the choice back to the planner.
+  std::optional<uint32_t> lanes;
+  // Without this, a publish that would remove most of a table's rows is refused.
+  bool allow_shrink = false;
+};
+
+struct DraftSpec {
+  std::vector<TableSpec> tables;  // Tables that are not listed carry over.
+  uint32_t parts = 1;             // Commit is refused until each of parts 0 to parts - 1 is finished.
+  PublishOptions options;
+  // The draft is discarded if for this long no PartWriter is open on it and no call names it.
+  std::chrono::seconds idle_timeout = std::chrono::minutes(10);
+};
+
+struct DraftInfo {
+  std::string key;
+  // Set if an earlier attempt with this key was published. Nothing need be written then, and nothing written
+  // is used.
+  std::optional<uint64_t> published;
+};
+
+struct Published {
+  uint64_t version = 0;
+  bool repeated = false;  // An earlier attempt with the same key had already made this version.
+};
+
+// A setting for all tables, with exceptions by name.
+template <typename T>
+struct PerTable {
+  std::optional<T> all;
+  std::map<std::string, T> named;
+
+  std::optional<T> For(const std::string& table) const {
+    const auto found = named.find(table);
+    return found == named.end() ? all : found->second;
+  }
+};
+
+// How to read a version folder or a safetensors file; docs/publishing.md lists the layouts.
+struct FolderOptions {
+  // Whether the tables patch the served ones. Only then may they have deletes.
+  bool delta = false;
+  // What files without a type or a header hold. Nothing is converted: a contradiction is an error.
+  PerTable<ElementType> types;
+  PerTable<uint32_t> dims;
+  // The tables to read; empty for all.
+  std::set<std::string> only;
+};
+
+// Streams one part of a draft straight to the shard nodes, in memory that does not grow with the table. One
+// thread at a time may use it. It keeps no reference to the caller's buffers, and may outlive its Publisher.
+//
+// An ID may be written more than once, in any parts, only with the same bytes, and may not be both written
+// and deleted; Commit fails otherwise. A call refused for its arguments changes nothing. After any other
+// failure, every call fails, and the part can be written again from its start with a new writer.
+class PartWriter {
+ public:
+  // Abandons the part, unless it was finished.
+  virtual ~PartWriter() = default;
+
+  // The shape of a table that the draft replaces or patches.
+  virtual Result<TableShape> ShapeOf(std::string_view table) const = 0;
+  // `rows` has one row for each ID, without padding. Blocks while the nodes are behind.
+  virtual Status Write(std::string_view table, std::span<const uint64_t> ids,
+                       std::span<const std::byte> rows) = 0;
+  // Only in a patch. Deleting an ID that has no row is fine.
+  virtual Status Delete(std::string_view table, std::span<const uint64_t> ids) = 0;
+  // Writes every table under `path`.
+  virtual Status WriteFolder(const std::string& path, const FolderOptions& options) = 0;
+  // Sends what is buffered and records the part as whole. A part may be empty.
+  virtual Status Finish() = 0;
+};
+
+// All methods block. One thread at a time may use a Publisher; its PartWriters are independent of it.
+//
+// A failure with kUnknownOutcome means that the version may yet be published: repeat the call with the same
+// key, which the message names, to find out. After any other failure, that call has published nothing.
+class Publisher {
+ public:
+  // Reads the configuration. The cluster is first contacted by the first call.
+  static Result<std::unique_ptr<Publisher>> Connect(const PublisherOptions& options);
+  virtual ~Publisher() = default;
+
+  // Opens a draft. Repeating it with the same key and tables gives the same draft, so every rank may call it.
+  virtual Result<DraftInfo> Begin(const DraftSpec& spec) = 0;
+  // From any process or machine. Of several attempts at one part, exactly one that finished counts.
+  virtual Result<std::unique_ptr<PartWriter>> OpenPart(const std::string& key, uint32_t part) = 0;
+  // Publishes the draft, and waits until it is durable and, for a bounded time, until live routers serve it.
+  // If a part is missing, it fails and names the part, and the draft stays open.
+  virtual Result<Published> Commit(const std::string& key) = 0;
+  // Success is final: the draft will never be served. Fails with kConflict if it was published first.
+  virtual Status Cancel(const std::string& key) = 0;
+
+  // Begin, WriteFolder, Finish and Commit in one. It also drops the tables in `drop`, and `path` may be empty
+  // if that is all. A failure before the commit discards the draft.
+  virtual Result<Published> PublishFolder(const std::string& path, const FolderOptions& folder,
+                                          const PublishOptions& options,
+                                          const std::vector<std::string>& drop) = 0;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,1 @@
+sheaf_library(ingest DEPS sheaf_model)

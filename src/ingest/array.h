@@ -1,0 +1,49 @@
+// An array stored in a file. Every format that Sheaf reads (.npy, safetensors, raw key and vector files) is
+// reduced to this description, so that rows are read by one piece of code.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace sheaf {
+
+enum class ScalarKind : uint8_t {
+  kSigned,
+  kUnsigned,
+  kFloat,
+  kBrainFloat,
+  kUntyped,  // Bytes whose type the file does not state, as when NumPy saves bfloat16.
+  kText,
+  kOther,  // Booleans, complex numbers, dates, 8-bit floats: nothing that Sheaf stores.
+};
+
+struct Scalar {
+  ScalarKind kind = ScalarKind::kOther;
+  uint32_t bytes = 1;
+  bool big_endian = false;
+
+  bool is_integer() const { return kind == ScalarKind::kSigned || kind == ScalarKind::kUnsigned; }
+  // For messages: "float64", "strings".
+  std::string Name() const;
+  bool operator==(const Scalar&) const = default;
+};
+
+struct ArrayLayout {
+  Scalar scalar;
+  std::vector<uint64_t> shape;
+  bool column_major = false;
+  uint64_t offset = 0;  // Of the first element, from the start of the file.
+
+  uint64_t rows() const { return shape.empty() ? 1 : shape[0]; }
+  uint64_t columns() const { return shape.size() < 2 ? 1 : shape[1]; }
+  // The size of the data. Fails if it does not fit a file offset.
+  Result<uint64_t> DataBytes() const;
+  // For messages: "[100, 32]".
+  std::string ShapeText() const;
+};
+
+}  // namespace sheaf

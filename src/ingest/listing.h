@@ -1,0 +1,25 @@
+// Lists a folder of a trainer's output, and recognises what Sheaf cannot read in it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/status.h"
+
+namespace sheaf {
+
+struct Listing {
+  // Sorted, without names that start with '.' or '_'. Symbolic links are followed.
+  std::vector<std::filesystem::path> files;
+  std::vector<std::filesystem::path> folders;
+  bool marked_finished = false;  // It has a file _SUCCESS.
+};
+
+// Fails if the folder shows signs of a writer that has not finished.
+Result<Listing> ListFolder(const std::filesystem::path& folder);
+
+// If the name belongs to a format that trainers write and Sheaf does not read, an error that says what to do.
+std::optional<Status> ExplainUnreadable(const std::filesystem::path& file);
+
+}  // namespace sheaf

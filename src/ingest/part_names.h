@@ -1,0 +1,38 @@
+// How the names of files say which part of a table they hold, and whether all the parts are there.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace sheaf {
+
+struct PartNumber {
+  uint32_t index = 0;
+  uint32_t count = 0;  // 0 if the name does not say.
+
+  auto operator<=>(const PartNumber&) const = default;
+};
+
+struct PartName {
+  std::string stem;
+  std::optional<PartNumber> number;
+};
+
+// Splits a name without its extension: "vectors-00003-of-00008" is part 3 of 8 of "vectors"; "ids_3",
+// "ids.3", "ids3" and "ids-part-3" are part 3 of "ids"; "part-3" is part 3 of "".
+PartName ParsePartName(std::string_view name);
+
+// Succeeds only if the numbers prove that no part is missing: all N of parts named "of-N" (counted from 0 or
+// from 1), or parts 0, 1, 2... in a folder that its writer `marked_finished`. `numbers` is not empty and has
+// no repeats.
+Status CheckAllPartsPresent(const std::filesystem::path& folder, std::span<const PartNumber> numbers,
+                            bool marked_finished);
+
+}  // namespace sheaf

@@ -1,0 +1,152 @@
+#include "ingest/table_folder.h"
+
+#include <map>
+#include <set>
+
+#include "ingest/listing.h"
+#include "ingest/part_names.h"
+#include "ingest/tensor_tables.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Scalar kHugeCtrKey{.kind = ScalarKind::kSigned, .bytes = 8};
+constexpr Scalar kHugeCtrValue{.kind = ScalarKind::kFloat, .bytes = 4};
+
+class PartFinder {
+ public:
+  PartFinder(fs::path folder, uint32_t dim) : folder_(std::move(folder)), dim_(dim) {}
+
+  Result<std::vector<PartFiles>> Find(bool marked_finished) {
+    SHEAF_ASSIGN(const Listing listing, ListFolder(folder_));
+    SHEAF_TRY(AddFiles(listing, std::nullopt));
+    for (const fs::path& subfolder : listing.folders) SHEAF_TRY(AddPartFolder(subfolder));
+    if (parts_.empty()) return NoData(folder_, listing);
+
+    for (const auto& [name, numbers] : series_) {
+      SHEAF_TRY(CheckAllPartsPresent(folder_, std::vector(numbers.begin(), numbers.end()),
+                                     marked_finished || listing.marked_finished));
+    }
+    SHEAF_TRY(CheckWholeOrParts());
+    std::vector<PartFiles> ordered;
+    for (auto& [number, part] : parts_) ordered.push_back(std::move(part));
+    return ordered;
+  }
+
+ private:
+  using Number = std::optional<PartNumber>;
+
+  static Status NoData(const fs::path& folder, const Listing& listing) {
+    for (const fs::path& file : listing.files) {
+      if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
+    }
+    return Error(Code::kInvalidArgument, folder,
+                 " has no vectors.npy, deleted.npy, .safetensors file, or key and emb_vector pair");
+  }
+
+  Status AddPartFolder(const fs::path& subfolder) {
+    SHEAF_ASSIGN(const Listing listing, ListFolder(subfolder));
+    const size_t before = arrays_;
+    const PartName name = ParsePartName(subfolder.filename().string());
+    if (name.number && name.stem.empty()) {
+      series_["/"].insert(*name.number);
+      SHEAF_TRY(AddFiles(listing, name.number));
+      return arrays_ > before ? Status() : NoData(subfolder, listing);
+    }
+    for (const fs::path& file : listing.files) {
+      if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
+    }
+    return Error(Code::kInvalidArgument, subfolder,
+                 " is not a part of its table, which would be named like part-3-of-8");
+  }
+
+  // `enclosing` is the number of the part's own folder, if the files are in one.
+  Status AddFiles(const Listing& listing, const Number& enclosing) {
+    for (const fs::path& file : listing.files) {
+      if (file.extension() == ".npy") {
+        SHEAF_TRY(AddNpy(file, enclosing));
+      } else if (file.extension() == ".safetensors") {
+        SHEAF_TRY(AddSafetensors(file, enclosing));
+      } else if (file.filename() == "emb_vector") {
+        SHEAF_TRY(AddHugeCtr(file, enclosing));
+      }
+    }
+    return {};
+  }
+
+  // An array with any other name is refused, not skipped: without "id.npy", rows would get the wrong IDs.
+  Status AddNpy(const fs::path& file, const Number& enclosing) {
+    const PartName name = ParsePartName(file.stem().string());
+    const std::optional<ArrayRole> role = RoleNamed(name.stem);
+    if (!role) {
+      return Error(Code::kInvalidArgument, file,
+                   " is none of ids.npy, vectors.npy and deleted.npy; rename or remove it");
+    }
+    SHEAF_ASSIGN(ArrayFile array, DescribeNpy(file));
+    return Add(*role, std::move(array), NumberOf(name, enclosing));
+  }
+
+  Status AddSafetensors(const fs::path& file, const Number& enclosing) {
+    SHEAF_ASSIGN(std::vector<ArrayFile> tensors, DescribeSafetensors(file));
+    const Number number = NumberOf(ParsePartName(file.stem().string()), enclosing);
+    for (ArrayFile& tensor : tensors) {
+      const std::optional<ArrayRole> role = ParseTensorName(tensor).role;
+      if (!role)
+        return Error(Code::kInvalidArgument, tensor.Name(), " is neither vectors nor named ids or deleted");
+      SHEAF_TRY(Add(*role, std::move(tensor), number));
+    }
+    return {};
+  }
+
+  Status AddHugeCtr(const fs::path& vectors_file, const Number& enclosing) {
+    if (dim_ == 0) {
+      return Error(Code::kInvalidArgument, vectors_file,
+                   " has no header, and a guessed dimension could hide truncation: give --dim");
+    }
+    SHEAF_ASSIGN(ArrayFile keys, DescribeRaw(vectors_file.parent_path() / "key", kHugeCtrKey, 0));
+    SHEAF_ASSIGN(ArrayFile vectors, DescribeRaw(vectors_file, kHugeCtrValue, dim_));
+    SHEAF_TRY(Add(&PartFiles::ids, std::move(keys), enclosing));
+    return Add(&PartFiles::vectors, std::move(vectors), enclosing);
+  }
+
+  Number NumberOf(const PartName& name, const Number& enclosing) {
+    if (enclosing) return enclosing;
+    if (name.number) series_[name.stem].insert(*name.number);
+    return name.number;
+  }
+
+  Status Add(ArrayRole role, ArrayFile array, const Number& number) {
+    ++arrays_;
+    return AddToPart(parts_[number], role, std::move(array));
+  }
+
+  // A whole vectors.npy beside numbered ones is usually left over from an earlier export.
+  Status CheckWholeOrParts() const {
+    const PartFiles& first = parts_.begin()->second;
+    if (parts_.begin()->first || !first.vectors) return {};
+    for (const auto& [number, part] : parts_) {
+      if (number && part.vectors) {
+        return Error(Code::kInvalidArgument, first.vectors->Name(), " is a whole table, but ",
+                     part.vectors->Name(), " is a part of one; remove whichever is stale");
+      }
+    }
+    return {};
+  }
+
+  fs::path folder_;
+  uint32_t dim_;
+  size_t arrays_ = 0;
+  std::map<Number, PartFiles> parts_;
+  // Names that differ only in their number. Each such series must be complete.
+  std::map<std::string, std::set<PartNumber>> series_;
+};
+
+}  // namespace
+
+Result<std::vector<PartFiles>> FindParts(const fs::path& folder, uint32_t dim, bool marked_finished) {
+  return PartFinder(folder, dim).Find(marked_finished);
+}
+
+}  // namespace sheaf

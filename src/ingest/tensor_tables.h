@@ -1,0 +1,41 @@
+// Groups named tensors, as in a model's state dict, into tables.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "ingest/table_files.h"
+
+namespace sheaf {
+
+// Which of a part's arrays something is.
+using ArrayRole = std::optional<ArrayFile> PartFiles::*;
+
+// For "ids", "vectors" and "deleted".
+std::optional<ArrayRole> RoleNamed(std::string_view name);
+
+// Fails, naming both, if the part already has an array in that role.
+Status AddToPart(PartFiles& part, ArrayRole role, ArrayFile array);
+
+struct TensorName {
+  std::string table;
+  std::optional<ArrayRole> role;  // None for a tensor that cannot belong to a table, such as a bias.
+};
+
+// "user.ids", "user.deleted", and for vectors "user.vectors", "user.weight" or any matrix called "user".
+// TorchRec's "sparse.ebc.embedding_bags.user.weight" is table "user" too.
+TensorName ParseTensorName(const ArrayFile& tensor);
+
+// The tables in these safetensors files of one folder. If `only` is empty, every tensor must belong to a
+// table; otherwise the other tables and the dense layers are skipped.
+Result<std::map<std::string, std::vector<PartFiles>>> FindTensorTables(
+    std::span<const std::filesystem::path> files, const std::set<std::string>& only);
+
+}  // namespace sheaf

@@ -1,0 +1,134 @@
+#include "ingest/version_folder.h"
+
+#include <algorithm>
+
+#include "ingest/listing.h"
+#include "ingest/table_folder.h"
+#include "ingest/tensor_tables.h"
+#include "model/manifest.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+using PartsByTable = std::map<std::string, std::vector<PartFiles>>;
+
+Result<Listing> ListInput(const fs::path& path) {
+  std::error_code error;
+  const fs::file_status status = fs::status(path, error);
+  if (error) return Error(Code::kNotFound, "cannot read ", path, ": ", error.message());
+  if (fs::is_directory(status)) return ListFolder(path);
+  return Listing{.files = {path}};
+}
+
+// A table's own file outside any table's folder. Skipping it would publish a version without that table.
+Status CheckNotMisplaced(const fs::path& file) {
+  if (file.extension() != ".npy" && file.filename() != "emb_vector") return {};
+  return Error(
+      Code::kInvalidArgument, file,
+      " is not inside a table's folder; the layout is PATH/<table>/ids.npy and PATH/<table>/vectors.npy");
+}
+
+Result<PartsByTable> FindTables(const fs::path& path, const FolderOptions& options) {
+  SHEAF_ASSIGN(const Listing listing, ListInput(path));
+  std::vector<fs::path> tensor_files;
+  for (const fs::path& file : listing.files) {
+    if (options.only.empty()) SHEAF_TRY(CheckNotMisplaced(file));
+    if (file.extension() == ".safetensors") tensor_files.push_back(file);
+  }
+  SHEAF_ASSIGN(PartsByTable tables, FindTensorTables(tensor_files, options.only));
+  for (const fs::path& folder : listing.folders) {
+    const std::string name = folder.filename().string();
+    if (!options.only.empty() && !options.only.contains(name)) continue;
+    if (tables.contains(name)) {
+      return Error(Code::kInvalidArgument, "table '", name, "' is both the folder ", folder,
+                   " and a tensor beside it");
+    }
+    SHEAF_ASSIGN(tables[name],
+                 FindParts(folder, options.dims.For(name).value_or(0), listing.marked_finished));
+  }
+  if (!tables.empty() || !options.only.empty()) return tables;
+  for (const fs::path& file : listing.files) {
+    if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
+  }
+  return Error(Code::kInvalidArgument, path,
+               " holds no tables; the layout is PATH/<table>/ids.npy and PATH/<table>/vectors.npy");
+}
+
+Status CheckNamedTablesExist(const fs::path& path, const PartsByTable& found, const FolderOptions& options) {
+  std::set<std::string> named = options.only;
+  for (const auto& [name, type] : options.types.named) named.insert(name);
+  for (const auto& [name, dim] : options.dims.named) named.insert(name);
+  for (const std::string& name : named) {
+    if (!found.contains(name)) return Error(Code::kInvalidArgument, path, " has no table '", name, "'");
+  }
+  return {};
+}
+
+// Someone who declares float16 for files of float32 expects a conversion, and must not get silence. A
+// declaration for all tables is meant for those that need it, so one table that agrees is enough.
+template <typename T>
+const TableFiles* FindContradiction(const std::vector<TableFiles>& tables, const PerTable<T>& declared,
+                                    T TableShape::* actual) {
+  const TableFiles* differs_from_all = nullptr;
+  bool agrees_with_all = false;
+  for (const TableFiles& table : tables) {
+    const std::optional<T> wanted = declared.For(table.name);
+    if (!wanted || table.shape.dim == 0) continue;
+    if (declared.named.contains(table.name)) {
+      if (table.shape.*actual != *wanted) return &table;
+    } else if (table.shape.*actual == *wanted) {
+      agrees_with_all = true;
+    } else {
+      differs_from_all = &table;
+    }
+  }
+  return agrees_with_all ? nullptr : differs_from_all;
+}
+
+std::string FirstVectorsName(const TableFiles& table) {
+  return std::ranges::find_if(table.parts, [](const PartFiles& part) { return part.vectors.has_value(); })
+      ->vectors->Name();
+}
+
+Status CheckDeclarations(const std::vector<TableFiles>& tables, const FolderOptions& options) {
+  if (const TableFiles* table = FindContradiction(tables, options.types, &TableShape::type)) {
+    return Error(Code::kInvalidArgument, FirstVectorsName(*table), " holds ",
+                 ElementTypeName(table->shape.type), ", not ",
+                 ElementTypeName(*options.types.For(table->name)),
+                 "; --dtype declares what untyped files hold, and never converts");
+  }
+  if (const TableFiles* table = FindContradiction(tables, options.dims, &TableShape::dim)) {
+    return Error(Code::kInvalidArgument, FirstVectorsName(*table), " has dimension ", table->shape.dim,
+                 ", not the declared ", *options.dims.For(table->name));
+  }
+  return {};
+}
+
+Status CheckNoDeletes(const TableFiles& table) {
+  for (const PartFiles& part : table.parts) {
+    if (part.deleted)
+      return Error(Code::kInvalidArgument, part.deleted->Name(),
+                   " belongs in a delta only; did you mean --delta?");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<TableFiles>> ScanVersionFolder(const fs::path& path, const FolderOptions& options) {
+  SHEAF_ASSIGN(PartsByTable found, FindTables(path, options));
+  SHEAF_TRY(CheckNamedTablesExist(path, found, options));
+  std::vector<TableFiles> tables;
+  for (auto& [name, parts] : found) {
+    SHEAF_TRY(ValidateTableName(name).Within(path.string()));
+    SHEAF_ASSIGN(TableFiles table, AssembleTable(name, std::move(parts), options.types.For(name)));
+    if (!options.delta) SHEAF_TRY(CheckNoDeletes(table));
+    tables.push_back(std::move(table));
+  }
+  SHEAF_TRY(CheckDeclarations(tables, options));
+  return tables;
+}
+
+}  // namespace sheaf
