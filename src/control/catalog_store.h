@@ -1,0 +1,48 @@
+// Leader election and the catalog's home in etcd.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "etcd/kv_store.h"
+#include "protocol/catalog.h"
+
+namespace sheaf {
+
+inline constexpr std::chrono::seconds kLeaderLease{2};
+
+// One controller's right to write the catalog. The lease only decides when another may try: what keeps an old
+// leader harmless is that each write demands its own leader key and its own previous write.
+//
+// Every method blocks on the KvStore, which must outlive this. Renew and Resign may run beside Save.
+class CatalogStore {
+ public:
+  // Becomes the leader and reads the catalog. kConflict if another controller leads.
+  static Result<CatalogStore> Campaign(KvStore& kv, const std::string& controller);
+
+  // What etcd held at the election; nothing if it is new or was lost.
+  const std::optional<Catalog>& found() const { return found_; }
+
+  // After a failure the write may still take effect, until the next election. The caller must stop leading.
+  Status Save(const Catalog& catalog);
+
+  // kNotLeader if the lease has ended. Another error says nothing about the lease.
+  Status Renew() const;
+
+  // Lets another controller lead at once, if etcd can be reached.
+  void Resign() const;
+
+ private:
+  CatalogStore(KvStore& kv, LeaseId lease) : kv_(&kv), lease_(lease) {}
+
+  Status Claim(const std::string& controller);
+
+  KvStore* kv_;
+  LeaseId lease_;
+  int64_t leader_revision_ = 0;
+  int64_t catalog_revision_ = 0;
+  size_t uncompacted_bytes_ = 0;
+  std::optional<Catalog> found_;
+};
+
+}  // namespace sheaf

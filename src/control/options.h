@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/clock.h"
+
+namespace sheaf {
+
+struct ControlOptions {
+  std::string name;  // this controller's
+
+  // These shape a new cluster. Afterwards the catalog has them.
+  uint32_t shards = 1;
+  uint32_t replicas = 3;
+
+  // How many distinct contents stay retained. A rebalance or a rollback makes no new content.
+  uint32_t keep_contents = 2;
+  // How long a version that is no longer kept stays readable.
+  Duration retire_after = 10s;
+  // How long a replica is silent before a spare takes its seat.
+  Duration replace_after = 60s;
+};
+
+}  // namespace sheaf

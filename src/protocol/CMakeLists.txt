@@ -1,0 +1,1 @@
+sheaf_library(protocol DEPS sheaf_base sheaf_model sheaf_store)

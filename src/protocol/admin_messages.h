@@ -1,0 +1,100 @@
+// From operators to the leading controller. ControlClient wraps these calls. All are idempotent.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/read_messages.h"
+#include "protocol/draft_messages.h"
+#include "protocol/node_messages.h"
+
+namespace sheaf {
+
+// These need the read right.
+inline constexpr uint16_t kGetStatus = 120;  // Empty -> ClusterStatus
+inline constexpr uint16_t kCheckStop = 121;  // CheckStop -> StopVerdict
+// This needs the admin right.
+inline constexpr uint16_t kChangeNode = 122;  // ChangeNode -> Empty
+
+struct NodeStatus {
+  NodeDescription node;
+  std::optional<Seat> seat;  // none for a spare
+  bool up = false;
+  bool draining = false;
+  uint32_t copies = 0;          // shards of retained versions that it must hold; 0 once it is drained
+  uint32_t missing_copies = 0;  // those that it does not report; above 0 means behind
+  uint64_t version = 0;         // the newest that it holds
+  Duration silent_for{};
+  NodeUsage usage;
+  std::string problem;  // the latest failure that it reports
+  SHEAF_FIELDS(node, seat, up, draining, copies, missing_copies, version, silent_for, usage, problem)
+};
+
+struct RouterStatus {
+  RouterHeartbeat last;
+  bool up = false;
+  SHEAF_FIELDS(last, up)
+};
+
+struct VersionStatus {
+  Manifest manifest;
+  DraftKind kind = DraftKind::kPublish;
+  uint64_t content = 0;  // the version that first had these rows
+  int64_t published_unix_s = 0;
+  std::vector<TableRecord> tables;  // in the manifest's order
+  uint32_t fewest_copies = 0;       // on live nodes, in the worst shard
+  uint32_t parked_copies = 0;
+  bool retiring = false;
+  SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, fewest_copies, parked_copies, retiring)
+};
+
+struct ClusterStatus {
+  Uid cluster;
+  std::string leader;  // the controller's name
+  Revision revision;
+  uint64_t version = 0;  // 0 before the first publish
+  uint32_t shards = 0;
+  uint32_t replicas = 0;
+  uint32_t under_replicated = 0;  // shards with a replica that is vacant, down or behind
+  uint32_t unavailable = 0;       // shards whose current version no live node holds
+  std::vector<NodeStatus> nodes;  // by seat, then the spares
+  std::vector<RouterStatus> routers;
+  std::vector<VersionStatus> versions;  // retained, oldest first
+  std::vector<DraftStatus> drafts;
+  std::vector<Outcome> history;  // recent publishes and aborts, oldest first
+  std::vector<std::string> warnings;
+  SHEAF_FIELDS(cluster, leader, revision, version, shards, replicas, under_replicated, unavailable, nodes, routers,
+               versions, drafts, history, warnings)
+};
+
+// Asks whether these shard nodes can stop together. kNotFound for an unknown name.
+struct CheckStop {
+  std::vector<std::string> nodes;
+  SHEAF_FIELDS(nodes)
+};
+
+// Safe means that every shard that they hold keeps two live replicas with all retained versions (one, if the
+// cluster has only two replicas a shard).
+struct StopVerdict {
+  bool safe = false;
+  std::vector<std::string> reasons;  // why not
+  SHEAF_FIELDS(safe, reasons)
+};
+
+enum class NodeAction : uint8_t {
+  // Gives the node's seat to a spare, whether the node is up or dead, and keeps it out of any other. It holds
+  // its copies until the spare has them. kUnavailable if no spare suits.
+  kDrain = 0,
+  kUndrain = 1,  // makes a drained node a spare again
+  kForget = 2,   // removes a node that is down and holds nothing; otherwise kConflict
+};
+
+struct ChangeNode {
+  std::string node;
+  NodeAction action = NodeAction::kDrain;
+  SHEAF_FIELDS(node, action)
+};
+
+}  // namespace sheaf

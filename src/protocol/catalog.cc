@@ -1,0 +1,173 @@
+#include "protocol/catalog.h"
+
+#include <algorithm>
+#include <iterator>
+#include <unordered_map>
+
+namespace sheaf {
+namespace {
+
+Status ValidateHolders(const Catalog& catalog, const Holders& holders, uint32_t shards) {
+  if (holders.size() != shards || shards > catalog.replicas.size()) {
+    return Error(Code::kCorrupt, "holders do not match the plan");
+  }
+  for (const auto& names : holders) {
+    for (const std::string& name : names) {
+      if (!catalog.members.contains(name)) return Error(Code::kCorrupt, "holder ", name, " is not a member");
+    }
+  }
+  return {};
+}
+
+Status ValidateVersion(const Catalog& catalog, const VersionRecord& version, bool published) {
+  SHEAF_TRY(version.manifest.Validate());
+  const uint32_t shards = version.manifest.plan.shards;
+  const bool awaits_checksums = !published && version.shard_checksums.empty();
+  if (version.tables.size() != version.manifest.tables.size() || version.released.size() != shards ||
+      (version.shard_checksums.size() != shards && !awaits_checksums)) {
+    return Error(Code::kCorrupt, "the record does not match its manifest");
+  }
+  return ValidateHolders(catalog, version.holders, shards);
+}
+
+Status ValidateDraft(const Catalog& catalog, const DraftRecord& draft) {
+  SHEAF_TRY(ValidatePlan(draft.plan));
+  SHEAF_TRY(ValidateHolders(catalog, draft.holders, draft.plan.shards));
+  for (const DraftTable& table : draft.tables) SHEAF_TRY(ValidateShape(table.entry.shape));
+  const VersionRecord* source = catalog.FindVersion(draft.source);
+  if ((draft.kind != DraftKind::kPublish && source == nullptr) ||
+      (!draft.base.empty() && catalog.FindVersion(draft.base) == nullptr)) {
+    return Error(Code::kCorrupt, "its source or base is not retained");
+  }
+  if (draft.kind == DraftKind::kRebalance &&
+      (draft.part_count != source->manifest.plan.shards || draft.senders.size() != draft.part_count)) {
+    return Error(Code::kCorrupt, "its senders do not match its source");
+  }
+  if (draft.state > DraftState::kProposed || draft.part_count > kMaxParts ||
+      draft.candidate.has_value() == (draft.state == DraftState::kWriting) ||
+      (draft.candidate && draft.candidate->manifest.plan.shards != draft.plan.shards)) {
+    return Error(Code::kCorrupt, "its state does not match its candidate");
+  }
+  return draft.candidate ? ValidateVersion(catalog, *draft.candidate, false) : Status();
+}
+
+template <class Range, class Predicate>
+auto* FindIf(const Range& range, Predicate predicate) {
+  const auto found = std::ranges::find_if(range, predicate);
+  return found == range.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+bool NumberSet::Contains(uint64_t number) const {
+  const auto after = runs.upper_bound(number);
+  return after != runs.begin() && std::prev(after)->second >= number;
+}
+
+void NumberSet::Add(uint64_t number) {
+  if (Contains(number)) return;
+  uint64_t last = number;
+  if (auto following = runs.extract(number + 1)) last = following.mapped();
+  const auto after = runs.upper_bound(number);
+  if (after != runs.begin() && std::prev(after)->second + 1 == number) {
+    std::prev(after)->second = last;
+  } else {
+    runs.emplace(number, last);
+  }
+}
+
+uint64_t ShardChecksum(std::span<const Digest> tables) {
+  uint64_t checksum = tables.size();
+  for (const Digest& table : tables) checksum = Mix(Mix(checksum ^ table.rows) ^ table.checksum);
+  return checksum;
+}
+
+const DraftTable* DraftRecord::FindTable(std::string_view name) const {
+  const auto found = std::ranges::lower_bound(
+      tables, name, std::less<>(), [](const DraftTable& table) -> std::string_view { return table.entry.name; });
+  return found != tables.end() && found->entry.name == name ? &*found : nullptr;
+}
+
+bool Supersedes(const CatalogStamp& offered, const CatalogStamp& held) {
+  if (offered.cluster != held.cluster) return held.cluster.empty();
+  return offered.revision > held.revision && offered.published >= held.published &&
+         offered.proposed >= held.proposed;
+}
+
+const VersionRecord* Catalog::FindVersion(const Uid& identity) const {
+  return FindIf(versions, [&](const VersionRecord& version) { return version.manifest.identity == identity; });
+}
+
+const VersionRecord* Catalog::FindVersion(uint64_t number) const {
+  return FindIf(versions, [&](const VersionRecord& version) { return version.manifest.number == number; });
+}
+
+const DraftRecord* Catalog::FindDraft(const Uid& id) const {
+  return FindIf(drafts, [&](const DraftRecord& draft) { return draft.id == id; });
+}
+
+Status Catalog::Validate() const {
+  if (format != kCatalogFormat) {
+    return Error(Code::kCorrupt, "the catalog has format ", format, "; this release reads format ", kCatalogFormat);
+  }
+  for (const auto& seats : replicas) {
+    const auto is_known = [&](const std::string& name) { return name.empty() || members.contains(name); };
+    if (seats.size() != replica_count || !std::ranges::all_of(seats, is_known)) {
+      return Error(Code::kCorrupt, "the catalog's replicas do not match its members");
+    }
+  }
+  uint64_t previous = 0;
+  for (const VersionRecord& version : versions) {
+    const uint64_t number = version.manifest.number;
+    SHEAF_TRY(ValidateVersion(*this, version, true).Within(Cat("version ", number, " in the catalog")));
+    if (number <= previous) return Error(Code::kCorrupt, "the catalog's versions are out of order");
+    previous = number;
+  }
+  if (previous != stamp.published) return Error(Code::kCorrupt, "the catalog's stamp is not its newest version's");
+  for (const DraftRecord& draft : drafts) {
+    SHEAF_TRY(ValidateDraft(*this, draft).Within(Cat("draft ", draft.id, " in the catalog")));
+  }
+  return {};
+}
+
+View MakeView(const Catalog& catalog) {
+  View view;
+  view.cluster = catalog.stamp.cluster;
+  view.revision = catalog.stamp.revision;
+  view.routers = catalog.routers;
+  std::unordered_map<std::string_view, uint32_t> positions;
+  for (const auto& [name, member] : catalog.members) {
+    positions.emplace(name, view.nodes.size());
+    view.nodes.push_back(member.node.info);
+  }
+  for (const VersionRecord& version : catalog.versions) {
+    VersionView& shown = view.versions.emplace_back();
+    shown.manifest = version.manifest;
+    for (const auto& names : version.holders) {
+      auto& holders = shown.holders.emplace_back();
+      for (const std::string& name : names) holders.push_back(positions.at(name));
+    }
+  }
+  return view;
+}
+
+bool MayDropCopy(const Catalog& catalog, std::string_view node, const Uid& identity, uint32_t shard) {
+  if (const VersionRecord* version = catalog.FindVersion(identity)) {
+    return shard < version->released.size() && Lists(version->released[shard], node);
+  }
+  if (catalog.discarded.Contains(SerialOf(identity))) return true;
+  // A candidate that was sealed again on a newer base, and published under another identity.
+  return std::ranges::any_of(catalog.versions, [&](const VersionRecord& version) {
+    return SerialOf(version.manifest.identity) == SerialOf(identity);
+  });
+}
+
+bool IsDraftClosed(const Catalog& catalog, const Uid& draft) {
+  return SerialOf(draft) < catalog.next_serial && catalog.FindDraft(draft) == nullptr;
+}
+
+bool Lists(const std::vector<std::string>& nodes, std::string_view name) {
+  return std::ranges::find(nodes, name) != nodes.end();
+}
+
+}  // namespace sheaf

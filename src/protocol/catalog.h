@@ -1,0 +1,255 @@
+// The catalog: one document that says what should exist. The leading controller changes it in etcd and hands
+// it to every shard node, which stores it whole and may pass it to its peers. Nodes report what they hold
+// (node_messages.h), and each side works towards the other, so any message may be lost, late or repeated.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "model/view.h"
+#include "store/records.h"
+
+namespace sheaf {
+
+inline constexpr uint32_t kCatalogFormat = 1;
+inline constexpr uint32_t kMaxParts = 4096;
+inline constexpr size_t kMaxKeyBytes = 200;
+inline constexpr size_t kMaxLabelBytes = 200;
+
+// For each shard, the names of some nodes.
+using Holders = std::vector<std::vector<std::string>>;
+
+// A position that a node asks for. It is granted if it is free, whatever the node's machine.
+struct Seat {
+  uint32_t shard = 0;
+  uint32_t replica = 0;
+  SHEAF_FIELDS(shard, replica)
+
+  bool operator==(const Seat&) const = default;
+};
+
+// What a shard node says about itself.
+struct NodeDescription {
+  NodeInfo info;
+  std::string machine;
+  std::optional<Seat> wish;
+  SHEAF_FIELDS(info, machine, wish)
+
+  bool operator==(const NodeDescription&) const = default;
+};
+
+struct Member {
+  NodeDescription node;
+  bool draining = false;
+  SHEAF_FIELDS(node, draining)
+};
+
+// Each draft takes the next serial number, which is the low half of its identity and of the identity of any
+// version made from it. So one compact record can name all the data that may be deleted.
+constexpr uint64_t SerialOf(const Uid& identity) { return identity.low; }
+
+// A set of numbers that are mostly consecutive.
+struct NumberSet {
+  std::map<uint64_t, uint64_t> runs;  // first -> last; neither overlapping nor adjacent
+  SHEAF_FIELDS(runs)
+
+  bool Contains(uint64_t number) const;
+  void Add(uint64_t number);
+};
+
+struct TableRecord {
+  Digest digest;            // of the whole table, counted once however many lanes hold it
+  uint64_t changed_in = 0;  // the last version that changed it; a rebalance changes nothing
+  SHEAF_FIELDS(digest, changed_in)
+};
+
+enum class DraftKind : uint8_t {
+  kPublish = 0,    // writers send rows
+  kRollback = 1,   // no rows: every table is carried from `source`
+  kRebalance = 2,  // shard nodes send the rows of `source`, placed by a new plan
+};
+
+// A published version, or a draft's candidate for one.
+struct VersionRecord {
+  Manifest manifest;
+  DraftKind kind = DraftKind::kPublish;
+  uint64_t content = 0;  // the number of the version that first had these rows
+  int64_t published_unix_s = 0;
+  std::vector<TableRecord> tables;  // in the manifest's order
+
+  // For each shard, ShardChecksum of its tables. A node serves, reports and hands on a copy of a published
+  // version only if the copy matches. Empty in a candidate that is not yet proposed.
+  std::vector<uint64_t> shard_checksums;
+
+  // Who must have each shard: its replicas, then any parked copies and outgoing replicas. A holder that lacks
+  // its copy fetches it from the others.
+  Holders holders;
+  // Former holders, who may delete their copy: the shard's replicas all have theirs.
+  Holders released;
+  SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, shard_checksums, holders, released)
+};
+
+// One number for the content of one shard of a version. `tables` is in the manifest's order.
+uint64_t ShardChecksum(std::span<const Digest> tables);
+
+enum class ChangeKind : uint8_t { kReplace = 0, kPatch = 1, kDrop = 2 };
+
+// What a draft does to one table.
+struct DraftTable {
+  // The name, shape and class that writers place rows by. `rows` is the expected number of upserts, or 0.
+  TableEntry entry;
+  ChangeKind change = ChangeKind::kReplace;
+  SHEAF_FIELDS(entry, change)
+
+  bool operator==(const DraftTable&) const = default;
+};
+
+// The finished attempt at one part of a draft.
+struct Part {
+  Uid upload;
+  uint64_t upserts = 0;
+  uint64_t deletes = 0;
+  SHEAF_FIELDS(upload, upserts, deletes)
+};
+
+//   kWriting ──► kSealing ──► kProposed ──► published ──► retired
+//       └───────────┴─────────────┴──► aborted
+enum class DraftState : uint8_t {
+  // Holders open the draft, reserve memory for it and accept rows.
+  kWriting = 0,
+  // Holders make their copy of `candidate`: from the draft's rows and their copy of `base`, or else by fetching
+  // it from another holder. Many drafts may be sealing at once.
+  kSealing = 1,
+  // The same, but the candidate has its final number and checksums. One draft at a time is proposed. If another
+  // was published meanwhile, the candidate has a new identity and base, and holders seal again.
+  kProposed = 2,
+};
+
+struct DraftRecord {
+  Uid id;
+  std::string key;
+  uint32_t fingerprint = 0;  // of the request, to notice a key that is reused for something else
+  std::string label;
+  DraftKind kind = DraftKind::kPublish;
+  DraftState state = DraftState::kWriting;
+  uint64_t began_at = 0;  // the draft fails if a table that it touches has changed since this version
+  Uid source;             // a rollback's or rebalance's; it stays retained while the draft is open
+  bool allow_shrink = false;
+  Duration idle_timeout{};
+
+  Plan plan;
+  std::vector<DraftTable> tables;  // sorted by name; a rebalance replaces all, a rollback lists none
+  Holders holders;                 // who accepts rows, for each shard of `plan`
+
+  uint32_t part_count = 0;
+  std::map<uint32_t, Part> parts;  // by part number, from 0; final once the draft is sealing
+
+  // A rebalance has one part for each shard of `source`. While part s is unfinished, the node senders[s] writes
+  // it as any writer would (write_messages.h), then calls kFinishPart. It sends its rows of every wide table,
+  // and of laned tables only if s is in the source's lane 0. After any failure it starts a new upload.
+  std::vector<std::string> senders;
+
+  // Once sealing. Of the candidate's tables, those in `tables` are replaced or patched, and the rest are carried
+  // from the version `base`, which is empty if nothing is patched or carried. The candidate's own `holders` say
+  // who must have it. Its number and row counts are provisional until it has shard checksums.
+  std::optional<VersionRecord> candidate;
+  Uid base;
+  uint64_t proposed_in = 0;  // the epoch
+  SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan, tables,
+               holders, part_count, parts, senders, candidate, base, proposed_in)
+
+  const DraftTable* FindTable(std::string_view name) const;
+};
+
+// How a draft ended.
+struct Outcome {
+  Uid draft;
+  std::string key;
+  std::string label;
+  DraftKind kind = DraftKind::kPublish;
+  uint64_t number = 0;  // 0 if it was aborted
+  uint64_t content = 0;
+  Status error;  // why it was aborted
+  int64_t unix_s = 0;
+  SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s)
+};
+
+// The retry key of a published version.
+struct UsedKey {
+  uint64_t key_hash = 0;
+  uint64_t number = 0;
+  uint32_t fingerprint = 0;
+  SHEAF_FIELDS(key_hash, number, fingerprint)
+};
+
+// Where a catalog stands in history.
+struct CatalogStamp {
+  Uid cluster;             // empty until the first draft begins; a catalog without one protects nothing
+  Revision revision;       // the sequence keeps rising across epochs
+  uint64_t term = 0;       // random; tells apart two leaders who took the same epoch from a restored etcd
+  uint64_t published = 0;  // the newest version's number
+  uint64_t proposed = 0;   // the highest number ever proposed
+  SHEAF_FIELDS(cluster, revision, term, published, proposed)
+
+  bool operator==(const CatalogStamp&) const = default;
+};
+
+// Whether a node that has the catalog `held` takes `offered` in its place, from a controller or from a peer.
+// This is what fences off an old leader, a restored etcd and another cluster.
+bool Supersedes(const CatalogStamp& offered, const CatalogStamp& held);
+
+struct Catalog {
+  uint32_t format = kCatalogFormat;
+  CatalogStamp stamp;
+
+  uint32_t shard_count = 0;  // for the next publish that replaces every table
+  uint32_t replica_count = 0;
+  std::map<std::string, Member> members;  // every shard node, by name; those not in `replicas` are spares
+  // `replica_count` names for each shard that anything uses; "" marks a vacancy.
+  Holders replicas;
+  std::vector<NodeInfo> routers;
+
+  std::vector<VersionRecord> versions;  // published and not retired, oldest first
+  std::vector<DraftRecord> drafts;      // open, oldest first
+  uint64_t next_number = 1;
+  uint64_t next_serial = 1;
+  NumberSet discarded;  // the serials of aborted drafts and of retired versions
+
+  // The controllers' own.
+  std::vector<Outcome> history;    // recent, oldest first
+  std::vector<UsedKey> used_keys;  // recent, oldest first
+  uint32_t fixed_lanes = 0;        // 0 leaves the lane count to the planner
+  std::map<std::string, double> traffic;  // IDs a request, by table, as of the last plan
+  SHEAF_FIELDS(format, stamp, shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
+               next_serial, discarded, history, used_keys, fixed_lanes, traffic)
+
+  // Each gives null if there is none.
+  const VersionRecord* Current() const { return versions.empty() ? nullptr : &versions.back(); }
+  const VersionRecord* FindVersion(const Uid& identity) const;
+  const VersionRecord* FindVersion(uint64_t number) const;
+  const DraftRecord* FindDraft(const Uid& id) const;
+
+  // Checks the format and every size and name that readers of a catalog index by. Call it on whatever comes
+  // from a disk or a socket.
+  Status Validate() const;
+};
+
+// What readers are told.
+View MakeView(const Catalog& catalog);
+
+// Whether the catalog explicitly lets `node` delete its copy of `shard` of the version or candidate `identity`.
+// Nothing else does. The node must have the catalog on disk before it deletes.
+bool MayDropCopy(const Catalog& catalog, std::string_view node, const Uid& identity, uint32_t shard);
+
+// Whether the draft has ended, so that a node may free those of its rows that no copy needs.
+bool IsDraftClosed(const Catalog& catalog, const Uid& draft);
+
+bool Lists(const std::vector<std::string>& nodes, std::string_view name);
+
+}  // namespace sheaf

@@ -1,0 +1,72 @@
+// Blocking calls to the control plane, for publishers and operators.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/admin_messages.h"
+#include "protocol/draft_messages.h"
+
+namespace sheaf {
+
+struct ClusterConfig;
+
+struct ControlClientOptions {
+  // How long a call keeps looking for a leader, and how long Begin waits for the draft to open.
+  Duration patience = 30s;
+  // Told each status that is not the last, about once a second. Returning false ends the wait with kCancelled;
+  // the draft is left as it is.
+  std::function<bool(const DraftStatus&)> progress;
+};
+
+// Finds the leader, and repeats a call across timeouts and changes of leader. One thread may call at a time.
+class ControlClient {
+ public:
+  // Sends one message to the controller with this index, and waits for its reply.
+  using Transport = std::function<Result<Bytes>(size_t controller, uint16_t type, Bytes payload, Duration timeout)>;
+
+  // Fails only on a bad configuration: no controller need be up yet.
+  static Result<std::unique_ptr<ControlClient>> Connect(const ClusterConfig& cluster,
+                                                        ControlClientOptions options = {});
+  ControlClient(Transport transport, size_t controllers, ControlClientOptions options);
+
+  // Waits until the draft is past kWaiting. An empty key is replaced by a random one. A retry may find any later
+  // phase; from kCommitting on, skip the rows and call Commit. An aborted draft is returned as its error.
+  Result<DraftStatus> Begin(BeginDraft request);
+
+  // The draft's status, whatever it is. A writer calls this well within the idle timeout.
+  Result<DraftStatus> Get(const DraftRef& draft);
+
+  // An aborted draft is returned as its error.
+  Result<DraftStatus> Finish(const FinishPart& request);
+
+  // Waits for the outcome and returns the version's number. kUnknownOutcome means that the control plane could
+  // not say, and a retry with the same key is safe. After any other error the draft was not published.
+  Result<uint64_t> Commit(const CommitDraft& request);
+
+  // Waits for the outcome: kAborted, or kPublished if it was too late.
+  Result<DraftStatus> Cancel(const DraftRef& draft);
+
+  // Begin, then Commit, for a draft that needs no rows from the caller: a rollback, a rebalance or a drop.
+  Result<uint64_t> BeginAndCommit(BeginDraft request, bool wait_for_routers = true);
+
+  Result<ClusterStatus> GetStatus();
+  Result<StopVerdict> CanStop(std::vector<std::string> nodes);
+  Status Change(const ChangeNode& request);
+
+ private:
+  Result<Bytes> CallLeader(uint16_t type, const Bytes& payload);
+  template <class Reply, class Request>
+  Result<Reply> Call(uint16_t type, const Request& request);
+  // Repeats a commit or a cancel until the draft is published or aborted.
+  Result<DraftStatus> AwaitOutcome(uint16_t type, const Bytes& payload, const DraftRef& draft);
+
+  Transport transport_;
+  size_t controllers_;
+  ControlClientOptions options_;
+  size_t leader_ = 0;  // the controller to try first
+};
+
+}  // namespace sheaf

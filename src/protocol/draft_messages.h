@@ -1,0 +1,142 @@
+// From publishers to the leading controller. ControlClient wraps these calls.
+//
+//   kBeginDraft -> rows to the shard nodes (write_messages.h) -> kFinishPart, for each part -> kCommitDraft
+//
+// Every call is idempotent and is answered with the draft's status, within about kControlHold. If the phase is
+// not yet the one that the caller wants, it repeats the call. Any other controller answers kNotLeader.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/catalog.h"
+
+namespace sheaf {
+
+// These need the publish right.
+inline constexpr uint16_t kBeginDraft = 110;   // BeginDraft -> DraftStatus; not for a rebalance
+inline constexpr uint16_t kGetDraft = 111;     // DraftRef -> DraftStatus; also keeps the draft alive
+inline constexpr uint16_t kFinishPart = 112;   // FinishPart -> DraftStatus; the node right will do too
+inline constexpr uint16_t kCommitDraft = 113;  // CommitDraft -> DraftStatus
+inline constexpr uint16_t kCancelDraft = 114;  // DraftRef -> DraftStatus
+// This needs the admin right.
+inline constexpr uint16_t kBeginRebalance = 115;  // BeginDraft -> DraftStatus
+
+inline constexpr Duration kControlHold = 1s;
+inline constexpr Duration kDefaultIdleTimeout = 30s;
+inline constexpr size_t kRememberedKeys = 2000;  // of published versions
+
+struct TableChange {
+  std::string name;
+  ChangeKind change = ChangeKind::kReplace;
+  std::optional<TableShape> shape;  // needed to replace; if a patch gives one, it must be the table's
+  // Estimates over all parts, for the planner and the early checks of memory and row loss.
+  std::optional<uint64_t> upserts;
+  uint64_t deletes = 0;
+  SHEAF_FIELDS(name, change, shape, upserts, deletes)
+};
+
+struct BeginDraft {
+  // The retry key. If a draft with this key is open or was published, that is the answer, and nothing begins.
+  // If the request differs from that one's, the answer is kConflict. An aborted draft's key is free again.
+  std::string key;
+  std::string label;
+  DraftKind kind = DraftKind::kPublish;
+
+  // The draft fails with kConflict if a table that it touches has changed since this version; by default,
+  // since the draft began. A rollback that names a base touches every table.
+  std::optional<uint64_t> base;
+
+  // kPublish.
+  std::vector<TableChange> tables;
+  uint32_t parts = 1;         // 0 if there are no rows, as when tables are only dropped
+  bool allow_shrink = false;  // lets a table lose more than half of its rows
+
+  uint64_t rollback_to = 0;  // kRollback
+  uint32_t shards = 0;       // kRebalance; 0 keeps the count
+
+  // For a rebalance, or a publish that replaces every table. The cluster remembers both for later plans.
+  std::optional<uint32_t> lanes;          // 0 leaves the count to the planner
+  std::map<std::string, double> traffic;  // IDs a request, by table; by default, what the routers have seen
+
+  // The draft is aborted if nobody mentions it for this long before it is committed.
+  Duration idle_timeout = kDefaultIdleTimeout;
+  bool dry_run = false;  // checks and plans, and changes nothing
+  SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
+               idle_timeout, dry_run)
+};
+
+// Names a draft by `id`, or if that is empty, the newest draft with `key`. Give both when both are known.
+// kNotFound if the controller knows of none.
+struct DraftRef {
+  Uid id;
+  std::string key;
+  SHEAF_FIELDS(id, key)
+};
+
+// A later upload of the same part replaces an earlier one, until the draft is committed; then it is ignored.
+struct FinishPart {
+  DraftRef draft;
+  uint32_t number = 0;
+  Part part;
+  SHEAF_FIELDS(draft, number, part)
+};
+
+// If a part is missing, this fails with kInvalidArgument, naming it, and the draft stays open; a rebalance
+// waits for its parts instead. Once accepted, a commit runs to its end even if the caller goes away.
+struct CommitDraft {
+  DraftRef draft;
+  bool wait_for_routers = true;
+  SHEAF_FIELDS(draft, wait_for_routers)
+};
+
+enum class DraftPhase : uint8_t {
+  kWaiting = 0,     // for what `detail` says: other drafts, nodes to come up, or nodes to reserve memory
+  kOpen = 1,        // rows may be sent
+  kCommitting = 2,  // not decided, or the nodes have not recorded the decision yet
+  kWarming = 3,     // published for good; some live router does not serve it yet
+  kPublished = 4,   // final; at least two replicas of every shard have recorded it
+  kAborted = 5,     // final; it was never served and never will be
+  kPlanned = 6,     // the answer to a dry run
+};
+
+struct DraftTarget {
+  NodeInfo node;
+  bool live = false;  // writers skip the others
+  SHEAF_FIELDS(node, live)
+};
+
+struct DraftStatus {
+  Uid id;
+  std::string key;
+  std::string label;
+  DraftKind kind = DraftKind::kPublish;
+  DraftPhase phase = DraftPhase::kWaiting;
+  std::string detail;   // what it waits for, in words
+  uint64_t number = 0;  // from kWarming on
+  Status error;         // kAborted: why
+
+  // While the draft is open, and in a dry run.
+  Plan plan;
+  std::vector<DraftTable> tables;
+  uint32_t part_count = 0;
+  std::vector<uint32_t> missing_parts;
+  uint64_t received_rows = 0;  // so far, by one holder of each shard
+  Duration idle_timeout{};
+
+  // In kOpen and kPlanned, except in a ClusterStatus.
+  std::vector<std::vector<DraftTarget>> targets;  // for each shard
+  std::optional<Manifest> current;                // what it would change
+  std::map<std::string, double> traffic;          // what plans are made from
+  SHEAF_FIELDS(id, key, label, kind, phase, detail, number, error, plan, tables, part_count, missing_parts,
+               received_rows, idle_timeout, targets, current, traffic)
+};
+
+// "publish", "rollback" or "rebalance"; "waiting", "open" and so on.
+std::string_view DraftKindName(DraftKind kind);
+std::string_view DraftPhaseName(DraftPhase phase);
+
+}  // namespace sheaf

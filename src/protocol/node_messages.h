@@ -1,0 +1,93 @@
+// The one exchange between a shard node and the leading controller.
+//
+// A node always has a heartbeat outstanding. The leader answers when it has a newer catalog, or after
+// kHeartbeatHold; the node then sends the next at once, without waiting for its disk. A node that takes more
+// than about a second to do so is silent, and publishes go on without it. When its report changes, the node
+// sends another heartbeat straight away, and the leader answers the earlier one with nothing new. On kNotLeader,
+// any other error, or no answer within kHeartbeatTimeout, the node pauses briefly and tries the next controller.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/catalog.h"
+
+namespace sheaf {
+
+inline constexpr uint16_t kHeartbeat = 100;  // Heartbeat -> HeartbeatReply; needs the node right
+
+inline constexpr Duration kHeartbeatHold = 1s;
+inline constexpr Duration kHeartbeatTimeout = 2s;
+
+enum class CopyState : uint8_t {
+  kWorking = 0,  // being loaded, sealed or fetched
+  // The whole shard of the version, inherited tables included, is synced to disk, verified and in memory, and
+  // the node serves it to any reader that names it.
+  kHeld = 1,
+  // It cannot be made from what the node has (it missed rows, restarted, or lacks the base), and no peer has
+  // offered it yet. The node keeps asking.
+  kLacking = 2,
+  // See `error`. Bad rows, or too little disk or memory on one of the shard's replicas, abort a draft.
+  kFailed = 3,
+};
+
+// One for each shard of each version and candidate that lists the node as a holder.
+struct CopyReport {
+  Uid identity;
+  uint32_t shard = 0;
+  CopyState state = CopyState::kWorking;
+  Status error;
+  std::vector<Digest> tables;  // only for a held candidate; in the manifest's order
+  SHEAF_FIELDS(identity, shard, state, error, tables)
+};
+
+// One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it or
+// failed to. An error, such as kNoSpace with the shortfall, aborts the draft if the node is the shard's replica.
+struct DraftReport {
+  Uid draft;
+  uint32_t shard = 0;
+  Status error;
+  uint64_t received_rows = 0;  // for display; a change in it alone is no reason for an early heartbeat
+  SHEAF_FIELDS(draft, shard, error, received_rows)
+};
+
+// For display; a change is no reason for an early heartbeat.
+struct NodeUsage {
+  uint64_t memory_bytes = 0;
+  uint64_t memory_limit_bytes = 0;
+  uint64_t disk_bytes = 0;
+  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes)
+};
+
+struct Heartbeat {
+  NodeDescription node;
+  Uid incarnation;        // new at each start of the process
+  uint64_t sequence = 0;  // rises with each heartbeat of an incarnation
+  // From the newest reply; 0 at first. The leader believes a report only if it echoes the session given to this
+  // incarnation, so a late message from before a restart acknowledges nothing.
+  uint64_t session = 0;
+
+  // The catalog that the node acts on. The reports below follow it: a copy that it lets the node delete is not
+  // reported, and one that is reported as held will not be deleted on the word of an older catalog.
+  CatalogStamp known;
+  // The newest catalog that is synced to the node's disk. Commits wait for this, so a node that has stored a
+  // proposed draft or a new version reports at once. Other catalogs may be stored lazily or skipped.
+  CatalogStamp stored;
+
+  std::vector<CopyReport> copies;
+  std::vector<DraftReport> drafts;
+  NodeUsage usage;
+  std::optional<Catalog> catalog;  // the known one, if the newest reply asked for it
+  SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog)
+};
+
+struct HeartbeatReply {
+  uint64_t session = 0;
+  bool send_catalog = false;  // the node knows more than etcd does
+  // An encoded Catalog, or nothing. The node takes it only if it is valid and supersedes the known one.
+  Bytes catalog;
+  SHEAF_FIELDS(session, send_catalog, catalog)
+};
+
+}  // namespace sheaf
