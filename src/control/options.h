@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/clock.h"
@@ -20,6 +21,8 @@ struct ControlOptions {
   Duration retire_after = 10s;
   // How long a replica is silent before a spare takes its seat.
   Duration replace_after = 60s;
+
+  std::function<void(const std::string&)> log;  // told of each decision, if set
 };
 
 }  // namespace sheaf

@@ -1,0 +1,63 @@
+// The leading controller's logic, from an election until it stops leading. It owns no socket, thread or clock,
+// and one thread drives it:
+//
+//   store = CatalogStore::Campaign(kv, name);  Leader leader(options, store.found(), seed, now);
+//   on a message:  leader.Handle(...)
+//   often:         leader.Tick(...); if (auto catalog = leader.TakeWrite()) store.Save(*catalog), then OnSaved()
+//
+// If a Save fails or the lease ends, destroy the Leader, resign, and campaign again. Nothing that depends on a
+// change leaves before that change is saved.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/options.h"
+#include "protocol/admin_messages.h"
+
+namespace sheaf {
+
+class Leader {
+ public:
+  // Called exactly once, from within one of the Leader's methods or its destructor. It must not call back.
+  using Reply = std::function<void(Result<Bytes>)>;
+
+  static constexpr Duration kTickInterval = 50ms;
+
+  Leader(ControlOptions options, std::optional<Catalog> found, uint64_t seed, Time now);
+  // Answers the calls that still wait with kNotLeader.
+  ~Leader();
+
+  // Takes kRouterHeartbeat and every message to a controller in protocol/. The caller has checked its rights.
+  void Handle(uint16_t type, ByteSpan payload, Time now, Reply reply);
+
+  // Call every kTickInterval, and sooner when busy(). `unix_s` is only shown to people.
+  void Tick(Time now, int64_t unix_s = 0);
+  bool busy() const;
+
+  // The catalog to save next, or null. No other is offered until OnSaved.
+  std::shared_ptr<const Catalog> TakeWrite();
+  void OnSaved(Time now);
+
+  // The live routers that a publish is waiting for. Asking them for kGetRouterState hurries them, and is quicker
+  // than their next heartbeat. `version` is empty if the router could not be reached.
+  std::vector<NodeInfo> LaggingRouters() const;
+  void OnRouterState(const std::string& router, std::optional<uint64_t> version);
+
+  // Ask these for kGetTraffic now and then.
+  std::vector<NodeInfo> LiveRouters() const;
+  void OnTraffic(const std::string& router, Traffic traffic);
+
+  // kUnavailable until the leader has reconciled the catalog with the nodes.
+  Result<ClusterStatus> GetStatus() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace sheaf
