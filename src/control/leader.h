@@ -1,12 +1,13 @@
-// The leading controller's logic, from an election until it stops leading. It owns no socket, thread or clock,
-// and one thread drives it:
+// The leading controller's logic, from an election until it stops leading. It owns no socket, thread or
+// clock, and one thread drives it:
 //
 //   store = CatalogStore::Campaign(kv, name);  Leader leader(options, store.found(), seed, now);
 //   on a message:  leader.Handle(...)
-//   often:         leader.Tick(...); if (auto catalog = leader.TakeWrite()) store.Save(*catalog), then OnSaved()
+//   often:         leader.Tick(...); if (auto catalog = leader.TakeWrite()) store.Save(*catalog), then
+//   OnSaved()
 //
-// If a Save fails or the lease ends, destroy the Leader, resign, and campaign again. Nothing that depends on a
-// change leaves before that change is saved.
+// If a Save fails or the lease ends, destroy the Leader, resign, and campaign again. Nothing that depends on
+// a change leaves before that change is saved.
 #pragma once
 
 #include <cstdint>
@@ -43,8 +44,8 @@ class Leader {
   std::shared_ptr<const Catalog> TakeWrite();
   void OnSaved(Time now);
 
-  // The live routers that a publish is waiting for. Asking them for kGetRouterState hurries them, and is quicker
-  // than their next heartbeat. `version` is empty if the router could not be reached.
+  // The live routers that a publish is waiting for. Asking them for kGetRouterState hurries them, and is
+  // quicker than their next heartbeat. `version` is empty if the router could not be reached.
   std::vector<NodeInfo> LaggingRouters() const;
   void OnRouterState(const std::string& router, std::optional<uint64_t> version);
 

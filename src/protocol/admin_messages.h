@@ -63,10 +63,10 @@ struct ClusterStatus {
   std::vector<RouterStatus> routers;
   std::vector<VersionStatus> versions;  // retained, oldest first
   std::vector<DraftStatus> drafts;
-  std::vector<Outcome> history;  // recent publishes and aborts, oldest first
+  std::vector<DraftOutcome> history;  // recent publishes and aborts, oldest first
   std::vector<std::string> warnings;
-  SHEAF_FIELDS(cluster, leader, revision, version, shards, replicas, under_replicated, unavailable, nodes, routers,
-               versions, drafts, history, warnings)
+  SHEAF_FIELDS(cluster, leader, revision, version, shards, replicas, under_replicated, unavailable, nodes,
+               routers, versions, drafts, history, warnings)
 };
 
 // Asks whether these shard nodes can stop together. kNotFound for an unknown name.

@@ -83,8 +83,9 @@ uint64_t ShardChecksum(std::span<const Digest> tables) {
 }
 
 const DraftTable* DraftRecord::FindTable(std::string_view name) const {
-  const auto found = std::ranges::lower_bound(
-      tables, name, std::less<>(), [](const DraftTable& table) -> std::string_view { return table.entry.name; });
+  const auto found =
+      std::ranges::lower_bound(tables, name, std::less<>(),
+                               [](const DraftTable& table) -> std::string_view { return table.entry.name; });
   return found != tables.end() && found->entry.name == name ? &*found : nullptr;
 }
 
@@ -95,7 +96,8 @@ bool Supersedes(const CatalogStamp& offered, const CatalogStamp& held) {
 }
 
 const VersionRecord* Catalog::FindVersion(const Uid& identity) const {
-  return FindIf(versions, [&](const VersionRecord& version) { return version.manifest.identity == identity; });
+  return FindIf(versions,
+                [&](const VersionRecord& version) { return version.manifest.identity == identity; });
 }
 
 const VersionRecord* Catalog::FindVersion(uint64_t number) const {
@@ -108,7 +110,8 @@ const DraftRecord* Catalog::FindDraft(const Uid& id) const {
 
 Status Catalog::Validate() const {
   if (format != kCatalogFormat) {
-    return Error(Code::kCorrupt, "the catalog has format ", format, "; this release reads format ", kCatalogFormat);
+    return Error(Code::kCorrupt, "the catalog has format ", format, "; this release reads format ",
+                 kCatalogFormat);
   }
   for (const auto& seats : replicas) {
     const auto is_known = [&](const std::string& name) { return name.empty() || members.contains(name); };
@@ -123,7 +126,8 @@ Status Catalog::Validate() const {
     if (number <= previous) return Error(Code::kCorrupt, "the catalog's versions are out of order");
     previous = number;
   }
-  if (previous != stamp.published) return Error(Code::kCorrupt, "the catalog's stamp is not its newest version's");
+  if (previous != stamp.published)
+    return Error(Code::kCorrupt, "the catalog's stamp is not its newest version's");
   for (const DraftRecord& draft : drafts) {
     SHEAF_TRY(ValidateDraft(*this, draft).Within(Cat("draft ", draft.id, " in the catalog")));
   }

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "model/view.h"
+#include "model/read_messages.h"
 #include "store/records.h"
 
 namespace sheaf {
@@ -123,10 +123,12 @@ struct Part {
 enum class DraftState : uint8_t {
   // Holders open the draft, reserve memory for it and accept rows.
   kWriting = 0,
-  // Holders make their copy of `candidate`: from the draft's rows and their copy of `base`, or else by fetching
+  // Holders make their copy of `candidate`: from the draft's rows and their copy of `base`, or else by
+  // fetching
   // it from another holder. Many drafts may be sealing at once.
   kSealing = 1,
-  // The same, but the candidate has its final number and checksums. One draft at a time is proposed. If another
+  // The same, but the candidate has its final number and checksums. One draft at a time is proposed. If
+  // another
   // was published meanwhile, the candidate has a new identity and base, and holders seal again.
   kProposed = 2,
 };
@@ -150,25 +152,25 @@ struct DraftRecord {
   uint32_t part_count = 0;
   std::map<uint32_t, Part> parts;  // by part number, from 0; final once the draft is sealing
 
-  // A rebalance has one part for each shard of `source`. While part s is unfinished, the node senders[s] writes
-  // it as any writer would (write_messages.h), then calls kFinishPart. It sends its rows of every wide table,
-  // and of laned tables only if s is in the source's lane 0. After any failure it starts a new upload.
+  // A rebalance has one part for each shard of `source`. While part s is unfinished, the node senders[s]
+  // writes it as any writer would (write_messages.h), then calls kFinishPart. It sends its rows of every wide
+  // table, and of laned tables only if s is in the source's lane 0. After any failure it starts a new upload.
   std::vector<std::string> senders;
 
-  // Once sealing. Of the candidate's tables, those in `tables` are replaced or patched, and the rest are carried
-  // from the version `base`, which is empty if nothing is patched or carried. The candidate's own `holders` say
-  // who must have it. Its number and row counts are provisional until it has shard checksums.
+  // Once sealing. Of the candidate's tables, those in `tables` are replaced or patched, and the rest are
+  // carried from the version `base`, which is empty if nothing is patched or carried. The candidate's own
+  // `holders` say who must have it. Its number and row counts are provisional until it has shard checksums.
   std::optional<VersionRecord> candidate;
   Uid base;
   uint64_t proposed_in = 0;  // the epoch
-  SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan, tables,
-               holders, part_count, parts, senders, candidate, base, proposed_in)
+  SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
+               tables, holders, part_count, parts, senders, candidate, base, proposed_in)
 
   const DraftTable* FindTable(std::string_view name) const;
 };
 
 // How a draft ended.
-struct Outcome {
+struct DraftOutcome {
   Uid draft;
   std::string key;
   std::string label;
@@ -222,12 +224,12 @@ struct Catalog {
   NumberSet discarded;  // the serials of aborted drafts and of retired versions
 
   // The controllers' own.
-  std::vector<Outcome> history;    // recent, oldest first
-  std::vector<UsedKey> used_keys;  // recent, oldest first
-  uint32_t fixed_lanes = 0;        // 0 leaves the lane count to the planner
-  std::map<std::string, double> traffic;  // IDs a request, by table, as of the last plan
-  SHEAF_FIELDS(format, stamp, shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
-               next_serial, discarded, history, used_keys, fixed_lanes, traffic)
+  std::vector<DraftOutcome> history;  // recent, oldest first
+  std::vector<UsedKey> used_keys;     // recent, oldest first
+  uint32_t fixed_lanes = 0;           // 0 leaves the lane count to the planner
+  Traffic traffic;                    // as of the last plan
+  SHEAF_FIELDS(format, stamp, shard_count, replica_count, members, replicas, routers, versions, drafts,
+               next_number, next_serial, discarded, history, used_keys, fixed_lanes, traffic)
 
   // Each gives null if there is none.
   const VersionRecord* Current() const { return versions.empty() ? nullptr : &versions.back(); }
@@ -243,8 +245,8 @@ struct Catalog {
 // What readers are told.
 View MakeView(const Catalog& catalog);
 
-// Whether the catalog explicitly lets `node` delete its copy of `shard` of the version or candidate `identity`.
-// Nothing else does. The node must have the catalog on disk before it deletes.
+// Whether the catalog explicitly lets `node` delete its copy of `shard` of the version or candidate
+// `identity`. Nothing else does. The node must have the catalog on disk before it deletes.
 bool MayDropCopy(const Catalog& catalog, std::string_view node, const Uid& identity, uint32_t shard);
 
 // Whether the draft has ended, so that a node may free those of its rows that no copy needs.

@@ -16,8 +16,8 @@ struct ClusterConfig;
 struct ControlClientOptions {
   // How long a call keeps looking for a leader, and how long Begin waits for the draft to open.
   Duration patience = 30s;
-  // Told each status that is not the last, about once a second. Returning false ends the wait with kCancelled;
-  // the draft is left as it is.
+  // Told each status that is not the last, about once a second. Returning false ends the wait with
+  // kCancelled; the draft is left as it is.
   std::function<bool(const DraftStatus&)> progress;
 };
 
@@ -25,15 +25,17 @@ struct ControlClientOptions {
 class ControlClient {
  public:
   // Sends one message to the controller with this index, and waits for its reply.
-  using Transport = std::function<Result<Bytes>(size_t controller, uint16_t type, Bytes payload, Duration timeout)>;
+  using Transport =
+      std::function<Result<Bytes>(size_t controller, uint16_t type, Bytes payload, Duration timeout)>;
 
   // Fails only on a bad configuration: no controller need be up yet.
   static Result<std::unique_ptr<ControlClient>> Connect(const ClusterConfig& cluster,
                                                         ControlClientOptions options = {});
   ControlClient(Transport transport, size_t controllers, ControlClientOptions options);
 
-  // Waits until the draft is past kWaiting. An empty key is replaced by a random one. A retry may find any later
-  // phase; from kCommitting on, skip the rows and call Commit. An aborted draft is returned as its error.
+  // Waits until the draft is past kWaiting. An empty key is replaced by a random one. A retry may find any
+  // later phase; from kCommitting on, skip the rows and call Commit. An aborted draft is returned as its
+  // error.
   Result<DraftStatus> Begin(BeginDraft request);
 
   // The draft's status, whatever it is. A writer calls this well within the idle timeout.
@@ -42,8 +44,8 @@ class ControlClient {
   // An aborted draft is returned as its error.
   Result<DraftStatus> Finish(const FinishPart& request);
 
-  // Waits for the outcome and returns the version's number. kUnknownOutcome means that the control plane could
-  // not say, and a retry with the same key is safe. After any other error the draft was not published.
+  // Waits for the outcome and returns the version's number. kUnknownOutcome means that the control plane
+  // could not say, and a retry with the same key is safe. After any other error the draft was not published.
   Result<uint64_t> Commit(const CommitDraft& request);
 
   // Waits for the outcome: kAborted, or kPublished if it was too late.

@@ -2,12 +2,11 @@
 //
 //   kBeginDraft -> rows to the shard nodes (write_messages.h) -> kFinishPart, for each part -> kCommitDraft
 //
-// Every call is idempotent and is answered with the draft's status, within about kControlHold. If the phase is
-// not yet the one that the caller wants, it repeats the call. Any other controller answers kNotLeader.
+// Every call is idempotent and is answered with the draft's status, within about kControlHold. If the phase
+// is not yet the one that the caller wants, it repeats the call. Any other controller answers kNotLeader.
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -59,8 +58,8 @@ struct BeginDraft {
   uint32_t shards = 0;       // kRebalance; 0 keeps the count
 
   // For a rebalance, or a publish that replaces every table. The cluster remembers both for later plans.
-  std::optional<uint32_t> lanes;          // 0 leaves the count to the planner
-  std::map<std::string, double> traffic;  // IDs a request, by table; by default, what the routers have seen
+  std::optional<uint32_t> lanes;  // 0 leaves the count to the planner
+  Traffic traffic;                // by default, what the routers have seen
 
   // The draft is aborted if nobody mentions it for this long before it is committed.
   Duration idle_timeout = kDefaultIdleTimeout;
@@ -130,7 +129,7 @@ struct DraftStatus {
   // In kOpen and kPlanned, except in a ClusterStatus.
   std::vector<std::vector<DraftTarget>> targets;  // for each shard
   std::optional<Manifest> current;                // what it would change
-  std::map<std::string, double> traffic;          // what plans are made from
+  Traffic traffic;                                // what plans are made from
   SHEAF_FIELDS(id, key, label, kind, phase, detail, number, error, plan, tables, part_count, missing_parts,
                received_rows, idle_timeout, targets, current, traffic)
 };

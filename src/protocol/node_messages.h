@@ -3,8 +3,9 @@
 // A node always has a heartbeat outstanding. The leader answers when it has a newer catalog, or after
 // kHeartbeatHold; the node then sends the next at once, without waiting for its disk. A node that takes more
 // than about a second to do so is silent, and publishes go on without it. When its report changes, the node
-// sends another heartbeat straight away, and the leader answers the earlier one with nothing new. On kNotLeader,
-// any other error, or no answer within kHeartbeatTimeout, the node pauses briefly and tries the next controller.
+// sends another heartbeat straight away, and the leader answers the earlier one with nothing new. On
+// kNotLeader, any other error, or no answer within kHeartbeatTimeout, the node pauses briefly and tries the
+// next controller.
 #pragma once
 
 #include <cstdint>
@@ -42,8 +43,9 @@ struct CopyReport {
   SHEAF_FIELDS(identity, shard, state, error, tables)
 };
 
-// One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it or
-// failed to. An error, such as kNoSpace with the shortfall, aborts the draft if the node is the shard's replica.
+// One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it
+// or failed to. An error, such as kNoSpace with the shortfall, aborts the draft if the node is the shard's
+// replica.
 struct DraftReport {
   Uid draft;
   uint32_t shard = 0;
@@ -64,12 +66,12 @@ struct Heartbeat {
   NodeDescription node;
   Uid incarnation;        // new at each start of the process
   uint64_t sequence = 0;  // rises with each heartbeat of an incarnation
-  // From the newest reply; 0 at first. The leader believes a report only if it echoes the session given to this
-  // incarnation, so a late message from before a restart acknowledges nothing.
+  // From the newest reply; 0 at first. The leader believes a report only if it echoes the session given to
+  // this incarnation, so a late message from before a restart acknowledges nothing.
   uint64_t session = 0;
 
-  // The catalog that the node acts on. The reports below follow it: a copy that it lets the node delete is not
-  // reported, and one that is reported as held will not be deleted on the word of an older catalog.
+  // The catalog that the node acts on. The reports below follow it: a copy that it lets the node delete is
+  // not reported, and one that is reported as held will not be deleted on the word of an older catalog.
   CatalogStamp known;
   // The newest catalog that is synced to the node's disk. Commits wait for this, so a node stores its newest
   // catalog as soon as it can, skipping any in between, and then reports at once.

@@ -1,14 +1,14 @@
 // From a writer (a publisher, or a shard node in a rebalance) to the shard nodes that hold a draft.
 //
-// An upload is one attempt at one part, under a fresh Uid. For each shard of the draft's plan, the writer sends
-// the same messages to every holder: any number of WriteRows, then one FinishUpload, even if the shard got no
-// rows. It may give up on a holder that fails or falls silent, which then fetches the sealed copy from a peer.
-// Once at least one holder of every shard has answered FinishUpload, it tells the controller (kFinishPart).
-// Nodes seal only the uploads that the catalog lists, so a dead attempt leaves no trace.
+// An upload is one attempt at one part, under a fresh Uid. For each shard of the draft's plan, the writer
+// sends the same messages to every holder: any number of WriteRows, then one FinishUpload, even if the shard
+// got no rows. It may give up on a holder that fails or falls silent, which then fetches the sealed copy from
+// a peer. Once at least one holder of every shard has answered FinishUpload, it tells the controller
+// (kFinishPart). Nodes seal only the uploads that the catalog lists, so a dead attempt leaves no trace.
 //
 // Both messages are idempotent, need the publish or the node right, and promise nothing about the disk: what
-// makes rows durable is the seal. A node answers kUnavailable if it has not heard of the draft yet, kNotFound if
-// it is not a holder of the shard, and kCancelled if the draft takes no more rows.
+// makes rows durable is the seal. A node answers kUnavailable if it has not heard of the draft yet, kNotFound
+// if it is not a holder of the shard, and kCancelled if the draft takes no more rows.
 #pragma once
 
 #include <cstdint>
