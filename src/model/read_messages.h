@@ -45,7 +45,11 @@ struct Traffic {
 struct RouterHeartbeat {
   NodeInfo router;
   uint64_t version = 0;  // as in RouterState
-  SHEAF_FIELDS(router, version)
+  // Over the last second.
+  uint64_t requests_per_s = 0;
+  uint64_t p50_us = 0;
+  uint64_t p99_us = 0;
+  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us)
 };
 
 }  // namespace sheaf

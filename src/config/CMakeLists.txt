@@ -1,0 +1,1 @@
+sheaf_library(config DEPS sheaf_net)

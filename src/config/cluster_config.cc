@@ -1,0 +1,58 @@
+#include "config/cluster_config.h"
+
+#include <sys/utsname.h>
+
+#include <filesystem>
+
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+std::string HostName() {
+  utsname system{};
+  uname(&system);
+  return system.nodename;
+}
+
+}  // namespace
+
+ClusterConfig ClusterConfig::Read(const ConfigFile& file) {
+  const bool insecure = file.Boolean("insecure", false);
+  const auto pem = [&](const char* key) {
+    std::string path = file.Path(key);
+    if (path.empty() && !insecure) file.Reject(key, "is required unless insecure = true");
+    return path;
+  };
+  return {.controllers = file.Strings("controllers"),
+          .seeds = file.Strings("seeds"),
+          .routers = file.Strings("routers"),
+          .zone = file.String("zone"),
+          .credentials = {.insecure = insecure, .ca = pem("tls_ca"), .cert = pem("tls_cert"), .key = pem("tls_key")}};
+}
+
+Result<ClusterConfig> ClusterConfig::Load(const std::string& path) {
+  std::error_code ignored;
+  const bool is_folder = std::filesystem::is_directory(path, ignored);
+  const Result<ConfigFile> file = ConfigFile::Load(is_folder ? path + "/client.toml" : path);
+  if (!file.ok()) return file.status().Within("no cluster configuration");
+  ClusterConfig config = Read(*file);
+  SHEAF_TRY(file->Check());
+  return config;
+}
+
+NodeConfig NodeConfig::Read(const ConfigFile& file) {
+  NodeConfig config{ClusterConfig::Read(file)};
+  config.name = file.RequiredString("name");
+  config.listen = file.RequiredString("listen");
+  config.advertise = file.String("advertise", config.listen);
+  if (config.advertise.starts_with("0.0.0.0:") || config.advertise.starts_with("[::]:")) {
+    file.Reject("advertise", "must give an address that other machines can reach");
+  }
+  config.data_dir = file.Path("data_dir");
+  config.machine = file.String("machine", HostName());
+  config.http_listen = file.String("http_listen");
+  return config;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,37 @@
+// The settings that say how to reach a cluster, and those that every role adds to them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/config_file.h"
+#include "net/security.h"
+
+namespace sheaf {
+
+struct ClusterConfig {
+  // Addresses. Any one that answers is enough to learn the rest of the cluster.
+  std::vector<std::string> controllers;  // for publishing and administration
+  std::vector<std::string> seeds;        // shard nodes
+  std::vector<std::string> routers;
+  std::string zone;         // the caller's own
+  Credentials credentials;  // insecure, or tls_ca, tls_cert and tls_key
+
+  // Reads these keys; problems go to file.Check().
+  static ClusterConfig Read(const ConfigFile& file);
+  // `path` is a client configuration file, or a folder that holds client.toml.
+  static Result<ClusterConfig> Load(const std::string& path);
+};
+
+struct NodeConfig : ClusterConfig {
+  std::string name;       // required: the node's identity
+  std::string listen;     // required
+  std::string advertise;  // where others reach it; by default `listen`
+  std::string data_dir;   // empty if absent
+  std::string machine;    // by default the host's name
+  std::string http_listen;
+
+  static NodeConfig Read(const ConfigFile& file);
+};
+
+}  // namespace sheaf

@@ -1,0 +1,310 @@
+#include "net/connection.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+#include "base/status.h"
+#include "net/tls_session.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxPiecesPerWrite = 64;
+constexpr size_t kCiphertextReadBytes = size_t{256} << 10;
+constexpr Duration kHandshakeTimeout = 30s;
+constexpr std::array<std::byte, kFrameAlignment> kPadding{};
+
+Status SocketError() { return {Code::kUnavailable, ErrnoError("connection failed").message()}; }
+
+}  // namespace
+
+Connection::Connection(EventLoop& loop, Fd socket, const Security& security, Handlers handlers, bool accepted)
+    : accepted_(accepted),
+      handlers_(std::move(handlers)),
+      loop_(&loop),
+      socket_(std::move(socket)),
+      tls_(security.context() != nullptr ? std::make_unique<TlsSession>(security, accepted) : nullptr),
+      connecting_(!accepted),
+      open_(accepted && !tls_) {}
+
+Connection::~Connection() = default;
+
+Result<std::shared_ptr<Connection>> Connection::Dial(EventLoop& loop, const SocketAddress& address,
+                                                     const Security& security, Handlers handlers) {
+  SHEAF_ASSIGN(Fd socket, StartConnecting(address));
+  std::shared_ptr<Connection> connection(
+      new Connection(loop, std::move(socket), security, std::move(handlers), /*accepted=*/false));
+  connection->Attach();
+  return connection;
+}
+
+std::shared_ptr<Connection> Connection::Accept(EventLoop& loop, Fd socket, const Security& security,
+                                               Handlers handlers) {
+  std::shared_ptr<Connection> connection(
+      new Connection(loop, std::move(socket), security, std::move(handlers), /*accepted=*/true));
+  connection->Attach();
+  if (!connection->open_) {
+    // A connection changes loops only once it is open.
+    loop.After(kHandshakeTimeout, [weak = std::weak_ptr(connection)] {
+      const std::shared_ptr<Connection> late = weak.lock();
+      if (late && !late->open_) late->FailUnless(Error(Code::kDeadlineExceeded, "no handshake"));
+    });
+  }
+  return connection;
+}
+
+void Connection::Attach() {
+  const std::lock_guard lock(mutex_);
+  events_ = EPOLLIN;
+  loop_->Watch(socket_.get(), events_, shared_from_this());
+  watched_ = true;
+  UpdateEvents();
+}
+
+void Connection::Close() {
+  const std::shared_ptr<Connection> self = shared_from_this();  // the loop may hold the last reference
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(watched_, false)) loop_->Unwatch(socket_.get());
+  socket_ = Fd();
+  early_.clear();
+  unsent_.clear();
+  unsent_bytes_ = 0;
+}
+
+void Connection::OnLoopGone() { Close(); }
+
+void Connection::FailUnless(const Status& status) {
+  if (status.ok() || !socket_.valid()) return;
+  Close();
+  if (handlers_.on_close) handlers_.on_close(status);
+}
+
+// Receiving
+
+void Connection::OnEvents(uint32_t events) {
+  if (connecting_) return FailUnless(FinishConnecting());
+  if ((events & EPOLLOUT) != 0) {
+    const std::lock_guard lock(mutex_);
+    Flush();
+  }
+  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) FailUnless(Receive());
+}
+
+Status Connection::FinishConnecting() {
+  // The event may have been meant for a closed socket with the same descriptor.
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  if (getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&peer), &size) != 0) {
+    int error = 0;
+    size = sizeof error;
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    errno = error;
+    return error == 0 ? Status() : SocketError();
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    connecting_ = false;
+    UpdateEvents();
+  }
+  if (tls_) return Decrypt({});
+  BecomeOpen();
+  return {};
+}
+
+// One read for each turn of the loop, so that no peer can keep it from the others.
+Status Connection::Receive() {
+  if (tls_) {
+    const Buffer ciphertext(kCiphertextReadBytes);
+    SHEAF_ASSIGN(const size_t size, ReceiveInto(ciphertext.span()));
+    SHEAF_TRY(Decrypt(ciphertext.span().first(size)));
+  } else {
+    SHEAF_ASSIGN(const size_t size, ReceiveInto(reader_.Space()));
+    reader_.Received(size);
+  }
+  return Deliver();
+}
+
+Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
+  const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+  if (size > 0) return static_cast<size_t>(size);
+  if (size == 0) {
+    return Error(Code::kUnavailable, "the peer closed the connection", open_ ? "" : " during the TLS handshake");
+  }
+  if (errno == EAGAIN || errno == EINTR) return size_t{0};
+  return SocketError();
+}
+
+Status Connection::Decrypt(ByteSpan ciphertext) {
+  {
+    const std::lock_guard lock(mutex_);
+    tls_->Feed(ciphertext);
+    for (size_t size = 1; size > 0;) {
+      const Result<size_t> decrypted = tls_->Decrypt(reader_.Space());
+      if (Bytes output = tls_->TakeOutput(); !output.empty()) {
+        Queue(std::move(output));
+        Flush();
+      }
+      SHEAF_ASSIGN(size, decrypted);
+      reader_.Received(size);
+    }
+    if (open_ || !tls_->established()) return {};
+    peer_rights_ = tls_->peer_rights();
+  }
+  BecomeOpen();
+  return {};
+}
+
+void Connection::BecomeOpen() {
+  {
+    const std::lock_guard lock(mutex_);
+    open_ = true;
+    for (const Outgoing& frame : std::exchange(early_, {})) {
+      unsent_bytes_ -= frame.payload.size();
+      Transmit(frame);
+    }
+  }
+  if (handlers_.on_open) handlers_.on_open();
+}
+
+Status Connection::Deliver() {
+  while (socket_.valid() && !PauseIfCongested()) {
+    SHEAF_ASSIGN(const std::optional<FrameHeader> header, reader_.Peek());
+    if (!header) break;
+    if (handlers_.choose_loop) {
+      EventLoop* chosen = std::exchange(handlers_.choose_loop, nullptr)(header->type);
+      if (chosen != loop_) {
+        MoveTo(*chosen);
+        break;
+      }
+    }
+    SHEAF_ASSIGN(std::optional<Frame> frame, reader_.Take(*header));
+    if (!frame) break;
+    handlers_.on_frame(*this, std::move(*frame));
+  }
+  return {};
+}
+
+void Connection::MoveTo(EventLoop& loop) {
+  {
+    const std::lock_guard lock(mutex_);
+    loop_->Unwatch(socket_.get());
+    watched_ = false;
+    loop_ = &loop;
+  }
+  loop.Post([self = shared_from_this()] {
+    if (!self->socket_.valid()) return;
+    self->Attach();
+    self->FailUnless(self->Deliver());
+  });
+}
+
+// Back-pressure
+
+bool Connection::Congested() const {
+  return accepted_ && (unsent_bytes_ > kMaxUnsentBytes || borrowed_bytes_ > kMaxBorrowedBytes);
+}
+
+bool Connection::PauseIfCongested() {
+  if (!Congested()) return false;
+  const std::lock_guard lock(mutex_);
+  paused_ = true;  // before looking again, so that a concurrent Return() is either seen or sees this
+  if (!Congested()) paused_ = false;
+  UpdateEvents();
+  return paused_;
+}
+
+void Connection::Return(size_t bytes) {
+  borrowed_bytes_.fetch_sub(bytes + kLoanOverhead);
+  if (!paused_) return;
+  const std::lock_guard lock(mutex_);
+  ResumeIfRelieved();
+}
+
+void Connection::ResumeIfRelieved() {
+  if (!paused_ || !socket_.valid() || Congested()) return;
+  paused_ = false;
+  UpdateEvents();
+  loop_->Post([self = shared_from_this()] { self->FailUnless(self->Deliver()); });
+}
+
+void Connection::UpdateEvents() {
+  const uint32_t wanted = (paused_ ? 0U : EPOLLIN) | (connecting_ || !unsent_.empty() ? EPOLLOUT : 0U);
+  if (watched_ && std::exchange(events_, wanted) != wanted) loop_->ChangeEvents(socket_.get(), wanted);
+}
+
+// Sending
+
+void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code code) {
+  Outgoing frame{.header = MakeFrameHeader(type, call, code, payload), .payload = payload.bytes};
+  const std::lock_guard lock(mutex_);
+  if (!socket_.valid()) return;
+  if (open_) return Transmit(frame);
+  unsent_bytes_ += frame.payload.size();
+  early_.push_back(std::move(frame));
+}
+
+void Connection::SendError(uint16_t type, uint64_t call, const Status& error) {
+  SHEAF_CHECK(!error.ok());
+  Send(type, call, Bytes::Copy(AsBytes(error.message())), error.code());
+}
+
+void Connection::Transmit(const Outgoing& frame) {
+  const size_t padding = RoundUp(frame.payload.size(), kFrameAlignment) - frame.payload.size();
+  const std::array<ByteSpan, 3> pieces = {std::as_bytes(std::span(&frame.header, 1)), frame.payload,
+                                          std::span(kPadding).first(padding)};
+  const bool idle = unsent_.empty();
+  if (tls_) {
+    if (!tls_->Encrypt(pieces).ok()) shutdown(socket_.get(), SHUT_RDWR);
+    Queue(tls_->TakeOutput());
+    if (idle) Flush();
+    return;
+  }
+  size_t written = idle ? Write(pieces) : 0;
+  for (const ByteSpan piece : pieces) {
+    const size_t done = std::min(written, piece.size());
+    written -= done;
+    if (done == piece.size()) continue;
+    Queue(piece.data() == frame.payload.data() ? frame.payload.Slice(done, piece.size() - done)
+                                               : Bytes::Copy(piece.subspan(done)));
+  }
+  UpdateEvents();
+}
+
+void Connection::Queue(Bytes bytes) {
+  unsent_bytes_ += bytes.size();
+  unsent_.push_back(std::move(bytes));
+}
+
+void Connection::Flush() {
+  std::array<ByteSpan, kMaxPiecesPerWrite> pieces;
+  const size_t count = std::min(unsent_.size(), pieces.size());
+  std::copy_n(unsent_.begin(), count, pieces.begin());
+  size_t written = Write(std::span(pieces).first(count));
+  unsent_bytes_ -= written;
+  while (!unsent_.empty() && written >= unsent_.front().size()) {
+    written -= unsent_.front().size();
+    unsent_.pop_front();
+  }
+  if (written > 0) unsent_.front() = unsent_.front().Slice(written, unsent_.front().size() - written);
+  UpdateEvents();
+  ResumeIfRelieved();
+}
+
+size_t Connection::Write(std::span<const ByteSpan> pieces) {
+  std::array<iovec, kMaxPiecesPerWrite> vector;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    vector[i] = {.iov_base = const_cast<std::byte*>(pieces[i].data()), .iov_len = pieces[i].size()};
+  }
+  const msghdr message{.msg_iov = vector.data(), .msg_iovlen = pieces.size()};
+  const ssize_t written = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (written >= 0) return written;
+  // The loop learns of a failure by reading, after whatever the peer still had to say.
+  if (errno != EAGAIN && errno != EINTR) shutdown(socket_.get(), SHUT_RDWR);
+  return 0;
+}
+
+}  // namespace sheaf

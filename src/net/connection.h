@@ -1,0 +1,111 @@
+// A stream of frames over one socket, with or without TLS.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "net/frame.h"
+#include "net/security.h"
+#include "net/socket.h"
+
+namespace sheaf {
+
+class TlsSession;
+
+// Its loop reads it and runs its handlers. Any thread may send: the sender does the write itself, while the
+// bytes are still in its cache, and the loop only writes what the kernel would not take at once.
+//
+// An accepted connection applies back-pressure. It stops handing frames over while too much output is unsent or
+// too much input is on loan, so a peer that floods or stops reading holds a bounded amount of memory.
+class Connection final : public EventLoop::Watcher, public std::enable_shared_from_this<Connection> {
+ public:
+  struct Handlers {
+    std::function<void(Connection&, Frame)> on_frame;
+    // Called once, unless Close() came first.
+    std::function<void(const Status&)> on_close;
+    // Optional: connected and authenticated.
+    std::function<void()> on_open;
+    // Optional: given the first frame's type, the loop that is to serve the connection from then on.
+    std::function<EventLoop*(uint16_t type)> choose_loop;
+  };
+
+  // On the loop's thread. No handler runs before these return. The loop keeps the connection until it closes.
+  static Result<std::shared_ptr<Connection>> Dial(EventLoop& loop, const SocketAddress& address,
+                                                  const Security& security, Handlers handlers);
+  static std::shared_ptr<Connection> Accept(EventLoop& loop, Fd socket, const Security& security, Handlers handlers);
+  ~Connection() override;
+
+  // Any thread. Frames leave in order, once the connection is open; after it has closed they are dropped.
+  void Send(uint16_t type, uint64_t call, const Payload& payload, Code code = Code::kOk);
+  void SendError(uint16_t type, uint64_t call, const Status& error);
+  size_t unsent_bytes() const { return unsent_bytes_.load(std::memory_order_relaxed); }
+  // Counts a received payload towards back-pressure, from a handler, until it is returned from any thread.
+  void Borrow(size_t bytes) { borrowed_bytes_.fetch_add(bytes + kLoanOverhead); }
+  void Return(size_t bytes);
+
+  // The loop's thread only.
+  void Close();
+  bool open() const { return open_; }
+  Rights peer_rights() const { return peer_rights_; }
+
+ private:
+  static constexpr size_t kLoanOverhead = size_t{16} << 10;  // at least the block that the payload keeps alive
+  static constexpr size_t kMaxBorrowedBytes = size_t{32} << 20;
+  static constexpr size_t kMaxUnsentBytes = size_t{8} << 20;
+
+  struct Outgoing {
+    FrameHeader header;
+    Bytes payload;
+  };
+
+  Connection(EventLoop& loop, Fd socket, const Security& security, Handlers handlers, bool accepted);
+
+  void OnEvents(uint32_t events) override;
+  void OnLoopGone() override;
+  void Attach();
+  Status FinishConnecting();
+  Status Receive();
+  Result<size_t> ReceiveInto(std::span<std::byte> space);
+  Status Decrypt(ByteSpan ciphertext);
+  void BecomeOpen();
+  Status Deliver();
+  void MoveTo(EventLoop& loop);
+  bool PauseIfCongested();
+  void FailUnless(const Status& status);
+
+  // These need mutex_.
+  void Transmit(const Outgoing& frame);
+  void Queue(Bytes bytes);
+  void Flush();
+  size_t Write(std::span<const ByteSpan> pieces);
+  bool Congested() const;
+  void ResumeIfRelieved();
+  void UpdateEvents();
+
+  const bool accepted_;
+  Handlers handlers_;
+  FrameReader reader_;
+  Rights peer_rights_ = kAnyRight;
+
+  // The loop's thread may read the fields below without the mutex where only it writes them.
+  std::mutex mutex_;
+  EventLoop* loop_;
+  Fd socket_;  // none once closed
+  std::unique_ptr<TlsSession> tls_;
+  bool connecting_;
+  bool open_ = false;
+  bool watched_ = false;
+  uint32_t events_ = 0;
+  std::vector<Outgoing> early_;  // sent before the connection opened
+  std::deque<Bytes> unsent_;
+  std::atomic<bool> paused_ = false;
+  std::atomic<size_t> unsent_bytes_ = 0;
+  std::atomic<size_t> borrowed_bytes_ = 0;
+};
+
+}  // namespace sheaf

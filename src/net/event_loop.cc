@@ -1,0 +1,147 @@
+#include "net/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <future>
+
+#include "base/status.h"
+#include "base/thread.h"
+
+namespace sheaf {
+namespace {
+
+thread_local const EventLoop* current_loop = nullptr;
+
+}  // namespace
+
+EventLoop::EventLoop(const std::string& name)
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  SHEAF_CHECK(epoll_.valid() && wake_.valid());
+  Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET);  // edge-triggered, so it never needs reading
+  thread_ = std::thread([this, name] {
+    NameThread(name);
+    Run();
+  });
+}
+
+EventLoop::~EventLoop() {
+  Stop();
+  for (const auto& [fd, watcher] : std::exchange(watchers_, {})) watcher->OnLoopGone();
+}
+
+void EventLoop::Post(Task task) { TryPost(std::move(task)); }
+
+bool EventLoop::TryPost(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (stopped_) return false;
+    posted_.push_back(std::move(task));
+    has_posted_.store(true, std::memory_order_relaxed);
+    if (!std::exchange(sleeping_, false)) return true;
+  }
+  eventfd_write(wake_.get(), 1);
+  return true;
+}
+
+void EventLoop::Call(const Task& task) {
+  if (current_loop == this) return task();
+  const auto done = std::make_shared<std::promise<void>>();
+  const bool posted = TryPost([&task, done] {
+    task();
+    done->set_value();
+  });
+  if (!posted) return task();
+  done->get_future().wait();
+}
+
+void EventLoop::Stop() {
+  if (!thread_.joinable()) return;
+  SHEAF_CHECK(current_loop != this);
+  Post([this] { running_ = false; });
+  thread_.join();
+}
+
+EventLoop::Timer EventLoop::At(Time when, Task task) {
+  return timers_.emplace(Timer(when, ++timers_made_), std::move(task)).first->first;
+}
+
+void EventLoop::Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher) {
+  watchers_[fd] = std::move(watcher);
+  Control(EPOLL_CTL_ADD, fd, events);
+}
+
+void EventLoop::Unwatch(int fd) {
+  const auto watcher = watchers_.extract(fd);
+  if (watcher) Control(EPOLL_CTL_DEL, fd, 0);
+}
+
+void EventLoop::ChangeEvents(int fd, uint32_t events) { Control(EPOLL_CTL_MOD, fd, events); }
+
+void EventLoop::Control(int operation, int fd, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = fd}};
+  SHEAF_CHECK(epoll_ctl(epoll_.get(), operation, fd, &event) == 0);
+}
+
+void EventLoop::Run() {
+  current_loop = this;
+  while (running_) {
+    ServeSockets();
+    RunPosted();
+  }
+  for (;;) {
+    RunPosted();
+    const std::lock_guard lock(mutex_);
+    stopped_ = posted_.empty();
+    if (stopped_) return;
+  }
+}
+
+void EventLoop::ServeSockets() {
+  Duration wait = 1h;
+  if (!timers_.empty()) wait = std::clamp<Duration>(timers_.begin()->first.first - Now(), 0ns, wait);
+  {
+    const std::lock_guard lock(mutex_);
+    if (!posted_.empty()) wait = 0ns;
+    sleeping_ = wait > 0ns;
+  }
+  const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
+  std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+  const Time woke = Now();
+  {
+    const std::lock_guard lock(mutex_);
+    sleeping_ = false;
+  }
+  if (count < 0) return;  // interrupted, as by SIGCONT: look at the sockets before any timer fires
+  for (int i = 0; i < count; ++i) {
+    const auto found = watchers_.find(events[i].data.fd);
+    if (found == watchers_.end()) continue;
+    const std::shared_ptr<Watcher> watcher = found->second;  // it may unwatch itself
+    watcher->OnEvents(events[i].events);
+  }
+  RunPosted();
+  RunTimers(woke);
+}
+
+void EventLoop::RunPosted() {
+  if (!has_posted_.load(std::memory_order_relaxed)) return;
+  std::vector<Task> tasks;
+  {
+    const std::lock_guard lock(mutex_);
+    tasks.swap(posted_);
+    has_posted_.store(false, std::memory_order_relaxed);
+  }
+  for (Task& task : tasks) std::exchange(task, nullptr)();
+}
+
+void EventLoop::RunTimers(Time now) {
+  const uint64_t last = timers_made_;  // one made meanwhile waits for the next turn
+  while (!timers_.empty() && timers_.begin()->first.first <= now && timers_.begin()->first.second <= last) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+}  // namespace sheaf

@@ -1,0 +1,85 @@
+// One thread that waits for sockets, timers and posted work.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <unordered_map>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file.h"
+
+namespace sheaf {
+
+// Each turn serves ready sockets first, then posted work, then timers. So a timer that fires has seen everything
+// that arrived before the turn began.
+class EventLoop {
+ public:
+  using Task = std::function<void()>;
+  using Timer = std::pair<Time, uint64_t>;
+
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+    // `events` are epoll's, level-triggered.
+    virtual void OnEvents(uint32_t events) = 0;
+    // The loop is being destroyed, and must not be used again.
+    virtual void OnLoopGone() {}
+  };
+
+  // Starts the thread. To pin it or lower its priority, post a task that does so.
+  explicit EventLoop(const std::string& name);
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
+
+  // Any thread.
+  //
+  // Tasks run in the order posted. After Stop() they are dropped.
+  void Post(Task task);
+  // Runs the task and waits for it. On the loop's thread, or after Stop(), the caller runs it.
+  void Call(const Task& task);
+  // Runs what was posted, then ends the thread. Not from the loop's thread, nor from two threads at once.
+  void Stop();
+  void ChangeEvents(int fd, uint32_t events);
+
+  // The loop's thread only.
+  Timer At(Time when, Task task);
+  Timer After(Duration delay, Task task) { return At(Now() + delay, std::move(task)); }
+  // Does nothing if the timer has fired or is a default one.
+  void Cancel(Timer timer) { timers_.erase(timer); }
+  // The loop keeps the watcher alive until Unwatch(), which must come before the descriptor is closed.
+  void Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher);
+  void Unwatch(int fd);
+
+ private:
+  void Run();
+  void ServeSockets();
+  void RunPosted();
+  void RunTimers(Time now);
+  bool TryPost(Task task);
+  void Control(int operation, int fd, uint32_t events);
+
+  Fd epoll_;
+  Fd wake_;
+  std::unordered_map<int, std::shared_ptr<Watcher>> watchers_;
+  std::map<Timer, Task> timers_;
+  uint64_t timers_made_ = 0;
+  bool running_ = true;
+
+  std::mutex mutex_;
+  std::vector<Task> posted_;  // guarded by mutex_
+  bool stopped_ = false;      // guarded by mutex_
+  bool sleeping_ = false;     // guarded by mutex_; posting must write to wake_
+  std::atomic<bool> has_posted_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace sheaf

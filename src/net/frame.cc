@@ -1,0 +1,83 @@
+#include "net/frame.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/hash.h"
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+uint32_t HeaderChecksum(const FrameHeader& header) {
+  return static_cast<uint32_t>(
+      Checksum(std::as_bytes(std::span(&header, 1)).first(offsetof(FrameHeader, header_checksum))));
+}
+
+}  // namespace
+
+Payload::Payload(Bytes contents) : bytes(std::move(contents)), checksum(Checksum(bytes)) {
+  SHEAF_CHECK(bytes.size() <= kMaxPayloadBytes);
+}
+
+FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload) {
+  FrameHeader header{.type = type,
+                     .code = code,
+                     .call = call,
+                     .payload_checksum = payload.checksum,
+                     .payload_bytes = static_cast<uint32_t>(payload.bytes.size())};
+  header.header_checksum = HeaderChecksum(header);
+  return header;
+}
+
+Status Frame::status() const {
+  return header.code == Code::kOk ? Status() : Status(header.code, std::string(AsText(payload)));
+}
+
+std::span<std::byte> FrameReader::Space() {
+  if (end_ == buffer_.size() || start_ + needed_ > buffer_.size()) {
+    const size_t pending = end_ - start_;
+    Buffer next(std::max(read_size_, std::max(needed_, pending + kFrameAlignment)));
+    std::copy_n(buffer_.data() + start_, pending, next.data());
+    buffer_ = std::move(next);
+    start_ = 0;
+    end_ = pending;
+  }
+  return buffer_.span().subspan(end_);
+}
+
+void FrameReader::Received(size_t size) {
+  end_ += size;
+  if (end_ == buffer_.size()) read_size_ = std::min(2 * read_size_, kLargestRead);
+  if (start_ == end_) *this = FrameReader(read_size_);
+}
+
+Result<std::optional<FrameHeader>> FrameReader::Peek() const {
+  if (end_ - start_ < sizeof(FrameHeader)) return std::optional<FrameHeader>();
+  const auto header = Load<FrameHeader>(buffer_.data() + start_);
+  if (header.magic != FrameHeader::kMagic) {
+    return Error(Code::kCorrupt, "the peer does not speak this version of Sheaf's protocol, or only it uses TLS");
+  }
+  if (header.header_checksum != HeaderChecksum(header) || header.payload_bytes > kMaxPayloadBytes) {
+    return Error(Code::kCorrupt, "damaged frame header");
+  }
+  return std::optional(header);
+}
+
+Result<std::optional<Frame>> FrameReader::Take(const FrameHeader& header) {
+  needed_ = header.frame_bytes();
+  read_size_ = std::max(read_size_, std::min(std::bit_ceil(needed_), kLargestRead));
+  if (end_ - start_ < needed_) return std::optional<Frame>();
+
+  Frame frame{.header = header, .payload = buffer_.Share(start_ + sizeof header, header.payload_bytes)};
+  if (Checksum(frame.payload) != header.payload_checksum) return Error(Code::kCorrupt, "damaged frame");
+  start_ += std::exchange(needed_, 0);
+  if (start_ == end_) {
+    // A frame keeps its whole block alive, so small frames should not come in large blocks for long.
+    const bool oversized = end_ < read_size_ / 8 && read_size_ > kSmallestRead;
+    *this = FrameReader(oversized ? read_size_ / 2 : read_size_);
+  }
+  return std::optional(std::move(frame));
+}
+
+}  // namespace sheaf

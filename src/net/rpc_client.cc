@@ -1,0 +1,149 @@
+#include "net/rpc_client.h"
+
+#include <future>
+#include <set>
+#include <unordered_map>
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kIdleTimeout = 60s;
+
+}  // namespace
+
+// Used on the loop only.
+class RpcClient::State : public std::enable_shared_from_this<State> {
+ public:
+  State(EventLoop& loop, Security security) : loop_(loop), security_(std::move(security)) {}
+
+  void Start(const std::string& address, uint16_t type, const Payload& payload, Duration timeout, Callback done) {
+    if (closed_) return;
+    CloseIdleChannels();
+    const Result<std::shared_ptr<Channel>> found = ChannelTo(address);
+    if (!found.ok()) return done(found.status().Within(address));
+    const std::shared_ptr<Channel>& channel = *found;
+
+    const uint64_t id = ++calls_made_;
+    channel->calls.insert(id);
+    channel->last_used = Now();
+    calls_[id] = {.channel = channel,
+                  .done = std::move(done),
+                  .sent = Now(),
+                  .timer = loop_.After(timeout, [this, id] { TimeOut(id); })};
+    channel->connection->Send(type, id, payload);
+  }
+
+  void Close() {
+    closed_ = true;
+    for (const auto& [id, call] : std::exchange(calls_, {})) {
+      loop_.Cancel(call.timer);
+      call.channel->connection->Close();
+    }
+    for (const auto& [address, channel] : std::exchange(channels_, {})) channel->connection->Close();
+  }
+
+ private:
+  struct Channel {
+    std::string address;
+    std::shared_ptr<Connection> connection;
+    std::set<uint64_t> calls;
+    Time last_used;
+    Time last_heard;
+    bool retired = false;  // takes no new calls, and closes after its last
+  };
+  struct PendingCall {
+    std::shared_ptr<Channel> channel;
+    Callback done;
+    Time sent;
+    EventLoop::Timer timer;
+  };
+
+  Result<std::shared_ptr<Channel>> ChannelTo(const std::string& address) {
+    if (const auto found = channels_.find(address); found != channels_.end()) return found->second;
+    SHEAF_ASSIGN(const SocketAddress resolved, SocketAddress::Resolve(address));
+    auto channel = std::make_shared<Channel>(Channel{.address = address});
+    // A channel's connection is closed before the channel goes, so its handlers may use it freely.
+    const std::weak_ptr weak = channel;
+    Connection::Handlers handlers{
+        .on_frame = [this, weak](Connection&, Frame frame) { OnReply(*weak.lock(), std::move(frame)); },
+        .on_close = [this, weak](const Status& why) { OnClose(*weak.lock(), why); }};
+    SHEAF_ASSIGN(channel->connection, Connection::Dial(loop_, resolved, security_, std::move(handlers)));
+    return channels_[address] = channel;
+  }
+
+  void OnReply(Channel& channel, Frame frame) {
+    channel.last_heard = Now();
+    if (!channel.calls.contains(frame.header.call)) return;
+    const Status status = frame.status();
+    Finish(frame.header.call, status.ok() ? Result<Bytes>(std::move(frame.payload)) : status);
+  }
+
+  void OnClose(Channel& channel, const Status& why) {
+    const std::shared_ptr<State> self = shared_from_this();  // a callback may destroy the client
+    Retire(channel);
+    const Code code = why.code() == Code::kPermissionDenied ? why.code() : Code::kUnavailable;
+    for (const uint64_t id : std::set(channel.calls)) Finish(id, Error(code, channel.address, ": ", why.message()));
+  }
+
+  void TimeOut(uint64_t id) {
+    const PendingCall& call = calls_.at(id);
+    if (call.channel->last_heard < call.sent) Retire(*call.channel);
+    Finish(id, Error(Code::kDeadlineExceeded, call.channel->address, " did not answer in time"));
+  }
+
+  void Finish(uint64_t id, Result<Bytes> result) {
+    const auto entry = calls_.extract(id);
+    if (!entry) return;
+    const PendingCall& call = entry.mapped();
+    loop_.Cancel(call.timer);
+    call.channel->calls.erase(id);
+    if (call.channel->retired && call.channel->calls.empty()) call.channel->connection->Close();
+    call.done(std::move(result));
+  }
+
+  void Retire(Channel& channel) {
+    if (!std::exchange(channel.retired, true)) channels_.erase(channel.address);
+  }
+
+  void CloseIdleChannels() {
+    const Time now = Now();
+    if (now < next_sweep_) return;
+    next_sweep_ = now + kIdleTimeout;
+    std::erase_if(channels_, [&](const auto& entry) {
+      const Channel& channel = *entry.second;
+      const bool idle = channel.calls.empty() && now - channel.last_used > kIdleTimeout;
+      if (idle) channel.connection->Close();
+      return idle;
+    });
+  }
+
+  EventLoop& loop_;
+  Security security_;
+  std::unordered_map<std::string, std::shared_ptr<Channel>> channels_;
+  std::unordered_map<uint64_t, PendingCall> calls_;
+  uint64_t calls_made_ = 0;
+  Time next_sweep_;
+  bool closed_ = false;
+};
+
+RpcClient::RpcClient(EventLoop& loop, Security security)
+    : loop_(loop), state_(std::make_shared<State>(loop, std::move(security))) {}
+
+RpcClient::~RpcClient() {
+  loop_.Call([this] { state_->Close(); });
+}
+
+void RpcClient::Call(const std::string& address, uint16_t type, Payload payload, Duration timeout, Callback done) {
+  loop_.Post([state = state_, address, type, payload = std::move(payload), timeout, done = std::move(done)]() mutable {
+    state->Start(address, type, payload, timeout, std::move(done));
+  });
+}
+
+Result<Bytes> BlockingRpc::Call(const std::string& address, uint16_t type, Payload payload, Duration timeout) {
+  const auto reply = std::make_shared<std::promise<Result<Bytes>>>();
+  client_.Call(address, type, std::move(payload), timeout,
+               [reply](Result<Bytes> result) { reply->set_value(std::move(result)); });
+  return reply->get_future().get();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,69 @@
+// Requests and replies, for everything but lookups.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/codec.h"
+#include "net/connection.h"
+
+namespace sheaf {
+
+// Calls any number of addresses, over one connection each, opened on demand. Calls to an address leave in order.
+// After a timeout in total silence, later calls use a new connection, which heals faster than TCP's back-off.
+//
+// A failure is the server's own, or kUnavailable (no connection), kDeadlineExceeded or kPermissionDenied. After
+// the first two, the server may or may not have acted.
+class RpcClient {
+ public:
+  using Callback = std::function<void(Result<Bytes>)>;
+
+  // The loop must outlive the client. Host names are looked up on it.
+  RpcClient(EventLoop& loop, Security security);
+  RpcClient(const RpcClient&) = delete;
+  RpcClient& operator=(const RpcClient&) = delete;
+  // Drops the calls in flight: no callback runs afterwards.
+  ~RpcClient();
+
+  // Any thread. `done` runs once, on the loop, never inside this call. The caller bounds what it has in flight.
+  void Call(const std::string& address, uint16_t type, Payload payload, Duration timeout, Callback done);
+
+  // The same for encoded messages.
+  template <class Reply, class Message>
+  void CallMessage(const std::string& address, uint16_t type, const Message& message, Duration timeout,
+                   std::function<void(Result<Reply>)> done) {
+    Call(address, type, Encode(message), timeout, [done = std::move(done)](const Result<Bytes>& reply) {
+      done(reply.ok() ? Decode<Reply>(*reply) : Result<Reply>(reply.status()));
+    });
+  }
+
+ private:
+  class State;
+
+  EventLoop& loop_;
+  std::shared_ptr<State> state_;
+};
+
+// An RpcClient with a thread of its own. Any number of threads may call at once.
+class BlockingRpc {
+ public:
+  explicit BlockingRpc(Security security) : client_(loop_, std::move(security)) {}
+
+  Result<Bytes> Call(const std::string& address, uint16_t type, Payload payload, Duration timeout);
+
+  template <class Reply, class Message>
+  Result<Reply> CallMessage(const std::string& address, uint16_t type, const Message& message, Duration timeout) {
+    SHEAF_ASSIGN(const Bytes reply, Call(address, type, Encode(message), timeout));
+    return Decode<Reply>(reply);
+  }
+
+  // For calling many addresses at once.
+  RpcClient& async() { return client_; }
+
+ private:
+  EventLoop loop_{"rpc"};
+  RpcClient client_;
+};
+
+}  // namespace sheaf

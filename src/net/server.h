@@ -1,0 +1,102 @@
+// The serving side of a role: a listener, and a handler for each message type.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "net/connection.h"
+
+namespace sheaf {
+
+// Every server answers this, for any right, with its metrics as Prometheus text (not encoded).
+inline constexpr uint16_t kGetMetrics = 1;
+
+// The way to answer one request, once, from any thread, at any later time. Until the last copy is gone, the
+// request counts towards its connection's back-pressure.
+class Responder {
+ public:
+  Responder(Connection& connection, const Frame& request);
+
+  void Send(const Payload& payload) const;
+  void Fail(const Status& error) const;
+  template <class Message>
+  void Reply(const Message& message) const {
+    Send(Encode(message));
+  }
+  template <class Message>
+  void Reply(const Result<Message>& result) const {
+    result.ok() ? Reply(*result) : Fail(result.status());
+  }
+  // Success is an Empty message.
+  void Reply(const Status& status) const { status.ok() ? Reply(Empty()) : Fail(status); }
+
+  Rights rights() const;
+
+ private:
+  struct Loan;
+
+  std::shared_ptr<const Loan> loan_;
+};
+
+// Connections are accepted and authenticated on the server's own loop. Each then moves, for good, to a loop
+// chosen by the type of its first message. So callers keep separate connections for separate kinds of traffic,
+// but a handler must be safe on any of the server's loops.
+class Server {
+ public:
+  using Handler = std::function<void(Bytes payload, Responder responder)>;
+
+  // The loops must outlive the server.
+  Server(EventLoop& loop, Security security);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  // Closes all connections. No handler runs afterwards. Not from one of the server's loops.
+  ~Server();
+
+  // Before Listen(). A caller needs one of `rights`. Connections that begin with this type are dealt out over
+  // `loops`; with none they stay on the server's own.
+  void Handle(uint16_t type, Rights rights, Handler handler, std::vector<EventLoop*> loops = {});
+
+  // The same for an encoded message.
+  template <class Message>
+  void HandleMessage(uint16_t type, Rights rights, std::function<void(Message, Responder)> handler,
+                     std::vector<EventLoop*> loops = {}) {
+    Handler decoding = [handler = std::move(handler)](const Bytes& payload, Responder responder) {
+      Result<Message> message = Decode<Message>(payload);
+      if (!message.ok()) return responder.Fail({Code::kInvalidArgument, message.status().message()});
+      handler(*std::move(message), std::move(responder));
+    };
+    Handle(type, rights, std::move(decoding), std::move(loops));
+  }
+
+  Status Listen(const std::string& address);
+  // After Listen(); with the real port.
+  const std::string& address() const { return listener_->address(); }
+
+ private:
+  struct Route {
+    Rights rights = 0;
+    Handler handler;
+    std::vector<EventLoop*> loops;
+    size_t connections_dealt = 0;
+  };
+  struct Peer {
+    std::weak_ptr<Connection> connection;
+    EventLoop* loop = nullptr;
+  };
+
+  void OnAccept(Fd socket);
+  EventLoop* ChooseLoop(uint16_t type);
+  void Dispatch(Connection& connection, Frame frame);
+
+  EventLoop& loop_;
+  Security security_;
+  std::unordered_map<uint16_t, Route> routes_;
+  std::unique_ptr<Listener> listener_;
+  std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
+  size_t sweep_at_ = 0;
+};
+
+}  // namespace sheaf

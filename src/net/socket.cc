@@ -1,0 +1,126 @@
+#include "net/socket.h"
+
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "base/log.h"
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kKeepAliveIdleSeconds = 30;
+constexpr int kKeepAliveIntervalSeconds = 5;
+
+void SetOption(const Fd& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+// Accepted sockets inherit these options from their listener.
+Result<Fd> NewSocket(const SocketAddress& address) {
+  Fd socket(::socket(address.storage.sin6_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.valid()) return ErrnoError("cannot open a socket");
+  SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  return socket;
+}
+
+const sockaddr* AsGeneric(const SocketAddress& address) {
+  return reinterpret_cast<const sockaddr*>(&address.storage);
+}
+
+}  // namespace
+
+Result<SocketAddress> SocketAddress::Resolve(const std::string& text) {
+  const size_t colon = text.rfind(':');
+  if (colon == std::string::npos || colon == 0 || !ParseNumber<uint16_t>(text.substr(colon + 1))) {
+    return Error(Code::kInvalidArgument, "\"", text, "\" is not an address of the form host:port");
+  }
+  std::string host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), text.c_str() + colon + 1, &hints, &found); error != 0) {
+    return Error(Code::kUnavailable, "cannot resolve ", text, ": ", gai_strerror(error));
+  }
+  SocketAddress address{.size = found->ai_addrlen};
+  std::memcpy(&address.storage, found->ai_addr, address.size);
+  freeaddrinfo(found);
+  return address;
+}
+
+std::string SocketAddress::ToString() const {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(AsGeneric(*this), size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  const uint16_t port = ntohs(storage.sin6_port);  // at the same place in both families
+  return storage.sin6_family == AF_INET6 ? Cat("[", host.data(), "]:", port) : Cat(host.data(), ":", port);
+}
+
+Result<Fd> StartConnecting(const SocketAddress& address) {
+  SHEAF_ASSIGN(Fd socket, NewSocket(address));
+  if (connect(socket.get(), AsGeneric(address), address.size) != 0 && errno != EINPROGRESS) {
+    return Status(Code::kUnavailable, ErrnoError("cannot connect").message());
+  }
+  return socket;
+}
+
+class Listener::Acceptor : public EventLoop::Watcher {
+ public:
+  Acceptor(EventLoop& loop, Fd socket, AcceptHandler on_accept)
+      : loop_(loop), socket_(std::move(socket)), on_accept_(std::move(on_accept)) {}
+
+  int fd() const { return socket_.get(); }
+
+  void Close() {
+    loop_.Cancel(resume_);
+    loop_.Unwatch(fd());
+    socket_ = Fd();
+  }
+
+  void OnEvents(uint32_t /*events*/) override {
+    Fd accepted(accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (accepted.valid()) return on_accept_(std::move(accepted));
+    if (errno != EMFILE && errno != ENFILE) return;
+    LogWarning(ErrnoError("cannot accept a connection"));
+    loop_.ChangeEvents(fd(), 0);  // rather than spin until a descriptor is free
+    resume_ = loop_.After(1s, [this] { loop_.ChangeEvents(fd(), EPOLLIN); });
+  }
+
+ private:
+  EventLoop& loop_;
+  Fd socket_;
+  AcceptHandler on_accept_;
+  EventLoop::Timer resume_;
+};
+
+Result<std::unique_ptr<Listener>> Listener::Open(EventLoop& loop, const std::string& address,
+                                                 AcceptHandler on_accept) {
+  SHEAF_ASSIGN(SocketAddress local, SocketAddress::Resolve(address));
+  SHEAF_ASSIGN(Fd socket, NewSocket(local));
+  SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (bind(socket.get(), AsGeneric(local), local.size) != 0 || listen(socket.get(), SOMAXCONN) != 0 ||
+      getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local.storage), &local.size) != 0) {
+    return ErrnoError(Cat("cannot listen on ", address));
+  }
+  auto acceptor = std::make_shared<Acceptor>(loop, std::move(socket), std::move(on_accept));
+  loop.Call([&] { loop.Watch(acceptor->fd(), EPOLLIN, acceptor); });
+  return std::unique_ptr<Listener>(new Listener(loop, std::move(acceptor), local.ToString()));
+}
+
+Listener::Listener(EventLoop& loop, std::shared_ptr<Acceptor> acceptor, std::string address)
+    : loop_(loop), acceptor_(std::move(acceptor)), address_(std::move(address)) {}
+
+Listener::~Listener() {
+  loop_.Call([this] { acceptor_->Close(); });
+}
+
+}  // namespace sheaf
