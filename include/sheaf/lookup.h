@@ -52,7 +52,8 @@ class Answer {
   // The size of all rows together.
   virtual size_t row_bytes() const = 0;
   // Writes one row and one status for each requested ID, in request order and without padding. The row of an
-  // ID that is not kFound is zeroed. If either span is too small, writes nothing and returns kInvalidArgument.
+  // ID that is not kFound is zeroed. If either span is too small, writes nothing and returns
+  // kInvalidArgument.
   virtual Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const = 0;
 
  protected:

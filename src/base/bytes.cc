@@ -9,8 +9,8 @@
 
 namespace sheaf {
 
-// One thread's free blocks, by power-of-two capacity. The last one freed is reused first, while it is still in
-// the processor's cache. A block joins the pool of the thread that frees it.
+// One thread's free blocks, by power-of-two capacity. The last one freed is reused first, while it is still
+// in the processor's cache. A block joins the pool of the thread that frees it.
 class Bytes::Pool {
  public:
   Pool() = default;

@@ -1,5 +1,5 @@
-// Checksum() as compiled for wider vectors. xxHash picks its vector width when it is compiled, so each variant
-// is a source file with its own compiler flags.
+// Checksum() as compiled for wider vectors. xxHash picks its vector width when it is compiled, so each
+// variant is a source file with its own compiler flags.
 #pragma once
 
 #include <cstddef>

@@ -4,10 +4,10 @@
 //   Bytes bytes = Encode(note);
 //   Result<Note> again = Decode<Note>(bytes);
 //
-// Numbers and enums are little-endian at their own width. Strings, Bytes, vectors, sets and maps have a 32-bit
-// count first; optionals a flag. A struct is its length in bytes, then its fields, so fields may be appended in
-// later releases: a reader skips those that it does not know, and leaves absent ones at their defaults.
-// Decoding is safe on any input, but does not check that an enum's number is one of its values.
+// Numbers and enums are little-endian at their own width. Strings, Bytes, vectors, sets and maps have a
+// 32-bit count first; optionals a flag. A struct is its length in bytes, then its fields, so fields may be
+// appended in later releases: a reader skips those that it does not know, and leaves absent ones at their
+// defaults. Decoding is safe on any input, but does not check that an enum's number is one of its values.
 #pragma once
 
 #include <bit>

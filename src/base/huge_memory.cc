@@ -21,7 +21,8 @@ Result<HugeMemory> HugeMemory::Allocate(size_t size) {
   const size_t mapped = RoundUp(size, page_bytes);
 
   // Map too much, and trim it to a huge page's boundary.
-  void* region = mmap(nullptr, mapped + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* region =
+      mmap(nullptr, mapped + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (region == MAP_FAILED) return ErrnoError(Cat("cannot allocate ", size, " bytes"));
   const auto address = reinterpret_cast<uintptr_t>(region);
   const size_t head = RoundUp(address, kHugePageBytes) - address;

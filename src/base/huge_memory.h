@@ -10,9 +10,9 @@ namespace sheaf {
 
 inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 
-// Zeroed memory straight from the kernel, already faulted in. Each whole 2 MiB is a huge page where the kernel
-// has one; the rest is ordinary pages, so nothing is wasted. Allocating and freeing take time: keep both off
-// serving threads.
+// Zeroed memory straight from the kernel, already faulted in. Each whole 2 MiB is a huge page where the
+// kernel has one; the rest is ordinary pages, so nothing is wasted. Allocating and freeing take time: keep
+// both off serving threads.
 class HugeMemory {
  public:
   HugeMemory() = default;

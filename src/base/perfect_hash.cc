@@ -17,8 +17,8 @@ constexpr uint32_t kSpareSlots = 4;  // tiny sets need more room than their shar
 constexpr int kPilots = 256;
 constexpr int kMaxAttempts = 64;  // only repeated keys can use them all up
 
-// Places buckets, largest first, each with the first pilot that finds all its slots free. If there is none, the
-// bucket takes the slots that are cheapest to clear, and their buckets are placed again.
+// Places buckets, largest first, each with the first pilot that finds all its slots free. If there is none,
+// the bucket takes the slots that are cheapest to clear, and their buckets are placed again.
 class Builder {
  public:
   Builder(std::span<const uint64_t> keys, PerfectHash::Function function, std::span<uint8_t> pilots)

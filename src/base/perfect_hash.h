@@ -9,9 +9,9 @@
 
 namespace sheaf {
 
-// Keys are split into buckets, and each bucket has a one-byte pilot, chosen so that its keys land on slots that
-// no other key uses. About 3% of the slots stay empty. Any other key lands on an arbitrary slot, so the caller
-// must store whole keys and compare them.
+// Keys are split into buckets, and each bucket has a one-byte pilot, chosen so that its keys land on slots
+// that no other key uses. About 3% of the slots stay empty. Any other key lands on an arbitrary slot, so the
+// caller must store whole keys and compare them.
 //
 // Keys must look random, as the outputs of Mix() do; a narrow range of their high half is fine.
 class PerfectHash {
@@ -33,7 +33,9 @@ class PerfectHash {
   // `keys` must be distinct and fewer than 2^31. There is always at least one bucket and one slot.
   explicit PerfectHash(std::span<const uint64_t> keys = {});
 
-  Function function() const { return {pilots_.data(), static_cast<uint32_t>(pilots_.size()), slots_, multiplier_}; }
+  Function function() const {
+    return {pilots_.data(), static_cast<uint32_t>(pilots_.size()), slots_, multiplier_};
+  }
   std::span<const uint8_t> pilots() const { return pilots_; }
   uint32_t slots() const { return slots_; }
 

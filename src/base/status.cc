@@ -10,24 +10,42 @@ namespace sheaf {
 
 std::string_view CodeName(Code code) {
   switch (code) {
-    case Code::kOk: return "ok";
-    case Code::kInvalidArgument: return "invalid_argument";
-    case Code::kUnknownTable: return "unknown_table";
-    case Code::kTooLarge: return "too_large";
-    case Code::kPermissionDenied: return "permission_denied";
-    case Code::kNotFound: return "not_found";
-    case Code::kConflict: return "conflict";
-    case Code::kCancelled: return "cancelled";
-    case Code::kDeadlineExceeded: return "deadline_exceeded";
-    case Code::kUnavailable: return "unavailable";
-    case Code::kOverloaded: return "overloaded";
-    case Code::kVersionUnavailable: return "version_unavailable";
-    case Code::kNotLeader: return "not_leader";
-    case Code::kNoSpace: return "no_space";
-    case Code::kUnknownOutcome: return "unknown_outcome";
-    case Code::kCorrupt: return "corrupt";
-    case Code::kIoError: return "io_error";
-    case Code::kInternal: return "internal";
+    case Code::kOk:
+      return "ok";
+    case Code::kInvalidArgument:
+      return "invalid_argument";
+    case Code::kUnknownTable:
+      return "unknown_table";
+    case Code::kTooLarge:
+      return "too_large";
+    case Code::kPermissionDenied:
+      return "permission_denied";
+    case Code::kNotFound:
+      return "not_found";
+    case Code::kConflict:
+      return "conflict";
+    case Code::kCancelled:
+      return "cancelled";
+    case Code::kDeadlineExceeded:
+      return "deadline_exceeded";
+    case Code::kUnavailable:
+      return "unavailable";
+    case Code::kOverloaded:
+      return "overloaded";
+    case Code::kVersionUnavailable:
+      return "version_unavailable";
+    case Code::kNotLeader:
+      return "not_leader";
+    case Code::kNoSpace:
+      return "no_space";
+    case Code::kUnknownOutcome:
+      return "unknown_outcome";
+    case Code::kCorrupt:
+      return "corrupt";
+    case Code::kIoError:
+      return "io_error";
+    case Code::kInternal:
+      return "internal";
   }
   return "unknown_error";
 }

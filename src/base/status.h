@@ -37,7 +37,8 @@ const Status& StatusOf(const Result<T>& result) {
   if (const auto& sheaf_tried = (expression); !sheaf_tried.ok()) return ::sheaf::StatusOf(sheaf_tried)
 
 // SHEAF_ASSIGN(auto file, Open(path)): takes a Result's value, or returns its failure.
-#define SHEAF_ASSIGN(target, expression) SHEAF_ASSIGN_AS(SHEAF_JOIN(sheaf_result_, __LINE__), target, expression)
+#define SHEAF_ASSIGN(target, expression) \
+  SHEAF_ASSIGN_AS(SHEAF_JOIN(sheaf_result_, __LINE__), target, expression)
 // NOLINTBEGIN(bugprone-macro-parentheses): `target` may be a declaration.
 #define SHEAF_ASSIGN_AS(result, target, expression) \
   auto result = (expression);                       \

@@ -28,7 +28,8 @@ ClusterConfig ClusterConfig::Read(const ConfigFile& file) {
           .seeds = file.Strings("seeds"),
           .routers = file.Strings("routers"),
           .zone = file.String("zone"),
-          .credentials = {.insecure = insecure, .ca = pem("tls_ca"), .cert = pem("tls_cert"), .key = pem("tls_key")}};
+          .credentials = {
+              .insecure = insecure, .ca = pem("tls_ca"), .cert = pem("tls_cert"), .key = pem("tls_key")}};
 }
 
 Result<ClusterConfig> ClusterConfig::Load(const std::string& path) {

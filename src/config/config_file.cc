@@ -25,7 +25,8 @@ Result<ConfigFile> ConfigFile::Load(const std::string& path) {
     if (const auto* boolean = node.as_boolean()) value = boolean->get();
     if (const auto* integer = node.as_integer()) value = integer->get();
     if (const auto* string = node.as_string()) value = string->get();
-    if (const auto* array = node.as_array(); array != nullptr && (array->empty() || array->is_homogeneous<std::string>())) {
+    if (const auto* array = node.as_array();
+        array != nullptr && (array->empty() || array->is_homogeneous<std::string>())) {
       auto& strings = value.emplace<std::vector<std::string>>();
       for (const toml::node& element : *array) strings.push_back(element.as_string()->get());
     }
@@ -69,7 +70,9 @@ int64_t ConfigFile::Integer(const std::string& key, int64_t fallback, int64_t le
   return fallback;
 }
 
-bool ConfigFile::Boolean(const std::string& key, bool fallback) const { return Get(key, fallback, "true or false"); }
+bool ConfigFile::Boolean(const std::string& key, bool fallback) const {
+  return Get(key, fallback, "true or false");
+}
 
 void ConfigFile::Reject(const std::string& key, const std::string& why) const {
   if (problem_.ok()) problem_ = Error(Code::kInvalidArgument, path_, ": ", key, " ", why);

@@ -28,8 +28,9 @@ Status Manifest::Validate() const {
 Status ValidateTableName(std::string_view name) {
   const auto forbidden = [](unsigned char c) { return c < ' ' || c == 0x7f || c == '/' || c == '='; };
   if (name.empty() || name.size() > kMaxTableNameBytes || std::ranges::any_of(name, forbidden)) {
-    return Error(Code::kInvalidArgument, "\"", name.substr(0, kMaxTableNameBytes), "\" cannot name a table: use 1 to ",
-                 kMaxTableNameBytes, " bytes, with no control character, '/' or '='");
+    return Error(Code::kInvalidArgument, "\"", name.substr(0, kMaxTableNameBytes),
+                 "\" cannot name a table: use 1 to ", kMaxTableNameBytes,
+                 " bytes, with no control character, '/' or '='");
   }
   return {};
 }
@@ -47,7 +48,8 @@ Status ValidatePlan(Plan plan) {
     return Error(Code::kInvalidArgument, "a plan has 1 to ", kMaxShards, " shards, not ", plan.shards);
   }
   if (plan.lanes == 0 || plan.lanes > plan.shards) {
-    return Error(Code::kInvalidArgument, plan.shards, " shards make 1 to ", plan.shards, " lanes, not ", plan.lanes);
+    return Error(Code::kInvalidArgument, plan.shards, " shards make 1 to ", plan.shards, " lanes, not ",
+                 plan.lanes);
   }
   return {};
 }

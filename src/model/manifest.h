@@ -57,7 +57,8 @@ Status ValidatePlan(Plan plan);
 
 inline uint64_t TableSalt(std::string_view table_name) { return Checksum(table_name); }
 
-// An ID's key, one to one within a table. Its high half picks the shard; indexes are built on the whole of it.
+// An ID's key, one to one within a table. Its high half picks the shard; indexes are built on the whole of
+// it.
 constexpr uint64_t KeyOf(uint64_t id, uint64_t salt) { return Mix(id ^ salt); }
 
 // Where one table's rows live under a plan: there are copies() of each row, and a reader in lane l reads
@@ -76,7 +77,9 @@ class Placement {
   uint32_t FirstShard(uint32_t copy) const { return copy * width_; }
   uint32_t OffsetOfKey(uint64_t key) const { return Reduce(static_cast<uint32_t>(key >> 32), width_); }
 
-  uint32_t ShardOf(uint64_t id, uint32_t copy = 0) const { return FirstShard(copy) + OffsetOfKey(KeyOf(id, salt_)); }
+  uint32_t ShardOf(uint64_t id, uint32_t copy = 0) const {
+    return FirstShard(copy) + OffsetOfKey(KeyOf(id, salt_));
+  }
 
  private:
   uint64_t salt_;

@@ -4,8 +4,8 @@
 //   reply:  ShardReplyHeader | rows, in call order, without padding | RowStatus[id_count]
 //
 // The sections divide the IDs among tables, in order. A missing ID's row is zeros, so the reader knows every
-// row's place before the reply comes. A replica that cannot answer all of it from exactly that version and shard
-// refuses with kVersionUnavailable.
+// row's place before the reply comes. A replica that cannot answer all of it from exactly that version and
+// shard refuses with kVersionUnavailable.
 #pragma once
 
 #include <cstddef>

@@ -132,7 +132,8 @@ Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
   const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
   if (size > 0) return static_cast<size_t>(size);
   if (size == 0) {
-    return Error(Code::kUnavailable, "the peer closed the connection", open_ ? "" : " during the TLS handshake");
+    return Error(Code::kUnavailable, "the peer closed the connection",
+                 open_ ? "" : " during the TLS handshake");
   }
   if (errno == EAGAIN || errno == EINTR) return size_t{0};
   return SocketError();

@@ -20,8 +20,8 @@ class TlsSession;
 // Its loop reads it and runs its handlers. Any thread may send: the sender does the write itself, while the
 // bytes are still in its cache, and the loop only writes what the kernel would not take at once.
 //
-// An accepted connection applies back-pressure. It stops handing frames over while too much output is unsent or
-// too much input is on loan, so a peer that floods or stops reading holds a bounded amount of memory.
+// An accepted connection applies back-pressure. It stops handing frames over while too much output is unsent
+// or too much input is on loan, so a peer that floods or stops reading holds a bounded amount of memory.
 class Connection final : public EventLoop::Watcher, public std::enable_shared_from_this<Connection> {
  public:
   struct Handlers {
@@ -37,7 +37,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   // On the loop's thread. No handler runs before these return. The loop keeps the connection until it closes.
   static Result<std::shared_ptr<Connection>> Dial(EventLoop& loop, const SocketAddress& address,
                                                   const Security& security, Handlers handlers);
-  static std::shared_ptr<Connection> Accept(EventLoop& loop, Fd socket, const Security& security, Handlers handlers);
+  static std::shared_ptr<Connection> Accept(EventLoop& loop, Fd socket, const Security& security,
+                                            Handlers handlers);
   ~Connection() override;
 
   // Any thread. Frames leave in order, once the connection is open; after it has closed they are dropped.
@@ -54,7 +55,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   Rights peer_rights() const { return peer_rights_; }
 
  private:
-  static constexpr size_t kLoanOverhead = size_t{16} << 10;  // at least the block that the payload keeps alive
+  static constexpr size_t kLoanOverhead = size_t{16}
+                                          << 10;  // at least the block that the payload keeps alive
   static constexpr size_t kMaxBorrowedBytes = size_t{32} << 20;
   static constexpr size_t kMaxUnsentBytes = size_t{8} << 20;
 

@@ -17,8 +17,8 @@
 
 namespace sheaf {
 
-// Each turn serves ready sockets first, then posted work, then timers. So a timer that fires has seen everything
-// that arrived before the turn began.
+// Each turn serves ready sockets first, then posted work, then timers. So a timer that fires has seen
+// everything that arrived before the turn began.
 class EventLoop {
  public:
   using Task = std::function<void()>;

@@ -37,7 +37,7 @@ Status Frame::status() const {
 std::span<std::byte> FrameReader::Space() {
   if (end_ == buffer_.size() || start_ + needed_ > buffer_.size()) {
     const size_t pending = end_ - start_;
-    Buffer next(std::max(read_size_, std::max(needed_, pending + kFrameAlignment)));
+    Buffer next(std::max(read_size_, needed_ > pending ? needed_ : 2 * pending));
     std::copy_n(buffer_.data() + start_, pending, next.data());
     buffer_ = std::move(next);
     start_ = 0;
@@ -56,7 +56,8 @@ Result<std::optional<FrameHeader>> FrameReader::Peek() const {
   if (end_ - start_ < sizeof(FrameHeader)) return std::optional<FrameHeader>();
   const auto header = Load<FrameHeader>(buffer_.data() + start_);
   if (header.magic != FrameHeader::kMagic) {
-    return Error(Code::kCorrupt, "the peer does not speak this version of Sheaf's protocol, or only it uses TLS");
+    return Error(Code::kCorrupt,
+                 "the peer does not speak this version of Sheaf's protocol, or only it uses TLS");
   }
   if (header.header_checksum != HeaderChecksum(header) || header.payload_bytes > kMaxPayloadBytes) {
     return Error(Code::kCorrupt, "damaged frame header");

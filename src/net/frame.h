@@ -69,7 +69,7 @@ class FrameReader {
   size_t start_ = 0;  // of the first frame not yet taken
   size_t end_ = 0;
   size_t needed_ = 0;  // by that frame, if known
-  size_t read_size_;  // follows the frames' sizes, so that most take one read
+  size_t read_size_;   // follows the frames' sizes, so that most take one read
 };
 
 }  // namespace sheaf

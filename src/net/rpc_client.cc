@@ -16,7 +16,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
  public:
   State(EventLoop& loop, Security security) : loop_(loop), security_(std::move(security)) {}
 
-  void Start(const std::string& address, uint16_t type, const Payload& payload, Duration timeout, Callback done) {
+  void Start(const std::string& address, uint16_t type, const Payload& payload, Duration timeout,
+             Callback done) {
     if (closed_) return;
     CloseIdleChannels();
     const Result<std::shared_ptr<Channel>> found = ChannelTo(address);
@@ -82,7 +83,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     const std::shared_ptr<State> self = shared_from_this();  // a callback may destroy the client
     Retire(channel);
     const Code code = why.code() == Code::kPermissionDenied ? why.code() : Code::kUnavailable;
-    for (const uint64_t id : std::set(channel.calls)) Finish(id, Error(code, channel.address, ": ", why.message()));
+    for (const uint64_t id : std::set(channel.calls))
+      Finish(id, Error(code, channel.address, ": ", why.message()));
   }
 
   void TimeOut(uint64_t id) {
@@ -133,13 +135,15 @@ RpcClient::~RpcClient() {
   loop_.Call([this] { state_->Close(); });
 }
 
-void RpcClient::Call(const std::string& address, uint16_t type, Payload payload, Duration timeout, Callback done) {
-  loop_.Post([state = state_, address, type, payload = std::move(payload), timeout, done = std::move(done)]() mutable {
-    state->Start(address, type, payload, timeout, std::move(done));
-  });
+void RpcClient::Call(const std::string& address, uint16_t type, Payload payload, Duration timeout,
+                     Callback done) {
+  loop_.Post(
+      [state = state_, address, type, payload = std::move(payload), timeout,
+       done = std::move(done)]() mutable { state->Start(address, type, payload, timeout, std::move(done)); });
 }
 
-Result<Bytes> BlockingRpc::Call(const std::string& address, uint16_t type, Payload payload, Duration timeout) {
+Result<Bytes> BlockingRpc::Call(const std::string& address, uint16_t type, Payload payload,
+                                Duration timeout) {
   const auto reply = std::make_shared<std::promise<Result<Bytes>>>();
   client_.Call(address, type, std::move(payload), timeout,
                [reply](Result<Bytes> result) { reply->set_value(std::move(result)); });

@@ -10,11 +10,12 @@
 
 namespace sheaf {
 
-// Calls any number of addresses, over one connection each, opened on demand. Calls to an address leave in order.
-// After a timeout in total silence, later calls use a new connection, which heals faster than TCP's back-off.
+// Calls any number of addresses, over one connection each, opened on demand. Calls to an address leave in
+// order. After a timeout in total silence, later calls use a new connection, which heals faster than TCP's
+// back-off.
 //
-// A failure is the server's own, or kUnavailable (no connection), kDeadlineExceeded or kPermissionDenied. After
-// the first two, the server may or may not have acted.
+// A failure is the server's own, or kUnavailable (no connection), kDeadlineExceeded or kPermissionDenied.
+// After the first two, the server may or may not have acted.
 class RpcClient {
  public:
   using Callback = std::function<void(Result<Bytes>)>;
@@ -26,7 +27,8 @@ class RpcClient {
   // Drops the calls in flight: no callback runs afterwards.
   ~RpcClient();
 
-  // Any thread. `done` runs once, on the loop, never inside this call. The caller bounds what it has in flight.
+  // Any thread. `done` runs once, on the loop, never inside this call. The caller bounds what it has in
+  // flight.
   void Call(const std::string& address, uint16_t type, Payload payload, Duration timeout, Callback done);
 
   // The same for encoded messages.
@@ -53,7 +55,8 @@ class BlockingRpc {
   Result<Bytes> Call(const std::string& address, uint16_t type, Payload payload, Duration timeout);
 
   template <class Reply, class Message>
-  Result<Reply> CallMessage(const std::string& address, uint16_t type, const Message& message, Duration timeout) {
+  Result<Reply> CallMessage(const std::string& address, uint16_t type, const Message& message,
+                            Duration timeout) {
     SHEAF_ASSIGN(const Bytes reply, Call(address, type, Encode(message), timeout));
     return Decode<Reply>(reply);
   }

@@ -26,7 +26,8 @@ Result<Security> Security::Load(const Credentials& credentials) {
     return Error(Code::kInvalidArgument, "cannot use \"", path, "\": ", TakeTlsError());
   };
   if (SSL_CTX_load_verify_file(context, credentials.ca.c_str()) != 1) return unusable(credentials.ca);
-  if (SSL_CTX_use_certificate_chain_file(context, credentials.cert.c_str()) != 1) return unusable(credentials.cert);
+  if (SSL_CTX_use_certificate_chain_file(context, credentials.cert.c_str()) != 1)
+    return unusable(credentials.cert);
   if (SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) != 1) {
     return unusable(credentials.key);
   }

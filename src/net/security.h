@@ -32,8 +32,8 @@ struct Credentials {
 
 // Loaded credentials. Copies are cheap, and any thread may use them.
 //
-// Both sides of a connection show a certificate from the cluster's CA, and a server's must have the node right.
-// Host names are not checked, because identity is not an address.
+// Both sides of a connection show a certificate from the cluster's CA, and a server's must have the node
+// right. Host names are not checked, because identity is not an address.
 class Security {
  public:
   static Result<Security> Load(const Credentials& credentials);

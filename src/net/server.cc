@@ -35,8 +35,9 @@ void Responder::Fail(const Status& error) const {
 Rights Responder::rights() const { return loan_->rights; }
 
 Server::Server(EventLoop& loop, Security security) : loop_(loop), security_(std::move(security)) {
-  Handle(kGetMetrics, kAnyRight,
-         [](const Bytes&, const Responder& responder) { responder.Send(Bytes::Copy(AsBytes(RenderMetrics()))); });
+  Handle(kGetMetrics, kAnyRight, [](const Bytes&, const Responder& responder) {
+    responder.Send(Bytes::Copy(AsBytes(RenderMetrics())));
+  });
 }
 
 Server::~Server() {
@@ -54,7 +55,8 @@ Server::~Server() {
   });
   for (const auto& entry : by_loop) entry.first->Call([&] { close_all(entry.second); });
   for (const auto& [type, route] : routes_) {
-    for (EventLoop* loop : route.loops) loop->Call([] {});  // a closed connection's handler may still be running
+    for (EventLoop* loop : route.loops)
+      loop->Call([] {});  // a closed connection's handler may still be running
   }
 }
 
@@ -96,12 +98,13 @@ void Server::Dispatch(Connection& connection, Frame frame) {
   Responder responder(connection, frame);
   const auto found = routes_.find(frame.header.type);
   if (found == routes_.end()) {
-    return responder.Fail(Error(Code::kInvalidArgument, "this node does not serve messages of type ", frame.header.type));
+    return responder.Fail(
+        Error(Code::kInvalidArgument, "this node does not serve messages of type ", frame.header.type));
   }
   const Route& route = found->second;
   if ((connection.peer_rights() & route.rights) == 0) {
-    return responder.Fail(
-        Error(Code::kPermissionDenied, "this needs a certificate with the ", DescribeRights(route.rights), " right"));
+    return responder.Fail(Error(Code::kPermissionDenied, "this needs a certificate with the ",
+                                DescribeRights(route.rights), " right"));
   }
   route.handler(std::move(frame.payload), std::move(responder));
 }

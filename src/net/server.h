@@ -42,8 +42,8 @@ class Responder {
 };
 
 // Connections are accepted and authenticated on the server's own loop. Each then moves, for good, to a loop
-// chosen by the type of its first message. So callers keep separate connections for separate kinds of traffic,
-// but a handler must be safe on any of the server's loops.
+// chosen by the type of its first message. So callers keep separate connections for separate kinds of
+// traffic, but a handler must be safe on any of the server's loops.
 class Server {
  public:
   using Handler = std::function<void(Bytes payload, Responder responder)>;

@@ -31,7 +31,8 @@ class Listener {
   using AcceptHandler = std::function<void(Fd socket)>;
 
   // Port 0 picks a free one. `on_accept` runs on the loop. Any thread may open and destroy a listener.
-  static Result<std::unique_ptr<Listener>> Open(EventLoop& loop, const std::string& address, AcceptHandler on_accept);
+  static Result<std::unique_ptr<Listener>> Open(EventLoop& loop, const std::string& address,
+                                                AcceptHandler on_accept);
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
   ~Listener();

@@ -60,7 +60,8 @@ BIO* TlsSession::NewBio(TlsSession* session) {
       return 1;
     });
     // NOLINTNEXTLINE(google-runtime-int): OpenSSL's signature
-    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    BIO_meth_set_ctrl(method,
+                      [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
     return method;
   }();
   BIO* bio = BIO_new(kMethod);

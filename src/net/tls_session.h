@@ -1,5 +1,5 @@
-// TLS as a transformation of bytes. It owns no socket, so that a whole frame costs one system call rather than
-// one for each 16 KiB record.
+// TLS as a transformation of bytes. It owns no socket, so that a whole frame costs one system call rather
+// than one for each 16 KiB record.
 #pragma once
 
 #include <array>

@@ -1,0 +1,180 @@
+#include "net/server.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+
+#include "base/metrics.h"
+#include "base/random.h"
+#include "net/rpc_client.h"
+#include "pki/certificates.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr uint16_t kEcho = 50;
+constexpr uint16_t kAdminOnly = 51;
+constexpr uint16_t kNeverAnswered = 52;
+constexpr uint16_t kMegabyte = 53;
+constexpr Duration kPatience = 60s;
+
+Security SecurityOf(const TempDir& certificates, std::string_view name) {
+  const CertificateFiles files = CertificateFilesOf(certificates.path(), name);
+  return *Security::Load({.ca = files.ca, .cert = files.cert, .key = files.key});
+}
+
+Bytes RandomBytes(size_t size) {
+  Random random(size);
+  Buffer buffer(size);
+  for (std::byte& byte : buffer.span()) byte = static_cast<std::byte>(random.Next());
+  return std::move(buffer).Freeze();
+}
+
+class TestServer {
+ public:
+  explicit TestServer(const Security& security) : server_(own_loop_, security) {
+    const auto echo = [](const Bytes& payload, const Responder& responder) { responder.Send(payload); };
+    server_.Handle(kEcho, kReadRight, echo, {&other_loop_});
+    server_.Handle(kAdminOnly, kAdminRight, echo);
+    server_.Handle(kNeverAnswered, kReadRight, [](const Bytes&, const Responder&) {});
+    server_.Handle(kMegabyte, kReadRight,
+                   [this](const Bytes&, const Responder& responder) {
+                     ++megabytes_sent;
+                     responder.Send(megabyte_);
+                   },
+                   {&other_loop_});
+    SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
+  }
+
+  const std::string& address() const { return server_.address(); }
+
+  std::atomic<int> megabytes_sent = 0;
+
+ private:
+  Payload megabyte_ = RandomBytes(1 << 20);
+  EventLoop own_loop_{"own"};
+  EventLoop other_loop_{"other"};
+  Server server_;
+};
+
+class SecuredTest : public testing::Test {
+ protected:
+  SecuredTest() { SHEAF_CHECK(MakeClusterCertificates(certificates_.path()).ok()); }
+
+  TempDir certificates_;
+};
+
+class TransportTest : public SecuredTest, public testing::WithParamInterface<bool> {
+ protected:
+  Security As(std::string_view name) const {
+    return GetParam() ? SecurityOf(certificates_, name) : Security::Insecure();
+  }
+
+  TestServer server_{As("node")};
+  BlockingRpc rpc_{As("reader")};
+};
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, TransportTest, testing::Bool());
+
+TEST_P(TransportTest, PipelinedPayloadsOfAnySizeComeBackIntactAndInOrder) {
+  const std::vector<size_t> sizes = {0, 1, 7, 8, 16352, 16384, 16385, 100'003, 20 << 20, 3, 9 << 20, 5000, 0};
+  std::latch finished(static_cast<ptrdiff_t>(sizes.size()));
+  std::vector<size_t> order;
+  for (const size_t size : sizes) {
+    const Bytes sent = RandomBytes(size);
+    rpc_.async().Call(server_.address(), kEcho, sent, kPatience, [&, sent](const Result<Bytes>& reply) {
+      EXPECT_TRUE(reply.ok() && AsText(*reply) == AsText(sent)) << reply.status().ToString();
+      order.push_back(sent.size());
+      finished.count_down();
+    });
+  }
+  finished.wait();
+  EXPECT_EQ(order, sizes);
+}
+
+TEST_P(TransportTest, ACallAfterATimeoutIsAnswered) {
+  EXPECT_EQ(rpc_.Call(server_.address(), kNeverAnswered, {}, 20ms).status().code(), Code::kDeadlineExceeded);
+  EXPECT_TRUE(rpc_.Call(server_.address(), kEcho, {}, kPatience).ok());
+}
+
+TEST_P(TransportTest, AnUnknownTypeIsRefused) {
+  EXPECT_EQ(rpc_.Call(server_.address(), 99, {}, kPatience).status().code(), Code::kInvalidArgument);
+}
+
+TEST_P(TransportTest, AServerThatHasGoneIsUnavailable) {
+  const std::string address = TestServer(As("node")).address();
+  EXPECT_EQ(rpc_.Call(address, kEcho, {}, kPatience).status().code(), Code::kUnavailable);
+}
+
+TEST_P(TransportTest, MetricsAreServed) {
+  GetCounter("test_total", "A test.").Add();
+  const Result<Bytes> text = rpc_.Call(server_.address(), kGetMetrics, {}, kPatience);
+  ASSERT_TRUE(text.ok());
+  EXPECT_GE(FindMetric(AsText(*text), "test_total"), 1);
+}
+
+// The stalled caller asks for a gigabyte and reads nothing until it is released.
+TEST_P(TransportTest, ACallerThatStopsReadingHoldsLittleAndStallsNobody) {
+  constexpr int kCalls = 1000;
+  EventLoop loop("stalled");
+  RpcClient stalled(loop, As("reader"));
+  std::promise<void> release;
+  std::latch first_reply(1);
+  std::latch finished(kCalls);
+  for (int i = 0; i < kCalls; ++i) {
+    stalled.Call(server_.address(), kMegabyte, {}, 10 * kPatience, [&, i](const Result<Bytes>& reply) {
+      EXPECT_TRUE(reply.ok());
+      if (i == 0) {
+        first_reply.count_down();
+        release.get_future().wait();
+      }
+      finished.count_down();
+    });
+  }
+  first_reply.wait();
+  for (int i = 0; i < 100; ++i) EXPECT_TRUE(rpc_.Call(server_.address(), kEcho, {}, kPatience).ok());
+  EXPECT_LT(server_.megabytes_sent, 100);
+  release.set_value();
+  finished.wait();
+}
+
+TEST_F(SecuredTest, TheWrongRightIsRefusedByName) {
+  const TestServer server(SecurityOf(certificates_, "node"));
+  const Status refusal = BlockingRpc(SecurityOf(certificates_, "publisher"))
+                             .Call(server.address(), kAdminOnly, {}, kPatience)
+                             .status();
+  EXPECT_EQ(refusal.code(), Code::kPermissionDenied);
+  EXPECT_THAT(refusal.message(), HasSubstr("admin"));
+  EXPECT_TRUE(
+      BlockingRpc(SecurityOf(certificates_, "admin")).Call(server.address(), kAdminOnly, {}, kPatience).ok());
+}
+
+TEST_F(SecuredTest, AnotherClustersCertificateIsRefused) {
+  const TestServer server(SecurityOf(certificates_, "node"));
+  const TempDir other;
+  ASSERT_TRUE(MakeClusterCertificates(other.path()).ok());
+  const CertificateFiles stranger = CertificateFilesOf(other.path(), "admin");
+  const Credentials trusting_ours{
+      .ca = CertificateFilesOf(certificates_.path(), "admin").ca, .cert = stranger.cert, .key = stranger.key};
+  EXPECT_EQ(BlockingRpc(*Security::Load(trusting_ours))
+                .Call(server.address(), kEcho, {}, kPatience)
+                .status()
+                .code(),
+            Code::kPermissionDenied);
+  EXPECT_FALSE(BlockingRpc(Security::Insecure()).Call(server.address(), kEcho, {}, kPatience).ok());
+}
+
+TEST_F(SecuredTest, AReaderCannotPoseAsAServer) {
+  const TestServer impostor(SecurityOf(certificates_, "reader"));
+  EXPECT_EQ(BlockingRpc(SecurityOf(certificates_, "reader"))
+                .Call(impostor.address(), kEcho, {}, kPatience)
+                .status()
+                .code(),
+            Code::kPermissionDenied);
+}
+
+}  // namespace
+}  // namespace sheaf
