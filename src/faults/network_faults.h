@@ -1,0 +1,73 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <shared_mutex>
+#include <string>
+#include <vector>
+
+#include "faults/delay_line.h"
+#include "faults/tcp_sockets.h"
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// What happens to the packets that one process sends to another.
+struct PacketRule {
+  static constexpr pid_t kAnyProcess = 0;
+
+  pid_t from = kAnyProcess;
+  pid_t to = kAnyProcess;
+  double drop_share = 0;              // From 0 to 1.
+  std::chrono::microseconds delay{};  // The delays of all matching rules add up.
+};
+
+// Rules under which everything that a process sends or is sent vanishes.
+std::vector<PacketRule> Isolation(pid_t pid);
+
+// Drops and delays the TCP traffic of chosen processes from outside, in a private network namespace. Needs
+// root and the `ip` and `nft` programs. Thread-safe.
+//
+// While a rule names a process, a packet filter diverts its connections to a DelayLine, together with every
+// packet that opens a connection, so that the process's new connections are recognised before they carry
+// anything. With no rule there is no filter, and traffic pays nothing.
+//
+// Connections are told apart by their ports, and must be IPv4. A port that a process starts to listen on
+// while a rule names it is noticed at the next Add.
+class NetworkFaults {
+ public:
+  // Refuses to touch any namespace but one from EnterPrivateNetwork. One object a namespace at a time.
+  static Result<std::unique_ptr<NetworkFaults>> Start(uint32_t threads);
+  ~NetworkFaults();
+
+  // Returns once the rules are in force. Adds to any that already have this name.
+  Status Add(const std::string& name, const std::vector<PacketRule>& rules);
+  // Removes the rules with this name, if any.
+  Status Lift(const std::string& name);
+  Status LiftAll();
+
+ private:
+  using Rules = std::multimap<std::string, PacketRule>;
+
+  NetworkFaults() = default;
+
+  Status Enforce(Rules rules);
+  Status WriteFilter(const Rules& rules);
+  void NoteNewConnection(const PacketHeader& syn);
+  std::optional<std::chrono::microseconds> Judge(const PacketHeader& packet);
+  pid_t OwnerOf(PortPair end) const;
+
+  std::mutex filter_mutex_;  // Held through each change to the kernel's filter. Taken before mutex_.
+  mutable std::shared_mutex mutex_;
+  Rules rules_;                       // Guarded by mutex_.
+  std::map<PortPair, pid_t> owners_;  // The sockets of the processes in watched_. Guarded by mutex_.
+  std::vector<pid_t> watched_;        // Guarded by mutex_.
+  std::unique_ptr<DelayLine> line_;   // Last, so that its threads end first.
+};
+
+}  // namespace sheaf

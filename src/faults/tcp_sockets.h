@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <unordered_set>
+#include <vector>
+
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// One end of a TCP connection within one machine. A listener has no remote port.
+struct PortPair {
+  uint16_t local = 0;
+  uint16_t remote = 0;
+
+  PortPair Reversed() const { return {remote, local}; }
+  auto operator<=>(const PortPair&) const = default;
+};
+
+// The inode numbers of the sockets that a process has open; none if it is gone.
+std::unordered_set<uint64_t> SocketInodesOf(pid_t pid);
+
+// The TCP sockets that a process has open in the caller's network namespace.
+Result<std::vector<PortPair>> TcpSocketsOf(pid_t pid);
+
+// The inode number of the IPv4 socket with exactly these ends. Addresses are in network byte order.
+std::optional<uint64_t> TcpSocketInode(uint32_t local_address, uint32_t remote_address, PortPair ports);
+
+}  // namespace sheaf
