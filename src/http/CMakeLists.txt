@@ -1,0 +1,1 @@
+sheaf_library(http DEPS sheaf_net sheaf_protocol)
