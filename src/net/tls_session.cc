@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kRecordOverhead = 22;  // header, content type and tag
 
+}  // namespace
+
 Rights RightsOf(const X509* certificate) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
   Rights rights = 0;
@@ -26,8 +28,6 @@ Rights RightsOf(const X509* certificate) {
   }
   return (rights & kNodeRight) != 0 ? rights | kReadRight : rights;
 }
-
-}  // namespace
 
 std::string TakeTlsError() {
   const auto error = ERR_peek_error();

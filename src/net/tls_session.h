@@ -14,11 +14,15 @@
 
 struct ssl_st;
 struct bio_st;
+struct x509_st;
 
 namespace sheaf {
 
 inline constexpr std::array<std::pair<Rights, std::string_view>, 4> kRightNames = {
     {{kReadRight, "read"}, {kPublishRight, "publish"}, {kAdminRight, "admin"}, {kNodeRight, "node"}}};
+
+// What a certificate grants, once it has been verified.
+Rights RightsOf(const x509_st* certificate);
 
 // The reason for this thread's first OpenSSL error. Clears them all.
 std::string TakeTlsError();

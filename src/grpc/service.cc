@@ -1,0 +1,246 @@
+#include "grpc/service.h"
+
+#include <absl/synchronization/mutex.h>
+#include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <grpcpp/health_check_service_interface.h>
+#include <grpcpp/resource_quota.h>
+#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
+#include <openssl/pem.h>
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/status.h"
+#include "lookup.grpc.pb.h"
+#include "net/tls_session.h"
+
+namespace sheaf {
+namespace {
+
+using std::chrono::microseconds;
+
+// Calls beyond this many at once are refused with RESOURCE_EXHAUSTED.
+constexpr int kMaxThreads = 256;
+constexpr int kMaxRequestBytes =
+    16 << 20;  // Room for the largest request, so that the limit on IDs speaks first.
+constexpr microseconds kLongestDeadline = 10s;
+constexpr microseconds kDefaultDeadline = 1s;
+// A partial result is of use only if it arrives, so its lookup gets less than the whole of the call's time.
+constexpr int kPartialPercent = 75;
+constexpr size_t kRememberedCertificates = 10'000;
+
+grpc::StatusCode GrpcCode(Code code) {
+  switch (code) {
+    case Code::kOk:
+      return grpc::OK;
+    case Code::kInvalidArgument:
+    case Code::kTooLarge:
+      return grpc::INVALID_ARGUMENT;
+    case Code::kUnknownTable:
+      return grpc::NOT_FOUND;
+    case Code::kPermissionDenied:
+      return grpc::PERMISSION_DENIED;
+    case Code::kDeadlineExceeded:
+      return grpc::DEADLINE_EXCEEDED;
+    case Code::kOverloaded:
+      return grpc::RESOURCE_EXHAUSTED;
+    case Code::kVersionUnavailable:
+      return grpc::FAILED_PRECONDITION;
+    case Code::kUnavailable:
+    case Code::kCancelled:
+      return grpc::UNAVAILABLE;
+    default:
+      return grpc::INTERNAL;
+  }
+}
+
+// The rights of certificates that TLS has already verified. Parsing one costs more than a lookup.
+class RightsCache {
+ public:
+  Rights Of(const grpc::ServerContext& context) {
+    const auto values = context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+    if (values.size() != 1) return 0;
+    const std::string_view pem(values[0].data(), values[0].size());
+    const std::lock_guard lock(mutex_);
+    if (const auto known = rights_.find(pem); known != rights_.end()) return known->second;
+    if (rights_.size() == kRememberedCertificates) rights_.clear();
+    return rights_[std::string(pem)] = Parse(pem);
+  }
+
+ private:
+  static Rights Parse(std::string_view pem) {
+    const std::unique_ptr<BIO, decltype(&BIO_free)> text(
+        BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+    const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+        PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+    return certificate ? RightsOf(certificate.get()) : 0;
+  }
+
+  std::mutex mutex_;
+  std::map<std::string, Rights, std::less<>> rights_;  // guarded by mutex_
+};
+
+microseconds TimeFor(const grpc::ServerContext& context, bool allow_partial) {
+  if (context.deadline() == std::chrono::system_clock::time_point::max()) return kDefaultDeadline;
+  const auto left =
+      std::chrono::duration_cast<microseconds>(context.deadline() - std::chrono::system_clock::now());
+  return std::min(allow_partial ? left / 100 * kPartialPercent : left, kLongestDeadline);
+}
+
+// An answer, taken out of the routing engine's buffers.
+struct CopiedAnswer {
+  uint64_t version = 0;
+  bool complete = false;
+  std::vector<TableShape> shapes;
+  Buffer rows;
+  Buffer statuses;
+};
+
+Result<CopiedAnswer> Copy(const Answer& answer, size_t id_count) {
+  SHEAF_TRY(answer.status());
+  CopiedAnswer copy{answer.version(),
+                    answer.complete(),
+                    {answer.shapes().begin(), answer.shapes().end()},
+                    Buffer(answer.row_bytes()),
+                    Buffer(id_count)};
+  SHEAF_TRY(answer.CopyTo(copy.rows.span(), {copy.statuses.as<RowStatus>(), id_count}));
+  return copy;
+}
+
+void Fill(const Request& request, const CopiedAnswer& answer, v1::LookupResponse& response) {
+  static_assert(v1::ELEMENT_TYPE_FLOAT32 == 1 + static_cast<int>(ElementType::kFloat32) &&
+                v1::ELEMENT_TYPE_UINT8 == 1 + static_cast<int>(ElementType::kUint8));
+  response.set_version(answer.version);
+  response.set_complete(answer.complete);
+  const char* rows = answer.rows.as<char>();
+  const char* statuses = answer.statuses.as<char>();
+  for (size_t feature = 0; feature < request.tables.size(); ++feature) {
+    const TableShape shape = answer.shapes[feature];
+    const size_t ids = request.lengths[feature];
+    v1::TableRows& table = *response.add_tables();
+    table.set_table(request.tables[feature]);
+    table.set_element_type(static_cast<v1::ElementType>(1 + static_cast<int>(shape.type)));
+    table.set_dimension(shape.dim);
+    table.mutable_rows()->assign(rows, ids * shape.row_bytes());
+    table.mutable_statuses()->assign(statuses, ids);
+    rows += ids * shape.row_bytes();
+    statuses += ids;
+  }
+}
+
+class LookupService final : public GrpcService, private v1::Sheaf::Service {
+ public:
+  LookupService(bool insecure, GrpcService::Lookup lookup)
+      : insecure_(insecure), lookup_(std::move(lookup)) {}
+  ~LookupService() override {
+    if (server_) server_->Shutdown(std::chrono::system_clock::now() + 1s);
+  }
+
+  Status Listen(const std::string& address, std::shared_ptr<grpc::ServerCredentials> credentials) {
+    grpc::ServerBuilder builder;
+    builder.AddListeningPort(address, std::move(credentials))
+        .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
+        .SetMaxReceiveMessageSize(kMaxRequestBytes)
+        .SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMaxThreads))
+        // gRPC ends every idle thread beyond this many, and would start one for nearly each call.
+        .SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kMaxThreads / 8)
+        .RegisterService(this);
+    server_ = builder.BuildAndStart();
+    if (!server_) return Error(Code::kUnavailable, "grpc_listen: cannot listen on ", address);
+    SetReady(false);
+    return {};
+  }
+
+  void SetReady(bool ready) override {
+    server_->GetHealthCheckService()->SetServingStatus(ready);
+    server_->GetHealthCheckService()->SetServingStatus(v1::Sheaf::service_full_name(), ready);
+  }
+
+ private:
+  grpc::Status Lookup(grpc::ServerContext* context, const v1::LookupRequest* request,
+                      v1::LookupResponse* response) override {
+    const Status status = Serve(*context, *request, *response);
+    return {GrpcCode(status.code()), status.message()};
+  }
+
+  Status Serve(const grpc::ServerContext& context, const v1::LookupRequest& asked,
+               v1::LookupResponse& response) {
+    if (!insecure_ && (rights_.Of(context) & kReadRight) == 0) {
+      return Error(Code::kPermissionDenied, "the caller's certificate lacks the read right");
+    }
+    if (asked.version_case() == v1::LookupRequest::VERSION_NOT_SET) {
+      return Error(Code::kInvalidArgument,
+                   "set min_version to the highest version that you have seen, or to 0 at first");
+    }
+    if (asked.has_exact_version() && asked.exact_version() == 0) {
+      return Error(Code::kInvalidArgument, "exact_version is 0, but the first version is 1");
+    }
+
+    std::vector<std::string> tables;
+    std::vector<uint32_t> lengths;
+    std::vector<uint64_t> ids;
+    for (const v1::TableIds& table : asked.tables()) {
+      tables.push_back(table.table());
+      lengths.push_back(table.ids_size());
+      ids.insert(ids.end(), table.ids().begin(), table.ids().end());
+    }
+    const Request request{tables,
+                          lengths,
+                          ids,
+                          TimeFor(context, asked.allow_partial()),
+                          asked.min_version(),
+                          asked.allow_partial()};
+    if (request.deadline <= 0us)
+      return Error(Code::kDeadlineExceeded, "the deadline passed before the lookup began");
+
+    // Shared, because this thread may return while the other is still inside set_value.
+    const auto promise = std::make_shared<std::promise<Result<CopiedAnswer>>>();
+    auto future = promise->get_future();
+    lookup_(request, asked.exact_version(), [promise, id_count = ids.size()](const Answer& answer) {
+      promise->set_value(Copy(answer, id_count));
+    });
+    SHEAF_ASSIGN(const CopiedAnswer answer, future.get());
+    Fill(request, answer, response);
+    return {};
+  }
+
+  const bool insecure_;
+  const GrpcService::Lookup lookup_;
+  RightsCache rights_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+Result<std::shared_ptr<grpc::ServerCredentials>> LoadCredentials(const Credentials& credentials) {
+  if (credentials.insecure) return grpc::InsecureServerCredentials();
+  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  auto& own = options.pem_key_cert_pairs.emplace_back();
+  SHEAF_ASSIGN(options.pem_root_certs, ReadFile(credentials.ca));
+  SHEAF_ASSIGN(own.cert_chain, ReadFile(credentials.cert));
+  SHEAF_ASSIGN(own.private_key, ReadFile(credentials.key));
+  return grpc::SslServerCredentials(options);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& address,
+                                                        const Credentials& credentials, Lookup lookup) {
+  // Debian builds Abseil with deadlock detection, which slows each of gRPC's locks.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  grpc::EnableDefaultHealthCheckService(true);
+  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+
+  SHEAF_ASSIGN(auto loaded, LoadCredentials(credentials));
+  auto service = std::make_unique<LookupService>(credentials.insecure, std::move(lookup));
+  SHEAF_TRY(service->Listen(address, std::move(loaded)));
+  return std::unique_ptr<GrpcService>(std::move(service));
+}
+
+}  // namespace sheaf

@@ -1,0 +1,32 @@
+// The router's gRPC service (proto/sheaf/v1/lookup.proto), with reflection and health checks.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/security.h"
+#include "sheaf/lookup.h"
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// Each call has a thread of gRPC's to itself, which does the parsing and the encryption, so that the routing
+// threads only copy the rows.
+class GrpcService {
+ public:
+  // Called from many threads. `exact_version` is 0 unless the caller asked for one.
+  using Lookup = std::function<void(const Request& request, uint64_t exact_version, AnswerCallback done)>;
+
+  // Callers need a certificate from the credentials' authority and, for lookups, the read right. Health
+  // checks say NOT_SERVING until SetReady(true).
+  static Result<std::unique_ptr<GrpcService>> Start(const std::string& address,
+                                                    const Credentials& credentials, Lookup lookup);
+  // Waits for the calls in progress, so whatever `lookup` uses must still be running.
+  virtual ~GrpcService() = default;
+
+  virtual void SetReady(bool ready) = 0;
+};
+
+}  // namespace sheaf
