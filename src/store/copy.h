@@ -11,7 +11,9 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "base/uid.h"
+#include "base/random.h"
+#include "model/shard_call.h"
+#include "store/gather.h"
 #include "store/records.h"
 
 namespace sheaf {
@@ -23,6 +25,7 @@ struct CopyKey {
   uint32_t shard = 0;
   SHEAF_FIELDS(version, shard)
 
+  std::string ToString() const;
   auto operator<=>(const CopyKey&) const = default;
 };
 
@@ -33,12 +36,6 @@ struct CopyTable {
   SHEAF_FIELDS(name, row_bytes, digest)
 
   bool operator==(const CopyTable&) const = default;
-};
-
-// The next `count` IDs of a gather belong to the copy's table number `table`.
-struct GatherSection {
-  uint32_t table = 0;
-  uint32_t count = 0;
 };
 
 // Where a scan stands. It starts default-constructed and may travel between processes.
@@ -59,10 +56,6 @@ struct ScanChunk {
 // Immutable, so any thread may use it. Every method works on memory alone and takes no lock.
 class Copy {
  public:
-  // The status bytes that Gather writes.
-  static constexpr uint8_t kFound = 0;
-  static constexpr uint8_t kMissing = 1;
-
   Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots);
 
   const CopyKey& key() const { return key_; }
@@ -70,13 +63,16 @@ class Copy {
   // In the order of the SealSpec.
   const std::vector<CopyTable>& tables() const { return tables_; }
 
-  // Looks up the IDs of a whole call. `ids` holds the sections' IDs end to end, at any alignment. Writes their
-  // rows end to end to `rows`, zeros for a missing one, and one byte for each ID to `statuses`. The caller has
-  // checked that every table number is below tables().size().
-  void Gather(std::span<const GatherSection> sections, const void* ids, void* rows, uint8_t* statuses) const;
+  // Looks up the IDs of a whole call. Writes their rows end to end to `rows`, zeros for a missing one, and a
+  // status for each to `statuses`. The caller has checked that the sections' counts add up to ids.size(), and
+  // that every table number is below tables().size().
+  void Gather(std::span<const CallSection> sections, std::span<const uint64_t> ids, std::byte* rows,
+              RowStatus* statuses) const {
+    GatherRows(views_.data(), sections, ids, rows, statuses);
+  }
 
   // The row of one ID, valid while the copy lives, or null.
-  const void* Find(uint32_t table, uint64_t id) const;
+  const std::byte* Find(uint32_t table, uint64_t id) const;
 
   // Returns about `max_bytes` of records from `cursor` on, for peer repair and rebalancing.
   //
@@ -91,15 +87,28 @@ class Copy {
 
   bool HasTable(std::string_view name, uint32_t row_bytes) const;
 
+  // Whether `other` has a table of this name and shape with most of the same rows, judging by a sample. If
+  // so, a Scan with `other` as its base is much shorter than the table.
+  bool MostlyShares(const Copy& other, std::string_view name) const;
+
+  // The named tables alone, in this copy's order, sharing its memory. Whoever drops the result may be the one
+  // who frees that memory, so keep it off serving threads.
+  Copy Select(std::span<const std::string> names) const;
+
+  // For the store: the tables' contents, in the order of tables().
+  const std::vector<std::shared_ptr<const Snapshot>>& snapshots() const { return snapshots_; }
+
  private:
   const Snapshot* FindSnapshot(std::string_view name, uint32_t row_bytes) const;
 
   CopyKey key_;
   std::vector<CopyTable> tables_;
   std::vector<std::shared_ptr<const Snapshot>> snapshots_;
+  std::vector<TableView> views_;
 };
 
-// Keeps a copy's memory alive, even past Store::Drop. Releasing it never frees memory while the store lives.
+// Keeps a copy's memory alive, even past ShardStore::Drop. Releasing it never frees memory while the store
+// lives.
 using CopyHandle = std::shared_ptr<const Copy>;
 
 }  // namespace sheaf

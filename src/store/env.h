@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "sheaf/status.h"
 
 namespace sheaf {
@@ -19,7 +20,7 @@ class WritableFile {
   virtual ~WritableFile() = default;
 
   // Appends the pieces in order, where readers see them at once. After a failure the tail is undefined.
-  virtual Status Append(std::span<const std::string_view> pieces) = 0;
+  virtual Status Append(std::span<const ByteSpan> pieces) = 0;
 
   // Starts writing what was appended to the disk, without waiting, so that Sync has less to do.
   virtual void StartWriteback() = 0;
@@ -33,10 +34,13 @@ class ReadableFile {
  public:
   virtual ~ReadableFile() = default;
 
-  // Fills `out` with `size` bytes from `offset`, or fails.
+  // Fills `out` with `size` bytes from `offset`. A file that is too short, or a bad sector, is kCorrupt.
   virtual Status Read(uint64_t offset, size_t size, void* out) = 0;
 
   virtual Result<uint64_t> Size() = 0;
+
+  // Starts reading the whole file into the page cache, in order, so that scattered Reads do not seek.
+  virtual void Preload() = 0;
 
   // Drops the file from the page cache, so that it uses no memory and the next Read tests the disk.
   virtual void DropCache() = 0;
@@ -75,8 +79,8 @@ Result<std::unique_ptr<Env>> OpenDiskEnv(const std::string& path);
 // After a failure or a crash the file holds the old content or the new.
 Status WriteCheckedFile(Env& env, const std::string& name, std::string_view content);
 
-// Returns what WriteCheckedFile wrote. Fails with kNotFound if the file is absent, and with kCorruption if it
-// is damaged.
+// Returns what WriteCheckedFile wrote. Fails with kNotFound if the file is absent, and with kCorrupt if it
+// is damaged, and with kInvalidArgument if a newer release wrote it.
 Result<std::string> ReadCheckedFile(Env& env, const std::string& name);
 
 }  // namespace sheaf

@@ -59,4 +59,7 @@ struct TableTally {
   bool operator==(const TableTally&) const = default;
 };
 
+// The memory that `rows` rows of one table need on a node, as a whole table or as a delta.
+uint64_t MemoryForRows(uint64_t rows, uint32_t row_bytes);
+
 }  // namespace sheaf

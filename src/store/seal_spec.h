@@ -58,4 +58,13 @@ struct SealSpec {
   SHEAF_FIELDS(key, number, base, draft, tables, writers)
 };
 
+// Two records of one draft that disagree about an ID.
+struct Conflict {
+  std::string table;
+  uint64_t id = 0;
+  std::string first_writer;
+  std::string second_writer;
+  SHEAF_FIELDS(table, id, first_writer, second_writer)
+};
+
 }  // namespace sheaf

@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -42,18 +43,15 @@ struct ScrubProgress {
   bool pass_complete = false;  // The next step starts a new pass.
 };
 
-// The memory that a table of `rows` rows needs on a node.
-uint64_t MemoryForRows(uint64_t rows, uint32_t row_bytes);
-
-class Store {
+class ShardStore {
  public:
   // Loads and verifies every copy in `env`, which must outlive the store, and removes unsealed drafts. Damage
   // is not a failure: the copies that it affects are left out and reported in `damage`. If the list of copies
   // itself is damaged, the store starts empty, with a finding. Fails, changing nothing, if the folder cannot
   // be read or has a newer format. The memory limit does not apply to what is already on disk.
-  static Result<std::unique_ptr<Store>> Open(Env& env, const StoreOptions& options, Damage* damage);
+  static Result<std::unique_ptr<ShardStore>> Open(Env& env, const StoreOptions& options, Damage* damage);
 
-  virtual ~Store() = default;
+  virtual ~ShardStore() = default;
 
   // The copy, or null if the node lacks it. Wait-free.
   virtual CopyHandle Find(const CopyKey& key) const = 0;
@@ -63,9 +61,9 @@ class Store {
   // Every copy's key, sorted.
   virtual std::vector<CopyKey> List() const = 0;
 
-  // Starts a draft and reserves `memory_bytes` for it (a sum of MemoryForRows, or 0 if unknown), or fails with
-  // the shortfall. For a draft that is already open it can only raise the reservation. A draft does not survive
-  // a restart.
+  // Starts a draft and reserves `memory_bytes` for it (a sum of MemoryForRows, or 0 if unknown), or fails
+  // with the shortfall. For a draft that is already open it can only raise the reservation. A draft does not
+  // survive a restart.
   virtual Status BeginDraft(const DraftKey& draft, uint64_t memory_bytes) = 0;
 
   // Writes the batches to the draft's segment. `writer` names one attempt at one part, and appears in error
@@ -79,13 +77,18 @@ class Store {
   // Makes the copy `spec.key`. On success it is durable, inherited tables included, and Find returns it. Its
   // tables() hold the digests. If the copy exists already, it is only compared with `spec.tables`.
   //
-  // Fails if the base or the draft is absent (kNotFound), what arrived differs from a writer's tally, one ID
-  // has two different rows or an upsert and a delete, a row size or an expected digest differs, or memory or
-  // disk fails. Identical duplicates are accepted. A failure harms no other copy.
+  // A failure harms no other copy:
+  //   kNotFound         the base or the draft is absent
+  //   kCorrupt          what arrived differs from a writer's tally, or a table from its expected digest
+  //   kInvalidArgument  the spec does not fit the base or the records, or one ID has two different rows or an
+  //                     upsert and a delete; that is also described in `conflict`, unless it is null
+  //   kNoSpace, kIoError
+  // Identical duplicates are accepted.
   //
   // Once the tallies have matched, the draft takes no more records. It stays open whatever the outcome, and
   // may be sealed again with the same writers, under another key and on another base.
-  virtual Result<CopyHandle> Seal(const SealSpec& spec) = 0;
+  virtual Result<CopyHandle> Seal(const SealSpec& spec, std::optional<Conflict>* conflict) = 0;
+  Result<CopyHandle> Seal(const SealSpec& spec) { return Seal(spec, nullptr); }
 
   // Forgets a draft, sealed or not, and frees whatever no copy needs. An unknown draft is fine.
   virtual void CloseDraft(const DraftKey& draft) = 0;

@@ -1,0 +1,1 @@
+sheaf_library(store DEPS sheaf_base sheaf_model)

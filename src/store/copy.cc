@@ -1,0 +1,80 @@
+#include "store/copy.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "store/snapshot.h"
+
+namespace sheaf {
+
+std::string CopyKey::ToString() const { return Cat("shard ", shard, " of ", version); }
+
+Copy::Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots)
+    : key_(key), tables_(std::move(tables)), snapshots_(std::move(snapshots)) {
+  views_.reserve(snapshots_.size());
+  for (const auto& snapshot : snapshots_) views_.push_back(snapshot->view());
+}
+
+const std::byte* Copy::Find(uint32_t table, uint64_t id) const { return views_[table].Find(id); }
+
+const Snapshot* Copy::FindSnapshot(std::string_view name, uint32_t row_bytes) const {
+  const auto found = std::ranges::find(tables_, name, &CopyTable::name);
+  if (found == tables_.end() || found->row_bytes != row_bytes) return nullptr;
+  return snapshots_[found - tables_.begin()].get();
+}
+
+bool Copy::HasTable(std::string_view name, uint32_t row_bytes) const {
+  return FindSnapshot(name, row_bytes) != nullptr;
+}
+
+bool Copy::MostlyShares(const Copy& other, std::string_view name) const {
+  constexpr uint64_t kSamples = 128;
+  const auto table = std::ranges::find(tables_, name, &CopyTable::name);
+  const Snapshot* theirs = table != tables_.end() ? other.FindSnapshot(name, table->row_bytes) : nullptr;
+  if (theirs == nullptr) return false;
+  const Difference rows(*snapshots_[table - tables_.begin()], nullptr);
+  int64_t balance = 0;
+  for (uint64_t position = 0; position < rows.size(); position += rows.size() / kSamples + 1) {
+    const auto mine = rows.At(position);
+    if (!mine) continue;
+    const std::byte* row = theirs->Find(mine->id);
+    balance += row != nullptr && std::equal(row, row + table->row_bytes, mine->row) ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+Copy Copy::Select(std::span<const std::string> names) const {
+  std::vector<CopyTable> tables;
+  std::vector<Snapshot::Handle> snapshots;
+  for (size_t i = 0; i < tables_.size(); ++i) {
+    if (std::ranges::find(names, tables_[i].name) == names.end()) continue;
+    tables.push_back(tables_[i]);
+    snapshots.push_back(snapshots_[i]);
+  }
+  return {key_, std::move(tables), std::move(snapshots)};
+}
+
+ScanChunk Copy::Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base) const {
+  ScanChunk chunk{.next = cursor};
+  ScanCursor& next = chunk.next;
+  size_t bytes = 0;
+  while (next.table < tables_.size()) {
+    const CopyTable& table = tables_[next.table];
+    const Difference difference(*snapshots_[next.table],
+                                base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr);
+    if (next.layout != difference.layout() || next.position > difference.size()) {
+      next = {next.table, difference.layout(), 0};
+    }
+    RecordBatch batch{.table = table.name};
+    next.position = difference.Read(next.position, max_bytes - bytes, batch);
+    bytes += batch.ids.size() + batch.rows.size() + batch.deleted.size();
+    if (batch.upserts() + batch.deletes() > 0) chunk.batches.push_back(std::move(batch));
+    if (next.position < difference.size()) break;
+    next = {.table = next.table + 1};
+    if (bytes >= max_bytes) break;
+  }
+  chunk.done = next.table >= tables_.size();
+  return chunk;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,60 @@
+// The file that says which copies a node has, and which segments make up each of their tables.
+#pragma once
+
+#include <algorithm>
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "store/copy.h"
+#include "store/segment.h"
+
+namespace sheaf {
+
+inline constexpr char kCopyListFileName[] = "copies";
+
+// One part of one segment.
+struct Layer {
+  SegmentRef segment;
+  std::string part;
+  uint64_t bytes = 0;
+  SHEAF_FIELDS(segment, part, bytes)
+
+  auto operator<=>(const Layer&) const = default;
+};
+
+// A table's content is that of its layers, applied in order to an empty table. So equal chains have equal
+// content, and a chain that begins with another is a patch of it. Chains exist on disk only: no lookup walks
+// one.
+using Chain = std::vector<Layer>;
+
+// Whether `chain` is `start` with one or more layers added. The empty chain starts nothing.
+inline bool Extends(const Chain& chain, const Chain& start) {
+  return !start.empty() && start.size() < chain.size() &&
+         std::equal(start.begin(), start.end(), chain.begin());
+}
+
+struct CopyRecord {
+  CopyKey key;
+  uint64_t number = 0;
+  std::vector<CopyTable> tables;
+  std::vector<Chain> chains;  // One for each table.
+  SHEAF_FIELDS(key, number, tables, chains)
+};
+
+struct CopyList {
+  std::vector<CopyRecord> copies;
+  SHEAF_FIELDS(copies)
+};
+
+// A copy as it is on disk and in memory.
+struct HeldCopy {
+  CopyRecord record;
+  CopyHandle copy;
+};
+using HeldCopies = std::map<CopyKey, HeldCopy>;
+
+}  // namespace sheaf

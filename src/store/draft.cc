@@ -1,0 +1,159 @@
+#include "store/draft.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+bool IsEmpty(const RecordBatch& batch) { return batch.upserts() + batch.deletes() == 0; }
+
+std::string Describe(const TableTally& tally) {
+  return Cat(tally.upserts.rows, " rows (checksum ", tally.upserts.checksum, ") and ", tally.deletes.rows,
+             " deletes (checksum ", tally.deletes.checksum, ")");
+}
+
+// Without the table's fixed cost, which would otherwise count once for every batch.
+uint64_t MemoryForBatch(const RecordBatch& batch) {
+  return MemoryForRows(batch.upserts(), batch.row_bytes) - MemoryForRows(0, batch.row_bytes) +
+         MemoryForRows(batch.deletes(), 0) - MemoryForRows(0, 0);
+}
+
+}  // namespace
+
+Status Draft::Fail(Status failure) {
+  failure_ = std::move(failure);
+  segment_.reset();
+  writers_.clear();
+  disk_bytes_ = 0;
+  return failure_;
+}
+
+bool Draft::Has(const std::string& writer, uint64_t sequence) const {
+  const auto found = writers_.find(writer);
+  return found != writers_.end() && found->second.sequences.contains(sequence);
+}
+
+uint64_t Draft::MemoryWith(std::span<const RecordBatch> more) const {
+  uint64_t bytes = record_memory_bytes_;
+  for (const RecordBatch& batch : more) bytes += MemoryForBatch(batch);
+  return bytes;
+}
+
+Status Draft::Append(const std::string& writer, uint64_t sequence, std::span<const RecordBatch> batches) {
+  Writer& state = writers_[writer];
+  if (Status written = Write(state, batches); !written.ok()) return Fail(std::move(written));
+  state.sequences.insert(sequence);
+  record_memory_bytes_ = MemoryWith(batches);
+  return {};
+}
+
+Status Draft::Write(Writer& writer, std::span<const RecordBatch> batches) {
+  if (std::ranges::all_of(batches, IsEmpty)) return {};
+  if (!segment_) {
+    SHEAF_ASSIGN(segment_, SegmentWriter::Create(env_, segment_number_));
+  }
+  SHEAF_ASSIGN(const std::vector<Chunk> chunks, segment_->Append(batches));
+  disk_bytes_ = segment_->bytes();
+  for (size_t i = 0; i < batches.size(); ++i) {
+    const RecordBatch& batch = batches[i];
+    if (IsEmpty(batch)) continue;
+    Received& received = writer.tables[batch.table];
+    received.tally.Add(batch);
+    received.chunks.push_back(chunks[i]);
+    if (batch.upserts() > 0) received.row_sizes.insert(batch.row_bytes);
+  }
+  return {};
+}
+
+Status Draft::CheckTally(const WriterTally& claimed) const {
+  struct Accounts {
+    TableTally sent;
+    TableTally arrived;
+  };
+  std::map<std::string, Accounts> tables;
+  for (const TableTally& tally : claimed.tables) {
+    tables[tally.table].sent.upserts += tally.upserts;
+    tables[tally.table].sent.deletes += tally.deletes;
+  }
+  if (const auto writer = writers_.find(claimed.writer); writer != writers_.end()) {
+    for (const auto& [name, received] : writer->second.tables) tables[name].arrived = received.tally;
+  }
+  for (const auto& [name, accounts] : tables) {
+    if (accounts.sent == accounts.arrived) continue;
+    return Error(Code::kCorrupt, "table '", name, "': writer '", claimed.writer, "' sent ",
+                 Describe(accounts.sent), ", but ", Describe(accounts.arrived), " arrived");
+  }
+  return {};
+}
+
+Result<std::set<std::string>> Draft::CountedWriters(const SealSpec& spec) const {
+  std::set<std::string> counted;
+  for (const WriterTally& claimed : spec.writers) {
+    SHEAF_TRY(CheckTally(claimed));
+    if (writers_.contains(claimed.writer)) counted.insert(claimed.writer);
+  }
+  const auto is_checked = [](const SealTable& table) {
+    return table.action == TableAction::kCarry || table.expected.has_value();
+  };
+  if (spec.writers.empty() && std::ranges::all_of(spec.tables, is_checked)) {
+    for (const auto& [name, writer] : writers_) counted.insert(name);
+  }
+  return counted;
+}
+
+Result<SegmentIndex> Draft::MakeIndex(const SealSpec& spec, const std::set<std::string>& counted) const {
+  SegmentIndex index;
+  for (const std::string& writer : counted) {
+    for (const auto& [name, received] : writers_.at(writer).tables) {
+      const auto table = std::ranges::find(spec.tables, name, &SealTable::name);
+      if (table == spec.tables.end() || table->action == TableAction::kCarry) {
+        return Error(Code::kInvalidArgument, "writer '", writer, "' sent records for table '", name,
+                     "', which the version neither replaces nor patches");
+      }
+      for (const uint32_t row_bytes : received.row_sizes) {
+        if (row_bytes == table->row_bytes) continue;
+        return Error(Code::kInvalidArgument, "writer '", writer, "' sent rows of ", row_bytes,
+                     " bytes for table '", name, "', whose rows have ", table->row_bytes);
+      }
+      SegmentPart& part = index.parts[name];
+      part.row_bytes = table->row_bytes;
+      for (const Chunk& chunk : received.chunks) {
+        part.chunks.emplace_back(chunk).writer = static_cast<uint32_t>(index.writers.size());
+      }
+    }
+    index.writers.push_back(writer);
+  }
+  return index;
+}
+
+Status Draft::Finish(const SealSpec& spec) {
+  SHEAF_ASSIGN(std::set<std::string> counted, CountedWriters(spec));
+  SHEAF_ASSIGN(const SegmentIndex index, MakeIndex(spec, counted));
+  if (counted_) {
+    return counted == *counted_ ? Status()
+                                : Error(Code::kConflict, "the draft was sealed with other writers");
+  }
+  counted_ = std::move(counted);
+  if (!segment_) return {};
+  const Result<SegmentRef> ref = segment_->Finish(index);
+  if (!ref.ok()) return Fail(ref.status());
+  disk_bytes_ = segment_->bytes();
+  for (const auto& [name, part] : index.parts) layers_[name] = {*ref, name, part.bytes()};
+  return {};
+}
+
+std::optional<Layer> Draft::LayerFor(const std::string& table) const {
+  const auto found = layers_.find(table);
+  return found == layers_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Status Draft::Sync() {
+  if (!segment_) return {};
+  if (Status synced = segment_->Sync(); !synced.ok()) return Fail(std::move(synced));
+  segment_.reset();
+  return {};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,80 @@
+// The records that have arrived for a copy that does not exist yet.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "store/copy_list.h"
+#include "store/seal_spec.h"
+#include "store/segment.h"
+
+namespace sheaf {
+
+//   open --Finish--> finished --Sync--> durable          Any state --Fail--> failed
+//
+// Rows go straight to the segment. Memory holds only tallies and the places of chunks. The draft never
+// removes its file: the store does, once neither a draft nor a copy refers to it.
+class Draft {
+ public:
+  Draft(Env& env, uint64_t segment_number) : env_(env), segment_number_(segment_number) {}
+
+  // The first failure of the disk or of memory, which ended the draft.
+  const Status& failure() const { return failure_; }
+  Status Fail(Status failure);
+
+  // Whether a batch under this name and number was appended before.
+  bool Has(const std::string& writer, uint64_t sequence) const;
+
+  // Before Finish. The batches are valid.
+  Status Append(const std::string& writer, uint64_t sequence, std::span<const RecordBatch> batches);
+
+  // Checks what arrived against `spec`, and ends the segment with the records that count. It may be repeated
+  // with the same writers.
+  Status Finish(const SealSpec& spec);
+
+  // After Finish: the draft's records for a table, if it has any.
+  std::optional<Layer> LayerFor(const std::string& table) const;
+
+  // After Finish: makes the segment's content durable.
+  Status Sync();
+
+  // The memory that the records would need once `more` have joined them.
+  uint64_t MemoryWith(std::span<const RecordBatch> more) const;
+
+  bool finished() const { return counted_.has_value(); }
+  uint64_t segment_number() const { return segment_number_; }
+  uint64_t disk_bytes() const { return disk_bytes_; }
+
+ private:
+  struct Received {
+    TableTally tally;
+    std::set<uint32_t> row_sizes;  // Of its upserts. Seal refuses more than one.
+    std::vector<Chunk> chunks;
+  };
+  struct Writer {
+    std::set<uint64_t> sequences;
+    std::map<std::string, Received> tables;
+  };
+
+  Status Write(Writer& writer, std::span<const RecordBatch> batches);
+  Status CheckTally(const WriterTally& claimed) const;
+  Result<std::set<std::string>> CountedWriters(const SealSpec& spec) const;
+  Result<SegmentIndex> MakeIndex(const SealSpec& spec, const std::set<std::string>& counted) const;
+
+  Env& env_;
+  uint64_t segment_number_;
+  std::optional<SegmentWriter> segment_;  // From the first record until it is durable.
+  std::map<std::string, Writer> writers_;
+  uint64_t record_memory_bytes_ = 0;
+  uint64_t disk_bytes_ = 0;
+  std::optional<std::set<std::string>> counted_;  // Set by Finish, like the layers.
+  std::map<std::string, Layer> layers_;
+  Status failure_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,87 @@
+#include "store/fold.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "base/status.h"
+#include "store/snapshot.h"
+
+namespace sheaf {
+namespace {
+
+// An overlay is folded once it has this share of its flat table's rows. journal/index-layout.md has the
+// costs.
+constexpr double kFoldShare = 0.02;
+
+// The snapshots that share one flat table, newest first.
+using Family = std::vector<const Snapshot*>;
+
+// In an order that does not depend on addresses, so that a simulation replays.
+std::vector<Family> FindFamilies(const HeldCopies& copies) {
+  std::vector<const HeldCopy*> newest_first;
+  for (const auto& [key, held] : copies) newest_first.push_back(&held);
+  std::ranges::stable_sort(newest_first, std::greater(),
+                           [](const HeldCopy* held) { return held->record.number; });
+
+  std::vector<Family> families;
+  std::map<const FlatTable*, size_t> positions;
+  for (const HeldCopy* held : newest_first) {
+    for (const auto& snapshot : held->copy->snapshots()) {
+      const auto [position, is_new] = positions.emplace(snapshot->flat().get(), families.size());
+      Family& family = is_new ? families.emplace_back() : families[position->second];
+      if (std::ranges::find(family, snapshot.get()) == family.end()) family.push_back(snapshot.get());
+    }
+  }
+  return families;
+}
+
+bool NeedsFold(const Snapshot& snapshot) {
+  return static_cast<double>(snapshot.overlay_ids()) >
+         kFoldShare * static_cast<double>(snapshot.flat()->rows());
+}
+
+// An upper bound on what a fold allocates before the old tables can go.
+uint64_t MemoryToFold(const Family& family) {
+  const Snapshot& newest = *family.front();
+  uint64_t bytes = MemoryForRows(newest.digest().rows, newest.row_bytes());
+  for (const Snapshot* older : std::span(family).subspan(1)) {
+    const size_t ids = newest.overlay_ids() + older->overlay_ids();
+    bytes += MemoryForRows(ids, newest.row_bytes()) + MemoryForRows(ids, 0);
+  }
+  return bytes;
+}
+
+Status Fold(PageHeap& heap, const Family& family, HeldCopies& copies) {
+  const Snapshot& newest = *family.front();
+  SHEAF_ASSIGN(const Snapshot::Handle folded, newest.Fold(heap));
+  std::map<const Snapshot*, Snapshot::Handle> replacements = {{&newest, folded}};
+  for (const Snapshot* older : std::span(family).subspan(1)) {
+    SHEAF_ASSIGN(replacements[older], older->Rebase(heap, folded->flat(), newest));
+  }
+  for (auto& [key, held] : copies) {
+    std::vector<Snapshot::Handle> snapshots = held.copy->snapshots();
+    for (Snapshot::Handle& snapshot : snapshots) {
+      if (const auto found = replacements.find(snapshot.get()); found != replacements.end()) {
+        snapshot = found->second;
+      }
+    }
+    if (snapshots != held.copy->snapshots()) {
+      held.copy = std::make_shared<Copy>(key, held.record.tables, std::move(snapshots));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<bool> FoldOneTable(PageHeap& heap, HeldCopies& copies) {
+  for (const Family& family : FindFamilies(copies)) {
+    if (!NeedsFold(*family.front()) || !heap.Admit(MemoryToFold(family)).ok()) continue;
+    SHEAF_TRY(Fold(heap, family, copies));
+    return true;
+  }
+  return false;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,18 @@
+// The shard node's inner loop: IDs in, rows out.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "model/shard_call.h"
+#include "sheaf/table.h"
+#include "store/table_view.h"
+
+namespace sheaf {
+
+// Copy::Gather has the contract. `tables` is indexed by the sections' table numbers.
+void GatherRows(const TableView* tables, std::span<const CallSection> sections, std::span<const uint64_t> ids,
+                std::byte* rows, RowStatus* statuses);
+
+}  // namespace sheaf

@@ -1,0 +1,89 @@
+// The memory that holds a node's rows and indexes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// Packs blocks of any size into huge pages, lowest address first, and gives a page back to the kernel as soon
+// as it is empty. Most tables on a node are far smaller than a huge page, and each is freed at its own time.
+// The first few small blocks come from the ordinary heap, so a node with little data takes no huge page.
+// Thread-safe. Create it with std::make_shared: blocks keep it alive.
+class PageHeap : public std::enable_shared_from_this<PageHeap> {
+ public:
+  class Block;
+
+  // 0 means no limit.
+  explicit PageHeap(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  PageHeap(const PageHeap&) = delete;
+  PageHeap& operator=(const PageHeap&) = delete;
+  ~PageHeap();
+
+  // Uninitialised, and starting on a cache line. The caller faults it in by filling it. Fails as Admit does.
+  Result<Block> Allocate(size_t bytes);
+
+  // Fails with kNoSpace, and the shortfall, if `bytes` more would not fit beside what is used and reserved.
+  Status Admit(uint64_t bytes) const;
+
+  void set_limit_bytes(uint64_t bytes);
+  void set_reserved_bytes(uint64_t bytes);
+
+  uint64_t used_bytes() const;
+
+  // What the process holds: used bytes, and the gaps in huge pages that are partly used.
+  uint64_t resident_bytes() const;
+
+ private:
+  // A range of addresses, of which only the pages in use have memory behind them.
+  struct Region {
+    void* mapping = nullptr;
+    std::byte* start = nullptr;  // On a huge page's boundary.
+    size_t size = 0;
+    std::map<size_t, size_t> gaps;     // Offset to size; no two touch.
+    std::vector<uint32_t> page_users;  // The number of blocks on each huge page.
+  };
+
+  Status AdmitLocked(uint64_t bytes) const;
+  Status AddRegionLocked(size_t bytes);
+  std::byte* CarveLocked(Region& region, size_t bytes);
+  void Free(Region* region, std::byte* data, size_t bytes);
+
+  mutable std::mutex mutex_;  // Guards every field.
+  uint64_t limit_bytes_;
+  uint64_t reserved_bytes_ = 0;
+  uint64_t used_bytes_ = 0;
+  uint64_t resident_bytes_ = 0;
+  std::list<Region> regions_;
+};
+
+class PageHeap::Block {
+ public:
+  Block() = default;
+
+  std::byte* data() const { return data_.get(); }
+
+ private:
+  friend class PageHeap;
+
+  struct Release {
+    void operator()(std::byte* data) const { heap->Free(region, data, bytes); }
+
+    std::shared_ptr<PageHeap> heap;
+    Region* region;  // Null for the ordinary heap.
+    size_t bytes;
+  };
+
+  Block(std::byte* data, Release release) : data_(data, std::move(release)) {}
+
+  std::unique_ptr<std::byte, Release> data_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,127 @@
+// A segment: the immutable file that holds the records of one draft or one compaction.
+//
+//   header | chunk | chunk | ... | index          chunk: upserted IDs | deleted IDs | rows
+//
+// The list of copies holds the index's place and checksum, and the index holds each chunk's, so a file that
+// is damaged, or is not the one that was written, is noticed. docs/storage-format.md has the details.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "store/env.h"
+#include "store/records.h"
+
+namespace sheaf {
+
+// Names a finished segment.
+struct SegmentRef {
+  uint64_t number = 0;
+  uint64_t index_offset = 0;
+  uint64_t file_bytes = 0;
+  uint64_t index_checksum = 0;
+  SHEAF_FIELDS(number, index_offset, file_bytes, index_checksum)
+
+  auto operator<=>(const SegmentRef&) const = default;
+};
+
+struct Chunk {
+  uint64_t offset = 0;
+  uint32_t upserts = 0;
+  uint32_t deletes = 0;
+  uint32_t writer = 0;  // A position in SegmentIndex::writers.
+  uint64_t ids_checksum = 0;
+  uint64_t rows_checksum = 0;
+  SHEAF_FIELDS(offset, upserts, deletes, writer, ids_checksum, rows_checksum)
+
+  size_t ids() const { return size_t{upserts} + deletes; }
+  uint64_t bytes(uint32_t row_bytes) const {
+    return ids() * sizeof(uint64_t) + uint64_t{upserts} * row_bytes;
+  }
+};
+
+// A segment's records for one table.
+struct SegmentPart {
+  uint32_t row_bytes = 0;
+  std::vector<Chunk> chunks;
+  SHEAF_FIELDS(row_bytes, chunks)
+
+  uint64_t bytes() const;
+};
+
+struct SegmentIndex {
+  std::vector<std::string> writers;
+  std::map<std::string, SegmentPart> parts;  // A draft's parts are named after their tables.
+  SHEAF_FIELDS(writers, parts)
+};
+
+std::string SegmentFileName(uint64_t number);
+std::optional<uint64_t> ParseSegmentFileName(std::string_view name);
+
+// After any failure the segment is useless: destroy the writer and remove the file.
+class SegmentWriter {
+ public:
+  static Result<SegmentWriter> Create(Env& env, uint64_t number);
+
+  // Writes valid batches, and returns a chunk for each, for the index.
+  Result<std::vector<Chunk>> Append(std::span<const RecordBatch> batches);
+
+  // Ends the file. Chunks that `index` leaves out are never read. The file can be read from now on.
+  Result<SegmentRef> Finish(const SegmentIndex& index);
+
+  // Makes the content durable, though not the name.
+  Status Sync() { return file_->Sync(); }
+
+  uint64_t number() const { return number_; }
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  SegmentWriter(std::unique_ptr<WritableFile> file, uint64_t number)
+      : file_(std::move(file)), number_(number) {}
+
+  Status Write(std::span<const ByteSpan> pieces);
+
+  std::unique_ptr<WritableFile> file_;
+  uint64_t number_;
+  uint64_t bytes_ = 0;
+};
+
+// Safe on any file. Damage of every kind, a missing file included, is kCorrupt.
+class SegmentReader {
+ public:
+  static Result<SegmentReader> Open(Env& env, const SegmentRef& ref);
+
+  // Every chunk lies inside the file and names a writer.
+  const SegmentIndex& index() const { return index_; }
+
+  // Reads the chunk's upserted IDs and then its deleted ones into `ids`, which has room for chunk.ids().
+  Status ReadIds(const Chunk& chunk, uint64_t* ids);
+
+  // The rows are valid until the next call.
+  Result<const std::byte*> ReadRows(const Chunk& chunk, uint32_t row_bytes);
+
+  ReadableFile& file() { return *file_; }
+
+ private:
+  SegmentReader(std::unique_ptr<ReadableFile> file, uint64_t number)
+      : file_(std::move(file)), number_(number) {}
+
+  Status ReadIndex(const SegmentRef& ref);
+  Status ReadChecked(uint64_t offset, size_t size, uint64_t checksum, void* out);
+
+  std::unique_ptr<ReadableFile> file_;
+  uint64_t number_;
+  SegmentIndex index_;
+  std::vector<std::byte> rows_;
+};
+
+}  // namespace sheaf

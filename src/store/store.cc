@@ -1,0 +1,559 @@
+// What reaches the disk, in which order:
+// - A segment's content is synced before the list of copies names it. One sync of the folder then covers the
+//   segment's name and the list's. Only after that does Seal succeed.
+// - A compaction also syncs the folder before it writes the list, since old copies will depend on the new
+// name.
+// - When writing the list fails, the disk may hold the old list or the new. So a segment that a kept copy
+// needs
+//   under either is not removed until a later write has succeeded.
+#include "store/store.h"
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <set>
+
+#include "base/status.h"
+#include "store/compaction.h"
+#include "store/copy_list.h"
+#include "store/directory.h"
+#include "store/draft.h"
+#include "store/fold.h"
+#include "store/loader.h"
+#include "store/scrubber.h"
+#include "store/table_builder.h"
+
+namespace sheaf {
+namespace {
+
+Status CheckTables(const SealSpec& spec) {
+  std::set<std::string_view> names;
+  for (const SealTable& table : spec.tables) {
+    const auto refuse = [&](std::string_view why) {
+      return Error(Code::kInvalidArgument, "table '", table.name, "' ", why);
+    };
+    if (!names.insert(table.name).second) return refuse("is listed twice");
+    if (table.row_bytes == 0 || table.row_bytes > kMaxRowBytes) return refuse("has an impossible row size");
+    if (table.action > TableAction::kPatch) return refuse("has an unknown action");
+  }
+  return {};
+}
+
+Status CheckOutcome(const SealSpec& spec, const std::vector<CopyTable>& tables) {
+  const auto same_shape = [](const SealTable& wanted, const CopyTable& table) {
+    return wanted.name == table.name && wanted.row_bytes == table.row_bytes;
+  };
+  if (!std::ranges::equal(spec.tables, tables, same_shape)) {
+    return Error(Code::kConflict, spec.key, " exists already, with other tables");
+  }
+  for (size_t i = 0; i < tables.size(); ++i) {
+    const Digest& digest = tables[i].digest;
+    const Digest expected = spec.tables[i].expected.value_or(digest);
+    if (digest == expected) continue;
+    return Error(Code::kCorrupt, "table '", tables[i].name, "' has ", digest.rows, " rows with checksum ",
+                 digest.checksum, ", but should have ", expected.rows, " with checksum ", expected.checksum);
+  }
+  return {};
+}
+
+Result<CopyList> ReadCopyList(Env& env) {
+  SHEAF_ASSIGN(const std::string content, ReadCheckedFile(env, kCopyListFileName));
+  SHEAF_ASSIGN(CopyList list, Decode<CopyList>(AsBytes(content)));
+  for (const CopyRecord& record : list.copies) {
+    if (record.chains.size() != record.tables.size()) return Error(Code::kCorrupt, "the list is malformed");
+  }
+  return list;
+}
+
+std::set<SegmentRef> SegmentsOf(const CopyRecord& record) {
+  std::set<SegmentRef> segments;
+  for (const Chain& chain : record.chains) {
+    for (const Layer& layer : chain) segments.insert(layer.segment);
+  }
+  return segments;
+}
+
+// One table of a copy that is being sealed.
+struct SealedTable {
+  Chain chain;
+  Snapshot::Handle snapshot;
+};
+
+struct OpenDraft {
+  Draft records;
+  uint64_t reserved_bytes = 0;
+};
+
+class LocalStore final : public ShardStore {
+ public:
+  LocalStore(Env& env, const StoreOptions& options) : env_(env), options_(options) {}
+
+  Status Recover(Damage& damage);
+
+  CopyHandle Find(const CopyKey& key) const override { return directory_.Find(key); }
+  StoreUsage usage() const override { return {memory_bytes_, reserved_bytes_, disk_bytes_}; }
+  std::vector<CopyKey> List() const override { return KeysOf(copies_); }
+  std::vector<DraftKey> ListDrafts() const override { return KeysOf(drafts_); }
+
+  Status BeginDraft(const DraftKey& key, uint64_t memory_bytes) override;
+  Status Append(const DraftKey& key, const std::string& writer, uint64_t sequence,
+                std::span<const RecordBatch> batches) override;
+  Result<CopyHandle> Seal(const SealSpec& spec, std::optional<Conflict>* conflict) override;
+  void CloseDraft(const DraftKey& key) override;
+  void Drop(const CopyKey& key) override;
+  Result<bool> Maintain() override;
+  ScrubProgress Scrub(uint64_t max_bytes) override;
+
+ private:
+  template <class Map>
+  static std::vector<CopyKey> KeysOf(const Map& map) {
+    std::vector<CopyKey> keys;
+    keys.reserve(map.size());
+    for (const auto& [key, value] : map) keys.push_back(key);
+    return keys;
+  }
+
+  Result<OpenDraft*> FindDraft(const DraftKey& key);
+  Status Reserve(OpenDraft& draft, uint64_t bytes);
+
+  Result<CopyHandle> SealNew(const SealSpec& spec, Draft* draft, std::optional<Conflict>* conflict);
+  Result<SealedTable> SealOne(const SealTable& table, const HeldCopy* base, const Draft* draft,
+                              TableBuilder& builder) const;
+  Status EnsureDurable(const CopyRecord& record);
+
+  Result<bool> MaintainStep();
+  Result<bool> CompactStep();
+  Status CommitCompaction(const Compaction& compaction);
+  void NoteDamaged(uint64_t segment);
+  Status Load(const CopyList& list, Damage& damage);
+  void ReloadFromDisk(Damage& damage);
+
+  CopyList CurrentList() const;
+  Status WriteList(const CopyList& list);
+  std::set<uint64_t> SegmentsOfCopies() const;
+  uint64_t NewSegmentNumber();
+  void Publish();
+  void Tidy();
+  void UpdateUsage();
+
+  Env& env_;
+  StoreOptions options_;
+  std::shared_ptr<PageHeap> heap_ = std::make_shared<PageHeap>(options_.memory_limit_bytes);
+  HeldCopies copies_;
+  Directory directory_;  // The handles of `copies_`, for other threads.
+  std::map<DraftKey, OpenDraft> drafts_;
+  std::optional<Compaction> compaction_;
+  std::optional<Scrubber> scrubber_;
+
+  uint64_t last_segment_number_ = 0;
+  std::set<uint64_t> segments_;           // Every one that may have a file.
+  std::set<uint64_t> doubtful_segments_;  // A list on the disk may name them, whatever `copies_` says.
+  std::set<uint64_t> damaged_segments_;   // To be rewritten from memory.
+  bool list_stale_ = false;               // The durable list may differ from `copies_`.
+  bool upkeep_due_ = true;                // Something has changed since Maintain last found nothing to do.
+  bool memory_suspect_ = false;
+
+  std::atomic<uint64_t> memory_bytes_ = 0;
+  std::atomic<uint64_t> reserved_bytes_ = 0;
+  std::atomic<uint64_t> disk_bytes_ = 0;
+};
+
+Status LocalStore::Recover(Damage& damage) {
+  SHEAF_ASSIGN(const std::vector<std::string> names, env_.List());
+  for (const std::string& name : names) {
+    if (const auto number = ParseSegmentFileName(name)) segments_.insert(*number);
+  }
+  if (!segments_.empty()) last_segment_number_ = *segments_.rbegin();
+
+  Result<CopyList> list = ReadCopyList(env_);
+  if (list.status().code() == Code::kCorrupt) {
+    damage.findings.push_back(Cat("the list of copies is lost: ", list.status().message()));
+    list_stale_ = true;
+  } else if (list.status().code() != Code::kNotFound) {
+    SHEAF_TRY(list);
+    for (const CopyRecord& record : list->copies) {
+      for (const SegmentRef& ref : SegmentsOf(record)) {
+        last_segment_number_ = std::max(last_segment_number_, ref.number);
+      }
+    }
+    SHEAF_TRY(Load(*list, damage));
+  }
+
+  // The last process may have died between renaming the list and syncing the folder.
+  if (!names.empty() && !env_.SyncFolder().ok()) {
+    list_stale_ = true;
+    doubtful_segments_ = segments_;
+  }
+  Tidy();
+  return {};
+}
+
+Status LocalStore::Load(const CopyList& list, Damage& damage) {
+  heap_->set_limit_bytes(0);
+  Result<HeldCopies> loaded = LoadCopies(env_, *heap_, list, damage);
+  heap_->set_limit_bytes(options_.memory_limit_bytes);
+  SHEAF_ASSIGN(copies_, std::move(loaded));
+  list_stale_ |= copies_.size() != list.copies.size();
+  Publish();
+  return {};
+}
+
+Result<OpenDraft*> LocalStore::FindDraft(const DraftKey& key) {
+  const auto found = drafts_.find(key);
+  if (found == drafts_.end()) return Error(Code::kNotFound, "no draft is open for ", key);
+  SHEAF_TRY(found->second.records.failure());
+  return &found->second;
+}
+
+Status LocalStore::Reserve(OpenDraft& draft, uint64_t bytes) {
+  if (bytes <= draft.reserved_bytes) return {};
+  directory_.Reclaim();
+  SHEAF_TRY(heap_->Admit(bytes - draft.reserved_bytes));
+  draft.reserved_bytes = bytes;
+  return {};
+}
+
+Status LocalStore::BeginDraft(const DraftKey& key, uint64_t memory_bytes) {
+  auto draft = drafts_.find(key);
+  const bool is_new = draft == drafts_.end();
+  if (is_new) draft = drafts_.emplace(key, OpenDraft{Draft(env_, NewSegmentNumber())}).first;
+  SHEAF_TRY(draft->second.records.failure());
+  Status reserved = Reserve(draft->second, memory_bytes);
+  if (!reserved.ok() && is_new) drafts_.erase(draft);
+  UpdateUsage();
+  return reserved;
+}
+
+Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64_t sequence,
+                          std::span<const RecordBatch> batches) {
+  SHEAF_ASSIGN(OpenDraft* const draft, FindDraft(key));
+  Draft& records = draft->records;
+  if (records.Has(writer, sequence)) return {};
+  for (const RecordBatch& batch : batches) SHEAF_TRY(batch.Validate());
+  if (records.finished()) return Error(Code::kConflict, "the draft is sealed and takes no more records");
+
+  const uint64_t reserved_before = draft->reserved_bytes;
+  const uint64_t disk_before = records.disk_bytes();
+  Status status = Reserve(*draft, records.MemoryWith(batches));
+  status = status.ok() ? records.Append(writer, sequence, batches) : records.Fail(status);
+  if (!status.ok()) {
+    Tidy();
+    return status;
+  }
+  // Appends are many, so they adjust the totals instead of counting them afresh.
+  disk_bytes_ += records.disk_bytes() - disk_before;
+  heap_->set_reserved_bytes(reserved_bytes_ += draft->reserved_bytes - reserved_before);
+  return {};
+}
+
+Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict>* conflict) {
+  SHEAF_TRY(CheckTables(spec));
+  if (const auto held = copies_.find(spec.key); held != copies_.end()) {
+    SHEAF_TRY(CheckOutcome(spec, held->second.record.tables));
+    SHEAF_TRY(EnsureDurable(held->second.record));
+    if (list_stale_) {
+      SHEAF_TRY(WriteList(CurrentList()));
+    }
+    return held->second.copy;
+  }
+  OpenDraft* draft = nullptr;
+  if (spec.draft) {
+    SHEAF_ASSIGN(draft, FindDraft(*spec.draft));
+  }
+  // The reservation becomes the copy's memory.
+  const uint64_t reserved_bytes = draft != nullptr ? std::exchange(draft->reserved_bytes, 0) : 0;
+  Tidy();
+  Result<CopyHandle> copy = SealNew(spec, draft != nullptr ? &draft->records : nullptr, conflict);
+  if (!copy.ok() && draft != nullptr) draft->reserved_bytes = reserved_bytes;
+  Tidy();
+  return copy;
+}
+
+Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
+                                       std::optional<Conflict>* conflict) {
+  const HeldCopy* base = nullptr;
+  if (!std::ranges::all_of(spec.tables,
+                           [](const SealTable& table) { return table.action == TableAction::kReplace; })) {
+    if (!spec.base)
+      return Error(Code::kInvalidArgument, "tables are carried or patched, but there is no base");
+    const auto found = copies_.find(*spec.base);
+    if (found == copies_.end()) return Error(Code::kNotFound, "the node lacks the base, ", *spec.base);
+    base = &found->second;
+    SHEAF_TRY(EnsureDurable(base->record));
+  }
+  if (draft != nullptr) {
+    SHEAF_TRY(draft->Finish(spec));
+  } else {
+    SHEAF_TRY(Draft(env_, 0).Finish(spec));  // Refuses tallies of records that cannot have arrived.
+  }
+
+  // The tables are built from the page cache while the disk is still writing the segment.
+  CopyRecord record{.key = spec.key, .number = spec.number};
+  std::vector<Snapshot::Handle> snapshots;
+  TableBuilder builder(env_, *heap_, /*cold=*/false);
+  for (const SealTable& table : spec.tables) {
+    Result<SealedTable> sealed = SealOne(table, base, draft, builder);
+    if (conflict != nullptr) *conflict = builder.conflict();
+    if (!sealed.ok()) return sealed.status().Within(Cat("table '", table.name, "'"));
+    record.tables.push_back({table.name, table.row_bytes, sealed->snapshot->digest()});
+    record.chains.push_back(std::move(sealed->chain));
+    snapshots.push_back(std::move(sealed->snapshot));
+  }
+  SHEAF_TRY(CheckOutcome(spec, record.tables));
+  if (draft != nullptr) {
+    SHEAF_TRY(draft->Sync());
+  }
+
+  CopyList list = CurrentList();
+  list.copies.push_back(record);
+  SHEAF_TRY(WriteList(list));
+  CopyHandle copy = std::make_shared<Copy>(spec.key, record.tables, std::move(snapshots));
+  copies_[spec.key] = {std::move(record), copy};
+  Publish();
+  return copy;
+}
+
+Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* base, const Draft* draft,
+                                        TableBuilder& builder) const {
+  SealedTable sealed;
+  if (table.action != TableAction::kReplace) {
+    const std::vector<CopyTable>& tables = base->record.tables;
+    const auto old = std::ranges::find(tables, table.name, &CopyTable::name);
+    if (old == tables.end()) return Error(Code::kInvalidArgument, "the base has no such table");
+    if (old->row_bytes != table.row_bytes) {
+      return Error(Code::kInvalidArgument, "its rows have ", old->row_bytes, " bytes, not ", table.row_bytes);
+    }
+    sealed = {base->record.chains[old - tables.begin()], base->copy->snapshots()[old - tables.begin()]};
+  }
+  const std::optional<Layer> layer = draft != nullptr ? draft->LayerFor(table.name) : std::nullopt;
+  if (!layer) {
+    if (sealed.snapshot != nullptr) return sealed;
+    SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, nullptr, {}));
+    return sealed;
+  }
+  const Snapshot* patched = sealed.chain.empty() ? nullptr : sealed.snapshot.get();
+  sealed.chain.push_back(*layer);
+  // A draft that is sealed again mostly yields tables that the node has already.
+  for (const auto& [key, held] : copies_) {
+    const auto& chains = held.record.chains;
+    if (const auto same = std::ranges::find(chains, sealed.chain); same != chains.end()) {
+      const Snapshot::Handle& snapshot = held.copy->snapshots()[same - chains.begin()];
+      if (snapshot->row_bytes() == table.row_bytes) return SealedTable{std::move(sealed.chain), snapshot};
+    }
+  }
+  SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, patched, std::span(&*layer, 1)));
+  return sealed;
+}
+
+// A seal vouches for the segments that it inherits. This checks that they are there and whole, and first
+// rewrites any that is known to be damaged. Reading all their rows is left to the scrub.
+Status LocalStore::EnsureDurable(const CopyRecord& record) {
+  for (const SegmentRef& ref : SegmentsOf(record)) {
+    const Status status = SegmentReader::Open(env_, ref).status();
+    if (status.code() == Code::kCorrupt) {
+      NoteDamaged(ref.number);
+    } else {
+      SHEAF_TRY(status);
+    }
+  }
+  const auto is_damaged = [&](const SegmentRef& ref) { return damaged_segments_.contains(ref.number); };
+  while (std::ranges::any_of(SegmentsOf(record), is_damaged)) {
+    const Result<bool> step = CompactStep();
+    Tidy();
+    if (!step.ok()) return step.status().Within("cannot rewrite a damaged segment");
+  }
+  return {};
+}
+
+void LocalStore::NoteDamaged(uint64_t segment) {
+  damaged_segments_.insert(segment);
+  upkeep_due_ = true;
+}
+
+void LocalStore::CloseDraft(const DraftKey& key) {
+  drafts_.erase(key);
+  Tidy();
+}
+
+void LocalStore::Drop(const CopyKey& key) {
+  if (copies_.erase(key) == 0) return;
+  Publish();
+  // If this fails the segments go all the same: on a full disk, that is what makes room for the list.
+  std::ignore = WriteList(CurrentList());
+  Tidy();
+}
+
+Result<bool> LocalStore::Maintain() {
+  directory_.Reclaim();
+  if (heap_->used_bytes() < memory_bytes_) upkeep_due_ = true;  // A fold may fit now.
+  if (!upkeep_due_ && !list_stale_) return false;
+  Result<bool> worked = MaintainStep();
+  Tidy();
+  upkeep_due_ = !worked.ok() || *worked;
+  return worked;
+}
+
+Result<bool> LocalStore::MaintainStep() {
+  SHEAF_ASSIGN(const bool folded, FoldOneTable(*heap_, copies_));
+  if (folded) {
+    Publish();
+    return true;
+  }
+  if (list_stale_) {
+    SHEAF_TRY(WriteList(CurrentList()));
+    return true;
+  }
+  return CompactStep();
+}
+
+Result<bool> LocalStore::CompactStep() {
+  if (!compaction_) {
+    std::vector<Rewrite> plan = PlanCompaction(copies_, damaged_segments_);
+    if (plan.empty()) return false;
+    SHEAF_ASSIGN(SegmentWriter segment, SegmentWriter::Create(env_, NewSegmentNumber()));
+    compaction_.emplace(std::move(plan), std::move(segment));
+  }
+  const Result<bool> complete = compaction_->Step();
+  if (complete.ok() && !*complete) return true;
+  memory_suspect_ |= complete.status().code() == Code::kCorrupt;
+  const Status status = complete.ok() ? CommitCompaction(*compaction_) : complete.status();
+  compaction_.reset();
+  SHEAF_TRY(status);
+  return true;
+}
+
+Status LocalStore::CommitCompaction(const Compaction& compaction) {
+  SHEAF_TRY(env_.SyncFolder());
+  CopyList list = CurrentList();
+  for (CopyRecord& record : list.copies) {
+    for (Chain& chain : record.chains) chain = compaction.Translate(chain);
+  }
+  doubtful_segments_.insert(compaction.segment().number());
+  SHEAF_TRY(WriteList(list));
+  for (CopyRecord& record : list.copies) copies_.at(record.key).record.chains = std::move(record.chains);
+  return {};
+}
+
+ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
+  ScrubProgress progress;
+  if (!scrubber_) {
+    scrubber_.emplace(env_, copies_);
+    if (const Status read = ReadCopyList(env_).status(); !read.ok() && !copies_.empty()) {
+      progress.damage.findings.push_back(Cat("the list of copies is damaged: ", read.message()));
+      list_stale_ = true;
+    }
+  }
+  const Scrubber::Findings findings = scrubber_->Step(max_bytes, SegmentsOfCopies());
+  progress.damage.findings.insert(progress.damage.findings.end(), findings.lines.begin(),
+                                  findings.lines.end());
+  progress.checked_bytes = findings.checked_bytes;
+  progress.pass_complete = scrubber_->done();
+  if (progress.pass_complete) scrubber_.reset();
+  for (const uint64_t segment : findings.damaged_segments) NoteDamaged(segment);
+
+  if (memory_suspect_) progress.damage.findings.emplace_back("a compaction found damaged rows in memory");
+  if (std::exchange(memory_suspect_, false) || findings.damaged_memory) ReloadFromDisk(progress.damage);
+  return progress;
+}
+
+// No answer is better than a wrong one, so every copy is withdrawn until it has been read again.
+void LocalStore::ReloadFromDisk(Damage& damage) {
+  const CopyList list = CurrentList();
+  compaction_.reset();
+  copies_.clear();
+  Publish();
+  directory_.Reclaim();
+  if (const Status loaded = Load(list, damage); !loaded.ok()) {
+    damage.findings.push_back(loaded.message());
+    damage.lost.clear();
+    for (const CopyRecord& record : list.copies) damage.lost.push_back(record.key);
+    list_stale_ = true;
+    doubtful_segments_ = segments_;
+  }
+  Tidy();
+}
+
+CopyList LocalStore::CurrentList() const {
+  CopyList list;
+  for (const auto& [key, held] : copies_) list.copies.push_back(held.record);
+  return list;
+}
+
+Status LocalStore::WriteList(const CopyList& list) {
+  list_stale_ = true;
+  SHEAF_TRY(WriteCheckedFile(env_, kCopyListFileName, AsText(Encode(list))));
+  list_stale_ = false;
+  doubtful_segments_.clear();
+  return {};
+}
+
+std::set<uint64_t> LocalStore::SegmentsOfCopies() const {
+  std::set<uint64_t> numbers;
+  for (const auto& [key, held] : copies_) {
+    for (const SegmentRef& ref : SegmentsOf(held.record)) numbers.insert(ref.number);
+  }
+  return numbers;
+}
+
+uint64_t LocalStore::NewSegmentNumber() {
+  segments_.insert(++last_segment_number_);
+  return last_segment_number_;
+}
+
+void LocalStore::Publish() {
+  std::vector<CopyHandle> handles;
+  for (const auto& [key, held] : copies_) handles.push_back(held.copy);
+  directory_.Publish(std::move(handles));
+  upkeep_due_ = true;
+}
+
+// Frees the memory and the files that nothing refers to.
+void LocalStore::Tidy() {
+  directory_.Reclaim();
+  std::set<uint64_t> needed = SegmentsOfCopies();
+  needed.insert(doubtful_segments_.begin(), doubtful_segments_.end());
+  if (compaction_) needed.insert(compaction_->segment().number());
+  for (const auto& [key, draft] : drafts_) {
+    if (draft.records.failure().ok()) needed.insert(draft.records.segment_number());
+  }
+  // A file that cannot be removed is tried again next time.
+  std::erase_if(segments_, [&](uint64_t number) {
+    return !needed.contains(number) && env_.Remove(SegmentFileName(number)).ok();
+  });
+  std::erase_if(damaged_segments_, [&](uint64_t number) { return !needed.contains(number); });
+  UpdateUsage();
+}
+
+void LocalStore::UpdateUsage() {
+  std::map<uint64_t, uint64_t> file_bytes;
+  for (const auto& [key, held] : copies_) {
+    for (const SegmentRef& ref : SegmentsOf(held.record)) file_bytes[ref.number] = ref.file_bytes;
+  }
+  if (compaction_) file_bytes[compaction_->segment().number()] = compaction_->segment().bytes();
+  uint64_t reserved_bytes = 0;
+  for (const auto& [key, draft] : drafts_) {
+    if (!draft.records.failure().ok()) continue;
+    file_bytes[draft.records.segment_number()] = draft.records.disk_bytes();
+    reserved_bytes += draft.reserved_bytes;
+  }
+  uint64_t disk_bytes = 0;
+  for (const auto& [number, bytes] : file_bytes) disk_bytes += bytes;
+
+  heap_->set_reserved_bytes(reserved_bytes);
+  upkeep_due_ |= reserved_bytes < reserved_bytes_ || heap_->used_bytes() < memory_bytes_;
+  memory_bytes_ = heap_->used_bytes();
+  reserved_bytes_ = reserved_bytes;
+  disk_bytes_ = disk_bytes;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ShardStore>> ShardStore::Open(Env& env, const StoreOptions& options, Damage* damage) {
+  auto store = std::make_unique<LocalStore>(env, options);
+  Damage found;
+  SHEAF_TRY(store->Recover(found));
+  if (damage != nullptr) *damage = std::move(found);
+  return {std::move(store)};
+}
+
+}  // namespace sheaf

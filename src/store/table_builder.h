@@ -1,0 +1,40 @@
+// Turns layers on disk into a snapshot in memory, for a seal and for a restart alike.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "store/copy_list.h"
+#include "store/seal_spec.h"
+#include "store/snapshot.h"
+
+namespace sheaf {
+
+// Keeps the segments that it reads open, and drops them from the page cache when it is destroyed.
+class TableBuilder {
+ public:
+  // With `cold`, each segment is read ahead as a whole when it is first needed.
+  TableBuilder(Env& env, PageHeap& heap, bool cold) : env_(env), heap_(heap), cold_(cold) {}
+  TableBuilder(const TableBuilder&) = delete;
+  TableBuilder& operator=(const TableBuilder&) = delete;
+  ~TableBuilder();
+
+  // Applies `layers`, oldest first, to `base` or to an empty table. The result shares the flat table of
+  // `base`. Fails with kInvalidArgument, and sets conflict(), if one layer disagrees with itself about an ID.
+  Result<Snapshot::Handle> Build(uint32_t row_bytes, const Snapshot* base, std::span<const Layer> layers);
+
+  const std::optional<Conflict>& conflict() const { return conflict_; }
+
+ private:
+  Result<SegmentReader*> Reader(const SegmentRef& ref);
+
+  Env& env_;
+  PageHeap& heap_;
+  bool cold_;
+  std::map<SegmentRef, SegmentReader> readers_;
+  std::optional<Conflict> conflict_;
+};
+
+}  // namespace sheaf
