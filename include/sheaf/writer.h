@@ -45,7 +45,8 @@ struct PublisherOptions {
   std::chrono::milliseconds patience = std::chrono::seconds(30);
   // Both are called only on the thread of a call in progress, and may be empty.
   std::function<void(const Progress&)> on_progress;
-  // Polled several times a second. If it returns true, the call gives up, and fails with kCancelled.
+  // Polled several times a second. If it returns true, the call gives up, and fails with kCancelled, or with
+  // kUnknownOutcome if it had already asked for the commit.
   std::function<bool()> interrupted;
 };
 
@@ -88,8 +89,7 @@ struct DraftSpec {
 
 struct DraftInfo {
   std::string key;
-  // Set if an earlier attempt with this key was published. Nothing need be written then, and nothing written
-  // is used.
+  // Set if an earlier attempt with this key was published. No part can be opened then.
   std::optional<uint64_t> published;
 };
 
@@ -139,7 +139,7 @@ class PartWriter {
                        std::span<const std::byte> rows) = 0;
   // Only in a patch. Deleting an ID that has no row is fine.
   virtual Status Delete(std::string_view table, std::span<const uint64_t> ids) = 0;
-  // Writes every table under `path`.
+  // Writes every table under `path`. The draft, not `options.delta`, says which may have deletes.
   virtual Status WriteFolder(const std::string& path, const FolderOptions& options) = 0;
   // Sends what is buffered and records the part as whole. A part may be empty.
   virtual Status Finish() = 0;

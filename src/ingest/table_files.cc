@@ -106,7 +106,28 @@ Status VisitPart(const TableFiles& table, const PartFiles& part, uint64_t first_
   return {};
 }
 
+Status VisitLists(const TableFiles& table, ArrayRole role, const IdVisitor& visit) {
+  std::vector<uint64_t> ids;
+  for (const PartFiles& part : table.parts) {
+    const std::optional<ArrayFile>& list = part.*role;
+    if (!list) continue;
+    SHEAF_ASSIGN(ArrayReader reader, ArrayReader::Open(*list));
+    for (uint64_t left = list->layout.rows(); left > 0; left -= ids.size()) {
+      ids.resize(std::min<uint64_t>(left, kChunkBytes / sizeof(uint64_t)));
+      SHEAF_TRY(reader.ReadIds(ids));
+      SHEAF_TRY(visit(*list, ids));
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+const ArrayFile& FirstVectors(const TableFiles& table) {
+  return *std::ranges::find_if(table.parts, [](const PartFiles& part) {
+            return part.vectors.has_value();
+          })->vectors;
+}
 
 std::string ShapeText(TableShape shape) { return Cat(shape.dim, " x ", ElementTypeName(shape.type)); }
 
@@ -155,17 +176,11 @@ Status VisitRows(const TableFiles& table, const RowVisitor& visit) {
 }
 
 Status VisitDeletes(const TableFiles& table, const IdVisitor& visit) {
-  std::vector<uint64_t> ids;
-  for (const PartFiles& part : table.parts) {
-    if (!part.deleted) continue;
-    SHEAF_ASSIGN(ArrayReader reader, ArrayReader::Open(*part.deleted));
-    for (uint64_t left = part.deleted->layout.rows(); left > 0; left -= ids.size()) {
-      ids.resize(std::min<uint64_t>(left, kChunkBytes / sizeof(uint64_t)));
-      SHEAF_TRY(reader.ReadIds(ids));
-      SHEAF_TRY(visit(*part.deleted, ids));
-    }
-  }
-  return {};
+  return VisitLists(table, &PartFiles::deleted, visit);
+}
+
+Status VisitIds(const TableFiles& table, const IdVisitor& visit) {
+  return VisitLists(table, &PartFiles::ids, visit);
 }
 
 }  // namespace sheaf

@@ -22,6 +22,9 @@ struct PartFiles {
   std::optional<ArrayFile> deleted;
 };
 
+// Which of a part's arrays something is.
+using ArrayRole = std::optional<ArrayFile> PartFiles::*;
+
 struct TableFiles {
   std::string name;
   TableShape shape;  // Its dimension is 0 if the table has deletes only.
@@ -30,6 +33,9 @@ struct TableFiles {
   // Either every part with vectors has IDs, or none has and rows are numbered from 0 through all the parts.
   std::vector<PartFiles> parts;
 };
+
+// `table` must have vectors.
+const ArrayFile& FirstVectors(const TableFiles& table);
 
 // For messages: "32 x float16".
 std::string ShapeText(TableShape shape);
@@ -47,5 +53,7 @@ using RowVisitor = std::function<Status(const ArrayFile& source, std::span<const
 using IdVisitor = std::function<Status(const ArrayFile& source, std::span<const uint64_t> ids)>;
 Status VisitRows(const TableFiles& table, const RowVisitor& visit);
 Status VisitDeletes(const TableFiles& table, const IdVisitor& visit);
+// The IDs of the rows, without their vectors. Nothing if the table has no files of IDs.
+Status VisitIds(const TableFiles& table, const IdVisitor& visit);
 
 }  // namespace sheaf

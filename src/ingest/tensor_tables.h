@@ -15,9 +15,6 @@
 
 namespace sheaf {
 
-// Which of a part's arrays something is.
-using ArrayRole = std::optional<ArrayFile> PartFiles::*;
-
 // For "ids", "vectors" and "deleted".
 std::optional<ArrayRole> RoleNamed(std::string_view name);
 

@@ -87,20 +87,15 @@ const TableFiles* FindContradiction(const std::vector<TableFiles>& tables, const
   return agrees_with_all ? nullptr : differs_from_all;
 }
 
-std::string FirstVectorsName(const TableFiles& table) {
-  return std::ranges::find_if(table.parts, [](const PartFiles& part) { return part.vectors.has_value(); })
-      ->vectors->Name();
-}
-
 Status CheckDeclarations(const std::vector<TableFiles>& tables, const FolderOptions& options) {
   if (const TableFiles* table = FindContradiction(tables, options.types, &TableShape::type)) {
-    return Error(Code::kInvalidArgument, FirstVectorsName(*table), " holds ",
+    return Error(Code::kInvalidArgument, FirstVectors(*table).Name(), " holds ",
                  ElementTypeName(table->shape.type), ", not ",
                  ElementTypeName(*options.types.For(table->name)),
                  "; --dtype declares what untyped files hold, and never converts");
   }
   if (const TableFiles* table = FindContradiction(tables, options.dims, &TableShape::dim)) {
-    return Error(Code::kInvalidArgument, FirstVectorsName(*table), " has dimension ", table->shape.dim,
+    return Error(Code::kInvalidArgument, FirstVectors(*table).Name(), " has dimension ", table->shape.dim,
                  ", not the declared ", *options.dims.For(table->name));
   }
   return {};

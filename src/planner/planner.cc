@@ -27,12 +27,9 @@ struct Weight {
 
 Weight WeightOf(const TableEntry& table, const Traffic& traffic) {
   const auto rows = static_cast<double>(table.rows);
-  Weight weight{.rows = rows,
-                .bytes = rows * static_cast<double>(table.shape.row_bytes() + sizeof(uint64_t))};
-  if (const auto asked = traffic.ids.find(table.name); asked != traffic.ids.end() && traffic.requests > 0) {
-    weight.ids = static_cast<double>(asked->second) / static_cast<double>(traffic.requests);
-  }
-  return weight;
+  return {.rows = rows,
+          .bytes = rows * static_cast<double>(table.shape.row_bytes() + sizeof(uint64_t)),
+          .ids = IdsPerRequest(traffic, table.name)};
 }
 
 // The chance that none of `ids` IDs, hashed over `width` shards, falls on a given one.
@@ -146,6 +143,12 @@ Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Tra
   for (const size_t table : choice.laned) tables[table].laned = true;
   const PlanEstimate estimate = EstimatePlacement(choice.plan, tables, traffic);
   return PlannedPlacement{.plan = choice.plan, .tables = std::move(tables), .estimate = estimate};
+}
+
+double IdsPerRequest(const Traffic& traffic, const std::string& table) {
+  const auto asked = traffic.ids.find(table);
+  if (asked == traffic.ids.end() || traffic.requests == 0) return 0;
+  return static_cast<double>(asked->second) / static_cast<double>(traffic.requests);
 }
 
 PlanEstimate EstimatePlacement(Plan plan, const std::vector<TableEntry>& tables, const Traffic& traffic) {

@@ -51,6 +51,9 @@ struct PlannedPlacement {
 Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Traffic& traffic,
                                        const PlannerOptions& options);
 
+// 0 for a table that the sample does not mention.
+double IdsPerRequest(const Traffic& traffic, const std::string& table);
+
 // The cost of a placement that is already decided. `plan` must be valid.
 PlanEstimate EstimatePlacement(Plan plan, const std::vector<TableEntry>& tables, const Traffic& traffic);
 

@@ -1,0 +1,59 @@
+#include "ingest/begin_request.h"
+
+namespace sheaf {
+namespace {
+
+// One process writes a folder from start to end, so a short silence means that it has died. Its draft holds
+// memory on every node, and may hold up the next rebuild.
+constexpr Duration kFolderIdleTimeout = 15s;
+
+BeginDraft RequestWith(const PublishOptions& options) {
+  return {.key = options.key.empty() ? Uid::New().ToString() : options.key,
+          .label = options.label,
+          .base = options.base,
+          .allow_shrink = options.allow_shrink,
+          .lanes = options.lanes};
+}
+
+std::optional<TableShape> KnownShape(TableShape shape) {
+  return shape.dim == 0 ? std::nullopt : std::optional(shape);
+}
+
+ChangeKind KindOf(TableMode mode) {
+  if (mode == TableMode::kDrop) return ChangeKind::kDrop;
+  return mode == TableMode::kPatch ? ChangeKind::kPatch : ChangeKind::kReplace;
+}
+
+}  // namespace
+
+BeginDraft MakeBeginRequest(const DraftSpec& spec) {
+  BeginDraft request = RequestWith(spec.options);
+  request.parts = spec.parts;
+  request.idle_timeout = spec.idle_timeout;
+  for (const TableSpec& table : spec.tables) {
+    TableChange& change =
+        request.tables.emplace_back(TableChange{.name = table.name, .change = KindOf(table.mode)});
+    if (table.mode == TableMode::kDrop) continue;
+    change.shape = KnownShape(table.shape);
+    if (table.expected_rows > 0) change.upserts = table.expected_rows;
+  }
+  return request;
+}
+
+BeginDraft MakeBeginRequest(const std::vector<TableFiles>& tables, bool delta, const PublishOptions& options,
+                            const std::vector<std::string>& drop) {
+  BeginDraft request = RequestWith(options);
+  request.parts = tables.empty() ? 0 : 1;
+  request.idle_timeout = kFolderIdleTimeout;
+  for (const TableFiles& table : tables) {
+    request.tables.push_back({.name = table.name,
+                              .change = delta ? ChangeKind::kPatch : ChangeKind::kReplace,
+                              .shape = KnownShape(table.shape),
+                              .upserts = table.rows,
+                              .deletes = table.deletes});
+  }
+  for (const std::string& name : drop) request.tables.push_back({.name = name, .change = ChangeKind::kDrop});
+  return request;
+}
+
+}  // namespace sheaf

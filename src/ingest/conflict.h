@@ -1,0 +1,14 @@
+// Traces a conflicting duplicate ID, which a shard node finds while sealing, back to the trainer's files.
+#pragma once
+
+#include <vector>
+
+#include "ingest/table_files.h"
+
+namespace sheaf {
+
+// If `refusal` names a table and an ID that really conflicts in these files, an error that names both places.
+// Otherwise `refusal` itself. It may read the whole of that table.
+Status ExplainConflict(const Status& refusal, const std::vector<TableFiles>& tables);
+
+}  // namespace sheaf

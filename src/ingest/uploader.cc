@@ -1,0 +1,154 @@
+#include "ingest/uploader.h"
+
+#include <algorithm>
+
+#include "base/thread.h"
+#include "net/rpc_client.h"
+#include "protocol/write_messages.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kBudgetBytes = size_t{48} << 20;
+constexpr size_t kMaxSenders = 4;
+constexpr size_t kCpusPerSender = 4;
+constexpr Duration kTick = 50ms;
+constexpr Duration kPollPeriod = 100ms;
+constexpr Duration kWriteTimeout = 10s;
+constexpr Duration kPingTimeout = 2s;
+
+}  // namespace
+
+// One thread, and the shards whose connections it owns.
+class Uploader::Sender {
+ public:
+  explicit Sender(const Security& security) : rows(loop, security), pings(loop, security) {}
+  ~Sender() { loop.Stop(); }
+
+  void Start() {
+    loop.Post([this] {
+      LowerThreadPriority();
+      Tick();
+    });
+  }
+
+  EventLoop loop{"upload"};
+  RpcClient rows;
+  RpcClient pings;  // On connections of their own, so that they do not queue behind rows.
+  std::vector<ShardUpload*> uploads;
+
+ private:
+  void Tick() {
+    for (ShardUpload* upload : uploads) upload->Tick(kTick);
+    loop.After(kTick, [this] { Tick(); });
+  }
+};
+
+// Gives one ShardUpload its sockets. But for Push, it runs on the sender's thread.
+class Uploader::Shard : public ShardUpload::Host {
+ public:
+  Shard(Uploader& owner, Sender& sender, uint32_t number, std::vector<NodeInfo> holders,
+        const UploadPolicy& policy)
+      : owner_(owner),
+        sender_(sender),
+        number_(number),
+        holders_(std::move(holders)),
+        upload_(holders_.size(), policy, *this) {
+    sender.uploads.push_back(&upload_);
+  }
+
+  void Push(UploadMessage message) {
+    sender_.loop.Post([this, message = std::move(message)]() mutable { upload_.Push(std::move(message)); });
+  }
+
+ private:
+  void Send(size_t holder, uint64_t index, const UploadMessage& message) override {
+    sender_.rows.Call(holders_[holder].address, message.type, message.payload, kWriteTimeout,
+                      [this, holder, index](const Result<Bytes>& reply) {
+                        upload_.OnReply(holder, index, reply.status());
+                      });
+  }
+
+  void Ping(size_t holder) override {
+    sender_.pings.Call(
+        holders_[holder].address, kWriterPing, Encode(Empty()), kPingTimeout,
+        [this, holder](const Result<Bytes>& reply) { upload_.OnPingReply(holder, reply.status()); });
+  }
+
+  void Release(UploadMessage message) override {
+    const std::lock_guard lock(owner_.mutex_);
+    const bool was_full = owner_.held_bytes_ >= kBudgetBytes;
+    owner_.held_bytes_ -= message.payload.bytes.size();
+    owner_.delivered_.push_back(std::move(message));
+    if (was_full) owner_.changed_.notify_one();
+  }
+
+  void OnLeftBehind(size_t holder, const Status& why) override {
+    if (why.code() == Code::kCancelled) return;  // The draft has ended, which is no fault of the node's.
+    const std::lock_guard lock(owner_.mutex_);
+    owner_.notices_.push_back(
+        Cat("going on without node ", holders_[holder].name, " of shard ", number_, ": ", why.message()));
+  }
+
+  void OnEnd(const Status& outcome) override {
+    const std::lock_guard lock(owner_.mutex_);
+    --owner_.unfinished_shards_;
+    if (!outcome.ok() && owner_.failure_.ok()) owner_.failure_ = outcome.Within(Cat("shard ", number_));
+    owner_.changed_.notify_one();
+  }
+
+  Uploader& owner_;
+  Sender& sender_;
+  uint32_t number_;
+  std::vector<NodeInfo> holders_;
+  ShardUpload upload_;
+};
+
+Uploader::Uploader(const Security& security, std::vector<std::vector<NodeInfo>> holders,
+                   const UploadPolicy& policy, Poll poll)
+    : poll_(std::move(poll)), unfinished_shards_(holders.size()) {
+  const size_t senders =
+      std::clamp<size_t>(AllowedCpuCount() / kCpusPerSender, 1, std::min(kMaxSenders, holders.size()));
+  for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(security));
+  for (uint32_t shard = 0; shard < holders.size(); ++shard) {
+    shards_.push_back(
+        std::make_unique<Shard>(*this, *senders_[shard % senders], shard, std::move(holders[shard]), policy));
+  }
+  for (const auto& sender : senders_) sender->Start();
+}
+
+Uploader::~Uploader() { senders_.clear(); }
+
+Status Uploader::Send(uint32_t shard, uint16_t type, Bytes message) {
+  UploadMessage checksummed{.type = type, .payload = std::move(message)};
+  SHEAF_TRY(Await([this] { return held_bytes_ < kBudgetBytes; }));
+  std::vector<UploadMessage> delivered;
+  {
+    const std::lock_guard lock(mutex_);
+    held_bytes_ += checksummed.payload.bytes.size();
+    delivered.swap(delivered_);
+  }
+  shards_[shard]->Push(std::move(checksummed));
+  return {};
+}
+
+Status Uploader::AwaitEnd() {
+  return Await([this] { return unfinished_shards_ == 0; });
+}
+
+std::vector<std::string> Uploader::TakeNotices() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(notices_, {});
+}
+
+Status Uploader::Await(const std::function<bool()>& ready) {
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      if (changed_.wait_for(lock, kPollPeriod, [&] { return !failure_.ok() || ready(); })) return failure_;
+    }
+    SHEAF_TRY(poll_());
+  }
+}
+
+}  // namespace sheaf

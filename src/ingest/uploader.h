@@ -1,0 +1,63 @@
+// Carries an upload's messages to the shard nodes, on a few low-priority threads of its own.
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "ingest/shard_upload.h"
+#include "model/view.h"
+#include "net/security.h"
+
+namespace sheaf {
+
+// One thread at a time may call it. A message is kept once, however many holders still lack it, and all
+// shards share one budget: a holder that stalls uses up only its own shard's share while the others go on.
+class Uploader {
+ public:
+  // Runs on the caller's thread, several times a second while it waits. A failure ends the wait.
+  using Poll = std::function<Status()>;
+
+  // `holders` has at least one node for each shard.
+  Uploader(const Security& security, std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy,
+           Poll poll);
+  Uploader(const Uploader&) = delete;
+  Uploader& operator=(const Uploader&) = delete;
+  // Drops whatever is still unsent.
+  ~Uploader();
+
+  // Waits until the budget has room. Fails once any shard has lost all its holders.
+  Status Send(uint32_t shard, uint16_t type, Bytes message);
+  // Waits until each shard's kFinishUpload is acknowledged.
+  Status AwaitEnd();
+
+  // A sentence for each holder left behind since the last call.
+  std::vector<std::string> TakeNotices();
+
+ private:
+  class Sender;
+  class Shard;
+
+  Status Await(const std::function<bool()>& ready);
+
+  Poll poll_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  size_t held_bytes_ = 0;             // Guarded by mutex_.
+  size_t unfinished_shards_;          // Guarded by mutex_.
+  Status failure_;                    // Guarded by mutex_.
+  std::vector<std::string> notices_;  // Guarded by mutex_.
+  // Guarded by mutex_. Buffers are pooled by thread, so delivered ones go back to the caller to be freed
+  // there.
+  std::vector<UploadMessage> delivered_;
+
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::vector<std::unique_ptr<Sender>> senders_;
+};
+
+}  // namespace sheaf
