@@ -1,0 +1,152 @@
+#include "shard/catalog_keeper.h"
+
+#include <algorithm>
+
+#include "model/read_messages.h"
+#include "shard/shard_metrics.h"
+
+namespace sheaf {
+namespace {
+
+constexpr const char* kFileName = "catalog";
+constexpr Duration kLazyWriteDelay = 3s;
+constexpr Duration kWriteRetryDelay = 500ms;
+
+// The first field of a catalog of any format.
+struct CatalogFormat {
+  uint32_t format = 0;
+  SHEAF_FIELDS(format)
+};
+
+Result<Catalog> DecodeCatalog(const Bytes& encoded) {
+  SHEAF_ASSIGN(Catalog catalog, Decode<Catalog>(encoded));
+  SHEAF_TRY(catalog.Validate());
+  return catalog;
+}
+
+}  // namespace
+
+CatalogKeeper::CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change)
+    : context_(context), env_(env), on_change_(std::move(on_change)) {}
+
+Status CatalogKeeper::Load() {
+  // A process that was killed may have renamed the file into place without making that durable.
+  SHEAF_TRY(env_.SyncFolder());
+  const Result<std::string> content = ReadCheckedFile(env_, kFileName);
+  if (content.status().code() == Code::kNotFound) return {};
+  if (!content.ok() && content.status().code() != Code::kCorrupt) return content.status();
+
+  const Bytes encoded = content.ok() ? Bytes::Copy(AsBytes(*content)) : Bytes();
+  Result<Catalog> catalog = content.ok() ? DecodeCatalog(encoded) : content.status();
+  if (catalog.ok()) {
+    Adopt(*std::move(catalog), encoded);
+    stored_ = known_;
+    return {};
+  }
+  if (const auto head = Decode<CatalogFormat>(encoded); head.ok() && head->format > kCatalogFormat) {
+    return catalog.status();
+  }
+  ShardMetrics::Get().corruptions.Add();
+  context_.host.Warn(Cat("the stored catalog is damaged, and will be fetched again: ", catalog.status()));
+  return {};
+}
+
+bool CatalogKeeper::Offer(const Bytes& encoded) {
+  Result<Catalog> offered = DecodeCatalog(encoded);
+  if (!offered.ok()) {
+    WarnOnce(Cat("ignoring a catalog: ", offered.status()));
+    return false;
+  }
+  const CatalogStamp& held = known_->stamp;
+  if (!Supersedes(offered->stamp, held)) {
+    if (!offered->stamp.cluster.empty() && offered->stamp.cluster != held.cluster) {
+      WarnOnce(Cat("ignoring the catalog of cluster ", offered->stamp.cluster,
+                   ": this node's data belongs to cluster ", held.cluster));
+    }
+    return false;
+  }
+  Adopt(*std::move(offered), encoded);
+  if (IsAwaited()) {
+    StoreNow();
+  } else {
+    StoreAfter(kLazyWriteDelay);
+  }
+  on_change_();
+  return true;
+}
+
+void CatalogKeeper::Adopt(Catalog catalog, const Bytes& encoded) {
+  known_ = std::make_shared<Catalog>(std::move(catalog));
+  encoded_ = encoded;
+  view_reply_ = {};
+  for (const VersionRecord& version : known_->versions) {
+    for (uint32_t shard = 0; shard < version.released.size(); ++shard) {
+      if (!Lists(version.released[shard], context_.name())) continue;
+      released_at_[{version.manifest.identity, shard}] = known_->stamp.revision;
+    }
+  }
+}
+
+bool CatalogKeeper::IsAwaited() const {
+  const CatalogStamp& known = known_->stamp;
+  const CatalogStamp& stored = stored_->stamp;
+  const auto is_proposed = [](const DraftRecord& draft) { return draft.state == DraftState::kProposed; };
+  return known.cluster != stored.cluster || known.revision.epoch != stored.revision.epoch ||
+         known.published != stored.published || known.proposed != stored.proposed ||
+         std::ranges::any_of(known_->drafts, is_proposed);
+}
+
+void CatalogKeeper::StoreNow() {
+  if (known_ == stored_) return;
+  hurried_ = true;
+  if (last_write_.ok()) Write();  // otherwise a retry is on its way
+}
+
+void CatalogKeeper::StoreAfter(Duration delay) {
+  const Time when = context_.host.Now() + delay;
+  if (when >= write_at_) return;
+  write_at_ = when;
+  context_.host.After(delay, [this, when] {
+    if (write_at_ != when) return;
+    write_at_ = kNever;
+    Write();
+  });
+}
+
+void CatalogKeeper::Write() {
+  if (writing_ || known_ == stored_) return;
+  writing_ = true;
+  hurried_ = false;
+  write_at_ = kNever;
+  context_.host.Compute(
+      Lane::kCatalog,
+      [&env = env_, encoded = encoded_] { return WriteCheckedFile(env, kFileName, AsText(encoded)); },
+      [this, catalog = known_](const Status& status) { OnWritten(catalog, status); });
+}
+
+void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status) {
+  writing_ = false;
+  last_write_ = status;
+  if (!status.ok()) {
+    WarnOnce(Cat("cannot store the catalog: ", status));
+    StoreAfter(kWriteRetryDelay);
+  } else {
+    stored_ = std::move(catalog);
+    std::erase_if(released_at_, [&](const auto& entry) { return entry.second < stored_->stamp.revision; });
+    if (hurried_) Write();
+    if (!writing_ && known_ != stored_) StoreAfter(kLazyWriteDelay);
+  }
+  on_change_();
+}
+
+Bytes CatalogKeeper::ViewNewerThan(Revision revision) {
+  if (known_->stamp.revision <= revision) return Encode(GetViewReply());
+  if (view_reply_.empty()) view_reply_ = Encode(GetViewReply{MakeView(*known_)});
+  return view_reply_;
+}
+
+void CatalogKeeper::WarnOnce(const std::string& text) {
+  if (std::exchange(last_warning_, text) != text) context_.host.Warn(text);
+}
+
+}  // namespace sheaf

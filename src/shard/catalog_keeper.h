@@ -1,0 +1,72 @@
+// A node's copy of the catalog, in memory and on disk.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "shard/node_context.h"
+#include "store/copy.h"
+#include "store/env.h"
+
+namespace sheaf {
+
+// The stored catalog is the node's durable memory of the leader's epoch, the highest proposed number and what
+// is published. A catalog that a commit may be waiting for is written at once, and any other after a while,
+// so that a publish costs few syncs.
+class CatalogKeeper {
+ public:
+  // `on_change` is called after known(), stored() or disk_full() has changed.
+  CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change);
+
+  // Reads the file, on the calling thread. A damaged one counts as absent. Fails if it cannot be read or
+  // comes from a newer release.
+  Status Load();
+
+  // Takes an encoded catalog from a controller or a peer, if it is valid and supersedes the known one.
+  bool Offer(const Bytes& encoded);
+
+  // Writes the known catalog without the usual delay.
+  void StoreNow();
+
+  // Both are empty catalogs at first. References last until the next change.
+  const Catalog& known() const { return *known_; }
+  const Catalog& stored() const { return *stored_; }
+  const Bytes& encoded() const { return encoded_; }
+  bool empty() const { return encoded_.empty(); }
+
+  // Whether the last write failed for lack of space.
+  bool disk_full() const { return last_write_.code() == Code::kNoSpace; }
+
+  // Whether a restart now might find a catalog that releases the node from this copy.
+  bool MayFindReleased(const CopyKey& key) const { return released_at_.contains(key); }
+
+  // An encoded GetViewReply.
+  Bytes ViewNewerThan(Revision revision);
+
+ private:
+  void Adopt(Catalog catalog, const Bytes& encoded);
+  void StoreAfter(Duration delay);
+  void Write();
+  void OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status);
+  bool IsAwaited() const;
+  void WarnOnce(const std::string& text);
+
+  NodeContext& context_;
+  Env& env_;
+  std::function<void()> on_change_;
+
+  std::shared_ptr<const Catalog> known_ = std::make_shared<Catalog>();
+  std::shared_ptr<const Catalog> stored_ = known_;
+  Bytes encoded_;
+  Bytes view_reply_;                         // made on demand
+  std::map<CopyKey, Revision> released_at_;  // the last catalog that said so, until a later one is stored
+
+  Time write_at_ = kNever;
+  bool writing_ = false;
+  bool hurried_ = false;  // StoreNow was called since the last write began
+  Status last_write_;
+  std::string last_warning_;
+};
+
+}  // namespace sheaf

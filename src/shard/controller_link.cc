@@ -1,0 +1,110 @@
+#include "shard/controller_link.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kContactTimeout = kHeartbeatTimeout + 500ms;
+constexpr Duration kPauseBetweenControllers = 10ms;
+constexpr Duration kPauseBetweenRounds = 300ms;
+// Keeps a leader that answers at once, with nothing that this node can use, from causing a busy loop.
+constexpr Duration kFruitlessInterval = 200ms;
+constexpr size_t kRoundsBeforeWarning = 20;
+
+// A checksum of the parts of a heartbeat that the leader should hear of at once.
+uint64_t NewsIn(const Heartbeat& heartbeat) {
+  Heartbeat news{.known = heartbeat.known,
+                 .stored = heartbeat.stored,
+                 .copies = heartbeat.copies,
+                 .drafts = heartbeat.drafts};
+  for (DraftReport& draft : news.drafts) draft.received_rows = 0;
+  return Checksum(AsText(Encode(news)));
+}
+
+}  // namespace
+
+ControllerLink::ControllerLink(NodeContext& context, CatalogKeeper& catalogs,
+                               std::function<void(Heartbeat&)> describe)
+    : context_(context),
+      catalogs_(catalogs),
+      describe_(std::move(describe)),
+      incarnation_(Uid::New(context.random)) {
+  SHEAF_CHECK(!context.options.controllers.empty());
+}
+
+void ControllerLink::Start() { Send(); }
+
+bool ControllerLink::in_contact() const {
+  return heard_at_ && context_.host.Now() - *heard_at_ < kContactTimeout;
+}
+
+void ControllerLink::Nudge() {
+  if (std::exchange(nudged_, true)) return;
+  context_.host.After(0ms, [this] {
+    nudged_ = false;
+    if (!backing_off_ && NewsIn(Compose()) != news_sent_) Send();
+  });
+}
+
+Heartbeat ControllerLink::Compose() const {
+  Heartbeat heartbeat{.node = context_.options.self,
+                      .incarnation = incarnation_,
+                      .session = session_,
+                      .known = catalogs_.known().stamp,
+                      .stored = catalogs_.stored().stamp};
+  describe_(heartbeat);
+  return heartbeat;
+}
+
+void ControllerLink::Send() {
+  Heartbeat heartbeat = Compose();
+  heartbeat.sequence = ++sequence_;
+  news_sent_ = NewsIn(heartbeat);
+  backing_off_ = false;
+  if (std::exchange(send_catalog_, false)) heartbeat.catalog = catalogs_.known();
+  context_.host.CallMessage<HeartbeatReply>(leader(), kHeartbeat, heartbeat, kHeartbeatTimeout,
+                                            [this, sequence = sequence_, target = target_,
+                                             sent_at = context_.host.Now()](Result<HeartbeatReply> reply) {
+                                              if (target != target_) return;
+                                              if (reply.ok()) return OnReply(sequence, sent_at, *reply);
+                                              // An early heartbeat must not hide that the controller has
+                                              // stopped answering.
+                                              if (sequence > answered_) OnFailure(reply.status());
+                                            });
+}
+
+void ControllerLink::SendAfter(Duration delay) {
+  context_.host.After(delay, [this, sequence = sequence_] {
+    if (sequence == sequence_) Send();
+  });
+}
+
+void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply) {
+  const Time now = context_.host.Now();
+  heard_at_ = now;
+  failures_ = 0;
+  bool fruitful = !reply.catalog.empty() && catalogs_.Offer(reply.catalog);
+  if (sequence <= answered_) return;
+  answered_ = sequence;
+  send_catalog_ = reply.send_catalog;
+  fruitful = std::exchange(session_, reply.session) != reply.session || fruitful;
+
+  const Duration took = now - sent_at;
+  if (fruitful || (sequence == sequence_ && took >= kFruitlessInterval)) {
+    Send();
+  } else if (sequence == sequence_) {
+    SendAfter(kFruitlessInterval - took);
+  }
+}
+
+void ControllerLink::OnFailure(const Status& error) {
+  const size_t controllers = context_.options.controllers.size();
+  if (++failures_ == kRoundsBeforeWarning * controllers) {
+    context_.host.Warn(Cat("no controller leads or answers; ", leader(), " gave ", error));
+  }
+  answered_ = sequence_;
+  target_ = (target_ + 1) % controllers;
+  backing_off_ = true;
+  SendAfter(failures_ % controllers == 0 ? kPauseBetweenRounds : kPauseBetweenControllers);
+}
+
+}  // namespace sheaf

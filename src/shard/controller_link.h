@@ -1,0 +1,55 @@
+// A node's side of the heartbeats in protocol/node_messages.h.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "protocol/node_messages.h"
+#include "shard/catalog_keeper.h"
+
+namespace sheaf {
+
+// Keeps one heartbeat outstanding with the leading controller, and passes the catalogs in its replies on.
+class ControllerLink {
+ public:
+  // `describe` fills in a heartbeat's copies, drafts and usage.
+  ControllerLink(NodeContext& context, CatalogKeeper& catalogs, std::function<void(Heartbeat&)> describe);
+
+  void Start();
+
+  // Sends a heartbeat early if the node has anything new to say.
+  void Nudge();
+
+  // Whether a leader has answered since the process started, and whether one has lately.
+  bool has_heard() const { return heard_at_.has_value(); }
+  bool in_contact() const;
+
+  // The address of the controller that is believed to lead.
+  const std::string& leader() const { return context_.options.controllers[target_]; }
+
+ private:
+  Heartbeat Compose() const;
+  void Send();
+  void SendAfter(Duration delay);
+  void OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply);
+  void OnFailure(const Status& error);
+
+  NodeContext& context_;
+  CatalogKeeper& catalogs_;
+  std::function<void(Heartbeat&)> describe_;
+  Uid incarnation_;
+
+  size_t target_ = 0;
+  size_t failures_ = 0;    // in a row
+  uint64_t sequence_ = 0;  // of the last heartbeat sent; only its answer leads to the next
+  uint64_t answered_ = 0;  // the highest sequence that was answered
+  uint64_t session_ = 0;
+  uint64_t news_sent_ = 0;  // NewsIn the last heartbeat
+  bool send_catalog_ = false;
+  bool nudged_ = false;
+  bool backing_off_ = false;
+  std::optional<Time> heard_at_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,183 @@
+#include "shard/copy_fetch.h"
+
+#include <algorithm>
+
+#include "shard/shard_metrics.h"
+#include "shard/store_values.h"
+
+namespace sheaf {
+namespace {
+
+// Peers are asked in a random order, this far apart, so that the nearest one does not get every repair.
+constexpr Duration kPeerStagger = 10ms;
+constexpr Duration kFindTimeout = 2s;
+// A peer that lacks the copy may be sealing it, so it is asked again, after this long and then twice as long.
+constexpr Duration kFirstFindPause = 50ms;
+constexpr uint32_t kFindAttempts = 4;
+constexpr Duration kFirstChunkTimeout = 2s;
+constexpr const char* kWriter = "repair";
+
+Status Cancelled() { return Error(Code::kCancelled, "the fetch was called off"); }
+
+const CopyTable* FindTable(const CopyHandle& copy, const std::string& name) {
+  if (copy == nullptr) return nullptr;
+  const auto found = std::ranges::find(copy->tables(), name, &CopyTable::name);
+  return found == copy->tables().end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+CopyFetch::CopyFetch(NodeContext& context, ShardStore& store, FetchRequest request, Events events)
+    : context_(context),
+      store_(store),
+      request_(std::move(request)),
+      events_(std::move(events)),
+      key_{request_.manifest.identity, request_.shard},
+      draft_{Uid::New(context.random), request_.shard} {
+  SHEAF_CHECK(!request_.peers.empty());
+}
+
+void CopyFetch::Start() {
+  context_.Shuffle(request_.peers);
+  peers_searching_ = request_.peers.size();
+  Duration delay{};
+  for (size_t peer = 0; peer < request_.peers.size(); ++peer, delay += kPeerStagger) {
+    context_.host.After(delay, [self = shared_from_this(), peer] { self->Ask(peer, 0); });
+  }
+}
+
+void CopyFetch::Ask(size_t peer, uint32_t attempt) {
+  if (transferring_ || finished_) return;
+  if (cancelled_) return Finish(Cancelled());
+  context_.host.CallMessage<CopyOffer>(
+      request_.peers[peer], kFindCopy, FindCopy{key_, request_.bases}, kFindTimeout,
+      [self = shared_from_this(), peer, attempt](const Result<CopyOffer>& offer) {
+        self->OnAnswer(peer, attempt, offer);
+      });
+}
+
+void CopyFetch::OnAnswer(size_t peer, uint32_t attempt, const Result<CopyOffer>& offer) {
+  if (transferring_ || finished_) return;
+  const Status status = offer.ok() ? Check(*offer) : offer.status();
+  if (status.ok()) return BeginTransfer(peer, *offer);
+
+  if (status.code() == Code::kNotFound && attempt + 1 < kFindAttempts) {
+    context_.host.After(kFirstFindPause * (1 << attempt),
+                        [self = shared_from_this(), peer, attempt] { self->Ask(peer, attempt + 1); });
+  } else if (--peers_searching_ == 0) {
+    Finish(Error(Code::kNotFound, "no peer offers it; ", request_.peers[peer], " gave ", status));
+  }
+}
+
+Status CopyFetch::Check(const CopyOffer& offer) const {
+  const auto same_shape = [](const CopyTable& offered, const TableEntry& listed) {
+    return offered.name == listed.name && offered.row_bytes == listed.shape.row_bytes();
+  };
+  if (!std::ranges::equal(offer.tables, request_.manifest.tables, same_shape)) {
+    return Error(Code::kCorrupt, "its tables are not the manifest's");
+  }
+  if (request_.checksum && *request_.checksum != ShardChecksum(DigestsOf(offer.tables))) {
+    return Error(Code::kCorrupt, "its content is not the catalog's");
+  }
+  return {};
+}
+
+uint64_t CopyFetch::PlanTransfer(const CopyOffer& offer) {
+  // Whole tables can be carried even from a version that the peer does not hold.
+  const Uid base_version =
+      offer.base.empty() && !request_.bases.empty() ? request_.bases.front() : offer.base;
+  const CopyHandle base = store_.Find({base_version, key_.shard});
+  scan_ = {.key = key_, .base = offer.base, .max_bytes = context_.options.scan_bytes};
+  spec_ = {.key = key_, .number = request_.manifest.number, .draft = draft_};
+
+  uint64_t memory_bytes = 0;
+  for (const CopyTable& table : offer.tables) {
+    const CopyTable* held = FindTable(base, table.name);
+    TableAction action = TableAction::kReplace;
+    if (held != nullptr && *held == table) {
+      action = TableAction::kCarry;
+    } else if (held != nullptr && Lists(offer.similar, table.name)) {
+      action = TableAction::kPatch;
+      scan_.patched.push_back(table.name);
+    } else {
+      memory_bytes += MemoryForRows(table.digest.rows, table.row_bytes);
+    }
+    if (action != TableAction::kCarry) scan_.tables.push_back(table.name);
+    if (action != TableAction::kReplace) spec_.base = base->key();
+    spec_.tables.push_back(
+        {.name = table.name, .row_bytes = table.row_bytes, .action = action, .expected = table.digest});
+  }
+  return memory_bytes;
+}
+
+void CopyFetch::BeginTransfer(size_t peer, const CopyOffer& offer) {
+  if (cancelled_ || !events_.may_transfer()) return Finish(Cancelled());
+  transferring_ = true;
+  peer_ = peer;
+  const uint64_t memory_bytes = PlanTransfer(offer);
+  if (scan_.tables.empty()) {
+    spec_.draft.reset();
+    return Seal();
+  }
+  context_.host.Compute(
+      Lane::kStore,
+      [&store = store_, draft = draft_, memory_bytes] { return store.BeginDraft(draft, memory_bytes); },
+      [self = shared_from_this()](const Status& status) {
+        status.ok() ? self->RequestChunk() : self->Finish(status);
+      });
+}
+
+void CopyFetch::RequestChunk() {
+  if (cancelled_) return Finish(Cancelled());
+  context_.host.CallMessage<ScanChunk>(
+      request_.peers[peer_], kScanCopy, scan_, kFirstChunkTimeout * (1 + failures_),
+      [self = shared_from_this(), asked_at = context_.host.Now()](Result<ScanChunk> chunk) {
+        self->OnChunk(asked_at, std::move(chunk));
+      });
+}
+
+void CopyFetch::OnChunk(Time asked_at, Result<ScanChunk> chunk) {
+  if (!chunk.ok()) {
+    if (++failures_ > request_.peers.size()) return Finish(chunk.status().Within(request_.peers[peer_]));
+    peer_ = (peer_ + 1) % request_.peers.size();
+    return RequestChunk();
+  }
+  failures_ = 0;
+  scan_.cursor = chunk->next;
+  uint64_t bytes = 0;
+  for (const RecordBatch& batch : chunk->batches) bytes += SizeOf(batch);
+  ShardMetrics::Get().repair_bytes.Add(bytes);
+  const Time next_at = asked_at + Duration(1s) * static_cast<int64_t>(bytes) /
+                                      static_cast<int64_t>(context_.options.repair_bytes_per_s);
+  const bool last = chunk->done;
+
+  context_.host.Compute(
+      Lane::kStore,
+      [&store = store_, draft = draft_, sequence = chunks_++, batches = std::move(chunk->batches)] {
+        return store.Append(draft, kWriter, sequence, batches);
+      },
+      [self = shared_from_this(), next_at, last](const Status& status) {
+        if (!status.ok()) return self->Finish(status);
+        if (last) return self->Seal();
+        NodeHost& host = self->context_.host;
+        host.After(std::max(next_at - host.Now(), Duration()), [self] { self->RequestChunk(); });
+      });
+}
+
+void CopyFetch::Seal() {
+  if (cancelled_) return Finish(Cancelled());
+  context_.host.Compute(
+      Lane::kStore, [&store = store_, spec = spec_] { return store.Seal(spec); },
+      [self = shared_from_this()](const Result<CopyHandle>& copy) { self->Finish(copy); });
+}
+
+void CopyFetch::Finish(const Result<CopyHandle>& result) {
+  finished_ = true;
+  if (std::exchange(transferring_, false)) {
+    context_.host.Run(Lane::kStore, [&store = store_, draft = draft_] { store.CloseDraft(draft); }, [] {});
+  }
+  if (result.ok()) ShardMetrics::Get().repairs.Add();
+  events_.done(result);
+}
+
+}  // namespace sheaf

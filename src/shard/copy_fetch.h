@@ -1,0 +1,79 @@
+// One attempt to fetch one copy from the node's peers.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "shard/node_context.h"
+#include "shard/peer_messages.h"
+#include "store/store.h"
+
+namespace sheaf {
+
+struct FetchRequest {
+  uint32_t shard = 0;
+  Manifest manifest;
+  std::optional<uint64_t> checksum;  // ShardChecksum; a candidate may have none yet
+  std::vector<std::string> peers;    // addresses
+  std::vector<Uid> bases;            // versions of the shard that this node holds, most alike first
+};
+
+//   search ──► transfer ──► seal
+//
+// The search asks every peer for a while, and takes the first offer. The transfer moves rows, not files, and
+// only those that differ from a version that both sides hold; if the peer fails, it goes on with the next.
+// The rows enter an ordinary draft, so nothing is served or counts as durable until the seal has matched
+// every table with its digest.
+class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
+ public:
+  struct Events {
+    // A peer has the copy. Returning false ends the fetch, with kCancelled.
+    std::function<bool()> may_transfer;
+    // Called once, with the sealed copy or the failure: kNotFound if no peer offered it.
+    std::function<void(const Result<CopyHandle>&)> done;
+  };
+
+  CopyFetch(NodeContext& context, ShardStore& store, FetchRequest request, Events events);
+
+  void Start();
+
+  // Ends the fetch soon. If it is already sealing, it may still succeed.
+  void Cancel() { cancelled_ = true; }
+
+  bool transferring() const { return transferring_; }
+
+ private:
+  void Ask(size_t peer, uint32_t attempt);
+  void OnAnswer(size_t peer, uint32_t attempt, const Result<CopyOffer>& offer);
+  Status Check(const CopyOffer& offer) const;
+  // Fills in scan_ and spec_, and returns the memory that the copy will need.
+  uint64_t PlanTransfer(const CopyOffer& offer);
+  void BeginTransfer(size_t peer, const CopyOffer& offer);
+  void RequestChunk();
+  void OnChunk(Time asked_at, Result<ScanChunk> chunk);
+  void Seal();
+  void Finish(const Result<CopyHandle>& result);
+
+  NodeContext& context_;
+  ShardStore& store_;
+  FetchRequest request_;
+  Events events_;
+  CopyKey key_;
+  DraftKey draft_;
+
+  bool cancelled_ = false;
+  bool transferring_ = false;
+  bool finished_ = false;
+  size_t peers_searching_ = 0;
+
+  size_t peer_ = 0;
+  uint32_t failures_ = 0;  // of chunks, in a row
+  uint64_t chunks_ = 0;
+  ScanCopy scan_;
+  SealSpec spec_;
+};
+
+}  // namespace sheaf

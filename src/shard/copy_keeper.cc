@@ -1,0 +1,255 @@
+#include "shard/copy_keeper.h"
+
+#include <algorithm>
+
+#include "shard/shard_metrics.h"
+#include "shard/store_values.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxTransfers = 4;
+constexpr Duration kFirstRetryPause = 50ms;
+constexpr Duration kLongestRetryPause = 2s;
+
+std::string Describe(const CopyKey& key) { return Cat("shard ", key.shard, " of version ", key.version); }
+
+// Whether the failure is this node's own, rather than something that it missed.
+bool IsReportable(const Status& failure) {
+  return failure.code() == Code::kNoSpace || failure.code() == Code::kIoError;
+}
+
+}  // namespace
+
+CopyKeeper::CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, DraftIntake& intake, ShardStore& store,
+                       const std::vector<CopyKey>& keys, std::function<void()> on_change)
+    : context_(context),
+      catalogs_(catalogs),
+      intake_(intake),
+      store_(store),
+      on_change_(std::move(on_change)) {
+  for (const CopyKey& key : keys) Hold(*store.Find(key));
+}
+
+void CopyKeeper::Reconcile() {
+  duties_ = ListDuties(catalogs_.known(), context_.name());
+  DropUnwanted();
+  DropMismatched();
+  AbandonNeedlessEfforts();
+  for (const Duty& duty : duties_) {
+    if (!held_.contains(duty.key)) Pursue(duty, efforts_[duty.key]);
+  }
+}
+
+void CopyKeeper::Forget(const std::vector<CopyKey>& keys) {
+  for (const CopyKey& key : keys) {
+    context_.host.Warn(Cat("lost ", Describe(key), " to damage"));
+    held_.erase(key);
+  }
+}
+
+void CopyKeeper::Hold(const Copy& copy) {
+  held_[copy.key()] = DigestsOf(copy.tables());
+  ++store_changes_;
+}
+
+void CopyKeeper::DropUnwanted() {
+  const Catalog& known = catalogs_.known();
+  const Catalog& stored = catalogs_.stored();
+  std::vector<CopyKey> unwanted;
+  bool awaits_catalog = false;
+  for (const auto& [key, tables] : held_) {
+    const bool may_drop = MayDropCopy(known, context_.name(), key.version, key.shard);
+    const bool makes_room = catalogs_.disk_full() && known.FindVersion(key.version) == nullptr;
+    if (may_drop && (makes_room || MayDropCopy(stored, context_.name(), key.version, key.shard))) {
+      unwanted.push_back(key);
+    } else if (may_drop || catalogs_.MayFindReleased(key)) {
+      awaits_catalog = true;
+    }
+  }
+  for (const CopyKey& key : unwanted) Drop(key);
+  if (awaits_catalog) catalogs_.StoreNow();
+}
+
+void CopyKeeper::DropMismatched() {
+  for (const Duty& duty : duties_) {
+    const auto held = held_.find(duty.key);
+    const std::optional<uint64_t> expected = duty.checksum();
+    if (held == held_.end() || !expected || *expected == ShardChecksum(held->second)) continue;
+    context_.host.Warn(Cat(Describe(duty.key), " differs from the catalog's, and will be fetched again"));
+    ShardMetrics::Get().corruptions.Add();
+    Drop(duty.key);
+    efforts_[duty.key].seal_failed = true;
+  }
+}
+
+void CopyKeeper::Drop(const CopyKey& key) {
+  held_.erase(key);
+  context_.host.Run(
+      Lane::kStore, [&store = store_, key] { store.Drop(key); },
+      [this] {
+        ++store_changes_;
+        on_change_();
+      });
+}
+
+void CopyKeeper::AbandonNeedlessEfforts() {
+  std::erase_if(efforts_, [&](const auto& entry) {
+    const auto& [key, effort] = entry;
+    if (!held_.contains(key) && std::ranges::find(duties_, key, &Duty::key) != duties_.end()) return false;
+    if (effort.fetch != nullptr) effort.fetch->Cancel();
+    return !effort.sealing && effort.fetch == nullptr;
+  });
+}
+
+void CopyKeeper::Pursue(const Duty& duty, Effort& effort) {
+  if (effort.sealing) return;
+  if (!effort.seal_failed) {
+    if (const std::optional<SealSpec> spec = PlanSeal(duty)) return Seal(*spec, effort);
+  }
+  if (effort.fetch == nullptr && context_.host.Now() >= effort.retry_at && HasTransferSlot(duty.key.shard)) {
+    Fetch(duty, effort);
+  }
+}
+
+std::optional<SealSpec> CopyKeeper::PlanSeal(const Duty& duty) const {
+  const DraftRecord* draft = duty.draft;
+  if (draft == nullptr || (!draft->base.empty() && !held_.contains({draft->base, duty.key.shard}))) {
+    return std::nullopt;
+  }
+  if (draft->parts.empty()) return SealSpecFor(duty, {});
+  std::optional<std::vector<WriterTally>> writers = intake_.WritersOf(*draft, duty.key.shard);
+  if (!writers) return std::nullopt;
+  return SealSpecFor(duty, *std::move(writers));
+}
+
+void CopyKeeper::Seal(const SealSpec& spec, Effort& effort) {
+  if (effort.fetch != nullptr) effort.fetch->Cancel();
+  effort.sealing = true;
+  context_.host.Compute(
+      Lane::kStore, [&store = store_, spec] { return store.Seal(spec); },
+      [this, key = spec.key](const Result<CopyHandle>& copy) { OnSealed(key, copy); });
+}
+
+void CopyKeeper::OnSealed(const CopyKey& key, const Result<CopyHandle>& copy) {
+  Effort& effort = efforts_.at(key);
+  effort.sealing = false;
+  if (copy.ok()) {
+    Hold(**copy);
+  } else {
+    const Status& failure = copy.status();
+    context_.host.Warn(Cat("cannot seal ", Describe(key), ": ", failure));
+    effort.seal_failed = true;
+    // Rows that contradict each other would do so on every replica.
+    if (IsReportable(failure) || failure.code() == Code::kInvalidArgument) {
+      effort.failure = failure;
+      effort.retry_pause = kLongestRetryPause;
+      RetryLater(effort);
+    }
+  }
+  on_change_();
+}
+
+// One transfer at a time for each shard, so that the second can build on the first.
+bool CopyKeeper::HasTransferSlot(uint32_t shard) const {
+  size_t transfers = 0;
+  for (const auto& [key, effort] : efforts_) {
+    if (effort.fetch == nullptr || !effort.fetch->transferring()) continue;
+    if (key.shard == shard || ++transfers == kMaxTransfers) return false;
+  }
+  return true;
+}
+
+void CopyKeeper::Fetch(const Duty& duty, Effort& effort) {
+  const CopyKey key = duty.key;
+  FetchRequest request{.shard = key.shard,
+                       .manifest = duty.record->manifest,
+                       .checksum = duty.checksum(),
+                       .peers = PeersFor(catalogs_.known(), duty, context_.name()),
+                       .bases = VersionsLike(catalogs_.known(), duty)};
+  if (request.peers.empty()) return;
+  std::erase_if(request.bases, [&](const Uid& version) { return !held_.contains({version, key.shard}); });
+
+  const std::optional<Uid> draft = duty.draft == nullptr ? std::nullopt : std::optional(duty.draft->id);
+  const auto may_transfer = [this, key, draft] {
+    if (!HasTransferSlot(key.shard)) return false;
+    if (draft) intake_.Close({*draft, key.shard});
+    context_.host.After(0ms, on_change_);
+    return true;
+  };
+  const auto done = [this, key](const Result<CopyHandle>& copy) { OnFetched(key, copy); };
+  effort.fetch = std::make_shared<CopyFetch>(context_, store_, std::move(request),
+                                             CopyFetch::Events{may_transfer, done});
+  effort.fetch->Start();
+}
+
+void CopyKeeper::OnFetched(const CopyKey& key, const Result<CopyHandle>& copy) {
+  Effort& effort = efforts_.at(key);
+  effort.fetch.reset();
+  if (copy.ok()) {
+    context_.host.Note(Cat("fetched ", Describe(key)));
+    Hold(**copy);
+  } else if (const Status& failure = copy.status(); failure.code() != Code::kCancelled) {
+    if (IsReportable(failure)) effort.failure = failure;
+    if (effort.retry_pause < kLongestRetryPause)
+      context_.host.Warn(Cat("cannot fetch ", Describe(key), ": ", failure));
+    RetryLater(effort);
+  }
+  on_change_();
+}
+
+void CopyKeeper::RetryLater(Effort& effort) {
+  effort.retry_pause = std::clamp(2 * effort.retry_pause, kFirstRetryPause, kLongestRetryPause);
+  effort.retry_at = context_.host.Now() + effort.retry_pause;
+  context_.host.After(effort.retry_pause, on_change_);
+}
+
+bool CopyKeeper::IsHeld(const CopyKey& key) const {
+  return held_.contains(key) && !catalogs_.MayFindReleased(key);
+}
+
+CopyHandle CopyKeeper::FindHeld(const CopyKey& key) const { return IsHeld(key) ? store_.Find(key) : nullptr; }
+
+CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
+  CopyReport report{.identity = duty.key.version, .shard = duty.key.shard, .state = CopyState::kWorking};
+  if (IsHeld(duty.key)) {
+    report.state = CopyState::kHeld;
+    if (duty.draft != nullptr) report.tables = held_.at(duty.key);
+  } else if (!held_.contains(duty.key)) {
+    const Effort& effort = efforts_.at(duty.key);
+    const bool busy = effort.sealing || (effort.fetch != nullptr && effort.fetch->transferring());
+    report.error = effort.failure;
+    if (!effort.failure.ok()) {
+      report.state = CopyState::kFailed;
+    } else if (!busy) {
+      report.state = CopyState::kLacking;
+    }
+  }
+  return report;
+}
+
+std::vector<CopyReport> CopyKeeper::Reports() const {
+  std::vector<CopyReport> reports;
+  reports.reserve(duties_.size());
+  for (const Duty& duty : duties_) reports.push_back(ReportOn(duty));
+  return reports;
+}
+
+CopyKeeper::Summary CopyKeeper::Summarize() const {
+  const Catalog& catalog = catalogs_.known();
+  Summary summary;
+  for (const Duty& duty : duties_) {
+    if (duty.draft != nullptr) continue;
+    const auto held = held_.find(duty.key);
+    ++(held == held_.end() ? summary.missing : summary.held);
+    if (duty.record != catalog.Current()) continue;
+    if (held == held_.end()) {
+      summary.holds_current = false;
+    } else if (Lists(catalog.replicas[duty.key.shard], context_.name())) {
+      for (const Digest& table : held->second) summary.own_rows += table.rows;
+    }
+  }
+  return summary;
+}
+
+}  // namespace sheaf

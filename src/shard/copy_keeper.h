@@ -1,0 +1,97 @@
+// Makes the copies that a node holds match the catalog.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/node_messages.h"
+#include "shard/catalog_keeper.h"
+#include "shard/copy_fetch.h"
+#include "shard/draft_intake.h"
+#include "shard/duty.h"
+
+namespace sheaf {
+
+// For each of its duties, the node seals the copy from its own rows if it can, and otherwise fetches it. That
+// one rule covers publishing, catching up, a wiped or damaged disk, parked copies and new replicas, with or
+// without a controller.
+//
+// Invariants:
+// - A copy is reported as held only while it is durable, matches the catalog's checksum if there is one, and
+//   no catalog that may be on this disk lets the node delete it.
+// - A copy is deleted only if the known and the stored catalog both say so, or if its content is not what the
+//   catalog says. On a disk too full to store the catalog, the known one's record of a retirement or an abort
+//   is enough, since nothing else could ever make room.
+class CopyKeeper {
+ public:
+  struct Summary {
+    uint32_t held = 0;  // duties for published versions
+    uint32_t missing = 0;
+    bool holds_current = true;
+    uint64_t own_rows = 0;  // of the current version, not counting parked copies
+  };
+
+  // `keys` lists the store's copies. `on_change` must lead to a call of Reconcile.
+  CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, DraftIntake& intake, ShardStore& store,
+             const std::vector<CopyKey>& keys, std::function<void()> on_change);
+
+  // Starts whatever seals, fetches and deletions are due.
+  void Reconcile();
+
+  // The store has lost these copies to damage.
+  void Forget(const std::vector<CopyKey>& keys);
+
+  std::vector<CopyReport> Reports() const;
+  Summary Summarize() const;
+
+  // The copy, if it is held in the sense above.
+  CopyHandle FindHeld(const CopyKey& key) const;
+
+  // Rises whenever a copy is added or deleted.
+  uint64_t store_changes() const { return store_changes_; }
+
+ private:
+  // Towards a duty whose copy is not held.
+  struct Effort {
+    bool sealing = false;
+    bool seal_failed = false;
+    std::shared_ptr<CopyFetch> fetch;
+    Status failure;  // one that the controller should hear of
+    Time retry_at;
+    Duration retry_pause{};
+  };
+
+  void Hold(const Copy& copy);
+  void DropUnwanted();
+  void DropMismatched();
+  void AbandonNeedlessEfforts();
+  void Drop(const CopyKey& key);
+  bool IsHeld(const CopyKey& key) const;
+  CopyReport ReportOn(const Duty& duty) const;
+
+  void Pursue(const Duty& duty, Effort& effort);
+  std::optional<SealSpec> PlanSeal(const Duty& duty) const;
+  void Seal(const SealSpec& spec, Effort& effort);
+  void OnSealed(const CopyKey& key, const Result<CopyHandle>& copy);
+
+  bool HasTransferSlot(uint32_t shard) const;
+  void Fetch(const Duty& duty, Effort& effort);
+  void OnFetched(const CopyKey& key, const Result<CopyHandle>& copy);
+  void RetryLater(Effort& effort);
+
+  NodeContext& context_;
+  CatalogKeeper& catalogs_;
+  DraftIntake& intake_;
+  ShardStore& store_;
+  std::function<void()> on_change_;
+
+  std::vector<Duty> duties_;                     // most urgent first; they point into the known catalog
+  std::map<CopyKey, std::vector<Digest>> held_;  // with the digests of its tables
+  std::map<CopyKey, Effort> efforts_;            // one stays until its seal or fetch has ended
+  uint64_t store_changes_ = 0;
+};
+
+}  // namespace sheaf

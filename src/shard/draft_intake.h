@@ -1,0 +1,61 @@
+// Takes writers' rows into the drafts that the catalog opens on this node (protocol/write_messages.h).
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/node_messages.h"
+#include "protocol/write_messages.h"
+#include "shard/catalog_keeper.h"
+#include "store/store.h"
+
+namespace sheaf {
+
+// Nothing here survives a restart or promises anything: a seal finds out whether all the rows came.
+class DraftIntake {
+ public:
+  // `on_change` is called when Reports() or WritersOf() may have changed.
+  DraftIntake(NodeContext& context, const CatalogKeeper& catalogs, ShardStore& store,
+              std::function<void()> on_change);
+
+  // Opens and closes drafts to match the known catalog.
+  void Reconcile();
+
+  // Answered once the rows are in the draft's file, which is the writers' back-pressure.
+  void Write(WriteRows message, ReplyTask reply);
+  Status Finish(FinishUpload message);
+
+  // The tallies of all the uploads that a sealing draft lists, unless this node has missed one.
+  std::optional<std::vector<WriterTally>> WritersOf(const DraftRecord& draft, uint32_t shard) const;
+
+  // Frees the rows of a draft, sealing or later, that the node is going to fetch from a peer instead.
+  void Close(const DraftKey& key);
+
+  std::vector<DraftReport> Reports() const;
+  bool idle() const { return drafts_.empty(); }
+
+ private:
+  struct OpenDraft {
+    bool begun = false;  // the store has answered
+    Status error;
+    uint64_t received_rows = 0;
+    std::map<Uid, std::vector<TableTally>> finished_uploads;
+  };
+
+  void Open(const DraftRecord& draft, uint32_t shard);
+  Result<OpenDraft*> FindOpen(const DraftKey& key);
+  Status Admit(const WriteRows& message, size_t bytes);
+  void OnAppended(const DraftKey& key, uint64_t rows, const Status& status);
+
+  NodeContext& context_;
+  const CatalogKeeper& catalogs_;
+  ShardStore& store_;
+  std::function<void()> on_change_;
+
+  std::map<DraftKey, OpenDraft> drafts_;
+  size_t queued_bytes_ = 0;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,75 @@
+#include "shard/duty.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace sheaf {
+
+std::optional<uint64_t> Duty::checksum() const {
+  if (record->shard_checksums.empty()) return std::nullopt;
+  return record->shard_checksums[key.shard];
+}
+
+std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node) {
+  std::vector<Duty> duties;
+  const auto add = [&](const VersionRecord& record, const DraftRecord* draft) {
+    for (uint32_t shard = 0; shard < record.holders.size(); ++shard) {
+      if (Lists(record.holders[shard], node))
+        duties.push_back({{record.manifest.identity, shard}, &record, draft});
+    }
+  };
+  const VersionRecord* current = catalog.Current();
+  if (current != nullptr) add(*current, nullptr);
+  for (const DraftRecord& draft : catalog.drafts) {
+    if (draft.candidate) add(*draft.candidate, &draft);
+  }
+  for (auto older = catalog.versions.rbegin(); older != catalog.versions.rend(); ++older) {
+    if (&*older != current) add(*older, nullptr);
+  }
+  return duties;
+}
+
+SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers) {
+  const DraftRecord& draft = *duty.draft;
+  SealSpec spec{.key = duty.key, .number = duty.record->manifest.number, .writers = std::move(writers)};
+  if (!draft.base.empty()) spec.base = {draft.base, duty.key.shard};
+  if (!spec.writers.empty()) spec.draft = {draft.id, duty.key.shard};
+  for (const TableEntry& entry : duty.record->manifest.tables) {
+    SealTable table{.name = entry.name, .row_bytes = static_cast<uint32_t>(entry.shape.row_bytes())};
+    if (const DraftTable* changed = draft.FindTable(entry.name)) {
+      table.action = changed->change == ChangeKind::kPatch ? TableAction::kPatch : TableAction::kReplace;
+    }
+    spec.tables.push_back(std::move(table));
+  }
+  return spec;
+}
+
+std::vector<std::string> PeersFor(const Catalog& catalog, const Duty& duty, std::string_view node) {
+  std::vector<std::string> addresses;
+  for (const Holders* group : {&duty.record->holders, &duty.record->released}) {
+    for (const std::string& name : (*group)[duty.key.shard]) {
+      const auto member = catalog.members.find(name);
+      if (name != node && member != catalog.members.end())
+        addresses.push_back(member->second.node.info.address);
+    }
+  }
+  return addresses;
+}
+
+std::vector<Uid> VersionsLike(const Catalog& catalog, const Duty& duty) {
+  const VersionRecord& wanted = *duty.record;
+  std::vector<std::tuple<bool, uint64_t, Uid>> ranked;
+  for (const VersionRecord& version : catalog.versions) {
+    if (&version == &wanted) continue;
+    const auto [low, high] = std::minmax(version.content, wanted.content);
+    ranked.emplace_back(version.manifest.plan != wanted.manifest.plan, high - low, version.manifest.identity);
+  }
+  std::ranges::sort(ranked);
+
+  std::vector<Uid> versions;
+  if (duty.draft != nullptr && !duty.draft->base.empty()) versions.push_back(duty.draft->base);
+  for (const auto& [other_plan, distance, identity] : ranked) versions.push_back(identity);
+  return versions;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,35 @@
+// What the catalog asks of one node, and how the node can go about it. Pure functions.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "protocol/catalog.h"
+#include "store/seal_spec.h"
+
+namespace sheaf {
+
+// One shard of one version or candidate that lists the node as a holder. It points into the catalog.
+struct Duty {
+  CopyKey key;
+  const VersionRecord* record = nullptr;
+  const DraftRecord* draft = nullptr;  // if the record is its candidate
+
+  // What ShardChecksum of the copy must be. A candidate has none until it is proposed.
+  std::optional<uint64_t> checksum() const;
+};
+
+// The most urgent first: the current version, then candidates, then older versions.
+std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node);
+
+// How a candidate's copy is made from the records of `writers` and the draft's base.
+SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers);
+
+// The addresses of the other nodes that may have the copy.
+std::vector<std::string> PeersFor(const Catalog& catalog, const Duty& duty, std::string_view node);
+
+// The other retained versions, those likely to share the most rows with the duty's first.
+std::vector<Uid> VersionsLike(const Catalog& catalog, const Duty& duty);
+
+}  // namespace sheaf

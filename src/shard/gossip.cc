@@ -1,0 +1,117 @@
+#include "shard/gossip.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kHeadStartForControllers = 200ms;
+constexpr Duration kRoundInterval = 1s;
+constexpr Duration kLongestStrangersInterval = 30s;
+constexpr Duration kCompareTimeout = 1s;
+constexpr size_t kNeighboursAsked = 4;
+constexpr size_t kMembersAsked = 4;
+constexpr size_t kSeedsAsked = 3;
+constexpr uint32_t kRoundsBeforeGoingAlone = 2;
+
+}  // namespace
+
+Gossip::Gossip(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link)
+    : context_(context), catalogs_(catalogs), link_(link) {}
+
+void Gossip::Start() {
+  context_.host.After(kHeadStartForControllers, [this] { BeginRound(); });
+}
+
+CatalogNews Gossip::Compare(const CatalogNews& news) {
+  Learn(news);
+  const CatalogStamp& stamp = catalogs_.known().stamp;
+  return {.stamp = stamp, .catalog = Supersedes(stamp, news.stamp) ? catalogs_.encoded() : Bytes()};
+}
+
+void Gossip::Learn(const CatalogNews& news) {
+  if (news.catalog.empty() || !Supersedes(news.stamp, catalogs_.known().stamp)) return;
+  if (!catalogs_.Offer(news.catalog)) return;
+  // Others may be behind too.
+  strangers_at_ = {};
+  strangers_interval_ = {};
+}
+
+void Gossip::BeginRound() {
+  if (link_.in_contact() && !catalogs_.empty()) {
+    strangers_at_ = {};
+    strangers_interval_ = {};
+    context_.host.After(kRoundInterval, [this] { BeginRound(); });
+    return;
+  }
+  const auto round = std::make_shared<Round>();
+  const std::set<std::string> neighbours = ChooseNeighbours();
+  for (const std::string& address : neighbours) Ask(address, false, round);
+  if (context_.host.Now() >= strangers_at_) {
+    for (const std::string& address : ChooseStrangers()) {
+      if (!neighbours.contains(address)) Ask(address, true, round);
+    }
+  }
+  if (round->pending == 0) EndRound({.anyone_answered = true});
+}
+
+void Gossip::Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round) {
+  ++round->pending;
+  const auto on_reply = [this, address, stranger, round](const Result<CatalogNews>& theirs) {
+    if (theirs.ok()) {
+      round->anyone_answered = true;
+      round->stranger_answered = round->stranger_answered || stranger;
+      if (const CatalogNews ours = Compare(*theirs); !ours.catalog.empty()) {
+        context_.host.Call(address, kCompareCatalogs, Encode(ours), kCompareTimeout,
+                           [](const Result<Bytes>&) {});
+      }
+    }
+    if (--round->pending == 0) EndRound(*round);
+  };
+  context_.host.CallMessage<CatalogNews>(
+      address, kCompareCatalogs, CatalogNews{.stamp = catalogs_.known().stamp}, kCompareTimeout, on_reply);
+}
+
+void Gossip::EndRound(const Round& round) {
+  compared_ = compared_ || round.anyone_answered || ++rounds_ >= kRoundsBeforeGoingAlone;
+  if (round.stranger_answered && !catalogs_.empty()) {
+    strangers_at_ = context_.host.Now() + strangers_interval_;
+    strangers_interval_ = std::clamp(2 * strangers_interval_, kRoundInterval, kLongestStrangersInterval);
+  }
+  context_.host.After(compared_ ? kRoundInterval : kHeadStartForControllers, [this] { BeginRound(); });
+}
+
+std::set<std::string> Gossip::ChooseNeighbours() {
+  const Catalog& catalog = catalogs_.known();
+  std::set<std::string> addresses;
+  const auto add_groups_with_self = [&](const Holders& groups) {
+    for (const auto& names : groups) {
+      if (!Lists(names, context_.name())) continue;
+      for (const std::string& name : names) {
+        if (!name.empty() && name != context_.name())
+          addresses.insert(catalog.members.at(name).node.info.address);
+      }
+    }
+  };
+  add_groups_with_self(catalog.replicas);
+  if (const VersionRecord* current = catalog.Current()) add_groups_with_self(current->holders);
+  return Sample(addresses, kNeighboursAsked);
+}
+
+std::set<std::string> Gossip::ChooseStrangers() {
+  std::set<std::string> members;
+  for (const auto& [name, member] : catalogs_.known().members) members.insert(member.node.info.address);
+  std::set<std::string> chosen = Sample(members, kMembersAsked);
+  chosen.merge(Sample({context_.options.seeds.begin(), context_.options.seeds.end()}, kSeedsAsked));
+  return chosen;
+}
+
+std::set<std::string> Gossip::Sample(const std::set<std::string>& addresses, size_t count) {
+  std::vector<std::string> others(addresses.begin(), addresses.end());
+  std::erase(others, context_.options.self.info.address);
+  context_.Shuffle(others);
+  others.resize(std::min(others.size(), count));
+  return {others.begin(), others.end()};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,55 @@
+// Spreads the catalog among shard nodes while they have no controller.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+
+#include "shard/catalog_keeper.h"
+#include "shard/controller_link.h"
+#include "shard/peer_messages.h"
+
+namespace sheaf {
+
+// A node that has a leader sends nothing. One that has none compares catalogs each second with its
+// neighbours, the other holders of its shards, and less and less often with a few strangers: other members,
+// and the seeds. Whichever side is behind takes the other's catalog.
+class Gossip {
+ public:
+  Gossip(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link);
+
+  void Start();
+
+  // Answers kCompareCatalogs.
+  CatalogNews Compare(const CatalogNews& news);
+
+  // Whether, since it started, the node has compared its catalog with a leader's or a peer's, or has tried
+  // and found nobody. Until then it may be on an old disk, and must not tell readers what is current.
+  bool has_compared() const { return compared_ || link_.has_heard(); }
+
+ private:
+  struct Round {
+    size_t pending = 0;
+    bool anyone_answered = false;
+    bool stranger_answered = false;
+  };
+
+  void BeginRound();
+  void Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round);
+  void EndRound(const Round& round);
+  void Learn(const CatalogNews& news);
+  std::set<std::string> ChooseNeighbours();
+  std::set<std::string> ChooseStrangers();
+  std::set<std::string> Sample(const std::set<std::string>& addresses, size_t count);
+
+  NodeContext& context_;
+  CatalogKeeper& catalogs_;
+  const ControllerLink& link_;
+
+  bool compared_ = false;
+  uint32_t rounds_ = 0;
+  Time strangers_at_;
+  Duration strangers_interval_{};
+};
+
+}  // namespace sheaf

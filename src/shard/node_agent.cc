@@ -1,0 +1,211 @@
+#include "shard/node_agent.h"
+
+#include "model/read_messages.h"
+#include "shard/copy_keeper.h"
+#include "shard/copy_source.h"
+#include "shard/rebalancer.h"
+#include "shard/upkeep.h"
+
+namespace sheaf {
+namespace {
+
+struct LoadedStore {
+  std::unique_ptr<ShardStore> store;
+  std::vector<CopyKey> copies;
+  Damage damage;
+};
+
+Result<LoadedStore> LoadStore(Env& env, uint64_t memory_limit_bytes) {
+  LoadedStore loaded;
+  SHEAF_ASSIGN(loaded.store,
+               ShardStore::Open(env, {.memory_limit_bytes = memory_limit_bytes}, &loaded.damage));
+  loaded.copies = loaded.store->List();
+  return loaded;
+}
+
+template <class Message>
+Result<Message> DecodeRequest(const Bytes& request) {
+  Result<Message> message = Decode<Message>(request);
+  if (!message.ok()) return Error(Code::kInvalidArgument, message.status().message());
+  return message;
+}
+
+// Answers a peer on the memory lane.
+template <class Request, class Reply>
+Status AnswerFromMemory(NodeHost& host, const ShardStore& store,
+                        Result<Reply> (*answer)(const ShardStore&, const Request&), const Bytes& encoded,
+                        const ReplyTask& reply) {
+  SHEAF_ASSIGN(Request request, DecodeRequest<Request>(encoded));
+  const auto work = [&store, answer, request = std::move(request)]() -> Result<Bytes> {
+    SHEAF_ASSIGN(const Reply message, answer(store, request));
+    return Encode(message);
+  };
+  host.Compute(Lane::kMemory, work, reply);
+  return {};
+}
+
+}  // namespace
+
+// The parts that need the store.
+struct NodeAgent::Holdings {
+  Holdings(NodeAgent& agent, std::unique_ptr<ShardStore> loaded, const std::vector<CopyKey>& keys)
+      : store(std::move(loaded)),
+        intake(agent.context_, agent.catalogs_, *store, [&agent] { agent.Reconcile(); }),
+        copies(agent.context_, agent.catalogs_, intake, *store, keys, [&agent] { agent.Reconcile(); }),
+        rebalancer(agent.context_, agent.catalogs_, agent.link_, copies),
+        upkeep(agent.context_, *store, [&agent](const Damage& damage) { agent.OnDamage(damage); }) {}
+
+  std::unique_ptr<ShardStore> store;
+  DraftIntake intake;
+  CopyKeeper copies;
+  Rebalancer rebalancer;
+  Upkeep upkeep;
+  uint64_t store_changes_seen = 0;
+};
+
+NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t seed)
+    : context_{host, std::move(options), Random(seed)},
+      env_(env),
+      catalogs_(context_, env, [this] { Reconcile(); }),
+      link_(context_, catalogs_, [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
+      gossip_(context_, catalogs_, link_) {}
+
+NodeAgent::~NodeAgent() = default;
+
+Status NodeAgent::Start() {
+  SHEAF_TRY(catalogs_.Load());
+  Load();
+  link_.Start();
+  gossip_.Start();
+  return {};
+}
+
+void NodeAgent::Load() {
+  context_.host.Compute(
+      Lane::kStore,
+      [&env = env_, limit = context_.options.memory_limit_bytes] { return LoadStore(env, limit); },
+      [this](Result<LoadedStore> loaded) {
+        if (!loaded.ok()) return context_.host.Halt(loaded.status().Within("cannot load the data folder"));
+        context_.host.Note(Cat("loaded ", loaded->copies.size(), " copies"));
+        holdings_ = std::make_unique<Holdings>(*this, std::move(loaded->store), loaded->copies);
+        OnDamage(loaded->damage);
+        Reconcile();
+        read_path_.Serve(*holdings_->store);
+        holdings_->upkeep.Start();
+      });
+}
+
+void NodeAgent::OnDamage(const Damage& damage) {
+  for (const std::string& finding : damage.findings) context_.host.Warn(Cat("damage: ", finding));
+  ShardMetrics::Get().corruptions.Add(damage.findings.size());
+  holdings_->copies.Forget(damage.lost);
+  damage.lost.empty() ? UpdateMetrics() : Reconcile();
+}
+
+void NodeAgent::Reconcile() {
+  read_path_.Announce(catalogs_.known().stamp.published);
+  link_.Nudge();
+  if (holdings_ == nullptr) return;
+  Holdings& holdings = *holdings_;
+  // Deletions go first, so that a new draft finds their memory free.
+  holdings.copies.Reconcile();
+  holdings.intake.Reconcile();
+  holdings.rebalancer.Reconcile();
+  holdings.upkeep.SetYielding(!holdings.intake.idle());
+  const uint64_t store_changes = holdings.copies.store_changes();
+  if (std::exchange(holdings.store_changes_seen, store_changes) != store_changes) holdings.upkeep.Poke();
+  UpdateMetrics();
+}
+
+void NodeAgent::UpdateMetrics() const {
+  const ShardMetrics& metrics = ShardMetrics::Get();
+  const CopyKeeper::Summary summary = holdings_->copies.Summarize();
+  const StoreUsage usage = holdings_->store->usage();
+  metrics.version.Set(static_cast<double>(catalogs_.known().stamp.published));
+  metrics.rows_stored.Set(static_cast<double>(summary.own_rows));
+  metrics.copies_held.Set(summary.held);
+  metrics.copies_missing.Set(summary.missing);
+  metrics.memory_bytes.Set(static_cast<double>(usage.memory_bytes));
+  metrics.memory_limit_bytes.Set(static_cast<double>(context_.options.memory_limit_bytes));
+  metrics.disk_bytes.Set(static_cast<double>(usage.disk_bytes));
+}
+
+void NodeAgent::Describe(Heartbeat& heartbeat) const {
+  heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
+  if (holdings_ == nullptr) {
+    for (const Duty& duty : ListDuties(catalogs_.known(), context_.name())) {
+      heartbeat.copies.push_back(
+          {.identity = duty.key.version, .shard = duty.key.shard, .state = CopyState::kWorking});
+    }
+    return;
+  }
+  heartbeat.copies = holdings_->copies.Reports();
+  heartbeat.drafts = holdings_->intake.Reports();
+  const StoreUsage usage = holdings_->store->usage();
+  heartbeat.usage.memory_bytes = usage.memory_bytes;
+  heartbeat.usage.disk_bytes = usage.disk_bytes;
+}
+
+Status NodeAgent::Ready() const {
+  if (holdings_ == nullptr) return Error(Code::kUnavailable, "loading the data folder");
+  if (catalogs_.empty() || !gossip_.has_compared()) {
+    return Error(Code::kUnavailable, "waiting for the catalog from a controller or a peer");
+  }
+  if (!holdings_->copies.Summarize().holds_current) {
+    return Error(Code::kUnavailable, "fetching version ", catalogs_.known().stamp.published,
+                 " from its peers");
+  }
+  return {};
+}
+
+void NodeAgent::Handle(uint16_t type, const Bytes& request, const ReplyTask& reply) {
+  if (const Status refusal = Dispatch(type, request, reply); !refusal.ok()) reply(refusal);
+}
+
+Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask& reply) {
+  switch (type) {
+    case kGetView: {
+      SHEAF_ASSIGN(const auto message, DecodeRequest<GetViewRequest>(request));
+      if (catalogs_.empty() || !gossip_.has_compared()) {
+        return Error(Code::kUnavailable, context_.name(), " has not yet learned what is current");
+      }
+      reply(catalogs_.ViewNewerThan(message.known));
+      return {};
+    }
+    case kCompareCatalogs: {
+      SHEAF_ASSIGN(const auto news, DecodeRequest<CatalogNews>(request));
+      reply(Encode(gossip_.Compare(news)));
+      return {};
+    }
+    case kWriterPing:
+      ReplyWith(reply, {});
+      return {};
+    default:
+      if (holdings_ == nullptr)
+        return Error(Code::kUnavailable, context_.name(), " is loading its data folder");
+      return DispatchToHoldings(type, request, reply);
+  }
+}
+
+Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const ReplyTask& reply) {
+  switch (type) {
+    case kWriteRows: {
+      SHEAF_ASSIGN(auto message, DecodeRequest<WriteRows>(request));
+      holdings_->intake.Write(std::move(message), reply);
+      return {};
+    }
+    case kFinishUpload: {
+      SHEAF_ASSIGN(auto message, DecodeRequest<FinishUpload>(request));
+      ReplyWith(reply, holdings_->intake.Finish(std::move(message)));
+      return {};
+    }
+    case kFindCopy:
+      return AnswerFromMemory(context_.host, *holdings_->store, &OfferCopy, request, reply);
+    case kScanCopy:
+      return AnswerFromMemory(context_.host, *holdings_->store, &ScanForPeer, request, reply);
+    default:
+      return Error(Code::kInvalidArgument, "a shard node does not serve messages of type ", type);
+  }
+}
+
+}  // namespace sheaf

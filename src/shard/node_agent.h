@@ -1,0 +1,58 @@
+// All that a shard node decides. It owns no socket, thread or clock, so the simulation runs it unchanged.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "shard/catalog_keeper.h"
+#include "shard/controller_link.h"
+#include "shard/gossip.h"
+#include "shard/read_path.h"
+
+namespace sheaf {
+
+// Every method is for the agent's thread (node_host.h); the read path is for any. The host must have stopped
+// running callbacks and lanes before the agent is destroyed.
+class NodeAgent {
+ public:
+  // The host and the folder must outlive the agent. `seed` must differ at each start.
+  NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t seed);
+  NodeAgent(const NodeAgent&) = delete;
+  NodeAgent& operator=(const NodeAgent&) = delete;
+  ~NodeAgent();
+
+  // Reads the stored catalog, then starts to load the copies and to send heartbeats. Call it first.
+  Status Start();
+
+  // Answers kGetView, and the messages of protocol/write_messages.h and peer_messages.h. `reply` is called
+  // once, perhaps before this returns.
+  void Handle(uint16_t type, const Bytes& request, const ReplyTask& reply);
+
+  const ReadPath& read_path() const { return read_path_; }
+
+  // Ok once the node has compared its catalog and holds all that the current version asks of it.
+  Status Ready() const;
+
+  const Catalog& catalog() const { return catalogs_.known(); }
+
+ private:
+  struct Holdings;
+
+  void Load();
+  void OnDamage(const Damage& damage);
+  void Reconcile();
+  void UpdateMetrics() const;
+  void Describe(Heartbeat& heartbeat) const;
+  Status Dispatch(uint16_t type, const Bytes& request, const ReplyTask& reply);
+  Status DispatchToHoldings(uint16_t type, const Bytes& request, const ReplyTask& reply);
+
+  NodeContext context_;
+  Env& env_;
+  CatalogKeeper catalogs_;
+  ControllerLink link_;
+  Gossip gossip_;
+  ReadPath read_path_;
+  std::unique_ptr<Holdings> holdings_;  // null until the store is loaded
+};
+
+}  // namespace sheaf

@@ -1,0 +1,40 @@
+// What the parts of a node's agent have in common.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "protocol/catalog.h"
+#include "shard/node_host.h"
+
+namespace sheaf {
+
+struct NodeOptions {
+  NodeDescription self;
+  std::vector<std::string> controllers;  // addresses
+  std::vector<std::string> seeds;  // addresses of shard nodes, for a node with no catalog and no controller
+
+  uint64_t memory_limit_bytes = 0;                    // 0 means none
+  uint64_t repair_bytes_per_s = uint64_t{200} << 20;  // for each copy that is being fetched
+  uint32_t scan_bytes = uint32_t{1} << 20;            // one step of a repair or a rebalance
+  Duration scrub_interval = 1h;                       // one pass over all of the node's disk and memory
+};
+
+struct NodeContext {
+  NodeHost& host;
+  const NodeOptions options;
+  Random random;
+
+  const std::string& name() const { return options.self.info.name; }
+
+  template <class T>
+  void Shuffle(std::vector<T>& items) {
+    for (auto left = static_cast<uint32_t>(items.size()); left > 1; --left) {
+      std::swap(items[left - 1], items[random.Below(left)]);
+    }
+  }
+};
+
+}  // namespace sheaf

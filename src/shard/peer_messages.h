@@ -1,0 +1,47 @@
+// Between shard nodes (types 900 to 999). All need the node right, and all may be repeated.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/catalog.h"
+#include "store/copy.h"
+
+namespace sheaf {
+
+inline constexpr uint16_t kCompareCatalogs = 900;  // CatalogNews -> CatalogNews
+inline constexpr uint16_t kFindCopy = 901;         // FindCopy -> CopyOffer, or kNotFound
+inline constexpr uint16_t kScanCopy = 902;         // ScanCopy -> ScanChunk, or kNotFound
+
+struct CatalogNews {
+  CatalogStamp stamp;  // of the sender's catalog
+  Bytes catalog;       // that catalog, encoded, if the other side is known to lack it
+  SHEAF_FIELDS(stamp, catalog)
+};
+
+struct FindCopy {
+  CopyKey key;
+  std::vector<Uid> bases;  // other versions of the shard that the caller holds, most alike first
+  SHEAF_FIELDS(key, bases)
+};
+
+struct CopyOffer {
+  std::vector<CopyTable> tables;
+  Uid base;                          // the first of the bases that the peer holds too, if any
+  std::vector<std::string> similar;  // tables that are cheaper to send as their differences from the base
+  SHEAF_FIELDS(tables, base, similar)
+};
+
+// The peer keeps no state between chunks, so any node that holds the copy and the base can send the next.
+struct ScanCopy {
+  CopyKey key;
+  std::vector<std::string> tables;  // to send
+  Uid base;
+  std::vector<std::string> patched;  // those of `tables` to send as their differences from the base
+  ScanCursor cursor;
+  uint32_t max_bytes = 0;
+  SHEAF_FIELDS(key, tables, base, patched, cursor, max_bytes)
+};
+
+}  // namespace sheaf

@@ -1,0 +1,54 @@
+#include "shard/read_path.h"
+
+#include "base/status.h"
+#include "model/shard_call.h"
+
+namespace sheaf {
+namespace {
+
+Result<size_t> RowBytesOf(const ShardCall& call, const Copy& copy) {
+  const std::span<const CopyTable> tables = copy.tables();
+  size_t bytes = 0;
+  for (const CallSection& section : call.sections) {
+    if (section.table >= tables.size()) {
+      return Error(Code::kInvalidArgument, "the version has no table number ", section.table);
+    }
+    bytes += size_t{section.count} * tables[section.table].row_bytes;
+  }
+  if (bytes > kMaxCallRowBytes) {
+    return Error(Code::kTooLarge, "a call's rows may take at most ", kMaxCallRowBytes, " bytes, not ", bytes);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Result<Bytes> ReadPath::Answer(ByteSpan call) const {
+  Result<Bytes> reply = Gather(call);
+  (reply.ok() ? metrics_.calls : metrics_.refused_calls).Add();
+  return reply;
+}
+
+Result<Bytes> ReadPath::Gather(ByteSpan payload) const {
+  SHEAF_ASSIGN(const ShardCall call, ShardCall::Parse(payload));
+  const ShardCallHeader& asked = call.header;
+  const ShardStore* store = store_.load(std::memory_order_acquire);
+  const CopyHandle copy = store == nullptr ? nullptr : store->Find({asked.version, asked.shard});
+  if (copy == nullptr) {
+    return Error(Code::kVersionUnavailable, "this node does not hold shard ", asked.shard, " of version ",
+                 asked.version);
+  }
+  SHEAF_ASSIGN(const size_t row_bytes, RowBytesOf(call, *copy));
+
+  Buffer reply(ShardReplyBytes(row_bytes, asked.id_count));
+  *reply.as<ShardReplyHeader>() = {.version = copy->key().version,
+                                   .shard = copy->key().shard,
+                                   .id_count = asked.id_count,
+                                   .newest_version = newest_version_.load(std::memory_order_relaxed)};
+  copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader),
+               reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes));
+  metrics_.rows_served.Add(asked.id_count);
+  return std::move(reply).Freeze();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,35 @@
+// Answers readers' calls (model/shard_call.h).
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "shard/shard_metrics.h"
+#include "store/store.h"
+
+namespace sheaf {
+
+// Any thread may call. It takes no lock and asks no catalog: a copy's key names immutable content, so
+// whatever the store holds under the key is the right answer, whether or not this node has heard that it was
+// published.
+class ReadPath {
+ public:
+  // The reply, from exactly the named version and shard, or kVersionUnavailable. A malformed or oversized
+  // call is refused too. `call` must be 8-byte aligned.
+  Result<Bytes> Answer(ByteSpan call) const;
+
+  // Until this is called, everything is refused. The store must outlive all calls to Answer.
+  void Serve(const ShardStore& store) { store_.store(&store, std::memory_order_release); }
+
+  // The news that rides on every reply.
+  void Announce(uint64_t newest_version) { newest_version_.store(newest_version, std::memory_order_relaxed); }
+
+ private:
+  Result<Bytes> Gather(ByteSpan payload) const;
+
+  std::atomic<const ShardStore*> store_ = nullptr;
+  std::atomic<uint64_t> newest_version_ = 0;
+  ShardMetrics metrics_ = ShardMetrics::Get();
+};
+
+}  // namespace sheaf

@@ -1,0 +1,47 @@
+#include "shard/rebalancer.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kRestartPause = 1s;
+
+}  // namespace
+
+bool Rebalancer::IsDue(const PartKey& key) const {
+  const DraftRecord* draft = catalogs_.known().FindDraft(key.first);
+  return draft != nullptr && draft->kind == DraftKind::kRebalance && draft->state == DraftState::kWriting &&
+         key.second < draft->senders.size() && draft->senders[key.second] == context_.name() &&
+         !draft->parts.contains(key.second);
+}
+
+void Rebalancer::Reconcile() {
+  std::erase_if(uploads_, [&](const auto& entry) {
+    const auto& [key, upload] = entry;
+    if (upload == nullptr || IsDue(key)) return false;
+    upload->Cancel();
+    return true;
+  });
+  for (const DraftRecord& draft : catalogs_.known().drafts) {
+    for (uint32_t part = 0; part < draft.senders.size(); ++part) {
+      if (IsDue({draft.id, part}) && !uploads_.contains({draft.id, part})) Begin(draft, part);
+    }
+  }
+}
+
+void Rebalancer::Begin(const DraftRecord& draft, uint32_t part) {
+  CopyHandle source = copies_.FindHeld({draft.source, part});
+  if (source == nullptr) return;
+  const PartKey key{draft.id, part};
+  const auto upload = std::make_shared<RebalanceUpload>(context_, catalogs_, link_, draft, std::move(source));
+  uploads_[key] = upload;
+  upload->Start([this, key](const Status& failure) {
+    context_.host.Warn(Cat("starting part ", key.second, " of the rebalance again: ", failure));
+    uploads_.at(key).reset();
+    context_.host.After(kRestartPause, [this, key] {
+      uploads_.erase(key);
+      Reconcile();
+    });
+  });
+}
+
+}  // namespace sheaf

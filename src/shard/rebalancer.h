@@ -1,0 +1,35 @@
+// Runs an upload for each unfinished part of a rebalance that the catalog gives to this node.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "shard/copy_keeper.h"
+#include "shard/rebalance_upload.h"
+
+namespace sheaf {
+
+class Rebalancer {
+ public:
+  Rebalancer(NodeContext& context, const CatalogKeeper& catalogs, const ControllerLink& link,
+             const CopyKeeper& copies)
+      : context_(context), catalogs_(catalogs), link_(link), copies_(copies) {}
+
+  // Starts and cancels uploads to match the known catalog. One that fails starts afresh after a pause.
+  void Reconcile();
+
+ private:
+  using PartKey = std::pair<Uid, uint32_t>;  // the draft, and the shard of its source
+
+  bool IsDue(const PartKey& key) const;
+  void Begin(const DraftRecord& draft, uint32_t part);
+
+  NodeContext& context_;
+  const CatalogKeeper& catalogs_;
+  const ControllerLink& link_;
+  const CopyKeeper& copies_;
+  std::map<PartKey, std::shared_ptr<RebalanceUpload>> uploads_;  // null during the pause after a failure
+};
+
+}  // namespace sheaf

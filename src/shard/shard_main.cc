@@ -1,0 +1,70 @@
+#include "shard/shard_main.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <limits>
+
+#include "base/log.h"
+#include "base/thread.h"
+#include "config/cluster_config.h"
+#include "shard/shard_server.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int64_t kLargest = std::numeric_limits<int64_t>::max();
+constexpr int64_t kMaxThreads = 256;
+constexpr int64_t kMaxReplica = 255;
+constexpr int64_t kDefaultMemoryPercent = 80;
+constexpr int64_t kLeastRepairBytesPerS = 1024;
+constexpr std::chrono::seconds kLongestScrubInterval = std::chrono::days(365);
+
+int64_t DefaultMemoryLimit() {
+  return sysconf(_SC_PHYS_PAGES) * kDefaultMemoryPercent / 100 * sysconf(_SC_PAGESIZE);
+}
+
+std::optional<Seat> ReadWish(const ConfigFile& file) {
+  const Seat seat{.shard = static_cast<uint32_t>(file.Integer("shard", 0, 0, kMaxShards - 1)),
+                  .replica = static_cast<uint32_t>(file.Integer("replica", 0, 0, kMaxReplica))};
+  if (file.Has("shard") != file.Has("replica")) file.Reject("shard", "and replica must be given together");
+  return file.Has("shard") ? std::optional(seat) : std::nullopt;
+}
+
+NodeOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
+  NodeOptions options{.self = {.info = {.name = node.name, .address = node.advertise, .zone = node.zone},
+                               .machine = node.machine,
+                               .wish = ReadWish(file)},
+                      .controllers = node.controllers,
+                      .seeds = node.seeds};
+  options.memory_limit_bytes = file.Integer("memory_limit_bytes", DefaultMemoryLimit(), 1, kLargest);
+  options.repair_bytes_per_s =
+      file.Integer("repair_bytes_per_s", static_cast<int64_t>(options.repair_bytes_per_s),
+                   kLeastRepairBytesPerS, kLargest);
+  options.scrub_interval = std::chrono::seconds(
+      file.Integer("scrub_interval_s", options.scrub_interval / 1s, 1, kLongestScrubInterval.count()));
+  return options;
+}
+
+}  // namespace
+
+Status RunShard(const ConfigFile& file) {
+  const NodeConfig node = NodeConfig::Read(file);
+  const ShardSettings settings{.node = ReadOptions(file, node),
+                               .listen = node.listen,
+                               .http_listen = node.http_listen,
+                               .data_dir = node.data_dir,
+                               .threads = static_cast<size_t>(file.Integer("threads", 1, 1, kMaxThreads))};
+  if (node.data_dir.empty()) file.Reject("data_dir", "is required");
+  if (node.controllers.empty()) file.Reject("controllers", "is required");
+  SHEAF_TRY(file.Check());
+  SHEAF_ASSIGN(const Security security, Security::Load(node.credentials));
+
+  PrepareServerProcess();
+  SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, [] { kill(getpid(), SIGTERM); }));
+  LogInfo("shard node ", node.name, " listens on ", server->address());
+  WaitForStopSignal();
+  return server->Stop();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,142 @@
+#include "shard/shard_server.h"
+
+#include "base/log.h"
+#include "base/thread.h"
+#include "model/read_messages.h"
+#include "protocol/write_messages.h"
+
+namespace sheaf {
+namespace {
+
+// Rows travel on connections of their own, so that they never delay a heartbeat or a ping.
+bool CarriesRows(uint16_t type) { return type == kWriteRows || type == kFinishUpload || type == kScanCopy; }
+
+void Respond(const Responder& responder, const Result<Bytes>& reply) {
+  reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ShardServer>> ShardServer::Start(const ShardSettings& settings,
+                                                        const Security& security,
+                                                        std::function<void()> on_halt) {
+  SHEAF_ASSIGN(std::unique_ptr<Env> env, OpenDiskEnv(settings.data_dir));
+  std::unique_ptr<ShardServer> server(
+      new ShardServer(settings, security, std::move(env), std::move(on_halt)));
+  SHEAF_TRY(server->Open(settings));
+  return server;
+}
+
+ShardServer::ShardServer(const ShardSettings& settings, const Security& security, std::unique_ptr<Env> env,
+                         std::function<void()> on_halt)
+    : env_(std::move(env)),
+      agent_(*this, *env_, settings.node, RandomSeed()),
+      control_client_(agent_loop_, security),
+      bulk_client_(bulk_loop_, security),
+      server_(std::make_unique<Server>(agent_loop_, security)),
+      on_halt_(std::move(on_halt)) {
+  bulk_loop_.Post(LowerThreadPriority);
+  store_loop_.Post(LowerThreadPriority);
+  while (serving_loops_.size() < settings.threads)
+    serving_loops_.push_back(std::make_unique<EventLoop>("serve"));
+  AddRoutes();
+}
+
+ShardServer::~ShardServer() { std::ignore = Stop(); }
+
+Status ShardServer::Open(const ShardSettings& settings) {
+  SHEAF_ASSIGN(http_, HttpEndpoint::Start(agent_loop_, settings.http_listen,
+                                          {.ready = [this] { return agent_.Ready(); }}));
+  // In one turn of the agent's loop, so that no message comes before the start, and no heartbeat goes out for
+  // a node that cannot listen.
+  Status status;
+  agent_loop_.Call([&] {
+    status = server_->Listen(settings.listen);
+    if (status.ok()) status = agent_.Start();
+  });
+  SHEAF_TRY(status);
+  address_ = server_->address();
+  return {};
+}
+
+Status ShardServer::Stop() {
+  if (!stopping_.exchange(true)) {
+    http_.reset();
+    server_.reset();
+    for (EventLoop* loop : {&agent_loop_, &bulk_loop_, &store_loop_, &catalog_loop_}) loop->Stop();
+  }
+  return halt_cause_;
+}
+
+void ShardServer::AddRoutes() {
+  std::vector<EventLoop*> serving;
+  serving.reserve(serving_loops_.size());
+  for (const auto& loop : serving_loops_) serving.push_back(loop.get());
+
+  server_->Handle(
+      kShardCall, kReadRight | kNodeRight,
+      [&reads = agent_.read_path()](const Bytes& call, const Responder& responder) {
+        Respond(responder, reads.Answer(call));
+      },
+      serving);
+  // A reader's connection may begin with this.
+  RouteToAgent(kGetView, kAnyRight, serving);
+
+  RouteToAgent(kWriteRows, kPublishRight | kNodeRight, {&bulk_loop_});
+  RouteToAgent(kFinishUpload, kPublishRight | kNodeRight, {&bulk_loop_});
+  RouteToAgent(kWriterPing, kPublishRight | kNodeRight, {});
+  RouteToAgent(kCompareCatalogs, kNodeRight, {});
+  RouteToAgent(kFindCopy, kNodeRight, {});
+  RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
+}
+
+void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {
+  const auto handler = [this, type](Bytes request, Responder responder) {
+    ReplyTask reply = [this, type, responder = std::move(responder)](Result<Bytes> answer) {
+      if (type != kScanCopy) return Respond(responder, answer);
+      // Whoever sends also does the checksum and the encryption.
+      bulk_loop_.Post([responder, answer = std::move(answer)] { Respond(responder, answer); });
+    };
+    agent_loop_.Post([this, type, request = std::move(request), reply = std::move(reply)] {
+      agent_.Handle(type, request, reply);
+    });
+  };
+  server_->Handle(type, rights, handler, std::move(loops));
+}
+
+Time ShardServer::Now() const { return sheaf::Now(); }
+
+void ShardServer::After(Duration delay, Task task) { agent_loop_.After(delay, std::move(task)); }
+
+void ShardServer::Run(Lane lane, Task work, Task done) {
+  EventLoop& loop = lane == Lane::kStore ? store_loop_ : lane == Lane::kCatalog ? catalog_loop_ : bulk_loop_;
+  loop.Post([this, work = std::move(work), done = std::move(done)]() mutable {
+    if (stopping_) return;
+    std::exchange(work, nullptr)();
+    agent_loop_.Post(std::move(done));
+  });
+}
+
+void ShardServer::Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
+                       ReplyTask done) {
+  if (!CarriesRows(type))
+    return control_client_.Call(address, type, std::move(request), timeout, std::move(done));
+  ReplyTask hand_back = [this, done = std::move(done)](Result<Bytes> reply) mutable {
+    agent_loop_.Post([done = std::move(done), reply = std::move(reply)] { done(reply); });
+  };
+  bulk_loop_.Post(
+      [this, address, type, request = std::move(request), timeout, hand_back = std::move(hand_back)] {
+        bulk_client_.Call(address, type, request, timeout, hand_back);
+      });
+}
+
+void ShardServer::Note(const std::string& text) { LogInfo(text); }
+
+void ShardServer::Warn(const std::string& text) { LogWarning(text); }
+
+void ShardServer::Halt(const Status& cause) {
+  halt_cause_ = cause;
+  on_halt_();
+}
+
+}  // namespace sheaf

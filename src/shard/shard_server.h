@@ -1,0 +1,80 @@
+// Gives a node's agent its threads, sockets and folder.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "http/endpoint.h"
+#include "net/rpc_client.h"
+#include "net/server.h"
+#include "shard/node_agent.h"
+
+namespace sheaf {
+
+struct ShardSettings {
+  NodeOptions node;
+  std::string listen;
+  std::string http_listen;  // may be empty
+  std::string data_dir;
+  size_t threads = 1;
+};
+
+// Threads:
+//   serve      readers' calls, and nothing else
+//   agent      decisions, heartbeats, handshakes and HTTP; it never waits for the disk or copies rows
+//   bulk       the sockets of uploads and repairs, and Lane::kMemory   (low priority)
+//   store      Lane::kStore                                            (low priority)
+//   catalog    Lane::kCatalog; it mostly waits for the disk, and every commit waits for it
+class ShardServer final : private NodeHost {
+ public:
+  // `on_halt` is called, on the agent's thread, if the node cannot go on. Stop() then gives the cause.
+  static Result<std::unique_ptr<ShardServer>> Start(const ShardSettings& settings, const Security& security,
+                                                    std::function<void()> on_halt);
+  ~ShardServer() override;
+
+  const std::string& address() const { return address_; }
+
+  // Waits only for the disk work in progress. What was not yet acknowledged is lost, as in a crash.
+  Status Stop();
+
+ private:
+  ShardServer(const ShardSettings& settings, const Security& security, std::unique_ptr<Env> env,
+              std::function<void()> on_halt);
+
+  Status Open(const ShardSettings& settings);
+  void AddRoutes();
+  void RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops);
+
+  Time Now() const override;
+  void After(Duration delay, Task task) override;
+  void Run(Lane lane, Task work, Task done) override;
+  void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
+            ReplyTask done) override;
+  void Note(const std::string& text) override;
+  void Warn(const std::string& text) override;
+  void Halt(const Status& cause) override;
+
+  std::unique_ptr<Env> env_;
+  NodeAgent agent_;
+
+  EventLoop agent_loop_{"agent"};
+  EventLoop bulk_loop_{"bulk"};
+  EventLoop store_loop_{"store"};
+  EventLoop catalog_loop_{"catalog"};
+  std::vector<std::unique_ptr<EventLoop>> serving_loops_;
+
+  RpcClient control_client_;
+  RpcClient bulk_client_;
+  std::unique_ptr<Server> server_;
+  std::unique_ptr<HttpEndpoint> http_;
+  std::string address_;
+
+  std::function<void()> on_halt_;
+  Status halt_cause_;  // the agent's thread, until it has stopped
+  std::atomic<bool> stopping_ = false;
+};
+
+}  // namespace sheaf

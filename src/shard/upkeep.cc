@@ -1,0 +1,86 @@
+#include "shard/upkeep.h"
+
+#include <algorithm>
+
+#include "shard/shard_metrics.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kStepPause = 20ms;
+constexpr Duration kYieldingStepPause = 500ms;
+// Readers may still hold a deleted copy when the first step after its deletion runs.
+constexpr Duration kAfterthoughtPause = 500ms;
+constexpr Duration kFailurePause = 5s;
+constexpr Duration kLongestScrubPeriod = 5s;
+constexpr Duration kLongestRestAfterLoading = 60s;
+constexpr int kLeastScrubSteps = 10;  // in a pass
+constexpr uint64_t kLeastScrubBytes = uint64_t{64} << 10;
+
+}  // namespace
+
+Upkeep::Upkeep(NodeContext& context, ShardStore& store, std::function<void(const Damage&)> on_scrubbed)
+    : context_(context), store_(store), on_scrubbed_(std::move(on_scrubbed)) {}
+
+void Upkeep::Start() {
+  Poke();
+  // Loading has just checked everything, and nodes that start together should not scrub together.
+  const Duration rest =
+      std::min(kLongestRestAfterLoading, context_.options.scrub_interval / kLeastScrubSteps);
+  const auto offset = std::chrono::duration_cast<Duration>(ScrubPeriod() * context_.random.Fraction());
+  context_.host.After(rest + offset, [this] { Scrub(); });
+}
+
+void Upkeep::Poke() {
+  poked_ = true;
+  if (!failing_) MaintainAfter(StepPause());
+}
+
+Duration Upkeep::StepPause() const { return yielding_ ? kYieldingStepPause : kStepPause; }
+
+void Upkeep::MaintainAfter(Duration delay) {
+  const Time when = context_.host.Now() + delay;
+  if (maintaining_ || when >= maintain_at_) return;
+  maintain_at_ = when;
+  context_.host.After(delay, [this, when] {
+    if (maintain_at_ != when) return;
+    maintain_at_ = kNever;
+    maintaining_ = true;
+    context_.host.Compute(
+        Lane::kStore, [&store = store_] { return store.Maintain(); },
+        [this](const Result<bool>& more) { OnMaintained(more); });
+  });
+}
+
+void Upkeep::OnMaintained(const Result<bool>& more) {
+  maintaining_ = false;
+  if (!more.ok() && !failing_) context_.host.Warn(Cat("compaction failed: ", more.status()));
+  failing_ = !more.ok();
+  if (failing_) {
+    MaintainAfter(kFailurePause);
+  } else if (*more) {
+    MaintainAfter(StepPause());
+  } else if (std::exchange(poked_, false)) {
+    MaintainAfter(kAfterthoughtPause);
+  }
+}
+
+Duration Upkeep::ScrubPeriod() const {
+  return std::min(kLongestScrubPeriod, context_.options.scrub_interval / kLeastScrubSteps);
+}
+
+void Upkeep::Scrub() {
+  const StoreUsage usage = store_.usage();
+  const auto steps = static_cast<uint64_t>(context_.options.scrub_interval / ScrubPeriod());
+  const uint64_t bytes = std::max(kLeastScrubBytes, (usage.disk_bytes + usage.memory_bytes) / steps);
+  context_.host.Compute(
+      Lane::kStore, [&store = store_, bytes] { return store.Scrub(bytes); },
+      [this](const ScrubProgress& progress) {
+        if (progress.pass_complete) ShardMetrics::Get().scrub_passes.Add();
+        on_scrubbed_(progress.damage);
+        if (!failing_) MaintainAfter(0ms);
+        context_.host.After(ScrubPeriod(), [this] { Scrub(); });
+      });
+}
+
+}  // namespace sheaf

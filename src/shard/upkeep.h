@@ -1,0 +1,43 @@
+// Paces the store's background work: compaction, freeing memory, and the scrub.
+#pragma once
+
+#include <functional>
+
+#include "shard/node_context.h"
+#include "store/store.h"
+
+namespace sheaf {
+
+// Both share the store's lane with uploads and seals, so they take small steps with pauses between.
+class Upkeep {
+ public:
+  // `on_scrubbed` is called after each step of the scrub, with what it found, if anything.
+  Upkeep(NodeContext& context, ShardStore& store, std::function<void(const Damage&)> on_scrubbed);
+
+  void Start();
+
+  // A copy was added or deleted.
+  void Poke();
+
+  // While a draft is open, its writers get more of the disk.
+  void SetYielding(bool yielding) { yielding_ = yielding; }
+
+ private:
+  void MaintainAfter(Duration delay);
+  void OnMaintained(const Result<bool>& more);
+  void Scrub();
+  Duration StepPause() const;
+  Duration ScrubPeriod() const;
+
+  NodeContext& context_;
+  ShardStore& store_;
+  std::function<void(const Damage&)> on_scrubbed_;
+
+  Time maintain_at_ = kNever;
+  bool maintaining_ = false;
+  bool poked_ = false;  // since the store last had nothing to do
+  bool yielding_ = false;
+  bool failing_ = false;
+};
+
+}  // namespace sheaf
