@@ -1,2 +1,2 @@
-sheaf_library(cli DEPS sheaf_base)
+sheaf_library(cli DEPS sheaf_model)
 add_subdirectory(commands)

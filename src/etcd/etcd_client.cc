@@ -23,7 +23,7 @@ using Channel = std::shared_ptr<grpc::Channel>;
 // A repeatable call tries each member in turn, first briefly, since a paused member must not cost a lease,
 // then more patiently, since a member with a busy disk is slow too.
 constexpr Duration kFirstAttemptTimeout = 400ms;
-constexpr Duration kPauseBetweenRounds = 100ms;
+constexpr int kTimeoutsPerPause = 8;  // The pause after each round grows with the timeout.
 constexpr Duration kCallTimeout = 3s;
 
 // True if the member understood the request and rejected it, so that no other member would take it either.
@@ -70,11 +70,11 @@ class Members {
     for (size_t attempt = 1;; ++attempt) {
       const grpc::Status status = Once(call, std::min(timeout, give_up - Now()));
       if (status.ok() || IsRejection(status)) return FromGrpc(status);
-      if (Now() + kPauseBetweenRounds >= give_up) return FromGrpc(status);
-      if (attempt % endpoints_.size() == 0) {
-        timeout *= 2;
-        std::this_thread::sleep_for(kPauseBetweenRounds);
-      }
+      const bool round_over = attempt % endpoints_.size() == 0;
+      const Duration pause = round_over ? timeout / kTimeoutsPerPause : 0s;
+      if (Now() + pause >= give_up) return FromGrpc(status);
+      std::this_thread::sleep_for(pause);
+      if (round_over) timeout *= 2;
     }
   }
 

@@ -228,7 +228,7 @@ Result<CertificateFiles> IssueCertificate(const fs::path& dir, const Certificate
 }
 
 Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts) {
-  SHEAF_TRY(Complete(dir, {{"node", {"node", "read", "publish", "admin"}},
+  SHEAF_TRY(Complete(dir, {{"node", {"node", "read", "publish"}},
                            {"router", {"node", "read"}, hosts},
                            {"reader", {"read"}},
                            {"publisher", {"read", "publish"}},

@@ -20,7 +20,7 @@ struct CertificateFiles {
 // Makes `dir` hold a cluster's certificates. Whatever is already there is kept, so it is safe to run again.
 //
 //   ca.{pem,key}                the cluster's authority
-//   node.{pem,key}              shard nodes and controllers: rights node, read, publish, admin
+//   node.{pem,key}              shard nodes and controllers: rights node, read, publish
 //   router.{pem,key}            rights node, read; valid for loopback and `hosts`
 //   reader.{pem,key}            right read
 //   publisher.{pem,key}         rights read, publish

@@ -1,6 +1,8 @@
 sheaf_library(commands EXCLUDE main.cc DEPS
   sheaf_cli
+  sheaf_cluster
   sheaf_pki
+  sheaf_shard
 )
 
 add_executable(sheaf main.cc)

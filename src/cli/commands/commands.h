@@ -7,5 +7,12 @@ namespace sheaf {
 // Each function adds the commands of one file in this folder to `sheaf`. main.cc calls them all.
 
 void AddCertsCommand(Command& parent);
+void AddClusterCommands(Command& parent);
+void AddExplainCommand(Command& parent);
+void AddLookupCommand(Command& parent);
+void AddNodeCommands(Command& parent);
+void AddRepublishCommands(Command& parent);
+void AddRoleCommands(Command& parent);
+void AddStatusCommands(Command& parent);
 
 }  // namespace sheaf

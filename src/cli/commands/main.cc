@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
 
   sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
   AddCertsCommand(root);
+  AddRoleCommands(root);
   root.Add("release", "Print this program's release number").OnRun([] {
     std::cout << "sheaf " SHEAF_RELEASE "\n";
     return sheaf::Status();

@@ -1,0 +1,33 @@
+#include "cli/commands/common.h"
+
+#include <iostream>
+
+#include "base/status.h"
+#include "cli/json.h"
+#include "config/cluster_config.h"
+
+namespace sheaf {
+
+Command& AddClusterCommand(Command& parent, std::string name, std::string description, ClusterFlags& flags) {
+  return parent.Add(std::move(name), std::move(description))
+      .Required("--cluster", &flags.cluster, "A local cluster's folder, or a client configuration file")
+      .Option("--json", &flags.json, "Print JSON");
+}
+
+Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags) {
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
+  auto progress = [last = std::string()](const DraftStatus& draft) mutable {
+    const std::string line =
+        Cat(DraftPhaseName(draft.phase), draft.detail.empty() ? "" : ": ", draft.detail, "\n");
+    if (line != std::exchange(last, line)) std::cerr << line;
+    return true;
+  };
+  return ControlClient::Connect(config, {.progress = progress});
+}
+
+void PrintVersion(const ClusterFlags& flags, uint64_t version) {
+  if (flags.json) return PrintJson(Json::Object({{"version", version}}));
+  std::cout << "Published version " << version << "\n";
+}
+
+}  // namespace sheaf

@@ -1,0 +1,26 @@
+// What the commands that talk to a cluster share.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cli/command.h"
+#include "protocol/control_client.h"
+
+namespace sheaf {
+
+struct ClusterFlags {
+  std::string cluster;
+  bool json = false;
+};
+
+// Adds a command with --cluster and --json.
+Command& AddClusterCommand(Command& parent, std::string name, std::string description, ClusterFlags& flags);
+
+// A client that says on standard error what a long wait is for.
+Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags);
+
+// Reports a new version: {"version": N}, or a sentence.
+void PrintVersion(const ClusterFlags& flags, uint64_t version);
+
+}  // namespace sheaf

@@ -1,0 +1,109 @@
+// sheaf explain
+#include <algorithm>
+#include <iostream>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/common.h"
+#include "cli/commands/node_probe.h"
+#include "cli/json.h"
+#include "cli/row_text.h"
+#include "cli/text_table.h"
+
+namespace sheaf {
+namespace {
+
+struct ExplainFlags : ClusterFlags {
+  std::optional<uint64_t> version;
+  std::string argument;
+};
+
+// Whether all the replicas that answered gave the same answer.
+bool Agree(const std::vector<NodeProbe::Reply>& replies) {
+  std::vector<std::string> answers;
+  for (const NodeProbe::Reply& reply : replies) {
+    if (reply.ok()) answers.push_back(*reply ? Hex(**reply) : "");
+  }
+  return std::ranges::adjacent_find(answers, std::not_equal_to()) == answers.end();
+}
+
+void Print(const ExplainFlags& flags, const Manifest& manifest, const TableEntry& table, SpelledId id,
+           const std::vector<NodeProbe::Question>& questions, const std::vector<NodeProbe::Reply>& replies) {
+  Json replicas = Json::Array();
+  TextTable text({"SHARD", "NODE", "ADDRESS", "STATUS", "ROW"});
+  for (size_t i = 0; i < questions.size(); ++i) {
+    const NodeInfo& node = questions[i].node;
+    const NodeProbe::Reply& reply = replies[i];
+    const std::string status(RowStatusName(!reply.ok() ? RowStatus::kUnavailable
+                                           : *reply    ? RowStatus::kFound
+                                                       : RowStatus::kMissing));
+    Json replica = Json::Object(
+        {{"shard", questions[i].shard}, {"node", node.name}, {"address", node.address}, {"status", status}});
+    std::string detail;
+    if (!reply.ok()) {
+      detail = reply.status().ToString();
+      replica.Set("error", detail);
+    } else if (*reply) {
+      detail = PreviewRow(**reply, table.shape.type);
+      replica.Set("hex", Hex(**reply));
+    }
+    replicas.Push(replica);
+    text.Add({Cat(questions[i].shard), node.name, node.address, status, detail});
+  }
+  if (flags.json) {
+    return PrintJson(Json::Object({{"version", manifest.number},
+                                   {"table", table.name},
+                                   {"id", id.ToString()},
+                                   {"placement", table.laned ? "laned" : "wide"},
+                                   {"agree", Agree(replies)},
+                                   {"replicas", replicas}}));
+  }
+  std::cout << Cat("version ", manifest.number, ": ", table.name, " is ",
+                   table.laned
+                       ? Cat("copied into ", manifest.plan.lanes, " lanes of ", manifest.plan.lane_size())
+                       : Cat("spread over ", manifest.plan.shards),
+                   " shards\n", text.ToString());
+}
+
+Status RunExplain(const ExplainFlags& flags) {
+  SHEAF_ASSIGN(const std::vector<TableIds> asked, ParseTableIds({flags.argument}));
+  if (asked[0].ids.size() != 1) return Error(Code::kInvalidArgument, "explain takes exactly one ID");
+  const SpelledId id = asked[0].ids[0];
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
+  SHEAF_ASSIGN(const auto probe, NodeProbe::Connect(config));
+  SHEAF_ASSIGN(const View view, probe->FetchView());
+
+  const VersionView* version = flags.version ? view.Find(*flags.version) : view.Newest();
+  if (version == nullptr) {
+    return flags.version
+               ? Error(Code::kVersionUnavailable, "version ", *flags.version, " is retired or not published")
+               : Error(Code::kVersionUnavailable, "nothing is published yet");
+  }
+  const Manifest& manifest = version->manifest;
+  const std::optional<uint32_t> table = manifest.FindTable(asked[0].table);
+  if (!table)
+    return Error(Code::kUnknownTable, "version ", manifest.number, " has no table '", asked[0].table, "'");
+
+  const Placement placement(manifest.plan, manifest.tables[*table]);
+  std::vector<NodeProbe::Question> questions;
+  for (uint32_t copy = 0; copy < placement.copies(); ++copy) {
+    const uint32_t shard = placement.ShardOf(id.bits, copy);
+    for (const uint32_t node : version->holders[shard]) {
+      questions.push_back({view.nodes[node], shard, NodeProbe::Row{*table, id.bits}});
+    }
+  }
+  const std::vector<NodeProbe::Reply> replies = probe->Ask(manifest, questions);
+  Print(flags, manifest, manifest.tables[*table], id, questions, replies);
+  return Agree(replies) ? Status() : Error(Code::kCorrupt, "the replicas disagree");
+}
+
+}  // namespace
+
+void AddExplainCommand(Command& parent) {
+  auto& flags = parent.MakeFlags<ExplainFlags>();
+  AddClusterCommand(parent, "explain", "Show where one ID lives and what each replica holds", flags)
+      .Option("--version", &flags.version, "In this retained version, not the newest")
+      .Required("ID", &flags.argument, "TABLE=ID")
+      .OnRun([&flags] { return RunExplain(flags); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,102 @@
+#include "cli/commands/node_probe.h"
+
+#include <condition_variable>
+#include <mutex>
+
+#include "model/read_messages.h"
+#include "model/shard_call.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::chrono::microseconds kTimeout = 2s;
+
+Bytes EncodeCall(const Manifest& manifest, const NodeProbe::Question& question) {
+  const uint32_t count = question.row ? 1 : 0;
+  Buffer call(sizeof(ShardCallHeader) + count * (sizeof(uint64_t) + sizeof(CallSection)));
+  Store(call.data(), ShardCallHeader{manifest.identity, question.shard, count, count, kTimeout.count()});
+  if (question.row) {
+    Store(call.data() + sizeof(ShardCallHeader), question.row->id);
+    Store(call.data() + sizeof(ShardCallHeader) + sizeof(uint64_t), CallSection{question.row->table, 1});
+  }
+  return std::move(call).Freeze();
+}
+
+NodeProbe::Reply DecodeReply(const Manifest& manifest, const NodeProbe::Question& question,
+                             const Bytes& reply) {
+  const size_t row_bytes = question.row ? manifest.tables[question.row->table].shape.row_bytes() : 0;
+  if (reply.size() != ShardReplyBytes(row_bytes, question.row ? 1 : 0)) {
+    return Error(Code::kCorrupt, "the reply has the wrong size");
+  }
+  const auto header = Load<ShardReplyHeader>(reply.data());
+  if (header.version != manifest.identity || header.shard != question.shard) {
+    return Error(Code::kCorrupt, "the reply is for another version or shard");
+  }
+  if (!question.row || Load<RowStatus>(&reply.span().back()) != RowStatus::kFound)
+    return std::optional<Bytes>();
+  return std::optional(reply.Slice(sizeof header, row_bytes));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<NodeProbe>> NodeProbe::Connect(const ClusterConfig& config) {
+  SHEAF_ASSIGN(Security security, Security::Load(config.credentials));
+  return std::make_unique<NodeProbe>(config, std::move(security));
+}
+
+NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
+    : entry_points_(config.seeds), rpc_(std::move(security)) {
+  entry_points_.insert(entry_points_.end(), config.routers.begin(), config.routers.end());
+}
+
+Result<View> NodeProbe::FetchView() {
+  if (entry_points_.empty())
+    return Error(Code::kInvalidArgument, "the configuration lists no seeds or routers");
+  std::vector<Call> calls;
+  for (const std::string& address : entry_points_) calls.push_back({address, Encode(GetViewRequest())});
+
+  std::optional<View> newest;
+  Status failure = Error(Code::kUnavailable, "no seed has heard from a controller yet");
+  for (const Result<Bytes>& bytes : CallAll(kGetView, calls)) {
+    Result<GetViewReply> reply = bytes.ok() ? Decode<GetViewReply>(*bytes) : bytes.status();
+    if (!reply.ok()) {
+      failure = reply.status().Within("no seed answers");
+    } else if (reply->view && reply->view->Validate().ok() &&
+               (!newest || reply->view->revision > newest->revision)) {
+      newest = std::move(reply->view);
+    }
+  }
+  if (!newest) return failure;
+  return *std::move(newest);
+}
+
+std::vector<NodeProbe::Reply> NodeProbe::Ask(const Manifest& manifest,
+                                             const std::vector<Question>& questions) {
+  std::vector<Call> calls;
+  for (const Question& question : questions)
+    calls.push_back({question.node.address, EncodeCall(manifest, question)});
+  std::vector<Reply> replies;
+  for (const Result<Bytes>& bytes : CallAll(kShardCall, calls)) {
+    replies.push_back(bytes.ok() ? DecodeReply(manifest, questions[replies.size()], *bytes) : bytes.status());
+  }
+  return replies;
+}
+
+std::vector<Result<Bytes>> NodeProbe::CallAll(uint16_t type, const std::vector<Call>& calls) {
+  std::mutex mutex;
+  std::condition_variable finished;
+  size_t pending = calls.size();
+  std::vector<Result<Bytes>> replies(calls.size(), Bytes());
+  for (size_t i = 0; i < calls.size(); ++i) {
+    rpc_.async().Call(calls[i].address, type, calls[i].payload, kTimeout, [&, i](Result<Bytes> reply) {
+      const std::lock_guard lock(mutex);
+      replies[i] = std::move(reply);
+      if (--pending == 0) finished.notify_one();
+    });
+  }
+  std::unique_lock lock(mutex);
+  finished.wait(lock, [&] { return pending == 0; });
+  return replies;
+}
+
+}  // namespace sheaf

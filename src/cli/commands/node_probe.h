@@ -1,0 +1,52 @@
+// Asking shard nodes directly, for the commands that must work without the control plane.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "model/view.h"
+#include "net/rpc_client.h"
+
+namespace sheaf {
+
+class NodeProbe {
+ public:
+  struct Row {
+    uint32_t table = 0;  // its position in the manifest
+    uint64_t id = 0;
+  };
+  // One replica, and what to read from it. With no row, it is only asked whether it holds the shard.
+  struct Question {
+    NodeInfo node;
+    uint32_t shard = 0;
+    std::optional<Row> row;
+  };
+  // An error, or the row's bytes, or nullopt if it is missing or none was asked for.
+  using Reply = Result<std::optional<Bytes>>;
+
+  static Result<std::unique_ptr<NodeProbe>> Connect(const ClusterConfig& config);
+  NodeProbe(const ClusterConfig& config, Security security);
+
+  // The newest view that any seed or configured router has.
+  Result<View> FetchView();
+
+  // Asks all at once. The replies are in the questions' order.
+  std::vector<Reply> Ask(const Manifest& manifest, const std::vector<Question>& questions);
+
+ private:
+  struct Call {
+    std::string address;
+    Bytes payload;
+  };
+
+  std::vector<Result<Bytes>> CallAll(uint16_t type, const std::vector<Call>& calls);
+
+  std::vector<std::string> entry_points_;
+  BlockingRpc rpc_;
+};
+
+}  // namespace sheaf

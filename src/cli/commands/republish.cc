@@ -1,0 +1,45 @@
+// sheaf rollback and sheaf rebalance: new versions from rows that the cluster already holds.
+#include "cli/commands/commands.h"
+#include "cli/commands/common.h"
+
+namespace sheaf {
+namespace {
+
+struct RepublishFlags : ClusterFlags {
+  BeginDraft request;
+};
+
+Status Republish(const RepublishFlags& flags) {
+  SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
+  SHEAF_ASSIGN(const uint64_t version, control->BeginAndCommit(flags.request));
+  PrintVersion(flags, version);
+  return {};
+}
+
+Command& AddRepublishCommand(Command& parent, DraftKind kind, const char* description,
+                             RepublishFlags& flags) {
+  flags.request.kind = kind;
+  return AddClusterCommand(parent, std::string(DraftKindName(kind)), description, flags)
+      .Option("--key", &flags.request.key, "A retry key: a command repeated with it applies only once")
+      .Option("--label", &flags.request.label, "A note shown beside the version")
+      .OnRun([&flags] { return Republish(flags); });
+}
+
+}  // namespace
+
+void AddRepublishCommands(Command& parent) {
+  auto& rollback = parent.MakeFlags<RepublishFlags>();
+  AddRepublishCommand(parent, DraftKind::kRollback,
+                      "Publish a retained version's rows again, under a new number", rollback)
+      .Required("--to", &rollback.request.rollback_to, "The version whose rows to serve")
+      .Option("--base", &rollback.request.base, "Fail if any table has changed since this version");
+
+  auto& rebalance = parent.MakeFlags<RepublishFlags>();
+  AddRepublishCommand(parent, DraftKind::kRebalance,
+                      "Place the current rows anew, for recent traffic or a new shard count", rebalance)
+      .Option("--shards", &rebalance.request.shards, "The new shard count; more shards need spare nodes")
+      .Option("--lanes", &rebalance.request.lanes,
+              "Fix the lane count, now and later; 0 leaves it to the planner");
+}
+
+}  // namespace sheaf

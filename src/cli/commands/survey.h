@@ -1,0 +1,14 @@
+// The state of a cluster, from whoever can tell.
+#pragma once
+
+#include <string>
+
+#include "protocol/admin_messages.h"
+
+namespace sheaf {
+
+// The leading controller's account. If there is none, `leader` is empty, a warning says why, and the rest is
+// pieced together from the shard nodes: the retained versions, and which nodes serve the newest.
+Result<ClusterStatus> SurveyCluster(const std::string& cluster);
+
+}  // namespace sheaf

@@ -1,0 +1,15 @@
+// The text of a local cluster's configuration files. Paths in them are relative to the file.
+#pragma once
+
+#include <string>
+
+#include "cluster/local_cluster.h"
+
+namespace sheaf {
+
+// For a shard node, router or controller.
+std::string ProcessConfigText(const LocalCluster& cluster, const LocalProcess& process);
+
+std::string ClientConfigText(const LocalCluster& cluster);
+
+}  // namespace sheaf

@@ -1,0 +1,156 @@
+// Starting, finding and stopping a local cluster's processes.
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "cluster/etcd_member.h"
+#include "cluster/local_cluster.h"
+#include "cluster/ports.h"
+#include "cluster/process_lock.h"
+#include "cluster/readiness.h"
+#include "cluster/subprocess.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kStopGrace = 5s;
+constexpr Duration kKillTimeout = 60s;
+constexpr Duration kStartTimeout = 300s;  // A shard node may have much to load.
+
+std::string LastLine(const std::string& path) {
+  constexpr std::streamoff kTailBytes = 4096;
+  std::ifstream file(path, std::ios::ate);
+  file.seekg(std::max<std::streamoff>(0, file.tellg() - kTailBytes));
+  std::string last = "its log is empty";
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last;
+}
+
+// An erased etcd member listens only once the others have let it in, which needs all that have data.
+bool WaitsForEtcdQuorum(const LocalCluster& cluster, const LocalProcess& process) {
+  if (process.role != ProcessRole::kEtcd || ChooseEtcdStart(cluster, process) != EtcdStart::kRejoin)
+    return false;
+  return std::ranges::any_of(cluster.WithRole(ProcessRole::kEtcd), [&](const LocalProcess& other) {
+    return !cluster.Pid(other.name) && ChooseEtcdStart(cluster, other) != EtcdStart::kRejoin;
+  });
+}
+
+// The running etcd member, if any, that must start again before the erased ones among `starting` can rejoin.
+std::vector<std::string> StrandedEtcdMembers(const LocalCluster& cluster,
+                                             const std::vector<LocalProcess>& starting) {
+  std::vector<std::string> stranded;
+  if (std::ranges::count(starting, ProcessRole::kEtcd, &LocalProcess::role) == 0) return stranded;
+  for (const LocalProcess& member : cluster.WithRole(ProcessRole::kEtcd)) {
+    if (ChooseEtcdStart(cluster, member) == EtcdStart::kResumeAlone && cluster.Pid(member.name)) {
+      stranded.push_back(member.name);
+    }
+  }
+  return stranded;
+}
+
+Status StopAll(const LocalCluster& cluster, const std::vector<std::string>& names, Duration grace) {
+  for (const std::string& name : names) SHEAF_TRY(cluster.Find(name));
+  std::vector<LockHolder> stopping;
+  for (const std::string& name : names) {
+    std::optional<LockHolder> holder = LockHolder::Find(cluster.LockPath(name));
+    if (!holder) continue;
+    SHEAF_TRY(holder->Signal(grace > 0s ? SIGTERM : SIGKILL));
+    SHEAF_TRY(holder->Signal(SIGCONT));
+    stopping.push_back(*std::move(holder));
+  }
+  const Time grace_ends = Now() + grace;
+  for (const LockHolder& holder : stopping) {
+    if (!holder.AwaitExit(grace_ends)) SHEAF_TRY(holder.Signal(SIGKILL));
+  }
+  for (const LockHolder& holder : stopping) {
+    if (!holder.AwaitExit(grace_ends + kKillTimeout)) {
+      return Error(Code::kDeadlineExceeded, "process ", holder.pid(), " is still there after SIGKILL");
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<pid_t> LocalCluster::Pid(const std::string& name) const {
+  const std::optional<LockHolder> holder = LockHolder::Find(LockPath(name));
+  return holder ? std::optional(holder->pid()) : std::nullopt;
+}
+
+Status LocalCluster::Signal(const std::string& name, int signal) const {
+  const std::optional<LockHolder> holder = LockHolder::Find(LockPath(name));
+  return holder ? holder->Signal(signal) : Error(Code::kNotFound, name, " is not running");
+}
+
+Status LocalCluster::CheckRunning(const std::string& name) const {
+  if (Pid(name)) return {};
+  return Error(Code::kUnavailable, name, " has exited. The end of ", LogPath(name), ": ",
+               LastLine(LogPath(name)));
+}
+
+Status LocalCluster::Launch(const std::vector<std::string>& names) const {
+  std::vector<LocalProcess> starting;
+  for (const std::string& name : names) {
+    SHEAF_ASSIGN(LocalProcess process, Find(name));
+    const std::optional<LockHolder> holder = LockHolder::Find(LockPath(name));
+    if (!holder || (holder->IsDying() && holder->AwaitExit(Now() + kKillTimeout))) {
+      starting.push_back(std::move(process));
+    }
+  }
+  if (starting.empty()) return {};
+  const std::vector<std::string> stranded = StrandedEtcdMembers(*this, starting);
+  SHEAF_TRY(Kill(stranded));
+
+  std::vector<std::string> arguments = {program_, "cluster", "launch", "--dir", dir_};
+  std::ranges::copy(stranded, std::back_inserter(arguments));
+  std::ranges::copy(NamesOf(starting), std::back_inserter(arguments));
+  SHEAF_ASSIGN(const ProgramOutput output, RunAndCapture(arguments));
+  if (output.exit_code == 0 && output.err.empty()) return {};
+  return Error(Code::kIoError, "cannot start the processes: ", output.err);
+}
+
+Status LocalCluster::Start(const std::vector<std::string>& names) const {
+  SHEAF_TRY(Launch(names));
+  const Time deadline = Now() + kStartTimeout;
+  for (const std::string& name : names) {
+    SHEAF_ASSIGN(const LocalProcess process, Find(name));
+    while (!IsListening(process.port) && !WaitsForEtcdQuorum(*this, process)) {
+      SHEAF_TRY(CheckRunning(name));
+      if (Now() > deadline)
+        return Error(Code::kDeadlineExceeded, name, " is not listening: see ", LogPath(name));
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    SHEAF_TRY(CheckRunning(name));
+  }
+  return {};
+}
+
+Status LocalCluster::Up() const {
+  SHEAF_TRY(Start(NamesOf(processes_)));
+  SHEAF_TRY(AwaitJoined(*this, NamesOf(processes_)));
+  return AwaitCaughtUp(*this);
+}
+
+Status LocalCluster::Stop(const std::vector<std::string>& names) const {
+  return StopAll(*this, names, kStopGrace);
+}
+
+Status LocalCluster::Kill(const std::vector<std::string>& names) const { return StopAll(*this, names, 0s); }
+
+Status LocalCluster::Down() const {
+  SHEAF_ASSIGN(const LocalCluster current, Open(dir_, program_));  // Another handle may have added processes.
+  std::vector<LocalProcess> rest = current.processes_;
+  std::erase_if(rest, [](const LocalProcess& process) { return process.role == ProcessRole::kEtcd; });
+  const Status stopped = current.Stop(NamesOf(rest));
+  // On SIGTERM, etcd's leader spends seconds trying to hand over to members that are stopping too.
+  SHEAF_TRY(current.Kill(NamesOf(WithRole(ProcessRole::kEtcd))));
+  return stopped;
+}
+
+}  // namespace sheaf

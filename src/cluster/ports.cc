@@ -1,0 +1,95 @@
+#include "cluster/ports.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "base/file.h"
+#include "base/random.h"
+#include "base/status.h"
+#include "cluster/process_lock.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Ports are reserved in blocks: one symbolic link, named after the block's first port, points to its owner.
+constexpr uint32_t kFirstPort = 12'288;
+constexpr uint32_t kEndPort = 32'768;  // where Linux's default range for outgoing connections starts
+constexpr uint32_t kBlockPorts = 32;
+constexpr timeval kConnectTimeout{.tv_sec = 0, .tv_usec = 200'000};
+
+sockaddr_in Loopback(uint16_t port) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+}
+
+bool IsFree(uint16_t port) {
+  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  const sockaddr_in address = Loopback(port);
+  return setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
+         bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+// The first port of each block that `owner` does not have: those without an owner first, in random order so
+// that users who cannot see each other's records seldom meet, then the longest reserved.
+std::vector<uint32_t> BlocksByPreference(const fs::path& registry, const fs::path& owner) {
+  Random random(RandomSeed());
+  std::vector<std::tuple<time_t, uint64_t, uint32_t>> ranked;
+  for (uint32_t first = kFirstPort; first < kEndPort; first += kBlockPorts) {
+    const fs::path link = registry / Cat(first);
+    std::error_code ignored;
+    if (fs::equivalent(link, owner, ignored)) continue;
+    struct stat record{};
+    const bool reserved = PathExists(link) && lstat(link.c_str(), &record) == 0;
+    ranked.emplace_back(reserved ? record.st_mtime : 0, random.Next(), first);
+  }
+  std::ranges::sort(ranked);
+  std::vector<uint32_t> blocks;
+  blocks.reserve(ranked.size());
+  for (const auto& [reserved_at, shuffle, first] : ranked) blocks.push_back(first);
+  return blocks;
+}
+
+}  // namespace
+
+Result<std::vector<uint16_t>> ReservePorts(const fs::path& owner, size_t count) {
+  // Not under $TMPDIR: programs that differ in it still share the ports.
+  const fs::path registry = Cat("/tmp/sheaf-ports-", getuid());
+  SHEAF_TRY(MakeFolders(registry));
+  SHEAF_ASSIGN(const Fd lock, LockFolder(registry));
+
+  std::vector<uint16_t> ports;
+  for (const uint32_t first : BlocksByPreference(registry, owner)) {
+    if (ports.size() >= count) break;
+    std::vector<uint16_t> block(kBlockPorts);
+    std::iota(block.begin(), block.end(), first);
+    if (std::ranges::all_of(block, IsFree)) ports.insert(ports.end(), block.begin(), block.end());
+  }
+  if (ports.size() < count) {
+    return Error(Code::kUnavailable, "the cluster needs ", count, " loopback ports, and only ", ports.size(),
+                 " are free from ", kFirstPort, " to ", kEndPort - 1);
+  }
+  for (size_t i = 0; i < ports.size(); i += kBlockPorts) {
+    const fs::path link = registry / Cat(ports[i]);
+    unlink(link.c_str());
+    if (symlink(owner.c_str(), link.c_str()) != 0) return ErrnoError(link.string());
+  }
+  ports.resize(count);
+  return ports;
+}
+
+bool IsListening(uint16_t port) {
+  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address = Loopback(port);
+  return setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout) == 0 &&
+         connect(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+}  // namespace sheaf

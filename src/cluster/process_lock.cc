@@ -1,0 +1,78 @@
+#include "cluster/process_lock.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/file.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+struct flock WholeFile() { return {.l_type = F_WRLCK, .l_whence = SEEK_SET}; }
+
+std::optional<pid_t> HolderOf(const Fd& file) {
+  struct flock lock = WholeFile();
+  if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
+  return lock.l_pid;
+}
+
+}  // namespace
+
+Result<bool> HoldProcessLock(const std::string& path) {
+  const int file = open(path.c_str(), O_RDWR | O_CREAT, 0644);  // Left open, and inherited across exec.
+  if (file < 0) return ErrnoError(path);
+  const struct flock lock = WholeFile();
+  if (fcntl(file, F_SETLK, &lock) == 0) return true;
+  if (errno == EACCES || errno == EAGAIN) return false;
+  return ErrnoError(path);
+}
+
+std::optional<LockHolder> LockHolder::Find(const std::string& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const std::optional<pid_t> pid = HolderOf(file);
+  if (!pid) return std::nullopt;
+  Fd handle(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
+  // If that id still holds the lock, the handle was opened on the holder and not on a successor to its id.
+  if (HolderOf(file) != pid) return std::nullopt;
+  return LockHolder(*pid, std::move(handle));
+}
+
+Status LockHolder::Signal(int signal) const {
+  if (syscall(SYS_pidfd_send_signal, handle_.get(), signal, nullptr, 0) == 0 || errno == ESRCH) return {};
+  return ErrnoError(Cat("cannot signal process ", pid_));
+}
+
+bool LockHolder::IsDying() const {
+  constexpr std::string_view kPendingSignals = "\nShdPnd:";
+  const Result<std::string> status = ReadFile(Cat("/proc/", pid_, "/status"));
+  if (!status.ok()) return AwaitExit(Now());
+  const size_t field = status->find(kPendingSignals);
+  if (field == std::string::npos) return false;
+  const uint64_t pending = std::strtoull(status->c_str() + field + kPendingSignals.size(), nullptr, 16);
+  return (pending >> (SIGKILL - 1) & 1) != 0;
+}
+
+bool LockHolder::AwaitExit(Time deadline) const {
+  pollfd exited{.fd = handle_.get(), .events = POLLIN};
+  for (;;) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline - Now(), Duration(0)));
+    const int ready = poll(&exited, 1, static_cast<int>(left.count()));
+    if (ready >= 0 || errno != EINTR) return ready > 0;
+  }
+}
+
+Result<Fd> LockFolder(const std::string& path) {
+  Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder.valid() || flock(folder.get(), LOCK_EX) != 0) return ErrnoError(path);
+  return folder;
+}
+
+}  // namespace sheaf

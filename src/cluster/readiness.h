@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/local_cluster.h"
+#include "protocol/control_client.h"
+
+namespace sheaf {
+
+Result<std::unique_ptr<ControlClient>> ConnectToControl(const LocalCluster& cluster, Duration patience);
+
+// Waits until a controller leads and has heard from the shard nodes and routers among `names`. Fails early if
+// one of `names` exits.
+Status AwaitJoined(const LocalCluster& cluster, const std::vector<std::string>& names);
+
+// Gives nodes that are behind, and routers on an old version, a while to catch up. It is no failure if they
+// do not: there may be no copy left to catch up from.
+Status AwaitCaughtUp(const LocalCluster& cluster);
+
+}  // namespace sheaf
