@@ -26,6 +26,9 @@ class CatalogStore {
   // After a failure the write may still take effect, until the next election. The caller must stop leading.
   Status Save(const Catalog& catalog);
 
+  // Lets etcd forget old catalogs, if enough have piled up. Call it after a Save.
+  void Compact();
+
   // kNotLeader if the lease has ended. Another error says nothing about the lease.
   Status Renew() const;
 

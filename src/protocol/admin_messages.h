@@ -85,7 +85,7 @@ struct StopVerdict {
 
 enum class NodeAction : uint8_t {
   // Gives the node's seat to a spare, whether the node is up or dead, and keeps it out of any other. It holds
-  // its copies until the spare has them. kUnavailable if no spare suits.
+  // its copies until the spare has them. kConflict if no spare suits.
   kDrain = 0,
   kUndrain = 1,  // makes a drained node a spare again
   kForget = 2,   // removes a node that is down and holds nothing; otherwise kConflict

@@ -113,6 +113,9 @@ Status Catalog::Validate() const {
     return Error(Code::kCorrupt, "the catalog has format ", format, "; this release reads format ",
                  kCatalogFormat);
   }
+  if (replica_count == 0 || shard_count == 0 || shard_count > replicas.size()) {
+    return Error(Code::kCorrupt, "the catalog lacks seats for its shards");
+  }
   for (const auto& seats : replicas) {
     const auto is_known = [&](const std::string& name) { return name.empty() || members.contains(name); };
     if (seats.size() != replica_count || !std::ranges::all_of(seats, is_known)) {

@@ -15,7 +15,7 @@ struct ClusterConfig;
 
 struct ControlClientOptions {
   // How long a call keeps looking for a leader, and how long Begin waits for the draft to open.
-  Duration patience = 30s;
+  Duration patience = 20s;
   // Told each status that is not the last, about once a second. Returning false ends the wait with
   // kCancelled; the draft is left as it is.
   std::function<bool(const DraftStatus&)> progress;
@@ -62,13 +62,16 @@ class ControlClient {
   Result<Bytes> CallLeader(uint16_t type, const Bytes& payload);
   template <class Reply, class Request>
   Result<Reply> Call(uint16_t type, const Request& request);
-  // Repeats a commit or a cancel until the draft is published or aborted.
-  Result<DraftStatus> AwaitOutcome(uint16_t type, const Bytes& payload, const DraftRef& draft);
+  // Repeats a commit or a cancel until the draft has reached `phase` or a later one.
+  template <class Request>
+  Result<DraftStatus> AwaitPhase(uint16_t type, const Request& request, DraftPhase phase);
+  Status Report(const DraftStatus& status) const;
 
   Transport transport_;
   size_t controllers_;
   ControlClientOptions options_;
-  size_t leader_ = 0;  // the controller to try first
+  size_t leader_ = 0;      // the controller to try first
+  uint64_t attempts_ = 0;  // messages sent so far
 };
 
 }  // namespace sheaf

@@ -1,0 +1,313 @@
+#include "control/admission.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/candidate.h"
+#include "control/placement.h"
+#include "planner/planner.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kFewestSampledRequests = 100;
+constexpr size_t kMaxOpenDrafts = 64;
+constexpr Duration kShortestIdleTimeout = 1s;
+constexpr Duration kLongestIdleTimeout = 168h;
+// etcd takes 1.5 MB in a write. The rest is room for the candidates and parts of drafts that are already
+// open.
+constexpr size_t kMaxCatalogBytesAtBegin = size_t{900} * 1024;
+
+Status CheckLimits(const Catalog& catalog, const BeginDraft& request) {
+  if (request.key.empty() || request.key.size() > kMaxKeyBytes) {
+    return Error(Code::kInvalidArgument, "a retry key has 1 to ", kMaxKeyBytes, " bytes");
+  }
+  if (request.label.size() > kMaxLabelBytes) {
+    return Error(Code::kInvalidArgument, "a label has at most ", kMaxLabelBytes, " bytes");
+  }
+  if (request.parts > kMaxParts) return Error(Code::kTooLarge, "a draft has at most ", kMaxParts, " parts");
+  if (request.idle_timeout < kShortestIdleTimeout || request.idle_timeout > kLongestIdleTimeout) {
+    return Error(Code::kInvalidArgument, "a draft's idle timeout is between a second and a week");
+  }
+  if (request.base > catalog.stamp.published) {
+    return Error(Code::kConflict, "the base, version ", *request.base, ", does not exist: the newest is ",
+                 catalog.stamp.published);
+  }
+  return {};
+}
+
+std::string Describe(TableShape shape) { return Cat(shape.dim, " x ", ElementTypeName(shape.type)); }
+
+const TableEntry* FindCurrentTable(const Catalog& catalog, const std::string& name) {
+  const VersionRecord* current = catalog.Current();
+  const auto position = current == nullptr ? std::nullopt : current->manifest.FindTable(name);
+  return position ? &current->manifest.tables[*position] : nullptr;
+}
+
+Result<DraftTable> CheckChange(const Catalog& catalog, const BeginDraft& request, const TableChange& change) {
+  SHEAF_TRY(ValidateTableName(change.name));
+  const TableEntry* old = FindCurrentTable(catalog, change.name);
+  DraftTable table{{change.name, {}, change.upserts.value_or(0), old != nullptr && old->laned},
+                   change.change};
+  if (change.change == ChangeKind::kReplace) {
+    if (!change.shape) return Error(Code::kInvalidArgument, "table ", change.name, " needs a shape");
+    SHEAF_TRY(ValidateShape(*change.shape).Within(Cat("table ", change.name)));
+    if (old != nullptr && change.upserts && !request.allow_shrink)
+      SHEAF_TRY(CheckRowLoss(*old, *change.upserts));
+    table.entry.shape = *change.shape;
+    return table;
+  }
+  if (change.change > ChangeKind::kDrop) return Error(Code::kInvalidArgument, "unknown change to a table");
+  if (old == nullptr) {
+    return Error(
+        Code::kUnknownTable, "unknown table ", change.name,
+        change.change == ChangeKind::kPatch ? ": a delta needs a table that was published in full" : "");
+  }
+  if (change.change == ChangeKind::kPatch && change.shape && *change.shape != old->shape) {
+    return Error(Code::kInvalidArgument, "the delta's shape, ", Describe(*change.shape),
+                 ", differs from table ", change.name, "'s, ", Describe(old->shape));
+  }
+  table.entry.shape = old->shape;
+  return table;
+}
+
+bool ReplacesEverything(const Catalog& catalog, const DraftRecord& draft) {
+  const VersionRecord* current = catalog.Current();
+  return current == nullptr || std::ranges::all_of(current->manifest.tables, [&](const TableEntry& table) {
+           const DraftTable* change = draft.FindTable(table.name);
+           return change != nullptr && change->change != ChangeKind::kPatch;
+         });
+}
+
+Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, DraftRecord& draft) {
+  std::vector<TableEntry*> placed;
+  std::vector<TableEntry> entries;
+  for (DraftTable& table : draft.tables) {
+    if (table.change == ChangeKind::kDrop) continue;
+    placed.push_back(&table.entry);
+    entries.push_back(table.entry);
+  }
+  PlannerOptions options;
+  options.shards = shards;
+  options.lanes = request.lanes.value_or(std::min(term.catalog.fixed_lanes, shards));
+  SHEAF_ASSIGN(const PlannedPlacement planned,
+               PlanPlacement(std::move(entries), PlanningTraffic(term, request), options));
+  draft.plan = planned.plan;
+  for (size_t i = 0; i < placed.size(); ++i) placed[i]->laned = planned.tables[i].laned;
+  return {};
+}
+
+Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& draft) {
+  const Catalog& catalog = term.catalog;
+  if (request.tables.empty()) return Error(Code::kInvalidArgument, "a publish needs at least one table");
+  for (const TableChange& change : request.tables) {
+    SHEAF_ASSIGN(draft.tables.emplace_back(), CheckChange(catalog, request, change));
+  }
+  const auto name_of = [](const DraftTable& table) -> const std::string& { return table.entry.name; };
+  std::ranges::sort(draft.tables, {}, name_of);
+  if (const auto twice = std::ranges::adjacent_find(draft.tables, {}, name_of); twice != draft.tables.end()) {
+    return Error(Code::kInvalidArgument, "table ", twice->entry.name, " is named twice");
+  }
+  draft.part_count = request.parts;
+
+  const VersionRecord* current = catalog.Current();
+  if (!ReplacesEverything(catalog, draft)) {
+    draft.plan = current->manifest.plan;
+    if (request.lanes.value_or(0) == 0 || request.lanes == draft.plan.lanes) return {};
+    return Error(Code::kInvalidArgument,
+                 "only a publish that replaces every table, or a rebalance, sets the lanes");
+  }
+  // Nobody asked for a new plan, so it does not get in the way of other publishers.
+  if (!catalog.drafts.empty() && !request.lanes) {
+    draft.plan = current != nullptr ? current->manifest.plan : catalog.drafts.front().plan;
+    return {};
+  }
+  return ChoosePlan(term, request, catalog.shard_count, draft);
+}
+
+// The version itself, or one with the same content that took its place.
+const VersionRecord* FindRollbackSource(const Catalog& catalog, uint64_t number) {
+  if (const VersionRecord* version = catalog.FindVersion(number)) return version;
+  const auto outcome = std::ranges::find(catalog.history, number, &DraftOutcome::number);
+  const uint64_t content = outcome == catalog.history.end() ? number : outcome->content;
+  const auto same =
+      std::ranges::find(catalog.versions.rbegin(), catalog.versions.rend(), content, &VersionRecord::content);
+  return same == catalog.versions.rend() ? nullptr : &*same;
+}
+
+Status PlanRollback(const Catalog& catalog, const BeginDraft& request, DraftRecord& draft) {
+  const VersionRecord* source = FindRollbackSource(catalog, request.rollback_to);
+  if (source == nullptr) {
+    std::string retained;
+    for (const VersionRecord& version : catalog.versions) retained += Cat(' ', version.manifest.number);
+    const bool existed = request.rollback_to > 0 && request.rollback_to < catalog.stamp.published;
+    return Error(Code::kNotFound, "version ", request.rollback_to,
+                 existed ? " is retired" : " does not exist",
+                 "; retained versions:", retained.empty() ? " none" : retained);
+  }
+  draft.source = source->manifest.identity;
+  draft.plan = source->manifest.plan;
+  draft.began_at = request.base.value_or(kAnyBase);
+  if (draft.label.empty()) draft.label = source->manifest.label;
+  return {};
+}
+
+Status PlanRebalance(const Term& term, const BeginDraft& request, DraftRecord& draft) {
+  const VersionRecord* source = term.catalog.Current();
+  if (source == nullptr)
+    return Error(Code::kNotFound, "there is nothing to rebalance: publish a version first");
+  draft.source = source->manifest.identity;
+  for (const TableEntry& table : source->manifest.tables)
+    draft.tables.push_back({table, ChangeKind::kReplace});
+  draft.part_count = source->manifest.plan.shards;
+  draft.senders.resize(draft.part_count);
+  if (draft.label.empty()) draft.label = source->manifest.label;
+  return ChoosePlan(term, request, request.shards == 0 ? term.catalog.shard_count : request.shards, draft);
+}
+
+bool ChangesPlan(const Catalog& catalog, const DraftRecord& draft) {
+  const VersionRecord* current = catalog.Current();
+  return draft.kind == DraftKind::kRebalance ||
+         (draft.kind == DraftKind::kPublish && current != nullptr && draft.plan != current->manifest.plan);
+}
+
+// Whether the draft would most likely fail, or make the other fail, if it began now. Two drafts that write
+// the same table do not wait for each other, since the first one's publisher may be dead: the first to commit
+// wins.
+bool MustWaitFor(const Catalog& catalog, const DraftRecord& draft, const DraftRecord& other) {
+  if (draft.kind == DraftKind::kRollback) return false;
+  if (draft.kind == DraftKind::kRebalance || other.kind == DraftKind::kRebalance) return true;
+  if (other.state == DraftState::kWriting)
+    return ChangesPlan(catalog, other) && !ReplacesEverything(catalog, draft);
+  const auto shared = [&](const DraftTable& table) { return other.FindTable(table.entry.name) != nullptr; };
+  return other.kind == DraftKind::kRollback || ChangesPlan(catalog, other) ||
+         std::ranges::any_of(draft.tables, shared);
+}
+
+std::optional<std::string> FindMissingReplicas(const Term& term, uint32_t shards) {
+  const Catalog& catalog = term.catalog;
+  // While nodes are still finding this leader, one of them may be about to bring a catalog that etcd has
+  // lost.
+  const bool forming = catalog.stamp.cluster.empty();
+  const uint32_t needed = forming && term.fleet.InElectionGrace() ? catalog.replica_count : Quorum(catalog);
+  for (uint32_t shard = 0; shard < std::min<size_t>(shards, catalog.replicas.size()); ++shard) {
+    const std::vector<std::string>& names = catalog.replicas[shard];
+    if (forming && Lists(names, "")) {
+      return Cat("shard ", shard, " lacks nodes: each of ", shards, " shards needs ", catalog.replica_count,
+                 " on different machines, and ", catalog.members.size(), " have joined");
+    }
+    const uint32_t up = CountNodes(names, [&](const std::string& name) { return term.fleet.IsUp(name); });
+    if (up < needed) return Cat("shard ", shard, " has ", up, " live replicas, and a publish needs ", needed);
+  }
+  return std::nullopt;
+}
+
+Status SeatNewShards(const Term& term, uint32_t shards, Catalog& catalog) {
+  if (shards <= catalog.replicas.size()) return {};
+  catalog.replicas.resize(shards, std::vector<std::string>(catalog.replica_count));
+  const uint32_t vacant =
+      FillVacancies(catalog, [&](const std::string& name) { return term.fleet.IsUp(name); });
+  if (vacant == 0) return {};
+  return Error(Code::kConflict, shards, " shards need ", vacant,
+               " more spare nodes, with each shard's replicas on different machines");
+}
+
+// Rows go to the replicas. Where one cannot take them, they also go to a node that stands in for it, so that
+// the third copy needs no second transfer; first choice is whoever has the current version in its place.
+Holders ChooseHolders(const Term& term, const Catalog& catalog, uint32_t shards) {
+  const NodeFilter expected = [&](const std::string& name) { return term.fleet.IsExpected(name); };
+  const VersionRecord* current = catalog.Current();
+  Holders holders(catalog.replicas.begin(), catalog.replicas.begin() + shards);
+  for (auto& names : holders) std::erase(names, "");
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    std::vector<std::string>& names = holders[shard];
+    if (current != nullptr && shard < current->holders.size()) {
+      const auto holds = [&](const std::string& name) {
+        return term.fleet.Holds(name, current->manifest.identity, shard);
+      };
+      for (const std::string& name : current->holders[shard]) {
+        if (CountNodes(names, holds) >= catalog.replica_count) break;
+        if (holds(name) && !Lists(names, name)) names.push_back(name);
+      }
+    }
+    if (CountNodes(names, expected) >= catalog.replica_count) continue;
+    if (auto stand_in = ChooseStandIn(catalog, holders, shard, expected))
+      names.push_back(*std::move(stand_in));
+  }
+  return holders;
+}
+
+}  // namespace
+
+uint32_t Fingerprint(const BeginDraft& request) {
+  // A sum, because callers may list the tables in any order.
+  uint64_t sum = Checksum(Cat(DraftKindName(request.kind), ' ', request.rollback_to, ' ', request.shards));
+  for (const TableChange& table : request.tables) sum += Checksum(Encode(table));
+  return static_cast<uint32_t>(sum);
+}
+
+Traffic PlanningTraffic(const Term& term, const BeginDraft& request) {
+  if (request.traffic.requests > 0) return request.traffic;
+  Traffic seen = term.fleet.RouterTraffic();
+  return seen.requests >= kFewestSampledRequests ? seen : term.catalog.traffic;
+}
+
+Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {
+  SHEAF_TRY(CheckLimits(term.catalog, request));
+  DraftRecord draft;
+  draft.key = request.key;
+  draft.fingerprint = Fingerprint(request);
+  draft.label = request.label;
+  draft.kind = request.kind;
+  draft.began_at = request.base.value_or(term.catalog.stamp.published);
+  draft.allow_shrink = request.allow_shrink;
+  draft.idle_timeout = request.idle_timeout;
+  if (request.kind == DraftKind::kPublish) {
+    SHEAF_TRY(PlanPublish(term, request, draft));
+  } else if (request.kind == DraftKind::kRollback) {
+    SHEAF_TRY(PlanRollback(term.catalog, request, draft));
+  } else if (request.kind == DraftKind::kRebalance) {
+    SHEAF_TRY(PlanRebalance(term, request, draft));
+  } else {
+    return Error(Code::kInvalidArgument, "unknown kind of draft");
+  }
+  SHEAF_TRY(Compose(term.catalog, draft));
+  return draft;
+}
+
+std::optional<std::string> FindObstacle(const Term& term, const DraftRecord& draft) {
+  const Catalog& catalog = term.catalog;
+  if (catalog.drafts.size() >= kMaxOpenDrafts)
+    return Cat(kMaxOpenDrafts, " drafts are open, the most there can be");
+  for (const DraftRecord& other : catalog.drafts) {
+    if (MustWaitFor(catalog, draft, other)) {
+      return Cat("the ", DraftKindName(other.kind), " with key ", other.key,
+                 " must end or be cancelled first");
+    }
+  }
+  return FindMissingReplicas(term, draft.plan.shards);
+}
+
+Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) {
+  Catalog next = term.catalog;
+  SHEAF_TRY(SeatNewShards(term, draft.plan.shards, next));
+  if (next.stamp.cluster.empty()) next.stamp.cluster = Uid::New(term.random);
+  const Uid id{term.random.Next(), next.next_serial++};
+  draft.id = id;
+  const bool takes_rows = draft.kind != DraftKind::kRollback;
+  draft.holders = takes_rows ? ChooseHolders(term, next, draft.plan.shards) : Holders(draft.plan.shards);
+  if (takes_rows && ReplacesEverything(next, draft)) {
+    next.fixed_lanes = request.lanes.value_or(next.fixed_lanes);
+    next.traffic = PlanningTraffic(term, request);
+  }
+  next.drafts.push_back(std::move(draft));
+  if (const size_t bytes = Encode(next).size(); bytes > kMaxCatalogBytesAtBegin) {
+    return Error(Code::kTooLarge, "the catalog would take ", bytes, " bytes, above its limit of ",
+                 kMaxCatalogBytesAtBegin,
+                 ": wait for versions to retire, or use fewer tables or shorter names");
+  }
+  term.catalog = std::move(next);
+  return id;
+}
+
+}  // namespace sheaf

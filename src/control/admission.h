@@ -1,0 +1,29 @@
+// Turns a request to begin into a draft: everything that can be refused before a row is sent.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "control/term.h"
+#include "protocol/draft_messages.h"
+
+namespace sheaf {
+
+// Tells apart two requests that use one key.
+uint32_t Fingerprint(const BeginDraft& request);
+
+// The caller's traffic, or else the routers' if they have seen enough, or else that of the last plan.
+Traffic PlanningTraffic(const Term& term, const BeginDraft& request);
+
+// Checks the request and chooses its plan. The draft has no id or holders yet.
+Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request);
+
+// What the draft has to wait for, if anything: another draft, or replicas that are down.
+std::optional<std::string> FindObstacle(const Term& term, const DraftRecord& draft);
+
+// Gives the draft its id and holders, seats spares on any new shards, and adds the draft to the catalog. On
+// failure nothing has changed.
+Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft);
+
+}  // namespace sheaf

@@ -1,0 +1,170 @@
+#include "control/candidate.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace sheaf {
+namespace {
+
+struct Table {
+  TableEntry entry;
+  TableRecord record;
+  Plan placed_by;
+};
+using Tables = std::map<std::string, Table>;
+
+Tables TablesOf(const VersionRecord* version) {
+  Tables tables;
+  for (size_t i = 0; version != nullptr && i < version->tables.size(); ++i) {
+    const TableEntry& entry = version->manifest.tables[i];
+    tables.emplace(entry.name, Table{entry, version->tables[i], version->manifest.plan});
+  }
+  return tables;
+}
+
+// Whether each row of the table is where `plan` would put it.
+bool Fits(const Table& table, Plan plan) {
+  return table.placed_by.shards == plan.shards && (!table.entry.laned || table.placed_by.lanes == plan.lanes);
+}
+
+Status PlanChanged() {
+  return Error(Code::kConflict, "the cluster's plan changed while the draft was open: publish again");
+}
+
+Status Apply(const DraftRecord& draft, const DraftTable& change, Tables& tables) {
+  const std::string& name = change.entry.name;
+  const auto found = tables.find(name);
+  if (found != tables.end() && found->second.record.changed_in > draft.began_at) {
+    return Error(Code::kConflict, "table ", name, " was changed by version ", found->second.record.changed_in,
+                 ", after this publish's base, version ", draft.began_at);
+  }
+  if (change.change == ChangeKind::kReplace) {
+    tables[name] = {change.entry, {}, draft.plan};
+    return {};
+  }
+  if (found == tables.end())
+    return Error(Code::kConflict, "table ", name, " was dropped while the draft was open");
+  if (change.change == ChangeKind::kDrop) {
+    tables.erase(found);
+    return {};
+  }
+  const TableEntry& patched = found->second.entry;
+  const bool same_places = patched.laned == change.entry.laned && Fits(found->second, draft.plan);
+  return same_places ? Status() : PlanChanged();
+}
+
+Result<Composition> ComposePublish(const Catalog& catalog, const DraftRecord& draft) {
+  const VersionRecord* current = catalog.Current();
+  Tables tables = TablesOf(current);
+  for (const DraftTable& change : draft.tables) SHEAF_TRY(Apply(draft, change, tables));
+
+  const auto all_fit = [&](Plan plan) {
+    return plan.shards == draft.plan.shards &&
+           std::ranges::all_of(tables, [&](const auto& table) { return Fits(table.second, plan); });
+  };
+  Composition composed;
+  Manifest& manifest = composed.version.manifest;
+  manifest.plan = draft.plan;
+  if (!all_fit(draft.plan)) {
+    if (current == nullptr || !all_fit(current->manifest.plan)) return PlanChanged();
+    manifest.plan = current->manifest.plan;
+  }
+  for (auto& [name, table] : tables) {
+    const DraftTable* change = draft.FindTable(name);
+    if (change == nullptr || change->change == ChangeKind::kPatch) composed.base = current->manifest.identity;
+    manifest.tables.push_back(std::move(table.entry));
+    composed.version.tables.push_back(table.record);
+  }
+  return composed;
+}
+
+Result<Composition> ComposeFromSource(const Catalog& catalog, const DraftRecord& draft) {
+  const VersionRecord& source = *catalog.FindVersion(draft.source);
+  if (catalog.stamp.published > draft.began_at) {
+    return Error(Code::kConflict, "version ", catalog.stamp.published,
+                 " was published after the base, version ", draft.began_at);
+  }
+  Composition composed;
+  composed.version.manifest = source.manifest;
+  composed.version.tables = source.tables;
+  composed.version.content = source.content;
+  if (draft.kind == DraftKind::kRollback) {
+    composed.base = draft.source;
+    return composed;
+  }
+  composed.version.manifest.plan = draft.plan;
+  for (TableEntry& table : composed.version.manifest.tables)
+    table.laned = draft.FindTable(table.name)->entry.laned;
+  return composed;
+}
+
+Result<Digest> WholeTable(const Manifest& manifest, size_t table,
+                          const std::vector<std::vector<Digest>>& shards) {
+  const Placement placement(manifest.plan, manifest.tables[table]);
+  std::vector<Digest> copies(placement.copies());
+  for (uint32_t shard = 0; shard < placement.copies() * placement.width(); ++shard) {
+    copies[shard / placement.width()] += shards[shard][table];
+  }
+  if (std::ranges::count(copies, copies.front()) != std::ssize(copies)) {
+    return Error(Code::kCorrupt, "the lanes hold different rows for table ", manifest.tables[table].name);
+  }
+  return copies.front();
+}
+
+}  // namespace
+
+Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft) {
+  SHEAF_ASSIGN(Composition composed, draft.kind == DraftKind::kPublish ? ComposePublish(catalog, draft)
+                                                                       : ComposeFromSource(catalog, draft));
+  composed.version.manifest.label = draft.label;
+  composed.version.kind = draft.kind;
+  SHEAF_TRY(composed.version.manifest.Validate());
+  return composed;
+}
+
+Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
+                     const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate) {
+  const Tables before = TablesOf(catalog.Current());
+  for (size_t i = 0; i < candidate.tables.size(); ++i) {
+    TableEntry& entry = candidate.manifest.tables[i];
+    SHEAF_ASSIGN(const Digest digest, WholeTable(candidate.manifest, i, shards));
+    const bool changes = draft.kind == DraftKind::kPublish && draft.FindTable(entry.name) != nullptr;
+    if (!changes && digest != candidate.tables[i].digest) {
+      return Error(Code::kCorrupt, "the nodes' rows of table ", entry.name,
+                   " differ from those that were published");
+    }
+    const auto old = before.find(entry.name);
+    if (changes && !draft.allow_shrink && old != before.end()) {
+      SHEAF_TRY(CheckRowLoss(old->second.entry, digest.rows));
+    }
+    entry.rows = digest.rows;
+    candidate.tables[i].digest = digest;
+  }
+  candidate.shard_checksums.clear();
+  for (const auto& tables : shards) candidate.shard_checksums.push_back(ShardChecksum(tables));
+  return {};
+}
+
+Status CheckRowLoss(const TableEntry& before, uint64_t rows_after) {
+  if (rows_after >= before.rows - before.rows / 2) return {};
+  return Error(Code::kInvalidArgument, "table ", before.name, " would shrink from ", before.rows, " rows to ",
+               rows_after, ": if that is meant, pass --allow-shrink");
+}
+
+void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecord& candidate) {
+  const uint64_t number = catalog.next_number;
+  candidate.manifest.number = number;
+  if (draft.kind == DraftKind::kPublish) candidate.content = number;
+  const Tables before = TablesOf(catalog.Current());
+  for (size_t i = 0; i < candidate.tables.size(); ++i) {
+    const TableEntry& entry = candidate.manifest.tables[i];
+    const auto old = before.find(entry.name);
+    const bool written = draft.kind == DraftKind::kPublish && draft.FindTable(entry.name) != nullptr;
+    const bool same = !written && old != before.end() && old->second.entry.shape == entry.shape &&
+                      old->second.record.digest == candidate.tables[i].digest;
+    candidate.tables[i].changed_in = same ? old->second.record.changed_in : number;
+  }
+}
+
+}  // namespace sheaf

@@ -1,0 +1,35 @@
+// How a draft becomes a version: the conflict rules, and the checks on what the nodes built. Pure functions.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+#include "protocol/catalog.h"
+
+namespace sheaf {
+
+// The `began_at` of a rollback that named no base: it applies whatever was published meanwhile.
+inline constexpr uint64_t kAnyBase = std::numeric_limits<uint64_t>::max();
+
+struct Composition {
+  VersionRecord version;  // with no identity, number, holders or shard checksums
+  Uid base;
+};
+
+// The version that the draft would make if it were published now. kConflict if a table that it touches, or
+// the plan that its rows were placed by, has changed since it began.
+Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft);
+
+// Completes the candidate from the digests that its holders report, `shards[shard][table]`. kCorrupt unless
+// all lanes of a table agree, and every table that the draft does not change is what it was.
+Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
+                     const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate);
+
+// Refuses a table that would keep less than half of its rows.
+Status CheckRowLoss(const TableEntry& before, uint64_t rows_after);
+
+// Sets the candidate's number, and what follows from it.
+void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecord& candidate);
+
+}  // namespace sheaf

@@ -1,0 +1,72 @@
+#include "control/catalog_store.h"
+
+#include <utility>
+
+namespace sheaf {
+namespace {
+
+const char kLeaderKey[] = "/sheaf/leader";
+const char kCatalogKey[] = "/sheaf/catalog";
+// etcd keeps every old value until it is told otherwise.
+constexpr size_t kCompactAfterBytes = size_t{1} << 20;
+
+Status StatusOfCommit(const KvCommit& commit, std::string_view conflict) {
+  if (commit.outcome == KvOutcome::kCommitted) return {};
+  return commit.outcome == KvOutcome::kConflict ? Error(Code::kConflict, conflict) : commit.error;
+}
+
+}  // namespace
+
+Result<CatalogStore> CatalogStore::Campaign(KvStore& kv, const std::string& controller) {
+  SHEAF_ASSIGN(const std::optional<KvEntry> leader, kv.Get(kLeaderKey));
+  if (leader) return Error(Code::kConflict, leader->value, " leads");
+  SHEAF_ASSIGN(const LeaseId lease, kv.GrantLease(kLeaderLease));
+  CatalogStore store(kv, lease);
+  if (Status claimed = store.Claim(controller); !claimed.ok()) {
+    store.Resign();
+    return claimed;
+  }
+  return store;
+}
+
+Status CatalogStore::Claim(const std::string& controller) {
+  KvTransaction claim;
+  claim.conditions = {{kLeaderKey, 0}};
+  claim.puts = {{kLeaderKey, controller, lease_}};
+  const KvCommit commit = kv_->Commit(claim);
+  SHEAF_TRY(StatusOfCommit(commit, "another controller won the election"));
+  leader_revision_ = commit.revision;
+
+  // From here on, no earlier leader's write can land.
+  SHEAF_ASSIGN(const std::optional<KvEntry> stored, kv_->Get(kCatalogKey));
+  if (!stored) return {};
+  catalog_revision_ = stored->mod_revision;
+  SHEAF_ASSIGN(found_, Decode<Catalog>(AsBytes(stored->value)));
+  return found_->Validate();
+}
+
+Status CatalogStore::Save(const Catalog& catalog) {
+  const Bytes encoded = Encode(catalog);
+  KvTransaction write;
+  write.conditions = {{kLeaderKey, leader_revision_}, {kCatalogKey, catalog_revision_}};
+  write.puts = {{kCatalogKey, std::string(AsText(encoded))}};
+  const KvCommit commit = kv_->Commit(write);
+  SHEAF_TRY(StatusOfCommit(commit, "the lease has ended, or etcd was restored"));
+  catalog_revision_ = commit.revision;
+  uncompacted_bytes_ += encoded.size();
+  return {};
+}
+
+void CatalogStore::Compact() {
+  if (uncompacted_bytes_ >= kCompactAfterBytes && kv_->Compact(catalog_revision_).ok())
+    uncompacted_bytes_ = 0;
+}
+
+Status CatalogStore::Renew() const {
+  SHEAF_ASSIGN(const bool renewed, kv_->RenewLease(lease_));
+  return renewed ? Status() : Error(Code::kNotLeader, "the lease has ended");
+}
+
+void CatalogStore::Resign() const { std::ignore = kv_->RevokeLease(lease_); }
+
+}  // namespace sheaf

@@ -1,0 +1,71 @@
+#include "control/controller_main.h"
+
+#include <utility>
+
+#include "base/log.h"
+#include "base/thread.h"
+#include "config/cluster_config.h"
+#include "control/controller_service.h"
+#include "etcd/etcd_client.h"
+#include "http/endpoint.h"
+#include "http/status_page.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int64_t kMostReplicas = 9;
+constexpr int64_t kMostKeptContents = 32;
+constexpr Duration kLongestDelay = 24h * 365;
+
+Duration ReadSeconds(const ConfigFile& file, const std::string& key, Duration fallback) {
+  return std::chrono::seconds(file.Integer(key, fallback / 1s, 1, kLongestDelay / 1s));
+}
+
+ControlOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
+  ControlOptions options;
+  options.name = node.name;
+  if (!file.Has("shards")) file.Reject("shards", "is required");
+  options.shards = file.Integer("shards", options.shards, 1, kMaxShards);
+  options.replicas = file.Integer("replicas", options.replicas, 1, kMostReplicas);
+  options.keep_contents = file.Integer("keep_versions", options.keep_contents, 1, kMostKeptContents);
+  options.retire_after = ReadSeconds(file, "retire_after_s", options.retire_after);
+  options.replace_after = ReadSeconds(file, "replace_after_s", options.replace_after);
+  options.log = [](const std::string& line) { LogInfo(line); };
+  return options;
+}
+
+EtcdOptions ReadEtcdOptions(const ConfigFile& file, const NodeConfig& node) {
+  EtcdOptions etcd;
+  etcd.endpoints = file.Strings("etcd");
+  if (etcd.endpoints.empty()) file.Reject("etcd", "must list the etcd members");
+  etcd.insecure = node.credentials.insecure;
+  etcd.ca_path = file.Path("etcd_ca");
+  etcd.cert_path = file.Path("etcd_cert");
+  etcd.key_path = file.Path("etcd_key");
+  return etcd;
+}
+
+}  // namespace
+
+Status RunController(const ConfigFile& file) {
+  PrepareServerProcess();
+  const NodeConfig node = NodeConfig::Read(file);
+  ControlOptions options = ReadOptions(file, node);
+  const EtcdOptions etcd_options = ReadEtcdOptions(file, node);
+  SHEAF_TRY(file.Check());
+  SHEAF_ASSIGN(const Security security, Security::Load(node.credentials));
+  SHEAF_ASSIGN(const std::unique_ptr<KvStore> etcd, ConnectToEtcd(etcd_options));
+
+  EventLoop loop("control");
+  ControllerService service(loop, security, *etcd, std::move(options));
+  SHEAF_TRY(service.Listen(node.listen));
+  HttpHandlers pages;
+  pages.ready = [&] { return service.Ready(); };
+  pages.status_page = [&] { return RenderStatusPage(service.GetStatus()); };
+  SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(loop, node.http_listen, std::move(pages)));
+  LogInfo("controller ", node.name, " listens on ", node.listen);
+  WaitForStopSignal();
+  return {};
+}
+
+}  // namespace sheaf

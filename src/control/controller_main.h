@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/config_file.h"
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// Runs a controller until SIGTERM or SIGINT. docs/control-plane.md lists the settings.
+Status RunController(const ConfigFile& file);
+
+}  // namespace sheaf

@@ -1,0 +1,179 @@
+#include "control/controller_service.h"
+
+#include <array>
+#include <chrono>
+#include <utility>
+
+#include "base/metrics.h"
+
+namespace sheaf {
+namespace {
+
+// Ticks that are closer than this would each handle a few heartbeats of a burst, and each look at every node.
+constexpr Duration kShortestTick = 2ms;
+constexpr Duration kSampleInterval = 1s;
+constexpr Duration kHurryInterval = 20ms;
+constexpr Duration kRouterTimeout = 2s;
+
+constexpr std::array<std::pair<uint16_t, Rights>, 11> kRoutes = {{
+    {kHeartbeat, kNodeRight},
+    {kRouterHeartbeat, kNodeRight},
+    {kBeginDraft, kPublishRight},
+    {kGetDraft, kPublishRight | kAdminRight},
+    {kFinishPart, kPublishRight},
+    {kCommitDraft, kPublishRight},
+    {kCancelDraft, kPublishRight | kAdminRight},
+    {kBeginRebalance, kAdminRight},
+    {kGetStatus, kAnyRight},
+    {kCheckStop, kAnyRight},
+    {kChangeNode, kAdminRight},
+}};
+
+int64_t UnixSeconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
+
+Counter& Publishes(bool published) {
+  return GetCounter(published ? R"(sheaf_controller_publishes_total{outcome="published"})"
+                              : R"(sheaf_controller_publishes_total{outcome="aborted"})",
+                    "Drafts that ended while this controller led.");
+}
+
+}  // namespace
+
+ControllerService::ControllerService(EventLoop& loop, const Security& security, KvStore& kv,
+                                     ControlOptions options)
+    : loop_(loop), kv_(kv), options_(std::move(options)), routers_(loop, security) {
+  server_.emplace(loop, security);
+  for (const auto& [type, rights] : kRoutes) {
+    server_->Handle(type, rights, [this, type = type](const Bytes& payload, const Responder& responder) {
+      Handle(type, payload, responder);
+    });
+  }
+}
+
+ControllerService::~ControllerService() {
+  server_.reset();
+  leadership_.reset();
+}
+
+Status ControllerService::Listen(const std::string& address) {
+  Leadership::Events events;
+  events.elected = [this](const std::optional<Catalog>& found) {
+    loop_.Call([&] {
+      leader_.emplace(options_, found, RandomSeed(), Now());
+      Tick();
+    });
+  };
+  events.saved = [this] {
+    loop_.Call([&] {
+      leader_->OnSaved(Now());
+      ScheduleTick();
+    });
+  };
+  events.deposed = [this] {
+    loop_.Call([&] {
+      loop_.Cancel(timer_);
+      leader_.reset();
+      UpdateMetrics();
+    });
+  };
+  SHEAF_TRY(server_->Listen(address));
+  loop_.Call([&] {
+    UpdateMetrics();
+    leadership_.emplace(kv_, options_.name, std::move(events));
+  });
+  return {};
+}
+
+Status ControllerService::NotLeader() const {
+  const Status standing = leadership_ ? leadership_->standing() : Status();
+  return Error(Code::kNotLeader, options_.name,
+               standing.ok() ? " is starting" : " is a standby: ", standing.message());
+}
+
+Status ControllerService::Ready() const {
+  const Status standing = leadership_->standing();
+  return standing.code() == Code::kConflict ? Status() : standing;
+}
+
+Result<ClusterStatus> ControllerService::GetStatus() const {
+  return leader_ ? leader_->GetStatus() : NotLeader();
+}
+
+void ControllerService::Handle(uint16_t type, const Bytes& payload, const Responder& responder) {
+  if (!leader_) return responder.Fail(NotLeader());
+  leader_->Handle(type, payload, Now(), [responder](const Result<Bytes>& reply) {
+    reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+  });
+  ScheduleTick();
+}
+
+void ControllerService::ScheduleTick() {
+  const Duration idle = hurried_.empty() ? Leader::kTickInterval : kHurryInterval;
+  loop_.Cancel(timer_);
+  timer_ = loop_.At(last_tick_ + (leader_->busy() ? kShortestTick : idle), [this] { Tick(); });
+}
+
+void ControllerService::Tick() {
+  leader_->Tick(Now(), UnixSeconds());
+  if (auto catalog = leader_->TakeWrite()) leadership_->Save(std::move(catalog));
+  last_tick_ = Now();
+  if (last_tick_ - last_hurry_ >= kHurryInterval) HurryRouters();
+  if (last_tick_ - last_sample_ >= kSampleInterval) {
+    last_sample_ = last_tick_;
+    SampleTraffic();
+    UpdateMetrics();
+  }
+  ScheduleTick();
+}
+
+void ControllerService::HurryRouters() {
+  last_hurry_ = last_tick_;
+  for (const NodeInfo& router : leader_->LaggingRouters()) {
+    if (!hurried_.insert(router.name).second) continue;
+    const auto done = [this, name = router.name](const Result<RouterState>& state) {
+      hurried_.erase(name);
+      if (!leader_) return;
+      leader_->OnRouterState(name, state.ok() ? std::optional(state->version) : std::nullopt);
+      ScheduleTick();
+    };
+    routers_.CallMessage<RouterState>(router.address, kGetRouterState, Empty(), kRouterTimeout, done);
+  }
+}
+
+void ControllerService::SampleTraffic() {
+  for (const NodeInfo& router : leader_->LiveRouters()) {
+    const auto done = [this, name = router.name](Result<Traffic> traffic) {
+      if (leader_ && traffic.ok()) leader_->OnTraffic(name, *std::move(traffic));
+    };
+    routers_.CallMessage<Traffic>(router.address, kGetTraffic, Empty(), kRouterTimeout, done);
+  }
+}
+
+void ControllerService::UpdateMetrics() {
+  const Result<ClusterStatus> found = GetStatus();
+  const ClusterStatus status = found.ok() ? *found : ClusterStatus();
+  const auto set = [](std::string_view name, std::string_view help, auto value) {
+    GetGauge(name, help).Set(static_cast<double>(value));
+  };
+  set("sheaf_controller_leader", "1 if this controller leads. Only the leader sets the other gauges.",
+      found.ok());
+  set("sheaf_controller_version", "The newest published version.", status.version);
+  set("sheaf_controller_under_replicated_shards", "Shards with a replica that is vacant, down or behind.",
+      status.under_replicated);
+  set("sheaf_controller_unavailable_shards", "Shards whose newest version no live node holds.",
+      status.unavailable);
+  set("sheaf_controller_open_drafts", "Publishes in progress.", status.drafts.size());
+  set("sheaf_controller_last_publish_timestamp_seconds", "When the newest version was published.",
+      status.versions.empty() ? 0 : status.versions.back().published_unix_s);
+
+  const std::array<Counter*, 2> counters = {&Publishes(false), &Publishes(true)};
+  std::set<Uid> outcomes;
+  for (const DraftOutcome& outcome : status.history) {
+    outcomes.insert(outcome.draft);
+    if (counted_outcomes_ && !counted_outcomes_->contains(outcome.draft))
+      counters[outcome.number != 0]->Add();
+  }
+  counted_outcomes_ = found.ok() ? std::optional(std::move(outcomes)) : std::nullopt;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,56 @@
+// A controller's sockets, timers and metrics, around a Leader that exists while it leads.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "control/leader.h"
+#include "control/leadership.h"
+#include "net/rpc_client.h"
+#include "net/server.h"
+
+namespace sheaf {
+
+class ControllerService {
+ public:
+  // `loop` and `kv` must outlive the service. Construct, Listen and destroy it off the loop.
+  ControllerService(EventLoop& loop, const Security& security, KvStore& kv, ControlOptions options);
+  ~ControllerService();
+
+  // Starts to serve and to campaign.
+  Status Listen(const std::string& address);
+
+  // The loop's thread only. A standby is ready if it can reach etcd.
+  Status Ready() const;
+  Result<ClusterStatus> GetStatus() const;
+
+ private:
+  Status NotLeader() const;
+  void Handle(uint16_t type, const Bytes& payload, const Responder& responder);
+  void Tick();
+  void ScheduleTick();
+  void HurryRouters();
+  void SampleTraffic();
+  void UpdateMetrics();
+
+  EventLoop& loop_;
+  KvStore& kv_;
+  const ControlOptions options_;
+
+  // The loop's thread only.
+  std::optional<Leader> leader_;
+  EventLoop::Timer timer_;
+  Time last_tick_;
+  Time last_sample_;
+  Time last_hurry_;
+  std::set<std::string> hurried_;  // routers with a kGetRouterState in flight
+  std::optional<std::set<Uid>> counted_outcomes_;
+  RpcClient routers_;
+
+  std::optional<Server> server_;
+  std::optional<Leadership> leadership_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,142 @@
+#include "control/durability.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/placement.h"
+
+namespace sheaf {
+namespace {
+
+// Counted from when every shard has two copies. Both grow with the time that those took.
+constexpr Duration kLagGrace = 3s;
+constexpr Duration kParkingLimit = 30s;
+// How long a shard may lack two copies while nobody is making one: enough for a node to restart.
+constexpr Duration kHopelessLimit = 10s;
+constexpr Duration kSealLimit = 1h;
+constexpr size_t kMostStandIns = 4;
+
+}  // namespace
+
+struct DurabilityWatch::Tally {
+  uint32_t own_held = 0;
+  uint32_t own_working = 0;
+  uint32_t own_pending = 0;  // live, and not yet counted
+  uint32_t others_held = 0;
+  uint32_t others_pending = 0;
+  Status error;  // one holder's
+};
+
+Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(
+    const Term& term, const VersionRecord& candidate, uint32_t shard,
+    const std::function<bool(const CatalogStamp&)>& stored) const {
+  Tally tally;
+  for (const std::string& name : candidate.holders[shard]) {
+    if (!term.fleet.IsExpected(name)) continue;
+    const bool own = Lists(term.catalog.replicas[shard], name);
+    const CopyReport* copy = term.fleet.FindCopy(name, candidate.manifest.identity, shard);
+    const CopyState state = copy == nullptr ? CopyState::kWorking : copy->state;
+    if (state == CopyState::kHeld && stored(term.fleet.LiveReport(name)->stored)) {
+      ++(own ? tally.own_held : tally.others_held);
+      continue;
+    }
+    if (state == CopyState::kFailed && !copy->error.ok()) {
+      tally.error = copy->error.Within(Cat("shard ", shard, " on ", name));
+      if (own && AbortsDraft(copy->error)) return tally.error;
+      if (!own) continue;
+    }
+    ++(own ? tally.own_pending : tally.others_pending);
+    if (own && (state == CopyState::kWorking || state == CopyState::kHeld)) ++tally.own_working;
+  }
+  return tally;
+}
+
+Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& tallies) {
+  if (term.now() - started_ > kSealLimit) {
+    return Error(Code::kDeadlineExceeded, "the nodes did not finish within an hour: ", detail_);
+  }
+  const uint32_t quorum = Quorum(term.catalog);
+  const auto stuck = std::ranges::find_if(
+      tallies, [&](const Tally& tally) { return tally.own_held + tally.own_working < quorum; });
+  if (stuck == tallies.end()) {
+    hopeless_since_.reset();
+    return {};
+  }
+  if (!hopeless_since_) hopeless_since_ = term.now();
+  if (term.now() - *hopeless_since_ < kHopelessLimit) return {};
+  return Error(Code::kUnavailable, "shard ", stuck - tallies.begin(), " has ", stuck->own_held,
+               " durable replicas, and a publish needs ", quorum, ": the others are down or lost the rows",
+               stuck->error.ok() ? "" : Cat(" (", stuck->error.message(), ')'));
+}
+
+bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard,
+                                      const Tally& tally) {
+  const Duration waited = quorum_at_ ? term.now() - *quorum_at_ : Duration();
+  const Duration took = quorum_at_ ? *quorum_at_ - started_ : Duration();
+  const uint32_t awaited_replicas = waited < std::max(kLagGrace, took) ? tally.own_pending : 0;
+  const uint32_t wanted = term.catalog.replica_count;
+  const uint32_t held = tally.own_held + tally.others_held;
+  if (awaited_replicas > 0) detail_ = Cat("waiting for a live replica of shard ", shard);
+  if (held + awaited_replicas >= wanted) return awaited_replicas == 0;
+  if (waited > std::max(kParkingLimit, 4 * took)) return true;
+
+  std::vector<std::string>& holders = candidate.holders[shard];
+  bool parking = tally.others_pending > 0;
+  if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < wanted + kMostStandIns) {
+    const auto usable = [&](const std::string& name) { return term.fleet.IsUp(name); };
+    if (auto stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, usable)) {
+      term.Log("parking a copy of shard ", shard, " on ", *stand_in);
+      holders.push_back(*std::move(stand_in));
+      parking = true;
+    }
+  }
+  if (parking) detail_ = Cat("parking a copy of shard ", shard);
+  return !parking && awaited_replicas == 0;
+}
+
+Result<bool> DurabilityWatch::Check(const Term& term, VersionRecord& candidate,
+                                    const std::function<bool(const CatalogStamp&)>& stored) {
+  std::vector<Tally> tallies;
+  for (uint32_t shard = 0; shard < candidate.holders.size(); ++shard) {
+    SHEAF_ASSIGN(tallies.emplace_back(), CountCopies(term, candidate, shard, stored));
+  }
+  const auto sealed = std::ranges::count_if(
+      tallies, [&](const Tally& tally) { return tally.own_held >= Quorum(term.catalog); });
+  const bool has_quorum = sealed == std::ssize(tallies);
+  if (has_quorum && !quorum_at_) quorum_at_ = term.now();
+
+  bool complete = true;
+  for (uint32_t shard = 0; shard < tallies.size(); ++shard) {
+    complete = SecureThirdCopy(term, candidate, shard, tallies[shard]) && complete;
+  }
+  if (!has_quorum) detail_ = Cat(sealed, " of ", tallies.size(), " shards are durable");
+  SHEAF_TRY(CheckHope(term, tallies));
+  return has_quorum && complete;
+}
+
+Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const VersionRecord& candidate) {
+  std::vector<std::vector<Digest>> shards;
+  for (uint32_t shard = 0; shard < candidate.holders.size(); ++shard) {
+    const CopyReport* agreed = nullptr;
+    for (const std::string& name : candidate.holders[shard]) {
+      const CopyReport* copy = term.fleet.FindCopy(name, candidate.manifest.identity, shard);
+      if (copy == nullptr || copy->state != CopyState::kHeld) continue;
+      if (copy->tables.size() != candidate.tables.size() ||
+          (agreed != nullptr && copy->tables != agreed->tables)) {
+        return Error(Code::kCorrupt, name, " and the other holders of shard ", shard,
+                     " built different rows");
+      }
+      agreed = copy;
+    }
+    SHEAF_CHECK(agreed != nullptr);
+    shards.push_back(agreed->tables);
+  }
+  return shards;
+}
+
+bool AbortsDraft(const Status& error) {
+  return error.code() == Code::kInvalidArgument || error.code() == Code::kNoSpace ||
+         error.code() == Code::kIoError || error.code() == Code::kTooLarge;
+}
+
+}  // namespace sheaf

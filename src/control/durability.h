@@ -1,0 +1,52 @@
+// The durability rule: when a candidate has enough copies to be published, and when it never will.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/term.h"
+
+namespace sheaf {
+
+// Watches one candidate. It is durable when, for every shard:
+//   - at least two of the shard's own replicas hold it;
+//   - so does every other live replica, unless it has lagged for a grace period; and
+//   - a copy is parked for each replica that does not, unless no node will take one.
+// Only reports from running processes count, so an acknowledgement lapses when its node restarts or falls
+// silent.
+class DurabilityWatch {
+ public:
+  explicit DurabilityWatch(Time now) : started_(now) {}
+
+  // Whether the candidate is durable now, or why the draft must be aborted. Adds stand-ins to its holders. A
+  // copy counts only if its node's stored catalog passes `stored`.
+  Result<bool> Check(const Term& term, VersionRecord& candidate,
+                     const std::function<bool(const CatalogStamp&)>& stored);
+
+  // What the last Check was waiting for.
+  const std::string& detail() const { return detail_; }
+
+ private:
+  struct Tally;
+
+  Result<Tally> CountCopies(const Term& term, const VersionRecord& candidate, uint32_t shard,
+                            const std::function<bool(const CatalogStamp&)>& stored) const;
+  Status CheckHope(const Term& term, const std::vector<Tally>& tallies);
+  // Returns whether the shard has nothing more to wait for.
+  bool SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard, const Tally& tally);
+
+  Time started_;
+  std::optional<Time> quorum_at_;  // when every shard first had two copies
+  std::optional<Time> hopeless_since_;
+  std::string detail_;
+};
+
+// The digests of a durable candidate, by shard and table. kCorrupt if two holders of a shard disagree.
+Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const VersionRecord& candidate);
+
+// Whether a replica's failure is the draft's too. Other failures are repaired from peers.
+bool AbortsDraft(const Status& error);
+
+}  // namespace sheaf

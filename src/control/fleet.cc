@@ -1,0 +1,123 @@
+#include "control/fleet.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace sheaf {
+
+Result<bool> Fleet::OnHeartbeat(Heartbeat heartbeat) {
+  const NodeInfo& info = heartbeat.node.info;
+  if (info.name.empty() || info.address.empty() || heartbeat.incarnation.empty()) {
+    return Error(Code::kInvalidArgument, "a heartbeat needs a name, an address and an incarnation");
+  }
+  Node& node = nodes_[info.name];
+  if (node.incarnation != heartbeat.incarnation) {
+    if (node.report && IsFresh(node) && node.address != info.address) {
+      return Error(Code::kConflict, "the name ", info.name, " is in use by the node at ", node.address);
+    }
+    node = Node();
+    node.incarnation = heartbeat.incarnation;
+    node.session = random_.Next() | 1;
+    node.address = info.address;
+  }
+  node.last_contact = now_;
+  if (heartbeat.session != node.session || (node.report && heartbeat.sequence <= node.sequence)) return false;
+  node.sequence = heartbeat.sequence;
+  node.held = true;
+  node.report = std::move(heartbeat);
+  return true;
+}
+
+void Fleet::OnAnswered(const std::string& name) {
+  const auto found = nodes_.find(name);
+  if (found == nodes_.end()) return;
+  found->second.held = false;
+  found->second.last_contact = now_;
+}
+
+const Heartbeat* Fleet::LiveReport(const std::string& name) const {
+  const auto found = nodes_.find(name);
+  if (found == nodes_.end()) return nullptr;
+  const Node& node = found->second;
+  return node.report && IsFresh(node) ? &*node.report : nullptr;
+}
+
+bool Fleet::IsExpected(const std::string& name) const {
+  const auto found = nodes_.find(name);
+  return found == nodes_.end() ? !name.empty() && InElectionGrace() : IsFresh(found->second);
+}
+
+Duration Fleet::SilentFor(const std::string& name) const {
+  if (IsExpected(name)) return {};
+  const auto found = nodes_.find(name);
+  return now_ - (found == nodes_.end() ? started_ : found->second.last_contact);
+}
+
+const CopyReport* Fleet::FindCopy(const std::string& name, const Uid& identity, uint32_t shard) const {
+  const Heartbeat* report = LiveReport(name);
+  if (report == nullptr) return nullptr;
+  const auto found = std::ranges::find_if(report->copies, [&](const CopyReport& copy) {
+    return copy.identity == identity && copy.shard == shard;
+  });
+  return found == report->copies.end() ? nullptr : &*found;
+}
+
+const DraftReport* Fleet::FindDraft(const std::string& name, const Uid& draft, uint32_t shard) const {
+  const Heartbeat* report = LiveReport(name);
+  if (report == nullptr) return nullptr;
+  const auto found = std::ranges::find_if(
+      report->drafts, [&](const DraftReport& open) { return open.draft == draft && open.shard == shard; });
+  return found == report->drafts.end() ? nullptr : &*found;
+}
+
+bool Fleet::Holds(const std::string& name, const Uid& identity, uint32_t shard) const {
+  const CopyReport* copy = FindCopy(name, identity, shard);
+  return copy != nullptr && copy->state == CopyState::kHeld;
+}
+
+void Fleet::OnRouterHeartbeat(RouterHeartbeat heartbeat) {
+  Router& router = routers_[heartbeat.router.name];
+  router.last = std::move(heartbeat);
+  router.heard = now_;
+  router.reachable = true;
+}
+
+void Fleet::OnRouterState(const std::string& name, std::optional<uint64_t> version) {
+  const auto found = routers_.find(name);
+  if (found == routers_.end()) return;
+  found->second.reachable = version.has_value();
+  if (version) found->second.last.version = *version;
+}
+
+void Fleet::OnTraffic(const std::string& name, Traffic traffic) {
+  const auto found = routers_.find(name);
+  if (found != routers_.end()) found->second.traffic = std::move(traffic);
+}
+
+bool Fleet::IsRouterUp(const std::string& name) const {
+  const auto found = routers_.find(name);
+  return found != routers_.end() && found->second.reachable && now_ - found->second.heard < kRouterSilence;
+}
+
+Duration Fleet::RouterSilentFor(const std::string& name) const {
+  const auto found = routers_.find(name);
+  return now_ - (found == routers_.end() ? started_ : found->second.heard);
+}
+
+bool Fleet::RouterLags(const std::string& name, uint64_t version) const {
+  const auto found = routers_.find(name);
+  if (found == routers_.end()) return InElectionGrace();
+  return IsRouterUp(name) && found->second.last.version < version;
+}
+
+Traffic Fleet::RouterTraffic() const {
+  Traffic sum;
+  for (const auto& [name, router] : routers_) {
+    if (!IsRouterUp(name)) continue;
+    sum.requests += router.traffic.requests;
+    for (const auto& [table, ids] : router.traffic.ids) sum.ids[table] += ids;
+  }
+  return sum;
+}
+
+}  // namespace sheaf

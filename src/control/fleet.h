@@ -1,0 +1,90 @@
+// What one leader has heard from the shard nodes and routers. None of it is saved: a new leader hears it
+// afresh.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "model/read_messages.h"
+#include "protocol/node_messages.h"
+
+namespace sheaf {
+
+// A node that has been answered and has not asked again for this long is silent.
+inline constexpr Duration kSilenceGrace = 1s;
+// How long nodes get to find a new leader.
+inline constexpr Duration kElectionGrace = kHeartbeatTimeout + kSilenceGrace;
+inline constexpr Duration kRouterSilence = 3s;
+
+class Fleet {
+ public:
+  struct Node {
+    Uid incarnation;
+    uint64_t session = 0;
+    uint64_t sequence = 0;
+    std::string address;
+    std::optional<Heartbeat> report;  // the newest that echoed `session`
+    Time last_contact;
+    bool held = false;  // a heartbeat of its waits for an answer
+  };
+  struct Router {
+    RouterHeartbeat last;
+    Time heard;
+    bool reachable = true;
+    Traffic traffic;
+  };
+
+  Fleet(uint64_t seed, Time now) : random_(seed), started_(now), now_(now) {}
+
+  void Advance(Time now) { now_ = now; }
+  Time now() const { return now_; }
+  bool InElectionGrace() const { return now_ - started_ < kElectionGrace; }
+
+  // Returns whether the report is believed and is the node's newest. If so, it is held until OnAnswered.
+  // Fails if another live process has the name.
+  Result<bool> OnHeartbeat(Heartbeat heartbeat);
+  void OnAnswered(const std::string& name);
+  void Forget(const std::string& name) { nodes_.erase(name); }
+
+  const std::map<std::string, Node>& nodes() const { return nodes_; }
+  // The node's report, or null if it is silent.
+  const Heartbeat* LiveReport(const std::string& name) const;
+  bool IsUp(const std::string& name) const { return LiveReport(name) != nullptr; }
+  // Up, or likely to report in a moment.
+  bool IsExpected(const std::string& name) const;
+  // Zero while it is expected. For a node that this leader never heard, the time since the election.
+  Duration SilentFor(const std::string& name) const;
+
+  // Null if the node is silent or does not mention it.
+  const CopyReport* FindCopy(const std::string& name, const Uid& identity, uint32_t shard) const;
+  const DraftReport* FindDraft(const std::string& name, const Uid& draft, uint32_t shard) const;
+  bool Holds(const std::string& name, const Uid& identity, uint32_t shard) const;
+
+  void OnRouterHeartbeat(RouterHeartbeat heartbeat);
+  void OnRouterState(const std::string& name, std::optional<uint64_t> version);
+  void OnTraffic(const std::string& name, Traffic traffic);
+  void ForgetRouter(const std::string& name) { routers_.erase(name); }
+
+  const std::map<std::string, Router>& routers() const { return routers_; }
+  bool IsRouterUp(const std::string& name) const;
+  Duration RouterSilentFor(const std::string& name) const;
+  // Whether it is up, or has had no time to say so, and does not serve `version` yet.
+  bool RouterLags(const std::string& name, uint64_t version) const;
+  // The sum over live routers.
+  Traffic RouterTraffic() const;
+
+ private:
+  bool IsFresh(const Node& node) const { return node.held || now_ - node.last_contact < kSilenceGrace; }
+
+  Random random_;
+  Time started_;
+  Time now_;
+  std::map<std::string, Node> nodes_;
+  std::map<std::string, Router> routers_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,188 @@
+#include "control/health.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "control/placement.h"
+#include "control/retention.h"
+
+namespace sheaf {
+namespace {
+
+bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard) {
+  return term.fleet.IsUp(name) &&
+         std::ranges::all_of(term.saved->versions, [&](const VersionRecord& version) {
+           return shard >= version.holders.size() || term.fleet.Holds(name, version.manifest.identity, shard);
+         });
+}
+
+uint32_t LiveCopies(const Term& term, const VersionRecord& version, uint32_t shard) {
+  return CountNodes(version.holders[shard], [&](const std::string& name) {
+    return term.fleet.Holds(name, version.manifest.identity, shard);
+  });
+}
+
+std::vector<NodeStatus> DescribeNodes(const Term& term) {
+  const Catalog& catalog = *term.saved;
+  std::map<std::string, NodeStatus> by_name;
+  for (const auto& [name, member] : catalog.members) {
+    NodeStatus& node = by_name[name];
+    node.node = member.node;
+    node.draining = member.draining;
+    node.silent_for = term.fleet.SilentFor(name);
+    const Heartbeat* report = term.fleet.LiveReport(name);
+    if (report == nullptr) continue;
+    node.up = true;
+    node.usage = report->usage;
+    for (const CopyReport& copy : report->copies) {
+      if (!copy.error.ok()) node.problem = copy.error.message();
+    }
+  }
+  for (const auto& [name, seat] : SeatsByNode(catalog)) by_name[name].seat = seat;
+  for (const VersionRecord& version : catalog.versions) {
+    for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+      for (const std::string& name : version.holders[shard]) {
+        NodeStatus& node = by_name[name];
+        ++node.copies;
+        if (term.fleet.Holds(name, version.manifest.identity, shard)) {
+          node.version = version.manifest.number;
+        } else {
+          ++node.missing_copies;
+        }
+      }
+    }
+  }
+  std::vector<NodeStatus> nodes;
+  nodes.reserve(by_name.size());
+  for (auto& [name, node] : by_name) nodes.push_back(std::move(node));
+  std::ranges::stable_sort(nodes, {}, [](const NodeStatus& node) {
+    const Seat seat = node.seat.value_or(Seat{kMaxShards, 0});
+    return std::pair(seat.shard, seat.replica);
+  });
+  return nodes;
+}
+
+std::vector<VersionStatus> DescribeVersions(const Term& term) {
+  const Catalog& catalog = *term.saved;
+  const std::set<uint64_t> kept = KeptVersions(catalog, term.options.keep_contents);
+  std::vector<VersionStatus> versions;
+  for (const VersionRecord& version : catalog.versions) {
+    VersionStatus& status = versions.emplace_back();
+    status.manifest = version.manifest;
+    status.kind = version.kind;
+    status.content = version.content;
+    status.published_unix_s = version.published_unix_s;
+    status.tables = version.tables;
+    status.retiring = !kept.contains(version.manifest.number);
+    status.fewest_copies = LiveCopies(term, version, 0);
+    for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+      status.fewest_copies = std::min(status.fewest_copies, LiveCopies(term, version, shard));
+      status.parked_copies += CountNodes(version.holders[shard], [&](const std::string& name) {
+        return !Lists(catalog.replicas[shard], name);
+      });
+    }
+  }
+  return versions;
+}
+
+std::vector<RouterStatus> DescribeRouters(const Term& term) {
+  std::vector<RouterStatus> routers;
+  for (const NodeInfo& info : term.saved->routers) {
+    RouterStatus& router = routers.emplace_back();
+    const auto heard = term.fleet.routers().find(info.name);
+    if (heard != term.fleet.routers().end()) router.last = heard->second.last;
+    router.last.router = info;
+    router.up = term.fleet.IsRouterUp(info.name);
+  }
+  return routers;
+}
+
+std::vector<std::string> FindWarnings(const Term& term) {
+  const Catalog& catalog = *term.saved;
+  std::set<std::string> all_zones;
+  for (const auto& [name, member] : catalog.members) all_zones.insert(member.node.info.zone);
+  size_t vacant = 0;
+  size_t sharing_machine = 0;
+  size_t sharing_zone = 0;
+  for (const auto& names : catalog.replicas) {
+    std::set<std::string> machines;
+    std::set<std::string> zones;
+    size_t seated = 0;
+    for (const std::string& name : names) {
+      if (name.empty()) continue;
+      ++seated;
+      machines.insert(catalog.members.at(name).node.machine);
+      zones.insert(catalog.members.at(name).node.info.zone);
+    }
+    vacant += names.size() - seated;
+    sharing_machine += machines.size() < seated ? 1 : 0;
+    sharing_zone += zones.size() < std::min(seated, all_zones.size()) ? 1 : 0;
+  }
+  std::vector<std::string> warnings;
+  if (vacant > 0) {
+    warnings.push_back(
+        Cat(vacant, " seats are vacant: start shard nodes, on ", catalog.replica_count, " or more machines"));
+  }
+  if (sharing_machine > 0)
+    warnings.push_back(Cat(sharing_machine, " shards have two replicas on one machine"));
+  if (sharing_zone > 0) warnings.push_back(Cat(sharing_zone, " shards have two replicas in one zone"));
+  return warnings;
+}
+
+}  // namespace
+
+ClusterStatus DescribeCluster(const Term& term, const Publication& publication) {
+  const Catalog& catalog = *term.saved;
+  const VersionRecord* current = catalog.Current();
+  ClusterStatus status;
+  status.cluster = catalog.stamp.cluster;
+  status.leader = term.options.name;
+  status.revision = catalog.stamp.revision;
+  status.version = catalog.stamp.published;
+  status.shards = current != nullptr ? current->manifest.plan.shards : catalog.shard_count;
+  status.replicas = catalog.replica_count;
+  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
+    const auto is_up_to_date = [&](const std::string& name) { return IsUpToDate(term, name, shard); };
+    if (!std::ranges::all_of(catalog.replicas[shard], is_up_to_date)) ++status.under_replicated;
+    if (current != nullptr && shard < status.shards && LiveCopies(term, *current, shard) == 0)
+      ++status.unavailable;
+  }
+  status.nodes = DescribeNodes(term);
+  status.routers = DescribeRouters(term);
+  status.versions = DescribeVersions(term);
+  for (const DraftRecord& draft : catalog.drafts) status.drafts.push_back(publication.Summarize(draft));
+  status.history = catalog.history;
+  status.warnings = FindWarnings(term);
+  return status;
+}
+
+Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request) {
+  const Catalog& catalog = *term.saved;
+  for (const std::string& name : request.nodes) {
+    if (!catalog.members.contains(name)) return Error(Code::kNotFound, "no shard node is named ", name);
+  }
+  const auto stops = [&](const std::string& name) { return Lists(request.nodes, name); };
+  const uint32_t needed = std::clamp<uint32_t>(catalog.replica_count - 1, 1, 2);
+  StopVerdict verdict;
+  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
+    const auto has_stopping_holder = [&](const VersionRecord& version) {
+      return shard < version.holders.size() && std::ranges::any_of(version.holders[shard], stops);
+    };
+    if (std::ranges::none_of(catalog.replicas[shard], stops) &&
+        std::ranges::none_of(catalog.versions, has_stopping_holder)) {
+      continue;
+    }
+    const uint32_t left = CountNodes(catalog.replicas[shard], [&](const std::string& name) {
+      return !stops(name) && IsUpToDate(term, name, shard);
+    });
+    if (left < needed) {
+      verdict.reasons.push_back(
+          Cat("shard ", shard, " would keep ", left, " up-to-date replicas, and needs ", needed));
+    }
+  }
+  verdict.safe = verdict.reasons.empty();
+  return verdict;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,14 @@
+// The cluster as an operator sees it.
+#pragma once
+
+#include "control/publication.h"
+#include "control/term.h"
+#include "protocol/admin_messages.h"
+
+namespace sheaf {
+
+// Both go by the saved catalog.
+ClusterStatus DescribeCluster(const Term& term, const Publication& publication);
+Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request);
+
+}  // namespace sheaf

@@ -1,0 +1,104 @@
+#include "control/leadership.h"
+
+#include <utility>
+
+#include "base/log.h"
+#include "base/thread.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kCampaignInterval = 200ms;
+constexpr Duration kRenewInterval = 400ms;
+
+}  // namespace
+
+Leadership::Leadership(KvStore& kv, std::string controller, Events events)
+    : kv_(kv),
+      controller_(std::move(controller)),
+      events_(std::move(events)),
+      standing_(Code::kUnavailable, "etcd has not answered yet"),
+      thread_([this] { Run(); }) {}
+
+Leadership::~Leadership() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_all();
+  thread_.join();
+}
+
+void Leadership::Save(std::shared_ptr<const Catalog> catalog) {
+  const std::lock_guard lock(mutex_);
+  unsaved_ = std::move(catalog);
+  changed_.notify_all();
+}
+
+Status Leadership::standing() const {
+  const std::lock_guard lock(mutex_);
+  return standing_;
+}
+
+void Leadership::SetStanding(const Status& standing) {
+  const std::lock_guard lock(mutex_);
+  if (!standing.ok() && standing.code() != standing_.code()) LogInfo("not leading: ", standing.message());
+  standing_ = standing;
+  changed_.notify_all();
+}
+
+void Leadership::Run() {
+  NameThread("election");
+  while (true) {
+    Result<CatalogStore> store = CatalogStore::Campaign(kv_, controller_);
+    SetStanding(store.status());
+    if (store.ok()) Lead(*store);
+    std::unique_lock lock(mutex_);
+    unsaved_ = nullptr;
+    if (changed_.wait_for(lock, kCampaignInterval, [&] { return stopping_; })) return;
+  }
+}
+
+void Leadership::Lead(CatalogStore& store) {
+  events_.elected(store.found());
+  // A save can wait long for etcd's disk, and a renewal must not wait behind it.
+  std::thread renewer([&] { RenewUntilDeposed(store); });
+  SaveUntilDeposed(store);
+  events_.deposed();
+  store.Resign();
+  renewer.join();
+}
+
+void Leadership::RenewUntilDeposed(const CatalogStore& store) {
+  NameThread("lease");
+  Time renewed = Now();
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      if (changed_.wait_for(lock, kRenewInterval, [&] { return stopping_ || !standing_.ok(); })) return;
+    }
+    const Status status = store.Renew();
+    if (status.ok()) {
+      renewed = Now();
+    } else if (status.code() == Code::kNotLeader || Now() - renewed > kLeaderLease) {
+      return SetStanding(status);
+    }
+  }
+}
+
+void Leadership::SaveUntilDeposed(CatalogStore& store) {
+  while (true) {
+    std::shared_ptr<const Catalog> catalog;
+    {
+      std::unique_lock lock(mutex_);
+      changed_.wait(lock, [&] { return stopping_ || !standing_.ok() || unsaved_; });
+      if (stopping_ || !standing_.ok()) return;
+      catalog = std::exchange(unsaved_, nullptr);
+    }
+    if (const Status saved = store.Save(*catalog); !saved.ok()) return SetStanding(saved);
+    events_.saved();
+    store.Compact();
+  }
+}
+
+}  // namespace sheaf

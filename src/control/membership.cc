@@ -1,0 +1,216 @@
+#include "control/membership.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/placement.h"
+
+namespace sheaf {
+namespace {
+
+// A router that stays listed can be found again while the control plane is down.
+constexpr Duration kForgetRouterAfter = 10min;
+// Until the first draft, seats are dealt afresh among the nodes that were heard this lately.
+constexpr Duration kFormationSilence = 10s;
+
+NodeFilter UpNodes(const Term& term) {
+  return [&term](const std::string& name) { return term.fleet.IsUp(name); };
+}
+
+void RegisterNodes(Term& term) {
+  for (const auto& [name, node] : term.fleet.nodes()) {
+    if (!node.report) continue;
+    NodeDescription& listed = term.catalog.members[name].node;
+    if (listed == node.report->node) continue;
+    listed = node.report->node;
+    term.Log("node ", name, " is at ", listed.info.address);
+  }
+}
+
+void RegisterRouters(Term& term) {
+  std::vector<NodeInfo>& listed = term.catalog.routers;
+  for (const auto& [name, router] : term.fleet.routers()) {
+    const auto place = std::ranges::lower_bound(listed, name, {}, &NodeInfo::name);
+    if (place != listed.end() && place->name == name) {
+      *place = router.last.router;
+    } else {
+      listed.insert(place, router.last.router);
+    }
+  }
+  std::erase_if(listed, [&](const NodeInfo& router) {
+    const bool gone = term.fleet.RouterSilentFor(router.name) > kForgetRouterAfter;
+    if (gone) term.fleet.ForgetRouter(router.name);
+    return gone;
+  });
+}
+
+uint32_t ShardsInUse(const Catalog& catalog) {
+  uint32_t shards = catalog.shard_count;
+  for (const VersionRecord& version : catalog.versions)
+    shards = std::max(shards, version.manifest.plan.shards);
+  for (const DraftRecord& draft : catalog.drafts) shards = std::max(shards, draft.plan.shards);
+  return shards;
+}
+
+void DealAllSeats(Term& term) {
+  Catalog& catalog = term.catalog;
+  catalog.shard_count = term.options.shards;
+  catalog.replica_count = term.options.replicas;
+  catalog.replicas.assign(catalog.shard_count, std::vector<std::string>(catalog.replica_count));
+  FillVacancies(catalog,
+                [&](const std::string& name) { return term.fleet.SilentFor(name) < kFormationSilence; });
+}
+
+void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view why) {
+  std::string& name = term.catalog.replicas[seat.shard][seat.replica];
+  term.Log(spare, " takes over shard ", seat.shard, " from ", name, ", which ", why);
+  name = spare;
+}
+
+// Whether every replica of the shard is up and has the version, by a report that follows the newest saved
+// catalog. An older report could be of a copy that its node has since been told to delete.
+bool ReplicasHold(const Term& term, const Uid& identity, uint32_t shard) {
+  const VersionRecord* saved = term.saved ? term.saved->FindVersion(identity) : nullptr;
+  return saved != nullptr && std::ranges::all_of(term.catalog.replicas[shard], [&](const std::string& name) {
+           return Lists(saved->holders[shard], name) && term.fleet.Holds(name, identity, shard) &&
+                  term.fleet.LiveReport(name)->known == term.saved->stamp;
+         });
+}
+
+bool IsSettled(const Term& term, uint32_t shard) {
+  return std::ranges::all_of(term.catalog.versions, [&](const VersionRecord& version) {
+    return shard >= version.holders.size() || ReplicasHold(term, version.manifest.identity, shard);
+  });
+}
+
+void ImproveShard(Term& term, uint32_t shard) {
+  const std::vector<std::string>& names = term.catalog.replicas[shard];
+  const NodeFilter up = UpNodes(term);
+  const uint32_t up_count = CountNodes(names, up);
+  if (up_count == 0) return;  // A spare would have nobody to copy from.
+  const bool may_move = up_count == names.size() && IsSettled(term, shard);
+  for (uint32_t replica = 0; replica < names.size(); ++replica) {
+    const Seat seat{shard, replica};
+    if (names[replica].empty()) continue;
+    if (term.fleet.SilentFor(names[replica]) > term.options.replace_after) {
+      if (const auto spare = ChooseReplacement(term.catalog, seat, up))
+        Reseat(term, seat, *spare, "is silent");
+    } else if (may_move) {
+      if (const auto spare = ChooseBetterZone(term.catalog, seat, up)) {
+        return Reseat(term, seat, *spare, "shares a zone with another replica");
+      }
+    }
+  }
+}
+
+void ListReplicasFirst(const Catalog& catalog, VersionRecord& version) {
+  for (size_t shard = 0; shard < version.holders.size(); ++shard) {
+    const std::vector<std::string>& replicas = catalog.replicas[shard];
+    std::vector<std::string>& holders = version.holders[shard];
+    if (holders == replicas) continue;
+    std::erase_if(holders, [&](const std::string& name) { return Lists(replicas, name); });
+    holders.insert(holders.begin(), replicas.begin(), replicas.end());
+    std::erase(holders, "");
+    std::erase_if(version.released[shard], [&](const std::string& name) { return Lists(holders, name); });
+  }
+}
+
+// A stand-in for a draft needs its copy of the draft's base, and a sender its copy of the source.
+bool NeededByDraft(const Catalog& catalog, const std::string& name, uint32_t shard) {
+  return std::ranges::any_of(catalog.drafts, [&](const DraftRecord& draft) {
+    return (shard < draft.holders.size() && Lists(draft.holders[shard], name)) ||
+           (shard < draft.senders.size() && draft.senders[shard] == name);
+  });
+}
+
+void ReleaseExtraHolders(Term& term, VersionRecord& version) {
+  for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+    const std::vector<std::string>& replicas = term.catalog.replicas[shard];
+    std::vector<std::string>& holders = version.holders[shard];
+    if (holders == replicas || !ReplicasHold(term, version.manifest.identity, shard)) continue;
+    std::erase_if(holders, [&](const std::string& name) {
+      if (Lists(replicas, name) || NeededByDraft(term.catalog, name, shard)) return false;
+      term.Log(name, " may drop shard ", shard, " of version ", version.manifest.number);
+      version.released[shard].push_back(name);
+      return true;
+    });
+  }
+}
+
+bool HasDuties(const Catalog& catalog, const std::string& name) {
+  const auto among = [&](const Holders& holders) {
+    return std::ranges::any_of(holders, [&](const auto& names) { return Lists(names, name); });
+  };
+  return among(catalog.replicas) ||
+         std::ranges::any_of(catalog.versions,
+                             [&](const VersionRecord& version) { return among(version.holders); }) ||
+         std::ranges::any_of(catalog.drafts, [&](const DraftRecord& draft) {
+           return among(draft.holders) || (draft.candidate && among(draft.candidate->holders));
+         });
+}
+
+Status Drain(Term& term, const std::string& name) {
+  const auto seats = SeatsByNode(term.catalog);
+  const auto seat = seats.find(name);
+  if (seat != seats.end()) {
+    const auto spare = ChooseReplacement(term.catalog, seat->second, UpNodes(term));
+    if (!spare) {
+      return Error(Code::kConflict, "no spare can take shard ", seat->second.shard, " from ", name,
+                   ": start a shard node on a machine that has no other replica of that shard");
+    }
+    Reseat(term, seat->second, *spare, "is draining");
+  }
+  term.catalog.members.at(name).draining = true;
+  return {};
+}
+
+Status Forget(Term& term, const std::string& name) {
+  if (term.fleet.IsExpected(name)) return Error(Code::kConflict, name, " is running: stop it first");
+  if (HasDuties(term.catalog, name)) {
+    return Error(Code::kConflict, name, " still holds a shard: drain it, and wait for its copies to move");
+  }
+  term.catalog.members.erase(name);
+  term.fleet.Forget(name);
+  return {};
+}
+
+}  // namespace
+
+void MaintainMembers(Term& term) {
+  Catalog& catalog = term.catalog;
+  RegisterNodes(term);
+  RegisterRouters(term);
+  if (catalog.stamp.cluster.empty()) return DealAllSeats(term);
+  catalog.replicas.resize(ShardsInUse(catalog), std::vector<std::string>(catalog.replica_count));
+  FillVacancies(catalog, UpNodes(term));
+  if (catalog.members.size() <= catalog.replicas.size() * catalog.replica_count) return;  // No spares.
+  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) ImproveShard(term, shard);
+}
+
+void MaintainHolders(Term& term) {
+  for (DraftRecord& draft : term.catalog.drafts) {
+    if (draft.candidate) ListReplicasFirst(term.catalog, *draft.candidate);
+  }
+  for (VersionRecord& version : term.catalog.versions) {
+    ListReplicasFirst(term.catalog, version);
+    ReleaseExtraHolders(term, version);
+  }
+}
+
+Status ApplyNodeChange(Term& term, const ChangeNode& request) {
+  const auto member = term.catalog.members.find(request.node);
+  if (member == term.catalog.members.end())
+    return Error(Code::kNotFound, "no shard node is named ", request.node);
+  switch (request.action) {
+    case NodeAction::kDrain:
+      return Drain(term, request.node);
+    case NodeAction::kUndrain:
+      member->second.draining = false;
+      return {};
+    case NodeAction::kForget:
+      return Forget(term, request.node);
+  }
+  return Error(Code::kInvalidArgument, "unknown action on a node");
+}
+
+}  // namespace sheaf

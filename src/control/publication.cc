@@ -1,0 +1,332 @@
+#include "control/publication.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/admission.h"
+#include "control/candidate.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kRememberedOutcomes = 50;
+constexpr size_t kMaxErrorBytes = 1000;
+constexpr size_t kMostPartsNamed = 10;
+// How long a live node may take to reserve memory before rows are sent without its word.
+constexpr Duration kReservationGrace = 3s;
+constexpr Duration kSenderlessLimit = 10s;
+constexpr Duration kRebalanceLimit = 1h;
+constexpr Duration kDoubtLimit = 60s;
+
+template <class T>
+void AppendBounded(std::vector<T>& list, T item, size_t limit) {
+  if (list.size() >= limit) list.erase(list.begin());
+  list.push_back(std::move(item));
+}
+
+Status CheckParts(const DraftRecord& draft) {
+  const size_t missing = draft.part_count - draft.parts.size();
+  if (missing == 0) return {};
+  std::string named;
+  size_t count = 0;
+  for (uint32_t part = 0; part < draft.part_count && count < kMostPartsNamed; ++part) {
+    if (!draft.parts.contains(part)) named += Cat(count++ == 0 ? "" : ", ", "part ", part);
+  }
+  return Error(Code::kInvalidArgument, "the draft is missing ", named, missing > count ? " and more" : "",
+               " of its ", draft.part_count, " parts, which count from 0");
+}
+
+}  // namespace
+
+Publication::Progress& Publication::ProgressOf(const DraftRecord& draft) {
+  const auto [entry, added] = progress_.try_emplace(draft.id);
+  if (added) entry->second.began = entry->second.touched = term_.now();
+  return entry->second;
+}
+
+DraftRecord* Publication::FindOpen(const DraftRef& ref) {
+  const auto found = std::ranges::find_if(term_.catalog.drafts, [&](const DraftRecord& draft) {
+    return ref.id.empty() ? draft.key == ref.key : draft.id == ref.id;
+  });
+  if (found == term_.catalog.drafts.end()) return nullptr;
+  ProgressOf(*found).touched = term_.now();
+  return &*found;
+}
+
+Status Publication::CheckKeyReuse(const BeginDraft& request, bool& known) const {
+  const Catalog& catalog = term_.catalog;
+  const auto used = std::ranges::find(catalog.used_keys, Checksum(request.key), &UsedKey::key_hash);
+  const auto open = std::ranges::find(catalog.drafts, request.key, &DraftRecord::key);
+  known = used != catalog.used_keys.end() || open != catalog.drafts.end();
+  if (used != catalog.used_keys.end() && used->fingerprint != Fingerprint(request)) {
+    return Error(Code::kConflict, "the key ", request.key, " already made version ", used->number,
+                 ", from different input: use a new key");
+  }
+  if (open != catalog.drafts.end() && open->fingerprint != Fingerprint(request)) {
+    return Error(Code::kConflict, "the key ", request.key,
+                 " belongs to an open draft with different input: use a new key, or cancel that draft");
+  }
+  return {};
+}
+
+Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request) {
+  bool known = false;
+  SHEAF_TRY(CheckKeyReuse(request, known));
+  if (known && !request.dry_run) {
+    Touch({{}, request.key});
+    return std::optional<DraftStatus>();
+  }
+  SHEAF_ASSIGN(DraftRecord draft, PlanDraft(term_, request));
+  const std::optional<std::string> obstacle = FindObstacle(term_, draft);
+  if (request.dry_run || obstacle) {
+    DraftStatus status = Summarize(draft);
+    status.phase = request.dry_run ? DraftPhase::kPlanned : DraftPhase::kWaiting;
+    status.detail = obstacle.value_or("");
+    if (const VersionRecord* current = term_.catalog.Current()) status.current = current->manifest;
+    status.traffic = PlanningTraffic(term_, request);
+    return std::optional(std::move(status));
+  }
+  SHEAF_ASSIGN(const Uid id, OpenDraft(term_, request, std::move(draft)));
+  term_.Log("began ", DraftKindName(request.kind), ' ', id, " with key ", request.key);
+  return std::optional<DraftStatus>();
+}
+
+void Publication::Touch(const DraftRef& ref) { FindOpen(ref); }
+
+Status Publication::Finish(const FinishPart& request) {
+  DraftRecord* draft = FindOpen(request.draft);
+  if (draft == nullptr || draft->state != DraftState::kWriting) return {};
+  if (request.number >= draft->part_count) {
+    return Error(Code::kInvalidArgument, "there is no part ", request.number, ": the draft has ",
+                 draft->part_count, " parts, which count from 0");
+  }
+  draft->parts[request.number] = request.part;
+  return {};
+}
+
+Status Publication::Commit(const DraftRef& ref) {
+  DraftRecord* draft = FindOpen(ref);
+  if (draft == nullptr || draft->state != DraftState::kWriting) return {};
+  if (draft->kind != DraftKind::kRebalance) SHEAF_TRY(CheckParts(*draft));
+  ProgressOf(*draft).commit_requested = true;
+  return {};
+}
+
+void Publication::Cancel(const DraftRef& ref) {
+  const DraftRecord* draft = FindOpen(ref);
+  if (draft != nullptr && MayAbort(*draft)) Abort(*draft, Error(Code::kCancelled, "the draft was cancelled"));
+}
+
+void Publication::Tick() {
+  std::vector<DraftRecord>& drafts = term_.catalog.drafts;
+  for (size_t i = 0; i < drafts.size();) {
+    const size_t open = drafts.size();
+    if (const Status status = Advance(drafts[i]); !status.ok() && MayAbort(drafts[i]))
+      Abort(drafts[i], status);
+    if (drafts.size() == open) ++i;
+  }
+}
+
+Status Publication::Advance(DraftRecord& draft) {
+  return draft.state == DraftState::kWriting ? AdvanceWriting(draft) : AdvanceCandidate(draft);
+}
+
+Status Publication::AdvanceWriting(DraftRecord& draft) {
+  const Progress& progress = ProgressOf(draft);
+  // A draft that can no longer be published ends now, so that its writers stop.
+  SHEAF_TRY(Compose(term_.catalog, draft));
+  SHEAF_TRY(CheckReservations(draft));
+  if (progress.commit_requested && draft.parts.size() == draft.part_count) return StartSealing(draft);
+  if (!progress.commit_requested && term_.now() - progress.touched > draft.idle_timeout) {
+    return Error(Code::kCancelled, "the draft was abandoned: no writer was heard from for ",
+                 Seconds(draft.idle_timeout), " s");
+  }
+  return draft.kind == DraftKind::kRebalance && progress.reserved ? AssignSenders(draft) : Status();
+}
+
+Status Publication::CheckReservations(const DraftRecord& draft) {
+  bool all_answered = true;
+  for (uint32_t shard = 0; shard < draft.holders.size(); ++shard) {
+    for (const std::string& name : draft.holders[shard]) {
+      const DraftReport* report = term_.fleet.FindDraft(name, draft.id, shard);
+      if (report == nullptr) {
+        all_answered = all_answered && !term_.fleet.IsExpected(name);
+      } else if (AbortsDraft(report->error) && Lists(term_.catalog.replicas[shard], name)) {
+        return report->error.Within(Cat("shard ", shard, " on ", name));
+      }
+    }
+  }
+  Progress& progress = ProgressOf(draft);
+  if (all_answered || term_.now() - progress.began > kReservationGrace) progress.reserved = true;
+  return {};
+}
+
+Status Publication::AssignSenders(DraftRecord& draft) {
+  const VersionRecord& source = *term_.catalog.FindVersion(draft.source);
+  std::optional<uint32_t> senderless;
+  for (uint32_t shard = 0; shard < draft.part_count; ++shard) {
+    const auto holds = [&](const std::string& name) { return term_.fleet.Holds(name, draft.source, shard); };
+    const std::vector<std::string>& holders = source.holders[shard];
+    std::string& sender = draft.senders[shard];
+    if (draft.parts.contains(shard) || (Lists(holders, sender) && holds(sender))) continue;
+    if (const auto found = std::ranges::find_if(holders, holds); found != holders.end()) {
+      sender = *found;
+    } else {
+      senderless = shard;
+    }
+  }
+  Progress& progress = ProgressOf(draft);
+  if (term_.now() - progress.began > kRebalanceLimit) {
+    return Error(Code::kDeadlineExceeded, "the nodes did not send their rows within an hour");
+  }
+  if (!senderless) {
+    progress.senderless_since.reset();
+    return {};
+  }
+  if (!progress.senderless_since) progress.senderless_since = term_.now();
+  if (term_.now() - *progress.senderless_since < kSenderlessLimit) return {};
+  return Error(Code::kUnavailable, "no live node holds shard ", *senderless, " of version ",
+               source.manifest.number);
+}
+
+Status Publication::StartSealing(DraftRecord& draft) {
+  const Catalog& catalog = term_.catalog;
+  SHEAF_ASSIGN(Composition composed, Compose(catalog, draft));
+  VersionRecord& candidate = composed.version;
+  candidate.manifest.identity = draft.candidate ? Uid{term_.random.Next(), SerialOf(draft.id)} : draft.id;
+  candidate.released.resize(draft.plan.shards);
+  if (draft.candidate) {
+    candidate.holders = draft.candidate->holders;
+  } else if (draft.kind == DraftKind::kRollback) {
+    candidate.holders = catalog.FindVersion(draft.source)->holders;
+  } else {
+    candidate.holders = draft.holders;
+  }
+  AssignNumber(catalog, draft, candidate);
+  draft.candidate = std::move(candidate);
+  draft.base = composed.base;
+  if (draft.state == DraftState::kWriting) draft.state = DraftState::kSealing;
+  ProgressOf(draft).watch.emplace(term_.now());
+  return {};
+}
+
+Status Publication::AdvanceCandidate(DraftRecord& draft) {
+  Progress& progress = ProgressOf(draft);
+  VersionRecord& candidate = *draft.candidate;
+  if (!progress.watch) progress.watch.emplace(term_.now());
+  // The last round: the nodes have their copies, and must now have the number on disk too.
+  const bool settled = !candidate.shard_checksums.empty();
+  const auto stored = [&](const CatalogStamp& stamp) {
+    return !settled || (progress.proposal_saved_in && HasStored(stamp, *progress.proposal_saved_in));
+  };
+  SHEAF_ASSIGN(const bool durable, progress.watch->Check(term_, candidate, stored));
+  if (!durable) return {};
+  if (!settled) return Propose(draft);
+
+  SHEAF_ASSIGN(const auto digests, AgreedDigests(term_, candidate));
+  if (!std::ranges::equal(digests, candidate.shard_checksums, {}, ShardChecksum)) {
+    return Error(Code::kCorrupt, "the nodes' rows changed after they were sealed");
+  }
+  Publish(draft);
+  return {};
+}
+
+// Takes the one place for a proposal, and keeps it through a second seal, so that a slow publish of one table
+// is not overtaken for ever by quick ones of another.
+Status Publication::Propose(DraftRecord& draft) {
+  Catalog& catalog = term_.catalog;
+  VersionRecord& candidate = *draft.candidate;
+  if (draft.state == DraftState::kSealing) {
+    const auto proposed = std::ranges::find(catalog.drafts, DraftState::kProposed, &DraftRecord::state);
+    if (proposed != catalog.drafts.end()) return {};
+    SHEAF_ASSIGN(const Composition now, Compose(catalog, draft));
+    draft.state = DraftState::kProposed;
+    if (now.base != draft.base || now.version.manifest.plan != candidate.manifest.plan)
+      return StartSealing(draft);
+  }
+  SHEAF_ASSIGN(const auto digests, AgreedDigests(term_, candidate));
+  SHEAF_TRY(SettleDigests(catalog, draft, digests, candidate));
+  AssignNumber(catalog, draft, candidate);
+  catalog.stamp.proposed = std::max(catalog.stamp.proposed, catalog.next_number++);
+  draft.proposed_in = catalog.stamp.revision.epoch;
+  return {};
+}
+
+void Publication::Publish(DraftRecord& draft) {
+  Catalog& catalog = term_.catalog;
+  VersionRecord& version = catalog.versions.emplace_back(*std::move(draft.candidate));
+  version.published_unix_s = term_.unix_s;
+  const uint64_t number = version.manifest.number;
+  catalog.stamp.published = number;
+  if (draft.kind == DraftKind::kRebalance) catalog.shard_count = draft.plan.shards;
+  AppendBounded(catalog.used_keys, {Checksum(draft.key), number, draft.fingerprint}, kRememberedKeys);
+  term_.Log("published version ", number, " from ", DraftKindName(draft.kind), ' ', draft.id);
+  DraftOutcome outcome;
+  outcome.number = number;
+  outcome.content = version.content;
+  Close(draft, std::move(outcome));
+}
+
+// An earlier leader may have published its proposal in an etcd that has since been lost or restored, and told
+// only a node that is away. So such a proposal only goes forward until every replica has been heard.
+bool Publication::MayAbort(const DraftRecord& draft) {
+  if (draft.proposed_in == 0 || draft.proposed_in == term_.catalog.stamp.revision.epoch) return true;
+  const auto heard = [&](const std::string& name) {
+    const auto node = term_.fleet.nodes().find(name);
+    return name.empty() || (node != term_.fleet.nodes().end() && node->second.report);
+  };
+  return term_.now() - ProgressOf(draft).began > kDoubtLimit ||
+         std::ranges::all_of(term_.catalog.replicas,
+                             [&](const auto& names) { return std::ranges::all_of(names, heard); });
+}
+
+void Publication::Abort(const DraftRecord& draft, const Status& why) {
+  Catalog& catalog = term_.catalog;
+  // Only this leader could have published its own proposal, so that number is certainly unused.
+  if (draft.proposed_in == catalog.stamp.revision.epoch)
+    catalog.next_number = draft.candidate->manifest.number;
+  catalog.discarded.Add(SerialOf(draft.id));
+  if (draft.state == DraftState::kWriting) ended_unsealed_.insert(draft.id);
+  term_.Log("aborted ", DraftKindName(draft.kind), ' ', draft.id, ": ", why);
+  DraftOutcome outcome;
+  outcome.error = Status(why.code(), why.message().substr(0, kMaxErrorBytes));
+  Close(draft, std::move(outcome));
+}
+
+void Publication::Close(const DraftRecord& draft, DraftOutcome outcome) {
+  const Uid id = draft.id;
+  outcome.draft = id;
+  outcome.key = draft.key;
+  outcome.label = draft.label;
+  outcome.kind = draft.kind;
+  outcome.unix_s = term_.unix_s;
+  AppendBounded(term_.catalog.history, std::move(outcome), kRememberedOutcomes);
+  std::erase_if(term_.catalog.drafts, [&](const DraftRecord& open) { return open.id == id; });
+}
+
+void Publication::OnSaved() {
+  const Catalog& saved = *term_.saved;
+  for (const DraftRecord& draft : saved.drafts) {
+    Progress& progress = ProgressOf(draft);
+    if (draft.proposed_in != 0 && !progress.proposal_saved_in)
+      progress.proposal_saved_in = saved.stamp.revision;
+  }
+  std::erase_if(progress_, [&](const auto& entry) {
+    return saved.FindDraft(entry.first) == nullptr && term_.catalog.FindDraft(entry.first) == nullptr;
+  });
+  std::map<Uid, Decision> decisions;
+  for (const DraftOutcome& outcome : saved.history) {
+    const auto known = decisions_.find(outcome.draft);
+    decisions[outcome.draft] =
+        known != decisions_.end()
+            ? known->second
+            : Decision{saved.stamp.revision, term_.now(), ended_unsealed_.erase(outcome.draft) == 0};
+  }
+  decisions_ = std::move(decisions);
+}
+
+bool Publication::HasStored(const CatalogStamp& stored, Revision revision) const {
+  return stored.term == term_.catalog.stamp.term && stored.revision >= revision;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,87 @@
+// The life of drafts, from begin to published or aborted. Each step is an edit to the catalog, so a new
+// leader carries on where the last one stopped.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/durability.h"
+#include "control/term.h"
+#include "protocol/draft_messages.h"
+
+namespace sheaf {
+
+class Publication {
+ public:
+  explicit Publication(Term& term) : term_(term) {}
+
+  // Each request edits the catalog. Once that is saved, Describe gives the answer.
+  //
+  // Begin returns a status instead if there is no draft to describe: for a dry run, or while it has to wait.
+  Result<std::optional<DraftStatus>> Begin(const BeginDraft& request);
+  void Touch(const DraftRef& ref);
+  Status Finish(const FinishPart& request);
+  Status Commit(const DraftRef& ref);
+  void Cancel(const DraftRef& ref);
+
+  void Tick();
+  // After each change of term.saved.
+  void OnSaved();
+
+  // These go by the saved catalog. kNotFound if it knows of no such draft.
+  Result<DraftStatus> Describe(const DraftRef& ref) const;
+  DraftStatus Summarize(const DraftRecord& draft) const;
+  // The routers that some publish still waits for.
+  std::vector<NodeInfo> LaggingRouters() const;
+
+ private:
+  // What this leader knows of an open draft beyond the catalog.
+  struct Progress {
+    Time began;
+    Time touched;
+    bool reserved = false;  // the holders have had their say on memory
+    bool commit_requested = false;
+    std::optional<Time> senderless_since;
+    std::optional<DurabilityWatch> watch;
+    std::optional<Revision> proposal_saved_in;
+  };
+  // When this leader first saved an outcome.
+  struct Decision {
+    Revision saved_in;
+    Time at;
+    bool was_sealing = true;  // so that the draft could have been published, for all this leader knows
+  };
+
+  Progress& ProgressOf(const DraftRecord& draft);
+  DraftRecord* FindOpen(const DraftRef& ref);
+  Status CheckKeyReuse(const BeginDraft& request, bool& known) const;
+
+  // Each returns why the draft must be aborted, or else ok. Publish ends the draft.
+  Status Advance(DraftRecord& draft);
+  Status AdvanceWriting(DraftRecord& draft);
+  Status CheckReservations(const DraftRecord& draft);
+  Status AssignSenders(DraftRecord& draft);
+  Status StartSealing(DraftRecord& draft);
+  Status AdvanceCandidate(DraftRecord& draft);
+  Status Propose(DraftRecord& draft);
+  void Publish(DraftRecord& draft);
+
+  bool MayAbort(const DraftRecord& draft);
+  void Abort(const DraftRecord& draft, const Status& why);
+  void Close(const DraftRecord& draft, DraftOutcome outcome);
+
+  bool HasStored(const CatalogStamp& stored, Revision revision) const;
+  DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
+  std::optional<std::string> AwaitRecord(uint64_t number, Time decided) const;
+  std::optional<std::string> AwaitAbortRecord(const Decision& decision) const;
+
+  Term& term_;
+  std::map<Uid, Progress> progress_;
+  std::map<Uid, Decision> decisions_;  // for the saved history
+  std::set<Uid> ended_unsealed_;       // aborted while writing, and not yet saved
+};
+
+}  // namespace sheaf

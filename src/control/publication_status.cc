@@ -1,0 +1,170 @@
+// What callers are told about drafts. An outcome is told only once it would survive the loss of etcd.
+#include <algorithm>
+
+#include "control/publication.h"
+
+namespace sheaf {
+namespace {
+
+// Both count from the decision.
+constexpr Duration kNodeNewsLimit = 3s;
+constexpr Duration kRouterWarmLimit = 15s;
+
+}  // namespace
+
+DraftStatus Publication::Summarize(const DraftRecord& draft) const {
+  DraftStatus status;
+  status.id = draft.id;
+  status.key = draft.key;
+  status.label = draft.label;
+  status.kind = draft.kind;
+  status.plan = draft.plan;
+  status.tables = draft.tables;
+  status.part_count = draft.part_count;
+  status.idle_timeout = draft.idle_timeout;
+  for (uint32_t part = 0; part < draft.part_count; ++part) {
+    if (!draft.parts.contains(part)) status.missing_parts.push_back(part);
+  }
+  for (uint32_t shard = 0; shard < draft.holders.size(); ++shard) {
+    uint64_t most = 0;
+    for (const std::string& name : draft.holders[shard]) {
+      const DraftReport* report = term_.fleet.FindDraft(name, draft.id, shard);
+      if (report != nullptr) most = std::max(most, report->received_rows);
+    }
+    status.received_rows += most;
+  }
+
+  const auto found = progress_.find(draft.id);
+  const Progress progress = found == progress_.end() ? Progress() : found->second;
+  if (draft.state != DraftState::kWriting) {
+    status.phase = DraftPhase::kCommitting;
+    status.detail = progress.watch ? progress.watch->detail() : "";
+  } else if (progress.commit_requested) {
+    status.phase = DraftPhase::kCommitting;
+    status.detail = Cat(draft.parts.size(), " of ", draft.part_count, " parts are sent");
+  } else if (progress.reserved) {
+    status.phase = DraftPhase::kOpen;
+  } else {
+    status.detail = "the nodes are reserving memory";
+  }
+  return status;
+}
+
+Result<DraftStatus> Publication::Describe(const DraftRef& ref) const {
+  const Catalog& saved = *term_.saved;
+  const auto named = [&](const Uid& id, const std::string& key) {
+    return ref.id.empty() ? key == ref.key : id == ref.id;
+  };
+  for (const DraftRecord& draft : saved.drafts) {
+    if (!named(draft.id, draft.key)) continue;
+    DraftStatus status = Summarize(draft);
+    if (status.phase != DraftPhase::kOpen) return status;
+    for (const auto& names : draft.holders) {
+      auto& targets = status.targets.emplace_back();
+      for (const std::string& name : names) {
+        targets.push_back({saved.members.at(name).node.info, term_.fleet.IsExpected(name)});
+      }
+    }
+    if (const VersionRecord* current = saved.Current()) status.current = current->manifest;
+    status.traffic = saved.traffic;
+    return status;
+  }
+  const auto outcome = std::find_if(saved.history.rbegin(), saved.history.rend(),
+                                    [&](const DraftOutcome& ended) { return named(ended.draft, ended.key); });
+  if (outcome != saved.history.rend()) return DescribeOutcome(*outcome);
+
+  const auto used = std::ranges::find(saved.used_keys, Checksum(ref.key), &UsedKey::key_hash);
+  if (used == saved.used_keys.end()) {
+    return Error(Code::kNotFound, "no recent draft has the ",
+                 ref.key.empty() ? Cat("id ", ref.id) : Cat("key ", ref.key));
+  }
+  DraftOutcome old;
+  old.key = ref.key;
+  old.number = used->number;
+  return DescribeOutcome(old);
+}
+
+DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
+  DraftStatus status;
+  status.id = outcome.draft;
+  status.key = outcome.key;
+  status.label = outcome.label;
+  status.kind = outcome.kind;
+  const auto decision = decisions_.find(outcome.draft);
+  const Time decided = decision == decisions_.end() ? term_.now() - kRouterWarmLimit : decision->second.at;
+  const bool aborted = outcome.number == 0;
+  if (auto detail = aborted ? AwaitAbortRecord(decision->second) : AwaitRecord(outcome.number, decided)) {
+    status.phase = DraftPhase::kCommitting;
+    status.detail = *std::move(detail);
+    return status;
+  }
+  status.phase = aborted ? DraftPhase::kAborted : DraftPhase::kPublished;
+  status.number = outcome.number;
+  status.error = outcome.error;
+  if (aborted || term_.now() - decided >= kRouterWarmLimit) return status;
+  for (const NodeInfo& router : term_.catalog.routers) {
+    if (!term_.fleet.RouterLags(router.name, outcome.number)) continue;
+    status.phase = DraftPhase::kWarming;
+    status.detail = Cat("router ", router.name, " is filling its cache");
+  }
+  return status;
+}
+
+std::optional<std::string> Publication::AwaitRecord(uint64_t number, Time decided) const {
+  const Catalog& saved = *term_.saved;
+  // The nodes stored a later proposal, and this version's record with it.
+  if (number < saved.stamp.published) return std::nullopt;
+  const auto has_record = [&](const std::string& name) {
+    const auto node = term_.fleet.nodes().find(name);
+    return node != term_.fleet.nodes().end() && node->second.report &&
+           node->second.report->stored.published >= number;
+  };
+  const auto is_awaited = [&](const std::string& name) {
+    return term_.fleet.IsExpected(name) && !has_record(name);
+  };
+  const Holders& holders = saved.Current()->holders;
+  const bool patient = term_.now() - decided < kNodeNewsLimit;
+  for (uint32_t shard = 0; shard < holders.size(); ++shard) {
+    if (CountNodes(saved.replicas[shard], has_record) < Quorum(saved) ||
+        (patient && std::ranges::any_of(holders[shard], is_awaited))) {
+      return Cat("shard ", shard, " has not recorded the version yet");
+    }
+  }
+  return std::nullopt;
+}
+
+// A leader that rebuilds the catalog would finish a draft that it found sealing. It hears from enough
+// replicas of every shard that has them, so it learns of the abort if a quorum of each such shard has stored
+// it.
+std::optional<std::string> Publication::AwaitAbortRecord(const Decision& decision) const {
+  if (!decision.was_sealing) return std::nullopt;
+  const auto has_record = [&](const std::string& name) {
+    const Heartbeat* report = term_.fleet.LiveReport(name);
+    return report != nullptr && HasStored(report->stored, decision.saved_in);
+  };
+  const auto is_awaited = [&](const std::string& name) {
+    return term_.fleet.IsExpected(name) && !has_record(name);
+  };
+  const bool patient = term_.now() - decision.at < kNodeNewsLimit;
+  bool waiting = false;
+  bool witnessed = false;
+  for (const auto& names : term_.saved->replicas) {
+    waiting = waiting || (patient && std::ranges::any_of(names, is_awaited));
+    witnessed = witnessed || CountNodes(names, has_record) >= Quorum(*term_.saved);
+  }
+  if (witnessed && !waiting) return std::nullopt;
+  return "the nodes have not recorded the outcome yet";
+}
+
+std::vector<NodeInfo> Publication::LaggingRouters() const {
+  const bool recent = std::ranges::any_of(
+      decisions_, [&](const auto& decision) { return term_.now() - decision.second.at < kRouterWarmLimit; });
+  std::vector<NodeInfo> routers;
+  for (const NodeInfo& router : term_.catalog.routers) {
+    if (recent && term_.fleet.RouterLags(router.name, term_.saved->stamp.published))
+      routers.push_back(router);
+  }
+  return routers;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,78 @@
+#include "control/reconcile.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace sheaf {
+
+bool IsAhead(const CatalogStamp& node, const CatalogStamp& leader, bool leader_has_written) {
+  if (node.cluster.empty()) return false;
+  if (leader.cluster.empty()) return true;
+  const auto history = [&](const CatalogStamp& stamp) {
+    return std::tuple(stamp.published, stamp.proposed, leader_has_written ? 0 : stamp.revision.sequence);
+  };
+  return history(node) > history(leader);
+}
+
+bool HeardEnough(const Term& term) {
+  const Catalog& catalog = term.catalog;
+  if (catalog.stamp.cluster.empty()) return true;
+  const auto is_heard = [&](const std::string& name) {
+    const auto node = term.fleet.nodes().find(name);
+    return name.empty() || (node != term.fleet.nodes().end() && node->second.report);
+  };
+  // A node with an empty disk cannot say what it once stored.
+  const auto remembers = [&](const std::string& name) {
+    return !name.empty() && is_heard(name) && !term.fleet.nodes().at(name).report->known.cluster.empty();
+  };
+  const auto is_covered = [&](const std::vector<std::string>& names) {
+    return CountNodes(names, remembers) + Quorum(catalog) > names.size() ||
+           std::ranges::all_of(names, is_heard);
+  };
+  // One shard is enough, but while nodes are still arriving, more guard against disks that were restored too.
+  const auto shards = std::span(catalog.replicas).first(catalog.shard_count);
+  return term.fleet.InElectionGrace() ? std::ranges::all_of(shards, is_covered)
+                                      : std::ranges::any_of(shards, is_covered);
+}
+
+bool NeedsNewEpoch(const Term& term) {
+  const CatalogStamp& mine = term.catalog.stamp;
+  return std::ranges::any_of(term.fleet.nodes(), [&](const auto& node) {
+    if (!node.second.report) return false;
+    const CatalogStamp& theirs = node.second.report->known;
+    return theirs.term != mine.term && theirs.cluster == mine.cluster &&
+           (theirs.revision.epoch >= mine.revision.epoch || theirs.proposed > mine.proposed);
+  });
+}
+
+void StartEpoch(Term& term) {
+  Catalog& catalog = term.catalog;
+  CatalogStamp& mine = catalog.stamp;
+  for (const auto& [name, node] : term.fleet.nodes()) {
+    if (!node.report) continue;
+    const CatalogStamp& theirs = node.report->known;
+    mine.revision.epoch = std::max(mine.revision.epoch, theirs.revision.epoch);
+    mine.revision.sequence = std::max(mine.revision.sequence, theirs.revision.sequence);
+    if (theirs.proposed <= mine.proposed) continue;
+    mine.proposed = theirs.proposed;
+    catalog.next_number = theirs.proposed + 1;
+  }
+  ++mine.revision.epoch;
+  term.Log("leading in epoch ", mine.revision.epoch, ", at version ", mine.published);
+}
+
+void Adopt(Term& term, Catalog catalog) {
+  const Catalog& old = term.catalog;
+  CatalogStamp& stamp = catalog.stamp;
+  term.Log("etcd is behind the nodes: taking their catalog, at version ", stamp.published);
+  stamp.revision.epoch = std::max(stamp.revision.epoch, old.stamp.revision.epoch);
+  if (old.stamp.proposed > stamp.proposed) {
+    stamp.proposed = old.stamp.proposed;
+    catalog.next_number = stamp.proposed + 1;
+  }
+  catalog.next_serial = std::max(catalog.next_serial, old.next_serial);
+  term.catalog = std::move(catalog);
+}
+
+}  // namespace sheaf

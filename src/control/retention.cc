@@ -1,0 +1,51 @@
+#include "control/retention.h"
+
+#include <utility>
+
+namespace sheaf {
+namespace {
+
+// When versions come quickly, only this many get the whole grace period, so that the catalog stays small.
+constexpr size_t kMostInGrace = 8;
+constexpr Duration kShortestGrace = 1s;
+
+}  // namespace
+
+std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t contents) {
+  std::set<uint64_t> kept;
+  std::set<uint64_t> seen;
+  for (size_t i = catalog.versions.size(); i-- > 0 && seen.size() < contents;) {
+    const VersionRecord& version = catalog.versions[i];
+    if (seen.insert(version.content).second) kept.insert(version.manifest.number);
+  }
+  for (const DraftRecord& draft : catalog.drafts) {
+    for (const Uid& pinned : {draft.source, draft.base}) {
+      if (const VersionRecord* version = catalog.FindVersion(pinned)) kept.insert(version->manifest.number);
+    }
+  }
+  return kept;
+}
+
+void Retention::Tick(Term& term) {
+  Catalog& catalog = term.catalog;
+  const std::set<uint64_t> kept = KeptVersions(catalog, term.options.keep_contents);
+  size_t unkept = catalog.versions.size() - kept.size();
+  std::map<uint64_t, Time> still_waiting;
+  std::erase_if(catalog.versions, [&](const VersionRecord& version) {
+    const uint64_t number = version.manifest.number;
+    if (kept.contains(number)) return false;
+    const Time since = unkept_since_.try_emplace(number, term.now()).first->second;
+    const Duration grace = term.options.retire_after;
+    if (term.now() - since < (unkept > kMostInGrace ? std::min(grace, kShortestGrace) : grace)) {
+      still_waiting.emplace(number, since);
+      return false;
+    }
+    term.Log("retired version ", number);
+    catalog.discarded.Add(SerialOf(version.manifest.identity));
+    --unkept;
+    return true;
+  });
+  unkept_since_ = std::move(still_waiting);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,42 @@
+// What the parts of a leader share.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+
+#include "control/fleet.h"
+#include "control/options.h"
+#include "protocol/catalog.h"
+
+namespace sheaf {
+
+struct Term {
+  ControlOptions options;
+  Random random;
+  Fleet fleet;
+
+  // Every part edits this freely; the leader notices and saves it.
+  Catalog catalog;
+  // The last one that this leader saved, and all that nodes and callers may be told. Null before the first.
+  std::shared_ptr<const Catalog> saved;
+
+  int64_t unix_s = 0;
+
+  Time now() const { return fleet.now(); }
+
+  template <class... Parts>
+  void Log(const Parts&... parts) const {
+    if (options.log) options.log(Cat(parts...));
+  }
+};
+
+// How many of a shard's own replicas must have a version before it is published.
+inline uint32_t Quorum(const Catalog& catalog) { return std::min<uint32_t>(2, catalog.replica_count); }
+
+template <class Predicate>
+uint32_t CountNodes(const std::vector<std::string>& nodes, Predicate predicate) {
+  return static_cast<uint32_t>(std::ranges::count_if(nodes, predicate));
+}
+
+}  // namespace sheaf

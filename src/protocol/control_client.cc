@@ -1,0 +1,163 @@
+#include "protocol/control_client.h"
+
+#include <thread>
+#include <utility>
+
+#include "config/cluster_config.h"
+#include "net/rpc_client.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kCallTimeout = kControlHold + 2s;
+constexpr Duration kRetryPause = 50ms;
+// The leader answers for a draft that cannot begin at once, and does not hold the call.
+constexpr Duration kBeginPause = 100ms;
+
+bool IsUnanswered(const Status& status) {
+  return status.code() == Code::kNotLeader || status.code() == Code::kUnavailable ||
+         status.code() == Code::kDeadlineExceeded;
+}
+
+Status UnknownOutcome(const DraftRef& draft, const Status& why) {
+  return Error(Code::kUnknownOutcome, "the outcome is unknown (", why.message(), "); a retry with the key ",
+               draft.key, " is safe");
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfig& cluster,
+                                                              ControlClientOptions options) {
+  if (cluster.controllers.empty())
+    return Error(Code::kInvalidArgument, "the configuration lists no controllers");
+  SHEAF_ASSIGN(Security security, Security::Load(cluster.credentials));
+  Transport transport = [rpc = std::make_shared<BlockingRpc>(std::move(security)),
+                         addresses = cluster.controllers](size_t controller, uint16_t type, Bytes payload,
+                                                          Duration timeout) {
+    return rpc->Call(addresses[controller], type, std::move(payload), timeout);
+  };
+  return std::make_unique<ControlClient>(std::move(transport), cluster.controllers.size(),
+                                         std::move(options));
+}
+
+ControlClient::ControlClient(Transport transport, size_t controllers, ControlClientOptions options)
+    : transport_(std::move(transport)), controllers_(controllers), options_(std::move(options)) {}
+
+Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
+  const Time give_up = Now() + options_.patience;
+  while (true) {
+    std::string reasons;
+    for (size_t tried = 0; tried < controllers_; ++tried) {
+      ++attempts_;
+      Result<Bytes> reply = transport_(leader_, type, payload, kCallTimeout);
+      if (reply.ok() || !IsUnanswered(reply.status())) return reply;
+      reasons += Cat(tried == 0 ? "" : "; ", reply.status().message());
+      leader_ = (leader_ + 1) % controllers_;
+    }
+    if (Now() >= give_up) return Error(Code::kUnavailable, "no controller is leading: ", reasons);
+    std::this_thread::sleep_for(kRetryPause);
+  }
+}
+
+template <class Reply, class Request>
+Result<Reply> ControlClient::Call(uint16_t type, const Request& request) {
+  SHEAF_ASSIGN(const Bytes reply, CallLeader(type, Encode(request)));
+  return Decode<Reply>(reply);
+}
+
+Status ControlClient::Report(const DraftStatus& status) const {
+  if (!options_.progress || options_.progress(status)) return {};
+  return Error(Code::kCancelled, "interrupted while waiting");
+}
+
+Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
+  if (request.key.empty()) request.key = Uid::New().ToString();
+  const bool needs_admin = request.kind == DraftKind::kRebalance && !request.dry_run;
+  const Time give_up = Now() + options_.patience;
+  Time report_at = Now() + kControlHold;
+  DraftRef begun;
+  while (true) {
+    // Beginning again would replace a draft that was refused meanwhile, and hide the refusal.
+    SHEAF_ASSIGN(DraftStatus status,
+                 begun.id.empty() ? Call<DraftStatus>(needs_admin ? kBeginRebalance : kBeginDraft, request)
+                                  : Get(begun));
+    if (status.phase == DraftPhase::kAborted) return status.error;
+    if (status.phase != DraftPhase::kWaiting) return status;
+    begun = {status.id, status.key};
+    if (Now() >= give_up) {
+      return Error(Code::kUnavailable, "the ", DraftKindName(request.kind), " cannot begin: ", status.detail);
+    }
+    if (Now() >= report_at) {
+      SHEAF_TRY(Report(status));
+      report_at = Now() + kControlHold;
+    }
+    std::this_thread::sleep_for(kBeginPause);
+  }
+}
+
+Result<DraftStatus> ControlClient::Get(const DraftRef& draft) { return Call<DraftStatus>(kGetDraft, draft); }
+
+Result<DraftStatus> ControlClient::Finish(const FinishPart& request) {
+  SHEAF_ASSIGN(DraftStatus status, Call<DraftStatus>(kFinishPart, request));
+  if (status.phase == DraftPhase::kAborted) return status.error;
+  return status;
+}
+
+template <class Request>
+Result<DraftStatus> ControlClient::AwaitPhase(uint16_t type, const Request& request, DraftPhase phase) {
+  std::optional<Time> give_up;
+  while (true) {
+    SHEAF_ASSIGN(DraftStatus status, Call<DraftStatus>(type, request));
+    if (status.phase >= phase) return status;
+    SHEAF_TRY(Report(status));
+    // The leader bounds the life of an open draft. One that has ended waits for nodes, which may never
+    // return.
+    const bool has_ended = status.idle_timeout == Duration();
+    if (!has_ended || status.phase != DraftPhase::kCommitting) continue;
+    if (!give_up) give_up = Now() + options_.patience;
+    if (Now() >= *give_up) return Error(Code::kUnavailable, status.detail);
+  }
+}
+
+Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
+  // This finds the leader, and pins the draft: once it is aborted, its key may name another.
+  const Result<DraftStatus> found = Get(request.draft);
+  if (!found.ok()) {
+    const bool refused = found.status().code() == Code::kPermissionDenied ||
+                         (found.status().code() == Code::kNotFound && request.draft.id.empty());
+    return refused ? found.status() : UnknownOutcome(request.draft, found.status());
+  }
+  const CommitDraft pinned{{found->id, found->key}, request.wait_for_routers};
+  const uint64_t attempts_before = attempts_;
+  const Result<DraftStatus> ended = AwaitPhase(
+      kCommitDraft, pinned, request.wait_for_routers ? DraftPhase::kPublished : DraftPhase::kWarming);
+  if (ended.ok())
+    return ended->phase == DraftPhase::kAborted ? Result<uint64_t>(ended->error) : ended->number;
+  // A refusal settles the matter only if no earlier attempt can have been accepted.
+  const bool refused = attempts_ == attempts_before + 1 && ended.status().code() == Code::kInvalidArgument;
+  return refused ? ended.status() : UnknownOutcome(pinned.draft, ended.status());
+}
+
+Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft) {
+  SHEAF_ASSIGN(const DraftStatus found, Get(draft));
+  const DraftRef pinned{found.id, found.key};
+  Result<DraftStatus> ended = AwaitPhase(kCancelDraft, pinned, DraftPhase::kWarming);
+  if (!ended.ok()) return UnknownOutcome(pinned, ended.status());
+  if (ended->phase == DraftPhase::kWarming) ended->phase = DraftPhase::kPublished;
+  return ended;
+}
+
+Result<uint64_t> ControlClient::BeginAndCommit(BeginDraft request, bool wait_for_routers) {
+  SHEAF_ASSIGN(const DraftStatus draft, Begin(std::move(request)));
+  return Commit({{draft.id, draft.key}, wait_for_routers});
+}
+
+Result<ClusterStatus> ControlClient::GetStatus() { return Call<ClusterStatus>(kGetStatus, Empty()); }
+
+Result<StopVerdict> ControlClient::CanStop(std::vector<std::string> nodes) {
+  return Call<StopVerdict>(kCheckStop, CheckStop{std::move(nodes)});
+}
+
+Status ControlClient::Change(const ChangeNode& request) { return Call<Empty>(kChangeNode, request).status(); }
+
+}  // namespace sheaf
