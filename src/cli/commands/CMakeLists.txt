@@ -1,6 +1,7 @@
 sheaf_library(commands EXCLUDE main.cc DEPS
   sheaf_cli
   sheaf_cluster
+  sheaf_controller
   sheaf_pki
   sheaf_shard
 )

@@ -7,6 +7,11 @@ int main(int argc, char** argv) {
   sheaf::RaiseOpenFileLimit();  // A publisher or a direct reader connects to every shard node.
 
   sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
+  AddClusterCommands(root);
+  AddRepublishCommands(root);
+  AddStatusCommands(root);
+  AddExplainCommand(root);
+  AddNodeCommands(root);
   AddCertsCommand(root);
   AddRoleCommands(root);
   root.Add("release", "Print this program's release number").OnRun([] {

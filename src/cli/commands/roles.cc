@@ -2,6 +2,7 @@
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "config/config_file.h"
+#include "control/controller_main.h"
 #include "shard/shard_main.h"
 
 namespace sheaf {
@@ -17,6 +18,9 @@ void AddRole(Command& parent, const char* name, const char* description, Status 
 
 }  // namespace
 
-void AddRoleCommands(Command& parent) { AddRole(parent, "shard", "Run a shard node", RunShard); }
+void AddRoleCommands(Command& parent) {
+  AddRole(parent, "shard", "Run a shard node", RunShard);
+  AddRole(parent, "controller", "Run a controller", RunController);
+}
 
 }  // namespace sheaf
