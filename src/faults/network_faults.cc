@@ -42,7 +42,7 @@ Status RouteMarkedPackets() {
       {"ip", "rule", "add", "priority", "10", "fwmark", kMark, "table", kMark},
       {"ip", "rule", "add", "priority", "20", "table", "local"},
   };
-  for (const auto& command : commands) SHEAF_TRY(RunProgram(command).status());
+  for (const auto& command : commands) SHEAF_TRY(RunProgram(command));
   // Already gone if this namespace has had faults before.
   std::ignore = RunProgram({"ip", "rule", "delete", "priority", "0"});
   return {};
