@@ -20,6 +20,8 @@ endif()
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition
                     -ffunction-sections -fdata-sections)
+# Clang warns of a deprecated function that libstdc++ 12's own std::stable_sort calls.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 add_link_options(-Wl,--gc-sections)
 include(cmake/targets.cmake)
 

@@ -64,7 +64,8 @@ class [[nodiscard]] Result {
   Result(Status failure) : status_(std::move(failure)) {}  // NOLINT(google-explicit-constructor)
 
   bool ok() const { return value_.has_value(); }
-  const Status& status() const { return status_; }
+  const Status& status() const& { return status_; }
+  Status status() const&& { return status_; }  // A reference into a temporary would dangle.
 
   // NOLINTBEGIN(bugprone-unchecked-optional-access): value() is the check.
   T& operator*() & { return value_.value(); }

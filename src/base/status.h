@@ -20,9 +20,9 @@ Status ErrnoError(std::string_view what);
 
 [[noreturn]] void CheckFailed(const char* file, int line, const char* condition);
 
-inline const Status& StatusOf(const Status& status) { return status; }
+inline Status StatusOf(const Status& status) { return status; }
 template <class T>
-const Status& StatusOf(const Result<T>& result) {
+Status StatusOf(const Result<T>& result) {
   return result.status();
 }
 
