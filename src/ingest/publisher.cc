@@ -11,11 +11,6 @@ namespace {
 // A draft that cannot be cancelled in this time is left to its idle timeout.
 constexpr Duration kCleanupPatience = 3s;
 
-Status UnknownOutcome(const std::string& key, const Status& cause) {
-  return Error(Code::kUnknownOutcome, "it is unknown whether the version was published (", cause.message(),
-               "); repeating the publish with the key \"", key, "\" is safe, and will tell");
-}
-
 class ClusterPublisher final : public Publisher {
  public:
   explicit ClusterPublisher(std::shared_ptr<ControlLink> link) : link_(std::move(link)) {}
@@ -92,14 +87,9 @@ class ClusterPublisher final : public Publisher {
     return draft.ok() && IsCommitted(draft->phase);
   }
 
-  // Once asked for, a commit runs on without its caller, so giving up the wait leaves the outcome unknown.
   Result<uint64_t> AwaitCommit(const DraftRef& ref) {
     link_->Report({.stage = Progress::Stage::kCommitting});
-    link_->TakeInterrupted();
-    Result<uint64_t> version = link_->control().Commit({.draft = ref});
-    if (version.ok()) return version;
-    const bool unknown = link_->TakeInterrupted() || version.status().code() == Code::kUnknownOutcome;
-    return unknown ? UnknownOutcome(ref.key, version.status()) : version.status();
+    return link_->control().Commit({.draft = ref});
   }
 
   // An interrupt races a cancel against the commit, and reports whichever won.

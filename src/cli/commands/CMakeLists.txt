@@ -2,7 +2,9 @@ sheaf_library(commands EXCLUDE main.cc DEPS
   sheaf_cli
   sheaf_cluster
   sheaf_controller
+  sheaf_ingest
   sheaf_pki
+  sheaf_planner
   sheaf_shard
 )
 

@@ -8,9 +8,12 @@ namespace sheaf {
 
 void AddCertsCommand(Command& parent);
 void AddClusterCommands(Command& parent);
+void AddDraftCommands(Command& parent);
 void AddExplainCommand(Command& parent);
 void AddLookupCommand(Command& parent);
 void AddNodeCommands(Command& parent);
+void AddPlanCommand(Command& parent);
+void AddPublishCommand(Command& parent);
 void AddRepublishCommands(Command& parent);
 void AddRoleCommands(Command& parent);
 void AddStatusCommands(Command& parent);

@@ -8,6 +8,9 @@ int main(int argc, char** argv) {
 
   sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
   AddClusterCommands(root);
+  AddPublishCommand(root);
+  AddDraftCommands(root);
+  AddPlanCommand(root);
   AddRepublishCommands(root);
   AddStatusCommands(root);
   AddExplainCommand(root);

@@ -1,0 +1,132 @@
+// The commands with which many trainer ranks write one version.
+#include <iostream>
+
+#include "base/status.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/common.h"
+#include "cli/commands/publishing.h"
+#include "cli/json.h"
+
+namespace sheaf {
+namespace {
+
+struct DraftFlags : ClusterFlags {
+  std::string key;
+
+  std::vector<std::string> tables;  // begin
+  std::vector<std::string> drop;
+  DraftSpec spec;
+  uint32_t idle_timeout_s = static_cast<uint32_t>(spec.idle_timeout.count());
+  bool delta = false;
+
+  uint32_t part = 0;  // write
+  std::string path;
+  FolderFlags folder;
+};
+
+std::string_view TakeField(std::string_view& rest, char separator) {
+  const std::string_view field = rest.substr(0, rest.find(separator));
+  rest.remove_prefix(std::min(field.size() + 1, rest.size()));
+  return field;
+}
+
+// "NAME=DIM,TYPE" or "NAME=DIM,TYPE,ROWS". A patch needs only "NAME".
+Result<TableSpec> ParseTable(std::string_view text, bool delta) {
+  std::string_view rest = text;
+  TableSpec table{.name = std::string(TakeField(rest, '=')),
+                  .mode = delta ? TableMode::kPatch : TableMode::kReplace};
+  if (delta && rest.empty()) return table;
+  table.shape.dim = ParseNumber<uint32_t>(TakeField(rest, ',')).value_or(0);
+  const std::string_view type = TakeField(rest, ',');
+  const std::optional<uint64_t> rows = rest.empty() ? 0 : ParseNumber<uint64_t>(rest);
+  if (table.shape.dim == 0 || !rows) {
+    return Error(Code::kInvalidArgument, "\"", text,
+                 "\" is not NAME=DIM,TYPE[,ROWS], such as user=32,float16");
+  }
+  SHEAF_ASSIGN(table.shape.type, ParseElementType(type));
+  table.expected_rows = *rows;
+  return table;
+}
+
+Status Begin(const DraftFlags& flags) {
+  DraftSpec spec = flags.spec;
+  spec.options.key = flags.key;
+  spec.idle_timeout = std::chrono::seconds(flags.idle_timeout_s);
+  for (const std::string& text : flags.tables) {
+    SHEAF_ASSIGN(spec.tables.emplace_back(), ParseTable(text, flags.delta));
+  }
+  for (const std::string& name : flags.drop) spec.tables.push_back({.name = name, .mode = TableMode::kDrop});
+  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
+  SHEAF_ASSIGN(const DraftInfo draft, publisher->Begin(spec));
+  if (flags.json) {
+    PrintJson(Json::Object({{"key", draft.key}, {"published", draft.published}}));
+  } else if (draft.published) {
+    std::cout << "Draft " << draft.key << " was already published as version " << *draft.published << "\n";
+  } else {
+    std::cout << "Draft " << draft.key << " is open for parts 0 to " << spec.parts - 1 << "\n";
+  }
+  return {};
+}
+
+Status Write(const DraftFlags& flags) {
+  SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(/*delta=*/false));
+  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
+  SHEAF_ASSIGN(const auto part, publisher->OpenPart(flags.key, flags.part));
+  SHEAF_TRY(part->WriteFolder(flags.path, folder));
+  SHEAF_TRY(part->Finish());
+  if (flags.json) {
+    PrintJson(Json::Object({{"key", flags.key}, {"part", flags.part}}));
+  } else {
+    std::cout << "Wrote part " << flags.part << " of draft " << flags.key << "\n";
+  }
+  return {};
+}
+
+Status Commit(const DraftFlags& flags) {
+  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
+  SHEAF_ASSIGN(const Published published, publisher->Commit(flags.key));
+  PrintPublished(flags, published);
+  return {};
+}
+
+Status Cancel(const DraftFlags& flags) {
+  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
+  SHEAF_TRY(publisher->Cancel(flags.key));
+  if (flags.json) {
+    PrintJson(Json::Object({{"key", flags.key}, {"cancelled", true}}));
+  } else {
+    std::cout << "Cancelled draft " << flags.key << "\n";
+  }
+  return {};
+}
+
+}  // namespace
+
+void AddDraftCommands(Command& parent) {
+  Command& group = parent.Add("draft", "Write one version from many trainer ranks");
+  auto& flags = group.MakeFlags<DraftFlags>();
+  const auto add = [&](std::string name, std::string description,
+                       Status (*run)(const DraftFlags&)) -> Command& {
+    return AddClusterCommand(group, std::move(name), std::move(description), flags)
+        .Required("--key", &flags.key, "The draft's name, which is also its retry key")
+        .OnRun([&flags, run] { return run(flags); });
+  };
+
+  Command& begin = add("begin", "Open a draft. Every rank may run this with the same arguments", Begin);
+  begin.Required("TABLES", &flags.tables, "NAME=DIM,TYPE[,ROWS] for each table; with --delta, NAME is enough")
+      .Required("--parts", &flags.spec.parts, "How many parts the commit needs")
+      .Option("--delta", &flags.delta, "Patch the tables instead of replacing them")
+      .Option("--drop", &flags.drop, "Remove this table; may be repeated")
+      .Option("--idle-timeout-s", &flags.idle_timeout_s, "Discard the draft if nobody writes for this long");
+  AddPublishFlags(begin, flags.spec.options);
+
+  Command& write = add("write", "Send one part. Writing it again replaces it", Write);
+  write.Required("--part", &flags.part, "Which part this is, counted from 0")
+      .Required("PATH", &flags.path, "This rank's version folder or safetensors file");
+  flags.folder.AddTo(write);
+
+  add("commit", "Publish the draft, if every part is written", Commit);
+  add("cancel", "Discard a draft or a running publish, for good", Cancel);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,115 @@
+#include "cli/commands/publishing.h"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <iostream>
+
+#include "base/status.h"
+#include "base/thread.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kQuietStart = 1s;
+constexpr Duration kRedrawPeriod = 200ms;
+constexpr Duration kLogPeriod = 5s;
+
+std::atomic<bool> stop_requested = false;
+
+void CatchStopSignalsOnce() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { stop_requested = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  sigaction(SIGINT, &action, nullptr);
+  sigaction(SIGTERM, &action, nullptr);
+}
+
+Result<uint32_t> ParseDim(std::string_view text) {
+  const std::optional<uint32_t> dim = ParseNumber<uint32_t>(text);
+  if (dim.value_or(0) == 0) return Error(Code::kInvalidArgument, "\"", text, "\" is not a dimension");
+  return *dim;
+}
+
+// Each value is "VALUE" or "TABLE=VALUE".
+template <typename T>
+Result<PerTable<T>> ParsePerTable(std::string_view flag, const std::vector<std::string>& values,
+                                  Result<T> (*parse)(std::string_view)) {
+  PerTable<T> settings;
+  for (const std::string& text : values) {
+    const size_t equals = text.find('=');
+    const Result<T> value = parse(std::string_view(text).substr(equals + 1));
+    if (!value.ok()) return value.status().Within(flag);
+    const bool repeated = equals == std::string::npos
+                              ? std::exchange(settings.all, *value).has_value()
+                              : !settings.named.emplace(text.substr(0, equals), *value).second;
+    if (repeated) return Error(Code::kInvalidArgument, flag, " ", text, " repeats an earlier ", flag);
+  }
+  return settings;
+}
+
+}  // namespace
+
+void FolderFlags::AddTo(Command& command) {
+  command.Option("--dtype", &types, "[TABLE=]TYPE: what untyped files hold, such as bfloat16. Never converts")
+      .Option("--dim", &dims, "[TABLE=]N: the dimension of HugeCTR's emb_vector files")
+      .Option("--table", &tables, "Read only this table from PATH; may be repeated");
+}
+
+Result<FolderOptions> FolderFlags::Parse(bool delta) const {
+  FolderOptions options{.delta = delta, .only = {tables.begin(), tables.end()}};
+  SHEAF_ASSIGN(options.types, ParsePerTable("--dtype", types, ParseElementType));
+  SHEAF_ASSIGN(options.dims, ParsePerTable("--dim", dims, ParseDim));
+  return options;
+}
+
+void AddPublishFlags(Command& command, PublishOptions& options) {
+  command.Option("--label", &options.label, "Free text, shown beside the version")
+      .Option("--base", &options.base, "Fail if a table that this touches has changed since version N")
+      .Option("--lanes", &options.lanes, "Fix the lane count, when replacing every table; 0 for automatic")
+      .Option("--allow-shrink", &options.allow_shrink, "Let a table lose more than half of its rows");
+}
+
+ProgressMeter::ProgressMeter(std::string verb)
+    : verb_(std::move(verb)), terminal_(isatty(STDERR_FILENO) != 0), next_(start_ + kQuietStart) {}
+
+void ProgressMeter::Update(uint64_t done, uint64_t total) {
+  const Time now = Now();
+  if (total == 0 || (now < next_ && !(shown_ && done == total))) return;
+  next_ = now + (terminal_ ? kRedrawPeriod : kLogPeriod);
+  const auto rate = static_cast<uint64_t>(static_cast<double>(done) / Seconds(now - start_));
+  std::cerr << Cat(terminal_ ? "\r\033[K" : "", verb_, " ", done, " of ", total, " rows (",
+                   done * 100 / total, "%, ", rate, " rows/s)", terminal_ ? "" : "\n");
+  shown_ = true;
+  line_open_ = terminal_;
+}
+
+void ProgressMeter::Say(std::string_view text) {
+  EndLine();
+  std::cerr << Cat(text, "\n");
+}
+
+void ProgressMeter::EndLine() {
+  if (std::exchange(line_open_, false)) std::cerr << "\n";
+}
+
+Result<std::unique_ptr<Publisher>> ConnectPublisher(const std::string& cluster) {
+  LowerThreadPriority();
+  CatchStopSignalsOnce();
+  const auto report = [meter = std::make_shared<ProgressMeter>("sent")](const Progress& progress) {
+    if (progress.stage == Progress::Stage::kWriting) meter->Update(progress.done, progress.total);
+    if (progress.stage == Progress::Stage::kNotice) meter->Say(progress.notice);
+    if (progress.stage == Progress::Stage::kCommitting && meter->shown()) meter->Say("committing");
+  };
+  return Publisher::Connect(
+      {.cluster = cluster, .on_progress = report, .interrupted = [] { return stop_requested.load(); }});
+}
+
+void PrintPublished(const ClusterFlags& flags, const Published& published) {
+  if (published.repeated)
+    std::cerr << "an earlier attempt with this key made this version; nothing new was published\n";
+  PrintVersion(flags, published.version);
+}
+
+}  // namespace sheaf

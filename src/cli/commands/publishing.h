@@ -1,0 +1,59 @@
+// What the commands that read a trainer's files have in common: their flags, and their progress on stderr.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "cli/commands/common.h"
+#include "sheaf/writer.h"
+
+namespace sheaf {
+
+struct FolderFlags {
+  std::vector<std::string> types;
+  std::vector<std::string> dims;
+  std::vector<std::string> tables;
+
+  // Adds --dtype, --dim and --table.
+  void AddTo(Command& command);
+  Result<FolderOptions> Parse(bool delta) const;
+};
+
+// Adds --label, --base, --lanes and --allow-shrink.
+void AddPublishFlags(Command& command, PublishOptions& options);
+
+// Shows how far long work has come: one line that redraws itself on a terminal, otherwise a line every few
+// seconds. Quick work shows nothing.
+class ProgressMeter {
+ public:
+  explicit ProgressMeter(std::string verb);
+  ProgressMeter(const ProgressMeter&) = delete;
+  ProgressMeter& operator=(const ProgressMeter&) = delete;
+  ~ProgressMeter() { EndLine(); }
+
+  void Update(uint64_t done, uint64_t total);
+  void Say(std::string_view text);
+  // Lets other output start on a line of its own.
+  void EndLine();
+  bool shown() const { return shown_; }
+
+ private:
+  std::string verb_;
+  bool terminal_;
+  Time start_ = Now();
+  Time next_;
+  bool shown_ = false;
+  bool line_open_ = false;
+};
+
+// A publisher that reports on stderr and runs at low priority, so that it does not slow a ranker on the same
+// machine. SIGINT or SIGTERM makes it clean up and stop; a second one ends the process at once.
+Result<std::unique_ptr<Publisher>> ConnectPublisher(const std::string& cluster);
+
+void PrintPublished(const ClusterFlags& flags, const Published& published);
+
+}  // namespace sheaf
