@@ -1,0 +1,54 @@
+#include "control/fleet.h"
+
+#include <gtest/gtest.h>
+
+namespace sheaf {
+namespace {
+
+constexpr Uid kVersion{5, 1};
+
+// Gets a session, and returns the first heartbeat that is believed.
+Heartbeat Join(Fleet& fleet, Uid incarnation, CopyState state) {
+  Heartbeat heartbeat;
+  heartbeat.node.info = {"node", "node:1", ""};
+  heartbeat.incarnation = incarnation;
+  heartbeat.copies = {{kVersion, 0, state, {}, {}}};
+  EXPECT_FALSE(*fleet.OnHeartbeat(heartbeat));
+  heartbeat.session = fleet.nodes().at("node").session;
+  heartbeat.sequence = 5;
+  EXPECT_TRUE(*fleet.OnHeartbeat(heartbeat));
+  return heartbeat;
+}
+
+TEST(Fleet, ALateReportFromBeforeARestartAcknowledgesNothing) {
+  Fleet fleet(1, Time());
+  const Heartbeat before = Join(fleet, {1, 1}, CopyState::kHeld);
+  ASSERT_TRUE(fleet.Holds("node", kVersion, 0));
+  Join(fleet, {2, 2}, CopyState::kLacking);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    EXPECT_FALSE(*fleet.OnHeartbeat(before));
+    EXPECT_FALSE(fleet.Holds("node", kVersion, 0));
+  }
+}
+
+TEST(Fleet, AnOlderReportDoesNotReplaceANewerOne) {
+  Fleet fleet(1, Time());
+  Heartbeat older = Join(fleet, {1, 1}, CopyState::kLacking);
+  --older.sequence;
+  older.copies[0].state = CopyState::kHeld;
+  EXPECT_FALSE(*fleet.OnHeartbeat(older));
+  EXPECT_FALSE(fleet.Holds("node", kVersion, 0));
+}
+
+TEST(Fleet, SilenceCountsFromTheAnswer) {
+  Fleet fleet(1, Time());
+  Join(fleet, {1, 1}, CopyState::kHeld);
+  fleet.Advance(Time() + 10s);
+  EXPECT_TRUE(fleet.IsUp("node"));
+  fleet.OnAnswered("node");
+  fleet.Advance(Time() + 10s + kSilenceGrace);
+  EXPECT_FALSE(fleet.Holds("node", kVersion, 0));
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,195 @@
+#include "control/placement.h"
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+BeginDraft Replace(const std::string& key) { return TestCluster::Replace(key); }
+
+Catalog Machines(uint32_t shards, int machines, int nodes_each, int zones) {
+  Catalog catalog;
+  catalog.replica_count = 3;
+  catalog.replicas.assign(shards, std::vector<std::string>(3));
+  for (int machine = 0; machine < machines; ++machine) {
+    for (int i = 0; i < nodes_each; ++i) {
+      const std::string name = Cat('m', machine, '-', i);
+      catalog.members[name].node = {{name, name, Cat(machine % zones)}, Cat(machine), std::nullopt};
+    }
+  }
+  return catalog;
+}
+
+bool Any(const std::string&) { return true; }
+
+TEST(Placement, UsesEveryNodeWithoutSharingAMachineOrAZone) {
+  for (const auto& [machines, zones] : {std::pair(3, 3), {4, 1}, {6, 3}, {12, 3}, {12, 4}, {9, 1}}) {
+    Catalog catalog = Machines(12, machines, 36 / machines, zones);
+    ASSERT_EQ(FillVacancies(catalog, Any), 0U) << machines;
+    for (const auto& names : catalog.replicas) {
+      std::set<std::string> on_machines;
+      std::set<std::string> in_zones;
+      for (const std::string& name : names) {
+        on_machines.insert(catalog.members[name].node.machine);
+        in_zones.insert(catalog.members[name].node.info.zone);
+      }
+      EXPECT_THAT(on_machines, SizeIs(3));
+      EXPECT_THAT(in_zones, SizeIs(std::min(zones, 3)));
+    }
+  }
+}
+
+TEST(Placement, LeavesASeatVacantRatherThanShareAMachine) {
+  Catalog catalog = Machines(2, 2, 5, 1);
+  EXPECT_EQ(FillVacancies(catalog, Any), 2U);
+}
+
+TEST(Membership, AnIdleClusterWritesNothing) {
+  TestCluster cluster;
+  cluster.router_version = 1;
+  cluster.Run(1s);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const int writes = cluster.writes;
+  const uint64_t heartbeats = cluster.nodes["s0r0"].sequence;
+  cluster.Run(60s);
+  EXPECT_EQ(cluster.writes, writes);
+  EXPECT_LE(cluster.nodes["s0r0"].sequence - heartbeats, 61U);
+}
+
+TEST(Membership, ANodeMayChangeAddressButTwoMayNotShareAName) {
+  TestCluster cluster;
+  FakeNode& twin = cluster.AddNode("twin");
+  twin.description.info.name = "s0r0";
+  cluster.Run(5s);
+  EXPECT_EQ(cluster.Saved().members["s0r0"].node.info.address, "s0r0:1");
+  cluster.nodes["s0r0"].running = false;
+  cluster.Run(3s);
+  EXPECT_EQ(cluster.Saved().members["s0r0"].node.info.address, "twin:1");
+}
+
+TEST(Membership, ASpareReplacesADeadReplicaAfterTheDelay) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("neighbour").description.machine = "s0r0";
+  cluster.AddNode("spare");
+  cluster.nodes["s0r1"].running = false;
+  cluster.Run(55s);
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 1U);
+  cluster.Run(10s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], ElementsAre("s0r0", "spare", "s0r2"));
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 0U);
+  cluster.Restart("s0r1");
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.nodes["s0r1"].copies, IsEmpty());
+}
+
+TEST(Membership, AShardMovesBackIntoAZoneThatReturns) {
+  TestCluster cluster(1);
+  for (auto& [name, node] : cluster.nodes) node.description.info.zone = name;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("spare", "s0r0");
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(65s);
+  EXPECT_THAT(cluster.Saved().replicas[0], ElementsAre("s0r0", "s0r1", "spare"));
+  cluster.Restart("s0r2");
+  cluster.Run(2s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], ElementsAre("s0r0", "s0r1", "s0r2"));
+}
+
+TEST(Membership, ADrainedNodeKeepsItsCopiesUntilTheSpareHasThem) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const auto change = [&](NodeAction action) {
+    return cluster.Call<Empty>(kChangeNode, ChangeNode{"s1r0", action});
+  };
+  EXPECT_THAT(change(NodeAction::kDrain), FailsWith(Code::kConflict, "no spare"));
+  cluster.AddNode("spare").stalled = true;
+  cluster.Run(1s);
+  ASSERT_TRUE(change(NodeAction::kDrain).ok());
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  EXPECT_TRUE(cluster.Holds("s1r0", 1, 1));
+  EXPECT_TRUE(cluster.Holds("s1r0", 2, 1));
+  cluster.nodes["spare"].stalled = false;
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.nodes["s1r0"].copies, IsEmpty());
+  EXPECT_THAT(change(NodeAction::kForget), FailsWith(Code::kConflict, "is running"));
+  cluster.nodes["s1r0"].running = false;
+  cluster.Run(3s);
+  ASSERT_TRUE(change(NodeAction::kForget).ok());
+  EXPECT_THAT(cluster.GetStatus().nodes, SizeIs(6));
+}
+
+TEST(Membership, StoppingIsSafeOnlyIfTwoUpToDateReplicasRemain) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const auto safe = [&](std::vector<std::string> names) {
+    return cluster.Call<StopVerdict>(kCheckStop, CheckStop{std::move(names)})->safe;
+  };
+  EXPECT_TRUE(safe({"s0r0", "s1r1"}));
+  EXPECT_FALSE(safe({"s0r0", "s0r1"}));
+  cluster.nodes["s0r1"].stalled = true;
+  cluster.Wipe("s0r1");
+  cluster.Run(1s);
+  EXPECT_FALSE(safe({"s0r0"}));
+  EXPECT_TRUE(safe({"s0r1"}));
+}
+
+TEST(Rebalance, GrowsOntoSparesAndFreesThemWhenTheLastVersionOnThemRetires) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  EXPECT_THAT(cluster.Publish(TestCluster::Rebalance("grow", 3)),
+              FailsWith(Code::kConflict, "3 more spare nodes"));
+  for (const char* name : {"x", "y", "z"}) cluster.AddNode(name);
+  cluster.Run(1s);
+  ASSERT_THAT(cluster.Publish(TestCluster::Rebalance("grow", 3)), IsVersion(2));
+  EXPECT_TRUE(cluster.Holds("y", 2, 2));
+  ASSERT_THAT(cluster.Publish(TestCluster::Rebalance("shrink", 1)), IsVersion(3));
+  EXPECT_THAT(cluster.Saved().replicas, SizeIs(3));
+  cluster.Run(11s);
+  EXPECT_THAT(cluster.Saved().replicas, SizeIs(1));
+  EXPECT_THAT(cluster.nodes["y"].copies, IsEmpty());
+}
+
+TEST(Rebalance, ExcludesOtherDraftsAndOutlivesItsSender) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.nodes["s0r0"].stalled = true;
+  const DraftRef rebalance = *cluster.Write(TestCluster::Rebalance("move"));
+  EXPECT_THAT(cluster.Write(Replace("two")), FailsWith(Code::kUnavailable, "rebalance with key move"));
+  cluster.Run(1s);
+  ASSERT_EQ(cluster.Saved().drafts[0].senders[0], "s0r0");
+  cluster.nodes["s0r0"].running = false;
+  EXPECT_THAT(cluster.Commit(rebalance), IsVersion(2));
+}
+
+TEST(Rebalance, NeedsItsOwnMessageWhichHasTheAdminRight) {
+  TestCluster cluster;
+  EXPECT_THAT(cluster.Call<DraftStatus>(kBeginDraft, TestCluster::Rebalance("move")),
+              FailsWith(Code::kPermissionDenied, "admin"));
+}
+
+TEST(Rebalance, ChosenLanesLastThroughDeltasAndRebuilds) {
+  TestCluster cluster(4);
+  BeginDraft full = TestCluster::Replace("one", {"a", "b"});
+  for (TableChange& table : full.tables) table.upserts = 100;
+  ASSERT_THAT(cluster.Publish(full), IsVersion(1));
+  BeginDraft rebalance = TestCluster::Rebalance("lanes");
+  rebalance.lanes = 2;
+  rebalance.traffic = {10, {{"a", 1000}}};
+  ASSERT_THAT(cluster.Publish(rebalance), IsVersion(2));
+  ASSERT_THAT(cluster.Publish(Replace("only a")), IsVersion(3));
+  full.key = "again";
+  ASSERT_THAT(cluster.Publish(full), IsVersion(4));
+  for (const uint64_t number : {2, 3, 4}) {
+    const Manifest manifest = cluster.Saved().FindVersion(number)->manifest;
+    EXPECT_EQ(manifest.plan, (Plan{4, 2}));
+    EXPECT_TRUE(manifest.tables[0].laned);
+    EXPECT_EQ(manifest.tables[0].rows, 100U);
+  }
+}
+
+}  // namespace
+}  // namespace sheaf

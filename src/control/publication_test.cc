@@ -1,0 +1,319 @@
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+const auto Replace = [](const std::string& key, const std::vector<std::string>& tables = {"a"}) {
+  return TestCluster::Replace(key, tables);
+};
+
+BeginDraft Patch(const std::string& key, const std::string& table) {
+  BeginDraft request = Replace(key, {table});
+  request.tables[0].change = ChangeKind::kPatch;
+  return request;
+}
+
+TEST(Publication, SucceedsOnlyOnceEveryLiveReplicaHasTheVersionAndItsRecord) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  for (const auto& [name, node] : cluster.nodes) {
+    EXPECT_TRUE(cluster.Holds(name, 1, node.description.wish->shard)) << name;
+    EXPECT_EQ(node.stored.stamp.published, 1U) << name;
+  }
+  EXPECT_EQ(cluster.Saved().Current()->manifest.tables[0].rows, 100U);
+}
+
+TEST(Publication, IsNotCommittedUntilTwoReplicasHaveStoredTheNumber) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.nodes["s1r0"].stores_catalog = cluster.nodes["s1r1"].stores_catalog = false;
+  cluster.RunUntilProposed(draft);
+  cluster.Run(20s);
+  EXPECT_THAT(cluster.Retained(), IsEmpty());
+  cluster.nodes["s1r1"].stores_catalog = true;
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
+}
+
+TEST(Publication, IsNotConfirmedUntilTwoReplicasHaveStoredTheOutcome) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.RunUntilProposed(draft);
+  cluster.RunUntil([&] { return !cluster.Retained().empty(); });
+  cluster.nodes["s1r0"].stores_catalog = cluster.nodes["s1r1"].stores_catalog = false;
+  EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kUnknownOutcome, ""));
+  cluster.nodes["s1r1"].stores_catalog = true;
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
+}
+
+TEST(Publication, AcknowledgementsLapseWhenTheirNodesRestart) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.RunUntilProposed(draft);
+  for (const char* name : {"s0r0", "s0r1"}) {
+    cluster.Wipe(name);
+    cluster.nodes[name].stalled = true;
+  }
+  cluster.Run(20s);
+  EXPECT_THAT(cluster.Retained(), IsEmpty());
+}
+
+TEST(Publication, ParksAThirdCopyBeforeCommittingUntilTheOwnerHasIt) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.nodes["s0r2"].running = false;
+  const Time start = cluster.now;
+  ASSERT_THAT(cluster.Commit(draft), IsVersion(1));
+  EXPECT_LT(cluster.now - start, 2 * kHeartbeatHold + 500ms);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], ElementsAre("s0r0", "s0r1", "s0r2", "s1r2"));
+  EXPECT_TRUE(cluster.Holds("s1r2", 1, 0));
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 1U);
+
+  cluster.nodes["s0r2"].stalled = true;
+  cluster.Restart("s0r2");
+  cluster.Run(5s);
+  EXPECT_TRUE(cluster.Holds("s1r2", 1, 0));
+  cluster.nodes["s0r2"].stalled = false;
+  cluster.Run(1s);
+  EXPECT_FALSE(cluster.Holds("s1r2", 1, 0));
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 0U);
+}
+
+TEST(Publication, AReplicaThatIsKnownToBeDownCostsNoWaitAndItsStandInGetsTheRows) {
+  TestCluster cluster;
+  cluster.Run(5s);
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3s);
+  const Time start = cluster.now;
+  const auto open = cluster.Call<DraftStatus>(kBeginDraft, Replace("one"));
+  ASSERT_THAT(open->targets[0], SizeIs(4));
+  EXPECT_FALSE(open->targets[0][2].live);
+  EXPECT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  EXPECT_LT(cluster.now - start, 500ms);
+}
+
+TEST(Publication, WaitsForASlowLiveReplicaButNotForEver) {
+  TestCluster cluster;
+  cluster.nodes["s0r1"].stalled = true;
+  const Time start = cluster.now;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  EXPECT_GE(cluster.now - start, 3s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], SizeIs(4));
+}
+
+TEST(Publication, SettlesForTwoCopiesWhenThereIsNowhereToPark) {
+  TestCluster cluster(1);
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.nodes["s0r2"].running = false;
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
+}
+
+TEST(Publication, FailsWithOneReplicaOfAShardAndLeavesNoGapInTheNumbers) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.RunUntilProposed(draft);
+  cluster.nodes["s0r1"].running = cluster.nodes["s0r2"].running = false;
+  EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kUnavailable, "shard 0 has 1 durable replicas"));
+  EXPECT_THAT(cluster.Publish(Replace("two")), FailsWith(Code::kUnavailable, "shard 0 has 1 live replicas"));
+  cluster.Restart("s0r1");
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.nodes["s0r1"].copies, IsEmpty());
+  EXPECT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+}
+
+TEST(Publication, AMemoryShortfallIsRefusedBeforeAnyRowIsSent) {
+  TestCluster cluster;
+  cluster.nodes["s1r1"].refusal = {Code::kNoSpace, "short by 7 MB"};
+  EXPECT_THAT(cluster.Write(Replace("one")), FailsWith(Code::kNoSpace, "s1r1: short by 7 MB"));
+}
+
+TEST(Publication, ReplicasThatBuildDifferentRowsAbortTheDraft) {
+  TestCluster cluster;
+  cluster.nodes["s0r1"].checksum_error = 1;
+  EXPECT_THAT(cluster.Publish(Replace("one")), FailsWith(Code::kCorrupt, "different rows"));
+}
+
+TEST(Publication, AnInheritedTableThatHasChangedOnEveryReplicaAbortsTheDraft) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  for (auto& [name, node] : cluster.nodes) node.checksum_error = 1;
+  EXPECT_THAT(cluster.Publish(Replace("two", {"b"})), FailsWith(Code::kCorrupt, "table a"));
+}
+
+TEST(Publication, ARetryNeverAppliesTwiceEvenLongAfterwards) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("first")), IsVersion(1));
+  for (int i = 2; i <= 60; ++i) ASSERT_THAT(cluster.Publish(Replace(Cat(i))), IsVersion(i));
+  EXPECT_THAT(cluster.Publish(Replace("first")), IsVersion(1));
+  EXPECT_THAT(cluster.Publish(Replace("first", {"b"})), FailsWith(Code::kConflict, "different input"));
+  EXPECT_EQ(cluster.Saved().stamp.published, 60U);
+}
+
+TEST(Publication, ACancelAtAnyMomentIsEitherFinalOrTooLate) {
+  std::set<DraftPhase> seen;
+  for (int steps = 0; steps < 12; ++steps) {
+    TestCluster cluster;
+    const DraftRef draft = *cluster.Write(Replace("one"));
+    cluster.Send(kCommitDraft, CommitDraft{draft, true});
+    cluster.Run(steps * 10ms);
+    const DraftPhase phase = cluster.Call<DraftStatus>(kCancelDraft, draft)->phase;
+    seen.insert(phase);
+    cluster.etcd.Restore({});
+    cluster.Elect();
+    const bool published = phase == DraftPhase::kPublished;
+    EXPECT_EQ(cluster.Commit(draft).ok(), published);
+    EXPECT_EQ(cluster.nodes["s0r0"].copies.size(), published ? 1U : 0U);
+  }
+  EXPECT_THAT(seen, ElementsAre(DraftPhase::kPublished, DraftPhase::kAborted));
+}
+
+TEST(Publication, AMissingPartIsNamedAndCanStillBeAdded) {
+  TestCluster cluster;
+  BeginDraft request = Replace("ranks");
+  request.parts = 3;
+  ASSERT_TRUE(cluster.Call<DraftStatus>(kBeginDraft, request).ok());
+  const DraftRef by_key{{}, "ranks"};
+  const Revision before = cluster.Saved().stamp.revision;
+  for (const uint32_t part : {0, 2})
+    ASSERT_TRUE(cluster.Call<DraftStatus>(kFinishPart, FinishPart{by_key, part, {}}).ok());
+  EXPECT_EQ(cluster.Saved().stamp.revision, before) << "parts are no news to the nodes";
+  cluster.Elect();
+  EXPECT_THAT(cluster.Commit(by_key), FailsWith(Code::kInvalidArgument, "missing part 1 "));
+  EXPECT_THAT(cluster.Call<DraftStatus>(kFinishPart, FinishPart{by_key, 3, {}}),
+              FailsWith(Code::kInvalidArgument, "no part 3"));
+  ASSERT_TRUE(cluster.Call<DraftStatus>(kFinishPart, FinishPart{by_key, 1, {}}).ok());
+  EXPECT_THAT(cluster.Commit(by_key), IsVersion(1));
+}
+
+TEST(Publication, AnAbandonedDraftBlocksNobodyAndIsReclaimed) {
+  TestCluster cluster;
+  const DraftRef other_table = *cluster.Write(Replace("dead", {"b"}));
+  ASSERT_TRUE(cluster.Write(Replace("dead too")).ok());
+  EXPECT_THAT(cluster.Publish(Replace("alive")), IsVersion(1));
+  cluster.Run(kDefaultIdleTimeout);
+  EXPECT_THAT(cluster.Saved().drafts, IsEmpty());
+  EXPECT_THAT(cluster.Commit(other_table), FailsWith(Code::kCancelled, "abandoned"));
+}
+
+TEST(Publication, PublishersOfDifferentTablesCommitTogetherAndKeepEachOthersRows) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one", {"a", "b"})), IsVersion(1));
+  const DraftRef a = *cluster.Write(Patch("a", "a"));
+  const DraftRef b = *cluster.Write(Replace("b", {"b"}));
+  cluster.Send(kCommitDraft, CommitDraft{a, true});
+  EXPECT_THAT(cluster.Commit(b), IsVersion(3));
+  EXPECT_THAT(cluster.Commit(a), IsVersion(2));
+  const Catalog catalog = cluster.Saved();
+  EXPECT_EQ(catalog.Current()->tables[0].digest.checksum, a.id.high);
+  EXPECT_EQ(catalog.Current()->tables[1].digest.checksum, b.id.high);
+  EXPECT_FALSE(cluster.nodes["s0r0"].copies.contains({b.id, 0})) << "the first candidate is reclaimed";
+}
+
+TEST(Publication, OfTwoDraftsOfOneTableTheFirstToCommitWins) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const DraftRef first = *cluster.Write(Patch("first", "a"));
+  const DraftRef second = *cluster.Write(Patch("second", "a"));
+  cluster.Send(kCommitDraft, CommitDraft{first, true});
+  EXPECT_THAT(cluster.Commit(second), FailsWith(Code::kConflict, "changed by version 2"));
+  EXPECT_THAT(cluster.Commit(first), IsVersion(2));
+}
+
+TEST(Publication, ANamedBaseGuardsTheTablesThatAreTouched) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one", {"a", "b"})), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(Patch("two", "a")), IsVersion(2));
+  ASSERT_THAT(cluster.Publish(TestCluster::Rebalance("three")), IsVersion(3));
+  const auto on_base = [&](const std::string& table, uint64_t base) {
+    BeginDraft request = Patch(Cat(table, base), table);
+    request.base = base;
+    return cluster.Publish(request);
+  };
+  EXPECT_THAT(on_base("a", 1), FailsWith(Code::kConflict, "changed by version 2"));
+  EXPECT_THAT(on_base("a", 9), FailsWith(Code::kConflict, "does not exist"));
+  EXPECT_THAT(on_base("b", 1), IsVersion(4));
+  ASSERT_THAT(cluster.Publish(TestCluster::Rollback("five", 3)), IsVersion(5));
+  EXPECT_THAT(on_base("b", 4), FailsWith(Code::kConflict, "changed by version 5"));
+  EXPECT_THAT(on_base("a", 2), IsVersion(6));
+}
+
+TEST(Publication, ADeltaMustMatchItsTable) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  BeginDraft wrong = Patch("two", "a");
+  wrong.tables[0].shape->type = ElementType::kFloat16;
+  EXPECT_THAT(cluster.Publish(wrong),
+              FailsWith(Code::kInvalidArgument, "4 x float16, differs from table a's, 4 x float32"));
+  EXPECT_THAT(cluster.Publish(Patch("two", "b")), FailsWith(Code::kUnknownTable, "table b"));
+}
+
+TEST(Publication, LosingMostOfATableNeedsAFlagWhateverTheWriterEstimated) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  BeginDraft request = Replace("two");
+  request.tables[0].upserts = 49;
+  EXPECT_THAT(cluster.Write(request), FailsWith(Code::kInvalidArgument, "from 100 rows to 49"));
+  cluster.rows_in_next_table = 10;
+  request.tables[0].upserts = 50;
+  EXPECT_THAT(cluster.Publish(request), FailsWith(Code::kInvalidArgument, "from 100 rows to 10"));
+  request.allow_shrink = true;
+  EXPECT_THAT(cluster.Publish(request), IsVersion(2));
+}
+
+TEST(Publication, WaitsForALiveRouterForABoundedTime) {
+  TestCluster cluster;
+  cluster.router_version = 0;
+  cluster.Run(1s);
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  EXPECT_EQ(cluster.Call<DraftStatus>(kCommitDraft, CommitDraft{draft, true})->phase, DraftPhase::kWarming);
+  cluster.router_version = 1;
+  EXPECT_EQ(cluster.Call<DraftStatus>(kCommitDraft, CommitDraft{draft, true})->phase, DraftPhase::kPublished);
+  EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+}
+
+TEST(Retention, ARebalanceDoesNotUseUpTheWayBack) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("good")), IsVersion(1));
+  const Digest good = cluster.Saved().Current()->tables[0].digest;
+  ASSERT_THAT(cluster.Publish(Replace("bad")), IsVersion(2));
+  ASSERT_THAT(cluster.Publish(TestCluster::Rebalance("maintenance")), IsVersion(3));
+  EXPECT_THAT(cluster.Retained(), ElementsAre(1, 2, 3));
+  cluster.Run(11s);
+  EXPECT_THAT(cluster.Retained(), ElementsAre(1, 3));
+  ASSERT_THAT(cluster.Publish(TestCluster::Rollback("back", 1)), IsVersion(4));
+  EXPECT_EQ(cluster.Saved().Current()->tables[0].digest, good);
+  EXPECT_THAT(cluster.Publish(TestCluster::Rollback("forth", 2)), IsVersion(5))
+      << "version 3 has its content";
+  EXPECT_THAT(cluster.Publish(TestCluster::Rollback("no", 9)), FailsWith(Code::kNotFound, "does not exist"));
+}
+
+TEST(Retention, AnOpenRollbackPinsItsSource) {
+  TestCluster cluster;
+  for (int i = 1; i <= 3; ++i) ASSERT_THAT(cluster.Publish(Replace(Cat(i))), IsVersion(i));
+  const DraftRef rollback = *cluster.Write(TestCluster::Rollback("back", 1));
+  cluster.Run(20s);
+  EXPECT_THAT(cluster.Commit(rollback), IsVersion(4));
+}
+
+TEST(Retention, TwoHundredQuickDeltasLevelOff) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("full")), IsVersion(1));
+  size_t most_retained = 0;
+  for (int i = 1; i <= 200; ++i) {
+    const DraftRef draft = *cluster.Write(Patch(Cat(i), "a"));
+    ASSERT_TRUE(i % 10 == 0 ? cluster.Call<DraftStatus>(kCancelDraft, draft).ok()
+                            : cluster.Commit(draft).ok());
+    most_retained = std::max(most_retained, cluster.Retained().size());
+  }
+  EXPECT_LT(most_retained, 25U);
+  cluster.Run(11s);
+  EXPECT_THAT(cluster.Retained(), ElementsAre(180, 181));
+  EXPECT_THAT(cluster.nodes["s0r0"].copies, SizeIs(2));
+  EXPECT_THAT(cluster.Saved().discarded.runs, SizeIs(2));
+}
+
+}  // namespace
+}  // namespace sheaf

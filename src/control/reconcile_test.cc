@@ -1,0 +1,147 @@
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+
+BeginDraft Replace(const std::string& key) { return TestCluster::Replace(key); }
+
+TEST(CatalogStore, OnlyOneControllerLeadsAndADeposedOneCannotWrite) {
+  FakeKvStore etcd;
+  CatalogStore first = *CatalogStore::Campaign(etcd, "first");
+  EXPECT_THAT(CatalogStore::Campaign(etcd, "second"), FailsWith(Code::kConflict, "first leads"));
+  etcd.AdvanceTime(kLeaderLease + 1s);
+  ASSERT_TRUE(CatalogStore::Campaign(etcd, "second").ok());
+  EXPECT_EQ(first.Save(Catalog()).code(), Code::kConflict);
+  EXPECT_EQ(first.Renew().code(), Code::kNotLeader);
+}
+
+TEST(Failover, ANewLeaderAtAnyStepFinishesTheCommitUnderTheSameNumber) {
+  for (int steps = 0; steps < 12; ++steps) {
+    TestCluster cluster;
+    const DraftRef draft = *cluster.Write(Replace("one"));
+    cluster.Send(kCommitDraft, CommitDraft{draft, true});
+    cluster.Run(steps * 10ms);
+    cluster.Elect();
+    EXPECT_THAT(cluster.Commit(draft), IsVersion(1)) << steps;
+    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2)) << steps;
+  }
+}
+
+TEST(Failover, AWriteWhoseOutcomeIsUnknownPublishesOnce) {
+  using Fault = FakeKvStore::CommitFault;
+  for (const Fault fault : {Fault::kLoseRequest, Fault::kLoseReply, Fault::kDelay}) {
+    TestCluster cluster;
+    const DraftRef draft = *cluster.Write(Replace("one"));
+    cluster.RunUntilProposed(draft);
+    cluster.etcd.InjectCommitFault(fault);
+    EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
+    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+    cluster.etcd.DeliverDelayed();
+    EXPECT_THAT(cluster.Retained(), ElementsAre(1, 2));
+  }
+}
+
+TEST(Failover, AnInheritedProposalIsNotAbortedWhileANodeThatMayKnowBetterIsAway) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.RunUntilProposed(draft);
+  cluster.nodes["s0r0"].running = cluster.nodes["s0r1"].running = false;
+  cluster.Elect();
+  EXPECT_EQ(cluster.Call<DraftStatus>(kCancelDraft, draft)->phase, DraftPhase::kCommitting);
+  EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kUnavailable, "durable replicas")) << "after a minute";
+  cluster.Restart("s0r0");
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2)) << "number 1 was in doubt";
+}
+
+TEST(Rebuild, ALostCatalogComesBackFromTheNodesWithItsKeys) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  cluster.etcd.Restore({});
+  cluster.Wipe("s0r0");
+  cluster.Elect();
+  EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  EXPECT_TRUE(cluster.Holds("s1r1", 1, 1));
+  EXPECT_THAT(cluster.Publish(Replace("three")), IsVersion(3));
+}
+
+TEST(Rebuild, BlankNodesThatArriveFirstDoNotStartANewCluster) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.etcd.Restore({});
+  for (const char* name : {"s0r0", "s0r1", "s1r0", "s1r1"}) cluster.Wipe(name);
+  cluster.nodes["s0r2"].running = cluster.nodes["s1r2"].running = false;
+  cluster.Elect();
+  cluster.Run(30s);
+  EXPECT_THAT(cluster.Publish(Replace("two")), FailsWith(Code::kUnavailable, "lacks nodes"));
+  cluster.Restart("s0r2");
+  cluster.Restart("s1r2");
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+}
+
+TEST(Rebuild, ARestoredBackupIsOvertakenEvenUnderARunningLeader) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const KvRange backup = cluster.etcd.Backup();
+  for (int i = 2; i <= 3; ++i) {
+    cluster.Elect();
+    ASSERT_THAT(cluster.Publish(Replace(Cat(i))), IsVersion(i));
+  }
+  const Revision before = cluster.Saved().stamp.revision;
+  cluster.etcd.Restore(backup);
+  EXPECT_THAT(cluster.Publish(Replace("four")), IsVersion(4));
+  EXPECT_GT(cluster.Saved().stamp.revision.epoch, before.epoch);
+  EXPECT_TRUE(cluster.Holds("s0r0", 3, 0));
+}
+
+TEST(Rebuild, ALeaderWaitsWhileOnlyNodesThatMissedThePublishAreUp) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const KvRange backup = cluster.etcd.Backup();
+  cluster.nodes["s0r2"].running = cluster.nodes["s1r2"].running = false;
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  for (auto& [name, node] : cluster.nodes) node.running = !node.running;
+  cluster.etcd.Restore(backup);
+  cluster.Elect();
+  const int writes = cluster.writes;
+  cluster.Restart("s0r2");
+  cluster.Restart("s1r2");
+  cluster.Run(20s);
+  EXPECT_EQ(cluster.writes, writes);
+  cluster.Restart("s1r0");
+  EXPECT_EQ(cluster.GetStatus().version, 2U);
+}
+
+TEST(Rebuild, AVersionThatOnlyAnAbsentNodeKnowsToBePublishedIsPublishedAgainAsItWas) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.RunUntilProposed(draft);
+  cluster.RunUntil([&] { return !cluster.Retained().empty(); });
+  for (auto& [name, node] : cluster.nodes) {
+    if (name != "s0r0") cluster.Restart(name);  // Before they have stored the news.
+  }
+  cluster.nodes["s0r0"].running = false;
+  cluster.etcd.Restore({});
+  cluster.Elect();
+  cluster.Run(10s);
+  ASSERT_THAT(cluster.Retained(), ElementsAre(1));
+  EXPECT_EQ(cluster.Saved().Current()->manifest, cluster.nodes["s0r0"].known.Current()->manifest);
+}
+
+TEST(Rebuild, ANodeOfAnotherClusterIsRefusedAndKeepsItsData) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  FakeNode& stranger = cluster.AddNode("stranger");
+  stranger.known.stamp = {Uid{7, 7}, {9, 99}, 1, 0, 50};
+  cluster.Run(2s);
+  EXPECT_FALSE(cluster.Saved().members.contains("stranger"));
+  EXPECT_EQ(stranger.known.stamp.cluster, (Uid{7, 7}));
+  EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,308 @@
+// For tests: a real Leader and CatalogStore, among nodes that keep digests instead of rows, on a fake clock.
+// tests/sim runs the same leader against the real nodes.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/catalog_store.h"
+#include "control/leader.h"
+#include "etcd/fake_kv_store.h"
+
+namespace sheaf {
+
+struct FakeNode {
+  NodeDescription description;
+  bool running = true;
+  bool stalled = false;         // it answers, but makes no copy
+  bool stores_catalog = true;   // otherwise its disk lags
+  Status refusal;               // of each draft and candidate
+  uint64_t checksum_error = 0;  // added to each digest that it reports
+
+  Catalog known;
+  Catalog stored;
+  std::set<std::pair<Uid, uint32_t>> copies;
+
+  Uid incarnation;
+  uint64_t sequence = 0;
+  uint64_t session = 0;
+  bool send_catalog = false;
+  bool waiting = false;
+  Bytes last_report;
+};
+
+class TestCluster {
+ public:
+  // The nodes are named s<shard>r<replica>, each on a machine of its own.
+  explicit TestCluster(uint32_t shards = 2, uint32_t replicas = 3) {
+    options.shards = shards;
+    options.replicas = replicas;
+    for (uint32_t shard = 0; shard < shards; ++shard) {
+      for (uint32_t replica = 0; replica < replicas; ++replica) {
+        AddNode(Cat('s', shard, 'r', replica)).description.wish = Seat{shard, replica};
+      }
+    }
+    Elect();
+    Run(1s);
+  }
+
+  FakeNode& AddNode(const std::string& name, const std::string& zone = "") {
+    nodes[name].description = {{name, name + ":1", zone}, name, std::nullopt};
+    Restart(name);
+    return nodes[name];
+  }
+
+  void Restart(const std::string& name) {
+    FakeNode& node = nodes.at(name);
+    node.running = true;
+    node.known = node.stored;
+    node.incarnation = Uid::New(random_);
+    node.session = 0;
+    node.waiting = false;
+  }
+
+  void Wipe(const std::string& name) {
+    nodes.at(name).stored = {};
+    nodes.at(name).copies.clear();
+    Restart(name);
+  }
+
+  // Replaces the leader, if there is one.
+  void Elect() {
+    leader_.reset();
+    if (store_) store_->Resign();
+    store_ = *CatalogStore::Campaign(etcd, "controller");
+    leader_ = std::make_unique<Leader>(options, store_->found(), random_.Next(), now);
+  }
+
+  void Step() {
+    now += 10ms;
+    for (auto& [name, node] : nodes) {
+      if (node.running) StepNode(node);
+    }
+    if (router_version) {
+      RouterHeartbeat heartbeat;
+      heartbeat.router = {"router", "router:1", ""};
+      heartbeat.version = *router_version;
+      leader_->Handle(kRouterHeartbeat, Encode(heartbeat), now, [](const Result<Bytes>&) {});
+    }
+    leader_->Tick(now);
+    if (const auto catalog = leader_->TakeWrite()) {
+      ++writes;
+      store_->Save(*catalog).ok() ? leader_->OnSaved(now) : Elect();
+    }
+  }
+
+  void Run(Duration duration) {
+    for (const Time end = now + duration; now < end;) Step();
+  }
+
+  template <class Condition>
+  void RunUntil(Condition condition) {
+    for (const Time end = now + kPatience; !condition(); Step()) ASSERT_LT(now, end);
+  }
+
+  // Sends a request, and does not wait for the answer.
+  template <class Request>
+  void Send(uint16_t type, const Request& request) {
+    leader_->Handle(type, Encode(request), now, [](const Result<Bytes>&) {});
+  }
+
+  template <class Reply, class Request>
+  Result<Reply> Call(uint16_t type, const Request& request) {
+    for (const Time end = now + kPatience; now < end; Step()) {
+      std::optional<Result<Bytes>> reply;
+      leader_->Handle(type, Encode(request), now, [&](Result<Bytes> answer) { reply = std::move(answer); });
+      while (!reply) Step();
+      if (reply->ok()) return Decode<Reply>(**reply);
+      if (reply->status().code() != Code::kNotLeader) return reply->status();
+    }
+    return Status(Code::kNotLeader, "the leader never became ready");
+  }
+
+  static BeginDraft Replace(const std::string& key, const std::vector<std::string>& tables = {"a"}) {
+    BeginDraft request;
+    request.key = key;
+    for (const std::string& name : tables) {
+      request.tables.push_back(
+          {name, ChangeKind::kReplace, TableShape{4, ElementType::kFloat32}, std::nullopt, 0});
+    }
+    return request;
+  }
+
+  static BeginDraft Rollback(const std::string& key, uint64_t to) {
+    BeginDraft request;
+    request.key = key;
+    request.kind = DraftKind::kRollback;
+    request.rollback_to = to;
+    return request;
+  }
+
+  static BeginDraft Rebalance(const std::string& key, uint32_t shards = 0) {
+    BeginDraft request;
+    request.key = key;
+    request.kind = DraftKind::kRebalance;
+    request.shards = shards;
+    return request;
+  }
+
+  // Begins a draft and finishes its parts.
+  Result<DraftRef> Write(const BeginDraft& request) {
+    const uint16_t type = request.kind == DraftKind::kRebalance ? kBeginRebalance : kBeginDraft;
+    SHEAF_ASSIGN(const DraftStatus draft, Call<DraftStatus>(type, request));
+    if (draft.phase == DraftPhase::kAborted) return draft.error;
+    if (draft.id.empty() && draft.phase == DraftPhase::kWaiting)
+      return Status(Code::kUnavailable, draft.detail);
+    const DraftRef ref{draft.id, draft.key};
+    for (uint32_t part = 0; draft.kind == DraftKind::kPublish && part < draft.part_count; ++part) {
+      SHEAF_TRY(Call<DraftStatus>(kFinishPart, FinishPart{ref, part, {Uid::New(random_), 1, 0}}));
+    }
+    return ref;
+  }
+
+  Result<uint64_t> Commit(const DraftRef& ref) {
+    for (const Time end = now + kPatience; now < end;) {
+      SHEAF_ASSIGN(const DraftStatus status, Call<DraftStatus>(kCommitDraft, CommitDraft{ref, true}));
+      if (status.phase == DraftPhase::kAborted) return status.error;
+      if (status.phase == DraftPhase::kPublished) return status.number;
+    }
+    return Status(Code::kUnknownOutcome, "still committing");
+  }
+
+  Result<uint64_t> Publish(const BeginDraft& request) {
+    SHEAF_ASSIGN(const DraftRef ref, Write(request));
+    return Commit(ref);
+  }
+
+  // Commits the draft, and stops just as its number is saved in etcd.
+  void RunUntilProposed(const DraftRef& ref) {
+    Send(kCommitDraft, CommitDraft{ref, true});
+    RunUntil([&] { return Saved().FindDraft(ref.id)->proposed_in != 0; });
+  }
+
+  Catalog Saved() { return *Decode<Catalog>(AsBytes((*etcd.Get("/sheaf/catalog"))->value)); }
+  ClusterStatus GetStatus() { return *Call<ClusterStatus>(kGetStatus, Empty()); }
+
+  std::vector<uint64_t> Retained() {
+    std::vector<uint64_t> numbers;
+    for (const VersionRecord& version : Saved().versions) numbers.push_back(version.manifest.number);
+    return numbers;
+  }
+
+  bool Holds(const std::string& name, uint64_t number, uint32_t shard) {
+    return nodes.at(name).copies.contains({Saved().FindVersion(number)->manifest.identity, shard});
+  }
+
+  ControlOptions options;
+  FakeKvStore etcd;
+  std::map<std::string, FakeNode> nodes;
+  std::optional<uint64_t> router_version;
+  uint64_t rows_in_next_table = 100;
+  Time now = Time() + 1h;
+  int writes = 0;
+
+ private:
+  static constexpr Duration kPatience = 90s;
+
+  // Each copy of a table has all its rows on its first shard.
+  std::vector<Digest> Digests(const DraftRecord& draft, uint32_t shard, uint64_t error) const {
+    const VersionRecord& candidate = *draft.candidate;
+    std::vector<Digest> digests(candidate.tables.size());
+    for (size_t i = 0; i < digests.size(); ++i) {
+      const Placement placement(candidate.manifest.plan, candidate.manifest.tables[i]);
+      if (shard % placement.width() != 0 || shard / placement.width() >= placement.copies()) continue;
+      const bool written =
+          draft.kind == DraftKind::kPublish && draft.FindTable(candidate.manifest.tables[i].name);
+      digests[i] = written ? Digest{rows_in_next_table, draft.id.high} : candidate.tables[i].digest;
+      digests[i].checksum += error;
+    }
+    return digests;
+  }
+
+  static void ReportCopy(FakeNode& node, const Uid& identity, uint32_t shard, const Status& refusal,
+                         Heartbeat& report) {
+    if (!node.stalled && refusal.ok()) node.copies.emplace(identity, shard);
+    const CopyState unheld = refusal.ok() ? CopyState::kWorking : CopyState::kFailed;
+    report.copies.push_back(
+        {identity, shard, node.copies.contains({identity, shard}) ? CopyState::kHeld : unheld, refusal, {}});
+  }
+
+  void WorkOnDraft(FakeNode& node, const DraftRecord& draft, Heartbeat& report) {
+    const std::string& name = node.description.info.name;
+    for (uint32_t shard = 0; shard < draft.plan.shards; ++shard) {
+      if (!draft.candidate && Lists(draft.holders[shard], name)) {
+        report.drafts.push_back({draft.id, shard, node.refusal, 0});
+      } else if (draft.candidate && Lists(draft.candidate->holders[shard], name)) {
+        ReportCopy(node, draft.candidate->manifest.identity, shard, node.refusal, report);
+        report.copies.back().tables = Digests(draft, shard, node.checksum_error);
+      }
+    }
+    for (uint32_t part = 0; part < draft.senders.size(); ++part) {
+      if (draft.senders[part] == name && !draft.parts.contains(part) && !node.stalled) {
+        Send(kFinishPart, FinishPart{{draft.id, ""}, part, {node.incarnation, 1, 0}});
+      }
+    }
+  }
+
+  void StepNode(FakeNode& node) {
+    const std::string& name = node.description.info.name;
+    if (node.stores_catalog && node.stored.stamp != node.known.stamp) node.stored = node.known;
+    std::erase_if(node.copies,
+                  [&](const auto& copy) { return MayDropCopy(node.stored, name, copy.first, copy.second); });
+    Heartbeat report;
+    report.known = node.known.stamp;
+    report.stored = node.stored.stamp;
+    for (const VersionRecord& version : node.known.versions) {
+      for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+        if (Lists(version.holders[shard], name))
+          ReportCopy(node, version.manifest.identity, shard, {}, report);
+      }
+    }
+    for (const DraftRecord& draft : node.known.drafts) WorkOnDraft(node, draft, report);
+    const Bytes previous = std::exchange(node.last_report, Encode(report));
+    if (!node.waiting || AsText(previous) != AsText(node.last_report)) SendHeartbeat(node, std::move(report));
+  }
+
+  void SendHeartbeat(FakeNode& node, Heartbeat report) {
+    report.node = node.description;
+    report.incarnation = node.incarnation;
+    report.sequence = ++node.sequence;
+    report.session = node.session;
+    if (node.send_catalog) report.catalog = node.known;
+    node.waiting = true;
+    leader_->Handle(kHeartbeat, Encode(report), now,
+                    [&node, sequence = node.sequence](const Result<Bytes>& bytes) {
+                      if (sequence != node.sequence || !node.running) return;
+                      node.waiting = false;
+                      if (!bytes.ok()) return;
+                      const HeartbeatReply reply = *Decode<HeartbeatReply>(*bytes);
+                      node.session = reply.session;
+                      node.send_catalog = reply.send_catalog;
+                      if (reply.catalog.empty()) return;
+                      Catalog offered = *Decode<Catalog>(reply.catalog);
+                      if (Supersedes(offered.stamp, node.known.stamp)) node.known = std::move(offered);
+                    });
+  }
+
+  Random random_{1};
+  std::optional<CatalogStore> store_;
+  std::unique_ptr<Leader> leader_;
+};
+
+MATCHER_P(IsVersion, number, "") {
+  *result_listener << (arg.ok() ? Cat("version ", *arg) : arg.status().ToString());
+  return arg.ok() && *arg == static_cast<uint64_t>(number);
+}
+
+MATCHER_P2(FailsWith, code, text, "") {
+  *result_listener << arg.status().ToString();
+  return arg.status().code() == code && arg.status().message().find(text) != std::string::npos;
+}
+
+}  // namespace sheaf

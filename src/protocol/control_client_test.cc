@@ -1,0 +1,77 @@
+#include "protocol/control_client.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace sheaf {
+namespace {
+
+constexpr Uid kDraft{9, 1};
+
+Result<Bytes> InPhase(DraftPhase phase, Status error = {}) {
+  DraftStatus status;
+  status.id = kDraft;
+  status.key = "key";
+  status.phase = phase;
+  status.number = phase == DraftPhase::kPublished ? 7 : 0;
+  status.error = std::move(error);
+  status.idle_timeout = kDefaultIdleTimeout;
+  return Encode(status);
+}
+
+// Three controllers that give these replies in turn, and are then down.
+class ControlClientTest : public ::testing::Test {
+ protected:
+  ControlClient Client(std::deque<Result<Bytes>> replies, Duration patience = {}) {
+    replies_ = std::move(replies);
+    const auto transport = [this](size_t controller, uint16_t type, const Bytes&, Duration) -> Result<Bytes> {
+      sent_.emplace_back(controller, type);
+      if (replies_.empty()) return Status(Code::kUnavailable, "connection refused");
+      Result<Bytes> reply = replies_.front();
+      replies_.pop_front();
+      return reply;
+    };
+    return {transport, 3, {patience, nullptr}};
+  }
+
+  const CommitDraft commit_{{kDraft, "key"}, true};
+  const Status missing_part_{Code::kInvalidArgument, "missing part 3"};
+  std::deque<Result<Bytes>> replies_;
+  std::vector<std::pair<size_t, uint16_t>> sent_;
+};
+
+TEST_F(ControlClientTest, FindsTheLeaderAndStaysWithIt) {
+  const Result<uint64_t> number = Client({Status(Code::kNotLeader, ""), InPhase(DraftPhase::kOpen),
+                                          InPhase(DraftPhase::kCommitting), InPhase(DraftPhase::kPublished)})
+                                      .Commit(commit_);
+  EXPECT_EQ(*number, 7U);
+  using ::testing::Pair;
+  EXPECT_THAT(sent_, ::testing::ElementsAre(Pair(0, kGetDraft), Pair(1, kGetDraft), Pair(1, kCommitDraft),
+                                            Pair(1, kCommitDraft)));
+}
+
+TEST_F(ControlClientTest, LosingTheControlPlaneDuringACommitIsAnUnknownOutcome) {
+  const Status status = Client({InPhase(DraftPhase::kOpen)}).Commit(commit_).status();
+  EXPECT_EQ(status.code(), Code::kUnknownOutcome);
+  EXPECT_THAT(status.message(), ::testing::HasSubstr("key key"));
+}
+
+TEST_F(ControlClientTest, ARefusalIsFinalOnlyIfNoEarlierAttemptWentUnanswered) {
+  EXPECT_EQ(Client({InPhase(DraftPhase::kOpen), missing_part_}).Commit(commit_).status().code(),
+            Code::kInvalidArgument);
+  const Status timeout(Code::kDeadlineExceeded, "");
+  EXPECT_EQ(Client({InPhase(DraftPhase::kOpen), timeout, missing_part_}).Commit(commit_).status().code(),
+            Code::kUnknownOutcome);
+}
+
+TEST_F(ControlClientTest, BeginReportsARefusalThatComesWhileItWaits) {
+  const Status shortfall(Code::kNoSpace, "short by 7 MB");
+  const auto begun =
+      Client({InPhase(DraftPhase::kWaiting), InPhase(DraftPhase::kAborted, shortfall)}, 1h).Begin({});
+  EXPECT_EQ(begun.status().code(), Code::kNoSpace);
+  EXPECT_EQ(sent_.back().second, kGetDraft);
+}
+
+}  // namespace
+}  // namespace sheaf
