@@ -24,6 +24,7 @@ Result<bool> Fleet::OnHeartbeat(Heartbeat heartbeat) {
   if (heartbeat.session != node.session || (node.report && heartbeat.sequence <= node.sequence)) return false;
   node.sequence = heartbeat.sequence;
   node.held = true;
+  node.reported = now_;
   node.report = std::move(heartbeat);
   return true;
 }
@@ -40,6 +41,11 @@ const Heartbeat* Fleet::LiveReport(const std::string& name) const {
   if (found == nodes_.end()) return nullptr;
   const Node& node = found->second;
   return node.report && IsFresh(node) ? &*node.report : nullptr;
+}
+
+bool Fleet::WasHeard(const std::string& name) const {
+  const auto found = nodes_.find(name);
+  return found != nodes_.end() && found->second.report;
 }
 
 bool Fleet::IsExpected(const std::string& name) const {

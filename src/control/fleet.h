@@ -28,6 +28,7 @@ class Fleet {
     uint64_t sequence = 0;
     std::string address;
     std::optional<Heartbeat> report;  // the newest that echoed `session`
+    Time reported;
     Time last_contact;
     bool held = false;  // a heartbeat of its waits for an answer
   };
@@ -42,7 +43,8 @@ class Fleet {
 
   void Advance(Time now) { now_ = now; }
   Time now() const { return now_; }
-  bool InElectionGrace() const { return now_ - started_ < kElectionGrace; }
+  Duration Age() const { return now_ - started_; }
+  bool InElectionGrace() const { return Age() < kElectionGrace; }
 
   // Returns whether the report is believed and is the node's newest. If so, it is held until OnAnswered.
   // Fails if another live process has the name.
@@ -54,6 +56,8 @@ class Fleet {
   // The node's report, or null if it is silent.
   const Heartbeat* LiveReport(const std::string& name) const;
   bool IsUp(const std::string& name) const { return LiveReport(name) != nullptr; }
+  // Whether it has reported to this leader, even if it is silent now.
+  bool WasHeard(const std::string& name) const;
   // Up, or likely to report in a moment.
   bool IsExpected(const std::string& name) const;
   // Zero while it is expected. For a node that this leader never heard, the time since the election.

@@ -10,9 +10,12 @@
 namespace sheaf {
 namespace {
 
+// Until the leader has saved a catalog, the one that it found is all there is to show.
+const Catalog& Shown(const Term& term) { return term.saved ? *term.saved : term.catalog; }
+
 bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard) {
   return term.fleet.IsUp(name) &&
-         std::ranges::all_of(term.saved->versions, [&](const VersionRecord& version) {
+         std::ranges::all_of(Shown(term).versions, [&](const VersionRecord& version) {
            return shard >= version.holders.size() || term.fleet.Holds(name, version.manifest.identity, shard);
          });
 }
@@ -24,7 +27,7 @@ uint32_t LiveCopies(const Term& term, const VersionRecord& version, uint32_t sha
 }
 
 std::vector<NodeStatus> DescribeNodes(const Term& term) {
-  const Catalog& catalog = *term.saved;
+  const Catalog& catalog = Shown(term);
   std::map<std::string, NodeStatus> by_name;
   for (const auto& [name, member] : catalog.members) {
     NodeStatus& node = by_name[name];
@@ -64,7 +67,7 @@ std::vector<NodeStatus> DescribeNodes(const Term& term) {
 }
 
 std::vector<VersionStatus> DescribeVersions(const Term& term) {
-  const Catalog& catalog = *term.saved;
+  const Catalog& catalog = Shown(term);
   const std::set<uint64_t> kept = KeptVersions(catalog, term.options.keep_contents);
   std::vector<VersionStatus> versions;
   for (const VersionRecord& version : catalog.versions) {
@@ -88,7 +91,7 @@ std::vector<VersionStatus> DescribeVersions(const Term& term) {
 
 std::vector<RouterStatus> DescribeRouters(const Term& term) {
   std::vector<RouterStatus> routers;
-  for (const NodeInfo& info : term.saved->routers) {
+  for (const NodeInfo& info : Shown(term).routers) {
     RouterStatus& router = routers.emplace_back();
     const auto heard = term.fleet.routers().find(info.name);
     if (heard != term.fleet.routers().end()) router.last = heard->second.last;
@@ -99,7 +102,7 @@ std::vector<RouterStatus> DescribeRouters(const Term& term) {
 }
 
 std::vector<std::string> FindWarnings(const Term& term) {
-  const Catalog& catalog = *term.saved;
+  const Catalog& catalog = Shown(term);
   std::set<std::string> all_zones;
   for (const auto& [name, member] : catalog.members) all_zones.insert(member.node.info.zone);
   size_t vacant = 0;
@@ -120,6 +123,8 @@ std::vector<std::string> FindWarnings(const Term& term) {
     sharing_zone += zones.size() < std::min(seated, all_zones.size()) ? 1 : 0;
   }
   std::vector<std::string> warnings;
+  if (!term.saved)
+    warnings.emplace_back("too few nodes have reported to the leader for it to change anything");
   if (vacant > 0) {
     warnings.push_back(
         Cat(vacant, " seats are vacant: start shard nodes, on ", catalog.replica_count, " or more machines"));
@@ -133,7 +138,7 @@ std::vector<std::string> FindWarnings(const Term& term) {
 }  // namespace
 
 ClusterStatus DescribeCluster(const Term& term, const Publication& publication) {
-  const Catalog& catalog = *term.saved;
+  const Catalog& catalog = Shown(term);
   const VersionRecord* current = catalog.Current();
   ClusterStatus status;
   status.cluster = catalog.stamp.cluster;
@@ -158,7 +163,7 @@ ClusterStatus DescribeCluster(const Term& term, const Publication& publication) 
 }
 
 Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request) {
-  const Catalog& catalog = *term.saved;
+  const Catalog& catalog = Shown(term);
   for (const std::string& name : request.nodes) {
     if (!catalog.members.contains(name)) return Error(Code::kNotFound, "no shard node is named ", name);
   }

@@ -7,7 +7,6 @@
 
 namespace sheaf {
 
-// Both go by the saved catalog.
 ClusterStatus DescribeCluster(const Term& term, const Publication& publication);
 Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request);
 

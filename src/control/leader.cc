@@ -93,7 +93,7 @@ class Leader::Impl {
   }
 
   Result<ClusterStatus> GetStatus() const {
-    if (!term_.saved) return NotReady();
+    if (!HasPicture()) return NotReady();
     return DescribeCluster(term_, *publication_);
   }
 
@@ -132,12 +132,24 @@ class Leader::Impl {
     return (this->*handler)(*std::move(message), reply);
   }
 
+  // Whether what the leader knows is worth telling. A blank catalog may be about to give way to the nodes'
+  // own.
+  bool HasPicture() const {
+    if (!term_.fleet.InElectionGrace()) return true;
+    if (!term_.saved) return false;
+    const auto is_up = [&](const std::string& name) { return term_.fleet.IsUp(name); };
+    return !term_.saved->stamp.cluster.empty() ||
+           std::ranges::all_of(term_.saved->replicas,
+                               [&](const auto& names) { return std::ranges::all_of(names, is_up); });
+  }
+
   // The handlers return ok if they have answered or will answer.
   Status Dispatch(uint16_t type, ByteSpan payload, const Reply& reply) {
     if (type == kHeartbeat) return With(payload, &Impl::OnHeartbeat, reply);
     if (type == kRouterHeartbeat) return With(payload, &Impl::OnRouterHeartbeat, reply);
     // Callers take kNotLeader to mean "nothing happened: ask again".
-    if (!term_.saved) return {Code::kNotLeader, NotReady().message()};
+    if (!HasPicture() || (!term_.saved && type != kGetStatus))
+      return {Code::kNotLeader, NotReady().message()};
     switch (type) {
       case kBeginDraft:
         return With(payload, &Impl::OnBeginDraft, reply);
@@ -250,13 +262,32 @@ class Leader::Impl {
   }
 
   Status OnGetStatus(Empty, const Reply& reply) {
-    reply(Encode(DescribeCluster(term_, *publication_)));
-    return {};
+    return AfterRollCall([this] { return Encode(DescribeCluster(term_, *publication_)); }, reply);
   }
 
   Status OnCheckStop(CheckStop request, const Reply& reply) {
-    SHEAF_ASSIGN(const StopVerdict verdict, JudgeStop(term_, request));
-    reply(Encode(verdict));
+    return AfterRollCall(
+        [this, request = std::move(request)]() -> Result<Bytes> {
+          SHEAF_ASSIGN(const StopVerdict verdict, JudgeStop(term_, request));
+          return Encode(verdict);
+        },
+        reply);
+  }
+
+  // A held heartbeat may be a dead process's. Answers once every node has reported anew or fallen silent.
+  Status AfterRollCall(std::function<Result<Bytes>()> answer, const Reply& reply) {
+    const Time asked = term_.now();
+    for (auto& [name, held] : heartbeats_) held.until = asked;
+    AnswerHeartbeats();
+    const auto is_awaited = [this, asked](const auto& node) {
+      return term_.fleet.IsExpected(node.first) && node.second.reported <= asked;
+    };
+    Call::Answer when_complete = [this, is_awaited, answer = std::move(answer)](bool overdue) {
+      const bool complete = overdue || std::ranges::none_of(term_.fleet.nodes(), is_awaited);
+      return complete ? std::optional(answer()) : std::nullopt;
+    };
+    calls_.push_back({reply, std::move(when_complete), asked + kSilenceGrace, Call::kSaved});
+    busy_ = true;
     return {};
   }
 
@@ -316,7 +347,7 @@ class Leader::Impl {
       const Heartbeat* report = term_.fleet.LiveReport(node.first);
       return report != nullptr && IsAhead(report->known, term_.catalog.stamp, false);
     });
-    if (awaits_catalog || !HeardEnough(term_)) return;
+    if (awaits_catalog || !(HeardEnough(term_) || GiveUpOnUnheard(term_))) return;
     term_.catalog.stamp.term = term_.random.Next();
     StartEpoch(term_);
     reconciled_ = true;

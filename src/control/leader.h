@@ -53,7 +53,7 @@ class Leader {
   std::vector<NodeInfo> LiveRouters() const;
   void OnTraffic(const std::string& router, Traffic traffic);
 
-  // kUnavailable until the leader has reconciled the catalog with the nodes.
+  // Unlike kGetStatus, this goes by reports that may be two seconds old. kUnavailable just after an election.
   Result<ClusterStatus> GetStatus() const;
 
  private:

@@ -135,6 +135,8 @@ TEST(Membership, StoppingIsSafeOnlyIfTwoUpToDateReplicasRemain) {
   cluster.Run(1s);
   EXPECT_FALSE(safe({"s0r0"}));
   EXPECT_TRUE(safe({"s0r1"}));
+  cluster.nodes["s1r0"].running = false;
+  EXPECT_FALSE(safe({"s1r1"})) << "asked while the dead node's heartbeat is still held";
 }
 
 TEST(Rebalance, GrowsOntoSparesAndFreesThemWhenTheLastVersionOnThemRetires) {
@@ -174,7 +176,7 @@ TEST(Rebalance, NeedsItsOwnMessageWhichHasTheAdminRight) {
 TEST(Rebalance, ChosenLanesLastThroughDeltasAndRebuilds) {
   TestCluster cluster(4);
   BeginDraft full = TestCluster::Replace("one", {"a", "b"});
-  for (TableChange& table : full.tables) table.upserts = 100;
+  for (TableChange& table : full.tables) table.upserts = cluster.rows_in_next_table = 1'000'000;
   ASSERT_THAT(cluster.Publish(full), IsVersion(1));
   BeginDraft rebalance = TestCluster::Rebalance("lanes");
   rebalance.lanes = 2;
@@ -187,7 +189,7 @@ TEST(Rebalance, ChosenLanesLastThroughDeltasAndRebuilds) {
     const Manifest manifest = cluster.Saved().FindVersion(number)->manifest;
     EXPECT_EQ(manifest.plan, (Plan{4, 2}));
     EXPECT_TRUE(manifest.tables[0].laned);
-    EXPECT_EQ(manifest.tables[0].rows, 100U);
+    EXPECT_EQ(manifest.tables[0].rows, cluster.rows_in_next_table);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "control/admission.h"
 #include "control/candidate.h"
+#include "control/reconcile.h"
 
 namespace sheaf {
 namespace {
@@ -86,6 +87,7 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
     status.traffic = PlanningTraffic(term_, request);
     return std::optional(std::move(status));
   }
+  SettleDoubt(term_);
   SHEAF_ASSIGN(const Uid id, OpenDraft(term_, request, std::move(draft)));
   term_.Log("began ", DraftKindName(request.kind), ' ', id, " with key ", request.key);
   return std::optional<DraftStatus>();
@@ -271,10 +273,7 @@ void Publication::Publish(DraftRecord& draft) {
 // only a node that is away. So such a proposal only goes forward until every replica has been heard.
 bool Publication::MayAbort(const DraftRecord& draft) {
   if (draft.proposed_in == 0 || draft.proposed_in == term_.catalog.stamp.revision.epoch) return true;
-  const auto heard = [&](const std::string& name) {
-    const auto node = term_.fleet.nodes().find(name);
-    return name.empty() || (node != term_.fleet.nodes().end() && node->second.report);
-  };
+  const auto heard = [&](const std::string& name) { return name.empty() || term_.fleet.WasHeard(name); };
   return term_.now() - ProgressOf(draft).began > kDoubtLimit ||
          std::ranges::all_of(term_.catalog.replicas,
                              [&](const auto& names) { return std::ranges::all_of(names, heard); });

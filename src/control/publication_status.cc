@@ -115,9 +115,7 @@ std::optional<std::string> Publication::AwaitRecord(uint64_t number, Time decide
   // The nodes stored a later proposal, and this version's record with it.
   if (number < saved.stamp.published) return std::nullopt;
   const auto has_record = [&](const std::string& name) {
-    const auto node = term_.fleet.nodes().find(name);
-    return node != term_.fleet.nodes().end() && node->second.report &&
-           node->second.report->stored.published >= number;
+    return term_.fleet.WasHeard(name) && term_.fleet.nodes().at(name).report->stored.published >= number;
   };
   const auto is_awaited = [&](const std::string& name) {
     return term_.fleet.IsExpected(name) && !has_record(name);

@@ -6,6 +6,24 @@
 
 namespace sheaf {
 
+namespace {
+
+// Far more versions than a restored etcd is likely to have missed.
+constexpr uint64_t kSkippedNumbers = 1'000'000;
+
+// A node with an empty disk cannot say what it once stored.
+bool Remembers(const Term& term, const std::string& name) {
+  return term.fleet.WasHeard(name) && !term.fleet.nodes().at(name).report->known.cluster.empty();
+}
+
+// Whether too few of these replicas are unaccounted for to have stored a proposal by themselves.
+bool HasWitness(const Term& term, const std::vector<std::string>& replicas) {
+  return CountNodes(replicas, [&](const std::string& name) { return !Remembers(term, name); }) <
+         Quorum(term.catalog);
+}
+
+}  // namespace
+
 bool IsAhead(const CatalogStamp& node, const CatalogStamp& leader, bool leader_has_written) {
   if (node.cluster.empty()) return false;
   if (leader.cluster.empty()) return true;
@@ -18,22 +36,40 @@ bool IsAhead(const CatalogStamp& node, const CatalogStamp& leader, bool leader_h
 bool HeardEnough(const Term& term) {
   const Catalog& catalog = term.catalog;
   if (catalog.stamp.cluster.empty()) return true;
-  const auto is_heard = [&](const std::string& name) {
-    const auto node = term.fleet.nodes().find(name);
-    return name.empty() || (node != term.fleet.nodes().end() && node->second.report);
-  };
-  // A node with an empty disk cannot say what it once stored.
-  const auto remembers = [&](const std::string& name) {
-    return !name.empty() && is_heard(name) && !term.fleet.nodes().at(name).report->known.cluster.empty();
-  };
+  const auto is_heard = [&](const std::string& name) { return name.empty() || term.fleet.WasHeard(name); };
   const auto is_covered = [&](const std::vector<std::string>& names) {
-    return CountNodes(names, remembers) + Quorum(catalog) > names.size() ||
-           std::ranges::all_of(names, is_heard);
+    return HasWitness(term, names) || std::ranges::all_of(names, is_heard);
   };
   // One shard is enough, but while nodes are still arriving, more guard against disks that were restored too.
   const auto shards = std::span(catalog.replicas).first(catalog.shard_count);
   return term.fleet.InElectionGrace() ? std::ranges::all_of(shards, is_covered)
                                       : std::ranges::any_of(shards, is_covered);
+}
+
+bool GiveUpOnUnheard(Term& term) {
+  Catalog& catalog = term.catalog;
+  if (term.fleet.Age() < term.options.replace_after || term.fleet.nodes().empty()) return false;
+  if (!catalog.unheard.empty()) return true;
+  term.Log("too few nodes have reported to show that etcd is up to date; going on without them");
+  for (uint32_t shard = 0; shard < catalog.shard_count; ++shard) {
+    std::vector<std::string>& unheard = catalog.unheard.emplace_back();
+    for (const std::string& name : catalog.replicas[shard]) {
+      // A blank node will be given this catalog, which must not make it a witness.
+      if (!Remembers(term, name)) unheard.push_back(term.fleet.WasHeard(name) ? "" : name);
+    }
+  }
+  return true;
+}
+
+void SettleDoubt(Term& term) {
+  Catalog& catalog = term.catalog;
+  if (catalog.unheard.empty()) return;
+  if (std::ranges::none_of(catalog.unheard, [&](const auto& names) { return HasWitness(term, names); })) {
+    term.Log("skipping ", kSkippedNumbers, " version numbers, which nodes that are still away may have used");
+    catalog.next_number += kSkippedNumbers;
+    catalog.next_serial += kSkippedNumbers;
+  }
+  catalog.unheard.clear();
 }
 
 bool NeedsNewEpoch(const Term& term) {

@@ -14,6 +14,14 @@ bool IsAhead(const CatalogStamp& node, const CatalogStamp& leader, bool leader_h
 // shard did.
 bool HeardEnough(const Term& term);
 
+// Failing that, once the nodes are silent long enough to be replaced: notes them in the catalog, and returns
+// true.
+bool GiveUpOnUnheard(Term& term);
+
+// Before a draft begins: unless enough of those nodes have reported since, skips the numbers that they may
+// know.
+void SettleDoubt(Term& term);
+
 // Whether a node would refuse the leader's catalog, or mistake an older one for it.
 bool NeedsNewEpoch(const Term& term);
 

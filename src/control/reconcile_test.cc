@@ -112,8 +112,26 @@ TEST(Rebuild, ALeaderWaitsWhileOnlyNodesThatMissedThePublishAreUp) {
   cluster.Restart("s1r2");
   cluster.Run(20s);
   EXPECT_EQ(cluster.writes, writes);
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 2U);
   cluster.Restart("s1r0");
+  cluster.Run(1s);
   EXPECT_EQ(cluster.GetStatus().version, 2U);
+}
+
+TEST(Rebuild, NumbersAreSkippedOnlyIfTheNodesThatMayKnowBetterStayAway) {
+  for (const bool they_return : {false, true}) {
+    TestCluster cluster(1);
+    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+    cluster.nodes["s0r0"].running = cluster.nodes["s0r1"].running = false;
+    cluster.AddNode("spare");
+    cluster.Elect();
+    cluster.Run(65s);
+    ASSERT_TRUE(cluster.Holds("spare", 1, 0));
+    cluster.Elect();
+    if (they_return) cluster.Restart("s0r1");
+    cluster.Run(5s);
+    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(they_return ? 2 : 1'000'002));
+  }
 }
 
 TEST(Rebuild, AVersionThatOnlyAnAbsentNodeKnowsToBePublishedIsPublishedAgainAsItWas) {

@@ -12,7 +12,7 @@
 
 namespace sheaf {
 
-// These need the read right.
+// These take any right. Both are answered from reports that the nodes make after the call.
 inline constexpr uint16_t kGetStatus = 120;  // Empty -> ClusterStatus
 inline constexpr uint16_t kCheckStop = 121;  // CheckStop -> StopVerdict
 // This needs the admin right.

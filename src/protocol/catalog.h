@@ -228,8 +228,10 @@ struct Catalog {
   std::vector<UsedKey> used_keys;     // recent, oldest first
   uint32_t fixed_lanes = 0;           // 0 leaves the lane count to the planner
   Traffic traffic;                    // as of the last plan
+  // If a leader had to go on without hearing enough nodes: for each shard, the replicas that it did not hear.
+  Holders unheard;
   SHEAF_FIELDS(format, stamp, shard_count, replica_count, members, replicas, routers, versions, drafts,
-               next_number, next_serial, discarded, history, used_keys, fixed_lanes, traffic)
+               next_number, next_serial, discarded, history, used_keys, fixed_lanes, traffic, unheard)
 
   // Each gives null if there is none.
   const VersionRecord* Current() const { return versions.empty() ? nullptr : &versions.back(); }

@@ -53,6 +53,7 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
       if (reply.ok() || !IsUnanswered(reply.status())) return reply;
       reasons += Cat(tried == 0 ? "" : "; ", reply.status().message());
       leader_ = (leader_ + 1) % controllers_;
+      if (reply.status().code() == Code::kDeadlineExceeded && Now() >= give_up) break;
     }
     if (Now() >= give_up) return Error(Code::kUnavailable, "no controller is leading: ", reasons);
     std::this_thread::sleep_for(kRetryPause);

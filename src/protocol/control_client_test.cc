@@ -61,7 +61,7 @@ TEST_F(ControlClientTest, ARefusalIsFinalOnlyIfNoEarlierAttemptWentUnanswered) {
   EXPECT_EQ(Client({InPhase(DraftPhase::kOpen), missing_part_}).Commit(commit_).status().code(),
             Code::kInvalidArgument);
   const Status timeout(Code::kDeadlineExceeded, "");
-  EXPECT_EQ(Client({InPhase(DraftPhase::kOpen), timeout, missing_part_}).Commit(commit_).status().code(),
+  EXPECT_EQ(Client({InPhase(DraftPhase::kOpen), timeout, missing_part_}, 1h).Commit(commit_).status().code(),
             Code::kUnknownOutcome);
 }
 
