@@ -19,6 +19,12 @@ ByteSpan Parser::Take(size_t size) {
   return std::exchange(in_, in_.subspan(size)).first(size);
 }
 
+Bytes Parser::TakeBytes(size_t size) {
+  const ByteSpan bytes = Take(size);
+  if (owner_ == nullptr || bytes.empty()) return Bytes::Copy(bytes);
+  return owner_->Slice(bytes.data() - owner_->data(), bytes.size());
+}
+
 void Parser::Read(void* to, size_t size) { std::ranges::copy(Take(size), static_cast<std::byte*>(to)); }
 
 }  // namespace sheaf::codec

@@ -104,7 +104,8 @@ class Writer {
 
 class Parser {
  public:
-  explicit Parser(ByteSpan in) : in_(in) {}
+  // If `in` lies within `owner`, fields of type Bytes share it rather than copy.
+  explicit Parser(ByteSpan in, const Bytes* owner = nullptr) : in_(in), owner_(owner) {}
 
   template <class T>
   void Get(T& value) {
@@ -113,7 +114,7 @@ class Parser {
     } else if constexpr (std::is_same_v<T, bool>) {
       value = Next<uint8_t>() != 0;
     } else if constexpr (Record<T>) {
-      Parser inner(Take(Next<uint32_t>()));
+      Parser inner(Take(Next<uint32_t>()), owner_);
       std::apply([&](auto&... field) { ((inner.done() ? void() : inner.Get(field)), ...); }, value.fields());
       failed_ = failed_ || inner.failed_;
     } else if constexpr (std::is_same_v<T, TableShape>) {
@@ -123,7 +124,7 @@ class Parser {
       auto [code, message] = Next<std::pair<Code, std::string>>();
       value = Status(code, std::move(message));
     } else if constexpr (std::is_same_v<T, Bytes>) {
-      value = Bytes::Copy(Take(Next<uint32_t>()));
+      value = TakeBytes(Next<uint32_t>());
     } else if constexpr (Pair<T>) {
       Get(value.first);
       Get(value.second);
@@ -154,9 +155,11 @@ class Parser {
   }
   // Past the end, these fail the parse and give nothing.
   ByteSpan Take(size_t size);
+  Bytes TakeBytes(size_t size);
   void Read(void* to, size_t size);
 
   ByteSpan in_;
+  const Bytes* owner_;
   bool failed_ = false;
 };
 
@@ -171,12 +174,18 @@ Bytes Encode(const T& value) {
 
 // kCorrupt unless `bytes` is exactly one T.
 template <class T>
-Result<T> Decode(ByteSpan bytes) {
+Result<T> Decode(ByteSpan bytes, const Bytes* owner = nullptr) {
   T value{};
-  codec::Parser parser(bytes);
+  codec::Parser parser(bytes, owner);
   parser.Get(value);
   if (parser.failed() || !parser.done()) return Status(Code::kCorrupt, "malformed message or record");
   return value;
+}
+
+// Fields of type Bytes share `bytes`, at whatever alignment they have there.
+template <class T>
+Result<T> Decode(const Bytes& bytes) {
+  return Decode<T>(bytes.span(), &bytes);
 }
 
 }  // namespace sheaf

@@ -56,6 +56,12 @@ void Histogram::Observe(Duration duration) {
   total_ns_.Add(duration.count());
 }
 
+Histogram::Counts Histogram::counts() const {
+  Counts counts{};
+  std::ranges::transform(counts_, counts.begin(), &Counter::value);
+  return counts;
+}
+
 void Histogram::Render(std::string_view name, std::string& out) const {
   uint64_t count = 0;
   for (size_t i = 0; i < counts_.size(); ++i) {

@@ -15,11 +15,19 @@ namespace sheaf {
 
 class Counter {
  public:
-  void Add(uint64_t amount = 1) { value_.fetch_add(amount, std::memory_order_relaxed); }
+  Counter() = default;
+  // One object's share of a counter: what is added here is added there too.
+  explicit Counter(Counter* whole) : whole_(whole) {}
+
+  void Add(uint64_t amount = 1) {
+    value_.fetch_add(amount, std::memory_order_relaxed);
+    if (whole_ != nullptr) whole_->value_.fetch_add(amount, std::memory_order_relaxed);
+  }
   uint64_t value() const { return value_.load(std::memory_order_relaxed); }
 
  private:
   std::atomic<uint64_t> value_ = 0;
+  Counter* whole_ = nullptr;
 };
 
 class Gauge {
@@ -36,7 +44,11 @@ class Histogram {
  public:
   static constexpr std::array<Duration, 14> kBounds = {250us, 500us, 1ms,  2ms,   3ms, 4ms, 6ms,
                                                        8ms,   12ms,  25ms, 100ms, 1s,  10s, 100s};
+  // Of durations up to each bound and above the one before; the last has no bound.
+  using Counts = std::array<uint64_t, kBounds.size() + 1>;
+
   void Observe(Duration duration);
+  Counts counts() const;
   void Render(std::string_view name, std::string& out) const;
 
  private:

@@ -13,7 +13,7 @@
 namespace sheaf {
 namespace {
 
-thread_local const EventLoop* current_loop = nullptr;
+thread_local EventLoop* current_loop = nullptr;
 
 }  // namespace
 
@@ -32,9 +32,9 @@ EventLoop::~EventLoop() {
   for (const auto& [fd, watcher] : std::exchange(watchers_, {})) watcher->OnLoopGone();
 }
 
-void EventLoop::Post(Task task) { TryPost(std::move(task)); }
+EventLoop* EventLoop::Current() { return current_loop; }
 
-bool EventLoop::TryPost(Task task) {
+bool EventLoop::Post(Task task) {
   {
     const std::lock_guard lock(mutex_);
     if (stopped_) return false;
@@ -49,7 +49,7 @@ bool EventLoop::TryPost(Task task) {
 void EventLoop::Call(const Task& task) {
   if (current_loop == this) return task();
   const auto done = std::make_shared<std::promise<void>>();
-  const bool posted = TryPost([&task, done] {
+  const bool posted = Post([&task, done] {
     task();
     done->set_value();
   });
@@ -110,7 +110,7 @@ void EventLoop::ServeSockets() {
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
-  const Time woke = Now();
+  turn_began_ = Now();
   {
     const std::lock_guard lock(mutex_);
     sleeping_ = false;
@@ -123,7 +123,7 @@ void EventLoop::ServeSockets() {
     watcher->OnEvents(events[i].events);
   }
   RunPosted();
-  RunTimers(woke);
+  RunTimers();
 }
 
 void EventLoop::RunPosted() {
@@ -137,9 +137,10 @@ void EventLoop::RunPosted() {
   for (Task& task : tasks) std::exchange(task, nullptr)();
 }
 
-void EventLoop::RunTimers(Time now) {
+void EventLoop::RunTimers() {
   const uint64_t last = timers_made_;  // one made meanwhile waits for the next turn
-  while (!timers_.empty() && timers_.begin()->first.first <= now && timers_.begin()->first.second <= last) {
+  while (!timers_.empty() && timers_.begin()->first.first <= turn_began_ &&
+         timers_.begin()->first.second <= last) {
     timers_.extract(timers_.begin()).mapped()();
   }
 }

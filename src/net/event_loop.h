@@ -41,15 +41,19 @@ class EventLoop {
 
   // Any thread.
   //
-  // Tasks run in the order posted. After Stop() they are dropped.
-  void Post(Task task);
+  // Tasks run in the order posted. After Stop() they are dropped, and this returns false.
+  bool Post(Task task);
   // Runs the task and waits for it. On the loop's thread, or after Stop(), the caller runs it.
   void Call(const Task& task);
   // Runs what was posted, then ends the thread. Not from the loop's thread, nor from two threads at once.
   void Stop();
   void ChangeEvents(int fd, uint32_t events);
 
+  // The loop that the calling thread runs, or null.
+  static EventLoop* Current();
+
   // The loop's thread only.
+  Time turn_began() const { return turn_began_; }
   Timer At(Time when, Task task);
   Timer After(Duration delay, Task task) { return At(Now() + delay, std::move(task)); }
   // Does nothing if the timer has fired or is a default one.
@@ -62,8 +66,7 @@ class EventLoop {
   void Run();
   void ServeSockets();
   void RunPosted();
-  void RunTimers(Time now);
-  bool TryPost(Task task);
+  void RunTimers();
   void Control(int operation, int fd, uint32_t events);
 
   Fd epoll_;
@@ -71,6 +74,7 @@ class EventLoop {
   std::unordered_map<int, std::shared_ptr<Watcher>> watchers_;
   std::map<Timer, Task> timers_;
   uint64_t timers_made_ = 0;
+  Time turn_began_;
   bool running_ = true;
 
   std::mutex mutex_;

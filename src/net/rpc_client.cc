@@ -7,7 +7,7 @@
 namespace sheaf {
 namespace {
 
-constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kIdleTimeout = 30s;
 
 }  // namespace
 

@@ -65,6 +65,10 @@ std::string SocketAddress::ToString() const {
   return storage.sin6_family == AF_INET6 ? Cat("[", host.data(), "]:", port) : Cat(host.data(), ":", port);
 }
 
+bool SocketAddress::operator==(const SocketAddress& other) const {
+  return size == other.size && std::memcmp(&storage, &other.storage, size) == 0;
+}
+
 Result<Fd> StartConnecting(const SocketAddress& address) {
   SHEAF_ASSIGN(Fd socket, NewSocket(address));
   if (connect(socket.get(), AsGeneric(address), address.size) != 0 && errno != EINPROGRESS) {

@@ -20,6 +20,7 @@ struct SocketAddress {
   // "host:port" or "[v6]:port". A host name is looked up, which can block.
   static Result<SocketAddress> Resolve(const std::string& text);
   std::string ToString() const;
+  bool operator==(const SocketAddress& other) const;
 };
 
 // Starts to connect. The socket becomes writable, or fails, later.

@@ -1,10 +1,12 @@
 sheaf_library(commands EXCLUDE main.cc DEPS
   sheaf_cli
+  sheaf_client
   sheaf_cluster
   sheaf_controller
   sheaf_ingest
   sheaf_pki
   sheaf_planner
+  sheaf_router
   sheaf_shard
 )
 

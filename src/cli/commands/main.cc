@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
 
   sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
   AddClusterCommands(root);
+  AddLookupCommand(root);
   AddPublishCommand(root);
   AddDraftCommands(root);
   AddPlanCommand(root);

@@ -3,6 +3,7 @@
 #include "cli/commands/commands.h"
 #include "config/config_file.h"
 #include "control/controller_main.h"
+#include "router/router_main.h"
 #include "shard/shard_main.h"
 
 namespace sheaf {
@@ -20,6 +21,7 @@ void AddRole(Command& parent, const char* name, const char* description, Status 
 
 void AddRoleCommands(Command& parent) {
   AddRole(parent, "shard", "Run a shard node", RunShard);
+  AddRole(parent, "router", "Run a router", RunRouter);
   AddRole(parent, "controller", "Run a controller", RunController);
 }
 

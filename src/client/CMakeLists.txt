@@ -1,0 +1,1 @@
+sheaf_library(client DEPS sheaf_routing)

@@ -1,0 +1,135 @@
+#include "sheaf/client.h"
+
+#include <future>
+
+#include "base/thread.h"
+#include "client/ordered_lookup.h"
+#include "client/router_pool.h"
+#include "routing/engine.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kDescribeTimeout = 2s;
+
+// `version` 0 is the newest, which must be at least `floor`.
+Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint64_t floor) {
+  SHEAF_TRY(directory.Sync(kDescribeTimeout));
+  const std::shared_ptr<const View> view = directory.view();
+  const VersionView* found = version == 0 ? view->Newest() : view->Find(version);
+  if (found == nullptr || found->manifest.number < floor) {
+    if (view->versions.empty()) return Error(Code::kVersionUnavailable, "no version has been published");
+    return Error(Code::kVersionUnavailable, "version ", std::max(version, floor),
+                 " is retired or not published");
+  }
+  VersionInfo info{.version = found->manifest.number};
+  for (const TableEntry& table : found->manifest.tables)
+    info.tables.push_back({table.name, table.shape, table.rows});
+  return info;
+}
+
+class SnapshotReader final : public Reader {
+ public:
+  SnapshotReader(LookupService& service, uint64_t version) : service_(service), version_(version) {}
+
+  void LookupAsync(const Request& request, AnswerCallback done) override {
+    PendingLookup lookup(request, Now(),
+                         [done = std::move(done)](const AnswerPtr& answer) { done(*answer); });
+    if (const Status valid = Check(request.min_version); !valid.ok()) return lookup.Fail(valid);
+    lookup.exact_version = version_;
+    service_.Submit(std::move(lookup));
+  }
+
+  Result<VersionInfo> Describe() override {
+    SHEAF_TRY(Check(0));
+    return DescribeVersion(service_.directory(), version_, 0);
+  }
+
+ private:
+  Status Check(uint64_t min_version) const {
+    if (version_ == 0) return Error(Code::kInvalidArgument, "versions count from 1");
+    if (version_ < min_version)
+      return Error(Code::kInvalidArgument, "version ", version_, " is below min_version");
+    return {};
+  }
+
+  LookupService& service_;
+  uint64_t version_;
+};
+
+class OrderedClient final : public Client {
+ public:
+  OrderedClient(std::unique_ptr<LookupService> service, uint64_t floor)
+      : gate_(floor), service_(*service), owned_service_(std::move(service)) {}
+
+  void LookupAsync(const Request& request, AnswerCallback done) override {
+    LookupInOrder(service_, gate_, request, std::move(done));
+  }
+  Result<VersionInfo> Describe() override { return DescribeVersion(service_.directory(), 0, floor()); }
+  uint64_t floor() const override { return gate_.floor(); }
+  std::unique_ptr<Reader> Snapshot(uint64_t version) override {
+    return std::make_unique<SnapshotReader>(service_, version);
+  }
+  ClientCounters counters() const override { return service_.counters(); }
+
+ private:
+  VersionGate gate_;
+  LookupService& service_;  // callbacks may still use it while it is being destroyed
+  std::unique_ptr<LookupService> owned_service_;
+};
+
+template <class Service>
+Result<std::unique_ptr<Client>> ConnectThrough(const ClientOptions& options) {
+  SHEAF_ASSIGN(ClusterConfig cluster, ClusterConfig::Load(options.cluster));
+  SHEAF_ASSIGN(const Security security, Security::Load(cluster.credentials));
+  auto service = std::make_unique<Service>(EngineOptions{.cluster = std::move(cluster),
+                                                         .threads = options.threads,
+                                                         .cpus = options.cpus,
+                                                         .cache = options.cache,
+                                                         .defences = options.defences},
+                                           security);
+  SHEAF_TRY(service->WaitUntilReady(options.connect_timeout));
+  return std::unique_ptr<Client>(std::make_unique<OrderedClient>(std::move(service), options.min_version));
+}
+
+Result<Outcome> CopyOut(const Answer& answer, Output output) {
+  SHEAF_ASSIGN(const LookupStats stats, answer.CopyTo(output.rows, output.statuses));
+  return Outcome{.version = answer.version(),
+                 .complete = answer.complete(),
+                 .shapes = {answer.shapes().begin(), answer.shapes().end()},
+                 .stats = stats};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
+  if (options.threads < 1 || options.threads > kMaxEngineThreads) {
+    return Error(Code::kInvalidArgument, "a client has 1 to ", kMaxEngineThreads, " threads, not ",
+                 options.threads);
+  }
+  if (!options.direct) return ConnectThrough<RouterPool>(options);
+  RaiseOpenFileLimit();  // each thread connects to every shard node
+  return ConnectThrough<Engine>(options);
+}
+
+void Reader::LookupAsync(const Request& request, Output output, std::function<void(Result<Outcome>)> done) {
+  LookupAsync(request,
+              [output, done = std::move(done)](const Answer& answer) { done(CopyOut(answer, output)); });
+}
+
+void Reader::Lookup(const Request& request, const AnswerCallback& done) {
+  const auto finished = std::make_shared<std::promise<void>>();
+  LookupAsync(request, [&done, finished](const Answer& answer) {
+    done(answer);
+    finished->set_value();
+  });
+  finished->get_future().wait();
+}
+
+Result<Outcome> Reader::Lookup(const Request& request, Output output) {
+  Result<Outcome> outcome = Outcome();
+  Lookup(request, [&](const Answer& answer) { outcome = CopyOut(answer, output); });
+  return outcome;
+}
+
+}  // namespace sheaf

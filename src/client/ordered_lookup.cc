@@ -1,0 +1,88 @@
+#include "client/ordered_lookup.h"
+
+#include <algorithm>
+
+#include "net/event_loop.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kLongestHold = 10ms;
+
+// One try. Once it has an answer, it is used only on the loop that delivered it.
+class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
+ public:
+  OrderedLookup(LookupService& service, VersionGate& gate, PendingLookup original, AnswerCallback done)
+      : service_(service), gate_(gate), original_(std::move(original)), done_(std::move(done)) {}
+  OrderedLookup(const OrderedLookup&) = delete;
+  OrderedLookup& operator=(const OrderedLookup&) = delete;
+
+  // Only a loop that has stopped drops a held answer.
+  ~OrderedLookup() {
+    if (answer_) Finish(*FailedAnswer({Code::kCancelled, "the client is being destroyed"}));
+  }
+
+  void Start() {
+    gate_.Enter(place_, original_.request.min_version);
+    PendingLookup lookup = original_;
+    lookup.request.min_version = place_.mark();
+    lookup.done = [self = shared_from_this()](AnswerPtr answer) { self->OnAnswer(std::move(answer)); };
+    service_.Submit(std::move(lookup));
+  }
+
+ private:
+  void OnAnswer(AnswerPtr answer) {
+    if (!answer->status().ok()) return Finish(*answer);
+    answer_ = std::move(answer);
+    loop_ = EventLoop::Current();
+    Present(/*insist=*/false);
+    if (answer_) InsistAfter(std::min(kLongestHold, (original_.deadline - Now()) / 2));
+  }
+
+  // The timer owns a held lookup.
+  void InsistAfter(Duration delay) {
+    timer_ = loop_->After(delay, [self = shared_from_this()] {
+      self->Present(/*insist=*/true);
+      if (self->answer_) self->InsistAfter(kLongestHold);
+    });
+  }
+
+  void Present(bool insist) {
+    if (!answer_) return;
+    const VersionGate::Verdict verdict = gate_.Arrive(place_, answer_->version(), insist, [this] {
+      loop_->Post([weak = weak_from_this()] {
+        if (const auto self = weak.lock()) self->Present(/*insist=*/false);
+      });
+    });
+    if (verdict == VersionGate::Verdict::kHold) return;
+
+    loop_->Cancel(timer_);
+    const AnswerPtr answer = std::exchange(answer_, nullptr);
+    if (verdict == VersionGate::Verdict::kHandOver) return Finish(*answer);
+    gate_.Leave(place_);
+    std::make_shared<OrderedLookup>(service_, gate_, original_, std::move(done_))->Start();
+  }
+
+  void Finish(const Answer& answer) {
+    done_(answer);
+    gate_.Leave(place_);
+  }
+
+  LookupService& service_;
+  VersionGate& gate_;
+  const PendingLookup original_;
+  AnswerCallback done_;
+  VersionGate::Place place_;
+  AnswerPtr answer_;  // while it is held
+  EventLoop* loop_ = nullptr;
+  EventLoop::Timer timer_;
+};
+
+}  // namespace
+
+void LookupInOrder(LookupService& service, VersionGate& gate, const Request& request, AnswerCallback done) {
+  std::make_shared<OrderedLookup>(service, gate, PendingLookup(request, Now(), nullptr), std::move(done))
+      ->Start();
+}
+
+}  // namespace sheaf

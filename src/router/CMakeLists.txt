@@ -1,0 +1,1 @@
+sheaf_library(router DEPS sheaf_routing sheaf_http sheaf_grpc)

@@ -1,0 +1,50 @@
+// The routing engine, served to clients.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/server.h"
+#include "router/router_metrics.h"
+#include "routing/engine.h"
+
+namespace sheaf {
+
+// A few threads read clients' connections and submit their lookups. The engine's thread that finishes a
+// lookup also writes its reply. The router holds nothing that cannot be rebuilt, and needs no controller to
+// serve.
+class Router {
+ public:
+  Router(const EngineOptions& options, const Security& security);
+  Router(const Router&) = delete;
+  Router& operator=(const Router&) = delete;
+  ~Router();
+
+  Status Listen(const std::string& address) { return server_->Listen(address); }
+  const std::string& address() const { return server_->address(); }
+  // Tells the controllers every second that this router exists, so that clients come to know of it.
+  void Announce(NodeInfo self, std::vector<std::string> controllers);
+
+  // Any thread. Like Engine::Submit, but counted in the router's metrics; `exact_version` may be 0.
+  void Lookup(const Request& request, uint64_t exact_version, AnswerCallback done);
+  Status Readiness();
+
+  // For slow, occasional work.
+  EventLoop& loop() { return loop_; }
+
+ private:
+  void OnLookup(Bytes payload, const Responder& responder);
+  void Beat();
+
+  RouterMetrics metrics_;
+  Engine engine_;
+  NodeInfo self_;
+  std::vector<std::string> controllers_;
+  EventLoop loop_{"sheaf-router"};
+  std::vector<std::unique_ptr<EventLoop>> readers_;
+  RpcClient rpc_;
+  std::unique_ptr<Server> server_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,44 @@
+#include "router/router_main.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/thread.h"
+#include "grpc/service.h"
+#include "http/endpoint.h"
+#include "router/router.h"
+
+namespace sheaf {
+
+Status RunRouter(const ConfigFile& file) {
+  constexpr int kMostDefaultThreads = 8;
+  const NodeConfig node = NodeConfig::Read(file);
+  const EngineOptions engine{
+      .cluster = node,  // NOLINT(cppcoreguidelines-slicing)
+      .threads = static_cast<int>(file.Integer(
+          "threads", std::clamp(AllowedCpuCount() * 3 / 4, 1, kMostDefaultThreads), 1, kMaxEngineThreads)),
+      .cache = file.Boolean("cache", true),
+      .defences = file.Boolean("defences", true)};
+  const std::string grpc_listen = file.String("grpc_listen");
+  if (node.seeds.empty()) file.Reject("seeds", "must list at least one shard node");
+  SHEAF_TRY(file.Check());
+  SHEAF_ASSIGN(const Security security, Security::Load(node.credentials));
+
+  PrepareServerProcess();
+  Router router(engine, security);
+  SHEAF_TRY(router.Listen(node.listen));
+  router.Announce({.name = node.name, .address = node.advertise, .zone = node.zone}, node.controllers);
+  SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen,
+                                                    {.ready = [&] { return router.Readiness(); }}));
+  std::unique_ptr<GrpcService> grpc;
+  if (!grpc_listen.empty()) {
+    SHEAF_ASSIGN(
+        grpc, GrpcService::Start(grpc_listen, node.credentials, std::bind_front(&Router::Lookup, &router)));
+    grpc->SetReady(true);
+  }
+  LogInfo("router ", node.name, " listens on ", router.address());
+  WaitForStopSignal();
+  return {};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,71 @@
+#include "router/router_metrics.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace sheaf {
+namespace {
+
+Counter& Outcomes(const char* outcome) {
+  return GetCounter(Cat("sheaf_router_requests_total{outcome=\"", outcome, "\"}"),
+                    "Lookups, by how they ended.");
+}
+
+// The upper bound of the bucket that holds the quantile.
+uint64_t QuantileUs(const Histogram::Counts& counts, uint64_t total, double quantile) {
+  if (total == 0) return 0;
+  size_t bucket = 0;
+  for (uint64_t below = counts[0]; static_cast<double>(below) < quantile * static_cast<double>(total);)
+    below += counts[++bucket];
+  return Histogram::kBounds[std::min(bucket, Histogram::kBounds.size() - 1)] / 1us;
+}
+
+}  // namespace
+
+RouterMetrics::RouterMetrics()
+    : ok_(Outcomes("ok")),
+      partial_(Outcomes("partial")),
+      overloaded_(Outcomes("overloaded")),
+      deadline_(Outcomes("deadline")),
+      unavailable_(Outcomes("unavailable")),
+      invalid_(Outcomes("invalid")),
+      latency_(GetHistogram("sheaf_router_request_seconds", "From a lookup's arrival to its reply.")) {}
+
+void RouterMetrics::Record(const Answer& answer, Duration latency) {
+  CounterFor(answer).Add();
+  latency_.Observe(latency);
+}
+
+Counter& RouterMetrics::CounterFor(const Answer& answer) {
+  switch (answer.status().code()) {
+    case Code::kOk:
+      return answer.complete() ? ok_ : partial_;
+    case Code::kOverloaded:
+      return overloaded_;
+    case Code::kDeadlineExceeded:
+      return deadline_;
+    case Code::kInvalidArgument:
+    case Code::kUnknownTable:
+    case Code::kTooLarge:
+      return invalid_;
+    default:
+      return unavailable_;
+  }
+}
+
+RouterHeartbeat RouterMetrics::Summarise(uint64_t version, Time now) {
+  GetGauge("sheaf_router_version", "The version that a lookup with no floor gets.")
+      .Set(static_cast<double>(version));
+
+  Histogram::Counts recent = latency_.counts();
+  const Histogram::Counts before = std::exchange(last_counts_, recent);
+  for (size_t i = 0; i < recent.size(); ++i) recent[i] -= before[i];
+  const uint64_t total = std::accumulate(recent.begin(), recent.end(), uint64_t{0});
+  const double seconds = Seconds(now - std::exchange(last_time_, now));
+  return {.version = version,
+          .requests_per_s = static_cast<uint64_t>(static_cast<double>(total) / seconds),
+          .p50_us = QuantileUs(recent, total, 0.5),
+          .p99_us = QuantileUs(recent, total, 0.99)};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,1 @@
+sheaf_library(routing DEPS sheaf_config sheaf_model)

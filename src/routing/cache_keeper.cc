@@ -1,0 +1,216 @@
+#include "routing/cache_keeper.h"
+
+#include <algorithm>
+#include <future>
+
+#include "base/log.h"
+#include "base/thread.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kReviewInterval = 250ms;
+constexpr int kRestAfterRebuilding = 10;  // times the time that it took
+// Sampled IDs a second: this many for each ID that the cache can hold, within bounds.
+constexpr size_t kSamplesPerCachedId = 25;
+constexpr size_t kLeastSampleRate = 50'000;
+constexpr size_t kMostSampleRate = 4'000'000;
+constexpr size_t kLeastSampleWeight = 100;   // a tiny request counts as this many IDs
+constexpr uint64_t kTrafficMemory = 10'000;  // requests
+// A cache is replaced if that would raise its hits by this share.
+constexpr double kWorthwhileGain = 0.01;
+constexpr size_t kChunkBytes = size_t{1} << 20;
+constexpr size_t kChunkIds = 16384;
+constexpr std::chrono::microseconds kChunkDeadline = 250ms;
+constexpr Duration kFillTimeAtLeast = 1s;
+constexpr Duration kFillTimePerId = 5us;
+
+size_t CacheCapacity(const Manifest& manifest) {
+  uint64_t rows = 0;
+  for (const TableEntry& table : manifest.tables) rows += table.rows;
+  return rows / CacheKeeper::kRowsPerCachedId;
+}
+
+Duration TimePerSampledId(size_t capacity) {
+  return Duration(1s) / std::clamp(capacity * kSamplesPerCachedId, kLeastSampleRate, kMostSampleRate);
+}
+
+}  // namespace
+
+CacheKeeper::CacheKeeper(Options options)
+    : options_(std::move(options)), time_per_sampled_id_(TimePerSampledId(0)), thread_([this] { Run(); }) {}
+
+void CacheKeeper::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+void CacheKeeper::SetNewest(std::shared_ptr<const VersionRoutes> version) {
+  {
+    const std::lock_guard lock(mutex_);
+    newest_ = std::move(version);
+  }
+  wake_.notify_one();
+}
+
+void CacheKeeper::Sample(const Request& request, Time now) {
+  Time due = next_sample_.load(std::memory_order_relaxed);
+  if (now < due) return;
+  const size_t weight = std::max(request.ids.size(), kLeastSampleWeight);
+  if (!next_sample_.compare_exchange_strong(due, now + (time_per_sampled_id_.load() * weight))) return;
+  OwnedRequest sample{.tables = {request.tables.begin(), request.tables.end()},
+                      .lengths = {request.lengths.begin(), request.lengths.end()},
+                      .ids = {request.ids.begin(), request.ids.end()}};
+  const std::lock_guard lock(mutex_);
+  if (sampled_ids_ > kMostSampleRate) return;  // the keeper is behind
+  sampled_ids_ += weight;
+  samples_.push_back(std::move(sample));
+}
+
+Traffic CacheKeeper::traffic() const {
+  const std::lock_guard lock(mutex_);
+  return traffic_;
+}
+
+void CacheKeeper::Run() {
+  NameThread("sheaf-cache");
+  Time next_rebuild;
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    const auto has_new_version = [&] { return newest_ && newest_->number() != warm_version_; };
+    wake_.wait_for(lock, kReviewInterval, [&] { return stopping_ || has_new_version(); });
+    if (stopping_) return;
+    const bool cutting_over = has_new_version();
+    const std::shared_ptr<const VersionRoutes> version = newest_;
+    const std::vector<OwnedRequest> samples = std::exchange(samples_, {});
+    sampled_ids_ = 0;
+    lock.unlock();
+
+    std::erase_if(replaced_, [](const auto& cache) { return cache.use_count() <= 1; });
+    if (!version) continue;
+    Learn(*version, samples);
+    const Time start = Now();
+    if (!cutting_over && (samples.empty() || start < next_rebuild)) continue;
+    Rebuild(*version);
+    next_rebuild = start + ((Now() - start) * kRestAfterRebuilding);
+  }
+}
+
+void CacheKeeper::Learn(const VersionRoutes& version, const std::vector<OwnedRequest>& samples) {
+  const size_t capacity = options_.cache ? CacheCapacity(version.manifest()) : 0;
+  if (capacity > 2 * hot_list_.capacity()) {
+    hot_list_ = HotList(capacity);
+    time_per_sampled_id_ = TimePerSampledId(capacity);
+  }
+  std::map<std::string, uint64_t> ids_by_table;
+  for (const OwnedRequest& sample : samples) {
+    std::span<const uint64_t> ids = sample.ids;
+    for (size_t i = 0; i < sample.tables.size(); ++i) {
+      if (capacity > 0) hot_list_.Observe(sample.tables[i], ids.first(sample.lengths[i]));
+      ids = ids.subspan(sample.lengths[i]);
+      ids_by_table[sample.tables[i]] += sample.lengths[i];
+    }
+  }
+
+  const std::lock_guard lock(mutex_);
+  traffic_.requests += samples.size();
+  for (const auto& [table, ids] : ids_by_table) traffic_.ids[table] += ids;
+  if (traffic_.requests < kTrafficMemory) return;
+  traffic_.requests /= 2;
+  for (auto& [table, ids] : traffic_.ids) ids /= 2;
+  std::erase_if(traffic_.ids, [](const auto& entry) { return entry.second == 0; });
+}
+
+void CacheKeeper::Rebuild(const VersionRoutes& version) {
+  const Manifest& manifest = version.manifest();
+  const bool same_version = manifest.number == warm_version_;
+  IdsByTable ids(manifest.tables.size());
+  double hits = 0;
+  double new_hits = 0;
+  for (const HotList::Entry& entry : hot_list_.Hottest(manifest, CacheCapacity(manifest))) {
+    if (ids[entry.table].size() == HotCache::kMaxIdsPerTable) continue;
+    ids[entry.table].push_back(entry.id);
+    hits += entry.count;
+    if (!same_version || !cache_ || !cache_->Find(entry.table, entry.id)) new_hits += entry.count;
+  }
+  if (same_version && new_hits <= hits * kWorthwhileGain) return;
+
+  std::shared_ptr<const HotCache> filled = hits > 0 ? Fill(manifest, ids) : nullptr;
+  replaced_.push_back(std::exchange(cache_, std::move(filled)));
+  warm_version_ = manifest.number;
+  options_.on_warm(warm_version_, cache_);
+}
+
+std::shared_ptr<const HotCache> CacheKeeper::Fill(const Manifest& manifest, const IdsByTable& ids) {
+  Result<std::unique_ptr<HotCache>> reserved = HotCache::Reserve(manifest, ids);
+  if (!reserved.ok()) {
+    LogWarning("serving without a hot cache: ", reserved.status());
+    return nullptr;
+  }
+  HotCache& cache = **reserved;
+  const HotCache* old = cache_ && cache_->version() == manifest.identity ? cache_.get() : nullptr;
+  const Time give_up = Now() + kFillTimeAtLeast + (kFillTimePerId * CacheCapacity(manifest));
+
+  OwnedRequest chunk;
+  size_t chunk_bytes = 0;
+  const auto fetch_chunk = [&] {
+    if (!chunk.ids.empty() && !stopping_ && Now() < give_up) Fetch(manifest, chunk, cache);
+    chunk = {};
+    chunk_bytes = 0;
+  };
+  for (uint32_t table = 0; table < ids.size(); ++table) {
+    const TableEntry& entry = manifest.tables[table];
+    for (const uint64_t id : ids[table]) {
+      if (const auto kept = old != nullptr ? old->Find(table, id) : std::nullopt) {
+        cache.Put(table, id, *kept);
+        continue;
+      }
+      if (chunk.tables.empty() || chunk.tables.back() != entry.name) {
+        chunk.tables.push_back(entry.name);
+        chunk.lengths.push_back(0);
+      }
+      ++chunk.lengths.back();
+      chunk.ids.push_back(id);
+      chunk_bytes += entry.shape.row_bytes();
+      if (chunk_bytes >= kChunkBytes || chunk.ids.size() >= kChunkIds) fetch_chunk();
+    }
+  }
+  fetch_chunk();
+  return *std::move(reserved);
+}
+
+// Whatever cannot be fetched is left out of the cache.
+void CacheKeeper::Fetch(const Manifest& manifest, const OwnedRequest& chunk, HotCache& cache) const {
+  std::vector<std::byte> rows(kChunkBytes + kMaxRowBytes);
+  std::vector<RowStatus> statuses(chunk.ids.size());
+  const auto copied = std::make_shared<std::promise<bool>>();
+  const Request request{.tables = chunk.tables,
+                        .lengths = chunk.lengths,
+                        .ids = chunk.ids,
+                        .deadline = kChunkDeadline,
+                        .allow_partial = true};
+  PendingLookup lookup(request, Now(), [&, copied](const AnswerPtr& answer) {
+    copied->set_value(answer->CopyTo(rows, statuses).ok());
+  });
+  lookup.exact_version = manifest.number;
+  lookup.fills_cache = true;
+  options_.submit(std::move(lookup));
+  if (!copied->get_future().get()) return;
+
+  const std::byte* row = rows.data();
+  size_t next = 0;
+  for (size_t feature = 0; feature < chunk.tables.size(); ++feature) {
+    const uint32_t table = manifest.FindTable(chunk.tables[feature]).value_or(0);
+    const size_t row_bytes = manifest.tables[table].shape.row_bytes();
+    for (const size_t end = next + chunk.lengths[feature]; next < end; ++next, row += row_bytes) {
+      if (statuses[next] != RowStatus::kUnavailable)
+        cache.Put(table, chunk.ids[next], {statuses[next], {row, row_bytes}});
+    }
+  }
+}
+
+}  // namespace sheaf

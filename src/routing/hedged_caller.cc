@@ -1,0 +1,222 @@
+#include "routing/hedged_caller.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+constexpr double kBudgetPerCall = 0.03;
+constexpr int kLatencyMemory = 256;  // calls
+constexpr Duration kShortestDelay = 2ms;
+constexpr Duration kProbeInterval = 10ms;
+constexpr Duration kSilenceBeforeReconnecting = 1s;
+// When every candidate is down or has refused, the call goes round again, for a while.
+constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kPatience = 1s;
+// Bounds what can pile up behind a peer that does not read.
+constexpr size_t kMaxAbandoned = 256;
+
+// Whether another peer would say the same.
+bool IsFinal(Code code) {
+  return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge ||
+         code == Code::kDeadlineExceeded;
+}
+
+uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
+
+}  // namespace
+
+void HedgedCaller::Start(Call& call, Time now) {
+  SHEAF_CHECK(call.position_ == Call::kIdle);
+  if (active_.empty()) next_tick_ = kNever;
+  call.candidates = call.candidates.first(std::min(call.candidates.size(), kMaxCandidates));
+  call.position_ = active_.size();
+  active_.push_back(&call);
+  counters_.calls.Add();
+  budget_ = std::min(budget_ + kBudgetPerCall, kBudgetDepth);
+  Advance(call, now);
+}
+
+void HedgedCaller::Cancel(Call& call) {
+  if (call.position_ == Call::kIdle) return;
+  for (; call.waiting_on_ != 0; call.waiting_on_ &= call.waiting_on_ - 1) {
+    Peer& peer = peers_[call.candidates[std::countr_zero(call.waiting_on_)]];
+    std::ranges::find(peer.attempts, &call, &Attempt::call)->call = nullptr;
+    ++peer.abandoned;
+  }
+  active_[call.position_] = active_.back();
+  active_.back()->position_ = call.position_;
+  active_.pop_back();
+  call.position_ = Call::kIdle;
+}
+
+void HedgedCaller::End(Call& call, const Status& outcome, Time now) {
+  Cancel(call);
+  call.OnEnd(outcome, now);
+}
+
+HedgedCaller::Peer& HedgedCaller::PeerAt(PeerId peer) {
+  if (peer >= peers_.size()) peers_.resize(peer + 1);
+  return peers_[peer];
+}
+
+void HedgedCaller::OnConnected(PeerId peer, Time now) {
+  PeerAt(peer) = {.connected = true, .last_heard = now};
+  for (Call* call : active_) {
+    if (call->waiting_on_ == 0) Advance(*call, now);
+  }
+}
+
+void HedgedCaller::OnDisconnected(PeerId peer, const Status& why, Time now) {
+  for (const Attempt& attempt : std::exchange(PeerAt(peer), {}).attempts) {
+    if (attempt.call == nullptr) continue;
+    attempt.call->waiting_on_ &= ~Bit(attempt.candidate);
+    attempt.call->last_refusal_ = Status(Code::kUnavailable, why.message());
+    if (attempt.call->waiting_on_ == 0) Advance(*attempt.call, now);
+  }
+}
+
+void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
+  Peer& peer = PeerAt(id);
+  const auto found = std::ranges::find(peer.attempts, frame.header.call, &Attempt::id);
+  if (found == peer.attempts.end()) return;
+  const Attempt attempt = *found;
+  peer.attempts.erase(found);
+  peer.last_heard = now;
+  const Duration latency = now - attempt.sent;
+  if (latency <= LearnedDelay()) peer.suspect = false;
+  if (attempt.call == nullptr) {
+    --peer.abandoned;
+    return;
+  }
+
+  Call& call = *attempt.call;
+  call.waiting_on_ &= ~Bit(attempt.candidate);
+  Status status = frame.status();
+  if (status.ok()) status = call.Accept(std::move(frame.payload), id);
+  if (!status.ok()) return OnRefusal(call, attempt.candidate, status, now);
+  mean_latency_ += (std::min(latency, 2 * LearnedDelay()) - mean_latency_) / kLatencyMemory;
+  End(call, status, now);
+}
+
+void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, Time now) {
+  call.refused_by_ |= Bit(candidate);
+  call.last_refusal_ = why;
+  if (IsFinal(why.code())) return End(call, why, now);
+  if (call.waiting_on_ != 0) return;
+  if (why.code() != Code::kOverloaded) return Advance(call, now);
+  // Passing overload on is extra load, just as a hedge is.
+  if (!defences_ || Choose(call, now) < 0 || !SpendBudget()) return End(call, why, now);
+  SendToNext(call, now);
+}
+
+void HedgedCaller::Tick(Time now) {
+  // Ending a call may cancel others, so each pass ends one at most.
+  const auto is_over = [&](const Call* call) {
+    return now >= call->deadline || (call->waiting_on_ == 0 && now >= call->give_up_at_);
+  };
+  for (auto over = active_.begin(); (over = std::ranges::find_if(active_, is_over)) != active_.end();) {
+    Call& call = **over;
+    Status failure = call.last_refusal_;
+    if (call.waiting_on_ != 0) failure = Status(Code::kDeadlineExceeded, "no reply before the deadline");
+    if (failure.ok()) failure = Status(Code::kUnavailable, "none can be reached");
+    End(call, failure, now);
+  }
+
+  next_tick_ = kNever;
+  for (Call* call : active_) {
+    if (now >= call->act_at_ && call->waiting_on_ != 0) {
+      Hedge(*call, now);
+    } else if (now >= call->act_at_) {
+      call->refused_by_ = 0;
+      Advance(*call, now);
+    }
+    next_tick_ = std::min(next_tick_, call->act_at_);
+  }
+}
+
+Duration HedgedCaller::LearnedDelay() const { return std::max(kShortestDelay, mean_latency_ * 5 / 2); }
+
+// The best candidate that the call has not tried, or -1.
+int HedgedCaller::Choose(const Call& call, Time now) {
+  int best = -1;
+  Duration best_wait = Duration::max();
+  for (uint32_t i = 0; i < call.candidates.size(); ++i) {
+    const Peer& peer = PeerAt(call.candidates[i]);
+    if (!peer.connected || ((call.waiting_on_ | call.refused_by_) & Bit(i)) != 0) continue;
+    const Duration wait = peer.attempts.empty() ? 0ns : now - peer.attempts.front().sent;
+    const bool clogged = peer.abandoned >= kMaxAbandoned;
+    if (!clogged && (!defences_ || (!peer.suspect && wait <= LearnedDelay()))) return static_cast<int>(i);
+    LookAfter(call.candidates[i], now);
+    if (peer.connected && !clogged && wait < best_wait) {
+      best = static_cast<int>(i);
+      best_wait = wait;
+    }
+  }
+  return best;
+}
+
+// Gives a peer that is being avoided its way back.
+void HedgedCaller::LookAfter(PeerId id, Time now) {
+  Peer& peer = peers_[id];
+  if (peer.attempts.empty()) {
+    if (now - peer.last_heard < kProbeInterval) return;
+    peer.attempts.push_back({.id = ++attempts_made_, .call = nullptr, .candidate = 0, .sent = now});
+    ++peer.abandoned;
+    transport_.Send(id, attempts_made_, {});
+  } else if (peer.abandoned == peer.attempts.size() &&
+             now - std::max(peer.last_heard, peer.attempts.front().sent) > kSilenceBeforeReconnecting) {
+    peer = {};
+    transport_.Reconnect(id);
+  }
+}
+
+bool HedgedCaller::SendToNext(Call& call, Time now) {
+  const int candidate = Choose(call, now);
+  if (candidate < 0) return false;
+  const PeerId id = call.candidates[candidate];
+  peers_[id].attempts.push_back(
+      {.id = ++attempts_made_, .call = &call, .candidate = static_cast<uint32_t>(candidate), .sent = now});
+  call.waiting_on_ |= Bit(candidate);
+  transport_.Send(id, attempts_made_, call.payload);
+
+  // Hedge while there is still time for the hedge to be answered, and perhaps for a third try.
+  const Time horizon = call.wanted_by > now ? call.wanted_by : call.deadline;
+  const Duration delay = std::min(LearnedDelay(), std::max(kShortestDelay, (horizon - now) * 2 / 5));
+  Schedule(call, defences_ ? now + delay : kNever);
+  return true;
+}
+
+// For a call with nothing in flight.
+void HedgedCaller::Advance(Call& call, Time now) {
+  if (SendToNext(call, now)) return;
+  call.give_up_at_ = std::min(call.give_up_at_, now + kPatience);
+  Schedule(call, now + kRetryInterval);
+}
+
+void HedgedCaller::Hedge(Call& call, Time now) {
+  for (uint64_t late = call.waiting_on_; late != 0; late &= late - 1) {
+    peers_[call.candidates[std::countr_zero(late)]].suspect = true;
+  }
+  if (Choose(call, now) >= 0 && SpendBudget() && SendToNext(call, now)) return;
+  // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
+  call.refused_by_ = 0;
+  Schedule(call, now + std::max(kRetryInterval, LearnedDelay()));
+}
+
+bool HedgedCaller::SpendBudget() {
+  if (budget_ < 1) return false;
+  budget_ -= 1;
+  counters_.hedges.Add();
+  return true;
+}
+
+void HedgedCaller::Schedule(Call& call, Time when) {
+  call.act_at_ = std::min(when, call.deadline);
+  next_tick_ = std::min(next_tick_, call.act_at_);
+}
+
+}  // namespace sheaf

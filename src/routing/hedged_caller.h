@@ -1,0 +1,127 @@
+// Gets one good reply from any of several peers: steering, hedging and failing over. It serves both hops, to
+// shard replicas and to routers, and owns no socket, thread or clock.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/metrics.h"
+#include "net/frame.h"
+
+namespace sheaf {
+
+using PeerId = uint32_t;
+
+// A call goes to the first candidate that is connected and not under suspicion. If no reply has come after a
+// delay learned from recent calls, that peer falls under suspicion and, budget permitting, the call also goes
+// to the next. A suspect is sent only probes, or calls that have nowhere better to go, until it answers
+// promptly. A refusal or a lost connection moves the call on at once, outside the budget.
+class HedgedCaller {
+ public:
+  static constexpr size_t kMaxCandidates = 64;
+
+  // Neither method may call back into the HedgedCaller.
+  class Transport {
+   public:
+    // An empty payload is a probe, which any reply answers.
+    virtual void Send(PeerId peer, uint64_t attempt, const Payload& payload) = 0;
+    // The connection has been silent for long: replace it.
+    virtual void Reconnect(PeerId peer) = 0;
+
+   protected:
+    ~Transport() = default;
+  };
+
+  // Owned by the user, who must keep it in place until it has ended or been cancelled.
+  class Call {
+   public:
+    // Takes a reply, or rejects it, which counts as a refusal.
+    virtual Status Accept(Bytes reply, PeerId peer) = 0;
+    // The call is over, and may be destroyed in here.
+    virtual void OnEnd(const Status& outcome, Time now) = 0;
+
+    std::span<const PeerId> candidates;  // best first
+    Payload payload;
+    Time wanted_by;  // hedges leave early enough for this
+    Time deadline;
+
+   protected:
+    ~Call() = default;
+
+   private:
+    friend class HedgedCaller;
+    static constexpr size_t kIdle = ~size_t{0};
+
+    size_t position_ = kIdle;  // in active_
+    uint64_t waiting_on_ = 0;  // a bit for each candidate
+    uint64_t refused_by_ = 0;
+    Time act_at_;
+    Time give_up_at_ = kNever;  // if it has nowhere to go
+    Status last_refusal_;
+  };
+
+  struct Counters {
+    Counter calls;
+    Counter hedges;
+  };
+
+  // Without `defences` there is no steering and no hedging.
+  HedgedCaller(Transport& transport, bool defences, Counters& counters)
+      : transport_(transport), defences_(defences), counters_(counters) {}
+
+  // The call never ends inside Start().
+  void Start(Call& call, Time now);
+  // Does nothing if the call is not active.
+  void Cancel(Call& call);
+
+  void OnConnected(PeerId peer, Time now);
+  void OnDisconnected(PeerId peer, const Status& why, Time now);
+  void OnReply(PeerId peer, Frame frame, Time now);
+  // Call at next_tick(), after passing on every reply that arrived before `now`.
+  void Tick(Time now);
+  Time next_tick() const { return active_.empty() ? kNever : next_tick_; }
+
+ private:
+  struct Attempt {
+    uint64_t id;
+    Call* call;  // null for a probe, or once the call is over
+    uint32_t candidate;
+    Time sent;
+  };
+  struct Peer {
+    bool connected = false;
+    bool suspect = false;
+    size_t abandoned = 0;  // attempts with no call
+    Time last_heard;
+    std::deque<Attempt> attempts;  // oldest first
+  };
+
+  Peer& PeerAt(PeerId peer);
+  Duration LearnedDelay() const;
+  int Choose(const Call& call, Time now);
+  void LookAfter(PeerId id, Time now);
+  bool SendToNext(Call& call, Time now);
+  void Advance(Call& call, Time now);
+  void Hedge(Call& call, Time now);
+  void OnRefusal(Call& call, uint32_t candidate, const Status& why, Time now);
+  void Schedule(Call& call, Time when);
+  void End(Call& call, const Status& outcome, Time now);
+  bool SpendBudget();
+
+  static constexpr double kBudgetDepth = 200;
+
+  Transport& transport_;
+  const bool defences_;
+  Counters& counters_;
+  std::vector<Peer> peers_;
+  std::vector<Call*> active_;
+  Time next_tick_ = kNever;
+  uint64_t attempts_made_ = 0;
+  Duration mean_latency_ = 1ms;
+  double budget_ = kBudgetDepth;
+};
+
+}  // namespace sheaf

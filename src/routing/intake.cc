@@ -1,0 +1,113 @@
+#include "routing/intake.h"
+
+#include <algorithm>
+
+#include "routing/tune.h"
+
+namespace sheaf {
+namespace {
+
+const size_t kBatchBytes = Tune("BATCH_KB", 6144) << 10;
+const size_t kThreadBytes = Tune("THREAD_KB", 12288) << 10;
+constexpr size_t kQueueBytes = size_t{1} << 30;  // of answers; what waits is only the IDs
+constexpr size_t kBytesPerLookup = 4096;
+constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
+// A lookup waits for company at most as long as its own messages would take, and a small share of its time.
+const Duration kWindowPerShard = Tune("WINDOW_US", 25) * 1us;
+const int kDeadlinePerWindow = Tune("WINDOW_DIV", 8);
+const int kDeadlinePerWait = Tune("WAIT_DIV", 3);
+
+Time ShedAt(const PendingLookup& lookup) {
+  return lookup.arrived + ((lookup.deadline - lookup.arrived) / kDeadlinePerWait);
+}
+
+}  // namespace
+
+void Intake::SetShape(size_t row_bytes, uint32_t shards) {
+  row_bytes_ = row_bytes;
+  shards_ = shards;
+}
+
+void Intake::Add(PendingLookup lookup) {
+  const size_t ids = lookup.request.ids.size();
+  const Duration window = std::min<Duration>(kWindowPerShard * std::min<size_t>(ids, shards_),
+                                             (lookup.deadline - lookup.arrived) / kDeadlinePerWindow);
+  const Time leave_by = lookup.arrived + window;
+  const size_t bytes = kBytesPerLookup + (ids * std::max(row_bytes_, kLeastRowBytes));
+  leave_by_ = std::min(leave_by_, leave_by);
+  shed_at_ = std::min(shed_at_, ShedAt(lookup));
+  queued_bytes_ += bytes;
+  queue_.push_back({.lookup = std::move(lookup), .bytes = bytes, .leave_by = leave_by});
+}
+
+void Intake::Finished(size_t thread, size_t bytes) {
+  in_flight_[thread] -= bytes;
+  --batches_in_flight_;
+}
+
+Intake::Decisions Intake::Decide(Time now) {
+  Decisions decisions;
+  while (!queue_.empty()) {
+    if (queued_bytes_ < kBatchBytes && batches_in_flight_ > 0 && now < leave_by_) {
+      decisions.decide_again_at = leave_by_;
+      break;
+    }
+    // Ties go round, so that every thread's connections and choice of replicas stay in use.
+    size_t thread = next_thread_;
+    for (size_t step = 1; step < in_flight_.size(); ++step) {
+      const size_t other = (next_thread_ + step) % in_flight_.size();
+      if (in_flight_[other] < in_flight_[thread]) thread = other;
+    }
+    if (in_flight_[thread] >= kThreadBytes) {
+      decisions.decide_again_at = Shed(now, decisions.refused);
+      break;
+    }
+    decisions.dispatches.push_back(TakeBatch(thread));
+  }
+  return decisions;
+}
+
+PendingLookup Intake::Remove(Waiting& waiting) {
+  queued_bytes_ -= waiting.bytes;
+  return std::move(waiting.lookup);
+}
+
+Intake::Dispatch Intake::TakeBatch(size_t thread) {
+  Dispatch dispatch{.thread = thread, .bytes = 0};
+  for (; !queue_.empty() && dispatch.bytes < kBatchBytes; queue_.pop_front()) {
+    dispatch.bytes += queue_.front().bytes;
+    dispatch.lookups.push_back(Remove(queue_.front()));
+  }
+  leave_by_ = queue_.empty() ? kNever : queue_.front().leave_by;
+  in_flight_[thread] += dispatch.bytes;
+  ++batches_in_flight_;
+  next_thread_ = (thread + 1) % in_flight_.size();
+  return dispatch;
+}
+
+// Returns when it should next be called.
+Time Intake::Shed(Time now, std::vector<PendingLookup>& refused) {
+  for (; queued_bytes_ > kQueueBytes && queue_.size() > 1; queue_.pop_back())
+    refused.push_back(Remove(queue_.back()));
+  if (now < shed_at_) return shed_at_;
+  shed_at_ = kNever;
+  std::erase_if(queue_, [&](Waiting& waiting) {
+    if (now < ShedAt(waiting.lookup)) {
+      shed_at_ = std::min(shed_at_, ShedAt(waiting.lookup));
+      return false;
+    }
+    refused.push_back(Remove(waiting));
+    return true;
+  });
+  constexpr Duration kLeastInterval = 200us;  // each pass reads the whole queue
+  shed_at_ = std::max(shed_at_, now + kLeastInterval);
+  return shed_at_;
+}
+
+std::vector<PendingLookup> Intake::TakeAll() {
+  std::vector<PendingLookup> all;
+  for (; !queue_.empty(); queue_.pop_front()) all.push_back(Remove(queue_.front()));
+  return all;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,83 @@
+#include "routing/row_finder.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kSlotsPerMiss = 4;
+constexpr size_t kLeastSlots = 4096;
+constexpr size_t kMostSlots = 65536;
+
+}  // namespace
+
+void RowFinder::Find(const Target& target, std::span<const uint64_t> ids, RowRef* refs) {
+  if (keys_.size() < ids.size()) {
+    keys_.resize(ids.size());
+    missed_.resize(ids.size());
+    misses_.resize(ids.size());
+  }
+  const uint64_t salt = target.placement.salt();
+  uint64_t* __restrict keys = keys_.data();
+  for (size_t i = 0; i < ids.size(); ++i) keys[i] = KeyOf(ids[i], salt);
+  miss_count_ = SelectMisses(target, ids.size(), refs);
+  AssignToShards(target, refs);
+}
+
+size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __restrict refs) {
+  uint32_t* __restrict misses = misses_.data();
+  if (target.cache == nullptr || target.cache->keys == nullptr) {
+    std::iota(misses, misses + count, 0);
+    return count;
+  }
+  const PerfectHash::Function hash = target.cache->hash;
+  const uint64_t* __restrict cached_keys = target.cache->keys;
+  const uint64_t* __restrict keys = keys_.data();
+  uint8_t* __restrict missed = missed_.data();
+  const RowRef first_cached = MakeRowRef(target.cache_source, 0);
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t slot = hash.Slot(keys[i]);
+    refs[i] = first_cached | slot;
+    missed[i] = static_cast<uint8_t>(cached_keys[slot] != keys[i]);
+  }
+  size_t miss_count = 0;
+  for (size_t i = 0; i < count; ++i) {
+    misses[miss_count] = i;
+    miss_count += missed[i];
+  }
+  return miss_count;
+}
+
+void RowFinder::AssignToShards(const Target& target, RowRef* __restrict refs) {
+  counts_.assign(target.placement.width(), 0);
+  last_seen_.resize(kMostSlots);
+  const size_t mask = std::clamp(std::bit_ceil(miss_count_ * kSlotsPerMiss), kLeastSlots, kMostSlots) - 1;
+  const Placement placement = target.placement;
+  const uint32_t first_shard = target.first_shard;
+  const uint64_t* __restrict keys = keys_.data();
+  uint16_t* __restrict last_seen = last_seen_.data();
+  uint32_t* __restrict counts = counts_.data();
+  for (const uint32_t position : std::span(misses_).first(miss_count_)) {
+    const uint64_t key = keys[position];
+    const uint16_t seen = std::exchange(last_seen[key & mask], static_cast<uint16_t>(position));
+    const uint32_t earlier = position - std::min<uint32_t>(static_cast<uint16_t>(position - seen), position);
+    const uint32_t is_new =
+        static_cast<uint32_t>(earlier == position) | static_cast<uint32_t>(keys[earlier] != key);
+
+    const uint32_t offset = placement.OffsetOfKey(key);
+    const uint32_t new_mask = 0 - is_new;
+    refs[position] =
+        (MakeRowRef(first_shard + offset, counts[offset]) & new_mask) | (refs[earlier] & ~new_mask);
+    counts[offset] += is_new;
+  }
+}
+
+void RowFinder::WriteLists(std::span<const uint64_t> ids, const RowRef* refs, uint64_t* const* lists) const {
+  for (const uint32_t position : std::span(misses_).first(miss_count_)) {
+    lists[SourceOf(refs[position])][IndexOf(refs[position])] = ids[position];
+  }
+}
+
+}  // namespace sheaf
