@@ -8,7 +8,6 @@
 namespace sheaf {
 namespace {
 
-constexpr const char* kFileName = "catalog";
 constexpr Duration kLazyWriteDelay = 3s;
 constexpr Duration kWriteRetryDelay = 500ms;
 

@@ -16,6 +16,8 @@ namespace sheaf {
 // so that a publish costs few syncs.
 class CatalogKeeper {
  public:
+  static constexpr const char* kFileName = "catalog";
+
   // `on_change` is called after known(), stored() or disk_full() has changed.
   CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change);
 

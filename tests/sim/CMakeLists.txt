@@ -1,0 +1,11 @@
+sheaf_library(sim DEPS sheaf_control sheaf_shard EXCLUDE main.cc)
+target_include_directories(sheaf_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+add_executable(sheaf-sim main.cc)
+target_link_libraries(sheaf-sim PRIVATE sheaf_sim sheaf_cli)
+set_target_properties(sheaf-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+if(SHEAF_TESTS)
+  add_test(NAME simulation COMMAND sheaf-sim --seeds 400)
+  set_tests_properties(simulation PROPERTIES LABELS release_only)
+endif()

@@ -1,0 +1,251 @@
+#include "sim/checker.h"
+
+#include <algorithm>
+
+#include "model/shard_call.h"
+
+namespace sheaf::sim {
+namespace {
+
+constexpr size_t kKeptContents = 2;
+
+uint32_t QuorumOf(const Catalog& catalog) { return std::min<uint32_t>(2, catalog.replica_count); }
+
+std::vector<const VersionRecord*> RecordsOf(const Catalog& catalog) {
+  std::vector<const VersionRecord*> records;
+  records.reserve(catalog.versions.size());
+  for (const VersionRecord& version : catalog.versions) records.push_back(&version);
+  for (const DraftRecord& draft : catalog.drafts) {
+    if (draft.candidate) records.push_back(&*draft.candidate);
+  }
+  return records;
+}
+
+}  // namespace
+
+Probe Probe::For(const Manifest& manifest, uint32_t shard) {
+  Probe probe{.manifest = manifest, .shard = shard};
+  std::vector<uint64_t> flat;
+  std::vector<CallSection> sections;
+  for (const TableEntry& table : manifest.tables) {
+    const Placement placement(manifest.plan, table);
+    const uint32_t copy = std::min(shard / placement.width(), placement.copies() - 1);
+    std::vector<uint64_t>& ids = probe.ids.emplace_back();
+    std::ranges::copy_if(AllIds(), std::back_inserter(ids),
+                         [&](uint64_t id) { return placement.ShardOf(id, copy) == shard; });
+    flat.insert(flat.end(), ids.begin(), ids.end());
+    sections.push_back({static_cast<uint32_t>(sections.size()), static_cast<uint32_t>(ids.size())});
+  }
+  const ShardCallHeader header{.version = manifest.identity,
+                               .shard = shard,
+                               .id_count = static_cast<uint32_t>(flat.size()),
+                               .section_count = static_cast<uint32_t>(sections.size())};
+  probe.call = Bytes::Copy(
+      AsBytes(Cat(AsText(std::as_bytes(std::span(&header, 1))), AsText(std::as_bytes(std::span(flat))),
+                  AsText(std::as_bytes(std::span(sections))))));
+  return probe;
+}
+
+void Checker::OnCatalog(const Catalog& catalog) {
+  if (Supersedes(catalog.stamp, newest_.stamp)) newest_ = catalog;
+  for (const VersionRecord& record : catalog.versions) {
+    const auto known = versions_.find(record.manifest.number);
+    if (known == versions_.end()) {
+      OnPublished(record, QuorumOf(catalog));
+    } else if (known->second.manifest != record.manifest) {
+      simulator_.Fail("number ", known->first, " names both ", known->second.manifest.label, " and ",
+                      record.manifest.label);
+    }
+  }
+  CheckRetention(catalog);
+  NoteRecords(catalog);
+}
+
+void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
+  const Manifest& manifest = record.manifest;
+  const Intent& intent = intents_.at(manifest.label);
+  simulator_.Trace("checker: version ", manifest.number, " is ", manifest.label, ", ", manifest.identity);
+  simulator_.Count(Cat("versions: ", DraftKindName(intent.request.kind)));
+  if (manifest.plan.lanes > 1) simulator_.Count("versions with lanes");
+  if (manifest.number < last_number())
+    simulator_.Fail("version ", manifest.number, " came after ", last_number());
+  if (!published_keys_.emplace(manifest.label, manifest.number).second)
+    simulator_.Fail(manifest.label, " was applied twice");
+  if (aborted_keys_.contains(manifest.label))
+    simulator_.Fail(manifest.label, " was published after its abort was told");
+  if (intent.contradictory) simulator_.Fail(manifest.label, " was published with two rows for one ID");
+
+  Version version = versions_.empty() ? Version() : versions_.rbegin()->second;
+  if (intent.request.kind == DraftKind::kPublish) {
+    version.content = Apply(intent, std::move(version.content));
+    version.origin = manifest.number;
+  } else if (intent.request.kind == DraftKind::kRollback) {
+    version = versions_[intent.request.rollback_to];
+  }
+  version.manifest = manifest;
+  const auto agrees = [](const TableEntry& entry, const Content::value_type& table) {
+    return entry.name == table.first && entry.shape == table.second.shape &&
+           entry.rows == table.second.rows.size();
+  };
+  if (!std::ranges::equal(manifest.tables, version.content, agrees)) {
+    simulator_.Fail("the manifest of version ", manifest.number, " does not match what was published");
+  }
+  versions_[manifest.number] = std::move(version);
+
+  std::vector<uint32_t> copies(manifest.plan.shards);
+  for (const auto& node : nodes_) {
+    std::set<CopyKey> had = node->CopiesOnDisk();
+    had.insert(destroyed_[node->name()].begin(), destroyed_[node->name()].end());
+    for (uint32_t shard = 0; shard < copies.size(); ++shard)
+      copies[shard] += had.count({manifest.identity, shard});
+  }
+  if (std::ranges::min(copies) < quorum)
+    simulator_.Fail("version ", manifest.number, " was published with too few copies");
+  if (std::ranges::any_of(record.holders,
+                          [&](const auto& names) { return names.size() > newest_.replica_count; })) {
+    simulator_.Count("versions with parked copies");
+  }
+}
+
+void Checker::CheckRetention(const Catalog& catalog) {
+  std::set<uint64_t> recent_origins;
+  for (auto entry = versions_.rbegin(); entry != versions_.rend(); ++entry) {
+    const auto& [number, version] = *entry;
+    if (number > catalog.stamp.published || catalog.FindVersion(number) != nullptr) {
+      if (number <= catalog.stamp.published) recent_origins.insert(version.origin);
+      continue;
+    }
+    if (!catalog.discarded.Contains(SerialOf(version.manifest.identity))) {
+      simulator_.Fail("version ", number, " vanished from the catalog without being retired");
+    }
+    if (recent_origins.size() < kKeptContents && !recent_origins.contains(version.origin)) {
+      simulator_.Fail("version ", number, " was retired while it was the way back");
+    }
+  }
+}
+
+void Checker::NoteRecords(const Catalog& catalog) {
+  for (const VersionRecord* record : RecordsOf(catalog)) {
+    for (uint32_t shard = 0; shard < record->holders.size(); ++shard) {
+      const CopyKey key{record->manifest.identity, shard};
+      keys_.insert(key);
+      for (const std::string& name : record->released[shard]) released_[name].insert(key);
+    }
+  }
+  std::map<Uid, uint64_t> published;
+  for (const auto& [number, version] : versions_) published[version.manifest.identity] = number;
+  for (const CopyKey& key : keys_) {
+    // Nobody is released, so this is true only of what is retired, aborted or sealed again.
+    if (!MayDropCopy(catalog, "", key.version, key.shard)) continue;
+    const auto version = published.find(key.version);
+    if (version != published.end() && version->second >= catalog.stamp.published) {
+      simulator_.Fail("a catalog at version ", catalog.stamp.published, " lets nodes delete version ",
+                      version->second);
+    }
+    discarded_.insert(key.version);
+  }
+}
+
+void Checker::OnToldPublished(const std::string& key, uint64_t number) {
+  const auto found = published_keys_.find(key);
+  if (found == published_keys_.end() || found->second != number) {
+    return simulator_.Fail(key, " was told of version ", number, ", which no node knows as its own");
+  }
+  const auto has_record = [&](const std::unique_ptr<SimNode>& node) {
+    return std::max(node->CatalogOnDisk().stamp.published, forgotten_[node->name()]) >= number;
+  };
+  if (std::ranges::count_if(nodes_, has_record) <
+          QuorumOf(newest_) * versions_.at(number).manifest.plan.shards &&
+      number == last_number()) {
+    simulator_.Fail(key, " was told of version ", number, " before enough nodes had recorded it");
+  }
+}
+
+void Checker::OnToldAborted(const std::string& key) {
+  aborted_keys_.insert(key);
+  if (published_keys_.contains(key)) simulator_.Fail(key, " was told that it failed, but it is published");
+}
+
+void Checker::OnReply(const Probe& probe, ByteSpan reply) {
+  simulator_.Count("reads checked");
+  if (reply.size() < sizeof(ShardReplyHeader)) return simulator_.Fail("a reply has no header");
+  const auto header = Load<ShardReplyHeader>(reply.data());
+  if (header.version != probe.manifest.identity || header.shard != probe.shard) {
+    return simulator_.Fail("a reply names another version or shard than its call");
+  }
+  if (header.newest_version > last_number())
+    return simulator_.Fail("a reply tells of an unpublished version");
+  CheckRows(probe, reply.subspan(sizeof header));
+}
+
+void Checker::CheckRows(const Probe& probe, ByteSpan body) {
+  const Content& content = versions_.at(probe.manifest.number).content;
+  std::string rows;
+  std::string statuses;
+  for (size_t position = 0; position < probe.ids.size(); ++position) {
+    const TableContent& table = content.at(probe.manifest.tables[position].name);
+    for (const uint64_t id : probe.ids[position]) {
+      const auto row = table.rows.find(id);
+      const bool found = row != table.rows.end();
+      const size_t size = table.shape.row_bytes();
+      rows += found ? RowBytes(id, row->second, size) : std::string(size, '\0');
+      statuses += static_cast<char>(found ? RowStatus::kFound : RowStatus::kMissing);
+    }
+  }
+  if (AsText(body) != rows + statuses) {
+    simulator_.Fail("wrong rows or statuses from shard ", probe.shard, " of version ", probe.manifest.number);
+  }
+}
+
+void Checker::Audit() {
+  std::set<CopyKey> anywhere;
+  for (const auto& node : nodes_) {
+    std::set<CopyKey>& served = served_[node->name()];
+    std::erase_if(served, [&](const CopyKey& key) {
+      return IsDiscarded(key.version) || released_[node->name()].contains(key);
+    });
+    for (const CopyKey& key : keys_) {
+      if (!IsDiscarded(key.version) && node->Serves(key)) served.insert(key);
+    }
+    const std::set<CopyKey> on_disk = node->CopiesOnDisk();
+    for (const CopyKey& key : served) {
+      if (!on_disk.contains(key) && !destroyed_[node->name()].contains(key) &&
+          !released_[node->name()].contains(key)) {
+        simulator_.Fail(node->name(), " served ", key, ", which is not on its disk");
+      }
+    }
+    anywhere.insert(on_disk.begin(), on_disk.end());
+  }
+  for (const auto& [number, version] : versions_) {
+    const Manifest& manifest = version.manifest;
+    for (uint32_t shard = 0; shard < manifest.plan.shards && !IsDiscarded(manifest.identity); ++shard) {
+      if (!anywhere.contains({manifest.identity, shard}))
+        simulator_.Fail("shard ", shard, " of version ", number, " is lost");
+    }
+  }
+}
+
+bool Checker::MayDestroy(const SimNode& node) const {
+  std::map<std::string, std::set<CopyKey>> on_disk;
+  for (const auto& other : nodes_) on_disk[other->name()] = other->CopiesOnDisk();
+  for (const CopyKey& key : on_disk[node.name()]) {
+    if (IsDiscarded(key.version)) continue;
+    const auto has_it = [&](const std::string& name) {
+      return name != node.name() && on_disk[name].contains(key);
+    };
+    const auto survives = [&](const VersionRecord* record) {
+      return record->manifest.identity == key.version &&
+             std::ranges::any_of(record->holders[key.shard], has_it);
+    };
+    if (std::ranges::none_of(RecordsOf(newest_), survives)) return false;
+  }
+  return true;
+}
+
+void Checker::OnDestroying(SimNode& node) {
+  destroyed_[node.name()].merge(node.CopiesOnDisk());
+  uint64_t& forgotten = forgotten_[node.name()];
+  forgotten = std::max(forgotten, node.CatalogOnDisk().stamp.published);
+}
+
+}  // namespace sheaf::sim

@@ -1,0 +1,92 @@
+// Judges a run against the promises. It sees what publishers are told, what readers get, each catalog that
+// reaches a node, and the disks.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/content.h"
+#include "sim/sim_node.h"
+
+namespace sheaf::sim {
+
+// A reader's call for every ID that belongs to one shard of one version.
+struct Probe {
+  Manifest manifest;
+  uint32_t shard = 0;
+  std::vector<std::vector<uint64_t>> ids;  // by table
+  Bytes call;
+
+  static Probe For(const Manifest& manifest, uint32_t shard);
+};
+
+// A version counts as published from the moment that any node knows it, since a reader may then see it.
+class Checker {
+ public:
+  using Nodes = std::vector<std::unique_ptr<SimNode>>;
+
+  Checker(Simulator& simulator, const Nodes& nodes) : simulator_(simulator), nodes_(nodes) {}
+
+  void Expect(const Intent& intent) { intents_[intent.request.key] = intent; }
+
+  // Numbers rise and are never reused, a key is applied once, a published version has two durable copies of
+  // each shard and is never forgotten, and the previous content is not retired.
+  void OnCatalog(const Catalog& catalog);
+
+  // What a publisher is told is true, and stays so.
+  void OnToldPublished(const std::string& key, uint64_t number);
+  void OnToldAborted(const std::string& key);
+
+  // Rows are exact, and an ID is missing only if it has no row.
+  void OnReply(const Probe& probe, ByteSpan reply);
+
+  // No node has lost a copy that it served, unless a record let it or a fault did; and some node has each
+  // shard of each retained version.
+  void Audit();
+
+  // Whether the node's disk can be destroyed, leaving for each of its copies another listed holder that has
+  // it.
+  bool MayDestroy(const SimNode& node) const;
+  // Call it before destroying a disk.
+  void OnDestroying(SimNode& node);
+
+  // Whether a record has retired the version or aborted the draft.
+  bool IsDiscarded(const Uid& identity) const { return discarded_.contains(identity); }
+
+  // The last catalog that superseded all before it.
+  const Catalog& newest() const { return newest_; }
+  uint64_t last_number() const { return versions_.empty() ? 0 : versions_.rbegin()->first; }
+
+ private:
+  struct Version {
+    Manifest manifest;
+    Content content;
+    uint64_t origin = 0;  // the version that first had this content
+  };
+
+  void OnPublished(const VersionRecord& record, uint32_t quorum);
+  void CheckRetention(const Catalog& catalog);
+  void NoteRecords(const Catalog& catalog);
+  void CheckRows(const Probe& probe, ByteSpan body);
+
+  Simulator& simulator_;
+  const Nodes& nodes_;
+
+  std::map<std::string, Intent> intents_;
+  std::map<uint64_t, Version> versions_;
+  std::map<std::string, uint64_t> published_keys_;
+  std::set<std::string> aborted_keys_;
+  Catalog newest_;
+
+  std::set<CopyKey> keys_;  // of every version and candidate seen
+  std::set<Uid> discarded_;
+  std::map<std::string, std::set<CopyKey>> released_;   // by node
+  std::map<std::string, std::set<CopyKey>> served_;     // by node, at the last audit
+  std::map<std::string, std::set<CopyKey>> destroyed_;  // by node
+  std::map<std::string, uint64_t> forgotten_;  // by node: the newest version on a disk that was destroyed
+};
+
+}  // namespace sheaf::sim

@@ -1,0 +1,41 @@
+#include "sim/content.h"
+
+#include <limits>
+
+namespace sheaf::sim {
+
+std::string RowBytes(uint64_t id, uint64_t flavour, size_t size) {
+  Random random(Mix(id) ^ flavour);
+  std::string row(size, '\0');
+  for (char& byte : row) byte = static_cast<char>(random.Next());
+  return row;
+}
+
+const std::vector<uint64_t>& AllIds() {
+  static const std::vector<uint64_t> ids = [] {
+    constexpr uint64_t kEach = 16;
+    std::vector<uint64_t> made;
+    for (uint64_t i = 0; i < kEach; ++i) {
+      made.insert(made.end(), {i, std::numeric_limits<uint64_t>::max() - i, (i + 1) << 32});
+    }
+    return made;
+  }();
+  return ids;
+}
+
+Content Apply(const Intent& publish, Content content) {
+  for (const TableChange& change : publish.request.tables) {
+    if (change.change == ChangeKind::kDrop) {
+      content.erase(change.name);
+      continue;
+    }
+    TableContent& table = content[change.name];
+    if (change.change == ChangeKind::kReplace) table = {.shape = *change.shape};
+    const TableEdit& edit = publish.edits.at(change.name);
+    for (const auto& [id, flavour] : edit.upserts) table.rows[id] = flavour;
+    for (const uint64_t id : edit.deletes) table.rows.erase(id);
+  }
+  return content;
+}
+
+}  // namespace sheaf::sim

@@ -1,0 +1,267 @@
+#include "sim/nemesis.h"
+
+#include <algorithm>
+#include <array>
+
+namespace sheaf::sim {
+namespace {
+
+constexpr double kFaultInUseChance = 0.4;
+constexpr double kEtcdLossRunChance = 0.35;
+constexpr double kLongOutageChance = 0.25;
+constexpr Duration kShortOutage = 2s;
+constexpr Duration kLongOutage = 15s;
+// Longer than a report can be late, so that nothing is released on the word of a disk that is already gone.
+constexpr Duration kLeastGapBetweenDestructions = 5s;
+constexpr uint32_t kMostFreeBytes = 3000;
+constexpr std::array<double, 4> kMessageFaultRates = {0, 0, 0.005, 0.04};
+
+}  // namespace
+
+Nemesis::Nemesis(World& world)
+    : world_(world), simulator_(world.simulator), mean_gap_(simulator_.Between(300ms, 3s)) {
+  faults_ = {{"node killed", &Nemesis::KillNode},
+             {"node killed while writing", &Nemesis::KillNodeWhileWriting},
+             {"all power cut", &Nemesis::CutAllPower},
+             {"node paused", &Nemesis::PauseNode},
+             {"addresses swapped", &Nemesis::SwapAddresses},
+             {"controller killed", &Nemesis::KillController},
+             {"controller paused", &Nemesis::PauseController},
+             {"all controllers killed", &Nemesis::KillAllControllers},
+             {"process isolated", &Nemesis::Isolate},
+             {"link cut", &Nemesis::CutLink},
+             {"syncs fail", &Nemesis::FailSyncs},
+             {"disk full", &Nemesis::FillDisk},
+             {"node drained", &Nemesis::DrainNode},
+             {"etcd stalled", &Nemesis::StallEtcd},
+             {"etcd commit misplaced", &Nemesis::MisplaceCommit}};
+  if (simulator_.Chance(kEtcdLossRunChance)) {
+    faults_.insert(faults_.end(),
+                   {{"etcd lost", &Nemesis::LoseEtcd}, {"etcd restored", &Nemesis::RestoreEtcd}});
+  } else {
+    faults_.insert(faults_.end(), {{"disk wiped", &Nemesis::WipeDisk},
+                                   {"old disk", &Nemesis::RestoreOldDisk},
+                                   {"disk rot", &Nemesis::RotDisk}});
+  }
+  const Fault certain = simulator_.Pick(faults_);
+  std::erase_if(faults_, [&](const Fault&) { return !simulator_.Chance(kFaultInUseChance); });
+  faults_.push_back(certain);
+}
+
+void Nemesis::Start() {
+  world_.network.set_weather({.loss = simulator_.Pick(kMessageFaultRates),
+                              .lateness = simulator_.Pick(kMessageFaultRates),
+                              .repetition = simulator_.Pick(kMessageFaultRates)});
+  Strike();
+}
+
+void Nemesis::Stop() {
+  simulator_.Trace("nemesis: stops");
+  life_->alive = false;
+  world_.network.set_weather({});
+  world_.network.MendAll();
+  world_.etcd.SetAvailable(true);
+  world_.etcd.DeliverDelayed();
+  for (const auto& node : world_.nodes) {
+    node->Reprieve();
+    node->disk().FailSyncs(false);
+    node->disk().SetCapacity(std::nullopt);
+  }
+}
+
+void Nemesis::Strike() {
+  simulator_.After(life_, simulator_.Between(0ms, 2 * mean_gap_), [this] {
+    const Fault& fault = simulator_.Pick(faults_);
+    simulator_.Trace("nemesis: ", fault.name);
+    simulator_.Count(Cat("faults: ", fault.name));
+    (this->*fault.inject)();
+    Strike();
+  });
+}
+
+Duration Nemesis::Outage() {
+  return simulator_.Between(0ms, simulator_.Chance(kLongOutageChance) ? kLongOutage : kShortOutage);
+}
+
+void Nemesis::Later(Simulator::Task undo) { simulator_.After(life_, Outage(), std::move(undo)); }
+
+SimNode& Nemesis::AnyNode() { return *simulator_.Pick(world_.nodes); }
+
+SimController& Nemesis::LeaderOrAny() {
+  for (const auto& controller : world_.controllers) {
+    if (controller->leader() != nullptr) return *controller;
+  }
+  return *simulator_.Pick(world_.controllers);
+}
+
+std::string Nemesis::AnyProcess() { return simulator_.Chance(0.3) ? LeaderOrAny().name() : AnyNode().name(); }
+
+void Nemesis::KillNode() {
+  SimNode& node = AnyNode();
+  node.Kill(simulator_.Chance(0.5));
+  Later([&node] { node.Start(); });
+}
+
+void Nemesis::KillNodeWhileWriting() {
+  SimNode& node = AnyNode();
+  node.KillWhileWriting(simulator_.Chance(0.5));
+  simulator_.After(life_, kShortOutage + Outage(), [&node] {
+    node.Reprieve();
+    node.Start();
+  });
+}
+
+void Nemesis::CutAllPower() {
+  KillAllControllers();
+  for (const auto& node : world_.nodes) {
+    node->Kill(true);
+    simulator_.After(life_, simulator_.Between(0ms, kShortOutage), [&node] { node->Start(); });
+  }
+}
+
+void Nemesis::PauseNode() {
+  Life& life = AnyNode().life();
+  life.paused_until = std::max(life.paused_until, simulator_.now() + Outage());
+  simulator_.Trace(life.name, ": paused for ", Seconds(life.paused_until - simulator_.now()));
+}
+
+void Nemesis::SwapAddresses() {
+  SimNode& first = AnyNode();
+  SimNode& second = AnyNode();
+  const std::string address = first.address();
+  for (SimNode* node : {&first, &second}) {
+    node->Kill(false);
+    Later([node] { node->Start(); });
+  }
+  first.set_address(second.address());
+  second.set_address(address);
+  moved_nodes_ = true;
+}
+
+void Nemesis::KillController() {
+  SimController& controller = LeaderOrAny();
+  controller.Kill();
+  Later([&controller] { controller.Start(); });
+}
+
+void Nemesis::PauseController() {
+  Life& life = LeaderOrAny().life();
+  life.paused_until = std::max(life.paused_until, simulator_.now() + kShortOutage + Outage());
+  simulator_.Trace(life.name, ": paused for ", Seconds(life.paused_until - simulator_.now()));
+}
+
+void Nemesis::KillAllControllers() {
+  for (const auto& controller : world_.controllers) {
+    controller->Kill();
+    Later([&controller] { controller->Start(); });
+  }
+}
+
+void Nemesis::Isolate() {
+  const std::string name = AnyProcess();
+  const std::array<std::pair<std::string, std::string>, 2> directions = {{{name, "*"}, {"*", name}}};
+  const uint32_t spared = simulator_.random().Below(4);
+  const Duration outage = Outage();
+  for (uint32_t i = 0; i < directions.size(); ++i) {
+    if (i == spared) continue;
+    const auto& cut = directions[i];
+    simulator_.Trace("nemesis: cuts ", cut.first, " -> ", cut.second, " for ", Seconds(outage));
+    world_.network.Cut(cut.first, cut.second);
+    simulator_.After(life_, outage, [this, cut] { world_.network.Mend(cut.first, cut.second); });
+  }
+}
+
+void Nemesis::CutLink() {
+  const std::string from = AnyProcess();
+  const std::string to = simulator_.Chance(0.2) ? kEtcdName : AnyProcess();
+  simulator_.Trace("nemesis: cuts ", from, " -> ", to);
+  world_.network.Cut(from, to);
+  Later([this, from, to] { world_.network.Mend(from, to); });
+}
+
+void Nemesis::FailSyncs() {
+  SimNode& node = AnyNode();
+  if (!node.running()) return;
+  node.disk().FailSyncs(true);
+  Later([&node] { node.disk().FailSyncs(false); });
+}
+
+void Nemesis::FillDisk() {
+  MemoryEnv& disk = AnyNode().disk();
+  disk.SetCapacity(disk.TotalBytes() + simulator_.random().Below(kMostFreeBytes));
+  Later([&disk] { disk.SetCapacity(std::nullopt); });
+}
+
+void Nemesis::DrainNode() {
+  const std::string name = AnyNode().name();
+  const auto change = [this, name](NodeAction action) {
+    world_.CallLeader(life_, kChangeNode, Encode(ChangeNode{name, action}), [](const Result<Bytes>&) {});
+  };
+  change(NodeAction::kDrain);
+  Later([change] { change(NodeAction::kUndrain); });
+}
+
+void Nemesis::StallEtcd() {
+  world_.etcd.SetAvailable(false);
+  Later([this] { world_.etcd.SetAvailable(true); });
+}
+
+void Nemesis::MisplaceCommit() {
+  using enum FakeKvStore::CommitFault;
+  constexpr std::array kFaults = {kRefuse, kLoseRequest, kLoseReply, kDelay};
+  world_.etcd.InjectCommitFault(simulator_.Pick(kFaults));
+  Later([this] { world_.etcd.DeliverDelayed(); });
+}
+
+void Nemesis::LoseEtcd() {
+  world_.etcd.DeliverDelayed();
+  world_.etcd.Restore({});
+}
+
+void Nemesis::RestoreEtcd() {
+  if (etcd_backup_) {
+    world_.etcd.DeliverDelayed();
+    world_.etcd.Restore(*etcd_backup_);
+  }
+  if (!etcd_backup_ || simulator_.Chance(0.5)) Later([this] { etcd_backup_ = world_.etcd.Backup(); });
+}
+
+SimNode* Nemesis::StopVictim() {
+  SimNode& node = AnyNode();
+  if (simulator_.now() - destroyed_at_ < kLeastGapBetweenDestructions || !world_.checker.MayDestroy(node))
+    return nullptr;
+  destroyed_at_ = simulator_.now();
+  simulator_.Count("disks destroyed");
+  world_.checker.OnDestroying(node);
+  node.Kill(false);
+  Later([&node] { node.Start(); });
+  return &node;
+}
+
+void Nemesis::WipeDisk() {
+  if (SimNode* node = StopVictim()) node->disk().Wipe();
+}
+
+void Nemesis::RestoreOldDisk() {
+  for (const auto& node : world_.nodes) {
+    if (!disk_backups_.contains(node->name())) disk_backups_[node->name()].CopyFrom(node->disk());
+  }
+  if (SimNode* node = StopVictim()) {
+    node->disk().CopyFrom(disk_backups_[node->name()]);
+    disk_backups_.erase(node->name());
+  }
+}
+
+void Nemesis::RotDisk() {
+  SimNode* node = StopVictim();
+  if (node == nullptr) return;
+  MemoryEnv& disk = node->disk();
+  const std::vector<std::string> files = *disk.List();
+  if (files.empty()) return;
+  const std::string& file = simulator_.Pick(files);
+  const uint32_t place = simulator_.random().Below(kMostFreeBytes);
+  simulator_.Trace("nemesis: damages ", file);
+  simulator_.Chance(0.5) ? disk.Corrupt(file, place) : disk.Truncate(file, place);
+}
+
+}  // namespace sheaf::sim

@@ -1,0 +1,75 @@
+// Injects faults. Each run draws its own subset of them, since some bugs hide when everything goes wrong at
+// once.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sim/world.h"
+
+namespace sheaf::sim {
+
+// It keeps within what the promises cover:
+// - a disk is destroyed only while another listed holder has each of its copies;
+// - a run that loses etcd destroys no disks, since a lost catalog is rebuilt from what the nodes remember.
+class Nemesis {
+ public:
+  explicit Nemesis(World& world);
+
+  void Start();
+  // Ends every fault in force, and injects no more. Dead processes stay dead.
+  void Stop();
+
+  bool moved_nodes() const { return moved_nodes_; }
+
+ private:
+  struct Fault {
+    const char* name;
+    void (Nemesis::*inject)();
+  };
+
+  void Strike();
+  void Later(Simulator::Task undo);
+  Duration Outage();
+  SimNode& AnyNode();
+  SimController& LeaderOrAny();
+  std::string AnyProcess();
+  // A node that is stopped, with its disk ready to be harmed, or null.
+  SimNode* StopVictim();
+
+  void KillNode();
+  void KillNodeWhileWriting();
+  void CutAllPower();
+  void PauseNode();
+  void SwapAddresses();
+  void KillController();
+  void PauseController();
+  void KillAllControllers();
+  void Isolate();
+  void CutLink();
+  void FailSyncs();
+  void FillDisk();
+  void DrainNode();
+  void StallEtcd();
+  void MisplaceCommit();
+  void LoseEtcd();
+  void RestoreEtcd();
+  void WipeDisk();
+  void RestoreOldDisk();
+  void RotDisk();
+
+  World& world_;
+  Simulator& simulator_;
+  LifeHandle life_ = NewLife("nemesis");
+  std::vector<Fault> faults_;
+  Duration mean_gap_;
+
+  bool moved_nodes_ = false;
+  Time destroyed_at_;
+  std::map<std::string, MemoryEnv> disk_backups_;
+  std::optional<KvRange> etcd_backup_;
+};
+
+}  // namespace sheaf::sim

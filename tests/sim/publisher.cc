@@ -1,0 +1,261 @@
+#include "sim/publisher.h"
+
+#include <algorithm>
+#include <array>
+
+#include "ingest/partitioner.h"
+
+namespace sheaf::sim {
+namespace {
+
+constexpr std::array<const char*, 3> kTables = {"ads", "items", "users"};
+constexpr std::array<uint32_t, 3> kRowBytes = {1, 12, 64};
+constexpr uint32_t kMostParts = 3;
+constexpr uint32_t kMostShards = 4;
+constexpr uint32_t kRollbackReach = 3;
+constexpr uint32_t kWriteAttempts = 3;
+
+constexpr double kRollbackChance = 0.12;
+constexpr double kRebalanceChance = 0.12;
+constexpr double kPatchChance = 0.6;
+constexpr double kDropChance = 0.08;
+constexpr double kContradictionChance = 0.04;
+constexpr double kDeathChance = 0.2;
+constexpr double kCancelChance = 0.1;
+constexpr double kRewriteChance = 0.1;
+constexpr double kReplacedShare = 0.7;
+constexpr double kPatchedShare = 0.15;
+
+constexpr Duration kIdleTimeout = 8s;
+constexpr Duration kWriteTimeout = 1s;
+constexpr Duration kRetryPause = 200ms;
+constexpr Duration kLongestRest = 2s;
+constexpr Duration kUsualCommitTime = 150ms;
+
+Status WriteRecords(const Intent& intent, const DraftStatus& draft, uint32_t part, Partitioner& out) {
+  for (const DraftTable& table : draft.tables) {
+    if (table.change == ChangeKind::kDrop) continue;
+    const TableEdit& edit = intent.edits.at(table.entry.name);
+    const size_t size = table.entry.shape.row_bytes();
+    for (const auto& [id, flavour] : edit.upserts) {
+      std::string row = RowBytes(id, flavour, size);
+      if (Mix(id) % draft.part_count == part)
+        SHEAF_TRY(out.Upsert(table.entry, std::span(&id, 1), AsBytes(row)));
+      if (!intent.contradictory || part != 0 || id != edit.upserts.begin()->first) continue;
+      ++row[0];
+      SHEAF_TRY(out.Upsert(table.entry, std::span(&id, 1), AsBytes(row)));
+    }
+    for (const uint64_t& id : edit.deletes) {
+      if (Mix(id) % draft.part_count == part) SHEAF_TRY(out.Delete(table.entry, std::span(&id, 1)));
+    }
+  }
+  return out.Finish();
+}
+
+}  // namespace
+
+// The messages for one holder of one shard.
+struct Publisher::Stream {
+  uint32_t shard = 0;
+  std::string address;
+  std::deque<std::pair<uint16_t, Bytes>> messages;
+  uint32_t failures = 0;
+};
+
+struct Publisher::Upload {
+  DraftStatus draft;
+  uint32_t part = 0;
+  Uid id;
+  std::vector<Stream> streams;
+  size_t open_streams = 0;
+  std::set<uint32_t> delivered_shards;
+};
+
+void Publisher::Start() {
+  simulator_.After(world_.outside, simulator_.Between(0ms, kLongestRest), [this] {
+    if (!retired_) Take(NewIntent());
+  });
+}
+
+void Publisher::PublishOnce() {
+  Intent intent{.request = {.key = Cat(name_, '-', ++intents_made_)}};
+  AddChange(intent, kTables.front(), ChangeKind::kReplace);
+  Take(std::move(intent));
+}
+
+Intent Publisher::NewIntent() {
+  Random& random = simulator_.random();
+  Intent intent{.request = {.key = Cat(name_, '-', ++intents_made_)}};
+  BeginDraft& request = intent.request;
+  const uint64_t newest = world_.checker.last_number();
+  if (newest > 0 && simulator_.Chance(kRollbackChance)) {
+    request.kind = DraftKind::kRollback;
+    request.rollback_to = newest - std::min<uint64_t>(newest - 1, random.Below(kRollbackReach));
+  } else if (newest > 0 && simulator_.Chance(kRebalanceChance)) {
+    request.kind = DraftKind::kRebalance;
+    const size_t room = world_.nodes.size() / world_.checker.newest().replica_count;
+    request.shards = 1 + random.Below(std::min<uint32_t>(kMostShards, room));
+    request.lanes = 1 + random.Below(request.shards);
+    request.traffic = {.requests = 1, .ids = {{kTables[0], 100}, {kTables[1], 50}}};
+  } else {
+    request.parts = 1 + random.Below(kMostParts);
+    AddRandomChanges(intent);
+  }
+  return intent;
+}
+
+void Publisher::AddRandomChanges(Intent& intent) {
+  const VersionRecord* current = world_.checker.newest().Current();
+  const std::string certain = simulator_.Pick(kTables);
+  for (const std::string table : kTables) {
+    if (table != certain && simulator_.Chance(0.5)) continue;
+    const bool exists = current != nullptr && current->manifest.FindTable(table);
+    if (exists && simulator_.Chance(kPatchChance)) {
+      AddChange(intent, table, ChangeKind::kPatch);
+    } else {
+      AddChange(intent, table,
+                exists && simulator_.Chance(kDropChance) ? ChangeKind::kDrop : ChangeKind::kReplace);
+    }
+  }
+  intent.contradictory = simulator_.Chance(kContradictionChance) && intent.edits.contains(certain) &&
+                         !intent.edits.at(certain).upserts.empty();
+}
+
+void Publisher::AddChange(Intent& intent, const std::string& table, ChangeKind change) {
+  TableChange& added = intent.request.tables.emplace_back(TableChange{.name = table, .change = change});
+  if (change == ChangeKind::kDrop) return;
+  const bool patch = change == ChangeKind::kPatch;
+  if (!patch) added.shape = {simulator_.Pick(kRowBytes), ElementType::kUint8};
+  TableEdit& edit = intent.edits[table];
+  for (const uint64_t id : AllIds()) {
+    if (simulator_.Chance(patch ? kPatchedShare : kReplacedShare)) {
+      edit.upserts[id] = simulator_.random().Next();
+    } else if (patch && simulator_.Chance(kPatchedShare)) {
+      edit.deletes.insert(id);
+    }
+  }
+  added.upserts = edit.upserts.size();
+}
+
+void Publisher::Take(Intent intent) {
+  intent.request.label = intent.request.key;
+  intent.request.allow_shrink = true;
+  intent.request.idle_timeout = kIdleTimeout;
+  world_.checker.Expect(intent);
+  intent_ = std::move(intent);
+  Attempt();
+}
+
+void Publisher::Attempt() {
+  if (life_ != nullptr) life_->alive = false;
+  life_ = NewLife(name_);
+  if (Mischief(kDeathChance)) {
+    simulator_.After(life_, simulator_.Between(0ms, 3 * kUsualCommitTime), [this] {
+      simulator_.Count("publishers killed");
+      life_->alive = false;
+      simulator_.After(world_.outside, simulator_.Between(0ms, kLongestRest), [this] { Attempt(); });
+    });
+  }
+  Begin();
+}
+
+void Publisher::Begin() {
+  const BeginDraft& request = intent_->request;
+  Ask(request.kind == DraftKind::kRebalance ? kBeginRebalance : kBeginDraft, Encode(request),
+      [this](const DraftStatus& draft) {
+        if (draft.phase == DraftPhase::kWaiting)
+          return simulator_.After(life_, kRetryPause, [this] { Begin(); });
+        const bool writes = draft.phase == DraftPhase::kOpen && draft.kind == DraftKind::kPublish;
+        WritePart(draft, writes ? 0 : draft.part_count);
+      });
+}
+
+void Publisher::WritePart(const DraftStatus& draft, uint32_t part) {
+  if (part == draft.part_count) {
+    const DraftRef ref{draft.id, draft.key};
+    if (Mischief(kCancelChance)) {
+      simulator_.After(life_, simulator_.Between(0ms, kUsualCommitTime),
+                       [this, ref] { AwaitOutcome(kCancelDraft, ref); });
+    }
+    return AwaitOutcome(kCommitDraft, ref);
+  }
+  const auto upload = std::make_shared<Upload>(Upload{draft, part, Uid::New(simulator_.random())});
+  for (uint32_t shard = 0; shard < draft.targets.size(); ++shard) {
+    for (const DraftTarget& target : draft.targets[shard])
+      upload->streams.push_back({shard, target.node.address});
+  }
+  Partitioner partitioner(draft.plan, draft.id, upload->id,
+                          [&](uint32_t shard, uint16_t type, const Bytes& message) {
+                            for (Stream& stream : upload->streams) {
+                              if (stream.shard == shard) stream.messages.emplace_back(type, message);
+                            }
+                            return Status();
+                          });
+  SHEAF_CHECK(WriteRecords(*intent_, draft, part, partitioner).ok());
+  upload->open_streams = upload->streams.size();
+  for (Stream& stream : upload->streams) Pump(upload, stream);
+}
+
+void Publisher::Pump(const std::shared_ptr<Upload>& upload, Stream& stream) {
+  if (stream.messages.empty() || stream.failures == kWriteAttempts) {
+    if (stream.messages.empty()) upload->delivered_shards.insert(stream.shard);
+    if (--upload->open_streams == 0) OnUploaded(*upload);
+    return;
+  }
+  const auto& [type, message] = stream.messages.front();
+  world_.network.Call(
+      life_, stream.address, type, message, kWriteTimeout, [=, this, &stream](const Result<Bytes>& reply) {
+        if (reply.ok()) {
+          stream.messages.pop_front();
+        } else {
+          ++stream.failures;
+        }
+        simulator_.After(life_, reply.ok() ? 0ms : kRetryPause, [=, this, &stream] { Pump(upload, stream); });
+      });
+}
+
+void Publisher::OnUploaded(const Upload& upload) {
+  const DraftStatus& draft = upload.draft;
+  const DraftRef ref{draft.id, draft.key};
+  if (upload.delivered_shards.size() < draft.plan.shards) return AwaitOutcome(kCancelDraft, ref);
+  Ask(kFinishPart, Encode(FinishPart{ref, upload.part, {.upload = upload.id}}),
+      [this, draft, part = upload.part](const DraftStatus&) {
+        WritePart(draft, Mischief(kRewriteChance) ? part : part + 1);
+      });
+}
+
+void Publisher::AwaitOutcome(uint16_t type, const DraftRef& draft) {
+  const Bytes request = type == kCommitDraft ? Encode(CommitDraft{draft}) : Encode(draft);
+  Ask(type, request, [this, type, draft](const DraftStatus&) { AwaitOutcome(type, draft); });
+}
+
+void Publisher::Ask(uint16_t type, const Bytes& request, const StatusTask& undecided) {
+  world_.CallLeader(life_, type, request, [this, type, undecided](const Result<Bytes>& reply) {
+    if (!reply.ok()) {
+      // A refusal says nothing of earlier attempts. Any other error means that etcd has lost something.
+      simulator_.Trace(name_, ": ", reply.status());
+      return type == kBeginDraft || type == kBeginRebalance ? End(reply.status()) : Attempt();
+    }
+    const DraftStatus draft = *Decode<DraftStatus>(*reply);
+    if (draft.phase == DraftPhase::kAborted) {
+      simulator_.Count(Cat("aborts: ", CodeName(draft.error.code())));
+      world_.checker.OnToldAborted(draft.key);
+      End(draft.error);
+    } else if (draft.phase == DraftPhase::kWarming || draft.phase == DraftPhase::kPublished) {
+      world_.checker.OnToldPublished(draft.key, draft.number);
+      End({});
+    } else {
+      undecided(draft);
+    }
+  });
+}
+
+void Publisher::End(const Status& outcome) {
+  simulator_.Trace(name_, ": ", intent_->request.key, " ends: ", outcome);
+  life_->alive = false;
+  outcome_ = outcome;
+  intent_.reset();
+  Start();
+}
+
+}  // namespace sheaf::sim

@@ -1,0 +1,63 @@
+// A publisher that works through one intent after another, and sometimes dies, cancels or writes a part
+// twice.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "sim/world.h"
+
+namespace sheaf::sim {
+
+class Publisher {
+ public:
+  Publisher(World& world, std::string name)
+      : world_(world), simulator_(world.simulator), name_(std::move(name)) {}
+
+  // Publishes random intents until Retire.
+  void Start();
+  // Sees the intent in hand through, without mischief, and begins no other.
+  void Retire() { retired_ = true; }
+  // After Retire: one plain publish.
+  void PublishOnce();
+
+  bool idle() const { return !intent_; }
+  // How the last intent ended.
+  const Status& outcome() const { return outcome_; }
+
+ private:
+  struct Stream;
+  struct Upload;
+  using StatusTask = std::function<void(const DraftStatus&)>;
+
+  Intent NewIntent();
+  void AddRandomChanges(Intent& intent);
+  void AddChange(Intent& intent, const std::string& table, ChangeKind change);
+  void Take(Intent intent);
+
+  // Starts a new life, which knows only the intent's key.
+  void Attempt();
+  void Begin();
+  void WritePart(const DraftStatus& draft, uint32_t part);
+  void Pump(const std::shared_ptr<Upload>& upload, Stream& stream);
+  void OnUploaded(const Upload& upload);
+  void AwaitOutcome(uint16_t type, const DraftRef& draft);
+  // Passes on the status of a draft that is still undecided, and deals with everything else.
+  void Ask(uint16_t type, const Bytes& request, const StatusTask& undecided);
+  void End(const Status& outcome);
+  bool Mischief(double chance) { return !retired_ && simulator_.Chance(chance); }
+
+  World& world_;
+  Simulator& simulator_;
+  std::string name_;
+  LifeHandle life_;
+  uint64_t intents_made_ = 0;
+  bool retired_ = false;
+  std::optional<Intent> intent_;
+  Status outcome_;
+};
+
+}  // namespace sheaf::sim

@@ -1,0 +1,44 @@
+#include "sim/reader.h"
+
+namespace sheaf::sim {
+namespace {
+
+constexpr Duration kLongestPause = 300ms;
+constexpr Duration kTimeout = 5s;
+constexpr double kRefreshChance = 0.3;
+constexpr double kStrayChance = 0.2;
+
+}  // namespace
+
+void Reader::Start() {
+  Simulator& simulator = world_.simulator;
+  view_.versions.empty() || simulator.Chance(kRefreshChance) ? Refresh() : Read();
+  simulator.After(life_, simulator.Between(0ms, kLongestPause), [this] { Start(); });
+}
+
+void Reader::Refresh() {
+  const std::string& address = world_.simulator.Pick(world_.nodes)->address();
+  world_.network.Call(life_, address, kGetView, Encode(GetViewRequest{view_.revision}), kTimeout,
+                      [this](const Result<Bytes>& reply) {
+                        if (!reply.ok()) return;
+                        const std::optional<View> view = Decode<GetViewReply>(*reply)->view;
+                        if (!view || view->revision <= view_.revision) return;
+                        if (const Status valid = view->Validate(); !valid.ok()) world_.simulator.Fail(valid);
+                        view_ = *view;
+                      });
+}
+
+void Reader::Read() {
+  Simulator& simulator = world_.simulator;
+  const VersionView& version = simulator.Pick(view_.versions);
+  const uint32_t shard = simulator.random().Below(version.manifest.plan.shards);
+  const NodeInfo& node = simulator.Chance(kStrayChance) ? simulator.Pick(view_.nodes)
+                                                        : view_.nodes[simulator.Pick(version.holders[shard])];
+  const Probe probe = Probe::For(version.manifest, shard);
+  world_.network.Call(life_, node.address, kShardCall, probe.call, kTimeout,
+                      [this, probe](const Result<Bytes>& reply) {
+                        if (reply.ok()) world_.checker.OnReply(probe, *reply);
+                      });
+}
+
+}  // namespace sheaf::sim

@@ -1,0 +1,122 @@
+#include "sim/sim_node.h"
+
+#include "model/read_messages.h"
+#include "model/shard_call.h"
+
+namespace sheaf::sim {
+namespace {
+
+constexpr Duration kUsualJobTime = 10ms;
+constexpr Duration kSlowJobTime = 1500ms;
+constexpr double kSlowJobChance = 0.01;
+constexpr Duration kHandOverTime = 200us;
+constexpr uint32_t kMostChangesBeforeDeath = 10;
+
+}  // namespace
+
+SimNode::SimNode(Simulator& simulator, Network& network, NodeOptions options,
+                 std::function<void(const Catalog&)> on_catalog)
+    : simulator_(simulator),
+      network_(network),
+      options_(std::move(options)),
+      on_catalog_(std::move(on_catalog)) {}
+
+void SimNode::Start() {
+  if (running()) return;
+  Note(Cat("starts at ", address()));
+  life_ = NewLife(name());
+  lane_free_at_ = {};
+  agent_ =
+      std::make_unique<NodeAgent>(static_cast<NodeHost&>(*this), disk_, options_, simulator_.random().Next());
+  if (const Status status = agent_->Start(); !status.ok()) return Halt(status);
+  ShowCatalog();
+  network_.Listen(address(), life_, [this](uint16_t type, const Bytes& request, const ReplyTask& reply) {
+    Handle(type, request, reply);
+  });
+}
+
+void SimNode::Kill(bool power_cut) {
+  if (running()) {
+    Note(power_cut ? "loses power" : "is killed");
+    life_->alive = false;
+    agent_.reset();
+  }
+  doom_.reset();
+  disk_.FailAfter(std::nullopt);
+  disk_.FailSyncs(false);
+  if (power_cut) disk_.Crash(simulator_.random().Next());
+}
+
+std::set<CopyKey> SimNode::CopiesOnDisk() const {
+  MemoryEnv image;
+  image.CopyFrom(disk_);
+  const Result<std::unique_ptr<ShardStore>> store = ShardStore::Open(image, {}, nullptr);
+  if (!store.ok()) return {};
+  const std::vector<CopyKey> keys = (*store)->List();
+  return {keys.begin(), keys.end()};
+}
+
+Catalog SimNode::CatalogOnDisk() {
+  const Result<std::string> content = ReadCheckedFile(disk_, CatalogKeeper::kFileName);
+  return content.ok() ? *Decode<Catalog>(AsBytes(*content)) : Catalog();
+}
+
+bool SimNode::Serves(const CopyKey& key) const {
+  const ShardCallHeader call{.version = key.version, .shard = key.shard};
+  return running() && agent_->read_path().Answer(std::as_bytes(std::span(&call, 1))).ok();
+}
+
+void SimNode::Handle(uint16_t type, const Bytes& request, const ReplyTask& reply) {
+  if (type == kShardCall) return reply(agent_->read_path().Answer(request));
+  agent_->Handle(type, request, reply);
+  ShowCatalog();
+}
+
+void SimNode::ShowCatalog() {
+  const Catalog& catalog = agent_->catalog();
+  if (std::exchange(shown_, catalog.stamp) != catalog.stamp) on_catalog_(catalog);
+}
+
+void SimNode::After(Duration delay, Task task) { simulator_.After(life_, delay, std::move(task)); }
+
+void SimNode::Run(Lane lane, Task work, Task done) {
+  Time& free_at = lane_free_at_.at(static_cast<size_t>(lane));
+  const Duration most = simulator_.Chance(kSlowJobChance) ? kSlowJobTime : kUsualJobTime;
+  free_at = std::max(free_at, Now()) + simulator_.Between(0ms, most);
+  After(free_at - Now(), [this, work = std::move(work), done = std::move(done)] { RunJob(work, done); });
+}
+
+void SimNode::RunJob(const Task& work, const Task& done) {
+  if (!doom_) {
+    work();
+    return After(kHandOverTime, done);
+  }
+  const uint64_t bytes_before = disk_.TotalBytes();
+  disk_.FailAfter(simulator_.random().Below(kMostChangesBeforeDeath));
+  work();
+  // A job that wrote nothing is not the one.
+  const bool wrote = disk_.TotalBytes() != bytes_before;
+  if (wrote || !disk_.Remove("no-such-file").ok()) {
+    simulator_.Count("deaths while writing");
+    return Kill(*doom_);
+  }
+  disk_.FailAfter(std::nullopt);
+  After(kHandOverTime, done);
+}
+
+void SimNode::Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
+                   ReplyTask done) {
+  network_.Call(life_, address, type, request, timeout,
+                [this, done = std::move(done)](const Result<Bytes>& reply) {
+                  done(reply);
+                  ShowCatalog();
+                });
+}
+
+void SimNode::Note(const std::string& text) { simulator_.Trace(name(), ": ", text); }
+
+void SimNode::Warn(const std::string& text) { Note(text); }
+
+void SimNode::Halt(const Status& cause) { simulator_.Fail(name(), " halted: ", cause); }
+
+}  // namespace sheaf::sim

@@ -1,0 +1,73 @@
+// A shard node: the real agent and the real store, on a disk in memory.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "shard/node_agent.h"
+#include "sim/network.h"
+#include "store/memory_env.h"
+
+namespace sheaf::sim {
+
+class SimNode final : private NodeHost {
+ public:
+  // `on_catalog` sees each catalog that the node takes, before any reader can.
+  SimNode(Simulator& simulator, Network& network, NodeOptions options,
+          std::function<void(const Catalog&)> on_catalog);
+
+  const std::string& name() const { return options_.self.info.name; }
+  const std::string& address() const { return options_.self.info.address; }
+  void set_address(std::string address) { options_.self.info.address = std::move(address); }
+
+  bool running() const { return agent_ != nullptr; }
+  const NodeAgent& agent() const { return *agent_; }
+  Life& life() { return *life_; }
+  MemoryEnv& disk() { return disk_; }
+
+  void Start();
+  // With a power cut, unsynced writes may be lost. That can also follow an earlier kill.
+  void Kill(bool power_cut);
+  // Dies part of the way through its next piece of disk work.
+  void KillWhileWriting(bool power_cut) { doom_ = power_cut; }
+  void Reprieve() { doom_.reset(); }
+
+  // The copies that a restart would find.
+  std::set<CopyKey> CopiesOnDisk() const;
+  // The catalog that a restart would find.
+  Catalog CatalogOnDisk();
+  // Whether the running node answers for the copy.
+  bool Serves(const CopyKey& key) const;
+
+ private:
+  void Handle(uint16_t type, const Bytes& request, const ReplyTask& reply);
+  void RunJob(const Task& work, const Task& done);
+  void ShowCatalog();
+
+  Time Now() const override { return simulator_.now(); }
+  void After(Duration delay, Task task) override;
+  void Run(Lane lane, Task work, Task done) override;
+  void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
+            ReplyTask done) override;
+  void Note(const std::string& text) override;
+  void Warn(const std::string& text) override;
+  void Halt(const Status& cause) override;
+
+  Simulator& simulator_;
+  Network& network_;
+  NodeOptions options_;
+  std::function<void(const Catalog&)> on_catalog_;
+
+  MemoryEnv disk_;
+  LifeHandle life_;
+  std::unique_ptr<NodeAgent> agent_;
+  std::array<Time, 3> lane_free_at_{};
+  CatalogStamp shown_;
+  std::optional<bool> doom_;  // whether with a power cut
+};
+
+}  // namespace sheaf::sim

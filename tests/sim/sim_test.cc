@@ -1,0 +1,28 @@
+// A few seeds, quick enough for the sanitizers. The `simulation` test runs hundreds.
+#include <gtest/gtest.h>
+
+#include "sim/simulation.h"
+
+namespace sheaf::sim {
+namespace {
+
+TEST(Simulation, KeepsEveryPromise) {
+  std::map<std::string, uint64_t> counts;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const RunResult result = Simulate(seed);
+    EXPECT_EQ(result.failure, "") << "sheaf-sim --replay " << seed;
+    for (const auto& [what, count] : result.counts) counts[what] += count;
+  }
+  for (const char* what : {"versions: publish", "versions: rollback", "versions: rebalance",
+                           "versions with parked copies", "reads checked", "blackouts"}) {
+    EXPECT_GT(counts[what], 0) << what;
+  }
+}
+
+TEST(Simulation, ReplaysFromItsSeed) {
+  EXPECT_EQ(Simulate(7).fingerprint, Simulate(7).fingerprint);
+  EXPECT_NE(Simulate(7).fingerprint, Simulate(8).fingerprint);
+}
+
+}  // namespace
+}  // namespace sheaf::sim

@@ -1,0 +1,21 @@
+// A seeded run of a whole cluster: the real controllers' logic, node agents and stores, under faults.
+//
+//   faults for a while ──► a blackout, in some runs ──► everything restarts and must converge
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace sheaf::sim {
+
+struct RunResult {
+  std::string failure;  // empty if every promise held
+  uint64_t fingerprint = 0;
+  std::map<std::string, uint64_t> counts;
+};
+
+// The result depends on the seed alone. With `print`, every fault and decision goes to standard output.
+RunResult Simulate(uint64_t seed, bool print = false);
+
+}  // namespace sheaf::sim

@@ -1,0 +1,76 @@
+#include "sim/world.h"
+
+#include <array>
+
+namespace sheaf::sim {
+namespace {
+
+constexpr uint32_t kControllers = 3;
+constexpr uint32_t kMostShards = 3;
+constexpr uint32_t kMostSpares = 3;
+constexpr double kTwoReplicasChance = 0.1;
+constexpr std::array<uint32_t, 3> kScanBytes = {64, 500, 1 << 20};
+constexpr Duration kEtcdTick = 200ms;
+constexpr Duration kCallTimeout = kControlHold + 1s;
+constexpr Duration kRetryPause = 100ms;
+
+}  // namespace
+
+World::World(uint64_t seed, bool print) : simulator(seed, print) {
+  Random& random = simulator.random();
+  ControlOptions control{.shards = 1 + random.Below(kMostShards),
+                         .replicas = simulator.Chance(kTwoReplicasChance) ? 2U : 3U,
+                         .retire_after = simulator.Between(1s, 6s),
+                         .replace_after = simulator.Between(3s, 30s)};
+  NodeOptions options{.repair_bytes_per_s = 1024 + random.Below(1 << 15),
+                      .scan_bytes = simulator.Pick(kScanBytes),
+                      .scrub_interval = simulator.Between(10s, 60s)};
+  for (uint32_t i = 0; i < kControllers; ++i) {
+    control.name = Cat("controller", i);
+    options.controllers.push_back(control.name);
+    controllers.push_back(std::make_unique<SimController>(simulator, network, etcd, control));
+  }
+  const uint32_t node_count = control.shards * control.replicas + random.Below(kMostSpares + 1);
+  for (uint32_t i = 0; i < node_count; ++i) options.seeds.push_back(Cat("host", i));
+  for (uint32_t i = 0; i < node_count; ++i) {
+    const std::string name = Cat("node", i);
+    options.self = {.info = {.name = name, .address = options.seeds[i]}, .machine = name};
+    nodes.push_back(std::make_unique<SimNode>(
+        simulator, network, options, [this](const Catalog& catalog) { checker.OnCatalog(catalog); }));
+  }
+  simulator.Trace(control.shards, " shards x ", control.replicas, " replicas on ", node_count, " nodes");
+  for (const auto& controller : controllers) controller->Start();
+  for (const auto& node : nodes) node->Start();
+  TickEtcd();
+}
+
+World::~World() {
+  for (const auto& controller : controllers) controller->Kill();
+  simulator.DropEvents();
+}
+
+void World::TickEtcd() {
+  etcd.AdvanceTime(kEtcdTick);
+  simulator.After(outside, kEtcdTick, [this] { TickEtcd(); });
+}
+
+void World::CallLeader(const LifeHandle& caller, uint16_t type, const Bytes& request, const ReplyTask& done) {
+  const size_t guess = leader_guess_;
+  network.Call(
+      caller, controllers[guess]->name(), type, request, kCallTimeout, [=, this](const Result<Bytes>& reply) {
+        const Code code = reply.status().code();
+        if (code != Code::kNotLeader && code != Code::kUnavailable && code != Code::kDeadlineExceeded)
+          return done(reply);
+        leader_guess_ = (guess + 1) % controllers.size();
+        simulator.After(caller, kRetryPause, [=, this] { CallLeader(caller, type, request, done); });
+      });
+}
+
+Result<ClusterStatus> World::GetStatus() const {
+  for (const auto& controller : controllers) {
+    if (controller->leader() != nullptr) return controller->leader()->GetStatus();
+  }
+  return Status(Code::kUnavailable, "no controller leads");
+}
+
+}  // namespace sheaf::sim
