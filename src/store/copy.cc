@@ -13,6 +13,7 @@ Copy::Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_p
     : key_(key), tables_(std::move(tables)), snapshots_(std::move(snapshots)) {
   views_.reserve(snapshots_.size());
   for (const auto& snapshot : snapshots_) views_.push_back(snapshot->view());
+  gather_ = ChooseGather(views_);
 }
 
 const std::byte* Copy::Find(uint32_t table, uint64_t id) const { return views_[table].Find(id); }

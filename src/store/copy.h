@@ -68,7 +68,7 @@ class Copy {
   // that every table number is below tables().size().
   void Gather(std::span<const CallSection> sections, std::span<const uint64_t> ids, std::byte* rows,
               RowStatus* statuses) const {
-    GatherRows(views_.data(), sections, ids, rows, statuses);
+    gather_(views_.data(), sections, ids, rows, statuses);
   }
 
   // The row of one ID, valid while the copy lives, or null.
@@ -105,6 +105,7 @@ class Copy {
   std::vector<CopyTable> tables_;
   std::vector<std::shared_ptr<const Snapshot>> snapshots_;
   std::vector<TableView> views_;
+  GatherFunction gather_;
 };
 
 // Keeps a copy's memory alive, even past ShardStore::Drop. Releasing it never frees memory while the store

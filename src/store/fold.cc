@@ -21,8 +21,8 @@ using Family = std::vector<const Snapshot*>;
 std::vector<Family> FindFamilies(const HeldCopies& copies) {
   std::vector<const HeldCopy*> newest_first;
   for (const auto& [key, held] : copies) newest_first.push_back(&held);
-  std::ranges::stable_sort(newest_first, std::greater(),
-                           [](const HeldCopy* held) { return held->record.number; });
+  std::ranges::sort(newest_first, std::greater(),
+                    [](const HeldCopy* held) { return std::pair(held->record.number, held->record.key); });
 
   std::vector<Family> families;
   std::map<const FlatTable*, size_t> positions;

@@ -1,84 +1,209 @@
-// Nearly every memory read of a lookup misses the caches, and each depends on the last: the table's view, its
-// pilot, the slot. So each step is prefetched for many IDs, whatever their sections, before any takes the
-// next.
+// Each read of a lookup misses the caches and depends on the one before: the table's view, a pilot, a slot.
+// So IDs pass through a pipeline, whatever their sections, in which each stage prefetches what the next will
+// read. journal/index-layout.md has the measurements behind the constants.
 #include "store/gather.h"
 
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <limits>
+#include <utility>
 
 namespace sheaf {
 namespace {
 
-constexpr size_t kWindowIds = 512;
-constexpr size_t kSlotsAhead = 32;
+constexpr size_t kWindowIds = 1024;
+constexpr size_t kPilotsAhead = 64;  // IDs between Hash and Locate.
+constexpr size_t kSlotsAhead = 64;   // IDs between Locate and Deliver.
+constexpr size_t kCopiesAhead = 4;   // IDs between Approach and Deliver.
+constexpr size_t kWideRowBytes = 128;
+constexpr size_t kMaxPrefetchBytes = 1024;  // The processor follows a longer row by itself.
 
-struct Probe {
-  const TableView* table;
-  uint64_t key;
-  const std::byte* slot;
-};
+// As a template argument: the tables' rows differ in size, or have an uncommon one.
+constexpr size_t kAnyRowBytes = 0;
 
-void Prefetch(const void* address) { __builtin_prefetch(address); }
+// Reads from memory go to the second-level cache, which can await far more lines at once than the first.
+enum class Cache : uint8_t { kFirst = 3, kSecond = 2 };
 
-void Locate(Probe& probe) {
-  const TableView& table = *probe.table;
-  const bool changed = table.changed.words != nullptr && table.changed.MayHave(probe.key);
-  probe.slot = (changed ? table.upserts : table.flat).SlotOf(probe.key, table.row_bytes);
-  const size_t last = sizeof(uint64_t) + table.row_bytes - 1;
-  for (size_t offset = 0; offset < last; offset += kCacheLineBytes) Prefetch(probe.slot + offset);
-  Prefetch(probe.slot + last);
+template <Cache kCache = Cache::kSecond>
+[[gnu::always_inline]] inline void Prefetch(const void* address) {
+  __builtin_prefetch(address, 0, static_cast<int>(kCache));
 }
 
-void CopyRow(std::byte* to, const std::byte* from, size_t bytes) {
-  if (bytes == 64) {
-    std::memcpy(to, from, 64);
-  } else {
-    std::memcpy(to, from, bytes);
+template <Cache kCache>
+[[gnu::always_inline]] inline void PrefetchLines(const std::byte* start, size_t bytes) {
+  for (size_t offset = 0; offset < bytes; offset += kCacheLineBytes) Prefetch<kCache>(start + offset);
+}
+
+template <Cache kCache>
+[[gnu::always_inline]] inline void PrefetchSlot(const std::byte* slot, size_t row_bytes) {
+  const size_t bytes = std::min(row_bytes, kMaxPrefetchBytes);
+  PrefetchLines<kCache>(slot, bytes);
+  Prefetch<kCache>(slot + sizeof(uint64_t) + bytes - 1);
+}
+
+// Says which table each ID of a call belongs to, a window at a time.
+class TableNumbers {
+ public:
+  explicit TableNumbers(std::span<const CallSection> sections) : next_(sections.data()) {}
+
+  // The sections must have `count` more IDs.
+  const uint16_t* Next(size_t count) {
+    for (size_t filled = 0; filled < count;) {
+      if (left_.count == 0) left_ = *next_++;
+      const size_t run = std::min<size_t>(left_.count, count - filled);
+      const auto table = static_cast<uint16_t>(left_.table);
+      // Whole strides, overshooting: most sections of a small call then take no branch that is hard to
+      // predict.
+      for (size_t i = 0; i < run; i += kStride) std::fill_n(&numbers_[filled + i], kStride, table);
+      left_.count -= run;
+      filled += run;
+    }
+    return numbers_.data();
+  }
+
+ private:
+  static constexpr size_t kStride = 8;
+  static_assert(kMaxTables <= std::numeric_limits<uint16_t>::max());
+
+  const CallSection* next_;
+  CallSection left_;
+  std::array<uint16_t, kWindowIds + kStride> numbers_;
+};
+
+[[gnu::always_inline]] inline void CopyRow(std::byte* to, const std::byte* row, size_t bytes) {
+  // A copy of a known size is a few instructions. Any other is a call.
+  switch (bytes) {
+    case 16:
+      std::memcpy(to, row, 16);
+      break;
+    case 32:
+      std::memcpy(to, row, 32);
+      break;
+    case 64:
+      std::memcpy(to, row, 64);
+      break;
+    case 128:
+      std::memcpy(to, row, 128);
+      break;
+    case 256:
+      std::memcpy(to, row, 256);
+      break;
+    default:
+      std::memcpy(to, row, bytes);
+  }
+}
+
+// The stages of one ID, in order.
+template <size_t kRowBytes, bool kOverlays>
+struct Stages {
+  static size_t RowBytes(const TableView& table) {
+    return kRowBytes == kAnyRowBytes ? table.row_bytes : kRowBytes;
+  }
+  static bool HasOverlay(const TableView& table) { return kOverlays && table.changed.words != nullptr; }
+
+  [[gnu::always_inline]] static uint64_t Hash(const TableView& table, uint64_t id) {
+    const uint64_t key = KeyOf(id);
+    Prefetch(table.flat.hash.pilots + table.flat.hash.Bucket(key));
+    if (HasOverlay(table)) {
+      Prefetch(table.changed.words + table.changed.WordIndex(key));
+      Prefetch(table.upserts.hash.pilots + table.upserts.hash.Bucket(key));
+    }
+    return key;
+  }
+
+  // The slot that most likely has the row. Deliver may need the other, so that is fetched too.
+  [[gnu::always_inline]] static const std::byte* Locate(const TableView& table, uint64_t key) {
+    const std::byte* slot = table.flat.SlotOf(key, RowBytes(table));
+    PrefetchSlot<Cache::kSecond>(slot, RowBytes(table));
+    if (HasOverlay(table) && table.changed.MayHave(key)) [[unlikely]] {
+      slot = table.upserts.SlotOf(key, RowBytes(table));
+      PrefetchSlot<Cache::kSecond>(slot, RowBytes(table));
+      Prefetch(table.deletes.hash.pilots + table.deletes.hash.Bucket(key));
+    }
+    return slot;
+  }
+
+  // Copying a wide row waits even on the second-level cache, for the slot and for the place that it goes to.
+  [[gnu::always_inline]] static void Approach(const TableView& table, const std::byte* slot,
+                                              const std::byte* out) {
+    if (RowBytes(table) < kWideRowBytes) return;
+    PrefetchSlot<Cache::kFirst>(slot, RowBytes(table));
+    if (kRowBytes != kAnyRowBytes) PrefetchLines<Cache::kFirst>(out + kCopiesAhead * kRowBytes, kRowBytes);
+  }
+
+  // Writes the row at `out`, and moves that on.
+  [[gnu::always_inline]] static RowStatus Deliver(const TableView& table, uint64_t id, const std::byte* slot,
+                                                  std::byte*& out) {
+    const std::byte* row = RowIn(slot, id);
+    if (row == nullptr && HasOverlay(table)) row = table.Find(id);
+    std::byte* const to = std::exchange(out, out + RowBytes(table));
+    if (row == nullptr) [[unlikely]] {
+      std::memset(to, 0, RowBytes(table));
+      return RowStatus::kMissing;
+    }
+    CopyRow(to, row, RowBytes(table));
+    return RowStatus::kFound;
+  }
+};
+
+template <size_t kRowBytes, bool kOverlays>
+void Gather(const TableView* tables, std::span<const CallSection> sections, std::span<const uint64_t> all_ids,
+            std::byte* rows, RowStatus* statuses) {
+  using Stage = Stages<kRowBytes, kOverlays>;
+  for (const CallSection& section : sections) {
+    Prefetch(&tables[section.table]);
+    if (kOverlays) Prefetch(&tables[section.table].upserts);
+  }
+  TableNumbers table_numbers(sections);
+  std::array<uint64_t, kWindowIds> keys;
+  std::array<const std::byte*, kWindowIds> slots;
+  for (size_t start = 0; start < all_ids.size(); start += kWindowIds) {
+    const size_t count = std::min(kWindowIds, all_ids.size() - start);
+    const uint64_t* ids = all_ids.data() + start;
+    const uint16_t* numbers = table_numbers.Next(count);
+    const auto hash = [&](size_t i) __attribute__((always_inline)) {
+      if (i < count) keys[i] = Stage::Hash(tables[numbers[i]], ids[i]);
+    };
+    const auto locate = [&](size_t i) __attribute__((always_inline)) {
+      hash(i + kPilotsAhead);
+      if (i < count) slots[i] = Stage::Locate(tables[numbers[i]], keys[i]);
+    };
+    for (size_t i = 0; i < std::min(count, kPilotsAhead); ++i) hash(i);
+    for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) locate(i);
+    for (size_t i = 0; i < count; ++i) {
+      locate(i + kSlotsAhead);
+      if (const size_t next = i + kCopiesAhead; next < count)
+        Stage::Approach(tables[numbers[next]], slots[next], rows);
+      statuses[start + i] = Stage::Deliver(tables[numbers[i]], ids[i], slots[i], rows);
+    }
+  }
+}
+
+template <bool kOverlays>
+GatherFunction ForRowBytes(size_t row_bytes) {
+  switch (row_bytes) {
+    case 64:
+      return Gather<64, kOverlays>;
+    case 128:
+      return Gather<128, kOverlays>;
+    case 256:
+      return Gather<256, kOverlays>;
+    default:
+      return Gather<kAnyRowBytes, kOverlays>;
   }
 }
 
 }  // namespace
 
-void GatherRows(const TableView* tables, std::span<const CallSection> sections, std::span<const uint64_t> ids,
-                std::byte* rows, RowStatus* statuses) {
-  for (const CallSection& section : sections) Prefetch(&tables[section.table]);
-  std::array<Probe, kWindowIds> probes;
-  auto section = sections.begin();
-  const TableView* table = nullptr;
-  size_t left = 0;
-  for (size_t start = 0; start < ids.size(); start += kWindowIds) {
-    const size_t count = std::min(kWindowIds, ids.size() - start);
-    for (size_t i = 0; i < count; ++i, --left) {
-      for (; left == 0; ++section) {
-        table = &tables[section->table];
-        left = section->count;
-      }
-      const uint64_t key = KeyOf(ids[start + i]);
-      probes[i].table = table;
-      probes[i].key = key;
-      Prefetch(table->flat.hash.pilots + table->flat.hash.Bucket(key));
-      if (table->changed.words != nullptr) {
-        Prefetch(table->changed.words + table->changed.WordIndex(key));
-        Prefetch(table->upserts.hash.pilots + table->upserts.hash.Bucket(key));
-      }
-    }
-    for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) Locate(probes[i]);
-    for (size_t i = 0; i < count; ++i) {
-      if (i + kSlotsAhead < count) Locate(probes[i + kSlotsAhead]);
-      const TableView& view = *probes[i].table;
-      const uint64_t id = ids[start + i];
-      const std::byte* row = RowIn(probes[i].slot, id);
-      if (row == nullptr && view.changed.words != nullptr) row = view.Find(id);
-      statuses[start + i] = row != nullptr ? RowStatus::kFound : RowStatus::kMissing;
-      if (row != nullptr) {
-        CopyRow(rows, row, view.row_bytes);
-      } else {
-        std::memset(rows, 0, view.row_bytes);
-      }
-      rows += view.row_bytes;
-    }
+GatherFunction ChooseGather(std::span<const TableView> tables) {
+  size_t row_bytes = tables.empty() ? kAnyRowBytes : tables.front().row_bytes;
+  bool overlays = false;
+  for (const TableView& table : tables) {
+    if (table.row_bytes != row_bytes) row_bytes = kAnyRowBytes;
+    overlays |= table.changed.words != nullptr;
   }
+  return overlays ? ForRowBytes<true>(row_bytes) : ForRowBytes<false>(row_bytes);
 }
 
 }  // namespace sheaf

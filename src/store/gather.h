@@ -12,7 +12,10 @@
 namespace sheaf {
 
 // Copy::Gather has the contract. `tables` is indexed by the sections' table numbers.
-void GatherRows(const TableView* tables, std::span<const CallSection> sections, std::span<const uint64_t> ids,
-                std::byte* rows, RowStatus* statuses);
+using GatherFunction = void (*)(const TableView* tables, std::span<const CallSection> sections,
+                                std::span<const uint64_t> ids, std::byte* rows, RowStatus* statuses);
+
+// The fastest gather for these tables, of which there are at most kMaxTables.
+GatherFunction ChooseGather(std::span<const TableView> tables);
 
 }  // namespace sheaf

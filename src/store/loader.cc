@@ -1,72 +1,97 @@
 #include "store/loader.h"
 
+#include <set>
+
 #include "base/status.h"
 #include "store/table_builder.h"
 
 namespace sheaf {
 namespace {
 
-using Snapshots = std::map<Chain, Snapshot::Handle>;
+// Loads each distinct table once.
+class TableLoader {
+ public:
+  TableLoader(Env& env, PageHeap& heap) : heap_(heap), builder_(env, heap, /*cold=*/true) {}
 
-// Loads a chain, as an overlay on a relative in `loaded` if there is one.
-Result<Snapshot::Handle> LoadChain(TableBuilder& builder, PageHeap& heap, const Chain& chain,
-                                   uint32_t row_bytes, const Snapshots& loaded) {
-  const Snapshots::value_type* parent = nullptr;
-  const Snapshot* sibling = nullptr;
-  for (auto other = loaded.lower_bound({chain.front()});
-       other != loaded.end() && other->first.front() == chain.front(); ++other) {
-    if (Extends(chain, other->first)) parent = &*other;  // The longest comes last.
-    if (other->second->overlay_ids() == 0) sibling = other->second.get();
+  // Chains must come in sorted order, which puts each after those that it extends.
+  Result<Snapshot::Handle> Load(const Chain& chain, const CopyTable& table) {
+    Snapshot::Handle snapshot;
+    if (const auto found = loaded_.find(chain); found != loaded_.end()) {
+      snapshot = found->second;
+    } else {
+      SHEAF_ASSIGN(snapshot, Build(chain, table.row_bytes));
+    }
+    if (snapshot->digest() != table.digest || snapshot->row_bytes() != table.row_bytes) {
+      return Error(Code::kCorrupt, "the rows do not match their digest");
+    }
+    if (!chain.empty()) loaded_[chain] = snapshot;
+    return snapshot;
   }
-  if (parent != nullptr) {
-    return builder.Build(row_bytes, parent->second.get(), std::span(chain).subspan(parent->first.size()));
+
+ private:
+  // As an overlay on a relative, if one is loaded.
+  Result<Snapshot::Handle> Build(const Chain& chain, uint32_t row_bytes) {
+    const Snapshot* parent = nullptr;
+    size_t parent_layers = 0;
+    const Snapshot* sibling = nullptr;
+    for (auto entry = loaded_.rbegin(); entry != loaded_.rend() && parent == nullptr; ++entry) {
+      const auto& [other, snapshot] = *entry;
+      if (chain.empty() || other.front() != chain.front() || snapshot->row_bytes() != row_bytes) break;
+      if (snapshot->overlay_ids() == 0) sibling = snapshot.get();
+      if (!Extends(chain, other)) continue;
+      parent = snapshot.get();
+      parent_layers = other.size();
+    }
+    SHEAF_ASSIGN(Snapshot::Handle built,
+                 builder_.Build(row_bytes, parent, std::span(chain).subspan(parent_layers)));
+    if (parent != nullptr || sibling == nullptr) return built;
+    return built->Rebase(heap_, sibling->flat(), *sibling);
   }
-  SHEAF_ASSIGN(Snapshot::Handle flat, builder.Build(row_bytes, nullptr, chain));
-  if (sibling == nullptr) return flat;
-  return flat->Rebase(heap, sibling->flat(), *sibling);
-}
+
+  PageHeap& heap_;
+  TableBuilder builder_;
+  std::map<Chain, Snapshot::Handle> loaded_;
+};
 
 }  // namespace
 
 Result<HeldCopies> LoadCopies(Env& env, PageHeap& heap, const CopyList& list, Damage& damage) {
-  // In this order, a chain comes after those that it extends.
-  std::map<Chain, const CopyTable*> wanted;
+  struct Place {
+    size_t copy;
+    size_t table;
+  };
+  std::multimap<Chain, Place> places;
+  std::vector<std::vector<Snapshot::Handle>> snapshots;
   for (const CopyRecord& record : list.copies) {
-    for (size_t i = 0; i < record.tables.size(); ++i) {
-      if (!record.chains[i].empty()) wanted.emplace(record.chains[i], &record.tables[i]);
-    }
+    for (size_t i = 0; i < record.tables.size(); ++i)
+      places.emplace(record.chains[i], Place{snapshots.size(), i});
+    snapshots.emplace_back(record.tables.size());
   }
 
-  TableBuilder builder(env, heap, /*cold=*/true);
-  Snapshots loaded;
-  for (const auto& [chain, table] : wanted) {
-    Result<Snapshot::Handle> snapshot = LoadChain(builder, heap, chain, table->row_bytes, loaded);
-    if (snapshot.ok() && (*snapshot)->digest() != table->digest) {
-      snapshot = Error(Code::kCorrupt, "the rows do not match their digest");
-    }
-    if (snapshot.ok()) {
-      loaded[chain] = *std::move(snapshot);
-    } else if (snapshot.status().code() == Code::kCorrupt) {
-      damage.findings.push_back(Cat("table '", table->name, "': ", snapshot.status().message()));
+  TableLoader loader(env, heap);
+  std::set<size_t> lost;
+  for (const auto& [chain, place] : places) {
+    if (lost.contains(place.copy)) continue;
+    const CopyTable& table = list.copies[place.copy].tables[place.table];
+    Result<Snapshot::Handle> snapshot = loader.Load(chain, table);
+    // A seal refuses conflicting records, so on disk they are damage too.
+    if (const Code code = snapshot.status().code();
+        code == Code::kCorrupt || code == Code::kInvalidArgument) {
+      damage.findings.push_back(Cat("table '", table.name, "': ", snapshot.status().message()));
+      lost.insert(place.copy);
     } else {
-      return snapshot.status();
+      SHEAF_ASSIGN(snapshots[place.copy][place.table], std::move(snapshot));
     }
   }
 
   HeldCopies copies;
-  for (const CopyRecord& record : list.copies) {
-    std::vector<Snapshot::Handle> snapshots;
-    for (size_t i = 0; i < record.tables.size(); ++i) {
-      if (record.chains[i].empty()) {
-        SHEAF_ASSIGN(snapshots.emplace_back(), builder.Build(record.tables[i].row_bytes, nullptr, {}));
-      } else if (const auto found = loaded.find(record.chains[i]); found != loaded.end()) {
-        snapshots.push_back(found->second);
-      }
-    }
-    if (snapshots.size() == record.tables.size()) {
-      copies[record.key] = {record, std::make_shared<Copy>(record.key, record.tables, std::move(snapshots))};
-    } else {
+  for (size_t i = 0; i < list.copies.size(); ++i) {
+    const CopyRecord& record = list.copies[i];
+    if (lost.contains(i)) {
       damage.lost.push_back(record.key);
+    } else {
+      copies[record.key] = {record,
+                            std::make_shared<Copy>(record.key, record.tables, std::move(snapshots[i]))};
     }
   }
   return copies;

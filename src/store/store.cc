@@ -26,14 +26,18 @@
 namespace sheaf {
 namespace {
 
+bool IsLegalRowSize(uint32_t row_bytes) { return row_bytes > 0 && row_bytes <= kMaxRowBytes; }
+
 Status CheckTables(const SealSpec& spec) {
+  if (spec.tables.size() > kMaxTables)
+    return Error(Code::kTooLarge, "a copy has at most ", kMaxTables, " tables");
   std::set<std::string_view> names;
   for (const SealTable& table : spec.tables) {
     const auto refuse = [&](std::string_view why) {
       return Error(Code::kInvalidArgument, "table '", table.name, "' ", why);
     };
     if (!names.insert(table.name).second) return refuse("is listed twice");
-    if (table.row_bytes == 0 || table.row_bytes > kMaxRowBytes) return refuse("has an impossible row size");
+    if (!IsLegalRowSize(table.row_bytes)) return refuse("has an impossible row size");
     if (table.action > TableAction::kPatch) return refuse("has an unknown action");
   }
   return {};
@@ -60,7 +64,10 @@ Result<CopyList> ReadCopyList(Env& env) {
   SHEAF_ASSIGN(const std::string content, ReadCheckedFile(env, kCopyListFileName));
   SHEAF_ASSIGN(CopyList list, Decode<CopyList>(AsBytes(content)));
   for (const CopyRecord& record : list.copies) {
-    if (record.chains.size() != record.tables.size()) return Error(Code::kCorrupt, "the list is malformed");
+    if (record.chains.size() != record.tables.size() ||
+        !std::ranges::all_of(record.tables, IsLegalRowSize, &CopyTable::row_bytes)) {
+      return Error(Code::kCorrupt, "the list is malformed");
+    }
   }
   return list;
 }
@@ -251,7 +258,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
   if (const auto held = copies_.find(spec.key); held != copies_.end()) {
     SHEAF_TRY(CheckOutcome(spec, held->second.record.tables));
     SHEAF_TRY(EnsureDurable(held->second.record));
-    if (list_stale_) {
+    if (list_stale_ || !ReadCopyList(env_).ok()) {
       SHEAF_TRY(WriteList(CurrentList()));
     }
     return held->second.copy;

@@ -1,0 +1,101 @@
+#include "store/copy.h"
+
+#include <gtest/gtest.h>
+
+#include "store/test_util.h"
+
+namespace sheaf::store_test {
+namespace {
+
+// Version 2 changes 50 of the 1,000 rows of "t" and deletes one. It carries "u".
+class CopyTest : public testing::Test {
+ protected:
+  CopyTest() {
+    Change delta = Fill(TableAction::kPatch, 3, 50, 16);
+    delta.deletes = {999};
+    const Changes first = {{"t", Fill(TableAction::kReplace, 1, 1000, 16)},
+                           {"u", Fill(TableAction::kReplace, 2, 10, 3)}};
+    SHEAF_CHECK(node_.Publish(1, 0, first).ok());
+    SHEAF_CHECK(node_.Publish(2, 1, {{"t", delta}}).ok());
+  }
+
+  CopyHandle Version(uint64_t number) const { return node_.store->Find(Key(number)); }
+
+  static TableTally ScanAll(const Copy& copy, const Copy* base) {
+    TableTally tally;
+    for (ScanChunk chunk; !chunk.done;) {
+      chunk = copy.Scan(chunk.next, 500, base);
+      for (const RecordBatch& batch : chunk.batches) tally.Add(batch);
+    }
+    return tally;
+  }
+
+  Node node_;
+};
+
+TEST_F(CopyTest, GatherTakesSectionsInAnyOrderWithRepeatsAndEmptyOnes) {
+  const std::vector<CallSection> sections = {{0, 0}, {1, 2}, {1, 0}, {0, 3}, {1, 1}, {0, 0}};
+  const std::vector<uint64_t> ids = {4, 4, 7, 999, 500, 10};
+  std::string rows(3 * 3 + 3 * 16, '?');
+  std::vector<RowStatus> statuses(ids.size());
+  Version(2)->Gather(sections, ids, reinterpret_cast<std::byte*>(rows.data()), statuses.data());
+
+  Rows& t = node_.models[2]["t"].rows;
+  Rows& u = node_.models[2]["u"].rows;
+  EXPECT_EQ(rows, u[4] + u[4] + t[7] + std::string(16, '\0') + t[500] + std::string(3, '\0'));
+  using enum RowStatus;
+  EXPECT_EQ(statuses, (std::vector{kFound, kFound, kFound, kMissing, kFound, kMissing}));
+}
+
+TEST_F(CopyTest, AScanYieldsEachRowOnce) {
+  Digest all = Version(2)->tables()[0].digest;
+  all += Version(2)->tables()[1].digest;
+  EXPECT_EQ(ScanAll(*Version(2), nullptr).upserts, all);
+  EXPECT_EQ(ScanAll(Version(2)->Select(std::vector<std::string>{"u"}), nullptr).upserts.rows, 10);
+}
+
+TEST_F(CopyTest, AScanFromABaseYieldsOnlyTheDeltaBeforeAndAfterAFold) {
+  const TableTally before = ScanAll(*Version(2), Version(1).get());
+  EXPECT_EQ(before.upserts.rows, 50);
+  EXPECT_EQ(before.deletes.rows, 1);
+  ASSERT_OK(node_.Settle());
+  EXPECT_EQ(ScanAll(*Version(2), Version(1).get()), before);
+}
+
+TEST_F(CopyTest, AScanMissesNothingWhenAFoldMovesTheRows) {
+  ScanChunk chunk = Version(2)->Scan({}, 5000);
+  const std::byte* old_place = Version(2)->Find(0, 1);
+  ASSERT_OK(node_.Settle());
+  ASSERT_NE(Version(2)->Find(0, 1), old_place);
+
+  Node peer;
+  ASSERT_OK(peer.store->BeginDraft(Key(2), 0));
+  for (uint64_t sequence = 0;; ++sequence) {
+    ASSERT_OK(peer.store->Append(Key(2), "peer", sequence, chunk.batches));
+    if (chunk.done) break;
+    chunk = Version(2)->Scan(chunk.next, 5000);
+  }
+  SealSpec spec{.key = Key(2), .draft = Key(2)};
+  for (const CopyTable& table : Version(2)->tables()) {
+    spec.tables.push_back({table.name, table.row_bytes, TableAction::kReplace, table.digest});
+  }
+  EXPECT_TRUE(Matches(*peer.store->Seal(spec), node_.models[2]));
+}
+
+TEST_F(CopyTest, AnyCursorAndAnySizeAreSafe) {
+  constexpr uint64_t kHuge = ~uint64_t{0};
+  EXPECT_TRUE(Version(2)->Scan({.table = 77}, 100).done);
+  ScanCursor cursor = Version(2)->Scan({}, 0).next;
+  cursor.position = kHuge;
+  EXPECT_TRUE(Version(2)->Scan(cursor, kHuge).done);
+}
+
+TEST_F(CopyTest, TellsADeltaFromARebuild) {
+  ASSERT_OK(node_.Publish(3, 2, {{"t", Fill(TableAction::kReplace, 9, 1000, 16)}}));
+  EXPECT_TRUE(Version(2)->MostlyShares(*Version(1), "t"));
+  EXPECT_FALSE(Version(3)->MostlyShares(*Version(2), "t"));
+  EXPECT_FALSE(Version(3)->MostlyShares(*Version(2), "absent"));
+}
+
+}  // namespace
+}  // namespace sheaf::store_test

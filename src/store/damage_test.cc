@@ -1,0 +1,170 @@
+// Files and memory are damaged on purpose, and the power is cut at every step.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+#include "store/test_util.h"
+
+namespace sheaf::store_test {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+// Version 1 is in segment-1. Version 2 adds segment-2 to it. Version 3 is in segment-3 alone.
+class DamageTest : public testing::Test {
+ protected:
+  DamageTest() {
+    Change delta = Fill(TableAction::kPatch, 2, 2, 4);
+    delta.deletes = {5};
+    SHEAF_CHECK(node_.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, 8, 4)}}).ok());
+    SHEAF_CHECK(node_.Publish(2, 1, {{"t", delta}}).ok());
+    SHEAF_CHECK(node_.Publish(3, 0, {{"t", Fill(TableAction::kReplace, 3, 8, 4)}}).ok());
+    backup_.CopyFrom(node_.env);
+  }
+
+  void Restore() {
+    node_.store.reset();
+    node_.env.CopyFrom(backup_);
+  }
+  uint64_t SizeOf(const std::string& name) { return *(*backup_.Open(name))->Size(); }
+
+  void FlipARowInMemory(uint64_t number) {
+    *const_cast<std::byte*>(node_.store->Find(Key(number))->Find(0, 3)) ^= std::byte{1};
+  }
+
+  Node node_;
+  MemoryEnv backup_;
+};
+
+TEST_F(DamageTest, ARestartNoticesAnyFlippedByteAndLosesOnlyTheCopiesThatNeedIt) {
+  const std::map<std::string, std::vector<CopyKey>> needed_by = {
+      {"segment-1", {Key(1), Key(2)}}, {"segment-2", {Key(2)}}, {"segment-3", {Key(3)}}};
+  for (const auto& [name, keys] : needed_by) {
+    for (uint64_t offset = 0; offset < SizeOf(name); ++offset) {
+      Restore();
+      node_.env.Corrupt(name, offset);
+      const Damage damage = node_.Restart();
+      ASSERT_EQ(damage.lost, keys) << name << " at " << offset;
+      ASSERT_THAT(damage.findings, Contains(HasSubstr(name)));
+      ASSERT_EQ(node_.store->List().size(), 3 - keys.size());
+      for (const CopyKey& key : node_.store->List()) {
+        ASSERT_TRUE(Matches(node_.store->Find(key), node_.models[key.version.low]));
+      }
+    }
+  }
+}
+
+TEST_F(DamageTest, ARestartNoticesAShortMissingOrSwappedSegment) {
+  for (uint64_t size = 0; size < SizeOf("segment-3"); ++size) {
+    Restore();
+    node_.env.Truncate("segment-3", size);
+    ASSERT_THAT(node_.Restart().lost, ElementsAre(Key(3)));
+  }
+  Restore();
+  ASSERT_OK(node_.env.Rename("segment-3", "segment-1"));
+  EXPECT_THAT(node_.Restart().lost, ElementsAre(Key(1), Key(2), Key(3)));
+}
+
+TEST_F(DamageTest, ADamagedListGivesAnEmptyStoreThatWorks) {
+  for (uint64_t offset = 0; offset < SizeOf("copies"); ++offset) {
+    Restore();
+    node_.env.Corrupt("copies", offset);
+    ASSERT_THAT(node_.Restart().findings, ElementsAre(HasSubstr("the list of copies is lost")));
+    ASSERT_THAT(node_.store->List(), IsEmpty());
+  }
+  ASSERT_OK(node_.Publish(4, 0, {{"t", Fill(TableAction::kReplace, 4, 8, 4)}}));
+}
+
+TEST_F(DamageTest, ANewerFormatIsRefusedAndLeftAlone) {
+  const std::array<uint64_t, 2> format_and_checksum = {2, Checksum("future", 2)};
+  node_.store.reset();
+  ASSERT_OK((*node_.env.Create("copies"))
+                ->Append(std::array<ByteSpan, 3>{
+                    AsBytes("SHEAFREC"), std::as_bytes(std::span(format_and_checksum)), AsBytes("future")}));
+  EXPECT_THAT(ShardStore::Open(node_.env, {}, nullptr).status().message(), HasSubstr("has format 2"));
+  EXPECT_EQ(node_.Segments().size(), 3);
+}
+
+TEST_F(DamageTest, AScrubNoticesAnyFlippedByteAndHealsItFromMemory) {
+  const std::vector<std::string> names = *backup_.List();
+  for (const std::string& name : names) {
+    for (uint64_t offset = 0; offset < SizeOf(name); ++offset) {
+      Restore();
+      node_.Restart();
+      node_.env.Corrupt(name, offset);
+      const Damage damage = node_.ScrubPass(16);
+      ASSERT_THAT(damage.findings, Not(IsEmpty())) << name << " at " << offset;
+      ASSERT_THAT(damage.lost, IsEmpty());
+      ASSERT_OK(node_.Settle());
+      ASSERT_THAT(node_.Crash(offset).findings, IsEmpty());
+      ASSERT_TRUE(node_.ServesAll());
+    }
+  }
+}
+
+TEST_F(DamageTest, AScrubReloadsDamagedMemoryFromDisk) {
+  FlipARowInMemory(1);
+  const Damage damage = node_.ScrubPass();
+  EXPECT_THAT(damage.findings, Contains("table 't' is damaged in memory"));
+  EXPECT_THAT(damage.lost, IsEmpty());
+  EXPECT_TRUE(node_.ServesAll());
+}
+
+TEST_F(DamageTest, ACopyIsLostWhenMemoryAndDiskAreBothDamaged) {
+  FlipARowInMemory(3);
+  node_.env.Corrupt("segment-3", 20);
+  EXPECT_THAT(node_.ScrubPass().lost, ElementsAre(Key(3)));
+  EXPECT_EQ(node_.store->Find(Key(3)), nullptr);
+}
+
+TEST_F(DamageTest, DamagedMemoryIsNeverWrittenToDisk) {
+  node_.env.Corrupt("segment-3", 20);
+  ASSERT_THAT(node_.ScrubPass().lost, IsEmpty());
+  FlipARowInMemory(3);
+  EXPECT_EQ(node_.Settle().code(), Code::kCorrupt);
+  EXPECT_THAT(node_.store->Scrub(1).damage.lost, ElementsAre(Key(3)));
+}
+
+TEST_F(DamageTest, ASealFirstRewritesAnInheritedSegmentThatIsGone) {
+  ASSERT_OK(node_.env.Remove("segment-1"));
+  ASSERT_OK(node_.Publish(4, 2, {{"t", Fill(TableAction::kPatch, 4, 1, 4)}}));
+  EXPECT_THAT(node_.Crash(0).findings, IsEmpty());
+  EXPECT_TRUE(node_.ServesAll());
+}
+
+TEST_F(DamageTest, ASealFirstRewritesAListThatIsGone) {
+  ASSERT_OK(node_.env.Remove("copies"));
+  ASSERT_OK(node_.store->Seal({.key = Key(3), .tables = SealTables(node_.models[3], {})}));
+  node_.Crash(0);
+  EXPECT_TRUE(node_.ServesAll());
+}
+
+// A delta, a drop and a compaction, with the disk dying before each of their steps in turn.
+TEST(PowerCut, ConfirmedVersionsSurviveItAtAnyStep) {
+  Node start;
+  ASSERT_OK(start.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, 100, 2000)}}));
+  ASSERT_OK(start.Publish(2, 1, {{"t", Fill(TableAction::kPatch, 2, 60, 2000)}}));
+  bool finished = false;
+  for (uint64_t steps = 0; !finished; ++steps) {
+    for (uint64_t seed = 0; seed < 8; ++seed) {
+      Node node;
+      node.store.reset();
+      node.env.CopyFrom(start.env);
+      node.models = start.models;
+      node.Restart();
+      node.env.FailAfter(steps);
+      finished = node.Publish(3, 2, {{"t", Fill(TableAction::kPatch, 3, 1, 2000)}}).ok();
+      node.Drop(1);
+      finished = node.Settle().ok() && finished && node.Segments().size() == 2;
+      node.Crash(steps * 100 + seed);
+      ASSERT_TRUE(node.ServesAll()) << "after " << steps << " steps, seed " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sheaf::store_test

@@ -1,0 +1,53 @@
+#include "store/page_heap.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/huge_memory.h"
+#include "base/random.h"
+
+namespace sheaf {
+namespace {
+
+TEST(PageHeap, ALittleDataTakesNoHugePage) {
+  const auto heap = std::make_shared<PageHeap>(0);
+  const PageHeap::Block block = *heap->Allocate(10'000);
+  EXPECT_LT(heap->resident_bytes(), 11'000);
+}
+
+TEST(PageHeap, BlocksSharePagesWhichGoWhenTheyAreEmpty) {
+  const auto heap = std::make_shared<PageHeap>(0);
+  std::vector<PageHeap::Block> blocks(8);
+  for (PageHeap::Block& block : blocks) block = *heap->Allocate(kHugePageBytes / 4);
+  EXPECT_EQ(heap->resident_bytes(), 2 * kHugePageBytes);
+  blocks.resize(5);
+  EXPECT_EQ(heap->resident_bytes(), 2 * kHugePageBytes);
+  blocks.resize(4);
+  EXPECT_EQ(heap->resident_bytes(), kHugePageBytes);
+}
+
+TEST(PageHeap, BlocksKeepTheirBytesWhileOthersComeAndGo) {
+  struct Filled {
+    PageHeap::Block block;
+    size_t size = 0;
+    std::byte value{};
+  };
+  const auto heap = std::make_shared<PageHeap>(0);
+  std::vector<Filled> blocks(12);
+  Random random(1);
+  for (int step = 0; step < 100; ++step) {
+    Filled& filled = blocks[random.Below(blocks.size())];
+    ASSERT_EQ(std::count(filled.block.data(), filled.block.data() + filled.size, filled.value), filled.size);
+    filled.size = random.Below(kHugePageBytes >> random.Below(6));
+    filled.block = *heap->Allocate(filled.size);
+    filled.value = static_cast<std::byte>(step + 1);
+    std::fill_n(filled.block.data(), filled.size, filled.value);
+  }
+  blocks.clear();
+  EXPECT_EQ(heap->resident_bytes(), 0);
+  EXPECT_EQ(heap->used_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace sheaf

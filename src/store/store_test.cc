@@ -1,0 +1,342 @@
+#include "store/store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/file.h"
+#include "store/test_util.h"
+
+namespace sheaf::store_test {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr auto kReplace = TableAction::kReplace;
+constexpr auto kPatch = TableAction::kPatch;
+
+// A node with a draft of the table "t", whose rows have two bytes.
+class DraftTest : public testing::Test {
+ protected:
+  DraftTest() { SHEAF_CHECK(node_.store->BeginDraft(Key(1), 0).ok()); }
+
+  Status Send(const std::string& writer, const Rows& upserts, const std::vector<uint64_t>& deletes = {}) {
+    const std::vector<RecordBatch> batches = {Batch("t", {kReplace, 2, upserts, deletes})};
+    spec_.writers.push_back(Tally(writer, batches));
+    return node_.store->Append(Key(1), writer, 0, batches);
+  }
+  Result<CopyHandle> Seal() { return node_.store->Seal(spec_, &conflict_); }
+
+  Node node_;
+  SealSpec spec_{.key = Key(1), .number = 1, .draft = Key(1), .tables = {{"t", 2, kReplace}}};
+  std::optional<Conflict> conflict_;
+};
+
+TEST_F(DraftTest, AcceptsIdenticalDuplicates) {
+  ASSERT_OK(Send("one", {{7, "aa"}, {8, "bb"}}));
+  ASSERT_OK(Send("two", {{7, "aa"}}));
+  EXPECT_TRUE(Matches(*Seal(), {{"t", {2, {{7, "aa"}, {8, "bb"}}}}}));
+}
+
+TEST_F(DraftTest, RefusesTwoRowsForOneIdAndLeavesNothingBehind) {
+  ASSERT_OK(Send("one", {{7, "aa"}}));
+  ASSERT_OK(Send("two", {{7, "ab"}}));
+  EXPECT_EQ(Seal().status().ToString(),
+            "invalid_argument: table 't': ID 7 has two different rows, from writers 'one' and 'two'");
+  EXPECT_EQ(conflict_.value_or(Conflict()).fields(), Conflict({"t", 7, "one", "two"}).fields());
+  node_.store->CloseDraft(Key(1));
+  EXPECT_EQ(node_.store->Find(Key(1)), nullptr);
+  EXPECT_EQ(node_.store->usage().memory_bytes + node_.store->usage().reserved_bytes + node_.env.TotalBytes(),
+            0);
+}
+
+TEST_F(DraftTest, RefusesAnUpsertAndADeleteOfOneId) {
+  ASSERT_OK(Send("one", {}, {7}));
+  ASSERT_OK(Send("two", {{7, "aa"}}));
+  EXPECT_THAT(Seal().status().message(),
+              HasSubstr("ID 7 is both upserted and deleted, from writers 'one' and 'two'"));
+}
+
+TEST_F(DraftTest, RefusesToSealUntilALateBatchHasArrived) {
+  const std::vector<RecordBatch> batches = {Batch("t", {kReplace, 2, {{7, "aa"}}})};
+  spec_.writers = {Tally("slow", batches)};
+  EXPECT_THAT(Seal().status().ToString(),
+              AllOf(HasSubstr("corrupt"), HasSubstr("writer 'slow' sent 1 rows")));
+  ASSERT_OK(node_.store->Append(Key(1), "slow", 0, batches));
+  ASSERT_OK(Seal());
+  EXPECT_TRUE(node_.store->Append(Key(1), "slow", 0, batches).ok());
+  EXPECT_EQ(node_.store->Append(Key(1), "slow", 1, batches).code(), Code::kConflict);
+}
+
+TEST_F(DraftTest, NoticesRowsThatChangedPlacesOnTheWay) {
+  ASSERT_OK(Send("one", {{7, "aa"}, {8, "bb"}}));
+  spec_.writers = {Tally("one", std::vector{Batch("t", {kReplace, 2, {{7, "bb"}, {8, "aa"}}})})};
+  EXPECT_EQ(Seal().status().code(), Code::kCorrupt);
+}
+
+TEST_F(DraftTest, RefusesATallyWhenThereIsNoDraft) {
+  ASSERT_OK(Send("one", {{7, "aa"}}));
+  spec_.draft.reset();
+  EXPECT_EQ(Seal().status().code(), Code::kCorrupt);
+}
+
+TEST_F(DraftTest, RefusesAnUnexpectedDigest) {
+  ASSERT_OK(Send("one", {{7, "aa"}}));
+  spec_.tables[0].expected = Digest{1, 12345};
+  EXPECT_EQ(Seal().status().code(), Code::kCorrupt);
+  EXPECT_THAT(node_.store->List(), IsEmpty());
+}
+
+TEST_F(DraftTest, RefusesRecordsThatDoNotFitTheSpec) {
+  ASSERT_OK(Send("one", {{7, "aa"}}));
+  spec_.tables = {{"t", 4, kReplace}};
+  EXPECT_THAT(Seal().status().message(), HasSubstr("rows of 2 bytes for table 't', whose rows have 4"));
+  spec_.tables = {{"u", 2, kReplace}};
+  EXPECT_THAT(Seal().status().message(), HasSubstr("neither replaces nor patches"));
+}
+
+TEST_F(DraftTest, AMalformedBatchChangesNothing) {
+  RecordBatch batch = Batch("t", {kReplace, 2, {{7, "aaa"}}});
+  EXPECT_EQ(node_.store->Append(Key(1), "one", 0, std::span(&batch, 1)).code(), Code::kInvalidArgument);
+  ASSERT_OK(Send("one", {{7, "aa"}}));
+  ASSERT_OK(Seal());
+}
+
+TEST_F(DraftTest, DoesNotSurviveARestart) {
+  ASSERT_OK(Send("one", {{7, "aa"}}));
+  node_.Restart();
+  EXPECT_EQ(Seal().status().code(), Code::kNotFound);
+  EXPECT_THAT(node_.Segments(), IsEmpty());
+}
+
+TEST_F(DraftTest, StaysFailedAfterAFailedSync) {
+  ASSERT_OK(Send("one", {{7, "aa"}}));
+  node_.env.FailSyncs(true);
+  EXPECT_EQ(Seal().status().code(), Code::kIoError);
+  node_.env.FailSyncs(false);
+  EXPECT_EQ(Seal().status().code(), Code::kIoError);
+  EXPECT_THAT(node_.Segments(), IsEmpty());
+}
+
+// Another publisher changed "u" after the draft was first sealed.
+TEST_F(DraftTest, SealsAgainOnANewerBaseWithoutASecondCopyOfItsRows) {
+  ASSERT_OK(Send("one", {{7, "aa"}}));
+  const CopyHandle first = *Seal();
+  ASSERT_OK(node_.Publish(2, 0, {{"u", Fill(kReplace, 1, 10, 8)}}));
+  spec_.key = Key(3);
+  spec_.base = Key(2);
+  spec_.tables.push_back({"u", 8, TableAction::kCarry});
+  EXPECT_EQ((*Seal())->Find(0, 7), first->Find(0, 7));
+
+  node_.models[3] = Apply(node_.models[2], {{"t", {kReplace, 2, {{7, "aa"}}}}});
+  node_.Drop(1);
+  node_.Drop(2);
+  node_.Crash(0);
+  EXPECT_TRUE(node_.ServesAll());
+}
+
+TEST(Store, RefusesAPatchThatDoesNotFitItsBase) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 10, 8)}}));
+  const auto seal = [&](uint64_t base, const SealTable& table) {
+    return node.store->Seal({.key = Key(2), .base = Key(base), .tables = {table}}).status();
+  };
+  EXPECT_EQ(seal(9, {"t", 8, kPatch}).code(), Code::kNotFound);
+  EXPECT_EQ(seal(1, {"t", 4, kPatch}).message(), "table 't': its rows have 8 bytes, not 4");
+  EXPECT_EQ(seal(1, {"u", 8, kPatch}).message(), "table 'u': the base has no such table");
+}
+
+TEST(Store, AnEmptyTableHasNoId) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", {kReplace, 8}}}));
+  const std::vector<uint64_t> probes = {0, 1, 2, ~uint64_t{0}};
+  EXPECT_TRUE(Matches(node.store->Find(Key(1)), node.models[1], probes));
+}
+
+TEST(Store, ARollbackTakesNoMemoryAndNoSegment) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 100, 8)}}));
+  const StoreUsage before = node.store->usage();
+  ASSERT_OK(node.store->Seal({Key(2), 2, Key(1), {}, SealTables(node.models[1], {})}));
+  EXPECT_EQ(node.store->usage().memory_bytes, before.memory_bytes);
+  EXPECT_EQ(node.Segments().size(), 1);
+}
+
+TEST(Store, AReaderKeepsADroppedCopyAndNeverFreesIt) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 100, 8)}}));
+  CopyHandle copy = node.store->Find(Key(1));
+  node.store->Drop(Key(1));
+  ASSERT_OK(node.Settle());
+  EXPECT_TRUE(Matches(copy, node.models[1]));
+  const std::weak_ptr<const Copy> watch = copy;
+  copy.reset();
+  EXPECT_FALSE(watch.expired());
+  ASSERT_OK(node.Settle());
+  EXPECT_TRUE(watch.expired());
+  EXPECT_EQ(node.store->usage().memory_bytes, 0);
+}
+
+TEST(Store, WithRoomForOneAndAHalfCopiesTakesADeltaAndRefusesARebuild) {
+  const uint64_t copy_bytes = MemoryForRows(4000, 64);
+  Node node({.memory_limit_bytes = copy_bytes * 3 / 2});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 4000, 64)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 200, 64)}}));
+  ASSERT_OK(node.Settle());
+  EXPECT_THAT(node.store->BeginDraft(Key(3), copy_bytes).ToString(),
+              HasSubstr("no_space: short of memory by"));
+  EXPECT_THAT(node.store->ListDrafts(), IsEmpty());
+  // One that does not say how large it is fails when it gets there.
+  EXPECT_EQ(node.Publish(3, 2, {{"t", Fill(kReplace, 3, 4000, 64)}}).code(), Code::kNoSpace);
+  EXPECT_EQ(node.store->usage().reserved_bytes, 0);
+  EXPECT_TRUE(node.ServesAll());
+}
+
+TEST(Store, TwoDraftsCannotReserveTheSameMemory) {
+  Node node({.memory_limit_bytes = 1000});
+  ASSERT_OK(node.store->BeginDraft(Key(1), 600));
+  EXPECT_EQ(node.store->BeginDraft(Key(2), 600).code(), Code::kNoSpace);
+  node.store->CloseDraft(Key(1));
+  ASSERT_OK(node.store->BeginDraft(Key(2), 600));
+}
+
+TEST(Store, TheEstimateCoversATableOfAnySize) {
+  for (const size_t rows : {0, 1, 5, 75, 1000, 20'000}) {
+    Node node;
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, rows, 64)}}));
+    EXPECT_LE(node.store->usage().memory_bytes, MemoryForRows(rows, 64)) << rows;
+  }
+}
+
+TEST(Store, DroppingAVersionMakesRoomOnAFullDisk) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 500, 64)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kReplace, 2, 500, 64)}}));
+  node.env.SetCapacity(node.env.TotalBytes());
+  const Changes delta = {{"t", Fill(kPatch, 3, 10, 64)}};
+  EXPECT_EQ(node.Publish(3, 2, delta).code(), Code::kNoSpace);
+  node.Drop(1);
+  ASSERT_OK(node.Publish(3, 2, delta));
+  EXPECT_THAT(node.Crash(0).findings, IsEmpty());
+  EXPECT_TRUE(node.ServesAll());
+}
+
+TEST(Store, MemoryAndDiskStayLevelOverManyDeltas) {
+  constexpr size_t kRows = 6000;
+  constexpr double kRowBytes = kRows * 64;
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, 64)}}));
+  const StoreUsage fresh = node.store->usage();
+  EXPECT_LT(fresh.memory_bytes, 1.2 * kRowBytes);
+  for (uint64_t number = 2; number <= 25; ++number) {
+    ASSERT_OK(
+        node.Publish(number, number - 1, {{"t", Fill(kPatch, number, kRows / 20, 64, number % 20, 20)}}));
+    node.Drop(number - 2);
+    ASSERT_OK(node.Settle());
+    EXPECT_LT(node.store->usage().memory_bytes, 1.07 * fresh.memory_bytes);
+    EXPECT_LT(node.env.TotalBytes(), 1.4 * fresh.disk_bytes);
+  }
+  node.Restart();
+  EXPECT_LT(node.store->usage().memory_bytes, 1.07 * fresh.memory_bytes);
+  EXPECT_TRUE(node.ServesAll());
+}
+
+TEST(Store, TinyDeltasDoNotPileUpFiles) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 300, 8)}}));
+  for (uint64_t number = 2; number <= 100; ++number) {
+    ASSERT_OK(node.Publish(number, number - 1, {{"t", Fill(kPatch, number, 1, 8, number)}}));
+    node.Drop(number - 2);
+    ASSERT_OK(node.Settle());
+    ASSERT_LE(node.Segments().size(), 33);
+  }
+  node.Crash(0);
+  EXPECT_TRUE(node.ServesAll());
+}
+
+TEST(Store, ASmallCarriedTableDoesNotPinALargeSegment) {
+  Node node;
+  ASSERT_OK(
+      node.Publish(1, 0, {{"large", Fill(kReplace, 1, 3000, 64)}, {"small", Fill(kReplace, 2, 10, 64)}}));
+  const uint64_t fresh_bytes = node.env.TotalBytes();
+  ASSERT_OK(node.Publish(2, 1, {{"large", Fill(kReplace, 3, 3000, 64)}}));
+  node.Drop(1);
+  ASSERT_OK(node.Settle());
+  EXPECT_LT(node.env.TotalBytes(), 1.1 * fresh_bytes);
+}
+
+// The table takes several steps to rewrite. Meanwhile a delta lands on it, and the rewritten version goes.
+TEST(Store, VersionsComeAndGoDuringACompaction) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 160, 60'000)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 80, 60'000)}}));
+  node.Drop(1);
+  while (node.Segments().size() < 3) ASSERT_TRUE(*node.store->Maintain());
+  ASSERT_OK(node.Publish(3, 2, {{"t", Fill(kPatch, 3, 2, 60'000)}}));
+  node.Drop(2);
+  ASSERT_OK(node.Settle());
+  EXPECT_THAT(node.Segments(), ElementsAre("segment-3", "segment-4"));
+  node.Crash(0);
+  EXPECT_TRUE(node.ServesAll());
+}
+
+// Every row of version N is filled with the byte N, so a reader can tell a stale or freed one.
+TEST(Store, ReadersSeeWholeVersionsWhileTheyChange) {
+  constexpr uint64_t kRows = 200;
+  Node node;
+  const auto version = [](uint64_t number) {
+    Change change{number == 1 ? kReplace : kPatch, 8};
+    for (uint64_t id = 0; id < kRows; ++id) change.upserts[id] = std::string(8, static_cast<char>(number));
+    return Changes{{"t", change}};
+  };
+  ASSERT_OK(node.Publish(1, 0, version(1)));
+  std::atomic<uint64_t> newest = 1;
+  const auto read = [&](const std::stop_token& stop) {
+    for (uint64_t id = 0; !stop.stop_requested(); id = (id + 1) % kRows) {
+      const uint64_t number = newest;
+      if (const CopyHandle copy = node.store->Find(Key(number))) {
+        ASSERT_EQ(copy->Find(0, id)[7], static_cast<std::byte>(number));
+      }
+    }
+  };
+  const std::jthread first(read);
+  const std::jthread second(read);
+  for (uint64_t number = 2; number < 100; ++number) {
+    ASSERT_OK(node.Publish(number, number - 1, version(number)));
+    newest = number;
+    node.Drop(number - 2);
+    ASSERT_OK(node.Settle());
+  }
+}
+
+TEST(Store, WorksOnARealFolderWhichItLocks) {
+  const TempDir folder;
+  const std::string path = folder.path() + "/not/yet/there";
+  const auto env = OpenDiskEnv(path);
+  ASSERT_OK(env);
+  EXPECT_THAT(OpenDiskEnv(path).status().message(), HasSubstr("another process is using"));
+
+  Node node;
+  node.store = *ShardStore::Open(**env, {}, nullptr);
+  Changes changes = {{"large", Fill(kReplace, 1, 2500, 1000)}};
+  for (int i = 0; i < 600; ++i)
+    changes[Cat("t", i)] = Fill(kReplace, i, 2, 8);  // More than one writev takes.
+  ASSERT_OK(node.Publish(1, 0, changes));
+  ASSERT_OK(node.Publish(2, 1, {{"large", Fill(kPatch, 2, 50, 1000)}}));
+  node.store.reset();
+  node.store = *ShardStore::Open(**env, {}, nullptr);
+  EXPECT_TRUE(node.ServesAll());
+  EXPECT_THAT(node.ScrubPass(1 << 20).findings, IsEmpty());
+  node.Drop(1);
+  node.Drop(2);
+  EXPECT_THAT(*(*env)->List(), ElementsAre("copies"));
+  node.store.reset();
+}
+
+}  // namespace
+}  // namespace sheaf::store_test
