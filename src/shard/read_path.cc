@@ -24,6 +24,7 @@ Result<size_t> RowBytesOf(const ShardCall& call, const Copy& copy) {
 }  // namespace
 
 Result<Bytes> ReadPath::Answer(ByteSpan call) const {
+  if (call.empty()) return Bytes();
   Result<Bytes> reply = Gather(call);
   (reply.ok() ? metrics_.calls : metrics_.refused_calls).Add();
   return reply;

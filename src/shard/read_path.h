@@ -15,7 +15,7 @@ namespace sheaf {
 class ReadPath {
  public:
   // The reply, from exactly the named version and shard, or kVersionUnavailable. A malformed or oversized
-  // call is refused too. `call` must be 8-byte aligned.
+  // call is refused too. An empty call is a probe, and gets an empty reply. `call` must be 8-byte aligned.
   Result<Bytes> Answer(ByteSpan call) const;
 
   // Until this is called, everything is refused. The store must outlive all calls to Answer.

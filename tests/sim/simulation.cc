@@ -127,9 +127,11 @@ class Run {
   }
 
   std::string FindUnfinishedWork() {
-    if (!std::ranges::all_of(publishers_, &Publisher::idle)) return "a publisher has had no outcome";
     const Result<ClusterStatus> status = world_.GetStatus();
     if (!status.ok()) return status.status().ToString();
+    if (status->cluster != world_.checker.newest().stamp.cluster)
+      return "the leader and the nodes are of different clusters";
+    if (!std::ranges::all_of(publishers_, &Publisher::idle)) return "a publisher has had no outcome";
     if (!status->drafts.empty()) return Cat("a draft is open: ", status->drafts.front().detail);
     if (status->under_replicated > 0) return Cat(status->under_replicated, " shards are under-replicated");
     for (const auto& node : world_.nodes) {
