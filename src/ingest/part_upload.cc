@@ -167,9 +167,7 @@ Status PartUpload::Latch(Status status) {
   uploader_.reset();
   keeper_.reset();
   state_ = std::move(status);
-  // A node can say only that the draft has ended. The controller knows why.
-  const bool ended = state_.code() == Code::kCancelled || state_.code() == Code::kNotFound;
-  if (ended && !link_->TakeInterrupted()) {
+  if (MeansDraftEnded(state_) && !link_->TakeInterrupted()) {
     const Result<DraftStatus> now = link_->control().Get({.id = draft_.id, .key = draft_.key});
     if (now.ok() && now->phase != DraftPhase::kOpen) state_ = CheckWritable(*now, number_);
   }

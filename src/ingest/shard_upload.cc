@@ -36,6 +36,7 @@ void ShardUpload::OnReply(size_t holder, uint64_t index, const Status& status) {
   Entry& entry = *Find(index);
   state.last_failure = status;
   if (!status.ok()) {
+    if (MeansDraftEnded(status)) return End(status);
     if (!WorthRetrying(status.code())) return LeaveBehind(holder, status);
     entry.deliveries[holder] = Delivery::kUnsent;
     state.resting = true;

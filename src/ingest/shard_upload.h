@@ -21,6 +21,12 @@ struct UploadMessage {
   Payload payload;
 };
 
+// Whether a node's refusal says that the draft was sealed or aborted. Only the controller knows which, and
+// why.
+inline bool MeansDraftEnded(const Status& refusal) {
+  return refusal.code() == Code::kCancelled || refusal.code() == Code::kConflict;
+}
+
 // A holder "lags" from the moment that another acknowledges a message that it has not. One that is left
 // behind costs a copy from a peer later, so it is given longer if it is merely busy, or if it is the second
 // last.
@@ -45,7 +51,8 @@ class ShardUpload {
     // Every remaining holder has the message.
     virtual void Release(UploadMessage message) = 0;
     virtual void OnLeftBehind(size_t holder, const Status& why) = 0;
-    // Called once, last: every remaining holder has acknowledged kFinishUpload, or none remains.
+    // Called once, last: every remaining holder has acknowledged kFinishUpload, or none remains, or the draft
+    // has ended.
     virtual void OnEnd(const Status& outcome) = 0;
   };
 

@@ -142,6 +142,14 @@ TEST(ShardUploadTest, FailsWithTheNodesOwnErrorWhenAllRefuse) {
   EXPECT_EQ(rig.outcome.value_or(Status()).code(), Code::kNoSpace);
 }
 
+TEST(ShardUploadTest, OneHoldersWordThatTheDraftHasEndedIsEnough) {
+  Rig rig;
+  rig.nodes[0].Pause(true);
+  rig.nodes[1].reply = [] { return Status(Code::kCancelled, "aborted"); };
+  rig.Run(kStep);
+  EXPECT_EQ(rig.outcome.value_or(Status()).code(), Code::kCancelled);
+}
+
 TEST(ShardUploadTest, EveryHolderNotLeftBehindHasEverythingWhateverFails) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     Random random(seed);

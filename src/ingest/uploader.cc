@@ -26,10 +26,7 @@ class Uploader::Sender {
   ~Sender() { loop.Stop(); }
 
   void Start() {
-    loop.Post([this] {
-      LowerThreadPriority();
-      Tick();
-    });
+    loop.Post([this] { Tick(); });
   }
 
   EventLoop loop{"upload"};
@@ -84,7 +81,6 @@ class Uploader::Shard : public ShardUpload::Host {
   }
 
   void OnLeftBehind(size_t holder, const Status& why) override {
-    if (why.code() == Code::kCancelled) return;  // The draft has ended, which is no fault of the node's.
     const std::lock_guard lock(owner_.mutex_);
     owner_.notices_.push_back(
         Cat("going on without node ", holders_[holder].name, " of shard ", number_, ": ", why.message()));

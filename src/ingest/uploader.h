@@ -1,4 +1,5 @@
-// Carries an upload's messages to the shard nodes, on a few low-priority threads of its own.
+// Carries an upload's messages to the shard nodes, on a few threads of its own, which inherit the caller's
+// priority.
 #pragma once
 
 #include <condition_variable>

@@ -17,5 +17,6 @@ void AddPublishCommand(Command& parent);
 void AddRepublishCommands(Command& parent);
 void AddRoleCommands(Command& parent);
 void AddStatusCommands(Command& parent);
+void AddVerifyCommand(Command& parent);
 
 }  // namespace sheaf

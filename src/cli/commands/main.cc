@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   AddLookupCommand(root);
   AddPublishCommand(root);
   AddDraftCommands(root);
+  AddVerifyCommand(root);
   AddPlanCommand(root);
   AddRepublishCommands(root);
   AddStatusCommands(root);

@@ -67,9 +67,10 @@ Status DryRun(const PublishFlags& flags, const FolderOptions& folder) {
   request.dry_run = true;
   SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
   SHEAF_ASSIGN(const DraftStatus planned, control->Begin(request));
-  if (planned.phase != DraftPhase::kPlanned) {
-    return Error(Code::kConflict, "the key \"", request.key, "\" belongs to a publish that is already ",
-                 DraftPhaseName(planned.phase));
+  if (const Result<DraftStatus> earlier = control->Get({.key = request.key});
+      earlier.ok() && earlier->number > 0) {
+    return Error(Code::kConflict, "the key ", request.key, " already made version ", earlier->number,
+                 ", so this would publish nothing");
   }
   PrintChanges(request, planned, flags.json);
   return {};
