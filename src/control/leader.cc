@@ -322,8 +322,8 @@ class Leader::Impl {
   void AnswerCalls() {
     std::erase_if(calls_, [&](const Call& call) {
       if (call.stage != Call::kSaved) return false;
-      std::optional<Result<Bytes>> answer = call.answer(term_.now() >= call.until);
-      if (answer) call.reply(*std::move(answer));
+      const std::optional<Result<Bytes>> answer = call.answer(term_.now() >= call.until);
+      if (answer) call.reply(*answer);
       return answer.has_value();
     });
   }
