@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kReaderSeedShards = 6;
 constexpr uint32_t kShardNodeSeedShards = 2;
+constexpr size_t kSeedSpares = 9;
 
 // Every value here is made by the cluster itself, so none needs escaping.
 std::string Text(std::string_view key, std::string_view value) { return Cat(key, " = \"", value, "\"\n"); }
@@ -20,12 +21,18 @@ std::string Addresses(std::string_view key, const std::vector<LocalProcess>& pro
 }
 
 // All replicas of a few shards, so one is up whenever any of those shards can be read. A shard node gets its
-// own shard and the next ones, which spreads the load of a cold start.
+// own shard and the next ones, which spreads the load of a cold start. Some spares too, since they may have
+// replaced those.
 std::vector<LocalProcess> Seeds(const LocalCluster& cluster, const LocalProcess& user) {
   const uint32_t shards = cluster.options().shards;
   std::vector<LocalProcess> seeds;
+  size_t spares = 0;
   for (const LocalProcess& node : cluster.processes()) {
-    if (!node.shard || node.name == user.name) continue;
+    if (node.role != ProcessRole::kShard || node.name == user.name) continue;
+    if (!node.shard) {
+      if (spares++ < kSeedSpares) seeds.push_back(node);
+      continue;
+    }
     const uint32_t distance = (*node.shard + shards - user.shard.value_or(0)) % shards;
     if (distance < (user.shard ? kShardNodeSeedShards : kReaderSeedShards)) seeds.push_back(node);
   }
@@ -78,6 +85,19 @@ std::string ProcessConfigText(const LocalCluster& cluster, const LocalProcess& p
          RoleKeys(cluster, process) + "\n";
 }
 
-std::string ClientConfigText(const LocalCluster& cluster) { return Access(cluster, {}, "certs", "admin"); }
+std::string ClientConfigText(const LocalCluster& cluster) {
+  return Access(cluster, {}, "certs", "admin") + Addresses("routers", cluster.WithRole(ProcessRole::kRouter));
+}
+
+std::string WithNewAddresses(std::string text, const std::string& generated) {
+  for (const std::string_view start : {"\nseeds = [", "\nrouters = ["}) {
+    const size_t old_at = text.find(start);
+    const size_t new_at = generated.find(start);
+    if (old_at == std::string::npos || new_at == std::string::npos) continue;
+    text.replace(old_at, text.find("]\n", old_at) - old_at, generated, new_at,
+                 generated.find("]\n", new_at) - new_at);
+  }
+  return text;
+}
 
 }  // namespace sheaf

@@ -147,7 +147,7 @@ Status LocalCluster::Down() const {
   SHEAF_ASSIGN(const LocalCluster current, Open(dir_, program_));  // Another handle may have added processes.
   std::vector<LocalProcess> rest = current.processes_;
   std::erase_if(rest, [](const LocalProcess& process) { return process.role == ProcessRole::kEtcd; });
-  const Status stopped = current.Stop(NamesOf(rest));
+  Status stopped = current.Stop(NamesOf(rest));
   // On SIGTERM, etcd's leader spends seconds trying to hand over to members that are stopping too.
   SHEAF_TRY(current.Kill(NamesOf(WithRole(ProcessRole::kEtcd))));
   return stopped;

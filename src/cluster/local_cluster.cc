@@ -65,6 +65,11 @@ Status AssignPorts(const fs::path& dir, std::vector<LocalProcess>& processes) {
   return {};
 }
 
+Status WriteConfig(const std::string& path, const std::string& generated) {
+  const Result<std::string> existing = ReadFile(path);
+  return WriteFile(path, existing.ok() ? WithNewAddresses(*existing, generated) : generated);
+}
+
 }  // namespace
 
 std::string_view ProcessRoleName(ProcessRole role) {
@@ -112,11 +117,10 @@ Result<LocalCluster> LocalCluster::Create(const fs::path& dir, const LocalCluste
   AppendNumbered(processes, ProcessRole::kRouter, 0, options.routers);
   SHEAF_TRY(AssignPorts(cluster.dir_, processes));
   cluster.options_ = options;
-  cluster.processes_ = processes;
+  cluster.processes_ = std::move(processes);
 
   if (!options.insecure) SHEAF_TRY(MakeClusterCertificates(cluster.CertsDir()));
-  SHEAF_TRY(WriteFile(cluster.ClientConfigPath(), ClientConfigText(cluster)));
-  SHEAF_TRY(cluster.Save(processes));
+  SHEAF_TRY(cluster.Save());
   return cluster;
 }
 
@@ -147,16 +151,17 @@ Result<std::vector<std::string>> LocalCluster::Add(uint32_t spares, uint32_t rou
   AppendNumbered(added, ProcessRole::kRouter, before.routers, grown.options_.routers);
   SHEAF_TRY(AssignPorts(dir_, added));
   grown.processes_.insert(grown.processes_.end(), added.begin(), added.end());
-  SHEAF_TRY(grown.Save(added));
+  SHEAF_TRY(grown.Save());
   *this = std::move(grown);
   return NamesOf(added);
 }
 
-Status LocalCluster::Save(const std::vector<LocalProcess>& added) const {
+Status LocalCluster::Save() const {
   SHEAF_TRY(MakeFolders(dir_ / "config"));
-  for (const LocalProcess& process : added) {
+  SHEAF_TRY(WriteConfig(ClientConfigPath(), ClientConfigText(*this)));
+  for (const LocalProcess& process : processes_) {
     if (process.role == ProcessRole::kEtcd) continue;
-    SHEAF_TRY(WriteFile(ConfigPath(process.name), ProcessConfigText(*this, process)));
+    SHEAF_TRY(WriteConfig(ConfigPath(process.name), ProcessConfigText(*this, process)));
   }
   return WriteFile(dir_ / kLayoutFile, AsText(Encode(Layout{kLayoutFormat, options_, processes_})));
 }

@@ -65,7 +65,7 @@ struct LocalClusterOptions {
 //   DIR/layout             the processes and their ports
 //   DIR/client.toml        what clients pass as --cluster; has the read, publish and admin rights
 //   DIR/certs/             as MakeClusterCertificates leaves it
-//   DIR/config/NAME.toml   written once; edits take effect at the process's next start
+//   DIR/config/NAME.toml   edits stay, and take effect at the process's next start
 //   DIR/logs/NAME.log
 //   DIR/run/NAME.lock      held by the running process
 //   DIR/data/NAME/         may be erased while the process is stopped
@@ -129,8 +129,8 @@ class LocalCluster {
  private:
   LocalCluster(const std::filesystem::path& dir, const std::filesystem::path& program);
 
-  // Writes the configuration files of `added`, then the layout.
-  Status Save(const std::vector<LocalProcess>& added) const;
+  // Writes the configuration files, or updates the addresses in those that exist, then the layout.
+  Status Save() const;
 
   std::filesystem::path dir_;
   std::filesystem::path program_;

@@ -88,7 +88,8 @@ Status RunUp(const LocalFlags& flags) {
     return up;
   }
   if (flags.json) return PrintProcesses(cluster, true);
-  std::cout << "The cluster is up: " << shape << ".\nUse it with --cluster " << flags.dir << "\n";
+  std::cout << "The cluster is up, with " << cluster.processes().size()
+            << " processes. Use it with --cluster " << flags.dir << "\n";
   return {};
 }
 

@@ -1,0 +1,48 @@
+# How the local cluster owns its processes
+
+**Problem.** `sheaf cluster up` leaves up to 550 processes behind, and tests then kill, pause, wipe and restart them
+from outside. `ps`, `start` and `down` must be right afterwards, with no daemon to ask. The benchmark restarts nodes
+from inside a process that holds gigabytes and is being timed.
+
+## Who is running
+
+A pid file goes stale, and a signal to a reused pid hits a stranger. Instead each process holds a POSIX lock on
+`run/NAME.lock`, taken before `exec`. `F_GETLK` names the holder, and signals go through a pidfd that is opened between
+two such checks. Two concurrent starts cannot both win, and etcd needs no wrapper that stays alive.
+
+One case needed more. A process that has been sent SIGKILL keeps its lock and its listening socket while the kernel frees
+its memory, so `kill -9 PID; sheaf cluster start NAME` could find it running, and return. `start` therefore reads the
+pending signals from `/proc` and waits for such a process to go.
+
+## One session, not one each
+
+The usual way to detach is `setsid`. With Linux's autogroup scheduling, which was on here, each session is a scheduling
+group, and priorities count only inside a group. Two spinning processes on one core, one of them `SCHED_IDLE`, three
+runs of 2 s while the machine was also compiling:
+
+| | The normal process's share of their CPU time |
+|---|---|
+| Each in its own session | 75%, 91%, 91% |
+| One session, own process groups | 99.5% in all three |
+
+With a session each, one node's loading would take time from another node's lookups, which separate machines would never
+do. So the processes get their own process group, which keeps Ctrl-C away from them, and stay in the caller's session.
+
+## A launcher instead of fork
+
+`fork` in the benchmark would copy its page tables and make every later write fault. `posix_spawn` does not, but leaves
+children that turn into zombies, and cannot take the lock. So the library spawns `sheaf cluster launch`, which is small,
+forks the whole batch and exits. This was chosen by reasoning; the direct fork was not built.
+
+## Erased etcd members
+
+A Raft member that has forgotten its votes must not return under its old identity, and `start` has to succeed even when
+the other members are down. The launcher's child therefore holds the lock and waits until a quorum can replace the
+member, and only then becomes etcd, under the same pid. With two members erased no quorum can return, so the survivor is
+restarted with `--force-new-cluster`. It may be behind, which is safe only because the controllers compare the catalog
+with the shard nodes' before they write.
+
+## Result
+
+For 180 shards x 3 replicas with TLS, on 32 cores (one run, unoptimised build, no routers): `up` 2.6 s, `ps` 12 ms,
+`down` 0.14 s. Four shards take about as long to come up, since most of the time goes to the two elections.

@@ -1,0 +1,65 @@
+// Who is let in, and to do what. etcd's side of this is in etcd_test.cc.
+#include "pki/certificates.h"
+#include "test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+// Runs a command with the cluster's addresses and these security settings.
+ProgramOutput RunAs(TestCluster& cluster, const std::string& security, const std::string& command,
+                    Arguments arguments) {
+  const std::string admin = *ReadFile(cluster->ClientConfigPath());
+  const std::string path = cluster.dir() + "/caller.toml";
+  EXPECT_TRUE(WriteFile(path, admin.substr(0, admin.find("tls_ca")) + security).ok());
+  arguments.insert(arguments.begin(), {command, "--cluster", path, "--json"});
+  return Sheaf(std::move(arguments));
+}
+
+std::string Holder(const std::string& stem) {
+  return Cat("tls_ca = 'certs/ca.pem'\ntls_cert = '", stem, ".pem'\ntls_key = '", stem, ".key'\n");
+}
+
+TEST(RightsTest, EachCommandNeedsItsRight) {
+  TestCluster cluster({.shards = 1, .routers = 1});
+  ASSERT_OK(cluster->Up());
+  const std::string reader = Holder("certs/reader");
+  const std::string publisher = Holder("certs/publisher");
+  const std::string version = cluster.WriteVersion(0xa1);
+
+  EXPECT_THAT(RunAs(cluster, reader, "publish", {version}), FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, Holder("certs/router"), "publish", {version}), FailsWith("permission_denied"));
+  ASSERT_THAT(RunAs(cluster, publisher, "publish", {version}), Prints(R"({"version": 1})"));
+  EXPECT_THAT(RunAs(cluster, reader, "lookup", {"t=1"}), Prints("a101"));
+  EXPECT_THAT(RunAs(cluster, reader, "lookup", {"--direct", "t=1"}), Prints("a101"));
+  EXPECT_THAT(RunAs(cluster, reader, "rollback", {"--to", "1"}), FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, publisher, "rebalance", {}), FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, publisher, "drain", {"shard-0-0"}), FailsWith("permission_denied"));
+
+  ASSERT_THAT(Sheaf({"certs", "--dir", cluster->CertsDir(), "--name", "blind", "--right", "publish"}),
+              Succeeds());
+  EXPECT_THAT(RunAs(cluster, Holder("certs/blind"), "lookup", {"t=1"}), FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, Holder("certs/blind"), "lookup", {"--direct", "t=1"}),
+              FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, reader, "status", {}), Prints(R"({"version": 1,)"));
+}
+
+TEST(RightsTest, ACallerWithoutThisClustersCertificateIsRefused) {
+  TestCluster cluster({.shards = 1, .routers = 1});
+  ASSERT_OK(cluster->Up());
+  const std::string version = cluster.WriteVersion(0xa1);
+  ASSERT_THAT(cluster.Run("publish", {version}), Succeeds());
+  ASSERT_THAT(Sheaf({"certs", "--dir", cluster.dir() + "/other"}), Succeeds());
+
+  for (const std::string& caller :
+       {std::string("insecure = true\n"), Holder("other/admin"), Holder("certs/etcd/controller")}) {
+    SCOPED_TRACE(caller);
+    EXPECT_THAT(RunAs(cluster, caller, "lookup", {"t=1"}), FailsWith("permission_denied"));
+    EXPECT_THAT(RunAs(cluster, caller, "lookup", {"--direct", "t=1"}), FailsWith("permission_denied"));
+    EXPECT_THAT(RunAs(cluster, caller, "publish", {version}), FailsWith("permission_denied"));
+    EXPECT_THAT(RunAs(cluster, caller, "status", {}), FailsWith("permission_denied"));
+  }
+  EXPECT_TRUE(cluster.Serves(1, 0xa1));
+}
+
+}  // namespace
+}  // namespace sheaf
