@@ -1,0 +1,6 @@
+sheaf_library(bench EXCLUDE main.cc DEPS sheaf_cli sheaf_client sheaf_cluster sheaf_faults sheaf_protocol)
+target_include_directories(sheaf_bench PUBLIC ${PROJECT_SOURCE_DIR})
+
+add_executable(sheaf-bench main.cc)
+target_link_libraries(sheaf-bench PRIVATE sheaf_bench)
+set_target_properties(sheaf-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

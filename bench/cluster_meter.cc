@@ -1,0 +1,106 @@
+#include "bench/cluster_meter.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/metrics.h"
+#include "net/server.h"
+
+namespace sheaf::bench {
+namespace {
+
+constexpr Duration kReplyTimeout = 900ms;
+
+}  // namespace
+
+void CounterHistory::Add(Time time, double reading) {
+  const double growth = reading >= last_reading_ ? reading - last_reading_ : reading;
+  totals_.emplace_back(time, totals_.empty() ? 0 : totals_.back().second + growth);
+  last_reading_ = reading;
+}
+
+double CounterHistory::At(Time time) const {
+  const auto after = std::ranges::upper_bound(totals_, time, {}, &std::pair<Time, double>::first);
+  if (after == totals_.begin()) return 0;
+  const auto& before = *std::prev(after);
+  if (after == totals_.end()) return before.second;
+  return std::lerp(before.second, after->second,
+                   Seconds(time - before.first) / Seconds(after->first - before.first));
+}
+
+Result<std::unique_ptr<ClusterMeter>> ClusterMeter::Open(const ClusterConfig& config,
+                                                         const ClusterStatus& status) {
+  SHEAF_ASSIGN(Security security, Security::Load(config.credentials));
+  std::unique_ptr<ClusterMeter> meter(new ClusterMeter(std::move(security)));
+  if (status.versions.empty()) return Error(Code::kVersionUnavailable, "the cluster has no version");
+  const Manifest& manifest = status.versions.back().manifest;
+  meter->shards_ = manifest.plan.shards;
+  for (const TableEntry& table : manifest.tables) meter->version_rows_ += static_cast<double>(table.rows);
+  for (const NodeStatus& node : status.nodes) {
+    if (node.seat && node.seat->shard < meter->shards_)
+      meter->nodes_.push_back({node.node.info.address, node.seat->shard});
+  }
+  for (const RouterStatus& router : status.routers) meter->nodes_.push_back({router.last.router.address});
+  meter->Poll();  // Opens the connections, and sees the version that version_rows_ counts.
+  meter->AwaitReplies();
+  return meter;
+}
+
+void ClusterMeter::Poll() {
+  for (Node& node : nodes_) {
+    ++unanswered_;
+    rpc_.async().Call(node.address, kGetMetrics, Encode(Empty()), kReplyTimeout,
+                      [this, &node](Result<Bytes> reply) {
+                        if (reply.ok()) {
+                          const Time now = Now();
+                          const auto read = [&](std::string_view name) {
+                            return FindMetric(AsText(*reply), name).value_or(0);
+                          };
+                          const std::lock_guard lock(mutex_);
+                          if (node.shard) {
+                            node.rows_served.Add(now, read("sheaf_shard_rows_served_total"));
+                            if (node.rows_stored == 0) node.rows_stored = read("sheaf_shard_rows_stored");
+                          } else {
+                            node.calls.Add(now, read("sheaf_engine_calls_total"));
+                            node.hedges.Add(now, read("sheaf_engine_hedges_total"));
+                          }
+                        }
+                        --unanswered_;
+                      });
+  }
+}
+
+void ClusterMeter::AwaitReplies() {
+  while (unanswered_ > 0) std::this_thread::sleep_for(1ms);
+}
+
+Balance ClusterMeter::ShardBalance(Time start, double duration_s, std::span<const double> jumps_s) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::vector<double>> rows(std::max(static_cast<size_t>(duration_s), size_t{1}),
+                                        std::vector<double>(shards_));
+  double most_stored = 0;
+  for (const Node& node : nodes_) {
+    if (!node.shard) continue;
+    most_stored = std::max(most_stored, node.rows_stored);
+    Time from = start;
+    for (std::vector<double>& second : rows) {
+      second[*node.shard] += node.rows_served.Growth(from, from + 1s);
+      from += 1s;
+    }
+  }
+  Balance balance = Balance::OfLoad(rows, jumps_s);
+  if (most_stored > 0) balance.largest = most_stored * shards_ / version_rows_;
+  return balance;
+}
+
+CallCounts ClusterMeter::RouterCalls(Time start, double duration_s) const {
+  const std::lock_guard lock(mutex_);
+  CallCounts total;
+  for (const Node& node : nodes_) {
+    total.calls += static_cast<uint64_t>(node.calls.Growth(start, start + FromSeconds(duration_s)));
+    total.hedges += static_cast<uint64_t>(node.hedges.Growth(start, start + FromSeconds(duration_s)));
+  }
+  return total;
+}
+
+}  // namespace sheaf::bench

@@ -1,0 +1,63 @@
+// Reads the counters of shard nodes and routers during a run.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bench/playback.h"
+#include "bench/tally.h"
+#include "config/cluster_config.h"
+#include "net/rpc_client.h"
+#include "protocol/admin_messages.h"
+
+namespace sheaf::bench {
+
+// Readings of a counter whose process may be slow to answer, or restart from zero.
+class CounterHistory {
+ public:
+  void Add(Time time, double reading);
+  // The growth between two times, taken to be even between readings.
+  double Growth(Time from, Time until) const { return At(until) - At(from); }
+
+ private:
+  double At(Time time) const;
+
+  double last_reading_ = 0;
+  std::vector<std::pair<Time, double>> totals_;
+};
+
+// Thread-safe.
+class ClusterMeter {
+ public:
+  static Result<std::unique_ptr<ClusterMeter>> Open(const ClusterConfig& config, const ClusterStatus& status);
+
+  // Asks every node, and returns at once.
+  void Poll();
+  // Returns once each node has answered, or failed to.
+  void AwaitReplies();
+
+  Balance ShardBalance(Time start, double duration_s, std::span<const double> jumps_s) const;
+  CallCounts RouterCalls(Time start, double duration_s) const;
+
+ private:
+  struct Node {
+    std::string address;
+    std::optional<uint32_t> shard;  // None for a router.
+    CounterHistory rows_served, calls, hedges;
+    double rows_stored = 0;  // At the first reading.
+  };
+
+  explicit ClusterMeter(Security security) : rpc_(std::move(security)) {}
+
+  uint32_t shards_ = 0;
+  double version_rows_ = 0;
+  std::atomic<uint64_t> unanswered_ = 0;
+  mutable std::mutex mutex_;
+  std::vector<Node> nodes_;  // The readings are guarded by mutex_.
+  BlockingRpc rpc_;          // Last, so that no callback outlives the rest.
+};
+
+}  // namespace sheaf::bench

@@ -1,0 +1,69 @@
+#include "bench/cores.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/status.h"
+
+namespace sheaf::bench {
+namespace {
+
+// The cores come from AllowedCores, so this fails only for a thread that has ended.
+void Pin(pid_t thread, const CoreList& cores) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int core : cores) CPU_SET(core, &set);
+  sched_setaffinity(thread, sizeof set, &set);
+}
+
+}  // namespace
+
+CoreList AllowedCores() {
+  cpu_set_t set;
+  SHEAF_CHECK(sched_getaffinity(0, sizeof set, &set) == 0);
+  CoreList cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
+Result<CoreSplit> CoreSplit::Make(const CoreList& all, uint32_t client_cores, uint32_t router_cores) {
+  if (client_cores == 0) return CoreSplit{all, all, all, false};
+  if (size_t{client_cores} + router_cores >= all.size()) {
+    return Error(Code::kInvalidArgument, client_cores, " client and ", router_cores,
+                 " router cores leave none of ", all.size(), " for the servers");
+  }
+  const auto routers = all.begin() + client_cores, servers = routers + router_cores;
+  CoreSplit split{{all.begin(), routers}, {routers, servers}, {servers, all.end()}, true};
+  if (router_cores == 0) split.routers = split.servers;
+  return split;
+}
+
+CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count) {
+  const size_t first = index * cores.size() / count;
+  const size_t end = std::max((index + 1) * cores.size() / count, first + 1);
+  return {cores.begin() + static_cast<ptrdiff_t>(first), cores.begin() + static_cast<ptrdiff_t>(end)};
+}
+
+void PinProcess(pid_t pid, const CoreList& cores) {
+  std::error_code gone;
+  std::filesystem::directory_iterator thread(Cat("/proc/", pid, "/task"), gone);
+  for (; !gone && thread != std::filesystem::directory_iterator(); thread.increment(gone)) {
+    if (const auto id = ParseNumber<pid_t>(thread->path().filename().string())) Pin(*id, cores);
+  }
+}
+
+ScopedCores::ScopedCores(const CoreList& cores) : before_(AllowedCores()) { Pin(0, cores); }
+ScopedCores::~ScopedCores() { Pin(0, before_); }
+
+void KeepTimeExactly() {
+  prctl(PR_SET_TIMERSLACK, 1);
+  const sched_param lowest_real_time{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest_real_time);
+}
+
+}  // namespace sheaf::bench

@@ -1,0 +1,49 @@
+// Dividing one machine's processors as if it were several machines.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "sheaf/status.h"
+
+namespace sheaf::bench {
+
+using CoreList = std::vector<int>;
+
+// The processors that the calling thread may run on.
+CoreList AllowedCores();
+
+struct CoreSplit {
+  CoreList clients, routers, servers;
+  bool is_split = false;  // If not, each list holds every core.
+
+  // With no client cores nothing is split. With no router cores the routers share the servers'.
+  static Result<CoreSplit> Make(const CoreList& all, uint32_t client_cores, uint32_t router_cores);
+};
+
+// The `index`th of `count` even shares of the cores. Shares overlap only if there are too few cores.
+CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count);
+
+// Confines every thread that the process has now, and so those that they start.
+void PinProcess(pid_t pid, const CoreList& cores);
+
+// Confines the calling thread, and what it starts, until the end of the scope.
+class ScopedCores {
+ public:
+  explicit ScopedCores(const CoreList& cores);
+  ScopedCores(const ScopedCores&) = delete;
+  ScopedCores& operator=(const ScopedCores&) = delete;
+  ~ScopedCores();
+
+ private:
+  CoreList before_;
+};
+
+// For threads that keep the schedule and do little else: lets the caller run ahead of busy threads, where the
+// process may do so. What it starts does not inherit this.
+void KeepTimeExactly();
+
+}  // namespace sheaf::bench

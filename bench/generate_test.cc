@@ -1,0 +1,98 @@
+#include "bench/generate.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+#include <unordered_map>
+
+#include "base/file.h"
+#include "base/status.h"
+#include "bench/popularity.h"
+#include "bench/reference.h"
+#include "model/manifest.h"
+
+namespace sheaf::bench {
+namespace {
+
+constexpr uint32_t kSampledRequests = 100;
+
+Workload Generated(const std::string& name, const TempDir& dir) {
+  SHEAF_CHECK(Generate({.name = name, .scale = 0.01, .dim = 4}, dir.path()).ok());
+  return *Workload::Open(dir.path());
+}
+
+void ForEachId(const Workload& workload, uint32_t request,
+               const std::function<void(size_t, uint64_t)>& visit) {
+  size_t at = 0;
+  for (size_t table = 0; table < workload.table_names().size(); ++table) {
+    for (uint32_t i = 0; i < workload.lengths(request)[table]; ++i) visit(table, workload.ids(request)[at++]);
+  }
+}
+
+class SharesTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(SharesTest, TheHottestRowsDrawThirtyPercentAndTwoPercentHaveNoRow) {
+  const TempDir dir;
+  const Workload workload = Generated(GetParam(), dir);
+  Reference reference(workload);
+  const auto tables = *reference.TablesAt(0);
+  std::unordered_map<const std::byte*, double> shares;  // By row; null stands for all absent IDs.
+  for (uint32_t request = 0; request < kSampledRequests; ++request) {
+    ASSERT_EQ(workload.ids(request).size(), 4000);
+    ForEachId(workload, request, [&](size_t t, uint64_t id) { shares[tables[t].Find(id)] += 1 / 4e5; });
+  }
+  EXPECT_NEAR(shares.extract(nullptr).mapped(), 0.02, 0.002);
+  std::vector<double> sorted;
+  for (const auto& [row, share] : shares) sorted.push_back(share);
+  std::ranges::sort(sorted, std::greater());
+  EXPECT_NEAR(std::accumulate(sorted.begin(), sorted.begin() + 200, 0.0), 0.30, 0.01);
+}
+
+INSTANTIATE_TEST_SUITE_P(Standard, SharesTest, testing::Values("kestrel", "flat"));
+
+TEST(GenerateTest, KestrelsExponentIsAboutPointEightAtFullSize) {
+  std::vector<TableLoad> tables(5, {2'800'000, 4});
+  tables.insert(tables.end(), 10, {450'000, 150});
+  tables.insert(tables.end(), 15, {97'000, 140});
+  tables.insert(tables.end(), 10, {4500, 38});
+  EXPECT_NEAR(FitPowerLaw(tables).exponent, 0.8, 0.03);
+}
+
+TEST(GenerateTest, EachStormHitsOneShardWhateverTheShardCount) {
+  const TempDir dir;
+  const Workload workload = Generated("storm", dir);
+  const auto busiest = [&](double time_s, uint32_t shards) {
+    const auto first =
+        std::ranges::lower_bound(workload.arrivals(), time_s / 60) - workload.arrivals().begin();
+    std::vector<std::set<std::pair<size_t, uint64_t>>> distinct(shards);
+    ForEachId(workload, static_cast<uint32_t>(first), [&](size_t t, uint64_t id) {
+      distinct[Placement({shards, 1}, {workload.table_names()[t]}).ShardOf(id)].emplace(t, id);
+    });
+    const auto most = std::ranges::max_element(distinct, {}, [](const auto& ids) { return ids.size(); });
+    return std::pair(most - distinct.begin(), most->size());
+  };
+  for (const uint32_t shards : {13U, 60U, 180U}) {
+    EXPECT_LT(busiest(4, shards).second, 400);
+    EXPECT_THAT(busiest(5, shards), testing::Pair(0, testing::Ge(500)));
+    EXPECT_THAT(busiest(40, shards), testing::Pair(shards - 1, testing::Ge(500)));
+  }
+}
+
+TEST(GenerateTest, RepeatsItselfAndReplacesNothingButItsOwnWork) {
+  const TempDir dir;
+  const GenerateOptions options{.name = "flat", .scale = 0.0001, .dim = 4};
+  ASSERT_TRUE(Generate(options, dir.path()).ok());
+  const std::string first = *ReadFile(dir.path() + "/v4/t07/vectors.npy");
+  ASSERT_TRUE(Generate(options, dir.path()).ok());
+  EXPECT_EQ(*ReadFile(dir.path() + "/v4/t07/vectors.npy"), first);
+  EXPECT_NE(*ReadFile(dir.path() + "/v1/t07/vectors.npy"), first);
+
+  ASSERT_TRUE(WriteFile(dir.path() + "/notes", "mine").ok());
+  EXPECT_EQ(Generate(options, dir.path()).code(), Code::kConflict);
+  EXPECT_TRUE(Workload::Open(dir.path()).ok());
+}
+
+}  // namespace
+}  // namespace sheaf::bench

@@ -1,0 +1,115 @@
+#include "bench/generate.h"
+#include "bench/run.h"
+#include "cli/command.h"
+
+namespace sheaf::bench {
+namespace {
+
+void AddOutputFlags(Command& command, OutputOptions& output) {
+  command.Option("--json", &output.json, "Print the figures as JSON")
+      .Option("--timeline", &output.timeline,
+              "Write each 100 ms, the faults and the cut-overs to this JSON file")
+      .Option("--save", &output.save, "Write the counts to this file, for `merge`");
+}
+
+void AddGenerateCommand(Command& parent) {
+  struct Flags : GenerateOptions {
+    std::string dir;
+  };
+  Command& command = parent.Add("generate", "Write a standard workload");
+  auto& flags = command.MakeFlags<Flags>();
+  command.Required("NAME", &flags.name, "kestrel, flat or storm")
+      .Required("OUT_DIR", &flags.dir, "A new folder, or an earlier workload to replace")
+      .Option("--scale", &flags.scale, "Multiplies the 20 million rows")
+      .Option("--seed", &flags.seed, "The same seed gives the same files")
+      .Option("--dim", &flags.dim, "float16 values in a row")
+      .OnRun([&flags] { return Generate(flags, flags.dir); });
+}
+
+void AddSystemFlags(Command& command, SystemOptions& system) {
+  command.Option("--backend", &system.backend, "sheaf, valkey or memcached")
+      .Option("--shards", &system.shards, "Default: 60 for Sheaf, one for each server core for a peer")
+      .Option("--replicas", &system.replicas, "Default: 3; a peer always has 1")
+      .Option("--routers", &system.routers, "Default: one for every three router cores, and at least 2")
+      .Option("--router-threads", &system.router_threads, "Default: one for each of a router's cores")
+      .Option("--rankers", &system.rankers, "Quiet clients: this many, with one thread each, sharing nothing")
+      .Option("--threads", &system.threads, "The busy client's threads; default: one for each client core")
+      .Option("--direct", &system.direct, "Route inside the clients")
+      .Option("--no-defences", &system.no_defences, "Turn off hedging and steering")
+      .Option("--no-cache", &system.no_cache, "Turn off the hot caches")
+      .Option("--insecure", &system.insecure, "Plain text instead of TLS")
+      .Option("--delay-ms", &system.delay_ms, "Delay every packet by this much")
+      .Option("--client-cores", &system.client_cores,
+              "Cores for the clients alone; 0 lets everything share all")
+      .Option("--router-cores", &system.router_cores, "Cores for the routers alone; the servers get the rest")
+      .Option("--no-pin", &system.no_pin, "Let threads move within their share of the cores")
+      .Option("--pin-servers", &system.pin_servers, "Keep each of Sheaf's shard nodes on one core")
+      .Option("--logs", &system.logs_dir, "Copy the cluster's logs to this folder before removing it")
+      .Option("--cluster", &system.cluster, "Use this cluster, and publish to it: a folder or a client file")
+      .Option("--loaded", &system.loaded, "With --cluster: the version that `load` printed; skips loading")
+      .Option("--follow", &system.follow,
+              "With --loaded: another generator publishes and watches the servers");
+}
+
+void AddRunCommand(Command& parent) {
+  Command& command = parent.Add("run", "Replay a workload, check every answer, and apply the gate");
+  auto& flags = command.MakeFlags<RunOptions>();
+  command.Required("WORKLOAD_DIR", &flags.workload, "The workload's folder")
+      .Option("--rate", &flags.rate, "Requests a second")
+      .Option("--rates", &flags.rates,
+              "Short probes at these rates, as in 1000,2000, with pauses as their only trouble")
+      .Option("--find-max", &flags.find_max, "Search with short probes, then confirm with full runs")
+      .Option("--guess", &flags.guess, "With --find-max: the first rate to try")
+      .Option("--no-confirm", &flags.no_confirm, "With --find-max: print the best probe instead")
+      .Option("--duration", &flags.duration_s, "Seconds; rescales the start times of versions and faults")
+      .Option("--probe-duration", &flags.probe_s, "Seconds for each probe")
+      .Option("--calm", &flags.calm, "Skip the faults and the later versions")
+      .Option("--no-faults", &flags.no_faults, "Skip only the faults")
+      .Option("--overload", &flags.overload, "Multiply the rate in the middle third of the run")
+      .Option("--overload-factor", &flags.overload_factor, "By this much")
+      .Option("--seed", &flags.seed, "For the arrival times; default: random")
+      .Option("--start-at", &flags.start_unix_s, "Begin the measured run at this Unix time")
+      .Option("--sheaf", &flags.program, "The sheaf program; default: the one beside this one")
+      .Option("--work-dir", &flags.work_parent,
+              "Where the cluster keeps its data; default: $TMPDIR or /var/tmp")
+      .OnRun([&flags] { return RunBenchmark(flags); });
+  AddSystemFlags(command, flags.system);
+  AddOutputFlags(command, flags.output);
+}
+
+void AddLoadCommand(Command& parent) {
+  Command& command =
+      parent.Add("load", "Publish a workload's first version, rebalance, and print the version");
+  auto& flags = command.MakeFlags<RunOptions>();
+  command.Required("WORKLOAD_DIR", &flags.workload, "The workload's folder")
+      .Required("--cluster", &flags.system.cluster, "A cluster's folder or client file")
+      .Option("--sheaf", &flags.program, "The sheaf program; default: the one beside this one")
+      .Option("--json", &flags.output.json, "Print JSON, as is done anyway")
+      .OnRun([&flags] { return LoadCluster(flags); });
+}
+
+void AddMergeCommand(Command& parent) {
+  struct Flags : OutputOptions {
+    std::vector<std::string> paths;
+  };
+  Command& command =
+      parent.Add("merge", "Add up what several load generators saved of one run, and apply the gate");
+  auto& flags = command.MakeFlags<Flags>();
+  command.Required("FILES", &flags.paths, "From `run --save`").OnRun([&flags] {
+    return MergeTallies(flags.paths, flags);
+  });
+  AddOutputFlags(command, flags);
+}
+
+}  // namespace
+}  // namespace sheaf::bench
+
+int main(int argc, char** argv) {
+  sheaf::Command program("sheaf-bench",
+                         "Measures Sheaf and its peers on one workload, checking every answer");
+  sheaf::bench::AddGenerateCommand(program);
+  sheaf::bench::AddRunCommand(program);
+  sheaf::bench::AddLoadCommand(program);
+  sheaf::bench::AddMergeCommand(program);
+  return program.Main(argc, argv);
+}

@@ -1,0 +1,95 @@
+#include "bench/options.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/status.h"
+#include "bench/schedule.h"
+#include "model/manifest.h"
+
+namespace sheaf::bench {
+namespace {
+
+constexpr size_t kFewestCoresToSplit = 8;
+constexpr uint32_t kDefaultShards = 60;
+constexpr uint32_t kDefaultReplicas = 3;
+constexpr uint32_t kThreadsPerRouter = 3;
+constexpr uint32_t kFewestRouters = 2;  // One can be paused.
+constexpr uint32_t kMostThreads = 1024;
+constexpr double kLongestDelayMs = 1000;
+
+struct CoreShares {
+  double clients = 0;
+  double routers = 0;
+};
+
+// The best splits measured on 32 cores.
+CoreShares DefaultShares(const SystemOptions& options) {
+  const bool quiet = options.rankers.has_value();
+  if (options.backend == "valkey") return {quiet ? 0.25 : 0.125};
+  if (options.backend == "memcached") return {quiet ? 0.1875 : 0.125};
+  if (options.direct) return {0.5};
+  return {0.25, 0.375};
+}
+
+Status Validate(const SystemOptions& options) {
+  const auto bad = [](const auto&... why) { return Error(Code::kInvalidArgument, why...); };
+  if (!options.is_sheaf() && options.backend != "valkey" && options.backend != "memcached") {
+    return bad("--backend is sheaf, valkey or memcached, not \"", options.backend, '"');
+  }
+  if (options.shards == 0U || options.shards > kMaxShards) return bad("--shards is from 1 to ", kMaxShards);
+  if (options.rankers == 0U || options.rankers > kMaxClients)
+    return bad("--rankers is from 1 to ", kMaxClients);
+  for (const auto& count : {options.replicas, options.routers, options.router_threads, options.threads}) {
+    if (count == 0U || count > kMostThreads)
+      return bad("replicas, routers and threads number from 1 to ", kMostThreads);
+  }
+  if (options.rankers && options.threads) return bad("each of --rankers has one thread; leave out --threads");
+  if (!(options.delay_ms >= 0 && options.delay_ms <= kLongestDelayMs)) {
+    return bad("--delay-ms is from 0 to ", kLongestDelayMs);
+  }
+  if (options.follow && !options.loaded) return bad("--follow needs --loaded");
+  if (options.cluster.empty()) return options.loaded ? bad("--loaded needs --cluster") : Status();
+
+  if (!options.is_sheaf()) return bad("--cluster is for Sheaf; the benchmark starts its peers itself");
+  if (options.shards || options.replicas || options.routers || options.router_threads ||
+      options.router_cores || options.pin_servers ||
+      (!options.direct && (options.no_cache || options.no_defences))) {
+    return bad("--cluster has its own shards, replicas, routers and settings, which no flag here can change");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores) {
+  SHEAF_TRY(Validate(options));
+  const auto all = static_cast<uint32_t>(all_cores.size());
+  const bool split_by_default =
+      options.cluster.empty() && (all >= kFewestCoresToSplit || options.client_cores);
+  const CoreShares shares = split_by_default ? DefaultShares(options) : CoreShares();
+  const auto count = [&](double share) { return static_cast<uint32_t>(std::lround(share * all)); };
+
+  Layout layout;
+  SHEAF_ASSIGN(layout.cores, CoreSplit::Make(all_cores, options.client_cores.value_or(count(shares.clients)),
+                                             options.router_cores.value_or(count(shares.routers))));
+  const CoreSplit& cores = layout.cores;
+  const auto size = [](const CoreList& list) { return static_cast<uint32_t>(list.size()); };
+  layout.pin = cores.is_split && !options.no_pin;
+  layout.shards = options.shards.value_or(options.is_sheaf() ? kDefaultShards : size(cores.servers));
+  layout.replicas = options.is_sheaf() ? options.replicas.value_or(kDefaultReplicas) : 1;
+  layout.clients = options.rankers.value_or(1);
+  const uint32_t shared_threads = std::max(all / (options.cluster.empty() ? 4 : 2), 1U);
+  layout.threads_per_client =
+      options.rankers ? 1 : options.threads.value_or(cores.is_split ? size(cores.clients) : shared_threads);
+  if (!options.is_sheaf()) return layout;
+
+  const bool own_cores = cores.routers != cores.servers;
+  const uint32_t router_cores = own_cores ? size(cores.routers) : options.direct ? 1 : shared_threads;
+  layout.routers = options.routers.value_or(
+      std::max(router_cores / options.router_threads.value_or(kThreadsPerRouter), kFewestRouters));
+  layout.router_threads = options.router_threads.value_or(std::max(router_cores / layout.routers, 1U));
+  return layout;
+}
+
+}  // namespace sheaf::bench

@@ -1,0 +1,53 @@
+// What `sheaf-bench run` was asked for. docs/benchmark.md explains each flag.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "bench/cores.h"
+
+namespace sheaf::bench {
+
+// The system under test, and how the machine is divided. Empty values take defaults.
+struct SystemOptions {
+  std::string backend = "sheaf";
+  std::optional<uint32_t> shards, replicas, routers, router_threads;
+  std::optional<uint32_t> rankers, threads;
+  std::optional<uint32_t> client_cores, router_cores;
+  bool no_pin = false;
+  bool pin_servers = false;
+  bool direct = false;
+  bool no_cache = false;
+  bool no_defences = false;
+  bool insecure = false;
+  double delay_ms = 0;
+  std::string logs_dir;
+
+  std::string cluster;             // An existing one.
+  std::optional<uint64_t> loaded;  // The version in which it already holds the workload.
+  bool follow = false;             // Another load generator publishes and watches the servers.
+
+  std::filesystem::path program;   // `sheaf`
+  std::filesystem::path work_dir;  // The run's own folder.
+
+  bool is_sheaf() const { return backend == "sheaf"; }
+};
+
+// The options with their defaults worked out.
+struct Layout {
+  CoreSplit cores;
+  bool pin = false;
+  uint32_t shards = 0;
+  uint32_t replicas = 0;
+  uint32_t routers = 0;
+  uint32_t router_threads = 0;
+  uint32_t clients = 0;
+  uint32_t threads_per_client = 0;
+};
+
+// Also refuses options that make no sense together.
+Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores);
+
+}  // namespace sheaf::bench

@@ -1,0 +1,26 @@
+// The gate, and the figures that a run prints.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/tally.h"
+#include "cli/json.h"
+
+namespace sheaf::bench {
+
+// Why the run fails the gate; empty if it passes.
+std::vector<std::string> GateFailures(const Tally& tally);
+
+// True if the run failed in a way that a lower rate would not excuse.
+bool IsBroken(const Tally& tally);
+
+Json ReportJson(const Tally& tally);
+
+// Latency, misses and cache hits for each 100 ms, with the faults and cut-overs.
+Json TimelineJson(const Tally& tally);
+
+// A few lines for a person: the verdict, the main figures, and the misses by cause and time.
+std::string Summary(const Tally& tally);
+
+}  // namespace sheaf::bench

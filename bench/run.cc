@@ -1,0 +1,274 @@
+#include "bench/run.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <iostream>
+#include <ranges>
+
+#include "base/log.h"
+#include "base/random.h"
+#include "base/status.h"
+#include "base/thread.h"
+#include "bench/report.h"
+#include "bench/search.h"
+#include "bench/session.h"
+#include "bench/work_folder.h"
+#include "faults/private_network.h"
+
+namespace sheaf::bench {
+namespace {
+
+constexpr double kMostRequests = 2e8;  // Each is remembered, in 48 bytes, until the check.
+constexpr double kBriefProbeS = 1;
+constexpr double kNearMissShare = 0.9;
+constexpr double kGuessPerCore = 100;
+constexpr double kLoadWarmUpRate = 100;
+constexpr uint32_t kMostDelayThreads = 8;
+
+Status Print(const Tally& tally, const OutputOptions& output) {
+  (output.json ? std::cerr : std::cout) << Summary(tally) << std::flush;
+  if (output.json) PrintJson(ReportJson(tally));
+  if (!output.timeline.empty()) SHEAF_TRY(WriteFile(output.timeline, TimelineJson(tally).text() + "\n"));
+  return output.save.empty() ? Status() : tally.Save(output.save);
+}
+
+Status Judge(const Tally& tally) {
+  const std::vector<std::string> failures = GateFailures(tally);
+  return failures.empty() ? Status()
+                          : Error(Code::kDeadlineExceeded, "the run missed the gate: ", failures[0]);
+}
+
+Verdict VerdictOf(const Tally& tally) {
+  if (IsBroken(tally)) return Verdict::kBroken;
+  if (GateFailures(tally).empty()) return Verdict::kPassed;
+  return tally.Between(0, INFINITY).on_time_share() >= kNearMissShare ? Verdict::kNearMiss : Verdict::kFailed;
+}
+
+// The rates that the options name, or the first one to try.
+Result<std::vector<double>> ChosenRates(const RunOptions& options) {
+  if (int{options.rate.has_value()} + int{options.find_max} + int{!options.rates.empty()} != 1) {
+    return Error(Code::kInvalidArgument, "give one of --rate, --rates and --find-max");
+  }
+  std::vector<double> rates;
+  if (options.rate) rates.push_back(*options.rate);
+  if (options.find_max) rates.push_back(options.guess.value_or(kGuessPerCore * AllowedCpuCount()));
+  for (const auto word : std::views::split(options.rates, ',')) {
+    rates.push_back(ParseNumber<double>(std::string(word.begin(), word.end())).value_or(0));
+  }
+  if (!std::ranges::all_of(rates, [](double rate) { return rate > 0 && std::isfinite(rate); })) {
+    return Error(Code::kInvalidArgument, "a rate is a positive number of requests a second");
+  }
+  return rates;
+}
+
+Status Validate(const RunOptions& options) {
+  const auto bad = [](const char* why) { return Error(Code::kInvalidArgument, why); };
+  const auto is_duration = [](double seconds) { return seconds > 0 && seconds <= 86'400; };
+  if (!is_duration(options.duration_s.value_or(1)) || !is_duration(options.probe_s)) {
+    return bad("a duration is above 0 and at most a day");
+  }
+  if (!(options.overload_factor > 1)) return bad("--overload-factor must be above 1");
+  if (options.overload && options.find_max) return bad("--overload does not go with --find-max");
+  if (!options.rate && (options.start_unix_s || options.system.follow))
+    return bad("--start-at and --follow need --rate");
+  if (options.find_max && options.system.loaded && !options.calm && !options.no_confirm) {
+    return bad("each confirming run loads the cluster anew, so leave out --loaded");
+  }
+  for (const std::string& file : {options.output.timeline, options.output.save}) {
+    if (!file.empty() && access(std::filesystem::absolute(file).parent_path().c_str(), W_OK) != 0)
+      return ErrnoError(file);
+  }
+  return MakeLayout(options.system, AllowedCores()).status();
+}
+
+// Otherwise the kernel might write a fresh workload's gigabytes in the middle of the run.
+void FlushToDisk(const std::filesystem::path& dir) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(dir, error)) {
+    if (entry.is_regular_file(error)) fdatasync(Fd(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC)).get());
+  }
+}
+
+// Everything that lasts from one session to the next.
+class Benchmark {
+ public:
+  Benchmark(RunOptions options, Workload workload)
+      : options_(std::move(options)), workload_(std::move(workload)), reference_(workload_) {}
+
+  Status Prepare() {
+    RaiseOpenFileLimit();
+    signal(SIGPIPE, SIG_IGN);
+    SystemOptions& system = options_.system;
+    system.program = options_.program.empty()
+                         ? std::filesystem::read_symlink("/proc/self/exe").replace_filename("sheaf")
+                         : std::filesystem::absolute(options_.program);
+    const bool needs_network =
+        system.delay_ms > 0 || std::ranges::any_of(FullFaults(), &FaultSpec::needs_network);
+    if (system.cluster.empty()) {
+      if (const Status entered = EnterPrivateNetwork(); !entered.ok() && needs_network) {
+        return entered.Within("network faults and --delay-ms need a network of their own");
+      }
+      const char* temporary = std::getenv("TMPDIR");
+      const std::string parent = temporary != nullptr && *temporary != '\0' ? temporary : "/var/tmp";
+      SHEAF_ASSIGN(folder_, WorkFolder::Create(options_.work_parent.empty() ? parent : options_.work_parent));
+      system.work_dir = folder_->path();
+    } else if (needs_network && !InPrivateNetwork()) {
+      return Error(
+          Code::kInvalidArgument,
+          "network faults cannot reach this cluster: add --no-faults, or start it and the benchmark under "
+          "one `sheaf-faults enter`");
+    }
+    if (needs_network) {
+      const auto cores = static_cast<uint32_t>(AllowedCpuCount());
+      SHEAF_ASSIGN(network_, NetworkFaults::Start(std::min(cores, kMostDelayThreads)));
+    }
+    FlushToDisk(workload_.dir());
+    return {};
+  }
+
+  Status Run(const std::vector<double>& rates) {
+    if (options_.find_max) return FindMax(rates[0]);
+    SHEAF_TRY(CheckSize(std::ranges::max(rates), options_.rate ? FullDurationS() : options_.probe_s));
+    SHEAF_TRY(OpenSession(rates[0]));
+    for (const double rate : rates) {
+      const RunPlan plan =
+          options_.rate ? FullPlan(rate) : ProbePlan(rate, options_.duration_s.value_or(options_.probe_s));
+      SHEAF_ASSIGN(const Tally tally, Measure(plan));
+      SHEAF_TRY(Print(tally, options_.output));
+      if (options_.rate || IsBroken(tally)) return Judge(tally);
+    }
+    return {};
+  }
+
+  Status Load() {
+    SHEAF_TRY(OpenSession(kLoadWarmUpRate));
+    PrintJson(Json::Object({{"version", session_->version()}}));
+    return {};
+  }
+
+ private:
+  // Peers get no faults and no publishes.
+  bool is_calm() const { return options_.calm || !options_.system.is_sheaf(); }
+  bool has_faults() const { return !is_calm() && !options_.no_faults && !options_.system.follow; }
+  double FullDurationS() const { return options_.duration_s.value_or(workload_.spec().duration_s); }
+
+  std::vector<FaultSpec> FullFaults() const {
+    if (!has_faults() || !options_.rates.empty() || options_.no_confirm) return {};
+    std::vector<FaultSpec> faults = workload_.spec().faults;
+    std::erase_if(faults, [&](const FaultSpec& fault) { return fault.at_s > workload_.spec().duration_s; });
+    for (FaultSpec& fault : faults) fault.at_s *= FullDurationS() / workload_.spec().duration_s;
+    return faults;
+  }
+
+  RunPlan CalmPlan(double rate, double duration_s) const {
+    return {.rate = rate,
+            .duration_s = duration_s,
+            .spike_factor = options_.overload ? options_.overload_factor : 1,
+            .seed = options_.seed.value_or(RandomSeed()),
+            .start_unix_s = options_.start_unix_s};
+  }
+
+  RunPlan FullPlan(double rate) const {
+    RunPlan plan = CalmPlan(rate, FullDurationS());
+    plan.faults = FullFaults();
+    plan.later_versions = !is_calm();
+    return plan;
+  }
+
+  // Leaves the cluster as it was: of the trouble it has only the first seconds' pauses, at their true pace.
+  RunPlan ProbePlan(double rate, double duration_s) const {
+    RunPlan plan = CalmPlan(rate, duration_s);
+    for (const FaultSpec& fault : workload_.spec().faults) {
+      if (has_faults() && fault.action == FaultAction::kPause && fault.at_s < duration_s)
+        plan.faults.push_back(fault);
+    }
+    return plan;
+  }
+
+  Status CheckSize(double rate, double duration_s) const {
+    if (rate * duration_s * (options_.overload ? options_.overload_factor : 1) <= kMostRequests) return {};
+    return Error(Code::kTooLarge, "one run offers at most ", static_cast<uint64_t>(kMostRequests),
+                 " requests");
+  }
+
+  Status OpenSession(double rate) {
+    session_.reset();
+    SHEAF_ASSIGN(session_, Session::Open(workload_, reference_, options_.system, network_.get(), rate));
+    return {};
+  }
+
+  Result<Tally> Measure(const RunPlan& plan) {
+    SHEAF_TRY(CheckSize(plan.rate, plan.duration_s));
+    LogInfo("offering ", static_cast<uint64_t>(plan.rate), " requests/s for ", plan.duration_s, " s");
+    return session_->Measure(plan);
+  }
+
+  Status FindMax(double guess) {
+    std::optional<Tally> outcome;
+    const auto measure = [&](const RunPlan& plan, bool is_probe) -> Result<Verdict> {
+      SHEAF_ASSIGN(Tally tally, Measure(plan));
+      std::cerr << Summary(tally);
+      const Verdict verdict = VerdictOf(tally);
+      if (!is_probe || !outcome || verdict == Verdict::kPassed || verdict == Verdict::kBroken)
+        outcome = std::move(tally);
+      return verdict;
+    };
+    SHEAF_TRY(OpenSession(guess));
+    SHEAF_ASSIGN(const double best, ProbeForMaxRate(guess, [&](double rate, bool brief) {
+                   return measure(
+                       ProbePlan(rate, std::min(brief ? kBriefProbeS : INFINITY, options_.probe_s)), true);
+                 }));
+    bool is_spent = false;
+    const auto confirm = [&](double rate) -> Result<Verdict> {
+      if (std::exchange(is_spent, !is_calm())) SHEAF_TRY(OpenSession(rate));
+      return measure(FullPlan(rate), false);
+    };
+    if (!outcome) return Error(Code::kInvalidArgument, "--guess is outside the range that the search covers");
+    if (!options_.no_confirm && !IsBroken(*outcome)) SHEAF_TRY(ConfirmMaxRate(best, confirm));
+    SHEAF_TRY(Print(*outcome, options_.output));
+    return Judge(*outcome);
+  }
+
+  RunOptions options_;
+  const Workload workload_;
+  Reference reference_;
+  std::unique_ptr<WorkFolder> folder_;
+  std::unique_ptr<NetworkFaults> network_;
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace
+
+Status RunBenchmark(RunOptions options) {
+  SHEAF_ASSIGN(const std::vector<double> rates, ChosenRates(options));
+  SHEAF_TRY(Validate(options));
+  SHEAF_ASSIGN(Workload workload, Workload::Open(options.workload));
+  Benchmark benchmark(std::move(options), std::move(workload));
+  SHEAF_TRY(benchmark.Prepare());
+  return benchmark.Run(rates);
+}
+
+Status LoadCluster(RunOptions options) {
+  options.calm = true;
+  SHEAF_ASSIGN(Workload workload, Workload::Open(options.workload));
+  Benchmark benchmark(std::move(options), std::move(workload));
+  SHEAF_TRY(benchmark.Prepare());
+  return benchmark.Load();
+}
+
+Status MergeTallies(const std::vector<std::string>& paths, const OutputOptions& output) {
+  SHEAF_ASSIGN(Tally total, Tally::Load(paths.at(0)));
+  for (const std::string& path : std::span(paths).subspan(1)) {
+    SHEAF_ASSIGN(const Tally part, Tally::Load(path));
+    if (const Status merged = total.Merge(part); !merged.ok()) return merged.Within(path);
+  }
+  total.setup["generators"] = Cat(paths.size());
+  SHEAF_TRY(Print(total, output));
+  return Judge(total);
+}
+
+}  // namespace sheaf::bench

@@ -1,0 +1,79 @@
+// When each request is sent, and by whom. The schedule is fixed before a run: no answer delays a request.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/clock.h"
+#include "bench/workload.h"
+#include "sheaf/status.h"
+
+namespace sheaf::bench {
+
+// What became of a request. Saved tallies count by these numbers.
+enum class Fate : uint8_t {
+  kPending,
+  kOnTime,  // Complete and inside the deadline; the check may still find it wrong.
+  kLate,
+  kPartial,
+  kWrongBytes,  // Or statuses.
+  kBackwardVersion,
+  kUnknownVersion,
+  kNotSent,  // Its deadline had passed before the client could be given it.
+  kTimedOut,
+  kRefused,
+  kUnavailable,
+  kOtherError,
+};
+inline constexpr size_t kFates = static_cast<size_t>(Fate::kOtherError) + 1;
+
+std::string_view FateName(Fate fate);
+
+inline bool IsWrong(Fate fate) {
+  return fate == Fate::kWrongBytes || fate == Fate::kBackwardVersion || fate == Fate::kUnknownVersion;
+}
+
+// One scheduled request. Times count from the start of the run.
+struct Attempt {
+  Duration due{};
+  uint32_t request = 0;
+  uint16_t client = 0;
+
+  Fate fate = Fate::kPending;
+  Duration done{};
+  uint64_t version = 0;  // This and the rest are set only for an answer.
+  uint64_t digest = 0;
+  uint32_t cached_ids = 0;
+  uint32_t shards = 0;
+};
+
+inline constexpr uint32_t kMaxClients = UINT16_MAX;
+
+inline constexpr double kWarmUpShare = 0.1;  // Of the trace.
+
+// The middle third of a run, in which the rate is multiplied.
+inline constexpr double kSpikeFrom = 1.0 / 3;
+inline constexpr double kSpikeUntil = 2.0 / 3;
+
+struct LoadShape {
+  double rate = 0;
+  double duration_s = 0;
+  double spike_factor = 1;
+  uint32_t clients = 1;
+  uint64_t seed = 0;
+};
+
+inline Duration FromSeconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
+
+// In order of time. A trace without arrival times is looped with Poisson arrivals. One with them keeps its
+// shape at any rate, as interleaved copies or thinned.
+std::vector<Attempt> MakeSchedule(const Workload& workload, const LoadShape& shape);
+
+// Loops over the first tenth of the trace, or as much of it as comes before the first jump.
+std::vector<Attempt> MakeWarmUp(const Workload& workload, const LoadShape& shape);
+
+// Appends a trickle of requests from each client, to see when versions arrive that were still on their way
+// at the end of the run.
+void AddOvertime(const LoadShape& shape, double overtime_s, std::vector<Attempt>& schedule);
+
+}  // namespace sheaf::bench

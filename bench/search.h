@@ -1,0 +1,31 @@
+// The search for the highest rate that passes the gate.
+#pragma once
+
+#include <functional>
+
+#include "sheaf/status.h"
+
+namespace sheaf::bench {
+
+inline constexpr double kLowestRate = 10;
+
+enum class Verdict : uint8_t {
+  kPassed,
+  kNearMiss,  // A stall of the machine could explain it.
+  kFailed,
+  kBroken,  // No rate would excuse it, so the search ends.
+};
+
+// `brief` asks for the shortest probe, which is enough far from the limit.
+using Probe = std::function<Result<Verdict>(double rate, bool brief)>;
+using Confirmation = std::function<Result<Verdict>(double rate)>;
+
+// Doubles or halves from `guess` until the limit is bracketed, then bisects to 4%. Returns kLowestRate if
+// nothing passes, and a broken probe's rate if there is one.
+Result<double> ProbeForMaxRate(double guess, const Probe& probe);
+
+// Confirms at `rate` and then lower, in growing steps, until a run passes or is broken or the rate is below
+// kLowestRate. The last call is the outcome.
+Status ConfirmMaxRate(double rate, const Confirmation& confirm);
+
+}  // namespace sheaf::bench

@@ -1,0 +1,70 @@
+// One back end with the workload loaded and its clients connected, ready for measured runs.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "bench/options.h"
+#include "bench/peer_clients.h"
+#include "bench/peer_fleet.h"
+#include "bench/reference.h"
+#include "bench/sheaf_cluster.h"
+#include "bench/tally.h"
+#include "faults/network_faults.h"
+
+namespace sheaf::bench {
+
+struct RunPlan {
+  double rate = 0;
+  double duration_s = 0;
+  double spike_factor = 1;
+  uint64_t seed = 0;
+  std::vector<FaultSpec> faults;  // At this run's own times.
+  bool later_versions = false;    // At the workload's times, rescaled to the duration.
+  std::optional<double> start_unix_s;
+};
+
+class Session {
+ public:
+  // Starts or joins the servers, loads them, warms up at `rate`, and rebalances. `network` may be null if
+  // nothing needs it. All must outlive the session, and the calling thread too.
+  static Result<std::unique_ptr<Session>> Open(const Workload& workload, Reference& reference,
+                                               const SystemOptions& options, NetworkFaults* network,
+                                               double rate);
+  ~Session();
+
+  // A failed gate is not an error. After a run with later versions, or with faults other than pauses, the
+  // session is no longer as it began.
+  Result<Tally> Measure(const RunPlan& plan);
+
+  // The service's number for the newest version so far.
+  uint64_t version() const { return versions_.rbegin()->first; }
+
+ private:
+  class Run;
+
+  Session(const Workload& workload, Reference& reference, const SystemOptions& options,
+          NetworkFaults* network);
+
+  Status OpenPeers();
+  Status OpenSheaf();
+  Status LoadSheaf();
+  Status WarmUp(Clients& clients, double rate, double duration_s);
+  std::vector<ServerProcess> Servers() const;
+  std::map<std::string, std::string> DescribeSetup() const;
+
+  const Workload& workload_;
+  Reference& reference_;
+  const SystemOptions& options_;
+  NetworkFaults* const network_;
+  Layout layout_;
+  VersionMap versions_;
+  std::vector<VersionTimes> preloaded_;
+  std::vector<Fate> wrong_in_warm_up_;     // Held against the next run.
+  std::unique_ptr<SheafCluster> cluster_;  // Either this,
+  std::unique_ptr<PeerFleet> fleet_;       // or this.
+  std::unique_ptr<Clients> clients_;
+};
+
+}  // namespace sheaf::bench

@@ -1,0 +1,191 @@
+#include "bench/tally.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/file.h"
+#include "base/status.h"
+
+namespace sheaf::bench {
+namespace {
+
+constexpr double kFirstBinMs = 0.01;
+constexpr double kBinRatio = 1.01;
+constexpr double kSettleS = 2;
+constexpr std::string_view kFileMagic = "sheaf-bench tally 1\n";
+
+bool IsCompleteAnswer(Fate fate) { return fate == Fate::kOnTime || fate == Fate::kLate; }
+
+void NoteSwitches(const VersionMap& versions, uint32_t clients, std::span<const Attempt> attempts,
+                  Tally& tally) {
+  // For each version and client: when it first got exactly that version.
+  std::vector<std::vector<double>> first(tally.versions.size(), std::vector<double>(clients, INFINITY));
+  for (const Attempt& attempt : attempts) {
+    if (!IsCompleteAnswer(attempt.fate)) continue;
+    double& time = first[std::min(versions.at(attempt.version), first.size() - 1)][attempt.client];
+    time = std::min(time, Seconds(attempt.done));
+  }
+  std::vector<double> reached(clients, INFINITY);
+  for (size_t v = first.size(); v-- > 0;) {
+    for (uint32_t client = 0; client < clients; ++client)
+      reached[client] = std::min(reached[client], first[v][client]);
+    tally.versions[v].switched_s = std::ranges::max(reached);
+  }
+}
+
+}  // namespace
+
+void Latencies::Add(Duration latency) {
+  const double ms = std::max(Seconds(latency) * 1000, kFirstBinMs);
+  const auto bin = static_cast<size_t>(std::log(ms / kFirstBinMs) / std::log(kBinRatio));
+  if (bin >= bins.size()) bins.resize(bin + 1);
+  ++bins[bin];
+}
+
+Latencies& Latencies::operator+=(const Latencies& other) {
+  AddEach(bins, other.bins);
+  return *this;
+}
+
+double Latencies::QuantileMs(double quantile, uint64_t offered) const {
+  uint64_t seen = 0;
+  for (size_t bin = 0; bin < bins.size(); ++bin) {
+    seen += bins[bin];
+    if (seen > 0 && 1.0 * seen / offered >= quantile) return kFirstBinMs * std::pow(kBinRatio, bin + 0.5);
+  }
+  return INFINITY;
+}
+
+Counts& Counts::operator+=(const Counts& other) {
+  offered += other.offered;
+  on_time += other.on_time;
+  answers += other.answers;
+  ids += other.ids;
+  cached_ids += other.cached_ids;
+  shards += other.shards;
+  return *this;
+}
+
+Balance Balance::OfLoad(const std::vector<std::vector<double>>& rows_by_second,
+                        std::span<const double> jumps_s) {
+  const auto ratio = [](const std::vector<double>& rows) {
+    const double sum = std::accumulate(rows.begin(), rows.end(), 0.0);
+    return sum > 0 ? std::ranges::max(rows) * static_cast<double>(rows.size()) / sum : NAN;
+  };
+  Balance balance;
+  std::vector<double> whole_run;
+  double from_s = 0;
+  for (const std::vector<double>& rows : rows_by_second) {
+    AddEach(whole_run, rows);
+    balance.worst_second = std::fmax(balance.worst_second, ratio(rows));
+    if (std::ranges::none_of(jumps_s,
+                             [&](double at_s) { return from_s + 1 > at_s && from_s < at_s + kSettleS; })) {
+      balance.worst_settled_second = std::fmax(balance.worst_settled_second, ratio(rows));
+    }
+    ++from_s;
+  }
+  balance.busiest = ratio(whole_run);
+  return balance;
+}
+
+Counts Tally::Between(double from_s, double until_s) const {
+  constexpr double kRounding = 1e-6;
+  const double end = std::min(until_s / Seconds(kTick) - kRounding, static_cast<double>(ticks.size()));
+  Counts sum;
+  for (double tick = std::max(std::floor(from_s / Seconds(kTick) + kRounding), 0.0); tick < end; ++tick) {
+    sum += ticks[static_cast<size_t>(tick)];
+  }
+  return sum;
+}
+
+Status Tally::Merge(const Tally& other) {
+  if (setup["workload"] != std::map(other.setup)["workload"] || duration_s != other.duration_s ||
+      deadline_ms != other.deadline_ms || spike_factor != other.spike_factor ||
+      versions.size() != other.versions.size()) {
+    return Error(Code::kInvalidArgument,
+                 "it is not from the same workload, duration and settings as the first");
+  }
+  rate += other.rate;
+  AddEach(fates, other.fates);
+  AddEach(ticks, other.ticks);
+  AddEach(slices, other.slices);
+  for (size_t v = 0; v < versions.size(); ++v) {
+    const double switched_s = std::max(versions[v].switched_s, other.versions[v].switched_s);
+    if (other.versions[v].started_s) versions[v] = other.versions[v];
+    versions[v].switched_s = switched_s;
+  }
+  faults.insert(faults.end(), other.faults.begin(), other.faults.end());
+  problems.insert(problems.end(), other.problems.begin(), other.problems.end());
+  costs.client_cpu_s += other.costs.client_cpu_s;
+  costs.wire_bytes += other.costs.wire_bytes;
+  costs.calls += other.costs.calls;
+  costs.hedges += other.costs.hedges;
+  if (other.balance) {  // The one generator that watched the servers.
+    balance = other.balance;
+    costs.server_cpu_s = other.costs.server_cpu_s;
+    costs.peak_memory_bytes = other.costs.peak_memory_bytes;
+  }
+  return {};
+}
+
+Status Tally::Save(const std::string& path) const {
+  return WriteFile(path, Cat(kFileMagic, AsText(Encode(*this))));
+}
+
+Result<Tally> Tally::Load(const std::string& path) {
+  SHEAF_ASSIGN(const std::string file, ReadFile(path));
+  if (!file.starts_with(kFileMagic)) return Error(Code::kInvalidArgument, path, " is not from `run --save`");
+  Result<Tally> tally = Decode<Tally>(Bytes::Copy(AsBytes(std::string_view(file).substr(kFileMagic.size()))));
+  if (!tally.ok() || tally->fates.size() != kFates) return Error(Code::kCorrupt, path, " is damaged");
+  return tally;
+}
+
+Status CheckAnswers(const Workload& workload, Reference& reference, const VersionMap& versions,
+                    std::span<Attempt> attempts) {
+  std::map<size_t, std::vector<bool>> wanted;
+  for (Attempt& attempt : attempts) {
+    if (!IsCompleteAnswer(attempt.fate)) continue;
+    if (const auto known = versions.find(attempt.version); known != versions.end()) {
+      wanted.try_emplace(known->second, workload.requests()).first->second[attempt.request] = true;
+    } else {
+      attempt.fate = Fate::kUnknownVersion;
+    }
+  }
+  std::map<size_t, std::span<const std::optional<uint64_t>>> digests;
+  for (const auto& [version, requests] : wanted) {
+    SHEAF_ASSIGN(digests[version], reference.Digests(version, requests));
+  }
+  for (Attempt& attempt : attempts) {
+    if (IsCompleteAnswer(attempt.fate) &&
+        digests[versions.at(attempt.version)][attempt.request] != attempt.digest) {
+      attempt.fate = Fate::kWrongBytes;
+    }
+  }
+  return {};
+}
+
+void CountAttempts(const Workload& workload, const VersionMap& versions, uint32_t clients,
+                   std::span<const Attempt> attempts, Tally& tally) {
+  const Duration duration = FromSeconds(tally.duration_s);
+  tally.ticks.resize(static_cast<size_t>((duration + Tally::kTick - 1ns) / Tally::kTick));
+  tally.slices.resize((tally.ticks.size() + Tally::kTicksPerSlice - 1) / Tally::kTicksPerSlice);
+  for (const Attempt& attempt : attempts) {
+    const bool in_run = attempt.due >= 0s && attempt.due < duration;
+    if (in_run || IsWrong(attempt.fate)) ++tally.fates[static_cast<size_t>(attempt.fate)];
+    if (!in_run) continue;
+    const auto tick = static_cast<size_t>(attempt.due / Tally::kTick);
+    Counts& counts = tally.ticks[tick];
+    ++counts.offered;
+    if (!IsCompleteAnswer(attempt.fate)) continue;
+    ++counts.answers;
+    counts.ids += workload.ids(attempt.request).size();
+    counts.cached_ids += attempt.cached_ids;
+    counts.shards += attempt.shards;
+    if (attempt.fate != Fate::kOnTime) continue;
+    ++counts.on_time;
+    tally.slices[tick / Tally::kTicksPerSlice].Add(attempt.done - attempt.due);
+  }
+  NoteSwitches(versions, clients, attempts, tally);
+}
+
+}  // namespace sheaf::bench

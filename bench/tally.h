@@ -1,0 +1,138 @@
+// What a run measured, in a form that adds up over load generators on many machines.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "bench/reference.h"
+#include "bench/schedule.h"
+
+namespace sheaf::bench {
+
+template <class T>
+void AddEach(std::vector<T>& sums, const std::vector<T>& terms) {
+  sums.resize(std::max(sums.size(), terms.size()));
+  for (size_t i = 0; i < terms.size(); ++i) sums[i] += terms[i];
+}
+
+// Latencies in bins that are 1% wide.
+struct Latencies {
+  std::vector<uint64_t> bins;
+  SHEAF_FIELDS(bins)
+
+  void Add(Duration latency);
+  Latencies& operator+=(const Latencies& other);
+  // Of `offered` requests, those that were never added count as infinitely late.
+  double QuantileMs(double quantile, uint64_t offered) const;
+};
+
+// The requests that were due in some span of time.
+struct Counts {
+  uint64_t offered = 0;
+  uint64_t on_time = 0;
+  // Over the answers, late ones too.
+  uint64_t answers = 0;
+  uint64_t ids = 0;
+  uint64_t cached_ids = 0;
+  uint64_t shards = 0;
+  SHEAF_FIELDS(offered, on_time, answers, ids, cached_ids, shards)
+
+  Counts& operator+=(const Counts& other);
+  // Not a number if there is nothing to divide by.
+  double on_time_share() const { return 1.0 * on_time / offered; }
+  double cache_hit_share() const { return 1.0 * cached_ids / ids; }
+};
+
+// One of the workload's versions. Times count from the start of the run.
+struct VersionTimes {
+  std::string name;
+  bool delta = false;
+  bool preloaded = false;
+  std::optional<double> started_s;  // None unless this generator published it.
+  std::optional<double> publish_s;
+  double switched_s = INFINITY;  // When the last client first got it, or a later one.
+  SHEAF_FIELDS(name, delta, preloaded, started_s, publish_s, switched_s)
+};
+
+struct FaultEvent {
+  double at_s = 0;
+  double for_ms = 0;
+  std::string action;
+  std::string process;
+  SHEAF_FIELDS(at_s, for_ms, action, process)
+};
+
+// How evenly the shards were used, each over the mean.
+struct Balance {
+  double busiest = NAN;
+  double worst_second = NAN;
+  double worst_settled_second = NAN;  // Leaves out the two seconds after each jump.
+  double largest = NAN;
+  SHEAF_FIELDS(busiest, worst_second, worst_settled_second, largest)
+
+  // From the rows that each shard served in each second. Leaves `largest` alone.
+  static Balance OfLoad(const std::vector<std::vector<double>>& rows_by_second,
+                        std::span<const double> jumps_s);
+};
+
+struct Costs {
+  double client_cpu_s = 0;
+  std::map<std::string, double> server_cpu_s;  // By role; empty if the servers are elsewhere.
+  uint64_t wire_bytes = 0;
+  uint64_t peak_memory_bytes = 0;
+  uint64_t calls = 0;
+  uint64_t hedges = 0;
+  SHEAF_FIELDS(client_cpu_s, server_cpu_s, wire_bytes, peak_memory_bytes, calls, hedges)
+};
+
+struct Tally {
+  static constexpr Duration kTick = 10ms;
+  static constexpr size_t kTicksPerSlice = 10;
+
+  std::map<std::string, std::string> setup;  // Words for the reader: the workload, the back end and so on.
+  double rate = 0;
+  double duration_s = 0;
+  double deadline_ms = 0;
+  double spike_factor = 1;
+
+  std::vector<uint64_t> fates = std::vector<uint64_t>(kFates);
+  std::vector<Counts> ticks;
+  std::vector<Latencies> slices;  // Of on-time answers.
+  std::vector<VersionTimes> versions;
+  std::vector<FaultEvent> faults;
+  std::vector<std::string> problems;  // Each fails the run.
+  Costs costs;
+  std::optional<Balance> balance;
+  SHEAF_FIELDS(setup, rate, duration_s, deadline_ms, spike_factor, fates, ticks, slices, versions, faults,
+               problems, costs, balance)
+
+  uint64_t count(Fate fate) const { return fates[static_cast<size_t>(fate)]; }
+  // Over the ticks that overlap [from_s, until_s).
+  Counts Between(double from_s, double until_s) const;
+  // Adds another generator's part of the same run.
+  Status Merge(const Tally& other);
+
+  Status Save(const std::string& path) const;
+  static Result<Tally> Load(const std::string& path);
+};
+
+// The workload's version, counted from 0, that each of the service's version numbers must hold.
+using VersionMap = std::map<uint64_t, size_t>;
+
+// Compares every complete answer with the workload's files, and changes the fate of those that differ.
+Status CheckAnswers(const Workload& workload, Reference& reference, const VersionMap& versions,
+                    std::span<Attempt> attempts);
+
+// Counts checked attempts into a tally whose duration and versions are set. Of those due outside the run,
+// only the wrong ones count.
+void CountAttempts(const Workload& workload, const VersionMap& versions, uint32_t clients,
+                   std::span<const Attempt> attempts, Tally& tally);
+
+}  // namespace sheaf::bench
