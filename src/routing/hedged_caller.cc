@@ -105,12 +105,21 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
 void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, Time now) {
   call.refused_by_ |= Bit(candidate);
   call.last_refusal_ = why;
-  if (IsFinal(why.code())) return End(call, why, now);
+  call.ever_refused_by_ |= Bit(candidate);
+  call.give_up_at_ = std::min(call.give_up_at_, now + kPatience);
+  if (IsFinal(why.code()) || (now >= call.give_up_at_ && AllHaveRefused(call))) return End(call, why, now);
   if (call.waiting_on_ != 0) return;
   if (why.code() != Code::kOverloaded) return Advance(call, now);
   // Passing overload on is extra load, just as a hedge is.
   if (!defences_ || Choose(call, now) < 0 || !SpendBudget()) return End(call, why, now);
   SendToNext(call, now);
+}
+
+bool HedgedCaller::AllHaveRefused(const Call& call) {
+  for (uint32_t i = 0; i < call.candidates.size(); ++i) {
+    if (PeerAt(call.candidates[i]).connected && (call.ever_refused_by_ & Bit(i)) == 0) return false;
+  }
+  return true;
 }
 
 void HedgedCaller::Tick(Time now) {

@@ -57,7 +57,8 @@ class HedgedCaller {
 
     size_t position_ = kIdle;  // in active_
     uint64_t waiting_on_ = 0;  // a bit for each candidate
-    uint64_t refused_by_ = 0;
+    uint64_t refused_by_ = 0;  // in this round
+    uint64_t ever_refused_by_ = 0;
     Time act_at_;
     Time give_up_at_ = kNever;  // if it has nowhere to go
     Status last_refusal_;
@@ -103,6 +104,7 @@ class HedgedCaller {
   Duration LearnedDelay() const;
   int Choose(const Call& call, Time now);
   void LookAfter(PeerId id, Time now);
+  bool AllHaveRefused(const Call& call);
   bool SendToNext(Call& call, Time now);
   void Advance(Call& call, Time now);
   void Hedge(Call& call, Time now);

@@ -30,7 +30,8 @@ class PeerTable {
   std::unordered_map<std::string, PeerId> ids_;
 };
 
-// Puts the peers of `zone` first, if it is not empty, and rotates each of the two groups by `turn`.
+// Puts the peers of `zone` first, if it is not empty, and shuffles each of the two groups by `turn`.
+// Consecutive turns have different first choices.
 void OrderByPreference(std::span<PeerId> candidates, const std::vector<Peer>& peers, const std::string& zone,
                        uint64_t turn);
 

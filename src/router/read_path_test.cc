@@ -1,0 +1,321 @@
+// The whole read path, from the public client to the shard nodes' sockets, in both modes.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <future>
+#include <numeric>
+#include <thread>
+
+#include "router/fake_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using enum RowStatus;
+
+constexpr std::byte kUntouched{0xee};
+
+struct Query {
+  Query(std::initializer_list<std::pair<std::string, std::vector<uint64_t>>> features) {
+    for (const auto& [table, own_ids] : features) {
+      tables.push_back(table);
+      lengths.push_back(own_ids.size());
+      ids.insert(ids.end(), own_ids.begin(), own_ids.end());
+      rows.resize(rows.size() + (own_ids.size() * FakeRowBytes(table)), kUntouched);
+    }
+    statuses.resize(ids.size());
+  }
+
+  Request request() const {
+    return {.tables = tables,
+            .lengths = lengths,
+            .ids = ids,
+            .deadline = deadline,
+            .min_version = min_version,
+            .allow_partial = allow_partial};
+  }
+
+  // Holds any answer against the version that it names.
+  Result<Outcome> Ask(Reader& reader) {
+    Result<Outcome> outcome = reader.Lookup(request(), Output{rows, statuses});
+    if (outcome.ok()) Check(*outcome);
+    return outcome;
+  }
+
+  void Check(const Outcome& outcome) const {
+    std::string_view rest = AsText(rows);
+    size_t i = 0;
+    for (size_t feature = 0; feature < tables.size(); ++feature) {
+      for (const size_t end = i + lengths[feature]; i < end; ++i) {
+        std::string row = FakeRow(outcome.version, tables[feature], ids[i]);
+        if (statuses[i] == kUnavailable) {
+          ASSERT_FALSE(outcome.complete);
+          row.assign(row.size(), '\0');
+        } else {
+          ASSERT_EQ(statuses[i], FakeHasRow(outcome.version, ids[i]) ? kFound : kMissing) << ids[i];
+        }
+        ASSERT_TRUE(rest.starts_with(row)) << ids[i];
+        rest.remove_prefix(row.size());
+      }
+    }
+  }
+
+  std::vector<std::string> tables;
+  std::vector<uint32_t> lengths;
+  std::vector<uint64_t> ids;
+  std::chrono::microseconds deadline = 60s;
+  uint64_t min_version = 0;
+  bool allow_partial = false;
+  std::vector<std::byte> rows;
+  std::vector<RowStatus> statuses;
+};
+
+std::vector<uint64_t> Range(uint64_t first, size_t count) {
+  std::vector<uint64_t> ids(count);
+  std::iota(ids.begin(), ids.end(), first);
+  return ids;
+}
+
+// The first ID from `from` on, in steps of ten, that table "a" keeps on `shard`.
+uint64_t IdOn(uint32_t shard, uint64_t from) {
+  while (FakeCluster::ShardOf(from) != shard) from += 10;
+  return from;
+}
+
+template <class Condition>
+void Await(Condition condition) {
+  for (const Time give_up = Now() + 60s; !condition(); std::this_thread::sleep_for(1ms))
+    ASSERT_LT(Now(), give_up);
+}
+
+class ReadPathTest : public testing::TestWithParam<bool> {
+ protected:
+  // Until several answers in a row, and so every router, say so.
+  void AwaitCached(Query& query, uint64_t version, size_t ids) {
+    int streak = 0;
+    Await([&] {
+      const Outcome outcome = *query.Ask(*client_);
+      streak = outcome.version == version && outcome.stats.cached_ids == ids ? streak + 1 : 0;
+      return streak == 6;
+    });
+  }
+  void HoldEverywhere(uint64_t version) {
+    for (const auto& node : cluster_.nodes) node->Hold(version);
+  }
+  void ReleaseEverywhere() {
+    for (const auto& node : cluster_.nodes) node->Release();
+  }
+
+  FakeCluster cluster_;
+  std::unique_ptr<Client> client_ = cluster_.Connect({.direct = GetParam(), .threads = 2});
+};
+INSTANTIATE_TEST_SUITE_P(RoutedAndDirect, ReadPathTest, testing::Bool());
+
+TEST_P(ReadPathTest, EachPositionGetsItsOwnRowWhenSomeAreCachedRepeatedOrMissing) {
+  Query hot{{"a", {7}}};
+  AwaitCached(hot, 1, 1);
+  Query query{{"a", {90, 7, 90, 41, 12, 7}}};
+  EXPECT_EQ(query.Ask(*client_)->stats.cached_ids, 2);
+  EXPECT_THAT(query.statuses, ElementsAre(kFound, kFound, kFound, kMissing, kFound, kFound));
+}
+
+TEST_P(ReadPathTest, ARepeatedIdIsFetchedOnce) {
+  Query query{{"b", std::vector<uint64_t>(500, 12)}, {"a", {}}, {"b", {12, 12}}};
+  client_ = cluster_.Connect({.direct = true, .cache = false, .defences = false});
+  ASSERT_TRUE(query.Ask(*client_).ok());
+  EXPECT_EQ(cluster_.Total(&FakeNode::ids_asked), 1);
+}
+
+TEST_P(ReadPathTest, ServesEmptyExtremeAndLargestRequests) {
+  EXPECT_EQ(Query({}).Ask(*client_)->version, 1);
+  EXPECT_TRUE(Query({{"a", {0, ~uint64_t{0}, uint64_t{1} << 63}}}).Ask(*client_).ok());
+  EXPECT_TRUE(Query({{"a", Range(0, kMaxRequestIds)}}).Ask(*client_).ok());
+}
+
+TEST_P(ReadPathTest, BadRequestsAreRefusedAndWriteNothing) {
+  EXPECT_EQ(Query({{"a", Range(0, kMaxRequestIds + 1)}}).Ask(*client_).status().code(), Code::kTooLarge);
+
+  Query unknown{{"a", {2}}, {"nope", {2}}};
+  const Status refusal = unknown.Ask(*client_).status();
+  EXPECT_EQ(refusal.code(), Code::kUnknownTable);
+  EXPECT_THAT(refusal.message(), HasSubstr("nope"));
+  EXPECT_THAT(unknown.rows, Each(kUntouched));
+
+  Query cramped{{"a", {2, 3}}};
+  cramped.rows.pop_back();
+  EXPECT_EQ(cramped.Ask(*client_).status().code(), Code::kInvalidArgument);
+  EXPECT_THAT(cramped.rows, Each(kUntouched));
+
+  Query uneven{{"a", {2, 3}}};
+  uneven.lengths[0] = 3;
+  EXPECT_EQ(uneven.Ask(*client_).status().code(), Code::kInvalidArgument);
+}
+
+TEST_P(ReadPathTest, ALateReplyTouchesNothing) {
+  ASSERT_TRUE(Query({{"a", Range(100, 50)}}).Ask(*client_).ok());
+  HoldEverywhere(1);
+  Query query{{"a", {2}}};
+  query.deadline = 300ms;
+  EXPECT_EQ(query.Ask(*client_).status().code(), Code::kDeadlineExceeded);
+  Await([&] { return cluster_.Total(&FakeNode::held_count) > 0; });
+  ReleaseEverywhere();
+  ASSERT_TRUE(Query({{"a", {3}}}).Ask(*client_).ok());
+  EXPECT_THAT(query.rows, Each(kUntouched));
+
+  query.ids[0] = IdOn(FakeCluster::ShardOf(2), 12);
+  query.deadline = 60s;
+  EXPECT_TRUE(query.Ask(*client_).ok());
+}
+
+TEST_P(ReadPathTest, TheThirdReplicaAnswersWhenTwoStallRefuseOrLie) {
+  for (uint32_t shard = 0; shard < FakeCluster::kShards; ++shard) {
+    const auto replicas = cluster_.ReplicasOf(shard);
+    replicas[shard % 3]->Hold(1);
+    FakeNode& second = *replicas[(shard + 1) % 3];
+    (shard % 2 == 0 ? second.refuses : second.answers_for_another_version) = true;
+  }
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(Query({{"b", Range(i * 100, 100)}}).Ask(*client_)->complete);
+}
+
+TEST_P(ReadPathTest, ADeadShardIsUnavailableNeverMissingAndSparesTheOthers) {
+  Query query{{"a", {IdOn(0, 2), IdOn(0, 1), IdOn(1, 2)}}};
+  cluster_.ReplicasOf(0)[0].reset();
+  ASSERT_TRUE(query.Ask(*client_).ok());
+  EXPECT_THAT(query.statuses, ElementsAre(kFound, kMissing, kFound));
+
+  for (auto& node : cluster_.ReplicasOf(0)) node.reset();
+  query.ids = {IdOn(0, 1002), IdOn(0, 1001), IdOn(1, 1002)};
+  query.allow_partial = true;
+  EXPECT_FALSE(query.Ask(*client_)->complete);
+  EXPECT_THAT(query.statuses, ElementsAre(kUnavailable, kUnavailable, kFound));
+  query.allow_partial = false;
+  EXPECT_EQ(query.Ask(*client_).status().code(), Code::kUnavailable);
+  EXPECT_TRUE(Query({{"a", {IdOn(1, 2)}}}).Ask(*client_).ok());
+}
+
+// Version 2 changes ID 3, deletes 2, and adds 1, which was cached as missing.
+TEST_P(ReadPathTest, ACacheFillHeldFromTheOldVersionNeverLeaksIntoTheNew) {
+  Query hot{{"a", {1, 2, 3}}};
+  AwaitCached(hot, 1, 3);
+  HoldEverywhere(2);
+  cluster_.Publish();
+  Await([&] { return cluster_.Total(&FakeNode::held_count) > 0; });
+  cluster_.Publish();
+  hot.min_version = 3;
+  EXPECT_EQ(hot.Ask(*client_)->version, 3);
+  ReleaseEverywhere();
+  AwaitCached(hot, 3, 3);
+  EXPECT_THAT(hot.statuses, ElementsAre(kFound, kFound, kMissing));
+}
+
+TEST_P(ReadPathTest, ASnapshotReadsTheOldVersionUntilItRetiresAndLeavesTheFloorAlone) {
+  cluster_.Publish();
+  Query query{{"b", Range(0, 100)}};
+  EXPECT_EQ(query.Ask(*client_->Snapshot(2))->version, 2);
+  EXPECT_EQ(client_->floor(), 0);
+  Await([&] { return query.Ask(*client_)->version == 2; });
+  EXPECT_EQ(query.Ask(*client_->Snapshot(1))->version, 1);
+  EXPECT_EQ(client_->floor(), 2);
+
+  cluster_.RetireOldest();
+  Query cold{{"b", Range(1000, 100)}};
+  EXPECT_EQ(cold.Ask(*client_->Snapshot(1)).status().code(), Code::kVersionUnavailable);
+}
+
+TEST_P(ReadPathTest, AFloorFromAnotherClientIsMetOrRefused) {
+  cluster_.Publish();
+  EXPECT_EQ(Query({{"a", {5}}}).Ask(*cluster_.Connect({.direct = GetParam(), .min_version = 2}))->version, 2);
+  EXPECT_EQ(
+      Query({{"a", {5}}}).Ask(*cluster_.Connect({.direct = GetParam(), .min_version = 3})).status().code(),
+      Code::kVersionUnavailable);
+}
+
+TEST_P(ReadPathTest, AnOldAnswerOvertakenByANewOneIsLookedUpAgain) {
+  ASSERT_TRUE(Query({{"a", {4}}}).Ask(*client_).ok());
+  HoldEverywhere(1);
+  auto slow = std::async(std::launch::async, [&] { return Query({{"a", {5}}}).Ask(*client_); });
+  Await([&] { return cluster_.Total(&FakeNode::held_count) > 0; });
+  cluster_.Publish();
+  Query fresh{{"a", {6}}};
+  fresh.min_version = 2;
+  EXPECT_EQ(fresh.Ask(*client_)->version, 2);
+  ReleaseEverywhere();
+  EXPECT_EQ(slow.get()->version, 2);
+}
+
+TEST_P(ReadPathTest, ConcurrentCallbacksNeverGoBackWhileVersionsComeAndGo) {
+  constexpr uint64_t kLast = 8;
+  std::mutex mutex;
+  uint64_t newest = 0;
+  const auto see = [&](uint64_t version) {
+    const std::lock_guard lock(mutex);
+    EXPECT_GE(version, std::exchange(newest, version));
+  };
+  std::vector<std::jthread> rankers;
+  rankers.reserve(6);
+  for (int i = 0; i < 6; ++i) {
+    rankers.emplace_back([&, i] {
+      for (Random random(i); client_->floor() < kLast && !HasFailure();) {
+        Query query{{"a", Range(random.Below(300), 40)}, {"b", Range(random.Below(300), 40)}};
+        client_->Lookup(query.request(), [&](const Answer& answer) {
+          ASSERT_TRUE(answer.status().ok()) << answer.status().ToString();
+          see(answer.version());
+          ASSERT_TRUE(answer.CopyTo(query.rows, query.statuses).ok());
+          query.Check({.version = answer.version()});
+          see(answer.version());
+        });
+      }
+    });
+  }
+  for (uint64_t version = 1; version < kLast; ++version) {
+    Await([&] { return client_->floor() == version; });
+    cluster_.Publish();
+    if (version > 1) cluster_.RetireOldest();
+  }
+}
+
+TEST_P(ReadPathTest, DestroyingTheClientCancelsEachLookupOnce) {
+  HoldEverywhere(1);
+  const Query query{{"a", Range(0, 100)}};
+  std::atomic<int> cancelled = 0;
+  for (int i = 0; i < 100; ++i) {
+    client_->LookupAsync(query.request(), [&](const Answer& answer) {
+      cancelled += answer.status().code() == Code::kCancelled ? 1 : 1000;
+    });
+  }
+  client_.reset();
+  EXPECT_EQ(cancelled, 100);
+}
+
+TEST(Routers, AClientOutlivesAllButOne) {
+  FakeCluster cluster;
+  for (int i = 0; i < 6; ++i) cluster.AddRouter();
+  const std::unique_ptr<Client> client = cluster.Connect({});
+  for (int i = 0; i < 5; ++i) {
+    cluster.routers[i].reset();
+    for (int k = 0; k < 5; ++k) ASSERT_TRUE(Query({{"a", {2}}}).Ask(*client).ok());
+  }
+}
+
+TEST(Routers, LoadSpreadsOverAllReplicasAndOverTwoWhenOneStops) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client =
+      cluster.Connect({.direct = true, .threads = 3, .cache = false, .defences = false});
+  const auto ids_served_by_each = [&] {
+    for (int i = 0; i < 300; ++i) EXPECT_TRUE(Query({{"a", {IdOn(0, 2)}}}).Ask(*client).ok());
+    std::vector<size_t> served;
+    for (const auto& node : cluster.ReplicasOf(0)) {
+      if (node) served.push_back(node->ids_asked.exchange(0));
+    }
+    return served;
+  };
+  EXPECT_THAT(ids_served_by_each(), Each(testing::Gt(50)));
+  cluster.ReplicasOf(0)[0].reset();
+  EXPECT_THAT(ids_served_by_each(), Each(testing::Gt(50)));
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,178 @@
+#include "routing/hedged_caller.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+#include <optional>
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+struct TestCall final : HedgedCaller::Call {
+  Status Accept(Bytes /*reply*/, PeerId /*peer*/) override { return {}; }
+  void OnEnd(const Status& status, Time /*now*/) override {
+    EXPECT_FALSE(outcome.has_value());
+    outcome = status.code();
+  }
+
+  std::optional<Code> outcome;
+};
+
+// Three connected peers, preferred in the order 0, 1, 2, and a clock that moves only when told.
+class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
+ protected:
+  struct Sent {
+    PeerId peer;
+    uint64_t attempt;
+    bool probe;
+  };
+
+  explicit HedgedCallerTest(bool defences = true) : caller_(*this, defences, counters_) {
+    for (const PeerId peer : peers_) caller_.OnConnected(peer, now_);
+  }
+
+  void Send(PeerId peer, uint64_t attempt, const Payload& payload) override {
+    sent_.push_back({peer, attempt, payload.bytes.empty()});
+  }
+  void Reconnect(PeerId peer) override { reconnected_.push_back(peer); }
+
+  TestCall& Start(Duration deadline = 12ms) {
+    TestCall& call = calls_.emplace_back();
+    call.candidates = peers_;
+    call.payload = Bytes::Copy(AsBytes("call"));
+    call.wanted_by = call.deadline = now_ + deadline;
+    caller_.Start(call, now_);
+    return call;
+  }
+  void Wait(Duration time) {
+    const Time until = now_ + time;
+    while (caller_.next_tick() <= until) caller_.Tick(now_ = std::max(now_, caller_.next_tick()));
+    now_ = until;
+  }
+  void Reply(Sent to, Code code = Code::kOk) {
+    caller_.OnReply(to.peer, {{.code = code, .call = to.attempt}}, now_);
+  }
+  std::vector<PeerId> Destinations() const {
+    std::vector<PeerId> peers;
+    for (const Sent& sent : sent_) {
+      if (!sent.probe) peers.push_back(sent.peer);
+    }
+    return peers;
+  }
+
+  Time now_ = Time() + 1h;
+  std::vector<PeerId> peers_ = {0, 1, 2};
+  std::vector<Sent> sent_;
+  std::vector<PeerId> reconnected_;
+  std::list<TestCall> calls_;
+  HedgedCaller::Counters counters_;
+  HedgedCaller caller_;
+};
+
+TEST_F(HedgedCallerTest, APromptReplyNeedsNoHedge) {
+  const TestCall& call = Start();
+  Wait(1ms);
+  Reply(sent_[0]);
+  Wait(1s);
+  EXPECT_EQ(call.outcome, Code::kOk);
+  EXPECT_THAT(Destinations(), ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, TriesAllThreeWithinTheDeadlineAndIgnoresTheLosers) {
+  const TestCall& call = Start();
+  Wait(8ms);
+  ASSERT_THAT(Destinations(), ElementsAre(0, 1, 2));
+  for (const int attempt : {2, 0, 1}) Reply(sent_[attempt]);
+  EXPECT_EQ(call.outcome, Code::kOk);
+}
+
+TEST_F(HedgedCallerTest, SilenceEndsAtTheDeadline) {
+  const TestCall& call = Start();
+  Wait(12ms - 1ns);
+  EXPECT_FALSE(call.outcome);
+  Wait(1ns);
+  EXPECT_EQ(call.outcome, Code::kDeadlineExceeded);
+}
+
+TEST_F(HedgedCallerTest, AvoidsALatePeerUntilItAnswersAProbePromptly) {
+  Start();
+  Wait(4ms);
+  Reply(sent_[1]);
+  Reply(sent_[0]);
+  Wait(50ms);
+  Start();
+  ASSERT_THAT(Destinations(), ElementsAre(0, 1, 1));
+  const Sent probe = sent_[2];
+  ASSERT_TRUE(probe.probe);
+  Reply(probe);
+  Start();
+  EXPECT_THAT(Destinations(), ElementsAre(0, 1, 1, 0));
+}
+
+TEST_F(HedgedCallerTest, HedgesStayWithinBudgetWhenEveryPeerIsSlow) {
+  for (int i = 0; i < 20'000; ++i) {
+    sent_.clear();
+    Start(100ms);
+    Wait(60ms);
+    for (const Sent sent : std::vector(sent_)) Reply(sent);
+  }
+  EXPECT_LE(counters_.hedges.value(), 200 + (20'000 * 3 / 100));
+  EXPECT_GT(counters_.hedges.value(), 0);
+}
+
+TEST_F(HedgedCallerTest, ARefusalOrALostConnectionMovesOnAtOnceAndCostsNoBudget) {
+  const TestCall& call = Start();
+  Reply(sent_[0], Code::kVersionUnavailable);
+  caller_.OnDisconnected(1, {Code::kUnavailable, "reset"}, now_);
+  ASSERT_THAT(Destinations(), ElementsAre(0, 1, 2));
+  Reply(sent_[2]);
+  EXPECT_EQ(call.outcome, Code::kOk);
+  EXPECT_EQ(counters_.hedges.value(), 0);
+}
+
+TEST_F(HedgedCallerTest, TheCallersOwnMistakeIsNotRetried) {
+  const TestCall& call = Start();
+  Reply(sent_[0], Code::kUnknownTable);
+  EXPECT_EQ(call.outcome, Code::kUnknownTable);
+  EXPECT_THAT(Destinations(), ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, WithNowhereToGoACallWaitsForAPeerButNotForEver) {
+  for (const PeerId peer : peers_) caller_.OnDisconnected(peer, {Code::kUnavailable, "reset"}, now_);
+  const TestCall& hopeless = Start(1h);
+  Wait(2s);
+  EXPECT_EQ(hopeless.outcome, Code::kUnavailable);
+  Start(1h);
+  Wait(100ms);
+  EXPECT_THAT(Destinations(), IsEmpty());
+  caller_.OnConnected(2, now_);
+  EXPECT_THAT(Destinations(), ElementsAre(2));
+}
+
+TEST_F(HedgedCallerTest, ALongSilentConnectionIsReplaced) {
+  Start();
+  Wait(4ms);
+  Reply(sent_[1]);
+  Wait(2s);
+  Start();
+  EXPECT_THAT(reconnected_, ElementsAre(0));
+}
+
+class UndefendedCallerTest : public HedgedCallerTest {
+ protected:
+  UndefendedCallerTest() : HedgedCallerTest(/*defences=*/false) {}
+};
+
+TEST_F(UndefendedCallerTest, KeepsToASilentPeer) {
+  Start();
+  Wait(50ms);
+  Start();
+  EXPECT_THAT(Destinations(), ElementsAre(0, 0));
+}
+
+}  // namespace
+}  // namespace sheaf

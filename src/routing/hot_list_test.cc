@@ -1,0 +1,44 @@
+#include "routing/hot_list.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+constexpr uint32_t kHot = 1000;
+
+// 30% of the traffic is on the kHot IDs from `first_hot`; the rest never repeats.
+void Feed(HotList& list, uint64_t first_hot, int rounds) {
+  Random random(first_hot);
+  std::vector<uint64_t> ids(kHot);
+  for (int round = 0; round < rounds; ++round) {
+    for (uint64_t& id : ids) id = random.Fraction() < 0.3 ? first_hot + random.Below(kHot) : random.Next();
+    list.Observe("t", ids);
+  }
+}
+
+size_t Found(const HotList& list, uint64_t first_hot) {
+  const Manifest manifest{.tables = {{.name = "other"}, {.name = "t"}}};
+  return std::ranges::count_if(list.Hottest(manifest, kHot), [&](const HotList::Entry& entry) {
+    return entry.table == 1 && entry.id - first_hot < kHot;
+  });
+}
+
+TEST(HotList, FindsTheHotIdsAmongOneOffsAndFollowsAChange) {
+  HotList list(kHot);
+  Feed(list, 0, 50);
+  EXPECT_GT(Found(list, 0), kHot * 95 / 100);
+  Feed(list, 5000, 300);
+  EXPECT_GT(Found(list, 5000), kHot * 95 / 100);
+}
+
+TEST(HotList, LeavesOutATableThatTheVersionLacks) {
+  HotList list(kHot);
+  Feed(list, 0, 50);
+  EXPECT_TRUE(list.Hottest({.tables = {{.name = "other"}}}, kHot).empty());
+}
+
+}  // namespace
+}  // namespace sheaf
