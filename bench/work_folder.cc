@@ -17,6 +17,8 @@
 namespace sheaf::bench {
 namespace {
 
+constexpr const char* kNeverStarted = "sheaf";  // The program of a handle that only kills.
+
 [[noreturn]] void StandBy(const Fd& lifeline, const std::filesystem::path& dir) {
   setpgid(0, 0);  // Out of reach of a signal to the whole group.
   for (const int ignored : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) signal(ignored, SIG_IGN);
@@ -32,7 +34,8 @@ namespace {
 }  // namespace
 
 void RemoveCluster(const std::filesystem::path& work_dir) {
-  if (const Result<LocalCluster> cluster = LocalCluster::Open(ClusterDirIn(work_dir), {}); cluster.ok()) {
+  if (const Result<LocalCluster> cluster = LocalCluster::Open(ClusterDirIn(work_dir), kNeverStarted);
+      cluster.ok()) {
     std::vector<std::string> names;
     for (const LocalProcess& process : cluster->processes()) names.push_back(process.name);
     if (const Status killed = cluster->Kill(names); !killed.ok()) LogError("stopping the cluster: ", killed);
