@@ -97,6 +97,7 @@ class CommandParser {
   void Build(const Command& command, CLI::App& app) {
     app.preparse_callback([this, &command](size_t) { chosen_ = &command; });
     app.require_subcommand(0, 1);
+    if (!command.version_.empty()) app.set_version_flag("--version", command.version_);
     if (command.hidden_) app.group("");
     for (const Command::Parameter& parameter : command.parameters_) {
       std::visit(Declare{app, parameter.name, parameter.help}, parameter.target)
@@ -129,6 +130,11 @@ Command& Command::Required(std::string name, Target target, std::string help) {
 
 Command& Command::OnRun(std::function<Status()> action) {
   action_ = std::move(action);
+  return *this;
+}
+
+Command& Command::Version(std::string text) {
+  version_ = std::move(text);
   return *this;
 }
 

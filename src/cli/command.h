@@ -49,6 +49,9 @@ class Command {
 
   Command& OnRun(std::function<Status()> action);
 
+  // Adds a --version flag that prints `text`.
+  Command& Version(std::string text);
+
   // Leaves the command out of its parent's help.
   Command& Hide();
 
@@ -68,6 +71,7 @@ class Command {
 
   std::string name_;
   std::string description_;
+  std::string version_;
   std::vector<Parameter> parameters_;
   std::vector<std::unique_ptr<Command>> children_;
   std::vector<std::shared_ptr<void>> flags_;

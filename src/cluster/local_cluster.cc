@@ -99,8 +99,8 @@ Result<LocalCluster> LocalCluster::Create(const fs::path& dir, const LocalCluste
   SHEAF_TRY(MakeFolders(dir));
   SHEAF_ASSIGN(const Fd lock, LockFolder(dir));
   LocalCluster cluster(dir, program);
-  for (const fs::path& path : {cluster.dir_ / kLayoutFile, cluster.ClientConfigPath(), cluster.CertsDir(),
-                               cluster.dir_ / "config", cluster.dir_ / "data"}) {
+  for (const fs::path& path : {cluster.dir_ / kLayoutFile, cluster.ClientConfigPath(),
+                               cluster.ConfigPath("controller-0"), cluster.DataDir("shard-0-0")}) {
     if (PathExists(path))
       return Error(Code::kConflict, "cannot make a new cluster: ", path, " already exists");
   }

@@ -54,6 +54,10 @@ class Members {
     if (options.insecure) {
       members->credentials_ = grpc::InsecureChannelCredentials();
     } else {
+      if (options.ca_path.empty() || options.cert_path.empty() || options.key_path.empty()) {
+        return Error(Code::kInvalidArgument,
+                     "etcd_ca, etcd_cert and etcd_key are required unless insecure = true");
+      }
       grpc::SslCredentialsOptions tls;
       SHEAF_ASSIGN(tls.pem_root_certs, ReadFile(options.ca_path));
       SHEAF_ASSIGN(tls.pem_cert_chain, ReadFile(options.cert_path));

@@ -61,5 +61,31 @@ TEST(RightsTest, ACallerWithoutThisClustersCertificateIsRefused) {
   EXPECT_TRUE(cluster.Serves(1, 0xa1));
 }
 
+TEST(RightsTest, OldAndNewCertificatesMixWhileBothAuthoritiesAreTrusted) {
+  TestCluster cluster({.shards = 1, .routers = 1});
+  const std::string certs = cluster->CertsDir();
+  const std::string fresh = cluster.dir() + "/fresh";
+  ASSERT_OK(MakeClusterCertificates(fresh));
+  const std::string new_authority = *ReadFile(fresh + "/ca.pem");
+  ASSERT_OK(WriteFile(certs + "/ca.pem", *ReadFile(certs + "/ca.pem") + new_authority));
+  ASSERT_OK(cluster->Up());
+  ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xa1)}), Succeeds());
+
+  for (const char* file : {"/router.pem", "/router.key"})
+    ASSERT_OK(WriteFile(certs + file, *ReadFile(fresh + file)));
+  ASSERT_OK(cluster->Stop({"router-0"}));
+  ASSERT_OK(cluster->Up());
+  EXPECT_THAT(RunAs(cluster, Holder("certs/reader"), "lookup", {"t=1"}), Prints("a101"));
+  EXPECT_THAT(RunAs(cluster, Holder("fresh/reader"), "lookup", {"t=1"}), Prints("a101"));
+
+  ASSERT_OK(cluster->Down());
+  for (const char* file : {"/ca.pem", "/node.pem", "/node.key", "/admin.pem", "/admin.key"}) {
+    ASSERT_OK(WriteFile(certs + file, *ReadFile(fresh + file)));
+  }
+  ASSERT_OK(cluster->Start({"shard-0-0", "router-0"}));
+  EXPECT_THAT(RunAs(cluster, Holder("fresh/reader"), "lookup", {"t=1"}), Prints("a101"));
+  EXPECT_THAT(RunAs(cluster, Holder("certs/reader"), "lookup", {"t=1"}), FailsWith("permission_denied"));
+}
+
 }  // namespace
 }  // namespace sheaf

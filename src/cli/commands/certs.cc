@@ -37,8 +37,7 @@ Status RunCerts(const CertsFlags& flags) {
   if (flags.json) {
     PrintJson(Json::Object({{"ca", files.ca}, {"cert", files.cert}, {"key", files.key}}));
   } else if (flags.name.empty()) {
-    std::cout << "The certificates are in " << flags.dir
-              << ". Keep ca.key and etcd/ca.key off the servers.\n";
+    std::cout << "Certificates are in '" << flags.dir << "'. Keep ca.key and etcd/ca.key off the servers.\n";
   } else {
     std::cout << "Wrote " << files.cert << " and " << files.key << "\n";
   }

@@ -1,5 +1,3 @@
-#include <iostream>
-
 #include "base/thread.h"
 #include "cli/commands/commands.h"
 
@@ -19,9 +17,6 @@ int main(int argc, char** argv) {
   AddNodeCommands(root);
   AddCertsCommand(root);
   AddRoleCommands(root);
-  root.Add("release", "Print this program's release number").OnRun([] {
-    std::cout << "sheaf " SHEAF_RELEASE "\n";
-    return sheaf::Status();
-  });
+  root.Version("sheaf " SHEAF_RELEASE);
   return root.Main(argc, argv);
 }
