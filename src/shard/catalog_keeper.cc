@@ -96,9 +96,22 @@ bool CatalogKeeper::IsAwaited() const {
 }
 
 void CatalogKeeper::StoreNow() {
-  if (known_ == stored_) return;
+  if (!IsDirty()) return;
   hurried_ = true;
   if (last_write_.ok()) Write();  // otherwise a retry is on its way
+}
+
+void CatalogKeeper::Scrub() {
+  if (empty() || IsDirty()) return;
+  context_.host.Compute(
+      Lane::kCatalog, [&env = env_] { return ReadCheckedFile(env, kFileName).status(); },
+      [this](const Status& status) {
+        if (status.ok()) return;
+        ShardMetrics::Get().corruptions.Add();
+        context_.host.Warn(Cat("damage: the stored catalog will be written again: ", status));
+        damaged_ = true;
+        StoreNow();
+      });
 }
 
 void CatalogKeeper::StoreAfter(Duration delay) {
@@ -113,7 +126,7 @@ void CatalogKeeper::StoreAfter(Duration delay) {
 }
 
 void CatalogKeeper::Write() {
-  if (writing_ || known_ == stored_) return;
+  if (writing_ || !IsDirty()) return;
   writing_ = true;
   hurried_ = false;
   write_at_ = kNever;
@@ -131,6 +144,7 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
     StoreAfter(kWriteRetryDelay);
   } else {
     stored_ = std::move(catalog);
+    damaged_ = false;
     std::erase_if(released_at_, [&](const auto& entry) { return entry.second < stored_->stamp.revision; });
     if (hurried_) Write();
     if (!writing_ && known_ != stored_) StoreAfter(kLazyWriteDelay);

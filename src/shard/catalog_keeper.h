@@ -31,6 +31,9 @@ class CatalogKeeper {
   // Writes the known catalog without the usual delay.
   void StoreNow();
 
+  // Reads the file back, and writes it again if it is damaged or gone.
+  void Scrub();
+
   // Both are empty catalogs at first. References last until the next change.
   const Catalog& known() const { return *known_; }
   const Catalog& stored() const { return *stored_; }
@@ -52,6 +55,7 @@ class CatalogKeeper {
   void Write();
   void OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status);
   bool IsAwaited() const;
+  bool IsDirty() const { return known_ != stored_ || damaged_; }
   void WarnOnce(const std::string& text);
 
   NodeContext& context_;
@@ -66,6 +70,7 @@ class CatalogKeeper {
 
   Time write_at_ = kNever;
   bool writing_ = false;
+  bool damaged_ = false;  // the file
   bool hurried_ = false;  // StoreNow was called since the last write began
   Status last_write_;
   std::string last_warning_;

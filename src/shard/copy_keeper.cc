@@ -78,6 +78,7 @@ void CopyKeeper::DropMismatched() {
     if (held == held_.end() || !expected || *expected == ShardChecksum(held->second)) continue;
     context_.host.Warn(Cat(Describe(duty.key), " differs from the catalog's, and will be fetched again"));
     ShardMetrics::Get().corruptions.Add();
+    wrong_copies_.insert(duty.key);
     Drop(duty.key);
     efforts_[duty.key].seal_failed = true;
   }
@@ -87,7 +88,8 @@ void CopyKeeper::Drop(const CopyKey& key) {
   held_.erase(key);
   context_.host.Run(
       Lane::kStore, [&store = store_, key] { store.Drop(key); },
-      [this] {
+      [this, key] {
+        wrong_copies_.erase(key);
         ++store_changes_;
         on_change_();
       });

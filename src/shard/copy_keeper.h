@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/node_messages.h"
@@ -50,6 +51,10 @@ class CopyKeeper {
   // The copy, if it is held in the sense above.
   CopyHandle FindHeld(const CopyKey& key) const;
 
+  // Whether the store still has a copy that was found to differ from the catalog. Its deletion may have to
+  // wait for the store's lane.
+  bool has_wrong_copy() const { return !wrong_copies_.empty(); }
+
   // Rises whenever a copy is added or deleted.
   uint64_t store_changes() const { return store_changes_; }
 
@@ -91,6 +96,7 @@ class CopyKeeper {
   std::vector<Duty> duties_;                     // most urgent first; they point into the known catalog
   std::map<CopyKey, std::vector<Digest>> held_;  // with the digests of its tables
   std::map<CopyKey, Effort> efforts_;            // one stays until its seal or fetch has ended
+  std::set<CopyKey> wrong_copies_;
   uint64_t store_changes_ = 0;
 };
 

@@ -53,7 +53,7 @@ struct NodeAgent::Holdings {
         intake(agent.context_, agent.catalogs_, *store, [&agent] { agent.Reconcile(); }),
         copies(agent.context_, agent.catalogs_, intake, *store, keys, [&agent] { agent.Reconcile(); }),
         rebalancer(agent.context_, agent.catalogs_, agent.link_, copies),
-        upkeep(agent.context_, *store, [&agent](const Damage& damage) { agent.OnDamage(damage); }) {}
+        upkeep(agent.context_, *store, [&agent](const ScrubProgress& step) { agent.OnScrubbed(step); }) {}
 
   std::unique_ptr<ShardStore> store;
   DraftIntake intake;
@@ -90,9 +90,15 @@ void NodeAgent::Load() {
         holdings_ = std::make_unique<Holdings>(*this, std::move(loaded->store), loaded->copies);
         OnDamage(loaded->damage);
         Reconcile();
-        read_path_.Serve(*holdings_->store);
         holdings_->upkeep.Start();
       });
+}
+
+void NodeAgent::OnScrubbed(const ScrubProgress& step) {
+  OnDamage(step.damage);
+  if (!step.pass_complete) return;
+  ShardMetrics::Get().scrub_passes.Add();
+  catalogs_.Scrub();
 }
 
 void NodeAgent::OnDamage(const Damage& damage) {
@@ -109,6 +115,7 @@ void NodeAgent::Reconcile() {
   Holdings& holdings = *holdings_;
   // Deletions go first, so that a new draft finds their memory free.
   holdings.copies.Reconcile();
+  read_path_.Serve(holdings.copies.has_wrong_copy() ? nullptr : holdings.store.get());
   holdings.intake.Reconcile();
   holdings.rebalancer.Reconcile();
   holdings.upkeep.SetYielding(!holdings.intake.idle());

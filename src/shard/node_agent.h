@@ -39,6 +39,7 @@ class NodeAgent {
   struct Holdings;
 
   void Load();
+  void OnScrubbed(const ScrubProgress& step);
   void OnDamage(const Damage& damage);
   void Reconcile();
   void UpdateMetrics() const;

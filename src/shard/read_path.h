@@ -18,8 +18,8 @@ class ReadPath {
   // call is refused too. An empty call is a probe, and gets an empty reply. `call` must be 8-byte aligned.
   Result<Bytes> Answer(ByteSpan call) const;
 
-  // Until this is called, everything is refused. The store must outlive all calls to Answer.
-  void Serve(const ShardStore& store) { store_.store(&store, std::memory_order_release); }
+  // While the store is null, as it is at first, everything is refused. It must outlive all calls to Answer.
+  void Serve(const ShardStore* store) { store_.store(store, std::memory_order_release); }
 
   // The news that rides on every reply.
   void Announce(uint64_t newest_version) { newest_version_.store(newest_version, std::memory_order_relaxed); }

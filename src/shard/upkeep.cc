@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "shard/shard_metrics.h"
-
 namespace sheaf {
 namespace {
 
@@ -19,7 +17,7 @@ constexpr uint64_t kLeastScrubBytes = uint64_t{64} << 10;
 
 }  // namespace
 
-Upkeep::Upkeep(NodeContext& context, ShardStore& store, std::function<void(const Damage&)> on_scrubbed)
+Upkeep::Upkeep(NodeContext& context, ShardStore& store, std::function<void(const ScrubProgress&)> on_scrubbed)
     : context_(context), store_(store), on_scrubbed_(std::move(on_scrubbed)) {}
 
 void Upkeep::Start() {
@@ -76,8 +74,7 @@ void Upkeep::Scrub() {
   context_.host.Compute(
       Lane::kStore, [&store = store_, bytes] { return store.Scrub(bytes); },
       [this](const ScrubProgress& progress) {
-        if (progress.pass_complete) ShardMetrics::Get().scrub_passes.Add();
-        on_scrubbed_(progress.damage);
+        on_scrubbed_(progress);
         if (!failing_) MaintainAfter(0ms);
         context_.host.After(ScrubPeriod(), [this] { Scrub(); });
       });

@@ -11,8 +11,8 @@ namespace sheaf {
 // Both share the store's lane with uploads and seals, so they take small steps with pauses between.
 class Upkeep {
  public:
-  // `on_scrubbed` is called after each step of the scrub, with what it found, if anything.
-  Upkeep(NodeContext& context, ShardStore& store, std::function<void(const Damage&)> on_scrubbed);
+  // `on_scrubbed` is called after each step of the scrub.
+  Upkeep(NodeContext& context, ShardStore& store, std::function<void(const ScrubProgress&)> on_scrubbed);
 
   void Start();
 
@@ -31,7 +31,7 @@ class Upkeep {
 
   NodeContext& context_;
   ShardStore& store_;
-  std::function<void(const Damage&)> on_scrubbed_;
+  std::function<void(const ScrubProgress&)> on_scrubbed_;
 
   Time maintain_at_ = kNever;
   bool maintaining_ = false;

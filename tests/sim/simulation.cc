@@ -133,6 +133,10 @@ class Run {
       return "the leader and the nodes are of different clusters";
     if (!std::ranges::all_of(publishers_, &Publisher::idle)) return "a publisher has had no outcome";
     if (!status->drafts.empty()) return Cat("a draft is open: ", status->drafts.front().detail);
+    for (const NodeStatus& node : status->nodes) {
+      if (!node.up) return Cat("the leader does not hear ", node.node.info.name);
+      if (node.missing_copies > 0) return Cat(node.node.info.name, " is behind: ", node.problem);
+    }
     if (status->under_replicated > 0) return Cat(status->under_replicated, " shards are under-replicated");
     for (const auto& node : world_.nodes) {
       if (const Status ready = node->agent().Ready(); !ready.ok())

@@ -1,0 +1,117 @@
+// Real threads, sockets and folders. The agent's decisions are tested in tests/sim.
+#include "shard/shard_server.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "model/read_messages.h"
+#include "shard/test_catalog.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kPatience = 60s;
+
+// Two nodes, and a controller that never leads.
+class ShardServerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(controller_.Listen("127.0.0.1:0").ok());
+    for (size_t i = 0; i < nodes_.size(); ++i) Start(i);
+  }
+  void TearDown() override {
+    nodes_ = {};
+    std::filesystem::remove_all(folder_);
+  }
+
+  Result<std::unique_ptr<ShardServer>> TryStart(size_t node) {
+    const std::string name = Cat("node", node);
+    return ShardServer::Start(
+        {.node = {.self = {.info = {.name = name}}, .controllers = {controller_.address()}},
+         .listen = "127.0.0.1:0",
+         .data_dir = folder_ / name,
+         .threads = 2},
+        Security::Insecure(), [] { ADD_FAILURE() << "the node halted"; });
+  }
+  void Start(size_t node) { nodes_.at(node) = *TryStart(node); }
+
+  TestCatalog NewCatalog() {
+    return TestCatalog({{"node0", nodes_[0]->address()}, {"node1", nodes_[1]->address()}});
+  }
+
+  // Waits out a node that is still loading.
+  template <class Message>
+  void Send(size_t node, uint16_t type, const Message& message) {
+    Await([&] { return writer_.Call(nodes_.at(node)->address(), type, Encode(message), kPatience).ok(); });
+  }
+
+  std::string Read(size_t node, const Uid& version, const std::vector<uint64_t>& ids) {
+    return ShowReply(reader_.Call(nodes_.at(node)->address(), kShardCall, CallFor(version, ids), kPatience));
+  }
+
+  static void Await(const std::function<bool()>& condition) {
+    const Time give_up = Now() + kPatience;
+    while (!condition()) {
+      ASSERT_LT(Now(), give_up);
+      std::this_thread::sleep_for(2ms);
+    }
+  }
+
+  // Only node 0 gets the rows.
+  Uid Publish(TestCatalog& control, ChangeKind change, const TestRows& rows) {
+    const Uid version = control.Open(change, rows);
+    Send(0, kCompareCatalogs, control.News());
+    Send(0, kWriteRows, control.Rows());
+    Send(0, kFinishUpload, control.Tally());
+    control.Seal();
+    Send(0, kCompareCatalogs, control.News());
+    Await([&] { return Read(0, version, {}).empty(); });
+    control.Publish();
+    Send(0, kCompareCatalogs, control.News());
+    return version;
+  }
+
+  std::filesystem::path folder_ = std::filesystem::path(testing::TempDir()) / Cat("shard-", Uid::New());
+  EventLoop loop_{"controller"};
+  Server controller_{loop_, Security::Insecure()};
+  BlockingRpc writer_{Security::Insecure()};
+  BlockingRpc reader_{Security::Insecure()};
+  std::array<std::unique_ptr<ShardServer>, 2> nodes_;
+};
+
+TEST_F(ShardServerTest, ServesWhatAPeerSentItAfterARestart) {
+  TestCatalog control = NewCatalog();
+  const Uid version = Publish(control, ChangeKind::kReplace, CountingRows(100'000, 500));
+  Send(1, kCompareCatalogs, control.News());
+  Await([&] { return Read(1, version, {}).empty(); });
+
+  nodes_ = {};
+  Start(1);
+  Await([&] { return Read(1, version, {}).empty(); });
+  EXPECT_EQ(Read(1, version, {99'999, 100'000, 0, 0}), "100499 missing 500 500");
+}
+
+TEST_F(ShardServerTest, ReadsStayExactWhileVersionsComeAndGo) {
+  TestCatalog control = NewCatalog();
+  const Uid first = Publish(control, ChangeKind::kReplace, CountingRows(1000, 0));
+  std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const std::string answer = Read(0, first, {5, 999, 1000});
+      ASSERT_TRUE(answer == "5 999 missing" || answer == "version_unavailable") << answer;
+      std::this_thread::sleep_for(200us);
+    }
+  });
+  for (uint64_t round = 1; round <= 5; ++round) {
+    const Uid version = Publish(control, ChangeKind::kPatch, CountingRows(100, 1000 * round));
+    EXPECT_EQ(Read(0, version, {5, 999}), Cat(1000 * round + 5, " 999"));
+    if (round >= 3) control.RetireOldest();
+  }
+  Await([&] { return Read(0, first, {5}) == "version_unavailable"; });
+}
+
+TEST_F(ShardServerTest, RefusesAFolderThatAnotherNodeUses) { EXPECT_FALSE(TryStart(0).ok()); }
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,295 @@
+// Scripted situations for the node agent: three nodes, no controller, and catalogs written by hand.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "model/read_messages.h"
+#include "shard/test_catalog.h"
+#include "sim/sim_node.h"
+
+namespace sheaf::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kRefused = "version_unavailable";
+constexpr Duration kAmpleTime = 20s;
+constexpr uint64_t kRecordBytes = 2 * sizeof(uint64_t);
+
+class NodeTest : public testing::Test {
+ protected:
+  ~NodeTest() override { simulator_.DropEvents(); }
+
+  void StartNodes() {
+    for (const NodeInfo& info : infos_) {
+      options_.self.info = info;
+      nodes_.push_back(std::make_unique<SimNode>(simulator_, network_, options_, [](const Catalog&) {}));
+      nodes_.back()->Start();
+    }
+    simulator_.RunFor(kAmpleTime);
+  }
+
+  Result<Bytes> Call(size_t node, uint16_t type, const Bytes& request) {
+    std::optional<Result<Bytes>> reply;
+    network_.Call(life_, infos_[node].address, type, request, kAmpleTime,
+                  [&](Result<Bytes> got) { reply = std::move(got); });
+    while (!reply && simulator_.failure().empty()) simulator_.RunFor(1ms);
+    return reply.value_or(Status(Code::kInternal, simulator_.failure()));
+  }
+
+  void TellAll() {
+    const Bytes news = Encode(control_.News());
+    for (size_t node = 0; node < nodes_.size(); ++node) std::ignore = Call(node, kCompareCatalogs, news);
+  }
+
+  // Every running node gets the rows.
+  Uid Seal(ChangeKind change, const TestRows& rows) {
+    const Uid version = control_.Open(change, rows);
+    TellAll();
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      if (!nodes_[node]->running()) continue;
+      EXPECT_TRUE(Call(node, kWriteRows, Encode(control_.Rows())).ok());
+      EXPECT_TRUE(Call(node, kFinishUpload, Encode(control_.Tally())).ok());
+    }
+    control_.Seal();
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    return version;
+  }
+
+  Uid Publish(ChangeKind change, const TestRows& rows) {
+    const Uid version = Seal(change, rows);
+    control_.Publish();
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    return version;
+  }
+
+  std::string Read(size_t node, const Uid& version, const std::vector<uint64_t>& ids = {1}) {
+    return ShowReply(Call(node, kShardCall, CallFor(version, ids)));
+  }
+
+  void Restart(size_t node) {
+    nodes_[node]->Kill(/*power_cut=*/true);
+    nodes_[node]->Start();
+    simulator_.RunFor(kAmpleTime);
+  }
+
+  void WipeAndStart(size_t node) {
+    nodes_[node]->Kill(/*power_cut=*/true);
+    nodes_[node]->disk().Wipe();
+    nodes_[node]->Start();
+  }
+
+  uint64_t BytesFetched() const { return ShardMetrics::Get().repair_bytes.value() - bytes_fetched_before_; }
+
+  const std::vector<NodeInfo> infos_ = {{"a", "host-a"}, {"b", "host-b"}, {"c", "host-c"}};
+  NodeOptions options_{.controllers = {"nobody"}, .seeds = {"host-a", "host-b"}, .scan_bytes = 1024};
+  TestCatalog control_{infos_};
+  Simulator simulator_{1, false};
+  Network network_{simulator_};
+  LifeHandle life_ = NewLife("test");
+  std::vector<std::unique_ptr<SimNode>> nodes_;
+  const uint64_t bytes_fetched_before_ = ShardMetrics::Get().repair_bytes.value();
+};
+
+TEST_F(NodeTest, ServesASealedVersionBeforeItHearsOfTheCommit) {
+  StartNodes();
+  const Uid version = Seal(ChangeKind::kReplace, CountingRows(10, 100));
+  EXPECT_EQ(Read(0, version, {9, 10, 9}), "109 missing 109");
+  EXPECT_TRUE(Decode<GetViewReply>(*Call(0, kGetView, Encode(GetViewRequest())))->view->versions.empty());
+}
+
+TEST_F(NodeTest, RefusesWhatItCannotAnswerExactly) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  EXPECT_EQ(Read(0, {version.high + 1, version.low}), kRefused);
+  EXPECT_EQ(ShowReply(Call(0, kShardCall, CallFor(version, {1}, /*shard=*/1))), kRefused);
+  EXPECT_EQ(ShowReply(Call(0, kShardCall, CallFor(version, {1}, 0, /*table=*/1))), "invalid_argument");
+  EXPECT_EQ(ShowReply(Call(0, kShardCall, CallFor(version, {1}).Slice(0, 40))), "invalid_argument");
+  EXPECT_TRUE(Call(0, kShardCall, {})->empty());
+}
+
+TEST_F(NodeTest, TellsWritersWhyItTakesNoRows) {
+  StartNodes();
+  control_.Open(ChangeKind::kReplace, CountingRows(10, 100));
+  const WriteRows rows = control_.Rows();
+  EXPECT_EQ(Call(0, kWriteRows, Encode(rows)).status().code(), Code::kUnavailable);
+
+  TellAll();
+  WriteRows stray = rows;
+  stray.shard = 1;
+  EXPECT_EQ(Call(0, kWriteRows, Encode(stray)).status().code(), Code::kNotFound);
+  stray = rows;
+  stray.batches[0].table = "other";
+  EXPECT_THAT(Call(0, kWriteRows, Encode(stray)).status().message(), HasSubstr("no rows for table other"));
+
+  control_.catalog.drafts.clear();
+  TellAll();
+  EXPECT_EQ(Call(0, kWriteRows, Encode(rows)).status().code(), Code::kCancelled);
+}
+
+TEST_F(NodeTest, RefusesADraftThatWouldNotFitWithTheShortfall) {
+  options_.memory_limit_bytes = MemoryForRows(1500, sizeof(uint64_t));
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(1000, 100));
+  control_.Open(ChangeKind::kReplace, CountingRows(1000, 200));
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_THAT(Call(0, kWriteRows, Encode(control_.Rows())).status().message(),
+              HasSubstr("short of memory by"));
+  EXPECT_EQ(Read(0, version), "101");
+}
+
+TEST_F(NodeTest, DeletesOnARecordAndNotBecauseAListLacksAVersion) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  Publish(ChangeKind::kReplace, CountingRows(10, 200));
+  control_.catalog.versions.erase(control_.catalog.versions.begin());
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(0, first), "101");
+
+  control_.catalog.discarded.Add(SerialOf(first));
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(0, first), kRefused);
+  EXPECT_EQ(nodes_[0]->CopiesOnDisk().size(), 1);
+}
+
+// The record of the retirement cannot be stored until something is deleted.
+TEST_F(NodeTest, ARetirementFreesAFullDisk) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(1000, 100));
+  const Uid second = Publish(ChangeKind::kReplace, CountingRows(1000, 200));
+  nodes_[0]->disk().SetCapacity(nodes_[0]->disk().TotalBytes());
+  control_.RetireOldest();
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_TRUE(nodes_[0]->CatalogOnDisk().discarded.Contains(SerialOf(first)));
+  Restart(0);
+  EXPECT_EQ(Read(0, second), "201");
+}
+
+TEST_F(NodeTest, RefusesAnOlderEpochAfterAPowerCut) {
+  StartNodes();
+  control_.catalog.stamp.revision.epoch = 5;
+  TellAll();
+  simulator_.RunFor(2s);
+  for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
+  nodes_[0]->Start();
+  control_.catalog.stamp.revision = {4, 1000};
+  TellAll();
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp.revision.epoch, 5);
+}
+
+TEST_F(NodeTest, ANodeThatWasAwayShowsNoViewUntilItHasAskedItsPeers) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  nodes_[2]->Kill(/*power_cut=*/false);
+  Publish(ChangeKind::kReplace, CountingRows(10, 200));
+  nodes_[2]->Start();
+  const Bytes request = Encode(GetViewRequest());
+  EXPECT_EQ(Call(2, kGetView, request).status().code(), Code::kUnavailable);
+  simulator_.RunFor(1s);
+  EXPECT_EQ(Decode<GetViewReply>(*Call(2, kGetView, request))->view->Newest()->manifest.number, 2);
+}
+
+TEST_F(NodeTest, TheLastSurvivorComesUpAlone) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
+  Restart(2);
+  EXPECT_TRUE(nodes_[2]->agent().Ready().ok());
+  EXPECT_EQ(Read(2, version), "101");
+}
+
+TEST_F(NodeTest, FetchesOnlyTheRowsThatAMissedDeltaChanged) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(1000, 0));
+  nodes_[2]->Kill(/*power_cut=*/false);
+  const Uid second = Publish(ChangeKind::kPatch, CountingRows(50, 5000));
+  Restart(2);
+  EXPECT_EQ(Read(2, second, {49, 50}), "5049 50");
+  EXPECT_EQ(BytesFetched(), 50 * kRecordBytes);
+}
+
+TEST_F(NodeTest, AWipedNodeRecoversFromItsSeedsAndMovesSharedRowsOnce) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(1000, 0));
+  const Uid second = Publish(ChangeKind::kPatch, CountingRows(50, 5000));
+  WipeAndStart(2);
+  EXPECT_EQ(Read(2, second), kRefused);
+  EXPECT_FALSE(nodes_[2]->agent().Ready().ok());
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(2, first), "1");
+  EXPECT_EQ(Read(2, second), "5001");
+  EXPECT_EQ(BytesFetched(), 1050 * kRecordBytes);
+}
+
+TEST_F(NodeTest, APacedRepairGoesOnWhenItsSourceDies) {
+  options_.repair_bytes_per_s = 100 * kRecordBytes;
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(1000, 0));
+  nodes_[1]->Kill(/*power_cut=*/false);
+  WipeAndStart(2);
+  simulator_.RunFor(4s);
+  nodes_[1]->Start();
+  simulator_.RunFor(2s);
+  EXPECT_GT(BytesFetched(), 0);
+  EXPECT_LT(BytesFetched(), 700 * kRecordBytes);
+  EXPECT_EQ(Read(2, version), kRefused);
+
+  nodes_[0]->Kill(/*power_cut=*/false);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(2, version, {999}), "999");
+  EXPECT_EQ(BytesFetched(), 1000 * kRecordBytes);
+}
+
+// A faulty writer sent one node other rows, with tallies to match.
+TEST_F(NodeTest, ReplacesACopyThatDiffersFromTheCatalog) {
+  StartNodes();
+  TestCatalog faulty = control_;
+  faulty.Open(ChangeKind::kReplace, CountingRows(10, 666));
+  const Uid version = control_.Open(ChangeKind::kReplace, CountingRows(10, 100));
+  TellAll();
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    TestCatalog& writer = node == 2 ? faulty : control_;
+    ASSERT_TRUE(Call(node, kWriteRows, Encode(writer.Rows())).ok());
+    ASSERT_TRUE(Call(node, kFinishUpload, Encode(writer.Tally())).ok());
+  }
+  control_.Seal();
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  control_.Publish();
+  TellAll();
+  EXPECT_NE(Read(2, version), "667");
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(2, version), "101");
+}
+
+TEST_F(NodeTest, TheScrubMendsRottenFilesWithNoPeer) {
+  options_.scrub_interval = 5s;
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(1000, 100));
+  nodes_[1]->Kill(/*power_cut=*/false);
+  nodes_[2]->Kill(/*power_cut=*/false);
+  const std::vector<std::string> files = *nodes_[0]->disk().List();
+  for (const std::string& file : files) nodes_[0]->disk().Corrupt(file, 5000);
+  simulator_.RunFor(kAmpleTime);
+  Restart(0);
+  EXPECT_TRUE(nodes_[0]->agent().Ready().ok());
+  EXPECT_EQ(Read(0, version), "101");
+}
+
+TEST_F(NodeTest, DoesNotStartOnTheCatalogOfANewerRelease) {
+  StartNodes();
+  nodes_[0]->Kill(/*power_cut=*/false);
+  control_.catalog.format = kCatalogFormat + 1;
+  ASSERT_TRUE(
+      WriteCheckedFile(nodes_[0]->disk(), CatalogKeeper::kFileName, AsText(Encode(control_.catalog))).ok());
+  nodes_[0]->Start();
+  EXPECT_THAT(simulator_.failure(), HasSubstr("this release reads format"));
+}
+
+}  // namespace
+}  // namespace sheaf::sim
