@@ -53,12 +53,11 @@ PartUpload::PartUpload(std::shared_ptr<ControlLink> link, const Security& securi
                        uint32_t part)
     : link_(std::move(link)), draft_(std::move(draft)), number_(part), part_{.upload = Uid::New()} {
   keeper_.emplace(security, link_->cluster().controllers, draft_);
-  uploader_.emplace(security, ChooseHolders(draft_), UploadPolicy{.patience = link_->options().patience},
-                    [this] { return Poll(); });
-  partitioner_.emplace(draft_.plan, draft_.id, part_.upload,
-                       [this](uint32_t shard, uint16_t type, Bytes message) {
-                         return uploader_->Send(shard, type, std::move(message));
-                       });
+  uploader_.emplace(security, draft_.id, part_.upload, ChooseHolders(draft_),
+                    UploadPolicy{.patience = link_->options().patience}, [this] { return Poll(); });
+  sorter_.emplace(draft_.plan, [this](uint32_t shard, std::vector<RecordBatch> batches) {
+    return uploader_->Send(shard, std::move(batches));
+  });
 }
 
 Result<TableShape> PartUpload::ShapeOf(std::string_view table) const {
@@ -76,14 +75,14 @@ Status PartUpload::Write(std::string_view table, std::span<const uint64_t> ids,
                  ") take ", ids.size() * shape.row_bytes(), " bytes, not ", rows.size());
   }
   part_.upserts += ids.size();
-  return Latch(partitioner_->Upsert(found->entry, ids, rows));
+  return Latch(sorter_->Upsert(found->entry, ids, rows));
 }
 
 Status PartUpload::Delete(std::string_view table, std::span<const uint64_t> ids) {
   SHEAF_TRY(state_);
   SHEAF_ASSIGN(const DraftTable* found, FindPatchedTable(table));
   part_.deletes += ids.size();
-  return Latch(partitioner_->Delete(found->entry, ids));
+  return Latch(sorter_->Delete(found->entry, ids));
 }
 
 Status PartUpload::WriteFolder(const std::string& path, const FolderOptions& options) {
@@ -121,8 +120,8 @@ Status PartUpload::WriteTables(const std::vector<TableFiles>& tables) {
 Status PartUpload::Finish() {
   if (finished_) return {};
   SHEAF_TRY(state_);
-  SHEAF_TRY(Latch(partitioner_->Finish()));
-  SHEAF_TRY(Latch(uploader_->AwaitEnd()));
+  SHEAF_TRY(Latch(sorter_->Flush()));
+  SHEAF_TRY(Latch(uploader_->Finish()));
   SHEAF_TRY(Latch(Poll()));
   const FinishPart request{.draft = {.id = draft_.id, .key = draft_.key}, .number = number_, .part = part_};
   SHEAF_TRY(Latch(link_->control().Finish(request).status()));
@@ -163,7 +162,7 @@ Status PartUpload::Poll() {
 
 Status PartUpload::Latch(Status status) {
   if (status.ok() || !state_.ok()) return state_;
-  partitioner_.reset();
+  sorter_.reset();
   uploader_.reset();
   keeper_.reset();
   state_ = std::move(status);

@@ -8,7 +8,7 @@
 
 #include "ingest/control_link.h"
 #include "ingest/draft_keeper.h"
-#include "ingest/partitioner.h"
+#include "ingest/shard_sorter.h"
 #include "ingest/table_files.h"
 #include "ingest/uploader.h"
 #include "sheaf/writer.h"
@@ -49,7 +49,7 @@ class PartUpload final : public PartWriter {
   // Empty unless state_ is ok, so that an ended part holds no threads or connections.
   std::optional<DraftKeeper> keeper_;
   std::optional<Uploader> uploader_;
-  std::optional<Partitioner> partitioner_;
+  std::optional<ShardSorter> sorter_;
 };
 
 }  // namespace sheaf

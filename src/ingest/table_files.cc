@@ -6,8 +6,6 @@
 namespace sheaf {
 namespace {
 
-// Small enough to stay in a core's cache between being read and being partitioned.
-constexpr size_t kChunkBytes = size_t{256} << 10;
 // A column-major file takes one read for each column of a chunk, so its chunks have more rows.
 constexpr size_t kColumnMajorChunkRows = 2048;
 constexpr size_t kMaxChunkBytes = size_t{16} << 20;
@@ -76,13 +74,13 @@ Status CheckVectors(const PartFiles& part) {
   return {};
 }
 
-size_t ChunkRows(const TableFiles& table, const ArrayLayout& vectors) {
-  const size_t usual = kChunkBytes / (table.shape.row_bytes() + sizeof(uint64_t));
+size_t ChunkRows(const TableFiles& table, const ArrayLayout& vectors, size_t chunk_bytes) {
+  const size_t usual = chunk_bytes / (table.shape.row_bytes() + sizeof(uint64_t));
   const size_t wanted = vectors.column_major ? std::max(usual, kColumnMajorChunkRows) : usual;
   return std::max<size_t>(1, std::min({wanted, kMaxChunkBytes / table.shape.row_bytes(), vectors.rows()}));
 }
 
-Status VisitPart(const TableFiles& table, const PartFiles& part, uint64_t first_row,
+Status VisitPart(const TableFiles& table, const PartFiles& part, uint64_t first_row, size_t chunk_bytes,
                  const RowVisitor& visit) {
   SHEAF_ASSIGN(ArrayReader vector_reader, ArrayReader::Open(*part.vectors));
   std::optional<ArrayReader> id_reader;
@@ -90,7 +88,7 @@ Status VisitPart(const TableFiles& table, const PartFiles& part, uint64_t first_
     SHEAF_ASSIGN(id_reader, ArrayReader::Open(*part.ids));
   }
   const uint64_t total = part.vectors->layout.rows();
-  std::vector<uint64_t> ids(ChunkRows(table, part.vectors->layout));
+  std::vector<uint64_t> ids(ChunkRows(table, part.vectors->layout, chunk_bytes));
   std::vector<std::byte> rows;
   for (uint64_t done = 0; done < total; done += ids.size()) {
     ids.resize(std::min<uint64_t>(ids.size(), total - done));
@@ -165,11 +163,11 @@ Result<TableFiles> AssembleTable(std::string name, std::vector<PartFiles> parts,
   return table;
 }
 
-Status VisitRows(const TableFiles& table, const RowVisitor& visit) {
+Status VisitRows(const TableFiles& table, const RowVisitor& visit, size_t chunk_bytes) {
   uint64_t first_row = 0;
   for (const PartFiles& part : table.parts) {
     if (!part.vectors) continue;
-    SHEAF_TRY(VisitPart(table, part, first_row, visit));
+    SHEAF_TRY(VisitPart(table, part, first_row, chunk_bytes, visit));
     first_row += part.vectors->layout.rows();
   }
   return {};

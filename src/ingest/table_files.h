@@ -51,7 +51,9 @@ Result<TableFiles> AssembleTable(std::string name, std::vector<PartFiles> parts,
 using RowVisitor = std::function<Status(const ArrayFile& source, std::span<const uint64_t> ids,
                                         std::span<const std::byte> rows)>;
 using IdVisitor = std::function<Status(const ArrayFile& source, std::span<const uint64_t> ids)>;
-Status VisitRows(const TableFiles& table, const RowVisitor& visit);
+// By default a chunk is small enough to stay in a core's cache between being read and being visited.
+inline constexpr size_t kChunkBytes = size_t{256} << 10;
+Status VisitRows(const TableFiles& table, const RowVisitor& visit, size_t chunk_bytes = kChunkBytes);
 Status VisitDeletes(const TableFiles& table, const IdVisitor& visit);
 // The IDs of the rows, without their vectors. Nothing if the table has no files of IDs.
 Status VisitIds(const TableFiles& table, const IdVisitor& visit);

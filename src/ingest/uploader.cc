@@ -3,19 +3,27 @@
 #include <algorithm>
 
 #include "base/thread.h"
+#include "ingest/message_packer.h"
 #include "net/rpc_client.h"
 #include "protocol/write_messages.h"
 
 namespace sheaf {
 namespace {
 
-constexpr size_t kBudgetBytes = size_t{48} << 20;
+constexpr size_t kBudgetBytes = size_t{32} << 20;
 constexpr size_t kMaxSenders = 4;
 constexpr size_t kCpusPerSender = 4;
 constexpr Duration kTick = 50ms;
 constexpr Duration kPollPeriod = 100ms;
 constexpr Duration kWriteTimeout = 10s;
 constexpr Duration kPingTimeout = 2s;
+
+size_t BytesOf(const std::vector<RecordBatch>& batches) {
+  size_t bytes = 0;
+  for (const RecordBatch& batch : batches)
+    bytes += sizeof batch + batch.ids.size() + batch.rows.size() + batch.deleted.size();
+  return bytes;
+}
 
 }  // namespace
 
@@ -41,21 +49,35 @@ class Uploader::Sender {
   }
 };
 
-// Gives one ShardUpload its sockets. But for Push, it runs on the sender's thread.
+// Gives one ShardUpload its sockets. But for Push and Finish, it runs on the sender's thread.
 class Uploader::Shard : public ShardUpload::Host {
  public:
-  Shard(Uploader& owner, Sender& sender, uint32_t number, std::vector<NodeInfo> holders,
+  Shard(Uploader& owner, Sender& sender, uint32_t number, MessagePacker packer, std::vector<NodeInfo> holders,
         const UploadPolicy& policy)
       : owner_(owner),
         sender_(sender),
         number_(number),
+        packer_(std::move(packer)),
         holders_(std::move(holders)),
         upload_(holders_.size(), policy, *this) {
     sender.uploads.push_back(&upload_);
   }
 
-  void Push(UploadMessage message) {
-    sender_.loop.Post([this, message = std::move(message)]() mutable { upload_.Push(std::move(message)); });
+  void Push(std::vector<RecordBatch> batches) {
+    sender_.loop.Post([this, batches = std::move(batches)]() mutable {
+      UploadMessage message{.type = kWriteRows, .payload = packer_.PackRows(batches)};
+      const size_t unpacked_bytes = BytesOf(batches);
+      owner_.Account(message.payload.bytes.size(), unpacked_bytes, std::move(batches));
+      upload_.Push(std::move(message));
+    });
+  }
+
+  void Finish() {
+    sender_.loop.Post([this] {
+      UploadMessage message{.type = kFinishUpload, .payload = packer_.PackFinish()};
+      owner_.Account(message.payload.bytes.size(), 0);
+      upload_.Push(std::move(message));
+    });
   }
 
  private:
@@ -72,13 +94,7 @@ class Uploader::Shard : public ShardUpload::Host {
         [this, holder](const Result<Bytes>& reply) { upload_.OnPingReply(holder, reply.status()); });
   }
 
-  void Release(UploadMessage message) override {
-    const std::lock_guard lock(owner_.mutex_);
-    const bool was_full = owner_.held_bytes_ >= kBudgetBytes;
-    owner_.held_bytes_ -= message.payload.bytes.size();
-    owner_.delivered_.push_back(std::move(message));
-    if (was_full) owner_.changed_.notify_one();
-  }
+  void Release(UploadMessage message) override { owner_.Account(0, message.payload.bytes.size()); }
 
   void OnLeftBehind(size_t holder, const Status& why) override {
     const std::lock_guard lock(owner_.mutex_);
@@ -96,40 +112,50 @@ class Uploader::Shard : public ShardUpload::Host {
   Uploader& owner_;
   Sender& sender_;
   uint32_t number_;
+  MessagePacker packer_;
   std::vector<NodeInfo> holders_;
   ShardUpload upload_;
 };
 
-Uploader::Uploader(const Security& security, std::vector<std::vector<NodeInfo>> holders,
-                   const UploadPolicy& policy, Poll poll)
+Uploader::Uploader(const Security& security, Uid draft, Uid upload,
+                   std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy, Poll poll)
     : poll_(std::move(poll)), unfinished_shards_(holders.size()) {
   const size_t senders =
       std::clamp<size_t>(AllowedCpuCount() / kCpusPerSender, 1, std::min(kMaxSenders, holders.size()));
   for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(security));
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {
-    shards_.push_back(
-        std::make_unique<Shard>(*this, *senders_[shard % senders], shard, std::move(holders[shard]), policy));
+    shards_.push_back(std::make_unique<Shard>(*this, *senders_[shard % senders], shard,
+                                              MessagePacker(draft, shard, upload), std::move(holders[shard]),
+                                              policy));
   }
   for (const auto& sender : senders_) sender->Start();
 }
 
 Uploader::~Uploader() { senders_.clear(); }
 
-Status Uploader::Send(uint32_t shard, uint16_t type, Bytes message) {
-  UploadMessage checksummed{.type = type, .payload = std::move(message)};
+Status Uploader::Send(uint32_t shard, std::vector<RecordBatch> batches) {
   SHEAF_TRY(Await([this] { return held_bytes_ < kBudgetBytes; }));
-  std::vector<UploadMessage> delivered;
+  std::vector<std::vector<RecordBatch>> packed;
   {
     const std::lock_guard lock(mutex_);
-    held_bytes_ += checksummed.payload.bytes.size();
-    delivered.swap(delivered_);
+    held_bytes_ += BytesOf(batches);
+    packed.swap(packed_);
   }
-  shards_[shard]->Push(std::move(checksummed));
+  shards_[shard]->Push(std::move(batches));
   return {};
 }
 
-Status Uploader::AwaitEnd() {
+Status Uploader::Finish() {
+  for (const auto& shard : shards_) shard->Finish();
   return Await([this] { return unfinished_shards_ == 0; });
+}
+
+void Uploader::Account(size_t added, size_t removed, std::vector<RecordBatch> packed) {
+  const std::lock_guard lock(mutex_);
+  const bool was_full = held_bytes_ >= kBudgetBytes;
+  held_bytes_ = held_bytes_ + added - removed;
+  if (!packed.empty()) packed_.push_back(std::move(packed));
+  if (was_full && held_bytes_ < kBudgetBytes) changed_.notify_one();
 }
 
 std::vector<std::string> Uploader::TakeNotices() {

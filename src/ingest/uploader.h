@@ -1,5 +1,5 @@
-// Carries an upload's messages to the shard nodes, on a few threads of its own, which inherit the caller's
-// priority.
+// Packs an upload's messages and carries them to the shard nodes, on a few threads of its own, which inherit
+// the caller's priority.
 #pragma once
 
 #include <condition_variable>
@@ -14,6 +14,7 @@
 #include "ingest/shard_upload.h"
 #include "model/view.h"
 #include "net/security.h"
+#include "store/records.h"
 
 namespace sheaf {
 
@@ -25,17 +26,17 @@ class Uploader {
   using Poll = std::function<Status()>;
 
   // `holders` has at least one node for each shard.
-  Uploader(const Security& security, std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy,
-           Poll poll);
+  Uploader(const Security& security, Uid draft, Uid upload, std::vector<std::vector<NodeInfo>> holders,
+           const UploadPolicy& policy, Poll poll);
   Uploader(const Uploader&) = delete;
   Uploader& operator=(const Uploader&) = delete;
   // Drops whatever is still unsent.
   ~Uploader();
 
   // Waits until the budget has room. Fails once any shard has lost all its holders.
-  Status Send(uint32_t shard, uint16_t type, Bytes message);
-  // Waits until each shard's kFinishUpload is acknowledged.
-  Status AwaitEnd();
+  Status Send(uint32_t shard, std::vector<RecordBatch> batches);
+  // Waits until each shard's remaining holders have acknowledged everything, the writer's account included.
+  Status Finish();
 
   // A sentence for each holder left behind since the last call.
   std::vector<std::string> TakeNotices();
@@ -44,6 +45,8 @@ class Uploader {
   class Sender;
   class Shard;
 
+  // A sender holds `added` bytes more and `removed` fewer, and is done with `packed`.
+  void Account(size_t added, size_t removed, std::vector<RecordBatch> packed = {});
   Status Await(const std::function<bool()>& ready);
 
   Poll poll_;
@@ -53,9 +56,9 @@ class Uploader {
   size_t unfinished_shards_;          // Guarded by mutex_.
   Status failure_;                    // Guarded by mutex_.
   std::vector<std::string> notices_;  // Guarded by mutex_.
-  // Guarded by mutex_. Buffers are pooled by thread, so delivered ones go back to the caller to be freed
+  // Guarded by mutex_. Buffers are pooled by thread, so packed batches go back to the caller to be freed
   // there.
-  std::vector<UploadMessage> delivered_;
+  std::vector<std::vector<RecordBatch>> packed_;
 
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<std::unique_ptr<Sender>> senders_;

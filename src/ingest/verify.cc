@@ -52,8 +52,10 @@ class TableChecker {
         verdict_{.table = files.name} {}
 
   Result<TableVerdict> Check() {
-    SHEAF_TRY(VisitRows(files_, [this](const ArrayFile& source, std::span<const uint64_t> ids,
-                                       ByteSpan rows) { return Compare(source, ids, rows.data()); }));
+    const auto compare_rows = [this](const ArrayFile& source, std::span<const uint64_t> ids, ByteSpan rows) {
+      return Compare(source, ids, rows.data());
+    };
+    SHEAF_TRY(VisitRows(files_, compare_rows, kMaxLookupBytes));
     SHEAF_TRY(VisitDeletes(files_, [this](const ArrayFile& source, std::span<const uint64_t> ids) {
       return Compare(source, ids, nullptr);
     }));

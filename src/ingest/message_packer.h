@@ -1,0 +1,27 @@
+// Turns one shard's batches into the messages of protocol/write_messages.h, and keeps the writer's account.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/write_messages.h"
+
+namespace sheaf {
+
+class MessagePacker {
+ public:
+  MessagePacker(Uid draft, uint32_t shard, Uid upload)
+      : next_{.draft = draft, .shard = shard, .upload = upload} {}
+
+  // An encoded WriteRows, and then an encoded FinishUpload. Each serves all the holders of the shard.
+  Bytes PackRows(const std::vector<RecordBatch>& batches);
+  Bytes PackFinish() const;
+
+ private:
+  WriteRows next_;
+  std::map<std::string, TableTally> tallies_;
+};
+
+}  // namespace sheaf
