@@ -64,7 +64,7 @@ class Leader::Impl {
     Reconcile();
     if (reconciled_) {
       if (now >= upkeep_at_) Upkeep();
-      publication_->Tick();
+      if (!AwaitsCatalog(term_, true)) publication_->Tick();
       if (!term_.catalog.drafts.empty()) MaintainHolders(term_);
       PrepareWrite();
     }
@@ -135,6 +135,7 @@ class Leader::Impl {
   // Whether what the leader knows is worth telling. A blank catalog may be about to give way to the nodes'
   // own.
   bool HasPicture() const {
+    if (AwaitsCatalog(term_, reconciled_)) return false;
     if (!term_.fleet.InElectionGrace()) return true;
     if (!term_.saved) return false;
     const auto is_up = [&](const std::string& name) { return term_.fleet.IsUp(name); };
@@ -177,7 +178,7 @@ class Leader::Impl {
   Status OnHeartbeat(Heartbeat heartbeat, const Reply& reply) {
     const std::string name = heartbeat.node.info.name;
     const Uid& cluster = term_.catalog.stamp.cluster;
-    if (!cluster.empty() && !heartbeat.known.cluster.empty() && heartbeat.known.cluster != cluster) {
+    if (AreRivals(heartbeat.known, term_.catalog.stamp)) {
       return Error(Code::kConflict, name, " has the data of cluster ", heartbeat.known.cluster,
                    ", and this is ", cluster);
     }
@@ -343,11 +344,7 @@ class Leader::Impl {
       if (NeedsNewEpoch(term_)) StartEpoch(term_);
       return;
     }
-    const bool awaits_catalog = std::ranges::any_of(term_.fleet.nodes(), [&](const auto& node) {
-      const Heartbeat* report = term_.fleet.LiveReport(node.first);
-      return report != nullptr && IsAhead(report->known, term_.catalog.stamp, false);
-    });
-    if (awaits_catalog || !(HeardEnough(term_) || GiveUpOnUnheard(term_))) return;
+    if (AwaitsCatalog(term_, false) || !(HeardEnough(term_) || GiveUpOnUnheard(term_))) return;
     term_.catalog.stamp.term = term_.random.Next();
     StartEpoch(term_);
     reconciled_ = true;

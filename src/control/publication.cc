@@ -37,6 +37,17 @@ Status CheckParts(const DraftRecord& draft) {
                " of its ", draft.part_count, " parts, which count from 0");
 }
 
+// Nodes know a part by its upload; people know it by its number.
+std::string NameParts(const DraftRecord& draft, std::string message) {
+  for (const auto& [number, part] : draft.parts) {
+    const std::string upload = part.upload.ToString();
+    for (size_t at = message.find(upload); at != std::string::npos; at = message.find(upload, at)) {
+      message.replace(at, upload.size(), Cat("part ", number));
+    }
+  }
+  return message;
+}
+
 }  // namespace
 
 Publication::Progress& Publication::ProgressOf(const DraftRecord& draft) {
@@ -288,7 +299,7 @@ void Publication::Abort(const DraftRecord& draft, const Status& why) {
   if (draft.state == DraftState::kWriting) ended_unsealed_.insert(draft.id);
   term_.Log("aborted ", DraftKindName(draft.kind), ' ', draft.id, ": ", why);
   DraftOutcome outcome;
-  outcome.error = Status(why.code(), why.message().substr(0, kMaxErrorBytes));
+  outcome.error = Status(why.code(), NameParts(draft, why.message()).substr(0, kMaxErrorBytes));
   Close(draft, std::move(outcome));
 }
 

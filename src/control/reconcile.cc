@@ -25,12 +25,19 @@ bool HasWitness(const Term& term, const std::vector<std::string>& replicas) {
 }  // namespace
 
 bool IsAhead(const CatalogStamp& node, const CatalogStamp& leader, bool leader_has_written) {
-  if (node.cluster.empty()) return false;
+  if (node.cluster.empty() || AreRivals(node, leader)) return false;
   if (leader.cluster.empty()) return true;
   const auto history = [&](const CatalogStamp& stamp) {
     return std::tuple(stamp.published, stamp.proposed, leader_has_written ? 0 : stamp.revision.sequence);
   };
   return history(node) > history(leader);
+}
+
+bool AwaitsCatalog(const Term& term, bool leader_has_written) {
+  return std::ranges::any_of(term.fleet.nodes(), [&](const auto& node) {
+    const Heartbeat* report = term.fleet.LiveReport(node.first);
+    return report != nullptr && IsAhead(report->known, term.catalog.stamp, leader_has_written);
+  });
 }
 
 bool HeardEnough(const Term& term) {
@@ -77,8 +84,9 @@ bool NeedsNewEpoch(const Term& term) {
   return std::ranges::any_of(term.fleet.nodes(), [&](const auto& node) {
     if (!node.second.report) return false;
     const CatalogStamp& theirs = node.second.report->known;
-    return theirs.term != mine.term && theirs.cluster == mine.cluster &&
-           (theirs.revision.epoch >= mine.revision.epoch || theirs.proposed > mine.proposed);
+    // A node that is ahead is asked for its catalog instead.
+    if (theirs.term == mine.term || AreRivals(theirs, mine) || IsAhead(theirs, mine, true)) return false;
+    return theirs.revision.epoch >= mine.revision.epoch || theirs.proposed > mine.proposed;
   });
 }
 
@@ -88,6 +96,7 @@ void StartEpoch(Term& term) {
   for (const auto& [name, node] : term.fleet.nodes()) {
     if (!node.report) continue;
     const CatalogStamp& theirs = node.report->known;
+    if (AreRivals(theirs, mine) || IsAhead(theirs, mine, true)) continue;
     mine.revision.epoch = std::max(mine.revision.epoch, theirs.revision.epoch);
     mine.revision.sequence = std::max(mine.revision.sequence, theirs.revision.sequence);
     if (theirs.proposed <= mine.proposed) continue;

@@ -10,6 +10,9 @@ namespace sheaf {
 // does.
 bool IsAhead(const CatalogStamp& node, const CatalogStamp& leader, bool leader_has_written);
 
+// Whether some live node is ahead, and so is about to send its catalog.
+bool AwaitsCatalog(const Term& term, bool leader_has_written);
+
 // Whether the nodes heard so far must include one that stored the newest proposal, which a quorum of every
 // shard did.
 bool HeardEnough(const Term& term);

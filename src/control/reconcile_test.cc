@@ -83,6 +83,26 @@ TEST(Rebuild, BlankNodesThatArriveFirstDoNotStartANewCluster) {
   EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
 }
 
+TEST(Rebuild, APublishAtAnyMomentAfterEtcdIsLostJoinsTheOldCluster) {
+  for (int steps = 0; steps < 8; ++steps) {
+    TestCluster cluster;
+    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+    cluster.etcd.Restore({});
+    cluster.Elect();
+    cluster.Run(steps * 10ms);
+    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2)) << steps;
+  }
+}
+
+TEST(Rebuild, ANodeThatAloneHeardOfAnEarlierFoundingJoinsAllTheSame) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  FakeNode& node = cluster.AddNode("early");
+  node.known.stamp = {Uid{7, 7}, {9, 99}, 1, 0, 0};
+  cluster.Run(2s);
+  EXPECT_EQ(node.known.stamp, cluster.Saved().stamp);
+}
+
 TEST(Rebuild, ARestoredBackupIsOvertakenEvenUnderARunningLeader) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
@@ -154,7 +174,7 @@ TEST(Rebuild, ANodeOfAnotherClusterIsRefusedAndKeepsItsData) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
   FakeNode& stranger = cluster.AddNode("stranger");
-  stranger.known.stamp = {Uid{7, 7}, {9, 99}, 1, 0, 50};
+  stranger.known.stamp = {Uid{7, 7}, {9, 99}, 1, 50, 50};
   cluster.Run(2s);
   EXPECT_FALSE(cluster.Saved().members.contains("stranger"));
   EXPECT_EQ(stranger.known.stamp.cluster, (Uid{7, 7}));

@@ -89,8 +89,15 @@ const DraftTable* DraftRecord::FindTable(std::string_view name) const {
   return found != tables.end() && found->entry.name == name ? &*found : nullptr;
 }
 
+bool AreRivals(const CatalogStamp& a, const CatalogStamp& b) {
+  return a.cluster != b.cluster && a.published > 0 && b.published > 0;
+}
+
 bool Supersedes(const CatalogStamp& offered, const CatalogStamp& held) {
-  if (offered.cluster != held.cluster) return held.cluster.empty();
+  if (offered.cluster != held.cluster) {
+    if (offered.cluster.empty() || held.published > 0) return false;
+    if (held.cluster.empty() || offered.published > 0) return true;
+  }
   return offered.revision > held.revision && offered.published >= held.published &&
          offered.proposed >= held.proposed;
 }

@@ -192,7 +192,7 @@ struct UsedKey {
 
 // Where a catalog stands in history.
 struct CatalogStamp {
-  Uid cluster;             // empty until the first draft begins; a catalog without one protects nothing
+  Uid cluster;             // empty until the first draft begins
   Revision revision;       // the sequence keeps rising across epochs
   uint64_t term = 0;       // random; tells apart two leaders who took the same epoch from a restored etcd
   uint64_t published = 0;  // the newest version's number
@@ -201,6 +201,10 @@ struct CatalogStamp {
 
   bool operator==(const CatalogStamp&) const = default;
 };
+
+// Whether these are two clusters that must be kept apart. One that has published nothing gives way, since it
+// may have been founded by mistake while etcd was lost.
+bool AreRivals(const CatalogStamp& a, const CatalogStamp& b);
 
 // Whether a node that has the catalog `held` takes `offered` in its place, from a controller or from a peer.
 // This is what fences off an old leader, a restored etcd and another cluster.

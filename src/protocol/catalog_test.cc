@@ -47,6 +47,7 @@ TEST(Supersedes, RefusesOldLeadersRestoredCatalogsAndOtherClusters) {
   EXPECT_FALSE(Supersedes({{2, 2}, {3, 99}, 0, 9, 9}, held));
   EXPECT_FALSE(Supersedes({{}, {3, 99}, 0, 9, 9}, held));
   EXPECT_TRUE(Supersedes(held, {{}, {3, 99}, 0, 0, 0}));
+  EXPECT_TRUE(Supersedes(held, {{2, 2}, {3, 99}, 0, 0, 1})) << "that cluster has published nothing";
 }
 
 TEST(MayDropCopy, NeedsAnExplicitRecord) {

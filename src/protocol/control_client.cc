@@ -159,6 +159,10 @@ Result<StopVerdict> ControlClient::CanStop(std::vector<std::string> nodes) {
   return Call<StopVerdict>(kCheckStop, CheckStop{std::move(nodes)});
 }
 
-Status ControlClient::Change(const ChangeNode& request) { return Call<Empty>(kChangeNode, request).status(); }
+Status ControlClient::Change(const ChangeNode& request) {
+  // The roll call behind a status shows the leader that a node has just stopped.
+  if (request.action == NodeAction::kForget) SHEAF_TRY(GetStatus());
+  return Call<Empty>(kChangeNode, request).status();
+}
 
 }  // namespace sheaf
