@@ -5,6 +5,7 @@
 #include <compare>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -56,5 +57,16 @@ struct HeldCopy {
   CopyHandle copy;
 };
 using HeldCopies = std::map<CopyKey, HeldCopy>;
+
+std::set<SegmentRef> SegmentsOf(const CopyRecord& record);
+std::set<SegmentRef> SegmentsOf(const HeldCopies& copies);
+
+// By version number, then by key.
+std::vector<const HeldCopy*> NewestFirst(const HeldCopies& copies);
+
+constexpr bool IsLegalRowSize(uint32_t row_bytes) { return row_bytes > 0 && row_bytes <= kMaxRowBytes; }
+
+// Fails as ReadCheckedFile does.
+Result<CopyList> ReadCopyList(Env& env);
 
 }  // namespace sheaf

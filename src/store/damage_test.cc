@@ -114,6 +114,15 @@ TEST_F(DamageTest, AScrubReloadsDamagedMemoryFromDisk) {
   EXPECT_TRUE(node_.ServesAll());
 }
 
+TEST_F(DamageTest, AScrubChecksTablesThatWereFoldedAfterItsPassBegan) {
+  ASSERT_FALSE(node_.store->Scrub(1).pass_complete);
+  FlipARowInMemory(1);
+  node_.Drop(3);
+  ASSERT_OK(node_.Settle());
+  EXPECT_THAT(node_.ScrubPass().findings, Contains("table 't' is damaged in memory"));
+  EXPECT_TRUE(node_.ServesAll());
+}
+
 TEST_F(DamageTest, ACopyIsLostWhenMemoryAndDiskAreBothDamaged) {
   FlipARowInMemory(3);
   node_.env.Corrupt("segment-3", 20);

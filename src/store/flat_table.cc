@@ -25,12 +25,7 @@ Result<FlatTable> FlatTable::Create(PageHeap& heap, std::span<const uint64_t> id
   std::vector<uint64_t> keys(ids.size());
   std::ranges::transform(ids, keys.begin(), KeyOf);
   const PerfectHash hash(keys);
-  const size_t slot_bytes = hash.slots() * table.stride();
-  SHEAF_ASSIGN(table.block_, heap.Allocate(slot_bytes + hash.pilots().size()));
-  auto* pilots = reinterpret_cast<uint8_t*>(table.block_.data() + slot_bytes);
-  std::ranges::copy(hash.pilots(), pilots);
-  table.view_ = {hash.function(), table.block_.data()};
-  table.view_.hash.pilots = pilots;
+  SHEAF_TRY(table.Allocate(heap, hash.function()));
 
   table.layout_ = Checksum(std::as_bytes(hash.pilots()), table.view_.hash.multiplier + hash.slots());
   for (const uint64_t key : keys) table.layout_ += key;
@@ -39,6 +34,28 @@ Result<FlatTable> FlatTable::Create(PageHeap& heap, std::span<const uint64_t> id
   table.filler_slot_ = table.view_.hash.Slot(keys[0]);
   for (size_t slot = 0; slot < table.slots(); ++slot) Store(table.MutableSlot(slot), table.filler_id_);
   if (table.rows_ == 0) Store(table.MutableSlot(table.filler_slot_), ids[1]);
+  return table;
+}
+
+Status FlatTable::Allocate(PageHeap& heap, const PerfectHash::Function& hash) {
+  const size_t slot_bytes = hash.slots * stride();
+  SHEAF_ASSIGN(block_, heap.Allocate(slot_bytes + hash.buckets));
+  auto* pilots = reinterpret_cast<uint8_t*>(block_.data() + slot_bytes);
+  std::copy_n(hash.pilots, hash.buckets, pilots);
+  view_ = {hash, block_.data()};
+  view_.hash.pilots = pilots;
+  return {};
+}
+
+Result<FlatTable> FlatTable::Clone(PageHeap& heap) const {
+  FlatTable table;
+  table.rows_ = rows_;
+  table.row_bytes_ = row_bytes_;
+  table.layout_ = layout_;
+  table.filler_id_ = filler_id_;
+  table.filler_slot_ = filler_slot_;
+  SHEAF_TRY(table.Allocate(heap, view_.hash));
+  std::copy_n(view_.slots, slots() * stride(), table.block_.data());
   return table;
 }
 

@@ -20,6 +20,9 @@ class FlatTable {
   // `ids` must be distinct. Each needs a Put before the table is read.
   static Result<FlatTable> Create(PageHeap& heap, std::span<const uint64_t> ids, uint32_t row_bytes);
 
+  // A copy in new memory, whose rows may be replaced with Put.
+  Result<FlatTable> Clone(PageHeap& heap) const;
+
   // `id` must be one of the table's.
   void Put(uint64_t id, const std::byte* row);
 
@@ -44,12 +47,16 @@ class FlatTable {
   size_t rows() const { return rows_; }
   size_t slots() const { return view_.hash.slots; }
   uint32_t row_bytes() const { return row_bytes_; }
+  uint64_t heap_run() const { return block_.run(); }
 
   // Equal for two tables, on any node, only if they have the same IDs in the same slots.
   uint64_t layout() const { return layout_; }
 
  private:
   FlatTable() = default;
+
+  // Takes a block for the slots and pilots of `hash`, and copies the pilots there.
+  Status Allocate(PageHeap& heap, const PerfectHash::Function& hash);
 
   size_t stride() const { return sizeof(uint64_t) + row_bytes_; }
   std::byte* MutableSlot(size_t slot) { return block_.data() + slot * stride(); }

@@ -1,9 +1,9 @@
 #include "store/fold.h"
 
 #include <algorithm>
-#include <functional>
-#include <set>
+#include <utility>
 
+#include "base/huge_memory.h"
 #include "base/status.h"
 #include "store/snapshot.h"
 
@@ -14,19 +14,17 @@ namespace {
 // costs.
 constexpr double kFoldShare = 0.02;
 
+// Gaps are tolerated up to one page and this part of the memory in use.
+constexpr uint64_t kUsedPerGapByte = 32;
+
 // The snapshots that share one flat table, newest first.
 using Family = std::vector<const Snapshot*>;
 
 // In an order that does not depend on addresses, so that a simulation replays.
 std::vector<Family> FindFamilies(const HeldCopies& copies) {
-  std::vector<const HeldCopy*> newest_first;
-  for (const auto& [key, held] : copies) newest_first.push_back(&held);
-  std::ranges::sort(newest_first, std::greater(),
-                    [](const HeldCopy* held) { return std::pair(held->record.number, held->record.key); });
-
   std::vector<Family> families;
   std::map<const FlatTable*, size_t> positions;
-  for (const HeldCopy* held : newest_first) {
+  for (const HeldCopy* held : NewestFirst(copies)) {
     for (const auto& snapshot : held->copy->snapshots()) {
       const auto [position, is_new] = positions.emplace(snapshot->flat().get(), families.size());
       Family& family = is_new ? families.emplace_back() : families[position->second];
@@ -34,11 +32,6 @@ std::vector<Family> FindFamilies(const HeldCopies& copies) {
     }
   }
   return families;
-}
-
-bool NeedsFold(const Snapshot& snapshot) {
-  return static_cast<double>(snapshot.overlay_ids()) >
-         kFoldShare * static_cast<double>(snapshot.flat()->rows());
 }
 
 // An upper bound on what a fold allocates before the old tables can go.
@@ -75,13 +68,23 @@ Status Fold(PageHeap& heap, const Family& family, HeldCopies& copies) {
 
 }  // namespace
 
-Result<bool> FoldOneTable(PageHeap& heap, HeldCopies& copies) {
+Result<bool> Folder::Step(HeldCopies& copies) {
   for (const Family& family : FindFamilies(copies)) {
-    if (!NeedsFold(*family.front()) || !heap.Admit(MemoryToFold(family)).ok()) continue;
-    SHEAF_TRY(Fold(heap, family, copies));
+    const Snapshot& newest = *family.front();
+    if (newest.overlay_ids() == 0 && newest.flat()->heap_run() >= repack_before_run_) continue;
+    if (!heap_.Admit(MemoryToFold(family)).ok()) continue;
+    SHEAF_TRY(Fold(heap_, family, copies));
     return true;
   }
-  return false;
+  const uint64_t next_run = heap_.EndRun();
+  const uint64_t gap_bytes = heap_.gap_bytes();
+  if (std::exchange(repack_before_run_, 0) != 0) gap_bytes_after_repack_ = gap_bytes;
+  if (gap_bytes == gap_bytes_after_repack_ ||
+      gap_bytes <= kHugePageBytes + heap_.used_bytes() / kUsedPerGapByte) {
+    return false;
+  }
+  repack_before_run_ = next_run;
+  return true;
 }
 
 }  // namespace sheaf

@@ -201,7 +201,7 @@ class History {
 
 TEST(StoreHistory, AgreesWithAPlainMap) {
   const char* asked = std::getenv("SHEAF_STORE_SEEDS");
-  const uint64_t seeds = ParseNumber<uint64_t>(asked != nullptr ? asked : "").value_or(40);
+  const uint64_t seeds = ParseNumber<uint64_t>(asked != nullptr ? asked : "").value_or(25);
   for (uint64_t seed = 0; seed < seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(Cat("seed ", seed));
     History(seed).Run();

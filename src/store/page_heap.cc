@@ -1,9 +1,11 @@
 #include "store/page_heap.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <new>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/huge_memory.h"
@@ -15,11 +17,30 @@ namespace {
 constexpr size_t kOrdinaryHeapBytes = size_t{256} << 10;
 constexpr size_t kRegionBytes = size_t{256} << 20;
 constexpr std::align_val_t kAlignment{kCacheLineBytes};
+// The rest of a run's last page is kept, so that it stays a huge page, unless it exceeds this part of what is
+// used.
+constexpr size_t kUsedPerKeptByte = 16;
+
+struct PageRange {
+  size_t first = 0;
+  size_t count = 0;
+};
+
+PageRange LongestEmptyRange(const std::vector<uint32_t>& page_users) {
+  PageRange longest;
+  size_t first = 0;
+  for (size_t page = 0; page < page_users.size(); ++page) {
+    if (page_users[page] > 0) first = page + 1;
+    if (page + 1 - first > longest.count) longest = {first, page + 1 - first};
+  }
+  return longest;
+}
 
 }  // namespace
 
 PageHeap::~PageHeap() {
-  for (const Region& region : regions_) munmap(region.mapping, region.size + kHugePageBytes);
+  for (const Region& region : regions_)
+    munmap(region.mapping, (region.page_users.size() + 1) * kHugePageBytes);
 }
 
 Result<PageHeap::Block> PageHeap::Allocate(size_t bytes) {
@@ -28,66 +49,75 @@ Result<PageHeap::Block> PageHeap::Allocate(size_t bytes) {
   SHEAF_TRY(AdmitLocked(bytes));
   if (used_bytes_ + bytes <= kOrdinaryHeapBytes) {
     used_bytes_ += bytes;
-    resident_bytes_ += bytes;
     return Block(static_cast<std::byte*>(operator new(bytes, kAlignment)),
-                 {shared_from_this(), nullptr, bytes});
+                 {shared_from_this(), nullptr, bytes, run_});
   }
-  for (Region& region : regions_) {
-    if (std::byte* data = CarveLocked(region, bytes))
-      return Block(data, {shared_from_this(), &region, bytes});
+  if (bytes > end_ - next_) {
+    SHEAF_TRY(FindRoomLocked(bytes));
   }
-  SHEAF_TRY(AddRegionLocked(bytes));
-  return Block(CarveLocked(regions_.back(), bytes), {shared_from_this(), &regions_.back(), bytes});
+  const size_t offset = std::exchange(next_, next_ + bytes);
+  for (size_t page = offset / kHugePageBytes; page * kHugePageBytes < next_; ++page) {
+    if (region_->page_users[page]++ == 0) gap_bytes_ += kHugePageBytes;
+  }
+  gap_bytes_ -= bytes;
+  used_bytes_ += bytes;
+  return Block(region_->start + offset, {shared_from_this(), region_, bytes, run_});
 }
 
-Status PageHeap::AddRegionLocked(size_t bytes) {
-  const size_t size = std::max(kRegionBytes, RoundUp(bytes, kHugePageBytes));
-  void* mapping =
-      mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapping == MAP_FAILED) return Error(Code::kNoSpace, "the kernel refused ", size, " bytes of memory");
-  const auto address = reinterpret_cast<uintptr_t>(mapping);
-  std::byte* start = static_cast<std::byte*>(mapping) + (RoundUp(address, kHugePageBytes) - address);
-  madvise(start, size, MADV_HUGEPAGE);  // Where huge pages are off, ordinary ones work, only slower.
-  regions_.push_back({mapping, start, size, {{0, size}}, std::vector<uint32_t>(size / kHugePageBytes)});
+Status PageHeap::FindRoomLocked(size_t bytes) {
+  Region* best = nullptr;
+  PageRange room;
+  for (Region& region : regions_) {
+    const PageRange range = LongestEmptyRange(region.page_users);
+    if (range.count <= room.count) continue;
+    best = &region;
+    room = range;
+  }
+  if (room.count * kHugePageBytes < bytes) {
+    const size_t size = std::max(kRegionBytes, RoundUp(bytes, kHugePageBytes));
+    void* mapping =
+        mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (mapping == MAP_FAILED) return Error(Code::kNoSpace, "the kernel refused ", size, " bytes of memory");
+    const auto address = reinterpret_cast<uintptr_t>(mapping);
+    std::byte* start = static_cast<std::byte*>(mapping) + (RoundUp(address, kHugePageBytes) - address);
+    madvise(start, size, MADV_HUGEPAGE);  // Where huge pages are off, ordinary ones work, only slower.
+    room = {0, size / kHugePageBytes};
+    best = &regions_.emplace_back(Region{mapping, start, std::vector<uint32_t>(room.count)});
+  }
+  region_ = best;
+  next_ = room.first * kHugePageBytes;
+  end_ = next_ + room.count * kHugePageBytes;
   return {};
 }
 
-std::byte* PageHeap::CarveLocked(Region& region, size_t bytes) {
-  const auto gap = std::ranges::find_if(region.gaps, [&](const auto& each) { return each.second >= bytes; });
-  if (gap == region.gaps.end()) return nullptr;
-  const auto [offset, size] = *gap;
-  region.gaps.erase(gap);
-  if (size > bytes) region.gaps[offset + bytes] = size - bytes;
-  for (size_t page = offset / kHugePageBytes; page * kHugePageBytes < offset + bytes; ++page) {
-    if (region.page_users[page]++ == 0) resident_bytes_ += kHugePageBytes;
+uint64_t PageHeap::EndRun() {
+  const std::scoped_lock lock(mutex_);
+  const size_t kept_end = RoundUp(next_, sysconf(_SC_PAGESIZE));
+  const size_t page_end = RoundUp(next_, kHugePageBytes);
+  if (page_end - kept_end > used_bytes_ / kUsedPerKeptByte &&
+      region_->page_users[next_ / kHugePageBytes] > 0) {
+    // Otherwise the kernel would soon make the page whole again.
+    madvise(region_->start + page_end - kHugePageBytes, kHugePageBytes, MADV_NOHUGEPAGE);
+    madvise(region_->start + kept_end, page_end - kept_end, MADV_DONTNEED);
   }
-  used_bytes_ += bytes;
-  return region.start + offset;
+  next_ = end_ = 0;
+  return ++run_;
 }
 
 void PageHeap::Free(Region* region, std::byte* data, size_t bytes) {
   const std::scoped_lock lock(mutex_);
   used_bytes_ -= bytes;
   if (region == nullptr) {
-    resident_bytes_ -= bytes;
     operator delete(data, kAlignment);
     return;
   }
+  gap_bytes_ += bytes;
   const size_t offset = data - region->start;
   for (size_t page = offset / kHugePageBytes; page * kHugePageBytes < offset + bytes; ++page) {
     if (--region->page_users[page] > 0) continue;
     madvise(region->start + page * kHugePageBytes, kHugePageBytes, MADV_DONTNEED);
-    resident_bytes_ -= kHugePageBytes;
-  }
-  auto gap = region->gaps.emplace(offset, bytes).first;
-  if (const auto next = std::next(gap); next != region->gaps.end() && next->first == offset + bytes) {
-    gap->second += next->second;
-    region->gaps.erase(next);
-  }
-  if (gap == region->gaps.begin()) return;
-  if (const auto previous = std::prev(gap); previous->first + previous->second == offset) {
-    previous->second += gap->second;
-    region->gaps.erase(gap);
+    madvise(region->start + page * kHugePageBytes, kHugePageBytes, MADV_HUGEPAGE);
+    gap_bytes_ -= kHugePageBytes;
   }
 }
 
@@ -120,9 +150,9 @@ uint64_t PageHeap::used_bytes() const {
   return used_bytes_;
 }
 
-uint64_t PageHeap::resident_bytes() const {
+uint64_t PageHeap::gap_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return resident_bytes_;
+  return gap_bytes_;
 }
 
 }  // namespace sheaf

@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <list>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -13,10 +12,11 @@
 
 namespace sheaf {
 
-// Packs blocks of any size into huge pages, lowest address first, and gives a page back to the kernel as soon
-// as it is empty. Most tables on a node are far smaller than a huge page, and each is freed at its own time.
-// The first few small blocks come from the ordinary heap, so a node with little data takes no huge page.
-// Thread-safe. Create it with std::make_shared: blocks keep it alive.
+// Most tables on a node are far smaller than a huge page. This lays blocks end to end, in runs that start on
+// an empty huge page, and gives a page back to the kernel once its last block is freed. Gaps are never
+// refilled: blocks that are made together mostly go together, and the Folder moves those that outlive their
+// neighbours. The first few small blocks come from the ordinary heap, so a node with little data takes no
+// huge page. Thread-safe. Create it with std::make_shared: blocks keep it alive.
 class PageHeap : public std::enable_shared_from_this<PageHeap> {
  public:
   class Block;
@@ -30,6 +30,10 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   // Uninitialised, and starting on a cache line. The caller faults it in by filling it. Fails as Admit does.
   Result<Block> Allocate(size_t bytes);
 
+  // Makes the next block start a new run, and returns that run's number. Runs are numbered in order. If the
+  // rest of the last page is a noticeable share of the node's memory, it goes back to the kernel.
+  uint64_t EndRun();
+
   // Fails with kNoSpace, and the shortfall, if `bytes` more would not fit beside what is used and reserved.
   Status Admit(uint64_t bytes) const;
 
@@ -38,30 +42,33 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
 
   uint64_t used_bytes() const;
 
-  // What the process holds: used bytes, and the gaps in huge pages that are partly used.
-  uint64_t resident_bytes() const;
+  // The bytes that no block uses in the huge pages that some block does.
+  uint64_t gap_bytes() const;
 
  private:
   // A range of addresses, of which only the pages in use have memory behind them.
   struct Region {
     void* mapping = nullptr;
-    std::byte* start = nullptr;  // On a huge page's boundary.
-    size_t size = 0;
-    std::map<size_t, size_t> gaps;     // Offset to size; no two touch.
+    std::byte* start = nullptr;        // On a huge page's boundary.
     std::vector<uint32_t> page_users;  // The number of blocks on each huge page.
   };
 
   Status AdmitLocked(uint64_t bytes) const;
-  Status AddRegionLocked(size_t bytes);
-  std::byte* CarveLocked(Region& region, size_t bytes);
+  Status FindRoomLocked(size_t bytes);
   void Free(Region* region, std::byte* data, size_t bytes);
 
   mutable std::mutex mutex_;  // Guards every field.
   uint64_t limit_bytes_;
   uint64_t reserved_bytes_ = 0;
   uint64_t used_bytes_ = 0;
-  uint64_t resident_bytes_ = 0;
+  uint64_t gap_bytes_ = 0;
   std::list<Region> regions_;
+
+  // The current run goes on at offset `next_` of `region_`, and may grow up to `end_`.
+  uint64_t run_ = 1;
+  Region* region_ = nullptr;
+  size_t next_ = 0;
+  size_t end_ = 0;
 };
 
 class PageHeap::Block {
@@ -69,6 +76,7 @@ class PageHeap::Block {
   Block() = default;
 
   std::byte* data() const { return data_.get(); }
+  uint64_t run() const { return data_.get_deleter().run; }
 
  private:
   friend class PageHeap;
@@ -79,6 +87,7 @@ class PageHeap::Block {
     std::shared_ptr<PageHeap> heap;
     Region* region;  // Null for the ordinary heap.
     size_t bytes;
+    uint64_t run;
   };
 
   Block(std::byte* data, Release release) : data_(data, std::move(release)) {}

@@ -5,26 +5,39 @@
 #include "base/status.h"
 
 namespace sheaf {
+namespace {
+
+Snapshot::Handle NewestSnapshot(const HeldCopies& copies, const std::string& table) {
+  for (const HeldCopy* held : NewestFirst(copies)) {
+    const std::vector<CopyTable>& tables = held->record.tables;
+    const auto found = std::ranges::find(tables, table, &CopyTable::name);
+    if (found != tables.end()) return held->copy->snapshots()[found - tables.begin()];
+  }
+  return nullptr;
+}
+
+}  // namespace
 
 Scrubber::Scrubber(Env& env, const HeldCopies& copies) : env_(env) {
-  std::set<SegmentRef> segments;
   std::set<const Snapshot*> seen;
   for (const auto& [key, held] : copies) {
     for (size_t i = 0; i < held.record.tables.size(); ++i) {
-      for (const Layer& layer : held.record.chains[i]) segments.insert(layer.segment);
       const Snapshot::Handle& snapshot = held.copy->snapshots()[i];
       if (seen.insert(snapshot.get()).second) snapshots_.push_back({held.record.tables[i].name, snapshot});
     }
   }
+  const std::set<SegmentRef> segments = SegmentsOf(copies);
   segments_.assign(segments.begin(), segments.end());
 }
 
-Scrubber::Findings Scrubber::Step(uint64_t max_bytes, const std::set<uint64_t>& live_segments) {
+Scrubber::Findings Scrubber::Step(uint64_t max_bytes, const HeldCopies& copies) {
+  const std::set<SegmentRef> live_segments = SegmentsOf(copies);
   max_bytes = std::max<uint64_t>(max_bytes, 1);
   Findings findings;
   while (!segments_.empty() && findings.checked_bytes < max_bytes) {
     const uint64_t number = segments_.back().number;
-    const Result<bool> finished = live_segments.contains(number) ? CheckSegment(max_bytes, findings) : true;
+    const Result<bool> finished =
+        live_segments.contains(segments_.back()) ? CheckSegment(max_bytes, findings) : true;
     if (finished.ok() && !*finished) break;
     if (!finished.ok()) findings.lines.push_back(finished.status().message());
     if (finished.status().code() == Code::kCorrupt) findings.damaged_segments.insert(number);
@@ -32,6 +45,9 @@ Scrubber::Findings Scrubber::Step(uint64_t max_bytes, const std::set<uint64_t>& 
     position_ = 0;
   }
   while (segments_.empty() && !snapshots_.empty() && findings.checked_bytes < max_bytes) {
+    // A fold replaces a snapshot, and carries any damage over to the new one.
+    NamedSnapshot& next = snapshots_.back();
+    if (position_ == 0 && next.snapshot.expired()) next.snapshot = NewestSnapshot(copies, next.table);
     if (!CheckSnapshot(max_bytes, findings)) break;
     snapshots_.pop_back();
     position_ = 0;

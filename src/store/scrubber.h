@@ -12,8 +12,8 @@
 
 namespace sheaf {
 
-// One pass over what the node held when the pass began. It keeps nothing alive: what has gone since is
-// skipped.
+// One pass over what the node held when the pass began. It keeps nothing alive: a segment that has gone since
+// is skipped, and a table that has gone gives its turn to its successor.
 class Scrubber {
  public:
   struct Findings {
@@ -25,8 +25,8 @@ class Scrubber {
 
   Scrubber(Env& env, const HeldCopies& copies);
 
-  // Checks about `max_bytes` more. `live_segments` are the numbers of those that copies still use.
-  Findings Step(uint64_t max_bytes, const std::set<uint64_t>& live_segments);
+  // Checks about `max_bytes` more. `copies` is what the node holds now.
+  Findings Step(uint64_t max_bytes, const HeldCopies& copies);
 
   bool done() const { return segments_.empty() && snapshots_.empty(); }
 

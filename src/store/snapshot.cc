@@ -76,6 +76,12 @@ Result<FlatTable> Snapshot::CopyRows(PageHeap& heap, std::span<const uint64_t> i
 }
 
 Result<Snapshot::Handle> Snapshot::Fold(PageHeap& heap) const {
+  const bool same_ids = (!overlay_ || overlay_->deletes.rows() == 0) && digest_.rows == flat_->rows();
+  if (same_ids) {  // The perfect hash still fits.
+    SHEAF_ASSIGN(FlatTable flat, flat_->Clone(heap));
+    if (overlay_) overlay_->upserts.ForEachId([&](uint64_t id) { flat.Put(id, overlay_->upserts.Find(id)); });
+    return Flat(std::move(flat), digest_);
+  }
   SHEAF_ASSIGN(FlatTable flat, CopyRows(heap, ListChanges(Difference(*this, nullptr)).upserts));
   return Flat(std::move(flat), digest_);
 }

@@ -26,8 +26,6 @@
 namespace sheaf {
 namespace {
 
-bool IsLegalRowSize(uint32_t row_bytes) { return row_bytes > 0 && row_bytes <= kMaxRowBytes; }
-
 Status CheckTables(const SealSpec& spec) {
   if (spec.tables.size() > kMaxTables)
     return Error(Code::kTooLarge, "a copy has at most ", kMaxTables, " tables");
@@ -58,26 +56,6 @@ Status CheckOutcome(const SealSpec& spec, const std::vector<CopyTable>& tables) 
                  digest.checksum, ", but should have ", expected.rows, " with checksum ", expected.checksum);
   }
   return {};
-}
-
-Result<CopyList> ReadCopyList(Env& env) {
-  SHEAF_ASSIGN(const std::string content, ReadCheckedFile(env, kCopyListFileName));
-  SHEAF_ASSIGN(CopyList list, Decode<CopyList>(AsBytes(content)));
-  for (const CopyRecord& record : list.copies) {
-    if (record.chains.size() != record.tables.size() ||
-        !std::ranges::all_of(record.tables, IsLegalRowSize, &CopyTable::row_bytes)) {
-      return Error(Code::kCorrupt, "the list is malformed");
-    }
-  }
-  return list;
-}
-
-std::set<SegmentRef> SegmentsOf(const CopyRecord& record) {
-  std::set<SegmentRef> segments;
-  for (const Chain& chain : record.chains) {
-    for (const Layer& layer : chain) segments.insert(layer.segment);
-  }
-  return segments;
 }
 
 // One table of a copy that is being sealed.
@@ -137,7 +115,6 @@ class LocalStore final : public ShardStore {
 
   CopyList CurrentList() const;
   Status WriteList(const CopyList& list);
-  std::set<uint64_t> SegmentsOfCopies() const;
   uint64_t NewSegmentNumber();
   void Publish();
   void Tidy();
@@ -149,6 +126,7 @@ class LocalStore final : public ShardStore {
   HeldCopies copies_;
   Directory directory_;  // The handles of `copies_`, for other threads.
   std::map<DraftKey, OpenDraft> drafts_;
+  Folder folder_{*heap_};
   std::optional<Compaction> compaction_;
   std::optional<Scrubber> scrubber_;
 
@@ -199,6 +177,7 @@ Status LocalStore::Load(const CopyList& list, Damage& damage) {
   heap_->set_limit_bytes(0);
   Result<HeldCopies> loaded = LoadCopies(env_, *heap_, list, damage);
   heap_->set_limit_bytes(options_.memory_limit_bytes);
+  heap_->EndRun();
   SHEAF_ASSIGN(copies_, std::move(loaded));
   list_stale_ |= copies_.size() != list.copies.size();
   Publish();
@@ -271,6 +250,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
   const uint64_t reserved_bytes = draft != nullptr ? std::exchange(draft->reserved_bytes, 0) : 0;
   Tidy();
   Result<CopyHandle> copy = SealNew(spec, draft != nullptr ? &draft->records : nullptr, conflict);
+  heap_->EndRun();
   if (!copy.ok() && draft != nullptr) draft->reserved_bytes = reserved_bytes;
   Tidy();
   return copy;
@@ -401,7 +381,7 @@ Result<bool> LocalStore::Maintain() {
 }
 
 Result<bool> LocalStore::MaintainStep() {
-  SHEAF_ASSIGN(const bool folded, FoldOneTable(*heap_, copies_));
+  SHEAF_ASSIGN(const bool folded, folder_.Step(copies_));
   if (folded) {
     Publish();
     return true;
@@ -450,7 +430,7 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
       list_stale_ = true;
     }
   }
-  const Scrubber::Findings findings = scrubber_->Step(max_bytes, SegmentsOfCopies());
+  const Scrubber::Findings findings = scrubber_->Step(max_bytes, copies_);
   progress.damage.findings.insert(progress.damage.findings.end(), findings.lines.begin(),
                                   findings.lines.end());
   progress.checked_bytes = findings.checked_bytes;
@@ -494,14 +474,6 @@ Status LocalStore::WriteList(const CopyList& list) {
   return {};
 }
 
-std::set<uint64_t> LocalStore::SegmentsOfCopies() const {
-  std::set<uint64_t> numbers;
-  for (const auto& [key, held] : copies_) {
-    for (const SegmentRef& ref : SegmentsOf(held.record)) numbers.insert(ref.number);
-  }
-  return numbers;
-}
-
 uint64_t LocalStore::NewSegmentNumber() {
   segments_.insert(++last_segment_number_);
   return last_segment_number_;
@@ -517,8 +489,8 @@ void LocalStore::Publish() {
 // Frees the memory and the files that nothing refers to.
 void LocalStore::Tidy() {
   directory_.Reclaim();
-  std::set<uint64_t> needed = SegmentsOfCopies();
-  needed.insert(doubtful_segments_.begin(), doubtful_segments_.end());
+  std::set<uint64_t> needed = doubtful_segments_;
+  for (const SegmentRef& ref : SegmentsOf(copies_)) needed.insert(ref.number);
   if (compaction_) needed.insert(compaction_->segment().number());
   for (const auto& [key, draft] : drafts_) {
     if (draft.records.failure().ok()) needed.insert(draft.records.segment_number());
@@ -533,9 +505,7 @@ void LocalStore::Tidy() {
 
 void LocalStore::UpdateUsage() {
   std::map<uint64_t, uint64_t> file_bytes;
-  for (const auto& [key, held] : copies_) {
-    for (const SegmentRef& ref : SegmentsOf(held.record)) file_bytes[ref.number] = ref.file_bytes;
-  }
+  for (const SegmentRef& ref : SegmentsOf(copies_)) file_bytes[ref.number] = ref.file_bytes;
   if (compaction_) file_bytes[compaction_->segment().number()] = compaction_->segment().bytes();
   uint64_t reserved_bytes = 0;
   for (const auto& [key, draft] : drafts_) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "base/file.h"
@@ -282,6 +283,25 @@ TEST(Store, VersionsComeAndGoDuringACompaction) {
   ASSERT_OK(node.Settle());
   EXPECT_THAT(node.Segments(), ElementsAre("segment-3", "segment-4"));
   node.Crash(0);
+  EXPECT_TRUE(node.ServesAll());
+}
+
+// Replacing every other table leaves the rest among gaps.
+TEST(Store, TablesThatOutliveTheirNeighboursAreMovedTogether) {
+  constexpr size_t kRows = 70;
+  constexpr uint32_t kRowBytes = 8000;
+  Node node;
+  Changes all;
+  Changes half;
+  for (int i = 10; i < 26; ++i) (i % 2 == 0 ? all : half)[Cat("t", i)] = Fill(kReplace, i, kRows, kRowBytes);
+  all.insert(half.begin(), half.end());
+  ASSERT_OK(node.Publish(1, 0, all));
+  ASSERT_OK(node.Publish(2, 1, half));
+  node.Drop(1);
+  ASSERT_OK(node.Settle());
+  std::set<const std::byte*> rows;
+  for (uint32_t table = 0; table < all.size(); ++table) rows.insert(node.store->Find(Key(2))->Find(table, 0));
+  EXPECT_LT(*rows.rbegin() - *rows.begin(), node.store->usage().memory_bytes);
   EXPECT_TRUE(node.ServesAll());
 }
 

@@ -1,0 +1,43 @@
+#include "store/copy_list.h"
+
+#include <functional>
+
+#include "base/status.h"
+
+namespace sheaf {
+
+Result<CopyList> ReadCopyList(Env& env) {
+  SHEAF_ASSIGN(const std::string content, ReadCheckedFile(env, kCopyListFileName));
+  SHEAF_ASSIGN(CopyList list, Decode<CopyList>(AsBytes(content)));
+  for (const CopyRecord& record : list.copies) {
+    if (record.chains.size() != record.tables.size() ||
+        !std::ranges::all_of(record.tables, IsLegalRowSize, &CopyTable::row_bytes)) {
+      return Error(Code::kCorrupt, "the list is malformed");
+    }
+  }
+  return list;
+}
+
+std::set<SegmentRef> SegmentsOf(const CopyRecord& record) {
+  std::set<SegmentRef> segments;
+  for (const Chain& chain : record.chains) {
+    for (const Layer& layer : chain) segments.insert(layer.segment);
+  }
+  return segments;
+}
+
+std::set<SegmentRef> SegmentsOf(const HeldCopies& copies) {
+  std::set<SegmentRef> segments;
+  for (const auto& [key, held] : copies) segments.merge(SegmentsOf(held.record));
+  return segments;
+}
+
+std::vector<const HeldCopy*> NewestFirst(const HeldCopies& copies) {
+  std::vector<const HeldCopy*> sorted;
+  for (const auto& [key, held] : copies) sorted.push_back(&held);
+  std::ranges::sort(sorted, std::greater(),
+                    [](const HeldCopy* held) { return std::pair(held->record.number, held->record.key); });
+  return sorted;
+}
+
+}  // namespace sheaf
