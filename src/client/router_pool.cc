@@ -62,9 +62,7 @@ class RouterPool::Worker {
   Status Readiness(bool patient) {
     Status status;
     loop_.Call([&] {
-      const bool connected =
-          std::ranges::any_of(orders_->front(), [&](PeerId peer) { return links_->connected(peer); });
-      if (connected && (!patient || links_->settled())) return;
+      if (links_->any_connected() && (!patient || links_->settled())) return;
       const Status& why = links_->last_error();
       status = Error(why.code() == Code::kPermissionDenied ? why.code() : Code::kUnavailable,
                      "no router can be reached", why.ok() ? "" : ": ", why.message());

@@ -79,8 +79,19 @@ void Connection::OnLoopGone() { Close(); }
 
 void Connection::FailUnless(const Status& status) {
   if (status.ok() || !socket_.valid()) return;
+  if (accepted_ && !heard_a_frame_ && status.code() != Code::kUnavailable) Refuse();
   Close();
   if (handlers_.on_close) handlers_.on_close(status);
+}
+
+// A plain caller reads this; one that speaks TLS takes it for a failed handshake. Neither then tries again.
+void Connection::Refuse() {
+  const Payload why =
+      Bytes::Copy(AsBytes(tls_ ? "the cluster needs TLS and a certificate, but insecure is set"
+                               : "the cluster speaks another version of the protocol"));
+  const std::lock_guard lock(mutex_);
+  tls_.reset();
+  Transmit({.header = MakeFrameHeader(kRefusal, 0, Code::kPermissionDenied, why), .payload = why.bytes});
 }
 
 // Receiving
@@ -184,6 +195,7 @@ Status Connection::Deliver() {
     }
     SHEAF_ASSIGN(std::optional<Frame> frame, reader_.Take(*header));
     if (!frame) break;
+    if (!std::exchange(heard_a_frame_, true) && header->type == kRefusal) SHEAF_TRY(frame->status());
     handlers_.on_frame(*this, std::move(*frame));
   }
   return {};

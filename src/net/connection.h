@@ -79,6 +79,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   void MoveTo(EventLoop& loop);
   bool PauseIfCongested();
   void FailUnless(const Status& status);
+  void Refuse();
 
   // These need mutex_.
   void Transmit(const Outgoing& frame);
@@ -93,6 +94,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   Handlers handlers_;
   FrameReader reader_;
   Rights peer_rights_ = kAnyRight;
+  bool heard_a_frame_ = false;
 
   // The loop's thread may read the fields below without the mutex where only it writes them.
   std::mutex mutex_;

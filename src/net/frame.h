@@ -13,6 +13,9 @@ namespace sheaf {
 inline constexpr size_t kFrameAlignment = 8;
 inline constexpr size_t kMaxPayloadBytes = size_t{640} << 20;
 
+// A server's last word, in plain text, to a caller that it cannot talk to. The payload says why.
+inline constexpr uint16_t kRefusal = 0;
+
 struct FrameHeader {
   static constexpr uint32_t kMagic = 0x01'46'48'53;  // "SHF", then the protocol's version
 

@@ -164,7 +164,19 @@ TEST_F(SecuredTest, AnotherClustersCertificateIsRefused) {
                 .status()
                 .code(),
             Code::kPermissionDenied);
-  EXPECT_FALSE(BlockingRpc(Security::Insecure()).Call(server.address(), kEcho, {}, kPatience).ok());
+}
+
+TEST_F(SecuredTest, TlsOnOneSideOnlyIsRefusedWithTheCause) {
+  const TestServer secured(SecurityOf(certificates_, "node"));
+  const TestServer plain(Security::Insecure());
+  for (const Status& refusal :
+       {BlockingRpc(Security::Insecure()).Call(secured.address(), kEcho, {}, kPatience).status(),
+        BlockingRpc(SecurityOf(certificates_, "reader"))
+            .Call(plain.address(), kEcho, {}, kPatience)
+            .status()}) {
+    EXPECT_EQ(refusal.code(), Code::kPermissionDenied);
+    EXPECT_THAT(refusal.message(), HasSubstr("insecure"));
+  }
 }
 
 TEST_F(SecuredTest, AReaderCannotPoseAsAServer) {

@@ -137,6 +137,10 @@ Status TlsSession::Encrypt(std::span<const ByteSpan> pieces) {
 
 Status TlsSession::Explain(int result) {
   if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return {};
+  if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER && !established_) {
+    return Error(Code::kPermissionDenied, "the peer does not use TLS; is it insecure? (", TakeTlsError(),
+                 ")");
+  }
   const bool refused = !established_ || ERR_GET_REASON(ERR_peek_error()) >= SSL_AD_REASON_OFFSET;
   return Error(refused ? Code::kPermissionDenied : Code::kUnavailable, "TLS: ", TakeTlsError());
 }

@@ -76,7 +76,8 @@ void Directory::Poll() {
 std::vector<std::string> Directory::Candidates(bool widely) const {
   std::vector<std::string> addresses;
   const auto add = [&](const std::vector<std::string>& configured, std::vector<NodeInfo> View::* listed) {
-    if (!view_ || widely) addresses.insert(addresses.end(), configured.begin(), configured.end());
+    if (!view_ || view_->versions.empty() || widely)
+      addresses.insert(addresses.end(), configured.begin(), configured.end());
     if (!view_) return;
     for (const NodeInfo& node : (*view_).*listed) addresses.push_back(node.address);
   };
@@ -86,7 +87,7 @@ std::vector<std::string> Directory::Candidates(bool widely) const {
 }
 
 void Directory::AskSeveral() {
-  const bool in_trouble = favourite_.empty() && polls_ > 0;
+  const bool in_trouble = (favourite_.empty() || view_->versions.empty()) && polls_ > 0;
   std::vector<std::string> candidates = Candidates(in_trouble);
   if (candidates.empty()) candidates = Candidates(true);
   const size_t size = sources_ == Sources::kRouters && !in_trouble ? kRouterPanelSize : kPanelSize;
@@ -133,8 +134,8 @@ void Directory::OnReply(const std::string& address, Result<GetViewReply> reply) 
 
 Status Directory::Adopt(View view) {
   SHEAF_TRY(view.Validate());
-  if (view.cluster.empty()) return {};
-  if (view_) {
+  if (view_ && !view_->cluster.empty()) {
+    if (view.cluster.empty()) return {};
     if (view.cluster != view_->cluster) return Error(Code::kUnavailable, "it belongs to another cluster");
     if (view.revision <= view_->revision || NewestNumber(view) < NewestNumber(*view_)) return {};
   }

@@ -72,6 +72,16 @@ class Engine::Worker {
     });
   }
 
+  // kPermissionDenied if that is all that the nodes say.
+  Status Admission() {
+    Status status;
+    loop_.Call([&] {
+      if (!links_->any_connected() && links_->last_error().code() == Code::kPermissionDenied)
+        status = links_->last_error();
+    });
+    return status;
+  }
+
   bool Settled() {
     bool settled = false;
     loop_.Call([&] { settled = links_->settled(); });
@@ -135,7 +145,7 @@ Status Engine::WaitUntilReady(Duration timeout) {
   for (const auto& worker : workers_) {
     while (!worker->Settled() && Now() < give_up) std::this_thread::sleep_for(1ms);
   }
-  return {};
+  return workers_.front()->Admission();
 }
 
 void Engine::OnView(const View& view) {

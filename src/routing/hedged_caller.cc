@@ -35,6 +35,7 @@ void HedgedCaller::Start(Call& call, Time now) {
   call.candidates = call.candidates.first(std::min(call.candidates.size(), kMaxCandidates));
   call.position_ = active_.size();
   active_.push_back(&call);
+  call.give_up_at_ = now + std::min(kPatience, (call.deadline - now) / 2);
   counters_.calls.Add();
   budget_ = std::min(budget_ + kBudgetPerCall, kBudgetDepth);
   Advance(call, now);
@@ -106,7 +107,6 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   call.refused_by_ |= Bit(candidate);
   call.last_refusal_ = why;
   call.ever_refused_by_ |= Bit(candidate);
-  call.give_up_at_ = std::min(call.give_up_at_, now + kPatience);
   if (IsFinal(why.code()) || (now >= call.give_up_at_ && AllHaveRefused(call))) return End(call, why, now);
   if (call.waiting_on_ != 0) return;
   if (why.code() != Code::kOverloaded) return Advance(call, now);
@@ -130,7 +130,8 @@ void HedgedCaller::Tick(Time now) {
   for (auto over = active_.begin(); (over = std::ranges::find_if(active_, is_over)) != active_.end();) {
     Call& call = **over;
     Status failure = call.last_refusal_;
-    if (call.waiting_on_ != 0) failure = Status(Code::kDeadlineExceeded, "no reply before the deadline");
+    if (call.waiting_on_ != 0 && !AllHaveRefused(call))
+      failure = Status(Code::kDeadlineExceeded, "no reply before the deadline");
     if (failure.ok()) failure = Status(Code::kUnavailable, "none can be reached");
     End(call, failure, now);
   }
@@ -202,8 +203,7 @@ bool HedgedCaller::SendToNext(Call& call, Time now) {
 // For a call with nothing in flight.
 void HedgedCaller::Advance(Call& call, Time now) {
   if (SendToNext(call, now)) return;
-  call.give_up_at_ = std::min(call.give_up_at_, now + kPatience);
-  Schedule(call, now + kRetryInterval);
+  Schedule(call, std::min(now + kRetryInterval, call.give_up_at_));
 }
 
 void HedgedCaller::Hedge(Call& call, Time now) {

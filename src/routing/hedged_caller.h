@@ -60,7 +60,7 @@ class HedgedCaller {
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
     Time act_at_;
-    Time give_up_at_ = kNever;  // if it has nowhere to go
+    Time give_up_at_;  // if it has nowhere to go
     Status last_refusal_;
   };
 

@@ -39,6 +39,8 @@ void Links::Keep(const std::vector<Peer>& peers, std::vector<PeerId> wanted, siz
   Rearm();
 }
 
+bool Links::any_connected() const { return std::ranges::any_of(links_, &Link::ready); }
+
 bool Links::settled() const {
   return std::ranges::none_of(
       links_, [](const Link& link) { return link.connection && !link.ready && link.failures == 0; });

@@ -39,7 +39,7 @@ class Links final : private HedgedCaller::Transport {
   // After any direct use of caller(), or any change to next_tick().
   void Rearm();
 
-  bool connected(PeerId peer) const { return peer < links_.size() && links_[peer].ready; }
+  bool any_connected() const;
   // Whether every link has had its first try.
   bool settled() const;
   const Status& last_error() const { return last_error_; }
