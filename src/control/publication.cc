@@ -296,7 +296,7 @@ void Publication::Abort(const DraftRecord& draft, const Status& why) {
   if (draft.proposed_in == catalog.stamp.revision.epoch)
     catalog.next_number = draft.candidate->manifest.number;
   catalog.discarded.Add(SerialOf(draft.id));
-  if (draft.state == DraftState::kWriting) ended_unsealed_.insert(draft.id);
+  if (draft.state == DraftState::kWriting && why.code() != Code::kCancelled) refused_.insert(draft.id);
   term_.Log("aborted ", DraftKindName(draft.kind), ' ', draft.id, ": ", why);
   DraftOutcome outcome;
   outcome.error = Status(why.code(), NameParts(draft, why.message()).substr(0, kMaxErrorBytes));
@@ -327,10 +327,9 @@ void Publication::OnSaved() {
   std::map<Uid, Decision> decisions;
   for (const DraftOutcome& outcome : saved.history) {
     const auto known = decisions_.find(outcome.draft);
-    decisions[outcome.draft] =
-        known != decisions_.end()
-            ? known->second
-            : Decision{saved.stamp.revision, term_.now(), ended_unsealed_.erase(outcome.draft) == 0};
+    decisions[outcome.draft] = known != decisions_.end() ? known->second
+                                                         : Decision{saved.stamp.revision, term_.now(),
+                                                                    refused_.erase(outcome.draft) > 0};
   }
   decisions_ = std::move(decisions);
 }

@@ -52,7 +52,8 @@ class Publication {
   struct Decision {
     Revision saved_in;
     Time at;
-    bool was_sealing = true;  // so that the draft could have been published, for all this leader knows
+    // It failed before its commit. If the catalog lost that, the draft would only wait for a commit again.
+    bool refused = false;
   };
 
   Progress& ProgressOf(const DraftRecord& draft);
@@ -81,7 +82,7 @@ class Publication {
   Term& term_;
   std::map<Uid, Progress> progress_;
   std::map<Uid, Decision> decisions_;  // for the saved history
-  std::set<Uid> ended_unsealed_;       // aborted while writing, and not yet saved
+  std::set<Uid> refused_;              // until their Decision is made
 };
 
 }  // namespace sheaf

@@ -135,7 +135,7 @@ std::optional<std::string> Publication::AwaitRecord(uint64_t number, Time decide
 // replicas of every shard that has them, so it learns of the abort if a quorum of each such shard has stored
 // it.
 std::optional<std::string> Publication::AwaitAbortRecord(const Decision& decision) const {
-  if (!decision.was_sealing) return std::nullopt;
+  if (decision.refused) return std::nullopt;
   const auto has_record = [&](const std::string& name) {
     const Heartbeat* report = term_.fleet.LiveReport(name);
     return report != nullptr && HasStored(report->stored, decision.saved_in);
