@@ -63,10 +63,10 @@ std::vector<std::string> ValkeyCommand(uint16_t port, const std::filesystem::pat
 std::vector<std::string> MemcachedCommand(uint16_t port, ShardSize size, size_t smallest_item_bytes,
                                           size_t threads) {
   constexpr size_t kLine = 64;
-  constexpr uint64_t kSmallestHashPower = 12;
+  constexpr uint64_t kSmallestHashPower = 16;  // Above that of its lock table.
   const size_t first_class = (smallest_item_bytes + kLine - 1) / kLine * kLine;
   const double most_bytes = (size.item_bytes + size.rows * kLine) * kSlabGrowth;
-  const uint64_t hash_power = std::max<uint64_t>(std::bit_width(size.rows) + 1, kSmallestHashPower + 1);
+  const uint64_t hash_power = std::max<uint64_t>(std::bit_width(size.rows) + 1, kSmallestHashPower);
   // clang-format off
   return {"memcached", "-u", "root", "-l", "127.0.0.1", "-p", Cat(port), "-U", "0", "-t", Cat(threads),
           "-c", "4096", "-R", "5000", "-M", "-C", "-L",
