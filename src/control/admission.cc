@@ -14,9 +14,8 @@ constexpr uint64_t kFewestSampledRequests = 100;
 constexpr size_t kMaxOpenDrafts = 64;
 constexpr Duration kShortestIdleTimeout = 1s;
 constexpr Duration kLongestIdleTimeout = 168h;
-// etcd takes 1.5 MB in a write. The rest is room for the candidates and parts of drafts that are already
-// open.
-constexpr size_t kMaxCatalogBytesAtBegin = size_t{900} * 1024;
+// etcd takes 1.5 MB in a write. The rest is room for new nodes, parked copies and outcomes.
+constexpr size_t kMaxCatalogBytes = size_t{1100} * 1024;
 
 Status CheckLimits(const Catalog& catalog, const BeginDraft& request) {
   if (request.key.empty() || request.key.size() > kMaxKeyBytes) {
@@ -237,6 +236,19 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, uint32_t shards)
   return holders;
 }
 
+// The catalog's size once every open draft has its parts and its candidate.
+size_t ProjectedBytes(const Catalog& catalog) {
+  const size_t part_bytes = sizeof(uint32_t) + Encode(Part()).size();
+  size_t bytes = Encode(catalog).size();
+  for (const DraftRecord& draft : catalog.drafts) {
+    const Result<Composition> composed = Compose(catalog, draft);
+    if (draft.candidate || !composed.ok()) continue;
+    bytes += (draft.part_count - draft.parts.size()) * part_bytes + Encode(composed->version).size() +
+             Encode(catalog.replicas).size();
+  }
+  return bytes;
+}
+
 }  // namespace
 
 uint32_t Fingerprint(const BeginDraft& request) {
@@ -301,10 +313,9 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
     next.traffic = PlanningTraffic(term, request);
   }
   next.drafts.push_back(std::move(draft));
-  if (const size_t bytes = Encode(next).size(); bytes > kMaxCatalogBytesAtBegin) {
+  if (const size_t bytes = ProjectedBytes(next); bytes > kMaxCatalogBytes) {
     return Error(Code::kTooLarge, "the catalog would take ", bytes, " bytes, above its limit of ",
-                 kMaxCatalogBytesAtBegin,
-                 ": wait for versions to retire, or use fewer tables or shorter names");
+                 kMaxCatalogBytes, ": wait for versions to retire, or use fewer tables or shorter names");
   }
   term.catalog = std::move(next);
   return id;

@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace sheaf {
+namespace {
+
+constexpr Duration kClashPeriod = 3s;
+
+}  // namespace
 
 Result<bool> Fleet::OnHeartbeat(Heartbeat heartbeat) {
   const NodeInfo& info = heartbeat.node.info;
@@ -12,10 +17,14 @@ Result<bool> Fleet::OnHeartbeat(Heartbeat heartbeat) {
   }
   Node& node = nodes_[info.name];
   if (node.incarnation != heartbeat.incarnation) {
-    if (node.report && IsFresh(node) && node.address != info.address) {
+    const bool in_use = node.report && IsFresh(node) && node.address != info.address;
+    if (in_use || heartbeat.incarnation == node.previous_incarnation) NoteClash(info, node);
+    if (in_use) {
       return Error(Code::kConflict, "the name ", info.name, " is in use by the node at ", node.address);
     }
+    const Uid previous = node.incarnation;
     node = Node();
+    node.previous_incarnation = previous;
     node.incarnation = heartbeat.incarnation;
     node.session = random_.Next() | 1;
     node.address = info.address;
@@ -27,6 +36,25 @@ Result<bool> Fleet::OnHeartbeat(Heartbeat heartbeat) {
   node.reported = now_;
   node.report = std::move(heartbeat);
   return true;
+}
+
+void Fleet::NoteClash(const NodeInfo& claimant, const Node& node) {
+  const auto [entry, added] = clashes_.try_emplace(claimant.name);
+  Clash& clash = entry->second;
+  if (added || now_ - clash.last > kClashPeriod) clash.first = now_;
+  clash.last = now_;
+  const auto [one, other] = std::minmax(node.address, claimant.address);
+  clash.text =
+      Cat("two running nodes are named ", claimant.name, ", at ", one, " and ", other, ": rename one");
+}
+
+std::vector<std::string> Fleet::NameClashes() const {
+  std::vector<std::string> texts;
+  for (const auto& [name, clash] : clashes_) {
+    if (clash.last - clash.first > kClashPeriod && now_ - clash.last < kClashPeriod)
+      texts.push_back(clash.text);
+  }
+  return texts;
 }
 
 void Fleet::OnAnswered(const std::string& name) {

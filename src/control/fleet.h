@@ -24,6 +24,7 @@ class Fleet {
  public:
   struct Node {
     Uid incarnation;
+    Uid previous_incarnation;
     uint64_t session = 0;
     uint64_t sequence = 0;
     std::string address;
@@ -49,6 +50,8 @@ class Fleet {
   // Returns whether the report is believed and is the node's newest. If so, it is held until OnAnswered.
   // Fails if another live process has the name.
   Result<bool> OnHeartbeat(Heartbeat heartbeat);
+  // Names that two running processes have claimed for longer than a restart would explain, in words.
+  std::vector<std::string> NameClashes() const;
   void OnAnswered(const std::string& name);
   void Forget(const std::string& name) { nodes_.erase(name); }
 
@@ -82,12 +85,20 @@ class Fleet {
   Traffic RouterTraffic() const;
 
  private:
+  struct Clash {
+    Time first;
+    Time last;
+    std::string text;
+  };
+
+  void NoteClash(const NodeInfo& claimant, const Node& node);
   bool IsFresh(const Node& node) const { return node.held || now_ - node.last_contact < kSilenceGrace; }
 
   Random random_;
   Time started_;
   Time now_;
   std::map<std::string, Node> nodes_;
+  std::map<std::string, Clash> clashes_;
   std::map<std::string, Router> routers_;
 };
 

@@ -122,7 +122,7 @@ std::vector<std::string> FindWarnings(const Term& term) {
     sharing_machine += machines.size() < seated ? 1 : 0;
     sharing_zone += zones.size() < std::min(seated, all_zones.size()) ? 1 : 0;
   }
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings = term.fleet.NameClashes();
   if (!term.saved)
     warnings.emplace_back("too few nodes have reported to the leader for it to change anything");
   if (vacant > 0) {

@@ -356,6 +356,10 @@ class Leader::Impl {
     MaintainMembers(term_);
     MaintainHolders(term_);
     retention_.Tick(term_);
+    if (std::vector<std::string> clashes = term_.fleet.NameClashes(); clashes != logged_clashes_) {
+      for (const std::string& clash : clashes) term_.Log(clash);
+      logged_clashes_ = std::move(clashes);
+    }
     upkeep_unsaved_ = true;
   }
 
@@ -385,6 +389,7 @@ class Leader::Impl {
   bool busy_ = true;
   Time upkeep_at_;
   bool upkeep_unsaved_ = false;
+  std::vector<std::string> logged_clashes_;
 
   std::shared_ptr<const Catalog> writing_;
   bool write_taken_ = true;

@@ -27,6 +27,23 @@ void RegisterNodes(Term& term) {
   }
 }
 
+// A node may hold a copy by a decision that etcd has lost. Listing it leads to its release in the usual way.
+void RegisterStrayCopies(Term& term) {
+  for (VersionRecord& version : term.catalog.versions) {
+    for (const auto& [name, node] : term.fleet.nodes()) {
+      if (!node.report) continue;
+      for (const CopyReport& copy : node.report->copies) {
+        if (copy.identity != version.manifest.identity || copy.state != CopyState::kHeld ||
+            copy.shard >= version.holders.size()) {
+          continue;
+        }
+        std::vector<std::string>& holders = version.holders[copy.shard];
+        if (!Lists(holders, name) && !Lists(version.released[copy.shard], name)) holders.push_back(name);
+      }
+    }
+  }
+}
+
 void RegisterRouters(Term& term) {
   std::vector<NodeInfo>& listed = term.catalog.routers;
   for (const auto& [name, router] : term.fleet.routers()) {
@@ -179,6 +196,7 @@ Status Forget(Term& term, const std::string& name) {
 void MaintainMembers(Term& term) {
   Catalog& catalog = term.catalog;
   RegisterNodes(term);
+  RegisterStrayCopies(term);
   RegisterRouters(term);
   if (catalog.stamp.cluster.empty()) return DealAllSeats(term);
   catalog.replicas.resize(ShardsInUse(catalog), std::vector<std::string>(catalog.replica_count));

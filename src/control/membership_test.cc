@@ -65,6 +65,7 @@ TEST(Membership, ANodeMayChangeAddressButTwoMayNotShareAName) {
   twin.description.info.name = "s0r0";
   cluster.Run(5s);
   EXPECT_EQ(cluster.Saved().members["s0r0"].node.info.address, "s0r0:1");
+  EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(::testing::HasSubstr("at s0r0:1 and twin:1")));
   cluster.nodes["s0r0"].running = false;
   cluster.Run(3s);
   EXPECT_EQ(cluster.Saved().members["s0r0"].node.info.address, "twin:1");

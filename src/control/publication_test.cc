@@ -250,6 +250,27 @@ TEST(Publication, ADeltaMustMatchItsTable) {
   EXPECT_THAT(cluster.Publish(Patch("two", "b")), FailsWith(Code::kUnknownTable, "table b"));
 }
 
+TEST(Publication, ADraftThatWouldOutgrowEtcdIsRefusedAtItsBeginning) {
+  TestCluster cluster(1);
+  std::vector<std::string> names;
+  while (names.size() < 3000) names.push_back(Cat(std::string(190, 'x'), names.size()));
+  EXPECT_THAT(cluster.Write(Replace("long", names)), FailsWith(Code::kTooLarge, "catalog"));
+}
+
+TEST(Publication, ACancelledDraftStaysCancelledIfEtcdIsLost) {
+  TestCluster cluster;
+  BeginDraft request = Replace("one");
+  request.parts = 0;
+  const DraftRef draft = *cluster.Write(request);
+  for (auto& [name, node] : cluster.nodes) node.stores_catalog = false;
+  EXPECT_NE(cluster.Call<DraftStatus>(kCancelDraft, draft)->phase, DraftPhase::kAborted);
+  for (auto& [name, node] : cluster.nodes) node.stores_catalog = true;
+  ASSERT_EQ(cluster.Call<DraftStatus>(kCancelDraft, draft)->phase, DraftPhase::kAborted);
+  cluster.etcd.Restore({});
+  cluster.Elect();
+  EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kCancelled, ""));
+}
+
 TEST(Publication, LosingMostOfATableNeedsAFlagWhateverTheWriterEstimated) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));

@@ -33,7 +33,8 @@ enum class CopyState : uint8_t {
   kFailed = 3,
 };
 
-// One for each shard of each version and candidate that lists the node as a holder.
+// One for each shard of each version and candidate that lists the node as a holder, and for any other copy
+// of a published version that the node has and may not delete.
 struct CopyReport {
   Uid identity;
   uint32_t shard = 0;
