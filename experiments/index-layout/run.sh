@@ -1,5 +1,5 @@
 #!/bin/bash
-# Builds both programs and prints the tables of journal/index-layout.md. Takes some minutes and 45 GB of memory.
+# Builds both programs and prints the tables of journal/index-layout.md. Takes some minutes and 30 GB of memory.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 cmake --preset release >/dev/null
@@ -12,7 +12,7 @@ for program in gather deltas; do
 done
 for workload in kestrel flat; do
   "$out/gather" "$workload" 64
-  "$out/gather" "$workload" 256
+  "$out/gather" "$workload" 256 30
   "$out/deltas" "$workload"
   "$out/deltas" "$workload" grow
 done

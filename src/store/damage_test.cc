@@ -152,28 +152,46 @@ TEST_F(DamageTest, ASealFirstRewritesAListThatIsGone) {
   EXPECT_TRUE(node_.ServesAll());
 }
 
-// A delta, a drop and a compaction, with the disk dying before each of their steps in turn.
-TEST(PowerCut, ConfirmedVersionsSurviveItAtAnyStep) {
+enum class Mishap : uint8_t { kProcessDies, kProcessDiesAndRestarts, kOneCallFails };
+
+class PowerCut : public testing::TestWithParam<Mishap> {};
+
+// A delta, a drop and a compaction, with the mishap at each of their steps in turn. Then the power goes.
+TEST_P(PowerCut, ConfirmedVersionsSurviveIt) {
+  constexpr uint64_t kSteps = 28;
   Node start;
-  ASSERT_OK(start.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, 100, 2000)}}));
-  ASSERT_OK(start.Publish(2, 1, {{"t", Fill(TableAction::kPatch, 2, 60, 2000)}}));
-  bool finished = false;
-  for (uint64_t steps = 0; !finished; ++steps) {
+  ASSERT_OK(start.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, 20, 8000)}}));
+  ASSERT_OK(start.Publish(2, 1, {{"t", Fill(TableAction::kPatch, 2, 12, 8000)}}));
+  const Changes delta = {{"t", Fill(TableAction::kPatch, 3, 1, 8000)}};
+  for (uint64_t steps = 0; steps <= kSteps; ++steps) {
     for (uint64_t seed = 0; seed < 8; ++seed) {
       Node node;
       node.store.reset();
       node.env.CopyFrom(start.env);
       node.models = start.models;
       node.Restart();
-      node.env.FailAfter(steps);
-      finished = node.Publish(3, 2, {{"t", Fill(TableAction::kPatch, 3, 1, 2000)}}).ok();
+      GetParam() == Mishap::kOneCallFails ? node.env.FailOnceAfter(steps) : node.env.FailAfter(steps);
+      std::ignore = node.Publish(3, 2, delta);
       node.Drop(1);
-      finished = node.Settle().ok() && finished && node.Segments().size() == 2;
+      std::ignore = node.Settle();
+      if (steps == kSteps) {  // The steps cover all the work.
+        ASSERT_THAT(node.Segments(), ElementsAre("segment-3", "segment-4"));
+      }
+      if (GetParam() == Mishap::kProcessDiesAndRestarts) {
+        node.env.FailAfter(std::nullopt);
+        node.Restart();
+        // The node will vouch for whatever it finds.
+        if (node.store->Find(Key(3)) != nullptr) node.models[3] = Apply(node.models[2], delta);
+      }
       node.Crash(steps * 100 + seed);
       ASSERT_TRUE(node.ServesAll()) << "after " << steps << " steps, seed " << seed;
     }
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(AtAnyStep, PowerCut,
+                         testing::Values(Mishap::kProcessDies, Mishap::kProcessDiesAndRestarts,
+                                         Mishap::kOneCallFails));
 
 }  // namespace
 }  // namespace sheaf::store_test

@@ -10,10 +10,6 @@
 namespace sheaf {
 namespace {
 
-// An overlay is folded once it has this share of its flat table's rows. journal/index-layout.md has the
-// costs.
-constexpr double kFoldShare = 0.02;
-
 // Gaps are tolerated up to one page and this part of the memory in use.
 constexpr uint64_t kUsedPerGapByte = 32;
 

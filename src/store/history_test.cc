@@ -148,7 +148,8 @@ class History {
     const uint32_t fault = random_.Below(4);
     if (fault == 0) node_.env.FailSyncs(true);
     if (fault == 1) node_.env.SetCapacity(node_.env.TotalBytes() + random_.Below(50'000));
-    if (fault >= 2) node_.env.FailAfter(random_.Below(25));
+    if (fault == 2) node_.env.FailAfter(random_.Below(25));
+    if (fault == 3) node_.env.FailOnceAfter(random_.Below(25));
     for (int round = 0; round < 2; ++round) {
       std::ignore = Publish();
       if (node_.models.size() > 1 && Chance(70)) {

@@ -77,7 +77,10 @@ void MemoryEnv::FolderChange::ApplyTo(Folder& folder) const {
 }
 
 Status MemoryEnv::AdmitChangeLocked() {
-  if (changes_left_ == 0) return Error(Code::kIoError, "the simulated disk has failed");
+  if (changes_left_ == 0) {
+    if (fail_once_) changes_left_.reset();
+    return Error(Code::kIoError, "the simulated disk has failed");
+  }
   if (changes_left_) --*changes_left_;
   return {};
 }
@@ -178,6 +181,13 @@ void MemoryEnv::CopyFrom(const MemoryEnv& other) {
 void MemoryEnv::FailAfter(std::optional<uint64_t> changes) {
   const std::scoped_lock lock(mutex_);
   changes_left_ = changes;
+  fail_once_ = false;
+}
+
+void MemoryEnv::FailOnceAfter(uint64_t changes) {
+  const std::scoped_lock lock(mutex_);
+  changes_left_ = changes;
+  fail_once_ = true;
 }
 
 void MemoryEnv::FailSyncs(bool fail) {

@@ -38,6 +38,9 @@ class MemoryEnv final : public Env {
   // effect, as if the process had died there. No value ends the fault.
   void FailAfter(std::optional<uint64_t> changes);
 
+  // The same, but only one change fails.
+  void FailOnceAfter(uint64_t changes);
+
   // While set, syncs of files and of the folder fail, and a file's unsynced bytes will not survive a crash.
   void FailSyncs(bool fail);
 
@@ -82,6 +85,7 @@ class MemoryEnv final : public Env {
   std::vector<FolderChange> unsynced_;
   std::optional<uint64_t> changes_left_;
   std::optional<uint64_t> capacity_bytes_;
+  bool fail_once_ = false;
   bool fail_syncs_ = false;
 };
 
