@@ -23,6 +23,10 @@ Result<Catalog> DecodeCatalog(const Bytes& encoded) {
   return catalog;
 }
 
+Uid LastOutcome(const Catalog& catalog) {
+  return catalog.history.empty() ? Uid() : catalog.history.back().draft;
+}
+
 }  // namespace
 
 CatalogKeeper::CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change)
@@ -91,8 +95,8 @@ bool CatalogKeeper::IsAwaited() const {
   const CatalogStamp& stored = stored_->stamp;
   const auto is_proposed = [](const DraftRecord& draft) { return draft.state == DraftState::kProposed; };
   return known.cluster != stored.cluster || known.revision.epoch != stored.revision.epoch ||
-         known.published != stored.published || known.proposed != stored.proposed ||
-         std::ranges::any_of(known_->drafts, is_proposed);
+         LastOutcome(*known_) != LastOutcome(*stored_) || known.published != stored.published ||
+         known.proposed != stored.proposed || std::ranges::any_of(known_->drafts, is_proposed);
 }
 
 void CatalogKeeper::StoreNow() {

@@ -234,6 +234,17 @@ std::vector<CopyReport> CopyKeeper::Reports() const {
   std::vector<CopyReport> reports;
   reports.reserve(duties_.size());
   for (const Duty& duty : duties_) reports.push_back(ReportOn(duty));
+  // The leader cannot release a copy that it does not know of, such as one parked under a catalog that was
+  // lost.
+  for (const auto& [key, tables] : held_) {
+    const VersionRecord* version = catalogs_.known().FindVersion(key.version);
+    if (version == nullptr || key.shard >= version->holders.size() || !IsHeld(key) ||
+        Lists(version->holders[key.shard], context_.name()) ||
+        version->shard_checksums[key.shard] != ShardChecksum(tables)) {
+      continue;
+    }
+    reports.push_back({.identity = key.version, .shard = key.shard, .state = CopyState::kHeld});
+  }
   return reports;
 }
 
