@@ -21,31 +21,39 @@ bool LooksUnfinished(const fs::path& path) {
                  {".tmp", ".part", ".partial", ".incomplete", ".inprogress", "._COPYING_", ".gstmp"});
 }
 
+// A leading underscore marks a writer's own files, but is also legal in a table's name.
+bool IsHidden(const fs::path& path) {
+  const std::string name = path.filename().string();
+  if (name.starts_with('.') || name == "_temporary" || name == "lost+found") return true;
+  if (!name.starts_with('_')) return false;
+  std::error_code ignored;
+  return !fs::exists(path / "vectors.npy", ignored) && !fs::exists(path / "deleted.npy", ignored);
+}
+
+Status Unfinished(const fs::path& sign) {
+  return Error(Code::kInvalidArgument, sign,
+               " shows that this output is unfinished; wait for its writer, or remove it");
+}
+
 }  // namespace
 
 Result<Listing> ListFolder(const fs::path& folder) {
   Listing listing;
-  std::vector<fs::path> unfinished;
+  bool has_attempts = false;  // Spark and Hadoop keep them in _temporary, and may leave failed ones behind.
   std::error_code error;
   for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
     const fs::path& path = entry->path();
-    const std::string name = path.filename().string();
-    const bool hidden = name.starts_with('.') || name.starts_with('_') || name == "lost+found";
-    if (name == "_SUCCESS") listing.marked_finished = true;
-    if (name == "_temporary" || (!hidden && LooksUnfinished(path))) {
-      unfinished.push_back(path);
-    } else if (!hidden) {
-      std::error_code kind_error;
-      const bool is_folder = entry->is_directory(kind_error);
-      if (kind_error) return Error(Code::kIoError, "cannot read ", path, ": ", kind_error.message());
-      (is_folder ? listing.folders : listing.files).push_back(path);
-    }
+    if (path.filename() == "_SUCCESS") listing.marked_finished = true;
+    if (path.filename() == "_temporary") has_attempts = true;
+    if (IsHidden(path)) continue;
+    if (LooksUnfinished(path)) return Unfinished(path);
+    std::error_code kind_error;
+    const bool is_folder = entry->is_directory(kind_error);
+    if (kind_error) return Error(Code::kIoError, "cannot read ", path, ": ", kind_error.message());
+    (is_folder ? listing.folders : listing.files).push_back(path);
   }
   if (error) return Error(Code::kIoError, "cannot list ", folder, ": ", error.message());
-  if (!unfinished.empty() && !listing.marked_finished) {
-    return Error(Code::kInvalidArgument, std::ranges::min(unfinished),
-                 " shows that this output is unfinished; wait for its writer, or remove it");
-  }
+  if (has_attempts && !listing.marked_finished) return Unfinished(folder / "_temporary");
   std::ranges::sort(listing.files);
   std::ranges::sort(listing.folders);
   return listing;

@@ -10,7 +10,7 @@
 namespace sheaf {
 
 struct Listing {
-  // Sorted, without names that start with '.' or '_'. Symbolic links are followed.
+  // Sorted, without hidden names or a writer's own, such as _SUCCESS. Symbolic links are followed.
   std::vector<std::filesystem::path> files;
   std::vector<std::filesystem::path> folders;
   bool marked_finished = false;  // It has a file _SUCCESS.

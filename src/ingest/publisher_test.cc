@@ -178,12 +178,12 @@ TEST_F(PublisherTest, ARefusedCallLeavesTheWriterUsable) {
 
 TEST_F(PublisherTest, AWriterBlocksRatherThanQueueWithoutBound) {
   AllNodesAnswer(Code::kOverloaded);
-  options_.interrupted = [] { return true; };  // Write asks only when it has to wait.
+  int megabytes = 0;
+  options_.interrupted = [&, seen = -1]() mutable { return std::exchange(seen, megabytes) == megabytes; };
   const std::unique_ptr<PartWriter> part = OpenPart();
   std::vector<uint64_t> ids(100'000);
   std::iota(ids.begin(), ids.end(), 0);
   const std::vector<std::byte> rows(ids.size() * 2);
-  int megabytes = 0;
   while (megabytes < 100 && part->Write("t", ids, rows).ok()) ++megabytes;
   EXPECT_LT(megabytes, 64);
 }

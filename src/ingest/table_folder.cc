@@ -1,5 +1,7 @@
 #include "ingest/table_folder.h"
 
+#include <algorithm>
+#include <cctype>
 #include <map>
 #include <set>
 
@@ -14,6 +16,14 @@ namespace fs = std::filesystem;
 
 constexpr Scalar kHugeCtrKey{.kind = ScalarKind::kSigned, .bytes = 8};
 constexpr Scalar kHugeCtrValue{.kind = ScalarKind::kFloat, .bytes = 4};
+
+// The role that a file in some other format, such as "ids.csv", seems meant to have.
+std::optional<ArrayRole> IntendedRole(const fs::path& file) {
+  std::string name = file.filename().string();
+  std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
+  const std::string stem = ParsePartName(name.substr(0, name.find('.'))).stem;
+  return RoleNamed(stem == "id" || stem == "key" || stem == "keys" ? "ids" : stem);
+}
 
 class PartFinder {
  public:
@@ -30,6 +40,7 @@ class PartFinder {
                                      marked_finished || listing.marked_finished));
     }
     SHEAF_TRY(CheckWholeOrParts());
+    SHEAF_TRY(CheckSkippedAreSpare());
     std::vector<PartFiles> ordered;
     for (auto& [number, part] : parts_) ordered.push_back(std::move(part));
     return ordered;
@@ -71,6 +82,8 @@ class PartFinder {
         SHEAF_TRY(AddSafetensors(file, enclosing));
       } else if (file.filename() == "emb_vector") {
         SHEAF_TRY(AddHugeCtr(file, enclosing));
+      } else {
+        skipped_.push_back(file);
       }
     }
     return {};
@@ -135,9 +148,23 @@ class PartFinder {
     return {};
   }
 
+  // Skipping "ids.csv" is harmless only if the IDs are also in a file that was read.
+  Status CheckSkippedAreSpare() const {
+    for (const fs::path& file : skipped_) {
+      const std::optional<ArrayRole> role = IntendedRole(file);
+      const auto has_role = [&](const auto& numbered) { return (numbered.second.**role).has_value(); };
+      if (!role || std::ranges::any_of(parts_, has_role)) continue;
+      return Error(Code::kInvalidArgument, file,
+                   " seems to belong to its table, but is not in a format that Sheaf reads; save it as .npy, "
+                   "or remove it");
+    }
+    return {};
+  }
+
   fs::path folder_;
   uint32_t dim_;
   size_t arrays_ = 0;
+  std::vector<fs::path> skipped_;
   std::map<Number, PartFiles> parts_;
   // Names that differ only in their number. Each such series must be complete.
   std::map<std::string, std::set<PartNumber>> series_;

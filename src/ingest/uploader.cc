@@ -165,11 +165,12 @@ std::vector<std::string> Uploader::TakeNotices() {
 
 Status Uploader::Await(const std::function<bool()>& ready) {
   while (true) {
-    {
-      std::unique_lock lock(mutex_);
-      if (changed_.wait_for(lock, kPollPeriod, [&] { return !failure_.ok() || ready(); })) return failure_;
+    if (Now() >= next_poll_) {
+      SHEAF_TRY(poll_());
+      next_poll_ = Now() + kPollPeriod;
     }
-    SHEAF_TRY(poll_());
+    std::unique_lock lock(mutex_);
+    if (changed_.wait_until(lock, next_poll_, [&] { return !failure_.ok() || ready(); })) return failure_;
   }
 }
 

@@ -22,7 +22,7 @@ namespace sheaf {
 // shards share one budget: a holder that stalls uses up only its own shard's share while the others go on.
 class Uploader {
  public:
-  // Runs on the caller's thread, several times a second while it waits. A failure ends the wait.
+  // Runs on the caller's thread, several times a second during Send and Finish. A failure ends the call.
   using Poll = std::function<Status()>;
 
   // `holders` has at least one node for each shard.
@@ -50,6 +50,7 @@ class Uploader {
   Status Await(const std::function<bool()>& ready);
 
   Poll poll_;
+  Time next_poll_;
   std::mutex mutex_;
   std::condition_variable changed_;
   size_t held_bytes_ = 0;             // Guarded by mutex_.

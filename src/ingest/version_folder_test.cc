@@ -52,11 +52,16 @@ TEST(VersionFolderTest, ReadsTablesWithAndWithoutIdsAmongStrayFiles) {
   folder.Put("a/ids.npy", IdsNpy({7, -1}))
       .Put("a/vectors.npy", PairsNpy("abcd"))
       .Put("b/vectors.npy", PairsNpy("efgh"));
-  for (const char* stray : {".DS_Store", "_SUCCESS", "README.md", "a/._ids.npy", "a/.vectors.npy.crc",
-                            "a/meta.json", "__MACOSX/a/x", ".ipynb_checkpoints/x", "a/optimizer.pt"}) {
+  for (const char* stray :
+       {".DS_Store", "_SUCCESS", "README.md", "a/._ids.npy", "a/.vectors.npy.crc", "a/meta.json",
+        "__MACOSX/a/x", ".ipynb_checkpoints/x", "a/optimizer.pt", "a/ids.csv", "_temporary/0/x"}) {
     folder.Put(stray, "junk");
   }
   EXPECT_EQ(Contents(folder), "a: 7=ab 18446744073709551615=cd; b: 0=ef 1=gh");
+}
+
+TEST(VersionFolderTest, ATablesNameMayStartWithAnUnderscore) {
+  EXPECT_EQ(Contents(Folder().Put("_t/vectors.npy", PairsNpy("ab")).Put("_logs/history", "")), "_t: 0=ab");
 }
 
 TEST(VersionFolderTest, DeletesBelongOnlyInADelta) {
@@ -75,6 +80,8 @@ TEST(VersionFolderTest, RefusesATableThatWouldBeServedWrongly) {
   EXPECT_THAT(with("ids.npy", IdsNpy({5, 6})), AllOf(HasSubstr("ids.npy has 2 IDs"), HasSubstr("1 vectors")));
   EXPECT_THAT(with("ids.npy", Npy("<U1", "1,", "abcd")), HasSubstr("ids.npy holds strings"));
   EXPECT_THAT(with("ids.npy", Npy("<f4", "1,", "abcd")), HasSubstr("floating-point IDs"));
+  EXPECT_THAT(with("IDs.npy.gz", ""), HasSubstr("not in a format"));
+  EXPECT_THAT(with("keys.csv", "5"), HasSubstr("not in a format"));
   EXPECT_THAT(with("ids.npy.tmp", ""), HasSubstr("unfinished"));
   EXPECT_THAT(with("_temporary/0/x", ""), HasSubstr("unfinished"));
   EXPECT_THAT(with("vectors.npy", Npy("<f8", "1, 1", "12345678")),
