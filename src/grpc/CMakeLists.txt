@@ -1,5 +1,6 @@
 include(${PROJECT_SOURCE_DIR}/cmake/grpc.cmake)
 
 sheaf_grpc_library(sheaf_lookup_proto PROTO ${PROJECT_SOURCE_DIR}/proto/sheaf/v1/lookup.proto)
+sheaf_grpc_library(sheaf_health_proto PROTO health.proto)
 sheaf_library(grpc DEPS sheaf_net)
-target_link_libraries(sheaf_grpc PRIVATE -l:libgrpc++_reflection.a sheaf_lookup_proto)
+target_link_libraries(sheaf_grpc PRIVATE -l:libgrpc++_reflection.a sheaf_health_proto sheaf_lookup_proto)

@@ -19,7 +19,9 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/status.h"
+#include "health.pb.h"
 #include "lookup.grpc.pb.h"
+#include "net/event_loop.h"
 #include "net/tls_session.h"
 
 namespace sheaf {
@@ -35,6 +37,7 @@ constexpr microseconds kLongestDeadline = 10s;
 constexpr microseconds kDefaultDeadline = 1s;
 // A partial result is of use only if it arrives, so its lookup gets less than the whole of the call's time.
 constexpr int kPartialPercent = 75;
+constexpr Duration kHealthPeriod = 250ms;
 constexpr size_t kRememberedCertificates = 10'000;
 
 grpc::StatusCode GrpcCode(Code code) {
@@ -138,9 +141,10 @@ void Fill(const Request& request, const CopiedAnswer& answer, v1::LookupResponse
 
 class LookupService final : public GrpcService, private v1::Sheaf::Service {
  public:
-  LookupService(bool insecure, GrpcService::Lookup lookup)
-      : insecure_(insecure), lookup_(std::move(lookup)) {}
+  LookupService(bool insecure, GrpcService::Lookup lookup, std::function<Status()> ready)
+      : insecure_(insecure), lookup_(std::move(lookup)), ready_(std::move(ready)) {}
   ~LookupService() override {
+    health_loop_.Stop();
     if (server_) server_->Shutdown(std::chrono::system_clock::now() + 1s);
   }
 
@@ -155,16 +159,18 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
         .RegisterService(this);
     server_ = builder.BuildAndStart();
     if (!server_) return Error(Code::kUnavailable, "grpc_listen: cannot listen on ", address);
-    SetReady(false);
+    health_loop_.Call([this] { WatchHealth(); });
     return {};
   }
 
-  void SetReady(bool ready) override {
+ private:
+  void WatchHealth() {
+    const bool ready = ready_().ok();
     server_->GetHealthCheckService()->SetServingStatus(ready);
     server_->GetHealthCheckService()->SetServingStatus(v1::Sheaf::service_full_name(), ready);
+    health_loop_.After(kHealthPeriod, [this] { WatchHealth(); });
   }
 
- private:
   grpc::Status Lookup(grpc::ServerContext* context, const v1::LookupRequest* request,
                       v1::LookupResponse* response) override {
     const Status status = Serve(*context, *request, *response);
@@ -214,8 +220,10 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
 
   const bool insecure_;
   const GrpcService::Lookup lookup_;
+  const std::function<Status()> ready_;
   RightsCache rights_;
   std::unique_ptr<grpc::Server> server_;
+  EventLoop health_loop_{"sheaf-health"};
 };
 
 Result<std::shared_ptr<grpc::ServerCredentials>> LoadCredentials(const Credentials& credentials) {
@@ -231,14 +239,16 @@ Result<std::shared_ptr<grpc::ServerCredentials>> LoadCredentials(const Credentia
 }  // namespace
 
 Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& address,
-                                                        const Credentials& credentials, Lookup lookup) {
+                                                        const Credentials& credentials, Lookup lookup,
+                                                        std::function<Status()> ready) {
   // Debian builds Abseil with deadlock detection, which slows each of gRPC's locks.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   grpc::EnableDefaultHealthCheckService(true);
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  grpc::health::v1::HealthCheckRequest::descriptor();  // Links the descriptors in, for reflection.
 
   SHEAF_ASSIGN(auto loaded, LoadCredentials(credentials));
-  auto service = std::make_unique<LookupService>(credentials.insecure, std::move(lookup));
+  auto service = std::make_unique<LookupService>(credentials.insecure, std::move(lookup), std::move(ready));
   SHEAF_TRY(service->Listen(address, std::move(loaded)));
   return std::unique_ptr<GrpcService>(std::move(service));
 }

@@ -20,13 +20,12 @@ class GrpcService {
   using Lookup = std::function<void(const Request& request, uint64_t exact_version, AnswerCallback done)>;
 
   // Callers need a certificate from the credentials' authority and, for lookups, the read right. Health
-  // checks say NOT_SERVING until SetReady(true).
+  // checks follow `ready`, which is polled from another thread.
   static Result<std::unique_ptr<GrpcService>> Start(const std::string& address,
-                                                    const Credentials& credentials, Lookup lookup);
+                                                    const Credentials& credentials, Lookup lookup,
+                                                    std::function<Status()> ready);
   // Waits for the calls in progress, so whatever `lookup` uses must still be running.
   virtual ~GrpcService() = default;
-
-  virtual void SetReady(bool ready) = 0;
 };
 
 }  // namespace sheaf

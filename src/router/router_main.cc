@@ -28,13 +28,12 @@ Status RunRouter(const ConfigFile& file) {
   Router router(engine, security);
   SHEAF_TRY(router.Listen(node.listen));
   router.Announce({.name = node.name, .address = node.advertise, .zone = node.zone}, node.controllers);
-  SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen,
-                                                    {.ready = [&] { return router.Readiness(); }}));
+  const auto ready = [&] { return router.Readiness(); };
+  SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen, {.ready = ready}));
   std::unique_ptr<GrpcService> grpc;
   if (!grpc_listen.empty()) {
-    SHEAF_ASSIGN(
-        grpc, GrpcService::Start(grpc_listen, node.credentials, std::bind_front(&Router::Lookup, &router)));
-    grpc->SetReady(true);
+    SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, node.credentials,
+                                          std::bind_front(&Router::Lookup, &router), ready));
   }
   LogInfo("router ", node.name, " listens on ", router.address());
   WaitForStopSignal();
