@@ -1,0 +1,134 @@
+/* The C interface to Sheaf's client. It makes the same promises as sheaf/client.h.
+ *
+ * Any thread may use a client, and many at once. No pointer may be null unless its comment says so. */
+#ifndef SHEAF_SHEAF_H_
+#define SHEAF_SHEAF_H_
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* The numbers never change. Later releases may add more. */
+typedef enum sheaf_code {
+  SHEAF_OK = 0,
+  /* The caller's doing. Sending the same thing again will fail again. */
+  SHEAF_INVALID_ARGUMENT = 1,
+  SHEAF_UNKNOWN_TABLE = 2,
+  SHEAF_TOO_LARGE = 3,
+  SHEAF_PERMISSION_DENIED = 4,
+  SHEAF_NOT_FOUND = 5,
+  SHEAF_CANCELLED = 7,
+  /* The cluster's doing. Trying again may work. */
+  SHEAF_DEADLINE_EXCEEDED = 20,
+  SHEAF_UNAVAILABLE = 21,
+  SHEAF_OVERLOADED = 22,
+  SHEAF_VERSION_UNAVAILABLE = 23,
+  /* Something is broken. */
+  SHEAF_CORRUPT = 40,
+  SHEAF_IO_ERROR = 41,
+  SHEAF_INTERNAL = 42
+} sheaf_code;
+
+typedef enum sheaf_element_type {
+  SHEAF_FLOAT32 = 0,
+  SHEAF_FLOAT16 = 1,
+  SHEAF_BFLOAT16 = 2,
+  SHEAF_INT8 = 3,
+  SHEAF_UINT8 = 4
+} sheaf_element_type;
+
+/* The values of sheaf_output.statuses. */
+enum { SHEAF_ROW_FOUND = 0, SHEAF_ROW_MISSING = 1, SHEAF_ROW_UNAVAILABLE = 2 };
+
+enum { SHEAF_MESSAGE_BYTES = 512 };
+
+/* Why a call failed. A function that takes one fills it on failure, and accepts null. */
+typedef struct sheaf_error {
+  sheaf_code code;
+  char message[SHEAF_MESSAGE_BYTES]; /* ends in a zero byte */
+} sheaf_error;
+
+/* Zero is the default of every field but `cluster`. */
+typedef struct sheaf_options {
+  const char* cluster;         /* a client configuration file, or the folder of a local cluster */
+  bool direct;                 /* talk to the shard nodes instead of going through routers */
+  uint32_t threads;            /* default 1 */
+  uint32_t connect_timeout_ms; /* default 10,000 */
+  uint64_t min_version;        /* the first floor */
+} sheaf_options;
+
+typedef struct sheaf_shape {
+  uint32_t dim;
+  sheaf_element_type type;
+  uint32_t row_bytes;
+} sheaf_shape;
+
+/* A list of features, each a table's name and some IDs. */
+typedef struct sheaf_request {
+  size_t feature_count;
+  const char* const* tables; /* one for each feature; may repeat */
+  const uint32_t* lengths;   /* one for each feature: how many of `ids` are its own */
+  size_t id_count;
+  const uint64_t* ids;  /* flat, by feature */
+  uint64_t deadline_us; /* counted from the call; 0 means 100 ms */
+  uint64_t min_version; /* applies on top of the client's floor */
+  bool allow_partial;   /* at the deadline, mark unanswered IDs unavailable rather than fail */
+} sheaf_request;
+
+/* The caller's memory for an answer. It is written only if the lookup succeeds, and never after it has
+ * finished. If it is too small, the lookup fails with SHEAF_INVALID_ARGUMENT. */
+typedef struct sheaf_output {
+  void* rows;           /* one row for each ID, in request order, without padding; zeros unless found */
+  size_t rows_capacity; /* in bytes */
+  uint8_t* statuses;    /* id_count of them */
+  sheaf_shape* shapes;  /* feature_count of them, or null. A new version can change a table's shape. */
+} sheaf_output;
+
+typedef struct sheaf_outcome {
+  uint64_t version; /* the one version that every row comes from */
+  bool complete;    /* false if some ID is unavailable */
+  size_t row_bytes; /* how much of sheaf_output.rows was written */
+} sheaf_outcome;
+
+typedef struct sheaf_client sheaf_client;
+
+/* Returns once lookups can be sent. Release `*client` with sheaf_close. */
+sheaf_code sheaf_connect(const sheaf_options* options, sheaf_client** client, sheaf_error* error);
+
+/* A handle that reads exactly `version` while it is retained, and leaves the floor alone. It shares the
+ * client's connections. Release it with sheaf_close, before or after the client. */
+sheaf_client* sheaf_snapshot(sheaf_client* client, uint64_t version);
+
+/* Closing the last of a client and its snapshots fails the lookups in flight with SHEAF_CANCELLED, and
+ * waits for their callbacks. Accepts null. Not for use in a callback. */
+void sheaf_close(sheaf_client* client);
+
+/* The newest version that the client has handed over. No later lookup gets an older one. */
+uint64_t sheaf_floor(const sheaf_client* client);
+
+/* The shape and row count of `table` in the version that a lookup would read now. `rows` may be null. */
+sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,
+                                sheaf_error* error);
+
+/* Blocks until the lookup has finished. Not for use in a callback. */
+sheaf_code sheaf_lookup(sheaf_client* client, const sheaf_request* request, const sheaf_output* output,
+                        sheaf_outcome* outcome, sheaf_error* error);
+
+/* Exactly one of `outcome` and `error` is not null, and it lives until the callback returns. The callback
+ * must not block: it runs on one of the library's threads, or on the caller's for a refused request. */
+typedef void (*sheaf_callback)(void* context, const sheaf_outcome* outcome, const sheaf_error* error);
+
+/* Calls `done` exactly once. The request's `lengths` and `ids`, and the output's arrays, are borrowed until
+ * then. The two structures and the table names are copied. */
+void sheaf_lookup_async(sheaf_client* client, const sheaf_request* request, const sheaf_output* output,
+                        sheaf_callback done, void* context);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* SHEAF_SHEAF_H_ */

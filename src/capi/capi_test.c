@@ -1,0 +1,160 @@
+/* Uses the C interface from C, on a real cluster. capi_test.sh runs it twice:
+ *   capi_test write FOLDER   leaves the version folders v1 and v2
+ *   capi_test read CLUSTER   checks a cluster that has published both */
+#include <semaphore.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "sheaf/sheaf.h"
+
+#define CHECK(condition) Check(condition, #condition, __LINE__)
+
+enum { ROWS = 100, DIM = 2, DEADLINE_US = 10000000, IN_FLIGHT = 50, NPY_HEADER_BYTES = 118 };
+
+static const char* const kTables[] = {"user", "user"};
+
+static void Check(bool holds, const char* condition, int line) {
+  if (holds) return;
+  fprintf(stderr, "%s:%d: failed: %s\n", __FILE__, line, condition);
+  abort();
+}
+
+static float ValueOf(uint64_t version, uint64_t id, int column) {
+  return (float)(version * 1000 + id * DIM + column);
+}
+
+static bool IsRowOf(const float* row, uint64_t version, uint64_t id) {
+  return row[0] == ValueOf(version, id, 0) && row[1] == ValueOf(version, id, 1);
+}
+
+static void WriteVersion(const char* folder, int version) {
+  char text[4096];
+  snprintf(text, sizeof text, "%s/v%d/user/vectors.npy", folder, version);
+  FILE* file = fopen(text, "wb");
+  CHECK(file != NULL);
+  snprintf(text, sizeof text, "{'descr': '<f4', 'fortran_order': False, 'shape': (%d, %d)}", ROWS, DIM);
+  fprintf(file, "\x93NUMPY%c%c%c%c%-*s\n", 1, 0, NPY_HEADER_BYTES, 0, NPY_HEADER_BYTES - 1, text);
+  for (int id = 0; id < ROWS; ++id) {
+    const float row[DIM] = {ValueOf(version, id, 0), ValueOf(version, id, 1)};
+    CHECK(fwrite(row, sizeof row, 1, file) == 1);
+  }
+  CHECK(fclose(file) == 0);
+}
+
+/* One ID's lookup, with all the memory that it borrows. */
+typedef struct {
+  uint64_t id;
+  uint32_t length;
+  float row[DIM];
+  uint8_t status;
+  sheaf_code code;
+  sem_t* finished;
+} Single;
+
+static void OnFinished(void* context, const sheaf_outcome* outcome, const sheaf_error* error) {
+  Single* single = context;
+  CHECK((outcome == NULL) != (error == NULL));
+  single->code = error == NULL ? SHEAF_OK : error->code;
+  sem_post(single->finished);
+}
+
+static void Submit(sheaf_client* client, const char* table, uint64_t id, Single* single, sem_t* finished) {
+  *single = (Single){.id = id, .length = 1, .finished = finished};
+  const sheaf_request request = {1, &table, &single->length, 1, &single->id, .deadline_us = DEADLINE_US};
+  const sheaf_output output = {single->row, sizeof single->row, &single->status, NULL};
+  sheaf_lookup_async(client, &request, &output, OnFinished, single);
+}
+
+static void RowsLandInRequestOrder(sheaf_client* client) {
+  const uint32_t lengths[] = {3, 1};
+  const uint64_t ids[] = {90, UINT64_MAX, 90, 7};
+  float rows[4][DIM];
+  uint8_t statuses[4];
+  sheaf_shape shapes[2];
+  memset(rows, 0xff, sizeof rows);
+  const sheaf_request request = {2, kTables, lengths, 4, ids, .deadline_us = DEADLINE_US};
+  const sheaf_output output = {rows, sizeof rows, statuses, shapes};
+  sheaf_outcome outcome;
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_OK);
+
+  CHECK(outcome.version == 2 && outcome.complete && outcome.row_bytes == sizeof rows);
+  CHECK(IsRowOf(rows[0], 2, 90) && IsRowOf(rows[2], 2, 90) && IsRowOf(rows[3], 2, 7));
+  CHECK(statuses[0] == SHEAF_ROW_FOUND && statuses[1] == SHEAF_ROW_MISSING && rows[1][0] == 0 &&
+        rows[1][1] == 0);
+  CHECK(shapes[1].dim == DIM && shapes[1].type == SHEAF_FLOAT32 && shapes[1].row_bytes == sizeof rows[0]);
+  CHECK(sheaf_floor(client) == 2);
+}
+
+static void FailuresSayWhyAndWriteNothing(sheaf_client* client) {
+  const uint32_t length = 1;
+  const uint64_t id = 7;
+  float row[DIM] = {-1, -1};
+  uint8_t status = 9;
+  sheaf_request request = {1, kTables, &length, 1, &id, .deadline_us = DEADLINE_US};
+  const sheaf_output too_small = {row, sizeof row - 1, &status, NULL};
+  sheaf_outcome outcome;
+  sheaf_error error;
+  CHECK(sheaf_lookup(client, &request, &too_small, &outcome, &error) == SHEAF_INVALID_ARGUMENT);
+
+  const sheaf_output output = {row, sizeof row, &status, NULL};
+  request.id_count = 0;
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_INVALID_ARGUMENT);
+  CHECK(row[0] == -1 && row[1] == -1 && status == 9);
+
+  sheaf_shape shape;
+  uint64_t rows;
+  CHECK(sheaf_describe_table(client, "user", &shape, &rows, &error) == SHEAF_OK && rows == ROWS &&
+        shape.dim == DIM);
+  char long_name[2 * SHEAF_MESSAGE_BYTES] = {0};
+  memset(long_name, 'x', sizeof long_name - 1);
+  CHECK(sheaf_describe_table(client, long_name, &shape, NULL, &error) == SHEAF_UNKNOWN_TABLE);
+  CHECK(error.code == SHEAF_UNKNOWN_TABLE && strlen(error.message) == SHEAF_MESSAGE_BYTES - 1);
+}
+
+static void ManyLookupsCanBeInFlight(sheaf_client* client, sem_t* finished) {
+  Single singles[IN_FLIGHT];
+  for (int i = 0; i < IN_FLIGHT; ++i) Submit(client, i == 0 ? "no_such" : "user", i, &singles[i], finished);
+  for (int i = 0; i < IN_FLIGHT; ++i) sem_wait(finished);
+  CHECK(singles[0].code == SHEAF_UNKNOWN_TABLE);
+  for (int i = 1; i < IN_FLIGHT; ++i) CHECK(singles[i].code == SHEAF_OK && IsRowOf(singles[i].row, 2, i));
+}
+
+/* Closes the client. */
+static void ASnapshotOutlivesItsClient(sheaf_client* client, sem_t* finished) {
+  sheaf_client* snapshot = sheaf_snapshot(client, 1);
+  sheaf_close(client);
+  Single single;
+  Submit(snapshot, "user", 5, &single, finished);
+  sem_wait(finished);
+  CHECK(single.code == SHEAF_OK && IsRowOf(single.row, 1, 5) && sheaf_floor(snapshot) == 2);
+
+  Submit(snapshot, "user", 6, &single, finished);
+  sheaf_close(snapshot);
+  CHECK(sem_trywait(finished) == 0 && (single.code == SHEAF_OK || single.code == SHEAF_CANCELLED));
+}
+
+int main(int argc, char** argv) {
+  CHECK(argc == 3);
+  if (strcmp(argv[1], "write") == 0) {
+    WriteVersion(argv[2], 1);
+    WriteVersion(argv[2], 2);
+    return 0;
+  }
+
+  sheaf_client* client;
+  sheaf_error error;
+  CHECK(sheaf_connect(&(sheaf_options){.cluster = "nowhere"}, &client, &error) != SHEAF_OK);
+  CHECK(client == NULL && strstr(error.message, "nowhere") != NULL);
+
+  sem_t finished;
+  sem_init(&finished, 0, 0);
+  for (int direct = 0; direct < 2; ++direct) {
+    CHECK(sheaf_connect(&(sheaf_options){.cluster = argv[2], .direct = direct}, &client, &error) == SHEAF_OK);
+    RowsLandInRequestOrder(client);
+    FailuresSayWhyAndWriteNothing(client);
+    ManyLookupsCanBeInFlight(client, &finished);
+    ASnapshotOutlivesItsClient(client, &finished);
+  }
+  return 0;
+}
