@@ -1,0 +1,54 @@
+// The parts of the module sheaf._native. The package's public face is written in Python, over these.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <chrono>
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+#include "sheaf/status.h"
+
+namespace sheaf::python {
+
+namespace nb = nanobind;
+
+void BindLookups(nb::module_& module);
+void BindWriter(nb::module_& module);
+
+// These need the GIL.
+//
+// Raises unless the time is above 0 and at most a day.
+std::chrono::microseconds FromMilliseconds(double milliseconds);
+// A str. Messages can quote file names, which need not be UTF-8.
+nb::object Text(std::string_view text);
+// The sheaf.SheafError that stands for `failure`.
+nb::object ExceptionFor(const Status& failure);
+void RaiseIfFailed(const Status& status);
+
+template <class T>
+T ValueOrRaise(Result<T> result) {
+  RaiseIfFailed(result.status());
+  return *std::move(result);
+}
+
+template <class Work>
+auto WithoutGil(Work work) {
+  const nb::gil_scoped_release released;
+  return work();
+}
+
+// A child of fork() inherits an object's memory but not its threads, so using it there would hang.
+class ProcessGuard {
+ public:
+  ProcessGuard();
+
+  bool forked() const;
+  void RaiseIfForked() const;
+
+ private:
+  uint64_t forks_;
+};
+
+}  // namespace sheaf::python

@@ -1,0 +1,62 @@
+#include <pthread.h>
+
+#include <atomic>
+#include <string_view>
+
+#include "base/status.h"
+#include "bindings.h"
+
+namespace sheaf::python {
+namespace {
+
+// How many fork() calls lie between this process and the one that loaded the module.
+std::atomic<uint64_t> forks_so_far = 0;
+
+constexpr double kLongestWaitMs = 24 * 3600 * 1000.0;
+
+}  // namespace
+
+std::chrono::microseconds FromMilliseconds(double milliseconds) {
+  if (!(milliseconds > 0 && milliseconds <= kLongestWaitMs)) {
+    RaiseIfFailed(Error(Code::kInvalidArgument, "a time limit must be above 0 and at most a day, not ",
+                        milliseconds, " ms"));
+  }
+  return std::chrono::ceil<std::chrono::microseconds>(
+      std::chrono::duration<double, std::milli>(milliseconds));
+}
+
+nb::object Text(std::string_view text) {
+  return nb::steal(PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), "replace"));
+}
+
+nb::object ExceptionFor(const Status& failure) {
+  return nb::module_::import_("sheaf.errors")
+      .attr("error_for")(Text(CodeName(failure.code())), Text(failure.message()));
+}
+
+void RaiseIfFailed(const Status& status) {
+  if (status.ok()) return;
+  const nb::object exception = ExceptionFor(status);
+  PyErr_SetObject(exception.type().ptr(), exception.ptr());
+  throw nb::python_error();
+}
+
+ProcessGuard::ProcessGuard() : forks_(forks_so_far) {}
+
+bool ProcessGuard::forked() const { return forks_ != forks_so_far; }
+
+void ProcessGuard::RaiseIfForked() const {
+  if (forked()) {
+    RaiseIfFailed(
+        {Code::kInvalidArgument, "this object was made before fork(); make a new one in this process"});
+  }
+}
+
+}  // namespace sheaf::python
+
+NB_MODULE(_native, module) {
+  pthread_atfork(nullptr, nullptr, [] { ++sheaf::python::forks_so_far; });
+  module.attr("__version__") = SHEAF_VERSION;
+  sheaf::python::BindLookups(module);
+  sheaf::python::BindWriter(module);
+}

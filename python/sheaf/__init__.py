@@ -1,0 +1,56 @@
+"""The client of Sheaf, a versioned, sharded embedding lookup service.
+
+sheaf.publish("cluster", {"user": (ids, vectors)})
+with sheaf.Client("cluster") as client:
+    rows = client.lookup({"user": ids[:10]})["user"]
+"""
+
+from sheaf._arrays import ElementType
+from sheaf._native import __version__
+from sheaf.client import Client, Jagged, Reader, TableInfo, VersionInfo
+from sheaf.errors import (
+    ConflictError,
+    DeadlineExceededError,
+    InvalidArgumentError,
+    OverloadedError,
+    PermissionDeniedError,
+    SheafError,
+    UnavailableError,
+    UnknownOutcomeError,
+    UnknownTableError,
+    VersionUnavailableError,
+)
+from sheaf.parquet import ParquetTable, publish_parquet
+from sheaf.result import LookupResult, RowStatus
+from sheaf.writer import Draft, Drop, PartWriter, Patch, PublishOptions, Replace, publish
+
+__all__ = [
+    "Client",
+    "ConflictError",
+    "DeadlineExceededError",
+    "Draft",
+    "Drop",
+    "ElementType",
+    "InvalidArgumentError",
+    "Jagged",
+    "LookupResult",
+    "OverloadedError",
+    "ParquetTable",
+    "PartWriter",
+    "Patch",
+    "PermissionDeniedError",
+    "PublishOptions",
+    "Reader",
+    "Replace",
+    "RowStatus",
+    "SheafError",
+    "TableInfo",
+    "UnavailableError",
+    "UnknownOutcomeError",
+    "UnknownTableError",
+    "VersionInfo",
+    "VersionUnavailableError",
+    "__version__",
+    "publish",
+    "publish_parquet",
+]

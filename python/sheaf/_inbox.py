@@ -1,0 +1,45 @@
+"""Delivers finished lookups to the asyncio loop that awaits them."""
+
+import asyncio
+import itertools
+import weakref
+
+from sheaf import _native
+
+
+class Inbox:
+    """One for each loop, shared by all clients. Only the loop's own thread uses it."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.mailbox = _native.Mailbox()
+        self.tickets = itertools.count()
+        self._waiting: dict[int, asyncio.Future[_native.Reply]] = {}
+        loop.add_reader(self.mailbox.fileno(), self._deliver)
+
+    async def receive(self, ticket: int) -> _native.Reply:
+        """Waits for a lookup that was just submitted. If cancelled, its reply is dropped."""
+        self._waiting[ticket] = asyncio.get_running_loop().create_future()
+        try:
+            return await self._waiting[ticket]
+        finally:
+            del self._waiting[ticket]
+
+    def _deliver(self) -> None:
+        for ticket, outcome in self.mailbox.drain():
+            future = self._waiting.get(ticket)
+            if future is None or future.done():
+                continue
+            if isinstance(outcome, Exception):
+                future.set_exception(outcome)
+            else:
+                future.set_result(outcome)
+
+
+_inboxes: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, Inbox] = weakref.WeakKeyDictionary()
+
+
+def current_inbox() -> Inbox:
+    loop = asyncio.get_running_loop()
+    if loop not in _inboxes:
+        _inboxes[loop] = Inbox(loop)
+    return _inboxes[loop]

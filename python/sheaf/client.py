@@ -1,0 +1,135 @@
+"""Lookups."""
+
+import dataclasses
+import os
+from collections.abc import Mapping, Sequence
+
+from sheaf import _native
+from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType
+from sheaf._inbox import current_inbox
+from sheaf.result import LookupResult
+
+DEFAULT_DEADLINE_MS = 100.0
+
+
+@dataclasses.dataclass(frozen=True)
+class Jagged:
+    """A request as TorchRec's KeyedJaggedTensor has it.
+
+    `tables` names each feature's table, and may repeat. `values` holds all IDs, by feature and then by
+    sample. `lengths` counts them, in the same order: one entry a feature, or one a feature and sample.
+    """
+
+    tables: Sequence[str]
+    values: ArrayLike
+    lengths: ArrayLike
+
+
+@dataclasses.dataclass(frozen=True)
+class TableInfo:
+    dim: int
+    dtype: ElementType
+    rows: int
+
+
+@dataclasses.dataclass(frozen=True)
+class VersionInfo:
+    version: int
+    tables: dict[str, TableInfo]
+
+
+def _query(request: Mapping[str, ArrayLike] | Jagged) -> tuple[list[str], _native.Query]:
+    if isinstance(request, Jagged):
+        tables = list(request.tables)
+        return tables, _native.Query.of_jagged(tables, request.values, request.lengths)
+    tables = list(request)
+    return tables, _native.Query.of_arrays(tables, request.values())
+
+
+class Reader:
+    """Something to look rows up in: a Client, or one of its snapshots. Threads may share one."""
+
+    def __init__(self, connection: _native.Connection, version: int | None) -> None:
+        self._connection = connection
+        self._version = version
+
+    def lookup(
+        self,
+        request: Mapping[str, ArrayLike] | Jagged,
+        *,
+        deadline_ms: float = DEFAULT_DEADLINE_MS,
+        min_version: int = 0,
+        allow_partial: bool = False,
+    ) -> LookupResult:
+        """Fetches the rows of each table's IDs, all from one version. Other threads run meanwhile.
+
+        The answer comes from `min_version` or a newer one. A lookup that cannot be answered in full by
+        its deadline raises a SheafError; with `allow_partial` it marks the late IDs UNAVAILABLE instead.
+        """
+        tables, query = _query(request)
+        reply = self._connection.lookup(query, self._version, min_version, deadline_ms, allow_partial)
+        return LookupResult(tables, reply)
+
+    async def lookup_async(
+        self,
+        request: Mapping[str, ArrayLike] | Jagged,
+        *,
+        deadline_ms: float = DEFAULT_DEADLINE_MS,
+        min_version: int = 0,
+        allow_partial: bool = False,
+    ) -> LookupResult:
+        """As `lookup`, for asyncio. It takes no thread, so many can be in flight."""
+        tables, query = _query(request)
+        inbox = current_inbox()
+        ticket = next(inbox.tickets)
+        self._connection.submit(
+            query, self._version, min_version, deadline_ms, allow_partial, inbox.mailbox, ticket
+        )
+        return LookupResult(tables, await inbox.receive(ticket))
+
+    def describe(self) -> VersionInfo:
+        """The version that a lookup would read now, and its tables."""
+        version, tables = self._connection.describe(self._version)
+        return VersionInfo(
+            version, {name: TableInfo(dim, ELEMENT_TYPES[kind], rows) for name, dim, kind, rows in tables}
+        )
+
+
+class Client(Reader):
+    """Reads the newest version, and never goes back to an older one.
+
+    `cluster` is a client configuration file, or the folder of a local cluster. With `direct` the client
+    talks to the shard nodes instead of going through routers. `min_version` is the first floor.
+    A client does not survive fork(): make one in each process.
+    """
+
+    def __init__(
+        self,
+        cluster: str | os.PathLike[str],
+        *,
+        direct: bool = False,
+        threads: int = 1,
+        min_version: int = 0,
+        connect_timeout_ms: float = 10_000,
+    ) -> None:
+        connection = _native.Connection(os.fspath(cluster), direct, threads, min_version, connect_timeout_ms)
+        super().__init__(connection, None)
+
+    @property
+    def floor(self) -> int:
+        """The newest version handed over so far. Pass it to another client as `min_version`."""
+        return self._connection.floor()
+
+    def snapshot(self, version: int) -> Reader:
+        """Reads exactly `version` while it is retained, and leaves the floor alone."""
+        return Reader(self._connection, version)
+
+    def close(self) -> None:
+        """Closes the connections, for the snapshots too. Asynchronous lookups in flight fail."""
+        self._connection.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

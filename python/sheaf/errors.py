@@ -1,0 +1,71 @@
+"""The failures that Sheaf reports."""
+
+
+class SheafError(Exception):
+    """Any failure. `code` is Sheaf's name for its kind, such as "deadline_exceeded"."""
+
+    code = "internal"
+
+
+class InvalidArgumentError(SheafError, ValueError):
+    """The request or the input is malformed, or above a limit. Sending it again will fail again."""
+
+    code = "invalid_argument"
+
+
+class UnknownTableError(SheafError, LookupError):
+    """The version has no such table."""
+
+    code = "unknown_table"
+
+
+class PermissionDeniedError(SheafError):
+    """The certificate is not this cluster's, or lacks the right."""
+
+    code = "permission_denied"
+
+
+class ConflictError(SheafError):
+    """A publish found another state than the one it assumed, and changed nothing."""
+
+    code = "conflict"
+
+
+class DeadlineExceededError(SheafError, TimeoutError):
+    """No full answer came in time."""
+
+    code = "deadline_exceeded"
+
+
+class UnavailableError(SheafError):
+    """No router, or no replica of some shard, can be reached."""
+
+    code = "unavailable"
+
+
+class OverloadedError(SheafError):
+    """The lookup was refused early, because it would not have been answered in time."""
+
+    code = "overloaded"
+
+
+class VersionUnavailableError(SheafError):
+    """The version asked for is retired or not published."""
+
+    code = "version_unavailable"
+
+
+class UnknownOutcomeError(SheafError):
+    """A publish may or may not have happened. Repeat it with the same key."""
+
+    code = "unknown_outcome"
+
+
+_BY_CODE = {kind.code: kind for kind in SheafError.__subclasses__()} | {"too_large": InvalidArgumentError}
+
+
+def error_for(code: str, message: str) -> SheafError:
+    """The exception for a failure of the C++ library."""
+    error = _BY_CODE.get(code, SheafError)(message)
+    error.code = code
+    return error
