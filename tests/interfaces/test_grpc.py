@@ -1,0 +1,124 @@
+"""The gRPC service, through two clients that share no code with Sheaf: grpcio and grpcurl."""
+
+import base64
+import json
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import sheaf
+from tests.interfaces.grpc_caller import Caller, address_of, load_messages
+from tests.interfaces.support import SHEAF, Cluster, run, running_cluster, wait_until
+
+HALVES = np.random.default_rng(3).integers(0, 2**16, (200_000, 16), np.uint16).view(np.float16)
+BYTES = np.array([[1, 2, 3]], np.uint8)
+
+
+@pytest.fixture(scope="module")
+def messages(tmp_path_factory: pytest.TempPathFactory) -> Any:
+    return load_messages(tmp_path_factory.mktemp("proto"))
+
+
+@pytest.fixture(scope="module")
+def version(cluster: Cluster) -> int:
+    return sheaf.publish(cluster, {"halves": HALVES, "bytes": ([2**64 - 1], BYTES)})
+
+
+@pytest.fixture
+def caller(cluster: Cluster, messages: Any, version: int) -> Iterator[Caller]:
+    made = Caller(cluster, messages, cluster.certificate("reader"))
+    with made.channel:
+        yield made
+
+
+def test_rows_are_exact_and_missing_ones_are_marked(caller: Caller, messages: Any, version: int) -> None:
+    response = caller.lookup(("bytes", [2**64 - 1, 0]), ("halves", [9, 7, 9]), ("bytes", []), min_version=0)
+    assert response.version >= version
+    assert response.complete
+    assert [(t.table, t.element_type, t.dimension, t.rows, t.statuses) for t in response.tables] == [
+        ("bytes", messages.ELEMENT_TYPE_UINT8, 3, b"\1\2\3\0\0\0", b"\0\1"),
+        ("halves", messages.ELEMENT_TYPE_FLOAT16, 16, HALVES[[9, 7, 9]].tobytes(), bytes(3)),
+        ("bytes", messages.ELEMENT_TYPE_UINT8, 3, b"", b""),
+    ]
+
+
+def test_large_empty_and_concurrent_calls(caller: Caller) -> None:
+    assert caller.lookup(("halves", range(len(HALVES))), min_version=0).tables[0].rows == HALVES.tobytes()
+    assert not caller.lookup(min_version=0, timeout=None).tables
+    with ThreadPoolExecutor(16) as pool:
+        rows = pool.map(lambda i: caller.lookup(("halves", [i]), min_version=0).tables[0].rows, range(300))
+        assert b"".join(rows) == HALVES[:300].tobytes()
+
+
+def test_bad_requests_are_refused_with_their_cause(caller: Caller) -> None:
+    assert caller.failure(("bytes", [1])).startswith("INVALID_ARGUMENT: set min_version")
+    assert caller.failure(("bytes", [1]), exact_version=0).startswith("INVALID_ARGUMENT")
+    assert caller.failure(("bytes", range(500_001)), min_version=0).startswith("INVALID_ARGUMENT")
+    unknown = caller.failure(("no_such", [1]), min_version=0)
+    assert unknown.startswith("NOT_FOUND")
+    assert "no_such" in unknown
+
+
+def test_no_answer_is_older_than_asked(cluster: Cluster, caller: Caller, table: str) -> None:
+    old = sheaf.publish(cluster, {table: BYTES})
+    new = sheaf.publish(cluster, {table: BYTES + 1})
+    assert caller.lookup((table, [0]), min_version=new).tables[0].rows == b"\2\3\4"
+    exact = caller.lookup((table, [0]), exact_version=old)
+    assert (exact.version, exact.tables[0].rows) == (old, b"\1\2\3")
+    assert caller.failure((table, [0]), min_version=new + 1, timeout=2).startswith(
+        ("FAILED_PRECONDITION", "DEADLINE_EXCEEDED")
+    )
+
+
+def test_a_silent_shard_gives_an_error_or_a_marked_partial_result(
+    cluster: Cluster, caller: Caller, table: str
+) -> None:
+    sheaf.publish(cluster, {table: HALVES[:1000]})
+    with cluster.shard_paused(0):
+        failure = caller.failure((table, range(500)), min_version=0, timeout=0.3)
+        response = caller.lookup((table, range(500, 1000)), min_version=0, timeout=3, allow_partial=True)
+    assert failure.startswith(("DEADLINE_EXCEEDED", "UNAVAILABLE"))
+    statuses = np.frombuffer(response.tables[0].statuses, np.uint8)
+    assert not response.complete
+    assert set(statuses) == {0, 2}
+    assert response.tables[0].rows == (HALVES[500:1000].view(np.uint16) * (statuses == 0)[:, None]).tobytes()
+
+
+def test_a_caller_needs_this_clusters_certificate_and_the_read_right(
+    cluster: Cluster, messages: Any, version: int, tmp_path: Path
+) -> None:
+    def failure(identity: tuple[Path, Path] | None) -> str:
+        caller = Caller(cluster, messages, identity)
+        with caller.channel:
+            return caller.failure(("bytes", [1]), min_version=0)
+
+    run(SHEAF, "certs", "--dir", tmp_path)
+    run(SHEAF, "certs", "--dir", cluster.folder / "certs", "--name", "blind", "--right", "publish")
+    assert failure(None).startswith("UNAVAILABLE")
+    assert failure((tmp_path / "reader.pem", tmp_path / "reader.key")).startswith("UNAVAILABLE")
+    assert failure(cluster.certificate("blind")).startswith("PERMISSION_DENIED")
+
+
+def test_grpcurl_finds_the_service_by_reflection(cluster: Cluster, version: int) -> None:
+    certificate, key = cluster.certificate("reader")
+    grpcurl = ["grpcurl", "-cacert", cluster.certificate("ca")[0], "-cert", certificate, "-key", key]
+    assert "sheaf.v1.Sheaf" in run(*grpcurl, address_of(cluster), "list").split()
+    request = json.dumps({"min_version": 0, "tables": [{"table": "bytes", "ids": [str(2**64 - 1)]}]})
+    response = json.loads(run(*grpcurl, "-d", request, address_of(cluster), "sheaf.v1.Sheaf/Lookup"))
+    assert base64.b64decode(response["tables"][0]["rows"]) == BYTES.tobytes()
+
+
+def test_health_checks_on_an_insecure_cluster(tmp_path: Path) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1, "--insecure") as cluster:
+        sheaf.publish(cluster, {"bytes": BYTES})
+
+        def call(method: str, request: str) -> Any:
+            return json.loads(run("grpcurl", "-plaintext", "-d", request, address_of(cluster), method))
+
+        wait_until(lambda: call("grpc.health.v1.Health/Check", "{}") == {"status": "SERVING"})
+        assert call("grpc.health.v1.Health/Check", '{"service": "sheaf.v1.Sheaf"}') == {"status": "SERVING"}
+        assert call("sheaf.v1.Sheaf/Lookup", '{"min_version": 0}')["version"] == "1"

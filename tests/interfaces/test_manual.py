@@ -1,0 +1,62 @@
+"""Keeps the manual true: runs its marked examples, and checks every command line and link in it.
+
+A block is marked by the line `<!-- run -->` just above it. A page's marked blocks run in order in one empty
+folder, and its Python blocks share their variables.
+"""
+
+import functools
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.interfaces.support import BUILD, PATIENCE_S, ROOT, SHEAF, run
+
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+BLOCK = re.compile(r"^(<!-- run -->\n+)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
+COMMAND = re.compile(r"(?:^|[\s/(])(sheaf(?:-bench)?) +([a-z][^\n|#;&)]*)")
+
+
+def marked_blocks(page: Path) -> list[tuple[str, str]]:
+    return [(language, code) for mark, language, code in BLOCK.findall(page.read_text()) if mark]
+
+
+@pytest.mark.parametrize("page", [page for page in PAGES if marked_blocks(page)], ids=lambda page: page.name)
+def test_marked_examples_run(page: Path, tmp_path: Path) -> None:
+    script = ["import subprocess as _subprocess"]
+    for language, code in marked_blocks(page):
+        assert language in ("sh", "python")
+        shell = f"_subprocess.run(['bash', '-euo', 'pipefail', '-c', {code!r}], check=True)"
+        script.append(code if language == "python" else shell)
+    try:
+        run(sys.executable, "-c", "\n".join(script), cwd=tmp_path, timeout=5 * PATIENCE_S)
+    finally:
+        for cluster in tmp_path.rglob("cluster.toml"):
+            run(SHEAF, "cluster", "down", "--dir", cluster.parent)
+
+
+@functools.cache
+def help_of(program: str, *subcommands: str) -> str:
+    return run(BUILD / program, *subcommands, "--help")
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_commands_and_flags_exist(page: Path) -> None:
+    shell = "\n".join(code for _, language, code in BLOCK.findall(page.read_text()) if language == "sh")
+    for program, arguments in COMMAND.findall(re.sub(r"#.*", "", shell).replace("\\\n", " ")):
+        path: list[str] = []
+        for word in arguments.split():
+            subcommands = help_of(program, *path).partition("Subcommands:")[2]
+            if not subcommands:
+                break
+            assert word in re.findall(r"^  (\S+)", subcommands, re.MULTILINE), f"{program} {arguments}"
+            path.append(word)
+        known = re.findall(r"--[\w-]+", help_of(program, *path))
+        assert set(re.findall(r"(?<!\S)--[\w-]+", arguments)) <= set(known), f"{program} {arguments}"
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_links_resolve(page: Path) -> None:
+    links = re.findall(r"\]\(([^)#:]+)(?:#[^)]*)?\)", BLOCK.sub("", page.read_text()))
+    assert [link for link in links if not (page.parent / link).exists()] == []

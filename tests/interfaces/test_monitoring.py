@@ -1,0 +1,94 @@
+import os
+import re
+import urllib.request
+from html.parser import HTMLParser
+from pathlib import Path
+
+import numpy as np
+
+import sheaf
+from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run, wait_until
+
+ALERTS = ROOT / "deploy" / "prometheus"
+
+
+def get(address: str, path: str) -> str:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+        f"http://{address}{path}"
+    ) as response:
+        return str(response.read().decode())
+
+
+def http_addresses(cluster: Cluster) -> dict[str, str]:
+    return {
+        process["name"]: process["http_address"]
+        for process in cluster.processes()
+        if process["role"] != "etcd"
+    }
+
+
+def test_the_alert_rules_fire_when_they_should() -> None:
+    assert "SUCCESS" in run("promtool", "test", "rules", ALERTS / "alerts_test.yml")
+
+
+def test_every_role_is_ready_and_exports_what_the_alerts_and_the_manual_name(
+    cluster: Cluster, client: sheaf.Client, table: str
+) -> None:
+    sheaf.publish(cluster, {table: np.ones((1, 1), np.uint8)})
+    client.lookup({table: [0]}, deadline_ms=DEADLINE_MS)
+    exported: set[str] = set()
+    for address in http_addresses(cluster).values():
+        assert get(address, "/ready") == "ready\n"
+        metrics = get(address, "/metrics")
+        run("promtool", "check", "metrics", input=metrics)
+        exported |= set(re.findall(r"\bsheaf_\w+", metrics))
+    for source in (ALERTS / "alerts.yml", ROOT / "docs" / "monitoring.md"):
+        assert set(re.findall(r"\bsheaf_\w+", source.read_text())) - exported == set()
+
+
+class RenderedPage(HTMLParser):
+    """The document that Chromium builds from an address."""
+
+    def __init__(self, address: str, profile: Path) -> None:
+        super().__init__()
+        self.tags: set[str] = set()
+        self.texts: list[str] = []
+        self.map: dict[str, str] = {}  # node -> state
+        flags = "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking"
+        flags += " --disable-component-update --disable-sync --no-proxy-server --dump-dom"
+        flags += " --no-sandbox" if os.geteuid() == 0 else ""
+        self.feed(run("chromium", *flags.split(), f"--user-data-dir={profile}", f"http://{address}/"))
+
+    def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
+        self.tags.add(tag)
+        attributes = {name: value or "" for name, value in attrs}
+        if attributes.get("title", "").startswith("shard-"):
+            self.map[attributes["title"].split()[0]] = attributes["class"]
+
+    def handle_data(self, data: str) -> None:
+        self.texts.append(data)
+
+
+def test_the_status_page_in_a_browser(cluster: Cluster, tmp_path: Path) -> None:
+    table, label = "<img src>&amp;", "</td><script>document.body.remove()</script>"
+    sheaf.publish(cluster, {table: np.ones((1234, 8), np.float16)}, label=label)
+    draft = sheaf.Draft(cluster, {table: sheaf.Patch()}, parts=4, label="still <b>running")
+    addresses = http_addresses(cluster)
+    leader = cluster.status()["leader"]
+
+    with cluster.shard_paused(1, replica=2):
+        wait_until(lambda: cluster.status()["under_replicated"] == 1)
+        page = RenderedPage(addresses[leader], tmp_path / "leader")
+    draft.cancel()
+    wait_until(lambda: cluster.status()["under_replicated"] == 0)
+
+    assert {table, label, "1,234", "8 × float16", "still <b>running", "0 of 4", "router-1", "p99"} <= set(
+        page.texts
+    )
+    assert not page.tags & {"script", "img", "b"}
+    assert page.map == {node["name"]: "up" for node in cluster.processes("shard")} | {"shard-1-2": "down"}
+
+    standby = next(
+        process["name"] for process in cluster.processes("controller") if process["name"] != leader
+    )
+    assert "lead" in "".join(RenderedPage(addresses[standby], tmp_path / "standby").texts)

@@ -1,0 +1,241 @@
+import asyncio
+import gc
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+import pytest
+import torch
+
+import sheaf
+from sheaf import RowStatus
+from tests.interfaces.support import DEADLINE_MS, Cluster
+
+ROWS = 1000
+DTYPES = {"f32": np.float32, "f16": np.float16, "bf16": ml_dtypes.bfloat16, "i8": np.int8, "u8": np.uint8}
+Tables = dict[str, Any]
+
+
+@pytest.fixture(scope="module")
+def tables(cluster: Cluster) -> Tables:
+    """One table of each element type. The rows are random bits, NaNs included, of an odd dimension."""
+    random = np.random.default_rng(1)
+    made: Tables = {
+        name: random.integers(0, 256, (ROWS, 3 * np.dtype(dtype).itemsize), np.uint8).view(dtype)
+        for name, dtype in DTYPES.items()
+    }
+    sheaf.publish(cluster, made)
+    return made
+
+
+@pytest.mark.parametrize("direct", [False, True])
+def test_rows_come_back_bit_for_bit_in_request_order(cluster: Cluster, tables: Tables, direct: bool) -> None:
+    ids = np.array([90, 7, 90, ROWS, 12])
+    with sheaf.Client(cluster, direct=direct) as client:
+        result = client.lookup(dict.fromkeys(reversed(tables), ids), deadline_ms=DEADLINE_MS)
+        assert result.version == client.floor > 0
+    assert result.complete
+    assert list(result) == list(reversed(tables))
+    for name, vectors in tables.items():
+        assert result[name].dtype == vectors.dtype
+        assert result[name].flags.aligned
+        assert (
+            result[name].tobytes()
+            == vectors[[90, 7, 90]].tobytes() + bytes(vectors[0].nbytes) + vectors[12].tobytes()
+        )
+        assert result.status(name).tolist() == [0, 0, 0, RowStatus.MISSING, 0]
+        assert result.found(name).tolist() == [True, True, True, False, True]
+
+
+@pytest.mark.parametrize(
+    "ids",
+    [
+        [5, 3],
+        range(5, 2, -2),
+        np.array([5, 3], np.int8),
+        np.array([5, 3], ">u8"),
+        np.array([5, 4, 3])[::2],
+        np.frombuffer(b"\0" + np.array([5, 3]).tobytes(), np.int64, offset=1),
+        torch.tensor([5, 3], dtype=torch.int32),
+    ],
+)
+def test_ids_may_be_any_integers(client: sheaf.Client, tables: Tables, ids: Any) -> None:
+    assert client.lookup({"u8": ids}, deadline_ms=DEADLINE_MS)["u8"].tolist() == tables["u8"][[5, 3]].tolist()
+
+
+def test_signed_and_unsigned_spell_the_same_id(cluster: Cluster, client: sheaf.Client, table: str) -> None:
+    sheaf.publish(cluster, {table: ([-1, 2**63 + 1], np.array([[1], [2]], np.uint8))})
+    result = client.lookup({table: [2**64 - 1, -1, 2**63 + 1, 2**63]}, deadline_ms=DEADLINE_MS)
+    assert result[table].tolist() == [[1], [1], [2], [0]]
+    assert client.lookup({table: np.array([-1], np.int32)}, deadline_ms=DEADLINE_MS)[table].tolist() == [[1]]
+
+
+@pytest.mark.parametrize(
+    "ids", [[1.0], ["1"], np.array([1.0]), np.array([True]), np.ones((1, 1), int), [2**64], 1, None]
+)
+def test_what_is_not_a_vector_of_integers_is_refused(client: sheaf.Client, tables: Tables, ids: Any) -> None:
+    with pytest.raises(sheaf.InvalidArgumentError, match="ID"):
+        client.lookup({"u8": ids})
+
+
+def test_jagged_requests_have_bags_and_shared_tables(client: sheaf.Client, tables: Tables) -> None:
+    request = sheaf.Jagged(
+        ["u8", "i8", "u8"], torch.tensor([1, 2, 3, 4]), torch.tensor([2, 1, 0, 0, 0, 1], dtype=torch.int32)
+    )
+    result = client.lookup(request, deadline_ms=DEADLINE_MS)
+    assert result[0].tolist() == tables["u8"][[1, 2, 3]].tolist()
+    assert result["i8"].shape == (0, 3)
+    assert result[-1].tolist() == tables["u8"][[4]].tolist()
+    with pytest.raises(KeyError, match="more than once"):
+        result["u8"]
+
+
+@pytest.mark.parametrize("lengths", [[1, 1], [3, 1], [4, -1], [1, 1, 1], [2**32 + 3, 0]])
+def test_lengths_that_do_not_fit_the_values_are_refused(client: sheaf.Client, lengths: list[int]) -> None:
+    with pytest.raises(sheaf.InvalidArgumentError, match="lengths"):
+        client.lookup(sheaf.Jagged(["u8", "i8"], [1, 2, 3], lengths))
+
+
+def test_tensors_share_the_results_memory_and_outlive_it(client: sheaf.Client, tables: Tables) -> None:
+    result = client.lookup({"f32": [1], "bf16": [2]}, deadline_ms=DEADLINE_MS)
+    tensor = result.tensor("bf16")
+    assert tensor.dtype == torch.bfloat16
+    assert tensor.data_ptr() == result["bf16"].ctypes.data
+    assert torch.from_dlpack(result["f32"]).data_ptr() == result["f32"].ctypes.data
+    del result
+    gc.collect()
+    for _ in range(20):
+        client.lookup({"f32": [3], "bf16": [4]}, deadline_ms=DEADLINE_MS)
+    assert tensor.view(torch.uint8).numpy().tobytes() == tables["bf16"][2].tobytes()
+
+
+def test_failures_have_types_and_name_their_cause(client: sheaf.Client, tables: Tables) -> None:
+    with pytest.raises(sheaf.UnknownTableError, match="no_such"):
+        client.lookup({"no_such": [1]}, deadline_ms=DEADLINE_MS)
+    with pytest.raises(sheaf.InvalidArgumentError) as too_large:
+        client.lookup({"u8": np.zeros(500_001, np.int64)})
+    assert too_large.value.code == "too_large"
+    with pytest.raises(sheaf.InvalidArgumentError, match="time limit"):
+        client.lookup({"u8": [1]}, deadline_ms=float("nan"))
+    with pytest.raises(sheaf.SheafError, match="nowhere"):
+        sheaf.Client("nowhere")
+    client.close()
+    with pytest.raises(sheaf.SheafError, match="closed"):
+        client.lookup({"u8": [1]})
+
+
+def test_the_largest_request_and_an_empty_one(client: sheaf.Client, tables: Tables) -> None:
+    ids = np.arange(500_000) % ROWS
+    assert np.array_equal(client.lookup({"u8": ids}, deadline_ms=DEADLINE_MS)["u8"], tables["u8"][ids])
+    assert len(client.lookup({}, deadline_ms=DEADLINE_MS)) == 0
+
+
+def test_a_snapshot_reads_an_older_version_and_leaves_the_floor(
+    cluster: Cluster, client: sheaf.Client, table: str
+) -> None:
+    old = sheaf.publish(cluster, {table: np.array([[1]], np.uint8)})
+    new = sheaf.publish(cluster, {table: np.array([[2, 2]], np.int8)})
+    assert client.lookup({table: [0]}, deadline_ms=DEADLINE_MS)[table].tolist() == [[2, 2]]
+    snapshot = client.snapshot(old)
+    result = snapshot.lookup({table: [0]}, deadline_ms=DEADLINE_MS)
+    assert (result.version, result[table].tolist(), client.floor) == (old, [[1]], new)
+    assert asyncio.run(snapshot.lookup_async({table: [0]}, deadline_ms=DEADLINE_MS)).version == old
+    assert snapshot.describe().tables[table] == sheaf.TableInfo(1, "uint8", 1)
+    assert client.describe().tables[table] == sheaf.TableInfo(2, "int8", 1)
+    with pytest.raises(sheaf.SheafError):
+        client.lookup({table: [0]}, min_version=new + 1)
+    with pytest.raises(sheaf.SheafError):
+        client.snapshot(0).lookup({table: [0]})
+
+
+def test_a_silent_shard_gives_an_error_or_a_marked_partial_result(cluster: Cluster, tables: Tables) -> None:
+    ids = np.arange(ROWS)
+    with sheaf.Client(cluster, direct=True) as client, cluster.shard_paused(0):
+        with pytest.raises((sheaf.DeadlineExceededError, sheaf.UnavailableError)):
+            client.lookup({"u8": ids}, deadline_ms=300)
+        result = client.lookup({"u8": ids}, deadline_ms=2000, allow_partial=True)
+    found = result.found("u8")
+    assert not result.complete
+    assert set(result.status("u8")) == {RowStatus.FOUND, RowStatus.UNAVAILABLE}
+    assert np.array_equal(result["u8"], tables["u8"] * found[:, None])
+
+
+def test_other_threads_run_during_a_lookup(cluster: Cluster, tables: Tables) -> None:
+    # The lookup can succeed only if this thread gets to wake the shard meanwhile.
+    started = threading.Event()
+
+    def look_up(client: sheaf.Client) -> sheaf.LookupResult:
+        started.set()
+        return client.lookup({"u8": np.arange(ROWS)}, deadline_ms=DEADLINE_MS)
+
+    with sheaf.Client(cluster, direct=True) as client, ThreadPoolExecutor() as pool:
+        with cluster.shard_paused(0):
+            waiting = pool.submit(look_up, client)
+            started.wait()
+            with pytest.raises(TimeoutError):
+                waiting.result(0.1)
+        assert np.array_equal(waiting.result()["u8"], tables["u8"])
+
+
+def test_threads_share_a_client_across_publishes(cluster: Cluster, client: sheaf.Client, table: str) -> None:
+    first = sheaf.publish(cluster, {table: np.zeros((100, 4), np.uint8)})
+
+    def read_until(last: int) -> None:
+        seen = 0
+        while seen < last:
+            result = client.lookup({table: np.arange(100)}, deadline_ms=DEADLINE_MS)
+            assert result.version >= seen
+            assert (result[table] == result.version - first).all()
+            seen = result.version
+
+    with ThreadPoolExecutor() as pool, client:
+        readers = [pool.submit(read_until, first + 3) for _ in range(3)]
+        for step in (1, 2, 3):
+            sheaf.publish(cluster, {table: np.full((100, 4), step, np.uint8)})
+        for reader in readers:
+            reader.result()
+
+
+def test_asyncio_lookups_overlap_fail_and_cancel_independently(client: sheaf.Client, tables: Tables) -> None:
+    async def main() -> None:
+        tasks = [
+            asyncio.create_task(client.lookup_async({"u8": [i]}, deadline_ms=DEADLINE_MS)) for i in range(300)
+        ]
+        await asyncio.sleep(0)
+        cancelled = tasks.pop(0)
+        cancelled.cancel()
+        with pytest.raises(sheaf.UnknownTableError):
+            await client.lookup_async({"no_such": [1]}, deadline_ms=DEADLINE_MS)
+        rows = [result["u8"][0] for result in await asyncio.gather(*tasks)]
+        assert np.array_equal(rows, tables["u8"][1:300])
+        assert cancelled.cancelled()
+
+    asyncio.run(main())
+    gc.collect()
+    descriptors = len(os.listdir("/proc/self/fd"))
+    for _ in range(20):
+        asyncio.run(main())
+    gc.collect()
+    assert len(os.listdir("/proc/self/fd")) < descriptors + 10
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_after_fork_the_old_client_says_so_and_a_new_one_works(
+    cluster: Cluster, client: sheaf.Client, tables: Tables
+) -> None:
+    child = os.fork()
+    if child == 0:
+        code = 1
+        try:
+            with pytest.raises(sheaf.InvalidArgumentError, match="fork"):
+                client.lookup({"u8": [1]})
+            client.close()
+            with sheaf.Client(cluster) as own:
+                code = int(not own.lookup({"u8": [1]}, deadline_ms=DEADLINE_MS).found("u8").all())
+        finally:
+            os._exit(code)
+    assert os.waitpid(child, 0)[1] == 0
+    assert client.lookup({"u8": [1]}, deadline_ms=DEADLINE_MS).found("u8").all()

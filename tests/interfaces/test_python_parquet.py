@@ -1,0 +1,127 @@
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import sheaf
+from tests.interfaces.support import DEADLINE_MS, Cluster
+
+FLOATS = pa.list_(pa.float32())
+BAD_PART = "part-00001.snappy.parquet"
+
+
+def write_part(path: Path, ids: Any, vectors: Any, **options: Any) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    column = pa.array(vectors, FLOATS) if isinstance(vectors, list) else vectors
+    pq.write_table(pa.table({"id": ids, "vector": column}), path, **options)
+
+
+@pytest.fixture
+def folder(tmp_path: Path) -> Path:
+    """A finished Spark output with one good part."""
+    write_part(tmp_path / "part-00000.snappy.parquet", [1, -1], [[1, 2], [3, 4]])
+    (tmp_path / "_SUCCESS").touch()
+    return tmp_path
+
+
+def test_a_spark_folder_with_all_its_quirks(
+    cluster: Cluster, client: sheaf.Client, table: str, folder: Path
+) -> None:
+    decimals = pa.array([Decimal(2**64 - 2)], pa.decimal128(20, 0))
+    write_part(
+        folder / "day=1" / "part-00001.parquet", decimals, pa.array([[5, 6]], pa.list_(pa.float32(), 2))
+    )
+    write_part(
+        folder / "_hour=2" / "part-00002.parquet",
+        pa.array([2, 3], pa.int32()),
+        [[7, 8], [9, 10]],
+        row_group_size=1,
+        use_compliant_nested_type=False,
+    )
+    write_part(folder / "part-00003.parquet", pa.array([], pa.int64()), [])
+    write_part(folder / "_temporary" / "part-00000.parquet", [1], [[0, 0]])
+    (folder / ".part-00000.snappy.parquet.crc").write_bytes(b"crc")
+
+    progress: list[tuple[int, int]] = []
+    sheaf.publish_parquet(
+        cluster,
+        {table: sheaf.ParquetTable(folder, expected_rows=5)},
+        on_progress=lambda *step: progress.append(step),
+    )
+    result = client.lookup({table: [1, -1, -2, 2, 3]}, deadline_ms=DEADLINE_MS)
+    assert result[table].ravel().tolist() == list(range(1, 11))
+    assert progress[-1] == (5, 5)
+
+
+def test_float16_keeps_its_bits_and_a_file_can_be_a_delta(
+    cluster: Cluster, client: sheaf.Client, table: str, tmp_path: Path
+) -> None:
+    sheaf.publish(cluster, {table: np.ones((2, 2), np.float16)})
+    values = np.array([0x7E01, 0x8000], np.uint16).view(np.float16)  # a NaN with a payload, and -0
+    write_part(tmp_path / "delta.parquet", [1], pa.FixedSizeListArray.from_arrays(pa.array(values), 2))
+    sheaf.publish_parquet(cluster, {table: tmp_path / "delta.parquet"}, delta=True)
+    rows = client.lookup({table: [0, 1]}, deadline_ms=DEADLINE_MS)[table]
+    assert rows.tobytes() == np.ones(2, np.float16).tobytes() + values.tobytes()
+
+
+def test_float64_is_narrowed_only_when_asked(
+    cluster: Cluster, client: sheaf.Client, table: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "doubles.parquet"
+    write_part(path, [1], pa.array([[0.1]]))
+    with pytest.raises(sheaf.InvalidArgumentError, match="narrow_float64"):
+        sheaf.publish_parquet(cluster, {table: path})
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(path, narrow_float64=True)})
+    assert client.lookup({table: [1]}, deadline_ms=DEADLINE_MS)[table][0, 0] == np.float32(0.1)
+
+
+@pytest.mark.parametrize(
+    ("ids", "vectors", "cause"),
+    [
+        (["a"], [[1, 2]], "IDs must be integers, not string"),
+        ([1.5], [[1, 2]], "IDs must be integers, not double"),
+        ([2, None], [[1, 2], [1, 2]], "row 1 has a null ID"),
+        (pa.array([Decimal(2**64)], pa.decimal128(20, 0)), [[1, 2]], "does not fit"),
+        ([2, 3], [[1, 2], None], "row 1 has a null vector"),
+        ([2, 3], [[1, 2], [1, None]], "row 1 has a null value"),
+        ([2, 3], [[1], [1, 2, 3]], "row 0 has 1 values"),
+        ([2], pa.array([[1, 2]], pa.list_(pa.int8())), "are int8, but"),
+        ([2], pa.array([[1, 2]]), "hold int64"),
+        ([2], pa.array([{"values": [1.0, 2.0]}]), "vector_to_array"),
+        ([1], [[9, 9]], r"part-00000\.snappy\.parquet and"),
+    ],
+)
+def test_a_bad_part_is_refused_by_name(
+    cluster: Cluster, table: str, folder: Path, ids: Any, vectors: Any, cause: str
+) -> None:
+    version = sheaf.publish_parquet(cluster, {table: folder})
+    write_part(folder / BAD_PART, ids, vectors)
+    with pytest.raises(sheaf.InvalidArgumentError, match=cause) as refusal:
+        sheaf.publish_parquet(cluster, {table: folder})
+    assert BAD_PART in str(refusal.value)
+    assert cluster.status()["version"] == version
+
+
+@pytest.mark.parametrize("size", [0, 100])
+def test_an_empty_or_truncated_file_is_refused(cluster: Cluster, table: str, folder: Path, size: int) -> None:
+    (folder / BAD_PART).write_bytes((folder / "part-00000.snappy.parquet").read_bytes()[:size])
+    with pytest.raises(sheaf.InvalidArgumentError, match=BAD_PART):
+        sheaf.publish_parquet(cluster, {table: folder})
+
+
+def test_an_incomplete_folder_is_refused(cluster: Cluster, table: str, folder: Path) -> None:
+    def refused(source: sheaf.ParquetTable | Path, cause: str) -> None:
+        with pytest.raises(sheaf.InvalidArgumentError, match=cause):
+            sheaf.publish_parquet(cluster, {table: source})
+
+    refused(sheaf.ParquetTable(folder, id_column="key"), "no column 'key'")
+    refused(sheaf.ParquetTable(folder, expected_rows=3), "2 rows, not the 3")
+    (folder / "part-00000.snappy.parquet").unlink()
+    refused(folder, "no rows")
+    (folder / "_SUCCESS").unlink()
+    refused(folder, "_SUCCESS")
+    refused(folder / "absent", "no such")

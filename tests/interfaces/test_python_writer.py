@@ -1,0 +1,157 @@
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+
+import sheaf
+from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run
+
+VECTORS = np.arange(12, dtype=np.float32).reshape(4, 3)
+
+
+def served(client: sheaf.Client, table: str, ids: Any) -> list[Any]:
+    """Each ID's row, or None."""
+    result = client.lookup({table: ids}, deadline_ms=DEADLINE_MS)
+    return [
+        row.tolist() if found else None for row, found in zip(result[table], result.found(table), strict=True)
+    ]
+
+
+def test_a_delta_upserts_and_deletes_and_a_table_can_be_dropped(
+    cluster: Cluster, client: sheaf.Client, table: str
+) -> None:
+    first = sheaf.publish(cluster, {table: VECTORS})
+    second = sheaf.publish(cluster, {table: ([1, 9], -VECTORS[:2])}, delta=True, deleted={table: [2]})
+    assert second == first + 1
+    assert served(client, table, [0, 1, 2, 9]) == [[0, 1, 2], [0, -1, -2], None, [-3, -4, -5]]
+    sheaf.publish(cluster, drop=[table])
+    assert table not in client.describe().tables
+
+
+@pytest.mark.parametrize(
+    "vectors",
+    [
+        np.asfortranarray(VECTORS),
+        VECTORS.astype(">f4"),
+        np.repeat(VECTORS, 2, axis=1)[:, ::2],
+        torch.nn.Parameter(torch.tensor(VECTORS)),
+        torch.tensor(VECTORS.T.copy(), dtype=torch.bfloat16).T,
+    ],
+)
+def test_any_layout_gives_the_same_values(
+    cluster: Cluster, client: sheaf.Client, table: str, vectors: Any
+) -> None:
+    sheaf.publish(cluster, {table: vectors})
+    assert served(client, table, range(4)) == VECTORS.tolist()
+
+
+def test_raw_bits_need_their_type_declared(cluster: Cluster, client: sheaf.Client, table: str) -> None:
+    bits = np.array([[0x3F80, 0xC000]], np.uint16).view("V2")
+    with pytest.raises(sheaf.InvalidArgumentError, match="dtype='bfloat16'"):
+        sheaf.publish(cluster, {table: bits})
+    sheaf.publish(cluster, {table: bits}, dtype="bfloat16")
+    assert served(client, table, [0]) == [[1, -2]]
+
+
+@pytest.mark.parametrize(
+    ("source", "options", "cause"),
+    [
+        (VECTORS.astype(np.float64), {}, "float64"),
+        (VECTORS, {"dtype": "float16"}, "never converts"),
+        (VECTORS[0], {}, "shape"),
+        (VECTORS.tolist(), {}, "NumPy array"),
+        (([1, 2], VECTORS), {}, "2 IDs but 4 vectors"),
+        ((["a"] * 4, VECTORS), {}, "integers"),
+        (([1, 2, 3, 1], VECTORS), {}, "ID 1"),
+        (VECTORS[:1], {}, "shrink"),
+        (VECTORS.view(np.float16)[:, :3], {"delta": True}, "3 x float32, not 3 x float16"),
+        (VECTORS.view(np.float16), {"delta": True}, "3 x float32, not 6 x float16"),
+        (VECTORS, {"deleted": {"other": [1]}}, "delta=True"),
+    ],
+)
+def test_bad_input_is_refused_and_changes_nothing(
+    cluster: Cluster, table: str, source: Any, options: Any, cause: str
+) -> None:
+    version = sheaf.publish(cluster, {table: np.zeros((4, 3), np.float32)})
+    with pytest.raises(sheaf.SheafError, match=cause):
+        sheaf.publish(cluster, {table: source}, **options)
+    assert sheaf.publish(cluster, {table: VECTORS}) == version + 1
+
+
+def test_a_key_applies_once_and_a_stale_base_is_refused(cluster: Cluster, table: str) -> None:
+    version = sheaf.publish(cluster, {table: VECTORS}, key=table)
+    assert sheaf.publish(cluster, {table: VECTORS}, key=table) == version
+    sheaf.publish(cluster, {table: VECTORS}, base=version)
+    with pytest.raises(sheaf.ConflictError):
+        sheaf.publish(cluster, {table: VECTORS}, base=version)
+    with pytest.raises(TypeError, match="bsae"):
+        sheaf.publish(cluster, {table: VECTORS}, bsae=version)  # type: ignore[call-arg]
+
+
+def test_a_table_larger_than_a_chunk(cluster: Cluster, client: sheaf.Client, table: str) -> None:
+    vectors = np.random.default_rng(2).integers(0, 256, (9000, 4096), np.uint8)
+    sheaf.publish(cluster, {table: vectors})
+    assert np.array_equal(client.lookup({table: range(9000)}, deadline_ms=DEADLINE_MS)[table], vectors)
+    sheaf.publish(cluster, drop=[table])
+
+
+RANK = """
+import sys, numpy as np, sheaf
+cluster, table, rank = sys.argv[1], sys.argv[2], int(sys.argv[3])
+draft = sheaf.Draft(cluster, {table: sheaf.Replace(1, "uint8")}, parts=3, key=table)
+with draft.part(rank) as part:
+    part.write(table, [rank], np.array([[10 + rank]], np.uint8))
+"""
+
+
+def test_many_processes_write_one_version_and_no_part_may_be_missing(
+    cluster: Cluster, client: sheaf.Client, table: str
+) -> None:
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda rank: run(sys.executable, "-c", RANK, cluster.folder, table, rank), [0, 1]))
+    draft = sheaf.Draft(cluster, {table: sheaf.Replace(1, "uint8")}, parts=3, key=table)
+
+    def crash_half_way() -> None:
+        with draft.part(2) as part:
+            part.write(table, [2, 3], np.array([[99], [99]], np.uint8))
+            raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError):
+        crash_half_way()
+    with pytest.raises(sheaf.SheafError, match=r"part.* 2"):
+        draft.commit()
+    run(sys.executable, "-c", RANK, cluster.folder, table, 2)
+    draft.commit()
+    assert served(client, table, range(4)) == [[10], [11], [12], None]
+    with pytest.raises(sheaf.ConflictError):
+        draft.cancel()
+
+
+def test_a_signal_interrupts_a_publish_that_waits(cluster: Cluster, client: sheaf.Client, table: str) -> None:
+    draft = sheaf.Draft(cluster, {table: sheaf.Replace(3, "float32")}, patience_ms=600_000)
+
+    def write() -> None:
+        with draft.part() as part:
+            part.write(table, range(400), np.tile(VECTORS, (100, 1)))
+        draft.commit()
+
+    previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    try:
+        with cluster.shard_paused(0):
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
+            with pytest.raises(KeyboardInterrupt):
+                write()
+    finally:
+        signal.alarm(0)
+        signal.signal(signal.SIGALRM, previous)
+    draft.cancel()
+    assert table not in client.describe().tables
+
+
+def test_the_pytorch_example_gets_equal_scores(cluster: Cluster) -> None:
+    output = run(sys.executable, ROOT / "examples/python/train_and_serve.py", cluster.folder)
+    assert output.count("served scores equal the local ones") == 2

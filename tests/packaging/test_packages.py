@@ -1,0 +1,84 @@
+"""What `make package` leaves in dist/ does the main job away from the checkout."""
+
+import os
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.interfaces.support import ROOT, Cluster, run, running_cluster
+
+BARE = {"PATH": "/usr/bin:/bin"}
+BUILD_TIMEOUT_S = 1800
+MAIN_JOB = """
+import sys, numpy as np, sheaf
+assert sheaf.__file__.startswith(sys.argv[2])
+version = sheaf.publish(sys.argv[1], {"t": np.eye(2, dtype=np.float32)})
+result = sheaf.Client(sys.argv[1]).lookup({"t": [1]}, deadline_ms=10_000)
+assert (result.version, result["t"].tolist()) == (version, [[0, 1]])
+"""
+
+
+@pytest.fixture(scope="module")
+def usr(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    root = tmp_path_factory.mktemp("root")
+    (deb,) = ROOT.glob("dist/*.deb")
+    run("dpkg-deb", "--extract", deb, root)
+    return root / "usr"
+
+
+@pytest.fixture(scope="module")
+def cluster(usr: Path) -> Iterator[Cluster]:
+    with running_cluster(
+        usr.parent / "cluster", "--shards", 2, "--routers", 1, program=usr / "bin/sheaf"
+    ) as started:
+        yield started
+
+
+@pytest.mark.parametrize("program", ["sheaf", "sheaf-bench"])
+def test_the_programs_need_only_glibc_and_openssl(usr: Path, program: str) -> None:
+    lines = run("objdump", "--private-headers", usr / "bin" / program).splitlines()
+    needed = {line.split()[1].partition(".so")[0] for line in lines if "NEEDED" in line}
+    assert {name for name in needed if not name.startswith("ld-linux")} <= {
+        "libc",
+        "libm",
+        "libssl",
+        "libcrypto",
+    }
+    assert "libc" in needed
+
+
+def test_c_and_cpp_programs_build_against_the_deb(usr: Path, cluster: Cluster, tmp_path: Path) -> None:
+    run(
+        "cmake",
+        "-S",
+        usr / "share/doc/sheaf/examples",
+        "-B",
+        tmp_path,
+        f"-DCMAKE_PREFIX_PATH={usr}",
+        env=BARE,
+    )
+    run("cmake", "--build", tmp_path, env=BARE)
+    assert run(tmp_path / "publish_and_read", cluster.folder, env=BARE).endswith("90: 2.5 3.5\n41: missing\n")
+    assert run(tmp_path / "lookup", cluster.folder, "example", 7, 8, env=BARE).endswith(
+        "7: 0.5 1.5\n8: missing\n"
+    )
+
+
+@pytest.mark.parametrize("source", ["wheel", "git"])
+def test_pip_installs_a_working_package(cluster: Cluster, tmp_path: Path, source: str) -> None:
+    (wheel,) = ROOT.glob("dist/*.whl")
+    pip = [sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation"]
+    requirement = wheel if source == "wheel" else f"git+{ROOT.as_uri()}"
+    run(*pip, "--target", tmp_path, requirement, env=dict(os.environ), timeout=BUILD_TIMEOUT_S)
+    assert (tmp_path / "sheaf/py.typed").exists()
+    run(
+        sys.executable,
+        "-c",
+        MAIN_JOB,
+        cluster.folder,
+        tmp_path,
+        env=BARE | {"PYTHONPATH": str(tmp_path)},
+        cwd=tmp_path,
+    )

@@ -1,0 +1,111 @@
+"""Times one lookup at a time through each interface, on a cluster of its own: `make time-interfaces`.
+
+The interfaces take turns, round after round, so that a busy machine slows them all. Each figure is the median
+of the rounds. A Python lookup includes taking the array of every table from its result.
+"""
+
+import asyncio
+import statistics
+import tempfile
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+import sheaf
+from tests.interfaces.grpc_caller import Caller, load_messages
+from tests.interfaces.support import BUILD, DEADLINE_MS, Cluster, run, running_cluster
+
+TABLES, ROWS, DIM, SHARDS = 40, 50_000, 32, 8
+ROUNDS = 9
+DISTINCT_REQUESTS = 50
+# Tables, IDs a table, and lookups a round.
+SIZES = [(1, 10, 1000), (40, 100, 500), (40, 2500, 30)]
+
+Times = tuple[float, float]  # the median lookup and the caller's CPU time for each, in microseconds
+
+
+async def time_lookups(look_up: Callable[[int], Awaitable[object]], lookups: int) -> Times:
+    for i in range(lookups // 10):
+        await look_up(i % DISTINCT_REQUESTS)
+    times = []
+    cpu_before = time.process_time()
+    for i in range(lookups):
+        start = time.perf_counter()
+        await look_up(i % DISTINCT_REQUESTS)
+        times.append(time.perf_counter() - start)
+    return statistics.median(times) * 1e6, (time.process_time() - cpu_before) / lookups * 1e6
+
+
+def python_interfaces(
+    client: sheaf.Client, caller: Caller, ids: NDArray[np.int64]
+) -> dict[str, Callable[[int], Awaitable[object]]]:
+    names = [f"t{i}" for i in range(ids.shape[1])]
+    lengths = np.full(len(names), ids.shape[2])
+    dicts = [dict(zip(names, request, strict=True)) for request in ids]
+    jagged = [sheaf.Jagged(names, request.ravel(), lengths) for request in ids]
+    messages = [caller.request(*request.items(), min_version=0) for request in dicts]
+
+    async def by_dict(i: int) -> Any:
+        return list(client.lookup(dicts[i], deadline_ms=DEADLINE_MS).values())
+
+    async def by_jagged(i: int) -> Any:
+        return list(client.lookup(jagged[i], deadline_ms=DEADLINE_MS).values())
+
+    async def by_asyncio(i: int) -> Any:
+        return list((await client.lookup_async(dicts[i], deadline_ms=DEADLINE_MS)).values())
+
+    async def by_grpc(i: int) -> Any:
+        return [np.frombuffer(table.rows, np.float16) for table in caller.send(messages[i]).tables]
+
+    return {
+        "Python, dict": by_dict,
+        "Python, jagged": by_jagged,
+        "Python, asyncio": by_asyncio,
+        "gRPC, grpcio": by_grpc,
+    }
+
+
+def compare(cluster: Cluster, caller: Caller, tables: int, ids_per_table: int, lookups: int) -> None:
+    ids = np.random.default_rng(0).integers(0, ROWS, (DISTINCT_REQUESTS, tables, ids_per_table))
+    ids_file = cluster.folder.parent / "ids"
+    ids.tofile(ids_file)
+    rounds: dict[str, list[Times]] = {"C++": []}
+    with sheaf.Client(cluster) as client:
+        interfaces = python_interfaces(client, caller, ids)
+        for _ in range(ROUNDS):
+            output = run(
+                BUILD / "tests/timing/time_lookups", cluster.folder, ids_file, tables, ids_per_table, lookups
+            )
+            elapsed, cpu = map(float, output.split())
+            rounds["C++"].append((elapsed, cpu))
+            for name, look_up in interfaces.items():
+                rounds.setdefault(name, []).append(asyncio.run(time_lookups(look_up, lookups)))
+
+    print(f"{tables * ids_per_table} IDs in {tables} tables")
+    for name, times in rounds.items():
+        elapsed, cpu = np.median(times, axis=0)
+        ratios = np.array(times)[:, 0] / np.array(rounds["C++"])[:, 0]
+        print(
+            f"  {name:16} {elapsed:8.0f} us, {cpu:7.0f} us of CPU;"
+            f" {np.median(ratios):.2f} x C++'s time ({ratios.min():.2f} to {ratios.max():.2f})"
+        )
+
+
+def main() -> None:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        running_cluster(Path(folder, "cluster"), "--shards", SHARDS, "--routers", 1) as cluster,
+    ):
+        vectors = np.random.default_rng(0).random((ROWS, DIM)).astype(np.float16)
+        sheaf.publish(cluster, {f"t{i}": vectors for i in range(TABLES)})
+        caller = Caller(cluster, load_messages(Path(folder)), cluster.certificate("reader"))
+        for size in SIZES:
+            compare(cluster, caller, *size)
+
+
+if __name__ == "__main__":
+    main()
