@@ -12,9 +12,10 @@ WITH_PYTHON = -DSHEAF_PYTHON=ON -DPython_EXECUTABLE="$$(scripts/python-env.sh)/b
 
 # $(call build,PRESET,TARGETS[,OPTIONS]) and $(call ctest,PRESET)
 build = cmake --preset $(1) --log-level=WARNING $(3) && cmake --build --preset $(1) -j$(JOBS) --target $(2)
-ctest = ctest --test-dir build/$(1) -j$(TEST_JOBS) --output-on-failure --no-tests=error
+ctest = ctest --test-dir build/$(1) -j$(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
 
-.PHONY: build demo env test test-cpp test-python test-asan test-tsan test-package fuzz package lint format clean
+.PHONY: build demo env python package lint format fuzz time-interfaces clean
+.PHONY: test test-cpp test-python test-asan test-tsan test-package
 .NOTPARALLEL:
 
 build:
@@ -36,20 +37,37 @@ test-cpp:
 	$(call build,release,all)
 	$(call ctest,release)
 
-test-python: env
-	@$(INSTALL) build test
+python: env
+	@$(INSTALL) build
 	$(call build,release,all,$(WITH_PYTHON))
+
+test-python: python
+	@$(INSTALL) test
 	$(IN_ENV) pytest
+
+time-interfaces: python
+	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.timing.compare_interfaces
 
 test-asan test-tsan: test-%:
 	@$(INSTALL) build test lint
 	$(call build,$*,all)
-	$(call ctest,$*)
+	$(call ctest,$*) --label-exclude release_only
 
 fuzz:
 	@$(INSTALL) build lint
 	$(call build,asan,all)
 	scripts/fuzz.sh build/asan $(FUZZ_SECONDS) $(JOBS)
+
+package: env
+	@$(INSTALL) build package
+	$(call build,release,sheaf sheaf-bench sheaf_shared)
+	rm -rf dist
+	cd build/release && cpack
+	mkdir dist && mv build/release/*.deb dist/
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(IN_ENV) pip wheel --no-index --no-deps --no-build-isolation --wheel-dir dist .
+
+test-package: package
+	$(IN_ENV) pytest tests/packaging
 
 lint: env
 	@$(INSTALL) build lint
