@@ -1,0 +1,137 @@
+"""Promises 1, 2, 4 and 5: each answer against the model. No check here compares two machines' clocks."""
+
+import itertools
+from collections import defaultdict
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tests.checker.history import History, Version, content_of, zero_fingerprint
+from tests.checker.record import Code, Flag, ReaderRecord, Record, Style
+from tests.checker.verdict import Verdict
+from tests.checker.workload import ELEMENT_TYPES, ids_of, requests
+
+FOUND, MISSING, UNAVAILABLE = range(3)
+EXACT_STYLES = (Style.SNAPSHOT, Style.SWEEP)
+
+
+def check_answers(record: Record, history: History, verdict: Verdict) -> None:
+    # Answers are taken version by version, so that the model holds only a few tables at a time.
+    by_version: dict[int, list[tuple[ReaderRecord, np.void, int]]] = defaultdict(list)
+    for reader in record.readers:
+        _check_conduct(reader, verdict)
+        _check_order(reader, verdict)
+        _check_unknown_tables(reader, history, verdict)
+        reads = reader.reads[reader.succeeded]
+        keys = np.stack(
+            [reads[name].astype(np.int64) for name in ("version", "request", "detail", "flags")], 1
+        )
+        _, firsts, counts = np.unique(keys, axis=0, return_index=True, return_counts=True)
+        for first, count in zip(firsts, counts, strict=True):
+            by_version[int(reads[first]["version"])].append((reader, reads[first], int(count)))
+        verdict.figures["lookups"] += int((~reader.of_style(Style.CONNECT)).sum())
+        verdict.figures["lookups answered"] += len(reads)
+        verdict.figures["clients made"] += int(reader.of_style(Style.CONNECT).sum())
+        verdict.figures[f"IDs from a cache, {'direct' if reader.direct else 'routed'}"] += int(
+            reads["cached_ids"].sum()
+        )
+    for number, answers in sorted(by_version.items()):
+        if number not in history.versions:
+            reader, read, _ = answers[0]
+            suspects = history.suspects({"time": read["end_ns"] / 1e9})
+            verdict.violation("truthful", f"{reader.describe(read)}. {suspects}", len(answers))
+            continue
+        for reader, read, count in answers:
+            _check_answer(reader, read, count, history.versions[number], verdict)
+
+
+def _check_answer(
+    reader: ReaderRecord, read: np.void, count: int, version: Version, verdict: Verdict
+) -> None:
+    def wrong(rule: str, text: str) -> None:
+        verdict.violation(rule, f"{text}: {reader.describe(read)}", count)
+
+    request = requests()[read["request"]]
+    total = sum(len(places) for _, places in request)
+    detail = reader.detail(int(read["detail"]))
+    shapes = np.frombuffer(detail, "<u4", 2 * len(request)).reshape(-1, 2).tolist()
+    rows = np.frombuffer(detail, "<u4", total, 8 * len(request))
+    statuses = np.frombuffer(detail, np.uint8, total, 8 * len(request) + 4 * total)
+    verdict.figures["IDs checked"] += total * count
+
+    partial = bool((statuses == UNAVAILABLE).any())
+    verdict.figures["lookups answered in part"] += count * partial
+    if partial == bool(read["flags"] & Flag.SAID_COMPLETE):
+        wrong("explicit", "`complete` contradicts the statuses")
+    if partial and not read["flags"] & Flag.ALLOWED_PARTIAL:
+        wrong("explicit", "a partial result that was not asked for")
+
+    end = 0
+    for (table, places), (dim, element_type) in zip(request, shapes, strict=True):
+        state = version.tables.get(table)
+        if not state or state.shape != (dim, ELEMENT_TYPES[element_type]):
+            return wrong("exact", f"the version has no table {table} of this shape")
+        span = slice(end, end := end + len(places))
+        content = content_of(state)
+        present, got, found = content.present[places], rows[span], statuses[span] == FOUND
+        problems: list[tuple[str, str, NDArray[np.bool_]]] = [
+            ("exact", "has other bytes", found & present & (got != content.fingerprints[places])),
+            ("missing", "has no row but is found", found & ~present),
+            ("missing", "has a row but is missing", (statuses[span] == MISSING) & present),
+            (
+                "missing",
+                "is not found but its slot is not zeroed",
+                ~found & (got != zero_fingerprint(state.shape)),
+            ),
+            ("explicit", "has no valid status", statuses[span] > UNAVAILABLE),
+        ]
+        for rule, text, where in problems:
+            if where.any():
+                wrong(rule, f"{table} ID {ids_of(table)[places[where][0]]} {text} ({where.sum()} such IDs)")
+
+
+def _check_conduct(reader: ReaderRecord, verdict: Verdict) -> None:
+    codes = reader.reads["code"]
+    verdict.forbid("explicit", reader, ~np.isin(codes, list(Code)), "an error that lookups may not give")
+    verdict.forbid(
+        "explicit", reader, reader.flagged(Flag.BUFFER_TOUCHED), "a stray write to the caller's buffer"
+    )
+    verdict.forbid(
+        "explicit", reader, reader.flagged(Flag.NOT_CALLED_ONCE), "a callback not called exactly once"
+    )
+    cancelled = (codes == Code.CANCELLED) & ~reader.of_style(Style.ASYNC)
+    verdict.forbid("explicit", reader, cancelled, "cancelled while its client lived")
+
+
+def _check_order(reader: ReaderRecord, verdict: Verdict) -> None:
+    reads, exact = reader.reads, reader.of_style(*EXACT_STYLES)
+    other = reader.succeeded & exact & (reads["version"] != reads["wanted"])
+    verdict.forbid("exact", reader, other, "a snapshot gave another version")
+    older = reader.succeeded & ~exact & (reads["version"] < reads["wanted"])
+    verdict.forbid("never-older", reader, older, "below the floor")
+
+    callbacks = reads[reader.succeeded & reader.of_style(Style.ASYNC)]
+    callbacks = callbacks[np.argsort(callbacks["version"], kind="stable")]
+    groups = np.split(callbacks, np.flatnonzero(np.diff(callbacks["version"])) + 1)
+    for old, new in itertools.pairwise(groups):
+        if old["left"].max() > new["entered"].min():
+            late = reader.describe(old[old["left"].argmax()])
+            verdict.violation(
+                "never-older", f"a callback ran after one with {new[0]['version']} began: {late}"
+            )
+
+
+def _check_unknown_tables(reader: ReaderRecord, history: History, verdict: Verdict) -> None:
+    """Some version that the lookup was allowed to read must lack one of its tables."""
+    unknown = reader.reads["code"] == Code.UNKNOWN_TABLE
+    verdict.figures["lookups of a dropped table"] += int(unknown.sum())
+    for index in np.unique(reader.reads["request"][unknown]):
+        tables = {table for table, _ in requests()[index]}
+        lacking = [
+            number for number, version in history.versions.items() if not tables <= version.tables.keys()
+        ]
+        wanted = reader.reads["wanted"]
+        newest_lacking = max(lacking, default=-1)
+        excused = np.where(reader.of_style(*EXACT_STYLES), np.isin(wanted, lacking), wanted <= newest_lacking)
+        wrong = unknown & (reader.reads["request"] == index) & ~excused
+        verdict.forbid("exact", reader, wrong, "a table that exists is called unknown")

@@ -1,0 +1,30 @@
+"""Checks a record. It needs no cluster."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from tests.checker.answers import check_answers
+from tests.checker.availability import Limits, check_availability
+from tests.checker.history import History
+from tests.checker.record import Record, clock_text
+from tests.checker.verdict import Verdict
+
+
+def check(folders: Sequence[Path], limits: Limits) -> Verdict:
+    record = Record(folders)
+    verdict = Verdict()
+    for trouble in record.events["trouble"]:
+        verdict.violation(trouble["rule"], f"at {clock_text(trouble['time'])} {trouble['text']}")
+    check_answers(record, History(record, verdict), verdict)
+    check_availability(record, limits, verdict)
+
+    verdict.figures["faults"] = len(record.events["fault"])
+    for fault in record.events["fault"]:
+        verdict.figures[f"faults: {fault['kind'].split(':')[0]}"] += 1
+    for sabotage in record.events["sabotage"]:
+        verdict.figures[f"publishers sabotaged: {sabotage['how']}"] += 1
+    waits = [healed["time"] - healed["start"] for healed in record.events["healed"]]
+    verdict.figures["longest time to heal, ms"] = round(1000 * max(waits, default=0))
+    if not verdict.broken and verdict.figures["lookups answered"] == 0:
+        verdict.violation("durable", "the record has no answered lookup")
+    return verdict

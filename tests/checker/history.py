@@ -1,0 +1,176 @@
+"""The checker's model: which operation made each version, and what the version must therefore hold."""
+
+import functools
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tests.checker.publishers import Operation
+from tests.checker.record import Event, Record, clock_text
+from tests.checker.verdict import Verdict
+from tests.checker.workload import TABLES, Change, Shape, fingerprints, row_bytes
+
+KEPT_CONTENTS = 2
+
+
+@dataclass(frozen=True)
+class Content:
+    """A table at one version, for each of its possible IDs."""
+
+    present: NDArray[np.bool_]
+    fingerprints: NDArray[np.uint32]
+
+
+@dataclass(frozen=True, eq=False)
+class TableState:
+    change: Change
+    before: "TableState | None"  # what a patch applies to
+    shape: Shape
+
+
+def zero_fingerprint(shape: Shape) -> int:
+    return int(fingerprints(np.zeros((1, row_bytes(shape)), np.uint8))[0])
+
+
+@functools.lru_cache(maxsize=64)
+def content_of(state: TableState) -> Content:
+    change = state.change
+    if state.before:
+        before = content_of(state.before)
+        content = Content(before.present.copy(), before.fingerprints.copy())
+    else:
+        size = TABLES[change.table].size
+        content = Content(np.zeros(size, np.bool_), np.zeros(size, np.uint32))
+    upserts = change.upserts()
+    content.present[upserts] = True
+    content.fingerprints[upserts] = fingerprints(change.rows(upserts))
+    content.present[change.deletes()] = False
+    return content
+
+
+@dataclass(frozen=True)
+class Version:
+    number: int
+    key: str
+    tables: dict[str, TableState]
+    content: int  # the version that first had these rows
+    begun: float  # it cannot have been served before
+    confirmed: float  # when a publisher was first told
+
+
+class History:
+    """Builds `versions` from what publishers were told, and reports every contradiction."""
+
+    def __init__(self, record: Record, verdict: Verdict) -> None:
+        self._verdict = verdict
+        self._operations = {event["operation"]["key"]: event for event in record.events["operation"]}
+        self._attempts: dict[str, list[Event]] = defaultdict(list)
+        for attempt in record.events["attempt"]:
+            self._attempts[attempt["key"]].append(attempt)
+            verdict.figures[f"publish attempts: {attempt['code']}"] += 1
+            if attempt["code"] in ("hung", "unexplained", "internal"):
+                verdict.violation("truthful", f"{attempt['key']} ended with: {attempt['message']}")
+        self.versions: dict[int, Version] = {}  # in order
+        for number, key in sorted(self._claims()):
+            self._apply(number, key)
+        self._check_order()
+        self._check_cancels(record.events["cancel"])
+        self._check_statuses(record.statuses())
+
+    def _successes(self, key: str) -> list[Event]:
+        return [attempt for attempt in self._attempts[key] if attempt["code"] == "ok"]
+
+    def _claims(self) -> Iterator[tuple[int, str]]:
+        for key in self._operations:
+            numbers = {attempt["version"] for attempt in self._successes(key)}
+            if len(numbers) > 1:
+                self._verdict.violation("truthful", f"{key} was applied more than once: {sorted(numbers)}")
+            yield from ((number, key) for number in numbers)
+
+    def _apply(self, number: int, key: str) -> None:
+        def wrong(text: str) -> None:
+            self._verdict.violation("truthful", f"{key}, published as version {number}, {text}")
+
+        if number in self.versions:
+            return wrong(f"has the number of {self.versions[number].key}")
+        operation = Operation.from_json(self._operations[key]["operation"])
+        previous = next(reversed(self.versions.values()), None)
+        source = self.versions.get(operation.to) if operation.to else previous
+        if operation.to and not source:
+            return wrong(f"rolls back to {operation.to}, which nobody published")
+        if not previous and number != 1:
+            wrong("is the first")
+        tables = dict(source.tables) if source else {}
+        base = self.versions.get(operation.base or 0)
+        for change in operation.changes:
+            before = tables.pop(change.table, None)
+            if base and base.tables.get(change.table) is not before:
+                wrong(f"though {change.table} has changed since its base, {base.number}")
+            if change.mode == "replace":
+                tables[change.table] = TableState(change, None, change.shape)
+            elif change.mode != "drop":
+                if not before or (change.mode == "patch" and before.shape != change.shape):
+                    return wrong(f"patches {change.table}, which is absent or has another shape")
+                tables[change.table] = TableState(change, before, before.shape)
+        content = source.content if source and operation.kind != "publish" else number
+        confirmed = self._successes(key)[0]["time"]
+        self.versions[number] = Version(
+            number, key, tables, content, self._operations[key]["time"], confirmed
+        )
+        self._verdict.figures[f"versions: {operation.kind}"] += 1
+
+    def _check_order(self) -> None:
+        for older, newer in itertools.pairwise(self.versions.values()):
+            if newer.confirmed < older.begun:
+                self._verdict.violation(
+                    "truthful", f"version {older.number} was begun after version {newer.number} was confirmed"
+                )
+
+    def _check_cancels(self, cancels: list[Event]) -> None:
+        """A cancelled key is free again, so only attempts begun before the cancel are bound by it."""
+        for cancel in cancels:
+            self._verdict.figures[f"cancels: {cancel['code']}"] += 1
+            for attempt in self._successes(cancel["key"]) if cancel["code"] == "ok" else []:
+                if attempt["start"] < cancel["start"]:
+                    self._verdict.violation(
+                        "truthful", f"{cancel['key']} was cancelled, yet published as {attempt['version']}"
+                    )
+
+    def _check_statuses(self, statuses: list[Event]) -> None:
+        retired: dict[int, float] = {}
+        for event in statuses:
+            status, when = event["status"], clock_text(event["start"])
+            confirmed = [
+                number for number, version in self.versions.items() if version.confirmed < event["start"]
+            ]
+            if confirmed and status["version"] < confirmed[-1]:
+                self._verdict.violation(
+                    "durable", f"at {when} status says version {status['version']}, after {confirmed[-1]}"
+                )
+            for number in set(status["retained"]) - set(self.versions) - set(retired):
+                retired[number] = 0
+                self._verdict.violation(
+                    "truthful", f"at {when} version {number} exists. {self.suspects(event)}"
+                )
+            held = {self.versions[number].content for number in status["retained"] if number in self.versions}
+            if not held.issuperset(self._owed_contents(status["version"])):
+                self._verdict.violation("durable", f"at {when} only {status['retained']} are retained")
+
+    def _owed_contents(self, current: int) -> list[int]:
+        newest_first = [
+            version.content for version in reversed(self.versions.values()) if version.number <= current
+        ]
+        return list(dict.fromkeys(newest_first))[:KEPT_CONTENTS] if current in self.versions else []
+
+    def suspects(self, event: Event) -> str:
+        """For a version that no publisher was told of."""
+        failed = [
+            f"{key} ({', '.join(attempt['code'] for attempt in self._attempts[key])})"
+            for key, operation in self._operations.items()
+            if not self._successes(key) and operation["time"] < event["time"]
+        ]
+        return f"No publisher was told of it. The last that failed: {'; '.join(failed[-3:])}"

@@ -1,0 +1,390 @@
+"""Applies faults to a local cluster, in rounds: a few at once, held for a while, then all lifted.
+
+It may take anything down, but it never destroys what promise 3 needs. Between two moments of full health, a
+shard loses at most one disk, or two if its third replica and all other disks are left alone.
+"""
+
+import itertools
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from tests.checker.readers import Observer, Readers
+from tests.checker.record import EventLog
+from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, eventually, is_healthy
+
+FAULTS_A_ROUND = (2, 6)
+HOLD_S = (0.2, 2.5)
+LONG_HOLD_S = 10.0  # past every lease, and past the time after which a spare takes a seat
+LONG_HOLD_SHARE = 0.04
+HEAL_SHARE = 0.75
+ANSWERS_AWAITED = 3
+
+
+class GaveUpError(Exception):
+    """The run cannot go on. The cause is in the record."""
+
+
+class Network:
+    """sheaf-faults, which needs the namespace of `sheaf-faults enter`."""
+
+    def __init__(self) -> None:
+        command = [str(PROGRAMS / "sheaf-faults"), "serve"]
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def order(self, *words: object) -> None:
+        assert self._process.stdin
+        assert self._process.stdout
+        print(*words, file=self._process.stdin, flush=True)
+        if (answer := self._process.stdout.readline().strip()) != "ok":
+            raise RuntimeError(f"sheaf-faults answered {words} with '{answer}'")
+
+    def close(self) -> None:
+        self._process.communicate()
+
+
+def damage_file(path: Path, draw: random.Random) -> str:
+    content = bytearray(path.read_bytes())
+    how = draw.choice(("flip", "flip", "zero", "truncate", "remove")) if content else "remove"
+    if how == "remove":
+        path.unlink()
+        return f"removed {path.name}"
+    at = draw.choice(
+        (draw.randrange(len(content)), min(draw.randrange(64), len(content) - 1), len(content) - 1)
+    )
+    if how == "flip":
+        content[at] ^= 1 << draw.randrange(8)
+    elif how == "zero":
+        content[at : at + 4096] = bytes(len(content[at : at + 4096]))
+    else:
+        del content[at:]
+    path.write_bytes(content)
+    return f"{how} at byte {at} of {path.name}"
+
+
+class Nemesis:
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        readers: Readers,
+        observer: Observer,
+        log: EventLog,
+        network: Network | None,
+        seed: int,
+        stall_s: float,
+    ) -> None:
+        self._cluster = cluster
+        self._readers = readers
+        self._observer = observer
+        self._log = log
+        self._network = network
+        self._random = random.Random(f"nemesis {seed}")
+        self._stall_s = stall_s
+        self._nodes = cluster.names("shard")
+        self._routers = cluster.names("router")
+        self._controllers = cluster.names("controller")
+        self._etcd = cluster.names("etcd")
+        self._servers = self._nodes + self._routers + self._controllers + self._etcd
+        self.count = 0
+
+        # Since the cluster was last seen in full health.
+        self._status: dict[str, Any] = {}
+        self._touched: set[str] = set()
+        self._lost_disks: set[str] = set()
+        self._spared: set[str] = set()  # the only sure holders of their shards
+        # In this round.
+        self._first_of_round = 0
+        self._down: set[str] = set()
+        self._paused: set[str] = set()
+
+    def heal(self) -> dict[str, Any]:
+        """Waits for full health, and returns the status that showed it."""
+
+        def healthy() -> bool:
+            self._check_alive()
+            self._status = self._observer.status() or {"leader": None}
+            return is_healthy(self._status)
+
+        start = time.time()
+        if not eventually(healthy):
+            self._give_up("heals", f"not healthy {PATIENCE_S} s after the last fault ended: {self._status}")
+        self._log.add("healed", start=start)
+        self._touched, self._lost_disks, self._spared = set(), set(), set()
+        return self._status
+
+    def round(self) -> bool:
+        """Returns whether it ended in full health."""
+        draw = self._random
+        menu = self._menu()
+        self._first_of_round = self.count
+        for fault in draw.choices(list(menu), list(menu.values()), k=draw.randint(*FAULTS_A_ROUND)):
+            fault()
+            time.sleep(draw.uniform(0, 0.2))
+        held_until = time.monotonic() + (
+            LONG_HOLD_S if draw.random() < LONG_HOLD_SHARE else draw.uniform(*HOLD_S)
+        )
+        self._await_answers()
+        time.sleep(max(0.0, held_until - time.monotonic()))
+        self._lift()
+        if self._lost_disks or draw.random() < HEAL_SHARE:
+            self.heal()
+        return not self._touched
+
+    def _menu(self) -> dict[Callable[[], None], float]:
+        menu: dict[Callable[[], None], float] = {
+            self._kill: 10,
+            self._pause: 10,
+            self._bounce: 6,
+            self._stop_gently: 2,
+            self._pause_reader: 2,
+            self._strike_leader: 3,
+            self._spoil_disk: 10,
+            self._spoil_two_disks: 2,
+            self._leave_one_replica: 2,
+            self._stop_control_plane: 1,
+            self._crash_everything: 0.5,
+            self._lose_etcd_member: 0.7,
+            self._lose_catalog: 1,
+            self._drain: 1.5,
+        }
+        if self._network:
+            menu |= {self._isolate: 6, self._cut_one_way: 8, self._degrade: 4, self._split: 2}
+        return menu
+
+    def _give_up(self, rule: str, text: str) -> None:
+        self._log.add("trouble", rule=rule, text=text)
+        raise GaveUpError
+
+    def _check_alive(self) -> None:
+        for name, process in self._cluster.processes().items():
+            if process["pid"] is None and name not in self._down:
+                self._give_up(
+                    "alive", f"{name} exited by itself. Its log ends:\n{self._cluster.log_tail(name)}"
+                )
+
+    def _seats(self) -> list[list[str]]:
+        shards = sorted({node["shard"] for node in self._status["nodes"]} - {None})
+        return [
+            [node["name"] for node in self._status["nodes"] if node["shard"] == shard] for shard in shards
+        ]
+
+    def _await_answers(self) -> None:
+        """If reads are owed, holds the faults until they succeed, or until the record shows a stall."""
+        if any(self._touched.issuperset(group) for group in (*self._seats(), self._routers)):
+            return
+        awaited = {
+            slot: count + ANSWERS_AWAITED
+            for slot, (name, count) in enumerate(
+                zip(self._readers.processes, self._readers.answered(), strict=True)
+            )
+            if name not in self._paused
+        }
+        eventually(
+            lambda: all(self._readers.answered()[slot] >= count for slot, count in awaited.items()),
+            1.5 * self._stall_s,
+        )
+
+    def _lift(self) -> None:
+        if self._network:
+            self._network.order("clear")
+        self._check_alive()
+        for name in self._paused & set(self._readers.processes):
+            self._readers.processes[name].send_signal(signal.SIGCONT)
+        self._cluster.signal(signal.SIGCONT, *(self._paused & set(self._servers)))
+        self._paused.clear()
+        self._start(*self._down)
+        self._log.add("lifted", faults=list(range(self._first_of_round, self.count)))
+
+    def _note(self, kind: str, *targets: str) -> None:
+        """Called before the fault is applied."""
+        self._log.add("fault", id=self.count, kind=kind, targets=targets)
+        self._touched.update(targets)
+        self.count += 1
+
+    def _start(self, *names: str) -> None:
+        if names and (reply := self._cluster.manage("start", *names)).code != "ok":
+            self._give_up("alive", f"{names} did not start: {reply.err}")
+        self._down.difference_update(names)
+
+    def _crash(self, kind: str, *names: str) -> None:
+        self._note(kind, *names)
+        self._check_alive()
+        self._down.update(names)
+        self._cluster.kill(*names)
+
+    def _pids(self) -> dict[str, int]:
+        servers = {
+            name: process["pid"] for name, process in self._cluster.processes().items() if process["pid"]
+        }
+        return servers | {name: process.pid for name, process in self._readers.processes.items()}
+
+    def _victim(self) -> str:
+        """A server, which may be down already. Mostly one whose loss leaves reads owed."""
+        for attempt in itertools.count():
+            (group,) = self._random.choices(
+                (self._nodes, self._routers, self._controllers, self._etcd), (6, 2, 2, 1)
+            )
+            name = self._random.choice(group)
+            last = any(set(peers) - self._touched == {name} for peers in (*self._seats(), self._routers))
+            if name not in self._spared and (not last or attempt > 3 or self._random.random() < 0.2):
+                break
+        return name
+
+    # Faults of processes.
+
+    def _kill(self) -> None:
+        self._crash("kill", self._victim())
+
+    def _stop_gently(self) -> None:
+        if (name := self._victim()) not in self._etcd:
+            self._note("terminate", name)
+            self._down.add(name)
+            self._cluster.manage("stop", name).json()
+
+    def _bounce(self) -> None:
+        if (name := self._victim()) not in self._etcd:
+            self._crash("restart", name)
+            self._start(name)
+
+    def _pause(self, name: str | None = None) -> None:
+        name = name or self._victim()
+        self._note("pause", name)
+        self._paused.add(name)
+        self._cluster.signal(signal.SIGSTOP, name)
+
+    def _pause_reader(self) -> None:
+        name = self._random.choice(list(self._readers.processes))
+        self._note("pause", name)
+        self._paused.add(name)
+        self._readers.processes[name].send_signal(signal.SIGSTOP)
+
+    def _strike_leader(self) -> None:
+        leader = self._status["leader"]
+        how = self._random.choice(("kill", "pause", "isolate" if self._network else "pause"))
+        if how == "kill":
+            self._crash("kill", leader)
+        else:
+            (self._pause if how == "pause" else self._isolate)(leader)
+
+    def _leave_one_replica(self) -> None:
+        victims = []
+        for seats in self._seats():
+            best = max(seats, key=lambda name: (name not in self._touched, self._random.random()))
+            victims += [name for name in seats if name != best and name not in self._spared]
+        self._crash("kill two replicas of every shard", *victims)
+
+    def _stop_control_plane(self) -> None:
+        self._crash("kill the control plane", *self._controllers, *self._etcd)
+
+    def _crash_everything(self) -> None:
+        if not self._spared:
+            self._crash("kill everything", *self._servers)
+
+    def _drain(self) -> None:
+        spares = [node["name"] for node in self._status["nodes"] if node["shard"] is None]
+        if self._touched or not spares:
+            return
+        for node in self._status["nodes"]:
+            if node["state"] == "drained":
+                self._cluster.ask("undrain", node["name"])
+        name = self._random.choice(self._random.choice(self._seats()))
+        self._note("drain")
+        if self._cluster.ask("drain", "--no-wait", name).code == "ok":
+            self._touched.add(name)
+
+    # Faults of disks.
+
+    def _spoil(self, name: str) -> None:
+        how = self._random.choice(("wipe", "old disk", "damage", "damage"))
+        if how == "old disk" and not self._cluster.has_backup(name):
+            self._crash("kill", name)
+            self._cluster.back_up(name)
+            return
+        self._crash(how, name)
+        self._lost_disks.add(name)
+        if how == "wipe":
+            self._cluster.back_up(name)
+            self._cluster.wipe(name)
+        elif how == "old disk":
+            self._cluster.restore(name)
+        else:
+            files = sorted(path for path in self._cluster.data(name).rglob("*") if path.is_file())
+            chosen = self._random.sample(files, min(len(files), self._random.randint(1, 3)))
+            self._log.add("damage", node=name, what=[damage_file(path, self._random) for path in chosen])
+        if self._random.random() < 0.5:
+            self._start(name)
+
+    def _spoil_disk(self) -> None:
+        # Seats move and copies are parked, so once the cluster is disturbed any node may hold any shard.
+        if not self._lost_disks.intersection(self._nodes):
+            self._spoil(self._random.choice(self._nodes))
+
+    def _spoil_two_disks(self) -> None:
+        seats = self._random.choice(self._seats())
+        survivors = [name for name in seats if name not in self._touched]
+        if survivors and not self._lost_disks and self._first_of_round == self.count:
+            self._spared.add(self._random.choice(survivors))
+            for name in sorted(set(seats) - self._spared):
+                self._spoil(name)
+
+    def _lose_etcd_member(self) -> None:
+        if not self._lost_disks.intersection(self._etcd):
+            name = self._random.choice(self._etcd)
+            self._crash("wipe", name)
+            self._lost_disks.add(name)
+            self._cluster.wipe(name)
+
+    def _lose_catalog(self) -> None:
+        if self._lost_disks.intersection(self._etcd):
+            return
+        restore = self._cluster.has_backup(self._etcd[0]) and self._random.random() < 0.6
+        self._crash("roll etcd back" if restore else "wipe etcd", *self._etcd)
+        self._lost_disks.update(self._etcd)
+        for name in self._etcd:
+            if restore:
+                self._cluster.restore(name)
+            else:
+                self._cluster.back_up(name)
+                self._cluster.wipe(name)
+        if self._random.random() < 0.5:
+            self._start(*self._etcd)
+
+    # Faults of the network. A cut between a reader and a server counts against the server alone.
+
+    def _cut(self, kind: str, targets: list[str], rules: list[tuple[str, str, str, int]]) -> None:
+        """Each rule is a verb, a sender, a receiver and an amount."""
+        assert self._network
+        pids: dict[str, object] = {**self._pids(), "any": "any"}
+        if rules := [rule for rule in rules if rule[1] in pids and rule[2] in pids]:
+            self._note(kind, *targets)
+            for verb, sender, receiver, amount in rules:
+                self._network.order(verb, "round", pids[sender], pids[receiver], amount)
+
+    def _isolate(self, name: str | None = None) -> None:
+        name = name or self._victim()
+        self._cut("isolate", [name], [("drop", name, "any", 100), ("drop", "any", name, 100)])
+
+    def _cut_one_way(self) -> None:
+        name = self._victim()
+        others = self._random.choice(
+            (["any"], self._controllers, self._routers, list(self._readers.processes), self._nodes)
+        )
+        pairs = [(name, other) for other in others if other != name and other not in self._spared]
+        if self._random.random() < 0.5:
+            pairs = [(receiver, sender) for sender, receiver in pairs]
+        self._cut(f"cut one way: {pairs[:1]} and the like,", [name], [("drop", *pair, 100) for pair in pairs])
+
+    def _degrade(self) -> None:
+        name = self._victim()
+        verb, amount = self._random.choice((("drop", 10), ("drop", 40), ("delay", 30), ("delay", 700)))
+        self._cut(f"{verb}: {amount}", [name], [(verb, name, "any", amount)])
+
+    def _split(self) -> None:
+        """Cuts a minority of the servers off from the others, while clients reach both sides."""
+        minority = {self._status["leader"], *(self._victim() for _ in range(2))}
+        pairs = list(itertools.product(sorted(minority), sorted(set(self._servers) - minority)))
+        self._cut("split", sorted(minority), [("drop", *pair, 100) for pair in pairs])

@@ -1,0 +1,221 @@
+"""Trainers. Each makes one operation at a time, often sabotages it, and always finds out how it ended."""
+
+import dataclasses
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+from tests.checker.record import EventLog
+from tests.checker.service import Reply, Service, finish
+from tests.checker.workload import PASSING_TABLE, TABLES, Change, Shape
+
+# After any other end of a command, it may yet have published.
+UNCERTAIN = ("unknown_outcome", "killed", "hung")
+SABOTAGE = ("kill", "pause", "interrupt", "cancel")
+SABOTAGE_SHARE = 0.3
+LONGEST_PAUSE_S = 3.0
+RESOLVE_PATIENCE_S = 600
+
+
+@dataclass
+class Operation:
+    key: str  # also its label
+    kind: Literal["publish", "rollback", "rebalance"] = "publish"
+    changes: list[Change] = field(default_factory=list)
+    base: int | None = None
+    to: int | None = None
+    parts: int = 0  # if not 0, it is written with `sheaf draft`
+    options: list[str] = field(default_factory=list)
+
+    @staticmethod
+    def from_json(fields: dict[str, Any]) -> "Operation":
+        changes = [Change(**change | {"shape": tuple(change["shape"])}) for change in fields["changes"]]
+        return dataclasses.replace(Operation(**fields), changes=changes)
+
+    def flags(self) -> list[object]:
+        flags: list[object] = ["--key", self.key, "--label", self.key, *self.options]
+        flags += ["--base", self.base] if self.base else []
+        flags += ["--to", self.to] if self.to else []
+        flags += ["--delta"] if any(change.mode in ("patch", "delete") for change in self.changes) else []
+        return flags + [f"--drop={change.table}" for change in self.changes if change.mode == "drop"]
+
+    def written(self) -> list[Change]:
+        return [change for change in self.changes if change.mode != "drop"]
+
+
+class Publisher:
+    def __init__(self, service: Service, scratch: Path, name: str, log: EventLog, seed: int) -> None:
+        self._service = service
+        self._scratch = scratch / f"{name}.files"
+        self._name = name
+        self._log = log
+        self._random = random.Random(f"{name} {seed}")
+        self._count = 0
+        self._usual_s = 0.3  # how long a command takes, so that sabotage falls inside it
+        self.published = 0
+
+    def publish_everything(self) -> bool:
+        """Without sabotage. Returns whether it was published."""
+        changes = [self._replace(table) for table in TABLES]
+        return self._perform(Operation(self._next_key(), changes=changes), calm=True)
+
+    def run(self, stop: threading.Event, own_tables: list[str], pause_s: float, shards: range) -> None:
+        """It mostly keeps to its own tables. A rebalance chooses from `shards`."""
+        while not stop.wait(self._random.uniform(0, 2 * pause_s)):
+            listing = self._service.ask("versions")
+            if listing.code == "ok" and (versions := listing.json()):
+                self._perform(self._choose(versions, own_tables, shards), calm=False)
+
+    def _next_key(self) -> str:
+        self._count += 1
+        return f"{self._name}-{self._count}"
+
+    def _replace(self, table: str) -> Change:
+        return Change(
+            table, "replace", self._random.choice(TABLES[table].shapes), self._random.getrandbits(63)
+        )
+
+    def _choose(self, versions: list[dict[str, Any]], own_tables: list[str], shards: range) -> Operation:
+        draw = self._random
+        served: dict[str, Shape] = {
+            name: (table["dim"], table["dtype"]) for name, table in versions[-1]["tables"].items()
+        }
+        operation = Operation(self._next_key(), options=["--allow-shrink"])
+        tables = [table for table in TABLES if draw.random() < (0.8 if table in own_tables else 0.1)]
+        tables = tables or own_tables[:1]
+        weights = {"delta": 12, "replace": 3, "everything": 1.5, "season": 2, "rollback": 2, "rebalance": 1}
+        (choice,) = draw.choices(list(weights), list(weights.values()))
+        lanes = f"--lanes={draw.choice((0, 1, 2))}"
+        if choice == "rollback":
+            return Operation(operation.key, "rollback", to=draw.choice(versions)["version"])
+        if choice == "rebalance":
+            count = [f"--shards={draw.choice(shards)}"] if shards else []
+            return Operation(operation.key, "rebalance", options=[lanes, *count])
+        if choice == "season" and PASSING_TABLE in served:
+            operation.changes = [Change(PASSING_TABLE, "drop", served[PASSING_TABLE], 0)]
+        elif choice == "season":
+            operation.changes = [self._replace(PASSING_TABLE)]
+        elif choice == "everything":
+            operation.changes = [self._replace(table) for table in TABLES]
+            operation.options.append(lanes)
+        elif choice == "delta" and (patched := [table for table in tables if table in served]):
+            operation.changes = [
+                Change(
+                    table, "delete" if draw.random() < 0.1 else "patch", served[table], draw.getrandbits(63)
+                )
+                for table in patched
+            ]
+        else:
+            operation.changes = [self._replace(table) for table in tables]
+        if draw.random() < 0.2:
+            operation.base = draw.choice(versions)["version"]
+        if operation.written() and draw.random() < 0.2:
+            operation.parts = draw.randint(2, 3)
+        return operation
+
+    def _perform(self, operation: Operation, calm: bool) -> bool:
+        shutil.rmtree(self._scratch, ignore_errors=True)
+        for part in range(max(operation.parts, 1)):
+            for change in operation.changes:
+                change.write(self._scratch / str(part), part, max(operation.parts, 1))
+        self._log.add("operation", operation=dataclasses.asdict(operation))
+        code = self._attempt(operation, calm)
+        if code == "ok" and self._random.random() < 0.1:
+            self._attempt(operation, calm=True)  # must not apply twice
+        elif code in UNCERTAIN or (code != "ok" and operation.parts):
+            code = self._resolve(operation)
+        shutil.rmtree(self._scratch, ignore_errors=True)
+        self.published += code == "ok"
+        return code == "ok"
+
+    def _resolve(self, operation: Operation) -> str:
+        if self._random.random() < 0.6 and self._attempt(operation, calm=False) == "ok":
+            return "ok"
+        give_up = time.monotonic() + RESOLVE_PATIENCE_S
+        while time.monotonic() < give_up:
+            code = self._cancel(operation)
+            if code in ("ok", "not_found"):
+                return "cancelled"
+            if code == "conflict" and self._attempt(operation, calm=True) == "ok":
+                return "ok"
+            time.sleep(0.5)
+        self._log.add("trouble", rule="truthful", text=f"the outcome of {operation.key} could not be learned")
+        return "unknown_outcome"
+
+    def _cancel(self, operation: Operation) -> str:
+        start = time.time()
+        reply = self._service.ask("draft cancel", "--key", operation.key)
+        self._log.add("cancel", key=operation.key, start=start, code=reply.code, message=reply.err)
+        return reply.code
+
+    def _attempt(self, operation: Operation, calm: bool) -> str:
+        start = time.time()
+        if operation.parts:
+            reply = self._write_in_parts(operation, calm)
+        else:
+            folder = [self._scratch / "0", *self._types(operation)] if operation.written() else []
+            reply = self._command(operation, calm, operation.kind, *operation.flags(), *folder)
+        version = reply.json()["version"] if reply.code == "ok" else None
+        self._log.add(
+            "attempt", key=operation.key, start=start, code=reply.code, version=version, message=reply.err
+        )
+        return reply.code
+
+    @staticmethod
+    def _types(operation: Operation) -> list[str]:
+        untyped = [change for change in operation.written() if change.shape[1] == "bfloat16"]
+        return [f"--dtype={change.table}=bfloat16" for change in untyped if change.mode != "delete"]
+
+    def _write_in_parts(self, operation: Operation, calm: bool) -> Reply:
+        tables = [f"{change.table}={change.shape[0]},{change.shape[1]}" for change in operation.written()]
+        begun = self._service.ask("draft begin", *operation.flags(), "--parts", operation.parts, *tables)
+        if begun.code != "ok":
+            return begun
+        for part in [] if begun.json()["published"] else range(operation.parts):
+            words = [
+                "--key",
+                operation.key,
+                "--part",
+                part,
+                self._scratch / str(part),
+                *self._types(operation),
+            ]
+            written = self._command(operation, calm, "draft write", *words)
+            if written.code != "ok":  # as a rank that is started again would
+                written = self._service.ask("draft write", *words)
+            if written.code != "ok":
+                return written
+        return self._command(operation, calm, "draft commit", "--key", operation.key)
+
+    def _command(self, operation: Operation, calm: bool, command: str, *words: object) -> Reply:
+        start = time.monotonic()
+        process = self._service.begin(command, *words)
+        if not calm and self._random.random() < SABOTAGE_SHARE:
+            self._sabotage(operation, process)
+            return finish(process)
+        reply = finish(process)
+        self._usual_s = min(time.monotonic() - start, 2 * self._usual_s)
+        return reply
+
+    def _sabotage(self, operation: Operation, process: subprocess.Popen[str]) -> None:
+        time.sleep(self._random.uniform(0, self._usual_s))
+        if process.poll() is not None:
+            return
+        how = self._random.choice(SABOTAGE)
+        self._log.add("sabotage", key=operation.key, how=how)
+        if how == "kill":
+            process.kill()
+        elif how == "interrupt":
+            process.send_signal(signal.SIGINT)
+        elif how == "cancel":
+            self._cancel(operation)
+        else:
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(self._random.uniform(0, LONGEST_PAUSE_S))
+            process.send_signal(signal.SIGCONT)

@@ -1,0 +1,338 @@
+// sheaf-checker-reader: one ranker. It uses a client from several threads, in every way that the interface
+// allows, until its standard input ends, and writes down what it asked and got.
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <iostream>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "base/file.h"
+#include "base/status.h"
+#include "cli/command.h"
+#include "read_log.h"
+#include "sheaf/client.h"
+
+namespace sheaf::checker {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::microseconds;
+
+constexpr microseconds kPatientDeadline = 3s;
+constexpr microseconds kSweepDeadline = 20s;
+constexpr microseconds kRetryPause = 200ms;
+constexpr int kSweepAttempts = 50;
+constexpr uint32_t kMostInFlight = 64;
+constexpr uint32_t kSnapshotReach = 3;  // versions below the newest seen
+constexpr size_t kWidestRowBytes = 64;
+constexpr std::byte kPoison{0xA5};
+
+struct Flags {
+  std::string cluster;
+  std::string requests;
+  std::string log;
+  std::string scoreboard;
+  uint32_t slot = 0;
+  bool direct = false;
+  uint32_t threads = 1;
+  uint32_t life_ms = 0;
+  uint32_t pause_us = 20'000;
+  uint32_t sweep = 0;
+};
+
+// Shared by the readers of one machine and read by the nemesis; see Scoreboard in readers.py.
+struct Scoreboard {
+  std::atomic<uint32_t> newest;                    // a floor that passes from reader to reader
+  std::array<std::atomic<uint32_t>, 63> answered;  // patient lookups, for each slot
+};
+
+struct Question {
+  uint32_t index = 0;
+  std::vector<std::string> tables;
+  std::vector<uint32_t> lengths;
+  std::vector<uint64_t> ids;
+};
+
+// Each line is: "sweep" or "mix", the number of features, and for each its table, its length and its IDs.
+std::vector<Question> LoadQuestions(const std::string& path, std::string_view wanted_kind) {
+  std::ifstream file(path);
+  std::vector<Question> questions;
+  std::string kind;
+  size_t features = 0;
+  for (uint32_t index = 0; file >> kind >> features; ++index) {
+    Question question{.index = index};
+    while (question.tables.size() < features) {
+      file >> question.tables.emplace_back() >> question.lengths.emplace_back();
+      for (uint32_t i = 0; i < question.lengths.back(); ++i) file >> question.ids.emplace_back();
+    }
+    if (kind == wanted_kind) questions.push_back(std::move(question));
+  }
+  return questions;
+}
+
+void Raise(std::atomic<uint32_t>& value, uint32_t to) {
+  for (uint32_t now = value; now < to && !value.compare_exchange_weak(now, to);) {
+  }
+}
+
+uint32_t Below(uint32_t limit) {
+  thread_local std::mt19937 random(std::random_device{}());
+  return random() % limit;
+}
+
+bool IsAnswered(Code code) { return code == Code::kOk || code == Code::kUnknownTable; }
+
+// A lookup about to be sent.
+struct Attempt {
+  Request request;
+  Read read;
+};
+
+// Output memory whose every byte is known, so that a stray write shows.
+class WatchedBuffer {
+ public:
+  Output Poison(size_t ids) {
+    rows_.assign(ids * kWidestRowBytes, kPoison);
+    statuses_.assign(ids, static_cast<RowStatus>(kPoison));
+    return {rows_, statuses_};
+  }
+
+  bool IsUntouched() const {
+    const auto poisoned = [](auto value) { return static_cast<std::byte>(value) == kPoison; };
+    return std::ranges::all_of(rows_, poisoned) && std::ranges::all_of(statuses_, poisoned);
+  }
+
+ private:
+  std::vector<std::byte> rows_;
+  std::vector<RowStatus> statuses_;
+};
+
+class Ranker {
+ public:
+  Ranker(const Flags& flags, std::vector<Question> questions, Scoreboard& scoreboard)
+      : flags_(flags), questions_(std::move(questions)), scoreboard_(scoreboard), log_(flags.log) {}
+
+  // Reads until Stop(), with a new client for each life, which takes over the floor of the last.
+  Status Run() {
+    uint64_t floor = 0;
+    while (!stopped_) {
+      std::unique_ptr<Client> client = Connect(floor);
+      if (!client) continue;
+      Live(*client);
+      floor = client->floor();
+      client.reset();
+      if (in_flight_.exchange(0) != 0) {
+        log_.Add({.start_ns = UnixNs(), .style = Style::kConnect, .flags = kNotCalledOnce}, "");
+      }
+    }
+    return Flush();
+  }
+
+  void Stop() { stopped_ = true; }
+
+  // Reads every table of one version.
+  Status Sweep() {
+    const std::unique_ptr<Client> client = Connect(0);
+    if (!client) return Error(Code::kUnavailable, "cannot connect");
+    const std::unique_ptr<Reader> snapshot = client->Snapshot(flags_.sweep);
+    for (const Question& question : questions_) {
+      for (int attempts = 1;; ++attempts, std::this_thread::sleep_for(kRetryPause)) {
+        const Status status =
+            AskExact(*snapshot, flags_.sweep, Prepare(question, Style::kSweep, kSweepDeadline));
+        if (IsAnswered(status.code())) break;
+        if (attempts == kSweepAttempts || status.code() == Code::kVersionUnavailable) return status;
+      }
+    }
+    return Flush();
+  }
+
+ private:
+  Status Flush() { return log_.Flush() ? Status() : Error(Code::kIoError, "cannot write ", flags_.log); }
+
+  std::unique_ptr<Client> Connect(uint64_t floor) {
+    Read read{.start_ns = UnixNs(), .style = Style::kConnect};
+    auto client = Client::Connect({.cluster = flags_.cluster,
+                                   .direct = flags_.direct,
+                                   .threads = static_cast<int>(flags_.threads),
+                                   .min_version = floor});
+    read.code = static_cast<uint16_t>(client.status().code());
+    log_.Add(read, client.status().message());
+    if (client.ok()) return *std::move(client);
+    std::this_thread::sleep_for(kRetryPause);
+    return nullptr;
+  }
+
+  // Returns with asynchronous lookups still in flight.
+  void Live(Client& client) {
+    const auto end = std::chrono::steady_clock::now() + std::chrono::milliseconds(flags_.life_ms);
+    const auto repeat = [&](uint32_t mean_pauses, auto step) {
+      return std::jthread([&, mean_pauses, step]() mutable {
+        do {
+          std::this_thread::sleep_for(microseconds(Below(2 * mean_pauses * flags_.pause_us)));
+          step();
+        } while (!stopped_ && (flags_.life_ms == 0 || std::chrono::steady_clock::now() < end));
+      });
+    };
+    const std::array threads = {
+        repeat(1, [&, buffer = WatchedBuffer()]() mutable { AskPatiently(client, buffer); }),
+        repeat(1, [&, buffer = WatchedBuffer()]() mutable { AskHastily(client, buffer); }),
+        repeat(2, [&] { AskAnOlderVersion(client); }), repeat(2, [&] { AskInABurst(client); })};
+  }
+
+  const Question& AnyQuestion() const { return questions_[Below(questions_.size())]; }
+
+  static Attempt Prepare(const Question& question, Style style, microseconds deadline) {
+    return {
+        {.tables = question.tables, .lengths = question.lengths, .ids = question.ids, .deadline = deadline},
+        {.start_ns = UnixNs(),
+         .deadline_us = static_cast<uint32_t>(deadline.count()),
+         .request = question.index,
+         .style = style}};
+  }
+
+  // A lookup of the newest version. Some pass on another reader's floor, and some take a partial result.
+  Attempt PrepareNewest(Style style, microseconds deadline) const {
+    Attempt attempt = Prepare(AnyQuestion(), style, deadline);
+    const uint32_t passed = flags_.slot % 2 == 0 && Below(8) == 0 ? scoreboard_.newest.load() : 0;
+    attempt.request.min_version = passed;
+    attempt.read.wanted = std::max(passed, newest_.load());
+    attempt.request.allow_partial = style != Style::kPatient && Below(2) == 0;
+    if (attempt.request.allow_partial) attempt.read.flags |= kAllowedPartial;
+    return attempt;
+  }
+
+  void AskPatiently(Client& client, WatchedBuffer& buffer) {
+    if (IsAnswered(AskInto(client, buffer, PrepareNewest(Style::kPatient, kPatientDeadline)))) {
+      ++scoreboard_.answered.at(flags_.slot);
+    }
+  }
+
+  void AskHastily(Client& client, WatchedBuffer& buffer) {
+    AskInto(client, buffer, PrepareNewest(Style::kHasty, microseconds(200 << Below(9))));
+  }
+
+  Code AskInto(Client& client, WatchedBuffer& buffer, Attempt attempt) {
+    auto& [request, read] = attempt;
+    if (!buffer.IsUntouched()) read.flags |= kBufferTouched;
+    const Output output = buffer.Poison(request.ids.size());
+    const Result<Outcome> outcome = client.Lookup(request, output);
+    if (outcome.ok()) {
+      NoteSuccess(read, *outcome);
+      log_.Add(read, Summarise(request, outcome->shapes, output.rows, output.statuses));
+    } else {
+      if (!buffer.IsUntouched()) read.flags |= kBufferTouched;
+      LogFailure(read, outcome.status());
+    }
+    buffer.Poison(request.ids.size());
+    return outcome.status().code();
+  }
+
+  void AskAnOlderVersion(Client& client) {
+    const uint32_t newest = scoreboard_.newest;
+    if (newest == 0) return;
+    const uint32_t version = newest - Below(std::min(newest, kSnapshotReach + 1));
+    (void)AskExact(*client.Snapshot(version), version,
+                   Prepare(AnyQuestion(), Style::kSnapshot, kPatientDeadline));
+  }
+
+  Status AskExact(Reader& snapshot, uint32_t version, Attempt attempt) {
+    attempt.read.wanted = version;
+    Status status;
+    snapshot.Lookup(attempt.request, [&](const Answer& answer) {
+      status = answer.status();
+      Receive(attempt, answer);
+    });
+    return status;
+  }
+
+  void AskInABurst(Client& client) {
+    for (uint32_t count = 1 + Below(8); count > 0 && in_flight_ < kMostInFlight; --count) {
+      Attempt attempt = PrepareNewest(Style::kAsync, microseconds(10'000 << Below(7)));
+      ++in_flight_;
+      const auto calls = std::make_shared<std::atomic<int>>(0);
+      client.LookupAsync(attempt.request, [this, attempt, calls](const Answer& answer) mutable {
+        if (++*calls > 1) attempt.read.flags |= kNotCalledOnce;
+        Receive(attempt, answer);
+        --in_flight_;
+      });
+    }
+  }
+
+  void Receive(const Attempt& attempt, const Answer& answer) {
+    Read read = attempt.read;
+    if (!answer.status().ok()) return LogFailure(read, answer.status());
+    read.entered = ++ticks_;
+    std::vector<std::byte> rows(answer.row_bytes(), kPoison);
+    std::vector<RowStatus> statuses(attempt.request.ids.size(), static_cast<RowStatus>(kPoison));
+    const Result<LookupStats> stats = answer.CopyTo(rows, statuses);
+    if (!stats.ok()) return LogFailure(read, stats.status());
+    NoteSuccess(read, {.version = answer.version(), .complete = answer.complete(), .stats = *stats});
+    const std::string summary = Summarise(attempt.request, answer.shapes(), rows, statuses);
+    read.left = ++ticks_;
+    log_.Add(read, summary);
+  }
+
+  void NoteSuccess(Read& read, const Outcome& outcome) {
+    read.version = static_cast<uint32_t>(outcome.version);
+    read.cached_ids = outcome.stats.cached_ids;
+    if (outcome.complete) read.flags |= kSaidComplete;
+    if (read.style == Style::kSnapshot || read.style == Style::kSweep) return;
+    Raise(newest_, read.version);
+    Raise(scoreboard_.newest, read.version);
+  }
+
+  void LogFailure(Read read, const Status& status) {
+    read.code = static_cast<uint16_t>(status.code());
+    log_.Add(read, status.message());
+  }
+
+  const Flags& flags_;
+  const std::vector<Question> questions_;
+  Scoreboard& scoreboard_;
+  ReadLog log_;
+  std::atomic<bool> stopped_ = false;
+  std::atomic<uint32_t> newest_ = 0;  // that any client of this process has handed over
+  std::atomic<uint32_t> ticks_ = 0;
+  std::atomic<uint32_t> in_flight_ = 0;
+};
+
+Status Run(const Flags& flags) {
+  std::vector<Question> questions = LoadQuestions(flags.requests, flags.sweep != 0 ? "sweep" : "mix");
+  if (questions.empty()) return Error(Code::kInvalidArgument, "no requests in ", flags.requests);
+  const Fd file(open(flags.scoreboard.c_str(), O_RDWR | O_CLOEXEC));
+  void* shared = mmap(nullptr, sizeof(Scoreboard), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (shared == MAP_FAILED) return ErrnoError(flags.scoreboard);
+
+  Ranker ranker(flags, std::move(questions), *static_cast<Scoreboard*>(shared));
+  if (flags.sweep != 0) return ranker.Sweep();
+  const std::jthread watcher([&ranker] {
+    std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+    ranker.Stop();
+  });
+  return ranker.Run();
+}
+
+}  // namespace
+}  // namespace sheaf::checker
+
+int main(int argc, char** argv) {
+  sheaf::checker::Flags flags;
+  return sheaf::Command("sheaf-checker-reader", "Look rows up until standard input ends, and record it")
+      .Required("--cluster", &flags.cluster, "A local cluster's folder, or a client configuration file")
+      .Required("--requests", &flags.requests, "The file of requests to choose from")
+      .Required("--log", &flags.log, "The record's files begin with this")
+      .Required("--scoreboard", &flags.scoreboard, "A file shared with the other readers")
+      .Option("--slot", &flags.slot, "This reader's place on the scoreboard; even ones take others' floors")
+      .Option("--direct", &flags.direct, "Do without routers")
+      .Option("--threads", &flags.threads, "The client's threads")
+      .Option("--life-ms", &flags.life_ms, "Make a new client this often; 0 for never")
+      .Option("--pause-us", &flags.pause_us, "The mean pause between a thread's lookups")
+      .Option("--sweep", &flags.sweep, "Instead, read every table of this version once")
+      .OnRun([&flags] { return sheaf::checker::Run(flags); })
+      .Main(argc, argv);
+}

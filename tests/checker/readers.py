@@ -1,0 +1,94 @@
+"""Runs the rankers (reader.cc), and watches the cluster's status."""
+
+import itertools
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from tests.checker import workload
+from tests.checker.record import EventLog
+from tests.checker.service import PATIENCE_S, PROGRAMS, Service
+
+SCOREBOARD_WORDS = 64
+SHORT_LIFE_MS = 5000
+STATUS_PERIOD_S = 0.7
+
+
+class Observer:
+    """Records every status that it gets. Thread-safe."""
+
+    def __init__(self, service: Service, log: EventLog) -> None:
+        self._service = service
+        self._log = log
+
+    def status(self) -> dict[str, Any] | None:
+        start = time.time()
+        reply = self._service.ask("status")
+        if reply.code != "ok":
+            return None
+        status: dict[str, Any] = reply.json()
+        self._log.add("status", start=start, status=status)
+        return status
+
+    def watch(self, stop: threading.Event) -> None:
+        while not stop.wait(STATUS_PERIOD_S):
+            self.status()
+
+
+class Readers:
+    """Of each six readers, three are direct, three take others' floors, and two keep making new clients."""
+
+    def __init__(self, service: Service, folder: Path, name: str, log: EventLog) -> None:
+        self._service = service
+        self._folder = folder
+        self._name = name
+        self._log = log
+        self._audits = itertools.count()
+        self._requests = folder / f"{name}.requests"
+        workload.write_requests(self._requests)
+        self._scoreboard = np.memmap(folder / f"{name}.scoreboard", np.uint32, "w+", shape=SCOREBOARD_WORDS)
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def _command(self, name: str, direct: bool, *words: object) -> tuple[str, list[str]]:
+        name = f"{self._name}-{name}-{'direct' if direct else 'routed'}"
+        command = [PROGRAMS / "sheaf-checker-reader", "--cluster", self._service.path]
+        command += ["--requests", self._requests, "--scoreboard", self._scoreboard.filename]
+        command += ["--log", self._folder / name, *words, *["--direct"] * direct]
+        return name, [str(word) for word in command]
+
+    def start(self, count: int, pause_us: int) -> None:
+        for slot in range(count):
+            options = ["--slot", slot, "--pause-us", pause_us, "--threads", 1 + slot // 3 % 2]
+            options += ["--life-ms", SHORT_LIFE_MS if slot % 6 in (2, 3) else 0]
+            name, command = self._command(f"reader{slot}", slot % 6 in (1, 2, 4), *options)
+            self.processes[name] = subprocess.Popen(command, stdin=subprocess.PIPE)
+
+    def answered(self) -> list[int]:
+        """How many patient lookups each reader has had answered."""
+        return [int(count) for count in self._scoreboard[1 : 1 + len(self.processes)]]
+
+    def audit(self, version: int, direct: bool) -> None:
+        """Reads all of a version."""
+        _, command = self._command(f"audit{next(self._audits)}", direct, "--sweep", version)
+        start = time.time()
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        error = f"exit code {done.returncode}, {done.stderr.strip()}" if done.returncode != 0 else None
+        self._log.add("audit", start=start, version=version, error=error)
+
+    def stop(self) -> None:
+        for process in self.processes.values():
+            process.send_signal(signal.SIGCONT)
+            assert process.stdin
+            process.stdin.close()
+        for name, process in self.processes.items():
+            try:
+                if process.wait(PATIENCE_S) != 0:
+                    self._log.add("trouble", rule="alive", text=f"{name} exited with {process.returncode}")
+            except subprocess.TimeoutExpired:
+                process.kill()
+                self._log.add("trouble", rule="explicit", text=f"a lookup of {name} never returned")

@@ -1,0 +1,137 @@
+"""The record of a run: a folder of files that are only appended to. Folders from many machines add up.
+
+NAME.events              one JSON object a line: publishes, status replies, faults, audits and troubles
+NAME.reads, NAME.details what one reader asked and got; see read_log.h
+
+Times are Unix seconds in events, and nanoseconds in reads.
+"""
+
+import enum
+import json
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+FORMAT = 1
+Event = dict[str, Any]
+
+READ = np.dtype(
+    [
+        *[(name, "<i8") for name in ("start_ns", "end_ns", "detail")],
+        *[(name, "<u4") for name in ("wanted", "version", "entered", "left", "deadline_us", "cached_ids")],
+        ("request", "<u4"),
+        ("code", "<u2"),
+        ("style", "u1"),
+        ("flags", "u1"),
+    ]
+)
+
+
+class Style(enum.IntEnum):
+    PATIENT = 0
+    SNAPSHOT = 1
+    HASTY = 2
+    ASYNC = 3
+    SWEEP = 4
+    CONNECT = 5
+
+
+class Flag(enum.IntEnum):
+    ALLOWED_PARTIAL = 1
+    SAID_COMPLETE = 2
+    BUFFER_TOUCHED = 4
+    NOT_CALLED_ONCE = 8
+
+
+class Code(enum.IntEnum):
+    """All that include/sheaf/client.h lets a well-formed lookup end with."""
+
+    OK = 0
+    UNKNOWN_TABLE = 2
+    CANCELLED = 7
+    DEADLINE_EXCEEDED = 20
+    UNAVAILABLE = 21
+    OVERLOADED = 22
+    VERSION_UNAVAILABLE = 23
+
+
+def clock_text(unix_s: float) -> str:
+    return time.strftime("%H:%M:%S", time.gmtime(unix_s)) + f"{unix_s % 1:.3f}"[1:]
+
+
+class EventLog:
+    """Thread-safe."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        self._path = folder / f"{name}.events"
+        self._lock = threading.Lock()
+
+    def add(self, kind: str, /, **fields: object) -> None:
+        line = json.dumps({"event": kind, "format": FORMAT, "time": time.time(), **fields})
+        with self._lock, self._path.open("a") as file:
+            file.write(line + "\n")
+
+
+@dataclass
+class ReaderRecord:
+    name: str
+    reads: NDArray[np.void]
+    details: memoryview
+
+    @staticmethod
+    def load(path: Path) -> "ReaderRecord":
+        reads = np.fromfile(path, READ, path.stat().st_size // READ.itemsize)
+        return ReaderRecord(path.stem, reads, memoryview(path.with_suffix(".details").read_bytes()))
+
+    @property
+    def direct(self) -> bool:
+        return self.name.endswith("-direct")
+
+    def of_style(self, *styles: Style) -> NDArray[np.bool_]:
+        return np.isin(self.reads["style"], styles)
+
+    def flagged(self, flag: Flag) -> NDArray[np.bool_]:
+        return np.asarray(self.reads["flags"] & int(flag) != 0)
+
+    @property
+    def succeeded(self) -> NDArray[np.bool_]:
+        return np.asarray((self.reads["code"] == Code.OK) & (self.reads["style"] != Style.CONNECT))
+
+    def detail(self, offset: int) -> memoryview:
+        size = int.from_bytes(self.details[offset : offset + 4], "little")
+        return self.details[offset + 4 : offset + 4 + size]
+
+    def describe(self, read: np.void) -> str:
+        outcome = f"version {read['version']}"
+        if read["code"] != Code.OK:
+            outcome = f"error {read['code']}, {bytes(self.detail(int(read['detail']))).decode()}"
+        return (
+            f"{self.name} at {clock_text(read['start_ns'] / 1e9)}, {Style(read['style']).name.lower()} "
+            f"request {read['request']} wanting version {read['wanted']} within {read['deadline_us'] / 1e3:g} "
+            f"ms, got after {(read['end_ns'] - read['start_ns']) / 1e6:.1f} ms {outcome}"
+        )
+
+
+class Record:
+    def __init__(self, folders: Sequence[Path]) -> None:
+        def files(pattern: str) -> list[Path]:
+            return [path for folder in folders for path in sorted(folder.rglob(pattern))]
+
+        self.readers = [ReaderRecord.load(path) for path in files("*.reads")]
+        self.events: dict[str, list[Event]] = defaultdict(list)  # by kind, oldest first
+        lines = [line for path in files("*.events") for line in path.read_text().splitlines()]
+        for event in sorted(map(json.loads, lines), key=lambda event: event["time"]):
+            if event["format"] != FORMAT:
+                raise ValueError(f"the record has format {event['format']}, and this checker reads {FORMAT}")
+            self.events[event["event"]].append(event)
+
+    def statuses(self) -> list[Event]:
+        """Replies of a leading controller. Without one, `sheaf status` only asks around."""
+        return [event for event in self.events["status"] if event["status"]["leader"]]

@@ -1,0 +1,162 @@
+"""Makes records: of a local cluster under the nemesis, or of any cluster under someone else's faults."""
+
+import contextlib
+import random
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from tests.checker.nemesis import GaveUpError, Nemesis, Network
+from tests.checker.publishers import Publisher
+from tests.checker.readers import Observer, Readers
+from tests.checker.record import EventLog
+from tests.checker.service import Service, eventually, is_healthy, local_cluster
+from tests.checker.workload import TABLES
+
+# Shorter than the defaults, so that versions retire, spares step in and scrubs finish all through a run.
+SETTINGS = {"controller": "retire_after_s = 2\nreplace_after_s = 6", "shard": "scrub_interval_s = 20"}
+SPARES = 4  # enough for one more shard, and one over
+ROUTERS = 3
+AUDIT_SHARE = 0.15  # of the moments of full health
+PROGRESS_PERIOD_S = 30
+
+
+@dataclass
+class Options:
+    folder: Path
+    name: str = "local"  # of this machine's part of the record
+    seed: int = 1
+    # A run goes on until it has reached all three.
+    duration_s: float = 0
+    faults: int = 0
+    publishes: int = 0
+    readers: int = 6
+    publishers: int = 3
+    read_pause_us: int = 20_000
+    publish_pause_s: float = 2.0
+    shards: int = 3
+    network: bool = True
+    stall_s: float = 20.0
+
+
+class Clients:
+    """One machine's readers and publishers."""
+
+    def __init__(self, service: Service, options: Options) -> None:
+        self._options = options
+        self.log = EventLog(options.folder, options.name)
+        self.observer = Observer(service, self.log)
+        self.readers = Readers(service, options.folder, options.name, self.log)
+        self._publishers = [
+            Publisher(service, options.folder, f"{options.name}-trainer{index}", self.log, options.seed)
+            for index in range(options.publishers)
+        ]
+
+    def published(self) -> int:
+        return sum(publisher.published for publisher in self._publishers)
+
+    @contextlib.contextmanager
+    def reading(self) -> Iterator[None]:
+        try:
+            self.readers.start(self._options.readers, self._options.read_pause_us)
+            yield
+        finally:
+            self.readers.stop()
+
+    @contextlib.contextmanager
+    def publishing(self, shards: range) -> Iterator[None]:
+        stop = threading.Event()
+        with ThreadPoolExecutor(1 + len(self._publishers)) as pool:
+            tasks = [pool.submit(self.observer.watch, stop)]
+            for index, publisher in enumerate(self._publishers):
+                own = list(TABLES)[index % len(TABLES) :: len(self._publishers)]
+                tasks.append(pool.submit(publisher.run, stop, own, self._options.publish_pause_s, shards))
+            try:
+                yield
+            finally:
+                stop.set()
+        for task in tasks:
+            task.result()
+
+    def publish_in_calm(self) -> None:
+        if not any(self._publishers[0].publish_everything() for _ in range(3)):
+            self.log.add("trouble", rule="heals", text="a healthy cluster refused three publishes in a row")
+            raise GaveUpError
+
+    def audit(self, status: dict[str, Any], direct: bool) -> None:
+        for version in status["retained"]:
+            self.readers.audit(version, direct)
+        self.observer.status()  # shows which of them were retained throughout
+
+    def conclude(self) -> None:
+        """With no fault in force: the cluster must tidy up, serve all that it retains, and take a publish."""
+        status: dict[str, Any] = {}
+
+        def settled() -> bool:
+            status.update(self.observer.status() or {"leader": None})
+            return is_healthy(status) and not status["drafts"]
+
+        if not eventually(settled):
+            self.log.add("trouble", rule="heals", text=f"the cluster did not settle at the end: {status}")
+            raise GaveUpError
+        self.audit(status, direct=True)
+        self.audit(status, direct=False)
+        self.publish_in_calm()
+        self.observer.status()
+
+
+def run_local(options: Options) -> None:
+    shape = ["--shards", options.shards, "--spares", SPARES, "--routers", ROUTERS, "--router-threads", 2]
+    with contextlib.ExitStack() as stack, contextlib.suppress(GaveUpError):
+        cluster = stack.enter_context(local_cluster(options.folder / "cluster", shape))
+        cluster.configure(SETTINGS)
+        network = stack.enter_context(contextlib.closing(Network())) if options.network else None
+        clients = Clients(cluster, options)
+        clients.publish_in_calm()
+        stack.enter_context(clients.reading())
+        nemesis = Nemesis(
+            cluster, clients.readers, clients.observer, clients.log, network, options.seed, options.stall_s
+        )
+        with clients.publishing(range(max(options.shards - 1, 2), options.shards + 2)):
+            _torment(nemesis, clients, options)
+        clients.conclude()
+
+
+def _torment(nemesis: Nemesis, clients: Clients, options: Options) -> None:
+    draw = random.Random(options.seed)
+    start = reported = time.monotonic()
+    nemesis.heal()
+    while (
+        time.monotonic() < start + options.duration_s
+        or nemesis.count < options.faults
+        or clients.published() < options.publishes
+    ):
+        if nemesis.round() and draw.random() < AUDIT_SHARE:
+            clients.audit(nemesis.heal(), direct=draw.random() < 0.5)
+        if time.monotonic() > reported + PROGRESS_PERIOD_S:
+            reported = time.monotonic()
+            print(
+                f"{reported - start:.0f} s: {nemesis.count} faults, {clients.published()} publishes",
+                flush=True,
+            )
+    nemesis.heal()
+
+
+def run_remote(service: Service, options: Options) -> None:
+    """The cluster must be new. Of all the machines that record, exactly one has publishers."""
+    clients = Clients(service, options)
+    with contextlib.suppress(GaveUpError):
+        if options.publishers == 0:
+            eventually(lambda: service.ask("lookup", "tiny=0").code == "ok")
+            with clients.reading():
+                time.sleep(options.duration_s)
+            return
+        clients.publish_in_calm()
+        with clients.reading():
+            with clients.publishing(range(0)):
+                time.sleep(options.duration_s)
+            clients.conclude()

@@ -1,0 +1,163 @@
+"""The service as its users see it: the `sheaf` command and, for a local cluster, its processes."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).parents[2]
+PROGRAMS = Path(os.environ.get("SHEAF_PROGRAMS", ROOT / "build" / "release"))
+
+# Far more than any machine needs. Nothing depends on how much of it is used.
+PATIENCE_S = 120
+
+
+@dataclass(frozen=True)
+class Reply:
+    exit_code: int
+    out: str
+    err: str
+
+    @property
+    def code(self) -> str:
+        """ "ok", the name of the error, or "killed" if the command said nothing."""
+        if self.exit_code == 0:
+            return "ok"
+        named = re.findall(r"^sheaf: (\w+): ", self.err, re.MULTILINE)
+        return str(named[-1]) if named else "killed" if self.exit_code < 0 else "unexplained"
+
+    def json(self) -> Any:
+        if self.exit_code != 0:
+            raise RuntimeError(f"sheaf exited with {self.exit_code}: {self.err}")
+        return json.loads(self.out)
+
+
+def spawn(*words: object) -> subprocess.Popen[str]:
+    command = [str(word) for word in (PROGRAMS / "sheaf", *words)]
+    pipe = subprocess.PIPE
+    return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True)
+
+
+def finish(process: subprocess.Popen[str]) -> Reply:
+    try:
+        out, err = process.communicate(timeout=PATIENCE_S)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        out, err = process.communicate()
+        err += f"\nsheaf: hung: no end after {PATIENCE_S} s"
+    return Reply(process.returncode, out, err)
+
+
+def eventually(condition: Callable[[], object], patience_s: float = PATIENCE_S) -> bool:
+    give_up = time.monotonic() + patience_s
+    while not condition():
+        if time.monotonic() > give_up:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+class Service:
+    """Any cluster, by its folder or its client configuration file."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def begin(self, command: str, *words: object) -> subprocess.Popen[str]:
+        return spawn(*command.split(), "--cluster", self.path, "--json", *words)
+
+    def ask(self, command: str, *words: object) -> Reply:
+        return finish(self.begin(command, *words))
+
+
+def is_healthy(status: dict[str, Any]) -> bool:
+    return bool(
+        status["leader"]
+        and status["under_replicated"] == 0
+        and status["unavailable"] == 0
+        and all(node["state"] not in ("down", "behind", "draining") for node in status["nodes"])
+        and all(router["state"] == "up" for router in status["routers"])
+    )
+
+
+class LocalCluster(Service):
+    def manage(self, verb: str, *words: object) -> Reply:
+        return finish(spawn("cluster", verb, "--dir", self.path, "--json", *words))
+
+    def processes(self) -> dict[str, dict[str, Any]]:
+        return {process["name"]: process for process in self.manage("ps").json()}
+
+    def names(self, *roles: str) -> list[str]:
+        return [name for name, process in self.processes().items() if process["role"] in roles]
+
+    def up(self, *options: object) -> None:
+        self.manage("up", *options).json()
+
+    def start(self, *names: str) -> None:
+        self.manage("start", *names).json()
+
+    def kill(self, *names: str) -> None:
+        self.manage("stop", "--kill", *names).json()
+
+    def signal(self, number: signal.Signals, *names: str) -> None:
+        processes = self.processes()
+        for name in names:
+            if pid := processes[name]["pid"]:
+                os.kill(pid, number)
+
+    def data(self, name: str) -> Path:
+        return self.path / "data" / name
+
+    def config(self, name: str) -> Path:
+        return self.path / "config" / f"{name}.toml"
+
+    def log_tail(self, name: str) -> str:
+        return "\n".join((self.path / "logs" / f"{name}.log").read_text(errors="replace").splitlines()[-5:])
+
+    def configure(self, settings: dict[str, str]) -> None:
+        """Adds a line of TOML to the files of each role named, and restarts those processes."""
+        for role, line in settings.items():
+            for name in self.names(role):
+                self.config(name).write_text(f"{self.config(name).read_text()}\n{line}\n")
+        self.kill(*self.names(*settings))
+        self.up()
+
+    # These are for stopped processes.
+
+    def wipe(self, name: str) -> None:
+        shutil.rmtree(self.data(name), ignore_errors=True)
+
+    def back_up(self, name: str) -> None:
+        shutil.rmtree(self._backup(name), ignore_errors=True)
+        shutil.copytree(self.data(name), self._backup(name))
+
+    def restore(self, name: str) -> None:
+        self.wipe(name)
+        shutil.copytree(self._backup(name), self.data(name))
+
+    def has_backup(self, name: str) -> bool:
+        return self._backup(name).exists()
+
+    def _backup(self, name: str) -> Path:
+        return self.path / "backups" / name
+
+
+@contextlib.contextmanager
+def local_cluster(path: Path, options: Sequence[object]) -> Iterator[LocalCluster]:
+    """Afterwards only the logs are left."""
+    cluster = LocalCluster(path)
+    try:
+        cluster.up(*options)
+        yield cluster
+    finally:
+        cluster.manage("down")
+        for folder in ("data", "backups"):
+            shutil.rmtree(path / folder, ignore_errors=True)

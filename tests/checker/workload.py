@@ -1,0 +1,152 @@
+"""What is published and asked for. Rows are pure functions of a change, so a record need not hold them."""
+
+import functools
+import random
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+Ids = NDArray[np.uint64]
+Places = NDArray[np.intp]  # positions in a table's list of IDs
+Rows = NDArray[np.uint8]
+Shape = tuple[int, str]  # dimension and element type
+
+ELEMENT_TYPES = ("float32", "float16", "bfloat16", "int8", "uint8")  # in the order of their numbers
+NUMPY_TYPES = {"float32": "<f4", "float16": "<f2", "bfloat16": "V2", "int8": "i1", "uint8": "u1"}
+
+# The first IDs of each table are asked for most, and nearly every change rewrites or deletes each of them.
+HOT_IDS = 40
+EDGE_IDS = (0, 1, 2**64 - 1, 2**63, 2**63 - 1, 2**32, 2**32 + 1, 2**32 - 1)
+MIXED_REQUESTS = 192
+
+
+@dataclass(frozen=True)
+class Table:
+    size: int  # how many IDs it may ever have; about four in five have a row
+    shapes: tuple[Shape, ...]
+
+
+# A cache holds one row in 1,000, so `items` makes room for all the hot IDs.
+TABLES = {
+    "items": Table(280_000, ((8, "float16"), (5, "float32"))),
+    "users": Table(20_000, ((4, "float32"), (16, "bfloat16"), (64, "uint8"))),
+    "tiny": Table(60, ((3, "int8"), (1, "uint8"))),
+    "seasonal": Table(3_000, ((6, "float16"), (7, "int8"))),
+}
+PASSING_TABLE = "seasonal"  # is added and dropped
+
+
+def mix(values: Ids) -> Ids:
+    """SplitMix64's finaliser."""
+    values = (values ^ (values >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    values = (values ^ (values >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return values ^ (values >> np.uint64(31))
+
+
+@functools.cache
+def ids_of(table: str) -> Ids:
+    """Tables share their IDs, and IDs come in pairs that differ only in the upper half."""
+    ids = mix(np.arange(1, TABLES[table].size + 1, dtype=np.uint64))
+    ids[1::2] = ids[::2] ^ np.uint64(1 << 47)
+    ids[: len(EDGE_IDS)] = EDGE_IDS
+    return ids
+
+
+def row_bytes(shape: Shape) -> int:
+    return shape[0] * np.dtype(NUMPY_TYPES[shape[1]]).itemsize
+
+
+def fingerprints(rows: Rows) -> NDArray[np.uint32]:
+    """FNV-1a of each row, as the reader records it."""
+    hashes = np.full(len(rows), 2166136261, np.uint32)
+    for column in rows.T:
+        hashes = (hashes ^ column) * np.uint32(16777619)
+    return hashes
+
+
+@dataclass(frozen=True)
+class Change:
+    """What one publish does to one table."""
+
+    table: str
+    mode: Literal["replace", "patch", "delete", "drop"]  # "delete" is a patch with no upserts
+    shape: Shape
+    salt: int
+
+    def _draws(self) -> Ids:
+        return mix(ids_of(self.table) ^ np.uint64(self.salt))
+
+    def _places(self, hot: range, cold: range) -> Places:
+        percent = self._draws() % np.uint64(100)
+        chosen = (percent >= cold.start) & (percent < cold.stop)
+        chosen[:HOT_IDS] = (percent[:HOT_IDS] >= hot.start) & (percent[:HOT_IDS] < hot.stop)
+        return np.flatnonzero(chosen)
+
+    def upserts(self) -> Places:
+        if self.mode == "replace":
+            return self._places(hot=range(80), cold=range(80))
+        return self._places(hot=range(70), cold=range(4)) if self.mode == "patch" else np.empty(0, np.intp)
+
+    def deletes(self) -> Places:
+        if self.mode in ("patch", "delete"):
+            return self._places(hot=range(80, 100), cold=range(99, 100))
+        return np.empty(0, np.intp)
+
+    def rows(self, places: Places) -> Rows:
+        """Any bits, NaNs included. A few rows are all zeros, which must not read as missing."""
+        draws = self._draws()[places]
+        width = row_bytes(self.shape)
+        words = mix(np.add.outer(draws, np.arange(1, width // 8 + 2, dtype=np.uint64)))
+        words[(draws >> np.uint64(32)) % np.uint64(64) == 0] = 0
+        return np.ascontiguousarray(words.view(np.uint8)[:, :width])
+
+    def write(self, folder: Path, part: int = 0, parts: int = 1) -> None:
+        if self.mode == "drop":
+            return
+        folder /= self.table
+        folder.mkdir(parents=True)
+        ids = ids_of(self.table)
+        if self.mode != "delete":
+            places = self.upserts()[part::parts]
+            np.save(folder / "ids.npy", ids[places].view(np.int64 if self.salt % 2 else np.uint64))
+            np.save(folder / "vectors.npy", self.rows(places).view(NUMPY_TYPES[self.shape[1]]))
+        if self.mode != "replace":
+            np.save(folder / "deleted.npy", ids[self.deletes()[part::parts]])
+
+
+Request = list[tuple[str, Places]]  # one entry for each feature
+
+
+@functools.cache
+def requests() -> list[Request]:
+    """One sweep of each whole table, then the mix that rankers draw from."""
+    draw = random.Random(1).random  # the only method whose sequence Python promises to keep
+
+    def feature(table: str, length: int) -> tuple[str, Places]:
+        limits = [HOT_IDS if draw() < 0.5 else TABLES[table].size for _ in range(length)]
+        return table, np.array([int(draw() * limit) for limit in limits], np.intp)
+
+    def mixed(index: int) -> Request:
+        if index % 16 == 0:  # can be answered by a cache alone
+            return [("items", np.array([int(draw() * HOT_IDS) for _ in range(3)], np.intp))]
+        request = [feature("items", int(draw() * 80)), feature("tiny", int(draw() * 4))]
+        request += [feature("users", int(draw() * 30)), feature("items", 1 + int(draw() * 10))]
+        return [feature(PASSING_TABLE, 10), *request] if index % 8 == 1 else request
+
+    sweeps: list[Request] = [[(name, np.arange(table.size))] for name, table in TABLES.items()]
+    return sweeps + [mixed(index) for index in range(MIXED_REQUESTS)]
+
+
+def write_requests(path: Path) -> None:
+    """In the form that reader.cc loads."""
+
+    def words(index: int, request: Request) -> Iterable[object]:
+        yield from ("sweep" if index < len(TABLES) else "mix", len(request))
+        for table, places in request:
+            yield from (table, len(places), *ids_of(table)[places].tolist())
+
+    path.write_text("".join(" ".join(map(str, words(*entry))) + "\n" for entry in enumerate(requests())))
