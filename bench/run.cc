@@ -26,7 +26,6 @@ constexpr double kMostRequests = 2e8;  // Each is remembered, in 48 bytes, until
 constexpr double kBriefProbeS = 1;
 constexpr double kNearMissShare = 0.9;
 constexpr double kGuessPerCore = 100;
-constexpr double kLoadWarmUpRate = 100;
 constexpr uint32_t kMostDelayThreads = 8;
 
 Status Print(const Tally& tally, const OutputOptions& output) {
@@ -145,7 +144,7 @@ class Benchmark {
   }
 
   Status Load() {
-    SHEAF_TRY(OpenSession(kLoadWarmUpRate));
+    SHEAF_TRY(OpenSession(0));
     PrintJson(Json::Object({{"version", session_->version()}}));
     return {};
   }

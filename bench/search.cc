@@ -21,7 +21,8 @@ Result<double> ProbeForMaxRate(double guess, const Probe& probe) {
   for (double rate = std::round(guess); rate >= kLowestRate && rate <= kHighestRate;) {
     const bool bracketed = good > 0 && bad < INFINITY;
     SHEAF_ASSIGN(Verdict verdict, probe(rate, !bracketed));
-    if (verdict == Verdict::kNearMiss) {
+    // The first failure caps the whole search, so it has to be seen twice.
+    if (verdict == Verdict::kNearMiss || (verdict == Verdict::kFailed && good > 0 && !bracketed)) {
       SHEAF_ASSIGN(verdict, probe(rate, false));
     }
     if (verdict == Verdict::kBroken) return rate;

@@ -17,14 +17,14 @@ TEST(SearchTest, FindsTheLimitFromAboveAndBelowInFewProbes) {
     });
     EXPECT_LE(found, limit);
     EXPECT_GE(found * 1.04, limit);
-    EXPECT_LE(probes, 13);
+    EXPECT_LE(probes, 14);
   }
 }
 
 TEST(SearchTest, OneStallDoesNotEndTheSearch) {
   bool stalls = true;
   const double found = *ProbeForMaxRate(100, [&](double rate, bool) -> Result<Verdict> {
-    if (rate == 200 && std::exchange(stalls, false)) return Verdict::kNearMiss;
+    if (rate == 200 && std::exchange(stalls, false)) return Verdict::kFailed;
     return rate <= 1000 ? Verdict::kPassed : Verdict::kFailed;
   });
   EXPECT_GT(found, 950);

@@ -213,6 +213,7 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
         std::chrono::duration_cast<std::chrono::microseconds>(FromSeconds(options.delay_ms / 1000));
     SHEAF_TRY(network->Add(kDelayRule, {{.delay = delay}}));
   }
+  if (rate == 0) return session;
   const double one_pass_s = workload.requests() * kWarmUpShare / rate;
   SHEAF_TRY(
       session->WarmUp(*session->clients_, rate, std::clamp(one_pass_s, kShortestWarmUpS, kLongestWarmUpS)));

@@ -27,8 +27,8 @@ struct RunPlan {
 
 class Session {
  public:
-  // Starts or joins the servers, loads them, warms up at `rate`, and rebalances. `network` may be null if
-  // nothing needs it. All must outlive the session, and the calling thread too.
+  // Starts or joins the servers, loads them, rebalances, and warms up at `rate` unless it is 0. `network` may
+  // be null if nothing needs it. All must outlive the session, and the calling thread too.
   static Result<std::unique_ptr<Session>> Open(const Workload& workload, Reference& reference,
                                                const SystemOptions& options, NetworkFaults* network,
                                                double rate);

@@ -1,0 +1,98 @@
+// The real program against real servers. Nothing here depends on how fast they are.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "bench/test_workload.h"
+#include "cluster/subprocess.h"
+
+namespace sheaf::bench {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+ProgramOutput Program(const std::string& name, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), SHEAF_PROGRAM_DIR "/" + name);
+  return *RunAndCapture(arguments);
+}
+
+class RunTest : public testing::Test {
+ protected:
+  ProgramOutput Bench(std::vector<std::string> flags) {
+    SHEAF_CHECK(files_.Open().ok());
+    flags.insert(flags.begin(), {"run", files_.path(), "--rate", "100", "--json", "--client-cores", "0"});
+    flags.insert(flags.end(), {"--work-dir", work_.path()});
+    return Program("sheaf-bench", flags);
+  }
+
+  void TearDown() override {
+    if (std::filesystem::exists(cluster_)) Program("sheaf", {"cluster", "down", "--dir", cluster_});
+    EXPECT_TRUE(std::filesystem::is_empty(work_.path()));
+  }
+
+  TestWorkload files_;
+  const TempDir work_;
+  const std::string cluster_ = files_.path() / "cluster";
+};
+
+TEST_F(RunTest, AppliesEveryKindOfFaultAndPublishesEveryVersion) {
+  files_.spec.faults = {{0.1, FaultAction::kPause, FaultRole::kShard, 7, 7, 100},
+                        {0.2, FaultAction::kPause, FaultRole::kControl, 0, 0, 50},
+                        {0.3, FaultAction::kKill, FaultRole::kRouter, 0, 1},
+                        {0.8, FaultAction::kPause, FaultRole::kRouter, 0, 1, 50},
+                        {1.2, FaultAction::kRestart, FaultRole::kRouter, 0, 1},
+                        {2.5, FaultAction::kWipe, FaultRole::kShard, 0, 0, 100}};
+  if (Program("sheaf-faults", {"enter", SHEAF_PROGRAM_DIR "/sheaf-faults", "serve"}).exit_code == 0) {
+    files_.spec.faults.push_back({0.4, FaultAction::kIsolate, FaultRole::kShard, 0, 2, 200});
+    files_.spec.faults.push_back({0.5, FaultAction::kSlow, FaultRole::kShard, 0, 1, 200});
+  }
+  const ProgramOutput run = Bench({"--shards", "1", "--threads", "1", "--router-threads", "1"});
+  EXPECT_THAT(run.out,
+              AllOf(HasSubstr(R"("wrong": 0,)"), HasSubstr(R"("on_time": )"), Not(HasSubstr("could not")),
+                    HasSubstr(Cat(R"("faults_applied": )", files_.spec.faults.size()))))
+      << run.err;
+  EXPECT_THAT(run.out, testing::ContainsRegex(R"("visible_s": \[[0-9.]+, [0-9.]+, [0-9.]+\])"));
+}
+
+TEST_F(RunTest, AGeneratorWhoseFilesDifferFromTheClusterFailsTheMergedRun) {
+  ASSERT_EQ(
+      Program("sheaf", {"cluster", "up", "--dir", cluster_, "--shards", "1", "--replicas", "1"}).exit_code,
+      0);
+  files_.spec.lanes = 1;
+  ASSERT_TRUE(files_.Open().ok());
+  ASSERT_EQ(Program("sheaf-bench", {"load", files_.path(), "--cluster", cluster_}).out, "{\"version\": 1}\n");
+  const auto generate_load = [&](const std::string& part) {
+    return Bench({"--cluster", cluster_, "--loaded", "1", "--calm", "--duration", "0.5", "--save", part});
+  };
+  const std::string right = files_.path() / "right", wrong = files_.path() / "wrong";
+  EXPECT_EQ(generate_load(right).exit_code, 0);
+  files_.Write<char>("v1/dense/vectors.npy", "|u1", {3, 1}, {'a', 'b', 'C'});
+  EXPECT_EQ(generate_load(wrong).exit_code, 1);
+
+  EXPECT_THAT(Program("sheaf-bench", {"merge", right, right, "--json"}).out,
+              HasSubstr(R"({"rate": 200, "passed": true)"));
+  const ProgramOutput merged = Program("sheaf-bench", {"merge", right, wrong, "--json"});
+  EXPECT_EQ(merged.exit_code, 1);
+  EXPECT_THAT(merged.out, AllOf(HasSubstr(R"("passed": false)"), HasSubstr("wrong_bytes")));
+}
+
+TEST_F(RunTest, ThePeersPassTheSameCheck) {
+  for (const std::string peer : {"memcached", "valkey"}) {
+    const ProgramOutput run =
+        Bench({"--backend", peer, "--shards", "2", "--duration", "0.5", "--rankers", "3"});
+    if (run.err.find("is not on PATH") != std::string::npos) GTEST_SKIP() << run.err;
+    EXPECT_THAT(run.out, HasSubstr(R"("passed": true)")) << run.err;
+  }
+}
+
+TEST_F(RunTest, RefusesFlagsThatMakeNoSenseBeforeStartingAnything) {
+  EXPECT_THAT(Bench({"--backend", "redis"}).err, HasSubstr("--backend is sheaf, valkey or memcached"));
+  EXPECT_THAT(Bench({"--find-max"}).err, HasSubstr("one of --rate, --rates and --find-max"));
+  EXPECT_THAT(Bench({"--rankers", "0"}).err, HasSubstr("--rankers is from 1"));
+  EXPECT_THAT(Bench({"--duration", "1e9"}).err, HasSubstr("at most a day"));
+  EXPECT_THAT(Bench({"--loaded", "1"}).err, HasSubstr("--loaded needs --cluster"));
+}
+
+}  // namespace
+}  // namespace sheaf::bench
