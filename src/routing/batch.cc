@@ -1,8 +1,10 @@
 #include "routing/batch.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
+#include "base/cpu.h"
 #include "base/metrics.h"
 
 namespace sheaf {
@@ -25,23 +27,6 @@ void CountInMetrics(size_t ids, LookupStats stats) {
   fanout.Add(stats.shards);
 }
 
-// `RowBytes` is size_t, or a constant, which makes the copy a few vector moves. The loads are independent, so
-// the processor overlaps their cache misses by itself.
-template <class RowBytes, class Source>
-void CopyFeature(RowBytes row_bytes, std::span<const RowRef> refs, const Source* __restrict sources,
-                 std::byte* __restrict rows, RowStatus* __restrict statuses, uint32_t* __restrict tally) {
-  for (const RowRef ref : refs) {
-    const Source source = sources[SourceOf(ref)];
-    std::memcpy(rows, source.rows + (IndexOf(ref) * size_t{row_bytes}), row_bytes);
-    rows += row_bytes;
-    *statuses++ = source.statuses[IndexOf(ref)];
-    ++tally[SourceOf(ref)];
-  }
-}
-
-template <size_t kSize>
-using Fixed = std::integral_constant<size_t, kSize>;
-
 }  // namespace
 
 class Batch::Member final : public Answer {
@@ -62,7 +47,7 @@ class Batch::Member final : public Answer {
 
   Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
     SHEAF_TRY(CheckRoom(total_row_bytes, id_count, rows, statuses));
-    const LookupStats stats = batch_.CopyRows(index_, rows.data(), statuses.data());
+    const LookupStats stats = batch_.Assemble(index_, rows.data(), statuses.data());
     if (counts_in_metrics_) CountInMetrics(id_count, stats);
     return stats;
   }
@@ -132,11 +117,12 @@ Status Batch::Add(const Request& request, bool counts_in_metrics) {
 
 std::vector<Batch::Call> Batch::Plan(uint32_t lane, Duration remaining, RowFinder& finder) {
   refs_ = Buffer(id_count_ * sizeof(RowRef));
-  sources_ = Buffer(tables_.size() * (shards_.size() + 1) * sizeof(Source));
+  sources_ = Buffer(tables_.size() * (shards_.size() + 1) * sizeof(RowSource));
   std::vector<uint64_t*> lists(shards_.size());
   uint32_t next_ref = 0;
   for (uint32_t slot = 0; slot < tables_.size(); ++slot) {
     tables_[slot].first_ref = std::exchange(next_ref, next_ref + tables_[slot].id_count);
+    if (slot + 1 < tables_.size()) PrefetchTable(slot + 1);
     if (tables_[slot].id_count > 0) PlanTable(slot, lane, finder, lists);
   }
 
@@ -147,6 +133,18 @@ std::vector<Batch::Call> Batch::Plan(uint32_t lane, Duration remaining, RowFinde
   }
   unanswered_ = calls.size();
   return calls;
+}
+
+void Batch::PrefetchTable(uint32_t slot) const {
+  const Table& table = tables_[slot];
+  for (const uint32_t index : table.features)
+    PrefetchBytes(features_[index].ids, features_[index].count * sizeof(uint64_t));
+  if (!cache_) return;
+  const HotCache::Table& cached = cache_->table(table.index);
+  if (cached.hash.slots > table.id_count * (kCacheLineBytes / sizeof(uint64_t)))
+    return;  // few lines will be read
+  PrefetchBytes(cached.hash.pilots, cached.hash.buckets);
+  PrefetchBytes(cached.keys, cached.hash.slots * sizeof(uint64_t));
 }
 
 void Batch::PlanTable(uint32_t slot, uint32_t lane, RowFinder& finder, std::vector<uint64_t*>& lists) {
@@ -180,6 +178,7 @@ void Batch::PlanTable(uint32_t slot, uint32_t lane, RowFinder& finder, std::vect
     const size_t start = sizeof(ShardCallHeader) + (shard.id_count * sizeof(uint64_t));
     shard.call.Resize(start + (count * sizeof(uint64_t)));
     lists[target.first_shard + offset] = shard.call.as<uint64_t>(start);
+    PrefetchBytes(shard.call.data() + start, (count * sizeof(uint64_t)) + kCacheLineBytes);
     shard.sections.push_back({.table = table.index, .count = count});
     shard.id_count += count;
     shard.row_bytes += size_t{count} * table.row_bytes;
@@ -212,7 +211,7 @@ Result<ShardReplyHeader> Batch::Accept(uint32_t shard_number, Bytes reply) {
   }
 
   const std::byte* rows = reply.data() + sizeof header;
-  Source source{.rows = rows, .statuses = reinterpret_cast<const RowStatus*>(rows + shard.row_bytes)};
+  RowSource source{.rows = rows, .statuses = reinterpret_cast<const RowStatus*>(rows + shard.row_bytes)};
   for (const CallSection& section : shard.sections) {
     const uint32_t slot = slot_of_table_[section.table];
     SourcesOf(slot)[shard_number] = source;
@@ -235,43 +234,42 @@ std::span<const RowRef> Batch::RefsOf(const Feature& feature) const {
   return {refs_.as<RowRef>() + tables_[feature.slot].first_ref + feature.first, feature.count};
 }
 
-LookupStats Batch::CopyRows(size_t member, std::byte* rows, RowStatus* statuses) const {
+LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses) const {
+  static constexpr std::array<std::byte, kMaxRowBytes> kZeros{};
+  const size_t id_count = members_[member]->id_count;
+  const Buffer located((id_count + kRowsAhead) * sizeof(std::byte*));
+  const auto** next = located.as<const std::byte*>();
+  std::fill_n(next + id_count, kRowsAhead, kZeros.data());
   std::vector<uint32_t> tally(shards_.size() + 1);
+
+  const std::span<const Feature> features = FeaturesOf(member);
+  for (const Feature& feature : features) PrefetchBytes(RefsOf(feature).data(), RefsOf(feature).size_bytes());
   const bool complete = members_[member]->complete();
-  for (const Feature& feature : FeaturesOf(member)) {
-    const size_t row_bytes = tables_[feature.slot].row_bytes;
-    const auto copy = [&](auto size, std::span<const RowRef> refs) {
-      CopyFeature(size, refs, SourcesOf(feature.slot), rows, statuses, tally.data());
-      rows += refs.size() * row_bytes;
+  for (const Feature& feature : features) {
+    const auto locate = [&](std::span<const RowRef> refs) {
+      LocateRows(refs, SourcesOf(feature.slot), tables_[feature.slot].row_bytes, next, statuses,
+                 tally.data());
+      next += refs.size();
       statuses += refs.size();
     };
-    if (!complete) {
-      for (const RowRef& ref : RefsOf(feature)) {
-        if (Answered(SourceOf(ref))) {
-          copy(row_bytes, {&ref, 1});
-        } else {
-          rows = std::fill_n(rows, row_bytes, std::byte{0});
-          *statuses++ = RowStatus::kUnavailable;
-        }
-      }
+    if (complete) {
+      locate(RefsOf(feature));
       continue;
     }
-    switch (row_bytes) {
-      case 16:
-        copy(Fixed<16>(), RefsOf(feature));
-        break;
-      case 32:
-        copy(Fixed<32>(), RefsOf(feature));
-        break;
-      case 64:
-        copy(Fixed<64>(), RefsOf(feature));
-        break;
-      case 128:
-        copy(Fixed<128>(), RefsOf(feature));
-        break;
-      default:
-        copy(row_bytes, RefsOf(feature));
+    for (const RowRef& ref : RefsOf(feature)) {
+      if (Answered(SourceOf(ref))) {
+        locate({&ref, 1});
+      } else {
+        *next++ = kZeros.data();
+        *statuses++ = RowStatus::kUnavailable;
+      }
     }
+  }
+
+  next = located.as<const std::byte*>();
+  for (const Feature& feature : features) {
+    rows = CopyRows({std::exchange(next, next + feature.count), feature.count},
+                    tables_[feature.slot].row_bytes, rows);
   }
   const uint32_t cached = tally.back();
   tally.pop_back();

@@ -8,7 +8,7 @@
 #include "model/shard_call.h"
 #include "routing/lookup.h"
 #include "routing/routes.h"
-#include "routing/row_finder.h"
+#include "routing/row_copier.h"
 
 namespace sheaf {
 
@@ -65,21 +65,19 @@ class Batch : public std::enable_shared_from_this<Batch> {
     size_t row_bytes = 0;
     Bytes reply;
   };
-  // Where one source's rows of one table begin.
-  struct Source {
-    const std::byte* rows;
-    const RowStatus* statuses;
-  };
   class Member;
 
+  void PrefetchTable(uint32_t slot) const;
   void PlanTable(uint32_t slot, uint32_t lane, RowFinder& finder, std::vector<uint64_t*>& lists);
   Bytes FinishCall(uint32_t shard, Duration remaining);
   std::span<const Feature> FeaturesOf(size_t member) const;
   std::span<const RowRef> RefsOf(const Feature& feature) const;
-  Source* SourcesOf(uint32_t slot) const { return sources_.as<Source>() + (slot * (shards_.size() + 1)); }
+  RowSource* SourcesOf(uint32_t slot) const {
+    return sources_.as<RowSource>() + (slot * (shards_.size() + 1));
+  }
   uint32_t cache_source() const { return shards_.size(); }
   bool Answered(uint32_t source) const { return source == cache_source() || !shards_[source].reply.empty(); }
-  LookupStats CopyRows(size_t member, std::byte* rows, RowStatus* statuses) const;
+  LookupStats Assemble(size_t member, std::byte* rows, RowStatus* statuses) const;
 
   std::shared_ptr<const VersionRoutes> version_;
   std::shared_ptr<const HotCache> cache_;

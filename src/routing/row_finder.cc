@@ -4,12 +4,30 @@
 #include <bit>
 #include <numeric>
 
+#include "base/cpu.h"
+
 namespace sheaf {
 namespace {
 
 constexpr size_t kSlotsPerMiss = 4;
 constexpr size_t kLeastSlots = 4096;
 constexpr size_t kMostSlots = 65536;
+
+SHEAF_VECTORISED void HashIds(std::span<const uint64_t> ids, uint64_t salt, uint64_t* __restrict keys) {
+  for (size_t i = 0; i < ids.size(); ++i) keys[i] = KeyOf(ids[i], salt);
+}
+
+// In three passes, so that the arithmetic in the middle one is vectorised.
+SHEAF_VECTORISED void ProbeCache(const HotCache::Table& cache, RowRef first_cached,
+                                 std::span<const uint64_t> keys, RowRef* __restrict refs,
+                                 uint8_t* __restrict missed) {
+  const PerfectHash::Function hash = cache.hash;
+  const uint64_t* __restrict cached_keys = cache.keys;
+  for (size_t i = 0; i < keys.size(); ++i) refs[i] = hash.pilots[hash.Bucket(keys[i])];
+  for (size_t i = 0; i < keys.size(); ++i) refs[i] = first_cached | hash.Slot(keys[i], refs[i]);
+  for (size_t i = 0; i < keys.size(); ++i)
+    missed[i] = static_cast<uint8_t>(cached_keys[IndexOf(refs[i])] != keys[i]);
+}
 
 }  // namespace
 
@@ -19,9 +37,7 @@ void RowFinder::Find(const Target& target, std::span<const uint64_t> ids, RowRef
     missed_.resize(ids.size());
     misses_.resize(ids.size());
   }
-  const uint64_t salt = target.placement.salt();
-  uint64_t* __restrict keys = keys_.data();
-  for (size_t i = 0; i < ids.size(); ++i) keys[i] = KeyOf(ids[i], salt);
+  HashIds(ids, target.placement.salt(), keys_.data());
   miss_count_ = SelectMisses(target, ids.size(), refs);
   AssignToShards(target, refs);
 }
@@ -32,16 +48,8 @@ size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __res
     std::iota(misses, misses + count, 0);
     return count;
   }
-  const PerfectHash::Function hash = target.cache->hash;
-  const uint64_t* __restrict cached_keys = target.cache->keys;
-  const uint64_t* __restrict keys = keys_.data();
   uint8_t* __restrict missed = missed_.data();
-  const RowRef first_cached = MakeRowRef(target.cache_source, 0);
-  for (size_t i = 0; i < count; ++i) {
-    const uint32_t slot = hash.Slot(keys[i]);
-    refs[i] = first_cached | slot;
-    missed[i] = static_cast<uint8_t>(cached_keys[slot] != keys[i]);
-  }
+  ProbeCache(*target.cache, MakeRowRef(target.cache_source, 0), {keys_.data(), count}, refs, missed);
   size_t miss_count = 0;
   for (size_t i = 0; i < count; ++i) {
     misses[miss_count] = i;

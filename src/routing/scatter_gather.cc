@@ -172,10 +172,13 @@ void ScatterGather::Settle(Flight& flight, Time now) {
     PendingLookup& lookup = flight.lookups[member];
     if (!lookup.done) continue;
     const ShardCall* lacking = nullptr;
-    const bool awaited = batch.AnyUnanswered(member, [&](uint32_t shard) {
+    const bool may_wait =
+        lookup.request.allow_partial && now < lookup.deadline;  // for others, after a failure
+    batch.AnyUnanswered(member, [&](uint32_t shard) {
       lacking = &flight.CallTo(shard);
-      return lacking->failure.ok();
+      return lacking->failure.ok() || !may_wait;
     });
+    const bool awaited = lacking != nullptr && lacking->failure.ok();
     if (awaited && now < lookup.deadline) {
       earliest_deadline = std::min(earliest_deadline, lookup.deadline);
       continue;
