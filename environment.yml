@@ -4,7 +4,7 @@ name: sheaf
 channels:
   - conda-forge
 dependencies:
-  - python=3.12.15
+  - python=3.11.17  # as in Debian 12, so that the wheel fits its Python
   - pip=26.2.1
   - numpy=2.4.6
   - nanobind=2.12.0

@@ -9,7 +9,7 @@ declare -A groups=(
     protobuf-compiler protobuf-compiler-grpc libgtest-dev libgmock-dev librapidcheck-dev"
   [test]="git curl jq etcd-client iproute2 nftables memcached prometheus chromium"
   [lint]="git clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev llvm-19 shellcheck"
-  [package]="dpkg-dev file"
+  [package]="dpkg-dev file git python3-numpy"
 )
 
 missing=()
@@ -25,5 +25,5 @@ echo "Installing ${missing[*]}" >&2
 as_root=()
 ((EUID == 0)) || as_root=(sudo)
 apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
-"${apt[@]}" update
+"${apt[@]}" update || echo "Going on with the package lists that could be fetched." >&2
 "${apt[@]}" install --no-install-recommends "${missing[@]}" >&2

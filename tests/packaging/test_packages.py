@@ -10,6 +10,7 @@ import pytest
 from tests.interfaces.support import ROOT, Cluster, run, running_cluster
 
 BARE = {"PATH": "/usr/bin:/bin"}
+DEBIAN_PYTHON = "/usr/bin/python3"
 BUILD_TIMEOUT_S = 1800
 MAIN_JOB = """
 import sys, numpy as np, sheaf
@@ -74,7 +75,7 @@ def test_pip_installs_a_working_package(cluster: Cluster, tmp_path: Path, source
     run(*pip, "--target", tmp_path, requirement, env=dict(os.environ), timeout=BUILD_TIMEOUT_S)
     assert (tmp_path / "sheaf/py.typed").exists()
     run(
-        sys.executable,
+        DEBIAN_PYTHON,
         "-c",
         MAIN_JOB,
         cluster.folder,
