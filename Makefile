@@ -8,7 +8,9 @@ FUZZ_SECONDS ?= 5
 IN_ENV = scripts/in-env.sh
 INSTALL = scripts/install-packages.sh
 
-WITH_PYTHON = -DSHEAF_PYTHON=ON -DPython_EXECUTABLE="$$(scripts/python-env.sh)/bin/python"
+# -U forgets what CMake found in an earlier environment.
+WITH_PYTHON = -U '*Python*' -U 'nanobind*' -U 'NB_*' -DSHEAF_PYTHON=ON \
+              -DPython_EXECUTABLE="$$(scripts/python-env.sh)/bin/python"
 
 # $(call build,PRESET,TARGETS[,OPTIONS]) and $(call ctest,PRESET)
 build = cmake --preset $(1) --log-level=WARNING $(3) && cmake --build --preset $(1) -j$(JOBS) --target $(2)

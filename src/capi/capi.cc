@@ -102,8 +102,9 @@ sheaf_code sheaf_connect(const sheaf_options* options, sheaf_client** client, sh
     converted.connect_timeout = std::chrono::milliseconds(options->connect_timeout_ms);
   }
   auto connected = sheaf::Client::Connect(converted);
-  if (connected.ok()) *client = new sheaf_client{*std::move(connected), nullptr};
-  return Report(connected.status(), error);
+  if (!connected.ok()) return Report(connected.status(), error);
+  *client = new sheaf_client{*std::move(connected), nullptr};
+  return SHEAF_OK;
 }
 
 sheaf_client* sheaf_snapshot(sheaf_client* client, uint64_t version) {
