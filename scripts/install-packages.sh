@@ -27,3 +27,11 @@ as_root=()
 apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
 "${apt[@]}" update || echo "Going on with the package lists that could be fetched." >&2
 "${apt[@]}" install --no-install-recommends "${missing[@]}" >&2
+
+# Debian starts a system service for each of these. Sheaf only needs their programs.
+declare -A services=([etcd-server]=etcd [memcached]=memcached [prometheus]=prometheus)
+for package in "${missing[@]}"; do
+  if [[ -n ${services[$package]:-} && -d /run/systemd/system ]]; then
+    "${as_root[@]}" systemctl disable --now "${services[$package]}"
+  fi
+done
