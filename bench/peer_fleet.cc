@@ -115,7 +115,10 @@ Result<std::unique_ptr<PeerFleet>> PeerFleet::Start(PeerKind kind, uint32_t shar
     SHEAF_ASSIGN(reservations.emplace_back(), ReservePort(port));
     const Fd log(open(log_path(shard).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
     if (!log.valid()) return ErrnoError(log_path(shard).string());
-    const ScopedCores inherited(pin && threads == 1 ? CoreList{cores[shard % cores.size()]} : cores);
+    // Servers that cannot be dealt evenly are left for the kernel to place.
+    const bool is_dealt = shards <= cores.size() || shard < shards - shards % cores.size();
+    const ScopedCores inherited(pin && threads == 1 && is_dealt ? CoreList{cores[shard % cores.size()]}
+                                                                : cores);
     const auto command = kind == PeerKind::kValkey
                              ? ValkeyCommand(port, dir)
                              : MemcachedCommand(port, size, smallest_item_bytes, threads);

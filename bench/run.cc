@@ -207,27 +207,34 @@ class Benchmark {
   }
 
   Status FindMax(double guess) {
-    std::optional<Tally> outcome;
-    const auto measure = [&](const RunPlan& plan, bool is_probe) -> Result<Verdict> {
+    if (guess < kLowestRate) return Error(Code::kInvalidArgument, "--guess is at least ", kLowestRate);
+    SHEAF_TRY(CheckSize(guess, options_.probe_s));
+    std::optional<Tally> outcome;  // The best run that passed, or else the last. A broken one overrides.
+    const auto measure = [&](const RunPlan& plan) -> Result<Verdict> {
       SHEAF_ASSIGN(Tally tally, Measure(plan));
       std::cerr << Summary(tally);
       const Verdict verdict = VerdictOf(tally);
-      if (!is_probe || !outcome || verdict == Verdict::kPassed || verdict == Verdict::kBroken)
+      if (!outcome || VerdictOf(*outcome) != Verdict::kPassed || verdict == Verdict::kPassed ||
+          IsBroken(tally)) {
         outcome = std::move(tally);
+      }
       return verdict;
     };
-    SHEAF_TRY(OpenSession(guess));
-    SHEAF_ASSIGN(const double best, ProbeForMaxRate(guess, [&](double rate, bool brief) {
-                   return measure(
-                       ProbePlan(rate, std::min(brief ? kBriefProbeS : INFINITY, options_.probe_s)), true);
-                 }));
+    const auto probe = [&](double rate, bool brief) {
+      return measure(ProbePlan(rate, brief ? std::min(kBriefProbeS, options_.probe_s) : options_.probe_s));
+    };
     bool is_spent = false;
     const auto confirm = [&](double rate) -> Result<Verdict> {
       if (std::exchange(is_spent, !is_calm())) SHEAF_TRY(OpenSession(rate));
-      return measure(FullPlan(rate), false);
+      return measure(FullPlan(rate));
     };
-    if (!outcome) return Error(Code::kInvalidArgument, "--guess is outside the range that the search covers");
-    if (!options_.no_confirm && !IsBroken(*outcome)) SHEAF_TRY(ConfirmMaxRate(best, confirm));
+
+    SHEAF_TRY(OpenSession(guess));
+    SHEAF_ASSIGN(const double best, ProbeForMaxRate(guess, probe));
+    if (!options_.no_confirm && !IsBroken(*outcome)) {
+      outcome.reset();
+      SHEAF_TRY(ConfirmMaxRate(best, confirm));
+    }
     SHEAF_TRY(Print(*outcome, options_.output));
     return Judge(*outcome);
   }

@@ -9,7 +9,7 @@ namespace sheaf::bench {
 namespace {
 
 constexpr double kPrecision = 1.04;
-constexpr double kHighestRate = 5e6;
+constexpr double kConfirmedPrecision = 1.1;  // Full runs are slow.
 constexpr double kFirstStepDown = 0.05;
 constexpr double kStepGrowth = 1.5;
 constexpr double kLargestStepDown = 0.6;
@@ -18,7 +18,7 @@ constexpr double kLargestStepDown = 0.6;
 
 Result<double> ProbeForMaxRate(double guess, const Probe& probe) {
   double good = 0, bad = INFINITY;
-  for (double rate = std::round(guess); rate >= kLowestRate && rate <= kHighestRate;) {
+  for (double rate = std::round(guess); rate >= kLowestRate;) {
     const bool bracketed = good > 0 && bad < INFINITY;
     SHEAF_ASSIGN(Verdict verdict, probe(rate, !bracketed));
     // The first failure caps the whole search, so it has to be seen twice.
@@ -34,11 +34,13 @@ Result<double> ProbeForMaxRate(double guess, const Probe& probe) {
 }
 
 Status ConfirmMaxRate(double rate, const Confirmation& confirm) {
-  for (double step = kFirstStepDown; rate >= kLowestRate;
-       step = std::min(step * kStepGrowth, kLargestStepDown)) {
+  double good = 0, bad = rate;
+  for (double step = kFirstStepDown; rate >= kLowestRate; step *= kStepGrowth) {
     SHEAF_ASSIGN(const Verdict verdict, confirm(rate));
-    if (verdict == Verdict::kPassed || verdict == Verdict::kBroken) break;
-    rate = std::floor(rate * (1 - step));
+    (verdict == Verdict::kPassed ? good : bad) = rate;
+    if (verdict == Verdict::kBroken || bad <= std::max(good * kConfirmedPrecision, good + 1)) break;
+    rate = good > 0 ? std::round(std::sqrt(good * bad))
+                    : std::floor(rate * (1 - std::min(step, kLargestStepDown)));
   }
   return {};
 }

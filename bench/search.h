@@ -24,8 +24,9 @@ using Confirmation = std::function<Result<Verdict>(double rate)>;
 // nothing passes, and a broken probe's rate if there is one.
 Result<double> ProbeForMaxRate(double guess, const Probe& probe);
 
-// Confirms at `rate` and then lower, in growing steps, until a run passes or is broken or the rate is below
-// kLowestRate. The last call is the outcome.
+// Confirms at `rate` and then lower, in growing steps, until a run passes; then bisects a step of over 10%.
+// Stops at a broken run, or below kLowestRate. Each run that passes is at a higher rate than the last that
+// did.
 Status ConfirmMaxRate(double rate, const Confirmation& confirm);
 
 }  // namespace sheaf::bench

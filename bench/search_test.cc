@@ -42,5 +42,16 @@ TEST(SearchTest, ConfirmationStepsDownUntilARunPassesOrIsBroken) {
   }
 }
 
+TEST(SearchTest, ConfirmationClimbsBackAfterALongStep) {
+  double passed = 0;
+  const auto confirm = [&](double rate) -> Result<Verdict> {
+    if (rate > 620) return Verdict::kFailed;
+    passed = rate;
+    return Verdict::kPassed;
+  };
+  ASSERT_TRUE(ConfirmMaxRate(1000, confirm).ok());
+  EXPECT_GE(passed * 1.1, 620);
+}
+
 }  // namespace
 }  // namespace sheaf::bench
