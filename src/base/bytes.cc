@@ -18,9 +18,19 @@ class Bytes::Pool {
   Pool& operator=(const Pool&) = delete;
   ~Pool() {
     gone = true;
-    for (Block* block : free_) {
+    Empty();
+  }
+
+  static Pool& OfThisThread() {
+    static thread_local Pool pool;
+    return pool;
+  }
+
+  void Empty() {
+    for (Block*& block : free_) {
       while (block != nullptr) Free(std::exchange(block, block->next_free));
     }
+    allowance_ = 0;
   }
 
   static Block* Take(size_t size) {
@@ -49,10 +59,6 @@ class Bytes::Pool {
   static constexpr size_t kLargestPooled = size_t{8} << 20;
   static constexpr size_t kMaxPooledBytes = size_t{64} << 20;
 
-  static Pool& OfThisThread() {
-    static thread_local Pool pool;
-    return pool;
-  }
   static Block* Allocate(size_t capacity) {
     void* memory = ::operator new(sizeof(Block) + capacity, std::align_val_t{kCacheLineBytes});
     return new (memory) Block{.references = 0, .capacity = capacity, .next_free = nullptr};
@@ -69,6 +75,8 @@ class Bytes::Pool {
 Bytes::Block* Bytes::Obtain(size_t size) { return Pool::Take(size); }
 
 void Bytes::Recycle(Block* block) { Pool::Give(block); }
+
+void Bytes::EmptyPool() { Pool::OfThisThread().Empty(); }
 
 Bytes Bytes::Copy(ByteSpan bytes) {
   Buffer buffer(bytes.size());

@@ -52,6 +52,9 @@ class Bytes {
 
   static Bytes Copy(ByteSpan bytes);
 
+  // Frees the blocks that the calling thread keeps for reuse.
+  static void EmptyPool();
+
   const std::byte* data() const { return data_; }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }

@@ -209,6 +209,7 @@ Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const 
     case kFindCopy:
       return AnswerFromMemory(context_.host, *holdings_->store, &OfferCopy, request, reply);
     case kScanCopy:
+      holdings_->upkeep.Poke();
       return AnswerFromMemory(context_.host, *holdings_->store, &ScanForPeer, request, reply);
     default:
       return Error(Code::kInvalidArgument, "a shard node does not serve messages of type ", type);

@@ -46,6 +46,9 @@ class NodeHost {
   virtual void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
                     ReplyTask done) = 0;
 
+  // A burst of heavy work is over, so its buffers should go back to the system.
+  virtual void ReleaseSpareMemory() = 0;
+
   virtual void Note(const std::string& text) = 0;
   virtual void Warn(const std::string& text) = 0;
 

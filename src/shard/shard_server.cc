@@ -1,5 +1,7 @@
 #include "shard/shard_server.h"
 
+#include <malloc.h>
+
 #include "base/log.h"
 #include "base/thread.h"
 #include "model/read_messages.h"
@@ -128,6 +130,15 @@ void ShardServer::Call(const std::string& address, uint16_t type, Bytes request,
       [this, address, type, request = std::move(request), timeout, hand_back = std::move(hand_back)] {
         bulk_client_.Call(address, type, request, timeout, hand_back);
       });
+}
+
+void ShardServer::ReleaseSpareMemory() {
+  // Trimming locks the serving threads' heaps too, so it must not be done at low priority.
+  const Task trim = [] {
+    Bytes::EmptyPool();
+    malloc_trim(0);
+  };
+  Run(Lane::kMemory, Bytes::EmptyPool, [this, trim] { Run(Lane::kStore, Bytes::EmptyPool, trim); });
 }
 
 void ShardServer::Note(const std::string& text) { LogInfo(text); }

@@ -30,8 +30,12 @@ void Upkeep::Start() {
 }
 
 void Upkeep::Poke() {
-  poked_ = true;
+  poked_ = worked_ = true;
   if (!failing_) MaintainAfter(StepPause());
+}
+
+void Upkeep::SetYielding(bool yielding) {
+  if (std::exchange(yielding_, yielding) && !yielding) Poke();
 }
 
 Duration Upkeep::StepPause() const { return yielding_ ? kYieldingStepPause : kStepPause; }
@@ -60,6 +64,8 @@ void Upkeep::OnMaintained(const Result<bool>& more) {
     MaintainAfter(StepPause());
   } else if (std::exchange(poked_, false)) {
     MaintainAfter(kAfterthoughtPause);
+  } else if (!yielding_ && std::exchange(worked_, false)) {
+    context_.host.ReleaseSpareMemory();
   }
 }
 

@@ -16,11 +16,11 @@ class Upkeep {
 
   void Start();
 
-  // A copy was added or deleted.
+  // A copy was added, deleted or sent to a peer.
   void Poke();
 
   // While a draft is open, its writers get more of the disk.
-  void SetYielding(bool yielding) { yielding_ = yielding; }
+  void SetYielding(bool yielding);
 
  private:
   void MaintainAfter(Duration delay);
@@ -35,7 +35,8 @@ class Upkeep {
 
   Time maintain_at_ = kNever;
   bool maintaining_ = false;
-  bool poked_ = false;  // since the store last had nothing to do
+  bool poked_ = false;   // since the store last had nothing to do
+  bool worked_ = false;  // since spare memory was last released
   bool yielding_ = false;
   bool failing_ = false;
 };
