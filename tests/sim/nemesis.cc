@@ -13,6 +13,8 @@ constexpr Duration kShortOutage = 2s;
 constexpr Duration kLongOutage = 15s;
 // Longer than a report can be late, so that nothing is released on the word of a disk that is already gone.
 constexpr Duration kLeastGapBetweenDestructions = 5s;
+constexpr std::array<double, 4> kAmbushChances = {0, 0.05, 0.15, 0.4};
+constexpr Duration kAmbushDelay = 10ms;
 constexpr uint32_t kMostFreeBytes = 3000;
 constexpr std::array<double, 4> kMessageFaultRates = {0, 0, 0.005, 0.04};
 
@@ -52,7 +54,11 @@ void Nemesis::Start() {
   world_.network.set_weather({.loss = simulator_.Pick(kMessageFaultRates),
                               .lateness = simulator_.Pick(kMessageFaultRates),
                               .repetition = simulator_.Pick(kMessageFaultRates)});
-  Strike();
+  StrikeNowAndThen();
+  world_.on_news = [this, chance = simulator_.Pick(kAmbushChances)] {
+    while (simulator_.Chance(chance))
+      simulator_.After(life_, simulator_.Between(0ms, kAmbushDelay), [this] { Strike(); });
+  };
 }
 
 void Nemesis::Stop() {
@@ -69,14 +75,18 @@ void Nemesis::Stop() {
   }
 }
 
-void Nemesis::Strike() {
+void Nemesis::StrikeNowAndThen() {
   simulator_.After(life_, simulator_.Between(0ms, 2 * mean_gap_), [this] {
-    const Fault& fault = simulator_.Pick(faults_);
-    simulator_.Trace("nemesis: ", fault.name);
-    simulator_.Count(Cat("faults: ", fault.name));
-    (this->*fault.inject)();
     Strike();
+    StrikeNowAndThen();
   });
+}
+
+void Nemesis::Strike() {
+  const Fault& fault = simulator_.Pick(faults_);
+  simulator_.Trace("nemesis: ", fault.name);
+  simulator_.Count(Cat("faults: ", fault.name));
+  (this->*fault.inject)();
 }
 
 Duration Nemesis::Outage() {

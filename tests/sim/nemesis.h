@@ -11,6 +11,7 @@
 
 namespace sheaf::sim {
 
+// Some faults come at random times, and some just as news of a step is spreading, when there is least slack.
 // It keeps within what the promises cover:
 // - a disk is destroyed only while another listed holder has each of its copies;
 // - a run that loses etcd destroys no disks, since a lost catalog is rebuilt from what the nodes remember.
@@ -30,6 +31,7 @@ class Nemesis {
     void (Nemesis::*inject)();
   };
 
+  void StrikeNowAndThen();
   void Strike();
   void Later(Simulator::Task undo);
   Duration Outage();

@@ -22,6 +22,7 @@ constexpr double kDropChance = 0.08;
 constexpr double kContradictionChance = 0.04;
 constexpr double kDeathChance = 0.2;
 constexpr double kCancelChance = 0.1;
+constexpr double kGiveUpChance = 0.5;
 constexpr double kRewriteChance = 0.1;
 constexpr double kReplacedShare = 0.7;
 constexpr double kPatchedShare = 0.15;
@@ -217,7 +218,9 @@ void Publisher::Pump(const std::shared_ptr<Upload>& upload, Stream& stream) {
 void Publisher::OnUploaded(const Upload& upload) {
   const DraftStatus& draft = upload.draft;
   const DraftRef ref{draft.id, draft.key};
-  if (upload.delivered_shards.size() < draft.plan.shards) return AwaitOutcome(kCancelDraft, ref);
+  if (upload.delivered_shards.size() < draft.plan.shards) {
+    return Mischief(kGiveUpChance) ? AwaitOutcome(kCancelDraft, ref) : Begin();
+  }
   Ask(kFinishPart, Encode(FinishPart{ref, upload.part, {.upload = upload.id}}),
       [this, draft, part = upload.part](const DraftStatus&) {
         WritePart(draft, Mischief(kRewriteChance) ? part : part + 1);

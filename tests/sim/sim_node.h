@@ -53,6 +53,7 @@ class SimNode final : private NodeHost {
   void Run(Lane lane, Task work, Task done) override;
   void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
             ReplyTask done) override;
+  void ReleaseSpareMemory() override {}
   void Note(const std::string& text) override;
   void Warn(const std::string& text) override;
   void Halt(const Status& cause) override;

@@ -35,8 +35,8 @@ World::World(uint64_t seed, bool print) : simulator(seed, print) {
   for (uint32_t i = 0; i < node_count; ++i) {
     const std::string name = Cat("node", i);
     options.self = {.info = {.name = name, .address = options.seeds[i]}, .machine = name};
-    nodes.push_back(std::make_unique<SimNode>(
-        simulator, network, options, [this](const Catalog& catalog) { checker.OnCatalog(catalog); }));
+    nodes.push_back(std::make_unique<SimNode>(simulator, network, options,
+                                              [this](const Catalog& catalog) { OnCatalog(catalog); }));
   }
   simulator.Trace(control.shards, " shards x ", control.replicas, " replicas on ", node_count, " nodes");
   for (const auto& controller : controllers) controller->Start();
@@ -47,6 +47,11 @@ World::World(uint64_t seed, bool print) : simulator(seed, print) {
 World::~World() {
   for (const auto& controller : controllers) controller->Kill();
   simulator.DropEvents();
+}
+
+void World::OnCatalog(const Catalog& catalog) {
+  if (on_news && Supersedes(catalog.stamp, checker.newest().stamp)) on_news();
+  checker.OnCatalog(catalog);
 }
 
 void World::TickEtcd() {

@@ -33,7 +33,11 @@ struct World {
   Checker checker{simulator, nodes};
   LifeHandle outside = NewLife("outside");  // never paused or killed
 
+  // Called when a change to the catalog has reached its first node.
+  std::function<void()> on_news;
+
  private:
+  void OnCatalog(const Catalog& catalog);
   void TickEtcd();
 
   size_t leader_guess_ = 0;
