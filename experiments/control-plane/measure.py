@@ -105,7 +105,7 @@ def main() -> None:
     scratch.mkdir()
     cluster = Cluster(program, scratch)
     try:
-        cluster.manage("up", "--shards", shards)
+        cluster.manage("up", "--shards", shards, "--routers", "0")
         measure(cluster)
     finally:
         cluster.manage("down")
