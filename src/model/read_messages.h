@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/codec.h"
 #include "model/view.h"
@@ -22,7 +23,14 @@ inline constexpr uint16_t kRouterHeartbeat =
 
 struct GetViewRequest {
   Revision known;
-  SHEAF_FIELDS(known)
+  uint64_t known_version = 0;  // the newest in the known view
+  SHEAF_FIELDS(known, known_version)
+
+  // Versions come first: if etcd is lost before the nodes have stored an epoch, a later leader may have a
+  // lower one.
+  bool IsOlderThan(Revision revision, uint64_t newest_version) const {
+    return std::pair(known_version, known) < std::pair(newest_version, revision);
+  }
 };
 
 struct GetViewReply {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "model/read_messages.h"
 #include "shard/shard_metrics.h"
 
 namespace sheaf {
@@ -156,8 +155,8 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
   on_change_();
 }
 
-Bytes CatalogKeeper::ViewNewerThan(Revision revision) {
-  if (known_->stamp.revision <= revision) return Encode(GetViewReply());
+Bytes CatalogKeeper::ViewFor(const GetViewRequest& request) {
+  if (!request.IsOlderThan(known_->stamp.revision, known_->stamp.published)) return Encode(GetViewReply());
   if (view_reply_.empty()) view_reply_ = Encode(GetViewReply{MakeView(*known_)});
   return view_reply_;
 }

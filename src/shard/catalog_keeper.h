@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "model/read_messages.h"
 #include "shard/node_context.h"
 #include "store/copy.h"
 #include "store/env.h"
@@ -47,7 +48,7 @@ class CatalogKeeper {
   bool MayFindReleased(const CopyKey& key) const { return released_at_.contains(key); }
 
   // An encoded GetViewReply.
-  Bytes ViewNewerThan(Revision revision);
+  Bytes ViewFor(const GetViewRequest& request);
 
  private:
   void Adopt(Catalog catalog, const Bytes& encoded);

@@ -176,7 +176,7 @@ Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask&
       if (catalogs_.empty() || !gossip_.has_compared()) {
         return Error(Code::kUnavailable, context_.name(), " has not yet learned what is current");
       }
-      reply(catalogs_.ViewNewerThan(message.known));
+      reply(catalogs_.ViewFor(message));
       return {};
     }
     case kCompareCatalogs: {

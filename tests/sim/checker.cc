@@ -47,7 +47,8 @@ Probe Probe::For(const Manifest& manifest, uint32_t shard) {
 }
 
 void Checker::OnCatalog(const Catalog& catalog) {
-  if (Supersedes(catalog.stamp, newest_.stamp)) newest_ = catalog;
+  if (Supersedes(catalog.stamp, newest_.stamp) || catalog.stamp.published > newest_.stamp.published)
+    newest_ = catalog;
   for (const VersionRecord& record : catalog.versions) {
     const auto known = versions_.find(record.manifest.number);
     if (known == versions_.end()) {

@@ -56,7 +56,7 @@ class Checker {
   // Whether a record has retired the version or aborted the draft.
   bool IsDiscarded(const Uid& identity) const { return discarded_.contains(identity); }
 
-  // The last catalog that superseded all before it.
+  // The latest catalog that has reached a node.
   const Catalog& newest() const { return newest_; }
   uint64_t last_number() const { return versions_.empty() ? 0 : versions_.rbegin()->first; }
 

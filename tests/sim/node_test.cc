@@ -182,6 +182,14 @@ TEST_F(NodeTest, RefusesAnOlderEpochAfterAPowerCut) {
   EXPECT_EQ(nodes_[0]->agent().catalog().stamp.revision.epoch, 5);
 }
 
+TEST_F(NodeTest, ShowsANewVersionToAReaderThatKnowsALostEpoch) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  const Revision lost{control_.catalog.stamp.revision.epoch + 1, 0};
+  EXPECT_TRUE(Decode<GetViewReply>(*Call(0, kGetView, Encode(GetViewRequest{lost, 0})))->view);
+  EXPECT_FALSE(Decode<GetViewReply>(*Call(0, kGetView, Encode(GetViewRequest{lost, 1})))->view);
+}
+
 TEST_F(NodeTest, ANodeThatWasAwayShowsNoViewUntilItHasAskedItsPeers) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 100));

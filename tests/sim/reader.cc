@@ -18,11 +18,11 @@ void Reader::Start() {
 
 void Reader::Refresh() {
   const std::string& address = world_.simulator.Pick(world_.nodes)->address();
-  world_.network.Call(life_, address, kGetView, Encode(GetViewRequest{view_.revision}), kTimeout,
+  world_.network.Call(life_, address, kGetView, Encode(Known()), kTimeout,
                       [this](const Result<Bytes>& reply) {
                         if (!reply.ok()) return;
                         const std::optional<View> view = Decode<GetViewReply>(*reply)->view;
-                        if (!view || view->revision <= view_.revision) return;
+                        if (!view || !Known().IsOlderThan(view->revision, VersionOf(*view))) return;
                         if (const Status valid = view->Validate(); !valid.ok()) world_.simulator.Fail(valid);
                         view_ = *view;
                       });

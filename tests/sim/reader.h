@@ -11,7 +11,15 @@ class Reader {
 
   void Start();
 
+  // The newest that it knows of.
+  uint64_t version() const { return VersionOf(view_); }
+
  private:
+  static uint64_t VersionOf(const View& view) {
+    return view.versions.empty() ? 0 : view.Newest()->manifest.number;
+  }
+
+  GetViewRequest Known() const { return {view_.revision, version()}; }
   void Refresh();
   void Read();
 

@@ -142,6 +142,7 @@ class Run {
       if (const Status ready = node->agent().Ready(); !ready.ok())
         return Cat(node->name(), " is ", ready.message());
     }
+    if (reader_.version() != world_.checker.last_number()) return "a reader is stuck at an old version";
     return FindUnservedDuty(world_.checker.last_number());
   }
 
