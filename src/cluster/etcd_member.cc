@@ -11,7 +11,6 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "cluster/process_lock.h"
-#include "etcd/etcd_client.h"
 #include "pki/certificates.h"
 
 namespace sheaf {
@@ -79,14 +78,11 @@ Result<Arguments> Accept(const LocalCluster& cluster, const LocalProcess& member
 }
 
 Result<Arguments> Rejoin(const LocalCluster& cluster, const LocalProcess& member) {
-  const CertificateFiles files = CertificateFilesOf(cluster.CertsDir() / "etcd", "controller");
-  EtcdOptions options{{}, cluster.options().insecure, files.ca, files.cert, files.key};
   std::vector<LocalProcess> members = cluster.WithRole(ProcessRole::kEtcd);
-  for (const LocalProcess& other : members) {
-    if (other.name != member.name) options.endpoints.push_back(other.address());
-  }
+  std::vector<LocalProcess> others = members;
+  std::erase_if(others, [&](const LocalProcess& other) { return other.name == member.name; });
   SHEAF_ASSIGN(const std::vector<EtcdMember> listed,
-               ReplaceEtcdMember(options, Url(cluster, member.extra_port)));
+               ReplaceEtcdMember(EtcdOptionsFor(cluster, others), Url(cluster, member.extra_port)));
   std::erase_if(members, [&](const LocalProcess& other) {
     return std::ranges::find(listed, Url(cluster, other.extra_port), &EtcdMember::peer_url) == listed.end();
   });
@@ -114,6 +110,13 @@ Result<std::optional<Arguments>> StartWithoutPeers(const LocalCluster& cluster, 
 }
 
 }  // namespace
+
+EtcdOptions EtcdOptionsFor(const LocalCluster& cluster, const std::vector<LocalProcess>& members) {
+  const CertificateFiles files = CertificateFilesOf(cluster.CertsDir() / "etcd", "controller");
+  EtcdOptions options{{}, cluster.options().insecure, files.ca, files.cert, files.key};
+  for (const LocalProcess& member : members) options.endpoints.push_back(member.address());
+  return options;
+}
 
 EtcdStart ChooseEtcdStart(const std::vector<EtcdDisk>& disks, size_t member) {
   if (disks[member] == EtcdDisk::kInvited) return EtcdStart::kAccept;

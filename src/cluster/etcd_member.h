@@ -6,9 +6,12 @@
 #include <vector>
 
 #include "cluster/local_cluster.h"
-#include "sheaf/status.h"
+#include "etcd/etcd_client.h"
 
 namespace sheaf {
+
+// How to reach these members of the cluster's etcd, as a controller would.
+EtcdOptions EtcdOptionsFor(const LocalCluster& cluster, const std::vector<LocalProcess>& members);
 
 enum class EtcdDisk : uint8_t {
   kHasData,

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "cluster/etcd_member.h"
 #include "cluster/readiness.h"
 
 namespace sheaf {
@@ -13,7 +14,7 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kControlPatience = 30s;
 constexpr Duration kStepTimeout = 120s;
-// Readers need a moment to reconnect to what has restarted, and the controller to drop its last report.
+// Readers need a moment to reconnect to what has restarted.
 constexpr Duration kSettleTime = 2s;
 // Nodes that load from one disk at once slow each other down.
 constexpr size_t kMaxGroupNodes = 16;
@@ -53,6 +54,12 @@ Status CheckRouterServes(ControlClient& control, const std::string& name) {
   return serves ? Status() : Error(Code::kUnavailable, name, " does not serve the current version");
 }
 
+Status CheckEtcdMemberServes(const LocalCluster& cluster, const std::string& name) {
+  SHEAF_ASSIGN(const LocalProcess member, cluster.Find(name));
+  SHEAF_ASSIGN(const auto etcd, ConnectToEtcd(EtcdOptionsFor(cluster, {member})));
+  return etcd->Get("any").status();  // A linearizable read: the member has a quorum and has caught up.
+}
+
 std::vector<std::string> Running(const LocalCluster& cluster, ProcessRole role) {
   std::vector<std::string> names = NamesOf(cluster.WithRole(role));
   std::erase_if(names, [&](const std::string& name) { return !cluster.Pid(name); });
@@ -63,28 +70,37 @@ std::vector<std::string> Running(const LocalCluster& cluster, ProcessRole role) 
 
 Status RollingRestart(const LocalCluster& cluster,
                       const std::function<void(const std::vector<std::string>&)>& progress) {
+  if (cluster.options().replicas == 1 || Running(cluster, ProcessRole::kRouter).size() == 1) {
+    return Error(Code::kConflict,
+                 "lookups would fail with only one replica or router: use 'down' and 'up' instead");
+  }
   SHEAF_ASSIGN(const auto control, ConnectToControl(cluster, kControlPatience));
   const auto restart = [&](const std::vector<std::string>& names) -> Status {
     progress(names);
     SHEAF_TRY(cluster.Stop(names));
-    SHEAF_TRY(cluster.Start(names));
-    std::this_thread::sleep_for(kSettleTime);
-    return control->GetStatus().status();
+    return cluster.Start(names);
   };
 
   for (std::vector<std::string> waiting = Running(cluster, ProcessRole::kShard); !waiting.empty();) {
     std::vector<std::string> group;
     SHEAF_TRY(Await([&] { return TakeSafeGroup(*control, waiting, group); }));
     SHEAF_TRY(restart(group));
+    std::this_thread::sleep_for(kSettleTime);
   }
   for (const std::string& name : Running(cluster, ProcessRole::kRouter)) {
     SHEAF_TRY(restart({name}));
     SHEAF_TRY(Await([&] { return CheckRouterServes(*control, name); }));
+    std::this_thread::sleep_for(kSettleTime);
   }
-  for (const ProcessRole role : {ProcessRole::kController, ProcessRole::kEtcd}) {
-    for (const std::string& name : Running(cluster, role)) SHEAF_TRY(restart({name}));
+  for (const std::string& name : Running(cluster, ProcessRole::kController)) {
+    SHEAF_TRY(restart({name}));
+    SHEAF_TRY(control->GetStatus());
   }
-  return {};
+  for (const std::string& name : Running(cluster, ProcessRole::kEtcd)) {
+    SHEAF_TRY(restart({name}));
+    SHEAF_TRY(Await([&] { return CheckEtcdMemberServes(cluster, name); }));
+  }
+  return control->GetStatus().status();
 }
 
 }  // namespace sheaf

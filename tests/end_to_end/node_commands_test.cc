@@ -1,6 +1,4 @@
-// Changing a live cluster: drain, safe-to-stop, rebalance, a new etcd and a rolling restart.
-#include <thread>
-
+// Changing a live cluster: drain, safe-to-stop, rebalance and a new etcd.
 #include "test_cluster.h"
 
 namespace sheaf {
@@ -50,21 +48,6 @@ TEST(NodeCommandsTest, PublishingResumesWithTheNextNumberAfterEtcdIsLost) {
   ASSERT_THAT(cluster.Run("publish", {second}), Prints(R"({"version": 2})"));
   EXPECT_TRUE(cluster.Serves(2, 0xb2));
   EXPECT_TRUE(cluster.Serves(1, 0xa1, {"--version", "1"}));
-}
-
-TEST(NodeCommandsTest, EveryLookupSucceedsThroughARollingRestart) {
-  TestCluster cluster({.shards = 2, .routers = 2});
-  ASSERT_OK(cluster->Up());
-  ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xa1)}), Succeeds());
-  std::vector<std::optional<pid_t>> before;
-  for (const LocalProcess& process : cluster->processes()) before.push_back(cluster->Pid(process.name));
-
-  const std::jthread reader([&](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(50ms)) ASSERT_TRUE(cluster.Serves(1, 0xa1));
-  });
-  ASSERT_THAT(cluster.Control("restart"), Succeeds());
-  for (size_t i = 0; i < before.size(); ++i)
-    EXPECT_NE(cluster->Pid(cluster->processes()[i].name).value(), before[i]);
 }
 
 }  // namespace

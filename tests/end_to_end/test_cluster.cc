@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "pki/certificates.h"
+#include "cluster/etcd_member.h"
 
 namespace sheaf {
 namespace {
@@ -103,11 +103,7 @@ void TestCluster::Wipe(const std::vector<std::string>& names) {
 }
 
 EtcdOptions TestCluster::Etcd() const {
-  const CertificateFiles files = CertificateFilesOf(cluster_.CertsDir() / "etcd", "controller");
-  EtcdOptions options{{}, cluster_.options().insecure, files.ca, files.cert, files.key};
-  for (const LocalProcess& member : cluster_.WithRole(ProcessRole::kEtcd))
-    options.endpoints.push_back(member.address());
-  return options;
+  return EtcdOptionsFor(cluster_, cluster_.WithRole(ProcessRole::kEtcd));
 }
 
 }  // namespace sheaf
