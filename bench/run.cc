@@ -123,7 +123,8 @@ class Benchmark {
     }
     if (needs_network) {
       const auto cores = static_cast<uint32_t>(AllowedCpuCount());
-      SHEAF_ASSIGN(network_, NetworkFaults::Start(std::min(cores, kMostDelayThreads)));
+      SHEAF_ASSIGN(network_, NetworkFaults::Start(NetworkFaults::Divert::kNamedProcesses,
+                                                  std::min(cores, kMostDelayThreads)));
     }
     FlushToDisk(workload_.dir());
     return {};

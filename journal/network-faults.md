@@ -27,3 +27,9 @@ victim's new connection waits for one more run. `--delay-ms` sends all traffic t
 is counted as the client's: on a busy machine, `kestrel` at 1% scale and 1,000 requests/s through routers took
 1,142 us a request with a 1 ms delay and ten rankers, against 360 to 440 us without it (one busy client, 300
 requests/s). So compare latency under `--delay-ms`, not CPU.
+
+**What failed.** Running `nft` for each new connection of a victim was fine for the benchmark's one victim. The
+outside checker names a dozen processes at once, on a loaded machine, and each reconnects again and again: the
+runs queued up on the delay line's threads and stalled bystanders for over 30 s. Its traffic is light, so
+`sheaf-faults` now diverts all TCP while any rule exists, and runs `nft` only for the first rule and the last
+lift. The benchmark keeps the selective filter, because it cannot send gigabytes a second through a TUN device.

@@ -17,9 +17,6 @@ namespace {
 constexpr pid_t kAny = PacketRule::kAnyProcess;
 constexpr const char* kMark = "83";  // The packet mark, and the routing table, that lead to the delay line.
 
-// nftables applies the whole script as one transaction.
-Status Nft(const std::string& script) { return RunProgram({"nft", script}).status(); }
-
 std::string DivertSocket(PortPair end) {
   if (end.remote == 0) return Cat("add element ip sheaf listeners { ", end.local, " };");
   return Cat("add element ip sheaf flows { ", end.local, " . ", end.remote, ", ", end.remote, " . ",
@@ -59,12 +56,12 @@ std::vector<PacketRule> Isolation(pid_t pid) {
   return {{.from = pid, .drop_share = 1}, {.to = pid, .drop_share = 1}};
 }
 
-Result<std::unique_ptr<NetworkFaults>> NetworkFaults::Start(uint32_t threads) {
+Result<std::unique_ptr<NetworkFaults>> NetworkFaults::Start(Divert divert, uint32_t threads) {
   if (!InPrivateNetwork()) {
     return Error(Code::kPermissionDenied,
                  "network faults need a network namespace of their own, and so root");
   }
-  std::unique_ptr<NetworkFaults> faults(new NetworkFaults());
+  std::unique_ptr<NetworkFaults> faults(new NetworkFaults(divert));
   auto judge = [self = faults.get()](const PacketHeader& packet) { return self->Judge(packet); };
   SHEAF_ASSIGN(faults->line_, DelayLine::Create(threads, judge));
   SHEAF_TRY(RouteMarkedPackets());
@@ -104,84 +101,88 @@ Status NetworkFaults::LiftAll() {
 }
 
 Status NetworkFaults::Enforce(Rules rules) {
-  std::vector<pid_t> named;
-  for (const PacketRule& rule : rules | std::views::values) {
-    for (const pid_t pid : {rule.from, rule.to}) {
-      if (pid != kAny && std::ranges::find(named, pid) == named.end()) named.push_back(pid);
-    }
-  }
-  bool has_newcomer = false;
+  std::set<pid_t> named;
+  for (const PacketRule& rule : rules | std::views::values) named.insert({rule.from, rule.to});
+  named.erase(kAny);
+  std::vector<pid_t> newcomers;
   {
     const std::lock_guard lock(mutex_);
-    has_newcomer =
-        std::ranges::any_of(named, [&](pid_t pid) { return std::ranges::count(watched_, pid) == 0; });
-    watched_ = named;
-    std::erase_if(owners_, [&](const auto& owner) { return std::ranges::count(named, owner.second) == 0; });
-    rules_ = rules;
+    std::ranges::set_difference(named, watched_, std::back_inserter(newcomers));
+    std::erase_if(owners_, [&](const auto& owner) { return !named.contains(owner.second); });
+    watched_ = std::move(named);
+    rules_ = std::move(rules);
   }
   // New connections are watched for before the old ones are listed, so that none falls between the two.
-  if (has_newcomer) SHEAF_TRY(WriteFilter(rules));
-  for (const pid_t pid : named) {
+  SHEAF_TRY(WriteFilter());
+  for (const pid_t pid : newcomers) {
     SHEAF_ASSIGN(const std::vector<PortPair> sockets, TcpSocketsOf(pid));
     const std::lock_guard lock(mutex_);
     for (const PortPair end : sockets) owners_[end] = pid;
   }
-  return WriteFilter(rules);
+  return WriteFilter();
 }
 
-Status NetworkFaults::WriteFilter(const Rules& rules) {
+// nftables applies the whole script as one transaction.
+Status NetworkFaults::WriteFilter() {
   std::string script = "add table ip sheaf; delete table ip sheaf;";
-  if (rules.empty()) return Nft(script);
-
-  script +=
-      "add table ip sheaf;"
-      "add set ip sheaf listeners { type inet_service; };"
-      "add set ip sheaf flows { type inet_service . inet_service; };"
-      "add chain ip sheaf divert { type route hook output priority 0; };";
   const auto divert = [&](std::string_view match) {
     script += Cat("add rule ip sheaf divert ", match, " meta mark set ", kMark, " accept;");
   };
-  if (std::ranges::any_of(rules | std::views::values,
-                          [](const PacketRule& rule) { return rule.from == kAny && rule.to == kAny; })) {
-    divert("meta l4proto tcp");
-  }
-  divert("tcp flags & (syn | ack) == syn");
-  divert("tcp sport @listeners");
-  divert("tcp dport @listeners");
-  divert("tcp sport . tcp dport @flows");
-  {
-    const std::shared_lock lock(mutex_);
-    for (const PortPair end : owners_ | std::views::keys) {
-      const bool was_accepted = end.remote != 0 && owners_.contains({end.local, 0});
-      if (!was_accepted) script += DivertSocket(end);
+  const auto is_general = [](const PacketRule& rule) { return rule.from == kAny && rule.to == kAny; };
+  if (const std::shared_lock lock(mutex_); !rules_.empty()) {
+    script += "add table ip sheaf; add chain ip sheaf divert { type route hook output priority 0; };";
+    if (divert_ == Divert::kEverything || std::ranges::any_of(rules_ | std::views::values, is_general)) {
+      divert("meta l4proto tcp");
+    } else {
+      script +=
+          "add set ip sheaf listeners { type inet_service; };"
+          "add set ip sheaf flows { type inet_service . inet_service; };";
+      divert("tcp flags & (syn | ack) == syn");
+      divert("tcp sport @listeners");
+      divert("tcp dport @listeners");
+      divert("tcp sport . tcp dport @flows");
+      for (const PortPair end : owners_ | std::views::keys) {
+        const bool was_accepted = end.remote != 0 && owners_.contains({end.local, 0});
+        if (!was_accepted) script += DivertSocket(end);
+      }
     }
   }
-  return Nft(script);
+  if (script == filter_) return {};
+  SHEAF_TRY(RunProgram({"nft", script}));
+  filter_ = std::move(script);
+  return {};
 }
 
 void NetworkFaults::NoteNewConnection(const PacketHeader& syn) {
-  std::vector<pid_t> candidates;
-  {
-    const std::shared_lock lock(mutex_);
-    candidates = watched_;
-  }
+  std::shared_lock lock(mutex_);
+  const std::set<pid_t> candidates = watched_;
+  lock.unlock();
   if (candidates.empty()) return;
-  const std::optional<uint64_t> inode = TcpSocketInode(syn.source_address, syn.target_address, syn.ports);
-  const auto owner = std::ranges::find_if(
-      candidates, [&](pid_t pid) { return inode && SocketInodesOf(pid).contains(*inode); });
-  if (owner == candidates.end()) {
-    const std::lock_guard lock(mutex_);
-    owners_.erase(syn.ports);  // The ports may have passed to another process.
-    return;
+  const PortPair listening{syn.ports.remote, 0};
+  const std::optional<uint64_t> caller = TcpSocketInode(syn.source_address, syn.target_address, syn.ports);
+  const std::optional<uint64_t> listener = TcpSocketInode(syn.target_address, 0, listening);
+  pid_t caller_owner = kAny, listener_owner = kAny;
+  for (const pid_t pid : candidates) {
+    const std::unordered_set<uint64_t> inodes = SocketInodesOf(pid);
+    if (caller && inodes.contains(*caller)) caller_owner = pid;
+    if (listener && inodes.contains(*listener)) listener_owner = pid;
   }
-  const std::lock_guard filter_lock(filter_mutex_);
+  NoteOwner(syn.ports, caller_owner);
+  NoteOwner(listening, listener_owner);
+}
+
+void NetworkFaults::NoteOwner(PortPair end, pid_t owner) {
   {
     const std::lock_guard lock(mutex_);
-    if (std::ranges::count(watched_, *owner) == 0) return;
-    if (!owners_.insert_or_assign(syn.ports, *owner).second) return;
+    if (!watched_.contains(owner)) {
+      owners_.erase(end);  // The ports may have passed to another process.
+      return;
+    }
+    if (!owners_.insert_or_assign(end, owner).second || divert_ == Divert::kEverything) return;
   }
-  if (const Status added = Nft(DivertSocket(syn.ports)); !added.ok()) {
-    LogError("a connection of process ", *owner, " escaped its network fault: ", added);
+  const std::lock_guard lock(filter_mutex_);
+  if (const Status written = WriteFilter(); !written.ok()) {
+    LogError("a connection of process ", owner, " escaped its network fault: ", written);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <shared_mutex>
 #include <string>
 #include <vector>
@@ -37,12 +38,20 @@ std::vector<PacketRule> Isolation(pid_t pid);
 // packet that opens a connection, so that the process's new connections are recognised before they carry
 // anything. With no rule there is no filter, and traffic pays nothing.
 //
-// Connections are told apart by their ports, and must be IPv4. A port that a process starts to listen on
-// while a rule names it is noticed at the next Add.
+// Connections are told apart by their ports, and must be IPv4.
 class NetworkFaults {
  public:
+  // What is diverted while there is any rule.
+  enum class Divert : uint8_t {
+    // Spares heavy traffic between bystanders. But each change of rules, and each new connection of a named
+    // process, runs `nft` and holds up diverted packets meanwhile, so it suits one or two such processes.
+    kNamedProcesses,
+    // For light traffic and many rules: only the first rule and the last lift run `nft`.
+    kEverything,
+  };
+
   // Refuses to touch any namespace but one from EnterPrivateNetwork. One object a namespace at a time.
-  static Result<std::unique_ptr<NetworkFaults>> Start(uint32_t threads);
+  static Result<std::unique_ptr<NetworkFaults>> Start(Divert divert, uint32_t threads);
   ~NetworkFaults();
 
   // Returns once the rules are in force. Adds to any that already have this name.
@@ -54,19 +63,22 @@ class NetworkFaults {
  private:
   using Rules = std::multimap<std::string, PacketRule>;
 
-  NetworkFaults() = default;
+  explicit NetworkFaults(Divert divert) : divert_(divert) {}
 
   Status Enforce(Rules rules);
-  Status WriteFilter(const Rules& rules);
+  Status WriteFilter();
   void NoteNewConnection(const PacketHeader& syn);
+  void NoteOwner(PortPair end, pid_t owner);
   std::optional<std::chrono::microseconds> Judge(const PacketHeader& packet);
   pid_t OwnerOf(PortPair end) const;
 
+  const Divert divert_;
   std::mutex filter_mutex_;  // Held through each change to the kernel's filter. Taken before mutex_.
+  std::string filter_;       // The script that is in force. Guarded by filter_mutex_.
   mutable std::shared_mutex mutex_;
   Rules rules_;                       // Guarded by mutex_.
   std::map<PortPair, pid_t> owners_;  // The sockets of the processes in watched_. Guarded by mutex_.
-  std::vector<pid_t> watched_;        // Guarded by mutex_.
+  std::set<pid_t> watched_;           // Guarded by mutex_.
   std::unique_ptr<DelayLine> line_;   // Last, so that its threads end first.
 };
 

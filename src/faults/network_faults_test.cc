@@ -99,13 +99,13 @@ class Victim {
   }
 };
 
-class NetworkFaultsTest : public testing::Test {
+class NetworkFaultsTest : public testing::TestWithParam<NetworkFaults::Divert> {
  protected:
   void SetUp() override {
     if (const Status entered = EnterPrivateNetwork(); !entered.ok()) GTEST_SKIP() << entered.ToString();
     if (access("/dev/net/tun", W_OK) != 0) GTEST_SKIP() << "this machine has no TUN device";
     victim_ = std::make_unique<Victim>(7001, 7002);
-    auto started = NetworkFaults::Start(2);
+    auto started = NetworkFaults::Start(GetParam(), 2);
     ASSERT_TRUE(started.ok()) << started.status().ToString();
     faults_ = *std::move(started);
   }
@@ -120,13 +120,13 @@ class NetworkFaultsTest : public testing::Test {
 };
 
 // The namespace here is the test's own; without the marker it looks like the machine's.
-TEST_F(NetworkFaultsTest, RefusesANamespaceThatIsNotMarkedPrivate) {
+TEST_P(NetworkFaultsTest, RefusesANamespaceThatIsNotMarkedPrivate) {
   faults_.reset();
   unsetenv("SHEAF_PRIVATE_NETWORK");
-  EXPECT_EQ(NetworkFaults::Start(1).status().code(), Code::kPermissionDenied);
+  EXPECT_EQ(NetworkFaults::Start(GetParam(), 1).status().code(), Code::kPermissionDenied);
 }
 
-TEST_F(NetworkFaultsTest, IsolationSilencesBothKindsOfConnectionUntilLifted) {
+TEST_P(NetworkFaultsTest, IsolationSilencesBothKindsOfConnectionUntilLifted) {
   Add(Isolation(victim_->pid));
   Send(victim_->accepted, '.');
   Send(victim_->opened, '.');
@@ -142,7 +142,7 @@ TEST_F(NetworkFaultsTest, IsolationSilencesBothKindsOfConnectionUntilLifted) {
   EXPECT_TRUE(Receives(victim_->opened, kArrivesMs));
 }
 
-TEST_F(NetworkFaultsTest, AnIsolatedProcessCannotConnectButOthersCan) {
+TEST_P(NetworkFaultsTest, AnIsolatedProcessCannotConnectButOthersCan) {
   Add(Isolation(victim_->pid));
   Send(victim_->control, Victim::kOpenAnother);
   EXPECT_FALSE(Ready(victim_->listener, POLLIN, kSilentMs));
@@ -153,7 +153,7 @@ TEST_F(NetworkFaultsTest, AnIsolatedProcessCannotConnectButOthersCan) {
   EXPECT_TRUE(Receives(victim_->Accept(), kArrivesMs));
 }
 
-TEST_F(NetworkFaultsTest, AOneWayCutLetsTheOtherDirectionThrough) {
+TEST_P(NetworkFaultsTest, AOneWayCutLetsTheOtherDirectionThrough) {
   Add({{.from = victim_->pid, .drop_share = 1}});
   Send(victim_->opened, '.');
   EXPECT_TRUE(Receives(victim_->control, kArrivesMs));
@@ -161,7 +161,7 @@ TEST_F(NetworkFaultsTest, AOneWayCutLetsTheOtherDirectionThrough) {
   EXPECT_FALSE(Receives(victim_->accepted, kSilentMs));
 }
 
-TEST_F(NetworkFaultsTest, ADelayReachesConnectionsOpenedLater) {
+TEST_P(NetworkFaultsTest, ADelayReachesConnectionsOpenedLater) {
   Add({{.from = victim_->pid, .delay = 40ms}});
   Send(victim_->control, Victim::kOpenAnother);
   const Fd fresh = victim_->Accept();
@@ -171,7 +171,7 @@ TEST_F(NetworkFaultsTest, ADelayReachesConnectionsOpenedLater) {
   EXPECT_GE(Now() - sent, 40ms);
 }
 
-TEST_F(NetworkFaultsTest, DelayedBulkDataArrivesWhole) {
+TEST_P(NetworkFaultsTest, DelayedBulkDataArrivesWhole) {
   Add({{.delay = 1ms}});
   const Fd sender = StartConnecting(7002);
   const Fd receiver = victim_->Accept();
@@ -186,10 +186,23 @@ TEST_F(NetworkFaultsTest, DelayedBulkDataArrivesWhole) {
   EXPECT_TRUE(received == sent);
 }
 
-TEST_F(NetworkFaultsTest, RefusesRulesThatMakeNoSense) {
+TEST_P(NetworkFaultsTest, RefusesRulesThatMakeNoSense) {
   EXPECT_EQ(faults_->Add("test", Isolation(-1)).code(), Code::kNotFound);
   EXPECT_EQ(faults_->Add("test", {{.drop_share = 2}}).code(), Code::kInvalidArgument);
 }
+
+TEST_P(NetworkFaultsTest, APortThatIsOpenedLaterIsCutToo) {
+  Add({{.to = getpid(), .drop_share = 1}});
+  const Fd late = Listen(7003);
+  const Fd caller = StartConnecting(7003);
+  EXPECT_FALSE(Ready(late, POLLIN, kSilentMs));
+  ASSERT_TRUE(faults_->LiftAll().ok());
+  EXPECT_TRUE(Ready(late, POLLIN, kArrivesMs));
+}
+
+INSTANTIATE_TEST_SUITE_P(BothWays, NetworkFaultsTest,
+                         testing::Values(NetworkFaults::Divert::kNamedProcesses,
+                                         NetworkFaults::Divert::kEverything));
 
 }  // namespace
 }  // namespace sheaf

@@ -27,7 +27,8 @@ std::unordered_set<uint64_t> SocketInodesOf(pid_t pid);
 // The TCP sockets that a process has open in the caller's network namespace.
 Result<std::vector<PortPair>> TcpSocketsOf(pid_t pid);
 
-// The inode number of the IPv4 socket with exactly these ends. Addresses are in network byte order.
+// The inode number of the IPv4 socket with exactly these ends, which for a listener has a remote end of
+// zeros. Addresses are in network byte order.
 std::optional<uint64_t> TcpSocketInode(uint32_t local_address, uint32_t remote_address, PortPair ports);
 
 }  // namespace sheaf

@@ -73,7 +73,7 @@ Status Obey(NetworkFaults& faults, const std::vector<std::string>& words) {
 }
 
 Status Serve() {
-  SHEAF_ASSIGN(const auto faults, NetworkFaults::Start(kThreads));
+  SHEAF_ASSIGN(const auto faults, NetworkFaults::Start(NetworkFaults::Divert::kEverything, kThreads));
   for (std::string line; std::getline(std::cin, line);) {
     std::istringstream stream(line);
     const Status status = Obey(*faults, {std::istream_iterator<std::string>(stream), {}});
