@@ -64,7 +64,7 @@ Status Fold(PageHeap& heap, const Family& family, HeldCopies& copies) {
 
 }  // namespace
 
-Result<bool> Folder::Step(HeldCopies& copies) {
+Result<bool> FoldScheduler::Step(HeldCopies& copies) {
   for (const Family& family : FindFamilies(copies)) {
     const Snapshot& newest = *family.front();
     if (newest.overlay_ids() == 0 && newest.flat()->heap_run() >= repack_before_run_) continue;

@@ -10,9 +10,9 @@ namespace sheaf {
 // into overlays on that. It is done when the newest has an overlay, however small, since most of an overlay's
 // cost is in asking it. It is also done to every table in turn when the heap has gaps, which packs them into
 // fresh pages. A table is skipped while the memory limit leaves no room for a second copy of it.
-class Folder {
+class FoldScheduler {
  public:
-  explicit Folder(PageHeap& heap) : heap_(heap) {}
+  explicit FoldScheduler(PageHeap& heap) : heap_(heap) {}
 
   // Folds at most one table, and replaces the affected handles in `copies`. Returns false if nothing is left
   // to do. Free the replaced copies between steps.

@@ -14,9 +14,9 @@ namespace sheaf {
 
 // Most tables on a node are far smaller than a huge page. This lays blocks end to end, in runs that start on
 // an empty huge page, and gives a page back to the kernel once its last block is freed. Gaps are never
-// refilled: blocks that are made together mostly go together, and the Folder moves those that outlive their
-// neighbours. The first few small blocks come from the ordinary heap, so a node with little data takes no
-// huge page. Thread-safe. Create it with std::make_shared: blocks keep it alive.
+// refilled: blocks that are made together mostly go together, and the FoldScheduler moves those that outlive
+// their neighbours. The first few small blocks come from the ordinary heap, so a node with little data takes
+// no huge page. Thread-safe. Create it with std::make_shared: blocks keep it alive.
 class PageHeap : public std::enable_shared_from_this<PageHeap> {
  public:
   class Block;

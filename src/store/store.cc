@@ -15,8 +15,8 @@
 
 #include "base/status.h"
 #include "store/compaction.h"
+#include "store/copy_directory.h"
 #include "store/copy_list.h"
-#include "store/directory.h"
 #include "store/draft.h"
 #include "store/fold.h"
 #include "store/loader.h"
@@ -124,9 +124,9 @@ class LocalStore final : public ShardStore {
   StoreOptions options_;
   std::shared_ptr<PageHeap> heap_ = std::make_shared<PageHeap>(options_.memory_limit_bytes);
   HeldCopies copies_;
-  Directory directory_;  // The handles of `copies_`, for other threads.
+  CopyDirectory directory_;  // The handles of `copies_`, for other threads.
   std::map<DraftKey, OpenDraft> drafts_;
-  Folder folder_{*heap_};
+  FoldScheduler folds_{*heap_};
   std::optional<Compaction> compaction_;
   std::optional<Scrubber> scrubber_;
 
@@ -381,7 +381,7 @@ Result<bool> LocalStore::Maintain() {
 }
 
 Result<bool> LocalStore::MaintainStep() {
-  SHEAF_ASSIGN(const bool folded, folder_.Step(copies_));
+  SHEAF_ASSIGN(const bool folded, folds_.Step(copies_));
   if (folded) {
     Publish();
     return true;

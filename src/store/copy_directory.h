@@ -18,9 +18,9 @@ namespace sheaf {
 //   once the count has been seen at zero after a change, no reader is on any older list.
 // - A copy that has left every list gains no new owner. It stays in `leaving_` until it has no other, so its
 //   memory is freed by the store's thread.
-class Directory {
+class CopyDirectory {
  public:
-  Directory() { Publish({}); }
+  CopyDirectory() { Publish({}); }
 
   // For any thread. Wait-free.
   CopyHandle Find(const CopyKey& key) const;

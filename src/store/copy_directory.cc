@@ -1,10 +1,10 @@
-#include "store/directory.h"
+#include "store/copy_directory.h"
 
 #include <algorithm>
 
 namespace sheaf {
 
-CopyHandle Directory::Find(const CopyKey& key) const {
+CopyHandle CopyDirectory::Find(const CopyKey& key) const {
   readers_.fetch_add(1);
   const List& list = *current_.load();
   const auto found = std::ranges::lower_bound(list, key, {}, &Copy::key);
@@ -13,7 +13,7 @@ CopyHandle Directory::Find(const CopyKey& key) const {
   return copy;
 }
 
-void Directory::Publish(std::vector<CopyHandle> copies) {
+void CopyDirectory::Publish(std::vector<CopyHandle> copies) {
   if (!lists_.empty()) {
     for (const CopyHandle& old : *lists_.back()) {
       if (std::ranges::find(copies, old) == copies.end()) leaving_.push_back(old);
@@ -23,7 +23,7 @@ void Directory::Publish(std::vector<CopyHandle> copies) {
   current_.store(lists_.back().get());
 }
 
-void Directory::Reclaim() {
+void CopyDirectory::Reclaim() {
   if (lists_.size() > 1 && readers_.load() == 0) lists_.erase(lists_.begin(), lists_.end() - 1);
   std::erase_if(leaving_, [](const CopyHandle& copy) { return copy.use_count() == 1; });
 }
