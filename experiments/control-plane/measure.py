@@ -69,7 +69,9 @@ def timed(action: Callable[[], object]) -> float:
 
 
 def report(name: str, seconds: list[float]) -> None:
-    print(f"{name}: {statistics.median(seconds):.2f} s ({min(seconds):.2f} to {max(seconds):.2f})", flush=True)
+    print(
+        f"{name}: {statistics.median(seconds):.2f} s ({min(seconds):.2f} to {max(seconds):.2f})", flush=True
+    )
 
 
 def publish_after_killing(cluster: Cluster, victim: Callable[[], Any], wait_s: float) -> float:
