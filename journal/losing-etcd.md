@@ -25,8 +25,7 @@ stored it.
 the cluster gets its identity with the first draft, which needs every seat filled. That looked safe, as every old node
 would have reported by then. But a node reports only a stamp, and sends its catalog one round trip later. A publish that
 arrived in between founded a new cluster, which then refused every node for good. It was found on a real cluster, by
-erasing etcd and publishing at once. The simulation failed on 257 of 10,000 seeds, nearly all from this. The unit
-tests missed it, because none published within that round trip.
+erasing etcd and publishing at once. The simulation failed on 257 of 10,000 seeds, nearly all from this.
 
 Holding callers during the 3 s after an election, unless every seat was up, still left 28 of 3,000 seeds failing. Two more
 changes brought it to 1 of 10,000:

@@ -7,6 +7,8 @@
 namespace sheaf {
 namespace {
 
+constexpr size_t kRememberedDrops = 200;
+
 struct Table {
   TableEntry entry;
   TableRecord record;
@@ -32,10 +34,21 @@ Status PlanChanged() {
   return Error(Code::kConflict, "the cluster's plan changed while the draft was open: publish again");
 }
 
-Status Apply(const DraftRecord& draft, const DraftTable& change, Tables& tables) {
+Status CheckNotDropped(const Catalog& catalog, const DraftRecord& draft, const std::string& name) {
+  const auto dropped = catalog.dropped_in.find(name);
+  const bool listed = dropped != catalog.dropped_in.end();
+  if ((listed ? dropped->second : catalog.drops_forgotten_in) <= draft.began_at) return {};
+  return Error(Code::kConflict, "table ", name,
+               listed ? Cat(" was dropped by version ", dropped->second) : " may have been dropped",
+               ", after this publish's base, version ", draft.began_at);
+}
+
+Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable& change, Tables& tables) {
   const std::string& name = change.entry.name;
   const auto found = tables.find(name);
-  if (found != tables.end() && found->second.record.changed_in > draft.began_at) {
+  if (found == tables.end()) {
+    SHEAF_TRY(CheckNotDropped(catalog, draft, name));
+  } else if (found->second.record.changed_in > draft.began_at) {
     return Error(Code::kConflict, "table ", name, " was changed by version ", found->second.record.changed_in,
                  ", after this publish's base, version ", draft.began_at);
   }
@@ -57,7 +70,7 @@ Status Apply(const DraftRecord& draft, const DraftTable& change, Tables& tables)
 Result<Composition> ComposePublish(const Catalog& catalog, const DraftRecord& draft) {
   const VersionRecord* current = catalog.Current();
   Tables tables = TablesOf(current);
-  for (const DraftTable& change : draft.tables) SHEAF_TRY(Apply(draft, change, tables));
+  for (const DraftTable& change : draft.tables) SHEAF_TRY(Apply(catalog, draft, change, tables));
 
   const auto all_fit = [&](Plan plan) {
     return plan.shards == draft.plan.shards &&
@@ -150,6 +163,19 @@ Status CheckRowLoss(const TableEntry& before, uint64_t rows_after) {
   if (rows_after >= before.rows - before.rows / 2) return {};
   return Error(Code::kInvalidArgument, "table ", before.name, " would shrink from ", before.rows, " rows to ",
                rows_after, ": if that is meant, pass --allow-shrink");
+}
+
+void RecordDrops(Catalog& catalog, const Manifest& next) {
+  for (const TableEntry& table : next.tables) catalog.dropped_in.erase(table.name);
+  for (const auto& [name, table] : TablesOf(catalog.Current())) {
+    if (!next.FindTable(name)) catalog.dropped_in[name] = next.number;
+  }
+  while (catalog.dropped_in.size() > kRememberedDrops) {
+    const auto oldest =
+        std::ranges::min_element(catalog.dropped_in, {}, [](const auto& drop) { return drop.second; });
+    catalog.drops_forgotten_in = oldest->second;
+    catalog.dropped_in.erase(oldest);
+  }
 }
 
 void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecord& candidate) {

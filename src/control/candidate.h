@@ -29,6 +29,9 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
 // Refuses a table that would keep less than half of its rows.
 Status CheckRowLoss(const TableEntry& before, uint64_t rows_after);
 
+// Notes the tables of the current version that `next` lacks, just before `next` is published.
+void RecordDrops(Catalog& catalog, const Manifest& next);
+
 // Sets the candidate's number, and what follows from it.
 void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecord& candidate);
 

@@ -267,6 +267,7 @@ Status Publication::Propose(DraftRecord& draft) {
 
 void Publication::Publish(DraftRecord& draft) {
   Catalog& catalog = term_.catalog;
+  RecordDrops(catalog, draft.candidate->manifest);
   VersionRecord& version = catalog.versions.emplace_back(*std::move(draft.candidate));
   version.published_unix_s = term_.unix_s;
   const uint64_t number = version.manifest.number;

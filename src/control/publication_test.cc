@@ -240,6 +240,26 @@ TEST(Publication, ANamedBaseGuardsTheTablesThatAreTouched) {
   EXPECT_THAT(on_base("a", 2), IsVersion(6));
 }
 
+TEST(Publication, ADropIsAChangeToItsTableEvenAmongTooManyToRemember) {
+  for (const size_t others : {0, 300}) {
+    TestCluster cluster(1);
+    std::vector<std::string> names = {"a"};
+    while (names.size() <= others) names.push_back(Cat('t', names.size()));
+    BeginDraft drop = Replace("drop", names);
+    for (TableChange& table : drop.tables) table.change = ChangeKind::kDrop;
+    names.emplace_back("stays");
+    ASSERT_THAT(cluster.Publish(Replace("one", names)), IsVersion(1));
+    const DraftRef earlier = *cluster.Write(Replace("earlier"));
+    ASSERT_THAT(cluster.Publish(drop), IsVersion(2));
+    EXPECT_THAT(cluster.Commit(earlier), FailsWith(Code::kConflict, "dropped"));
+    BeginDraft again = Replace("again");
+    again.base = 1;
+    EXPECT_THAT(cluster.Publish(again), FailsWith(Code::kConflict, "dropped"));
+    again.base = 2;
+    EXPECT_THAT(cluster.Publish(again), IsVersion(3));
+  }
+}
+
 TEST(Publication, ADeltaMustMatchItsTable) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));

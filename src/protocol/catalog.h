@@ -234,8 +234,13 @@ struct Catalog {
   Traffic traffic;                    // as of the last plan
   // If a leader had to go on without hearing enough nodes: for each shard, the replicas that it did not hear.
   Holders unheard;
+  // For the check of a draft's base: the version that dropped each of the last few tables to be dropped, and
+  // the newest version whose drops are no longer all listed.
+  std::map<std::string, uint64_t> dropped_in;
+  uint64_t drops_forgotten_in = 0;
   SHEAF_FIELDS(format, stamp, shard_count, replica_count, members, replicas, routers, versions, drafts,
-               next_number, next_serial, discarded, history, used_keys, fixed_lanes, traffic, unheard)
+               next_number, next_serial, discarded, history, used_keys, fixed_lanes, traffic, unheard,
+               dropped_in, drops_forgotten_in)
 
   // Each gives null if there is none.
   const VersionRecord* Current() const { return versions.empty() ? nullptr : &versions.back(); }
