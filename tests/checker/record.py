@@ -112,10 +112,11 @@ class ReaderRecord:
         outcome = f"version {read['version']}"
         if read["code"] != Code.OK:
             outcome = f"error {read['code']}, {bytes(self.detail(int(read['detail']))).decode()}"
+        when, took_ms = clock_text(read["start_ns"] / 1e9), (read["end_ns"] - read["start_ns"]) / 1e6
         return (
-            f"{self.name} at {clock_text(read['start_ns'] / 1e9)}, {Style(read['style']).name.lower()} "
-            f"request {read['request']} wanting version {read['wanted']} within {read['deadline_us'] / 1e3:g} "
-            f"ms, got after {(read['end_ns'] - read['start_ns']) / 1e6:.1f} ms {outcome}"
+            f"{self.name} at {when}, {Style(read['style']).name.lower()} request {read['request']} for "
+            f"version {read['wanted']} within {read['deadline_us'] / 1e3:g} ms, got after {took_ms:.1f} ms "
+            f"{outcome}"
         )
 
 

@@ -14,7 +14,7 @@ from tests.checker.nemesis import GaveUpError, Nemesis, Network
 from tests.checker.publishers import Publisher
 from tests.checker.readers import Observer, Readers
 from tests.checker.record import EventLog
-from tests.checker.service import Service, eventually, is_healthy, local_cluster
+from tests.checker.service import LocalCluster, Service, eventually, is_healthy
 from tests.checker.workload import TABLES
 
 # Shorter than the defaults, so that versions retire, spares step in and scrubs finish all through a run.
@@ -112,7 +112,9 @@ class Clients:
 def run_local(options: Options) -> None:
     shape = ["--shards", options.shards, "--spares", SPARES, "--routers", ROUTERS, "--router-threads", 2]
     with contextlib.ExitStack() as stack, contextlib.suppress(GaveUpError):
-        cluster = stack.enter_context(local_cluster(options.folder / "cluster", shape))
+        cluster = LocalCluster(options.folder / "cluster")
+        stack.callback(cluster.remove)
+        cluster.up(*shape)
         cluster.configure(SETTINGS)
         network = stack.enter_context(contextlib.closing(Network())) if options.network else None
         clients = Clients(cluster, options)

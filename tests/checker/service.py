@@ -1,6 +1,5 @@
 """The service as its users see it: the `sheaf` command and, for a local cluster, its processes."""
 
-import contextlib
 import json
 import os
 import re
@@ -8,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -28,7 +27,7 @@ class Reply:
 
     @property
     def code(self) -> str:
-        """ "ok", the name of the error, or "killed" if the command said nothing."""
+        """The name of the error, or "ok", or "killed" if the command said nothing."""
         if self.exit_code == 0:
             return "ok"
         named = re.findall(r"^sheaf: (\w+): ", self.err, re.MULTILINE)
@@ -101,6 +100,12 @@ class LocalCluster(Service):
     def up(self, *options: object) -> None:
         self.manage("up", *options).json()
 
+    def remove(self) -> None:
+        """Stops it, and leaves only its logs and configuration."""
+        self.manage("down")
+        for folder in ("data", "backups"):
+            shutil.rmtree(self.path / folder, ignore_errors=True)
+
     def start(self, *names: str) -> None:
         self.manage("start", *names).json()
 
@@ -148,16 +153,3 @@ class LocalCluster(Service):
 
     def _backup(self, name: str) -> Path:
         return self.path / "backups" / name
-
-
-@contextlib.contextmanager
-def local_cluster(path: Path, options: Sequence[object]) -> Iterator[LocalCluster]:
-    """Afterwards only the logs are left."""
-    cluster = LocalCluster(path)
-    try:
-        cluster.up(*options)
-        yield cluster
-    finally:
-        cluster.manage("down")
-        for folder in ("data", "backups"):
-            shutil.rmtree(path / folder, ignore_errors=True)

@@ -1,0 +1,78 @@
+"""Shows that the checker can fail: python -m tests.checker.plant [NAME...]
+
+Each patch in planted/ is applied to a scratch copy of the source, which is built and put under the checker.
+The patch's first line names the rule that the checker must then find broken.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.checker.availability import Limits
+from tests.checker.check import check
+from tests.checker.service import ROOT
+
+PATCHES = Path(__file__).parent / "planted"
+TARGETS = ("sheaf", "sheaf-faults", "sheaf-checker-reader")
+RUNS = 8  # for each bug, at most
+RUN_S = 30
+STALL_S = 8
+
+
+def apply(patch: Path, source: Path, *options: str) -> None:
+    command = ["patch", "--strip=1", "--silent", "--force", "--no-backup-if-mismatch", f"--input={patch}"]
+    subprocess.run([*command, *options], cwd=source, check=True)
+
+
+def _copy_source(scratch: Path) -> None:
+    shutil.rmtree(scratch, ignore_errors=True)
+    shutil.copytree(ROOT, scratch, ignore=shutil.ignore_patterns("build", "dist", ".*", "__pycache__"))
+    subprocess.run(["cmake", "--preset", "dev"], cwd=scratch, check=True, stdout=subprocess.DEVNULL)
+
+
+def _hunt(rule: str, scratch: Path, network: bool) -> str | None:
+    """Returns the checker's first finding under the rule."""
+    record = scratch / "record"
+    for seed in range(1, RUNS + 1):
+        shutil.rmtree(record, ignore_errors=True)
+        command = [sys.executable, "-m", "tests.checker", "run", str(record), f"--seed={seed}"]
+        command += [f"--duration-s={RUN_S}", f"--stall-s={STALL_S}", *([] if network else ["--no-network"])]
+        environment = os.environ | {"SHEAF_PROGRAMS": str(scratch / "build" / "dev")}
+        subprocess.run(command, cwd=ROOT, env=environment, check=False, stdout=subprocess.DEVNULL)
+        verdict = check([record], Limits(STALL_S, strict=False))
+        if verdict.broken[rule]:
+            return f"in run {seed}, {verdict.broken[rule]:,} times: {verdict.examples[rule][0]}"
+    return None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m tests.checker.plant")
+    parser.add_argument("names", nargs="*", help="of patches; by default, all")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--no-network", dest="network", action="store_false", help="network faults need root")
+    arguments = parser.parse_args()
+    scratch = ROOT / "build" / "planted"
+    _copy_source(scratch)
+
+    missed = 0
+    for patch in [PATCHES / f"{name}.patch" for name in arguments.names] or sorted(PATCHES.glob("*.patch")):
+        rule = patch.read_text().split()[1]
+        touched = [scratch / name for name in re.findall(r"^\+\+\+ b/(\S+)", patch.read_text(), re.MULTILINE)]
+        originals = {path: path.read_bytes() for path in touched}
+        apply(patch, scratch)
+        build = ["cmake", "--build", "--preset", "dev", f"-j{arguments.jobs}", "--target", *TARGETS]
+        subprocess.run(build, cwd=scratch, check=True, stdout=subprocess.DEVNULL)
+        finding = _hunt(rule, scratch, arguments.network)
+        print(f"{patch.stem}: {f'caught as {rule} {finding}' if finding else 'MISSED'}", flush=True)
+        missed += not finding
+        for path, original in originals.items():
+            path.write_bytes(original)
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

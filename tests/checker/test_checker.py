@@ -1,0 +1,91 @@
+"""A short run of the checker, and proof that its checks can fail."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.checker import plant
+from tests.checker.availability import Limits
+from tests.checker.check import check
+from tests.checker.record import ReaderRecord, Style
+from tests.checker.service import PROGRAMS, ROOT
+
+FAULTS = 40
+PUBLISHES = 12
+# The run is paced by progress, not by the clock. A reader fails it only with no answer for this long.
+LIMITS = Limits(stall_s=60, strict=False)
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("record")
+    can_cut = subprocess.run(
+        [PROGRAMS / "sheaf-faults", "enter", PROGRAMS / "sheaf-faults", "serve"], input=b""
+    )
+    command = [sys.executable, "-m", "tests.checker", "run", str(folder), "--shards=2", "--readers=4"]
+    command += [f"--faults={FAULTS}", f"--publishes={PUBLISHES}", f"--stall-s={LIMITS.stall_s}", "--lenient"]
+    command += ["--read-pause-us=40000", *(["--no-network"] if can_cut.returncode != 0 else [])]
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert done.returncode == 0, f"The record and the logs are in {folder}.\n{done.stdout}{done.stderr}"
+    return folder
+
+
+def test_a_short_run_keeps_every_promise(record: Path) -> None:
+    verdict = check([record], LIMITS)
+
+    assert not verdict.broken, verdict.report()
+    assert verdict.figures["faults"] >= FAULTS
+    for exercised in (
+        "lookups owed",
+        "IDs from a cache, direct",
+        "IDs from a cache, routed",
+        "versions read in full",
+    ):
+        assert verdict.figures[exercised] > 0, verdict.report()
+
+
+@pytest.fixture
+def forgery(record: Path, tmp_path: Path) -> Path:
+    """A copy of the record to tamper with."""
+    return shutil.copytree(record, tmp_path / "record", ignore=shutil.ignore_patterns("cluster"))
+
+
+def test_answers_moved_to_the_version_before_are_caught(forgery: Path) -> None:
+    path = forgery / "local-reader0-routed.reads"
+    reader = ReaderRecord.load(path)
+    reader.reads["version"][
+        reader.succeeded & reader.of_style(Style.PATIENT) & (reader.reads["version"] > 1)
+    ] -= 1
+    reader.reads.tofile(path)
+
+    assert check([forgery], LIMITS).broken.keys() >= {"exact", "missing", "never-older"}
+
+
+def test_a_reader_that_is_never_answered_is_caught(forgery: Path) -> None:
+    path = forgery / "local-reader1-direct.reads"
+    reader = ReaderRecord.load(path)
+    reader.reads["code"] = np.where(reader.succeeded, 21, reader.reads["code"])
+    reader.reads.tofile(path)
+
+    assert check([forgery], Limits(stall_s=0.5, strict=True)).broken.keys() >= {"durable", "available"}
+
+
+def test_a_published_version_that_was_reported_as_failed_is_caught(forgery: Path) -> None:
+    path = forgery / "local.events"
+    events = [json.loads(line) for line in path.read_text().splitlines()]
+    for event in events:
+        if event["event"] == "attempt" and event["version"] == 1:
+            event |= {"code": "unavailable", "version": None}
+    path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
+
+    assert check([forgery], LIMITS).broken["truthful"]
+
+
+@pytest.mark.parametrize("patch", sorted(plant.PATCHES.glob("*.patch")), ids=lambda patch: patch.stem)
+def test_a_planted_bug_still_fits_the_source(patch: Path) -> None:
+    plant.apply(patch, ROOT, "--dry-run")

@@ -1,0 +1,275 @@
+"""Publishes that are cancelled, repeated, too large or malformed."""
+
+import os
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.checker.service import eventually, finish
+from tests.scenarios.support import BOTH_WAYS, Cluster, Table, assert_refused, new_rows, replicas, save
+
+CANCEL_TIMINGS = 25
+DELTAS = 200
+
+
+def test_a_cancel_at_any_moment_is_final_or_loses_openly(cluster: Cluster) -> None:
+    served = {"t": new_rows(range(2000))}
+    started = time.monotonic()
+    version = cluster.publish(served)
+    publish_s = time.monotonic() - started  # only spreads the cancels; every outcome is checked
+
+    for step in range(CANCEL_TIMINGS):
+        attempt = {"t": new_rows(range(2000))}
+        publish = cluster.begin("publish", "--key", f"key{step}", cluster.folder(attempt))
+        time.sleep(publish_s * step / CANCEL_TIMINGS)
+        cancel = cluster.ask("draft cancel", "--key", f"key{step}")
+        reply = finish(publish)
+
+        if cancel.code == "ok":
+            assert reply.code == "cancelled", reply
+        else:
+            assert cancel.code in ("conflict", "not_found"), cancel
+            assert reply.json()["version"] > version
+            version, served = reply.json()["version"], attempt
+        cluster.assert_serves(version, served)
+
+    cluster.kill(*replicas(0, (0, 1)), *replicas(1, (1, 2)))
+    cluster.assert_serves(version, served)
+
+
+def test_a_rebalance_does_not_use_up_the_way_back(cluster: Cluster) -> None:
+    cluster.configure({"controller": "retire_after_s = 1"})
+    older, good, bad = ({"t": new_rows(range(500))} for _ in range(3))
+    for tables in (older, good, bad):
+        cluster.publish(tables)
+    assert cluster.ask("rebalance", "--lanes", 2).json()["version"] == 4
+    assert eventually(lambda: cluster.status()["retained"] == [2, 4])
+
+    assert cluster.ask("rollback", "--to", 2).json()["version"] == 5
+
+    cluster.assert_serves(5, good)
+    for way in BOTH_WAYS:
+        assert_refused(cluster.lookup({"t": [1]}, *way, "--version", 1), "version_unavailable")
+
+
+def test_a_retry_key_applies_once_even_after_later_versions(cluster: Cluster) -> None:
+    cluster.publish({"t": new_rows(range(100))})
+    delta = cluster.folder({"t": new_rows([1])})
+    assert cluster.ask("publish", "--delta", "--key", "hour1", delta).json()["version"] == 2
+    later = {"t": new_rows([1])}
+    cluster.publish(later, "--delta")
+
+    assert cluster.ask("publish", "--delta", "--key", "hour1", delta).json()["version"] == 2
+    assert_refused(cluster.ask("publish", "--delta", "--base", 2, delta), "conflict")
+    cluster.assert_serves(3, later)
+
+
+def test_publishers_of_different_tables_neither_block_nor_overwrite_each_other(cluster: Cluster) -> None:
+    cluster.publish({"slow": new_rows(range(100)), "quick": new_rows(range(100))})
+    slow, quick = {"slow": new_rows(range(100))}, {"quick": new_rows(range(100))}
+    cluster.ask("draft begin", "--key", "open", "--parts", 1, "slow=4,float32").json()
+    cluster.ask("draft write", "--key", "open", "--part", 0, cluster.folder(slow)).json()
+
+    assert cluster.publish(quick) == 2
+    assert cluster.ask("draft commit", "--key", "open").json()["version"] == 3
+
+    cluster.assert_serves(3, slow | quick)
+
+
+def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> None:
+    cluster = unstarted
+    cluster.up("--shards", 1, "--routers", 1)
+    cluster.configure({"controller": "retire_after_s = 1"})
+    table = new_rows(range(2000), row_bytes=256)
+    previous, version = table, cluster.publish({"t": table})
+    footprints = []
+    for step in range(1, DELTAS + 1):
+        delta = new_rows(range(step % 10, 2000, 10), row_bytes=256)
+        if step % 10 == 0:
+            cluster.ask("draft begin", "--key", step, "--delta", "--parts", 1, "t").json()
+            cluster.ask("draft write", "--key", step, "--part", 0, cluster.folder({"t": delta})).json()
+            cluster.ask("draft cancel", "--key", step).json()
+        else:
+            previous, table, version = table, table | delta, cluster.publish({"t": delta}, "--delta")
+        if step % (DELTAS // 2) == 0:
+            assert eventually(lambda: len(cluster.status()["retained"]) == 2)
+            footprints.append(catalog_bytes(cluster))
+
+    # All the deltas together are 20 times the table.
+    row_bytes = 2000 * 256
+    assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_disk_bytes") < 4 * row_bytes)
+    assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_memory_bytes") < 4 * row_bytes)
+    assert (
+        footprints[1] - footprints[0] < 50 * DELTAS // 2
+    )  # each version leaves its retry key, of 2,000 kept
+    cluster.kill(*cluster.processes())
+    assert cluster.disk_bytes("shard-0-0") < 4 * row_bytes
+    cluster.up()
+    cluster.assert_serves(version, {"t": table})
+    cluster.assert_serves(version - 1, {"t": previous}, "--version", version - 1)
+
+
+def catalog_bytes(cluster: Cluster) -> int:
+    """All keys and values in etcd."""
+    certs = cluster.path / "certs" / "etcd"
+    command = [
+        "etcdctl",
+        f"--endpoints=https://{cluster.processes()['etcd-0']['address']}",
+        "get",
+        "--prefix",
+        "",
+    ]
+    command += [f"--cacert={certs}/ca.pem", f"--cert={certs}/controller.pem", f"--key={certs}/controller.key"]
+    return len(subprocess.run([*command, "--command-timeout=60s"], capture_output=True, check=True).stdout)
+
+
+def test_with_room_for_one_and_a_half_copies_a_delta_fits_and_a_rebuild_is_refused(
+    unstarted: Cluster,
+) -> None:
+    cluster = unstarted
+    cluster.up("--shards", 1, "--routers", 1)
+    table = new_rows(range(20_000), row_bytes=1024)
+    cluster.publish({"t": table})
+    one_copy = cluster.metric("shard-0-0", "sheaf_shard_memory_bytes")
+    cluster.configure({"shard": f"memory_limit_bytes = {int(1.5 * one_copy)}"})
+    before = cluster.processes()
+
+    delta = new_rows(range(0, 20_000, 20), row_bytes=1024)
+    assert cluster.publish({"t": delta}, "--delta") == 2
+    refusal = cluster.ask("publish", cluster.folder({"t": table}))
+
+    assert_refused(refusal, "no_space", "memory", "short")
+    assert cluster.processes() == before
+    cluster.assert_serves(2, {"t": {row_id: (delta.get(row_id) or table[row_id]) for row_id in range(500)}})
+
+
+@pytest.fixture
+def small_disks(cluster: Cluster) -> Iterator[Cluster]:
+    """Each replica of shard 0 has a file system of 2 MiB."""
+    if os.geteuid() != 0:
+        pytest.skip("mounting a small file system needs root")
+    cluster.kill(*replicas(0))
+    mounted = []
+    try:
+        for name in replicas(0):
+            if subprocess.run(
+                ["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", cluster.data(name)]
+            ).returncode:
+                pytest.skip("this machine does not allow mounting")
+            mounted.append(cluster.data(name))
+        cluster.up()
+        yield cluster
+    finally:
+        cluster.manage("down")
+        for folder in mounted:
+            subprocess.run(["umount", folder], check=True)
+
+
+def test_a_full_disk_refuses_the_publish_and_harms_nothing(small_disks: Cluster) -> None:
+    cluster = small_disks
+    first = {"t": new_rows(range(1000))}
+    cluster.publish(first)
+    before = cluster.processes()
+
+    too_large = cluster.folder({"t": new_rows(range(10_000), row_bytes=1024)})
+    assert_refused(cluster.ask("publish", too_large), "no_space")
+
+    assert cluster.processes() == before
+    cluster.assert_serves(1, first)
+    cluster.kill(*replicas(0))
+    cluster.up()
+    cluster.assert_serves(1, first)
+    second = {"t": new_rows(range(1000))}
+    assert cluster.publish(second) == 2
+    cluster.assert_serves(2, second)
+
+
+def test_of_eight_parts_none_may_be_absent_or_truncated_but_one_may_be_empty(cluster: Cluster) -> None:
+    old = {"t": new_rows(range(800))}
+    cluster.publish(old)
+    parts = [new_rows(range(part, 800, 8)) for part in range(8)]
+    folder = cluster.folder({})
+    for number, part in enumerate(parts):
+        save(folder / "t", part, f"-{number}-of-8")
+    vectors = folder / "t" / "vectors-5-of-8.npy"
+
+    os.truncate(vectors, vectors.stat().st_size - 1)
+    assert_refused(cluster.ask("publish", folder), "invalid_argument", "5-of-8")
+    vectors.unlink()
+    (folder / "t" / "ids-5-of-8.npy").unlink()
+    assert_refused(cluster.ask("publish", folder), "invalid_argument", "part 5")
+    cluster.assert_serves(1, old)
+
+    gone = parts.pop(5)
+    save(folder / "t", {}, "-5-of-8")
+    assert cluster.ask("publish", folder).json()["version"] == 2
+    cluster.assert_serves(
+        2, {"t": {row_id: row for part in parts for row_id, row in part.items()}}, gone=list(gone)
+    )
+
+
+def test_two_byte_voids_are_served_bit_for_bit_once_declared(cluster: Cluster) -> None:
+    table = new_rows(range(100))
+    folder = cluster.folder({})
+    save(folder / "t", table, dtype="V2")
+
+    assert_refused(cluster.ask("publish", folder), "invalid_argument", "--dtype bfloat16")
+
+    cluster.ask("publish", "--dtype", "bfloat16", folder).json()
+    cluster.assert_serves(1, {"t": table})
+
+
+def _conflicting_duplicate(folder: Path, table: Table) -> None:
+    np.save(folder / "ids.npy", np.array([*list(table)[:-1], 17], np.uint64))
+
+
+def _written_and_deleted(folder: Path, table: Table) -> None:
+    np.save(folder / "deleted.npy", np.array([17], np.uint64))
+
+
+def _emptied(folder: Path, table: Table) -> None:
+    for file in folder.iterdir():
+        file.unlink()
+
+
+# What spoils a good delta of table "t", and what the error must mention.
+BAD_DELTAS: list[tuple[Callable[[Path, Table], object], str]] = [
+    (_conflicting_duplicate, "17"),
+    (_written_and_deleted, "17"),
+    (lambda folder, _: os.truncate(folder / "vectors.npy", 500), "vectors.npy"),
+    (lambda folder, _: (folder / "vectors.npy").write_bytes(b""), "vectors.npy"),
+    (lambda folder, _: (folder / "vectors.npy").unlink(), "ids.npy"),
+    (lambda folder, _: np.save(folder / "ids.npy", np.arange(99)), "ids.npy"),
+    (lambda folder, _: np.save(folder / "ids.npy", np.arange(100.0)), "ids.npy"),
+    (lambda folder, _: np.save(folder / "vectors.npy", np.zeros((100, 4))), "float64"),
+    (lambda folder, _: np.save(folder / "vectors.npy", np.zeros((100, 5), np.float32)), "5"),
+    (lambda folder, table: save(folder, table, dtype="<f2"), "float16"),
+    (lambda folder, _: folder.rename(folder.with_name("typo")), "typo"),
+    (_emptied, "/t"),
+]
+
+
+def test_bad_input_is_named_and_loses_nothing(cluster: Cluster) -> None:
+    served = {"other": new_rows(range(100)), "t": new_rows(range(100))}
+    cluster.publish(served)
+
+    for spoil, cause in BAD_DELTAS:
+        delta = {"other": new_rows(range(100)), "t": new_rows(range(100))}
+        folder = cluster.folder(delta)
+        spoil(folder / "t", delta["t"])
+        reply = cluster.ask("publish", "--delta", folder)
+        assert reply.code in ("invalid_argument", "unknown_table", "conflict"), reply
+        assert cause in reply.err
+
+    assert_refused(
+        cluster.ask("publish", cluster.folder({"t": new_rows([1])})), "invalid_argument", "--allow-shrink"
+    )
+    assert_refused(cluster.ask("rollback", "--to", 9), "not_found", "9")
+    assert_refused(cluster.lookup({"t": range(500_001)}), "too_large", "500000")
+    cluster.assert_serves(1, served)
+    assert cluster.status()["drafts"] == []
+    assert cluster.publish(served) == 2
