@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/retry.h"
 #include "ingest/version_folder.h"
 
 namespace sheaf {

@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
+#include "ingest/retry.h"
 #include "protocol/write_messages.h"
 
 namespace sheaf {
 namespace {
-
-bool WorthRetrying(Code code) {
-  return code == Code::kUnavailable || code == Code::kDeadlineExceeded || code == Code::kOverloaded;
-}
 
 // Adds the holder's own last word, if it had one.
 Status Unresponsive(std::string_view what, Duration waited, const Status& last_failure) {

@@ -21,12 +21,6 @@ struct UploadMessage {
   Payload payload;
 };
 
-// Whether a node's refusal says that the draft was sealed or aborted. Only the controller knows which, and
-// why.
-inline bool MeansDraftEnded(const Status& refusal) {
-  return refusal.code() == Code::kCancelled || refusal.code() == Code::kConflict;
-}
-
 // A holder "lags" from the moment that another acknowledges a message that it has not. One that is left
 // behind costs a copy from a peer later, so it is given longer if it is merely busy, or if it is the second
 // last.

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/hash.h"
+#include "ingest/retry.h"
 
 namespace sheaf {
 namespace {
@@ -15,10 +16,6 @@ constexpr size_t kMaxLookupBytes = size_t{4} << 20;
 constexpr auto kLookupDeadline = 5s;
 constexpr int kLookupAttempts = 5;
 constexpr Duration kRetryPause = 200ms;
-
-bool WorthRetrying(Code code) {
-  return code == Code::kOverloaded || code == Code::kDeadlineExceeded || code == Code::kUnavailable;
-}
 
 // Files may repeat a row, so their row count alone could hide as many served rows that they lack.
 Result<uint64_t> CountDistinctIds(const TableFiles& table, uint64_t ids_per_pass) {
