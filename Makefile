@@ -53,7 +53,7 @@ time-interfaces: python
 test-asan test-tsan: test-%:
 	@$(INSTALL) build test lint
 	$(call build,$*,all)
-	$(call ctest,$*) --label-exclude release_only
+	scripts/sanitized.sh build/$*/reports $(call ctest,$*) --label-exclude release_only
 
 fuzz:
 	@$(INSTALL) build lint

@@ -21,6 +21,12 @@ add_library(sheaf::grpc_static ALIAS grpc_static)
 target_link_libraries(grpc_static INTERFACE "-Wl,--start-group,${archives},--end-group" OpenSSL::SSL
                                             OpenSSL::Crypto Threads::Threads ${CMAKE_DL_LIBS})
 
+if(SHEAF_TSAN)
+  add_library(grpc_threads_under_tsan STATIC ${CMAKE_CURRENT_LIST_DIR}/grpc_threads_under_tsan.cc)
+  target_include_directories(grpc_threads_under_tsan PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(grpc_static INTERFACE grpc_threads_under_tsan -Wl,--wrap=pthread_create)
+endif()
+
 # All that protoc writes, for tools that read the sources without building them.
 add_custom_target(generated_sources)
 

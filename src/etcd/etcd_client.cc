@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/status.h"
+#include "base/unchecked_by_tsan.h"
 #include "etcd.grpc.pb.h"
 
 namespace sheaf {
@@ -84,6 +85,7 @@ class Members {
 
   // Sends the call to the current member, and moves on to the next if it gives no answer.
   grpc::Status Once(const Call& call, Duration timeout = kCallTimeout) {
+    const UncheckedByTsan in_grpc;
     const Channel channel = Current();
     grpc::ClientContext context;
     context.set_deadline(std::chrono::system_clock::now() + timeout);
