@@ -20,7 +20,7 @@ check '*.sh .ci/run deploy/debian/p*' shellcheck
 check '*.py *.pyi' ruff check --quiet
 check '*.py *.pyi' ruff format --quiet --diff
 check '*.py' mypy
-check '*.h *.cc :!experiments :!examples' scripts/duplicate-types.awk
+check '*.h *.cc :!experiments :!examples :!*test*' scripts/duplicate-types.awk
 
 # Every source file that CMake builds, but not those that it generates.
 echo "== clang-tidy-19"

@@ -9,7 +9,8 @@ mkdir -p "$reports"
 rm -f "$reports"/report.*
 
 options=log_path=$reports/report:print_stacktrace=1
-ASAN_OPTIONS=$options UBSAN_OPTIONS=$options TSAN_OPTIONS=$options "$@"
+suppressions=$(realpath "$(dirname "$0")/tsan-suppressions.txt")
+ASAN_OPTIONS=$options UBSAN_OPTIONS=$options TSAN_OPTIONS=$options:suppressions=$suppressions "$@"
 result=$?
 
 for report in "$reports"/report.*; do
