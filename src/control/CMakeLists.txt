@@ -1,7 +1,5 @@
-# The logic, which needs no socket.
-sheaf_library(control DEPS sheaf_etcd sheaf_planner sheaf_protocol
-              EXCLUDE controller_main.cc controller_service.cc leadership.cc)
+sheaf_library(control DEPS sheaf_etcd sheaf_net sheaf_planner sheaf_protocol EXCLUDE controller_main.cc)
 
-# The process around it.
-add_library(sheaf_controller STATIC controller_main.cc controller_service.cc leadership.cc)
+# Apart, because the etcd client brings in gRPC.
+add_library(sheaf_controller STATIC controller_main.cc)
 target_link_libraries(sheaf_controller PUBLIC sheaf_control sheaf_config sheaf_etcd_client sheaf_http)

@@ -21,6 +21,7 @@ class ControllerService {
 
   // Starts to serve and to campaign.
   Status Listen(const std::string& address);
+  const std::string& address() const { return server_->address(); }
 
   // The loop's thread only. A standby is ready if it can reach etcd.
   Status Ready() const;
