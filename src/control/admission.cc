@@ -10,7 +10,7 @@
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kFewestSampledRequests = 100;
+constexpr uint64_t kFewestSampledRequests = 20;
 constexpr size_t kMaxOpenDrafts = 64;
 constexpr Duration kShortestIdleTimeout = 1s;
 constexpr Duration kLongestIdleTimeout = 168h;

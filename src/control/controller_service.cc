@@ -11,7 +11,8 @@ namespace {
 
 // Ticks that are closer than this would each handle a few heartbeats of a burst, and each look at every node.
 constexpr Duration kShortestTick = 2ms;
-constexpr Duration kSampleInterval = 1s;
+constexpr Duration kMetricsInterval = 1s;
+constexpr Duration kSampleTimeout = 500ms;
 constexpr Duration kHurryInterval = 20ms;
 constexpr Duration kRouterTimeout = 2s;
 
@@ -45,7 +46,8 @@ ControllerService::ControllerService(EventLoop& loop, const Security& security, 
   server_.emplace(loop, security);
   for (const auto& [type, rights] : kRoutes) {
     server_->Handle(type, rights, [this, type = type](const Bytes& payload, const Responder& responder) {
-      Handle(type, payload, responder);
+      if (type != kBeginDraft && type != kBeginRebalance) return Handle(type, payload, responder);
+      SampleTraffic([this, type, payload, responder] { Handle(type, payload, responder); });
     });
   }
 }
@@ -118,9 +120,8 @@ void ControllerService::Tick() {
   if (auto catalog = leader_->TakeWrite()) leadership_->Save(std::move(catalog));
   last_tick_ = Now();
   if (last_tick_ - last_hurry_ >= kHurryInterval) HurryRouters();
-  if (last_tick_ - last_sample_ >= kSampleInterval) {
-    last_sample_ = last_tick_;
-    SampleTraffic();
+  if (last_tick_ - last_metrics_ >= kMetricsInterval) {
+    last_metrics_ = last_tick_;
     UpdateMetrics();
   }
   ScheduleTick();
@@ -140,12 +141,16 @@ void ControllerService::HurryRouters() {
   }
 }
 
-void ControllerService::SampleTraffic() {
-  for (const NodeInfo& router : leader_->LiveRouters()) {
-    const auto done = [this, name = router.name](Result<Traffic> traffic) {
+void ControllerService::SampleTraffic(const std::function<void()>& then) {
+  const std::vector<NodeInfo> routers = leader_ ? leader_->LiveRouters() : std::vector<NodeInfo>();
+  if (routers.empty()) return then();
+  const auto awaited = std::make_shared<size_t>(routers.size());
+  for (const NodeInfo& router : routers) {
+    const auto done = [this, name = router.name, awaited, then](Result<Traffic> traffic) {
       if (leader_ && traffic.ok()) leader_->OnTraffic(name, *std::move(traffic));
+      if (--*awaited == 0) then();
     };
-    routers_.CallMessage<Traffic>(router.address, kGetTraffic, Empty(), kRouterTimeout, done);
+    routers_.CallMessage<Traffic>(router.address, kGetTraffic, Empty(), kSampleTimeout, done);
   }
 }
 

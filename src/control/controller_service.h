@@ -1,6 +1,7 @@
 // A controller's sockets, timers and metrics, around a Leader that exists while it leads.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -33,7 +34,8 @@ class ControllerService {
   void Tick();
   void ScheduleTick();
   void HurryRouters();
-  void SampleTraffic();
+  // Calls `then` once every live router has answered or timed out.
+  void SampleTraffic(const std::function<void()>& then);
   void UpdateMetrics();
 
   EventLoop& loop_;
@@ -44,7 +46,7 @@ class ControllerService {
   std::optional<Leader> leader_;
   EventLoop::Timer timer_;
   Time last_tick_;
-  Time last_sample_;
+  Time last_metrics_;
   Time last_hurry_;
   std::set<std::string> hurried_;  // routers with a kGetRouterState in flight
   std::optional<std::set<Uid>> counted_outcomes_;

@@ -49,7 +49,7 @@ class Leader {
   std::vector<NodeInfo> LaggingRouters() const;
   void OnRouterState(const std::string& router, std::optional<uint64_t> version);
 
-  // Ask these for kGetTraffic now and then.
+  // Ask these for kGetTraffic just before handling a request to begin.
   std::vector<NodeInfo> LiveRouters() const;
   void OnTraffic(const std::string& router, Traffic traffic);
 
