@@ -42,7 +42,7 @@ Status CatalogKeeper::Load() {
   Result<Catalog> catalog = content.ok() ? DecodeCatalog(encoded) : content.status();
   if (catalog.ok()) {
     Adopt(*std::move(catalog), encoded);
-    stored_ = known_;
+    shown_ = stored_ = known_;
     return {};
   }
   if (const auto head = Decode<CatalogFormat>(encoded); head.ok() && head->format > kCatalogFormat) {
@@ -68,6 +68,7 @@ bool CatalogKeeper::Offer(const Bytes& encoded) {
     return false;
   }
   Adopt(*std::move(offered), encoded);
+  Show(shown_->stamp.published);
   if (IsAwaited()) {
     StoreNow();
   } else {
@@ -80,7 +81,6 @@ bool CatalogKeeper::Offer(const Bytes& encoded) {
 void CatalogKeeper::Adopt(Catalog catalog, const Bytes& encoded) {
   known_ = std::make_shared<Catalog>(std::move(catalog));
   encoded_ = encoded;
-  view_reply_ = {};
   for (const VersionRecord& version : known_->versions) {
     for (uint32_t shard = 0; shard < version.released.size(); ++shard) {
       if (!Lists(version.released[shard], context_.name())) continue;
@@ -142,6 +142,7 @@ void CatalogKeeper::Write() {
 void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status) {
   writing_ = false;
   last_write_ = status;
+  Show(catalog->stamp.published);
   if (!status.ok()) {
     WarnOnce(Cat("cannot store the catalog: ", status));
     StoreAfter(kWriteRetryDelay);
@@ -155,10 +156,22 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
   on_change_();
 }
 
-Bytes CatalogKeeper::ViewFor(const GetViewRequest& request) {
-  if (!request.IsOlderThan(known_->stamp.revision, known_->stamp.published)) return Encode(GetViewReply());
-  if (view_reply_.empty()) view_reply_ = Encode(GetViewReply{MakeView(*known_)});
-  return view_reply_;
+void CatalogKeeper::Show(uint64_t newest_version) {
+  if (known_->stamp.published > newest_version || shown_ == known_) return;
+  shown_ = known_;
+  view_reply_ = {};
+  for (const auto& [request, reply] : std::exchange(waiting_readers_, {})) ShowView(request, reply);
+}
+
+void CatalogKeeper::ShowView(const GetViewRequest& request, const ReplyTask& reply) {
+  if (shown_ != known_) {
+    waiting_readers_.emplace_back(request, reply);
+  } else if (!request.IsOlderThan(shown_->stamp.revision, shown_->stamp.published)) {
+    reply(Encode(GetViewReply()));
+  } else {
+    if (view_reply_.empty()) view_reply_ = Encode(GetViewReply{MakeView(*shown_)});
+    reply(view_reply_);
+  }
 }
 
 void CatalogKeeper::WarnOnce(const std::string& text) {

@@ -4,6 +4,9 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "model/read_messages.h"
 #include "shard/node_context.h"
@@ -47,11 +50,16 @@ class CatalogKeeper {
   // Whether a restart now might find a catalog that releases the node from this copy.
   bool MayFindReleased(const CopyKey& key) const { return released_at_.contains(key); }
 
-  // An encoded GetViewReply.
-  Bytes ViewFor(const GetViewRequest& request);
+  // What readers are told: the known catalog, except that a new version waits for an attempt to store it.
+  // Otherwise a power cut and the loss of etcd could take back a version that a reader has seen.
+  const Catalog& shown() const { return *shown_; }
+
+  // Answers kGetView, once shown() has caught up.
+  void ShowView(const GetViewRequest& request, const ReplyTask& reply);
 
  private:
   void Adopt(Catalog catalog, const Bytes& encoded);
+  void Show(uint64_t newest_version);
   void StoreAfter(Duration delay);
   void Write();
   void OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status);
@@ -65,8 +73,10 @@ class CatalogKeeper {
 
   std::shared_ptr<const Catalog> known_ = std::make_shared<Catalog>();
   std::shared_ptr<const Catalog> stored_ = known_;
+  std::shared_ptr<const Catalog> shown_ = known_;
   Bytes encoded_;
-  Bytes view_reply_;                         // made on demand
+  Bytes view_reply_;  // made on demand
+  std::vector<std::pair<GetViewRequest, ReplyTask>> waiting_readers_;
   std::map<CopyKey, Revision> released_at_;  // the last catalog that said so, until a later one is stored
 
   Time write_at_ = kNever;

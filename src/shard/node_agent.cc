@@ -109,7 +109,7 @@ void NodeAgent::OnDamage(const Damage& damage) {
 }
 
 void NodeAgent::Reconcile() {
-  read_path_.Announce(catalogs_.known().stamp.published);
+  read_path_.Announce(catalogs_.shown().stamp.published);
   link_.Nudge();
   if (holdings_ == nullptr) return;
   Holdings& holdings = *holdings_;
@@ -176,7 +176,7 @@ Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask&
       if (catalogs_.empty() || !gossip_.has_compared()) {
         return Error(Code::kUnavailable, context_.name(), " has not yet learned what is current");
       }
-      reply(catalogs_.ViewFor(message));
+      catalogs_.ShowView(message, reply);
       return {};
     }
     case kCompareCatalogs: {

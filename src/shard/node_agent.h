@@ -33,7 +33,8 @@ class NodeAgent {
   // Ok once the node has compared its catalog and holds all that the current version asks of it.
   Status Ready() const;
 
-  const Catalog& catalog() const { return catalogs_.known(); }
+  // The one that readers are shown.
+  const Catalog& catalog() const { return catalogs_.shown(); }
 
  private:
   struct Holdings;

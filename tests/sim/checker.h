@@ -23,7 +23,7 @@ struct Probe {
   static Probe For(const Manifest& manifest, uint32_t shard);
 };
 
-// A version counts as published from the moment that any node knows it, since a reader may then see it.
+// A version counts as published from the moment that any node would show it to a reader.
 class Checker {
  public:
   using Nodes = std::vector<std::unique_ptr<SimNode>>;

@@ -7,7 +7,7 @@ namespace sheaf::sim {
 namespace {
 
 constexpr double kFaultInUseChance = 0.4;
-constexpr double kEtcdLossRunChance = 0.35;
+constexpr double kEtcdLossRunChance = 0.5;
 constexpr double kLongOutageChance = 0.25;
 constexpr Duration kShortOutage = 2s;
 constexpr Duration kLongOutage = 15s;
@@ -36,14 +36,14 @@ Nemesis::Nemesis(World& world)
              {"disk full", &Nemesis::FillDisk},
              {"node drained", &Nemesis::DrainNode},
              {"etcd stalled", &Nemesis::StallEtcd},
-             {"etcd commit misplaced", &Nemesis::MisplaceCommit}};
+             {"etcd commit misplaced", &Nemesis::MisplaceCommit},
+             {"disk wiped", &Nemesis::WipeDisk},
+             {"disk rot", &Nemesis::RotDisk}};
   if (simulator_.Chance(kEtcdLossRunChance)) {
     faults_.insert(faults_.end(),
                    {{"etcd lost", &Nemesis::LoseEtcd}, {"etcd restored", &Nemesis::RestoreEtcd}});
   } else {
-    faults_.insert(faults_.end(), {{"disk wiped", &Nemesis::WipeDisk},
-                                   {"old disk", &Nemesis::RestoreOldDisk},
-                                   {"disk rot", &Nemesis::RotDisk}});
+    faults_.push_back({"old disk", &Nemesis::RestoreOldDisk});
   }
   const Fault certain = simulator_.Pick(faults_);
   std::erase_if(faults_, [&](const Fault&) { return !simulator_.Chance(kFaultInUseChance); });

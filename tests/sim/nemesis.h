@@ -14,7 +14,8 @@ namespace sheaf::sim {
 // Some faults come at random times, and some just as news of a step is spreading, when there is least slack.
 // It keeps within what the promises cover:
 // - a disk is destroyed only while another listed holder has each of its copies;
-// - a run that loses etcd destroys no disks, since a lost catalog is rebuilt from what the nodes remember.
+// - a run that loses etcd puts no node back on an old disk, since the catalog is rebuilt from the nodes'
+// word.
 class Nemesis {
  public:
   explicit Nemesis(World& world);

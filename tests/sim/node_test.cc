@@ -190,6 +190,17 @@ TEST_F(NodeTest, ShowsANewVersionToAReaderThatKnowsALostEpoch) {
   EXPECT_FALSE(Decode<GetViewReply>(*Call(0, kGetView, Encode(GetViewRequest{lost, 1})))->view);
 }
 
+TEST_F(NodeTest, AVersionThatAReaderHasSeenSurvivesAPowerCut) {
+  StartNodes();
+  Seal(ChangeKind::kReplace, CountingRows(10, 100));
+  control_.Publish();
+  const Bytes news = Encode(control_.News());
+  ASSERT_TRUE(Call(0, kCompareCatalogs, news).ok());
+  EXPECT_EQ(Decode<GetViewReply>(*Call(0, kGetView, Encode(GetViewRequest())))->view->versions.size(), 1);
+  nodes_[0]->Kill(/*power_cut=*/true);
+  EXPECT_EQ(nodes_[0]->CatalogOnDisk().stamp.published, 1);
+}
+
 TEST_F(NodeTest, ANodeThatWasAwayShowsNoViewUntilItHasAskedItsPeers) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 100));

@@ -80,6 +80,10 @@ void SimNode::ShowCatalog() {
 void SimNode::After(Duration delay, Task task) { simulator_.After(life_, delay, std::move(task)); }
 
 void SimNode::Run(Lane lane, Task work, Task done) {
+  done = [this, done = std::move(done)] {
+    done();
+    ShowCatalog();
+  };
   Time& free_at = lane_free_at_.at(static_cast<size_t>(lane));
   const Duration most = simulator_.Chance(kSlowJobChance) ? kSlowJobTime : kUsualJobTime;
   free_at = std::max(free_at, Now()) + simulator_.Between(0ms, most);

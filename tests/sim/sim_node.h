@@ -16,7 +16,7 @@ namespace sheaf::sim {
 
 class SimNode final : private NodeHost {
  public:
-  // `on_catalog` sees each catalog that the node takes, before any reader can.
+  // `on_catalog` sees each catalog that the node shows to readers, before any reader does.
   SimNode(Simulator& simulator, Network& network, NodeOptions options,
           std::function<void(const Catalog&)> on_catalog);
 
