@@ -18,14 +18,17 @@ inline constexpr uint16_t kGetView = 11;         // anyone -> shard node or rout
 inline constexpr uint16_t kRouterLookup = 20;    // client -> router; routing/router_call.h
 inline constexpr uint16_t kGetRouterState = 21;  // Empty -> RouterState
 inline constexpr uint16_t kGetTraffic = 22;      // Empty -> Traffic
-inline constexpr uint16_t kRouterHeartbeat =
-    23;  // RouterHeartbeat -> Empty; to each controller, every second
+// RouterHeartbeat -> Empty; to each controller, every second.
+inline constexpr uint16_t kRouterHeartbeat = 23;
 
 struct GetViewRequest {
   Revision known;
   uint64_t known_version = 0;  // the newest in the known view
   SHEAF_FIELDS(known, known_version)
 
+  static GetViewRequest Knowing(const View& view) { return {view.revision, view.newest_number()}; }
+
+  bool IsOlderThan(const View& view) const { return IsOlderThan(view.revision, view.newest_number()); }
   // Versions come first: if etcd is lost before the nodes have stored an epoch, a later leader may have a
   // lower one.
   bool IsOlderThan(Revision revision, uint64_t newest_version) const {

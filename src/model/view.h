@@ -49,6 +49,8 @@ struct View {
 
   // Null if there is none.
   const VersionView* Newest() const { return versions.empty() ? nullptr : &versions.back(); }
+  // 0 if there is none.
+  uint64_t newest_number() const { return versions.empty() ? 0 : versions.back().manifest.number; }
   const VersionView* Find(uint64_t number) const;
   Status Validate() const;
   bool operator==(const View&) const = default;

@@ -41,4 +41,24 @@ Result<Security> Security::Load(const Credentials& credentials) {
   return security;
 }
 
+Result<Security> Security::LoadForServer(const Credentials& credentials) {
+  SHEAF_ASSIGN(Security security, Load(credentials));
+  if (credentials.insecure) return security;
+  X509* certificate = SSL_CTX_get0_certificate(security.context());
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(security.context(), &chain);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  SHEAF_CHECK(
+      X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(security.context()), certificate, chain) == 1);
+  if (X509_verify_cert(check.get()) != 1) {
+    return Error(Code::kInvalidArgument, credentials.cert, " is not valid under ", credentials.ca, ": ",
+                 X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  }
+  if ((RightsOf(certificate) & kNodeRight) == 0) {
+    return Error(Code::kInvalidArgument, credentials.cert, " lacks the node right, which a server needs");
+  }
+  return security;
+}
+
 }  // namespace sheaf

@@ -37,6 +37,8 @@ struct Credentials {
 class Security {
  public:
   static Result<Security> Load(const Credentials& credentials);
+  // For one of the cluster's servers: also checks that its peers would accept the certificate.
+  static Result<Security> LoadForServer(const Credentials& credentials);
   // Plain text, with every right for every peer.
   static Security Insecure() { return {}; }
 

@@ -179,6 +179,17 @@ TEST_F(SecuredTest, TlsOnOneSideOnlyIsRefusedWithTheCause) {
   }
 }
 
+TEST_F(SecuredTest, AServerDoesNotStartWithACertificateThatItsPeersWouldRefuse) {
+  const CertificateFiles node = CertificateFilesOf(certificates_.path(), "node");
+  const CertificateFiles reader = CertificateFilesOf(certificates_.path(), "reader");
+  const CertificateFiles other = CertificateFilesOf(certificates_.path() + "/etcd", "member");
+  EXPECT_TRUE(Security::LoadForServer({false, node.ca, node.cert, node.key}).ok());
+  EXPECT_THAT(Security::LoadForServer({false, node.ca, reader.cert, reader.key}).status().message(),
+              HasSubstr("node right"));
+  EXPECT_THAT(Security::LoadForServer({false, other.ca, node.cert, node.key}).status().message(),
+              HasSubstr("not valid"));
+}
+
 TEST_F(SecuredTest, AReaderCannotPoseAsAServer) {
   const TestServer impostor(SecurityOf(certificates_, "reader"));
   EXPECT_EQ(BlockingRpc(SecurityOf(certificates_, "reader"))

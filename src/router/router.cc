@@ -23,7 +23,7 @@ Router::Router(const EngineOptions& options, const Security& security)
   server_->HandleMessage<GetViewRequest>(
       kGetView, kAnyRight, [this](GetViewRequest request, const Responder& responder) {
         const std::shared_ptr<const View> view = engine_.directory().view();
-        responder.Reply(view && view->revision > request.known ? GetViewReply{*view} : GetViewReply());
+        responder.Reply(view && request.IsOlderThan(*view) ? GetViewReply{*view} : GetViewReply());
       });
   server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes&, const Responder& responder) {
     engine_.directory().Refresh();

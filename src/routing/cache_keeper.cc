@@ -15,6 +15,7 @@ constexpr int kRestAfterRebuilding = 10;  // times the time that it took
 constexpr size_t kSamplesPerCachedId = 25;
 constexpr size_t kLeastSampleRate = 50'000;
 constexpr size_t kMostSampleRate = 4'000'000;
+constexpr Duration kSampleBurst = 4s;        // of unused allowance, so that a new engine learns quickly
 constexpr size_t kLeastSampleWeight = 100;   // a tiny request counts as this many IDs
 constexpr uint64_t kTrafficMemory = 10'000;  // requests
 // A cache is replaced if that would raise its hits by this share.
@@ -61,7 +62,8 @@ void CacheKeeper::Sample(const Request& request, Time now) {
   Time due = next_sample_.load(std::memory_order_relaxed);
   if (now < due) return;
   const size_t weight = std::max(request.ids.size(), kLeastSampleWeight);
-  if (!next_sample_.compare_exchange_strong(due, now + (time_per_sampled_id_.load() * weight))) return;
+  const Time next = std::max(due, now - kSampleBurst) + (time_per_sampled_id_.load() * weight);
+  if (!next_sample_.compare_exchange_strong(due, next)) return;
   OwnedRequest sample{.tables = {request.tables.begin(), request.tables.end()},
                       .lengths = {request.lengths.begin(), request.lengths.end()},
                       .ids = {request.ids.begin(), request.ids.end()}};

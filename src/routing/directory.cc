@@ -15,8 +15,6 @@ constexpr Duration kRefreshInterval = 10ms;
 constexpr Duration kWaitForStragglers = 200ms;
 constexpr int kPollsPerFavourite = 8;  // one that is cut off from the rest would never have news
 
-uint64_t NewestNumber(const View& view) { return view.versions.empty() ? 0 : view.Newest()->manifest.number; }
-
 }  // namespace
 
 Directory::Directory(const ClusterConfig& config, Security security, Sources sources, Listener listener)
@@ -58,7 +56,7 @@ void Directory::Refresh(const std::string& address) {
 }
 
 void Directory::Poll() {
-  if (favourite_.empty()) {
+  if (favourite_.empty() || !view_) {
     AskSeveral();
   } else {
     Ask(favourite_);
@@ -76,8 +74,7 @@ void Directory::Poll() {
 std::vector<std::string> Directory::Candidates(bool widely) const {
   std::vector<std::string> addresses;
   const auto add = [&](const std::vector<std::string>& configured, std::vector<NodeInfo> View::* listed) {
-    if (!view_ || view_->versions.empty() || widely)
-      addresses.insert(addresses.end(), configured.begin(), configured.end());
+    if (!HasVersions() || widely) addresses.insert(addresses.end(), configured.begin(), configured.end());
     if (!view_) return;
     for (const NodeInfo& node : (*view_).*listed) addresses.push_back(node.address);
   };
@@ -87,7 +84,7 @@ std::vector<std::string> Directory::Candidates(bool widely) const {
 }
 
 void Directory::AskSeveral() {
-  const bool in_trouble = (favourite_.empty() || view_->versions.empty()) && polls_ > 0;
+  const bool in_trouble = (favourite_.empty() || !HasVersions()) && polls_ > 0;
   std::vector<std::string> candidates = Candidates(in_trouble);
   if (candidates.empty()) candidates = Candidates(true);
   const size_t size = sources_ == Sources::kRouters && !in_trouble ? kRouterPanelSize : kPanelSize;
@@ -109,7 +106,7 @@ void Directory::Ask(const std::string& address) {
   }
   std::erase(panel_, address);  // it regains its place by answering
   rpc_.CallMessage<GetViewReply>(
-      address, kGetView, GetViewRequest{view_ ? view_->revision : Revision()}, kCallTimeout,
+      address, kGetView, view_ ? GetViewRequest::Knowing(*view_) : GetViewRequest(), kCallTimeout,
       [this, address](Result<GetViewReply> reply) { OnReply(address, std::move(reply)); });
 }
 
@@ -137,7 +134,7 @@ Status Directory::Adopt(View view) {
   if (view_ && !view_->cluster.empty()) {
     if (view.cluster.empty()) return {};
     if (view.cluster != view_->cluster) return Error(Code::kUnavailable, "it belongs to another cluster");
-    if (view.revision <= view_->revision || NewestNumber(view) < NewestNumber(*view_)) return {};
+    if (!GetViewRequest::Knowing(*view_).IsOlderThan(view)) return {};
   }
   listener_(view);
   const std::lock_guard lock(mutex_);

@@ -18,8 +18,8 @@
 namespace sheaf {
 
 // It polls one source, and asks several at once at the start, after a failure and when told to refresh, since
-// any one of them may be behind. A view is taken only if it is of the same cluster, and newer in both
-// revision and version. All methods may be called from any thread.
+// any one of them may be behind. A view is taken only if it is of the same cluster, and newer. All methods
+// may be called from any thread.
 class Directory {
  public:
   enum class Sources : uint8_t {
@@ -44,6 +44,7 @@ class Directory {
   std::shared_ptr<const View> view() const;
 
  private:
+  bool HasVersions() const { return view_ && !view_->versions.empty(); }
   void Poll();
   void AskSeveral();
   void Ask(const std::string& address);

@@ -193,12 +193,12 @@ void Engine::Decide() {
   Intake::Decisions decisions = intake_.Decide(Now());
   // All of this is posted under the lock, so that nothing is posted once the destructor has begun.
   for (Intake::Dispatch& dispatch : decisions.dispatches) {
-    std::shared_ptr<void> ticket(nullptr, [this, thread = dispatch.thread, bytes = dispatch.bytes](void*) {
+    std::shared_ptr<void> ticket(nullptr, [this, load = dispatch.load](void*) {
       const std::lock_guard lock(intake_mutex_);
-      intake_.Finished(thread, bytes);
+      intake_.Finished(load, Now());
       Decide();
     });
-    workers_[dispatch.thread]->Start(std::move(dispatch.lookups), std::move(ticket));
+    workers_[dispatch.load.thread]->Start(std::move(dispatch.lookups), std::move(ticket));
   }
   if (!decisions.refused.empty()) {
     refused_.Add(decisions.refused.size());

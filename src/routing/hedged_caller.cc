@@ -12,6 +12,7 @@ constexpr double kBudgetPerCall = 0.03;
 constexpr int kLatencyMemory = 256;  // calls
 constexpr Duration kShortestDelay = 2ms;
 constexpr Duration kProbeInterval = 10ms;
+constexpr int kMaxProbeDoublings = 9;
 constexpr Duration kSilenceBeforeReconnecting = 1s;
 // When every candidate is down or has refused, the call goes round again, for a while.
 constexpr Duration kRetryInterval = 20ms;
@@ -21,8 +22,7 @@ constexpr size_t kMaxAbandoned = 256;
 
 // Whether another peer would say the same.
 bool IsFinal(Code code) {
-  return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge ||
-         code == Code::kDeadlineExceeded;
+  return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge;
 }
 
 uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
@@ -88,8 +88,9 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   peer.attempts.erase(found);
   peer.last_heard = now;
   const Duration latency = now - attempt.sent;
-  if (latency <= LearnedDelay()) peer.suspect = false;
+  const bool prompt = latency <= LearnedDelay();
   if (attempt.call == nullptr) {
+    if (prompt && attempt.probe) peer.suspect = false;
     --peer.abandoned;
     return;
   }
@@ -99,6 +100,8 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   Status status = frame.status();
   if (status.ok()) status = call.Accept(std::move(frame.payload), id);
   if (!status.ok()) return OnRefusal(call, attempt.candidate, status, now);
+  if (prompt) peer.relapses = 0;
+  if (prompt) peer.suspect = false;
   mean_latency_ += (std::min(latency, 2 * LearnedDelay()) - mean_latency_) / kLatencyMemory;
   End(call, status, now);
 }
@@ -107,9 +110,11 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   call.refused_by_ |= Bit(candidate);
   call.last_refusal_ = why;
   call.ever_refused_by_ |= Bit(candidate);
+  if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded)
+    Suspect(call.candidates[candidate], now);
   if (IsFinal(why.code()) || (now >= call.give_up_at_ && AllHaveRefused(call))) return End(call, why, now);
   if (call.waiting_on_ != 0) return;
-  if (why.code() != Code::kOverloaded) return Advance(call, now);
+  if (why.code() != Code::kOverloaded && why.code() != Code::kDeadlineExceeded) return Advance(call, now);
   // Passing overload on is extra load, just as a hedge is.
   if (!defences_ || Choose(call, now) < 0 || !SpendBudget()) return End(call, why, now);
   SendToNext(call, now);
@@ -169,12 +174,21 @@ int HedgedCaller::Choose(const Call& call, Time now) {
   return best;
 }
 
+void HedgedCaller::Suspect(PeerId id, Time now) {
+  Peer& peer = peers_[id];
+  if (std::exchange(peer.suspect, true)) return;
+  peer.probe_at = now + (kProbeInterval * (1 << peer.relapses));
+  peer.relapses = std::min(peer.relapses + 1, kMaxProbeDoublings);
+}
+
 // Gives a peer that is being avoided its way back.
 void HedgedCaller::LookAfter(PeerId id, Time now) {
   Peer& peer = peers_[id];
   if (peer.attempts.empty()) {
-    if (now - peer.last_heard < kProbeInterval) return;
-    peer.attempts.push_back({.id = ++attempts_made_, .call = nullptr, .candidate = 0, .sent = now});
+    if (now < peer.probe_at) return;
+    peer.probe_at = now + kProbeInterval;
+    peer.attempts.push_back(
+        {.id = ++attempts_made_, .call = nullptr, .candidate = 0, .sent = now, .probe = true});
     ++peer.abandoned;
     transport_.Send(id, attempts_made_, {});
   } else if (peer.abandoned == peer.attempts.size() &&
@@ -208,7 +222,7 @@ void HedgedCaller::Advance(Call& call, Time now) {
 
 void HedgedCaller::Hedge(Call& call, Time now) {
   for (uint64_t late = call.waiting_on_; late != 0; late &= late - 1) {
-    peers_[call.candidates[std::countr_zero(late)]].suspect = true;
+    Suspect(call.candidates[std::countr_zero(late)], now);
   }
   if (Choose(call, now) >= 0 && SpendBudget() && SendToNext(call, now)) return;
   // Meanwhile a peer may connect, the budget refill, or one that refused catch up.

@@ -17,8 +17,10 @@ using PeerId = uint32_t;
 
 // A call goes to the first candidate that is connected and not under suspicion. If no reply has come after a
 // delay learned from recent calls, that peer falls under suspicion and, budget permitting, the call also goes
-// to the next. A suspect is sent only probes, or calls that have nowhere better to go, until it answers
-// promptly. A refusal or a lost connection moves the call on at once, outside the budget.
+// to the next. A refusal or a lost connection moves the call on at once, outside the budget.
+//
+// A suspect is sent only probes, or calls that have nowhere better to go, until it answers promptly. Probes
+// wait longer after each relapse, since a peer may answer them and still fail its calls.
 class HedgedCaller {
  public:
   static constexpr size_t kMaxCandidates = 64;
@@ -91,10 +93,13 @@ class HedgedCaller {
     Call* call;  // null for a probe, or once the call is over
     uint32_t candidate;
     Time sent;
+    bool probe = false;
   };
   struct Peer {
     bool connected = false;
     bool suspect = false;
+    int relapses = 0;  // suspicions since it last served a call promptly
+    Time probe_at;
     size_t abandoned = 0;  // attempts with no call
     Time last_heard;
     std::deque<Attempt> attempts;  // oldest first
@@ -103,6 +108,7 @@ class HedgedCaller {
   Peer& PeerAt(PeerId peer);
   Duration LearnedDelay() const;
   int Choose(const Call& call, Time now);
+  void Suspect(PeerId id, Time now);
   void LookAfter(PeerId id, Time now);
   bool AllHaveRefused(const Call& call);
   bool SendToNext(Call& call, Time now);

@@ -113,6 +113,23 @@ TEST_F(HedgedCallerTest, AvoidsALatePeerUntilItAnswersAProbePromptly) {
   EXPECT_THAT(Destinations(), ElementsAre(0, 1, 1, 0));
 }
 
+// As a router does that is cut off from the shard nodes.
+TEST_F(HedgedCallerTest, APeerThatAnswersOnlyProbesIsTriedLessAndLess) {
+  for (int i = 0; i < 1000; ++i) {
+    const size_t first = sent_.size();
+    const TestCall& call = Start();
+    for (size_t next = first; !call.outcome; Wait(1ms)) {
+      for (; next < sent_.size(); ++next) {
+        if (sent_[next].probe || sent_[next].peer != 0) Reply(sent_[next]);
+      }
+    }
+    ASSERT_EQ(call.outcome, Code::kOk);
+    for (size_t next = first; next < sent_.size(); ++next) Reply(sent_[next], Code::kDeadlineExceeded);
+    Wait(9ms);
+  }
+  EXPECT_LT(counters_.hedges.value(), 20);
+}
+
 TEST_F(HedgedCallerTest, HedgesStayWithinBudgetWhenEveryPeerIsSlow) {
   for (int i = 0; i < 20'000; ++i) {
     sent_.clear();

@@ -8,7 +8,13 @@ namespace sheaf {
 namespace {
 
 const size_t kBatchBytes = Tune("BATCH_KB", 6144) << 10;
-const size_t kThreadBytes = Tune("THREAD_KB", 12288) << 10;
+// The limit on work in flight, for each thread, and how a batch's bytes move it.
+const size_t kMostThreadBytes = Tune("THREAD_KB", 16384) << 10;
+constexpr size_t kLeastThreadBytes = size_t{2} << 20;
+const int kSlowPercent = Tune("SLOW", 90);
+const size_t kBytesPerShrink = Tune("SHRINK", 3);
+const size_t kBytesPerGrowth = Tune("GROW", 25);
+constexpr Duration kOverloadMemory = 10ms;
 constexpr size_t kQueueBytes = size_t{1} << 30;  // of answers; what waits is only the IDs
 constexpr size_t kBytesPerLookup = 4096;
 constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
@@ -22,6 +28,8 @@ Time ShedAt(const PendingLookup& lookup) {
 }
 
 }  // namespace
+
+Intake::Intake(size_t threads) : in_flight_(threads), limit_(kMostThreadBytes * threads) {}
 
 void Intake::SetShape(size_t row_bytes, uint32_t shards) {
   row_bytes_ = row_bytes;
@@ -40,31 +48,40 @@ void Intake::Add(PendingLookup lookup) {
   queue_.push_back({.lookup = std::move(lookup), .bytes = bytes, .leave_by = leave_by});
 }
 
-void Intake::Finished(size_t thread, size_t bytes) {
-  in_flight_[thread] -= bytes;
-  --batches_in_flight_;
+void Intake::Finished(const Load& load, Time now) {
+  in_flight_[load.thread] -= load.bytes;
+  bytes_in_flight_ -= load.bytes;
+  limit_ = now > load.slow_after ? limit_ - std::min(limit_, load.bytes / kBytesPerShrink)
+                                 : limit_ + (load.bytes / kBytesPerGrowth);
+  limit_ = std::clamp(limit_, kLeastThreadBytes * in_flight_.size(), kMostThreadBytes * in_flight_.size());
 }
 
 Intake::Decisions Intake::Decide(Time now) {
   Decisions decisions;
   while (!queue_.empty()) {
-    if (queued_bytes_ < kBatchBytes && batches_in_flight_ > 0 && now < leave_by_) {
+    const bool full = bytes_in_flight_ >= limit_;
+    if (full || now < overloaded_until_) {
+      decisions.decide_again_at = Shed(now, decisions.refused);
+      if (!decisions.refused.empty()) overloaded_until_ = now + kOverloadMemory;
+      if (full || queue_.empty()) break;
+    }
+    if (queued_bytes_ < kBatchBytes && bytes_in_flight_ > 0 && now < leave_by_) {
       decisions.decide_again_at = leave_by_;
       break;
     }
-    // Ties go round, so that every thread's connections and choice of replicas stay in use.
-    size_t thread = next_thread_;
-    for (size_t step = 1; step < in_flight_.size(); ++step) {
-      const size_t other = (next_thread_ + step) % in_flight_.size();
-      if (in_flight_[other] < in_flight_[thread]) thread = other;
-    }
-    if (in_flight_[thread] >= kThreadBytes) {
-      decisions.decide_again_at = Shed(now, decisions.refused);
-      break;
-    }
-    decisions.dispatches.push_back(TakeBatch(thread));
+    decisions.dispatches.push_back(TakeBatch(/*newest_first=*/now < overloaded_until_, now));
   }
   return decisions;
+}
+
+// Ties go round, so that every thread's connections and choice of replicas stay in use.
+size_t Intake::LeastLoadedThread() const {
+  size_t thread = next_thread_;
+  for (size_t step = 1; step < in_flight_.size(); ++step) {
+    const size_t other = (next_thread_ + step) % in_flight_.size();
+    if (in_flight_[other] < in_flight_[thread]) thread = other;
+  }
+  return thread;
 }
 
 PendingLookup Intake::Remove(Waiting& waiting) {
@@ -72,16 +89,20 @@ PendingLookup Intake::Remove(Waiting& waiting) {
   return std::move(waiting.lookup);
 }
 
-Intake::Dispatch Intake::TakeBatch(size_t thread) {
-  Dispatch dispatch{.thread = thread, .bytes = 0};
-  for (; !queue_.empty() && dispatch.bytes < kBatchBytes; queue_.pop_front()) {
-    dispatch.bytes += queue_.front().bytes;
-    dispatch.lookups.push_back(Remove(queue_.front()));
+Intake::Dispatch Intake::TakeBatch(bool newest_first, Time now) {
+  Dispatch dispatch{.load = {.thread = LeastLoadedThread(), .slow_after = kNever}};
+  Load& load = dispatch.load;
+  while (!queue_.empty() && load.bytes < kBatchBytes) {
+    Waiting& next = newest_first ? queue_.back() : queue_.front();
+    load.bytes += next.bytes;
+    load.slow_after = std::min(load.slow_after, now + ((next.lookup.deadline - now) * kSlowPercent / 100));
+    dispatch.lookups.push_back(Remove(next));
+    newest_first ? queue_.pop_back() : queue_.pop_front();
   }
   leave_by_ = queue_.empty() ? kNever : queue_.front().leave_by;
-  in_flight_[thread] += dispatch.bytes;
-  ++batches_in_flight_;
-  next_thread_ = (thread + 1) % in_flight_.size();
+  in_flight_[load.thread] += load.bytes;
+  bytes_in_flight_ += load.bytes;
+  next_thread_ = (load.thread + 1) % in_flight_.size();
   return dispatch;
 }
 

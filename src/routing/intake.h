@@ -9,17 +9,25 @@
 
 namespace sheaf {
 
-// A message costs about as much as 500 rows, so the engine wants large batches; but waiting for one costs
-// latency. With one queue for all threads a batch fills as many times faster as there are threads.
+// A message costs about as much as 300 rows, so the engine wants large batches; but waiting for one costs
+// latency. With one queue for all threads, a batch fills as many times faster as there are threads. It leaves
+// when it is full, when nothing else is in flight, or when a lookup has waited a short window, and goes to
+// the thread with least in flight.
 //
-// A batch leaves when it is full, when nothing else is in flight, or when its first lookup has waited a short
-// window, and goes to the thread with least in flight. A thread takes a bounded number of bytes. While all
-// are full, lookups that have used up too much of their time are refused, so that the others stay on time.
+// Work in flight shares the processor, so too much of it makes all of it late. Its limit shrinks with each
+// batch that uses nearly all its time, and grows with each that does not. At the limit lookups wait, and are
+// refused once they have used a third of their time. While that goes on the newest leave first, having the
+// most time left.
 class Intake {
  public:
+  // Hand it back to Finished().
+  struct Load {
+    size_t thread = 0;
+    size_t bytes = 0;
+    Time slow_after;
+  };
   struct Dispatch {
-    size_t thread;
-    size_t bytes;  // hand them back to Finished()
+    Load load;
     std::vector<PendingLookup> lookups;
   };
   struct Decisions {
@@ -28,12 +36,12 @@ class Intake {
     Time decide_again_at = kNever;
   };
 
-  explicit Intake(size_t threads) : in_flight_(threads) {}
+  explicit Intake(size_t threads);
 
   // What a lookup is likely to cost.
   void SetShape(size_t row_bytes, uint32_t shards);
   void Add(PendingLookup lookup);
-  void Finished(size_t thread, size_t bytes);
+  void Finished(const Load& load, Time now);
   // After any of the above, and at decide_again_at.
   Decisions Decide(Time now);
   std::vector<PendingLookup> TakeAll();
@@ -46,7 +54,8 @@ class Intake {
   };
 
   PendingLookup Remove(Waiting& waiting);
-  Dispatch TakeBatch(size_t thread);
+  size_t LeastLoadedThread() const;
+  Dispatch TakeBatch(bool newest_first, Time now);
   Time Shed(Time now, std::vector<PendingLookup>& refused);
 
   size_t row_bytes_ = 0;
@@ -56,7 +65,9 @@ class Intake {
   Time leave_by_ = kNever;         // the earliest in the queue
   Time shed_at_ = kNever;          // likewise, or earlier
   std::vector<size_t> in_flight_;  // bytes, by thread
-  size_t batches_in_flight_ = 0;
+  size_t bytes_in_flight_ = 0;
+  size_t limit_;
+  Time overloaded_until_;
   size_t next_thread_ = 0;
 };
 

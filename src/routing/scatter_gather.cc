@@ -25,7 +25,9 @@ class ScatterGather::ShardCall final : public HedgedCaller::Call {
 
   Status Accept(Bytes reply, PeerId peer) override;
   void OnEnd(const Status& outcome, Time now) override {
-    failure = outcome;
+    // The version is in the view, so a replica that lacks it is only behind.
+    const bool behind = outcome.code() == Code::kVersionUnavailable || outcome.code() == Code::kCorrupt;
+    failure = behind ? Status(Code::kUnavailable, outcome.message()) : outcome;
     owner_.OnCallEnd(flight_, now);
   }
 

@@ -1,0 +1,77 @@
+#include "routing/intake.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+class IntakeTest : public testing::Test {
+ protected:
+  IntakeTest() { intake_.SetShape(64, 60); }
+
+  Intake::Decisions Offer(std::chrono::microseconds deadline = 12ms) {
+    intake_.Add(PendingLookup({.ids = ids_, .deadline = deadline}, now_, nullptr));
+    return intake_.Decide(now_);
+  }
+
+  Time now_ = Time() + 1h;
+  std::vector<uint64_t> ids_ = std::vector<uint64_t>(4000);
+  Intake intake_{2};
+};
+
+TEST_F(IntakeTest, ALoneLookupLeavesAtOnceAndTheNextOnesWaitForEachOther) {
+  ASSERT_EQ(Offer().dispatches.size(), 1);
+  const Time leave_by = Offer().decide_again_at;
+  EXPECT_LE(leave_by, now_ + 2ms);
+  EXPECT_TRUE(Offer().dispatches.empty());
+
+  const Intake::Decisions later = intake_.Decide(leave_by);
+  ASSERT_EQ(later.dispatches.size(), 1);
+  EXPECT_EQ(later.dispatches[0].lookups.size(), 2);
+  EXPECT_EQ(later.dispatches[0].load.thread, 1);
+}
+
+TEST_F(IntakeTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadline) {
+  size_t started = 0;
+  size_t refused = 0;
+  for (int i = 0; i < 10'000; ++i, now_ += 20us) {
+    const Intake::Decisions decisions = Offer();
+    for (const Intake::Dispatch& dispatch : decisions.dispatches) started += dispatch.lookups.size();
+    for (const PendingLookup& lookup : decisions.refused) ASSERT_LT(now_ - lookup.arrived, 6ms);
+    refused += decisions.refused.size();
+  }
+  EXPECT_LT(started, 200);
+  EXPECT_EQ(started + refused + intake_.TakeAll().size(), 10'000);
+}
+
+// Each thread shares its time among its batches, and needs 200 us a lookup: 10,000 a second in all.
+TEST_F(IntakeTest, AtTwiceTheCapacityMostOfTheCapacityIsOnTime) {
+  struct Running {
+    Intake::Dispatch dispatch;
+    Duration work_left;
+  };
+  constexpr Duration kStep = 50us;
+  std::vector<Running> running;
+  size_t on_time = 0;
+  for (const Time end = now_ + 1s; now_ < end; now_ += kStep) {
+    for (Intake::Dispatch& dispatch : Offer().dispatches) {
+      const Duration work = 200us * std::ssize(dispatch.lookups);
+      running.push_back({std::move(dispatch), work});
+    }
+    const auto thread_of = [](const Running& batch) { return batch.dispatch.load.thread; };
+    for (Running& batch : running)
+      batch.work_left -= kStep / std::ranges::count(running, thread_of(batch), thread_of);
+    std::erase_if(running, [&](const Running& batch) {
+      if (batch.work_left > 0ns) return false;
+      for (const PendingLookup& lookup : batch.dispatch.lookups) on_time += now_ <= lookup.deadline ? 1 : 0;
+      intake_.Finished(batch.dispatch.load, now_);
+      return true;
+    });
+  }
+  EXPECT_GT(on_time, 8000);
+}
+
+}  // namespace
+}  // namespace sheaf
