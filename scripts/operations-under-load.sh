@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Performs each live operation of docs/operations.md on a local cluster, each during a benchmark run of its own
 # that checks every answer. Fails if an operation fails or a run misses the gate, so use a quiet machine.
-# Usage: [SHARDS=8] [SCALE=0.05] [RATE=1000] scripts/operations-under-load.sh [FLAG OF sheaf-bench run...]
+# Usage: [SHARDS=8] [SCALE=0.05] [RATE=1000] [DEADLINE_MS=12] scripts/operations-under-load.sh [BENCH FLAG...]
+# shellcheck disable=SC2317 # The operations are called by name.
 set -euo pipefail
 
 PATH=$(realpath "$(dirname "$0")/../build/release"):$PATH
@@ -19,12 +20,13 @@ trap clean_up EXIT
 
 # Makes the workload last $1 seconds, and expect $2 versions with the same rows as its first.
 shape_workload() {
-  python3 - "$1" "$2" <<'END'
+  python3 - "$1" "$2" "${DEADLINE_MS:-12}" <<'END'
 import json, pathlib, sys
 path = pathlib.Path("workload/workload.json")
 spec = json.loads(path.read_text())
 again = {"dir": "v1", "kind": "full", "at_s": 3}
-spec.update(duration_s=int(sys.argv[1]), faults=[], versions=spec["versions"][:1] + [again] * int(sys.argv[2]))
+spec.update(duration_s=int(sys.argv[1]), deadline_ms=float(sys.argv[3]), faults=[])
+spec["versions"][1:] = [again] * int(sys.argv[2])
 path.write_text(json.dumps(spec))
 END
 }
@@ -35,6 +37,7 @@ result=0
 # under_load SECONDS NEW_VERSIONS OPERATION: the operation starts 3 s into the run, and must end within it.
 under_load() {
   shape_workload "$1" "$2"
+  : >log
   sheaf-bench run workload --cluster c --loaded "$version" --follow --rate "${RATE:-1000}" \
     "${bench_flags[@]}" >report 2>log &
   local bench=$!
