@@ -133,8 +133,9 @@ Status Directory::Adopt(View view) {
   SHEAF_TRY(view.Validate());
   if (view_ && !view_->cluster.empty()) {
     if (view.cluster.empty()) return {};
-    if (view.cluster != view_->cluster) return Error(Code::kUnavailable, "it belongs to another cluster");
-    if (!GetViewRequest::Knowing(*view_).IsOlderThan(view)) return {};
+    if (view.cluster != view_->cluster && HasVersions())
+      return Error(Code::kUnavailable, "it belongs to another cluster");
+    if (view.cluster == view_->cluster && !GetViewRequest::Knowing(*view_).IsOlderThan(view)) return {};
   }
   listener_(view);
   const std::lock_guard lock(mutex_);

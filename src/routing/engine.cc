@@ -185,6 +185,8 @@ void Engine::Submit(PendingLookup lookup) {
     lock.unlock();
     return lookup.Fail(Cancelled());
   }
+  // The keeper has one small lookup in flight, and overload is when its cache is needed most.
+  if (lookup.fills_cache) return workers_[fills_++ % workers_.size()]->Start({std::move(lookup)}, nullptr);
   intake_.Add(std::move(lookup));
   Decide();
 }

@@ -69,6 +69,7 @@ class Engine final : public LookupService {
   std::mutex intake_mutex_;
   Intake intake_;                         // guarded by intake_mutex_
   Time alarm_at_ = kNever;                // guarded by intake_mutex_
+  size_t fills_ = 0;                      // guarded by intake_mutex_
   bool stopping_ = false;                 // guarded by intake_mutex_
   EventLoop alarm_loop_{"sheaf-intake"};  // under load, lookups arrive often enough to make it needless
 

@@ -10,7 +10,8 @@ namespace {
 const size_t kBatchBytes = Tune("BATCH_KB", 6144) << 10;
 // The limit on work in flight, for each thread, and how a batch's bytes move it.
 const size_t kMostThreadBytes = Tune("THREAD_KB", 16384) << 10;
-constexpr size_t kLeastThreadBytes = size_t{2} << 20;
+constexpr size_t kLeastThreadBytes = size_t{3} << 20;
+const size_t kBatchPercent = Tune("BATCH_PCT", 60);
 const int kSlowPercent = Tune("SLOW", 90);
 const size_t kBytesPerShrink = Tune("SHRINK", 3);
 const size_t kBytesPerGrowth = Tune("GROW", 25);
@@ -65,13 +66,18 @@ Intake::Decisions Intake::Decide(Time now) {
       if (!decisions.refused.empty()) overloaded_until_ = now + kOverloadMemory;
       if (full || queue_.empty()) break;
     }
-    if (queued_bytes_ < kBatchBytes && bytes_in_flight_ > 0 && now < leave_by_) {
+    if (queued_bytes_ < BatchBytes() && bytes_in_flight_ > 0 && now < leave_by_) {
       decisions.decide_again_at = leave_by_;
       break;
     }
     decisions.dispatches.push_back(TakeBatch(/*newest_first=*/now < overloaded_until_, now));
   }
   return decisions;
+}
+
+// On a machine where even one full batch a thread is slow, batches shrink with the limit.
+size_t Intake::BatchBytes() const {
+  return std::min(kBatchBytes, limit_ / in_flight_.size() * kBatchPercent / 100);
 }
 
 // Ties go round, so that every thread's connections and choice of replicas stay in use.
@@ -92,7 +98,7 @@ PendingLookup Intake::Remove(Waiting& waiting) {
 Intake::Dispatch Intake::TakeBatch(bool newest_first, Time now) {
   Dispatch dispatch{.load = {.thread = LeastLoadedThread(), .slow_after = kNever}};
   Load& load = dispatch.load;
-  while (!queue_.empty() && load.bytes < kBatchBytes) {
+  while (!queue_.empty() && load.bytes < BatchBytes()) {
     Waiting& next = newest_first ? queue_.back() : queue_.front();
     load.bytes += next.bytes;
     load.slow_after = std::min(load.slow_after, now + ((next.lookup.deadline - now) * kSlowPercent / 100));

@@ -54,6 +54,7 @@ class Intake {
   };
 
   PendingLookup Remove(Waiting& waiting);
+  size_t BatchBytes() const;
   size_t LeastLoadedThread() const;
   Dispatch TakeBatch(bool newest_first, Time now);
   Time Shed(Time now, std::vector<PendingLookup>& refused);

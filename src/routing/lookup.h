@@ -24,7 +24,7 @@ struct PendingLookup {
   // Called exactly once. A successful answer always comes on an event loop's thread.
   std::function<void(AnswerPtr)> done;
   uint64_t exact_version = 0;  // if not 0, this version and no other
-  bool fills_cache = false;    // left out of samples and metrics
+  bool fills_cache = false;    // skips the queue, and is left out of samples and metrics
 };
 
 // The checks that need no manifest.
