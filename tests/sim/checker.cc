@@ -162,7 +162,11 @@ void Checker::OnToldPublished(const std::string& key, uint64_t number) {
   }
 }
 
-void Checker::OnToldAborted(const std::string& key) {
+void Checker::OnToldAborted(const std::string& key, const Status& why) {
+  const bool blames_input = why.code() == Code::kInvalidArgument && !intents_.at(key).contradictory;
+  if (blames_input || why.code() == Code::kCorrupt || why.code() == Code::kInternal) {
+    simulator_.Fail(key, " failed for no good reason: ", why);
+  }
   aborted_keys_.insert(key);
   if (published_keys_.contains(key)) simulator_.Fail(key, " was told that it failed, but it is published");
 }

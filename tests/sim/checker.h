@@ -38,7 +38,8 @@ class Checker {
 
   // What a publisher is told is true, and stays so.
   void OnToldPublished(const std::string& key, uint64_t number);
-  void OnToldAborted(const std::string& key);
+  // No fault here damages memory or messages, so an abort must not blame the rows unless they contradict.
+  void OnToldAborted(const std::string& key, const Status& why);
 
   // Rows are exact, and an ID is missing only if it has no row.
   void OnReply(const Probe& probe, ByteSpan reply);

@@ -242,7 +242,7 @@ void Publisher::Ask(uint16_t type, const Bytes& request, const StatusTask& undec
     const DraftStatus draft = *Decode<DraftStatus>(*reply);
     if (draft.phase == DraftPhase::kAborted) {
       simulator_.Count(Cat("aborts: ", CodeName(draft.error.code())));
-      world_.checker.OnToldAborted(draft.key);
+      world_.checker.OnToldAborted(draft.key, draft.error);
       End(draft.error);
     } else if (draft.phase == DraftPhase::kWarming || draft.phase == DraftPhase::kPublished) {
       world_.checker.OnToldPublished(draft.key, draft.number);
