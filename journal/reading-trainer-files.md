@@ -42,4 +42,4 @@ The publisher's CPU time for 128 MB of vectors to 8 shards x 3, one run each on 
 | 8,000 x 16 KB, column-major | 0.30 s | 0.26 s |
 
 The worst gap was elsewhere: `sheaf verify` looked rows up in the publisher's 256 KB chunks, and took 8.6 s for 20 million
-rows, 5.8 s of it in the kernel. With 4 MB lookups it takes 3.7 s.
+rows, 5.8 s of it in the kernel. With 4 MB lookups, two runs took 3.7 and 5.6 s, with 1.0 and 1.8 s in the kernel.

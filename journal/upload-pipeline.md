@@ -24,6 +24,9 @@ and checksum. CPU time from `perf`, 2 million rows to 20 shards x 3, three alter
 The serial part halved for about 5% more in total. Peak memory at full size rose from 110 to 115 MB to 130 to 145 MB,
 because two sets of threads now pool buffers. Most of what remains is the kernel copying each message to three sockets.
 
+The gain in wall time is not established. Alternating full-size runs of the two, on a machine with a load average above
+100, took anywhere from 8 to 24 s. At a load of 65 to 85, the new one took 3.6 and 4.6 s while `dd` took 1.8 to 1.9 s.
+
 Sorting on several threads was not built. It would need one table split by rows, and the sorting thread is no longer
 busier than each of the four senders by much.
 
