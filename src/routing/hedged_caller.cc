@@ -13,6 +13,8 @@ constexpr int kLatencyMemory = 256;  // calls
 constexpr Duration kShortestDelay = 2ms;
 constexpr Duration kProbeInterval = 10ms;
 constexpr int kMaxProbeDoublings = 9;
+// A peer that says nothing at all for this long is not merely busy, so leaving it costs no budget.
+constexpr Duration kSilenceBeforeFailingOver = 200ms;
 constexpr Duration kSilenceBeforeReconnecting = 1s;
 // When every candidate is down or has refused, the call goes round again, for a while.
 constexpr Duration kRetryInterval = 20ms;
@@ -205,6 +207,7 @@ bool HedgedCaller::SendToNext(Call& call, Time now) {
   peers_[id].attempts.push_back(
       {.id = ++attempts_made_, .call = &call, .candidate = static_cast<uint32_t>(candidate), .sent = now});
   call.waiting_on_ |= Bit(candidate);
+  call.last_sent_ = now;
   transport_.Send(id, attempts_made_, call.payload);
 
   // Hedge while there is still time for the hedge to be answered, and perhaps for a third try.
@@ -221,10 +224,14 @@ void HedgedCaller::Advance(Call& call, Time now) {
 }
 
 void HedgedCaller::Hedge(Call& call, Time now) {
+  Time last_news = call.last_sent_;
   for (uint64_t late = call.waiting_on_; late != 0; late &= late - 1) {
-    Suspect(call.candidates[std::countr_zero(late)], now);
+    const PeerId id = call.candidates[std::countr_zero(late)];
+    Suspect(id, now);
+    last_news = std::max(last_news, peers_[id].last_heard);
   }
-  if (Choose(call, now) >= 0 && SpendBudget() && SendToNext(call, now)) return;
+  const bool silent = now - last_news >= kSilenceBeforeFailingOver;
+  if (Choose(call, now) >= 0 && (silent || SpendBudget()) && SendToNext(call, now)) return;
   // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
   call.refused_by_ = 0;
   Schedule(call, now + std::max(kRetryInterval, LearnedDelay()));

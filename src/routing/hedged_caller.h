@@ -61,6 +61,7 @@ class HedgedCaller {
     uint64_t waiting_on_ = 0;  // a bit for each candidate
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
+    Time last_sent_;
     Time act_at_;
     Time give_up_at_;  // if it has nowhere to go
     Status last_refusal_;

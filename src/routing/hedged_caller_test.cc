@@ -141,6 +141,18 @@ TEST_F(HedgedCallerTest, HedgesStayWithinBudgetWhenEveryPeerIsSlow) {
   EXPECT_GT(counters_.hedges.value(), 0);
 }
 
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStillLeavesASilentPeer) {
+  for (int i = 0; i < 210; ++i) Start(100ms);
+  Wait(60ms);
+  for (const Sent sent : std::vector(sent_)) Reply(sent);
+  sent_.clear();
+  Start(3s);
+  Wait(100ms);
+  EXPECT_EQ(Destinations().size(), 1);
+  Wait(200ms);
+  EXPECT_EQ(Destinations().size(), 2);
+}
+
 TEST_F(HedgedCallerTest, ARefusalOrALostConnectionMovesOnAtOnceAndCostsNoBudget) {
   const TestCall& call = Start();
   Reply(sent_[0], Code::kVersionUnavailable);
