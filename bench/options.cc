@@ -23,11 +23,11 @@ struct CoreShares {
   double routers = 0;
 };
 
-// The best splits measured on 32 cores.
+// For the peers, in proportion to the CPU that each side spends on a request.
 CoreShares DefaultShares(const SystemOptions& options) {
   const bool quiet = options.rankers.has_value();
-  if (options.backend == "valkey") return {quiet ? 0.25 : 0.125};
-  if (options.backend == "memcached") return {quiet ? 0.1875 : 0.125};
+  if (options.backend == "valkey") return {quiet ? 0.22 : 0.16};
+  if (options.backend == "memcached") return {quiet ? 0.16 : 0.125};
   if (options.direct) return {0.5};
   return {0.25, 0.375};
 }

@@ -26,7 +26,9 @@ constexpr Duration kLongestSilence = 30s;
 struct Repeat {
   std::byte* row;
   RowStatus* status;
-  uint32_t original;  // In Batch::distinct.
+  // The first fetch of the same key, in Batch::by_shard.
+  uint32_t shard;
+  uint32_t index;
 };
 
 struct Batch {
@@ -37,10 +39,9 @@ struct Batch {
   };
 
   std::vector<Member> members;
-  std::vector<std::byte> rows;  // The members' answers, one after another; longer than needed.
+  RowBuffer rows;  // The members' answers, one after another.
   std::vector<RowStatus> statuses;
-  std::vector<Fetch> distinct;
-  std::vector<Fetch> by_shard;
+  std::vector<std::vector<Fetch>> by_shard;
   std::vector<Repeat> repeats;
   size_t commands_left = 0;
 };
@@ -115,7 +116,7 @@ class PeerClients::Worker {
     return Send(batch);
   }
 
-  // Fills in the batch's distinct fetches and its repeats, and shard_of_.
+  // Fills in the batch's fetches and repeats.
   void ListFetches(Batch& batch) {
     const Workload& workload = playback_->workload();
     const std::vector<TableSpec>& tables = workload.spec().tables;
@@ -126,14 +127,14 @@ class PeerClients::Worker {
       id_count += workload.ids(member.attempt->request).size();
       row_bytes += member.row_bytes;
     }
-    if (batch.rows.size() < row_bytes) batch.rows.resize(row_bytes);
+    const std::span<std::byte> rows = batch.rows.Reserve(row_bytes);
     batch.statuses.resize(id_count);
-    batch.distinct.clear();
+    batch.by_shard.resize(connections_.size());
+    for (std::vector<Fetch>& fetches : batch.by_shard) fetches.clear();
     batch.repeats.clear();
-    shard_of_.clear();
     seen_.assign(std::bit_ceil(id_count * 4), 0);
 
-    std::byte* row = batch.rows.data();
+    std::byte* row = rows.data();
     RowStatus* status = batch.statuses.data();
     for (Batch::Member& member : batch.members) {
       touched_.assign(connections_.size(), 0);
@@ -155,30 +156,23 @@ class PeerClients::Worker {
     const uint64_t hash = PeerKeyHash(fetch.table, fetch.id);
     const uint32_t shard = PeerShardOf(hash, static_cast<uint32_t>(connections_.size()));
     touched_[shard] = 1;
+    std::vector<Fetch>& fetches = batch.by_shard[shard];
     const size_t mask = seen_.size() - 1;
     size_t slot = hash & mask;
     for (; seen_[slot] != 0; slot = (slot + 1) & mask) {
-      const Fetch& earlier = batch.distinct[seen_[slot] - 1];
-      if (earlier.id == fetch.id && earlier.table == fetch.table) {
-        return batch.repeats.push_back({fetch.row, fetch.status, seen_[slot] - 1});
+      const uint32_t index = seen_[slot] - 1;  // If it is another shard's, the keys will differ.
+      if (index < fetches.size() && fetches[index].id == fetch.id && fetches[index].table == fetch.table) {
+        return batch.repeats.push_back({fetch.row, fetch.status, shard, index});
       }
     }
-    batch.distinct.push_back(fetch);
-    shard_of_.push_back(shard);
-    seen_[slot] = static_cast<uint32_t>(batch.distinct.size());
+    fetches.push_back(fetch);
+    seen_[slot] = static_cast<uint32_t>(fetches.size());
   }
 
   Status Send(Batch& batch) {
-    // A counting sort, which leaves ends_[s] at the end of shard s's fetches.
-    ends_.assign(connections_.size() + 1, 0);
-    for (const uint32_t shard : shard_of_) ++ends_[shard + 1];
-    for (size_t shard = 1; shard < ends_.size(); ++shard) ends_[shard] += ends_[shard - 1];
-    if (batch.by_shard.size() < shard_of_.size()) batch.by_shard.resize(shard_of_.size());
-    for (size_t i = 0; i < shard_of_.size(); ++i) batch.by_shard[ends_[shard_of_[i]]++] = batch.distinct[i];
-
     const Duration due = batch.members[0].attempt->due;
-    for (size_t shard = 0, begin = 0; shard < connections_.size(); begin = ends_[shard++]) {
-      const auto fetches = std::span(batch.by_shard).subspan(begin, ends_[shard] - begin);
+    for (size_t shard = 0; shard < connections_.size(); ++shard) {
+      const std::span<const Fetch> fetches = batch.by_shard[shard];
       if (fetches.empty()) continue;
       Connection& connection = connections_[shard];
       protocol_.AppendGet(fetches, connection.unsent);
@@ -245,12 +239,12 @@ class PeerClients::Worker {
 
   void Finish(Batch& batch) {
     for (const Repeat& repeat : batch.repeats) {
-      const Fetch& original = batch.distinct[repeat.original];
+      const Fetch& original = batch.by_shard[repeat.shard][repeat.index];
       std::memcpy(repeat.row, original.row, original.row_bytes);
       *repeat.status = *original.status;
     }
     const Time done = Now();
-    std::span<const std::byte> rows = batch.rows;
+    std::span<const std::byte> rows = batch.rows.bytes();
     std::span<const RowStatus> statuses = batch.statuses;
     for (const Batch::Member& member : batch.members) {
       const size_t ids = playback_->workload().ids(member.attempt->request).size();
@@ -275,8 +269,8 @@ class PeerClients::Worker {
 
   // Scratch space.
   std::vector<char> buffer_ = std::vector<char>(kReadBytes);
-  std::vector<uint32_t> seen_;  // A hash set of positions in Batch::distinct, plus 1.
-  std::vector<uint32_t> shard_of_, ends_, touched_;
+  std::vector<uint32_t> seen_;  // A hash set of positions in a shard's fetches, plus 1.
+  std::vector<uint32_t> touched_;
 };
 
 PeerClients::PeerClients(bool quiet, CoreList cores, bool pin)

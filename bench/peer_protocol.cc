@@ -29,6 +29,12 @@ size_t Digits(uint64_t number) {
   return digits;
 }
 
+// The rows of one reply land all over the answers, which have left the cache while the servers worked.
+void PrefetchAhead(std::span<const Fetch> fetches, size_t next) {
+  constexpr size_t kAhead = 12;
+  if (next + kAhead < fetches.size()) __builtin_prefetch(fetches[next + kAhead].row, 1);
+}
+
 void Found(const Fetch& fetch, const char* row) {
   std::memcpy(fetch.row, row, fetch.row_bytes);
   *fetch.status = RowStatus::kFound;
@@ -106,6 +112,7 @@ Result<size_t> PeerProtocol::ReadResp(std::string_view input, std::span<const Fe
   }
   size_t next = progress.fetches;
   for (; next < fetches.size() && input.size() - at >= kNullBytes; ++next) {
+    PrefetchAhead(fetches, next);
     const Fetch& fetch = fetches[next];
     if (input[at] != '$') return Unexpected(input.substr(at));
     if (input[at + 1] == '-') {
@@ -138,6 +145,7 @@ Result<size_t> PeerProtocol::ReadText(std::string_view input, std::span<const Fe
     }
     if (item[0] != kValue[0] || progress.fetches == fetches.size()) return Unexpected(item);
     if (item.size() < size_offset) break;
+    PrefetchAhead(fetches, progress.fetches);
     const Fetch& fetch = fetches[progress.fetches];
     std::array<char, kKeySlack> key{};
     PutKey(key.data(), fetch.table, fetch.id);

@@ -13,6 +13,23 @@
 
 namespace sheaf::bench {
 
+// Reusable memory for answers, aligned to a cache line as a ranker's tensor would be.
+class RowBuffer {
+ public:
+  // The contents are not kept.
+  std::span<std::byte> Reserve(size_t size) {
+    constexpr size_t kLine = 64;
+    if (memory_.size() < size + kLine) memory_.resize(size + kLine);
+    bytes_ = std::span(memory_).subspan(-reinterpret_cast<uintptr_t>(memory_.data()) % kLine, size);
+    return bytes_;
+  }
+  std::span<const std::byte> bytes() const { return bytes_; }
+
+ private:
+  std::vector<std::byte> memory_;
+  std::span<std::byte> bytes_;
+};
+
 struct Answered {
   uint64_t version = 0;
   bool complete = true;

@@ -17,19 +17,11 @@ constexpr Duration kPacingStep = 100us;
 constexpr double kBusyRatePerPacer = 50'000;
 constexpr double kQuietRatePerPacer = 8'000;
 constexpr Duration kLongestWaitForCallbacks = 30s;
-constexpr size_t kCacheLineBytes = 64;
 
 Fate FateOf(Code code) {
   if (code == Code::kDeadlineExceeded) return Fate::kTimedOut;
   if (code == Code::kOverloaded) return Fate::kRefused;
   return code == Code::kUnavailable ? Fate::kUnavailable : Fate::kOtherError;
-}
-
-// The calling thread's buffer, aligned as a ranker's tensor would be.
-std::span<std::byte> RowBuffer(size_t size) {
-  thread_local std::vector<std::byte> buffer;
-  if (buffer.size() < size + kCacheLineBytes) buffer.resize(size + kCacheLineBytes);
-  return std::span(buffer).subspan(-reinterpret_cast<uintptr_t>(buffer.data()) % kCacheLineBytes, size);
 }
 
 }  // namespace
@@ -108,9 +100,10 @@ void SheafClients::Submit(Attempt& attempt, Time now) {
 
 void SheafClients::OnAnswer(Attempt& attempt, const Answer& answer) {
   if (!answer.status().ok()) return OnFailure(attempt, answer.status());
+  thread_local RowBuffer buffer;
   thread_local std::vector<RowStatus> statuses;
   statuses.resize(playback_->workload().ids(attempt.request).size());
-  const std::span<std::byte> rows = RowBuffer(answer.row_bytes());
+  const std::span<std::byte> rows = buffer.Reserve(answer.row_bytes());
   const Result<LookupStats> stats = answer.CopyTo(rows, statuses);
   if (!stats.ok()) return OnFailure(attempt, stats.status());
   playback_->Record(attempt, Now(), {answer.version(), answer.complete(), rows, statuses, *stats});
