@@ -6,6 +6,7 @@ FUZZ_SECONDS ?= 5
 
 # Runs the rest of the line in the environment of environment.yml.
 IN_ENV = scripts/in-env.sh
+HAVE_ENV := $(shell command -v micromamba)
 INSTALL = scripts/install-packages.sh
 
 # -U forgets what CMake found in an earlier environment.
@@ -14,7 +15,7 @@ WITH_PYTHON = -U '*Python*' -U 'nanobind*' -U 'NB_*' -DSHEAF_PYTHON=ON \
 
 # $(call build,PRESET,TARGETS[,OPTIONS]) and $(call ctest,PRESET)
 build = cmake --preset $(1) --log-level=WARNING $(3) && cmake --build --preset $(1) -j$(JOBS) --target $(2)
-ctest = ctest --test-dir build/$(1) -j$(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
+ctest = $(if $(HAVE_ENV),$(IN_ENV)) ctest --test-dir build/$(1) -j$(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
 
 .PHONY: build demo env python package lint format fuzz time-interfaces clean
 .PHONY: test test-cpp test-python test-asan test-tsan test-package
@@ -30,9 +31,8 @@ demo: build
 env:
 	@scripts/python-env.sh
 
-test: test-cpp
-	@if command -v micromamba >/dev/null; then $(MAKE) --no-print-directory test-python; \
-	else echo "SKIPPED the Python, gRPC, browser and manual tests: they need micromamba on PATH."; fi
+test: test-cpp $(if $(HAVE_ENV),test-python)
+	$(if $(HAVE_ENV),,@echo "SKIPPED Valkey and the tests written in Python: they need micromamba on PATH.")
 
 test-cpp:
 	@$(INSTALL) build test

@@ -5,8 +5,10 @@ include_guard(GLOBAL)
 find_package(PkgConfig REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(Threads REQUIRED)
-find_program(SHEAF_PROTOC protoc REQUIRED)
-find_program(SHEAF_GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
+# The generators must match the libraries, whatever else is on PATH.
+pkg_get_variable(protobuf_prefix protobuf prefix)
+find_program(SHEAF_PROTOC protoc HINTS ${protobuf_prefix}/bin REQUIRED)
+find_program(SHEAF_GRPC_PLUGIN grpc_cpp_plugin HINTS ${protobuf_prefix}/bin REQUIRED)
 
 # find_package(gRPC) would link the shared libraries.
 pkg_check_modules(SHEAF_GRPC REQUIRED QUIET grpc++ protobuf)
