@@ -15,7 +15,7 @@ from tests.interfaces.support import BUILD, PATIENCE_S, ROOT, SHEAF, run
 
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
 BLOCK = re.compile(r"^(<!-- run -->\n+)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
-COMMAND = re.compile(r"(?:^|[\s/(])(sheaf(?:-bench)?) +([a-z][^\n|#;&)]*)")
+COMMAND = re.compile(r"(?:^|[(|&;]) *(?:\S*/)?(sheaf(?:-bench)?) +([a-z][^\n|#;&)]*)", re.MULTILINE)
 
 
 def marked_blocks(page: Path) -> list[tuple[str, str]]:
