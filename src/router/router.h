@@ -21,6 +21,8 @@ class Router {
   Router& operator=(const Router&) = delete;
   ~Router();
 
+  // Until it has tried each replica, for at most `timeout`. It keeps trying afterwards.
+  Status WaitUntilConnected(Duration timeout) { return engine_.WaitUntilReady(timeout); }
   Status Listen(const std::string& address) { return server_->Listen(address); }
   const std::string& address() const { return server_->address(); }
   // Tells the controllers every second that this router exists, so that clients come to know of it.

@@ -12,6 +12,7 @@ namespace sheaf {
 
 Status RunRouter(const ConfigFile& file) {
   constexpr int kMostDefaultThreads = 8;
+  constexpr Duration kLongestWarmUp = 3s;
   const NodeConfig node = NodeConfig::Read(file);
   const EngineOptions engine{
       .cluster = node,  // NOLINT(cppcoreguidelines-slicing)
@@ -26,6 +27,10 @@ Status RunRouter(const ConfigFile& file) {
 
   PrepareServerProcess();
   Router router(engine, security);
+  // Clients come back as soon as the port opens, and their lookups would wait behind the handshakes.
+  if (const Status connected = router.WaitUntilConnected(kLongestWarmUp); !connected.ok()) {
+    LogWarning("listening, but not ready: ", connected);
+  }
   SHEAF_TRY(router.Listen(node.listen));
   router.Announce({.name = node.name, .address = node.advertise, .zone = node.zone}, node.controllers);
   const auto ready = [&] { return router.Readiness(); };
