@@ -36,8 +36,13 @@ void CopyKeeper::Reconcile() {
   DropUnwanted();
   DropMismatched();
   AbandonNeedlessEfforts();
+  // The more urgent of a shard's copies gets one try before the others compete with it.
+  std::set<uint32_t> claimed_shards;
   for (const Duty& duty : duties_) {
-    if (!held_.contains(duty.key)) Pursue(duty, efforts_[duty.key]);
+    if (held_.contains(duty.key)) continue;
+    Effort& effort = efforts_[duty.key];
+    Pursue(duty, effort, /*may_fetch=*/!claimed_shards.contains(duty.key.shard));
+    if (effort.fetch != nullptr && effort.retry_pause == Duration()) claimed_shards.insert(duty.key.shard);
   }
 }
 
@@ -104,12 +109,13 @@ void CopyKeeper::AbandonNeedlessEfforts() {
   });
 }
 
-void CopyKeeper::Pursue(const Duty& duty, Effort& effort) {
+void CopyKeeper::Pursue(const Duty& duty, Effort& effort, bool may_fetch) {
   if (effort.sealing) return;
   if (!effort.seal_failed) {
     if (const std::optional<SealSpec> spec = PlanSeal(duty)) return Seal(*spec, effort);
   }
-  if (effort.fetch == nullptr && context_.host.Now() >= effort.retry_at && HasTransferSlot(duty.key.shard)) {
+  if (may_fetch && effort.fetch == nullptr && context_.host.Now() >= effort.retry_at &&
+      HasTransferSlot(duty.key.shard)) {
     Fetch(duty, effort);
   }
 }

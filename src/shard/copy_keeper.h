@@ -77,7 +77,7 @@ class CopyKeeper {
   bool IsHeld(const CopyKey& key) const;
   CopyReport ReportOn(const Duty& duty) const;
 
-  void Pursue(const Duty& duty, Effort& effort);
+  void Pursue(const Duty& duty, Effort& effort, bool may_fetch);
   std::optional<SealSpec> PlanSeal(const Duty& duty) const;
   void Seal(const SealSpec& spec, Effort& effort);
   void OnSealed(const CopyKey& key, const Result<CopyHandle>& copy);

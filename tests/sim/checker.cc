@@ -67,7 +67,7 @@ void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
   const Intent& intent = intents_.at(manifest.label);
   simulator_.Trace("checker: version ", manifest.number, " is ", manifest.label, ", ", manifest.identity);
   simulator_.Count(Cat("versions: ", DraftKindName(intent.request.kind)));
-  if (manifest.plan.lanes > 1) simulator_.Count("versions with lanes");
+  if (std::ranges::any_of(manifest.tables, &TableEntry::laned)) simulator_.Count("versions with lanes");
   if (manifest.number < last_number())
     simulator_.Fail("version ", manifest.number, " came after ", last_number());
   if (!published_keys_.emplace(manifest.label, manifest.number).second)

@@ -245,6 +245,18 @@ TEST_F(NodeTest, AWipedNodeRecoversFromItsSeedsAndMovesSharedRowsOnce) {
   EXPECT_EQ(BytesFetched(), 1050 * kRecordBytes);
 }
 
+TEST_F(NodeTest, FetchesTheCurrentVersionBeforeAnOlderOne) {
+  options_.repair_bytes_per_s = 500 * kRecordBytes;
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(1000, 0));
+  const Uid second = Publish(ChangeKind::kReplace, CountingRows(1000, 5000));
+  for (int trial = 0; trial < 10; ++trial) {
+    WipeAndStart(2);
+    ASSERT_TRUE(simulator_.RunUntil(kAmpleTime, [&] { return nodes_[2]->Serves({second}); }));
+    EXPECT_FALSE(nodes_[2]->Serves({first}));
+  }
+}
+
 TEST_F(NodeTest, APacedRepairGoesOnWhenItsSourceDies) {
   options_.repair_bytes_per_s = 100 * kRecordBytes;
   StartNodes();

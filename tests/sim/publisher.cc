@@ -14,9 +14,11 @@ constexpr uint32_t kMostParts = 3;
 constexpr uint32_t kMostShards = 4;
 constexpr uint32_t kRollbackReach = 3;
 constexpr uint32_t kWriteAttempts = 3;
+constexpr uint64_t kClaimedRows = 100'000;
 
 constexpr double kRollbackChance = 0.12;
 constexpr double kRebalanceChance = 0.12;
+constexpr double kRebuildChance = 0.2;
 constexpr double kPatchChance = 0.6;
 constexpr double kDropChance = 0.08;
 constexpr double kContradictionChance = 0.04;
@@ -98,6 +100,11 @@ Intent Publisher::NewIntent() {
     request.shards = 1 + random.Below(std::min<uint32_t>(kMostShards, room));
     request.lanes = 1 + random.Below(request.shards);
     request.traffic = {.requests = 1, .ids = {{kTables[0], 100}, {kTables[1], 50}}};
+  } else if (simulator_.Chance(kRebuildChance)) {
+    for (const char* table : kTables) AddChange(intent, table, ChangeKind::kReplace);
+    // The planner gives no lanes to tables as small as these really are.
+    for (TableChange& table : request.tables) table.upserts = kClaimedRows;
+    request.lanes = 1 + random.Below(std::max(1U, world_.checker.newest().shard_count));
   } else {
     request.parts = 1 + random.Below(kMostParts);
     AddRandomChanges(intent);
