@@ -12,7 +12,7 @@ from pathlib import Path
 from tests.checker.availability import Limits
 from tests.checker.check import check
 from tests.checker.record import EventLog
-from tests.checker.run import Options, run_local, run_remote
+from tests.checker.run import WIND_UP, Options, run_local, run_remote
 from tests.checker.service import PROGRAMS, Service
 
 # Set for the second start of this program, inside a private network.
@@ -82,7 +82,7 @@ def main() -> int:
     options = Options(**{name: getattr(arguments, name) for name in given})
     if (options.folder / f"{options.name}.requests").exists():
         parser.error(f"{options.folder} holds a record already")
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is stopped
+    signal.signal(signal.SIGTERM, lambda *_: WIND_UP.set())
     if arguments.command == "record":
         run_remote(Service(arguments.cluster), options)
         return 0

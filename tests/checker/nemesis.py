@@ -8,6 +8,7 @@ import itertools
 import random
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -23,6 +24,7 @@ LONG_HOLD_S = 10.0  # past every lease, and past the time after which a spare ta
 LONG_HOLD_SHARE = 0.04
 HEAL_SHARE = 0.75
 ANSWERS_AWAITED = 3
+AMBUSH_S = 2.0
 
 
 class GaveUpError(Exception):
@@ -33,7 +35,8 @@ class Network:
     """sheaf-faults, which needs the namespace of `sheaf-faults enter`."""
 
     def __init__(self) -> None:
-        command = [str(PROGRAMS / "sheaf-faults"), "serve"]
+        # While a fault is in force every packet passes through it, so it must not wait for a processor.
+        command = ["nice", "-n", "-15", str(PROGRAMS / "sheaf-faults"), "serve"]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def order(self, *words: object) -> None:
@@ -72,6 +75,7 @@ class Nemesis:
         cluster: LocalCluster,
         readers: Readers,
         observer: Observer,
+        confirmed: threading.Event,
         log: EventLog,
         network: Network | None,
         seed: int,
@@ -80,6 +84,7 @@ class Nemesis:
         self._cluster = cluster
         self._readers = readers
         self._observer = observer
+        self._confirmed = confirmed
         self._log = log
         self._network = network
         self._random = random.Random(f"nemesis {seed}")
@@ -111,7 +116,8 @@ class Nemesis:
 
         start = time.time()
         if not eventually(healthy):
-            self._give_up("heals", f"not healthy {PATIENCE_S} s after the last fault ended: {self._status}")
+            rule = "durable" if self._status.get("unavailable") else "heals"
+            self._give_up(rule, f"not healthy {PATIENCE_S} s after the last fault ended: {self._status}")
         self._log.add("healed", start=start)
         self._touched, self._lost_disks, self._spared = set(), set(), set()
         return self._status
@@ -146,7 +152,7 @@ class Nemesis:
             self._spoil_two_disks: 2,
             self._leave_one_replica: 2,
             self._stop_control_plane: 1,
-            self._crash_everything: 0.5,
+            self._crash_everything: 1.5,
             self._lose_etcd_member: 0.7,
             self._lose_catalog: 1,
             self._drain: 1.5,
@@ -162,9 +168,9 @@ class Nemesis:
     def _check_alive(self) -> None:
         for name, process in self._cluster.processes().items():
             if process["pid"] is None and name not in self._down:
-                self._give_up(
-                    "alive", f"{name} exited by itself. Its log ends:\n{self._cluster.log_tail(name)}"
-                )
+                text = f"{name} exited by itself. Its log ends:\n{self._cluster.log_tail(name)}"
+                self._log.add("trouble", rule="alive", text=text)
+                self._start(name)
 
     def _seats(self) -> list[list[str]]:
         shards = sorted({node["shard"] for node in self._status["nodes"]} - {None})
@@ -234,6 +240,12 @@ class Nemesis:
                 break
         return name
 
+    def _ambush(self) -> None:
+        """Mostly waits until a publisher has just been told of success."""
+        self._confirmed.clear()
+        if self._random.random() < 0.7:
+            self._confirmed.wait(AMBUSH_S)
+
     # Faults of processes.
 
     def _kill(self) -> None:
@@ -275,6 +287,7 @@ class Nemesis:
         for seats in self._seats():
             best = max(seats, key=lambda name: (name not in self._touched, self._random.random()))
             victims += [name for name in seats if name != best and name not in self._spared]
+        self._ambush()
         self._crash("kill two replicas of every shard", *victims)
 
     def _stop_control_plane(self) -> None:
@@ -282,6 +295,7 @@ class Nemesis:
 
     def _crash_everything(self) -> None:
         if not self._spared:
+            self._ambush()
             self._crash("kill everything", *self._servers)
 
     def _drain(self) -> None:
@@ -341,6 +355,7 @@ class Nemesis:
     def _lose_catalog(self) -> None:
         if self._lost_disks.intersection(self._etcd):
             return
+        self._ambush()
         restore = self._cluster.has_backup(self._etcd[0]) and self._random.random() < 0.6
         self._crash("roll etcd back" if restore else "wipe etcd", *self._etcd)
         self._lost_disks.update(self._etcd)

@@ -50,7 +50,10 @@ class Operation:
 
 
 class Publisher:
-    def __init__(self, service: Service, scratch: Path, name: str, log: EventLog, seed: int) -> None:
+    def __init__(
+        self, service: Service, scratch: Path, name: str, log: EventLog, seed: int, confirmed: threading.Event
+    ) -> None:
+        self._confirmed = confirmed
         self._service = service
         self._scratch = scratch / f"{name}.files"
         self._name = name
@@ -162,6 +165,8 @@ class Publisher:
             folder = [self._scratch / "0", *self._types(operation)] if operation.written() else []
             reply = self._command(operation, calm, operation.kind, *operation.flags(), *folder)
         version = reply.json()["version"] if reply.code == "ok" else None
+        if version:
+            self._confirmed.set()
         self._log.add(
             "attempt", key=operation.key, start=start, code=reply.code, version=version, message=reply.err
         )

@@ -24,6 +24,8 @@ ROUTERS = 3
 AUDIT_SHARE = 0.15  # of the moments of full health
 PROGRESS_PERIOD_S = 30
 
+WIND_UP = threading.Event()  # ends a run early, but in good order
+
 
 @dataclass
 class Options:
@@ -51,8 +53,16 @@ class Clients:
         self.log = EventLog(options.folder, options.name)
         self.observer = Observer(service, self.log)
         self.readers = Readers(service, options.folder, options.name, self.log)
+        self.confirmed = threading.Event()  # set at each successful publish
         self._publishers = [
-            Publisher(service, options.folder, f"{options.name}-trainer{index}", self.log, options.seed)
+            Publisher(
+                service,
+                options.folder,
+                f"{options.name}-trainer{index}",
+                self.log,
+                options.seed,
+                self.confirmed,
+            )
             for index in range(options.publishers)
         ]
 
@@ -121,7 +131,14 @@ def run_local(options: Options) -> None:
         clients.publish_in_calm()
         stack.enter_context(clients.reading())
         nemesis = Nemesis(
-            cluster, clients.readers, clients.observer, clients.log, network, options.seed, options.stall_s
+            cluster,
+            clients.readers,
+            clients.observer,
+            clients.confirmed,
+            clients.log,
+            network,
+            options.seed,
+            options.stall_s,
         )
         with clients.publishing(range(max(options.shards - 1, 2), options.shards + 2)):
             _torment(nemesis, clients, options)
@@ -132,7 +149,7 @@ def _torment(nemesis: Nemesis, clients: Clients, options: Options) -> None:
     draw = random.Random(options.seed)
     start = reported = time.monotonic()
     nemesis.heal()
-    while (
+    while not WIND_UP.is_set() and (
         time.monotonic() < start + options.duration_s
         or nemesis.count < options.faults
         or clients.published() < options.publishes
@@ -155,10 +172,10 @@ def run_remote(service: Service, options: Options) -> None:
         if options.publishers == 0:
             eventually(lambda: service.ask("lookup", "tiny=0").code == "ok")
             with clients.reading():
-                time.sleep(options.duration_s)
+                WIND_UP.wait(options.duration_s)
             return
         clients.publish_in_calm()
         with clients.reading():
             with clients.publishing(range(0)):
-                time.sleep(options.duration_s)
+                WIND_UP.wait(options.duration_s)
             clients.conclude()
