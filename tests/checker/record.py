@@ -111,7 +111,8 @@ class ReaderRecord:
     def describe(self, read: np.void) -> str:
         outcome = f"version {read['version']}"
         if read["code"] != Code.OK:
-            outcome = f"error {read['code']}, {bytes(self.detail(int(read['detail']))).decode()}"
+            message = bytes(self.detail(int(read["detail"]))).decode(errors="replace")
+            outcome = f"error {read['code']}, {message}"
         when, took_ms = clock_text(read["start_ns"] / 1e9), (read["end_ns"] - read["start_ns"]) / 1e6
         return (
             f"{self.name} at {when}, {Style(read['style']).name.lower()} request {read['request']} for "
