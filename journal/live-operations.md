@@ -1,6 +1,6 @@
 # When it is safe to take the next step
 
-**Problem.** A rolling restart, a drain and a recovery all act on an answer to "is it back yet?". Three of the first
+**Problem.** A rolling restart, a drain and a recovery all act on an answer to "is it back yet?". Several of the first
 answers were wrong.
 
 **A report can outlive its node.** The controller answered `status` and `safe-to-stop` from each node's last heartbeat,
@@ -15,6 +15,13 @@ deadline, sent as soon as the only router listened, failed 6 times of 6. With th
 3 s) it failed 0 times of 6, alternating with the old build. The port opened after 1.7 to 2.9 s instead of 45 ms, on a
 machine with a load average near 100. An etcd member also listens before it has rejoined, so the rolling restart makes a
 linearizable read through it, in place of the fixed 2 s pause of the first version.
+
+**A router followed itself.** Now and then the drain test ended with a router that had never heard of the spare. When
+the node that a router polls for news fails, it asks others, routers included, and keeps the first that answers. `ss`
+showed the stuck router connected to its own port: it had answered first, and then told itself "nothing new" for the 2 s
+until the next change of source. By then the test had killed every node that it knew. The first guesses, a slow shard node
+and a connection to the spare that never opened, were wrong. A router's answer is still used, but a router is no longer
+followed. The scenario had failed in 2 of 228 runs, and failed in none of 157 afterwards.
 
 **An empty catalog is not a new cluster.** Erasing all three etcd members and publishing straight away made the new leader
 found a second cluster, because the request came after the nodes' heartbeats but before their catalogs. It then refused

@@ -114,7 +114,7 @@ void Directory::OnReply(const std::string& address, Result<GetViewReply> reply) 
   Status status = reply.status();
   if (status.ok() && reply->view) status = Adopt(std::move(reply->view).value_or(View())).Within(address);
   if (status.ok() && !view_) status = Error(Code::kUnavailable, address, " has not joined a cluster yet");
-  if (status.ok()) {
+  if (status.ok() && !IsSecondHand(address)) {
     if (favourite_.empty()) favourite_ = address;
     panel_.push_back(address);
     if (panel_.size() > kPanelSize) panel_.erase(panel_.begin());
@@ -127,6 +127,12 @@ void Directory::OnReply(const std::string& address, Result<GetViewReply> reply) 
   if (status.ok()) ++answers_;
   if (!status.ok()) last_error_ = status;
   changed_.notify_all();
+}
+
+// A router is worth asking when shard nodes fail, but not worth following: it may be this very process.
+bool Directory::IsSecondHand(const std::string& address) const {
+  return sources_ == Sources::kShardNodes && view_ &&
+         std::ranges::find(view_->routers, address, &NodeInfo::address) != view_->routers.end();
 }
 
 Status Directory::Adopt(View view) {

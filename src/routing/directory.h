@@ -49,6 +49,7 @@ class Directory {
   void AskSeveral();
   void Ask(const std::string& address);
   void OnReply(const std::string& address, Result<GetViewReply> reply);
+  bool IsSecondHand(const std::string& address) const;
   Status Adopt(View view);
   std::vector<std::string> Candidates(bool widely) const;
 
