@@ -24,6 +24,7 @@ namespace {
 
 constexpr double kMostRequests = 2e8;  // Each is remembered, in 48 bytes, until the check.
 constexpr double kBriefProbeS = 1;
+constexpr double kProbeGapS = 4;  // With --start-at: for checking one probe and leading into the next.
 constexpr double kNearMissShare = 0.9;
 constexpr double kGuessPerCore = 100;
 constexpr uint32_t kMostDelayThreads = 8;
@@ -72,8 +73,8 @@ Status Validate(const RunOptions& options) {
   }
   if (!(options.overload_factor > 1)) return bad("--overload-factor must be above 1");
   if (options.overload && options.find_max) return bad("--overload does not go with --find-max");
-  if (!options.rate && (options.start_unix_s || options.system.follow))
-    return bad("--start-at and --follow need --rate");
+  if (options.find_max && (options.start_unix_s || options.system.follow))
+    return bad("--start-at and --follow need --rate or --rates");
   if (options.find_max && options.system.loaded && !options.calm && !options.no_confirm) {
     return bad("each confirming run loads the cluster anew, so leave out --loaded");
   }
@@ -134,11 +135,14 @@ class Benchmark {
     if (options_.find_max) return FindMax(rates[0]);
     SHEAF_TRY(CheckSize(std::ranges::max(rates), options_.rate ? FullDurationS() : options_.probe_s));
     SHEAF_TRY(OpenSession(rates[0]));
-    for (const double rate : rates) {
-      const RunPlan plan =
-          options_.rate ? FullPlan(rate) : ProbePlan(rate, options_.duration_s.value_or(options_.probe_s));
+    for (size_t i = 0; i < rates.size(); ++i) {
+      RunPlan plan = options_.rate ? FullPlan(rates[i])
+                                   : ProbePlan(rates[i], options_.duration_s.value_or(options_.probe_s));
+      if (plan.start_unix_s) *plan.start_unix_s += static_cast<double>(i) * (plan.duration_s + kProbeGapS);
+      OutputOptions output = options_.output;
+      if (!options_.rate && !output.save.empty()) output.save += Cat('.', i);
       SHEAF_ASSIGN(const Tally tally, Measure(plan));
-      SHEAF_TRY(Print(tally, options_.output));
+      SHEAF_TRY(Print(tally, output));
       if (options_.rate || IsBroken(tally)) return Judge(tally);
     }
     return {};
