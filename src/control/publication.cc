@@ -206,7 +206,9 @@ Status Publication::StartSealing(DraftRecord& draft) {
   const Catalog& catalog = term_.catalog;
   SHEAF_ASSIGN(Composition composed, Compose(catalog, draft));
   VersionRecord& candidate = composed.version;
-  candidate.manifest.identity = draft.candidate ? Uid{term_.random.Next(), SerialOf(draft.id)} : draft.id;
+  // Never the draft's own: a leader whose etcd was lost may have sealed it already, with other parts or
+  // another base.
+  candidate.manifest.identity = {term_.random.Next(), SerialOf(draft.id)};
   candidate.released.resize(draft.plan.shards);
   if (draft.candidate) {
     candidate.holders = draft.candidate->holders;
