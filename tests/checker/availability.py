@@ -65,6 +65,7 @@ class Obligations:
         self._routers: dict[str, list[Span]] = defaultdict(list)
         self._retained: dict[int, float] = {}  # the last time at which each version surely was
         statuses = record.statuses()
+        self._nodes = {node["name"] for event in statuses for node in event["status"]["nodes"]}
         for first, second in itertools.pairwise(statuses):
             seats = {node["name"]: node["shard"] for node in second["status"]["nodes"]}
             for node in first["status"]["nodes"]:
@@ -96,8 +97,15 @@ class Obligations:
     def undisturbed(self, names: list[str], starts: Times, ends: Times) -> Mask:
         return ~_overlaps([span for name in names for span in self._disturbed[name]], starts, ends)
 
-    def servers(self, *prefixes: str) -> list[str]:
-        return [name for name in self._disturbed if name.startswith(prefixes)]
+    def calm(self, starts: Times, ends: Times) -> Mask:
+        """With no fault in force, a version is owed whatever the status says: its last copy was spared."""
+        return _inside(self._watched, starts, ends) & self.undisturbed(list(self._disturbed), starts, ends)
+
+    def routers(self) -> list[str]:
+        return list(self._routers)
+
+    def routers_and_control_plane(self) -> list[str]:
+        return [name for name in self._disturbed if name not in self._nodes and "-reader" not in name]
 
     def owed(self, reader: ReaderRecord, starts: Times, ends: Times) -> Mask:
         starts, ends = starts - SETTLE_S - self._skew_s, ends + self._skew_s
@@ -131,6 +139,7 @@ def check_availability(record: Record, limits: Limits, verdict: Verdict) -> None
             verdict.violation(
                 "durable", f"at {when} version {audit['version']} is unreadable: {audit['error']}"
             )
+    _check_losses(record, obligations, limits, verdict)
     if limits.strict:
         _check_freshness(record, obligations, limits, verdict)
 
@@ -150,7 +159,8 @@ def _check_reader(reader: ReaderRecord, obligations: Obligations, limits: Limits
     edges = np.concatenate((starts[:1], successes, ends[-1:]))
     for gap in np.flatnonzero(np.diff(edges) > limits.stall_s):
         windows = np.arange(edges[gap], edges[gap + 1] - limits.stall_s, 0.5)
-        if obligations.owed(reader, windows, windows + limits.stall_s).any():
+        until = windows + limits.stall_s
+        if (obligations.owed(reader, windows, until) | obligations.calm(windows, until)).any():
             last = reads[np.flatnonzero(~snapshots & (ends < edges[gap + 1]))[-1]]
             verdict.violation(
                 "durable",
@@ -167,13 +177,21 @@ def _check_reader(reader: ReaderRecord, obligations: Obligations, limits: Limits
         verdict.broken["available"] += 1
 
 
+def _check_losses(record: Record, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:
+    """A later full publish hides a lost version from the audits, but not from the statuses before it."""
+    for lost, group in itertools.groupby(record.statuses(), lambda event: event["status"]["unavailable"] > 0):
+        events = list(group)
+        windows = np.arange(events[0]["time"], events[-1]["start"] - limits.stall_s, 0.5)
+        if lost and obligations.calm(windows, windows + limits.stall_s).any():
+            span = f"from {clock_text(events[0]['time'])} to {clock_text(events[-1]['start'])}"
+            verdict.violation("durable", f"{span}, with no fault in force, no node held some shard")
+
+
 def _check_freshness(record: Record, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:
     """The wait for routers is bounded, so this needs them and the control plane undisturbed."""
     done = [attempt for attempt in record.events["attempt"] if attempt["code"] == "ok"]
     starts, ends = (np.array([attempt[edge] for attempt in done], np.float64) for edge in ("start", "time"))
-    calm = obligations.undisturbed(
-        obligations.servers("router", "controller", "etcd"), starts - 2 * SETTLE_S, ends
-    )
+    calm = obligations.undisturbed(obligations.routers_and_control_plane(), starts - 2 * SETTLE_S, ends)
     verdict.figures["publishes checked for freshness"] += int(calm.sum())
     returned = np.concatenate(([0], ends[calm] + limits.skew_s))
     newest = np.maximum.accumulate([0, *(attempt["version"] for attempt in itertools.compress(done, calm))])
@@ -182,5 +200,5 @@ def _check_freshness(record: Record, obligations: Obligations, limits: Limits, v
             starts, ends = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
             stale = reader.reads["version"] < newest[np.searchsorted(returned, starts) - 1]
             stale &= reader.succeeded & reader.of_style(Style.PATIENT, Style.HASTY, Style.ASYNC)
-            stale &= obligations.undisturbed(obligations.servers("router"), starts - SETTLE_S, ends)
+            stale &= obligations.undisturbed(obligations.routers(), starts - SETTLE_S, ends)
             verdict.forbid("fresh", reader, stale, "older than a publish that had returned")
