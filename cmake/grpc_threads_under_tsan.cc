@@ -1,5 +1,5 @@
-// Hides gRPC's own threads from ThreadSanitizer. The linker sends here the calls to pthread_create from static
-// libraries, and so from gRPC; std::thread is in a shared library and stays checked.
+// Hides gRPC's own threads from ThreadSanitizer. The linker sends here the calls to pthread_create from
+// static libraries, and so from gRPC; std::thread is in a shared library and stays checked.
 #include <pthread.h>
 
 #include <utility>

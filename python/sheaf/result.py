@@ -35,11 +35,12 @@ class LookupResult(Mapping[str, NDArray[Any]]):
     caller's to keep or change. Wherever a table's name is taken, so is its position in the request.
     """
 
-    __slots__ = ("_arrays", "_positions", "_reply", "_tables")
+    __slots__ = ("_arrays", "_buffer", "_positions", "_reply", "_tables")
 
     def __init__(self, tables: Sequence[str], reply: _native.Reply) -> None:
         self._tables = tables
         self._reply = reply
+        self._buffer: Any = reply  # Before Python 3.12, types cannot say that it is one.
         self._positions: dict[str | int, int] = dict(zip(tables, range(len(tables)), strict=True))
         if len(self._positions) < len(tables):
             counts = Counter(tables)
@@ -47,7 +48,7 @@ class LookupResult(Mapping[str, NDArray[Any]]):
         self._arrays: list[NDArray[Any]] = []
         for offset, dim, element_type, ends in reply.blocks():
             dtype = _STORED_AS[element_type]
-            block: NDArray[Any] = np.ndarray((ends[-1], dim), dtype, reply, offset)
+            block: NDArray[Any] = np.ndarray((ends[-1], dim), dtype, self._buffer, offset)
             if offset % dtype.itemsize:  # It follows an odd number of narrower elements.
                 block = block.copy()
             self._arrays += [block[start:end] for start, end in itertools.pairwise([0, *ends])]
@@ -82,7 +83,7 @@ class LookupResult(Mapping[str, NDArray[Any]]):
     def status(self, table: str | int) -> NDArray[np.uint8]:
         """The RowStatus of each of the table's IDs."""
         ids, _, statuses_at = self._reply.feature(self._position(table))
-        return np.ndarray(ids, np.uint8, self._reply, statuses_at)
+        return np.ndarray(ids, np.uint8, self._buffer, statuses_at)
 
     def found(self, table: str | int) -> NDArray[np.bool_]:
         """Which of the table's IDs have a row."""
