@@ -4,7 +4,7 @@ import enum
 import itertools
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,7 +40,7 @@ class LookupResult(Mapping[str, NDArray[Any]]):
     def __init__(self, tables: Sequence[str], reply: _native.Reply) -> None:
         self._tables = tables
         self._reply = reply
-        self._buffer: Any = reply  # Before Python 3.12, types cannot say that it is one.
+        self._buffer = cast(memoryview, reply)  # Before Python 3.12, types cannot say that it is a buffer.
         self._positions: dict[str | int, int] = dict(zip(tables, range(len(tables)), strict=True))
         if len(self._positions) < len(tables):
             counts = Counter(tables)
