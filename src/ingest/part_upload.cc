@@ -24,7 +24,8 @@ std::vector<std::vector<NodeInfo>> ChooseHolders(const DraftStatus& draft) {
 Status CheckWritable(const DraftStatus& draft, uint32_t part) {
   if (draft.phase == DraftPhase::kAborted) return draft.error;
   if (IsCommitted(draft.phase)) {
-    return Error(Code::kConflict, "draft \"", draft.key, "\" is already committed, and takes no more rows");
+    return Error(Code::kConflict, "draft \"", draft.key,
+                 "\" is already committed or cancelled, and takes no more rows");
   }
   if (draft.phase != DraftPhase::kOpen) {
     return Error(Code::kUnavailable, "draft \"", draft.key, "\" is not open yet: ", draft.detail);

@@ -61,8 +61,9 @@ class ClusterPublisher final : public Publisher {
     bool repeated = IsCommitted(draft->phase);
     if (!repeated && !tables.empty()) {
       const Status written = Upload(*std::move(draft), tables);
-      // A conflict is another attempt with the same key that got to the commit first.
-      repeated = written.code() == Code::kConflict && IsCommittedNow(ref);
+      // A conflict is another attempt with the same key that got to the commit first, or a cancel that the
+      // nodes were still recording. Waiting for the outcome tells which.
+      repeated = written.code() == Code::kConflict && IsClosedNow(ref);
       if (!written.ok() && !repeated) {
         (void)Discard(ref);
         return written;
@@ -82,9 +83,9 @@ class ClusterPublisher final : public Publisher {
     return part->Finish();
   }
 
-  bool IsCommittedNow(const DraftRef& ref) {
+  bool IsClosedNow(const DraftRef& ref) {
     const Result<DraftStatus> draft = link_->control().Get(ref);
-    return draft.ok() && IsCommitted(draft->phase);
+    return draft.ok() && (IsCommitted(draft->phase) || draft->phase == DraftPhase::kAborted);
   }
 
   Result<uint64_t> AwaitCommit(const DraftRef& ref) {
