@@ -19,7 +19,9 @@ building it.
 
 The first row shows that the machine was 1.7 times as fast during the second measurement, so the real gain is about
 1.6 times, not 2.8. With the first form the whole lookup took 3% longer than C++'s and used 15% more CPU (303 us
-against 264). The second form is kept, because a ranker takes every table that it asks for.
+against 264). The second form is kept, because a ranker takes every table that it asks for. Its two whole-lookup
+runs, both on a badly overloaded machine, gave 5% and 10% more time, and 19% and 29% more CPU, so the gain has not been
+confirmed end to end. It needs a quiet machine.
 
 **Traps.**
 
