@@ -32,8 +32,9 @@ def test_marked_examples_run(page: Path, tmp_path: Path) -> None:
     try:
         run(sys.executable, "-c", "\n".join(script), cwd=tmp_path, timeout=5 * PATIENCE_S)
     finally:
-        for cluster in tmp_path.rglob("cluster.toml"):
-            run(SHEAF, "cluster", "down", "--dir", cluster.parent)
+        for client_file in tmp_path.rglob("client.toml"):
+            if (client_file.parent / "logs").is_dir():
+                run(SHEAF, "cluster", "down", "--dir", client_file.parent)
 
 
 @functools.cache
