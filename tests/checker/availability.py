@@ -161,12 +161,11 @@ def _check_reader(reader: ReaderRecord, obligations: Obligations, limits: Limits
         windows = np.arange(edges[gap], edges[gap + 1] - limits.stall_s, 0.5)
         until = windows + limits.stall_s
         if (obligations.owed(reader, windows, until) | obligations.calm(windows, until)).any():
-            last = reads[np.flatnonzero(~snapshots & (ends < edges[gap + 1]))[-1]]
-            verdict.violation(
-                "durable",
-                f"no answer for {edges[gap + 1] - edges[gap]:.0f} s. The last try: {reader.describe(last)}. "
-                + obligations.faults_at(edges[gap], edges[gap] + limits.stall_s),
-            )
+            start, end = edges[gap : gap + 2]
+            text = f"{reader.name} got no answer for {end - start:.0f} s from {clock_text(start)}. "
+            for read in reads[~snapshots & ~answered & (ends > start) & (ends <= end)][-1:]:
+                text += f"The last try: {reader.describe(read)}. "
+            verdict.violation("durable", text + obligations.faults_at(start, start + limits.stall_s))
 
     reported = -math.inf
     for index in np.flatnonzero(owed & ~answered) if limits.strict else []:
