@@ -150,7 +150,7 @@ class Nemesis:
             self._strike_leader: 3,
             self._spoil_disk: 10,
             self._spoil_two_disks: 2,
-            self._leave_one_replica: 2,
+            self._leave_one_replica: 3,
             self._stop_control_plane: 1,
             self._crash_everything: 1.5,
             self._lose_etcd_member: 0.7,

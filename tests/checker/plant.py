@@ -1,7 +1,8 @@
 """Shows that the checker can fail: python -m tests.checker.plant [NAME...]
 
 Each patch in planted/ is applied to a scratch copy of the source, which is built and put under the checker.
-The patch's first line names the rule that the checker must then find broken.
+The patch's first line names the rule that the checker must then find broken. Its second is a pattern for the
+finding, since an overloaded machine can also stall a reader.
 """
 
 import argparse
@@ -34,8 +35,8 @@ def _copy_source(scratch: Path) -> None:
     subprocess.run(["cmake", "--preset", "dev"], cwd=scratch, check=True, stdout=subprocess.DEVNULL)
 
 
-def _hunt(rule: str, scratch: Path, network: bool) -> str | None:
-    """Returns the checker's first finding under the rule."""
+def _hunt(rule: str, symptom: str, scratch: Path, network: bool) -> str | None:
+    """Returns the checker's first finding under the rule that has the symptom."""
     record = scratch / "record"
     for seed in range(1, RUNS + 1):
         shutil.rmtree(record, ignore_errors=True)
@@ -44,8 +45,9 @@ def _hunt(rule: str, scratch: Path, network: bool) -> str | None:
         environment = os.environ | {"SHEAF_PROGRAMS": str(scratch / "build" / "dev")}
         subprocess.run(command, cwd=ROOT, env=environment, check=False, stdout=subprocess.DEVNULL)
         verdict = check([record], Limits(STALL_S, strict=False))
-        if verdict.broken[rule]:
-            return f"in run {seed}, {verdict.broken[rule]:,} times: {verdict.examples[rule][0]}"
+        for finding in verdict.examples[rule]:
+            if re.search(symptom, finding):
+                return f"in run {seed}: {finding}"
     return None
 
 
@@ -60,13 +62,13 @@ def main() -> int:
 
     missed = 0
     for patch in [PATCHES / f"{name}.patch" for name in arguments.names] or sorted(PATCHES.glob("*.patch")):
-        rule = patch.read_text().split()[1]
+        rule, symptom = (line.split(": ", 1)[1] for line in patch.read_text().splitlines()[:2])
         touched = [scratch / name for name in re.findall(r"^\+\+\+ b/(\S+)", patch.read_text(), re.MULTILINE)]
         originals = {path: path.read_bytes() for path in touched}
         apply(patch, scratch)
         build = ["cmake", "--build", "--preset", "dev", f"-j{arguments.jobs}", "--target", *TARGETS]
         subprocess.run(build, cwd=scratch, check=True, stdout=subprocess.DEVNULL)
-        finding = _hunt(rule, scratch, arguments.network)
+        finding = _hunt(rule, symptom, scratch, arguments.network)
         print(f"{patch.stem}: {f'caught as {rule} {finding}' if finding else 'MISSED'}", flush=True)
         missed += not finding
         for path, original in originals.items():
