@@ -28,7 +28,7 @@ CoreShares DefaultShares(const SystemOptions& options) {
   const bool quiet = options.rankers.has_value();
   if (options.backend == "valkey") return {quiet ? 0.22 : 0.16};
   if (options.backend == "memcached") return {quiet ? 0.16 : 0.125};
-  if (options.direct) return {0.5};
+  if (options.direct) return {0.54};
   return {0.25, 0.375};
 }
 
@@ -53,8 +53,7 @@ Status Validate(const SystemOptions& options) {
 
   if (!options.is_sheaf()) return bad("--cluster is for Sheaf; the benchmark starts its peers itself");
   if (options.shards || options.replicas || options.routers || options.router_threads ||
-      options.router_cores || options.pin_servers ||
-      (!options.direct && (options.no_cache || options.no_defences))) {
+      options.router_cores || (!options.direct && (options.no_cache || options.no_defences))) {
     return bad("--cluster has its own shards, replicas, routers and settings, which no flag here can change");
   }
   return {};

@@ -17,7 +17,6 @@ struct SystemOptions {
   std::optional<uint32_t> rankers, threads;
   std::optional<uint32_t> client_cores, router_cores;
   bool no_pin = false;
-  bool pin_servers = false;
   bool direct = false;
   bool no_cache = false;
   bool no_defences = false;

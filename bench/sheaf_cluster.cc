@@ -65,7 +65,7 @@ CoreList SheafCluster::CoresOf(const LocalProcess& process) const {
     const bool pinned = layout_.pin && cores.routers != cores.servers;
     return pinned ? ShareOfCores(cores.routers, process.replica.value_or(0), layout_.routers) : cores.routers;
   }
-  if (!options_.pin_servers || !process.shard) return cores.servers;
+  if (!layout_.pin || !process.shard) return cores.servers;
   // A shard's replicas sit on different cores, and each replica number covers all of them.
   const size_t place = *process.shard + size_t{process.replica.value_or(0)} * (layout_.shards + 1);
   return {cores.servers[place % cores.servers.size()]};

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "control/catalog_pacer.h"
 #include "control/health.h"
 #include "control/membership.h"
 #include "control/publication.h"
@@ -182,6 +183,7 @@ class Leader::Impl {
       return Error(Code::kConflict, name, " has the data of cluster ", heartbeat.known.cluster,
                    ", and this is ", cluster);
     }
+    if (heartbeat.serving) pacer_.OnServing(heartbeat.node.machine, term_.now());
     std::optional<Catalog> offered = std::exchange(heartbeat.catalog, std::nullopt);
     if (offered) SHEAF_TRY(offered->Validate());
     SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
@@ -209,7 +211,13 @@ class Leader::Impl {
       answer.send_catalog = IsAhead(known, term_.catalog.stamp, reconciled_);
       if (term_.saved && Supersedes(term_.saved->stamp, known)) answer.catalog = saved_bytes_;
     }
-    if (!answer.send_catalog && answer.catalog.empty() && term_.now() < held.until) return false;
+    if (!answer.send_catalog && term_.now() < held.until) {
+      if (answer.catalog.empty()) return false;
+      if (!pacer_.Admit(node.report->node.machine, term_.now())) {
+        busy_ = true;
+        return false;
+      }
+    }
     term_.fleet.OnAnswered(name);
     held.reply(Encode(answer));
     return true;
@@ -397,6 +405,7 @@ class Leader::Impl {
   Bytes saved_bytes_;    // of `term_.saved`
 
   std::map<std::string, HeldHeartbeat> heartbeats_;
+  CatalogPacer pacer_;
   std::vector<Call> calls_;
 };
 

@@ -82,7 +82,8 @@ struct Heartbeat {
   std::vector<DraftReport> drafts;
   NodeUsage usage;
   std::optional<Catalog> catalog;  // the known one, if the newest reply asked for it
-  SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog)
+  bool serving = false;            // it has answered a lookup lately
+  SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog, serving)
 };
 
 struct HeartbeatReply {

@@ -302,19 +302,23 @@ TEST(Routers, AClientOutlivesAllButOne) {
 
 TEST(Routers, LoadSpreadsOverAllReplicasAndOverTwoWhenOneStops) {
   FakeCluster cluster;
-  const std::unique_ptr<Client> client =
-      cluster.Connect({.direct = true, .threads = 3, .cache = false, .defences = false});
+  // Each engine draws its replicas at random. With this many, chance alone fails the test once in 50,000
+  // runs.
+  std::vector<std::unique_ptr<Client>> engines(150);
+  for (auto& engine : engines) engine = cluster.Connect({.direct = true, .cache = false, .defences = false});
   const auto ids_served_by_each = [&] {
-    for (int i = 0; i < 300; ++i) EXPECT_TRUE(Query({{"a", {IdOn(0, 2)}}}).Ask(*client).ok());
+    for (const auto& engine : engines) {
+      EXPECT_TRUE(Query({{"a", {IdOn(0, 2)}}}).Ask(*engine).ok());
+    }
     std::vector<size_t> served;
     for (const auto& node : cluster.ReplicasOf(0)) {
       if (node) served.push_back(node->ids_asked.exchange(0));
     }
     return served;
   };
-  EXPECT_THAT(ids_served_by_each(), Each(testing::Gt(50)));
+  EXPECT_THAT(ids_served_by_each(), Each(testing::Gt(25)));
   cluster.ReplicasOf(0)[0].reset();
-  EXPECT_THAT(ids_served_by_each(), Each(testing::Gt(50)));
+  EXPECT_THAT(ids_served_by_each(), Each(testing::Gt(25)));
 }
 
 }  // namespace

@@ -111,7 +111,7 @@ Engine::Engine(EngineOptions options, const Security& security)
   const std::lock_guard lock(routes_mutex_);  // holds the first view back until directory_ is set
   const uint64_t turn = RandomSeed() >> 32;
   for (int i = 0; i < options_.threads; ++i)
-    workers_.push_back(std::make_unique<Worker>(*this, security, i, turn + i));
+    workers_.push_back(std::make_unique<Worker>(*this, security, i, turn));
   keeper_ = std::make_unique<CacheKeeper>(CacheKeeper::Options{
       .cache = options_.cache,
       .submit = [this](PendingLookup lookup) { Submit(std::move(lookup)); },

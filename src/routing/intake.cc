@@ -2,27 +2,25 @@
 
 #include <algorithm>
 
-#include "routing/tune.h"
-
 namespace sheaf {
 namespace {
 
-const size_t kBatchBytes = Tune("BATCH_KB", 6144) << 10;
+constexpr size_t kBatchBytes = size_t{4} << 20;
 // The limit on work in flight, for each thread, and how a batch's bytes move it.
-const size_t kMostThreadBytes = Tune("THREAD_KB", 16384) << 10;
-constexpr size_t kLeastThreadBytes = size_t{3} << 20;
-const size_t kBatchPercent = Tune("BATCH_PCT", 60);
-const int kSlowPercent = Tune("SLOW", 90);
-const size_t kBytesPerShrink = Tune("SHRINK", 3);
-const size_t kBytesPerGrowth = Tune("GROW", 25);
+constexpr size_t kMostThreadBytes = size_t{12} << 20;
+constexpr size_t kLeastThreadBytes = size_t{4} << 20;
+constexpr size_t kBatchPercent = 75;
+constexpr int kSlowPercent = 90;
+constexpr size_t kBytesPerShrink = 3;
+constexpr size_t kBytesPerGrowth = 10;
 constexpr Duration kOverloadMemory = 10ms;
 constexpr size_t kQueueBytes = size_t{1} << 30;  // of answers; what waits is only the IDs
 constexpr size_t kBytesPerLookup = 4096;
 constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
 // A lookup waits for company at most as long as its own messages would take, and a small share of its time.
-const Duration kWindowPerShard = Tune("WINDOW_US", 25) * 1us;
-const int kDeadlinePerWindow = Tune("WINDOW_DIV", 8);
-const int kDeadlinePerWait = Tune("WAIT_DIV", 3);
+constexpr Duration kWindowPerShard = 25us;
+constexpr int kDeadlinePerWindow = 8;
+constexpr int kDeadlinePerWait = 3;
 
 Time ShedAt(const PendingLookup& lookup) {
   return lookup.arrived + ((lookup.deadline - lookup.arrived) / kDeadlinePerWait);
@@ -80,7 +78,7 @@ size_t Intake::BatchBytes() const {
   return std::min(kBatchBytes, limit_ / in_flight_.size() * kBatchPercent / 100);
 }
 
-// Ties go round, so that every thread's connections and choice of replicas stay in use.
+// Ties go round, so that every thread's connections stay warm.
 size_t Intake::LeastLoadedThread() const {
   size_t thread = next_thread_;
   for (size_t step = 1; step < in_flight_.size(); ++step) {

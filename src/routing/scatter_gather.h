@@ -20,7 +20,7 @@ class ScatterGather {
  public:
   struct Options {
     std::string zone;
-    uint64_t turn = 0;  // differs between threads and processes, so that they prefer different replicas
+    uint64_t turn = 0;  // random for each engine: picks its replicas
     // A newer view is needed; the address, if not empty, is of a node that has one.
     std::function<void(const std::string& address)> want_view;
     // Sees the first lookup of each batch.

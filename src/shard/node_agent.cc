@@ -138,6 +138,7 @@ void NodeAgent::UpdateMetrics() const {
 }
 
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
+  heartbeat.serving = read_path_.TakeServed();
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
   if (holdings_ == nullptr) {
     for (const Duty& duty : ListDuties(catalogs_.known(), context_.name())) {

@@ -49,6 +49,7 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload) const {
   copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader),
                reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes));
   metrics_.rows_served.Add(asked.id_count);
+  served_.store(true, std::memory_order_relaxed);
   return std::move(reply).Freeze();
 }
 

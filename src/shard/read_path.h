@@ -24,11 +24,15 @@ class ReadPath {
   // The news that rides on every reply.
   void Announce(uint64_t newest_version) { newest_version_.store(newest_version, std::memory_order_relaxed); }
 
+  // Whether a call has been answered since this was last asked.
+  bool TakeServed() const { return served_.exchange(false, std::memory_order_relaxed); }
+
  private:
   Result<Bytes> Gather(ByteSpan payload) const;
 
   std::atomic<const ShardStore*> store_ = nullptr;
   std::atomic<uint64_t> newest_version_ = 0;
+  mutable std::atomic<bool> served_ = false;
   ShardMetrics metrics_ = ShardMetrics::Get();
 };
 
