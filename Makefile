@@ -17,7 +17,7 @@ WITH_PYTHON = -U '*Python*' -U 'nanobind*' -U 'NB_*' -DSHEAF_PYTHON=ON \
 build = cmake --preset $(1) --log-level=WARNING $(3) && cmake --build --preset $(1) -j$(JOBS) --target $(2)
 ctest = $(if $(HAVE_ENV),$(IN_ENV)) ctest --test-dir build/$(1) -j$(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
 
-.PHONY: build check check-planted demo env python package lint format fuzz time-interfaces clean
+.PHONY: build check check-hosts check-planted demo env python package lint format fuzz time-interfaces clean
 .PHONY: test test-cpp test-python test-asan test-tsan test-package
 .NOTPARALLEL:
 
@@ -60,6 +60,12 @@ check: env
 	$(call build,release,sheaf sheaf-faults sheaf-checker-reader)
 	rm -rf build/check
 	$(IN_ENV) python -m tests.checker run build/check --duration-s 3600 --faults 2000 --publishes 200
+
+check-hosts: env
+	@$(INSTALL) build test
+	$(call build,release,sheaf sheaf-checker-reader)
+	rm -rf build/check-hosts
+	$(IN_ENV) python -m tests.hosts build/check-hosts
 
 check-planted: env
 	@$(INSTALL) build test lint
