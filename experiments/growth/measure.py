@@ -1,0 +1,137 @@
+"""How costs grow with a local cluster: counts, memory and CPU time, which a busy machine disturbs least.
+
+Usage: measure.py PROGRAMS_FOLDER SCRATCH_FOLDER WORKLOAD SHARDS LANES [RANKERS]
+
+LANES is 0 for the planner's choice. With RANKERS, it instead measures how fast a version reaches that many
+clients, whose requests are cut to one ID a table so that one machine can carry them.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+DEADLINE_MS = 1000  # so that a late request still counts its work
+RATE = 200
+RUN_S = 8
+FEW_RANKERS = 25
+RATE_PER_RANKER = 2
+
+
+class Cluster:
+    def __init__(self, programs: Path, scratch: Path) -> None:
+        self.programs = programs
+        self.folder = scratch / "cluster"
+
+    def call(self, program: str, *words: object) -> Any:
+        command = [str(word) for word in (self.programs / program, *words, "--json")]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if not done.stdout:
+            raise RuntimeError(done.stderr)
+        return json.loads(done.stdout)
+
+    def sheaf(self, *words: object) -> Any:
+        return self.call("sheaf", *words, "--dir" if words[0] == "cluster" else "--cluster", self.folder)
+
+    def bench(self, workload: Path, *words: object) -> Any:
+        flags = ["--cluster", self.folder, "--loaded", self.sheaf("status")["version"], "--no-faults"]
+        return self.call("sheaf-bench", "run", workload, *flags, *words)
+
+    def by_role(self, measure: Any) -> Counter[str]:
+        totals: Counter[str] = Counter()
+        for process in self.sheaf("cluster", "ps"):
+            totals[process["role"]] += measure(Path(f"/proc/{process['pid']}"))
+        return totals
+
+
+def cpu_ms(process: Path) -> int:
+    fields = (process / "stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) * 1000 // os.sysconf("SC_CLK_TCK")
+
+
+def open_files(process: Path) -> int:
+    return len(list((process / "fd").iterdir()))
+
+
+def variant(workload: Path, folder: Path, versions: int, short_requests: bool) -> Path:
+    folder.mkdir()
+    spec = json.loads((workload / "workload.json").read_text())
+    spec |= {"deadline_ms": DEADLINE_MS, "versions": spec["versions"][:versions]}
+    (folder / "workload.json").write_text(json.dumps(spec))
+    for version in spec["versions"]:
+        (folder / version["dir"]).symlink_to(workload / version["dir"])
+    if not short_requests:
+        (folder / "requests").symlink_to(workload / "requests")
+        return folder
+    (folder / "requests").mkdir()
+    lengths = np.load(workload / "requests/lengths.npy")
+    firsts = np.cumsum(lengths, dtype=np.int64) - lengths.ravel()
+    ids = np.load(workload / "requests/ids.npy", mmap_mode="r")
+    np.save(folder / "requests/ids.npy", ids[firsts[lengths.ravel() > 0]])
+    np.save(folder / "requests/lengths.npy", np.minimum(lengths, 1))
+    return folder
+
+
+def show(what: str, figures: object) -> None:
+    print(what, json.dumps(figures), flush=True)
+
+
+def measure_costs(cluster: Cluster, workload: Path, lanes: int) -> None:
+    cluster.sheaf("publish", workload / "v1")
+    cluster.bench(workload, "--rate", RATE, "--duration", 1)  # traffic for the planner
+    before, start = cluster.by_role(cpu_ms), time.monotonic()
+    cluster.sheaf("publish", workload / "v1", "--lanes", lanes)
+    show("publish, s", round(time.monotonic() - start, 1))
+    show("publish, CPU ms", cluster.by_role(cpu_ms) - before)
+
+    result = cluster.bench(workload, "--rate", RATE, "--duration", RUN_S, "--rankers", 2)
+    keys = "wrong fates fanout_mean calls_per_request busiest_shard_ratio largest_shard_ratio cache_hit_share"
+    show("lookups", {key: result[key] for key in keys.split()} | {"lanes": result["setup"]["lanes"]})
+    show("lookups, CPU us each", result["server_cpu_us_per_request"])
+    show("open files", cluster.by_role(open_files))
+    before = cluster.by_role(cpu_ms)
+    time.sleep(RUN_S)
+    show(f"idle for {RUN_S} s, CPU ms", cluster.by_role(cpu_ms) - before)
+    nodes = cluster.sheaf("status")["nodes"]
+    show("bytes of one copy on every node", sum(node["memory_bytes"] // node["copies"] for node in nodes))
+    show("copies on a node", Counter(node["copies"] for node in nodes))
+
+
+def measure_reach(cluster: Cluster, workload: Path, rankers: int) -> None:
+    for count in (FEW_RANKERS, rankers):
+        cluster.sheaf("publish", workload / "v1")
+        result = cluster.bench(
+            workload, "--rankers", count, "--rate", count * RATE_PER_RANKER, "--duration", 20
+        )
+        control_ms = result["server_cpu_us_per_request"]["control"] * result["offered"] / 1000
+        figures = {
+            key: result[key] for key in ("wrong", "fates", "publish_s", "visible_s", "p50_ms", "p99_ms")
+        }
+        show(f"{count} rankers", figures | {"control CPU ms": round(control_ms)})
+
+
+def main() -> None:
+    programs, scratch, workload = (Path(word).absolute() for word in sys.argv[1:4])
+    shards, lanes, *rankers = map(int, sys.argv[4:])
+    scratch.mkdir()
+    cluster = Cluster(programs, scratch)
+    try:
+        cluster.sheaf("cluster", "up", "--shards", shards, "--routers", 4, "--router-threads", 2)
+        if rankers:
+            measure_reach(cluster, variant(workload, scratch / "short", 3, short_requests=True), rankers[0])
+        else:
+            measure_costs(cluster, variant(workload, scratch / "long", 1, short_requests=False), lanes)
+    finally:
+        cluster.sheaf("cluster", "down")
+        shutil.rmtree(scratch)
+
+
+if __name__ == "__main__":
+    main()
