@@ -183,7 +183,7 @@ class Leader::Impl {
       return Error(Code::kConflict, name, " has the data of cluster ", heartbeat.known.cluster,
                    ", and this is ", cluster);
     }
-    if (heartbeat.serving) pacer_.OnServing(heartbeat.node.machine, term_.now());
+    if (heartbeat.serving) pacer_.OnServing(heartbeat.node.info, term_.now());
     std::optional<Catalog> offered = std::exchange(heartbeat.catalog, std::nullopt);
     if (offered) SHEAF_TRY(offered->Validate());
     SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
@@ -209,15 +209,13 @@ class Leader::Impl {
     if (node.report) {
       const CatalogStamp& known = node.report->known;
       answer.send_catalog = IsAhead(known, term_.catalog.stamp, reconciled_);
-      if (term_.saved && Supersedes(term_.saved->stamp, known)) answer.catalog = saved_bytes_;
-    }
-    if (!answer.send_catalog && term_.now() < held.until) {
-      if (answer.catalog.empty()) return false;
-      if (!pacer_.Admit(node.report->node.machine, term_.now())) {
-        busy_ = true;
-        return false;
+      if (term_.saved && Supersedes(term_.saved->stamp, known)) {
+        const bool admitted = pacer_.Admit(node.report->node.info, term_.now());
+        if (admitted) answer.catalog = saved_bytes_;
+        busy_ = busy_ || !admitted;
       }
     }
+    if (!answer.send_catalog && answer.catalog.empty() && term_.now() < held.until) return false;
     term_.fleet.OnAnswered(name);
     held.reply(Encode(answer));
     return true;

@@ -120,7 +120,7 @@ class HedgedCaller {
   void End(Call& call, const Status& outcome, Time now);
   bool SpendBudget();
 
-  static constexpr double kBudgetDepth = 200;
+  static constexpr double kBudgetDepth = 64;
 
   Transport& transport_;
   const bool defences_;

@@ -155,7 +155,7 @@ std::shared_ptr<const ScatterGather::Preferences> ScatterGather::PreferencesOf(c
   if (!known) {
     Preferences preferences = version.holders();
     for (size_t shard = 0; shard < preferences.size(); ++shard) {
-      OrderByPreference(preferences[shard], routes_->peers, options_.zone, Mix(options_.turn + shard));
+      OrderByPreference(preferences[shard], routes_->peers, options_.zone, options_.turn + shard);
     }
     known = std::make_shared<const Preferences>(std::move(preferences));
   }
