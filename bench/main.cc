@@ -30,7 +30,7 @@ void AddSystemFlags(Command& command, SystemOptions& system) {
   command.Option("--backend", &system.backend, "sheaf, valkey or memcached")
       .Option("--shards", &system.shards, "Default: 60 for Sheaf, one for each server core for a peer")
       .Option("--replicas", &system.replicas, "Default: 3; a peer always has 1")
-      .Option("--routers", &system.routers, "Default: one for every three router cores, and at least 2")
+      .Option("--routers", &system.routers, "Default: one for every seven router cores, and at least 2")
       .Option("--router-threads", &system.router_threads, "Default: one for each of a router's cores")
       .Option("--rankers", &system.rankers, "Quiet clients: this many, with one thread each, sharing nothing")
       .Option("--threads", &system.threads, "The busy client's threads; default: one for each client core")

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kFewestCoresToSplit = 8;
 constexpr uint32_t kDefaultShards = 60;
 constexpr uint32_t kDefaultReplicas = 3;
-constexpr uint32_t kThreadsPerRouter = 3;
+constexpr uint32_t kThreadsPerRouter = 7;
 constexpr uint32_t kFewestRouters = 2;  // One can be paused.
 constexpr uint32_t kMostThreads = 1024;
 constexpr double kLongestDelayMs = 1000;
@@ -29,7 +29,7 @@ CoreShares DefaultShares(const SystemOptions& options) {
   if (options.backend == "valkey") return {quiet ? 0.22 : 0.16};
   if (options.backend == "memcached") return {quiet ? 0.16 : 0.125};
   if (options.direct) return {0.54};
-  return {0.25, 0.375};
+  return {0.25, 0.44};
 }
 
 Status Validate(const SystemOptions& options) {
