@@ -1,0 +1,35 @@
+# The hot cache: immutable, and learned by each engine
+
+## The problem
+
+0.1% of rows draw 30% of lookups, every one of them may change in every version, and 500 cold IDs may turn hot at any
+moment. The cache is probed for every ID, so it has about 3 ns.
+
+## Options
+
+**A mutable cache with admission and eviction.** It needs locks or a copy for each thread, and a version in each entry.
+Not built.
+
+**A hot list from the whole cluster, shipped with the version, and a small local part.** This was the plan, on the
+ground that no reader sees enough traffic to learn 2.4 million rows. That holds for a ranker at 100 requests/s, but such
+rankers use routers. A router at 5,000 requests/s sees 20 million IDs a second, and so each of 2.4 million hot rows 2.5
+times a second. Not built, on that arithmetic.
+
+**One immutable table, rebuilt from the engine's own samples (chosen).** It is a perfect hash for each table, so a probe
+is two dependent loads and no branch. The hot list is keyed by table name and outlives versions. The same code fills a
+new version's cache and takes in newly hot keys, and the control plane knows nothing of it.
+
+## Result
+
+On `kestrel`, where the best possible hit share is 30.1%, it reaches 28 to 29% in the first seconds and 29.8% over a
+minute. Sampling is 25 IDs a second for each cached row.
+
+## Costs and doubts
+
+- A new router starts cold, for a few seconds at our size. At 2.4 million rows the sample is capped at 4 million IDs a
+  second, so we estimate 10 s or more. It could ask a neighbour for its list.
+- A rebuild copies the whole cache, and rests ten times as long as it took. At 20,000 rows that allows four a second. At
+  2.4 million we estimate 5 to 10 s, so a storm would be met by the dropping of repeats alone for that long. The small
+  second table of the original plan is the cure, and is not built.
+- We have run nothing larger than 20,000 cached rows.
+- Since every 64-bit value is a legal key, an empty slot cannot hold a sentinel. It holds a key that hashes elsewhere.
