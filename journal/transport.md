@@ -30,3 +30,8 @@ layer of our own on a faster library, and decided that hand-made cryptography wa
 The first TLS test of a 20 MB frame took over a minute. When decrypted bytes filled the read buffer before the frame's
 header had been looked at, the buffer grew by 8 bytes and was copied, again and again. Plain text never showed it,
 because there each read is followed by a look at the header.
+
+The first full-size rebalance with TLS never finished. Each of 60 senders dialled all 180 nodes at once from a
+low-priority thread. Its pings timed out, each timeout opened another connection at normal priority, and in three minutes
+the nodes dropped 21,819 unfinished handshakes. A sender now talks to four nodes at a time, and the same rebalance takes
+22 s, against 5 s in plain text.

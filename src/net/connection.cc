@@ -79,7 +79,8 @@ void Connection::OnLoopGone() { Close(); }
 
 void Connection::FailUnless(const Status& status) {
   if (status.ok() || !socket_.valid()) return;
-  if (accepted_ && !heard_a_frame_ && status.code() != Code::kUnavailable) Refuse();
+  const bool incompatible = status.code() == Code::kPermissionDenied || status.code() == Code::kCorrupt;
+  if (accepted_ && !heard_a_frame_ && incompatible) Refuse();
   Close();
   if (handlers_.on_close) handlers_.on_close(status);
 }

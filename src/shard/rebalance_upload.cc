@@ -14,6 +14,8 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRefusalPause = 200ms;
 constexpr uint32_t kMaxRefusals = 8;
+// Every sender talks to every node. All at once, the TLS handshakes outlast their timeouts and start again.
+constexpr size_t kMaxActiveTargets = 4;
 constexpr Duration kFinishTimeout = 2 * kControlHold;
 constexpr Duration kFinishPause = 500ms;
 
@@ -106,9 +108,7 @@ void RebalanceUpload::OnScanned(const Result<Step>& step) {
     for (Target& target : targets_[message.shard]) {
       if (!target.failure.ok()) continue;
       target.queue.push_back(message);
-      if (target.queue.size() > 1) continue;
-      ++busy_targets_;
-      Send(target);
+      if (target.queue.size() == 1) waiting_.push_back(&target);
     }
   }
   OnTargetIdle();
@@ -135,7 +135,9 @@ void RebalanceUpload::OnAnswer(Target& target, const Status& status) {
   if (status.ok()) {
     target.refusals = 0;
     target.queue.pop_front();
-    target.queue.empty() ? OnTargetIdle() : Send(target);
+    if (!target.queue.empty()) return Send(target);
+    target.sent_at = kNever;
+    OnTargetIdle();
   } else if (status.code() == Code::kOverloaded ||
              (status.code() == Code::kUnavailable && ++target.refusals <= kMaxRefusals)) {
     context_.host.After(kRefusalPause, [self = shared_from_this(), &target] { self->Send(target); });
@@ -145,7 +147,8 @@ void RebalanceUpload::OnAnswer(Target& target, const Status& status) {
 }
 
 void RebalanceUpload::GiveUp(Target& target, const Status& failure) {
-  if (stopped_ || target.queue.empty()) return;
+  if (stopped_ || target.sent_at == kNever) return;
+  target.sent_at = kNever;
   const uint32_t shard = target.queue.front().shard;
   target.queue.clear();
   target.failure = failure.Within(target.node);
@@ -156,7 +159,15 @@ void RebalanceUpload::GiveUp(Target& target, const Status& failure) {
 }
 
 void RebalanceUpload::OnTargetIdle() {
-  if (--busy_targets_ > 0) return;
+  --busy_targets_;
+  while (busy_targets_ < kMaxActiveTargets && !waiting_.empty()) {
+    std::swap(waiting_[context_.random.Below(waiting_.size())], waiting_.back());  // senders spread out
+    Target& next = *waiting_.back();
+    waiting_.pop_back();
+    ++busy_targets_;
+    Send(next);
+  }
+  if (busy_targets_ > 0) return;
   if (!scanned_all_) return Scan();
   splitter_.reset();
   TellController();
@@ -166,7 +177,7 @@ void RebalanceUpload::PingSlowTargets() {
   if (stopped_ || splitter_ == nullptr) return;
   for (auto& targets : targets_) {
     for (Target& target : targets) {
-      if (target.queue.empty() || context_.host.Now() - target.sent_at < kPingInterval) continue;
+      if (target.sent_at > context_.host.Now() - kPingInterval) continue;
       context_.host.Call(AddressOf(target), kWriterPing, Encode(Empty()), kPingTimeout,
                          [self = shared_from_this(), &target](const Result<Bytes>& reply) {
                            if (!reply.ok()) self->GiveUp(target, reply.status());

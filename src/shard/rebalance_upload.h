@@ -46,8 +46,8 @@ class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
   struct Target {
     std::string node;
     std::deque<Message> queue;  // the first is in flight
-    Time sent_at;
-    uint32_t refusals = 0;  // in a row
+    Time sent_at = kNever;      // while it has its turn
+    uint32_t refusals = 0;      // in a row
     Status failure;
   };
 
@@ -71,6 +71,7 @@ class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
   std::shared_ptr<Splitter> splitter_;        // used on the memory lane only
   std::vector<std::vector<Target>> targets_;  // by shard; never resized
   size_t busy_targets_ = 0;
+  std::vector<Target*> waiting_;  // for their turn, with messages queued
   bool scanned_all_ = false;
   bool stopped_ = false;
 };
