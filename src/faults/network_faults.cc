@@ -163,6 +163,8 @@ void NetworkFaults::NoteNewConnection(const PacketHeader& syn) {
   const std::optional<uint64_t> listener = TcpSocketInode(syn.target_address, 0, listening);
   pid_t caller_owner = kAny, listener_owner = kAny;
   for (const pid_t pid : candidates) {
+    // Dead processes are dialled hundreds of times a second, and this search would hold up all other packets.
+    if (!listener) break;
     const std::unordered_set<uint64_t> inodes = SocketInodesOf(pid);
     if (caller && inodes.contains(*caller)) caller_owner = pid;
     if (listener && inodes.contains(*listener)) listener_owner = pid;
