@@ -129,9 +129,18 @@ class FakeCluster {
     Announce();
   }
 
-  Router& AddRouter() {
-    Router& router = *routers.emplace_back(
-        std::make_unique<Router>(EngineOptions{.cluster = config_, .threads = 2}, Security::Insecure()));
+  // Adds routers that the view lists, as it does once they have announced themselves.
+  void AddListedRouters(int count) {
+    for (int i = 0; i < count; ++i)
+      view_.routers.push_back({.name = Cat("router-", i), .address = "127.0.0.1:0"});
+    Announce();
+    for (const NodeInfo& listed : view_.routers) AddRouter(listed.name, /*cache=*/false);
+  }
+
+  Router& AddRouter(const std::string& name = "", bool cache = true) {
+    Router& router = *routers.emplace_back(std::make_unique<Router>(
+        EngineOptions{.cluster = config_, .router_name = name, .threads = 2, .cache = cache},
+        Security::Insecure()));
     SHEAF_CHECK(router.Listen("127.0.0.1:0").ok());
     return router;
   }

@@ -300,6 +300,21 @@ TEST(Routers, AClientOutlivesAllButOne) {
   }
 }
 
+TEST(Routers, TenRoutersTakeEvenSharesOfEveryShardsReplicas) {
+  FakeCluster cluster;
+  cluster.AddListedRouters(10);
+  const Query query{{"a", {IdOn(0, 2), IdOn(1, 2), IdOn(2, 2), IdOn(3, 2)}}};
+  Await([&] {  // until every router has connected to every node
+    for (const auto& node : cluster.nodes) node->ids_asked = 0;
+    for (const auto& router : cluster.routers) {
+      const auto answered = std::make_shared<std::promise<void>>();
+      router->Lookup(query.request(), 0, [answered](const Answer&) { answered->set_value(); });
+      answered->get_future().wait();
+    }
+    return std::ranges::all_of(cluster.nodes, [](const auto& node) { return node->ids_asked >= 3; });
+  });
+}
+
 TEST(Routers, LoadSpreadsOverAllReplicasAndOverTwoWhenOneStops) {
   FakeCluster cluster;
   // Each engine draws its replicas at random. With this many, chance alone fails the test once in 50,000

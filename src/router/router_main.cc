@@ -16,6 +16,7 @@ Status RunRouter(const ConfigFile& file) {
   const NodeConfig node = NodeConfig::Read(file);
   const EngineOptions engine{
       .cluster = node,  // NOLINT(cppcoreguidelines-slicing)
+      .router_name = node.name,
       .threads = static_cast<int>(file.Integer(
           "threads", std::clamp(AllowedCpuCount() * 3 / 4, 1, kMostDefaultThreads), 1, kMaxEngineThreads)),
       .cache = file.Boolean("cache", true),

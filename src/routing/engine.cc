@@ -24,8 +24,7 @@ size_t MeanRowBytes(const Manifest& manifest) {
 
 class Engine::Worker {
  public:
-  Worker(Engine& engine, const Security& security, size_t index, uint64_t turn)
-      : loop_(Cat("sheaf-engine-", index)) {
+  Worker(Engine& engine, const Security& security, size_t index) : loop_(Cat("sheaf-engine-", index)) {
     loop_.Call([&] {
       PrepareServingThread(engine.options_.cpus, index);
       links_ =
@@ -39,7 +38,7 @@ class Engine::Worker {
           links_->caller(),
           ScatterGather::Options{
               .zone = engine.options_.cluster.zone,
-              .turn = turn,
+
               .want_view = [&engine](const std::string& address) { engine.directory_->Refresh(address); },
               .sample = [&engine](const Request& request, Time now) { engine.keeper_->Sample(request, now); },
               .clock = Now});
@@ -109,9 +108,8 @@ Engine::Engine(EngineOptions options, const Security& security)
           .hedges = Counter(&GetCounter("sheaf_engine_hedges_total", "Hedges of those calls."))},
       intake_(options_.threads) {
   const std::lock_guard lock(routes_mutex_);  // holds the first view back until directory_ is set
-  const uint64_t turn = RandomSeed() >> 32;
-  for (int i = 0; i < options_.threads; ++i)
-    workers_.push_back(std::make_unique<Worker>(*this, security, i, turn));
+  routes_.turn = RandomSeed() >> 32;
+  for (int i = 0; i < options_.threads; ++i) workers_.push_back(std::make_unique<Worker>(*this, security, i));
   keeper_ = std::make_unique<CacheKeeper>(CacheKeeper::Options{
       .cache = options_.cache,
       .submit = [this](PendingLookup lookup) { Submit(std::move(lookup)); },
@@ -153,6 +151,8 @@ void Engine::OnView(const View& view) {
   const std::shared_ptr<const VersionRoutes> newest = fresh.Newest();
   {
     const std::lock_guard lock(routes_mutex_);
+    const auto self = std::ranges::find(view.routers, options_.router_name, &NodeInfo::name);
+    if (self != view.routers.end()) routes_.turn = self - view.routers.begin();
     routes_.peers = std::move(fresh.peers);
     routes_.versions = std::move(fresh.versions);
     ShareRoutes();

@@ -19,6 +19,7 @@ inline constexpr int kMaxEngineThreads = 256;
 
 struct EngineOptions {
   ClusterConfig cluster;
+  std::string router_name;  // if the engine is a router's
   int threads = 1;
   std::vector<int> cpus;  // if not empty, thread i runs on cpus[i % size]
   bool cache = true;

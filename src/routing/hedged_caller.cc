@@ -212,7 +212,9 @@ bool HedgedCaller::SendToNext(Call& call, Time now) {
 
   // Hedge while there is still time for the hedge to be answered, and perhaps for a third try.
   const Time horizon = call.wanted_by > now ? call.wanted_by : call.deadline;
-  const Duration delay = std::min(LearnedDelay(), std::max(kShortestDelay, (horizon - now) * 2 / 5));
+  // But never so early that an ordinary call would be hedged, which spends the budget on nothing.
+  const Duration delay =
+      std::min(LearnedDelay(), std::max({kShortestDelay, (horizon - now) * 2 / 5, mean_latency_ * 3 / 2}));
   Schedule(call, defences_ ? now + delay : kNever);
   return true;
 }

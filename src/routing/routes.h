@@ -46,6 +46,9 @@ struct Routes {
 
   std::vector<Peer> peers;
   std::vector<std::shared_ptr<const VersionRoutes>> versions;  // oldest first
+  // Picks the engine's replicas: a router's rank among the routers, so that they take even shares; otherwise
+  // random.
+  uint64_t turn = 0;
   uint64_t warm_version = 0;
   std::shared_ptr<const HotCache> cache;  // of warm_version, or null
 };

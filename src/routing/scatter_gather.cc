@@ -63,7 +63,7 @@ Status ScatterGather::ShardCall::Accept(Bytes reply, PeerId peer) {
 }
 
 ScatterGather::ScatterGather(HedgedCaller& caller, Options options)
-    : caller_(caller), options_(std::move(options)), next_lane_(options_.turn) {}
+    : caller_(caller), options_(std::move(options)) {}
 
 ScatterGather::~ScatterGather() {
   for (Flight& flight : flights_) {
@@ -155,7 +155,7 @@ std::shared_ptr<const ScatterGather::Preferences> ScatterGather::PreferencesOf(c
   if (!known) {
     Preferences preferences = version.holders();
     for (size_t shard = 0; shard < preferences.size(); ++shard) {
-      OrderByPreference(preferences[shard], routes_->peers, options_.zone, options_.turn + shard);
+      OrderByPreference(preferences[shard], routes_->peers, options_.zone, routes_->turn + shard);
     }
     known = std::make_shared<const Preferences>(std::move(preferences));
   }

@@ -20,7 +20,6 @@ class ScatterGather {
  public:
   struct Options {
     std::string zone;
-    uint64_t turn = 0;  // random for each engine: picks its replicas
     // A newer view is needed; the address, if not empty, is of a node that has one.
     std::function<void(const std::string& address)> want_view;
     // Sees the first lookup of each batch.
@@ -64,7 +63,7 @@ class ScatterGather {
   size_t parked_ids_ = 0;
   Time ask_again_at_ = kNever;
   RowFinder finder_;
-  uint32_t next_lane_;
+  uint32_t next_lane_ = RandomSeed();
 };
 
 }  // namespace sheaf
