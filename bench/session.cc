@@ -21,6 +21,9 @@ constexpr double kLongestWarmUpS = 5;
 // For showing the planner the traffic.
 constexpr double kSampleRate = 300;
 constexpr double kSampleS = 0.5;
+// In a rebalance every shard connects to every node. Beyond this size, one machine does better to publish
+// again.
+constexpr uint32_t kMostShardsToRebalance = 60;
 // Uncounted load just before the run, so that it does not begin with a step from idle.
 constexpr double kLeadInS = 0.5;
 constexpr Duration kTimeToStartThreads = 100ms;
@@ -254,7 +257,7 @@ Status Session::OpenSheaf() {
   return {};
 }
 
-Status Session::LoadSheaf() {
+Status Session::PublishPreloaded() {
   for (size_t v = 0; v < preloaded_.size(); ++v) {
     LogInfo("publishing ", preloaded_[v].name);
     const Time began = Now();
@@ -262,13 +265,19 @@ Status Session::LoadSheaf() {
     preloaded_[v].publish_s = Seconds(Now() - began);
     versions_[published.version] = v;
   }
+  return {};
+}
+
+Status Session::LoadSheaf() {
+  SHEAF_TRY(PublishPreloaded());
   if (workload_.spec().lanes == 1U) return {};
 
   // The planner hears of traffic from the routers, so direct clients would tell it nothing.
-  LogInfo("showing the planner the traffic, and rebalancing");
+  LogInfo("showing the planner the traffic, and applying its plan");
   SHEAF_ASSIGN(const auto routed,
                SheafClients::Connect({.cluster = cluster_->path()}, 1, layout_.cores.clients));
   SHEAF_TRY(WarmUp(*routed, kSampleRate, kSampleS));
+  if (layout_.shards > kMostShardsToRebalance) return PublishPreloaded();
   SHEAF_ASSIGN(const Published rebalanced, cluster_->Rebalance(workload_.spec().lanes));
   versions_[rebalanced.version] = preloaded_.size() - 1;
   return {};

@@ -49,6 +49,7 @@ class Session {
 
   Status OpenPeers();
   Status OpenSheaf();
+  Status PublishPreloaded();
   Status LoadSheaf();
   Status WarmUp(Clients& clients, double rate, double duration_s);
   std::vector<ServerProcess> Servers() const;

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,7 @@ DEADLINE_MS = 1000  # so that a late request still counts its work
 RATE = 200
 RUN_S = 8
 FEW_RANKERS = 25
+GENERATORS = 5
 RATE_PER_RANKER = 2
 
 
@@ -104,12 +106,33 @@ def measure_costs(cluster: Cluster, workload: Path, lanes: int) -> None:
     show("copies on a node", Counter(node["copies"] for node in nodes))
 
 
+def run_generators(cluster: Cluster, workload: Path, rankers: int) -> Any:
+    """Several, since one process may not have the open files for all the rankers."""
+    share = rankers // GENERATORS
+    flags = [
+        "--rankers",
+        share,
+        "--rate",
+        share * RATE_PER_RANKER,
+        "--duration",
+        12,
+        "--start-at",
+        time.time() + 10,
+    ]
+    parts = [workload / f"part{index}" for index in range(GENERATORS)]
+    with ThreadPoolExecutor(GENERATORS) as pool:
+        first, *_ = pool.map(
+            lambda part: cluster.bench(workload, *flags, "--save", part, *["--follow"] * (part != parts[0])),
+            parts,
+        )
+    own = {key: first[key] for key in ("server_cpu_us_per_request", "offered")}
+    return cluster.call("sheaf-bench", "merge", *parts) | own
+
+
 def measure_reach(cluster: Cluster, workload: Path, rankers: int) -> None:
     for count in (FEW_RANKERS, rankers):
         cluster.sheaf("publish", workload / "v1")
-        result = cluster.bench(
-            workload, "--rankers", count, "--rate", count * RATE_PER_RANKER, "--duration", 20
-        )
+        result = run_generators(cluster, workload, count)
         control_ms = result["server_cpu_us_per_request"]["control"] * result["offered"] / 1000
         figures = {
             key: result[key] for key in ("wrong", "fates", "publish_s", "visible_s", "p50_ms", "p99_ms")

@@ -31,7 +31,7 @@ for part in "${@:2}"; do
   case $part in
   lanes)
     workload kestrel kestrel
-    bench kestrel --rates 2000,4000,7000,10000,14000,20000 --duration 2
+    bench kestrel --rates 500,1000,2000,4000,7000,10000,14000 --duration 2
     ;;
   plain)
     workload kestrel kestrel
@@ -47,11 +47,11 @@ for part in "${@:2}"; do
     ;;
   wide-rows)
     workload wide-rows kestrel --scale 0.1 --dim 128
-    bench wide-rows --rates 1000,2000,4000,7000 --duration 2
+    bench wide-rows --rates 500,1000,2000,4000,7000 --duration 2
     ;;
   trouble)
     workload kestrel kestrel
-    bench kestrel --rate "${RATE:-4000}"
+    bench kestrel --rate "${RATE:-1000}"
     ;;
   sizes)
     workload small kestrel --scale 0.1
