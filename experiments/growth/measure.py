@@ -24,6 +24,7 @@ RATE = 200
 RUN_S = 8
 FEW_RANKERS = 25
 GENERATORS = 5
+TIME_TO_CONNECT_S = 45
 RATE_PER_RANKER = 2
 
 
@@ -117,7 +118,7 @@ def run_generators(cluster: Cluster, workload: Path, rankers: int) -> Any:
         "--duration",
         12,
         "--start-at",
-        time.time() + 10,
+        time.time() + TIME_TO_CONNECT_S,
     ]
     parts = [workload / f"part{index}" for index in range(GENERATORS)]
     with ThreadPoolExecutor(GENERATORS) as pool:
