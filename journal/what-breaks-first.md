@@ -1,0 +1,51 @@
+# What breaks first as the cluster grows
+
+The expected order was the catalog, then etcd, then herds at cut-over. From 45 x 3 to 180 x 3, etcd's idle load did not
+move and the controllers' CPU for a publish went from 0.13 s to 0.5 s. What broke was setting up connections. All of this
+is from one machine, which exaggerates it, since every handshake competes with the controllers for the same cores.
+
+## 1. A rebalance
+
+One replica of each shard sends to every node: 180 x 540 TLS connections. With the servers on 12 cores, four rebalances
+out of four failed. Twice no controller could keep the lead, and twice live nodes were taken for dead. A publish that
+makes the same plan needs 540 connections, and took 1.8 s at a tenth of the rows.
+
+Senders now work on four nodes at a time, a change made for the same failure at 60 x 3. It has not been tried at 180 x 3,
+and it spreads the handshakes without removing any. The benchmark loads a local cluster of that size with a second
+publish, which worked each time. Passing rows on from replica to replica would cut the connections to a third; it is not
+built.
+
+## 2. Forming a cluster on too few cores
+
+On four cores shared with other work, 540 new nodes went through five leaders in three minutes and never formed a
+cluster. On two quiet cores there was no election within 35 s. With 32 cores they start.
+
+The guess was a storm that feeds itself: a node with no leader gossips every second, a call that times out loses its
+connection, and the next round pays for a new handshake. So gossip was made to back off to 16 s while no peer answered
+(`experiments/growth/gossip-back-off.patch`).
+
+| Within 35 s | As it is | With the back-off |
+|---|---|---|
+| Two cores | No election, no cluster | One election, no cluster |
+| One core | No election, no cluster | No election, no cluster |
+
+That is no cure, and it would slow recovery without controllers, so it was left out. Heartbeats retry the same way and
+are the next suspect. The cause is not established.
+
+## 3. Many clients connecting at once
+
+The first try at 2,500 rankers in one process ran out of open files. Split over five processes, they needed about 28 s
+to connect and warm up against four routers, and missed their common start. There was no third try, so the time for a
+version to reach them is unmeasured.
+
+## 4. Fan-out
+
+See `lanes-against-plain-hashing.md`.
+
+## Testing power cuts without machines
+
+Killing a process keeps its page cache, so `tests/hosts` gives each host an ext4 file system and shuts it down unflushed.
+Two of its first findings were its own faults. A node got I/O errors after a restart, because `ip netns exec` copies the
+mounts, and other hosts' processes kept the dead file system alive. And controllers with a shifted clock burned a third
+of a core in gRPC's timer thread, apparently because libfaketime does not reach the futex on which it sleeps. So
+controllers keep the true time, and only the other hosts are shifted against them.
