@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import numpy as np
-from measure import Cluster, cpu_ms, show
+from costs import Cluster, cpu_ms, show
 
 TABLE_ROWS = 5_000_000
 DIM = 32

@@ -24,7 +24,7 @@ bench() { # FOLDER_NAME FLAGS...
 
 measure() { # FOLDER_NAME SHARDS LANES [RANKERS]
   echo "$*"
-  "$python" experiments/growth/measure.py "$programs" "$scratch/cluster" "$scratch/$1" "${@:2}" 2>&1 | tail -n 9
+  "$python" experiments/growth/costs.py "$programs" "$scratch/cluster" "$scratch/$1" "${@:2}" 2>&1 | tail -n 9
 }
 
 for part in "${@:2}"; do

@@ -1,6 +1,6 @@
 """How costs grow with a local cluster: counts, memory and CPU time, which a busy machine disturbs least.
 
-Usage: measure.py PROGRAMS_FOLDER SCRATCH_FOLDER WORKLOAD SHARDS LANES [RANKERS]
+Usage: costs.py PROGRAMS_FOLDER SCRATCH_FOLDER WORKLOAD SHARDS LANES [RANKERS]
 
 LANES is 0 for the planner's choice. With RANKERS, it instead measures how fast a version reaches that many
 clients, whose requests are cut to one ID a table so that one machine can carry them.
