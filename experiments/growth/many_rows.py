@@ -1,6 +1,6 @@
 """Publish time and memory as the rows grow, on 60 shards x 1 replica.
 
-Usage: many_rows.py PROGRAMS_FOLDER SCRATCH_FOLDER ROWS_FOLDER MILLIONS_OF_ROWS
+Usage: python -m experiments.growth.many_rows PROGRAMS_FOLDER SCRATCH_FOLDER ROWS_FOLDER MILLIONS_OF_ROWS
 """
 
 import shutil
@@ -9,7 +9,8 @@ import time
 from pathlib import Path
 
 import numpy as np
-from costs import Cluster, cpu_ms, show
+
+from experiments.growth.costs import Cluster, cpu_ms, show
 
 TABLE_ROWS = 5_000_000
 DIM = 32

@@ -63,7 +63,7 @@ for part in "${@:2}"; do
     ;;
   many-rows)
     for millions in 20 200; do
-      "$python" experiments/growth/many_rows.py "$programs" "$scratch/cluster" "$scratch/rows" $millions 2>&1 | tail -n 2
+      "$python" -m experiments.growth.many_rows "$programs" "$scratch/cluster" "$scratch/rows" $millions 2>&1 | tail -n 2
     done
     ;;
   starved) # Can 540 nodes form a cluster on two cores, or on one?
