@@ -95,5 +95,5 @@ the shell that had started the run exited.
 
 **The third found a cancel that was not final.** A publish had begun its draft and was still waiting for the answer when
 the control plane was killed. The new leader confirmed a cancel of that key. The same command then repeated its request
-to begin, found the key free, opened a second draft and published it. The controller cannot tell a repeated request from
-a new attempt; an identity for each attempt would let it. This is not fixed.
+to begin, found the key free, opened a second draft and published it. The controller could not tell a repeated request from
+a new attempt. Each attempt now has an identity, which the draft's outcome keeps.

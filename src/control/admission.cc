@@ -269,6 +269,7 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {
   DraftRecord draft;
   draft.key = request.key;
   draft.fingerprint = Fingerprint(request);
+  draft.attempt = request.attempt;
   draft.label = request.label;
   draft.kind = request.kind;
   draft.began_at = request.base.value_or(term.catalog.stamp.published);

@@ -82,6 +82,10 @@ Status Publication::CheckKeyReuse(const BeginDraft& request, bool& known) const 
 }
 
 Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request) {
+  for (const DraftOutcome& outcome : term_.catalog.history) {
+    const bool repeats = !request.attempt.empty() && outcome.attempt == request.attempt;
+    if (repeats && outcome.error.code() == Code::kCancelled) return outcome.error;
+  }
   bool known = false;
   SHEAF_TRY(CheckKeyReuse(request, known));
   if (known && !request.dry_run) {
@@ -312,6 +316,7 @@ void Publication::Close(const DraftRecord& draft, DraftOutcome outcome) {
   outcome.key = draft.key;
   outcome.label = draft.label;
   outcome.kind = draft.kind;
+  outcome.attempt = draft.attempt;
   outcome.unix_s = term_.unix_s;
   AppendBounded(term_.catalog.history, std::move(outcome), kRememberedOutcomes);
   std::erase_if(term_.catalog.drafts, [&](const DraftRecord& open) { return open.id == id; });

@@ -277,6 +277,18 @@ TEST(Publication, ADraftThatWouldOutgrowEtcdIsRefusedAtItsBeginning) {
   EXPECT_THAT(cluster.Write(Replace("long", names)), FailsWith(Code::kTooLarge, "catalog"));
 }
 
+TEST(Publication, ARepeatedBeginDoesNotUndoACancelButANewAttemptMayUseTheKey) {
+  TestCluster cluster;
+  BeginDraft request = Replace("one");
+  request.attempt = {1, 1};
+  const DraftRef draft = *cluster.Write(request);
+  ASSERT_EQ(cluster.Call<DraftStatus>(kCancelDraft, draft)->phase, DraftPhase::kAborted);
+  cluster.Elect();
+  EXPECT_THAT(cluster.Write(request), FailsWith(Code::kCancelled, ""));
+  request.attempt = {2, 2};
+  EXPECT_THAT(cluster.Publish(request), IsVersion(1));
+}
+
 TEST(Publication, ACancelledDraftStaysCancelledIfEtcdIsLost) {
   TestCluster cluster;
   BeginDraft request = Replace("one");

@@ -163,8 +163,9 @@ struct DraftRecord {
   std::optional<VersionRecord> candidate;
   Uid base;
   uint64_t proposed_in = 0;  // the epoch
+  Uid attempt;               // of the request that began it
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
-               tables, holders, part_count, parts, senders, candidate, base, proposed_in)
+               tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt)
 
   const DraftTable* FindTable(std::string_view name) const;
 };
@@ -179,7 +180,8 @@ struct DraftOutcome {
   uint64_t content = 0;
   Status error;  // why it was aborted
   int64_t unix_s = 0;
-  SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s)
+  Uid attempt;
+  SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s, attempt)
 };
 
 // The retry key of a published version.

@@ -73,6 +73,7 @@ Status ControlClient::Report(const DraftStatus& status) const {
 
 Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
   if (request.key.empty()) request.key = Uid::New().ToString();
+  request.attempt = Uid::New();
   const bool needs_admin = request.kind == DraftKind::kRebalance && !request.dry_run;
   const Time give_up = Now() + options_.patience;
   Time report_at = Now() + kControlHold;

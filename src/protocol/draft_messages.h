@@ -64,8 +64,10 @@ struct BeginDraft {
   // The draft is aborted if nobody mentions it for this long before it is committed.
   Duration idle_timeout = kDefaultIdleTimeout;
   bool dry_run = false;  // checks and plans, and changes nothing
+  // The same in each repeat of one call. If the draft that it began was cancelled, a repeat is cancelled too.
+  Uid attempt;
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
-               idle_timeout, dry_run)
+               idle_timeout, dry_run, attempt)
 };
 
 // Names a draft by `id`, or if that is empty, the newest draft with `key`. Give both when both are known.
