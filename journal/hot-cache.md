@@ -24,6 +24,11 @@ new version's cache and takes in newly hot keys, and the control plane knows not
 On `kestrel`, where the best possible hit share is 30.1%, it reaches 28 to 29% in the first seconds and 29.8% over a
 minute. Sampling is 25 IDs a second for each cached row.
 
+We expected it to raise the rate by a quarter, as it had in the prototype. On one machine it does not: with the cache off,
+a probe at 36,000 requests/s passed at 502 us a request, against about 500 with it. Bytes on the wire fall from 241 KB to
+202 KB, since dropping repeats across a batch already catches much of the hottest traffic. The cache's worth is in the
+network and in storms.
+
 ## Costs and doubts
 
 - A new router starts cold, for a few seconds at our size. At 2.4 million rows the sample is capped at 4 million IDs a

@@ -21,7 +21,7 @@ struct ClientOptions {
   std::string cluster;
   // Route inside this process and talk to the shard nodes, instead of going through routers.
   bool direct = false;
-  // Threads that do the client's work. One serves about 8,000 requests/s of 4,000 IDs.
+  // Threads that do the client's work. One serves about 2,500 requests/s of 4,000 IDs.
   int threads = 1;
   // If not empty, thread i runs on cpus[i % size].
   std::vector<int> cpus;

@@ -1,0 +1,44 @@
+# Which replica, and when to ask another
+
+## The problem
+
+A paused replica returns no error, and is in a third of all requests. The choice of replica also decides how many shard
+processes are warm at once. `experiments/read-path/policies.patch` builds the alternatives.
+
+## Replica choice
+
+The prototype had each thread keep to one replica, so that its writes would merge. With one call for a whole batch that
+reason is gone, and we expected the choice not to matter. It did. `kestrel`, direct, 28 processors, one probe each:
+
+| | Shards' CPU a request at 30,000 / 36,000 | On time at 36,000 / 42,000 |
+|---|---|---|
+| A replica for each thread | 322 / 311 us | 88.7% / 77.1% |
+| **A replica for each engine** | 273 / 238 us | 98.2% / 90.0% |
+
+With 60 processes at work rather than 180, each is called three times as often, and finds its buffers and its index
+still in cache. On a machine for each node the gain would be smaller, and one busy client leaves two replicas of three
+idle until the first is slow enough to be avoided.
+
+At first every engine drew at random. The outside checker's author pointed out that four routers would then leave some
+replica of a given shard unused more than half the time. Routers now go by their rank in the view. Direct clients, which
+do not know of each other, still draw.
+
+## Hedging and steering
+
+Steering is a by-product of hedging: a peer is suspect from the moment that a hedge timer fires on it. We did not use the
+latency of replies for this, because a reply can sit for a millisecond while our own thread assembles answers, and the
+peer would be blamed. Timers run only after the loop has read every socket.
+
+Without either defence, a full run at 1,000 requests/s had 91.7% on time, against 99.9% with both.
+The variants with steering alone, hedging alone, a fixed delay and no budget are built, and not yet timed. The learned
+delay of 2.5 times the mean and the 3% budget rest on the prototype's measurements.
+
+## What the outside checker found
+
+- **A router cut off from the shard nodes still answers probes.** So it was forgiven every 10 ms, each relapse cost a
+  hedge, and the budget ran out. The wait before a probe now doubles with each relapse, up to 5 s.
+- **A blocked caller earns no budget.** With the budget empty, one call sat on a paused router for its whole 3 s. Our
+  first cure, a free hedge every 200 ms, broke the 3% bound for slow callers, and the budget's test caught it. Instead,
+  200 ms of total silence counts as a failure, which has always been free. An overloaded peer is never silent.
+
+Our own tests found that a call which every router refused went round them until its deadline, a minute later.
