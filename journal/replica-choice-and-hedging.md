@@ -30,8 +30,19 @@ latency of replies for this, because a reply can sit for a millisecond while our
 peer would be blamed. Timers run only after the loop has read every socket.
 
 Without either defence, a full run at 1,000 requests/s had 91.7% on time, against 99.9% with both.
-The variants with steering alone, hedging alone, a fixed delay and no budget are built, and not yet timed. The learned
-delay of 2.5 times the mean and the 3% budget rest on the prototype's measurements.
+At 30,000 requests/s with the pauses, one probe of 5 s each:
+
+| | On time | p99 | Hedged calls | Shards' CPU a request |
+|---|---|---|---|---|
+| **Both, with a learned delay** | 100.0% | 8.1 ms | 0.1% | 238 us |
+| Hedging alone | 99.8% | 9.7 ms | 0.1% | 235 us |
+| Steering alone | 98.9% | Late | 0 | 245 us |
+| Both, with a fixed delay of 1 ms | 89.2% | Late | 3.0% | 369 us |
+| Both, with a new replica for each batch | 99.6% | 10.8 ms | 0.1% | 305 us |
+
+Steering alone fails here, though it had been enough for the prototype's p99. Every thread uses the same replica and a
+late call holds up a whole batch, so each pause costs many more requests before it is noticed. A short fixed delay spends
+the budget on healthy calls, and scatters the traffic over cold replicas.
 
 ## What the outside checker found
 
