@@ -224,7 +224,7 @@ Json TimelineJson(const Tally& tally) {
   }
   for (const FaultEvent& fault : tally.faults) {
     faults.Push(Json::Object({{"at_s", Round(fault.at_s, 3)},
-                              {"for_ms", fault.for_ms},
+                              {"for_ms", Round(fault.for_ms, 2)},
                               {"action", fault.action},
                               {"process", fault.process}}));
   }
@@ -258,6 +258,8 @@ std::string Summary(const Tally& tally) {
           Percent(whole.cache_hit_share()), "\n  CPU a request: client ", cpu(tally.costs.client_cpu_s));
   for (const auto& [role, seconds] : tally.costs.server_cpu_s) text += Cat(", ", role, ' ', cpu(seconds));
   text += "\n" + DescribeMisses(tally);
+  if (const auto delay = tally.setup.find("delay"); delay != tally.setup.end())
+    text += Cat("  each packet was held for ", delay->second, '\n');
   for (const CutOver& cut : CutOvers(tally)) {
     text += Cat("  ", cut.version->name, " started at ", Round(cut.from_s, 1), " s, visible after ",
                 Round(VisibleS(*cut.version), 2), " s, ",

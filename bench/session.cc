@@ -1,6 +1,7 @@
 #include "bench/session.h"
 
 #include <algorithm>
+#include <numeric>
 #include <thread>
 
 #include "base/log.h"
@@ -29,6 +30,16 @@ constexpr double kLeadInS = 0.5;
 constexpr Duration kTimeToStartThreads = 100ms;
 constexpr double kOvertimePerVersionS = 21;
 
+// From DelayLine::TakeLateness.
+std::string DescribeDelay(double delay_ms, std::vector<uint64_t> lateness) {
+  std::partial_sum(lateness.begin(), lateness.end(), lateness.begin());
+  const auto late_us = [&](double quantile) {
+    return std::ranges::lower_bound(lateness, quantile * lateness.back()) - lateness.begin();
+  };
+  return Cat(delay_ms, " ms, plus p50 ", late_us(0.5), ", p99 ", late_us(0.99), ", p99.9 ", late_us(0.999),
+             " us");
+}
+
 }  // namespace
 
 // One measured run: the load, and beside it the publishes, the faults and the meters.
@@ -54,7 +65,10 @@ class Session::Run {
   Result<Tally> Execute() {
     Playback playback(session_.workload_, MakeWholeSchedule(), shape_);
     const CallCounts calls_before = session_.clients_->counts();
+    const double delay_ms = session_.options_.delay_ms;
+    if (delay_ms > 0) session_.network_->TakeLateness();
     SHEAF_TRY(PlayWithCompany(playback));
+    if (delay_ms > 0) tally_.setup["delay"] = DescribeDelay(delay_ms, session_.network_->TakeLateness());
     SHEAF_TRY(CheckAnswers(session_.workload_, session_.reference_, session_.versions_, playback.attempts()));
     CountAttempts(session_.workload_, session_.versions_, shape_.clients, playback.attempts(), tally_);
 

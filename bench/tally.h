@@ -63,7 +63,7 @@ struct VersionTimes {
 
 struct FaultEvent {
   double at_s = 0;
-  double for_ms = 0;
+  double for_ms = 0;  // As measured, like at_s.
   std::string action;
   std::string process;
   SHEAF_FIELDS(at_s, for_ms, action, process)

@@ -11,6 +11,7 @@ namespace sheaf::bench {
 namespace {
 
 constexpr std::chrono::microseconds kSlowDelay = 5ms;
+constexpr Duration kTimeToPrepare = 200ms;
 
 }  // namespace
 
@@ -22,7 +23,7 @@ Trouble::Trouble(const SheafCluster& cluster, NetworkFaults* network, UsageMeter
     victim.process = &process;
     victim.killed = !local_.Pid(process.name);
   }
-  std::ranges::stable_sort(faults, {}, &FaultSpec::at_s);
+  std::ranges::stable_sort(faults, {}, [this](const FaultSpec& fault) { return DispatchTime(fault); });
   dispatcher_ = std::thread([this, faults = std::move(faults)] { Dispatch(faults); });
 }
 
@@ -44,15 +45,19 @@ void Trouble::Finish(Tally& tally) {
   tally.problems.insert(tally.problems.end(), problems_.begin(), problems_.end());
 }
 
+Time Trouble::DispatchTime(const FaultSpec& fault) const {
+  return start_ + FromSeconds(fault.at_s) - (fault.needs_network() ? kTimeToPrepare : 0s);
+}
+
 // Each fault has a thread, so that a slow one, such as a restart, delays no other.
 void Trouble::Dispatch(const std::vector<FaultSpec>& faults) {
   NameThread("trouble");
   KeepTimeExactly();
   for (const FaultSpec& fault : faults) {
-    std::this_thread::sleep_until(start_ + FromSeconds(fault.at_s));
+    std::this_thread::sleep_until(DispatchTime(fault));
     running_.remove_if([](const auto& done) { return done.wait_for(0s) == std::future_status::ready; });
     running_.push_back(std::async(std::launch::async, [this, fault] {
-      const Status status = Apply(fault);
+      const Status status = fault.needs_network() ? PrepareAndApply(fault) : Apply(fault);
       const std::lock_guard lock(mutex_);
       if (!status.ok()) {
         problems_.push_back(Cat("could not ", FaultActionName(fault.action), " a ", FaultRoleName(fault.role),
@@ -87,10 +92,25 @@ Result<Trouble::Victim*> Trouble::Choose(const FaultSpec& fault) {
   return &victims_.at(status.leader);
 }
 
+// Diverts the victim's packets ahead of time, unharmed, so that the fault begins and ends on time. If the
+// victim cannot be found yet, Apply() does that work or says why not.
+Status Trouble::PrepareAndApply(const FaultSpec& fault) {
+  const std::string name = Cat("preparation ", ++network_faults_);
+  if (const Result<Victim*> victim = Choose(fault); victim.ok()) {
+    if (const std::optional<pid_t> pid = local_.Pid((*victim)->process->name)) {
+      std::ignore = network_->Add(name, {{.from = *pid}});
+    }
+  }
+  KeepTimeExactly();
+  std::this_thread::sleep_until(start_ + FromSeconds(fault.at_s));
+  const Status applied = Apply(fault);
+  SHEAF_TRY(network_->Lift(name));
+  return applied;
+}
+
 Status Trouble::Apply(const FaultSpec& fault) {
   SHEAF_ASSIGN(Victim* const victim, Choose(fault));
-  const FaultEvent event{Seconds(Now() - start_), fault.for_ms, std::string(FaultActionName(fault.action)),
-                         victim->process->name};
+  const Time began = Now();
   const Duration length = FromSeconds(fault.for_ms / 1000);
   if (fault.action == FaultAction::kPause) {
     SHEAF_TRY(Pause(*victim, length));
@@ -101,8 +121,10 @@ Status Trouble::Apply(const FaultSpec& fault) {
     if (fault.action == FaultAction::kWipe) finishing_.SleepUntil(Now() + length);
     if (fault.action != FaultAction::kKill) SHEAF_TRY(Revive(*victim));
   }
+  const double took_ms = Seconds(Now() - began) * 1000;
   const std::lock_guard lock(mutex_);
-  applied_.push_back(event);
+  applied_.push_back({Seconds(began - start_), fault.for_ms > 0 ? took_ms : 0,
+                      std::string(FaultActionName(fault.action)), victim->process->name});
   return {};
 }
 

@@ -38,8 +38,10 @@ class Trouble {
     int pauses = 0;       // In force. Guarded by mutex.
   };
 
+  Time DispatchTime(const FaultSpec& fault) const;
   void Dispatch(const std::vector<FaultSpec>& faults);
   void Stop();
+  Status PrepareAndApply(const FaultSpec& fault);
   Status Apply(const FaultSpec& fault);
   Result<Victim*> Choose(const FaultSpec& fault);
   Status Pause(Victim& victim, Duration length);

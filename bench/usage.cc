@@ -8,7 +8,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "faults/delay_line.h"
+#include "base/status.h"
 
 namespace sheaf::bench {
 namespace {
@@ -53,8 +53,7 @@ uint64_t WireBytes() {
     std::array<uint64_t, kSentColumn + 1> columns{};
     for (uint64_t& column : columns) numbers >> column;
     const std::string name = line.substr(0, colon).substr(line.find_first_not_of(' '));
-    const bool loops_back = name == "lo" || name == DelayLine::kDevice;
-    total += columns[kReceivedColumn] + (loops_back ? 0 : columns[kSentColumn]);
+    total += columns[kReceivedColumn] + (name == "lo" ? 0 : columns[kSentColumn]);
   }
   return total;
 }

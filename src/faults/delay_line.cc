@@ -1,79 +1,50 @@
 #include "faults/delay_line.h"
 
-#include <arpa/inet.h>
-#include <fcntl.h>
-#include <linux/if_tun.h>
-#include <net/if.h>
-#include <netinet/ip.h>
-#include <netinet/tcp.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
-#include <sys/ioctl.h>
 #include <sys/prctl.h>
-#include <unistd.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <map>
-#include <span>
-#include <tuple>
 
 #include "base/status.h"
+#include "base/thread.h"
+#include "faults/subprocess.h"
 
 namespace sheaf {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+constexpr uint16_t kOpeningsQueue = 0;
+constexpr size_t kPacketsPerFlush = 8;
+constexpr int kPriority = 2;  // Above a load generator's pacing.
 
-// Each packet comes behind a virtio header, which is handed back unread: it carries the segmentation and
-// checksum state, so that neither has to be done.
-constexpr size_t kOffloadHeaderBytes = 10;
-constexpr size_t kMaxPacketBytes = kOffloadHeaderBytes + (64 << 10);
-constexpr int kPacketsPerTurn = 32;
-
-std::optional<PacketHeader> Parse(std::span<const char> packet) {
-  iphdr ip{};
-  tcphdr tcp{};
-  if (packet.size() < kOffloadHeaderBytes + sizeof ip) return {};
-  std::memcpy(&ip, &packet[kOffloadHeaderBytes], sizeof ip);
-  const size_t tcp_at = kOffloadHeaderBytes + size_t{ip.ihl} * 4;
-  if (ip.version != 4 || ip.protocol != IPPROTO_TCP || packet.size() < tcp_at + sizeof tcp) return {};
-  std::memcpy(&tcp, &packet[tcp_at], sizeof tcp);
-  return PacketHeader{.source_address = ip.saddr,
-                      .target_address = ip.daddr,
-                      .ports = {ntohs(tcp.source), ntohs(tcp.dest)},
-                      .opens_connection = tcp.syn != 0 && tcp.ack == 0};
-}
-
-Result<Fd> OpenQueue() {
-  Fd fd(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
-  if (!fd.valid()) return ErrnoError("open /dev/net/tun");
-  ifreq request{};
-  std::string_view(DelayLine::kDevice).copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | IFF_MULTI_QUEUE;
-  if (ioctl(fd.get(), TUNSETIFF, &request) != 0 ||
-      ioctl(fd.get(), TUNSETOFFLOAD, static_cast<unsigned long>(TUN_F_CSUM | TUN_F_TSO4)) != 0) {
-    return ErrnoError("create a TUN device");
-  }
-  return fd;
-}
-
-// A packet that the kernel refuses is lost, as on any network.
-void Deliver(int queue, std::span<const char> packet) {
-  std::ignore = write(queue, packet.data(), packet.size());
-}
+std::string ChainOf(uint32_t queue) { return Cat("queue_", queue); }
 
 }  // namespace
 
-DelayLine::DelayLine(Judge judge) : judge_(std::move(judge)), stop_(eventfd(0, EFD_CLOEXEC)) {}
+DelayLine::DelayLine(Judge judge)
+    : judge_(std::move(judge)),
+      lateness_(kLatenessBins),
+      stamps_(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)),
+      stop_(eventfd(0, EFD_CLOEXEC)) {}
 
-Result<std::unique_ptr<DelayLine>> DelayLine::Create(uint32_t threads, Judge judge) {
+Result<std::unique_ptr<DelayLine>> DelayLine::Create(const std::string& table, uint32_t threads,
+                                                     Judge judge) {
   std::unique_ptr<DelayLine> line(new DelayLine(std::move(judge)));
-  for (uint32_t i = 0; i < threads; ++i) {
-    SHEAF_ASSIGN(Fd queue, OpenQueue());
-    line->threads_.emplace_back(&DelayLine::Serve, line.get(), queue.get());
-    line->queues_.push_back(std::move(queue));
+  if (const int on = 1; setsockopt(line->stamps_.get(), SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on) != 0) {
+    return ErrnoError("ask for the times of packets");
+  }
+  std::string script =
+      Cat("add table ip ", table, "; delete table ip ", table, "; add table ip ", table, ';');
+  for (uint32_t queue = 0; queue <= threads; ++queue)
+    script += Cat("add chain ip ", table, ' ', ChainOf(queue), ';');
+  SHEAF_TRY(RunProgram({"nft", script}));
+  for (uint16_t number = 0; number <= threads; ++number) {
+    SHEAF_ASSIGN(PacketQueue queue, PacketQueue::Open(number, table, ChainOf(number)));
+    line->threads_.emplace_back(&DelayLine::Serve, line.get(), std::move(queue), number == kOpeningsQueue);
   }
   return line;
 }
@@ -83,37 +54,65 @@ DelayLine::~DelayLine() {
   for (std::thread& thread : threads_) thread.join();
 }
 
-void DelayLine::Serve(int queue) const {
+std::string DelayLine::DivertOpening() { return "goto " + ChainOf(kOpeningsQueue); }
+
+std::string DelayLine::Divert() const {
+  const auto queues = static_cast<uint32_t>(threads_.size() - 1);
+  std::string statement = Cat("jhash tcp sport . tcp dport mod ", queues, " vmap {");
+  for (uint32_t i = 0; i < queues; ++i) statement += Cat(' ', i, " : goto ", ChainOf(i + 1), ',');
+  return statement + " }";
+}
+
+std::vector<uint64_t> DelayLine::TakeLateness() {
+  std::vector<uint64_t> counts;
+  counts.reserve(lateness_.size());
+  for (std::atomic<uint64_t>& count : lateness_) counts.push_back(count.exchange(0));
+  return counts;
+}
+
+void DelayLine::Serve(PacketQueue queue, bool is_for_openings) {
+  NameThread("delay-line");
   prctl(PR_SET_TIMERSLACK, 1);
-  std::multimap<Clock::time_point, std::vector<char>> held;
-  std::vector<char> buffer(kMaxPacketBytes);
-  std::array<pollfd, 2> watched{{{queue, POLLIN, 0}, {stop_.get(), POLLIN, 0}}};
-  while (watched[1].revents == 0) {
-    for (int i = 0; i < kPacketsPerTurn; ++i) {
-      const ssize_t size = read(queue, buffer.data(), buffer.size());
-      if (size <= 0) break;
-      const std::span<const char> packet(buffer.data(), static_cast<size_t>(size));
-      const std::optional<PacketHeader> header = Parse(packet);
-      const auto delay = header ? judge_(*header) : std::nullopt;
-      if (!delay) continue;
-      if (delay->count() == 0) {
-        Deliver(queue, packet);
+  // Like the kernel's own network work, passing packets on comes before any process.
+  const sched_param real_time{.sched_priority = kPriority};
+  if (!is_for_openings) sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &real_time);
+
+  std::multimap<Time, uint32_t> held;
+  Time taken_until;  // Every packet that was sent before this has been taken.
+  do {
+    const Time asked = Now();
+    const std::span<const QueuedPacket> packets = queue.Take();
+    if (packets.size() < PacketQueue::kMostPerTake) taken_until = asked;
+    for (const QueuedPacket& packet : packets) {
+      if (const auto delay = judge_(packet.header)) {
+        held.emplace(packet.sent + *delay, packet.id);
       } else {
-        held.emplace(Clock::now() + *delay, std::vector<char>(packet.begin(), packet.end()));
+        queue.Drop(packet.id);
       }
     }
-    for (; !held.empty() && held.begin()->first <= Clock::now(); held.erase(held.begin())) {
-      Deliver(queue, held.begin()->second);
+
+    const Time now = Now();
+    auto end = held.begin();
+    for (size_t n = 0; n < kPacketsPerFlush && end != held.end() && end->first <= now; ++n, ++end) {
+      queue.Pass(end->second);
     }
-    timespec wait{};
-    if (!held.empty()) {
-      const int64_t ns = std::max<int64_t>((held.begin()->first - Clock::now()).count(), 0);
-      wait = {ns / std::nano::den, ns % std::nano::den};
+    queue.Flush();
+    for (const Time passed = Now(); held.begin() != end; held.erase(held.begin())) {
+      const auto late_us = static_cast<size_t>((passed - held.begin()->first) / 1us);
+      if (!is_for_openings) ++lateness_[std::min(late_us, kLatenessBins - 1)];
     }
-    ppoll(watched.data(), watched.size(), held.empty() ? nullptr : &wait, nullptr);
-    // The queue reports an error until the device is up.
-    if ((watched[0].revents & POLLERR) != 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
+  } while (Wait(queue, held.empty() ? kNever : held.begin()->first, taken_until));
+}
+
+// False once the line is stopping.
+bool DelayLine::Wait(const PacketQueue& queue, Time first_due, Time taken_until) const {
+  // While no newcomer could be due before a packet that is held, arrivals need not wake the thread.
+  const bool is_deaf = first_due <= taken_until + least_delay_.load();
+  std::array<pollfd, 2> watched{{{stop_.get(), POLLIN, 0}, {is_deaf ? -1 : queue.fd(), POLLIN, 0}}};
+  const Duration left = std::max(first_due - Now(), Duration());
+  const timespec timeout{left / 1s, (left % 1s).count()};
+  ppoll(watched.data(), watched.size(), first_due == kNever ? nullptr : &timeout, nullptr);
+  return watched[0].revents == 0;
 }
 
 }  // namespace sheaf

@@ -15,7 +15,6 @@ namespace sheaf {
 namespace {
 
 constexpr pid_t kAny = PacketRule::kAnyProcess;
-constexpr const char* kMark = "83";  // The packet mark, and the routing table, that lead to the delay line.
 
 std::string DivertSocket(PortPair end) {
   if (end.remote == 0) return Cat("add element ip sheaf listeners { ", end.local, " };");
@@ -23,27 +22,7 @@ std::string DivertSocket(PortPair end) {
              end.local, " };");
 }
 
-// Sends marked packets to the delay line, and accepts loopback addresses coming back from it.
-Status RouteMarkedPackets() {
-  const std::string device = DelayLine::kDevice;
-  for (const std::string& scope : {std::string("all"), device}) {
-    SHEAF_TRY(SetNetworkParameter("ipv4/conf/" + scope + "/route_localnet", "1"));
-    SHEAF_TRY(SetNetworkParameter("ipv4/conf/" + scope + "/accept_local", "1"));
-    SHEAF_TRY(SetNetworkParameter("ipv4/conf/" + scope + "/rp_filter", "0"));
-  }
-  const std::vector<std::vector<std::string>> commands = {
-      {"ip", "link", "set", device, "up", "mtu", "65535", "txqueuelen", "20000"},
-      {"ip", "route", "add", "default", "dev", device, "table", kMark},
-      // The rule for local addresses normally comes first, and would keep every packet on loopback.
-      {"ip", "rule", "flush"},
-      {"ip", "rule", "add", "priority", "10", "fwmark", kMark, "table", kMark},
-      {"ip", "rule", "add", "priority", "20", "table", "local"},
-  };
-  for (const auto& command : commands) SHEAF_TRY(RunProgram(command));
-  // Already gone if this namespace has had faults before.
-  std::ignore = RunProgram({"ip", "rule", "delete", "priority", "0"});
-  return {};
-}
+bool IsGeneral(const PacketRule& rule) { return rule.from == kAny && rule.to == kAny; }
 
 bool Chance(double share) {
   thread_local std::mt19937_64 random{std::random_device{}()};
@@ -63,9 +42,7 @@ Result<std::unique_ptr<NetworkFaults>> NetworkFaults::Start(Divert divert, uint3
   }
   std::unique_ptr<NetworkFaults> faults(new NetworkFaults(divert));
   auto judge = [self = faults.get()](const PacketHeader& packet) { return self->Judge(packet); };
-  SHEAF_ASSIGN(faults->line_, DelayLine::Create(threads, judge));
-  SHEAF_TRY(RouteMarkedPackets());
-  SHEAF_TRY(faults->LiftAll());
+  SHEAF_ASSIGN(faults->line_, DelayLine::Create("sheaf", threads, judge));
   return faults;
 }
 
@@ -102,7 +79,11 @@ Status NetworkFaults::LiftAll() {
 
 Status NetworkFaults::Enforce(Rules rules) {
   std::set<pid_t> named;
-  for (const PacketRule& rule : rules | std::views::values) named.insert({rule.from, rule.to});
+  Duration least_delay{};
+  for (const PacketRule& rule : rules | std::views::values) {
+    named.insert({rule.from, rule.to});
+    if (IsGeneral(rule)) least_delay += rule.delay;
+  }
   named.erase(kAny);
   std::vector<pid_t> newcomers;
   {
@@ -111,6 +92,7 @@ Status NetworkFaults::Enforce(Rules rules) {
     std::erase_if(owners_, [&](const auto& owner) { return !named.contains(owner.second); });
     watched_ = std::move(named);
     rules_ = std::move(rules);
+    line_->SetLeastDelay(least_delay);
   }
   // New connections are watched for before the old ones are listed, so that none falls between the two.
   SHEAF_TRY(WriteFilter());
@@ -122,22 +104,22 @@ Status NetworkFaults::Enforce(Rules rules) {
   return WriteFilter();
 }
 
-// nftables applies the whole script as one transaction.
+// nftables applies the whole script as one transaction. The hook is emptied but never removed, because that
+// would make the kernel drop every packet that is being held.
 Status NetworkFaults::WriteFilter() {
-  std::string script = "add table ip sheaf; delete table ip sheaf;";
+  std::string script =
+      "add chain ip sheaf divert { type filter hook prerouting priority 0; }; flush chain ip sheaf divert;"
+      "add set ip sheaf listeners { type inet_service; }; flush set ip sheaf listeners;"
+      "add set ip sheaf flows { type inet_service . inet_service; }; flush set ip sheaf flows;";
   const auto divert = [&](std::string_view match) {
-    script += Cat("add rule ip sheaf divert ", match, " meta mark set ", kMark, " accept;");
+    script += Cat("add rule ip sheaf divert ", match, ' ', line_->Divert(), ';');
   };
-  const auto is_general = [](const PacketRule& rule) { return rule.from == kAny && rule.to == kAny; };
   if (const std::shared_lock lock(mutex_); !rules_.empty()) {
-    script += "add table ip sheaf; add chain ip sheaf divert { type route hook output priority 0; };";
-    if (divert_ == Divert::kEverything || std::ranges::any_of(rules_ | std::views::values, is_general)) {
+    script +=
+        Cat("add rule ip sheaf divert tcp flags & (syn | ack) == syn ", DelayLine::DivertOpening(), ';');
+    if (divert_ == Divert::kEverything || std::ranges::any_of(rules_ | std::views::values, IsGeneral)) {
       divert("meta l4proto tcp");
     } else {
-      script +=
-          "add set ip sheaf listeners { type inet_service; };"
-          "add set ip sheaf flows { type inet_service . inet_service; };";
-      divert("tcp flags & (syn | ack) == syn");
       divert("tcp sport @listeners");
       divert("tcp dport @listeners");
       divert("tcp sport . tcp dport @flows");
@@ -163,7 +145,7 @@ void NetworkFaults::NoteNewConnection(const PacketHeader& syn) {
   const std::optional<uint64_t> listener = TcpSocketInode(syn.target_address, 0, listening);
   pid_t caller_owner = kAny, listener_owner = kAny;
   for (const pid_t pid : candidates) {
-    // Dead processes are dialled hundreds of times a second, and this search would hold up all other packets.
+    // Dead processes are dialled hundreds of times a second, and this search would hold up other callers.
     if (!listener) break;
     const std::unordered_set<uint64_t> inodes = SocketInodesOf(pid);
     if (caller && inodes.contains(*caller)) caller_owner = pid;

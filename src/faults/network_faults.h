@@ -32,11 +32,11 @@ struct PacketRule {
 std::vector<PacketRule> Isolation(pid_t pid);
 
 // Drops and delays the TCP traffic of chosen processes from outside, in a private network namespace. Needs
-// root and the `ip` and `nft` programs. Thread-safe.
+// root and the `nft` program. Thread-safe.
 //
 // While a rule names a process, a packet filter diverts its connections to a DelayLine, together with every
 // packet that opens a connection, so that the process's new connections are recognised before they carry
-// anything. With no rule there is no filter, and traffic pays nothing.
+// anything. With no rule nothing is diverted.
 //
 // Connections are told apart by their ports, and must be IPv4.
 class NetworkFaults {
@@ -44,7 +44,7 @@ class NetworkFaults {
   // What is diverted while there is any rule.
   enum class Divert : uint8_t {
     // Spares heavy traffic between bystanders. But each change of rules, and each new connection of a named
-    // process, runs `nft` and holds up diverted packets meanwhile, so it suits one or two such processes.
+    // process, runs `nft` and holds up new connections meanwhile, so it suits one or two such processes.
     kNamedProcesses,
     // For light traffic and many rules: only the first rule and the last lift run `nft`.
     kEverything,
@@ -54,11 +54,16 @@ class NetworkFaults {
   static Result<std::unique_ptr<NetworkFaults>> Start(Divert divert, uint32_t threads);
   ~NetworkFaults();
 
-  // Returns once the rules are in force. Adds to any that already have this name.
+  // Returns once the rules are in force. Adds to any that already have this name. Naming a process that no
+  // rule names yet takes tens of milliseconds, which a rule that neither drops nor delays can spend
+  // beforehand.
   Status Add(const std::string& name, const std::vector<PacketRule>& rules);
   // Removes the rules with this name, if any.
   Status Lift(const std::string& name);
   Status LiftAll();
+
+  // See DelayLine::TakeLateness.
+  std::vector<uint64_t> TakeLateness() { return line_->TakeLateness(); }
 
  private:
   using Rules = std::multimap<std::string, PacketRule>;

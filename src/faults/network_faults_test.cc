@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -9,6 +10,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <numeric>
 #include <string>
 #include <thread>
 
@@ -103,7 +105,6 @@ class NetworkFaultsTest : public testing::TestWithParam<NetworkFaults::Divert> {
  protected:
   void SetUp() override {
     if (const Status entered = EnterPrivateNetwork(); !entered.ok()) GTEST_SKIP() << entered.ToString();
-    if (access("/dev/net/tun", W_OK) != 0) GTEST_SKIP() << "this machine has no TUN device";
     victim_ = std::make_unique<Victim>(7001, 7002);
     auto started = NetworkFaults::Start(GetParam(), 2);
     ASSERT_TRUE(started.ok()) << started.status().ToString();
@@ -184,6 +185,40 @@ TEST_P(NetworkFaultsTest, DelayedBulkDataArrivesWhole) {
   }
   reader.join();
   EXPECT_TRUE(received == sent);
+}
+
+TEST_P(NetworkFaultsTest, NoPacketIsEarlyInEitherDirectionWhileOtherFaultsComeAndGo) {
+  const Fd caller = StartConnecting(7002);
+  const Fd callee = victim_->Accept();
+  const int on = 1;
+  for (const Fd* fd : {&caller, &callee}) setsockopt(fd->get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  Add({{.delay = 2ms}});
+  std::jthread others([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      EXPECT_TRUE(faults_->Add("other", Isolation(victim_->pid)).ok());
+      EXPECT_TRUE(faults_->Lift("other").ok());
+    }
+  });
+  for (int i = 0; i < 100; ++i) {
+    const Time sent = Now();
+    Send(i % 2 == 0 ? caller : callee, '.');
+    ASSERT_TRUE(Receives(i % 2 == 0 ? callee : caller, kArrivesMs));
+    EXPECT_GE(Now() - sent, 2ms);
+  }
+  const std::vector<uint64_t> lateness = faults_->TakeLateness();
+  EXPECT_GE(std::reduce(lateness.begin(), lateness.end()), 99U);  // The last may not be counted yet.
+}
+
+TEST_P(NetworkFaultsTest, PacketsThatAreHeldSurviveTheEndOfTheirRule) {
+  Fd caller = StartConnecting(7002);
+  const Fd callee = victim_->Accept();
+  Add({{.delay = 500ms}});
+  Send(caller, '.');
+  const int on = 1;  // Closing in repair mode sends nothing more, so the byte is not repeated.
+  ASSERT_EQ(setsockopt(caller.get(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on), 0);
+  caller = Fd();
+  ASSERT_TRUE(faults_->LiftAll().ok());
+  EXPECT_TRUE(Receives(callee, kArrivesMs));
 }
 
 TEST_P(NetworkFaultsTest, RefusesRulesThatMakeNoSense) {
