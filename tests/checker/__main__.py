@@ -38,6 +38,9 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default)
     run.add_argument("--faults", type=int, default=0, help="go on until there were this many")
     run.add_argument("--publishes", type=int, default=0, help="go on until there were this many")
+    run.add_argument(
+        "--operations", type=int, default=0, help="instead of faults, do each live operation this often"
+    )
     run.add_argument("--shards", type=int, default=Options.shards)
     run.add_argument("--no-network", dest="network", action="store_false", help="network faults need root")
     record.add_argument("--cluster", type=Path, required=True, help="a client file with every right")
@@ -80,6 +83,10 @@ def main() -> int:
 
     given = {field.name for field in dataclasses.fields(Options)} & vars(arguments).keys()
     options = Options(**{name: getattr(arguments, name) for name in given})
+    if options.operations:
+        if options.duration_s or options.faults or options.publishes:
+            parser.error("--operations sets the length of the run, and applies no faults")
+        options.network = False
     if (options.folder / f"{options.name}.requests").exists():
         parser.error(f"{options.folder} holds a record already")
     signal.signal(signal.SIGTERM, lambda *_: WIND_UP.set())

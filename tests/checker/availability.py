@@ -2,6 +2,7 @@
 
 A server is *sound* from a status that shows it up and complete until the next fault that touches it. A lookup
 is *owed* if, all through it, every shard has a sound replica and, unless it is direct, some router is sound.
+So is every lookup made during a live operation.
 """
 
 import itertools
@@ -21,6 +22,8 @@ Span = tuple[float, float]
 
 # A reader may take this long to notice that a server is back.
 SETTLE_S = 2.0
+# And this long past its deadline to end a lookup, since it shares its processors with the whole cluster.
+OVERRUN_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -60,6 +63,7 @@ class Obligations:
             for target in event["targets"]:
                 self._disturbed[target].append((event["time"] - skew_s, end + skew_s))
 
+        self._operations = [(event["start"], event["time"]) for event in record.events["operated"]]
         self._needed: dict[int, list[Span]] = defaultdict(list)  # by shard
         self._holders: dict[int, dict[str, list[Span]]] = defaultdict(lambda: defaultdict(list))
         self._routers: dict[str, list[Span]] = defaultdict(list)
@@ -117,7 +121,9 @@ class Obligations:
         owed = _inside(self._watched, starts, ends) & self.undisturbed([reader.name], starts, ends)
         for shard, spans in self._needed.items():
             owed &= any_sound(self._holders[shard]) | ~_overlaps(spans, starts, ends)
-        return owed if reader.direct else owed & any_sound(self._routers)
+        if not reader.direct:
+            owed &= any_sound(self._routers)
+        return owed | _overlaps(self._operations, starts, ends)
 
     def faults_at(self, start: float, end: float) -> str:
         faults = [event for event, lifted in self._faults if event["time"] <= end and lifted >= start]
@@ -133,6 +139,8 @@ def check_availability(record: Record, limits: Limits, verdict: Verdict) -> None
         _check_reader(reader, obligations, limits, verdict)
     for audit in record.events["audit"]:
         verdict.figures["versions read in full"] += not audit["error"]
+        if audit.get("last_replicas"):
+            verdict.figures["versions read in full from the last replicas"] += not audit["error"]
         retained = obligations.retained_at(np.array([audit["version"]]), np.array([audit["time"]]))
         if audit["error"] and retained[0]:
             when = clock_text(audit["start"])
@@ -142,6 +150,8 @@ def check_availability(record: Record, limits: Limits, verdict: Verdict) -> None
     _check_losses(record, obligations, limits, verdict)
     if limits.strict:
         _check_freshness(record, obligations, limits, verdict)
+        for reader in record.readers:
+            _check_deadlines(reader, obligations, verdict)
 
 
 def _check_reader(reader: ReaderRecord, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:
@@ -174,6 +184,16 @@ def _check_reader(reader: ReaderRecord, obligations: Obligations, limits: Limits
             verdict.violation("available", f"{reader.describe(reads[index])}. {faults}", count=0)
             reported = starts[index]
         verdict.broken["available"] += 1
+
+
+def _check_deadlines(reader: ReaderRecord, obligations: Obligations, verdict: Verdict) -> None:
+    """Whatever happens to the servers. Only a pause of the reader itself is an excuse."""
+    starts, ends = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
+    bound = ~reader.of_style(Style.CONNECT) & obligations.undisturbed([reader.name], starts, ends)
+    overruns = np.where(bound, ends - starts - reader.reads["deadline_us"] / 1e6, 0)
+    figure = "longest overrun of a deadline, ms"
+    verdict.figures[figure] = max(verdict.figures[figure], round(1000 * overruns.max(initial=0)))
+    verdict.forbid("punctual", reader, overruns > OVERRUN_S, "long after its deadline")
 
 
 def _check_losses(record: Record, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:

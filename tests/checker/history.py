@@ -32,6 +32,7 @@ class TableState:
     shape: Shape
 
 
+@functools.cache
 def zero_fingerprint(shape: Shape) -> int:
     return int(fingerprints(np.zeros((1, row_bytes(shape)), np.uint8))[0])
 

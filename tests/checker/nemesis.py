@@ -16,7 +16,7 @@ from typing import Any
 
 from tests.checker.readers import Observer, Readers
 from tests.checker.record import EventLog
-from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, eventually, is_healthy
+from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, eventually, is_healthy, seats_of
 
 FAULTS_A_ROUND = (2, 6)
 HOLD_S = (0.2, 2.5)
@@ -25,6 +25,7 @@ LONG_HOLD_SHARE = 0.04
 HEAL_SHARE = 0.75
 ANSWERS_AWAITED = 3
 AMBUSH_S = 2.0
+SLOWNESS_MS = 20
 
 
 class GaveUpError(Exception):
@@ -152,6 +153,7 @@ class Nemesis:
             self._spoil_two_disks: 2,
             self._leave_one_replica: 3,
             self._stop_control_plane: 1,
+            self._read_from_last_replicas: 3,
             self._crash_everything: 1.5,
             self._lose_etcd_member: 0.7,
             self._lose_catalog: 1,
@@ -159,6 +161,7 @@ class Nemesis:
         }
         if self._network:
             menu |= {self._isolate: 6, self._cut_one_way: 8, self._degrade: 4, self._split: 2}
+            menu |= {self._slow_every_node: 1}
         return menu
 
     def _give_up(self, rule: str, text: str) -> None:
@@ -173,10 +176,7 @@ class Nemesis:
                 self._start(name)
 
     def _seats(self) -> list[list[str]]:
-        shards = sorted({node["shard"] for node in self._status["nodes"]} - {None})
-        return [
-            [node["name"] for node in self._status["nodes"] if node["shard"] == shard] for shard in shards
-        ]
+        return seats_of(self._status)
 
     def _await_answers(self) -> None:
         """If reads are owed, holds the faults until they succeed, or until the record shows a stall."""
@@ -293,6 +293,15 @@ class Nemesis:
     def _stop_control_plane(self) -> None:
         self._crash("kill the control plane", *self._controllers, *self._etcd)
 
+    def _read_from_last_replicas(self) -> None:
+        """New clients read all that is retained from one replica of each shard, with no control plane."""
+        if self._touched:
+            return
+        self._leave_one_replica()
+        self._stop_control_plane()
+        for version in self._status["retained"]:
+            self._readers.audit(version, direct=self._random.random() < 0.5, last_replicas=True)
+
     def _crash_everything(self) -> None:
         if not self._spared:
             self._ambush()
@@ -397,6 +406,10 @@ class Nemesis:
         name = self._victim()
         verb, amount = self._random.choice((("drop", 10), ("drop", 40), ("delay", 30), ("delay", 700)))
         self._cut(f"{verb}: {amount}", [name], [(verb, name, "any", amount)])
+
+    def _slow_every_node(self) -> None:
+        """It excuses no node, so lookups stay owed while hedges cannot help."""
+        self._cut("slow every node", [], [("delay", name, "any", SLOWNESS_MS) for name in self._nodes])
 
     def _split(self) -> None:
         """Cuts a minority of the servers off from the others, while clients reach both sides."""

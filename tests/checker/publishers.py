@@ -68,6 +68,10 @@ class Publisher:
         changes = [self._replace(table) for table in TABLES]
         return self._perform(Operation(self._next_key(), changes=changes), calm=True)
 
+    def rebalance(self, *options: str) -> bool:
+        """Likewise."""
+        return self._perform(Operation(self._next_key(), "rebalance", options=list(options)), calm=True)
+
     def run(self, stop: threading.Event, own_tables: list[str], pause_s: float, shards: range) -> None:
         """It mostly keeps to its own tables. A rebalance chooses from `shards`."""
         while not stop.wait(self._random.uniform(0, 2 * pause_s)):

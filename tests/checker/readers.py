@@ -72,13 +72,13 @@ class Readers:
         """How many patient lookups each reader has had answered."""
         return [int(count) for count in self._scoreboard[1 : 1 + len(self.processes)]]
 
-    def audit(self, version: int, direct: bool) -> None:
-        """Reads all of a version."""
+    def audit(self, version: int, direct: bool, last_replicas: bool = False) -> None:
+        """Reads all of a version. `last_replicas` only marks the record."""
         _, command = self._command(f"audit{next(self._audits)}", direct, "--sweep", version)
         start = time.time()
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         error = f"exit code {done.returncode}, {done.stderr.strip()}" if done.returncode != 0 else None
-        self._log.add("audit", start=start, version=version, error=error)
+        self._log.add("audit", start=start, version=version, error=error, last_replicas=last_replicas)
 
     def stop(self) -> None:
         for process in self.processes.values():

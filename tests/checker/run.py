@@ -1,4 +1,6 @@
-"""Makes records: of a local cluster under the nemesis, or of any cluster under someone else's faults."""
+"""Makes records: of a local cluster under the nemesis or the operator, or of any cluster under
+someone else's faults.
+"""
 
 import contextlib
 import random
@@ -11,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.checker.nemesis import GaveUpError, Nemesis, Network
+from tests.checker.operations import Operator
 from tests.checker.publishers import Publisher
 from tests.checker.readers import Observer, Readers
 from tests.checker.record import EventLog
@@ -36,6 +39,7 @@ class Options:
     duration_s: float = 0
     faults: int = 0
     publishes: int = 0
+    operations: int = 0  # if not 0, rounds of the live operations take the place of faults
     readers: int = 6
     publishers: int = 3
     read_pause_us: int = 20_000
@@ -49,22 +53,19 @@ class Clients:
     """One machine's readers and publishers."""
 
     def __init__(self, service: Service, options: Options) -> None:
+        self._service = service
         self._options = options
         self.log = EventLog(options.folder, options.name)
         self.observer = Observer(service, self.log)
         self.readers = Readers(service, options.folder, options.name, self.log)
         self.confirmed = threading.Event()  # set at each successful publish
-        self._publishers = [
-            Publisher(
-                service,
-                options.folder,
-                f"{options.name}-trainer{index}",
-                self.log,
-                options.seed,
-                self.confirmed,
-            )
-            for index in range(options.publishers)
-        ]
+        self._publishers = [self.new_publisher(f"trainer{index}") for index in range(options.publishers)]
+
+    def new_publisher(self, name: str) -> Publisher:
+        options = self._options
+        return Publisher(
+            self._service, options.folder, f"{options.name}-{name}", self.log, options.seed, self.confirmed
+        )
 
     def published(self) -> int:
         return sum(publisher.published for publisher in self._publishers)
@@ -130,22 +131,35 @@ def run_local(options: Options) -> None:
         clients = Clients(cluster, options)
         clients.publish_in_calm()
         stack.enter_context(clients.reading())
-        nemesis = Nemesis(
-            cluster,
-            clients.readers,
-            clients.observer,
-            clients.confirmed,
-            clients.log,
-            network,
-            options.seed,
-            options.stall_s,
-        )
-        with clients.publishing(range(max(options.shards - 1, 2), options.shards + 2)):
-            _torment(nemesis, clients, options)
+        if options.operations:
+            with clients.publishing(range(0)):
+                _operate(cluster, clients, options)
+        else:
+            with clients.publishing(range(max(options.shards - 1, 2), options.shards + 2)):
+                _torment(cluster, network, clients, options)
         clients.conclude()
 
 
-def _torment(nemesis: Nemesis, clients: Clients, options: Options) -> None:
+def _operate(cluster: LocalCluster, clients: Clients, options: Options) -> None:
+    draw = random.Random(options.seed)
+    publisher = clients.new_publisher("operator")
+    operator = Operator(cluster, publisher, clients.observer, clients.log, options.seed)
+    for _ in range(options.operations):
+        if not WIND_UP.is_set():
+            operator.perform_all(options.shards, lambda status: clients.audit(status, draw.random() < 0.5))
+
+
+def _torment(cluster: LocalCluster, network: Network | None, clients: Clients, options: Options) -> None:
+    nemesis = Nemesis(
+        cluster,
+        clients.readers,
+        clients.observer,
+        clients.confirmed,
+        clients.log,
+        network,
+        options.seed,
+        options.stall_s,
+    )
     draw = random.Random(options.seed)
     start = reported = time.monotonic()
     nemesis.heal()

@@ -87,6 +87,12 @@ def is_healthy(status: dict[str, Any]) -> bool:
     )
 
 
+def seats_of(status: dict[str, Any]) -> list[list[str]]:
+    """The names of each shard's replicas."""
+    shards = sorted({node["shard"] for node in status["nodes"]} - {None})
+    return [[node["name"] for node in status["nodes"] if node["shard"] == shard] for shard in shards]
+
+
 class LocalCluster(Service):
     def manage(self, verb: str, *words: object) -> Reply:
         return finish(spawn("cluster", verb, "--dir", self.path, "--json", *words))

@@ -12,7 +12,7 @@ import pytest
 from tests.checker import plant
 from tests.checker.availability import Limits
 from tests.checker.check import check
-from tests.checker.record import ReaderRecord, Style
+from tests.checker.record import Code, ReaderRecord, Record, Style
 from tests.checker.service import PROGRAMS, ROOT
 
 FAULTS = 40
@@ -21,18 +21,23 @@ PUBLISHES = 12
 LIMITS = Limits(stall_s=60, strict=False)
 
 
-@pytest.fixture(scope="module")
-def record(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    folder = tmp_path_factory.mktemp("record")
-    can_cut = subprocess.run(
-        [PROGRAMS / "sheaf-faults", "enter", PROGRAMS / "sheaf-faults", "serve"], input=b""
-    )
+def run_checker(folder: Path, *options: str) -> Path:
     command = [sys.executable, "-m", "tests.checker", "run", str(folder), "--shards=2", "--readers=4"]
-    command += [f"--faults={FAULTS}", f"--publishes={PUBLISHES}", f"--stall-s={LIMITS.stall_s}", "--lenient"]
-    command += ["--read-pause-us=40000", *(["--no-network"] if can_cut.returncode != 0 else [])]
+    command += [f"--stall-s={LIMITS.stall_s}", "--lenient", "--read-pause-us=40000", *options]
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0, f"The record and the logs are in {folder}.\n{done.stdout}{done.stderr}"
     return folder
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    can_cut = subprocess.run(
+        [PROGRAMS / "sheaf-faults", "enter", PROGRAMS / "sheaf-faults", "serve"], input=b""
+    )
+    network = ["--no-network"] if can_cut.returncode != 0 else []
+    return run_checker(
+        tmp_path_factory.mktemp("record"), f"--faults={FAULTS}", f"--publishes={PUBLISHES}", *network
+    )
 
 
 def test_a_short_run_keeps_every_promise(record: Path) -> None:
@@ -47,6 +52,22 @@ def test_a_short_run_keeps_every_promise(record: Path) -> None:
         "versions read in full",
     ):
         assert verdict.figures[exercised] > 0, verdict.report()
+
+
+def test_live_operations_keep_every_promise_and_excuse_no_lookup(tmp_path: Path) -> None:
+    folder = run_checker(tmp_path, "--operations=1")
+    operations = {event["name"]: event for event in Record([folder]).events["operated"]}
+    assert len(operations) == 8
+
+    # A rolling restart touches every server, which in a run of faults would excuse any failure.
+    restart = operations["rolling restart"]
+    path = folder / "local-reader0-routed.reads"
+    reader = ReaderRecord.load(path)
+    starts = reader.reads["start_ns"] / 1e9
+    during = (starts > restart["start"] + 1) & (starts < restart["start"] + 5)
+    reader.reads["code"][during & reader.succeeded] = Code.UNAVAILABLE
+    reader.reads.tofile(path)
+    assert check([folder], Limits(stall_s=2, strict=False)).broken["durable"]
 
 
 @pytest.fixture
@@ -69,10 +90,19 @@ def test_answers_moved_to_the_version_before_are_caught(forgery: Path) -> None:
 def test_a_reader_that_is_never_answered_is_caught(forgery: Path) -> None:
     path = forgery / "local-reader1-direct.reads"
     reader = ReaderRecord.load(path)
-    reader.reads["code"] = np.where(reader.succeeded, 21, reader.reads["code"])
+    reader.reads["code"] = np.where(reader.succeeded, Code.UNAVAILABLE, reader.reads["code"])
     reader.reads.tofile(path)
 
     assert check([forgery], Limits(stall_s=0.5, strict=True)).broken.keys() >= {"durable", "available"}
+
+
+def test_lookups_that_end_long_after_their_deadlines_are_caught(forgery: Path) -> None:
+    path = forgery / "local-reader1-direct.reads"
+    reader = ReaderRecord.load(path)
+    reader.reads["end_ns"] += reader.reads["deadline_us"].astype(np.int64) * 1000 + 3 * 10**9
+    reader.reads.tofile(path)
+
+    assert check([forgery], Limits(stall_s=60, strict=True)).broken["punctual"]
 
 
 def test_a_published_version_that_was_reported_as_failed_is_caught(forgery: Path) -> None:

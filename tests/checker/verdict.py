@@ -14,8 +14,10 @@ RULES = {
     "never-older": "Promise 4: a client never goes back",
     "explicit": "Promise 5: never silently wrong",
     "available": "No owed lookup fails, even once",
+    "punctual": "Every lookup ends near its deadline at the latest",
     "truthful": "Publishers are told the truth",
     "fresh": "Routers serve a version once its publish returns",
+    "operates": "Live operations succeed",
     "heals": "The cluster heals",
     "alive": "No process dies by itself",
 }

@@ -1,7 +1,11 @@
 """What rankers get while caches are warm, replicas are gone and addresses change."""
 
+import os
 import re
 import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.checker.service import eventually
 from tests.scenarios.support import BOTH_WAYS, DEADLINE, Cluster, assert_refused, new_rows, replicas, rows_of
@@ -80,6 +84,35 @@ def test_a_router_that_missed_a_publish_meets_the_floor(unstarted: Cluster) -> N
     cluster.signal(signal.SIGCONT, "router-1")
 
     cluster.assert_serves(2, second, "--min-version", 2)
+
+
+def test_hedges_stay_within_their_budget_while_every_replica_stalls(cluster: Cluster) -> None:
+    budget_share, budget_depth = 0.03, 64
+    table = new_rows(range(500))  # too small for a cache
+    cluster.publish({"t": table})
+    cluster.assert_serves(1, {"t": table})
+    pids = [process["pid"] for process in cluster.processes().values() if process["role"] == "shard"]
+    done = threading.Event()
+
+    def stall() -> None:
+        while not done.is_set():
+            for number, lasting_s in ((signal.SIGSTOP, 0.02), (signal.SIGCONT, 0.002)):
+                for pid in pids:
+                    os.kill(pid, number)
+                time.sleep(lasting_s)
+
+    with ThreadPoolExecutor(1) as pool:
+        stalling = pool.submit(stall)
+        try:
+            for _ in range(150):
+                assert rows_of(cluster.lookup({"t": table}, *DEADLINE).json(), "t") == list(table.values())
+        finally:
+            done.set()
+    stalling.result()
+
+    calls, hedges = (cluster.metric("router-0", f"sheaf_engine_{name}_total") for name in ("calls", "hedges"))
+    assert 0 < hedges <= budget_depth + budget_share * calls
+    cluster.assert_serves(1, {"t": table})
 
 
 def test_nodes_on_each_others_ports_never_answer_for_each_other(cluster: Cluster) -> None:
