@@ -14,8 +14,8 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "bench/parallel.h"
-#include "faults/subprocess.h"
 
 namespace sheaf::bench {
 namespace {

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include "base/subprocess.h"
 #include "bench/test_workload.h"
-#include "cluster/subprocess.h"
 
 namespace sheaf::bench {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/log.h"
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "bench/work_folder.h"
-#include "faults/subprocess.h"
 #include "protocol/control_client.h"
 
 namespace sheaf::bench {
@@ -119,12 +119,12 @@ Result<Published> SheafCluster::RunSheaf(std::vector<std::string> arguments) con
   arguments.insert(arguments.begin(), options_.program);
   arguments.insert(arguments.end(), {"--cluster", path_, "--json"});
   const ScopedCores inherited(layout_.cores.servers);
-  SHEAF_ASSIGN(const ProgramResult result, RunProgram(arguments));
-  const size_t at = result.output.find(kKey);
+  SHEAF_ASSIGN(const ProgramOutput result, RunProgram(arguments));
+  const size_t at = result.out.find(kKey);
   const uint64_t version =
-      at == std::string::npos ? 0 : std::strtoull(&result.output[at + kKey.size()], nullptr, 10);
+      at == std::string::npos ? 0 : std::strtoull(&result.out[at + kKey.size()], nullptr, 10);
   if (version == 0)
-    return Error(Code::kInternal, "sheaf ", arguments[1], " printed no version: ", result.output);
+    return Error(Code::kInternal, "sheaf ", arguments[1], " printed no version: ", result.out);
   return Published{version, Seconds(result.cpu)};
 }
 

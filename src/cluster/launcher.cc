@@ -9,9 +9,9 @@
 #include "base/file.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "cluster/etcd_member.h"
 #include "cluster/process_lock.h"
-#include "cluster/subprocess.h"
 
 namespace sheaf {
 namespace {

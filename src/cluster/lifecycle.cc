@@ -6,12 +6,12 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "cluster/etcd_member.h"
 #include "cluster/local_cluster.h"
 #include "cluster/ports.h"
 #include "cluster/process_lock.h"
 #include "cluster/readiness.h"
-#include "cluster/subprocess.h"
 
 namespace sheaf {
 namespace {

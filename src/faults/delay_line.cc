@@ -11,8 +11,8 @@
 #include <map>
 
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "base/thread.h"
-#include "faults/subprocess.h"
 
 namespace sheaf {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "base/log.h"
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "faults/private_network.h"
-#include "faults/subprocess.h"
 
 namespace sheaf {
 namespace {

@@ -11,8 +11,8 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "cluster/local_cluster.h"
-#include "cluster/subprocess.h"
 #include "etcd/etcd_client.h"
 
 #define ASSERT_OK(expression) ASSERT_EQ(::sheaf::StatusOf(expression).ToString(), "ok")

@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "cli/commands/commands.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
@@ -9,7 +10,6 @@
 #include "cluster/local_cluster.h"
 #include "cluster/readiness.h"
 #include "cluster/rolling_restart.h"
-#include "cluster/subprocess.h"
 
 namespace sheaf {
 namespace {
