@@ -11,7 +11,8 @@ namespace {
 // Counted from when every shard has two copies. Both grow with the time that those took.
 constexpr Duration kLagGrace = 3s;
 constexpr Duration kParkingLimit = 30s;
-// How long a shard may lack two copies while nobody is making one: enough for a node to restart.
+// How long a shard may lack two copies while nobody is making one: enough for a node to restart. The time is
+// kept in the catalog, so that it also runs out when no leader lasts that long.
 constexpr Duration kHopelessLimit = 10s;
 constexpr Duration kSealLimit = 1h;
 constexpr size_t kMostStandIns = 4;
@@ -21,6 +22,7 @@ constexpr size_t kMostStandIns = 4;
 struct DurabilityWatch::Tally {
   uint32_t own_held = 0;
   uint32_t own_working = 0;
+  uint32_t own_unheard = 0;  // of the working, those that have not reported on the copy
   uint32_t own_pending = 0;  // live, and not yet counted
   uint32_t others_held = 0;
   uint32_t others_pending = 0;
@@ -47,11 +49,13 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(
     }
     ++(own ? tally.own_pending : tally.others_pending);
     if (own && (state == CopyState::kWorking || state == CopyState::kHeld)) ++tally.own_working;
+    if (own && copy == nullptr) ++tally.own_unheard;
   }
   return tally;
 }
 
-Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& tallies) {
+Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& tallies,
+                                  Duration& hopeless_for) {
   if (term.now() - started_ > kSealLimit) {
     return Error(Code::kDeadlineExceeded, "the nodes did not finish within an hour: ", detail_);
   }
@@ -60,10 +64,18 @@ Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& ta
       tallies, [&](const Tally& tally) { return tally.own_held + tally.own_working < quorum; });
   if (stuck == tallies.end()) {
     hopeless_since_.reset();
+    const auto is_sure = [&](const Tally& tally) {
+      return tally.own_held + tally.own_working - tally.own_unheard >= quorum;
+    };
+    if (std::ranges::all_of(tallies, is_sure)) hopeless_for = {};
     return {};
   }
   if (!hopeless_since_) hopeless_since_ = term.now();
-  if (term.now() - *hopeless_since_ < kHopelessLimit) return {};
+  // In whole seconds, since each change is a write to etcd.
+  const Duration elapsed = std::chrono::floor<std::chrono::seconds>(term.now() - *hopeless_since_);
+  *hopeless_since_ += elapsed;
+  hopeless_for = std::min(hopeless_for + elapsed, kHopelessLimit);
+  if (hopeless_for < kHopelessLimit) return {};
   return Error(Code::kUnavailable, "shard ", stuck - tallies.begin(), " has ", stuck->own_held,
                " durable replicas, and a publish needs ", quorum, ": the others are down or lost the rows",
                stuck->error.ok() ? "" : Cat(" (", stuck->error.message(), ')'));
@@ -94,8 +106,9 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   return !parking && awaited_replicas == 0;
 }
 
-Result<bool> DurabilityWatch::Check(const Term& term, VersionRecord& candidate,
+Result<bool> DurabilityWatch::Check(const Term& term, DraftRecord& draft,
                                     const std::function<bool(const CatalogStamp&)>& stored) {
+  VersionRecord& candidate = *draft.candidate;
   std::vector<Tally> tallies;
   for (uint32_t shard = 0; shard < candidate.holders.size(); ++shard) {
     SHEAF_ASSIGN(tallies.emplace_back(), CountCopies(term, candidate, shard, stored));
@@ -110,7 +123,7 @@ Result<bool> DurabilityWatch::Check(const Term& term, VersionRecord& candidate,
     complete = SecureThirdCopy(term, candidate, shard, tallies[shard]) && complete;
   }
   if (!has_quorum) detail_ = Cat(sealed, " of ", tallies.size(), " shards are durable");
-  SHEAF_TRY(CheckHope(term, tallies));
+  SHEAF_TRY(CheckHope(term, tallies, draft.hopeless_for));
   return has_quorum && complete;
 }
 

@@ -20,9 +20,9 @@ class DurabilityWatch {
  public:
   explicit DurabilityWatch(Time now) : started_(now) {}
 
-  // Whether the candidate is durable now, or why the draft must be aborted. Adds stand-ins to its holders. A
-  // copy counts only if its node's stored catalog passes `stored`.
-  Result<bool> Check(const Term& term, VersionRecord& candidate,
+  // Whether the draft's candidate is durable now, or why the draft must be aborted. Adds stand-ins to its
+  // holders, and keeps `hopeless_for`. A copy counts only if its node's stored catalog passes `stored`.
+  Result<bool> Check(const Term& term, DraftRecord& draft,
                      const std::function<bool(const CatalogStamp&)>& stored);
 
   // What the last Check was waiting for.
@@ -33,13 +33,13 @@ class DurabilityWatch {
 
   Result<Tally> CountCopies(const Term& term, const VersionRecord& candidate, uint32_t shard,
                             const std::function<bool(const CatalogStamp&)>& stored) const;
-  Status CheckHope(const Term& term, const std::vector<Tally>& tallies);
+  Status CheckHope(const Term& term, const std::vector<Tally>& tallies, Duration& hopeless_for);
   // Returns whether the shard has nothing more to wait for.
   bool SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard, const Tally& tally);
 
   Time started_;
-  std::optional<Time> quorum_at_;  // when every shard first had two copies
-  std::optional<Time> hopeless_since_;
+  std::optional<Time> quorum_at_;       // when every shard first had two copies
+  std::optional<Time> hopeless_since_;  // for the time that is not yet in the draft's record
   std::string detail_;
 };
 

@@ -28,10 +28,12 @@ Catalog NewCatalog(const ControlOptions& options) {
   return catalog;
 }
 
-// The catalog less what no node needs to hear of at once: which parts the publishers have finished.
+// The catalog less what no node needs to hear of at once: which parts the publishers have finished, and how
+// long a draft has been hopeless.
 Bytes EncodeNews(Catalog catalog) {
   for (DraftRecord& draft : catalog.drafts) {
     if (draft.kind == DraftKind::kPublish && draft.state == DraftState::kWriting) draft.parts.clear();
+    draft.hopeless_for = {};
   }
   return Encode(catalog);
 }

@@ -238,7 +238,7 @@ Status Publication::AdvanceCandidate(DraftRecord& draft) {
   const auto stored = [&](const CatalogStamp& stamp) {
     return !settled || (progress.proposal_saved_in && HasStored(stamp, *progress.proposal_saved_in));
   };
-  SHEAF_ASSIGN(const bool durable, progress.watch->Check(term_, candidate, stored));
+  SHEAF_ASSIGN(const bool durable, progress.watch->Check(term_, draft, stored));
   if (!durable) return {};
   if (!settled) return Propose(draft);
 

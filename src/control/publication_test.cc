@@ -124,6 +124,35 @@ TEST(Publication, FailsWithOneReplicaOfAShardAndLeavesNoGapInTheNumbers) {
   EXPECT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
 }
 
+TEST(Publication, AHopelessCommitFailsThoughNoLeaderLastsForLong) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.nodes["s0r1"].running = cluster.nodes["s0r2"].running = false;
+  cluster.Send(kCommitDraft, CommitDraft{draft, true});
+  for (int leader = 0; leader < 4; ++leader) {
+    cluster.Run(7s);
+    cluster.Elect();
+  }
+  EXPECT_THAT(cluster.Saved().drafts, IsEmpty());
+  EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kUnavailable, "shard 0 has 1 durable replicas"));
+}
+
+TEST(Publication, ShortOutagesDuringALongSealDoNotAddUp) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.nodes["s1r0"].stalled = cluster.nodes["s1r1"].stalled = true;
+  cluster.Send(kCommitDraft, CommitDraft{draft, true});
+  for (int outage = 0; outage < 3; ++outage) {
+    cluster.nodes["s0r1"].running = cluster.nodes["s0r2"].running = false;
+    cluster.Run(8s);
+    cluster.Restart("s0r1");
+    cluster.Restart("s0r2");
+    cluster.Run(1s);
+  }
+  cluster.nodes["s1r0"].stalled = cluster.nodes["s1r1"].stalled = false;
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
+}
+
 TEST(Publication, AMemoryShortfallIsRefusedBeforeAnyRowIsSent) {
   TestCluster cluster;
   cluster.nodes["s1r1"].refusal = {Code::kNoSpace, "short by 7 MB"};

@@ -164,8 +164,11 @@ struct DraftRecord {
   Uid base;
   uint64_t proposed_in = 0;  // the epoch
   Uid attempt;               // of the request that began it
+  // The controllers' own: how long some shard of the candidate has had too few replicas that can make it.
+  Duration hopeless_for{};
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
-               tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt)
+               tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
+               hopeless_for)
 
   const DraftTable* FindTable(std::string_view name) const;
 };
