@@ -70,13 +70,12 @@ class RebalanceUpload::Splitter {
 };
 
 RebalanceUpload::RebalanceUpload(NodeContext& context, const CatalogKeeper& catalogs,
-                                 const ControllerLink& link, const DraftRecord& draft, CopyHandle source)
+                                 const ControllerLink& link, const DraftRecord& draft, Uid upload,
+                                 CopyHandle source)
     : context_(context),
       catalogs_(catalogs),
       link_(link),
-      finish_{.draft = {draft.id, draft.key},
-              .number = source->key().shard,
-              .part = {.upload = Uid::New(context.random)}},
+      finish_{.draft = {draft.id, draft.key}, .number = source->key().shard, .part = {.upload = upload}},
       splitter_(std::make_shared<Splitter>(draft, finish_.part.upload, std::move(source),
                                            catalogs.known().FindVersion(draft.source)->manifest)) {
   for (const auto& names : draft.holders) {

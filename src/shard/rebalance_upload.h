@@ -21,7 +21,7 @@ namespace sheaf {
 class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
  public:
   RebalanceUpload(NodeContext& context, const CatalogKeeper& catalogs, const ControllerLink& link,
-                  const DraftRecord& draft, CopyHandle source);
+                  const DraftRecord& draft, Uid upload, CopyHandle source);
 
   // Runs until it is cancelled, telling the controller again and again once it has sent everything. If some
   // shard loses all its holders, it stops and calls `on_failure`.

@@ -21,6 +21,8 @@ void Rebalancer::Reconcile() {
     upload->Cancel();
     return true;
   });
+  std::erase_if(attempts_,
+                [&](const auto& entry) { return catalogs_.known().FindDraft(entry.first.first) == nullptr; });
   for (const DraftRecord& draft : catalogs_.known().drafts) {
     for (uint32_t part = 0; part < draft.senders.size(); ++part) {
       if (IsDue({draft.id, part}) && !uploads_.contains({draft.id, part})) Begin(draft, part);
@@ -32,7 +34,10 @@ void Rebalancer::Begin(const DraftRecord& draft, uint32_t part) {
   CopyHandle source = copies_.FindHeld({draft.source, part});
   if (source == nullptr) return;
   const PartKey key{draft.id, part};
-  const auto upload = std::make_shared<RebalanceUpload>(context_, catalogs_, link_, draft, std::move(source));
+  Attempt& attempt = attempts_[key];
+  if (attempt.source.lock() != source) attempt = {Uid::New(context_.random), source};
+  const auto upload =
+      std::make_shared<RebalanceUpload>(context_, catalogs_, link_, draft, attempt.upload, std::move(source));
   uploads_[key] = upload;
   upload->Start([this, key](const Status& failure) {
     context_.host.Warn(Cat("starting part ", key.second, " of the rebalance again: ", failure));

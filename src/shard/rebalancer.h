@@ -16,11 +16,18 @@ class Rebalancer {
              const CopyKeeper& copies)
       : context_(context), catalogs_(catalogs), link_(link), copies_(copies) {}
 
-  // Starts and cancels uploads to match the known catalog. One that fails starts afresh after a pause.
+  // Starts and cancels uploads to match the known catalog. One that fails starts again after a pause.
   void Reconcile();
 
  private:
   using PartKey = std::pair<Uid, uint32_t>;  // the draft, and the shard of its source
+
+  // Scanning the same copy yields the same messages. So a repeat keeps the upload's name, and holders that
+  // have a message already do not store it again.
+  struct Attempt {
+    Uid upload;
+    std::weak_ptr<const Copy> source;
+  };
 
   bool IsDue(const PartKey& key) const;
   void Begin(const DraftRecord& draft, uint32_t part);
@@ -30,6 +37,7 @@ class Rebalancer {
   const ControllerLink& link_;
   const CopyKeeper& copies_;
   std::map<PartKey, std::shared_ptr<RebalanceUpload>> uploads_;  // null during the pause after a failure
+  std::map<PartKey, Attempt> attempts_;  // the last of each part, until its draft ends
 };
 
 }  // namespace sheaf

@@ -298,6 +298,25 @@ TEST_F(NodeTest, ReplacesACopyThatDiffersFromTheCatalog) {
   EXPECT_EQ(Read(2, version), "101");
 }
 
+TEST_F(NodeTest, ARebalanceThatKeepsFailingStoresItsRowsOnce) {
+  StartNodes();
+  const Uid source = Publish(ChangeKind::kReplace, CountingRows(1000, 100));
+  const uint64_t before = nodes_[1]->disk().TotalBytes();
+  control_.Open(ChangeKind::kReplace, CountingRows(1000, 100));
+  DraftRecord& draft = control_.catalog.drafts.front();
+  draft.kind = DraftKind::kRebalance;
+  draft.source = source;
+  draft.senders = {"a"};
+  draft.holders = {{"b"}};
+  // The rows arrive, but the sender never hears so.
+  network_.Cut("b", "a");
+  TellAll();
+  simulator_.RunFor(3 * kAmpleTime);
+  network_.MendAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ((nodes_[1]->disk().TotalBytes() - before) / (1000 * kRecordBytes), 1U);
+}
+
 TEST_F(NodeTest, TheScrubMendsRottenFilesWithNoPeer) {
   options_.scrub_interval = 5s;
   StartNodes();
