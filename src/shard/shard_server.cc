@@ -94,16 +94,29 @@ void ShardServer::AddRoutes() {
 
 void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {
   const auto handler = [this, type](Bytes request, Responder responder) {
-    ReplyTask reply = [this, type, responder = std::move(responder)](Result<Bytes> answer) {
-      if (type != kScanCopy) return Respond(responder, answer);
-      // Whoever sends also does the checksum and the encryption.
-      bulk_loop_.Post([responder, answer = std::move(answer)] { Respond(responder, answer); });
-    };
+    ReplyTask reply = CarriesRows(type) ? ReplyOnBulkThread(request, std::move(responder))
+                                        : std::bind_front(Respond, std::move(responder));
     agent_loop_.Post([this, type, request = std::move(request), reply = std::move(reply)] {
       agent_.Handle(type, request, reply);
     });
   };
   server_->Handle(type, rights, handler, std::move(loops));
+}
+
+// The bulk thread may lose its processor for long while it holds the connection's lock, so the agent must not
+// wait for that. And the request's buffer is reused only if the thread that filled it also frees it.
+ReplyTask ShardServer::ReplyOnBulkThread(Bytes request, Responder responder) {
+  struct Exchange {
+    Bytes request;
+    Responder responder;
+  };
+  const auto exchange =
+      std::make_shared<std::optional<Exchange>>(Exchange{std::move(request), std::move(responder)});
+  return [this, exchange](Result<Bytes> answer) {
+    bulk_loop_.Post([exchange, answer = std::move(answer)] {
+      if (const auto ended = std::exchange(*exchange, std::nullopt)) Respond(ended->responder, answer);
+    });
+  };
 }
 
 Time ShardServer::Now() const { return sheaf::Now(); }

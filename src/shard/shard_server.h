@@ -47,6 +47,7 @@ class ShardServer final : private NodeHost {
   Status Open(const ShardSettings& settings);
   void AddRoutes();
   void RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops);
+  ReplyTask ReplyOnBulkThread(Bytes request, Responder responder);
 
   Time Now() const override;
   void After(Duration delay, Task task) override;

@@ -9,6 +9,9 @@ constexpr Duration kStepPause = 20ms;
 constexpr Duration kYieldingStepPause = 500ms;
 // Readers may still hold a deleted copy when the first step after its deletion runs.
 constexpr Duration kAfterthoughtPause = 500ms;
+// Releasing memory takes a millisecond or two at normal priority, and the nodes of one machine finish
+// together.
+constexpr Duration kLongestReleaseDelay = 1500ms;
 constexpr Duration kFailurePause = 5s;
 constexpr Duration kLongestScrubPeriod = 5s;
 constexpr Duration kLongestRestAfterLoading = 60s;
@@ -25,8 +28,7 @@ void Upkeep::Start() {
   // Loading has just checked everything, and nodes that start together should not scrub together.
   const Duration rest =
       std::min(kLongestRestAfterLoading, context_.options.scrub_interval / kLeastScrubSteps);
-  const auto offset = std::chrono::duration_cast<Duration>(ScrubPeriod() * context_.random.Fraction());
-  context_.host.After(rest + offset, [this] { Scrub(); });
+  context_.host.After(rest + SomeOf(ScrubPeriod()), [this] { Scrub(); });
 }
 
 void Upkeep::Poke() {
@@ -36,6 +38,10 @@ void Upkeep::Poke() {
 
 void Upkeep::SetYielding(bool yielding) {
   if (std::exchange(yielding_, yielding) && !yielding) Poke();
+}
+
+Duration Upkeep::SomeOf(Duration longest) {
+  return std::chrono::duration_cast<Duration>(longest * context_.random.Fraction());
 }
 
 Duration Upkeep::StepPause() const { return yielding_ ? kYieldingStepPause : kStepPause; }
@@ -65,7 +71,9 @@ void Upkeep::OnMaintained(const Result<bool>& more) {
   } else if (std::exchange(poked_, false)) {
     MaintainAfter(kAfterthoughtPause);
   } else if (!yielding_ && std::exchange(worked_, false)) {
-    context_.host.ReleaseSpareMemory();
+    context_.host.After(SomeOf(kLongestReleaseDelay), [this] {
+      if (!yielding_) context_.host.ReleaseSpareMemory();
+    });
   }
 }
 
