@@ -3,14 +3,33 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
+#include <cstdint>
 
 #include "base/status.h"
 
 namespace sheaf {
 namespace {
+
+// A thread that wakes waits for the running one's turn to end, which by default takes about 3 ms. Linux
+// before 6.12 ignores this.
+constexpr uint64_t kShortTurnNs = 400'000;
+
+// The argument of sched_setattr, which the C library does not declare.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(SchedulingAttributes);
+  uint32_t policy = 0;
+  uint64_t flags = 0;
+  int32_t niceness = 0;
+  uint32_t real_time_priority = 0;
+  uint64_t turn_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
 
 sigset_t StopSignals() {
   sigset_t signals;
@@ -27,6 +46,13 @@ void NameThread(const std::string& name) { pthread_setname_np(pthread_self(), na
 void LowerThreadPriority() {
   const sched_param none{};
   pthread_setschedparam(pthread_self(), SCHED_IDLE, &none);
+}
+
+void RunInShortTurns(int niceness) {
+  const SchedulingAttributes attributes{.policy = SCHED_BATCH,
+                                        .niceness = std::max(niceness, getpriority(PRIO_PROCESS, 0)),
+                                        .turn_ns = kShortTurnNs};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 Status PinThread(std::span<const int> cpus) {

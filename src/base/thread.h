@@ -15,6 +15,10 @@ void NameThread(const std::string& name);
 // threads that it starts inherit it.
 void LowerThreadPriority();
 
+// For bulk work that must go on even when the processors are full. The thread gets the share that `niceness`
+// gives it, in turns too short to hold up a server. Threads that it starts inherit this.
+void RunInShortTurns(int niceness);
+
 Status PinThread(std::span<const int> cpus);
 
 // The processors that this thread may run on.

@@ -11,8 +11,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kBudgetBytes = size_t{32} << 20;
-constexpr size_t kMaxSenders = 4;
-constexpr size_t kCpusPerSender = 4;
+// Beside busy servers each thread gets only a slice of its core, so it takes many to use what is left.
+constexpr size_t kMaxSenders = 8;
 constexpr Duration kTick = 50ms;
 constexpr Duration kPollPeriod = 100ms;
 constexpr Duration kWriteTimeout = 10s;
@@ -121,7 +121,7 @@ Uploader::Uploader(const Security& security, Uid draft, Uid upload,
                    std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy, Poll poll)
     : poll_(std::move(poll)), unfinished_shards_(holders.size()) {
   const size_t senders =
-      std::clamp<size_t>(AllowedCpuCount() / kCpusPerSender, 1, std::min(kMaxSenders, holders.size()));
+      std::clamp<size_t>(AllowedCpuCount() - 1, 1, std::min(kMaxSenders, holders.size()));
   for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(security));
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {
     shards_.push_back(std::make_unique<Shard>(*this, *senders_[shard % senders], shard,

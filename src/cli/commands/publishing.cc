@@ -1,6 +1,5 @@
 #include "cli/commands/publishing.h"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -8,24 +7,18 @@
 #include <iostream>
 
 #include "base/status.h"
+#include "base/thread.h"
 
 namespace sheaf {
 namespace {
 
+// The idle class would starve the publish on a saturated machine (journal/publisher-priority.md).
 constexpr int kNiceness = 10;
 constexpr Duration kQuietStart = 1s;
 constexpr Duration kRedrawPeriod = 200ms;
 constexpr Duration kLogPeriod = 5s;
 
 std::atomic<bool> stop_requested = false;
-
-// Threads started later inherit this. The idle class would be as kind to servers, but on a saturated machine
-// it starves the publish (journal/publisher-priority.md).
-void YieldToServers() {
-  const sched_param none{};
-  sched_setscheduler(0, SCHED_BATCH, &none);
-  [[maybe_unused]] const int niceness = nice(kNiceness);
-}
 
 void CatchStopSignalsOnce() {
   struct sigaction action{};
@@ -104,7 +97,7 @@ void ProgressMeter::EndLine() {
 }
 
 Result<std::unique_ptr<Publisher>> ConnectPublisher(const std::string& cluster) {
-  YieldToServers();
+  RunInShortTurns(kNiceness);
   CatchStopSignalsOnce();
   const auto report = [meter = std::make_shared<ProgressMeter>("sent")](const Progress& progress) {
     if (progress.stage == Progress::Stage::kWriting) meter->Update(progress.done, progress.total);
