@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Performs each live operation of docs/operations.md on a local cluster, each during a benchmark run of its own
 # that checks every answer. Fails if an operation fails or a run misses the gate, so use a quiet machine.
-# Usage: [SHARDS=8] [SCALE=0.05] [RATE=1000] [DEADLINE_MS=12] scripts/operations-under-load.sh [BENCH FLAG...]
+# Usage: [SHARDS=8] [SCALE=0.05] [RATE=1000] [DEADLINE_MS=12] [OPERATIONS="add_nodes grow"] \
+#   scripts/operations-under-load.sh [BENCH FLAG...]
+# OPERATIONS defaults to all. Those that need spares must come after add_nodes.
 # shellcheck disable=SC2317 # The operations are called by name.
 set -euo pipefail
 
@@ -72,10 +74,12 @@ sheaf-bench generate kestrel workload --scale "${SCALE:-0.05}" 2>/dev/null
 sheaf cluster up --dir c --shards "$shards" --router-threads 2 >/dev/null
 sheaf publish --cluster c workload/v1 >/dev/null
 
-for operation in nothing add_nodes drain_live_node replace_dead_node replace_etcd_member; do
-  under_load 15 0 "$operation"
+all="nothing add_nodes drain_live_node replace_dead_node replace_etcd_member grow shrink rolling_restart"
+for operation in ${OPERATIONS:-$all}; do
+  case $operation in
+    grow | shrink) under_load 20 1 "$operation" ;;
+    rolling_restart) under_load $((45 + shards)) 0 "$operation" ;;
+    *) under_load 15 0 "$operation" ;;
+  esac
 done
-under_load 20 1 grow
-under_load 20 1 shrink
-under_load $((45 + shards)) 0 rolling_restart
 exit "$result"
