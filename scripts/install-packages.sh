@@ -12,6 +12,7 @@ declare -A groups=(
   [lint]="git clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev llvm-19 shellcheck"
   [package]="dpkg-dev file git python3-numpy"
 )
+[[ $(uname -m) != x86_64 ]] || groups[build]+=" libipsec-mb-dev"
 
 missing=()
 for group in "$@"; do

@@ -22,7 +22,7 @@
 #include "health.pb.h"
 #include "lookup.grpc.pb.h"
 #include "net/event_loop.h"
-#include "net/tls_session.h"
+#include "net/tls_handshake.h"
 
 namespace sheaf {
 namespace {

@@ -8,13 +8,12 @@
 #include <cerrno>
 
 #include "base/status.h"
-#include "net/tls_session.h"
+#include "net/tls_handshake.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kMaxPiecesPerWrite = 64;
-constexpr size_t kCiphertextReadBytes = size_t{256} << 10;
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr std::array<std::byte, kFrameAlignment> kPadding{};
 
@@ -25,11 +24,12 @@ Status SocketError() { return {Code::kUnavailable, ErrnoError("connection failed
 Connection::Connection(EventLoop& loop, Fd socket, const Security& security, Handlers handlers, bool accepted)
     : accepted_(accepted),
       handlers_(std::move(handlers)),
+      handshake_(security.context() != nullptr ? std::make_unique<TlsHandshake>(security, accepted)
+                                               : nullptr),
       loop_(&loop),
       socket_(std::move(socket)),
-      tls_(security.context() != nullptr ? std::make_unique<TlsSession>(security, accepted) : nullptr),
       connecting_(!accepted),
-      open_(accepted && !tls_) {}
+      open_(accepted && !handshake_) {}
 
 Connection::~Connection() = default;
 
@@ -85,13 +85,12 @@ void Connection::FailUnless(const Status& status) {
   if (handlers_.on_close) handlers_.on_close(status);
 }
 
-// A plain caller reads this; one that speaks TLS takes it for a failed handshake. Neither then tries again.
+// The caller reads this, or takes it for a failed handshake if only it speaks TLS. It does not try again.
 void Connection::Refuse() {
   const Payload why =
-      Bytes::Copy(AsBytes(tls_ ? "the cluster needs TLS and a certificate, but insecure is set"
-                               : "the cluster speaks another version of the protocol"));
+      Bytes::Copy(AsBytes(handshake_ ? "the cluster needs TLS and a certificate, but insecure is set"
+                                     : "the cluster speaks another version of the protocol"));
   const std::lock_guard lock(mutex_);
-  tls_.reset();
   Transmit({.header = MakeFrameHeader(kRefusal, 0, Code::kPermissionDenied, why), .payload = why.bytes});
 }
 
@@ -122,17 +121,20 @@ Status Connection::FinishConnecting() {
     connecting_ = false;
     UpdateEvents();
   }
-  if (tls_) return Decrypt({});
+  if (handshake_) return AdvanceHandshake({});
   BecomeOpen();
   return {};
 }
 
 // One read for each turn of the loop, so that no peer can keep it from the others.
 Status Connection::Receive() {
-  if (tls_) {
-    const Buffer ciphertext(kCiphertextReadBytes);
-    SHEAF_ASSIGN(const size_t size, ReceiveInto(ciphertext.span()));
-    SHEAF_TRY(Decrypt(ciphertext.span().first(size)));
+  if (handshake_) {
+    const Buffer input(TlsHandshake::kMaxInputBytes);
+    SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
+    SHEAF_TRY(AdvanceHandshake(input.span().first(size)));
+  } else if (records_) {
+    SHEAF_ASSIGN(const size_t size, ReceiveInto(records_->Space()));
+    records_->Received(size);
   } else {
     SHEAF_ASSIGN(const size_t size, ReceiveInto(reader_.Space()));
     reader_.Received(size);
@@ -151,55 +153,60 @@ Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
   return SocketError();
 }
 
-Status Connection::Decrypt(ByteSpan ciphertext) {
+Status Connection::AdvanceHandshake(ByteSpan input) {
+  Result<std::unique_ptr<RecordLayer>> records = handshake_->Advance(input);
   {
     const std::lock_guard lock(mutex_);
-    tls_->Feed(ciphertext);
-    for (size_t size = 1; size > 0;) {
-      const Result<size_t> decrypted = tls_->Decrypt(reader_.Space());
-      if (Bytes output = tls_->TakeOutput(); !output.empty()) {
-        Queue(std::move(output));
-        Flush();
-      }
-      SHEAF_ASSIGN(size, decrypted);
-      reader_.Received(size);
-    }
-    if (open_ || !tls_->established()) return {};
-    peer_rights_ = tls_->peer_rights();
+    Emit(handshake_->TakeOutput());
+    SHEAF_ASSIGN(records_, std::move(records));
   }
+  if (!records_) return {};
+  peer_rights_ = std::exchange(handshake_, nullptr)->peer_rights();
   BecomeOpen();
   return {};
 }
 
 void Connection::BecomeOpen() {
-  {
-    const std::lock_guard lock(mutex_);
-    open_ = true;
-    for (const Outgoing& frame : std::exchange(early_, {})) {
-      unsent_bytes_ -= frame.payload.size();
-      Transmit(frame);
-    }
+  const std::lock_guard lock(mutex_);
+  open_ = true;
+  for (const Outgoing& frame : std::exchange(early_, {})) {
+    unsent_bytes_ -= frame.payload.size();
+    Transmit(frame);
   }
-  if (handlers_.on_open) handlers_.on_open();
 }
 
+// Records are opened only as the next frame needs them. So its size is known in time to give it a buffer that
+// fits, and its handler runs while it is still in the cache.
 Status Connection::Deliver() {
   while (socket_.valid() && !PauseIfCongested()) {
     SHEAF_ASSIGN(const std::optional<FrameHeader> header, reader_.Peek());
-    if (!header) break;
-    if (handlers_.choose_loop) {
+    if (header && handlers_.choose_loop) {
       EventLoop* chosen = std::exchange(handlers_.choose_loop, nullptr)(header->type);
       if (chosen != loop_) {
         MoveTo(*chosen);
         break;
       }
     }
-    SHEAF_ASSIGN(std::optional<Frame> frame, reader_.Take(*header));
-    if (!frame) break;
-    if (!std::exchange(heard_a_frame_, true) && header->type == kRefusal) SHEAF_TRY(frame->status());
+    SHEAF_ASSIGN(std::optional<Frame> frame, header ? reader_.Take(*header) : std::optional<Frame>());
+    if (!frame) {
+      SHEAF_ASSIGN(const bool opened, OpenRecord());
+      if (opened) continue;
+      break;
+    }
+    if (!std::exchange(heard_a_frame_, true) && frame->header.type == kRefusal) SHEAF_TRY(frame->status());
     handlers_.on_frame(*this, std::move(*frame));
   }
   return {};
+}
+
+Result<bool> Connection::OpenRecord() {
+  if (!records_) return false;
+  Result<bool> opened = records_->Open(reader_);
+  if (!opened.ok()) {
+    const std::lock_guard lock(mutex_);
+    Emit(records_->SealAlert());
+  }
+  return opened;
 }
 
 void Connection::MoveTo(EventLoop& loop) {
@@ -270,14 +277,8 @@ void Connection::Transmit(const Outgoing& frame) {
   const size_t padding = RoundUp(frame.payload.size(), kFrameAlignment) - frame.payload.size();
   const std::array<ByteSpan, 3> pieces = {std::as_bytes(std::span(&frame.header, 1)), frame.payload,
                                           std::span(kPadding).first(padding)};
-  const bool idle = unsent_.empty();
-  if (tls_) {
-    if (!tls_->Encrypt(pieces).ok()) shutdown(socket_.get(), SHUT_RDWR);
-    Queue(tls_->TakeOutput());
-    if (idle) Flush();
-    return;
-  }
-  size_t written = idle ? Write(pieces) : 0;
+  if (records_) return Emit(records_->Seal(pieces));
+  size_t written = unsent_.empty() ? Write(pieces) : 0;
   for (const ByteSpan piece : pieces) {
     const size_t done = std::min(written, piece.size());
     written -= done;
@@ -285,6 +286,14 @@ void Connection::Transmit(const Outgoing& frame) {
     Queue(piece.data() == frame.payload.data() ? frame.payload.Slice(done, piece.size() - done)
                                                : Bytes::Copy(piece.subspan(done)));
   }
+  UpdateEvents();
+}
+
+void Connection::Emit(const Bytes& bytes) {
+  if (bytes.empty()) return;
+  const size_t written = unsent_.empty() ? Write(std::array{bytes.span()}) : 0;
+  if (written == bytes.size()) return;
+  Queue(bytes.Slice(written, bytes.size() - written));
   UpdateEvents();
 }
 

@@ -15,7 +15,8 @@
 
 namespace sheaf {
 
-class TlsSession;
+class RecordLayer;
+class TlsHandshake;
 
 // Its loop reads it and runs its handlers. Any thread may send: the sender does the write itself, while the
 // bytes are still in its cache, and the loop only writes what the kernel would not take at once.
@@ -28,8 +29,6 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
     std::function<void(Connection&, Frame)> on_frame;
     // Called once, unless Close() came first.
     std::function<void(const Status&)> on_close;
-    // Optional: connected and authenticated.
-    std::function<void()> on_open;
     // Optional: given the first frame's type, the loop that is to serve the connection from then on.
     std::function<EventLoop*(uint16_t type)> choose_loop;
   };
@@ -73,7 +72,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   Status FinishConnecting();
   Status Receive();
   Result<size_t> ReceiveInto(std::span<std::byte> space);
-  Status Decrypt(ByteSpan ciphertext);
+  Status AdvanceHandshake(ByteSpan input);
+  Result<bool> OpenRecord();
   void BecomeOpen();
   Status Deliver();
   void MoveTo(EventLoop& loop);
@@ -83,6 +83,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
 
   // These need mutex_.
   void Transmit(const Outgoing& frame);
+  void Emit(const Bytes& bytes);
   void Queue(Bytes bytes);
   void Flush();
   size_t Write(std::span<const ByteSpan> pieces);
@@ -93,14 +94,15 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   const bool accepted_;
   Handlers handlers_;
   FrameReader reader_;
+  std::unique_ptr<TlsHandshake> handshake_;  // with TLS, until it is open
   Rights peer_rights_ = kAnyRight;
   bool heard_a_frame_ = false;
 
   // The loop's thread may read the fields below without the mutex where only it writes them.
   std::mutex mutex_;
   EventLoop* loop_;
-  Fd socket_;  // none once closed
-  std::unique_ptr<TlsSession> tls_;
+  Fd socket_;                             // none once closed
+  std::unique_ptr<RecordLayer> records_;  // with TLS, once it is open; receiving needs no mutex
   bool connecting_;
   bool open_ = false;
   bool watched_ = false;

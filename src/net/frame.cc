@@ -34,10 +34,10 @@ Status Frame::status() const {
   return header.code == Code::kOk ? Status() : Status(header.code, std::string(AsText(payload)));
 }
 
-std::span<std::byte> FrameReader::Space() {
-  if (end_ == buffer_.size() || start_ + needed_ > buffer_.size()) {
+std::span<std::byte> FrameReader::Space(size_t at_least) {
+  if (end_ + std::max<size_t>(at_least, 1) > buffer_.size() || start_ + needed_ > buffer_.size()) {
     const size_t pending = end_ - start_;
-    Buffer next(std::max(read_size_, needed_ > pending ? needed_ : 2 * pending));
+    Buffer next(std::max({read_size_, pending + at_least, needed_ > pending ? needed_ : 2 * pending}));
     std::copy_n(buffer_.data() + start_, pending, next.data());
     buffer_ = std::move(next);
     start_ = 0;

@@ -56,7 +56,7 @@ class FrameReader {
   explicit FrameReader(size_t read_size = kSmallestRead) : read_size_(read_size) {}
 
   // Where to put the stream's next bytes; never empty. Then call Received().
-  std::span<std::byte> Space();
+  std::span<std::byte> Space(size_t at_least = 0);
   void Received(size_t size);
 
   // The next frame's header, once it has arrived. kCorrupt ends the stream.

@@ -4,16 +4,10 @@
 
 #include "base/random.h"
 #include "base/status.h"
+#include "net/test_streams.h"
 
 namespace sheaf {
 namespace {
-
-std::string Framed(const std::string& payload) {
-  const FrameHeader header = MakeFrameHeader(7, 9, Code::kOk, Bytes::Copy(AsBytes(payload)));
-  std::string frame = std::string(AsText(std::as_bytes(std::span(&header, 1)))) + payload;
-  frame.resize(header.frame_bytes());
-  return frame;
-}
 
 // The payloads in `stream`, when it arrives in pieces of random sizes. They are all held until the end.
 Result<std::vector<std::string>> ReadAll(std::string_view stream, uint32_t largest_piece) {

@@ -1,11 +1,25 @@
 #include "net/security.h"
 
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include "base/status.h"
-#include "net/tls_session.h"
+#include "net/tls_handshake.h"
 
 namespace sheaf {
+namespace {
+
+// A system's settings may put P-384 first, which triples the cost of a handshake and adds nothing to AES-128
+// and P-256 certificates. It stays acceptable, for peers that offer it. OpenSSL ignores a list that names a
+// group it lacks, so the post-quantum one is used from 3.5 on, and a system without X25519 keeps its own.
+void PreferQuickKeyExchange(SSL_CTX* context) {
+  for (const char* groups : {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
+    if (SSL_CTX_set1_groups_list(context, groups) == 1) break;
+  }
+  ERR_clear_error();
+}
+
+}  // namespace
 
 std::string DescribeRights(Rights rights) {
   std::string text;
@@ -31,12 +45,10 @@ Result<Security> Security::Load(const Credentials& credentials) {
   if (SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) != 1) {
     return unusable(credentials.key);
   }
-  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  TlsHandshake::Configure(context);
+  PreferQuickKeyExchange(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // The peer has the CA already, and a reader holds thousands of mostly idle connections.
+  // The peer has the CA already, and thousands of handshakes may be waiting at once.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   return security;
 }
