@@ -19,24 +19,15 @@ uint64_t ExpectedMemory(const DraftRecord& draft, uint32_t shard) {
   return bytes;
 }
 
-Status CheckBatch(const DraftRecord& draft, const RecordBatch& batch) {
-  SHEAF_TRY(batch.Validate());
-  const DraftTable* table = draft.FindTable(batch.table);
-  if (table == nullptr || table->change == ChangeKind::kDrop) {
-    return Error(Code::kInvalidArgument, "the draft takes no rows for table ", batch.table);
-  }
-  if (batch.upserts() > 0 && batch.row_bytes != table->entry.shape.row_bytes()) {
-    return Error(Code::kInvalidArgument, "table ", batch.table, " has rows of ",
-                 table->entry.shape.row_bytes(), " bytes, not ", batch.row_bytes);
-  }
-  return {};
-}
-
 }  // namespace
 
 DraftIntake::DraftIntake(NodeContext& context, const CatalogKeeper& catalogs, ShardStore& store,
-                         std::function<void()> on_change)
-    : context_(context), catalogs_(catalogs), store_(store), on_change_(std::move(on_change)) {}
+                         DraftInlets& inlets, std::function<void()> on_change)
+    : context_(context),
+      catalogs_(catalogs),
+      store_(store),
+      inlets_(inlets),
+      on_change_(std::move(on_change)) {}
 
 void DraftIntake::Reconcile() {
   const Catalog& catalog = catalogs_.known();
@@ -57,10 +48,14 @@ void DraftIntake::Reconcile() {
 
 void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   const DraftKey key{draft.id, shard};
-  drafts_[key] = {};
+  const auto inlet = std::make_shared<DraftInlet>(store_, draft);
+  drafts_[key] = {.inlet = inlet};
   context_.host.Compute(
       Lane::kStore,
-      [&store = store_, key, bytes = ExpectedMemory(draft, shard)] { return store.BeginDraft(key, bytes); },
+      [&inlets = inlets_, inlet, key, bytes = ExpectedMemory(draft, shard)] {
+        inlets.Open(key, inlet);
+        return inlet->store.BeginDraft(key, bytes);
+      },
       [this, key](const Status& status) {
         const auto found = drafts_.find(key);
         if (found == drafts_.end()) return;
@@ -73,7 +68,13 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
 
 void DraftIntake::Close(const DraftKey& key) {
   if (drafts_.erase(key) == 0) return;
-  context_.host.Run(Lane::kStore, [&store = store_, key] { store.CloseDraft(key); }, on_change_);
+  context_.host.Run(
+      Lane::kStore,
+      [&store = store_, &inlets = inlets_, key] {
+        inlets.Close(key);
+        store.CloseDraft(key);
+      },
+      on_change_);
 }
 
 Result<DraftIntake::OpenDraft*> DraftIntake::FindOpen(const DraftKey& key) {
@@ -93,50 +94,32 @@ Result<DraftIntake::OpenDraft*> DraftIntake::FindOpen(const DraftKey& key) {
   return Error(Code::kCancelled, "draft ", key.version, " takes no more rows");
 }
 
-Status DraftIntake::Admit(const WriteRows& message, size_t bytes) {
-  SHEAF_TRY(FindOpen({message.draft, message.shard}));
-  const DraftRecord* draft = catalogs_.known().FindDraft(message.draft);
-  SHEAF_CHECK(draft != nullptr);
-  for (const RecordBatch& batch : message.batches) SHEAF_TRY(CheckBatch(*draft, batch));
-  if (queued_bytes_ > 0 && queued_bytes_ + bytes > kMaxQueuedBytes) {
-    return Error(Code::kOverloaded, context_.name(), " has ", queued_bytes_, " bytes waiting for its disk");
-  }
-  return {};
-}
-
 void DraftIntake::Write(WriteRows message, ReplyTask reply) {
-  size_t bytes = 0;
-  uint64_t rows = 0;
-  for (const RecordBatch& batch : message.batches) {
-    bytes += SizeOf(batch);
-    rows += batch.upserts() + batch.deletes();
-  }
-  if (const Status refusal = Admit(message, bytes); !refusal.ok()) return reply(refusal);
-
   const DraftKey key{message.draft, message.shard};
+  const Result<OpenDraft*> open = FindOpen(key);
+  if (!open.ok()) return reply(open.status());
+  size_t bytes = 0;
+  for (const RecordBatch& batch : message.batches) bytes += SizeOf(batch);
+  if (queued_bytes_ > 0 && queued_bytes_ + bytes > kMaxQueuedBytes) {
+    return reply(
+        Error(Code::kOverloaded, context_.name(), " has ", queued_bytes_, " bytes waiting for its disk"));
+  }
   queued_bytes_ += bytes;
   context_.host.Compute(
-      Lane::kStore,
-      [&store = store_, key, message = std::move(message)] {
-        return store.Append(key, message.upload.ToString(), message.sequence, message.batches);
-      },
-      [this, key, bytes, rows, reply = std::move(reply)](const Status& status) {
+      Lane::kStore, [inlet = (*open)->inlet, message = std::move(message)] { return inlet->Write(message); },
+      [this, key, bytes, reply = std::move(reply)](const Status& status) {
         queued_bytes_ -= bytes;
-        OnAppended(key, rows, status);
+        if (status.code() == Code::kNoSpace || status.code() == Code::kIoError) OnDiskFailure(key, status);
         ReplyWith(reply, status);
       });
 }
 
-void DraftIntake::OnAppended(const DraftKey& key, uint64_t rows, const Status& status) {
+void DraftIntake::OnDiskFailure(const DraftKey& key, const Status& failure) {
   const auto found = drafts_.find(key);
   if (found == drafts_.end() || !found->second.error.ok()) return;
-  if (status.ok()) {
-    found->second.received_rows += rows;
-  } else if (status.code() == Code::kNoSpace || status.code() == Code::kIoError) {
-    context_.host.Warn(Cat("cannot write draft ", key.version, ": ", status));
-    found->second.error = status;
-    on_change_();
-  }
+  context_.host.Warn(Cat("cannot write draft ", key.version, ": ", failure));
+  found->second.error = failure;
+  on_change_();
 }
 
 Status DraftIntake::Finish(FinishUpload message) {
@@ -163,8 +146,10 @@ std::vector<DraftReport> DraftIntake::Reports() const {
   std::vector<DraftReport> reports;
   for (const auto& [key, open] : drafts_) {
     if (!open.begun || catalogs_.known().FindDraft(key.version)->state != DraftState::kWriting) continue;
-    reports.push_back(
-        {.draft = key.version, .shard = key.shard, .error = open.error, .received_rows = open.received_rows});
+    reports.push_back({.draft = key.version,
+                       .shard = key.shard,
+                       .error = open.error,
+                       .received_rows = open.inlet->received_rows});
   }
   return reports;
 }

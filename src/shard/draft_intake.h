@@ -9,7 +9,7 @@
 #include "protocol/node_messages.h"
 #include "protocol/write_messages.h"
 #include "shard/catalog_keeper.h"
-#include "store/store.h"
+#include "shard/draft_inlets.h"
 
 namespace sheaf {
 
@@ -17,7 +17,7 @@ namespace sheaf {
 class DraftIntake {
  public:
   // `on_change` is called when Reports() or WritersOf() may have changed.
-  DraftIntake(NodeContext& context, const CatalogKeeper& catalogs, ShardStore& store,
+  DraftIntake(NodeContext& context, const CatalogKeeper& catalogs, ShardStore& store, DraftInlets& inlets,
               std::function<void()> on_change);
 
   // Opens and closes drafts to match the known catalog.
@@ -38,20 +38,20 @@ class DraftIntake {
 
  private:
   struct OpenDraft {
+    std::shared_ptr<DraftInlet> inlet;
     bool begun = false;  // the store has answered
     Status error;
-    uint64_t received_rows = 0;
     std::map<Uid, std::vector<TableTally>> finished_uploads;
   };
 
   void Open(const DraftRecord& draft, uint32_t shard);
   Result<OpenDraft*> FindOpen(const DraftKey& key);
-  Status Admit(const WriteRows& message, size_t bytes);
-  void OnAppended(const DraftKey& key, uint64_t rows, const Status& status);
+  void OnDiskFailure(const DraftKey& key, const Status& failure);
 
   NodeContext& context_;
   const CatalogKeeper& catalogs_;
   ShardStore& store_;
+  DraftInlets& inlets_;
   std::function<void()> on_change_;
 
   std::map<DraftKey, OpenDraft> drafts_;

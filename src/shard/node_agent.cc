@@ -50,7 +50,7 @@ Status AnswerFromMemory(NodeHost& host, const ShardStore& store,
 struct NodeAgent::Holdings {
   Holdings(NodeAgent& agent, std::unique_ptr<ShardStore> loaded, const std::vector<CopyKey>& keys)
       : store(std::move(loaded)),
-        intake(agent.context_, agent.catalogs_, *store, [&agent] { agent.Reconcile(); }),
+        intake(agent.context_, agent.catalogs_, *store, agent.inlets_, [&agent] { agent.Reconcile(); }),
         copies(agent.context_, agent.catalogs_, intake, *store, keys, [&agent] { agent.Reconcile(); }),
         rebalancer(agent.context_, agent.catalogs_, agent.link_, copies),
         upkeep(agent.context_, *store, [&agent](const ScrubProgress& step) { agent.OnScrubbed(step); }) {}

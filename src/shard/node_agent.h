@@ -6,6 +6,7 @@
 
 #include "shard/catalog_keeper.h"
 #include "shard/controller_link.h"
+#include "shard/draft_inlets.h"
 #include "shard/gossip.h"
 #include "shard/read_path.h"
 
@@ -29,6 +30,9 @@ class NodeAgent {
   void Handle(uint16_t type, const Bytes& request, const ReplyTask& reply);
 
   const ReadPath& read_path() const { return read_path_; }
+
+  // For Lane::kStore. The host may offer it a kWriteRows first, which saves two changes of thread.
+  DraftInlets& inlets() { return inlets_; }
 
   // Ok once the node has compared its catalog and holds all that the current version asks of it.
   Status Ready() const;
@@ -54,6 +58,7 @@ class NodeAgent {
   ControllerLink link_;
   Gossip gossip_;
   ReadPath read_path_;
+  DraftInlets inlets_;
   std::unique_ptr<Holdings> holdings_;  // null until the store is loaded
 };
 

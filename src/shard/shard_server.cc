@@ -17,6 +17,22 @@ void Respond(const Responder& responder, const Result<Bytes>& reply) {
   reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
 }
 
+// A thread of low priority may lose its processor for long while it holds a connection's lock, so the agent
+// must not wait for that. And the request's buffer is reused only if the thread that filled it also frees it.
+ReplyTask ReplyOnThisThread(Bytes request, Responder responder) {
+  struct Exchange {
+    Bytes request;
+    Responder responder;
+  };
+  const auto exchange =
+      std::make_shared<std::optional<Exchange>>(Exchange{std::move(request), std::move(responder)});
+  return [loop = EventLoop::Current(), exchange](Result<Bytes> answer) {
+    loop->Post([exchange, answer = std::move(answer)] {
+      if (const auto ended = std::exchange(*exchange, std::nullopt)) Respond(ended->responder, answer);
+    });
+  };
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ShardServer>> ShardServer::Start(const ShardSettings& settings,
@@ -34,7 +50,8 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
     : env_(std::move(env)),
       agent_(*this, *env_, settings.node, RandomSeed()),
       control_client_(agent_loop_, security),
-      bulk_client_(bulk_loop_, security),
+      repair_client_(bulk_loop_, security),
+      upload_client_(bulk_loop_, security),
       server_(std::make_unique<Server>(agent_loop_, security)),
       on_halt_(std::move(on_halt)) {
   bulk_loop_.Post(LowerThreadPriority);
@@ -84,7 +101,7 @@ void ShardServer::AddRoutes() {
   // A reader's connection may begin with this.
   RouteToAgent(kGetView, kAnyRight, serving);
 
-  RouteToAgent(kWriteRows, kPublishRight | kNodeRight, {&bulk_loop_});
+  RouteToAgent(kWriteRows, kPublishRight | kNodeRight, {&store_loop_});
   RouteToAgent(kFinishUpload, kPublishRight | kNodeRight, {&bulk_loop_});
   RouteToAgent(kWriterPing, kPublishRight | kNodeRight, {});
   RouteToAgent(kCompareCatalogs, kNodeRight, {});
@@ -94,29 +111,16 @@ void ShardServer::AddRoutes() {
 
 void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {
   const auto handler = [this, type](Bytes request, Responder responder) {
-    ReplyTask reply = CarriesRows(type) ? ReplyOnBulkThread(request, std::move(responder))
+    if (type == kWriteRows && EventLoop::Current() == &store_loop_ && agent_.inlets().TryWrite(request)) {
+      return responder.Send(Encode(Empty()));
+    }
+    ReplyTask reply = CarriesRows(type) ? ReplyOnThisThread(request, std::move(responder))
                                         : std::bind_front(Respond, std::move(responder));
     agent_loop_.Post([this, type, request = std::move(request), reply = std::move(reply)] {
       agent_.Handle(type, request, reply);
     });
   };
   server_->Handle(type, rights, handler, std::move(loops));
-}
-
-// The bulk thread may lose its processor for long while it holds the connection's lock, so the agent must not
-// wait for that. And the request's buffer is reused only if the thread that filled it also frees it.
-ReplyTask ShardServer::ReplyOnBulkThread(Bytes request, Responder responder) {
-  struct Exchange {
-    Bytes request;
-    Responder responder;
-  };
-  const auto exchange =
-      std::make_shared<std::optional<Exchange>>(Exchange{std::move(request), std::move(responder)});
-  return [this, exchange](Result<Bytes> answer) {
-    bulk_loop_.Post([exchange, answer = std::move(answer)] {
-      if (const auto ended = std::exchange(*exchange, std::nullopt)) Respond(ended->responder, answer);
-    });
-  };
 }
 
 Time ShardServer::Now() const { return sheaf::Now(); }
@@ -139,10 +143,10 @@ void ShardServer::Call(const std::string& address, uint16_t type, Bytes request,
   ReplyTask hand_back = [this, done = std::move(done)](Result<Bytes> reply) mutable {
     agent_loop_.Post([done = std::move(done), reply = std::move(reply)] { done(reply); });
   };
-  bulk_loop_.Post(
-      [this, address, type, request = std::move(request), timeout, hand_back = std::move(hand_back)] {
-        bulk_client_.Call(address, type, request, timeout, hand_back);
-      });
+  bulk_loop_.Post([this, address, type, request = std::move(request), timeout,
+                   hand_back = std::move(hand_back)] {
+    (type == kScanCopy ? repair_client_ : upload_client_).Call(address, type, request, timeout, hand_back);
+  });
 }
 
 void ShardServer::ReleaseSpareMemory() {

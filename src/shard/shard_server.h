@@ -25,8 +25,8 @@ struct ShardSettings {
 // Threads:
 //   serve      readers' calls, and nothing else
 //   agent      decisions, heartbeats, handshakes and HTTP; it never waits for the disk or copies rows
-//   bulk       the sockets of uploads and repairs, and Lane::kMemory   (low priority)
-//   store      Lane::kStore                                            (low priority)
+//   bulk       the sockets of repairs and outgoing uploads, Lane::kMemory  (low priority)
+//   store      the sockets of incoming uploads, and Lane::kStore            (low priority)
 //   catalog    Lane::kCatalog; it mostly waits for the disk, and every commit waits for it
 class ShardServer final : private NodeHost {
  public:
@@ -47,7 +47,6 @@ class ShardServer final : private NodeHost {
   Status Open(const ShardSettings& settings);
   void AddRoutes();
   void RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops);
-  ReplyTask ReplyOnBulkThread(Bytes request, Responder responder);
 
   Time Now() const override;
   void After(Duration delay, Task task) override;
@@ -69,7 +68,9 @@ class ShardServer final : private NodeHost {
   std::vector<std::unique_ptr<EventLoop>> serving_loops_;
 
   RpcClient control_client_;
-  RpcClient bulk_client_;
+  // Apart, because a peer reads an upload's connection on its store thread, which may be sealing.
+  RpcClient repair_client_;
+  RpcClient upload_client_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<HttpEndpoint> http_;
   std::string address_;

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kUsualJobTime = 10ms;
 constexpr Duration kSlowJobTime = 1500ms;
 constexpr double kSlowJobChance = 0.01;
+constexpr double kInletChance = 0.8;
 constexpr Duration kHandOverTime = 200us;
 constexpr uint32_t kMostChangesBeforeDeath = 10;
 
@@ -68,6 +69,13 @@ bool SimNode::Serves(const CopyKey& key) const {
 
 void SimNode::Handle(uint16_t type, const Bytes& request, const ReplyTask& reply) {
   if (type == kShardCall) return reply(agent_->read_path().Answer(request));
+  if (type == kWriteRows && simulator_.Chance(kInletChance)) {
+    return Compute(
+        Lane::kStore, [this, request] { return agent_->inlets().TryWrite(request); },
+        [this, request, reply](bool written) {
+          written ? ReplyWith(reply, {}) : agent_->Handle(kWriteRows, request, reply);
+        });
+  }
   agent_->Handle(type, request, reply);
   ShowCatalog();
 }

@@ -1,0 +1,42 @@
+// The short way for a writer's rows into an open draft: on the store's lane alone, without waking the agent.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "protocol/catalog.h"
+#include "protocol/write_messages.h"
+#include "store/store.h"
+
+namespace sheaf {
+
+// What may be written to one shard of one draft.
+struct DraftInlet {
+  DraftInlet(ShardStore& target, DraftRecord record) : store(target), draft(std::move(record)) {}
+
+  // Checks the rows against the draft and appends them. For Lane::kStore.
+  Status Write(const WriteRows& message);
+
+  ShardStore& store;
+  const DraftRecord draft;
+  std::atomic<uint64_t> received_rows = 0;
+};
+
+// Every method is for Lane::kStore.
+class DraftInlets {
+ public:
+  void Open(const DraftKey& key, std::shared_ptr<DraftInlet> inlet) { inlets_[key] = std::move(inlet); }
+  void Close(const DraftKey& key) { inlets_.erase(key); }
+
+  // Whether the rows of an encoded WriteRows are now in their draft. If not, NodeAgent::Handle must get the
+  // request: it waits for a draft that is being opened, or tells the writer and the controller what is wrong.
+  bool TryWrite(const Bytes& request);
+
+ private:
+  std::map<DraftKey, std::shared_ptr<DraftInlet>> inlets_;
+};
+
+}  // namespace sheaf
