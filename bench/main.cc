@@ -34,6 +34,8 @@ void AddSystemFlags(Command& command, SystemOptions& system) {
       .Option("--router-threads", &system.router_threads, "Default: one for each of a router's cores")
       .Option("--rankers", &system.rankers, "Quiet clients: this many, with one thread each, sharing nothing")
       .Option("--threads", &system.threads, "The busy client's threads; default: one for each client core")
+      .Option("--batch-us", &system.batch_us, "How long a peer's busy client gathers requests for one batch")
+      .Option("--keys-per-command", &system.keys_per_command, "The most keys in one of a peer's commands")
       .Option("--direct", &system.direct, "Route inside the clients")
       .Option("--no-defences", &system.no_defences, "Turn off hedging and steering")
       .Option("--no-cache", &system.no_cache, "Turn off the hot caches")

@@ -16,7 +16,9 @@ constexpr uint32_t kDefaultReplicas = 3;
 constexpr uint32_t kThreadsPerRouter = 7;
 constexpr uint32_t kFewestRouters = 2;  // One can be paused.
 constexpr uint32_t kMostThreads = 1024;
+constexpr uint32_t kKeysPerCommand = 64;
 constexpr double kLongestDelayMs = 1000;
+constexpr uint32_t kLongestBatchUs = 1'000'000;
 
 struct CoreShares {
   double clients = 0;
@@ -45,6 +47,12 @@ Status Validate(const SystemOptions& options) {
       return bad("replicas, routers and threads number from 1 to ", kMostThreads);
   }
   if (options.rankers && options.threads) return bad("each of --rankers has one thread; leave out --threads");
+  if (options.batch_us && (options.is_sheaf() || options.rankers || options.batch_us > kLongestBatchUs)) {
+    return bad("--batch-us is for the busy client of a peer, and at most ", kLongestBatchUs);
+  }
+  if (options.keys_per_command && (options.is_sheaf() || options.keys_per_command == 0U)) {
+    return bad("--keys-per-command is for a peer, and at least 1");
+  }
   if (!(options.delay_ms >= 0 && options.delay_ms <= kLongestDelayMs)) {
     return bad("--delay-ms is from 0 to ", kLongestDelayMs);
   }
@@ -81,7 +89,11 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
   const uint32_t shared_threads = std::max(all / (options.cluster.empty() ? 4 : 2), 1U);
   layout.threads_per_client =
       options.rankers ? 1 : options.threads.value_or(cores.is_split ? size(cores.clients) : shared_threads);
-  if (!options.is_sheaf()) return layout;
+  if (!options.is_sheaf()) {
+    layout.batch_us = options.batch_us.value_or(0);
+    layout.keys_per_command = options.keys_per_command.value_or(kKeysPerCommand);
+    return layout;
+  }
 
   const bool own_cores = cores.routers != cores.servers;
   const uint32_t router_cores = own_cores ? size(cores.routers) : options.direct ? 1 : shared_threads;

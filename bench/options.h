@@ -16,6 +16,7 @@ struct SystemOptions {
   std::optional<uint32_t> shards, replicas, routers, router_threads;
   std::optional<uint32_t> rankers, threads;
   std::optional<uint32_t> client_cores, router_cores;
+  std::optional<uint32_t> batch_us, keys_per_command;  // For a peer.
   bool no_pin = false;
   bool direct = false;
   bool no_cache = false;
@@ -44,6 +45,8 @@ struct Layout {
   uint32_t router_threads = 0;
   uint32_t clients = 0;
   uint32_t threads_per_client = 0;
+  uint32_t batch_us = 0;
+  uint32_t keys_per_command = 0;
 };
 
 // Also refuses options that make no sense together.

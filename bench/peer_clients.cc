@@ -7,9 +7,11 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <deque>
 #include <thread>
+#include <utility>
 
 #include "base/status.h"
 #include "base/thread.h"
@@ -18,53 +20,77 @@
 namespace sheaf::bench {
 namespace {
 
-constexpr size_t kRequestsPerBatch = 8;
-constexpr size_t kMostRequestsInFlight = 64;  // For each thread. Without a cap, overload never clears.
-constexpr size_t kReadBytes = 256 << 10;
+constexpr size_t kRequestsPerBatch = 8;        // Without a window.
+constexpr size_t kMostRequestsInFlight = 128;  // For each thread. Without a cap, overload never clears.
+constexpr size_t kSlotsPerId = 16;
+constexpr size_t kRowsAhead = 16;    // Prefetched while an answer is put together.
+constexpr size_t kErrorBytes = 256;  // Room for a server's complaint.
 constexpr Duration kLongestSilence = 30s;
 
-struct Repeat {
-  std::byte* row;
-  RowStatus* status;
-  // The first fetch of the same key, in Batch::by_shard.
-  uint32_t shard;
-  uint32_t index;
+struct Batch;
+
+// What one batch asks of one server, in one or more commands.
+struct Part {
+  Batch* batch = nullptr;
+  std::vector<Fetch> fetches;  // Only grows; the first `count` are in use.
+  uint32_t count = 0;
+  uint32_t count_before_table = 0;
+  size_t most_reply_bytes = 0;
+
+  std::vector<char> reply;  // Only grows. Rows stay here until the answers are put together.
+  size_t received = 0;
+  size_t parsed = 0;
+  std::span<Fetch> unanswered;  // From the command that is being read.
+  PeerProtocol::Progress progress;
+};
+
+// Of a fetch, in Batch::parts.
+struct Place {
+  uint32_t shard = 0;
+  uint32_t index = 0;
 };
 
 struct Batch {
   struct Member {
     Attempt* attempt;
+    std::span<const uint64_t> unlisted;
+    size_t first_place = 0;
     size_t row_bytes = 0;
-    LookupStats stats;
   };
 
   std::vector<Member> members;
-  RowBuffer rows;  // The members' answers, one after another.
-  std::vector<RowStatus> statuses;
-  std::vector<std::vector<Fetch>> by_shard;
-  std::vector<Repeat> repeats;
-  size_t commands_left = 0;
+  std::vector<Place> places;  // For each ID of each member.
+  std::vector<Part> parts;    // By shard.
+  size_t parts_left = 0;
 };
 
-struct Command {
-  Batch* batch;
-  std::span<const Fetch> fetches;
-  PeerProtocol::Progress progress;
+// The last key that hashed to one slot. A collision only costs a repeated fetch.
+struct Seen {
+  uint64_t id = 0;
+  uint32_t round = 0;  // Stands for the table and the batch.
+  uint32_t index = 0;  // Among its shard's fetches.
 };
 
 struct Connection {
   Fd socket;
   std::string unsent;
-  std::string unread;  // The start of a row whose rest has not come.
-  std::deque<Command> commands;
+  std::deque<Part*> parts;
 };
+
+int64_t WindowOf(const Attempt& attempt, Duration window) {
+  return static_cast<int64_t>(std::floor(Seconds(attempt.due) / Seconds(window)));
+}
 
 }  // namespace
 
 class PeerClients::Worker {
  public:
-  explicit Worker(const PeerFleet& fleet)
-      : protocol_(fleet.protocol()), epoll_(epoll_create1(EPOLL_CLOEXEC)), connections_(fleet.shards()) {}
+  Worker(const PeerFleet& fleet, const Options& options)
+      : protocol_(fleet.protocol()),
+        window_(options.window),
+        keys_per_command_(options.keys_per_command),
+        epoll_(epoll_create1(EPOLL_CLOEXEC)),
+        connections_(fleet.shards()) {}
 
   Status Connect(const PeerFleet& fleet) {
     for (uint32_t shard = 0; shard < connections_.size(); ++shard) {
@@ -85,24 +111,34 @@ class PeerClients::Worker {
       SHEAF_TRY(StartDue(attempts));
       const bool can_start = !attempts.empty() && in_flight_ < kMostRequestsInFlight;
       if (!can_start && in_flight_ == 0) break;
-      SHEAF_ASSIGN(const bool heard,
-                   Poll(can_start ? playback.DueTime(*attempts[0]) - Now() : kLongestSilence));
+      SHEAF_ASSIGN(const bool heard, Poll(can_start ? SendTime(*attempts[0]) - Now() : kLongestSilence));
       if (!heard && !can_start) return Error(Code::kDeadlineExceeded, "a server has stopped answering");
     }
     return {};
   }
 
-  uint64_t commands_sent() const { return commands_sent_; }
+  uint64_t messages_sent() const { return messages_sent_; }
   const std::vector<std::vector<double>>& rows_by_second() const { return rows_by_second_; }
 
  private:
+  Time SendTime(const Attempt& attempt) const {
+    return window_ == 0s ? playback_->DueTime(attempt)
+                         : playback_->start() + (WindowOf(attempt, window_) + 1) * window_;
+  }
+
+  bool Joins(const Attempt& attempt, const Batch& batch) const {
+    return window_ == 0s ? batch.members.size() < kRequestsPerBatch
+                         : SendTime(attempt) == SendTime(*batch.members[0].attempt);
+  }
+
   Status StartDue(std::span<Attempt* const>& attempts) {
     const Time now = Now();
     if (idle_.empty()) idle_.push_back(&batches_.emplace_back());
     Batch& batch = *idle_.back();
     batch.members.clear();
-    for (; !attempts.empty() && playback_->DueTime(*attempts[0]) <= now; attempts = attempts.subspan(1)) {
-      if (batch.members.size() == kRequestsPerBatch || in_flight_ == kMostRequestsInFlight) break;
+    for (; !attempts.empty() && SendTime(*attempts[0]) <= now; attempts = attempts.subspan(1)) {
+      if (in_flight_ == kMostRequestsInFlight || (!batch.members.empty() && !Joins(*attempts[0], batch)))
+        break;
       if (now - playback_->DueTime(*attempts[0]) >= playback_->deadline()) {
         playback_->RecordFailure(*attempts[0], Fate::kNotSent);
       } else {
@@ -116,73 +152,87 @@ class PeerClients::Worker {
     return Send(batch);
   }
 
-  // Fills in the batch's fetches and repeats.
+  // Going table by table keeps the set of seen keys small.
   void ListFetches(Batch& batch) {
     const Workload& workload = playback_->workload();
-    const std::vector<TableSpec>& tables = workload.spec().tables;
-    size_t id_count = 0, row_bytes = 0;
+    size_t id_count = 0;
     for (Batch::Member& member : batch.members) {
-      const std::span<const uint32_t> lengths = workload.lengths(member.attempt->request);
-      for (size_t t = 0; t < tables.size(); ++t) member.row_bytes += lengths[t] * tables[t].shape.row_bytes();
-      id_count += workload.ids(member.attempt->request).size();
-      row_bytes += member.row_bytes;
+      member.unlisted = workload.ids(member.attempt->request);
+      member.first_place = std::exchange(id_count, id_count + member.unlisted.size());
     }
-    const std::span<std::byte> rows = batch.rows.Reserve(row_bytes);
-    batch.statuses.resize(id_count);
-    batch.by_shard.resize(connections_.size());
-    for (std::vector<Fetch>& fetches : batch.by_shard) fetches.clear();
-    batch.repeats.clear();
-    seen_.assign(std::bit_ceil(id_count * 4), 0);
+    batch.places.resize(std::max(batch.places.size(), id_count));
+    batch.parts.resize(connections_.size());
+    for (Part& part : batch.parts) {
+      part.count = 0;
+      part.most_reply_bytes = kErrorBytes;
+    }
+    for (uint32_t table = 0; table < workload.spec().tables.size(); ++table) ListTable(batch, table);
+  }
 
-    std::byte* row = rows.data();
-    RowStatus* status = batch.statuses.data();
+  void ListTable(Batch& batch, uint32_t table) {
+    const Workload& workload = playback_->workload();
+    const auto row_bytes = static_cast<uint32_t>(workload.spec().tables[table].shape.row_bytes());
+    const auto shards = static_cast<uint32_t>(batch.parts.size());
+    size_t id_count = 0;
+    for (const Batch::Member& member : batch.members)
+      id_count += workload.lengths(member.attempt->request)[table];
+    const size_t mask = std::bit_floor(id_count * kSlotsPerId + 1) - 1;
+    seen_.resize(std::max(seen_.size(), mask + 1));
+    const uint32_t round = ++round_;
+    for (Part& part : batch.parts) part.count_before_table = part.count;
+
     for (Batch::Member& member : batch.members) {
-      touched_.assign(connections_.size(), 0);
-      std::span<const uint64_t> ids = workload.ids(member.attempt->request);
-      for (uint32_t t = 0; t < tables.size(); ++t) {
-        const auto size = static_cast<uint32_t>(tables[t].shape.row_bytes());
-        const uint32_t length = workload.lengths(member.attempt->request)[t];
-        for (const uint64_t id : ids.first(length)) {
-          Add(batch, {id, row, status++, t, size});
-          row += size;
-        }
-        ids = ids.subspan(length);
+      const uint32_t request = member.attempt->request, length = workload.lengths(request)[table];
+      Place* place =
+          batch.places.data() + member.first_place + (workload.ids(request).size() - member.unlisted.size());
+      for (const uint64_t id : member.unlisted.first(length)) {
+        const uint64_t hash = PeerKeyHash(table, id);
+        const uint32_t shard = PeerShardOf(hash, shards);
+        Part& part = batch.parts[shard];
+        Seen& seen = seen_[hash & mask];
+        // Repeats are too common to branch on.
+        const uint32_t is_new = ((seen.id ^ id) | (seen.round ^ round)) != 0 ? 1 : 0;
+        const uint32_t index = seen.index + is_new * (part.count - seen.index);
+        if (part.count == part.fetches.size()) part.fetches.emplace_back();
+        part.fetches[part.count] = {.id = id, .table = table, .row_bytes = row_bytes};
+        part.count += is_new;
+        seen = {id, round, index};
+        *place++ = {shard, index};
       }
-      member.stats.shards = static_cast<uint32_t>(std::ranges::count(touched_, 1));
+      member.unlisted = member.unlisted.subspan(length);
+      member.row_bytes += size_t{length} * row_bytes;
+    }
+    for (Part& part : batch.parts) {
+      part.most_reply_bytes +=
+          (part.count - part.count_before_table) * (row_bytes + PeerProtocol::kMostFramingBytes);
     }
   }
 
-  void Add(Batch& batch, const Fetch& fetch) {
-    const uint64_t hash = PeerKeyHash(fetch.table, fetch.id);
-    const uint32_t shard = PeerShardOf(hash, static_cast<uint32_t>(connections_.size()));
-    touched_[shard] = 1;
-    std::vector<Fetch>& fetches = batch.by_shard[shard];
-    const size_t mask = seen_.size() - 1;
-    size_t slot = hash & mask;
-    for (; seen_[slot] != 0; slot = (slot + 1) & mask) {
-      const uint32_t index = seen_[slot] - 1;  // If it is another shard's, the keys will differ.
-      if (index < fetches.size() && fetches[index].id == fetch.id && fetches[index].table == fetch.table) {
-        return batch.repeats.push_back({fetch.row, fetch.status, shard, index});
-      }
-    }
-    fetches.push_back(fetch);
-    seen_[slot] = static_cast<uint32_t>(fetches.size());
+  std::span<Fetch> FirstCommand(std::span<Fetch> fetches) const {
+    return fetches.first(std::min(fetches.size(), keys_per_command_));
   }
 
   Status Send(Batch& batch) {
     const Duration due = batch.members[0].attempt->due;
     for (size_t shard = 0; shard < connections_.size(); ++shard) {
-      const std::span<const Fetch> fetches = batch.by_shard[shard];
-      if (fetches.empty()) continue;
+      Part& part = batch.parts[shard];
+      if (part.count == 0) continue;
+      part.batch = &batch;
+      part.reply.resize(std::max(part.reply.size(), part.most_reply_bytes));
+      part.received = part.parsed = 0;
+      part.unanswered = std::span(part.fetches).first(part.count);
       Connection& connection = connections_[shard];
-      protocol_.AppendGet(fetches, connection.unsent);
-      connection.commands.push_back({&batch, fetches, {}});
-      ++batch.commands_left;
-      ++commands_sent_;
-      if (due >= 0s) CountRows(static_cast<size_t>(due / 1s), shard, fetches.size());
+      for (std::span<Fetch> rest = part.unanswered; !rest.empty();
+           rest = rest.subspan(FirstCommand(rest).size())) {
+        protocol_.AppendGet(FirstCommand(rest), connection.unsent);
+      }
+      connection.parts.push_back(&part);
+      ++batch.parts_left;
+      ++messages_sent_;
+      if (due >= 0s) CountRows(static_cast<size_t>(due / 1s), shard, part.count);
       SHEAF_TRY(Flush(connection));
     }
-    if (batch.commands_left == 0) Finish(batch);
+    if (batch.parts_left == 0) Finish(batch);
     return {};
   }
 
@@ -218,70 +268,108 @@ class PeerClients::Worker {
 
   Status Receive(Connection& connection) {
     for (bool more = true; more;) {
-      const size_t kept = connection.unread.copy(buffer_.data(), buffer_.size());
-      const ssize_t size = recv(connection.socket.get(), &buffer_[kept], buffer_.size() - kept, MSG_DONTWAIT);
+      if (connection.parts.empty()) return {};
+      Part& part = *connection.parts.front();
+      const size_t room = part.reply.size() - part.received;
+      const ssize_t size =
+          recv(connection.socket.get(), part.reply.data() + part.received, room, MSG_DONTWAIT);
       if (size == 0) return Error(Code::kUnavailable, "a server closed its connection");
       if (size < 0) return errno == EAGAIN ? Status() : ErrnoError("read from a server");
-      std::string_view input(buffer_.data(), kept + static_cast<size_t>(size));
-      more = input.size() == buffer_.size();
-      while (!connection.commands.empty()) {
-        Command& command = connection.commands.front();
-        SHEAF_ASSIGN(const size_t used, protocol_.ReadGet(input, command.fetches, command.progress));
-        input.remove_prefix(used);
-        if (!command.progress.finished) break;
-        if (--command.batch->commands_left == 0) Finish(*command.batch);
-        connection.commands.pop_front();
+      part.received += static_cast<size_t>(size);
+      more = std::cmp_equal(size, room);
+      SHEAF_TRY(Parse(connection));
+    }
+    return {};
+  }
+
+  // A read may have run on into the replies of later parts, which then take their bytes from there.
+  Status Parse(Connection& connection) {
+    std::string_view surplus;
+    while (!connection.parts.empty()) {
+      Part& part = *connection.parts.front();
+      const size_t taken = surplus.copy(part.reply.data() + part.received, part.reply.size() - part.received);
+      part.received += taken;
+      while (!part.unanswered.empty()) {
+        const std::span<Fetch> command = FirstCommand(part.unanswered);
+        const std::string_view input(part.reply.data() + part.parsed, part.received - part.parsed);
+        SHEAF_ASSIGN(const size_t used, protocol_.ReadGet(input, command, part.progress));
+        part.parsed += used;
+        if (!part.progress.finished) return {};
+        part.progress = {};
+        part.unanswered = part.unanswered.subspan(command.size());
       }
-      connection.unread = input;
+      surplus = taken > 0 ? surplus.substr(part.parsed)
+                          : std::string_view(part.reply.data(), part.received).substr(part.parsed);
+      connection.parts.pop_front();
+      if (--part.batch->parts_left == 0) Finish(*part.batch);
     }
     return {};
   }
 
   void Finish(Batch& batch) {
-    for (const Repeat& repeat : batch.repeats) {
-      const Fetch& original = batch.by_shard[repeat.shard][repeat.index];
-      std::memcpy(repeat.row, original.row, original.row_bytes);
-      *repeat.status = *original.status;
-    }
-    const Time done = Now();
-    std::span<const std::byte> rows = batch.rows.bytes();
-    std::span<const RowStatus> statuses = batch.statuses;
-    for (const Batch::Member& member : batch.members) {
-      const size_t ids = playback_->workload().ids(member.attempt->request).size();
-      playback_->Record(*member.attempt, done,
-                        {kVersion, true, rows.first(member.row_bytes), statuses.first(ids), member.stats});
-      rows = rows.subspan(member.row_bytes);
-      statuses = statuses.subspan(ids);
-    }
+    for (const Batch::Member& member : batch.members) Answer(batch, member);
     in_flight_ -= batch.members.size();
     idle_.push_back(&batch);
   }
 
+  void Answer(const Batch& batch, const Batch::Member& member) {
+    const size_t ids = playback_->workload().ids(member.attempt->request).size();
+    const std::span<const Place> places = std::span(batch.places).subspan(member.first_place, ids);
+    fetches_.resize(ids);
+    statuses_.resize(ids);
+    touched_.assign(connections_.size(), 0);
+    for (size_t i = 0; i < ids; ++i) {
+      fetches_[i] = &batch.parts[places[i].shard].fetches[places[i].index];
+      __builtin_prefetch(fetches_[i]);
+      touched_[places[i].shard] = 1;
+    }
+    std::byte* row = rows_.Reserve(member.row_bytes).data();
+    for (size_t i = 0; i < ids; ++i) {
+      if (const Fetch& ahead = *fetches_[std::min(i + kRowsAhead, ids - 1)]; ahead.row != nullptr) {
+        __builtin_prefetch(ahead.row);
+        __builtin_prefetch(ahead.row + ahead.row_bytes - 1);
+      }
+      const Fetch& fetch = *fetches_[i];
+      statuses_[i] = fetch.row != nullptr ? RowStatus::kFound : RowStatus::kMissing;
+      if (fetch.row != nullptr) {
+        std::memcpy(row, fetch.row, fetch.row_bytes);
+      } else {
+        std::memset(row, 0, fetch.row_bytes);
+      }
+      row += fetch.row_bytes;
+    }
+    const LookupStats stats{.shards = static_cast<uint32_t>(std::ranges::count(touched_, 1))};
+    playback_->Record(*member.attempt, Now(), {kVersion, true, rows_.bytes(), statuses_, stats});
+  }
+
   const PeerProtocol& protocol_;
+  const Duration window_;
+  const size_t keys_per_command_;
   Playback* playback_ = nullptr;
   Fd epoll_;
   std::vector<Connection> connections_;
   std::deque<Batch> batches_;
   std::vector<Batch*> idle_;  // The last is the warmest in the processor's cache.
   size_t in_flight_ = 0;
-  uint64_t commands_sent_ = 0;
+  uint64_t messages_sent_ = 0;
   std::vector<std::vector<double>> rows_by_second_;
 
   // Scratch space.
-  std::vector<char> buffer_ = std::vector<char>(kReadBytes);
-  std::vector<uint32_t> seen_;  // A hash set of positions in a shard's fetches, plus 1.
+  std::vector<Seen> seen_;
+  uint32_t round_ = 0;
+  std::vector<const Fetch*> fetches_;
+  RowBuffer rows_;
+  std::vector<RowStatus> statuses_;
   std::vector<uint32_t> touched_;
 };
 
-PeerClients::PeerClients(bool quiet, CoreList cores, bool pin)
-    : quiet_(quiet), cores_(std::move(cores)), pin_(pin) {}
+PeerClients::PeerClients(Options options) : options_(std::move(options)) {}
 PeerClients::~PeerClients() = default;
 
-Result<std::unique_ptr<PeerClients>> PeerClients::Connect(const PeerFleet& fleet, uint32_t threads,
-                                                          bool quiet, const CoreList& cores, bool pin) {
-  std::unique_ptr<PeerClients> clients(new PeerClients(quiet, cores, pin));
-  for (uint32_t i = 0; i < threads; ++i) {
-    SHEAF_TRY(clients->workers_.emplace_back(std::make_unique<Worker>(fleet))->Connect(fleet));
+Result<std::unique_ptr<PeerClients>> PeerClients::Connect(const PeerFleet& fleet, const Options& options) {
+  std::unique_ptr<PeerClients> clients(new PeerClients(options));
+  for (uint32_t i = 0; i < options.threads; ++i) {
+    SHEAF_TRY(clients->workers_.emplace_back(std::make_unique<Worker>(fleet, options))->Connect(fleet));
   }
   return clients;
 }
@@ -290,13 +378,15 @@ Status PeerClients::Play(Playback& playback) {
   std::vector<std::vector<Attempt*>> shares(workers_.size());
   size_t turn = 0;
   for (Attempt& attempt : playback.attempts()) {
-    shares[quiet_ ? attempt.client : turn++ % shares.size()].push_back(&attempt);
+    turn = options_.window == 0s ? turn + 1 : static_cast<size_t>(WindowOf(attempt, options_.window));
+    shares[options_.quiet ? attempt.client : turn % shares.size()].push_back(&attempt);
   }
   std::vector<Status> outcomes(workers_.size());
   {
     std::vector<std::jthread> threads;
     for (size_t i = 0; i < workers_.size(); ++i) {
-      const ScopedCores inherited(pin_ ? CoreList{cores_[i % cores_.size()]} : cores_);
+      const CoreList& cores = options_.cores;
+      const ScopedCores inherited(options_.pin ? CoreList{cores[i % cores.size()]} : cores);
       threads.emplace_back([&, i] {
         NameThread("peer-client");
         outcomes[i] = workers_[i]->Play(playback, shares[i]);
@@ -309,7 +399,7 @@ Status PeerClients::Play(Playback& playback) {
 
 CallCounts PeerClients::counts() const {
   CallCounts total;
-  for (const auto& worker : workers_) total.calls += worker->commands_sent();
+  for (const auto& worker : workers_) total.calls += worker->messages_sent();
   return total;
 }
 

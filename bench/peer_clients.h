@@ -1,8 +1,8 @@
 // A scatter-gather client for Valkey and memcached, as good as we can make it.
 //
 // Each thread has one connection to each server and keeps its own time. Requests that are due together become
-// one batch: repeated keys are dropped across it, and it sends one command to each server. Replies are copied
-// from the socket's buffer straight to their places in the answers.
+// one batch: repeated keys are dropped across it, and it makes one write to each server. Rows are copied
+// once, from the replies to an answer that stays in the processor's cache.
 #pragma once
 
 #include <memory>
@@ -18,13 +18,22 @@ class PeerClients : public Clients {
  public:
   static constexpr uint64_t kVersion = 1;  // What every answer is said to come from.
 
-  // With `quiet`, each thread is a client of its own; otherwise they make up one. With `pin`, each keeps to
-  // one of the cores.
-  static Result<std::unique_ptr<PeerClients>> Connect(const PeerFleet& fleet, uint32_t threads, bool quiet,
-                                                      const CoreList& cores, bool pin);
+  struct Options {
+    uint32_t threads = 1;
+    bool quiet = false;  // Each thread is a client of its own; otherwise they make up one.
+    CoreList cores;
+    bool pin = false;  // Each thread keeps to one of the cores.
+    // Unless this is 0, time is cut into windows, which the threads take in turn. The requests of a window
+    // wait for its end, and that counts as latency.
+    Duration window{};
+    // A longer list is sent as several commands in one write. Valkey prefetches only a command's first keys.
+    uint32_t keys_per_command = 1;
+  };
+
+  static Result<std::unique_ptr<PeerClients>> Connect(const PeerFleet& fleet, const Options& options);
   ~PeerClients() override;
 
-  uint32_t size() const override { return quiet_ ? static_cast<uint32_t>(workers_.size()) : 1; }
+  uint32_t size() const override { return options_.quiet ? static_cast<uint32_t>(workers_.size()) : 1; }
   Status Play(Playback& playback) override;
   CallCounts counts() const override;
 
@@ -34,11 +43,9 @@ class PeerClients : public Clients {
  private:
   class Worker;
 
-  PeerClients(bool quiet, CoreList cores, bool pin);
+  explicit PeerClients(Options options);
 
-  bool quiet_;
-  CoreList cores_;
-  bool pin_;
+  const Options options_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -29,22 +29,6 @@ size_t Digits(uint64_t number) {
   return digits;
 }
 
-// The rows of one reply land all over the answers, which have left the cache while the servers worked.
-void PrefetchAhead(std::span<const Fetch> fetches, size_t next) {
-  constexpr size_t kAhead = 12;
-  if (next + kAhead < fetches.size()) __builtin_prefetch(fetches[next + kAhead].row, 1);
-}
-
-void Found(const Fetch& fetch, const char* row) {
-  std::memcpy(fetch.row, row, fetch.row_bytes);
-  *fetch.status = RowStatus::kFound;
-}
-
-void Missing(const Fetch& fetch) {
-  std::memset(fetch.row, 0, fetch.row_bytes);
-  *fetch.status = RowStatus::kMissing;
-}
-
 Status Unexpected(std::string_view input) {
   return Error(Code::kCorrupt, "the server answered \"",
                input.substr(0, std::min(input.find('\r'), kQuotedBytes)), '"');
@@ -93,14 +77,14 @@ void PeerProtocol::AppendSet(uint32_t table, uint64_t id, std::span<const std::b
   out.append(kLineEnd).append(reinterpret_cast<const char*>(row.data()), row.size()).append(kLineEnd);
 }
 
-Result<size_t> PeerProtocol::ReadGet(std::string_view input, std::span<const Fetch> fetches,
+Result<size_t> PeerProtocol::ReadGet(std::string_view input, std::span<Fetch> fetches,
                                      Progress& progress) const {
   return kind_ == PeerKind::kValkey ? ReadResp(input, fetches, progress) : ReadText(input, fetches, progress);
 }
 
 // "*COUNT", then for each key "$-1", or "$SIZE" and the row. Sizes are known, so they are skipped unread; the
 // check of the answer would catch a slip.
-Result<size_t> PeerProtocol::ReadResp(std::string_view input, std::span<const Fetch> fetches,
+Result<size_t> PeerProtocol::ReadResp(std::string_view input, std::span<Fetch> fetches,
                                       Progress& progress) const {
   constexpr size_t kNullBytes = 5;
   size_t at = 0;
@@ -112,17 +96,16 @@ Result<size_t> PeerProtocol::ReadResp(std::string_view input, std::span<const Fe
   }
   size_t next = progress.fetches;
   for (; next < fetches.size() && input.size() - at >= kNullBytes; ++next) {
-    PrefetchAhead(fetches, next);
-    const Fetch& fetch = fetches[next];
+    Fetch& fetch = fetches[next];
     if (input[at] != '$') return Unexpected(input.substr(at));
     if (input[at + 1] == '-') {
-      Missing(fetch);
+      fetch.row = nullptr;
       at += kNullBytes;
       continue;
     }
     const size_t row_at = at + 1 + Digits(fetch.row_bytes) + kLineEnd.size();
     if (input.size() < row_at + fetch.row_bytes + kLineEnd.size()) break;
-    Found(fetch, &input[row_at]);
+    fetch.row = &input[row_at];
     at = row_at + fetch.row_bytes + kLineEnd.size();
   }
   progress.fetches = next;
@@ -131,7 +114,7 @@ Result<size_t> PeerProtocol::ReadResp(std::string_view input, std::span<const Fe
 }
 
 // "VALUE KEY 0 SIZE" and the row for each key that has one, in order, then "END".
-Result<size_t> PeerProtocol::ReadText(std::string_view input, std::span<const Fetch> fetches,
+Result<size_t> PeerProtocol::ReadText(std::string_view input, std::span<Fetch> fetches,
                                       Progress& progress) const {
   constexpr std::string_view kValue = "VALUE ", kFlags = " 0 ", kEnd = "END\r\n";
   const size_t size_offset = kValue.size() + key_bytes_ + kFlags.size();
@@ -139,23 +122,22 @@ Result<size_t> PeerProtocol::ReadText(std::string_view input, std::span<const Fe
   while (input.size() - at >= kEnd.size()) {
     const std::string_view item = input.substr(at);
     if (item.starts_with(kEnd)) {
-      for (; progress.fetches < fetches.size(); ++progress.fetches) Missing(fetches[progress.fetches]);
+      for (; progress.fetches < fetches.size(); ++progress.fetches) fetches[progress.fetches].row = nullptr;
       progress.finished = true;
       return at + kEnd.size();
     }
     if (item[0] != kValue[0] || progress.fetches == fetches.size()) return Unexpected(item);
     if (item.size() < size_offset) break;
-    PrefetchAhead(fetches, progress.fetches);
-    const Fetch& fetch = fetches[progress.fetches];
+    Fetch& fetch = fetches[progress.fetches];
     std::array<char, kKeySlack> key{};
     PutKey(key.data(), fetch.table, fetch.id);
     if (std::memcmp(key.data(), &item[kValue.size()], key_bytes_) == 0) {
       const size_t row_at = size_offset + Digits(fetch.row_bytes) + kLineEnd.size();
       if (item.size() < row_at + fetch.row_bytes + kLineEnd.size()) break;
-      Found(fetch, &item[row_at]);
+      fetch.row = &item[row_at];
       at += row_at + fetch.row_bytes + kLineEnd.size();
     } else {
-      Missing(fetch);
+      fetch.row = nullptr;
     }
     ++progress.fetches;
   }

@@ -9,7 +9,6 @@
 
 #include "base/hash.h"
 #include "sheaf/status.h"
-#include "sheaf/table.h"
 
 namespace sheaf::bench {
 
@@ -20,11 +19,10 @@ inline uint32_t PeerShardOf(uint64_t key_hash, uint32_t shards) {
   return Reduce(static_cast<uint32_t>(key_hash >> 32), shards);
 }
 
-// One row to read, and where it goes.
+// One row to read.
 struct Fetch {
   uint64_t id = 0;
-  std::byte* row = nullptr;
-  RowStatus* status = nullptr;
+  const char* row = nullptr;  // In the reply, once that has been read; null if the ID has no row.
   uint32_t table = 0;
   uint32_t row_bytes = 0;
 };
@@ -46,9 +44,11 @@ class PeerProtocol {
     bool finished = false;
     size_t fetches = 0;
   };
-  // Fills in the rows and statuses that `input` holds in whole, and returns how many bytes they took. The
-  // next call starts after those bytes.
-  Result<size_t> ReadGet(std::string_view input, std::span<const Fetch> fetches, Progress& progress) const;
+  // Notes where the rows are that `input` holds in whole, and returns how many bytes they took. The next call
+  // starts after those bytes.
+  Result<size_t> ReadGet(std::string_view input, std::span<Fetch> fetches, Progress& progress) const;
+  // The most that a reply spends on one row besides its bytes, even if that is its only row.
+  static constexpr size_t kMostFramingBytes = 48;
 
   // Appends a command that stores a row. SetReply() comes back for each one.
   void AppendSet(uint32_t table, uint64_t id, std::span<const std::byte> row, std::string& out) const;
@@ -57,8 +57,8 @@ class PeerProtocol {
  private:
   // May write up to kKeySlack bytes, and returns the end of the key.
   char* PutKey(char* out, uint32_t table, uint64_t id) const;
-  Result<size_t> ReadResp(std::string_view input, std::span<const Fetch> fetches, Progress& progress) const;
-  Result<size_t> ReadText(std::string_view input, std::span<const Fetch> fetches, Progress& progress) const;
+  Result<size_t> ReadResp(std::string_view input, std::span<Fetch> fetches, Progress& progress) const;
+  Result<size_t> ReadText(std::string_view input, std::span<Fetch> fetches, Progress& progress) const;
 
   PeerKind kind_;
   size_t key_bytes_;

@@ -29,33 +29,29 @@ TEST_P(PeerProtocolTest, EveryBitOfTheTableAndTheIdIsInTheKey) {
 }
 
 TEST_P(PeerProtocolTest, ReadsAReplyThatArrivesAByteAtATime) {
-  std::string rows(14, '?');
-  std::array<RowStatus, 4> statuses{};
-  auto* out = reinterpret_cast<std::byte*>(rows.data());
-  const std::array<Fetch, 4> fetches = {{{1, out, &statuses[0], 0, 1},
-                                         {2, out + 1, &statuses[1], 0, 10},
-                                         {2, out + 11, &statuses[2], 1, 2},
-                                         {3, out + 13, &statuses[3], 0, 1}}};
+  std::array<Fetch, 4> fetches = {{{1, "?", 0, 1}, {2, "?", 0, 10}, {2, "?", 1, 2}, {3, "?", 0, 1}}};
   const std::string reply =
       GetParam() == PeerKind::kValkey
           ? "*4\r\n$-1\r\n$10\r\nEND\r\n$-1\r\n\r\n$2\r\nhi\r\n$-1\r\n"
           : Cat("VALUE ", Key(0, 2), " 0 10\r\nEND\r\n$-1\r\n\r\nVALUE ", Key(1, 2), " 0 2\r\nhi\r\nEND\r\n");
   PeerProtocol::Progress progress;
-  std::string unread;
-  for (const char byte : reply) {
+  size_t parsed = 0;
+  for (size_t received = 1; received <= reply.size(); ++received) {
     ASSERT_FALSE(progress.finished);
-    unread += byte;
-    unread.erase(0, *protocol_.ReadGet(unread, fetches, progress));
+    parsed +=
+        *protocol_.ReadGet(std::string_view(reply).substr(parsed, received - parsed), fetches, progress);
   }
   EXPECT_TRUE(progress.finished);
-  EXPECT_EQ(rows, Cat('\0', "END\r\n$-1\r\nhi", '\0'));
-  EXPECT_THAT(statuses, testing::ElementsAre(RowStatus::kMissing, RowStatus::kFound, RowStatus::kFound,
-                                             RowStatus::kMissing));
+  std::vector<std::string> rows;
+  for (const Fetch& fetch : fetches)
+    rows.push_back(fetch.row != nullptr ? std::string(fetch.row, fetch.row_bytes) : "none");
+  EXPECT_THAT(rows, testing::ElementsAre("none", "END\r\n$-1\r\n", "hi", "none"));
 }
 
 TEST_P(PeerProtocolTest, QuotesAServersError) {
   PeerProtocol::Progress progress;
-  const auto used = protocol_.ReadGet("-ERR out of memory\r\n", std::array{Fetch{}}, progress);
+  std::array<Fetch, 1> fetches{};
+  const auto used = protocol_.ReadGet("-ERR out of memory\r\n", fetches, progress);
   EXPECT_THAT(used.status().message(), testing::HasSubstr("out of memory"));
 }
 

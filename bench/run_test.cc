@@ -79,10 +79,12 @@ TEST_F(RunTest, AGeneratorWhoseFilesDifferFromTheClusterFailsTheMergedRun) {
 
 TEST_F(RunTest, ThePeersPassTheSameCheck) {
   for (const std::string peer : {"memcached", "valkey"}) {
-    const ProgramOutput run =
-        Bench({"--backend", peer, "--shards", "2", "--duration", "0.5", "--rankers", "3"});
-    if (run.err.find("is not on PATH") != std::string::npos) GTEST_SKIP() << run.err;
-    EXPECT_THAT(run.out, HasSubstr(R"("passed": true)")) << run.err;
+    for (const auto& [shape, value] : {std::pair("--rankers", "3"), std::pair("--batch-us", "50000")}) {
+      const ProgramOutput run = Bench(
+          {"--backend", peer, "--shards", "2", "--duration", "0.5", "--keys-per-command", "2", shape, value});
+      if (run.err.find("is not on PATH") != std::string::npos) GTEST_SKIP() << run.err;
+      EXPECT_THAT(run.out, HasSubstr(R"("passed": true)")) << run.err;
+    }
   }
 }
 

@@ -9,6 +9,8 @@ namespace sheaf::bench {
 namespace {
 
 constexpr double kPrecision = 1.04;
+constexpr double kFirstStride = 1.08;
+constexpr double kLongestStride = 2;
 constexpr double kConfirmedPrecision = 1.1;  // Full runs are slow.
 constexpr double kFirstStepDown = 0.05;
 constexpr double kStepGrowth = 1.5;
@@ -17,10 +19,10 @@ constexpr double kLargestStepDown = 0.6;
 }  // namespace
 
 Result<double> ProbeForMaxRate(double guess, const Probe& probe) {
-  double good = 0, bad = INFINITY;
+  double good = 0, bad = INFINITY, stride = kFirstStride;
   for (double rate = std::round(guess); rate >= kLowestRate;) {
     const bool bracketed = good > 0 && bad < INFINITY;
-    SHEAF_ASSIGN(Verdict verdict, probe(rate, !bracketed));
+    SHEAF_ASSIGN(Verdict verdict, probe(rate, !bracketed && stride == kLongestStride));
     // The first failure caps the whole search, so it has to be seen twice.
     if (verdict == Verdict::kNearMiss || (verdict == Verdict::kFailed && good > 0 && !bracketed)) {
       SHEAF_ASSIGN(verdict, probe(rate, false));
@@ -28,7 +30,8 @@ Result<double> ProbeForMaxRate(double guess, const Probe& probe) {
     if (verdict == Verdict::kBroken) return rate;
     (verdict == Verdict::kPassed ? good : bad) = rate;
     if (bad <= std::max(good * kPrecision, good + 1)) break;
-    rate = std::round(good == 0 ? rate / 2 : bad == INFINITY ? rate * 2 : std::sqrt(good * bad));
+    rate = std::round(good == 0 ? rate / stride : bad == INFINITY ? rate * stride : std::sqrt(good * bad));
+    stride = std::min(stride * stride, kLongestStride);
   }
   return std::max(good, kLowestRate);
 }

@@ -20,8 +20,8 @@ enum class Verdict : uint8_t {
 using Probe = std::function<Result<Verdict>(double rate, bool brief)>;
 using Confirmation = std::function<Result<Verdict>(double rate)>;
 
-// Doubles or halves from `guess` until the limit is bracketed, then bisects to 4%. Returns kLowestRate if
-// nothing passes, and a broken probe's rate if there is one.
+// Moves from `guess`, by 8% and then in growing steps, until the limit is bracketed, then bisects to 4%.
+// Returns kLowestRate if nothing passes, and a broken probe's rate if there is one.
 Result<double> ProbeForMaxRate(double guess, const Probe& probe);
 
 // Confirms at `rate` and then lower, in growing steps, until a run passes; then bisects a step of over 10%.

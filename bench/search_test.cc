@@ -17,14 +17,26 @@ TEST(SearchTest, FindsTheLimitFromAboveAndBelowInFewProbes) {
     });
     EXPECT_LE(found, limit);
     EXPECT_GE(found * 1.04, limit);
-    EXPECT_LE(probes, 14);
+    EXPECT_LE(probes, 15);
+  }
+}
+
+TEST(SearchTest, AGoodGuessNeedsFewerProbes) {
+  for (const double guess : {950.0, 1050.0}) {
+    int probes = 0;
+    const double found = *ProbeForMaxRate(guess, [&](double rate, bool) -> Result<Verdict> {
+      ++probes;
+      return rate <= 1000 ? Verdict::kPassed : Verdict::kFailed;
+    });
+    EXPECT_GE(found * 1.04, 1000);
+    EXPECT_LE(probes, 5);
   }
 }
 
 TEST(SearchTest, OneStallDoesNotEndTheSearch) {
   bool stalls = true;
   const double found = *ProbeForMaxRate(100, [&](double rate, bool) -> Result<Verdict> {
-    if (rate == 200 && std::exchange(stalls, false)) return Verdict::kFailed;
+    if (rate > 200 && std::exchange(stalls, false)) return Verdict::kFailed;
     return rate <= 1000 ? Verdict::kPassed : Verdict::kFailed;
   });
   EXPECT_GT(found, 950);

@@ -248,8 +248,13 @@ Status Session::OpenPeers() {
   versions_[PeerClients::kVersion] = content;
   preloaded_.back().publish_s = Seconds(Now() - began);
   const bool quiet = options_.rankers.has_value();
-  SHEAF_ASSIGN(clients_, PeerClients::Connect(*fleet_, layout_.clients * layout_.threads_per_client, quiet,
-                                              layout_.cores.clients, layout_.pin && !quiet));
+  SHEAF_ASSIGN(clients_,
+               PeerClients::Connect(*fleet_, {.threads = layout_.clients * layout_.threads_per_client,
+                                              .quiet = quiet,
+                                              .cores = layout_.cores.clients,
+                                              .pin = layout_.pin && !quiet,
+                                              .window = std::chrono::microseconds(layout_.batch_us),
+                                              .keys_per_command = layout_.keys_per_command}));
   return {};
 }
 
@@ -344,6 +349,7 @@ std::map<std::string, std::string> Session::DescribeSetup() const {
         Cat(cores.clients.size(), " client, ", cores.routers == cores.servers ? 0 : cores.routers.size(),
             " router, ", cores.servers.size(), " server");
   }
+  if (fleet_) setup["batching"] = Cat(layout_.batch_us, " us, ", layout_.keys_per_command, " keys a command");
   if (routed && options_.cluster.empty())
     setup["routers"] = Cat(layout_.routers, " x ", layout_.router_threads, " threads");
   return setup;
