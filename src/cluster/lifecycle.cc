@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "base/subprocess.h"
+#include "base/thread.h"
 #include "cluster/etcd_member.h"
 #include "cluster/local_cluster.h"
 #include "cluster/ports.h"
@@ -20,6 +21,8 @@ constexpr Duration kPollInterval = 10ms;
 constexpr Duration kStopGrace = 5s;
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kStartTimeout = 300s;  // A shard node may have much to load.
+constexpr size_t kWaveProcessesPerCore = 24;
+constexpr Duration kWavePatience = 4s;  // After a restart, the leader may want to hear from more nodes first.
 
 std::string LastLine(const std::string& path) {
   constexpr std::streamoff kTailBytes = 4096;
@@ -132,8 +135,17 @@ Status LocalCluster::Start(const std::vector<std::string>& names) const {
 }
 
 Status LocalCluster::Up() const {
-  SHEAF_TRY(Start(NamesOf(processes_)));
-  SHEAF_TRY(AwaitJoined(*this, NamesOf(processes_)));
+  // Hundreds of nodes that all look for a leader at once would leave etcd and the controllers no time to
+  // elect one. So they start in waves, the control plane in the first.
+  const std::vector<std::string> names = NamesOf(processes_);
+  const auto wave_size = static_cast<ptrdiff_t>(kWaveProcessesPerCore * AllowedCpuCount());
+  for (auto next = names.begin(); next != names.end();) {
+    const std::vector<std::string> wave(next, next + std::min(wave_size, names.end() - next));
+    next += std::ssize(wave);
+    SHEAF_TRY(Start(wave));
+    if (next != names.end()) std::ignore = AwaitJoined(*this, wave, kWavePatience);  // Checked below.
+  }
+  SHEAF_TRY(AwaitJoined(*this, names));
   return AwaitCaughtUp(*this);
 }
 

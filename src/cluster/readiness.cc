@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kStatusPatience = 1s;
-constexpr Duration kJoinTimeout = 120s;
 constexpr Duration kCatchUpTimeout = 20s;
 
 Status CheckAllJoined(const LocalCluster& cluster, const std::vector<std::string>& names,
@@ -48,9 +47,9 @@ Result<std::unique_ptr<ControlClient>> ConnectToControl(const LocalCluster& clus
   return ControlClient::Connect(config, {.patience = patience});
 }
 
-Status AwaitJoined(const LocalCluster& cluster, const std::vector<std::string>& names) {
+Status AwaitJoined(const LocalCluster& cluster, const std::vector<std::string>& names, Duration timeout) {
   SHEAF_ASSIGN(const auto control, ConnectToControl(cluster, kStatusPatience));
-  for (const Time give_up = Now() + kJoinTimeout;; std::this_thread::sleep_for(kPollInterval)) {
+  for (const Time give_up = Now() + timeout;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<ClusterStatus> status = control->GetStatus();
     const Status joined = status.ok() ? CheckAllJoined(cluster, names, *status) : status.status();
     for (const std::string& name : names) SHEAF_TRY(cluster.CheckRunning(name));

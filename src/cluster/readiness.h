@@ -13,7 +13,8 @@ Result<std::unique_ptr<ControlClient>> ConnectToControl(const LocalCluster& clus
 
 // Waits until a controller leads and has heard from the shard nodes and routers among `names`. Fails early if
 // one of `names` exits.
-Status AwaitJoined(const LocalCluster& cluster, const std::vector<std::string>& names);
+Status AwaitJoined(const LocalCluster& cluster, const std::vector<std::string>& names,
+                   Duration timeout = 120s);
 
 // Gives nodes that are behind, and routers on an old version, a while to catch up. It is no failure if they
 // do not: there may be no copy left to catch up from.

@@ -51,6 +51,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   // The loop's thread only.
   void Close();
   bool open() const { return open_; }
+  // All that was written has reached the peer's machine, whether or not its process has read it.
+  bool Delivered() const { return !connecting_ && AllAcknowledged(socket_); }
   Rights peer_rights() const { return peer_rights_; }
 
  private:

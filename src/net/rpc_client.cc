@@ -1,6 +1,7 @@
 #include "net/rpc_client.h"
 
 #include <future>
+#include <optional>
 #include <set>
 #include <unordered_map>
 
@@ -8,6 +9,9 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kIdleTimeout = 30s;
+// A peer whose machine takes our bytes may say nothing for this long. Then it may be its replies that are
+// lost.
+constexpr Duration kLongestSilence = 10s;
 
 }  // namespace
 
@@ -26,6 +30,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
 
     const uint64_t id = ++calls_made_;
     channel->calls.insert(id);
+    if (!channel->silent_since) channel->silent_since = Now();
     channel->last_used = Now();
     calls_[id] = {.channel = channel,
                   .done = std::move(done),
@@ -50,7 +55,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     std::set<uint64_t> calls;
     Time last_used;
     Time last_heard;
-    bool retired = false;  // takes no new calls, and closes after its last
+    std::optional<Time> silent_since;  // the first call after the last reply
+    bool retired = false;              // takes no new calls, and closes after its last
   };
   struct PendingCall {
     std::shared_ptr<Channel> channel;
@@ -74,6 +80,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
 
   void OnReply(Channel& channel, Frame frame) {
     channel.last_heard = Now();
+    channel.silent_since.reset();
     if (!channel.calls.contains(frame.header.call)) return;
     const Status status = frame.status();
     Finish(frame.header.call, status.ok() ? Result<Bytes>(std::move(frame.payload)) : status);
@@ -87,9 +94,13 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
       Finish(id, Error(code, channel.address, ": ", why.message()));
   }
 
+  static bool IsOnlySlow(const Channel& channel) {
+    return channel.connection->Delivered() && Now() - channel.silent_since.value_or(Now()) < kLongestSilence;
+  }
+
   void TimeOut(uint64_t id) {
     const PendingCall& call = calls_.at(id);
-    if (call.channel->last_heard < call.sent) Retire(*call.channel);
+    if (call.channel->last_heard < call.sent && !IsOnlySlow(*call.channel)) Retire(*call.channel);
     Finish(id, Error(Code::kDeadlineExceeded, call.channel->address, " did not answer in time"));
   }
 

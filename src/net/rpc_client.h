@@ -11,8 +11,9 @@
 namespace sheaf {
 
 // Calls any number of addresses, over one connection each, opened on demand. Calls to an address leave in
-// order. After a timeout in total silence, later calls use a new connection, which heals faster than TCP's
-// back-off.
+// order. After a timeout with packets being lost, later calls use a new connection, which heals faster than
+// TCP's back-off. A peer that is only slow keeps its connection for a while: a new handshake would slow it
+// more.
 //
 // A failure is the server's own, or kUnavailable (no connection), kDeadlineExceeded or kPermissionDenied.
 // After the first two, the server may or may not have acted.

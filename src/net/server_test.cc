@@ -100,6 +100,20 @@ TEST_P(TransportTest, ACallAfterATimeoutIsAnswered) {
   EXPECT_TRUE(rpc_.Call(server_.address(), kEcho, {}, kPatience).ok());
 }
 
+// The peer's kernel takes the bytes, but its process is too busy to read them or to shake hands.
+TEST_P(TransportTest, APeerThatIsOnlySlowIsNotDialledAgain) {
+  constexpr Duration kPastADelayedAcknowledgement = 300ms;
+  EventLoop loop("slow");
+  std::vector<Fd> accepted;
+  const auto listener =
+      *Listener::Open(loop, "127.0.0.1:0", [&](Fd fd) { accepted.push_back(std::move(fd)); });
+  for (int call = 0; call < 3; ++call) {
+    EXPECT_EQ(rpc_.Call(listener->address(), kEcho, {}, kPastADelayedAcknowledgement).status().code(),
+              Code::kDeadlineExceeded);
+  }
+  loop.Call([&] { EXPECT_LE(accepted.size(), 1); });
+}
+
 TEST_P(TransportTest, AnUnknownTypeIsRefused) {
   EXPECT_EQ(rpc_.Call(server_.address(), 99, {}, kPatience).status().code(), Code::kInvalidArgument);
 }

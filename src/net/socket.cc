@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -67,6 +69,11 @@ std::string SocketAddress::ToString() const {
 
 bool SocketAddress::operator==(const SocketAddress& other) const {
   return size == other.size && std::memcmp(&storage, &other.storage, size) == 0;
+}
+
+bool AllAcknowledged(const Fd& socket) {
+  int outstanding = 0;
+  return ioctl(socket.get(), SIOCOUTQ, &outstanding) == 0 && outstanding == 0;
 }
 
 Result<Fd> StartConnecting(const SocketAddress& address) {

@@ -26,6 +26,9 @@ struct SocketAddress {
 // Starts to connect. The socket becomes writable, or fails, later.
 Result<Fd> StartConnecting(const SocketAddress& address);
 
+// Whether the peer's kernel has acknowledged all that was written to a connected socket.
+bool AllAcknowledged(const Fd& socket);
+
 // Accepts connections on a loop until it is destroyed.
 class Listener {
  public:

@@ -12,6 +12,7 @@ constexpr Duration kCompareTimeout = 1s;
 constexpr size_t kNeighboursAsked = 4;
 constexpr size_t kMembersAsked = 4;
 constexpr size_t kSeedsAsked = 3;
+constexpr uint32_t kTimeoutsBeforeReplacing = 5;
 constexpr uint32_t kRoundsBeforeGoingAlone = 2;
 
 }  // namespace
@@ -66,6 +67,11 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
                            [](const Result<Bytes>&) {});
       }
     }
+    if (const auto kept = strangers_.find(address); kept != strangers_.end()) {
+      const bool slow = theirs.status().code() == Code::kDeadlineExceeded;
+      kept->second = slow ? kept->second + 1 : 0;
+      if (!theirs.ok() && (!slow || kept->second == kTimeoutsBeforeReplacing)) strangers_.erase(kept);
+    }
     if (--round->pending == 0) EndRound(*round);
   };
   context_.host.CallMessage<CatalogNews>(
@@ -101,8 +107,26 @@ std::set<std::string> Gossip::ChooseNeighbours() {
 std::set<std::string> Gossip::ChooseStrangers() {
   std::set<std::string> members;
   for (const auto& [name, member] : catalogs_.known().members) members.insert(member.node.info.address);
-  std::set<std::string> chosen = Sample(members, kMembersAsked);
-  chosen.merge(Sample({context_.options.seeds.begin(), context_.options.seeds.end()}, kSeedsAsked));
+  if (context_.host.Now() >= new_strangers_at_) {
+    strangers_.clear();
+    new_strangers_at_ = context_.host.Now() + kLongestStrangersInterval;
+  }
+  std::set<std::string> chosen =
+      KeepSome({context_.options.seeds.begin(), context_.options.seeds.end()}, kSeedsAsked);
+  for (const std::string& seed : chosen) members.erase(seed);
+  chosen.merge(KeepSome(std::move(members), kMembersAsked));
+  std::erase_if(strangers_, [&](const auto& kept) { return !chosen.contains(kept.first); });
+  for (const std::string& address : chosen) strangers_.try_emplace(address);
+  return chosen;
+}
+
+// `count` of the addresses: those in use first, then others at random.
+std::set<std::string> Gossip::KeepSome(std::set<std::string> addresses, size_t count) {
+  std::set<std::string> chosen;
+  for (const auto& [address, timeouts] : strangers_) {
+    if (chosen.size() < count && addresses.erase(address) == 1) chosen.insert(address);
+  }
+  chosen.merge(Sample(addresses, count - chosen.size()));
   return chosen;
 }
 

@@ -1,6 +1,7 @@
 // Spreads the catalog among shard nodes while they have no controller.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -14,6 +15,9 @@ namespace sheaf {
 // A node that has a leader sends nothing. One that has none compares catalogs each second with its
 // neighbours, the other holders of its shards, and less and less often with a few strangers: other members,
 // and the seeds. Whichever side is behind takes the other's catalog.
+//
+// It keeps to the same strangers for a while. Each new one costs both sides a TLS handshake, and on busy
+// machines that many handshakes starve the controllers, so that no leader returns to end the gossip.
 class Gossip {
  public:
   Gossip(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link);
@@ -40,6 +44,7 @@ class Gossip {
   void Learn(const CatalogNews& news);
   std::set<std::string> ChooseNeighbours();
   std::set<std::string> ChooseStrangers();
+  std::set<std::string> KeepSome(std::set<std::string> addresses, size_t count);
   std::set<std::string> Sample(const std::set<std::string>& addresses, size_t count);
 
   NodeContext& context_;
@@ -50,6 +55,8 @@ class Gossip {
   uint32_t rounds_ = 0;
   Time strangers_at_;
   Duration strangers_interval_{};
+  std::map<std::string, uint32_t> strangers_;  // those in use, and their timeouts in a row
+  Time new_strangers_at_;
 };
 
 }  // namespace sheaf
