@@ -152,6 +152,7 @@ void Checker::OnToldPublished(const std::string& key, uint64_t number) {
   if (found == published_keys_.end() || found->second != number) {
     return simulator_.Fail(key, " was told of version ", number, ", which no node knows as its own");
   }
+  last_confirmed_ = std::max(last_confirmed_, number);
   const auto has_record = [&](const std::unique_ptr<SimNode>& node) {
     return std::max(node->CatalogOnDisk().stamp.published, forgotten_[node->name()]) >= number;
   };

@@ -60,6 +60,8 @@ class Checker {
   // The latest catalog that has reached a node.
   const Catalog& newest() const { return newest_; }
   uint64_t last_number() const { return versions_.empty() ? 0 : versions_.rbegin()->first; }
+  // The newest version that a publisher has been told of.
+  uint64_t last_confirmed() const { return last_confirmed_; }
 
  private:
   struct Version {
@@ -81,6 +83,7 @@ class Checker {
   std::map<std::string, uint64_t> published_keys_;
   std::set<std::string> aborted_keys_;
   Catalog newest_;
+  uint64_t last_confirmed_ = 0;
 
   std::set<CopyKey> keys_;  // of every version and candidate seen
   std::set<Uid> discarded_;

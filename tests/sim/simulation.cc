@@ -76,7 +76,7 @@ class Run {
       }
       node->Start();
     }
-    Await("with no controller", [&] { return FindUnservedDuty(best.stamp.published); });
+    Await("with no controller", [&] { return FindUnservedDuty(best.stamp.published, &best); });
   }
 
   void StartOneHolderOfEachShard(const VersionRecord& version) {
@@ -95,15 +95,30 @@ class Run {
     }
   }
 
-  // Reads all that each running node should hold.
-  std::string FindUnservedDuty(uint64_t published) {
+  // A commit that etcd lost may have reached only some nodes, while others went on to a later epoch in which
+  // the version is still proposed. They must refuse the older catalog, so only a leader can settle it.
+  // Returns that proposal, if nobody has been told that it is published.
+  const VersionRecord* FindFencedProposal(const Catalog& known, const Catalog& best) const {
+    if (best.stamp.published <= world_.checker.last_confirmed() || Supersedes(best.stamp, known.stamp))
+      return nullptr;
+    for (const DraftRecord& draft : known.drafts) {
+      if (draft.candidate && draft.candidate->manifest == best.Current()->manifest) return &*draft.candidate;
+    }
+    return nullptr;
+  }
+
+  // Reads all that each running node should hold. With no controller, `best` is the newest catalog on any
+  // disk.
+  std::string FindUnservedDuty(uint64_t published, const Catalog* best = nullptr) {
     for (const auto& node : world_.nodes) {
       if (!node->running()) continue;
       const NodeAgent& agent = node->agent();
-      if (agent.catalog().stamp.published < published)
+      const VersionRecord* fenced = best == nullptr ? nullptr : FindFencedProposal(agent.catalog(), *best);
+      if (agent.catalog().stamp.published < published && fenced == nullptr)
         return Cat(node->name(), " has not heard of version ", published);
       for (const Duty& duty : ListDuties(agent.catalog(), node->name())) {
-        if (duty.draft != nullptr || world_.checker.IsDiscarded(duty.key.version)) continue;
+        const bool owed = duty.draft == nullptr || duty.record == fenced;
+        if (!owed || world_.checker.IsDiscarded(duty.key.version)) continue;
         const Probe probe = Probe::For(duty.record->manifest, duty.key.shard);
         const Result<Bytes> reply = agent.read_path().Answer(probe.call);
         if (!reply.ok()) return Cat(node->name(), " gives ", reply.status());
