@@ -8,7 +8,6 @@
 namespace sheaf {
 namespace {
 
-constexpr Duration kIdleTimeout = 30s;
 // A peer whose machine takes our bytes may say nothing for this long. Then it may be its replies that are
 // lost.
 constexpr Duration kLongestSilence = 10s;
@@ -18,12 +17,13 @@ constexpr Duration kLongestSilence = 10s;
 // Used on the loop only.
 class RpcClient::State : public std::enable_shared_from_this<State> {
  public:
-  State(EventLoop& loop, Security security) : loop_(loop), security_(std::move(security)) {}
+  State(EventLoop& loop, Security security, Duration idle_timeout)
+      : loop_(loop), security_(std::move(security)), idle_timeout_(idle_timeout) {}
 
   void Start(const std::string& address, uint16_t type, const Payload& payload, Duration timeout,
              Callback done) {
     if (closed_) return;
-    CloseIdleChannels();
+    SweepLater();
     const Result<std::shared_ptr<Channel>> found = ChannelTo(address);
     if (!found.ok()) return done(found.status().Within(address));
     const std::shared_ptr<Channel>& channel = *found;
@@ -41,6 +41,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
 
   void Close() {
     closed_ = true;
+    if (sweep_) loop_.Cancel(*sweep_);
     for (const auto& [id, call] : std::exchange(calls_, {})) {
       loop_.Cancel(call.timer);
       call.channel->connection->Close();
@@ -118,13 +119,20 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     if (!std::exchange(channel.retired, true)) channels_.erase(channel.address);
   }
 
+  void SweepLater() {
+    if (sweep_) return;
+    sweep_ = loop_.After(idle_timeout_, [this] {
+      sweep_.reset();
+      CloseIdleChannels();
+      if (!channels_.empty()) SweepLater();
+    });
+  }
+
   void CloseIdleChannels() {
     const Time now = Now();
-    if (now < next_sweep_) return;
-    next_sweep_ = now + kIdleTimeout;
     std::erase_if(channels_, [&](const auto& entry) {
       const Channel& channel = *entry.second;
-      const bool idle = channel.calls.empty() && now - channel.last_used > kIdleTimeout;
+      const bool idle = channel.calls.empty() && now - channel.last_used > idle_timeout_;
       if (idle) channel.connection->Close();
       return idle;
     });
@@ -132,15 +140,16 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
 
   EventLoop& loop_;
   Security security_;
+  Duration idle_timeout_;
   std::unordered_map<std::string, std::shared_ptr<Channel>> channels_;
   std::unordered_map<uint64_t, PendingCall> calls_;
   uint64_t calls_made_ = 0;
-  Time next_sweep_;
+  std::optional<EventLoop::Timer> sweep_;
   bool closed_ = false;
 };
 
-RpcClient::RpcClient(EventLoop& loop, Security security)
-    : loop_(loop), state_(std::make_shared<State>(loop, std::move(security))) {}
+RpcClient::RpcClient(EventLoop& loop, Security security, Duration idle_timeout)
+    : loop_(loop), state_(std::make_shared<State>(loop, std::move(security), idle_timeout)) {}
 
 RpcClient::~RpcClient() {
   loop_.Call([this] { state_->Close(); });

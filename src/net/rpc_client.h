@@ -21,8 +21,9 @@ class RpcClient {
  public:
   using Callback = std::function<void(Result<Bytes>)>;
 
-  // The loop must outlive the client. Host names are looked up on it.
-  RpcClient(EventLoop& loop, Security security);
+  // The loop must outlive the client. Host names are looked up on it. A connection that is unused for
+  // `idle_timeout` is closed within as long again.
+  RpcClient(EventLoop& loop, Security security, Duration idle_timeout = 30s);
   RpcClient(const RpcClient&) = delete;
   RpcClient& operator=(const RpcClient&) = delete;
   // Drops the calls in flight: no callback runs afterwards.

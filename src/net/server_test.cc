@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "base/metrics.h"
 #include "base/random.h"
@@ -78,6 +80,22 @@ class TransportTest : public SecuredTest, public testing::WithParamInterface<boo
   BlockingRpc rpc_{As("reader")};
 };
 INSTANTIATE_TEST_SUITE_P(PlainAndTls, TransportTest, testing::Bool());
+
+TEST_P(TransportTest, AnIdleConnectionIsClosedThoughNoOtherCallFollows) {
+  const TestServer server(As("node"));
+  EventLoop loop("client");
+  RpcClient client(loop, As("reader"), /*idle_timeout=*/20ms);
+  const auto open_files = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const auto before = open_files();
+  std::promise<bool> answered;
+  client.Call(server.address(), kEcho, RandomBytes(8), kPatience,
+              [&](const Result<Bytes>& reply) { answered.set_value(reply.ok()); });
+  ASSERT_TRUE(answered.get_future().get());
+  for (const Time give_up = Now() + kPatience; open_files() > before; std::this_thread::sleep_for(5ms))
+    ASSERT_LT(Now(), give_up);
+}
 
 TEST_P(TransportTest, PipelinedPayloadsOfAnySizeComeBackIntactAndInOrder) {
   const std::vector<size_t> sizes = {0, 1, 7, 8, 16352, 16384, 16385, 100'003, 20 << 20, 3, 9 << 20, 5000, 0};
