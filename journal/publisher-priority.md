@@ -32,3 +32,6 @@ because the machine was busy with builds. These are the figures from the less di
 The cost: a server that needs more than about 90% of a shared core loses up to a tenth of it during the upload. The
 experiment uses one core, so it does not show another advantage of the idle class: the kernel prefers such a core when it
 chooses where to wake a server.
+
+With sixteen serving threads on the core, nice 10 did delay them, by about 2 ms. The command now also asks for short
+turns; see [loading-priority.md](loading-priority.md).

@@ -16,7 +16,8 @@ I did not build the alternative with one background thread for everything. Its h
 The idle class starves on a machine with no idle time; [publisher-priority.md](publisher-priority.md) has the figures.
 Nodes keep it for now. On its own machine a node leaves a core free, and where 180 nodes share 12 cores, the weights of
 180 workers at nice 10 would outweigh the serving threads. I did not measure this under read load, because the machine
-was too busy with builds for latencies to mean anything.
+was too busy with builds for latencies to mean anything. [loading-priority.md](loading-priority.md) has the later
+measurements, and why uploads now skip the agent.
 
 ## Measurements
 

@@ -71,3 +71,14 @@ With etcd lost *and* a node put back on an old disk, 1 seed in 38,000 failed. It
 heard nobody who remembered the latest drafts, and used their serial numbers again. To that leader it looked like a
 cluster where those drafts never began. This is a stated limit, so runs no longer combine these two faults. Wiped and damaged disks are combined with
 the loss of etcd.
+
+## A check that asked for too much
+
+Seed 1925 failed after a change that only shifted the random choices. Version 1 was committed in epoch 8 and reached one
+node. Then etcd was lost, and the other nodes went on to epoch 12 with the version still proposed. After the blackout,
+the check wanted every node to know of version 1, but those nodes must refuse a catalog of an older epoch.
+
+We considered letting a newer version outrank a newer epoch between peers. A node would then forget its epoch, and the
+aborts that it had recorded, for the sake of a version that no publisher had been told of. So the check changed. It
+excuses a node only if the version is unconfirmed and the node holds that very manifest as a candidate, and it then
+demands that the node serve the rows. 10,000 seeds pass.

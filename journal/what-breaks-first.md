@@ -10,10 +10,16 @@ One replica of each shard sends to every node: 180 x 540 TLS connections. With t
 out of four failed. Twice no controller could keep the lead, and twice live nodes were taken for dead. A publish that
 makes the same plan needs 540 connections, and took 1.8 s at a tenth of the rows.
 
-Senders now work on four nodes at a time, a change made for the same failure at 60 x 3. It has not been tried at 180 x 3,
-and it spreads the handshakes without removing any. The benchmark loads a local cluster of that size with a second
-publish, which worked each time. Passing rows on from replica to replica would cut the connections to a third; it is not
-built.
+Senders now work on four nodes at a time, a change made for the same failure at 60 x 3. It spreads the handshakes
+without removing any. With that, and handshakes of 2 ms instead of 6, one rebalance at 180 x 3 on 12 cores took 26 s for
+a twentieth of the rows, with no election and no retry. The time is nearly all connections, so the benchmark still loads
+a local cluster of that size with a second publish. Passing rows on from replica to replica would cut the connections to
+a third; it is not built.
+
+That run showed that nothing closed the connections afterwards: idle ones were swept only at a client's next call. A
+timer does it now. And each retry of a part had been a new upload, so its rows were stored, and reserved memory, once
+more. Scanning the same copy gives the same messages, so a retry now keeps the upload's name and holders drop what they
+have. A new sender still starts a new upload.
 
 ## 2. Forming a cluster on too few cores
 

@@ -1,0 +1,99 @@
+# Publishing while the cores are nearly full
+
+## Problem
+
+Near the max rate, `kestrel`'s rebuild took 25 to 31 s to become visible, against a limit of 20 s, and the on-time share
+of cut-overs fell under 99%. The suspects were the idle class, which starves, and a starved thread holding a lock that a
+serving thread wants. Everything below ran on one 32-core AMD EPYC virtual machine, Linux 7.3 with `preempt=none`.
+
+## Where the time goes
+
+A rebuild at 31,000 requests/s, from each thread's `schedstat`, summed over 180 nodes on 11 cores:
+
+| Threads | Core-seconds | Priority |
+|---|---|---|
+| `store` | 19 | idle |
+| `bulk` | 2.7 | idle |
+| `agent` | 1.7 | normal |
+| `catalog` | 0.5 | normal |
+| The publisher | about 3 | nice 10 |
+
+Idle heartbeats cost 0.03 of a core in all, and the controllers with etcd 0.14. We had meant to cut both, and left them.
+
+## Which class for the loaders
+
+`experiments/loading-priority/shared_core.cc` puts 16 serving threads and some spinning threads on one core. One run of
+4 s each, at a nominal load of 65%; the switches between threads bring it to about 82%.
+
+| Background | Serving threads' turn | p99, ms | Background's share |
+|---|---|---|---|
+| None | default | 1.18 | |
+| 16 idle | default | 1.35 | 18.6% |
+| 16 idle, yielding every 0.2 ms | default | 1.88 | 16.8% |
+| 16 idle, with turns of 0.1 ms | default | 4.10 | 18.4% |
+| 16 at nice 19 | default | 7.16 | 22.1% |
+| 16 at nice 19 | 0.3 ms | 1.53 | 18.8% |
+| 1 at nice 10, as the publisher was | default | 3.25 | 20.2% |
+
+So the idle class does no harm through the scheduler, and any other class does, unless one side's turns are short. A
+second series, at 70%, shortened only the background's turns: to 0.3 ms for 16 at nice 19 (p99 2.11 against 7.90), and
+to 0.5 ms for one at nice 10 (1.87 against 4.56). With no background, four cores gave 1.5 to 2.8.
+
+That made nice 19 with short turns look like a free guarantee of progress. On the real cluster it was not. Four rebuilds
+in one run at 31,000 requests/s, with the threads' settings changed from outside between them:
+
+| Loaders | Threads other than `serve` | Visible after | p99 in the spans of 100 ms while sealing |
+|---|---|---|---|
+| Idle | On the node's one core | 10.4 s | mostly 6 to 8.5 ms |
+| Nice 19, short turns | On the node's one core | 9.1 s | mostly 8.5 to 11 ms |
+| Idle | On any server core | 7.7 s | mostly 5 to 8 ms |
+| Nice 19, short turns | On any server core | 7.5 s | mostly 7.5 to 11 ms |
+
+The machine was fast that hour, and the serving threads left 40% of their cores free. With a whole node pinned, the
+busiest core finished two seconds after most, while those stood idle. Pinning was the larger effect, and the class
+bought almost nothing for its 2 to 3 ms. The loaders stay in the idle class. The cost remains that a machine with no idle
+time hardly publishes at all.
+
+The publisher keeps nice 10, now with turns of 0.4 ms. It also has up to eight senders, not one for every four cores: its
+two senders could each use only what was left of one core, and the upload left 15 to 20% of the server cores idle.
+
+## Inversions
+
+The delay that loaders cause comes from the kernel, which here does not preempt itself. Runs of consecutive `perf`
+samples inside one kernel entry, for two full publishes and a delta at a quarter of the size, on a busy machine:
+
+| Thread | In | Runs of 1.5 ms or more | Longest |
+|---|---|---|---|
+| `store` | Faulting in a huge page | 666 | 11 ms |
+| `upload` | `sendmsg` | 91 | 5 ms |
+| `store` | Dropping a file from the page cache | 84 | 5 ms |
+| `agent` | `malloc_trim` | 44 | 3 ms |
+
+A huge page that was freed moments ago faults in 0.12 ms. The rest is probably the hypervisor, to which this guest
+returns memory that has been free for 2 s.
+
+- All nodes trimmed their heaps at the same moment after a publish, at normal priority. A span with 36% of its requests
+  late, two seconds after a cut-over, fitted that. Each node now waits a random time of up to 1.5 s.
+- The agent sent each upload's acknowledgements, and so took the connection's lock, which the idle-class thread holds
+  while it decrypts. That could delay heartbeats. Replies now go out on the thread that owns the connection.
+- By reading, a serving thread shares only the lock of the agent's queue with the loaders, for a few instructions, when
+  a reader asks for a view. We found no sign of a wait for `mmap_lock` or the allocator, but did not trace them.
+
+## One thread for a message
+
+An uploaded message went from `bulk` to `agent` to `store` and back to `agent`. Its buffer was freed on another thread
+than had filled it, so the pools never reused it, and a third of `bulk`'s time was page faults. Now the `store` thread
+reads the socket, appends and answers. Anything but a success is handed to the agent, which does as before.
+
+CPU seconds for the same three publishes on 15 x 3, one run each:
+
+| | `agent` | `bulk` and `store` |
+|---|---|---|
+| Before | 1.23 | 11.1 |
+| After | 0.45 | 10.2 |
+
+A node no longer decrypts one message while it writes the last. On an idle cluster that does not show: the upload runs
+at the disk's 2.4 GB/s, with the publisher's sorting thread a third busy and 11 of 24 cores in use.
+
+`vmsplice` could save the publisher's three copies into sockets, about 1.7 core-seconds, but only in plain text. It was
+not built.
