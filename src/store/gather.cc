@@ -9,6 +9,8 @@
 #include <limits>
 #include <utility>
 
+#include "store/prefetch.h"
+
 namespace sheaf {
 namespace {
 
@@ -16,31 +18,9 @@ constexpr size_t kWindowIds = 1024;
 constexpr size_t kPilotsAhead = 64;  // IDs between Hash and Locate.
 constexpr size_t kSlotsAhead = 64;   // IDs between Locate and Deliver.
 constexpr size_t kCopiesAhead = 4;   // IDs between Approach and Deliver.
-constexpr size_t kWideRowBytes = 128;
-constexpr size_t kMaxPrefetchBytes = 1024;  // The processor follows a longer row by itself.
 
 // As a template argument: the tables' rows differ in size, or have an uncommon one.
 constexpr size_t kAnyRowBytes = 0;
-
-// Reads from memory go to the second-level cache, which can await far more lines at once than the first.
-enum class Cache : uint8_t { kFirst = 3, kSecond = 2 };
-
-template <Cache kCache = Cache::kSecond>
-[[gnu::always_inline]] inline void Prefetch(const void* address) {
-  __builtin_prefetch(address, 0, static_cast<int>(kCache));
-}
-
-template <Cache kCache>
-[[gnu::always_inline]] inline void PrefetchLines(const std::byte* start, size_t bytes) {
-  for (size_t offset = 0; offset < bytes; offset += kCacheLineBytes) Prefetch<kCache>(start + offset);
-}
-
-template <Cache kCache>
-[[gnu::always_inline]] inline void PrefetchSlot(const std::byte* slot, size_t row_bytes) {
-  const size_t bytes = std::min(row_bytes, kMaxPrefetchBytes);
-  PrefetchLines<kCache>(slot, bytes);
-  Prefetch<kCache>(slot + sizeof(uint64_t) + bytes - 1);
-}
 
 // Says which table each ID of a call belongs to, a window at a time.
 class TableNumbers {
@@ -112,24 +92,26 @@ struct Stages {
     return key;
   }
 
-  // The slot that most likely has the row. Deliver may need the other, so that is fetched too.
-  [[gnu::always_inline]] static const std::byte* Locate(const TableView& table, uint64_t key) {
+  // The slot that most likely has the row. Deliver may need the other, so that is fetched too. So is the
+  // row's place in the reply, which is as cold as the slot, and `out` moves on.
+  [[gnu::always_inline]] static const std::byte* Locate(const TableView& table, uint64_t key,
+                                                        const std::byte*& out) {
     const std::byte* slot = table.flat.SlotOf(key, RowBytes(table));
-    PrefetchSlot<Cache::kSecond>(slot, RowBytes(table));
+    PrefetchSlot(slot, RowBytes(table));
+    PrefetchRow(std::exchange(out, out + RowBytes(table)), RowBytes(table));
     if (HasOverlay(table) && table.changed.MayHave(key)) [[unlikely]] {
       slot = table.upserts.SlotOf(key, RowBytes(table));
-      PrefetchSlot<Cache::kSecond>(slot, RowBytes(table));
+      PrefetchSlot(slot, RowBytes(table));
       Prefetch(table.deletes.hash.pilots + table.deletes.hash.Bucket(key));
     }
     return slot;
   }
 
-  // Copying a wide row waits even on the second-level cache, for the slot and for the place that it goes to.
+  // Copying a row waits even on the second-level cache, for the slot and for the place that it goes to.
   [[gnu::always_inline]] static void Approach(const TableView& table, const std::byte* slot,
                                               const std::byte* out) {
-    if (RowBytes(table) < kWideRowBytes) return;
     PrefetchSlot<Cache::kFirst>(slot, RowBytes(table));
-    if (kRowBytes != kAnyRowBytes) PrefetchLines<Cache::kFirst>(out + kCopiesAhead * kRowBytes, kRowBytes);
+    if (kRowBytes != kAnyRowBytes) PrefetchRow<Cache::kFirst>(out + kCopiesAhead * kRowBytes, kRowBytes);
   }
 
   // Writes the row at `out`, and moves that on.
@@ -156,6 +138,7 @@ void Gather(const TableView* tables, std::span<const CallSection> sections, std:
     if (kOverlays) Prefetch(&tables[section.table].upserts);
   }
   TableNumbers table_numbers(sections);
+  const std::byte* located_rows = rows;
   std::array<uint64_t, kWindowIds> keys;
   std::array<const std::byte*, kWindowIds> slots;
   for (size_t start = 0; start < all_ids.size(); start += kWindowIds) {
@@ -167,7 +150,7 @@ void Gather(const TableView* tables, std::span<const CallSection> sections, std:
     };
     const auto locate = [&](size_t i) __attribute__((always_inline)) {
       hash(i + kPilotsAhead);
-      if (i < count) slots[i] = Stage::Locate(tables[numbers[i]], keys[i]);
+      if (i < count) slots[i] = Stage::Locate(tables[numbers[i]], keys[i], located_rows);
     };
     for (size_t i = 0; i < std::min(count, kPilotsAhead); ++i) hash(i);
     for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) locate(i);
