@@ -15,7 +15,7 @@ constexpr double kKeysPerBucket = 2.5;
 constexpr double kLoad = 0.97;
 constexpr uint32_t kSpareSlots = 4;  // tiny sets need more room than their share
 constexpr int kPilots = 256;
-constexpr int kMaxAttempts = 64;  // only repeated keys can use them all up
+constexpr int kMaxAttempts = 64;  // each is roomier than the last, and a second is rare
 
 // Places buckets, largest first, each with the first pilot that finds all its slots free. If there is none,
 // the bucket takes the slots that are cheapest to clear, and their buckets are placed again.
@@ -55,6 +55,9 @@ class Builder {
     return true;
   }
 
+  // After PlaceAll has failed: whether that was because no pilot can part two equal keys.
+  bool met_repeat() const { return met_repeat_; }
+
  private:
   static constexpr uint32_t kNoBucket = std::numeric_limits<uint32_t>::max();
   static constexpr size_t kImpossible = std::numeric_limits<size_t>::max();
@@ -75,7 +78,14 @@ class Builder {
         return true;
       }
     }
-    return evictions_left_-- > 0 && PlaceByForce(bucket);
+    met_repeat_ = HasRepeat(keys);
+    return !met_repeat_ && evictions_left_-- > 0 && PlaceByForce(bucket);
+  }
+
+  static bool HasRepeat(std::span<const uint64_t> keys) {
+    std::vector<uint64_t> sorted(keys.begin(), keys.end());
+    std::ranges::sort(sorted);
+    return std::ranges::adjacent_find(sorted) != sorted.end();
   }
 
   bool PlaceByForce(uint32_t bucket) {
@@ -143,12 +153,21 @@ class Builder {
   std::vector<uint32_t> homeless_;
   std::array<uint32_t, 8> recent_{};  // buckets lately placed by force, which must not be evicted in turn
   size_t evictions_left_;
+  bool met_repeat_ = false;
   Random random_{0};
 };
 
 }  // namespace
 
-PerfectHash::PerfectHash(std::span<const uint64_t> keys) {
+PerfectHash::PerfectHash(std::span<const uint64_t> keys) { SHEAF_CHECK(Build(keys)); }
+
+std::optional<PerfectHash> PerfectHash::IfDistinct(std::span<const uint64_t> keys) {
+  std::optional<PerfectHash> hash(std::in_place);
+  if (!hash->Build(keys)) hash.reset();
+  return hash;
+}
+
+bool PerfectHash::Build(std::span<const uint64_t> keys) {
   SHEAF_CHECK(keys.size() < (size_t{1} << 31));
   const auto count = static_cast<double>(keys.size());
   pilots_.resize(static_cast<size_t>(count / kKeysPerBucket) + 1);
@@ -156,7 +175,9 @@ PerfectHash::PerfectHash(std::span<const uint64_t> keys) {
   for (int attempt = 1;; ++attempt) {
     SHEAF_CHECK(attempt <= kMaxAttempts);
     multiplier_ = Mix(attempt) | 1;
-    if (Builder(keys, function(), pilots_).PlaceAll()) return;
+    Builder builder(keys, function(), pilots_);
+    if (builder.PlaceAll()) return true;
+    if (builder.met_repeat()) return false;
     slots_ += (slots_ / 16) + 1;
     pilots_.resize(pilots_.size() + (pilots_.size() / 16) + 1);
   }

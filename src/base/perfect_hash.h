@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -33,6 +34,9 @@ class PerfectHash {
   // `keys` must be distinct and fewer than 2^31. There is always at least one bucket and one slot.
   explicit PerfectHash(std::span<const uint64_t> keys = {});
 
+  // The same, or nothing if a key is repeated.
+  static std::optional<PerfectHash> IfDistinct(std::span<const uint64_t> keys);
+
   Function function() const {
     return {pilots_.data(), static_cast<uint32_t>(pilots_.size()), slots_, multiplier_};
   }
@@ -40,6 +44,8 @@ class PerfectHash {
   uint32_t slots() const { return slots_; }
 
  private:
+  bool Build(std::span<const uint64_t> keys);
+
   std::vector<uint8_t> pilots_;
   uint32_t slots_ = 0;
   uint64_t multiplier_ = 0;
