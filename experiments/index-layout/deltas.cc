@@ -1,5 +1,7 @@
 // Follows one node on a real disk through a full publish and 24 deltas. Usage: deltas kestrel|flat [grow]
 // With `grow`, each delta also adds an ID to every table, so that folds must build new perfect hashes.
+#include <malloc.h>
+
 #include <cstdio>
 
 #include "base/file.h"
@@ -12,6 +14,8 @@ constexpr uint32_t kRowBytes = 64;
 constexpr uint32_t kDeltas = 24;
 
 double AnonymousResidentBytes() {
+  Bytes::EmptyPool();  // As a node does when its upkeep comes to rest.
+  malloc_trim(0);
   const std::string status = *ReadFile("/proc/self/status");
   return std::stod(status.substr(status.find("RssAnon:") + 8)) * 1024;
 }

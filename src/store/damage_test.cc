@@ -114,6 +114,22 @@ TEST_F(DamageTest, AScrubReloadsDamagedMemoryFromDisk) {
   EXPECT_TRUE(node_.ServesAll());
 }
 
+TEST_F(DamageTest, AReloadThatFailsForAPassingReasonKeepsTheDiskAndIsRetried) {
+  FlipARowInMemory(1);
+  node_.env.FailOpens(true);
+  while (node_.store->Find(Key(1)) != nullptr) ASSERT_THAT(node_.store->Scrub(16).damage.lost, IsEmpty());
+  node_.Drop(3);
+  ASSERT_OK(node_.Settle());
+  EXPECT_EQ(node_.Publish(4, 0, {{"t", Fill(TableAction::kReplace, 4, 8, 4)}}).code(), Code::kIoError);
+  EXPECT_THAT(node_.Segments(), ElementsAre("segment-1", "segment-2"));
+
+  node_.env.FailOpens(false);
+  EXPECT_THAT(node_.store->Scrub(16).damage.findings, IsEmpty());
+  EXPECT_TRUE(node_.ServesAll());
+  EXPECT_THAT(node_.Crash(0).findings, IsEmpty());
+  EXPECT_THAT(node_.store->List(), ElementsAre(Key(1), Key(2)));
+}
+
 TEST_F(DamageTest, AScrubChecksTablesThatWereFoldedAfterItsPassBegan) {
   ASSERT_FALSE(node_.store->Scrub(1).pass_complete);
   FlipARowInMemory(1);

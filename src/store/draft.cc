@@ -149,6 +149,16 @@ std::optional<Layer> Draft::LayerFor(const std::string& table) const {
   return found == layers_.end() ? std::nullopt : std::optional(found->second);
 }
 
+Digest Draft::UpsertsFor(const std::string& table) const {
+  SHEAF_CHECK(counted_.has_value());
+  Digest sum;
+  for (const std::string& writer : *counted_) {
+    const auto& tables = writers_.at(writer).tables;
+    if (const auto found = tables.find(table); found != tables.end()) sum += found->second.tally.upserts;
+  }
+  return sum;
+}
+
 Status Draft::Sync() {
   if (!segment_) return {};
   if (Status synced = segment_->Sync(); !synced.ok()) return Fail(std::move(synced));

@@ -40,6 +40,9 @@ class Draft {
   // After Finish: the draft's records for a table, if it has any.
   std::optional<Layer> LayerFor(const std::string& table) const;
 
+  // After Finish: the sum over that layer's upserts, in which a repeated row counts each time.
+  Digest UpsertsFor(const std::string& table) const;
+
   // After Finish: makes the segment's content durable.
   Status Sync();
 

@@ -9,7 +9,8 @@
 
 namespace sheaf {
 
-Result<FlatTable> FlatTable::Create(PageHeap& heap, std::span<const uint64_t> ids, uint32_t row_bytes) {
+Result<FlatTable> FlatTable::Create(PageHeap& heap, PageHeap::Use use, std::span<const uint64_t> ids,
+                                    uint32_t row_bytes) {
   if (ids.size() > kMaxRowsPerTable) {
     return Error(Code::kTooLarge, "a node holds at most ", kMaxRowsPerTable, " rows of one table");
   }
@@ -24,8 +25,10 @@ Result<FlatTable> FlatTable::Create(PageHeap& heap, std::span<const uint64_t> id
 
   std::vector<uint64_t> keys(ids.size());
   std::ranges::transform(ids, keys.begin(), KeyOf);
-  const PerfectHash hash(keys);
-  SHEAF_TRY(table.Allocate(heap, hash.function()));
+  const std::optional<PerfectHash> built = PerfectHash::IfDistinct(keys);
+  if (!built) return Error(Code::kConflict, "an ID is repeated");
+  const PerfectHash& hash = *built;
+  SHEAF_TRY(table.Allocate(heap, use, hash.function()));
 
   table.layout_ = Checksum(std::as_bytes(hash.pilots()), table.view_.hash.multiplier + hash.slots());
   for (const uint64_t key : keys) table.layout_ += key;
@@ -37,9 +40,9 @@ Result<FlatTable> FlatTable::Create(PageHeap& heap, std::span<const uint64_t> id
   return table;
 }
 
-Status FlatTable::Allocate(PageHeap& heap, const PerfectHash::Function& hash) {
+Status FlatTable::Allocate(PageHeap& heap, PageHeap::Use use, const PerfectHash::Function& hash) {
   const size_t slot_bytes = hash.slots * stride();
-  SHEAF_ASSIGN(block_, heap.Allocate(slot_bytes + hash.buckets));
+  SHEAF_ASSIGN(block_, heap.Allocate(slot_bytes + hash.buckets, use));
   auto* pilots = reinterpret_cast<uint8_t*>(block_.data() + slot_bytes);
   std::copy_n(hash.pilots, hash.buckets, pilots);
   view_ = {hash, block_.data()};
@@ -54,7 +57,7 @@ Result<FlatTable> FlatTable::Clone(PageHeap& heap) const {
   table.layout_ = layout_;
   table.filler_id_ = filler_id_;
   table.filler_slot_ = filler_slot_;
-  SHEAF_TRY(table.Allocate(heap, view_.hash));
+  SHEAF_TRY(table.Allocate(heap, PageHeap::Use::kTable, view_.hash));
   std::copy_n(view_.slots, slots() * stride(), table.block_.data());
   return table;
 }
@@ -63,6 +66,24 @@ void FlatTable::Put(uint64_t id, const std::byte* row) {
   std::byte* slot = MutableSlot(view_.hash.Slot(KeyOf(id)));
   Store(slot, id);
   std::copy_n(row, row_bytes_, slot + sizeof(uint64_t));
+}
+
+bool FlatTable::Differs(uint64_t id, const std::byte* row) const {
+  const std::byte* held = Find(id);
+  return held != nullptr && !std::equal(row, row + row_bytes_, held);
+}
+
+void FlatTable::Overwrite(uint64_t id, const std::byte* row) const {
+  if (Differs(id, row)) std::copy_n(row, row_bytes_, block_.data() + (Find(id) - view_.slots));
+}
+
+std::vector<uint64_t> FlatTable::Ids() const {
+  std::vector<uint64_t> ids;
+  ids.reserve(rows_);
+  for (size_t slot = 0; slot < slots(); ++slot) {
+    if (const auto id = IdAt(slot)) ids.push_back(*id);
+  }
+  return ids;
 }
 
 }  // namespace sheaf

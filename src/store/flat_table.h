@@ -5,26 +5,48 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "sheaf/status.h"
 #include "store/page_heap.h"
+#include "store/prefetch.h"
 #include "store/table_view.h"
 
 namespace sheaf {
 
 inline constexpr size_t kMaxRowsPerTable = size_t{1} << 30;  // On one node.
 
-// Filled by its builder with Put, and immutable from then on.
+// Filled by its builder with Put, and from then on changed only by Overwrite.
 class FlatTable {
  public:
-  // `ids` must be distinct. Each needs a Put before the table is read.
-  static Result<FlatTable> Create(PageHeap& heap, std::span<const uint64_t> ids, uint32_t row_bytes);
+  // How many IDs before its turn a loop over many should ask for a slot.
+  static constexpr size_t kLookAhead = 24;
+
+  // Each ID needs a Put before the table is read. Fails with kConflict if one is repeated.
+  static Result<FlatTable> Create(PageHeap& heap, PageHeap::Use use, std::span<const uint64_t> ids,
+                                  uint32_t row_bytes);
 
   // A copy in new memory, whose rows may be replaced with Put.
   Result<FlatTable> Clone(PageHeap& heap) const;
 
   // `id` must be one of the table's.
   void Put(uint64_t id, const std::byte* row);
+
+  // Whether the table has the ID, with another row than `row`.
+  bool Differs(uint64_t id, const std::byte* row) const;
+
+  // Replaces a row of a table that is in use, if it Differs. No other thread may be reading a row that
+  // changes. Other rows, and all IDs, may be read meanwhile.
+  void Overwrite(uint64_t id, const std::byte* row) const;
+
+  [[gnu::always_inline]] void Prefetch(uint64_t id) const {
+    PrefetchSlot(view_.SlotOf(KeyOf(id), row_bytes_), row_bytes_);
+  }
+
+  // For a loop over `ids` that has come to `position`, and uses the slot of each.
+  [[gnu::always_inline]] void LookAhead(std::span<const uint64_t> ids, size_t position) const {
+    if (position + kLookAhead < ids.size()) Prefetch(ids[position + kLookAhead]);
+  }
 
   // The row, or null.
   const std::byte* Find(uint64_t id) const { return RowIn(view_.SlotOf(KeyOf(id), row_bytes_), id); }
@@ -36,12 +58,8 @@ class FlatTable {
     return id;
   }
 
-  template <class Visitor>
-  void ForEachId(Visitor visit) const {
-    for (size_t slot = 0; slot < slots(); ++slot) {
-      if (const auto id = IdAt(slot)) visit(*id);
-    }
-  }
+  // In the order of their slots.
+  std::vector<uint64_t> Ids() const;
 
   const FlatView& view() const { return view_; }
   size_t rows() const { return rows_; }
@@ -56,7 +74,7 @@ class FlatTable {
   FlatTable() = default;
 
   // Takes a block for the slots and pilots of `hash`, and copies the pilots there.
-  Status Allocate(PageHeap& heap, const PerfectHash::Function& hash);
+  Status Allocate(PageHeap& heap, PageHeap::Use use, const PerfectHash::Function& hash);
 
   size_t stride() const { return sizeof(uint64_t) + row_bytes_; }
   std::byte* MutableSlot(size_t slot) { return block_.data() + slot * stride(); }

@@ -32,6 +32,7 @@ class History {
       Check();
     }
     if (testing::Test::HasFailure()) return;
+    held_ = nullptr;
     EXPECT_TRUE(node_.ScrubPass().findings.empty());
     while (!node_.models.empty()) node_.Drop(node_.models.begin()->first);
     ASSERT_OK(node_.Settle());
@@ -77,6 +78,16 @@ class History {
     for (const auto& [number, model] : node_.models) {
       ASSERT_TRUE(Matches(node_.store->Find(Key(number)), model, probes_)) << "version " << number;
     }
+    // A slow reader keeps one copy through whatever happens next.
+    if (held_ != nullptr) {
+      ASSERT_TRUE(Matches(held_, held_model_, probes_)) << "a held copy";
+    }
+    if (Chance(30)) held_ = nullptr;
+    if (!node_.models.empty() && Chance(15)) {
+      const uint64_t number = AnyVersion();
+      held_ = node_.store->Find(Key(number));
+      held_model_ = node_.models[number];
+    }
   }
 
   Change RandomChange(const ModelTable* old) {
@@ -85,12 +96,14 @@ class History {
     Change change{patch ? TableAction::kPatch : TableAction::kReplace,
                   patch ? old->row_bytes : kRowSizes[random_.Below(kRowSizes.size())]};
     const uint32_t most = Chance(patch ? 30 : 90) ? kIdRange : 4;
+    const bool keeps_ids = patch && Chance(50);  // Such a delta is folded in place.
     for (uint32_t count = random_.Below(most); count > 0; --count) {
       const uint64_t id = IdAt(random_.Below(kIdRange));
+      if (keeps_ids && !old->rows.contains(id)) continue;
       const bool unchanged = patch && old->rows.contains(id) && Chance(10);
       change.upserts[id] = unchanged ? old->rows.at(id) : RandomRow(random_, change.row_bytes);
     }
-    for (uint32_t count = Chance(50) ? random_.Below(most) : 0; count > 0; --count) {
+    for (uint32_t count = !keeps_ids && Chance(50) ? random_.Below(most) : 0; count > 0; --count) {
       const uint64_t id = IdAt(random_.Below(kIdRange));
       if (!change.upserts.contains(id)) change.deletes.push_back(id);
     }
@@ -197,6 +210,8 @@ class History {
   Node node_;
   std::vector<uint64_t> probes_;
   std::map<uint64_t, Model> unsure_;
+  CopyHandle held_;
+  Model held_model_;
   uint64_t last_number_ = 0;
 };
 

@@ -106,6 +106,7 @@ Result<std::unique_ptr<WritableFile>> MemoryEnv::Create(const std::string& name)
 
 Result<std::unique_ptr<ReadableFile>> MemoryEnv::Open(const std::string& name) {
   const std::scoped_lock lock(mutex_);
+  if (fail_opens_) return Error(Code::kIoError, "cannot open ", name);
   const auto found = folder_.find(name);
   if (found == folder_.end()) return Error(Code::kNotFound, "there is no file ", name);
   return {std::make_unique<Reader>(*this, name, found->second)};
@@ -188,6 +189,11 @@ void MemoryEnv::FailOnceAfter(uint64_t changes) {
   const std::scoped_lock lock(mutex_);
   changes_left_ = changes;
   fail_once_ = true;
+}
+
+void MemoryEnv::FailOpens(bool fail) {
+  const std::scoped_lock lock(mutex_);
+  fail_opens_ = fail;
 }
 
 void MemoryEnv::FailSyncs(bool fail) {

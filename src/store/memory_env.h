@@ -44,6 +44,9 @@ class MemoryEnv final : public Env {
   // While set, syncs of files and of the folder fail, and a file's unsynced bytes will not survive a crash.
   void FailSyncs(bool fail);
 
+  // While set, no file can be opened for reading, as when a process is out of descriptors.
+  void FailOpens(bool fail);
+
   // Appends fail once all files together would exceed `bytes`. No value means no limit.
   void SetCapacity(std::optional<uint64_t> bytes);
 
@@ -87,6 +90,7 @@ class MemoryEnv final : public Env {
   std::optional<uint64_t> capacity_bytes_;
   bool fail_once_ = false;
   bool fail_syncs_ = false;
+  bool fail_opens_ = false;
 };
 
 }  // namespace sheaf

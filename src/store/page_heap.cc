@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "base/huge_memory.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -43,14 +42,20 @@ PageHeap::~PageHeap() {
     munmap(region.mapping, (region.page_users.size() + 1) * kHugePageBytes);
 }
 
-Result<PageHeap::Block> PageHeap::Allocate(size_t bytes) {
+void PageHeap::Block::Release::operator()(std::byte* data) const {
+  heap->Free(region, data, bytes);
+  if (region == nullptr && pages.data() == nullptr) operator delete(data, kAlignment);
+}
+
+Result<PageHeap::Block> PageHeap::Allocate(size_t bytes, Use use) {
   bytes = RoundUp(std::max<size_t>(bytes, 1), kCacheLineBytes);
   const std::scoped_lock lock(mutex_);
   SHEAF_TRY(AdmitLocked(bytes));
-  if (used_bytes_ + bytes <= kOrdinaryHeapBytes) {
+  if (use == Use::kOverlay || used_bytes_ + bytes <= kOrdinaryHeapBytes) {
+    SHEAF_ASSIGN(HugeMemory pages, HugeMemory::Allocate(bytes >= kHugePageBytes ? bytes : 0));
+    auto* data = pages.size() > 0 ? pages.data() : static_cast<std::byte*>(operator new(bytes, kAlignment));
     used_bytes_ += bytes;
-    return Block(static_cast<std::byte*>(operator new(bytes, kAlignment)),
-                 {shared_from_this(), nullptr, bytes, run_});
+    return Block(data, {shared_from_this(), nullptr, bytes, run_, std::move(pages)});
   }
   if (bytes > end_ - next_) {
     SHEAF_TRY(FindRoomLocked(bytes));
@@ -61,7 +66,7 @@ Result<PageHeap::Block> PageHeap::Allocate(size_t bytes) {
   }
   gap_bytes_ -= bytes;
   used_bytes_ += bytes;
-  return Block(region_->start + offset, {shared_from_this(), region_, bytes, run_});
+  return Block(region_->start + offset, {shared_from_this(), region_, bytes, run_, {}});
 }
 
 Status PageHeap::FindRoomLocked(size_t bytes) {
@@ -104,13 +109,10 @@ uint64_t PageHeap::EndRun() {
   return ++run_;
 }
 
-void PageHeap::Free(Region* region, std::byte* data, size_t bytes) {
+void PageHeap::Free(Region* region, const std::byte* data, size_t bytes) {
   const std::scoped_lock lock(mutex_);
   used_bytes_ -= bytes;
-  if (region == nullptr) {
-    operator delete(data, kAlignment);
-    return;
-  }
+  if (region == nullptr) return;
   gap_bytes_ += bytes;
   const size_t offset = data - region->start;
   for (size_t page = offset / kHugePageBytes; page * kHugePageBytes < offset + bytes; ++page) {

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/huge_memory.h"
 #include "sheaf/status.h"
 
 namespace sheaf {
@@ -21,6 +22,9 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
  public:
   class Block;
 
+  // Overlays come and go with every delta while tables stay, so they are kept out of the runs.
+  enum class Use : uint8_t { kTable, kOverlay };
+
   // 0 means no limit.
   explicit PageHeap(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
   PageHeap(const PageHeap&) = delete;
@@ -28,7 +32,7 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   ~PageHeap();
 
   // Uninitialised, and starting on a cache line. The caller faults it in by filling it. Fails as Admit does.
-  Result<Block> Allocate(size_t bytes);
+  Result<Block> Allocate(size_t bytes, Use use = Use::kTable);
 
   // Makes the next block start a new run, and returns that run's number. Runs are numbered in order. If the
   // rest of the last page is a noticeable share of the node's memory, it goes back to the kernel.
@@ -55,7 +59,7 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
 
   Status AdmitLocked(uint64_t bytes) const;
   Status FindRoomLocked(size_t bytes);
-  void Free(Region* region, std::byte* data, size_t bytes);
+  void Free(Region* region, const std::byte* data, size_t bytes);
 
   mutable std::mutex mutex_;  // Guards every field.
   uint64_t limit_bytes_;
@@ -82,12 +86,13 @@ class PageHeap::Block {
   friend class PageHeap;
 
   struct Release {
-    void operator()(std::byte* data) const { heap->Free(region, data, bytes); }
+    void operator()(std::byte* data) const;
 
     std::shared_ptr<PageHeap> heap;
-    Region* region;  // Null for the ordinary heap.
+    Region* region;  // Null outside the runs.
     size_t bytes;
     uint64_t run;
+    HugeMemory pages;  // Outside the runs: the block's own, or none if it is on the ordinary heap.
   };
 
   Block(std::byte* data, Release release) : data_(data, std::move(release)) {}

@@ -27,6 +27,16 @@ TEST(PageHeap, BlocksSharePagesWhichGoWhenTheyAreEmpty) {
   EXPECT_EQ(heap->gap_bytes(), 0);
 }
 
+TEST(PageHeap, OverlaysOfAnySizeLeaveNoGaps) {
+  const auto heap = std::make_shared<PageHeap>(0);
+  for (const size_t size : {kHugePageBytes / 2, kHugePageBytes * 3 / 2}) {
+    const PageHeap::Block block = *heap->Allocate(size, PageHeap::Use::kOverlay);
+    std::fill_n(block.data(), size, std::byte{1});
+    EXPECT_EQ(heap->used_bytes(), size);
+    EXPECT_EQ(heap->gap_bytes(), 0);
+  }
+}
+
 TEST(PageHeap, BlocksKeepTheirBytesWhileOthersComeAndGo) {
   struct Filled {
     PageHeap::Block block;

@@ -1,5 +1,8 @@
 #include "store/records.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "base/hash.h"
 #include "base/status.h"
 #include "sheaf/table.h"
@@ -7,9 +10,15 @@
 namespace sheaf {
 namespace {
 
-uint64_t RowChecksum(uint64_t id, const void* row, size_t row_bytes) {
+constexpr size_t kShortRowBytes = 128;
+
+[[gnu::flatten]] uint64_t RowChecksum(uint64_t id, const void* row, size_t row_bytes) {
+  // Both give the same value. For a short row, calls would cost as much as the hash.
+  const uint64_t hash = row_bytes <= kShortRowBytes
+                            ? XXH3_64bits_withSeed(row, row_bytes, Mix(id))
+                            : Checksum(ByteSpan(static_cast<const std::byte*>(row), row_bytes), Mix(id));
   // XXH3 treats its seed lightly on short inputs, so the ID is mixed in on both sides.
-  return Mix(Checksum(ByteSpan(static_cast<const std::byte*>(row), row_bytes), Mix(id)) + id);
+  return Mix(hash + id);
 }
 
 }  // namespace

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <cstring>
+#include <iterator>
 
 #include "base/status.h"
 
 namespace sheaf {
 namespace {
+
+using Use = PageHeap::Use;
 
 // Sixteen bits an ID: under 1% of other IDs pass the filter.
 constexpr size_t kIdsPerFilterWord = 4;
@@ -44,53 +47,103 @@ Result<Snapshot::Handle> Snapshot::Overlaid(PageHeap& heap, std::shared_ptr<cons
                                             FlatTable upserts, std::span<const uint64_t> deletes,
                                             const Digest& digest) {
   Snapshot snapshot(std::move(flat), digest);
-  const size_t changed_ids = upserts.rows() + deletes.size();
-  if (changed_ids > 0) {
-    SHEAF_ASSIGN(FlatTable deleted, FlatTable::Create(heap, deletes, 0));
-    for (const uint64_t id : deletes) deleted.Put(id, nullptr);
-
-    const size_t word_count = changed_ids / kIdsPerFilterWord + 1;
-    SHEAF_ASSIGN(PageHeap::Block filter, heap.Allocate(word_count * sizeof(uint64_t)));
-    auto* words = reinterpret_cast<uint64_t*>(filter.data());
-    std::fill_n(words, word_count, 0);
-    const FilterView changed{words, static_cast<uint32_t>(word_count)};
-    const auto mark = [&](uint64_t id) {
-      words[changed.WordIndex(KeyOf(id))] |= FilterView::Bits(KeyOf(id));
-    };
-    upserts.ForEachId(mark);
-    deleted.ForEachId(mark);
-
-    snapshot.view_.changed = changed;
-    snapshot.view_.upserts = upserts.view();
-    snapshot.view_.deletes = deleted.view();
-    snapshot.overlay_ =
-        std::make_unique<Overlay>(Overlay{std::move(upserts), std::move(deleted), std::move(filter)});
-  }
+  SHEAF_TRY(snapshot.SetOverlay(heap, std::move(upserts), deletes));
   return Handle(std::make_shared<Snapshot>(std::move(snapshot)));
 }
 
-Result<FlatTable> Snapshot::CopyRows(PageHeap& heap, std::span<const uint64_t> ids) const {
-  SHEAF_ASSIGN(FlatTable table, FlatTable::Create(heap, ids, row_bytes()));
-  for (const uint64_t id : ids) table.Put(id, Find(id));
+Status Snapshot::SetOverlay(PageHeap& heap, FlatTable upserts, std::span<const uint64_t> deletes) {
+  const size_t changed_ids = upserts.rows() + deletes.size();
+  if (changed_ids == 0) return {};
+  SHEAF_ASSIGN(FlatTable deleted, FlatTable::Create(heap, Use::kOverlay, deletes, 0));
+  for (const uint64_t id : deletes) deleted.Put(id, nullptr);
+
+  const size_t word_count = changed_ids / kIdsPerFilterWord + 1;
+  SHEAF_ASSIGN(PageHeap::Block filter, heap.Allocate(word_count * sizeof(uint64_t), Use::kOverlay));
+  auto* words = reinterpret_cast<uint64_t*>(filter.data());
+  std::fill_n(words, word_count, 0);
+  const FilterView changed{words, static_cast<uint32_t>(word_count)};
+  const auto mark = [&](uint64_t id) { words[changed.WordIndex(KeyOf(id))] |= FilterView::Bits(KeyOf(id)); };
+  std::ranges::for_each(upserts.Ids(), mark);
+  std::ranges::for_each(deletes, mark);
+
+  view_.changed = changed;
+  view_.upserts = upserts.view();
+  view_.deletes = deleted.view();
+  overlay_ = std::make_unique<Overlay>(Overlay{std::move(upserts), std::move(deleted), std::move(filter)});
+  return {};
+}
+
+bool Snapshot::OverlayHas(uint64_t id) const {
+  return overlay_ && view_.changed.MayHave(KeyOf(id)) &&
+         (overlay_->upserts.Find(id) != nullptr || overlay_->deletes.Find(id) != nullptr);
+}
+
+Result<FlatTable> Snapshot::CopyRows(PageHeap& heap, Use use, std::span<const uint64_t> ids) const {
+  SHEAF_ASSIGN(FlatTable table, FlatTable::Create(heap, use, ids, row_bytes()));
+  for (size_t i = 0; i < ids.size(); ++i) {
+    table.LookAhead(ids, i);
+    flat_->LookAhead(ids, i);
+    const std::byte* row = Find(ids[i]);
+    SHEAF_CHECK(row != nullptr);
+    table.Put(ids[i], row);
+  }
   return table;
 }
 
+void Snapshot::WriteOverlayTo(const FlatTable& flat) const {
+  if (!overlay_) return;
+  const std::vector<uint64_t> ids = overlay_->upserts.Ids();
+  for (size_t i = 0; i < ids.size(); ++i) {
+    flat.LookAhead(ids, i);
+    flat.Overwrite(ids[i], overlay_->upserts.Find(ids[i]));
+  }
+}
+
+bool Snapshot::KeepsIds() const {
+  return (!overlay_ || overlay_->deletes.rows() == 0) && digest_.rows == flat_->rows();
+}
+
 Result<Snapshot::Handle> Snapshot::Fold(PageHeap& heap) const {
-  const bool same_ids = (!overlay_ || overlay_->deletes.rows() == 0) && digest_.rows == flat_->rows();
-  if (same_ids) {  // The perfect hash still fits.
+  if (KeepsIds()) {
     SHEAF_ASSIGN(FlatTable flat, flat_->Clone(heap));
-    if (overlay_) overlay_->upserts.ForEachId([&](uint64_t id) { flat.Put(id, overlay_->upserts.Find(id)); });
+    WriteOverlayTo(flat);
     return Flat(std::move(flat), digest_);
   }
-  SHEAF_ASSIGN(FlatTable flat, CopyRows(heap, ListChanges(Difference(*this, nullptr)).upserts));
+  std::vector<uint64_t> ids = flat_->Ids();
+  std::erase_if(ids, [this](uint64_t id) { return OverlayHas(id); });
+  if (overlay_) std::ranges::copy(overlay_->upserts.Ids(), std::back_inserter(ids));
+  SHEAF_ASSIGN(FlatTable flat, CopyRows(heap, Use::kTable, ids));
   return Flat(std::move(flat), digest_);
 }
 
 Result<Snapshot::Handle> Snapshot::Rebase(PageHeap& heap, std::shared_ptr<const FlatTable> flat,
                                           const Snapshot& twin) const {
   const ChangedIds ids = ListChanges(Difference(*this, &twin));
-  SHEAF_ASSIGN(FlatTable upserts, CopyRows(heap, ids.upserts));
+  SHEAF_ASSIGN(FlatTable upserts, CopyRows(heap, Use::kOverlay, ids.upserts));
   return Overlaid(heap, std::move(flat), std::move(upserts), ids.deletes, digest_);
+}
+
+Result<Snapshot::Handle> Snapshot::Shield(PageHeap& heap, const Handle& newest) const {
+  SHEAF_CHECK(newest->flat_ == flat_ && newest->overlay_ && newest->KeepsIds());
+  ChangedIds hidden;
+  if (overlay_) hidden = {overlay_->upserts.Ids(), overlay_->deletes.Ids()};
+  const FlatTable& changes = newest->overlay_->upserts;
+  const std::vector<uint64_t> ids = changes.Ids();
+  for (size_t i = 0; i < ids.size(); ++i) {
+    flat_->LookAhead(ids, i);
+    if (!OverlayHas(ids[i]) && flat_->Differs(ids[i], changes.Find(ids[i]))) hidden.upserts.push_back(ids[i]);
+  }
+  SHEAF_ASSIGN(FlatTable upserts, CopyRows(heap, Use::kOverlay, hidden.upserts));
+  Snapshot shielded(flat_, digest_);
+  SHEAF_TRY(shielded.SetOverlay(heap, std::move(upserts), hidden.deletes));
+  shielded.shielded_from_ = newest;
+  return Handle(std::make_shared<Snapshot>(std::move(shielded)));
+}
+
+Snapshot::Handle Snapshot::FoldInPlace() const {
+  SHEAF_CHECK(KeepsIds());
+  WriteOverlayTo(*flat_);
+  return std::make_shared<Snapshot>(Snapshot(flat_, digest_));
 }
 
 Difference::Difference(const Snapshot& target, const Snapshot* base) : target_(target), base_(base) {
@@ -109,6 +162,13 @@ Difference::Difference(const Snapshot& target, const Snapshot* base) : target_(t
 std::optional<Difference::Change> Difference::At(uint64_t position) const {
   auto source = sources_.begin();
   for (; position >= (*source)->slots(); ++source) position -= (*source)->slots();
+  if (const uint64_t ahead = position + FlatTable::kLookAhead;
+      base_ != nullptr && ahead < (*source)->slots()) {
+    if (const auto later = (*source)->IdAt(ahead)) {
+      target_.flat()->Prefetch(*later);
+      base_->flat()->Prefetch(*later);
+    }
+  }
   const std::optional<uint64_t> id = (*source)->IdAt(position);
   if (!id) return std::nullopt;
   const auto has_id = [&](const FlatTable* earlier) { return earlier->Find(*id) != nullptr; };

@@ -14,7 +14,8 @@
 namespace sheaf {
 
 // A flat table, which other versions may share, and at most one overlay that holds every difference from it.
-// Overlays never stack: a delta makes a new one that includes the last. Immutable.
+// Overlays never stack: a delta makes a new one that includes the last. Its content never
+// changes, though the flat table may where the overlay hides it.
 class Snapshot {
  public:
   using Handle = std::shared_ptr<const Snapshot>;
@@ -32,6 +33,18 @@ class Snapshot {
   // The same content as an overlay on `flat`. `twin` has the content of `flat`, and comparing with it takes
   // time in proportion to the two overlays if it shares this snapshot's flat table.
   Result<Handle> Rebase(PageHeap& heap, std::shared_ptr<const FlatTable> flat, const Snapshot& twin) const;
+
+  // Whether the IDs are those of the flat table, so that its perfect hash still fits.
+  bool KeepsIds() const;
+
+  // The same content, with an overlay that also hides each row that newest->FoldInPlace() will change.
+  // `newest` shares this snapshot's flat table, has an overlay and KeepsIds.
+  Result<Handle> Shield(PageHeap& heap, const Handle& newest) const;
+  bool IsShieldedFrom(const Handle& newest) const { return shielded_from_.lock() == newest; }
+
+  // Writes the overlay's rows into the flat table, and returns the same content without an overlay. Every
+  // other snapshot of that table that is alive, on any thread, must be shielded from this one.
+  Handle FoldInPlace() const;
 
   const std::byte* Find(uint64_t id) const { return view_.Find(id); }
 
@@ -54,12 +67,16 @@ class Snapshot {
 
   Snapshot(std::shared_ptr<const FlatTable> flat, const Digest& digest);
 
-  Result<FlatTable> CopyRows(PageHeap& heap, std::span<const uint64_t> ids) const;
+  Status SetOverlay(PageHeap& heap, FlatTable upserts, std::span<const uint64_t> deletes);
+  bool OverlayHas(uint64_t id) const;
+  Result<FlatTable> CopyRows(PageHeap& heap, PageHeap::Use use, std::span<const uint64_t> ids) const;
+  void WriteOverlayTo(const FlatTable& flat) const;
 
   TableView view_;
   Digest digest_;
   std::shared_ptr<const FlatTable> flat_;
   std::unique_ptr<Overlay> overlay_;
+  std::weak_ptr<const Snapshot> shielded_from_;
 };
 
 // The upserts and deletes that turn `base` into `target`; with no base, the rows of `target`. They are spread
@@ -75,7 +92,7 @@ class Difference {
 
   uint64_t size() const { return size_; }
 
-  // Most positions of a small difference hold nothing.
+  // Most positions of a small difference hold nothing. It is fastest to ask for them in order.
   std::optional<Change> At(uint64_t position) const;
 
   // Equal for two differences between the same contents only if their positions agree.

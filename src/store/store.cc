@@ -2,10 +2,9 @@
 // - A segment's content is synced before the list of copies names it. One sync of the folder then covers the
 //   segment's name and the list's. Only after that does Seal succeed.
 // - A compaction also syncs the folder before it writes the list, since old copies will depend on the new
-// name.
+//   name.
 // - When writing the list fails, the disk may hold the old list or the new. So a segment that a kept copy
-// needs
-//   under either is not removed until a later write has succeeded.
+//   needs under either is not removed until a later write has succeeded.
 #include "store/store.h"
 
 #include <algorithm>
@@ -67,6 +66,7 @@ struct SealedTable {
 struct OpenDraft {
   Draft records;
   uint64_t reserved_bytes = 0;
+  std::set<CopyKey> copies{};  // Those that it was sealed as.
 };
 
 class LocalStore final : public ShardStore {
@@ -124,7 +124,8 @@ class LocalStore final : public ShardStore {
   StoreOptions options_;
   std::shared_ptr<PageHeap> heap_ = std::make_shared<PageHeap>(options_.memory_limit_bytes);
   HeldCopies copies_;
-  CopyDirectory directory_;  // The handles of `copies_`, for other threads.
+  CopyDirectory directory_;            // The handles of `copies_`, for other threads.
+  std::optional<CopyList> withdrawn_;  // In place of `copies_`, while they wait to be read from disk again.
   std::map<DraftKey, OpenDraft> drafts_;
   FoldScheduler folds_{*heap_};
   std::optional<Compaction> compaction_;
@@ -234,6 +235,7 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
 
 Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict>* conflict) {
   SHEAF_TRY(CheckTables(spec));
+  if (withdrawn_) return Error(Code::kIoError, "the node has yet to read its copies from disk again");
   if (const auto held = copies_.find(spec.key); held != copies_.end()) {
     SHEAF_TRY(CheckOutcome(spec, held->second.record.tables));
     SHEAF_TRY(EnsureDurable(held->second.record));
@@ -252,6 +254,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
   Result<CopyHandle> copy = SealNew(spec, draft != nullptr ? &draft->records : nullptr, conflict);
   heap_->EndRun();
   if (!copy.ok() && draft != nullptr) draft->reserved_bytes = reserved_bytes;
+  if (copy.ok() && draft != nullptr) draft->copies.insert(spec.key);
   Tidy();
   return copy;
 }
@@ -328,7 +331,8 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
       if (snapshot->row_bytes() == table.row_bytes) return SealedTable{std::move(sealed.chain), snapshot};
     }
   }
-  SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, patched, std::span(&*layer, 1)));
+  SHEAF_ASSIGN(sealed.snapshot,
+               builder.Build(table.row_bytes, patched, std::span(&*layer, 1), draft->UpsertsFor(table.name)));
   return sealed;
 }
 
@@ -358,12 +362,13 @@ void LocalStore::NoteDamaged(uint64_t segment) {
 }
 
 void LocalStore::CloseDraft(const DraftKey& key) {
-  drafts_.erase(key);
+  upkeep_due_ |= drafts_.erase(key) > 0;
   Tidy();
 }
 
 void LocalStore::Drop(const CopyKey& key) {
-  if (copies_.erase(key) == 0) return;
+  const auto has_key = [&](const CopyRecord& record) { return record.key == key; };
+  if ((withdrawn_ ? std::erase_if(withdrawn_->copies, has_key) : copies_.erase(key)) == 0) return;
   Publish();
   // If this fails the segments go all the same: on a full disk, that is what makes room for the list.
   std::ignore = WriteList(CurrentList());
@@ -381,7 +386,9 @@ Result<bool> LocalStore::Maintain() {
 }
 
 Result<bool> LocalStore::MaintainStep() {
-  SHEAF_ASSIGN(const bool folded, folds_.Step(copies_));
+  std::set<CopyKey> undecided;
+  for (const auto& [key, draft] : drafts_) undecided.insert(draft.copies.begin(), draft.copies.end());
+  SHEAF_ASSIGN(const bool folded, folds_.Step(copies_, undecided));
   if (folded) {
     Publish();
     return true;
@@ -423,6 +430,10 @@ Status LocalStore::CommitCompaction(const Compaction& compaction) {
 
 ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   ScrubProgress progress;
+  if (withdrawn_) {
+    ReloadFromDisk(progress.damage);
+    return progress;
+  }
   if (!scrubber_) {
     scrubber_.emplace(env_, copies_);
     if (const Status read = ReadCopyList(env_).status(); !read.ok() && !copies_.empty()) {
@@ -443,24 +454,24 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   return progress;
 }
 
-// No answer is better than a wrong one, so every copy is withdrawn until it has been read again.
+// No answer is better than a wrong one, so every copy is withdrawn until it has been read again. A failure
+// that is not damage, such as a lack of descriptors, leaves the disk alone, and the next Scrub tries again.
 void LocalStore::ReloadFromDisk(Damage& damage) {
-  const CopyList list = CurrentList();
+  withdrawn_ = CurrentList();
   compaction_.reset();
   copies_.clear();
   Publish();
   directory_.Reclaim();
-  if (const Status loaded = Load(list, damage); !loaded.ok()) {
+  if (const Status loaded = Load(*withdrawn_, damage); loaded.ok()) {
+    withdrawn_.reset();
+  } else {
     damage.findings.push_back(loaded.message());
-    damage.lost.clear();
-    for (const CopyRecord& record : list.copies) damage.lost.push_back(record.key);
-    list_stale_ = true;
-    doubtful_segments_ = segments_;
   }
   Tidy();
 }
 
 CopyList LocalStore::CurrentList() const {
+  if (withdrawn_) return *withdrawn_;
   CopyList list;
   for (const auto& [key, held] : copies_) list.copies.push_back(held.record);
   return list;
@@ -491,6 +502,11 @@ void LocalStore::Tidy() {
   directory_.Reclaim();
   std::set<uint64_t> needed = doubtful_segments_;
   for (const SegmentRef& ref : SegmentsOf(copies_)) needed.insert(ref.number);
+  if (withdrawn_) {
+    for (const CopyRecord& record : withdrawn_->copies) {
+      for (const SegmentRef& ref : SegmentsOf(record)) needed.insert(ref.number);
+    }
+  }
   if (compaction_) needed.insert(compaction_->segment().number());
   for (const auto& [key, draft] : drafts_) {
     if (draft.records.failure().ok()) needed.insert(draft.records.segment_number());

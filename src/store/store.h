@@ -100,14 +100,16 @@ class ShardStore {
   // If the disk fails, Maintain retries, and a restart before then may bring the copy back or report it lost.
   virtual void Drop(const CopyKey& key) = 0;
 
-  // Does one bounded step of upkeep: frees memory that readers have released, folds one table's deltas into a
-  // flat array, or writes a few megabytes of a compaction. Never changes a copy's content. Returns whether
-  // there is more to do at once: if so, call again after a pause. Otherwise call it after each Seal, Drop and
-  // Scrub, and every second or so: it is cheap when idle. After an error, wait some seconds.
+  // Does one bounded step of upkeep: frees memory that readers have released, folds deltas into one large
+  // table or a few small ones, or writes a few megabytes of a compaction. Never changes a copy's content. A
+  // delta is not folded while its draft is open. Returns whether there is more to do at once: if so, call
+  // again after a pause. Otherwise call it after each Seal, CloseDraft, Drop and Scrub, and every second or
+  // so: it is cheap when idle. After an error, wait some seconds.
   virtual Result<bool> Maintain() = 0;
 
   // Verifies the next `max_bytes` or so of the disk and of memory. A damaged file is rewritten from memory by
-  // Maintain, and damaged memory is reloaded from disk at once. Copies are lost only if both are bad.
+  // Maintain, and damaged memory is reloaded from disk at once. Copies are lost only if both are bad. If the
+  // disk cannot be read for another reason, Find and Seal fail until a later Scrub has reloaded it.
   virtual ScrubProgress Scrub(uint64_t max_bytes) = 0;
 };
 

@@ -183,6 +183,53 @@ TEST(Store, AReaderKeepsADroppedCopyAndNeverFreesIt) {
   EXPECT_EQ(node.store->usage().memory_bytes, 0);
 }
 
+// Version 2 changes a tenth of the rows of version 1, and no ID.
+class FoldTest : public testing::Test {
+ protected:
+  static constexpr size_t kRows = 4000;
+
+  FoldTest() { SHEAF_CHECK(node_.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, 64)}}).ok()); }
+
+  const std::byte* RowOf(uint64_t number, uint64_t id) const {
+    return node_.store->Find(Key(number))->Find(0, id);
+  }
+
+  Node node_;
+  const Changes delta_ = {{"t", Fill(kPatch, 2, kRows / 10, 64)}};
+};
+
+TEST_F(FoldTest, NewRowsTakeTheOldOnesPlacesWithNoRoomForASecondTable) {
+  node_.options.memory_limit_bytes = MemoryForRows(kRows, 64) * 3 / 2;
+  node_.Restart();
+  const std::byte* place = RowOf(1, 7);
+  ASSERT_OK(node_.Publish(2, 1, delta_));
+  ASSERT_OK(node_.Settle());
+  EXPECT_EQ(RowOf(2, 7), place);
+  EXPECT_TRUE(node_.ServesAll());
+}
+
+TEST_F(FoldTest, RowsThatAReaderStillHoldsAreLeftAlone) {
+  const CopyHandle held = node_.store->Find(Key(1));
+  ASSERT_OK(node_.Publish(2, 1, delta_));
+  ASSERT_OK(node_.Settle());
+  EXPECT_TRUE(Matches(held, node_.models[1]));
+  EXPECT_NE(RowOf(2, kRows - 1), held->Find(0, kRows - 1));
+  EXPECT_TRUE(node_.ServesAll());
+}
+
+TEST_F(FoldTest, TheServedVersionStaysPlainUntilTheDraftIsClosed) {
+  const std::byte* place = RowOf(1, 7);
+  const std::vector<RecordBatch> batches = {Batch("t", delta_.at("t"))};
+  ASSERT_OK(node_.store->BeginDraft(Key(2), 0));
+  ASSERT_OK(node_.store->Append(Key(2), "writer", 0, batches));
+  ASSERT_OK(node_.store->Seal({Key(2), 2, Key(1), Key(2), {{"t", 64, kPatch}}, {Tally("writer", batches)}}));
+  ASSERT_OK(node_.Settle());
+  EXPECT_EQ(RowOf(1, 7), place);
+  node_.store->CloseDraft(Key(2));
+  ASSERT_OK(node_.Settle());
+  EXPECT_EQ(RowOf(2, 7), place);
+}
+
 TEST(Store, WithRoomForOneAndAHalfCopiesTakesADeltaAndRefusesARebuild) {
   const uint64_t copy_bytes = MemoryForRows(4000, 64);
   Node node({.memory_limit_bytes = copy_bytes * 3 / 2});
@@ -318,7 +365,7 @@ TEST(Store, ReadersSeeWholeVersionsWhileTheyChange) {
   std::atomic<uint64_t> newest = 1;
   const auto read = [&](const std::stop_token& stop) {
     for (uint64_t id = 0; !stop.stop_requested(); id = (id + 1) % kRows) {
-      const uint64_t number = newest;
+      const uint64_t number = newest - id % 2;
       if (const CopyHandle copy = node.store->Find(Key(number))) {
         ASSERT_EQ(copy->Find(0, id)[7], static_cast<std::byte>(number));
       }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <iterator>
 #include <limits>
 
 #include "base/status.h"
@@ -29,7 +30,8 @@ struct Run {
 // Only IDs are held: rows go from the page cache straight to their slots.
 class Records {
  public:
-  explicit Records(std::optional<Conflict>& conflict) : conflict_(conflict) {}
+  Records(const std::optional<Digest>& tally, std::optional<Conflict>& conflict)
+      : tally_(tally), conflict_(conflict) {}
 
   Status AddLayer(const Layer& layer, SegmentReader& reader, uint32_t row_bytes) {
     const auto part = reader.index().parts.find(layer.part);
@@ -44,23 +46,38 @@ class Records {
     return {};
   }
 
-  Status ReadIdsAndDecide() {
+  // Until Decide, every record counts as a kUpsert.
+  Status ReadIds() {
     if (count_ > 2 * kMaxRowsPerTable) {
       return Error(Code::kTooLarge, "a node takes at most ", 2 * kMaxRowsPerTable, " records of one table");
     }
     ids_.resize(count_);
-    fates_.resize(count_);
+    fates_.assign(count_, Fate::kUpsert);
+    for (const Run& run : runs_) SHEAF_TRY(run.reader->ReadIds(*run.chunk, ids_.data() + run.first));
+    return {};
+  }
+
+  // Whether it is likely that Decide would change nothing, as it is for most full tables.
+  bool LookPlain() const {
+    return count_ <= kMaxRowsPerTable && std::ranges::all_of(runs_, [&](const Run& run) {
+             return run.chunk->deletes == 0 && run.layer == runs_.front().layer;
+           });
+  }
+
+  std::span<const uint64_t> ids() const { return ids_; }
+
+  Status Decide() {
     firsts_.assign(count_ + count_ / 2 + 1, kNone);
     const Layer* layer = nullptr;
     size_t layer_start = 0;
     for (const Run& run : runs_) {
       if (std::exchange(layer, run.layer) != run.layer) layer_start = run.first;
-      SHEAF_TRY(run.reader->ReadIds(*run.chunk, ids_.data() + run.first));
-      SHEAF_TRY(Decide(run, layer_start));
+      SHEAF_TRY(DecideRun(run, layer_start));
     }
     return {};
   }
 
+  // After Decide.
   bool Mentions(uint64_t id) const { return firsts_[PlaceOf(id)] != kNone; }
 
   std::vector<uint64_t> IdsWith(Fate fate) const {
@@ -75,13 +92,18 @@ class Records {
   // Puts the row of every kUpsert in `table`, and adds it to `digest`.
   Status PutRows(FlatTable& table, Digest& digest) {
     const uint32_t row_bytes = table.row_bytes();
+    if (tally_) digest += *tally_;
     for (const Run& run : runs_) {
       SHEAF_ASSIGN(const std::byte* row, run.reader->ReadRows(*run.chunk, row_bytes));
       for (size_t i = run.first; i < run.first + run.chunk->upserts; ++i, row += row_bytes) {
+        table.LookAhead(ids_, i);
         if (fates_[i] == Fate::kUpsert) {
           table.Put(ids_[i], row);
-          digest.Add(ids_[i], row, row_bytes);
-        } else if (fates_[i] == Fate::kRepeat && !std::equal(row, row + row_bytes, table.Find(ids_[i]))) {
+          if (!tally_) digest.Add(ids_[i], row, row_bytes);
+          continue;
+        }
+        if (tally_) digest.Remove(ids_[i], row, row_bytes);
+        if (fates_[i] == Fate::kRepeat && table.Differs(ids_[i], row)) {
           return Refuse(i, "has two different rows");
         }
       }
@@ -101,7 +123,7 @@ class Records {
     return place;
   }
 
-  Status Decide(const Run& run, size_t layer_start) {
+  Status DecideRun(const Run& run, size_t layer_start) {
     for (size_t i = run.first; i < run.first + run.chunk->ids(); ++i) {
       const Fate kind = i - run.first < run.chunk->upserts ? Fate::kUpsert : Fate::kDelete;
       uint32_t& first = firsts_[PlaceOf(ids_[i])];
@@ -136,6 +158,7 @@ class Records {
                  "' and '", conflict.second_writer, "'");
   }
 
+  std::optional<Digest> tally_;
   std::optional<Conflict>& conflict_;
   std::vector<Run> runs_;
   size_t count_ = 0;
@@ -144,19 +167,33 @@ class Records {
   std::vector<uint32_t> firsts_;  // An open-addressed set of the first record with each ID.
 };
 
+Result<FlatTable> LayOut(PageHeap& heap, Records& records, uint32_t row_bytes) {
+  // Building the perfect hash reveals a repeated ID at no extra cost.
+  if (records.LookPlain()) {
+    Result<FlatTable> flat = FlatTable::Create(heap, PageHeap::Use::kTable, records.ids(), row_bytes);
+    if (flat.status().code() != Code::kConflict) return flat;
+  }
+  SHEAF_TRY(records.Decide());
+  return FlatTable::Create(heap, PageHeap::Use::kTable, records.IdsWith(Fate::kUpsert), row_bytes);
+}
+
 Result<Snapshot::Handle> BuildFlat(PageHeap& heap, Records& records, uint32_t row_bytes) {
-  SHEAF_ASSIGN(FlatTable flat, FlatTable::Create(heap, records.IdsWith(Fate::kUpsert), row_bytes));
+  SHEAF_ASSIGN(FlatTable flat, LayOut(heap, records, row_bytes));
   Digest digest;
   SHEAF_TRY(records.PutRows(flat, digest));
+  SHEAF_CHECK(digest.rows == flat.rows());
   return Snapshot::Flat(std::move(flat), digest);
 }
 
 Result<Snapshot::Handle> BuildOverlay(PageHeap& heap, Records& records, const Snapshot& base) {
+  SHEAF_TRY(records.Decide());
   std::vector<uint64_t> upserts = records.IdsWith(Fate::kUpsert);
   std::vector<uint64_t> deletes = records.IdsWith(Fate::kDelete);
   Digest digest = base.digest();
   for (const auto* ids : {&upserts, &deletes}) {
-    for (const uint64_t id : *ids) {
+    for (size_t i = 0; i < ids->size(); ++i) {
+      base.flat()->LookAhead(*ids, i);
+      const uint64_t id = (*ids)[i];
       if (const std::byte* row = base.Find(id)) digest.Remove(id, row, base.row_bytes());
     }
   }
@@ -164,14 +201,11 @@ Result<Snapshot::Handle> BuildOverlay(PageHeap& heap, Records& records, const Sn
 
   const size_t new_upserts = upserts.size();
   if (base.overlay_ids() > 0) {
-    base.upserts()->ForEachId([&](uint64_t id) {
-      if (!records.Mentions(id)) upserts.push_back(id);
-    });
-    base.deletes()->ForEachId([&](uint64_t id) {
-      if (!records.Mentions(id)) deletes.push_back(id);
-    });
+    const auto is_kept = [&](uint64_t id) { return !records.Mentions(id); };
+    std::ranges::copy_if(base.upserts()->Ids(), std::back_inserter(upserts), is_kept);
+    std::ranges::copy_if(base.deletes()->Ids(), std::back_inserter(deletes), is_kept);
   }
-  SHEAF_ASSIGN(FlatTable table, FlatTable::Create(heap, upserts, base.row_bytes()));
+  SHEAF_ASSIGN(FlatTable table, FlatTable::Create(heap, PageHeap::Use::kOverlay, upserts, base.row_bytes()));
   for (const uint64_t id : std::span(upserts).subspan(new_upserts)) {
     const std::byte* row = base.upserts()->Find(id);
     SHEAF_CHECK(row != nullptr);
@@ -198,13 +232,14 @@ Result<SegmentReader*> TableBuilder::Reader(const SegmentRef& ref) {
 }
 
 Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot* base,
-                                             std::span<const Layer> layers) {
-  Records records(conflict_);
+                                             std::span<const Layer> layers,
+                                             const std::optional<Digest>& tally) {
+  Records records(tally, conflict_);
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
     SHEAF_ASSIGN(SegmentReader * reader, Reader(layer->segment));
     SHEAF_TRY(records.AddLayer(*layer, *reader, row_bytes));
   }
-  SHEAF_TRY(records.ReadIdsAndDecide());
+  SHEAF_TRY(records.ReadIds());
   return base == nullptr ? BuildFlat(heap_, records, row_bytes) : BuildOverlay(heap_, records, *base);
 }
 

@@ -23,7 +23,9 @@ class TableBuilder {
 
   // Applies `layers`, oldest first, to `base` or to an empty table. The result shares the flat table of
   // `base`. Fails with kInvalidArgument, and sets conflict(), if one layer disagrees with itself about an ID.
-  Result<Snapshot::Handle> Build(uint32_t row_bytes, const Snapshot* base, std::span<const Layer> layers);
+  // `tally`, the sum over every upsert in the layers, saves hashing the rows again.
+  Result<Snapshot::Handle> Build(uint32_t row_bytes, const Snapshot* base, std::span<const Layer> layers,
+                                 const std::optional<Digest>& tally = std::nullopt);
 
   const std::optional<Conflict>& conflict() const { return conflict_; }
 
