@@ -83,9 +83,7 @@ class Builder {
   }
 
   static bool HasRepeat(std::span<const uint64_t> keys) {
-    std::vector<uint64_t> sorted(keys.begin(), keys.end());
-    std::ranges::sort(sorted);
-    return std::ranges::adjacent_find(sorted) != sorted.end();
+    return std::ranges::any_of(keys, [&](uint64_t key) { return std::ranges::count(keys, key) > 1; });
   }
 
   bool PlaceByForce(uint32_t bucket) {
