@@ -93,7 +93,7 @@ CPU seconds for the same three publishes on 15 x 3, one run each:
 | After | 0.45 | 10.2 |
 
 A node no longer decrypts one message while it writes the last. On an idle cluster that does not show: the upload runs
-at the disk's 2.4 GB/s, with the publisher's sorting thread a third busy and 11 of 24 cores in use.
+at the disk's 2.4 GB/s, with the publisher's sorting thread a third busy and under half of the cores in use.
 
 `vmsplice` could save the publisher's three copies into sockets, about 1.7 core-seconds, but only in plain text. It was
 not built.

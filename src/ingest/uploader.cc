@@ -120,8 +120,7 @@ class Uploader::Shard : public ShardUpload::Host {
 Uploader::Uploader(const Security& security, Uid draft, Uid upload,
                    std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy, Poll poll)
     : poll_(std::move(poll)), unfinished_shards_(holders.size()) {
-  const size_t senders =
-      std::clamp<size_t>(AllowedCpuCount() - 1, 1, std::min(kMaxSenders, holders.size()));
+  const size_t senders = std::clamp<size_t>(AllowedCpuCount() - 1, 1, std::min(kMaxSenders, holders.size()));
   for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(security));
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {
     shards_.push_back(std::make_unique<Shard>(*this, *senders_[shard % senders], shard,

@@ -41,10 +41,17 @@ class ShardServerTest : public testing::Test {
     return TestCatalog({{"node0", nodes_[0]->address()}, {"node1", nodes_[1]->address()}});
   }
 
+  // Rows have a connection of their own, as a real writer's do.
+  template <class Message>
+  Status TrySend(size_t node, uint16_t type, const Message& message) {
+    BlockingRpc& rpc = type == kCompareCatalogs ? peer_ : writer_;
+    return rpc.Call(nodes_.at(node)->address(), type, Encode(message), kPatience).status();
+  }
+
   // Waits out a node that is still loading.
   template <class Message>
   void Send(size_t node, uint16_t type, const Message& message) {
-    Await([&] { return writer_.Call(nodes_.at(node)->address(), type, Encode(message), kPatience).ok(); });
+    Await([&] { return TrySend(node, type, message).ok(); });
   }
 
   std::string Read(size_t node, const Uid& version, const std::vector<uint64_t>& ids) {
@@ -76,6 +83,7 @@ class ShardServerTest : public testing::Test {
   std::filesystem::path folder_ = std::filesystem::path(testing::TempDir()) / Cat("shard-", Uid::New());
   EventLoop loop_{"controller"};
   Server controller_{loop_, Security::Insecure()};
+  BlockingRpc peer_{Security::Insecure()};
   BlockingRpc writer_{Security::Insecure()};
   BlockingRpc reader_{Security::Insecure()};
   std::array<std::unique_ptr<ShardServer>, 2> nodes_;
@@ -109,6 +117,22 @@ TEST_F(ShardServerTest, ReadsStayExactWhileVersionsComeAndGo) {
     if (round >= 3) control.RetireOldest();
   }
   Await([&] { return Read(0, first, {5}) == "version_unavailable"; });
+}
+
+TEST_F(ShardServerTest, AWriterHearsWhyItsRowsAreRefused) {
+  TestCatalog control = NewCatalog();
+  control.Open(ChangeKind::kReplace, CountingRows(10, 100));
+  const WriteRows rows = control.Rows();
+  Send(0, kCompareCatalogs, control.News());
+  Send(0, kWriteRows, rows);
+
+  WriteRows stray = rows;
+  stray.batches[0].table = "other";
+  EXPECT_EQ(TrySend(0, kWriteRows, stray).code(), Code::kInvalidArgument);
+
+  control.catalog.drafts.clear();
+  Send(0, kCompareCatalogs, control.News());
+  Await([&] { return TrySend(0, kWriteRows, rows).code() == Code::kCancelled; });
 }
 
 TEST_F(ShardServerTest, RefusesAFolderThatAnotherNodeUses) { EXPECT_FALSE(TryStart(0).ok()); }
