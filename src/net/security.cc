@@ -9,9 +9,10 @@
 namespace sheaf {
 namespace {
 
-// A system's settings may put P-384 first, which triples the cost of a handshake and adds nothing to AES-128
-// and P-256 certificates. It stays acceptable, for peers that offer it. OpenSSL ignores a list that names a
-// group it lacks, so the post-quantum one is used from 3.5 on, and a system without X25519 keeps its own.
+// A system's settings may put P-384 first, which quadruples the cost of a handshake and adds nothing to
+// AES-128 and P-256 certificates. It stays acceptable, for peers that offer it. OpenSSL ignores a list that
+// names a group it lacks, so the post-quantum one is used from 3.5 on, and a system without X25519 keeps its
+// own.
 void PreferQuickKeyExchange(SSL_CTX* context) {
   for (const char* groups : {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
     if (SSL_CTX_set1_groups_list(context, groups) == 1) break;

@@ -224,6 +224,8 @@ Status RecordLayer::OpenRecord(ByteSpan record, FrameReader& frames) {
   while (last == std::byte{0} && size > 0) last = content[--size];
   const auto type = static_cast<ContentType>(last);
   if (!message_.empty() && type != ContentType::kHandshake) return Reject(SSL_AD_UNEXPECTED_MESSAGE);
+  records_without_data_ = type == ContentType::kData && size > 0 ? 0 : records_without_data_ + 1;
+  if (records_without_data_ > kMaxRecordsWithoutData) return Reject(SSL_AD_UNEXPECTED_MESSAGE);
   if (type == ContentType::kData) {
     frames.Received(size);
     return {};

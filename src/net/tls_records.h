@@ -53,6 +53,8 @@ class RecordLayer {
   static constexpr size_t kMaxRecordBytes = size_t{16} << 10;
   // The standard allows 2^24.5.
   static constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 23;
+  // In a row. A key update costs the peer 27 bytes and us as much as a call, but meets no back-pressure.
+  static constexpr int kMaxRecordsWithoutData = 32;
 
   struct Settings {
     // No record has been sent under either.
@@ -106,6 +108,7 @@ class RecordLayer {
   size_t start_ = 0;  // of the first record not yet opened
   size_t end_ = 0;
   std::vector<std::byte> message_;  // the beginning of a handshake message
+  int records_without_data_ = 0;
   Status failure_;
   std::optional<uint8_t> alert_due_;
 };

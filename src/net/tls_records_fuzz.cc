@@ -29,6 +29,7 @@ void Play(Script script) {
   size_t owed = 0;      // frames that were whole before anything went wrong
   bool regular = true;  // the peer has kept to the protocol
   bool undamaged = true;
+  int updates_in_a_row = 0;
 
   while (!script.rest.empty() && stream.size() < (size_t{1} << 20)) {
     const int step = script.Byte() % kSteps;
@@ -43,10 +44,12 @@ void Play(Script script) {
         stream += SealAnything(key, unsent.substr(0, size) + "\x17" + std::string(padding, 0));
         unsent.erase(0, size);
       }
+      updates_in_a_row = 0;
       if (kept == 0 && regular && undamaged) owed = payloads.size();
     } else if (step == kKeyUpdate) {
       stream += SealAnything(key, "\x18\0\0\1"s + static_cast<char>(script.Byte() % 2) + "\x16");
       key.Update();
+      if (++updates_in_a_row > RecordLayer::kMaxRecordsWithoutData) regular = false;
     } else if (step == kAnyRecord) {
       stream += SealAnything(key, script.Take(script.Byte()));
       regular = false;

@@ -81,6 +81,19 @@ TEST(RecordLayer, AnswersManyRequestsForANewKeyWithOneUpdateBeforeItsNextData) {
   EXPECT_EQ(Seal(server.records, "b"), SealAnything(servers, "b"s + kData));
 }
 
+TEST(RecordLayer, RefusesALongRunOfRecordsWithoutData) {
+  TestReceiver server(true);
+  RecordKey key = KeyOfThePeerOf(true);
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_TRUE(server.Receive(SealAnything(key, Framed("data") + kData)).ok());
+    for (int i = 0; i < RecordLayer::kMaxRecordsWithoutData; ++i) {
+      ASSERT_TRUE(server.Receive(SealAnything(key, kKeyUpdate + kHandshake)).ok());
+      key.Update();
+    }
+  }
+  EXPECT_FALSE(server.Receive(SealAnything(key, ""s + kData)).ok());
+}
+
 TEST(RecordLayer, AFlippedBitAnywhereIsFinalAndGivesTheFramesNothing) {
   RecordLayer sender(TestSettings(false));
   const std::string record = Seal(sender, Framed("sixteen bytes..."));
