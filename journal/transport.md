@@ -10,9 +10,9 @@ threads, and had found io_uring no faster than epoll.
 
 - **Any thread may write to a connection**, under its mutex. A router's engine thread assembles a 256 KB reply and
   writes it while it is still in that core's cache, rather than pass it to the thread that reads the socket.
-- **OpenSSL sees buffers, not the socket.** On a socket it makes one system call for each 16 KiB record. With our own
-  BIO a frame is one call, for one more copy within the nearest cache.
-- **A connection changes thread after its first frame.** Handshakes cost about a millisecond, and uploads block on the
+- **TLS sees buffers, not the socket.** On a socket OpenSSL makes one system call for each 16 KiB record. Ours is one
+  for a frame.
+- **A connection changes thread after its first frame.** Handshakes cost over a millisecond, and uploads block on the
   disk. Both stay off the serving loop with one port for each node.
 - **A link is up only once the peer has answered a probe.** The kernel accepts connections for a stopped process.
 
@@ -20,12 +20,99 @@ None of these had a rival built.
 
 ## TLS
 
-AES-128-GCM on 16 KiB records ran at 4.5 GB/s a core with Debian 12's OpenSSL 3.0, and at 11.1 GB/s with 3.6, which uses
-the processor's wide AES instructions. A request moves 200 KB, so the first is 90 us, both sides together. We link
-OpenSSL dynamically, so a newer system should get the faster code unasked. We considered exporting the keys to a record
-layer of our own on a faster library, and decided that hand-made cryptography was not worth the gain.
+### The problem
+
+TLS is the default, and gave half of the plain-text rate against a target of 75%. A request moves 200 KB for about
+500 us of CPU, and TLS added 250 to 380. We had expected 90, from `openssl speed`, and on that figure had turned down a
+record layer of our own.
+
+`experiments/tls/exchange.cc` showed where the rest went. A call with a 300 KB reply cost 205 us more with TLS. Two passes
+of OpenSSL 3.0's cipher explain about 140 of them. The rest was two copies on each side (into OpenSSL's record buffer
+and out through our BIO), another of each frame's first and last record, and the set-up of each record.
+
+### The cipher
+
+Sealing on one core of a Zen 4, best of 20 rounds on a busy machine (`experiments/tls/ciphers.cc`):
+
+| Library, as in Debian 12 | 128 B, ns | 16 KiB, GB/s |
+|---|---|---|
+| OpenSSL 3.0 | 271 | 3.5 (4.5 on a quiet machine) |
+| GnuTLS 3.7 | 154 | 4.0 |
+| libgcrypt 1.10 | 147 | 4.9 |
+| intel-ipsec-mb 1.3, its AVX2 code | 63 | 4.4 |
+| intel-ipsec-mb 1.3, its VAES code | 43 | 10.5 |
+
+We did not time wolfSSL: its `options.h` shows that Debian builds it without AES-NI.
+
+Only the VAES code is worth a second library, so every other processor keeps OpenSSL's cipher, which improves with the
+system. intel-ipsec-mb's archive is position-independent. It adds 4.5 MB of code, which processes share; through its
+documented manager it added 12.8 MB and 200 KB of heap, so we call six exported functions by name. Version 1.3 writes a
+global error number on every call. That is probably why a record took up to 120 ns more with four threads.
+
+### The records
+
+CPU time that TLS adds to a call, both sides together, in us. Each figure is the median of three runs of `exchange.cc`,
+taken in turn on one core. The call is a sixteenth of its reply.
+
+| Reply | 500 B | 5 KB | 50 KB | 300 KB | Heap of an idle connection, both ends |
+|---|---|---|---|---|---|
+| (The whole call in plain text) | 13 | 14 | 21 | 71 | 3 KB |
+| OpenSSL 3.0, as before | 4.9 | 7.2 | 37 | 205 | 51 KB |
+| Our records, OpenSSL 3.0's cipher | 2.3 | 4.5 | 27 | 168 | 9 KB |
+| OpenSSL 3.0's records, intel-ipsec-mb as a provider | 4.0 | 5.2 | 22 | 116 | 44 KB |
+| OpenSSL 3.6 | 3.9 | 5.0 | 21 | 117 | 72 KB |
+| **Our records, intel-ipsec-mb** | **0.7** | **1.7** | **11** | **69** | **9 KB** |
+| Two passes at 10.5 GB/s, by arithmetic | 0.1 | 1.0 | 10 | 61 | |
+
+The provider (`experiments/tls/provider.cc`) is the safer design, since it leaves the protocol to OpenSSL. It matches
+OpenSSL 3.6, and both add about twice as much as our records, or three times for 5 KB. We did not build a version that only trims
+copies: the second row, with none, bounds its gain at 27% for 50 KB.
+
+We chose our own records. After the handshake, TLS 1.3 with one cipher suite is small, and kernel TLS splits the work at
+the same place. It also lets us free OpenSSL's state for the connection. The price is 300 lines of security code to keep,
+so it is tested four ways: against stock OpenSSL in both roles, with padding, tickets, key updates and short records;
+against a peer that breaks each rule; cipher against cipher at every length; and by a fuzzer that holds the keys. We
+also ran the previous release's programs against the new servers, and the reverse.
+
+A record is opened only when the next frame needs it. The earlier code opened all that had arrived before it looked at a
+header, and so had to guess the size of the buffer and copy when it was wrong.
+
+On `kestrel`, direct, 24 cores, probes of 2.5 s, with other work on the machine; CPU a request in us:
+
+| Requests/s | Plain | TLS before | TLS now |
+|---|---|---|---|
+| 15,000 | 508 | 892, failed | 613 |
+| 20,000 | 510 | 845, failed | 583 |
+| 32,000 | 461 | | 519 |
+| 40,000 | 433 | | 489 |
+
+Each column is from separate runs, and the machine drifts: TLS at 20,000 took 525 and 531 us three minutes later. Over
+seven rates TLS added 43 to 113 us, where two passes of the cipher are 39. Through routers at 11,000/s it
+added 137 us to 1,121. Direct, TLS passed the gate at 40,000/s, the highest rate tried, while plain text passed at 40,000
+and just failed at 44,000.
+
+### The frame checksum stays
+
+Leaving XXH3 out under TLS, which the two sides could agree on through ALPN, saved 2.6 us of a 50 KB call and 13 of a
+300 KB one. That is about 2% of a request. But the tag does not cover the same thing. It is computed over the ciphertext,
+so it passes if the cipher's key stream is wrong on one side, or if our code puts good bytes in the wrong place. The
+checksum is the only check of the bytes that are handed over, and a wrong row costs more than 2%.
+
+### Handshakes
+
+A connection took 5.7 ms of CPU to open, both sides together, where this journal had said one. Two thirds of the profile
+was generic elliptic-curve code. The test machine's `openssl.cnf` prefers P-384, and we had left the choice to it. With
+X25519 first it takes 1.4 ms. A system with OpenSSL's defaults had that already: the old code took 1.3 ms under a
+configuration without the preference. Naming groups overrides an administrator's order, as naming the cipher suite
+already did, and would have lost the post-quantum default of OpenSSL 3.5, so that group leads our list.
+
+Of what is left, about a fifth is OpenSSL 3.0 parsing the peer's certificate, and a seventh is checking signatures. We
+did not try resumption, which does nothing for the first connections of a new cluster.
 
 ## What failed
+
+A review of the record layer found that a reader could send 9,700 key updates in one read, each of which costs a serving
+thread three key derivations. A run of more than 32 records without data now closes the connection.
 
 The first TLS test of a 20 MB frame took over a minute. When decrypted bytes filled the read buffer before the frame's
 header had been looked at, the buffer grew by 8 bytes and was copied, again and again. Plain text never showed it,
