@@ -64,7 +64,7 @@ check: env
 
 check-hosts: env
 	@$(INSTALL) build test
-	$(call build,release,sheaf sheaf-checker-reader)
+	$(call build,release,sheaf sheaf-faults sheaf-checker-reader)
 	rm -rf build/check-hosts
 	$(IN_ENV) python -m tests.hosts build/check-hosts
 

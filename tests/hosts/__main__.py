@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import os
 import sys
 from pathlib import Path
 
@@ -12,18 +11,15 @@ from tests.checker.nemesis import GaveUpError
 from tests.checker.run import Clients, Options
 from tests.hosts.deployment import Deployment
 from tests.hosts.faults import Faults
-from tests.hosts.host import make_switch, run
+from tests.hosts.host import enter_namespaces, make_switch
 
-# Whatever is started or mounted in these namespaces goes away with this program.
-UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 POWER_CUTS_PER_ROUND = 2
 
 
 def record(options: Options, rounds: int, ignore_syncs: bool) -> None:
-    run("ip", "link", "set", "lo", "up")
     make_switch()
     (options.folder / "cluster").mkdir(parents=True)
-    deployment = Deployment(options.folder / "cluster", shards=options.shards, spares=1, routers=3)
+    deployment = Deployment(options.folder / "cluster", options.shards, 3 * options.shards + 1, routers=3)
     for host in deployment.hosts:
         host.ignore_syncs = ignore_syncs
         host.boot()
@@ -52,8 +48,7 @@ def main() -> int:
     arguments = parser.parse_args()
     if arguments.folder.exists():
         parser.error(f"{arguments.folder} exists already")
-    if os.getpid() != 1:
-        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.orig_argv[1:]])
+    enter_namespaces()
     options = Options(arguments.folder.absolute(), seed=arguments.seed, read_pause_us=100_000)
     with contextlib.suppress(GaveUpError):
         record(options, arguments.rounds, arguments.ignore_syncs)

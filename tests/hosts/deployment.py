@@ -1,5 +1,6 @@
 """A cluster deployed as docs/operations.md says: from configuration files, with TLS, placing itself."""
 
+import itertools
 from pathlib import Path
 
 from tests.checker.service import PROGRAMS, Service
@@ -12,9 +13,17 @@ PORT = 7101
 
 
 class Deployment:
-    def __init__(self, folder: Path, shards: int, spares: int, routers: int) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        shards: int,
+        node_hosts: int,
+        routers: int,
+        nodes_per_host: int = 1,
+        router_threads: int = 1,
+    ) -> None:
         self._certs = folder / "certs"
-        count = CONTROL_HOSTS + routers + 3 * shards + spares
+        count = CONTROL_HOSTS + routers + node_hosts
         self.hosts = [Host(number, folder) for number in range(count)]
         self.control = self.hosts[:CONTROL_HOSTS]
         self.routers = self.hosts[CONTROL_HOSTS : CONTROL_HOSTS + routers]
@@ -34,16 +43,16 @@ class Deployment:
             }
             self._add(host, "controller", CONTROLLER_PORT, settings | self._client("node"))
         for host in self.routers:
-            self._add(host, "router", PORT, {"threads": 1} | self._client("router"))
-        for host in self.nodes:
-            self._add(host, "shard", PORT, {"data_dir": host.disk / "shard"} | self._client("node"))
+            self._add(host, "router", PORT, {"threads": router_threads} | self._client("router"))
+        for host, port in itertools.product(self.nodes, range(PORT, PORT + nodes_per_host)):
+            self._add(host, "shard", port, {"data_dir": host.disk / str(port)} | self._client("node"))
         write_toml(folder / "client.toml", self._client("admin"))
         self.service = Service(folder / "client.toml")
 
     @staticmethod
     def _add(host: Host, role: str, port: int, settings: dict[str, object]) -> None:
         listen = {"listen": f"{host.address}:{port}"}
-        host.configure(f"{role}-{host.name}", PROGRAMS / "sheaf", role, settings | listen)
+        host.configure(f"{role}-{host.name}-{port}", PROGRAMS / "sheaf", role, settings | listen)
 
     def _client(self, certificate: str) -> dict[str, object]:
         return {

@@ -5,7 +5,10 @@ import json
 import os
 import struct
 import subprocess
+import sys
 from pathlib import Path
+
+from tests.checker.service import PROGRAMS
 
 BRIDGE = "switch"
 CLIENTS_ADDRESS = "192.0.2.254"
@@ -19,8 +22,16 @@ def run(*words: object, text: str | None = None) -> None:
     subprocess.run([str(word) for word in words], input=text, text=True, check=True)
 
 
+def enter_namespaces() -> None:
+    """Starts this program again, so that whatever it then starts or mounts goes away with it."""
+    if os.getpid() != 1:
+        unshare = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        os.execvp(unshare[0], [*unshare, sys.executable, *sys.orig_argv[1:]])
+
+
 def make_switch() -> None:
-    """In private network and mount namespaces only."""
+    """After `enter_namespaces` only."""
+    run("ip", "link", "set", "lo", "up")
     for scratch in ("/run", "/dev/shm"):  # libfaketime leaves files in the latter
         run("mount", "-t", "tmpfs", "none", scratch)
     run("ip", "link", "add", BRIDGE, "up", "type", "bridge")
@@ -46,7 +57,13 @@ class Host:
         self._image = self.disk.with_suffix(".image")
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
-        run("ip", "netns", "add", self.name)
+        # The fault injector makes the namespace, since it will touch no other.
+        injector = PROGRAMS / "sheaf-faults"
+        self._injector = subprocess.Popen(
+            [injector, "enter", injector, "serve"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+        self._tell_injector("clear")
+        run("ip", "netns", "attach", self.name, self._injector.pid)
         run("ip", "link", "add", self.name, "type", "veth", "peer", "name", "wire", "netns", self.name)
         run("ip", "link", "set", self.name, "master", BRIDGE, "up")
         inside = f"address add {self.address}/24 dev wire\nlink set wire up\nlink set lo up\n"
@@ -72,6 +89,15 @@ class Host:
             with (self._logs / f"{name}.log").open("a") as log:
                 self._processes[name] = subprocess.Popen(words, stdout=log, stderr=log)
 
+    def pin(self, cores: list[int]) -> None:
+        """For the processes that start from now on."""
+        self._enter = ["taskset", "-c", ",".join(map(str, cores)), *self._enter]
+
+    def set_mtu(self, mtu: int) -> None:
+        """Packets then cross the wire one by one, so that a loss takes one of them and not 64 KB."""
+        run("ip", "link", "set", self.name, "mtu", mtu)
+        run("ip", "-n", self.name, "link", "set", "wire", "mtu", mtu, "gso_max_segs", 1)
+
     def exited(self) -> list[str]:
         return [name for name, process in self._processes.items() if process.poll() is not None]
 
@@ -88,11 +114,28 @@ class Host:
         os.close(folder)
         run("umount", self.disk)
 
-    def drop_incoming(self, senders: list[str], percent: int = 100) -> None:
+    def drop_incoming(self, senders: list[str], percent: float = 100) -> None:
         """Replaces the last such rule. With no senders, nothing is dropped."""
-        rule = f"ip saddr {{ {', '.join(senders)} }} numgen random mod 100 <= {percent - 1} drop"
-        chain = f"chain in {{ type filter hook input priority 0; {rule if senders else ''}\n}}"
-        run(*self._enter, "nft", "-f", "-", text=f"flush ruleset\ntable ip f {{ {chain}\n}}\n")
+        run(*self._enter, "nft", "-f", "-", text=loss_rules(senders, percent))
+
+    def delay_incoming(self, delay_ms: float) -> None:
+        self._tell_injector("clear")
+        if delay_ms:
+            self._tell_injector(f"delay slow any any {delay_ms}")
+
+    def _tell_injector(self, line: str) -> None:
+        assert self._injector.stdin
+        assert self._injector.stdout
+        print(line, file=self._injector.stdin, flush=True)
+        if (answer := self._injector.stdout.readline().strip()) != "ok":
+            raise RuntimeError(f"{self.name} could not {line}: {answer}")
+
+
+def loss_rules(senders: list[str], percent: float) -> str:
+    """A script for nft."""
+    rule = f"ip saddr {{ {', '.join(senders)} }} numgen random mod 10000 <= {round(100 * percent) - 1} drop"
+    chain = f"chain in {{ type filter hook input priority 0; {rule if senders else ''}\n}}"
+    return f"table ip loss\nflush table ip loss\ntable ip loss {{ {chain}\n}}\n"
 
 
 def write_toml(path: Path, settings: dict[str, object]) -> None:
