@@ -8,6 +8,7 @@
 #include <cerrno>
 
 #include "base/status.h"
+#include "net/handshake_pacer.h"
 #include "net/tls_handshake.h"
 
 namespace sheaf {
@@ -65,6 +66,12 @@ void Connection::Attach() {
   UpdateEvents();
 }
 
+void Connection::Detach() {
+  const std::lock_guard lock(mutex_);
+  loop_->Unwatch(socket_.get());
+  watched_ = false;
+}
+
 void Connection::Close() {
   const std::shared_ptr<Connection> self = shared_from_this();  // the loop may hold the last reference
   const std::lock_guard lock(mutex_);
@@ -97,6 +104,16 @@ void Connection::Refuse() {
 // Receiving
 
 void Connection::OnEvents(uint32_t events) {
+  if (!handshake_ || handlers_.pacer == nullptr) return Serve(events);
+  handlers_.pacer->Add([self = shared_from_this(), events] {
+    if (!self->socket_.valid()) return;
+    self->Attach();
+    self->Serve(events);
+  });
+  Detach();
+}
+
+void Connection::Serve(uint32_t events) {
   if (connecting_) return FailUnless(FinishConnecting());
   if ((events & EPOLLOUT) != 0) {
     const std::lock_guard lock(mutex_);
@@ -210,10 +227,9 @@ Result<bool> Connection::OpenRecord() {
 }
 
 void Connection::MoveTo(EventLoop& loop) {
+  Detach();
   {
     const std::lock_guard lock(mutex_);
-    loop_->Unwatch(socket_.get());
-    watched_ = false;
     loop_ = &loop;
   }
   loop.Post([self = shared_from_this()] {

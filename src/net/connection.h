@@ -15,6 +15,7 @@
 
 namespace sheaf {
 
+class HandshakePacer;
 class RecordLayer;
 class TlsHandshake;
 
@@ -31,6 +32,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
     std::function<void(const Status&)> on_close;
     // Optional: given the first frame's type, the loop that is to serve the connection from then on.
     std::function<EventLoop*(uint16_t type)> choose_loop;
+    // Optional: runs the steps of the TLS handshake. Close the connection before destroying it.
+    HandshakePacer* pacer = nullptr;
   };
 
   // On the loop's thread. No handler runs before these return. The loop keeps the connection until it closes.
@@ -71,6 +74,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   void OnEvents(uint32_t events) override;
   void OnLoopGone() override;
   void Attach();
+  void Detach();
+  void Serve(uint32_t events);
   Status FinishConnecting();
   Status Receive();
   Result<size_t> ReceiveInto(std::span<std::byte> space);

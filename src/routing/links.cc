@@ -60,7 +60,8 @@ void Links::Dial(PeerId peer) {
   Link& link = links_[peer];
   Connection::Handlers handlers{
       .on_frame = [this, peer](Connection&, Frame frame) { OnFrame(peer, std::move(frame)); },
-      .on_close = [this, peer](const Status& why) { OnFailure(peer, why); }};
+      .on_close = [this, peer](const Status& why) { OnFailure(peer, why); },
+      .pacer = &pacer_};
   auto dialled =
       Connection::Dial(loop_, link.address.value_or(SocketAddress()), options_.security, std::move(handlers));
   if (!dialled.ok()) {
@@ -76,6 +77,7 @@ void Links::Dial(PeerId peer) {
 void Links::OnFrame(PeerId peer, Frame frame) {
   Link& link = links_[peer];
   if (link.ready) {
+    pacer_.NoteWork(loop_.turn_began());
     caller_.OnReply(peer, std::move(frame), Now());
   } else if (frame.header.code == Code::kPermissionDenied) {
     return OnFailure(peer, frame.status());

@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "net/connection.h"
+#include "net/handshake_pacer.h"
 #include "routing/hedged_caller.h"
 #include "routing/peers.h"
 
@@ -68,6 +69,7 @@ class Links final : private HedgedCaller::Transport {
   EventLoop& loop_;
   Options options_;
   HedgedCaller caller_;
+  HandshakePacer pacer_{loop_};
   std::vector<Link> links_;  // by PeerId
   std::vector<PeerId> wanted_;
   size_t enough_ = 0;
