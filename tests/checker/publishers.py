@@ -88,6 +88,12 @@ class Publisher:
             table, "replace", self._random.choice(TABLES[table].shapes), self._random.getrandbits(63)
         )
 
+    def _patch(self, table: str, shape: Shape) -> Change:
+        draw, salt = self._random, self._random.getrandbits(63)
+        if draw.random() < 0.1:
+            return Change(table, "delete", shape, salt)
+        return Change(table, "patch", shape, salt, keeps_ids=draw.random() < 0.5)
+
     def _choose(self, versions: list[dict[str, Any]], own_tables: list[str], shards: range) -> Operation:
         draw = self._random
         served: dict[str, Shape] = {
@@ -112,12 +118,7 @@ class Publisher:
             operation.changes = [self._replace(table) for table in TABLES]
             operation.options.append(lanes)
         elif choice == "delta" and (patched := [table for table in tables if table in served]):
-            operation.changes = [
-                Change(
-                    table, "delete" if draw.random() < 0.1 else "patch", served[table], draw.getrandbits(63)
-                )
-                for table in patched
-            ]
+            operation.changes = [self._patch(table, served[table]) for table in patched]
         else:
             operation.changes = [self._replace(table) for table in tables]
         if draw.random() < 0.2:

@@ -18,7 +18,7 @@ Shape = tuple[int, str]  # dimension and element type
 ELEMENT_TYPES = ("float32", "float16", "bfloat16", "int8", "uint8")  # in the order of their numbers
 NUMPY_TYPES = {"float32": "<f4", "float16": "<f2", "bfloat16": "V2", "int8": "i1", "uint8": "u1"}
 
-# The first IDs of each table are asked for most, and nearly every change rewrites or deletes each of them.
+# The first IDs of each table are asked for most, and each change rewrites or deletes many of them.
 HOT_IDS = 40
 EDGE_IDS = (0, 1, 2**64 - 1, 2**63, 2**63 - 1, 2**32, 2**32 + 1, 2**32 - 1)
 MIXED_REQUESTS = 192
@@ -56,6 +56,12 @@ def ids_of(table: str) -> Ids:
     return ids
 
 
+@functools.cache
+def lasting_places(table: str) -> Places:
+    """The IDs that have a row in every version of the table."""
+    return np.arange(len(EDGE_IDS), TABLES[table].size, 3)
+
+
 def row_bytes(shape: Shape) -> int:
     return shape[0] * np.dtype(NUMPY_TYPES[shape[1]]).itemsize
 
@@ -76,6 +82,7 @@ class Change:
     mode: Literal["replace", "patch", "delete", "drop"]  # "delete" is a patch with no upserts
     shape: Shape
     salt: int
+    keeps_ids: bool = False  # a patch that neither adds an ID nor deletes one, which nodes may apply in place
 
     def _draws(self) -> Ids:
         return mix(ids_of(self.table) ^ np.uint64(self.salt))
@@ -88,12 +95,16 @@ class Change:
 
     def upserts(self) -> Places:
         if self.mode == "replace":
-            return self._places(hot=range(80), cold=range(80))
+            return np.union1d(self._places(hot=range(70), cold=range(70)), lasting_places(self.table))
+        if self.keeps_ids:
+            return np.intersect1d(self._places(hot=range(90), cold=range(12)), lasting_places(self.table))
         return self._places(hot=range(70), cold=range(4)) if self.mode == "patch" else np.empty(0, np.intp)
 
     def deletes(self) -> Places:
-        if self.mode in ("patch", "delete"):
-            return self._places(hot=range(80, 100), cold=range(99, 100))
+        if self.mode in ("patch", "delete") and not self.keeps_ids:
+            return np.setdiff1d(
+                self._places(hot=range(80, 100), cold=range(99, 100)), lasting_places(self.table)
+            )
         return np.empty(0, np.intp)
 
     def rows(self, places: Places) -> Rows:
