@@ -63,6 +63,9 @@ class Copy {
   // In the order of the SealSpec.
   const std::vector<CopyTable>& tables() const { return tables_; }
 
+  // The same as tables()[table].row_bytes, from a cache line that Gather needs anyway.
+  uint32_t row_bytes(uint32_t table) const { return views_[table].row_bytes; }
+
   // Looks up the IDs of a whole call. Writes their rows end to end to `rows`, zeros for a missing one, and a
   // status for each to `statuses`. The caller has checked that the sections' counts add up to ids.size(), and
   // that every table number is below tables().size().

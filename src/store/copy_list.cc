@@ -6,6 +6,15 @@
 
 namespace sheaf {
 
+std::shared_ptr<const Snapshot> NewestSnapshot(const HeldCopies& copies, const std::string& table) {
+  for (const HeldCopy* held : NewestFirst(copies)) {
+    const std::vector<CopyTable>& tables = held->record.tables;
+    const auto found = std::ranges::find(tables, table, &CopyTable::name);
+    if (found != tables.end()) return held->copy->snapshots()[found - tables.begin()];
+  }
+  return nullptr;
+}
+
 Result<CopyList> ReadCopyList(Env& env) {
   SHEAF_ASSIGN(const std::string content, ReadCheckedFile(env, kCopyListFileName));
   SHEAF_ASSIGN(CopyList list, Decode<CopyList>(AsBytes(content)));

@@ -64,6 +64,9 @@ std::set<SegmentRef> SegmentsOf(const HeldCopies& copies);
 // By version number, then by key.
 std::vector<const HeldCopy*> NewestFirst(const HeldCopies& copies);
 
+// The table of this name in the newest copy that has one, or null.
+std::shared_ptr<const Snapshot> NewestSnapshot(const HeldCopies& copies, const std::string& table);
+
 constexpr bool IsLegalRowSize(uint32_t row_bytes) { return row_bytes > 0 && row_bytes <= kMaxRowBytes; }
 
 // Fails as ReadCheckedFile does.

@@ -8,9 +8,23 @@
 #include "base/status.h"
 
 namespace sheaf {
+namespace {
+
+// Whether each key gets a slot of its own. With keys that the hash was not made for, two soon meet.
+bool Separates(const PerfectHash::Function& hash, std::span<const uint64_t> keys) {
+  std::vector<bool> taken(hash.slots);
+  for (const uint64_t key : keys) {
+    auto slot = taken[hash.Slot(key)];
+    if (slot) return false;
+    slot = true;
+  }
+  return true;
+}
+
+}  // namespace
 
 Result<FlatTable> FlatTable::Create(PageHeap& heap, PageHeap::Use use, std::span<const uint64_t> ids,
-                                    uint32_t row_bytes) {
+                                    uint32_t row_bytes, const FlatTable* like) {
   if (ids.size() > kMaxRowsPerTable) {
     return Error(Code::kTooLarge, "a node holds at most ", kMaxRowsPerTable, " rows of one table");
   }
@@ -25,16 +39,20 @@ Result<FlatTable> FlatTable::Create(PageHeap& heap, PageHeap::Use use, std::span
 
   std::vector<uint64_t> keys(ids.size());
   std::ranges::transform(ids, keys.begin(), KeyOf);
-  const std::optional<PerfectHash> built = PerfectHash::IfDistinct(keys);
-  if (!built) return Error(Code::kConflict, "an ID is repeated");
-  const PerfectHash& hash = *built;
-  SHEAF_TRY(table.Allocate(heap, use, hash.function()));
+  if (like != nullptr && like->rows_ == table.rows_ && Separates(like->view_.hash, keys)) {
+    SHEAF_TRY(table.Allocate(heap, use, like->view_.hash));
+  } else {
+    const std::optional<PerfectHash> built = PerfectHash::IfDistinct(keys);
+    if (!built) return Error(Code::kConflict, "an ID is repeated");
+    SHEAF_TRY(table.Allocate(heap, use, built->function()));
+  }
 
-  table.layout_ = Checksum(std::as_bytes(hash.pilots()), table.view_.hash.multiplier + hash.slots());
+  const PerfectHash::Function& hash = table.view_.hash;
+  table.layout_ = Checksum(std::as_bytes(std::span(hash.pilots, hash.buckets)), hash.multiplier + hash.slots);
   for (const uint64_t key : keys) table.layout_ += key;
 
   table.filler_id_ = ids[0];
-  table.filler_slot_ = table.view_.hash.Slot(keys[0]);
+  table.filler_slot_ = hash.Slot(keys[0]);
   for (size_t slot = 0; slot < table.slots(); ++slot) Store(table.MutableSlot(slot), table.filler_id_);
   if (table.rows_ == 0) Store(table.MutableSlot(table.filler_slot_), ids[1]);
   return table;

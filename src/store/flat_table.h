@@ -22,9 +22,10 @@ class FlatTable {
   // How many IDs before its turn a loop over many should ask for a slot.
   static constexpr size_t kLookAhead = 24;
 
-  // Each ID needs a Put before the table is read. Fails with kConflict if one is repeated.
+  // Each ID needs a Put before the table is read. Fails with kConflict if one is repeated. If `like` has the
+  // same IDs, its perfect hash is copied, which is far quicker than building one.
   static Result<FlatTable> Create(PageHeap& heap, PageHeap::Use use, std::span<const uint64_t> ids,
-                                  uint32_t row_bytes);
+                                  uint32_t row_bytes, const FlatTable* like = nullptr);
 
   // A copy in new memory, whose rows may be replaced with Put.
   Result<FlatTable> Clone(PageHeap& heap) const;

@@ -5,18 +5,6 @@
 #include "base/status.h"
 
 namespace sheaf {
-namespace {
-
-Snapshot::Handle NewestSnapshot(const HeldCopies& copies, const std::string& table) {
-  for (const HeldCopy* held : NewestFirst(copies)) {
-    const std::vector<CopyTable>& tables = held->record.tables;
-    const auto found = std::ranges::find(tables, table, &CopyTable::name);
-    if (found != tables.end()) return held->copy->snapshots()[found - tables.begin()];
-  }
-  return nullptr;
-}
-
-}  // namespace
 
 Scrubber::Scrubber(Env& env, const HeldCopies& copies) : env_(env) {
   std::set<const Snapshot*> seen;

@@ -78,8 +78,9 @@ bool Snapshot::OverlayHas(uint64_t id) const {
          (overlay_->upserts.Find(id) != nullptr || overlay_->deletes.Find(id) != nullptr);
 }
 
-Result<FlatTable> Snapshot::CopyRows(PageHeap& heap, Use use, std::span<const uint64_t> ids) const {
-  SHEAF_ASSIGN(FlatTable table, FlatTable::Create(heap, use, ids, row_bytes()));
+Result<FlatTable> Snapshot::CopyRows(PageHeap& heap, Use use, std::span<const uint64_t> ids,
+                                     const FlatTable* like) const {
+  SHEAF_ASSIGN(FlatTable table, FlatTable::Create(heap, use, ids, row_bytes(), like));
   for (size_t i = 0; i < ids.size(); ++i) {
     table.LookAhead(ids, i);
     flat_->LookAhead(ids, i);
@@ -119,7 +120,7 @@ Result<Snapshot::Handle> Snapshot::Fold(PageHeap& heap) const {
 Result<Snapshot::Handle> Snapshot::Rebase(PageHeap& heap, std::shared_ptr<const FlatTable> flat,
                                           const Snapshot& twin) const {
   const ChangedIds ids = ListChanges(Difference(*this, &twin));
-  SHEAF_ASSIGN(FlatTable upserts, CopyRows(heap, Use::kOverlay, ids.upserts));
+  SHEAF_ASSIGN(FlatTable upserts, CopyRows(heap, Use::kOverlay, ids.upserts, twin.upserts()));
   return Overlaid(heap, std::move(flat), std::move(upserts), ids.deletes, digest_);
 }
 
@@ -133,7 +134,7 @@ Result<Snapshot::Handle> Snapshot::Shield(PageHeap& heap, const Handle& newest) 
     flat_->LookAhead(ids, i);
     if (!OverlayHas(ids[i]) && flat_->Differs(ids[i], changes.Find(ids[i]))) hidden.upserts.push_back(ids[i]);
   }
-  SHEAF_ASSIGN(FlatTable upserts, CopyRows(heap, Use::kOverlay, hidden.upserts));
+  SHEAF_ASSIGN(FlatTable upserts, CopyRows(heap, Use::kOverlay, hidden.upserts, &changes));
   Snapshot shielded(flat_, digest_);
   SHEAF_TRY(shielded.SetOverlay(heap, std::move(upserts), hidden.deletes));
   shielded.shielded_from_ = newest;

@@ -69,7 +69,8 @@ class Snapshot {
 
   Status SetOverlay(PageHeap& heap, FlatTable upserts, std::span<const uint64_t> deletes);
   bool OverlayHas(uint64_t id) const;
-  Result<FlatTable> CopyRows(PageHeap& heap, PageHeap::Use use, std::span<const uint64_t> ids) const;
+  Result<FlatTable> CopyRows(PageHeap& heap, PageHeap::Use use, std::span<const uint64_t> ids,
+                             const FlatTable* like = nullptr) const;
   void WriteOverlayTo(const FlatTable& flat) const;
 
   TableView view_;

@@ -331,8 +331,9 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
       if (snapshot->row_bytes() == table.row_bytes) return SealedTable{std::move(sealed.chain), snapshot};
     }
   }
-  SHEAF_ASSIGN(sealed.snapshot,
-               builder.Build(table.row_bytes, patched, std::span(&*layer, 1), draft->UpsertsFor(table.name)));
+  const Snapshot::Handle last = NewestSnapshot(copies_, table.name);
+  const BuildHints hints{draft->UpsertsFor(table.name), last != nullptr ? last->flat().get() : nullptr};
+  SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, patched, std::span(&*layer, 1), hints));
   return sealed;
 }
 

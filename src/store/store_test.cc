@@ -159,6 +159,19 @@ TEST(Store, AnEmptyTableHasNoId) {
   EXPECT_TRUE(Matches(node.store->Find(Key(1)), node.models[1], probes));
 }
 
+// The second version has the IDs of the first, whose perfect hash it can use. The others have only as many.
+TEST(Store, ATableIsReplacedByOneOfTheSameSize) {
+  for (const size_t rows : {0, 1, 2, 3, 500}) {
+    Node node;
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, rows, 8)}}));
+    ASSERT_OK(node.Publish(2, 0, {{"t", Fill(kReplace, 2, rows, 24)}}));
+    for (uint64_t number = 3; number < 12; ++number) {
+      ASSERT_OK(node.Publish(number, 0, {{"t", Fill(kReplace, number, rows, 8, number - 2)}}));
+    }
+    EXPECT_TRUE(node.ServesAll()) << rows;
+  }
+}
+
 TEST(Store, ARollbackTakesNoMemoryAndNoSegment) {
   Node node;
   ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 100, 8)}}));

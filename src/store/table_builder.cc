@@ -167,18 +167,19 @@ class Records {
   std::vector<uint32_t> firsts_;  // An open-addressed set of the first record with each ID.
 };
 
-Result<FlatTable> LayOut(PageHeap& heap, Records& records, uint32_t row_bytes) {
+Result<FlatTable> LayOut(PageHeap& heap, Records& records, uint32_t row_bytes, const FlatTable* like) {
   // Building the perfect hash reveals a repeated ID at no extra cost.
   if (records.LookPlain()) {
-    Result<FlatTable> flat = FlatTable::Create(heap, PageHeap::Use::kTable, records.ids(), row_bytes);
+    Result<FlatTable> flat = FlatTable::Create(heap, PageHeap::Use::kTable, records.ids(), row_bytes, like);
     if (flat.status().code() != Code::kConflict) return flat;
   }
   SHEAF_TRY(records.Decide());
-  return FlatTable::Create(heap, PageHeap::Use::kTable, records.IdsWith(Fate::kUpsert), row_bytes);
+  return FlatTable::Create(heap, PageHeap::Use::kTable, records.IdsWith(Fate::kUpsert), row_bytes, like);
 }
 
-Result<Snapshot::Handle> BuildFlat(PageHeap& heap, Records& records, uint32_t row_bytes) {
-  SHEAF_ASSIGN(FlatTable flat, LayOut(heap, records, row_bytes));
+Result<Snapshot::Handle> BuildFlat(PageHeap& heap, Records& records, uint32_t row_bytes,
+                                   const FlatTable* like) {
+  SHEAF_ASSIGN(FlatTable flat, LayOut(heap, records, row_bytes, like));
   Digest digest;
   SHEAF_TRY(records.PutRows(flat, digest));
   SHEAF_CHECK(digest.rows == flat.rows());
@@ -232,15 +233,15 @@ Result<SegmentReader*> TableBuilder::Reader(const SegmentRef& ref) {
 }
 
 Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot* base,
-                                             std::span<const Layer> layers,
-                                             const std::optional<Digest>& tally) {
-  Records records(tally, conflict_);
+                                             std::span<const Layer> layers, const BuildHints& hints) {
+  Records records(hints.tally, conflict_);
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
     SHEAF_ASSIGN(SegmentReader * reader, Reader(layer->segment));
     SHEAF_TRY(records.AddLayer(*layer, *reader, row_bytes));
   }
   SHEAF_TRY(records.ReadIds());
-  return base == nullptr ? BuildFlat(heap_, records, row_bytes) : BuildOverlay(heap_, records, *base);
+  return base == nullptr ? BuildFlat(heap_, records, row_bytes, hints.like)
+                         : BuildOverlay(heap_, records, *base);
 }
 
 }  // namespace sheaf
