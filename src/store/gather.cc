@@ -1,6 +1,6 @@
 // Each read of a lookup misses the caches and depends on the one before: the table's view, a pilot, a slot.
 // So IDs pass through a pipeline, whatever their sections, in which each stage prefetches what the next will
-// read. journal/index-layout.md has the measurements behind the constants.
+// read. journal/index-layout.md and journal/gather-limits.md have the measurements behind the constants.
 #include "store/gather.h"
 
 #include <algorithm>
@@ -17,7 +17,8 @@ namespace {
 constexpr size_t kWindowIds = 1024;
 constexpr size_t kPilotsAhead = 64;  // IDs between Hash and Locate.
 constexpr size_t kSlotsAhead = 64;   // IDs between Locate and Deliver.
-constexpr size_t kCopiesAhead = 4;   // IDs between Approach and Deliver.
+constexpr size_t kCopiesAhead = 8;   // IDs between Approach and Deliver.
+constexpr size_t kWideRowBytes = 128;
 
 // As a template argument: the tables' rows differ in size, or have an uncommon one.
 constexpr size_t kAnyRowBytes = 0;
@@ -107,11 +108,12 @@ struct Stages {
     return slot;
   }
 
-  // Copying a row waits even on the second-level cache, for the slot and for the place that it goes to.
+  // Copying a row waits even on the second-level cache, for the slot and, if it is wide, for its place.
   [[gnu::always_inline]] static void Approach(const TableView& table, const std::byte* slot,
                                               const std::byte* out) {
+    if (kRowBytes == kAnyRowBytes && RowBytes(table) < kWideRowBytes) return;
     PrefetchSlot<Cache::kFirst>(slot, RowBytes(table));
-    if (kRowBytes != kAnyRowBytes) PrefetchRow<Cache::kFirst>(out + kCopiesAhead * kRowBytes, kRowBytes);
+    if (kRowBytes >= kWideRowBytes) PrefetchRow<Cache::kFirst>(out + kCopiesAhead * kRowBytes, kRowBytes);
   }
 
   // Writes the row at `out`, and moves that on.
@@ -146,19 +148,33 @@ void Gather(const TableView* tables, std::span<const CallSection> sections, std:
     const uint64_t* ids = all_ids.data() + start;
     const uint16_t* numbers = table_numbers.Next(count);
     const auto hash = [&](size_t i) __attribute__((always_inline)) {
-      if (i < count) keys[i] = Stage::Hash(tables[numbers[i]], ids[i]);
+      keys[i] = Stage::Hash(tables[numbers[i]], ids[i]);
     };
     const auto locate = [&](size_t i) __attribute__((always_inline)) {
-      hash(i + kPilotsAhead);
-      if (i < count) slots[i] = Stage::Locate(tables[numbers[i]], keys[i], located_rows);
+      slots[i] = Stage::Locate(tables[numbers[i]], keys[i], located_rows);
+    };
+    const auto approach = [&](size_t i) __attribute__((always_inline)) {
+      Stage::Approach(tables[numbers[i]], slots[i], rows);
+    };
+    const auto deliver = [&](size_t i) __attribute__((always_inline)) {
+      statuses[start + i] = Stage::Deliver(tables[numbers[i]], ids[i], slots[i], rows);
     };
     for (size_t i = 0; i < std::min(count, kPilotsAhead); ++i) hash(i);
-    for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) locate(i);
-    for (size_t i = 0; i < count; ++i) {
+    for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) {
+      if (i + kPilotsAhead < count) hash(i + kPilotsAhead);
+      locate(i);
+    }
+    size_t i = 0;
+    for (; i + kSlotsAhead + kPilotsAhead < count; ++i) {  // The pipeline is full.
+      hash(i + kSlotsAhead + kPilotsAhead);
       locate(i + kSlotsAhead);
-      if (const size_t next = i + kCopiesAhead; next < count)
-        Stage::Approach(tables[numbers[next]], slots[next], rows);
-      statuses[start + i] = Stage::Deliver(tables[numbers[i]], ids[i], slots[i], rows);
+      approach(i + kCopiesAhead);
+      deliver(i);
+    }
+    for (; i < count; ++i) {
+      if (i + kSlotsAhead < count) locate(i + kSlotsAhead);
+      if (i + kCopiesAhead < count) approach(i + kCopiesAhead);
+      deliver(i);
     }
   }
 }
@@ -166,6 +182,8 @@ void Gather(const TableView* tables, std::span<const CallSection> sections, std:
 template <bool kOverlays>
 GatherFunction ForRowBytes(size_t row_bytes) {
   switch (row_bytes) {
+    case 32:
+      return Gather<32, kOverlays>;
     case 64:
       return Gather<64, kOverlays>;
     case 128:
