@@ -33,3 +33,15 @@ had a wrong answer. The 12 ms gate could not be judged when it was written: othe
 between 50 and 500 on 32 cores, and the run with no operation missed the gate too. With a 500 ms deadline, direct
 clients missed nothing in any operation. Through routers, six of the eight runs missed nothing and two missed 3%; in one
 of those the worst misses came before the operation began, and the other, the rolling restart, led to the router's change above.
+
+On a quiet machine, through routers with TLS, every operation passes the 12 ms gate. The script ran in three parts at
+once, each on 8 cores, before and after a handshake's cost fell from 6 ms to 2:
+
+| Misses | Before | After | Of |
+|---|---|---|---|
+| No operation; drain; replace a dead node or an etcd member; shrink | 0 | 0 | 15,000 to 20,000 each |
+| Add 14 nodes and a router (twice) | 41, 34 | 1, 4 | 15,000 |
+| Grow from 8 shards to 12 | 105 | 8 | 20,000 |
+| Rolling restart | 293 | 19 | 53,000 |
+
+The rolling restart's misses fall at the moments when eight shard nodes restart together on the cores that also serve.

@@ -57,6 +57,11 @@ time hardly publishes at all.
 The publisher keeps nice 10, now with turns of 0.4 ms. It also has up to eight senders, not one for every four cores: its
 two senders could each use only what was left of one core, and the upload left 15 to 20% of the server cores idle.
 
+With these changes, the ones below and a cheaper seal, one full `kestrel` run at 38,000 requests/s on 24 cores passed. The
+rebuild was visible after 7.1 s, the deltas after 1.5 to 1.8 s, and the worst cut-over was 99.83% on time. The serving
+threads used 6 to 7 of their 11 cores. The rebuild still needs about 20 core-seconds, so the limit of 20 s needs the
+servers to leave a little over one core free in all.
+
 ## Inversions
 
 The delay that loaders cause comes from the kernel, which here does not preempt itself. Runs of consecutive `perf`

@@ -17,9 +17,10 @@ a local cluster of that size with a second publish. Passing rows on from replica
 a third; it is not built.
 
 That run showed that nothing closed the connections afterwards: idle ones were swept only at a client's next call. A
-timer does it now. And each retry of a part had been a new upload, so its rows were stored, and reserved memory, once
-more. Scanning the same copy gives the same messages, so a retry now keeps the upload's name and holders drop what they
-have. A new sender still starts a new upload.
+timer does it now. At 60 x 3 that timer then spent 0.8 core-seconds closing 10,800 connections in one burst, a minute
+later, so a sender also closes its own when it goes quiet, at a random moment. And each retry of a part had been a new
+upload, so its rows were stored, and reserved memory, once more. Scanning the same copy gives the same messages, so a
+retry now keeps the upload's name and holders drop what they have. A new sender still starts a new upload.
 
 ## 2. Forming a cluster on too few cores
 

@@ -49,6 +49,15 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     for (const auto& [address, channel] : std::exchange(channels_, {})) channel->connection->Close();
   }
 
+  void CloseUnusedSince(Time since) {
+    std::erase_if(channels_, [&](const auto& entry) {
+      const Channel& channel = *entry.second;
+      const bool idle = channel.calls.empty() && channel.last_used <= since;
+      if (idle) channel.connection->Close();
+      return idle;
+    });
+  }
+
  private:
   struct Channel {
     std::string address;
@@ -123,18 +132,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     if (sweep_) return;
     sweep_ = loop_.After(idle_timeout_, [this] {
       sweep_.reset();
-      CloseIdleChannels();
+      CloseUnusedSince(Now() - idle_timeout_);
       if (!channels_.empty()) SweepLater();
-    });
-  }
-
-  void CloseIdleChannels() {
-    const Time now = Now();
-    std::erase_if(channels_, [&](const auto& entry) {
-      const Channel& channel = *entry.second;
-      const bool idle = channel.calls.empty() && now - channel.last_used > idle_timeout_;
-      if (idle) channel.connection->Close();
-      return idle;
     });
   }
 
@@ -160,6 +159,10 @@ void RpcClient::Call(const std::string& address, uint16_t type, Payload payload,
   loop_.Post(
       [state = state_, address, type, payload = std::move(payload), timeout,
        done = std::move(done)]() mutable { state->Start(address, type, payload, timeout, std::move(done)); });
+}
+
+void RpcClient::CloseUnused() {
+  loop_.Post([state = state_] { state->CloseUnusedSince(Now()); });
 }
 
 Result<Bytes> BlockingRpc::Call(const std::string& address, uint16_t type, Payload payload,

@@ -42,6 +42,9 @@ class RpcClient {
     });
   }
 
+  // Any thread. Closes the connections that have no call in flight.
+  void CloseUnused();
+
  private:
   class State;
 
