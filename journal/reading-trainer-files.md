@@ -21,6 +21,17 @@ A file is skipped only if skipping it cannot change which ID a row gets, or whet
 My first version got two of these wrong, which I found by rereading it against this rule: it skipped `ids.csv`, and it
 skipped `_user`.
 
+A later trial with files saved by NumPy, PyTorch and safetensors, by someone who had read only the manual, found the rule
+still broken in three places. Each published every row under its row number, with no error:
+
+| Input | Why it got through | Now |
+|---|---|---|
+| `user_ids.txt` or `vocab.txt` beside `vectors.npy` | Only the bare stems `ids`, `id`, `key` and `keys` were suspects | Any such word in a name is, if the table has no IDs |
+| A TorchRec virtual table's `weight_id`, with `--table` | Its shape is [n, 1], so it passed for another table's vectors | It is read as the IDs |
+| Tensors `embeddings` and `ids`, with `--table embeddings` | `ids` passed for part of a table that was not chosen | The file is one table; elsewhere, IDs with no vectors of their own are suspects |
+
+The price is a refusal for a harmless `run_id.txt` in a table's folder, if that table has no IDs.
+
 Files are read with `pread`, not mapped. A mapped file that a trainer truncates kills the process with SIGBUS, where a
 read returns an error that names the file. The copy is about 3% of the publisher's CPU time.
 

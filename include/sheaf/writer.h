@@ -117,7 +117,8 @@ struct FolderOptions {
   // What files without a type or a header hold. Nothing is converted: a contradiction is an error.
   PerTable<ElementType> types;
   PerTable<uint32_t> dims;
-  // The tables to read; empty for all.
+  // The tables to read; empty for all. "NAME=SOURCE" publishes the files' table SOURCE as NAME, which is then
+  // its name above too.
   std::set<std::string> only;
 };
 

@@ -1,9 +1,11 @@
 #include "ingest/listing.h"
 
 #include <algorithm>
+#include <cctype>
 #include <initializer_list>
 #include <string>
 #include <string_view>
+#include <utility>
 
 namespace sheaf {
 namespace {
@@ -59,6 +61,18 @@ Result<Listing> ListFolder(const fs::path& folder) {
   return listing;
 }
 
+bool SuggestsIds(std::string_view name) {
+  std::string word;
+  for (const char c : Cat(name, ' ')) {
+    if (std::isalpha(static_cast<unsigned char>(c)) != 0) {
+      word += static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+    } else if (IsAnyOf(std::exchange(word, {}), {"id", "ids", "key", "keys", "vocab", "vocabulary"})) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::optional<Status> ExplainUnreadable(const fs::path& file) {
   const std::string extension = file.extension().string();
   if (extension == ".parquet") {
@@ -73,7 +87,7 @@ std::optional<Status> ExplainUnreadable(const fs::path& file) {
   }
   if (extension == ".npz") {
     return Error(Code::kInvalidArgument, file,
-                 " is a ZIP archive of .npy files; unzip it into the table's folder");
+                 " is a ZIP archive of .npy files; unzip it into PATH/<table>/, as ids.npy and vectors.npy");
   }
   return std::nullopt;
 }

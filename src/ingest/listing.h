@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/status.h"
@@ -21,5 +22,8 @@ Result<Listing> ListFolder(const std::filesystem::path& folder);
 
 // If the name belongs to a format that trainers write and Sheaf does not read, an error that says what to do.
 std::optional<Status> ExplainUnreadable(const std::filesystem::path& file);
+
+// Whether a word of the name says that it may list IDs, as in "user_ids.txt", "id2idx.json" or "vocab.txt".
+bool SuggestsIds(std::string_view name);
 
 }  // namespace sheaf

@@ -20,9 +20,9 @@ constexpr Scalar kHugeCtrValue{.kind = ScalarKind::kFloat, .bytes = 4};
 // The role that a file in some other format, such as "ids.csv", seems meant to have.
 std::optional<ArrayRole> IntendedRole(const fs::path& file) {
   std::string name = file.filename().string();
+  if (SuggestsIds(name)) return &PartFiles::ids;
   std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
-  const std::string stem = ParsePartName(name.substr(0, name.find('.'))).stem;
-  return RoleNamed(stem == "id" || stem == "key" || stem == "keys" ? "ids" : stem);
+  return RoleNamed(ParsePartName(name.substr(0, name.find('.'))).stem);
 }
 
 class PartFinder {
@@ -155,8 +155,8 @@ class PartFinder {
       const auto has_role = [&](const auto& numbered) { return (numbered.second.**role).has_value(); };
       if (!role || std::ranges::any_of(parts_, has_role)) continue;
       return Error(Code::kInvalidArgument, file,
-                   " seems to belong to its table, but is not in a format that Sheaf reads; save it as .npy, "
-                   "or remove it");
+                   " seems to belong to its table, but is not in a format that Sheaf reads; save it as ",
+                   *role == &PartFiles::ids ? "ids" : "", ".npy, or remove it");
     }
     return {};
   }
@@ -174,6 +174,24 @@ class PartFinder {
 
 Result<std::vector<PartFiles>> FindParts(const fs::path& folder, uint32_t dim, bool marked_finished) {
   return PartFinder(folder, dim).Find(marked_finished);
+}
+
+Result<std::vector<PartFiles>> PartsOfOneArray(const fs::path& file) {
+  if (ParsePartName(file.stem().string()).number.value_or(PartNumber()).count > 1) {
+    return Error(Code::kInvalidArgument, file,
+                 " is only one part of a table; give the folder of all the parts");
+  }
+  std::error_code error;
+  const fs::path folder = file.has_parent_path() ? file.parent_path() : ".";
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    const fs::path& other = entry->path();
+    if (other.extension() != ".npy" || other.filename() == file.filename()) continue;
+    if (!SuggestsIds(other.filename().string())) continue;
+    return Error(Code::kInvalidArgument, other, " may hold the IDs of ", file,
+                 "; put them in a folder, as ids.npy and vectors.npy");
+  }
+  SHEAF_ASSIGN(ArrayFile vectors, DescribeNpy(file));
+  return std::vector{PartFiles{.vectors = std::move(vectors)}};
 }
 
 }  // namespace sheaf

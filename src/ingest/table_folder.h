@@ -15,4 +15,7 @@ namespace sheaf {
 Result<std::vector<PartFiles>> FindParts(const std::filesystem::path& folder, uint32_t dim,
                                          bool marked_finished);
 
+// A table that is one .npy file, whose row i has ID i. Fails if a file beside it suggests other IDs.
+Result<std::vector<PartFiles>> PartsOfOneArray(const std::filesystem::path& file);
+
 }  // namespace sheaf

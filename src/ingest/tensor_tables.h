@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "ingest/part_names.h"
 #include "ingest/table_files.h"
 
 namespace sheaf {
@@ -27,12 +28,25 @@ struct TensorName {
 };
 
 // "user.ids", "user.deleted", and for vectors "user.vectors", "user.weight" or any matrix called "user".
-// TorchRec's "sparse.ebc.embedding_bags.user.weight" is table "user" too.
+// TorchRec's "sparse.ebc.embedding_bags.user.weight" is table "user" too, and its "weight_id" the IDs.
 TensorName ParseTensorName(const ArrayFile& tensor);
 
-// The tables in these safetensors files of one folder. If `only` is empty, every tensor must belong to a
-// table; otherwise the other tables and the dense layers are skipped.
-Result<std::map<std::string, std::vector<PartFiles>>> FindTensorTables(
-    std::span<const std::filesystem::path> files, const std::set<std::string>& only);
+struct Tensor {
+  TensorName name;
+  ArrayFile array;
+  std::optional<PartNumber> file_number;
+};
+
+// The tensors in these safetensors files of one folder. A file of just "ids" and "vectors" is the table that
+// the file is named after.
+Result<std::vector<Tensor>> ReadTensors(std::span<const std::filesystem::path> files);
+
+// The names of the tables that the tensors could make.
+std::set<std::string> TablesAmong(std::span<const Tensor> tensors);
+
+// If `only` is empty, every tensor must belong to a table. Otherwise the other tables and the dense layers
+// are skipped, but nothing that may hold a chosen table's IDs.
+Result<std::map<std::string, std::vector<PartFiles>>> GroupTensors(std::span<const Tensor> tensors,
+                                                                   const std::set<std::string>& only);
 
 }  // namespace sheaf

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/listing.h"
+#include "ingest/table_choice.h"
 #include "ingest/table_folder.h"
 #include "ingest/tensor_tables.h"
 #include "model/manifest.h"
@@ -14,6 +15,8 @@ namespace fs = std::filesystem;
 
 using PartsByTable = std::map<std::string, std::vector<PartFiles>>;
 
+constexpr std::string_view kLayout = "the layout is PATH/<table>/ids.npy and PATH/<table>/vectors.npy";
+
 Result<Listing> ListInput(const fs::path& path) {
   std::error_code error;
   const fs::file_status status = fs::status(path, error);
@@ -22,42 +25,75 @@ Result<Listing> ListInput(const fs::path& path) {
   return Listing{.files = {path}};
 }
 
-// A table's own file outside any table's folder. Skipping it would publish a version without that table.
-Status CheckNotMisplaced(const fs::path& file) {
-  if (file.extension() != ".npy" && file.filename() != "emb_vector") return {};
-  return Error(
-      Code::kInvalidArgument, file,
-      " is not inside a table's folder; the layout is PATH/<table>/ids.npy and PATH/<table>/vectors.npy");
+bool IsTablesOwnFile(const fs::path& file) {
+  return file.extension() == ".npy" || file.filename() == "emb_vector";
+}
+
+// PATH is a table's own folder or array, and not a version folder.
+Result<PartsByTable> OneTable(const fs::path& path, const std::string& name, const FolderOptions& options) {
+  PartsByTable tables;
+  std::error_code ignored;
+  const bool folder = fs::is_directory(path, ignored);
+  if (!folder && path.extension() != ".npy") {
+    return Error(Code::kInvalidArgument, path, " is only half of a table; give its folder");
+  }
+  SHEAF_ASSIGN(tables[name],
+               folder ? FindParts(path, options.dims.For(name).value_or(0), false) : PartsOfOneArray(path));
+  return tables;
+}
+
+Status NoTables(const fs::path& path, const Listing& listing) {
+  for (const fs::path& file : listing.files) {
+    if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
+  }
+  return Error(Code::kInvalidArgument, path, " holds no tables; ", kLayout);
 }
 
 Result<PartsByTable> FindTables(const fs::path& path, const FolderOptions& options) {
   SHEAF_ASSIGN(const Listing listing, ListInput(path));
   std::vector<fs::path> tensor_files;
-  for (const fs::path& file : listing.files) {
-    if (options.only.empty()) SHEAF_TRY(CheckNotMisplaced(file));
-    if (file.extension() == ".safetensors") tensor_files.push_back(file);
+  std::ranges::copy_if(listing.files, std::back_inserter(tensor_files),
+                       [](const fs::path& file) { return file.extension() == ".safetensors"; });
+  SHEAF_ASSIGN(const std::vector<Tensor> tensors, ReadTensors(tensor_files));
+  std::set<std::string> found = TablesAmong(tensors);
+  for (const fs::path& folder : listing.folders) found.insert(folder.filename().string());
+
+  // Skipping such a file would publish a version without its table.
+  const auto loose = std::ranges::find_if(listing.files, IsTablesOwnFile);
+  if (loose != listing.files.end() && (options.only.empty() || found.empty())) {
+    if (options.only.size() == 1) return OneTable(path, *options.only.begin(), options);
+    return Error(Code::kInvalidArgument, *loose, " is not inside a table's folder; ", kLayout,
+                 found.empty() ? ". If PATH is one table, name it with --table" : "");
   }
-  SHEAF_ASSIGN(PartsByTable tables, FindTensorTables(tensor_files, options.only));
+  if (found.empty() && tensors.empty()) return NoTables(path, listing);
+
+  const auto names = ChooseTables(options.only, found);
+  if (!names.ok()) return names.status().Within(path.string());
+  std::set<std::string> sources;
+  for (const auto& [source, name] : *names) sources.insert(source);
+  const auto name_of = [&](const std::string& source) {
+    return sources.empty() ? source : names->at(source);
+  };
+
+  PartsByTable tables;
+  SHEAF_ASSIGN(PartsByTable of_tensors, GroupTensors(tensors, sources));
+  for (auto& [source, parts] : of_tensors) tables[name_of(source)] = std::move(parts);
   for (const fs::path& folder : listing.folders) {
-    const std::string name = folder.filename().string();
-    if (!options.only.empty() && !options.only.contains(name)) continue;
-    if (tables.contains(name)) {
-      return Error(Code::kInvalidArgument, "table '", name, "' is both the folder ", folder,
+    const std::string source = folder.filename().string();
+    if (!sources.empty() && !sources.contains(source)) continue;
+    if (of_tensors.contains(source)) {
+      return Error(Code::kInvalidArgument, "table '", source, "' is both the folder ", folder,
                    " and a tensor beside it");
     }
+    const std::string name = name_of(source);
     SHEAF_ASSIGN(tables[name],
                  FindParts(folder, options.dims.For(name).value_or(0), listing.marked_finished));
   }
-  if (!tables.empty() || !options.only.empty()) return tables;
-  for (const fs::path& file : listing.files) {
-    if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
-  }
-  return Error(Code::kInvalidArgument, path,
-               " holds no tables; the layout is PATH/<table>/ids.npy and PATH/<table>/vectors.npy");
+  return tables;
 }
 
 Status CheckNamedTablesExist(const fs::path& path, const PartsByTable& found, const FolderOptions& options) {
-  std::set<std::string> named = options.only;
+  std::set<std::string> named;
   for (const auto& [name, type] : options.types.named) named.insert(name);
   for (const auto& [name, dim] : options.dims.named) named.insert(name);
   for (const std::string& name : named) {

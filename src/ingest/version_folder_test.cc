@@ -81,7 +81,9 @@ TEST(VersionFolderTest, RefusesATableThatWouldBeServedWrongly) {
   EXPECT_THAT(with("ids.npy", Npy("<U1", "1,", "abcd")), HasSubstr("ids.npy holds strings"));
   EXPECT_THAT(with("ids.npy", Npy("<f4", "1,", "abcd")), HasSubstr("floating-point IDs"));
   EXPECT_THAT(with("IDs.npy.gz", ""), HasSubstr("not in a format"));
-  EXPECT_THAT(with("keys.csv", "5"), HasSubstr("not in a format"));
+  for (const char* ids : {"keys.csv", "user_ids.txt", "id2idx.json", "vocab.txt"}) {
+    EXPECT_THAT(with(ids, "5"), HasSubstr("save it as ids.npy"));
+  }
   EXPECT_THAT(with("ids.npy.tmp", ""), HasSubstr("unfinished"));
   EXPECT_THAT(with("_temporary/0/x", ""), HasSubstr("unfinished"));
   EXPECT_THAT(with("vectors.npy", Npy("<f8", "1, 1", "12345678")),
@@ -164,6 +166,51 @@ TEST(VersionFolderTest, IdsUnderAnotherNameAreNeverSkipped) {
   folder.Put("m.safetensors", Safetensors({{"user.weight", "U8", "1,2", "ab"},
                                            {"mc.user._mch_sorted_raw_ids", "I64", "1", Raw<int64_t>({9})}}));
   EXPECT_THAT(Contents(folder, {.only = {"user"}}), HasSubstr("may hold the IDs"));
+}
+
+TEST(VersionFolderTest, AnyListThatMayBeTheIdsOfAChosenTableIsUsedOrRefused) {
+  const auto beside_user = [](const std::string& name, const std::string& shape, std::string data) {
+    Folder folder;
+    folder.Put("m.safetensors",
+               Safetensors({{"user.weight", "U8", "1,2", "ab"}, {name, "I64", shape, std::move(data)}}));
+    return Contents(folder, {.only = {"user"}});
+  };
+  const std::string nine = Raw<int64_t>({9});
+  EXPECT_EQ(beside_user("user.weight_id", "1,1", nine), "user: 9=ab");
+  EXPECT_THAT(beside_user("ids", "1", nine), HasSubstr("may hold the IDs"));
+  EXPECT_THAT(beside_user("raw_keys", "1,1", nine), HasSubstr("may hold the IDs"));
+  EXPECT_EQ(beside_user("position_ids", "2", nine + nine), "user: 0=ab");
+  EXPECT_EQ(beside_user("norm.num_batches_tracked", "", nine), "user: 0=ab");
+}
+
+TEST(VersionFolderTest, AFileOfBareIdsAndVectorsIsTheTableThatItIsNamedAfter) {
+  Folder folder;
+  folder.Put("user.safetensors",
+             Safetensors({{"embeddings", "U8", "1,2", "ab"}, {"ids", "U8", "1", "\x09"}}));
+  EXPECT_EQ(Contents(folder), "user: 9=ab");
+  EXPECT_THAT(Contents(folder, {.only = {"embeddings"}}), HasSubstr("it has 'user'"));
+}
+
+TEST(VersionFolderTest, TablesAreChosenByTheEndsOfTheirNamesAndRenamed) {
+  Folder folder;
+  folder.Put("m.safetensors", Safetensors({{"module.a.user.weight", "U8", "1,2", "ab"},
+                                           {"module.b.user.weight", "U8", "1,2", "cd"},
+                                           {"module.item.weight", "U8", "1,2", "ef"}}));
+  folder.Put("0_sparse.model/key", Raw<int64_t>({8})).Put("0_sparse.model/emb_vector", "ghij");
+  EXPECT_EQ(Contents(folder,
+                     {.dims = {.named = {{"ad", 1}}}, .only = {"item", "user=b.user", "ad=0_sparse.model"}}),
+            "ad: 8=ghij; item: 0=ef; user: 0=cd");
+  EXPECT_THAT(Contents(folder, {.only = {"user"}}), HasSubstr("any of 'module.a.user', 'module.b.user'"));
+  EXPECT_THAT(Contents(folder, {.only = {"x=item", "x=a.user"}}), HasSubstr("repeats"));
+}
+
+TEST(VersionFolderTest, ATablesOwnFolderOrArrayIsPublishedUnderAGivenName) {
+  Folder folder;
+  const std::string array = folder.Put("vectors.npy", PairsNpy("ab")).path() + "/vectors.npy";
+  EXPECT_THAT(Contents(folder), HasSubstr("--table"));
+  EXPECT_EQ(Contents(array, {.only = {"t"}}), "t: 0=ab");
+  EXPECT_EQ(Contents(folder.Put("ids.npy", IdsNpy({9})), {.only = {"t"}}), "t: 9=ab");
+  EXPECT_THAT(Contents(array, {.only = {"t"}}), HasSubstr("may hold the IDs"));
 }
 
 TEST(VersionFolderTest, ShardedSafetensorsMustAllBeThere) {

@@ -56,7 +56,8 @@ Result<PerTable<T>> ParsePerTable(std::string_view flag, const std::vector<std::
 void FolderFlags::AddTo(Command& command) {
   command.Option("--dtype", &types, "[TABLE=]TYPE: what untyped files hold, such as bfloat16. Never converts")
       .Option("--dim", &dims, "[TABLE=]N: the dimension of HugeCTR's emb_vector files")
-      .Option("--table", &tables, "Read only this table from PATH; may be repeated");
+      .Option("--table", &tables,
+              "NAME[=SOURCE]: read only this table from PATH, or rename it; may be repeated");
 }
 
 Result<FolderOptions> FolderFlags::Parse(bool delta) const {
