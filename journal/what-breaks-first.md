@@ -36,8 +36,21 @@ connection, and the next round pays for a new handshake. So gossip was made to b
 | Two cores | No election, no cluster | One election, no cluster |
 | One core | No election, no cluster | No election, no cluster |
 
-That is no cure, and it would slow recovery without controllers, so it was left out. Heartbeats retry the same way and
-are the next suspect. The cause is not established.
+That is no cure, and it would slow recovery without controllers, so it was left out.
+
+A profile of the two cores then showed 88% of their time in the nodes' control threads, nearly all of it in TLS handshakes.
+The guess had the right storm, but too small a part of it. Three things fed it, and were removed in turn (180 x 3 with TLS
+on two cores that other work shared, one run each, while a handshake still cost about 6 ms):
+
+| Change | Result |
+|---|---|
+| None | No cluster; no controller kept the lead |
+| A call that times out keeps its connection if the peer's kernel has acknowledged every byte, for up to 10 s. Before, a slow peer lost it even in mid-handshake, so no handshake ever paid off. | A leader after 16 s. In a second run it lost its lease 9 s later, and the processes had 15,500 sockets open. No cluster in 45 s. |
+| Also: gossip keeps to the same strangers for 30 s, instead of dialling four new ones a round. And `cluster up` starts 24 processes a core at a time, the control plane first. | Up in 28 s, and in 19 s from existing disks. With the leader killed, healthy again in 24 s, after two elections. |
+
+The last two went in together, so their shares are not known. The waves do nothing for a killed leader, nor on separate
+machines. Backing off by time, as first tried, trades healing after a cut against load; asking the kernel tells the two
+cases apart, since a cut leaves bytes unacknowledged.
 
 ## 3. Many clients connecting at once
 
