@@ -10,7 +10,7 @@ declare -A groups=(
   [test]="git patch curl jq etcd-client iproute2 nftables memcached prometheus chromium
     e2fsprogs libfaketime libeatmydata1"
   [lint]="git clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev llvm-19 shellcheck"
-  [package]="dpkg-dev file git python3-numpy"
+  [package]="dpkg-dev file git python3-numpy systemd"
 )
 [[ $(uname -m) != x86_64 ]] || groups[build]+=" libipsec-mb-dev"
 

@@ -50,6 +50,15 @@ def test_the_programs_need_only_glibc_and_openssl(usr: Path, program: str) -> No
     assert "libc" in needed
 
 
+@pytest.mark.parametrize("role", ["shard", "router", "controller"])
+def test_systemd_accepts_the_units(usr: Path, tmp_path: Path, role: str) -> None:
+    template = (usr / "lib/systemd/system/sheaf@.service").read_text()
+    (tmp_path / "sheaf@.service").write_text(template.replace("=/usr/bin/", f"={usr}/bin/"))
+    # Without the option, a misspelt key is only a warning.
+    run("systemd-analyze", "verify", "--recursive-errors=no", tmp_path / f"sheaf@{role}.service")
+    assert "--config" in run(usr / "bin/sheaf", role, "--help")
+
+
 def test_c_and_cpp_programs_build_against_the_deb(usr: Path, cluster: Cluster, tmp_path: Path) -> None:
     run(
         "cmake",
@@ -72,7 +81,10 @@ def test_pip_installs_a_working_package(cluster: Cluster, tmp_path: Path, source
     (wheel,) = ROOT.glob("dist/*.whl")
     pip = [sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation"]
     requirement = wheel if source == "wheel" else f"git+{ROOT.as_uri()}"
-    run(*pip, "--target", tmp_path, requirement, env=dict(os.environ), timeout=BUILD_TIMEOUT_S)
+    # The wheel has shown that an optimised build works, and a second one would take minutes.
+    quick = {"SKBUILD_CMAKE_BUILD_TYPE": "None", "CXXFLAGS": "-O0"}
+    run(*pip, "--target", tmp_path, requirement, env=os.environ | quick, timeout=BUILD_TIMEOUT_S)
+    assert (tmp_path / "sheaf/third-party/nanobind.txt").exists()
     assert (tmp_path / "sheaf/py.typed").exists()
     run(
         DEBIAN_PYTHON,
