@@ -49,6 +49,7 @@ test-python: python
 
 time-interfaces: python
 	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.timing.compare_interfaces
+	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.timing.compare_publishing
 
 test-asan test-tsan: test-%:
 	@$(INSTALL) build test lint

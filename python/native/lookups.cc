@@ -1,74 +1,134 @@
-// Lookups. The client's threads never touch a Python object or wait for the GIL: a request is copied before
-// it is sent, and an answer is copied into a pooled buffer that NumPy then views.
+// Lookups. The client's threads never touch a Python object or wait for the GIL: they read the IDs from
+// memory that the request keeps alive, and copy the answer into a pooled buffer that NumPy then views.
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
-#include <cstring>
+#include <algorithm>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/status.h"
 #include "bindings.h"
+#include "numpy_api.h"
+#include "reply.h"
 #include "sheaf/client.h"
 
 namespace sheaf::python {
 namespace {
 
-// Appends `array` to `ids` if it is a contiguous vector of native 64-bit integers.
-bool AppendIfPlain(nb::handle array, std::vector<uint64_t>& ids) {
-  Py_buffer view;
-  if (PyObject_GetBuffer(array.ptr(), &view, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT) != 0) {
-    PyErr_Clear();
-    return false;
-  }
-  const std::unique_ptr<Py_buffer, decltype(&PyBuffer_Release)> release(&view, PyBuffer_Release);
-  const std::string_view format = view.format;
-  if (view.ndim != 1 || view.itemsize != sizeof(uint64_t) || format.size() != 1 ||
-      std::string_view("lLqQ").find(format[0]) == std::string_view::npos) {
-    return false;
-  }
-  const auto* first = static_cast<const uint64_t*>(view.buf);
-  ids.insert(ids.end(), first, first + view.shape[0]);
-  return true;
+// `object` as a NumPy array, if it is a contiguous vector in this machine's byte order.
+PyArrayObject* AsVector(nb::handle object) {
+  if (!PyArray_CheckExact(object.ptr())) return nullptr;
+  auto* array = reinterpret_cast<PyArrayObject*>(object.ptr());
+  return PyArray_NDIM(array) == 1 && PyArray_ISCARRAY_RO(array) ? array : nullptr;
 }
 
-// A request that owns its arrays.
+// The caller's IDs as a vector of 64-bit integers, in the caller's own memory if they already are one.
+class IdArray {
+ public:
+  IdArray() = default;
+  // `what` names the IDs in errors.
+  IdArray(nb::handle ids, std::string_view what) {
+    if (Take(nb::borrow(ids)) || Take(QuickConversion(ids))) return;
+    SHEAF_CHECK(Take(nb::module_::import_("sheaf._arrays").attr("as_ids")(ids, Text(what))));
+  }
+
+  std::span<const uint64_t> span() const { return ids_; }
+
+ private:
+  bool Take(nb::object object) {
+    PyArrayObject* array = object.is_valid() ? AsVector(object) : nullptr;
+    if (array == nullptr || !PyArray_ISINTEGER(array)) return false;
+    if (PyArray_ITEMSIZE(array) != sizeof(uint64_t)) {
+      // Signed IDs keep their sign.
+      return Take(nb::steal(PyArray_Cast(array, NPY_INT64)));
+    }
+    ids_ = {static_cast<const uint64_t*>(PyArray_DATA(array)), static_cast<size_t>(PyArray_DIM(array, 0))};
+    owner_ = std::move(object);
+    return true;
+  }
+
+  // For a list of Python's own integers that fit in an int64, or a PyTorch tensor in main memory.
+  static nb::object QuickConversion(nb::handle ids) {
+    static PyObject* const kToNumpy = PyUnicode_InternFromString("numpy");
+    nb::object array = PyList_CheckExact(ids.ptr())
+                           ? ArrayOfList(nb::borrow<nb::list>(ids))
+                           : nb::steal(PyObject_CallMethodNoArgs(ids.ptr(), kToNumpy));
+    PyErr_Clear();
+    return array;
+  }
+
+  static nb::object ArrayOfList(const nb::list& list) {
+    const auto size = static_cast<npy_intp>(list.size());
+    nb::object array = nb::steal(PyArray_SimpleNew(1, &size, NPY_INT64));
+    if (!array.is_valid()) return {};
+    auto* next = static_cast<int64_t*>(PyArray_DATA(AsVector(array)));
+    for (const nb::handle item : list) {
+      if (!PyLong_CheckExact(item.ptr())) return {};
+      int overflow = 0;
+      *next++ = PyLong_AsLongLongAndOverflow(item.ptr(), &overflow);
+      if (overflow != 0) return {};
+    }
+    return array;
+  }
+
+  nb::object owner_;
+  std::span<const uint64_t> ids_;
+};
+
+// A request. Unless it borrows its IDs, any thread may use and destroy it.
 struct Query {
   std::vector<std::string> tables;
   std::vector<uint32_t> lengths;
-  std::vector<uint64_t> ids;
+  std::vector<uint64_t> own_ids;
+  std::optional<IdArray> borrowed_ids;
+  std::chrono::microseconds deadline{};
+  uint64_t min_version = 0;
+  bool allow_partial = false;
 
-  void AppendIds(nb::handle array) {
-    if (AppendIfPlain(array, ids)) return;
-    SHEAF_CHECK(AppendIfPlain(nb::module_::import_("sheaf._arrays").attr("as_ids")(array), ids));
+  Query(std::vector<std::string> names, double deadline_ms, uint64_t floor, bool partial)
+      : tables(std::move(names)),
+        deadline(FromMilliseconds(deadline_ms)),
+        min_version(floor),
+        allow_partial(partial) {}
+
+  Request request() const {
+    return {tables,   lengths,     borrowed_ids ? borrowed_ids->span() : own_ids,
+            deadline, min_version, allow_partial};
+  }
+
+  void StopBorrowing() {
+    if (borrowed_ids) own_ids.assign(borrowed_ids->span().begin(), borrowed_ids->span().end());
+    borrowed_ids.reset();
   }
 };
 
-Query QueryOfArrays(std::vector<std::string> tables, const nb::iterable& arrays) {
-  Query query{.tables = std::move(tables)};
+void SetArrays(Query& query, const nb::iterable& arrays) {
   query.lengths.reserve(query.tables.size());
-  for (const nb::handle array : arrays) {
-    const size_t before = query.ids.size();
-    query.AppendIds(array);
-    query.lengths.push_back(static_cast<uint32_t>(query.ids.size() - before));
+  for (const nb::handle object : arrays) {
+    const IdArray array(object, query.tables.at(query.lengths.size()));
+    const std::span ids = array.span();
+    // Tables mostly get similar numbers of IDs.
+    if (query.own_ids.empty())
+      query.own_ids.reserve(std::min(ids.size() * query.tables.size(), kMaxRequestIds));
+    query.own_ids.insert(query.own_ids.end(), ids.begin(), ids.end());
+    query.lengths.push_back(static_cast<uint32_t>(ids.size()));
   }
-  return query;
 }
 
 // `lengths` has the same number of entries for each table, as a batch of samples does.
-Query QueryOfJagged(std::vector<std::string> tables, nb::handle values, nb::handle lengths) {
-  Query query{.tables = std::move(tables)};
-  query.AppendIds(lengths);
-  const std::vector<uint64_t> bags = std::exchange(query.ids, {});
-  query.AppendIds(values);
+void SetJagged(Query& query, nb::handle values, nb::handle lengths) {
+  const IdArray counts(lengths, "lengths");
+  const std::span bags = counts.span();
+  const size_t id_count = query.borrowed_ids.emplace(values, "values").span().size();
 
   const size_t features = query.tables.size();
   if (features == 0 ? !bags.empty() : bags.size() % features != 0) {
@@ -76,73 +136,20 @@ Query QueryOfJagged(std::vector<std::string> tables, nb::handle values, nb::hand
         Error(Code::kInvalidArgument, bags.size(), " lengths do not divide among ", features, " tables"));
   }
   query.lengths.resize(features);
-  uint64_t left = query.ids.size();
+  uint64_t left = id_count;
   for (size_t feature = 0; feature < features; ++feature) {
     const size_t batch = bags.size() / features;
-    for (const uint64_t bag : std::span(bags).subspan(feature * batch, batch)) {
+    for (const uint64_t bag : bags.subspan(feature * batch, batch)) {
       if (bag > left) {
         RaiseIfFailed(Error(Code::kInvalidArgument, "the lengths are negative or add up to more than the ",
-                            query.ids.size(), " values"));
+                            id_count, " values"));
       }
       left -= bag;
       query.lengths[feature] += static_cast<uint32_t>(bag);
     }
   }
   if (left != 0) RaiseIfFailed(Error(Code::kInvalidArgument, "the lengths leave ", left, " values over"));
-  return query;
 }
-
-// An answer: all rows, then one status for each ID.
-struct Reply {
-  struct Feature {
-    TableShape shape;
-    uint32_t ids;
-    size_t rows_at;
-    size_t statuses_at;
-  };
-
-  Status status;
-  uint64_t version = 0;
-  bool complete = false;
-  Buffer data;
-  std::vector<Feature> features;
-
-  void Fill(const Query& query, const Answer& answer) {
-    status = answer.status();
-    if (!status.ok()) return;
-    version = answer.version();
-    complete = answer.complete();
-    const size_t row_bytes = answer.row_bytes();
-    data = Buffer(RoundUp(row_bytes + query.ids.size() + 1, kCacheLineBytes));
-    status = answer.CopyTo(data.span().first(row_bytes), {data.as<RowStatus>(row_bytes), query.ids.size()})
-                 .status();
-
-    features.reserve(query.lengths.size());
-    size_t rows_at = 0;
-    size_t statuses_at = row_bytes;
-    for (const uint32_t ids : query.lengths) {
-      const TableShape shape = answer.shapes()[features.size()];
-      features.push_back({shape, ids, rows_at, statuses_at});
-      rows_at += ids * shape.row_bytes();
-      statuses_at += ids;
-    }
-  }
-
-  // Neighbouring features of one shape form a block, which NumPy can slice much faster than it makes arrays.
-  // For each block: its offset, dimension, element type, and the row at which each of its features ends.
-  nb::list Blocks() const {
-    nb::list blocks;
-    for (auto feature = features.begin(); feature != features.end();) {
-      const Feature& first = *feature;
-      nb::list ends;
-      for (size_t rows = 0; feature != features.end() && feature->shape == first.shape; ++feature) {
-        ends.append(rows += feature->ids);
-      }
-      blocks.append(nb::make_tuple(first.rows_at, first.shape.dim, static_cast<int>(first.shape.type), ends));
-    }
-    return blocks;
-  }
-};
 
 // Carries finished lookups to an asyncio loop, which watches the descriptor.
 class Mailbox {
@@ -173,8 +180,8 @@ class Mailbox {
     }
     nb::list out;
     for (auto& [ticket, reply] : taken) {
-      out.append(nb::make_tuple(ticket,
-                                reply.status.ok() ? nb::cast(std::move(reply)) : ExceptionFor(reply.status)));
+      out.append(nb::make_tuple(
+          ticket, reply.status().ok() ? nb::cast(std::move(reply)) : ExceptionFor(reply.status())));
     }
     return out;
   }
@@ -226,35 +233,31 @@ class Connection {
     return nb::make_tuple(info.version, tables);
   }
 
-  Reply Lookup(const Query& query, std::optional<uint64_t> version, uint64_t min_version, double deadline_ms,
-               bool allow_partial) const {
+  Reply Lookup(const Query& query, std::optional<uint64_t> version) const {
     const auto client = Open();
-    const Request request{query.tables, query.lengths, query.ids, FromMilliseconds(deadline_ms),
-                          min_version,  allow_partial};
     Reply reply;
     WithoutGil([&] {
       const auto snapshot = version ? client->Snapshot(*version) : nullptr;
       Reader& reader = snapshot ? *snapshot : *client;
-      reader.Lookup(request, [&](const Answer& answer) { reply.Fill(query, answer); });
+      reader.Lookup(query.request(), [&](const Answer& answer) { reply.Fill(query.request(), answer); });
     });
-    RaiseIfFailed(reply.status);
+    RaiseIfFailed(reply.status());
     return reply;
   }
 
   // Empties `query`.
-  void Submit(Query& query, std::optional<uint64_t> version, uint64_t min_version, double deadline_ms,
-              bool allow_partial, const MailboxHandle& to, uint64_t ticket) const {
+  void Submit(Query& query, std::optional<uint64_t> version, const MailboxHandle& to, uint64_t ticket) const {
     const auto client = Open();
+    query.StopBorrowing();
     const auto owned = std::make_shared<Query>(std::move(query));
-    const Request request{owned->tables, owned->lengths, owned->ids, FromMilliseconds(deadline_ms),
-                          min_version,   allow_partial};
     const std::shared_ptr<Reader> snapshot = version ? client->Snapshot(*version) : nullptr;
     Reader& reader = snapshot ? *snapshot : *client;
-    reader.LookupAsync(request, [owned, snapshot, mailbox = to.mailbox, ticket](const Answer& answer) {
-      Reply reply;
-      reply.Fill(*owned, answer);
-      mailbox->Post(ticket, std::move(reply));
-    });
+    reader.LookupAsync(owned->request(),
+                       [owned, snapshot, mailbox = to.mailbox, ticket](const Answer& answer) {
+                         Reply reply;
+                         reply.Fill(owned->request(), answer);
+                         mailbox->Post(ticket, std::move(reply));
+                       });
   }
 
  private:
@@ -268,31 +271,17 @@ class Connection {
   std::shared_ptr<Client> client_;  // guarded by the GIL
 };
 
-// NumPy views a Reply's bytes through this, and keeps the Reply alive meanwhile.
-int ExportReply(PyObject* self, Py_buffer* view, int flags) {
-  const Buffer& data = nb::inst_ptr<Reply>(self)->data;
-  return PyBuffer_FillInfo(view, self, data.data(), static_cast<Py_ssize_t>(data.size()), /*readonly=*/0,
-                           flags);
-}
-
 }  // namespace
 
 void BindLookups(nb::module_& module) {
   using nb::literals::operator""_a;
 
   nb::class_<Query>(module, "Query")
-      .def_static("of_arrays", QueryOfArrays)
-      .def_static("of_jagged", QueryOfJagged);
+      .def(nb::init<std::vector<std::string>, double, uint64_t, bool>())
+      .def("set_arrays", SetArrays)
+      .def("set_jagged", SetJagged, "values"_a.none(), "lengths"_a.none());
 
-  static PyType_Slot reply_slots[] = {{Py_bf_getbuffer, reinterpret_cast<void*>(ExportReply)}, {0, nullptr}};
-  nb::class_<Reply>(module, "Reply", nb::type_slots(reply_slots))
-      .def_ro("version", &Reply::version)
-      .def_ro("complete", &Reply::complete)
-      .def("blocks", &Reply::Blocks)
-      .def("feature", [](const Reply& reply, size_t index) {
-        const Reply::Feature& feature = reply.features.at(index);
-        return nb::make_tuple(feature.ids, static_cast<int>(feature.shape.type), feature.statuses_at);
-      });
+  Reply::Bind(module);
 
   nb::class_<MailboxHandle>(module, "Mailbox")
       .def(nb::init<>())
@@ -304,10 +293,8 @@ void BindLookups(nb::module_& module) {
       .def("close", &Connection::Close)
       .def("floor", &Connection::Floor)
       .def("describe", &Connection::Describe, "version"_a.none())
-      .def("lookup", &Connection::Lookup, "query"_a, "version"_a.none(), "min_version"_a, "deadline_ms"_a,
-           "allow_partial"_a)
-      .def("submit", &Connection::Submit, "query"_a, "version"_a.none(), "min_version"_a, "deadline_ms"_a,
-           "allow_partial"_a, "mailbox"_a, "ticket"_a);
+      .def("lookup", &Connection::Lookup, "query"_a, "version"_a.none())
+      .def("submit", &Connection::Submit, "query"_a, "version"_a.none(), "mailbox"_a, "ticket"_a);
 }
 
 }  // namespace sheaf::python

@@ -5,6 +5,8 @@
 
 #include "base/status.h"
 #include "bindings.h"
+#define SHEAF_IMPORTS_NUMPY
+#include "numpy_api.h"
 
 namespace sheaf::python {
 namespace {
@@ -55,6 +57,7 @@ void ProcessGuard::RaiseIfForked() const {
 }  // namespace sheaf::python
 
 NB_MODULE(_native, module) {
+  if (_import_array() != 0) throw nanobind::python_error();
   pthread_atfork(nullptr, nullptr, [] { ++sheaf::python::forks_so_far; });
   module.attr("__version__") = SHEAF_VERSION;
   sheaf::python::BindLookups(module);

@@ -2,21 +2,30 @@
 #include "sheaf/writer.h"
 
 #include <nanobind/ndarray.h>
+#include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/set.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <tuple>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/status.h"
 #include "bindings.h"
+#include "ingest/begin_request.h"
+#include "ingest/control_link.h"
+#include "ingest/dry_run.h"
+#include "ingest/version_folder.h"
 
 namespace sheaf::python {
 namespace {
@@ -25,8 +34,12 @@ using Ids = nb::ndarray<const uint64_t, nb::ndim<1>, nb::c_contig, nb::device::c
 using Rows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
 // Name, mode, dimension, element type and expected rows.
 using TableFields = std::tuple<std::string, uint8_t, uint32_t, uint8_t, uint64_t>;
+// Key, label, base, and whether a table may shrink.
+using OptionFields = std::tuple<std::string, std::string, std::optional<uint64_t>, bool>;
 
-// Runs Python's signal handlers. An exception of theirs stays pending on this thread, for Serial::Run.
+constexpr Duration kProgressPeriod = 100ms;
+
+// Runs Python's signal handlers. An exception of theirs stays pending on this thread, for RunWithoutGil.
 bool Interrupted() {
   const nb::gil_scoped_acquire held;
   return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
@@ -37,6 +50,15 @@ void LogNotice(const Progress& progress) {
   const nb::gil_scoped_acquire held;
   const nb::error_scope pending;
   nb::module_::import_("logging").attr("getLogger")("sheaf").attr("warning")("%s", Text(progress.notice));
+}
+
+// Returns what `work` does, or raises its failure.
+template <class Work>
+auto RunWithoutGil(Work work) {
+  auto result = WithoutGil(work);
+  if (PyErr_Occurred() != nullptr) throw nb::python_error();
+  RaiseIfFailed(StatusOf(result));
+  return result;
 }
 
 // Lets Python's threads share an object that takes one caller at a time.
@@ -51,17 +73,13 @@ class Serial {
     if (guard_.forked()) std::ignore = object_.release();
   }
 
-  // Returns what `work` does, or raises its failure.
   template <class Work>
   auto Run(Work work) {
     guard_.RaiseIfForked();
-    auto result = WithoutGil([&] {
+    return RunWithoutGil([&] {
       const std::lock_guard lock(mutex_);
       return work(*object_);
     });
-    if (PyErr_Occurred() != nullptr) throw nb::python_error();
-    RaiseIfFailed(StatusOf(result));
-    return result;
   }
 
  private:
@@ -73,26 +91,117 @@ class Serial {
 using SharedPublisher = Serial<Publisher>;
 using SharedPart = Serial<PartWriter>;
 
-void Connect(SharedPublisher* self, std::string cluster, double patience_ms) {
-  new (self) SharedPublisher(ValueOrRaise(Publisher::Connect(
-      {.cluster = std::move(cluster),
-       .patience = std::chrono::ceil<std::chrono::milliseconds>(FromMilliseconds(patience_ms)),
-       .on_progress = LogNotice,
-       .interrupted = Interrupted})));
+PublisherOptions OptionsFor(std::string cluster, double patience_ms) {
+  return {.cluster = std::move(cluster),
+          .patience = std::chrono::ceil<std::chrono::milliseconds>(FromMilliseconds(patience_ms)),
+          .on_progress = LogNotice,
+          .interrupted = Interrupted};
 }
 
-nb::tuple Begin(SharedPublisher& self, const std::vector<TableFields>& tables, uint32_t parts,
-                std::string key, std::string label, std::optional<uint64_t> base, bool allow_shrink) {
-  DraftSpec spec{
-      .parts = parts,
-      .options = {
-          .key = std::move(key), .label = std::move(label), .base = base, .allow_shrink = allow_shrink}};
+PublishOptions OptionsOf(const OptionFields& fields) {
+  const auto& [key, label, base, allow_shrink] = fields;
+  return {.key = key, .label = label, .base = base, .allow_shrink = allow_shrink};
+}
+
+DraftSpec SpecOf(const std::vector<TableFields>& tables, uint32_t parts, const OptionFields& options) {
+  DraftSpec spec{.parts = parts, .options = OptionsOf(options)};
   for (const auto& [name, mode, dim, type, rows] : tables) {
     spec.tables.push_back({name, TableMode{mode}, {dim, ElementType{type}}, rows});
   }
+  return spec;
+}
+
+void Connect(SharedPublisher* self, std::string cluster, double patience_ms) {
+  new (self) SharedPublisher(ValueOrRaise(Publisher::Connect(OptionsFor(std::move(cluster), patience_ms))));
+}
+
+nb::tuple Begin(SharedPublisher& self, const std::vector<TableFields>& tables, uint32_t parts,
+                const OptionFields& options) {
+  const DraftSpec spec = SpecOf(tables, parts, options);
   const DraftInfo draft = *self.Run([&](Publisher& publisher) { return publisher.Begin(spec); });
   return nb::make_tuple(draft.key, draft.published);
 }
+
+// For each table: its name, the action, its shape, its rows now, the writes and the deletes.
+nb::list DryRunOf(const PublisherOptions& options, const BeginDraft& request) {
+  const DryRun planned = *RunWithoutGil([&]() -> Result<DryRun> {
+    SHEAF_ASSIGN(const ClusterConfig cluster, ClusterConfig::Load(options.cluster));
+    SHEAF_ASSIGN(const auto link, ControlLink::Connect(cluster, options));
+    return TryWithoutPublishing(link->control(), request);
+  });
+  nb::list changes;
+  for (const PlannedChange& change : planned.changes) {
+    changes.append(nb::make_tuple(Text(change.table), Text(change.action), ShapeText(change.shape),
+                                  change.rows_now, change.writes, change.deletes));
+  }
+  return changes;
+}
+
+nb::list DryRunOfDraft(std::string cluster, double patience_ms, const std::vector<TableFields>& tables,
+                       std::map<std::string, uint64_t> deletes, const OptionFields& options) {
+  BeginDraft request = MakeBeginRequest(SpecOf(tables, 1, options));
+  for (TableChange& table : request.tables) table.deletes = deletes[table.name];
+  return DryRunOf(OptionsFor(std::move(cluster), patience_ms), request);
+}
+
+// The name "" stands for all tables.
+template <class To, class From>
+PerTable<To> PerTableOf(const std::map<std::string, From>& values) {
+  PerTable<To> settings;
+  for (const auto& [table, value] : values) {
+    if (table.empty()) {
+      settings.all = To{value};
+    } else {
+      settings.named[table] = To{value};
+    }
+  }
+  return settings;
+}
+
+// A trainer's files, and the tables to drop with their publish.
+class Files {
+ public:
+  Files(std::string path, bool delta, const std::map<std::string, uint8_t>& types,
+        const std::map<std::string, uint32_t>& dims, std::set<std::string> only,
+        std::vector<std::string> drop)
+      : path_(std::move(path)),
+        folder_{delta, PerTableOf<ElementType>(types), PerTableOf<uint32_t>(dims), std::move(only)},
+        drop_(std::move(drop)) {}
+
+  nb::list Try(std::string cluster, double patience_ms, const OptionFields& options) const {
+    const auto tables = RunWithoutGil([&] { return ScanVersionFolder(path_, folder_); });
+    return DryRunOf(OptionsFor(std::move(cluster), patience_ms),
+                    MakeBeginRequest(*tables, folder_.delta, OptionsOf(options), drop_));
+  }
+
+  uint64_t Publish(std::string cluster, double patience_ms, const OptionFields& options,
+                   nb::handle on_progress) const {
+    PublisherOptions reporting = OptionsFor(std::move(cluster), patience_ms);
+    reporting.on_progress = [on_progress, next = Time()](const Progress& progress) mutable {
+      LogNotice(progress);
+      if (progress.stage != Progress::Stage::kWriting || (Now() < next && progress.done < progress.total))
+        return;
+      next = Now() + kProgressPeriod;
+      const nb::gil_scoped_acquire held;
+      if (PyErr_Occurred() != nullptr) return;
+      try {
+        on_progress(progress.done, progress.total);
+      } catch (nb::python_error& error) {
+        error.restore();  // It stops the publish, as Ctrl-C does.
+      }
+    };
+    return RunWithoutGil([&]() -> Result<Published> {
+             SHEAF_ASSIGN(const auto publisher, Publisher::Connect(reporting));
+             return publisher->PublishFolder(path_, folder_, OptionsOf(options), drop_);
+           })
+        ->version;
+  }
+
+ private:
+  std::string path_;
+  FolderOptions folder_;
+  std::vector<std::string> drop_;
+};
 
 SharedPart* OpenPart(SharedPublisher& self, const std::string& key, uint32_t part) {
   return new SharedPart(*self.Run([&](Publisher& publisher) { return publisher.OpenPart(key, part); }));
@@ -131,11 +240,18 @@ void Finish(SharedPart& self) {
 }  // namespace
 
 void BindWriter(nb::module_& module) {
-  using nb::literals::operator""_a;
+  module.def("dry_run", DryRunOfDraft);
+
+  nb::class_<Files>(module, "Files")
+      .def(
+          nb::init<std::string, bool, const std::map<std::string, uint8_t>&,
+                   const std::map<std::string, uint32_t>&, std::set<std::string>, std::vector<std::string>>())
+      .def("dry_run", &Files::Try)
+      .def("publish", &Files::Publish);
 
   nb::class_<SharedPublisher>(module, "Publisher")
       .def("__init__", Connect)
-      .def("begin", Begin, "tables"_a, "parts"_a, "key"_a, "label"_a, "base"_a.none(), "allow_shrink"_a)
+      .def("begin", Begin)
       .def("open_part", OpenPart, nb::rv_policy::take_ownership)
       .def("commit", Commit)
       .def("cancel", Cancel);

@@ -7,7 +7,7 @@ with sheaf.Client("cluster") as client:
 
 from sheaf._arrays import ElementType
 from sheaf._native import __version__
-from sheaf.client import Client, Jagged, Reader, TableInfo, VersionInfo
+from sheaf.client import Client, Jagged, LookupOptions, Reader, TableInfo, VersionInfo
 from sheaf.errors import (
     ConflictError,
     DeadlineExceededError,
@@ -20,9 +20,11 @@ from sheaf.errors import (
     UnknownTableError,
     VersionUnavailableError,
 )
-from sheaf.parquet import ParquetTable, publish_parquet
+from sheaf.parquet import ParquetTable
+from sheaf.publishing import WholePublishOptions, publish, publish_files, publish_parquet
 from sheaf.result import LookupResult, RowStatus
-from sheaf.writer import Draft, Drop, PartWriter, Patch, PublishOptions, Replace, publish
+from sheaf.verifying import verify
+from sheaf.writer import Draft, Drop, PartWriter, Patch, PublishOptions, Replace
 
 __all__ = [
     "Client",
@@ -33,6 +35,7 @@ __all__ = [
     "ElementType",
     "InvalidArgumentError",
     "Jagged",
+    "LookupOptions",
     "LookupResult",
     "OverloadedError",
     "ParquetTable",
@@ -50,7 +53,10 @@ __all__ = [
     "UnknownTableError",
     "VersionInfo",
     "VersionUnavailableError",
+    "WholePublishOptions",
     "__version__",
     "publish",
+    "publish_files",
     "publish_parquet",
+    "verify",
 ]

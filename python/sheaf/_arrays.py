@@ -1,6 +1,8 @@
 """Turns callers' arrays into the plain ones that the C++ library takes, without changing any value."""
 
+import contextlib
 import operator
+from collections.abc import Iterator
 from typing import Any, Literal, TypeAlias, get_args
 
 import numpy as np
@@ -20,18 +22,60 @@ def _is_tensor(value: ArrayLike) -> bool:
     return hasattr(value, "detach")
 
 
-def as_ids(ids: ArrayLike) -> NDArray[np.uint64]:
-    """A contiguous vector of IDs. A negative ID is its two's complement."""
+@contextlib.contextmanager
+def about(subject: object) -> Iterator[None]:
+    """Puts `subject` before the message of any refusal."""
+    try:
+        yield
+    except InvalidArgumentError as error:
+        raise InvalidArgumentError(f"{subject}: {error}") from None
+
+
+def _as_array(value: ArrayLike) -> NDArray[Any]:
+    if isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value):
+        raise InvalidArgumentError("the array has masked values, and Sheaf has no nulls")
+    return np.asarray(value)
+
+
+def as_ids(ids: ArrayLike, subject: str | None = None) -> NDArray[np.uint64]:
+    """A contiguous vector of IDs. A negative ID is its two's complement. Errors name the `subject`."""
+    if subject is not None:
+        with about(repr(subject)):
+            return as_ids(ids)
     if isinstance(ids, list | tuple | range):
         # NumPy would make floats of a list that mixes negative and very large integers.
         return np.fromiter(map(_as_id, ids), np.uint64, len(ids))
-    array = np.asarray(ids.cpu() if _is_tensor(ids) else ids)
-    if array.dtype.kind not in "iu":
+    array = _as_array(ids.detach().cpu() if _is_tensor(ids) else ids)
+    if array.ndim == 0:
+        raise InvalidArgumentError(f"IDs must be an array or a list of integers, not {type(ids).__name__}")
+    # np.array([]) is float64, and holds no ID that could be wrong.
+    if array.dtype.kind not in "iu" and array.size:
         raise InvalidArgumentError(f"IDs must be integers, not {array.dtype}")
     if array.ndim != 1:
         raise InvalidArgumentError(f"IDs must have one dimension, not the shape {array.shape}")
     plain = np.require(array, np.int64 if array.dtype.kind == "i" else np.uint64, ["C", "A"])
     return plain.view(np.uint64)
+
+
+def element_type_number(name: str) -> int:
+    if name not in ELEMENT_TYPES:
+        raise InvalidArgumentError(f"dtype must be one of {ELEMENT_TYPES}, not {name!r}")
+    return ELEMENT_TYPES.index(name)
+
+
+def check_matrix(vectors: ArrayLike) -> None:
+    """Refuses whatever cannot be sliced into rows of plain values."""
+    if not getattr(vectors, "shape", ()):
+        hint = ": pass its .weight" if hasattr(vectors, "weight") else ", alone or in a tuple (ids, vectors)"
+        raise InvalidArgumentError(
+            f"got {type(vectors).__name__}, but vectors must be a NumPy array or a PyTorch tensor{hint}"
+        )
+    if not _is_tensor(vectors):
+        return
+    if hasattr(vectors, "full_tensor"):
+        raise InvalidArgumentError("the tensor is distributed: let each rank write its own rows to a Draft")
+    if vectors.is_quantized or vectors.is_meta or str(vectors.layout) != "torch.strided":
+        raise InvalidArgumentError("the tensor is sparse, quantized or has no data: make a plain one first")
 
 
 def _as_id(value: Any) -> int:
@@ -53,11 +97,12 @@ def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[n
         import torch
 
         tensor = vectors.detach().cpu()
-        is_bfloat16 = tensor.dtype == torch.bfloat16
-        array = (tensor.view(torch.int16) if is_bfloat16 else tensor).numpy()
-        found = "bfloat16" if is_bfloat16 else array.dtype.name
+        found = str(tensor.dtype).removeprefix("torch.")
+        # NumPy lacks some of PyTorch's types, so only the bits go across.
+        bits = {1: torch.int8, 2: torch.int16}.get(tensor.element_size(), tensor.dtype)
+        array = tensor.view(bits).numpy()
     else:
-        array = np.asarray(vectors)
+        array = _as_array(vectors)
         found = array.dtype.name
     if array.ndim != 2:
         raise InvalidArgumentError(f"vectors must have the shape [rows, dim], not {array.shape}")

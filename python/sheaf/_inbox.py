@@ -11,13 +11,17 @@ class Inbox:
     """One for each loop, shared by all clients. Only the loop's own thread uses it."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self.mailbox = _native.Mailbox()
-        self.tickets = itertools.count()
+        self._mailbox = _native.Mailbox()
+        self._tickets = itertools.count()
         self._waiting: dict[int, asyncio.Future[_native.Reply]] = {}
-        loop.add_reader(self.mailbox.fileno(), self._deliver)
+        loop.add_reader(self._mailbox.fileno(), self._deliver)
 
-    async def receive(self, ticket: int) -> _native.Reply:
-        """Waits for a lookup that was just submitted. If cancelled, its reply is dropped."""
+    async def submit(
+        self, connection: _native.Connection, query: _native.Query, version: int | None
+    ) -> _native.Reply:
+        """Sends a lookup and waits for it. If cancelled, its reply is dropped."""
+        ticket = next(self._tickets)
+        connection.submit(query, version, self._mailbox, ticket)
         self._waiting[ticket] = asyncio.get_running_loop().create_future()
         try:
             return await self._waiting[ticket]
@@ -25,7 +29,7 @@ class Inbox:
             del self._waiting[ticket]
 
     def _deliver(self) -> None:
-        for ticket, outcome in self.mailbox.drain():
+        for ticket, outcome in self._mailbox.drain():
             future = self._waiting.get(ticket)
             if future is None or future.done():
                 continue
@@ -40,6 +44,4 @@ _inboxes: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, Inbox] = weakref.
 
 def current_inbox() -> Inbox:
     loop = asyncio.get_running_loop()
-    if loop not in _inboxes:
-        _inboxes[loop] = Inbox(loop)
-    return _inboxes[loop]
+    return _inboxes.get(loop) or _inboxes.setdefault(loop, Inbox(loop))

@@ -1,27 +1,36 @@
-from collections.abc import Iterable, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 __version__: str
 
+# Name, mode, dimension, element type and expected rows.
+TableFields: TypeAlias = tuple[str, int, int, int, int]
+# Key, label, base, and whether a table may shrink.
+OptionFields: TypeAlias = tuple[str, str, int | None, bool]
+# Table, action, shape, rows now, writes and deletes.
+ChangeFields: TypeAlias = tuple[str, str, str, int, int, int]
+
 class Query:
-    @staticmethod
-    def of_arrays(tables: Sequence[str], arrays: Iterable[Any], /) -> Query: ...
-    @staticmethod
-    def of_jagged(tables: Sequence[str], values: Any, lengths: Any, /) -> Query: ...
+    def __init__(
+        self, tables: Sequence[str], deadline_ms: float, min_version: int, allow_partial: bool, /
+    ) -> None: ...
+    def set_arrays(self, arrays: Iterable[Any], /) -> None: ...
+    def set_jagged(self, values: Any, lengths: Any) -> None: ...
 
 class Reply:
     @property
     def version(self) -> int: ...
     @property
     def complete(self) -> bool: ...
-    # For each run of features of one shape: byte offset, dimension, element type, and each feature's end row.
-    def blocks(self) -> list[tuple[int, int, int, list[int]]]: ...
-    # IDs, element type, and the byte offset of the statuses.
-    def feature(self, index: int, /) -> tuple[int, int, int]: ...
-    def __buffer__(self, flags: int, /) -> memoryview: ...
+    def element_type(self, feature: int, /) -> int: ...
+    # Views of the reply. The rows of a bfloat16 table are given as int16.
+    def rows(self, feature: int, /) -> NDArray[Any]: ...
+    def statuses(self, feature: int, /) -> NDArray[np.uint8]: ...
+    # Empty if a name repeats or a table is bfloat16.
+    def rows_by_name(self, names: list[str], /) -> dict[Any, NDArray[Any]]: ...
 
 class Mailbox:
     def fileno(self) -> int: ...
@@ -34,19 +43,8 @@ class Connection:
     def close(self) -> None: ...
     def floor(self) -> int: ...
     def describe(self, version: int | None) -> tuple[int, list[tuple[str, int, int, int]]]: ...
-    def lookup(
-        self, query: Query, version: int | None, min_version: int, deadline_ms: float, allow_partial: bool
-    ) -> Reply: ...
-    def submit(
-        self,
-        query: Query,
-        version: int | None,
-        min_version: int,
-        deadline_ms: float,
-        allow_partial: bool,
-        mailbox: Mailbox,
-        ticket: int,
-    ) -> None: ...
+    def lookup(self, query: Query, version: int | None) -> Reply: ...
+    def submit(self, query: Query, version: int | None, mailbox: Mailbox, ticket: int) -> None: ...
 
 class Part:
     def write(
@@ -58,14 +56,39 @@ class Part:
 class Publisher:
     def __init__(self, cluster: str, patience_ms: float, /) -> None: ...
     def begin(
-        self,
-        tables: Sequence[tuple[str, int, int, int, int]],
-        parts: int,
-        key: str,
-        label: str,
-        base: int | None,
-        allow_shrink: bool,
+        self, tables: Sequence[TableFields], parts: int, options: OptionFields, /
     ) -> tuple[str, int | None]: ...
     def open_part(self, key: str, part: int, /) -> Part: ...
     def commit(self, key: str, /) -> int: ...
     def cancel(self, key: str, /) -> None: ...
+
+def dry_run(
+    cluster: str,
+    patience_ms: float,
+    tables: Sequence[TableFields],
+    deletes: Mapping[str, int],
+    options: OptionFields,
+    /,
+) -> list[ChangeFields]: ...
+
+class Files:
+    # In `types` and `dims`, the name "" stands for all tables.
+    def __init__(
+        self,
+        path: str,
+        delta: bool,
+        types: Mapping[str, int],
+        dims: Mapping[str, int],
+        only: set[str],
+        drop: Sequence[str],
+        /,
+    ) -> None: ...
+    def dry_run(self, cluster: str, patience_ms: float, options: OptionFields, /) -> list[ChangeFields]: ...
+    def publish(
+        self,
+        cluster: str,
+        patience_ms: float,
+        options: OptionFields,
+        on_progress: Callable[[int, int], None],
+        /,
+    ) -> int: ...

@@ -70,11 +70,11 @@ class ParquetFiles:
                 for batch in file.iter_batches(batch_rows, columns=[self._id_column, self._vector_column]):
                     yield (
                         _ids(batch[self._id_column], first_row),
-                        self._vectors(batch[self._vector_column], first_row),
+                        self._vectors(_lists(batch[self._vector_column]), first_row),
                     )
                     first_row += len(batch)
 
-    def parts_with(self, wanted_id: int) -> Iterator[Path]:
+    def places_of(self, wanted_id: int) -> Iterator[Path]:
         for part in self.parts:
             with _opened(part) as file:
                 batches = file.iter_batches(columns=[self._id_column])
@@ -83,13 +83,16 @@ class ParquetFiles:
 
     def _add(self, part: Path, file: Any) -> None:
         schema = file.schema_arrow
-        for column in (self._id_column, self._vector_column):
+        for keyword, column in (("id_column", self._id_column), ("vector_column", self._vector_column)):
             if column not in schema.names:
-                raise InvalidArgumentError(f"there is no column {column!r}, only {schema.names}")
+                raise InvalidArgumentError(
+                    f"there is no column {column!r}, only {schema.names}: "
+                    f"pass ParquetTable(path, {keyword}=...)"
+                )
         _check_id_type(schema.field(self._id_column).type)
         dtype = self._element_type(schema.field(self._vector_column).type)
         if not self.parts:
-            first = next(file.iter_batches(1, columns=[self._vector_column]))[0]
+            first = _lists(next(file.iter_batches(1, columns=[self._vector_column]))[0])
             _refuse_nulls(first, "vector", 0)
             self.dim, self.dtype = len(first[0]), dtype
         if dtype != self.dtype:
@@ -100,6 +103,8 @@ class ParquetFiles:
         self.rows += file.metadata.num_rows
 
     def _element_type(self, column: Any) -> ElementType:
+        if isinstance(column, pa.FixedShapeTensorType) and len(column.shape) == 1:
+            column = column.storage_type
         if not isinstance(column, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
             hint = ": convert Spark ML vectors with vector_to_array" if pa.types.is_struct(column) else ""
             raise InvalidArgumentError(
@@ -141,6 +146,10 @@ def _opened(part: Path) -> Iterator[Any]:
             yield file
     except (InvalidArgumentError, pa.ArrowException, OSError) as error:
         raise InvalidArgumentError(f"{part}: {error}") from None
+
+
+def _lists(column: Any) -> Any:
+    return column.storage if isinstance(column, pa.ExtensionArray) else column
 
 
 def _check_id_type(column: Any) -> None:

@@ -3,6 +3,7 @@
 import dataclasses
 import os
 from collections.abc import Mapping, Sequence
+from typing import TypeAlias, TypedDict, Unpack
 
 from sheaf import _native
 from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType
@@ -24,6 +25,10 @@ class Jagged:
     values: ArrayLike
     lengths: ArrayLike
 
+    def __post_init__(self) -> None:
+        if isinstance(self.tables, str):
+            raise TypeError(f"tables is a list of names, such as [{self.tables!r}]")
+
 
 @dataclasses.dataclass(frozen=True)
 class TableInfo:
@@ -38,12 +43,36 @@ class VersionInfo:
     tables: dict[str, TableInfo]
 
 
-def _query(request: Mapping[str, ArrayLike] | Jagged) -> tuple[list[str], _native.Query]:
+Request: TypeAlias = Mapping[str, ArrayLike] | Jagged
+
+
+class LookupOptions(TypedDict, total=False):
+    """The keywords of a lookup."""
+
+    deadline_ms: float  # by default 100
+    min_version: int  # the answer comes from this version or a newer one
+    allow_partial: bool  # at the deadline, mark the late IDs UNAVAILABLE instead of raising
+
+
+def _query(
+    request: Request,
+    deadline_ms: float = DEFAULT_DEADLINE_MS,
+    min_version: int = 0,
+    allow_partial: bool = False,
+) -> tuple[list[str], _native.Query]:
+    try:
+        tables = list(request.tables if isinstance(request, Jagged) else request.keys())
+        query = _native.Query(tables, deadline_ms, min_version, allow_partial)
+    except (AttributeError, TypeError):
+        raise TypeError(
+            "a lookup takes a Jagged or a mapping from table name to IDs, with deadline_ms a number, "
+            "min_version an integer from 0 and allow_partial a bool"
+        ) from None
     if isinstance(request, Jagged):
-        tables = list(request.tables)
-        return tables, _native.Query.of_jagged(tables, request.values, request.lengths)
-    tables = list(request)
-    return tables, _native.Query.of_arrays(tables, request.values())
+        query.set_jagged(request.values, request.lengths)
+    else:
+        query.set_arrays(request.values())
+    return tables, query
 
 
 class Reader:
@@ -53,39 +82,18 @@ class Reader:
         self._connection = connection
         self._version = version
 
-    def lookup(
-        self,
-        request: Mapping[str, ArrayLike] | Jagged,
-        *,
-        deadline_ms: float = DEFAULT_DEADLINE_MS,
-        min_version: int = 0,
-        allow_partial: bool = False,
-    ) -> LookupResult:
+    def lookup(self, request: Request, **options: Unpack[LookupOptions]) -> LookupResult:
         """Fetches the rows of each table's IDs, all from one version. Other threads run meanwhile.
 
-        The answer comes from `min_version` or a newer one. A lookup that cannot be answered in full by
-        its deadline raises a SheafError; with `allow_partial` it marks the late IDs UNAVAILABLE instead.
+        A lookup that cannot be answered in full by its deadline raises a SheafError, unless `allow_partial`.
         """
-        tables, query = _query(request)
-        reply = self._connection.lookup(query, self._version, min_version, deadline_ms, allow_partial)
-        return LookupResult(tables, reply)
+        tables, query = _query(request, **options)
+        return LookupResult(tables, self._connection.lookup(query, self._version))
 
-    async def lookup_async(
-        self,
-        request: Mapping[str, ArrayLike] | Jagged,
-        *,
-        deadline_ms: float = DEFAULT_DEADLINE_MS,
-        min_version: int = 0,
-        allow_partial: bool = False,
-    ) -> LookupResult:
+    async def lookup_async(self, request: Request, **options: Unpack[LookupOptions]) -> LookupResult:
         """As `lookup`, for asyncio. It takes no thread, so many can be in flight."""
-        tables, query = _query(request)
-        inbox = current_inbox()
-        ticket = next(inbox.tickets)
-        self._connection.submit(
-            query, self._version, min_version, deadline_ms, allow_partial, inbox.mailbox, ticket
-        )
-        return LookupResult(tables, await inbox.receive(ticket))
+        tables, query = _query(request, **options)
+        return LookupResult(tables, await current_inbox().submit(self._connection, query, self._version))
 
     def describe(self) -> VersionInfo:
         """The version that a lookup would read now, and its tables."""

@@ -1,5 +1,7 @@
 """The failures that Sheaf reports."""
 
+import re
+
 
 class SheafError(Exception):
     """Any failure. `code` is Sheaf's name for its kind, such as "deadline_exceeded"."""
@@ -62,10 +64,14 @@ class UnknownOutcomeError(SheafError):
 
 
 _BY_CODE = {kind.code: kind for kind in SheafError.__subclasses__()} | {"too_large": InvalidArgumentError}
+# The C++ library's hints name the command line's flags.
+_FLAG = re.compile(r"(?<= )--(allow-shrink|delta|dim|dtype|table)\b")
+_KEYWORDS = {"allow-shrink": "allow_shrink=True", "delta": "delta=True", "table": "tables="}
 
 
 def error_for(code: str, message: str) -> SheafError:
     """The exception for a failure of the C++ library."""
+    message = _FLAG.sub(lambda flag: _KEYWORDS.get(flag[1], f"{flag[1]}="), message)
     error = _BY_CODE.get(code, SheafError)(message)
     error.code = code
     return error

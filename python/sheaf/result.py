@@ -1,10 +1,8 @@
 """What a lookup returns."""
 
 import enum
-import itertools
-from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, cast
+from collections.abc import ItemsView, Iterator, Mapping, ValuesView
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,10 +12,6 @@ from sheaf._arrays import ELEMENT_TYPES, ElementType
 
 if TYPE_CHECKING:
     import torch
-
-# NumPy has no bfloat16 of its own, so those rows start as raw bits.
-_BFLOAT16_BITS = np.dtype("int16")
-_STORED_AS = tuple(_BFLOAT16_BITS if name == "bfloat16" else np.dtype(name) for name in ELEMENT_TYPES)
 
 
 class RowStatus(enum.IntEnum):
@@ -35,23 +29,15 @@ class LookupResult(Mapping[str, NDArray[Any]]):
     caller's to keep or change. Wherever a table's name is taken, so is its position in the request.
     """
 
-    __slots__ = ("_arrays", "_buffer", "_positions", "_reply", "_tables")
+    __slots__ = ("_by_name", "_by_position", "_positions", "_reply", "_tables")
 
-    def __init__(self, tables: Sequence[str], reply: _native.Reply) -> None:
+    def __init__(self, tables: list[str], reply: _native.Reply) -> None:
         self._tables = tables
         self._reply = reply
-        self._buffer = cast(memoryview, reply)  # Before Python 3.12, types cannot say that it is a buffer.
-        self._positions: dict[str | int, int] = dict(zip(tables, range(len(tables)), strict=True))
-        if len(self._positions) < len(tables):
-            counts = Counter(tables)
-            self._positions = {name: at for at, name in enumerate(tables) if counts[name] == 1}
-        self._arrays: list[NDArray[Any]] = []
-        for offset, dim, element_type, ends in reply.blocks():
-            dtype = _STORED_AS[element_type]
-            block: NDArray[Any] = np.ndarray((ends[-1], dim), dtype, self._buffer, offset)
-            if offset % dtype.itemsize:  # It follows an odd number of narrower elements.
-                block = block.copy()
-            self._arrays += [block[start:end] for start, end in itertools.pairwise([0, *ends])]
+        self._by_name = reply.rows_by_name(tables)  # In the usual case, all that a ranker takes.
+        # These are filled when first needed. A name that repeats has the position None.
+        self._by_position: dict[int, NDArray[Any]] = {}
+        self._positions: dict[str, int | None] = {}
 
     @property
     def version(self) -> int:
@@ -65,25 +51,32 @@ class LookupResult(Mapping[str, NDArray[Any]]):
 
     def __getitem__(self, table: str | int) -> NDArray[Any]:
         """The table's rows. Those of a bfloat16 table need the package ml_dtypes."""
-        rows = self._arrays[self._position(table)]
-        if rows.dtype is _BFLOAT16_BITS:
-            import ml_dtypes
+        if table in self._by_name:
+            return self._by_name[table]
+        if self.dtype(table) != "bfloat16":
+            return self._bits(table)
+        import ml_dtypes
 
-            return rows.view(ml_dtypes.bfloat16)
-        return rows
+        return self._bits(table).view(ml_dtypes.bfloat16)
+
+    def values(self) -> ValuesView[NDArray[Any]]:
+        return self._by_name.values() if self._by_name else super().values()
+
+    def items(self) -> ItemsView[str, NDArray[Any]]:
+        return self._by_name.items() if self._by_name else super().items()
 
     def tensor(self, table: str | int) -> "torch.Tensor":
         """The table's rows as a PyTorch tensor over the same memory."""
         import torch
 
-        rows = self._arrays[self._position(table)]
-        tensor = torch.from_numpy(rows)
-        return tensor.view(torch.bfloat16) if rows.dtype is _BFLOAT16_BITS else tensor
+        if table in self._by_name:
+            return torch.from_numpy(self._by_name[table])
+        tensor = torch.from_numpy(self._bits(table))
+        return tensor.view(torch.bfloat16) if self.dtype(table) == "bfloat16" else tensor
 
     def status(self, table: str | int) -> NDArray[np.uint8]:
         """The RowStatus of each of the table's IDs."""
-        ids, _, statuses_at = self._reply.feature(self._position(table))
-        return np.ndarray(ids, np.uint8, self._buffer, statuses_at)
+        return self._reply.statuses(self._position(table))
 
     def found(self, table: str | int) -> NDArray[np.bool_]:
         """Which of the table's IDs have a row."""
@@ -92,7 +85,7 @@ class LookupResult(Mapping[str, NDArray[Any]]):
 
     def dtype(self, table: str | int) -> ElementType:
         """The table's element type."""
-        return ELEMENT_TYPES[self._reply.feature(self._position(table))[1]]
+        return ELEMENT_TYPES[self._reply.element_type(self._position(table))]
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._tables)
@@ -106,14 +99,24 @@ class LookupResult(Mapping[str, NDArray[Any]]):
     def __repr__(self) -> str:
         return f"LookupResult(version={self.version}, complete={self.complete}, tables={list(self._tables)})"
 
+    def _bits(self, table: str | int) -> NDArray[Any]:
+        """The table's rows, with int16 standing for bfloat16. It may be a copy, so it is kept."""
+        position = self._position(table)
+        if self._by_name:
+            return self._by_name[self._tables[position]]
+        if position not in self._by_position:
+            self._by_position[position] = self._reply.rows(position)
+        return self._by_position[position]
+
     def _position(self, table: str | int) -> int:
-        try:
-            return self._positions[table]
-        except KeyError:
-            if not isinstance(table, str):
-                return range(len(self._tables))[table]
-            if table in self._tables:
-                raise KeyError(
-                    f"the request names {table!r} more than once: index the result by position"
-                ) from None
-            raise
+        if not isinstance(table, str):
+            return range(len(self._tables))[table]
+        if not self._positions:
+            positions: dict[str, int | None] = {}
+            for at, name in enumerate(self._tables):
+                positions[name] = None if name in positions else at
+            self._positions = positions
+        position = self._positions[table]
+        if position is None:
+            raise KeyError(f"the request names {table!r} more than once: index the result by position")
+        return position

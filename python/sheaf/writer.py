@@ -1,21 +1,18 @@
-"""Publishing versions from memory, by one process or by many."""
+"""Drafts: versions written in chunks, by one process or by many."""
 
 import contextlib
 import dataclasses
 import os
-from collections.abc import Iterable, Iterator, Mapping
-from typing import TypeAlias, TypedDict, Unpack
-
-import numpy as np
+from collections.abc import Iterator, Mapping
+from typing import Any, TypeAlias, TypedDict, Unpack
 
 from sheaf import _native
-from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType, as_ids, as_rows
+from sheaf._arrays import ArrayLike, ElementType, about, as_ids, as_rows, element_type_number
 from sheaf.errors import InvalidArgumentError, SheafError
 
 Cluster: TypeAlias = str | os.PathLike[str]
 
-# The most that `publish` converts or copies at a time, whatever the size of a table.
-_CHUNK_BYTES = 32 << 20
+_DEFAULT_PATIENCE_MS = 30_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -56,13 +53,25 @@ class PublishOptions(TypedDict, total=False):
     patience_ms: float  # how long to wait for a leader, or for enough replicas; by default 30 s
 
 
-def _table_fields(name: str, change: Change) -> tuple[str, int, int, int, int]:
+def native_options(options: Mapping[str, Any]) -> tuple[float, "_native.OptionFields"]:
+    """The patience and the other PublishOptions, as the C++ library takes them."""
+    if unknown := options.keys() - PublishOptions.__optional_keys__:
+        raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
+    fields = (
+        options.get("key", ""),
+        options.get("label", ""),
+        options.get("base"),
+        options.get("allow_shrink", False),
+    )
+    return options.get("patience_ms", _DEFAULT_PATIENCE_MS), fields
+
+
+def native_table(name: str, change: Change) -> "_native.TableFields":
     """The fields of the C++ TableSpec."""
     match change:
-        case Replace(dim, dtype, rows) if dtype in ELEMENT_TYPES:
-            return name, 0, dim, ELEMENT_TYPES.index(dtype), rows
-        case Replace(_, dtype):
-            raise InvalidArgumentError(f"table {name!r}: dtype must be one of {ELEMENT_TYPES}, not {dtype!r}")
+        case Replace(dim, dtype, rows):
+            with about(f"table {name!r}"):
+                return name, 0, dim, element_type_number(dtype), rows
         case Patch(rows):
             return name, 1, 0, 0, rows
         case Drop():
@@ -92,7 +101,7 @@ class PartWriter:
         rows, dim, element_type = as_rows(vectors, dtype)
         if len(plain_ids) != len(rows):
             raise InvalidArgumentError(f"table {table!r} has {len(plain_ids)} IDs but {len(rows)} vectors")
-        self._open().write(table, plain_ids, rows, dim, ELEMENT_TYPES.index(element_type))
+        self._open().write(table, plain_ids, rows, dim, element_type_number(element_type))
 
     def delete(self, table: str, ids: ArrayLike) -> None:
         """Removes rows in a Patch. An ID that has no row is fine."""
@@ -119,16 +128,10 @@ class Draft:
         parts: int = 1,
         **options: Unpack[PublishOptions],
     ) -> None:
-        if unknown := options.keys() - PublishOptions.__optional_keys__:
-            raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
-        self._publisher = _native.Publisher(os.fspath(cluster), options.get("patience_ms", 30_000))
+        patience_ms, fields = native_options(options)
+        self._publisher = _native.Publisher(os.fspath(cluster), patience_ms)
         key, published = self._publisher.begin(
-            [_table_fields(name, change) for name, change in tables.items()],
-            parts,
-            options.get("key", ""),
-            options.get("label", ""),
-            options.get("base"),
-            options.get("allow_shrink", False),
+            [native_table(*table) for table in tables.items()], parts, fields
         )
         self.key = key
         # The version that an earlier attempt with this key made. Nothing written now is used then.
@@ -163,68 +166,3 @@ class Draft:
             with contextlib.suppress(SheafError):
                 self.cancel()
             raise
-
-
-def publish(
-    cluster: Cluster,
-    tables: Mapping[str, ArrayLike | tuple[ArrayLike, ArrayLike]] | None = None,
-    *,
-    delta: bool = False,
-    deleted: Mapping[str, ArrayLike] | None = None,
-    drop: Iterable[str] = (),
-    dtype: ElementType | None = None,
-    **options: Unpack[PublishOptions],
-) -> int:
-    """Publishes whole arrays as one version, and returns its number.
-
-    Each table is a tuple `(ids, vectors)`, or vectors alone if row i has the ID i. It replaces the served
-    table or, with `delta`, patches it. `deleted` needs `delta`. Other tables carry over, unless in `drop`.
-    """
-    if deleted and not delta:
-        raise InvalidArgumentError("only a delta can delete rows: pass delta=True")
-    sources = {name: _Source(name, table, dtype) for name, table in (tables or {}).items()}
-    changes: dict[str, Change] = {name: Patch() for name in deleted or {}}
-    for name, source in sources.items():
-        changes[name] = Patch(source.rows) if delta else Replace(source.dim, source.dtype, source.rows)
-    for name in [drop] if isinstance(drop, str) else drop:
-        if name in changes:
-            raise InvalidArgumentError(f"table {name!r} is both written and dropped")
-        changes[name] = Drop()
-
-    draft = Draft(cluster, changes, **options)
-    if draft.published is None:
-        with draft._sole_part() as writer:
-            for name, source in sources.items():
-                for ids, vectors in source.chunks():
-                    writer.write(name, ids, vectors, dtype=source.dtype)
-            for name, ids in (deleted or {}).items():
-                writer.delete(name, ids)
-    return draft.commit()
-
-
-class _Source:
-    """One table given to `publish`, checked before anything is sent."""
-
-    def __init__(self, name: str, table: ArrayLike, declared: ElementType | None) -> None:
-        ids, vectors = table if isinstance(table, tuple) else (None, table)
-        if not getattr(vectors, "shape", ()):
-            raise InvalidArgumentError(f"table {name!r}: vectors must be a NumPy array or a PyTorch tensor")
-        try:
-            self._ids = None if ids is None else as_ids(ids)
-            no_rows, self.dim, self.dtype = as_rows(vectors[:0], declared)
-        except InvalidArgumentError as error:
-            raise InvalidArgumentError(f"table {name!r}: {error}") from None
-        self._vectors = vectors
-        self._chunk_rows = max(1, _CHUNK_BYTES // max(1, no_rows.shape[1]))
-        self.rows = len(vectors)
-        if self._ids is not None and len(self._ids) != self.rows:
-            raise InvalidArgumentError(f"table {name!r} has {len(self._ids)} IDs but {self.rows} vectors")
-
-    def chunks(self) -> Iterator[tuple[ArrayLike, ArrayLike]]:
-        # An empty table still gives one chunk, so that a delta's shape is checked.
-        for start in range(0, max(1, self.rows), self._chunk_rows):
-            stop = min(start + self._chunk_rows, self.rows)
-            yield (
-                np.arange(start, stop) if self._ids is None else self._ids[start:stop],
-                self._vectors[start:stop],
-            )

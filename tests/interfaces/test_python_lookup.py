@@ -55,11 +55,14 @@ def test_rows_come_back_bit_for_bit_in_request_order(cluster: Cluster, tables: T
     [
         [5, 3],
         range(5, 2, -2),
+        [5, np.int64(3)],
         np.array([5, 3], np.int8),
+        np.array([5, 3], np.uint32),
         np.array([5, 3], ">u8"),
         np.array([5, 4, 3])[::2],
         np.frombuffer(b"\0" + np.array([5, 3]).tobytes(), np.int64, offset=1),
         torch.tensor([5, 3], dtype=torch.int32),
+        torch.tensor([5, 4, 3])[::2],
     ],
 )
 def test_ids_may_be_any_integers(client: sheaf.Client, tables: Tables, ids: Any) -> None:

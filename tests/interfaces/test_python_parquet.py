@@ -43,18 +43,21 @@ def test_a_spark_folder_with_all_its_quirks(
         use_compliant_nested_type=False,
     )
     write_part(folder / "part-00003.parquet", pa.array([], pa.int64()), [])
+    tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(np.array([[11, 12]], np.float32))
+    write_part(folder / "part-00004.parquet", [4], tensors)
     write_part(folder / "_temporary" / "part-00000.parquet", [1], [[0, 0]])
     (folder / ".part-00000.snappy.parquet.crc").write_bytes(b"crc")
 
     progress: list[tuple[int, int]] = []
     sheaf.publish_parquet(
         cluster,
-        {table: sheaf.ParquetTable(folder, expected_rows=5)},
+        {table: sheaf.ParquetTable(folder, expected_rows=6)},
         on_progress=lambda *step: progress.append(step),
     )
-    result = client.lookup({table: [1, -1, -2, 2, 3]}, deadline_ms=DEADLINE_MS)
-    assert result[table].ravel().tolist() == list(range(1, 11))
-    assert progress[-1] == (5, 5)
+    result = client.lookup({table: [1, -1, -2, 2, 3, 4]}, deadline_ms=DEADLINE_MS)
+    assert result[table].ravel().tolist() == list(range(1, 13))
+    assert progress[-1] == (6, 6)
+    assert sheaf.verify(cluster, {table: sheaf.ParquetTable(folder)}) == result.version
 
 
 def test_float16_keeps_its_bits_and_a_file_can_be_a_delta(

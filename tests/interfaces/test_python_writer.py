@@ -1,6 +1,7 @@
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -155,3 +156,66 @@ def test_a_signal_interrupts_a_publish_that_waits(cluster: Cluster, client: shea
 def test_the_pytorch_example_gets_equal_scores(cluster: Cluster) -> None:
     output = run(sys.executable, ROOT / "examples/python/train_and_serve.py", cluster.folder)
     assert output.count("served scores equal the local ones") == 2
+
+
+def test_a_dry_run_says_what_would_change_and_is_refused_as_the_publish_would_be(
+    cluster: Cluster, table: str, capsys: pytest.CaptureFixture[str]
+) -> None:
+    version = sheaf.publish(cluster, {table: VECTORS})
+    assert sheaf.publish(cluster, {table: VECTORS[:2]}, delta=True, deleted={table: [3]}, dry_run=True) == 0
+    assert f"{table}: patch, 3 x float32, 4 rows now, 2 writes, 1 deletes" in capsys.readouterr().out
+    with pytest.raises(sheaf.InvalidArgumentError, match="pass allow_shrink=True"):
+        sheaf.publish(cluster, {table: VECTORS[:1]}, dry_run=True)
+    assert (cluster.status()["version"], cluster.status()["drafts"]) == (version, [])
+
+
+@pytest.mark.parametrize(
+    ("source", "cause"),
+    [
+        (np.ma.masked_greater(VECTORS, 10), "masked"),
+        (torch.nn.Embedding(2, 2), r"\.weight"),
+        (torch.eye(2).to_sparse(), "sparse"),
+        (torch.ones(2, 2, dtype=torch.float8_e4m3fn), "not float8_e4m3fn"),
+        (torch.ones(2, 2, dtype=torch.bool), "not bool"),
+        (([5, 6, 5], VECTORS[:3]), "ID 5 has two different rows; it is in row 0 and row 2"),
+    ],
+)
+def test_what_is_no_plain_table_is_refused_with_its_cause(
+    cluster: Cluster, table: str, source: Any, cause: str
+) -> None:
+    with pytest.raises(sheaf.InvalidArgumentError, match=cause):
+        sheaf.publish(cluster, {table: source})
+
+
+def test_files_are_published_without_the_command_line(
+    cluster: Cluster, client: sheaf.Client, table: str, tmp_path: Path
+) -> None:
+    np.arange(10, 14).tofile(tmp_path / "key")
+    VECTORS.tofile(tmp_path / "emb_vector")
+    with pytest.raises(sheaf.InvalidArgumentError, match="give dim="):
+        sheaf.publish_files(cluster, tmp_path, tables=[table])
+    with pytest.raises(ZeroDivisionError):
+        sheaf.publish_files(cluster, tmp_path, tables=[table], dim=3, on_progress=lambda *_: print(1 / 0))
+    sheaf.publish_files(cluster, tmp_path, tables=[table], dim=3, dry_run=True)
+    assert table not in client.describe().tables
+
+    steps: list[tuple[int, int]] = []
+    sheaf.publish_files(
+        cluster, tmp_path, tables=[table], dim={table: 3}, on_progress=lambda *step: steps.append(step)
+    )
+    assert served(client, table, range(10, 14)) == VECTORS.tolist()
+    assert steps[-1] == (4, 4)
+
+
+def test_verify_finds_each_kind_of_difference(cluster: Cluster, table: str) -> None:
+    version = sheaf.publish(cluster, {table: VECTORS})
+    assert sheaf.verify(cluster, {table: VECTORS}) == version
+    assert sheaf.verify(cluster, {table: VECTORS[:2]}, delta=True, version=version) == version
+    for source, difference in [
+        (-VECTORS, "ID 0 is served with other bytes"),
+        (([9], np.zeros((1, 3), np.float32)), "ID 9 is not served"),
+        (([0, 1, 2, 2], VECTORS[[0, 1, 2, 2]]), "1 served rows are not"),
+        (VECTORS.astype(np.float16), "served as 3 x float32"),
+    ]:
+        with pytest.raises(sheaf.ConflictError, match=difference):
+            sheaf.verify(cluster, {table: source})

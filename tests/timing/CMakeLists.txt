@@ -1,2 +1,2 @@
 add_executable(time_lookups time_lookups.cc)
-target_link_libraries(time_lookups PRIVATE sheaf_client)
+target_link_libraries(time_lookups PRIVATE sheaf_capi)

@@ -5,6 +5,8 @@ of the rounds. A Python lookup includes taking the array of every table from its
 """
 
 import asyncio
+import collections
+import resource
 import statistics
 import tempfile
 import time
@@ -13,17 +15,18 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 import sheaf
 from tests.interfaces.grpc_caller import Caller, load_messages
-from tests.interfaces.support import BUILD, DEADLINE_MS, Cluster, run, running_cluster
+from tests.interfaces.support import BUILD, DEADLINE_MS, SHEAF, Cluster, run, running_cluster
 
 TABLES, ROWS, DIM, SHARDS = 40, 50_000, 32, 8
 ROUNDS = 9
 DISTINCT_REQUESTS = 50
 # Tables, IDs a table, and lookups a round.
-SIZES = [(1, 10, 1000), (40, 100, 500), (40, 2500, 30)]
+SIZES = [(1, 10, 500), (40, 100, 300), (40, 2500, 20)]
 
 Times = tuple[float, float]  # the median lookup and the caller's CPU time for each, in microseconds
 
@@ -46,6 +49,7 @@ def python_interfaces(
     names = [f"t{i}" for i in range(ids.shape[1])]
     lengths = np.full(len(names), ids.shape[2])
     dicts = [dict(zip(names, request, strict=True)) for request in ids]
+    tensors = [{name: torch.from_numpy(some) for name, some in request.items()} for request in dicts]
     jagged = [sheaf.Jagged(names, request.ravel(), lengths) for request in ids]
     messages = [caller.request(*request.items(), min_version=0) for request in dicts]
 
@@ -54,6 +58,10 @@ def python_interfaces(
 
     async def by_jagged(i: int) -> Any:
         return list(client.lookup(jagged[i], deadline_ms=DEADLINE_MS).values())
+
+    async def by_tensors(i: int) -> Any:
+        result = client.lookup(tensors[i], deadline_ms=DEADLINE_MS)
+        return [result.tensor(name) for name in names]
 
     async def by_asyncio(i: int) -> Any:
         return list((await client.lookup_async(dicts[i], deadline_ms=DEADLINE_MS)).values())
@@ -65,34 +73,50 @@ def python_interfaces(
         "Python, dict": by_dict,
         "Python, jagged": by_jagged,
         "Python, asyncio": by_asyncio,
+        "Python, PyTorch": by_tensors,
         "gRPC, grpcio": by_grpc,
     }
+
+
+def time_program(*command: object) -> Times:
+    """One whole run, from starting the process."""
+    before, start = resource.getrusage(resource.RUSAGE_CHILDREN), time.perf_counter()
+    run(*command)
+    elapsed, after = time.perf_counter() - start, resource.getrusage(resource.RUSAGE_CHILDREN)
+    return elapsed * 1e6, (after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime) * 1e6
 
 
 def compare(cluster: Cluster, caller: Caller, tables: int, ids_per_table: int, lookups: int) -> None:
     ids = np.random.default_rng(0).integers(0, ROWS, (DISTINCT_REQUESTS, tables, ids_per_table))
     ids_file = cluster.folder.parent / "ids"
     ids.tofile(ids_file)
-    rounds: dict[str, list[Times]] = {"C++": []}
+    arguments = []
+    for table, some in enumerate(ids[0]):
+        np.savetxt(f"{ids_file}-{table}", some, "%d")
+        arguments.append(f"t{table}=@{ids_file}-{table}")
+    rounds: dict[str, list[Times]] = collections.defaultdict(list)
     with sheaf.Client(cluster) as client:
         interfaces = python_interfaces(client, caller, ids)
         for _ in range(ROUNDS):
-            output = run(
-                BUILD / "tests/timing/time_lookups", cluster.folder, ids_file, tables, ids_per_table, lookups
-            )
-            elapsed, cpu = map(float, output.split())
-            rounds["C++"].append((elapsed, cpu))
+            for language in ("C++", "C"):
+                program = BUILD / "tests/timing/time_lookups"
+                output = run(program, language, cluster.folder, ids_file, tables, ids_per_table, lookups)
+                elapsed, cpu = map(float, output.split())
+                rounds[language].append((elapsed, cpu))
             for name, look_up in interfaces.items():
-                rounds.setdefault(name, []).append(asyncio.run(time_lookups(look_up, lookups)))
+                rounds[name].append(asyncio.run(time_lookups(look_up, lookups)))
+            rounds["sheaf lookup"].append(
+                time_program(SHEAF, "lookup", "--cluster", cluster.folder, "--json", *arguments)
+            )
 
-    print(f"{tables * ids_per_table} IDs in {tables} tables")
+    print(f"{tables * ids_per_table} IDs in {tables} tables: time, then CPU time, each also over C++'s")
     for name, times in rounds.items():
-        elapsed, cpu = np.median(times, axis=0)
-        ratios = np.array(times)[:, 0] / np.array(rounds["C++"])[:, 0]
-        print(
-            f"  {name:16} {elapsed:8.0f} us, {cpu:7.0f} us of CPU;"
-            f" {np.median(ratios):.2f} x C++'s time ({ratios.min():.2f} to {ratios.max():.2f})"
+        ratios = np.array(times) / np.array(rounds["C++"])
+        cells = (
+            f"{middle:8.0f} us {np.median(each):6.2f} x ({each.min():.2f} to {each.max():.2f})"
+            for middle, each in zip(np.median(times, axis=0), ratios.T, strict=True)
         )
+        print(f"  {name:16}", *cells, flush=True)
 
 
 def main() -> None:

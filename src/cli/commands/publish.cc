@@ -6,6 +6,7 @@
 #include "cli/json.h"
 #include "cli/text_table.h"
 #include "ingest/begin_request.h"
+#include "ingest/dry_run.h"
 #include "ingest/version_folder.h"
 
 namespace sheaf {
@@ -20,59 +21,43 @@ struct PublishFlags : ClusterFlags {
   bool dry_run = false;
 };
 
-std::string_view ActionName(ChangeKind change, bool exists) {
-  if (change == ChangeKind::kDrop) return "drop";
-  if (change == ChangeKind::kPatch) return "patch";
-  return exists ? "replace" : "add";
-}
-
-void PrintChanges(const BeginDraft& request, const DraftStatus& planned, bool json) {
-  const Manifest current = planned.current.value_or(Manifest());
+void PrintChanges(const DryRun& planned, bool json) {
   TextTable text({"TABLE", "ACTION", "SHAPE", "ROWS NOW", "WRITES", "DELETES"});
   Json tables = Json::Array();
-  for (const TableChange& change : request.tables) {
-    const std::optional<uint32_t> position = current.FindTable(change.name);
-    const TableEntry before = position ? current.tables[*position] : TableEntry();
-    const TableShape shape = change.shape.value_or(before.shape);
-    const std::string_view action = ActionName(change.change, position.has_value());
-    const std::string was =
-        position && shape != before.shape ? Cat(" (was ", ShapeText(before.shape), ")") : "";
-    text.Add({change.name, std::string(action), ShapeText(shape) + was, Cat(before.rows),
-              Cat(change.upserts.value_or(0)), Cat(change.deletes)});
-    tables.Push(Json::Object({{"name", change.name},
-                              {"action", action},
-                              {"dim", shape.dim},
-                              {"dtype", ElementTypeName(shape.type)},
-                              {"rows_now", before.rows},
-                              {"writes", change.upserts.value_or(0)},
+  for (const PlannedChange& change : planned.changes) {
+    const bool reshaped = change.shape_now.dim != 0 && change.shape != change.shape_now;
+    const std::string was = reshaped ? Cat(" (was ", ShapeText(change.shape_now), ")") : "";
+    text.Add({change.table, std::string(change.action), ShapeText(change.shape) + was, Cat(change.rows_now),
+              Cat(change.writes), Cat(change.deletes)});
+    tables.Push(Json::Object({{"name", change.table},
+                              {"action", change.action},
+                              {"dim", change.shape.dim},
+                              {"dtype", ElementTypeName(change.shape.type)},
+                              {"rows_now", change.rows_now},
+                              {"writes", change.writes},
                               {"deletes", change.deletes}}));
   }
   if (json) {
     return PrintJson(Json::Object({{"dry_run", true},
-                                   {"current_version", current.number},
-                                   {"shards", planned.plan.shards},
-                                   {"lanes", planned.plan.lanes},
+                                   {"current_version", planned.current_version},
+                                   {"shards", planned.shards},
+                                   {"lanes", planned.lanes},
                                    {"tables", tables}}));
   }
-  std::cout << text.ToString() << "Other tables carry over. Shards: " << planned.plan.shards
-            << ". Lanes: " << planned.plan.lanes << ". This was a dry run: nothing changed.\n";
+  std::cout << text.ToString() << "Other tables carry over. Shards: " << planned.shards
+            << ". Lanes: " << planned.lanes << ". This was a dry run: nothing changed.\n";
 }
 
-Status DryRun(const PublishFlags& flags, const FolderOptions& folder) {
+Status RunDry(const PublishFlags& flags, const FolderOptions& folder) {
   std::vector<TableFiles> tables;
   if (!flags.path.empty()) {
     SHEAF_ASSIGN(tables, ScanVersionFolder(flags.path, folder));
   }
-  BeginDraft request = MakeBeginRequest(tables, flags.delta, flags.options, flags.drop);
-  request.dry_run = true;
   SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
-  SHEAF_ASSIGN(const DraftStatus planned, control->Begin(request));
-  if (const Result<DraftStatus> earlier = control->Get({.key = request.key});
-      earlier.ok() && earlier->number > 0) {
-    return Error(Code::kConflict, "the key ", request.key, " already made version ", earlier->number,
-                 ", so this would publish nothing");
-  }
-  PrintChanges(request, planned, flags.json);
+  SHEAF_ASSIGN(
+      const DryRun planned,
+      TryWithoutPublishing(*control, MakeBeginRequest(tables, flags.delta, flags.options, flags.drop)));
+  PrintChanges(planned, flags.json);
   return {};
 }
 
@@ -81,7 +66,7 @@ Status RunPublish(const PublishFlags& flags) {
     return Error(Code::kInvalidArgument, "nothing to publish: give PATH, or --drop TABLE");
   }
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(flags.delta));
-  if (flags.dry_run) return DryRun(flags, folder);
+  if (flags.dry_run) return RunDry(flags, folder);
   SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
   SHEAF_ASSIGN(const Published published,
                publisher->PublishFolder(flags.path, folder, flags.options, flags.drop));

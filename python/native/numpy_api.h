@@ -1,0 +1,10 @@
+// NumPy's C interface, which reads and makes arrays several times faster than the buffer protocol and slices
+// do.
+#pragma once
+
+#define NPY_NO_DEPRECATED_API NPY_1_23_API_VERSION
+#define PY_ARRAY_UNIQUE_SYMBOL sheaf_numpy_api
+#ifndef SHEAF_IMPORTS_NUMPY
+#define NO_IMPORT_ARRAY
+#endif
+#include <numpy/arrayobject.h>

@@ -1,0 +1,49 @@
+// An answer in memory that NumPy can view.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "bindings.h"
+#include "sheaf/client.h"
+
+namespace sheaf::python {
+
+// All rows, then one status for each ID. Any thread may fill or destroy one, without the GIL.
+class Reply {
+ public:
+  Reply() = default;
+  Reply(Reply&&) = default;
+  Reply& operator=(Reply&&) = default;
+  ~Reply();
+
+  void Fill(const Request& request, const Answer& answer);
+  const Status& status() const { return status_; }
+
+  // Adds the class to the module.
+  static void Bind(nb::module_& module);
+
+ private:
+  struct Feature {
+    TableShape shape;
+    uint32_t ids;
+    size_t rows_at;
+    size_t statuses_at;
+  };
+
+  // These make views that keep `self` alive. NumPy has no bfloat16, so those rows are given as int16.
+  static nb::object Rows(nb::handle_t<Reply> self, size_t feature);
+  static nb::object Statuses(nb::handle_t<Reply> self, size_t feature);
+  // Every feature's rows under its name; empty if a name repeats or a table is bfloat16.
+  static nb::dict RowsByName(nb::handle_t<Reply> self, const nb::list& names);
+
+  Status status_;
+  uint64_t version_ = 0;
+  bool complete_ = false;
+  Buffer data_;
+  std::vector<Feature> features_;
+};
+
+}  // namespace sheaf::python
