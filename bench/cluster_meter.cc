@@ -9,7 +9,9 @@
 namespace sheaf::bench {
 namespace {
 
-constexpr Duration kReplyTimeout = 900ms;
+// A call that times out costs its connection, and hundreds of new handshakes would make more calls time out.
+constexpr Duration kReplyTimeout = 5s;
+constexpr size_t kHandshakesAtOnce = 32;
 
 }  // namespace
 
@@ -41,37 +43,43 @@ Result<std::unique_ptr<ClusterMeter>> ClusterMeter::Open(const ClusterConfig& co
       meter->nodes_.push_back({node.node.info.address, node.seat->shard});
   }
   for (const RouterStatus& router : status.routers) meter->nodes_.push_back({router.last.router.address});
-  meter->Poll();  // Opens the connections, and sees the version that version_rows_ counts.
+  // Opens the connections, and sees the version that version_rows_ counts.
+  for (Node& node : meter->nodes_) {
+    meter->AwaitReplies(kHandshakesAtOnce - 1);
+    meter->Ask(node);
+  }
   meter->AwaitReplies();
   return meter;
 }
 
 void ClusterMeter::Poll() {
-  for (Node& node : nodes_) {
-    ++unanswered_;
-    rpc_.async().Call(node.address, kGetMetrics, Encode(Empty()), kReplyTimeout,
-                      [this, &node](Result<Bytes> reply) {
-                        if (reply.ok()) {
-                          const Time now = Now();
-                          const auto read = [&](std::string_view name) {
-                            return FindMetric(AsText(*reply), name).value_or(0);
-                          };
-                          const std::lock_guard lock(mutex_);
-                          if (node.shard) {
-                            node.rows_served.Add(now, read("sheaf_shard_rows_served_total"));
-                            if (node.rows_stored == 0) node.rows_stored = read("sheaf_shard_rows_stored");
-                          } else {
-                            node.calls.Add(now, read("sheaf_engine_calls_total"));
-                            node.hedges.Add(now, read("sheaf_engine_hedges_total"));
-                          }
-                        }
-                        --unanswered_;
-                      });
+  for (Node& node : nodes_) Ask(node);
+}
+
+void ClusterMeter::Ask(Node& node) {
+  ++unanswered_;
+  rpc_.async().Call(node.address, kGetMetrics, Encode(Empty()), kReplyTimeout,
+                    [this, &node](Result<Bytes> reply) {
+                      if (reply.ok()) Note(node, AsText(*reply));
+                      --unanswered_;
+                    });
+}
+
+void ClusterMeter::Note(Node& node, std::string_view metrics) {
+  const Time now = Now();
+  const auto read = [&](std::string_view name) { return FindMetric(metrics, name).value_or(0); };
+  const std::lock_guard lock(mutex_);
+  if (node.shard) {
+    node.rows_served.Add(now, read("sheaf_shard_rows_served_total"));
+    if (node.rows_stored == 0) node.rows_stored = read("sheaf_shard_rows_stored");
+  } else {
+    node.calls.Add(now, read("sheaf_engine_calls_total"));
+    node.hedges.Add(now, read("sheaf_engine_hedges_total"));
   }
 }
 
-void ClusterMeter::AwaitReplies() {
-  while (unanswered_ > 0) std::this_thread::sleep_for(1ms);
+void ClusterMeter::AwaitReplies(size_t all_but) {
+  while (unanswered_ > all_but) std::this_thread::sleep_for(1ms);
 }
 
 Balance ClusterMeter::ShardBalance(Time start, double duration_s, std::span<const double> jumps_s) const {

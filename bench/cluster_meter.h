@@ -37,7 +37,7 @@ class ClusterMeter {
   // Asks every node, and returns at once.
   void Poll();
   // Returns once each node has answered, or failed to.
-  void AwaitReplies();
+  void AwaitReplies(size_t all_but = 0);
 
   Balance ShardBalance(Time start, double duration_s, std::span<const double> jumps_s) const;
   CallCounts RouterCalls(Time start, double duration_s) const;
@@ -51,6 +51,8 @@ class ClusterMeter {
   };
 
   explicit ClusterMeter(Security security) : rpc_(std::move(security)) {}
+  void Ask(Node& node);
+  void Note(Node& node, std::string_view metrics);
 
   uint32_t shards_ = 0;
   double version_rows_ = 0;

@@ -1,190 +1,285 @@
 #!/usr/bin/env python3
-"""Compares Sheaf with Valkey and memcached on one workload, in one sitting, and draws the result.
+"""Compares Sheaf with Valkey and memcached in one sitting, and draws the result.
 
 The systems take turns, so that a machine's drift falls on all of them. Sheaf runs with the workload's
-trouble and publishes; the peers run calm. Leaves results.json, rate-p99.png and timeline.png in OUT_DIR.
+trouble and publishes; the peers run calm. Each run is appended to OUT_DIR/runs.jsonl, and a later call
+adds to those and starts from their rates. Also leaves rate-p99.png and timeline.png there.
 """
 
 import argparse
 import json
 import math
-import statistics
+import shlex
 import subprocess
 import sys
+from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-from matplotlib.figure import Figure
+from compare_plots import draw_curves, draw_timelines
+from compare_results import PEERS, Report, Results, Run, passed_rate
 
-Report = dict[str, Any]
-
-PEERS = {"valkey": ["--backend", "valkey"], "memcached": ["--backend", "memcached"]}
-SYSTEMS = PEERS | {"sheaf-routed": [], "sheaf-direct": ["--direct"]}
-COLOURS = {"valkey": "#d55e00", "memcached": "#e69f00", "sheaf-routed": "#0072b2", "sheaf-direct": "#009e73"}
+SYSTEMS = {
+    "valkey": ["--backend", "valkey"],
+    "memcached": ["--backend", "memcached"],
+    "sheaf-routed": [],
+    "sheaf-direct": ["--direct"],
+    "sheaf-no-cache": ["--direct", "--no-cache"],
+    "baseline": ["--direct"],
+}
+HEADLINE_SYSTEMS = ["valkey", "memcached", "sheaf-routed", "sheaf-direct"]
+# The arguments of `generate` for the workloads that lie beside WORKLOAD_DIR.
+WORKLOADS = {"flat": ["flat"], "storm": ["storm"], "wide": ["kestrel", "--dim", "128"]}
+CASES = {
+    "headline": "the max rate of each of --systems, --rounds times",
+    "curves": "rate against p99",
+    "half": "a full run at half the max rate, drawn over time, and a calm one",
+    "tls": "the max rate in direct mode with TLS",
+    "flat": "the max rate on flat, and Valkey's",
+    "storm": "the same on storm",
+    "wide": "the same on kestrel with rows of 256 bytes",
+    "quiet": "the same with quiet rankers, Sheaf's through routers",
+    "probes": "probes alone: routed, direct, with the cache off, and of --baseline",
+    "overload": "twice the max rate, offered for a while",
+    "balance": "the busiest shard on storm, with and without the cache",
+    "publishing": "publishing.py",
+}
 CURVE_SHARES = (0.1, 0.25, 0.4, 0.55, 0.7, 0.85, 1.0, 1.15)
 RATE_PER_RANKER = 100
-FIRST_QUIET_GUESS = 3000
+FIRST_GUESS = 8000
+PROBE_S = "2"
+SHORT_RUN_S = "15"
+FULL_OVER_PROBE = 0.93  # Where the first full run is tried.
+STEP = 1.07
+STEP_GROWTH = 1.5  # An exponent.
+LOWEST_RATE = 10
 
 
-class Bench:
-    """Runs sheaf-bench with the flags that every run of the comparison shares."""
+@dataclass(frozen=True)
+class Trial:
+    """One system in one round of one case."""
 
-    def __init__(self, options: argparse.Namespace) -> None:
+    case: str
+    round: int
+    system: str
+
+
+class Comparison:
+    def __init__(self, options: argparse.Namespace, results: Results) -> None:
         self.options = options
+        self.results = results
 
-    def run(self, system: str, rate: float, *flags: str) -> list[Report]:
-        """`rate` is roughly the one that will be offered, which sets the number of quiet rankers."""
+    def measure(self, case: str) -> None:
         options = self.options
-        command = [str(options.bench), "run", str(options.workload), "--json", *SYSTEMS[system], *flags]
-        if system not in PEERS and not options.tls:
+        ours = [system for system in options.systems if system not in PEERS]
+        if case == "headline":
+            for _ in range(options.rounds):
+                self.search(case, options.systems)
+        elif case == "tls":
+            self.search(case, ["sheaf-direct"])
+        elif case == "quiet":
+            self.search(case, ["valkey", "sheaf-routed"])
+        elif case in WORKLOADS:
+            self.search(case, ["valkey", "sheaf-direct"])
+        elif case == "probes":
+            systems = ["valkey", "sheaf-direct", "sheaf-no-cache", "sheaf-routed"]
+            self.search(case, systems + (["baseline"] if options.baseline else []))
+        elif case == "curves":
+            for trial in self.trials(case, options.systems):
+                top = self.top(trial.system)
+                rates = ",".join(str(math.ceil(top * share)) for share in CURVE_SHARES)
+                self.run(trial, "curve", top, "--rates", rates, "--probe-duration", PROBE_S)
+        elif case == "half":
+            for trial in self.trials(case, ours):
+                path = options.out_dir / f"{trial.system}.timeline.json"
+                self.run_full(trial, self.top(trial.system) / 2, "--timeline", str(path))
+                self.run_calm(trial, self.top(trial.system) / 2)
+        elif case == "overload":
+            for trial in self.trials(case, ours):
+                self.run_calm(trial, self.top(trial.system), "--overload")
+        elif case == "balance":
+            for trial in self.trials(case, ["sheaf-direct", "sheaf-no-cache"]):
+                self.run_calm(trial, self.top("sheaf-direct") / 4)
+        else:
+            script = Path(__file__).with_name("publishing.py")
+            command = [sys.executable, str(script), str(options.workload), "--bin", str(options.bench.parent)]
+            command += ["--shards", str(options.shards)] if options.shards else []
+            command += [] if options.tls else ["--insecure"]
+            report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+            self.results.add(Run(case, 1, "sheaf", "idle", shlex.join(command), report))
+
+    def trials(self, case: str, systems: Sequence[str]) -> list[Trial]:
+        return [Trial(case, self.results.next_round(case), system) for system in systems]
+
+    def top(self, system: str) -> float:
+        rate = self.results.max_rate("headline", system) or self.options.guess.get(f"headline/{system}")
+        if not rate:
+            sys.exit(f"the max rate of {system} is not known: run the case `headline`, or give a --guess")
+        return float(rate)
+
+    def search(self, case: str, systems: Sequence[str]) -> None:
+        """One round. A guess that is given holds until there is a result to start from."""
+        for trial in self.trials(case, systems):
+            known = self.results.max_rate(case, trial.system)
+            guess = known or self.options.guess.get(f"{case}/{trial.system}")
+            if case == "probes" or (trial.system in PEERS and not self.options.confirm_peers):
+                self.probe(trial, guess)
+            else:
+                self.bracket(trial, guess or self.probe(trial, None) * FULL_OVER_PROBE)
+
+    def probe(self, trial: Trial, guess: float | None) -> float:
+        """Without a guess, quiet rankers are probed twice, because their number follows from the rate."""
+        is_quiet = self.is_quiet(trial)
+        rate = guess or (0 if is_quiet else self.results.max_rate("headline", trial.system)) or FIRST_GUESS
+        for is_last in [False, True] if is_quiet and not guess else [True]:
+            flags = ["--find-max", "--no-confirm", "--guess", f"{rate:.0f}", "--probe-duration", PROBE_S]
+            rate = self.run(trial, "probe" if is_last else "sizing", rate, *flags)[0].report["rate"]
+        return float(rate)
+
+    def bracket(self, trial: Trial, rate: float) -> None:
+        """Full runs, in growing steps and then halving the gap, until a pass is within 11% of a failure."""
+        good, bad, step = 0.0, math.inf, STEP
+        while rate >= LOWEST_RATE:
+            if passed_rate(self.run_full(trial, rate)):
+                good = rate
+            else:
+                bad = rate
+            if bad <= good * STEP**STEP_GROWTH * 1.001:
+                return
+            rate = rate / step if not good else rate * step if bad == math.inf else math.sqrt(good * bad)
+            step **= STEP_GROWTH
+
+    def run_full(self, trial: Trial, rate: float, *flags: str) -> Run:
+        duration = ["--duration", str(self.options.duration)] if self.options.duration else []
+        return self.run(trial, "full", rate, "--rate", f"{rate:.0f}", *duration, *flags)[0]
+
+    def run_calm(self, trial: Trial, rate: float, *flags: str) -> None:
+        duration = str(self.options.duration or SHORT_RUN_S)
+        self.run(trial, "calm", rate, "--rate", f"{rate:.0f}", "--calm", "--duration", duration, *flags)
+
+    def is_quiet(self, trial: Trial) -> bool:
+        return bool(self.options.quiet) or trial.case == "quiet"
+
+    def workload(self, case: str) -> Path:
+        name = "storm" if case == "balance" else case
+        path: Path = self.options.workload
+        if name in WORKLOADS:
+            path = path.absolute().with_name(name)
+            if not (path / "workload.json").exists():
+                generator, *flags = WORKLOADS[name]
+                subprocess.run([self.options.bench, "generate", generator, path, *flags], check=True)
+        return path
+
+    def run(self, trial: Trial, kind: str, rate: float, *flags: str) -> list[Run]:
+        """`rate` is roughly the one that will be offered, which sets the number of quiet rankers."""
+        options, system = self.options, trial.system
+        program = options.baseline if system == "baseline" else options.bench
+        command = [str(program), "run", str(self.workload(trial.case)), "--json", *SYSTEMS[system], *flags]
+        if system not in PEERS and not options.tls and trial.case != "tls":
             command.append("--insecure")
         if system not in PEERS and options.shards:
             command += ["--shards", str(options.shards)]
-        if options.quiet:
+        if self.is_quiet(trial):
             command += ["--rankers", str(max(round(rate / RATE_PER_RANKER), 1))]
-        if options.duration and "--rates" not in flags:
-            command += ["--duration", str(options.duration)]
-        print("+", *command, file=sys.stderr)
+        command += options.flags.get(f"{trial.case}/{system}", options.flags.get(system, []))
+        print("+", shlex.join(command), file=sys.stderr)
         # A run that misses the gate exits with 1, and still prints its figures.
         output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
-        reports = [json.loads(line) for line in output.splitlines()]
+        reports: list[Report] = [json.loads(line) for line in output.splitlines()]
+        runs = [Run(trial.case, trial.round, system, kind, shlex.join(command), report) for report in reports]
+        for run in runs:
+            self.results.add(run)
         if not reports or any(report["wrong"] for report in reports):
             sys.exit(f"{system} could not be measured, or gave a wrong answer")
-        return reports
-
-    def first_guess(self, system: str) -> float:
-        """Probes only. Quiet rankers are probed twice, because their number follows from the rate."""
-        rate = float(FIRST_QUIET_GUESS)
-        for _ in range(2 if self.options.quiet else 1):
-            rate = self.run(system, rate, "--find-max", "--no-confirm", "--guess", str(rate))[0]["rate"]
-        return rate
+        return runs
 
 
-def max_rates(results: Report, system: str) -> list[float]:
-    return [run["rate"] if run["passed"] else 0 for run in results["max"][system]]
+def draw(results: Results, deadline_ms: float, out_dir: Path) -> None:
+    curves: dict[str, list[Report]] = {}
+    for run in results.latest("curves"):
+        curves.setdefault(run.system, []).append(run.report)
+    if curves:
+        draw_curves(curves, deadline_ms, out_dir / "rate-p99.png")
+    paths = sorted(out_dir.glob("*.timeline.json"))
+    if paths:
+        timelines = {path.name.split(".")[0]: json.loads(path.read_text()) for path in paths}
+        draw_timelines(timelines, out_dir / "timeline.png")
 
 
-def measure(options: argparse.Namespace) -> Report:
-    bench = Bench(options)
-    results: Report = {"max": {system: [] for system in options.systems}, "curves": {}, "timelines": {}}
-
-    def save() -> None:
-        (options.out_dir / "results.json").write_text(json.dumps(results))
-
-    guesses = {system: bench.first_guess(system) for system in options.systems}
-    for _ in range(options.rounds):
-        for system, guess in guesses.items():
-            results["max"][system] += bench.run(system, guess, "--find-max", "--guess", str(guess))
-            save()
-    for system, guess in guesses.items():
-        top = statistics.median(max_rates(results, system)) or guess
-        rates = ",".join(str(math.ceil(top * share)) for share in CURVE_SHARES)
-        results["curves"][system] = bench.run(system, top, "--rates", rates)
-        if system not in PEERS:
-            path = options.out_dir / f"{system}.timeline.json"
-            bench.run(system, top / 2, "--rate", str(math.ceil(top / 2)), "--timeline", str(path))
-            results["timelines"][system] = json.loads(path.read_text())
-        save()
-    return results
+def guess(text: str) -> tuple[str, float]:
+    name, _, rate = text.partition("=")
+    case, _, system = name.partition("/")
+    if case not in CASES or system not in SYSTEMS or not LOWEST_RATE <= float(rate) < math.inf:
+        raise ValueError(text)
+    return name, float(rate)
 
 
-def table(results: Report) -> str:
-    """Each round's ratio is to the best peer of that same round."""
-    peers = [max_rates(results, system) for system in results["max"] if system in PEERS]
-    best_peer = [max(rates) for rates in zip(*peers, strict=False)]
-    lines = ["| System | Max requests/s | Times the best peer | CPU us a request |", "|---|---|---|---|"]
-    for system, runs in results["max"].items():
-        rates = max_rates(results, system)
-        if not rates:
-            continue
-        ratios = [rate / peer for rate, peer in zip(rates, best_peer, strict=False) if peer]
-        ratio = f"{statistics.median(ratios):.2f} (worst {min(ratios):.2f})" if ratios else ""
-        cpu = statistics.median(run["cpu_us_per_request"] for run in runs)
-        spread = f"{statistics.median(rates):,.0f} ({min(rates):,.0f} to {max(rates):,.0f})"
-        lines.append(f"| {system} | {spread} | {ratio} | {cpu:,.0f} |")
-    return "\n".join(lines)
+def extra_flags(text: str) -> tuple[str, list[str]]:
+    name, _, flags = text.partition("=")
+    case, _, system = name.rpartition("/")
+    if (case and case not in CASES) or system not in SYSTEMS:
+        raise ValueError(text)
+    return name, shlex.split(flags)
 
 
-def draw_curves(curves: dict[str, list[Report]], deadline_ms: float, path: Path) -> None:
-    figure = Figure(figsize=(9, 4.5), layout="constrained")
-    axes = figure.add_subplot()
-    for system, runs in curves.items():
-        rates = [run["rate"] for run in runs]
-        p99 = [run["p99_ms"] or deadline_ms for run in runs]
-        label = f"{system}, {'calm' if system in PEERS else 'with pauses'}"
-        axes.plot(rates, p99, marker=".", color=COLOURS[system], label=label)
-        missed = [run["rate"] for run in runs if run["p99_ms"] is None]
-        axes.plot(missed, [deadline_ms] * len(missed), "x", color=COLOURS[system], markersize=9)
-    axes.axhline(deadline_ms, color="grey", linestyle=":", label="deadline (x: over 1% missed it)")
-    axes.set(xlabel="offered requests/s", ylabel="p99, ms", ylim=(0, deadline_ms * 1.08), xlim=(0, None))
-    figure.legend(loc="outside upper center", ncols=3, frameon=False)
-    figure.savefig(path, dpi=120)
-
-
-def draw_timelines(timelines: dict[str, Report], path: Path) -> None:
-    figure = Figure(figsize=(11, 3.4 * len(timelines)), layout="constrained")
-    for row, (name, timeline) in enumerate(timelines.items(), 1):
-        axes = figure.add_subplot(len(timelines), 1, row)
-        deadline_ms, end_s = timeline["deadline_ms"], timeline["report"]["duration_s"]
-        slices = [piece for piece in timeline["slices"] if piece["offered"]]
-        times = [piece["at_s"] for piece in slices]
-        for key, colour in ("p99_ms", "#0072b2"), ("p50_ms", "#56b4e9"):
-            values = [piece[key] or deadline_ms for piece in slices]
-            axes.plot(times, values, color=colour, linewidth=1, label=key.removesuffix("_ms"))
-        for cut in timeline["cutovers"]:
-            axes.axvspan(cut["started_s"], cut["switched_s"] or end_s, color="#009e73", alpha=0.15)
-            axes.text(cut["started_s"], deadline_ms * 1.03, f"{cut['kind']} {cut['version']}", fontsize=8)
-        pauses = []
-        for fault in timeline["faults"]:
-            if fault["action"] == "pause" and fault["process"].startswith("shard"):
-                pauses.append(fault["at_s"])
-                continue
-            axes.axvline(fault["at_s"], color="#d55e00", linewidth=0.7)
-            text = f"{fault['action']} {fault['process']}"
-            axes.text(fault["at_s"], deadline_ms * 0.97, text, rotation=90, va="top", ha="right", fontsize=7)
-        axes.plot(pauses, [deadline_ms * 0.015] * len(pauses), "|", color="grey", label="a replica pauses")
-        axes.axhline(deadline_ms, color="grey", linestyle=":", label="deadline")
-        axes.set(xlim=(0, end_s), ylim=(0, deadline_ms * 1.12), xlabel="seconds", ylabel="ms, in each 100 ms")
-        axes.set_title(f"{name} at {timeline['report']['rate']:,.0f} requests/s", loc="left")
-        if row == 1:
-            figure.legend(loc="outside upper right", ncols=4, frameon=False)
-    figure.savefig(path, dpi=120)
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workload", type=Path, metavar="WORKLOAD_DIR")
-    parser.add_argument("out_dir", type=Path, metavar="OUT_DIR")
-    parser.add_argument("--bench", type=Path, default=Path(__file__).parents[1] / "build/release/sheaf-bench")
-    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
-    parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--duration", type=float, help="seconds for a full run; default: the workload's")
-    parser.add_argument("--shards", type=int, help="Sheaf's; default: 60")
-    parser.add_argument("--quiet", action="store_true", help="rankers at about 100 requests/s each")
-    parser.add_argument("--tls", action="store_true", help="Sheaf keeps TLS, though the peers have none")
-    parser.add_argument("--redraw", action="store_true", help="measure nothing; use OUT_DIR/results.json")
-    parser.add_argument("--timeline", type=Path, help="only draw this file from `sheaf-bench run --timeline`")
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="cases:\n" + "\n".join(f"  {name:12}{what}" for name, what in CASES.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    add = parser.add_argument
+    add("workload", type=Path, metavar="WORKLOAD_DIR")
+    add("out_dir", type=Path, metavar="OUT_DIR")
+    add("--cases", nargs="+", choices=[*CASES, "all"], default=["headline", "curves", "half"], metavar="CASE")
+    add("--systems", nargs="+", choices=HEADLINE_SYSTEMS, default=HEADLINE_SYSTEMS)
+    add("--rounds", type=int, default=3)
+    add(
+        "--guess", nargs="+", type=guess, default=[], metavar="CASE/SYSTEM=RATE", help="the first rate to try"
+    )
+    add(
+        "--flags",
+        nargs="+",
+        type=extra_flags,
+        default=[],
+        metavar="[CASE/]SYSTEM=FLAGS",
+        help="more for `run`",
+    )
+    add("--confirm-peers", action="store_true", help="full runs for the peers too; probes flatter them")
+    add("--bench", type=Path, default=Path(__file__).parents[1] / "build/release/sheaf-bench")
+    add("--baseline", type=Path, help="an earlier sheaf-bench, with its sheaf beside it")
+    add("--duration", type=float, help="seconds for a full run; default: the workload's")
+    add("--shards", type=int, help="Sheaf's; default: 60")
+    add("--quiet", action="store_true", help="rankers at about 100 requests/s each")
+    add("--tls", action="store_true", help="Sheaf keeps TLS, though the peers have none")
+    add("--redraw", action="store_true", help="measure nothing; use what OUT_DIR holds")
+    add("--timeline", type=Path, help="only draw this file from `sheaf-bench run --timeline`")
     options = parser.parse_args()
     if options.rounds < 1:
         parser.error("--rounds must be at least 1")
+    options.guess, options.flags = dict(options.guess), dict(options.flags)
+    return options
 
+
+def main() -> None:
+    options = parse_options()
     deadline_ms = json.loads((options.workload / "workload.json").read_text())["deadline_ms"]
     options.out_dir.mkdir(parents=True, exist_ok=True)
     if options.timeline:
         timeline = json.loads(options.timeline.read_text())
         draw_timelines({timeline["report"]["setup"]["backend"]: timeline}, options.out_dir / "timeline.png")
         return
-    results = (
-        json.loads((options.out_dir / "results.json").read_text()) if options.redraw else measure(options)
-    )
-    draw_curves(results["curves"], deadline_ms, options.out_dir / "rate-p99.png")
-    if results["timelines"]:
-        draw_timelines(results["timelines"], options.out_dir / "timeline.png")
-    print(table(results))
+    results = Results(options.out_dir / "runs.jsonl")
+    try:
+        for case in [] if options.redraw else CASES if "all" in options.cases else options.cases:
+            Comparison(options, results).measure(case)
+    finally:
+        draw(results, deadline_ms, options.out_dir)
+        print(results.tables())
 
 
 if __name__ == "__main__":
     try:
         main()
-    except OSError as error:
+    except (OSError, subprocess.CalledProcessError) as error:
         sys.exit(str(error))

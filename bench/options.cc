@@ -16,9 +16,15 @@ constexpr uint32_t kDefaultReplicas = 3;
 constexpr uint32_t kThreadsPerRouter = 7;
 constexpr uint32_t kFewestRouters = 2;  // One can be paused.
 constexpr uint32_t kMostThreads = 1024;
-constexpr uint32_t kKeysPerCommand = 64;
 constexpr double kLongestDelayMs = 1000;
 constexpr uint32_t kLongestBatchUs = 1'000'000;
+
+// The fastest settings that journal/peer-clients.md found.
+struct PeerTuning {
+  uint32_t batch_us;
+  uint32_t keys_per_command;
+};
+constexpr PeerTuning kValkeyTuning{700, 64}, kMemcachedTuning{1500, 128};
 
 struct CoreShares {
   double clients = 0;
@@ -90,8 +96,9 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
   layout.threads_per_client =
       options.rankers ? 1 : options.threads.value_or(cores.is_split ? size(cores.clients) : shared_threads);
   if (!options.is_sheaf()) {
-    layout.batch_us = options.batch_us.value_or(0);
-    layout.keys_per_command = options.keys_per_command.value_or(kKeysPerCommand);
+    const PeerTuning tuning = options.backend == "valkey" ? kValkeyTuning : kMemcachedTuning;
+    layout.batch_us = options.batch_us.value_or(options.rankers ? 0 : tuning.batch_us);
+    layout.keys_per_command = options.keys_per_command.value_or(tuning.keys_per_command);
     return layout;
   }
 
