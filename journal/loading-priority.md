@@ -62,6 +62,10 @@ rebuild was visible after 7.1 s, the deltas after 1.5 to 1.8 s, and the worst cu
 threads used 6 to 7 of their 11 cores. The rebuild still needs about 20 core-seconds, so the limit of 20 s needs the
 servers to leave a little over one core free in all.
 
+With only 7 cores for the servers, at 36,000 requests/s, the serving threads took about 84% of them. The rebuild was
+still visible in 17.5 s, but the run failed at 87.6% on time, in episodes of 0.2 s and more that also came with no
+publish running. Half of them began on a whole second, when the benchmark asked all nodes for their metrics at once.
+
 ## Inversions
 
 The delay that loaders cause comes from the kernel, which here does not preempt itself. Runs of consecutive `perf`
