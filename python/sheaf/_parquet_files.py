@@ -1,9 +1,10 @@
 """Reads and checks one table's Parquet files. The only module that needs pyarrow."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +13,8 @@ from numpy.typing import NDArray
 
 from sheaf._arrays import ElementType, as_ids
 from sheaf.errors import InvalidArgumentError
+
+Chunk: TypeAlias = tuple[NDArray[np.uint64], NDArray[Any]]
 
 _BATCH_BYTES = 8 << 20
 _ELEMENT_TYPES: dict[Any, ElementType] = {
@@ -62,7 +65,15 @@ class ParquetFiles:
                 if file.metadata.num_rows > 0:
                     self._add(part, file)
 
-    def chunks(self) -> Iterator[tuple[NDArray[np.uint64], NDArray[Any]]]:
+    def chunks(self) -> Iterator[Chunk]:
+        """Each is decoded while the caller sends the one before."""
+        with contextlib.closing(self._decode()) as decoded, ThreadPoolExecutor(1) as reader:
+            ahead = reader.submit(lambda: next(decoded, None))
+            while (chunk := ahead.result()) is not None:
+                ahead = reader.submit(lambda: next(decoded, None))
+                yield chunk
+
+    def _decode(self) -> Generator[Chunk, None, None]:
         batch_rows = max(1, _BATCH_BYTES // max(1, self.dim * np.dtype(self.dtype).itemsize))
         for part in self.parts:
             with _opened(part) as file:
