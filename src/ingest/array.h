@@ -1,5 +1,5 @@
-// An array stored in a file. Every format that Sheaf reads (.npy, safetensors, raw key and vector files) is
-// reduced to this description, so that rows are read by one piece of code.
+// An array stored in a file. Every format that Sheaf reads (.npy, .npz, safetensors, raw key and vector
+// files) is reduced to this description, so that rows are read by one piece of code.
 #pragma once
 
 #include <cstddef>

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "ingest/npy.h"
+#include "ingest/npz.h"
 #include "ingest/safetensors.h"
 
 namespace sheaf {
@@ -57,11 +58,28 @@ Result<OpenedFile> OpenFile(const std::filesystem::path& path) {
   return OpenedFile{std::move(file), stamp};
 }
 
+Result<std::string> ReadText(const OpenedFile& opened, const std::filesystem::path& path, uint64_t offset,
+                             size_t bytes) {
+  std::string text(bytes, '\0');
+  SHEAF_TRY(ReadExactly(opened.file, path, offset, std::as_writable_bytes(std::span(text))));
+  return text;
+}
+
 Result<std::string> ReadStart(const OpenedFile& opened, const std::filesystem::path& path,
                               size_t most_bytes) {
-  std::string start(std::min<uint64_t>(most_bytes, opened.stamp.bytes), '\0');
-  SHEAF_TRY(ReadExactly(opened.file, path, 0, std::as_writable_bytes(std::span(start))));
-  return start;
+  return ReadText(opened, path, 0, std::min<uint64_t>(most_bytes, opened.stamp.bytes));
+}
+
+Result<std::map<std::string, ArrayLayout>> ReadLayouts(const OpenedFile& opened,
+                                                       const std::filesystem::path& path) {
+  if (path.extension() == ".npz") {
+    return ParseNpz(opened.stamp.bytes,
+                    [&](uint64_t offset, size_t bytes) { return ReadText(opened, path, offset, bytes); });
+  }
+  SHEAF_ASSIGN(const std::string length, ReadStart(opened, path, kSafetensorsLengthBytes));
+  SHEAF_ASSIGN(const size_t header_bytes, SafetensorsHeaderBytes(length, opened.stamp.bytes));
+  SHEAF_ASSIGN(const std::string start, ReadStart(opened, path, header_bytes));
+  return ParseSafetensorsHeader(start, opened.stamp.bytes);
 }
 
 // Calls `visit` with a value of the unsigned type that is `bytes` wide.
@@ -104,13 +122,9 @@ Result<ArrayFile> DescribeNpy(const std::filesystem::path& path) {
   return ArrayFile{.path = path, .layout = std::move(*layout), .stamp = opened.stamp};
 }
 
-Result<std::vector<ArrayFile>> DescribeSafetensors(const std::filesystem::path& path) {
+Result<std::vector<ArrayFile>> DescribeTensors(const std::filesystem::path& path) {
   SHEAF_ASSIGN(const OpenedFile opened, OpenFile(path));
-  SHEAF_ASSIGN(const std::string length, ReadStart(opened, path, kSafetensorsLengthBytes));
-  const Result<size_t> header_bytes = SafetensorsHeaderBytes(length, opened.stamp.bytes);
-  if (!header_bytes.ok()) return header_bytes.status().Within(path.string());
-  SHEAF_ASSIGN(const std::string start, ReadStart(opened, path, *header_bytes));
-  auto tensors = ParseSafetensorsHeader(start, opened.stamp.bytes);
+  auto tensors = ReadLayouts(opened, path);
   if (!tensors.ok()) return tensors.status().Within(path.string());
 
   std::vector<ArrayFile> arrays;

@@ -37,7 +37,8 @@ struct ArrayFile {
 };
 
 Result<ArrayFile> DescribeNpy(const std::filesystem::path& path);
-Result<std::vector<ArrayFile>> DescribeSafetensors(const std::filesystem::path& path);
+// A .npz or safetensors file.
+Result<std::vector<ArrayFile>> DescribeTensors(const std::filesystem::path& path);
 // A file with no header: as many rows of `columns` values (0 for a flat list) as it holds.
 Result<ArrayFile> DescribeRaw(const std::filesystem::path& path, Scalar scalar, uint64_t columns);
 

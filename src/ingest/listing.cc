@@ -61,6 +61,22 @@ Result<Listing> ListFolder(const fs::path& folder) {
   return listing;
 }
 
+bool IsTablesOwnFile(const fs::path& file) {
+  return file.extension() == ".npy" || file.filename() == "emb_vector";
+}
+
+std::vector<fs::path> TensorFilesIn(const Listing& listing) {
+  const auto ending_in = [&](std::string_view extension) {
+    std::vector<fs::path> files = listing.files;
+    std::erase_if(files, [&](const fs::path& file) { return file.extension() != extension; });
+    return files;
+  };
+  std::vector<fs::path> files = ending_in(".safetensors");
+  if (!files.empty() || !listing.folders.empty() || std::ranges::any_of(listing.files, IsTablesOwnFile))
+    return files;
+  return ending_in(".npz");
+}
+
 bool SuggestsIds(std::string_view name) {
   std::string word;
   for (const char c : Cat(name, ' ')) {
@@ -84,10 +100,6 @@ std::optional<Status> ExplainUnreadable(const fs::path& file) {
     return Error(Code::kInvalidArgument, file,
                  " is a pickled checkpoint, and loading a pickle runs code; save the tables as .npy or "
                  "safetensors, or publish the tensors with the Python package's writer");
-  }
-  if (extension == ".npz") {
-    return Error(Code::kInvalidArgument, file,
-                 " is a ZIP archive of .npy files; unzip it into PATH/<table>/, as ids.npy and vectors.npy");
   }
   return std::nullopt;
 }

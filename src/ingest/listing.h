@@ -20,6 +20,13 @@ struct Listing {
 // Fails if the folder shows signs of a writer that has not finished.
 Result<Listing> ListFolder(const std::filesystem::path& folder);
 
+// The files of named tensors: safetensors, and .npz if there is nothing else to read. Beside other data, a
+// .npz is more likely a trainer's own state.
+std::vector<std::filesystem::path> TensorFilesIn(const Listing& listing);
+
+// Whether the name is of a file that belongs inside one table's folder.
+bool IsTablesOwnFile(const std::filesystem::path& file);
+
 // If the name belongs to a format that trainers write and Sheaf does not read, an error that says what to do.
 std::optional<Status> ExplainUnreadable(const std::filesystem::path& file);
 

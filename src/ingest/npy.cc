@@ -148,8 +148,9 @@ Status ExplainWrongMagic(std::string_view start) {
   if (kMagic.starts_with(start))
     return Error(Code::kInvalidArgument, "the file is truncated inside its header");
   if (start.starts_with("PK")) {
-    return Error(Code::kInvalidArgument,
-                 "it is a ZIP archive (np.savez or torch.save), not a .npy file; use np.save");
+    return Error(
+        Code::kInvalidArgument,
+        "it is a ZIP archive (np.savez or torch.save), not a .npy file; name it .npz, or use np.save");
   }
   if (start.starts_with("\x80"))
     return Error(Code::kInvalidArgument, "it is a pickle, not a .npy file; use np.save");

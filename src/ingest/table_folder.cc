@@ -54,7 +54,7 @@ class PartFinder {
       if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
     }
     return Error(Code::kInvalidArgument, folder,
-                 " has no vectors.npy, deleted.npy, .safetensors file, or key and emb_vector pair");
+                 " has no vectors.npy, deleted.npy, .npz or .safetensors file, or key and emb_vector pair");
   }
 
   Status AddPartFolder(const fs::path& subfolder) {
@@ -75,11 +75,12 @@ class PartFinder {
 
   // `enclosing` is the number of the part's own folder, if the files are in one.
   Status AddFiles(const Listing& listing, const Number& enclosing) {
+    const std::vector<fs::path> tensor_files = TensorFilesIn(listing);
     for (const fs::path& file : listing.files) {
       if (file.extension() == ".npy") {
         SHEAF_TRY(AddNpy(file, enclosing));
-      } else if (file.extension() == ".safetensors") {
-        SHEAF_TRY(AddSafetensors(file, enclosing));
+      } else if (std::ranges::binary_search(tensor_files, file)) {
+        SHEAF_TRY(AddTensors(file, enclosing));
       } else if (file.filename() == "emb_vector") {
         SHEAF_TRY(AddHugeCtr(file, enclosing));
       } else {
@@ -101,8 +102,8 @@ class PartFinder {
     return Add(*role, std::move(array), NumberOf(name, enclosing));
   }
 
-  Status AddSafetensors(const fs::path& file, const Number& enclosing) {
-    SHEAF_ASSIGN(std::vector<ArrayFile> tensors, DescribeSafetensors(file));
+  Status AddTensors(const fs::path& file, const Number& enclosing) {
+    SHEAF_ASSIGN(std::vector<ArrayFile> tensors, DescribeTensors(file));
     const Number number = NumberOf(ParsePartName(file.stem().string()), enclosing);
     for (ArrayFile& tensor : tensors) {
       const std::optional<ArrayRole> role = ParseTensorName(tensor).role;

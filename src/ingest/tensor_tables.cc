@@ -99,7 +99,7 @@ Result<std::vector<Tensor>> ReadTensors(std::span<const fs::path> files) {
     if (file_name.number && file_name.number->count == 0) file_name = {.stem = file.stem().string()};
     if (file_name.number) series[file_name.stem].push_back(*file_name.number);
 
-    SHEAF_ASSIGN(std::vector<ArrayFile> arrays, DescribeSafetensors(file));
+    SHEAF_ASSIGN(std::vector<ArrayFile> arrays, DescribeTensors(file));
     const bool unnamed = AreOneUnnamedTable(arrays);
     for (ArrayFile& array : arrays) {
       TensorName name = ParseTensorName(array);

@@ -37,7 +37,7 @@ struct Tensor {
   std::optional<PartNumber> file_number;
 };
 
-// The tensors in these safetensors files of one folder. A file of just "ids" and "vectors" is the table that
+// The tensors in these files of one folder. A file of just "ids" and "vectors" is the table that
 // the file is named after.
 Result<std::vector<Tensor>> ReadTensors(std::span<const std::filesystem::path> files);
 

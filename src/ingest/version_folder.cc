@@ -25,10 +25,6 @@ Result<Listing> ListInput(const fs::path& path) {
   return Listing{.files = {path}};
 }
 
-bool IsTablesOwnFile(const fs::path& file) {
-  return file.extension() == ".npy" || file.filename() == "emb_vector";
-}
-
 // PATH is a table's own folder or array, and not a version folder.
 Result<PartsByTable> OneTable(const fs::path& path, const std::string& name, const FolderOptions& options) {
   PartsByTable tables;
@@ -51,10 +47,7 @@ Status NoTables(const fs::path& path, const Listing& listing) {
 
 Result<PartsByTable> FindTables(const fs::path& path, const FolderOptions& options) {
   SHEAF_ASSIGN(const Listing listing, ListInput(path));
-  std::vector<fs::path> tensor_files;
-  std::ranges::copy_if(listing.files, std::back_inserter(tensor_files),
-                       [](const fs::path& file) { return file.extension() == ".safetensors"; });
-  SHEAF_ASSIGN(const std::vector<Tensor> tensors, ReadTensors(tensor_files));
+  SHEAF_ASSIGN(const std::vector<Tensor> tensors, ReadTensors(TensorFilesIn(listing)));
   std::set<std::string> found = TablesAmong(tensors);
   for (const fs::path& folder : listing.folders) found.insert(folder.filename().string());
 

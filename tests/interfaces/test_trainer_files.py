@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import zipfile
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -92,6 +93,29 @@ def test_a_pytorch_state_dict(cluster: Cluster, table: str, tmp_path: Path) -> N
     assert "--table" in refusal(cluster, "publish", tmp_path)
     sheaf(cluster, "publish", "--table", table, tmp_path)
     assert served(cluster, table, range(30)) == state[f"{table}.weight"].view(torch.int16).numpy().tobytes()
+
+
+@pytest.mark.parametrize("zip64_limit", [zipfile.ZIP64_LIMIT, 10], ids=["small", "as if over 4 GB"])
+def test_npz_files(
+    cluster: Cluster, table: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, zip64_limit: int
+) -> None:
+    monkeypatch.setattr(zipfile, "ZIP64_LIMIT", zip64_limit)
+    ids, vectors = np.array([9, -3, 2**62]), random_bits(3, 4, np.float16)
+    file = tmp_path / f"{table}.npz"
+    np.savez(file, ids=ids, embeddings=np.asfortranarray(vectors))
+    sheaf(cluster, "publish", file)
+    assert served(cluster, table, ids) == vectors.tobytes()
+
+    whole = file.read_bytes()
+    file.write_bytes(whole[:-1])
+    assert "truncated" in refusal(cluster, "publish", file)
+    np.savez_compressed(file, ids=ids, vectors=vectors)
+    assert "np.savez_compressed" in refusal(cluster, "publish", file)
+
+    # Beside a table's folder it is a stray file, and inside one it is that table.
+    (tmp_path / table).mkdir()
+    (tmp_path / table / "rows.npz").write_bytes(whole)
+    assert sheaf(cluster, "verify", tmp_path)["matches"]
 
 
 def test_hugectr_files(cluster: Cluster, table: str, tmp_path: Path) -> None:
