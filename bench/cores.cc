@@ -6,12 +6,13 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/file.h"
 #include "base/status.h"
 
 namespace sheaf::bench {
 namespace {
 
-// The cores come from AllowedCores, so this fails only for a thread that has ended.
+// The cores come from AllowedCpus, so this fails only for a thread that has ended.
 void Pin(pid_t thread, const CoreList& cores) {
   cpu_set_t set;
   CPU_ZERO(&set);
@@ -20,16 +21,6 @@ void Pin(pid_t thread, const CoreList& cores) {
 }
 
 }  // namespace
-
-CoreList AllowedCores() {
-  cpu_set_t set;
-  SHEAF_CHECK(sched_getaffinity(0, sizeof set, &set) == 0);
-  CoreList cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &set)) cores.push_back(core);
-  }
-  return cores;
-}
 
 Result<CoreSplit> CoreSplit::Make(const CoreList& all, uint32_t client_cores, uint32_t router_cores) {
   if (client_cores == 0) return CoreSplit{all, all, all, false};
@@ -49,15 +40,17 @@ CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count) {
   return {cores.begin() + static_cast<ptrdiff_t>(first), cores.begin() + static_cast<ptrdiff_t>(end)};
 }
 
-void PinProcess(pid_t pid, const CoreList& cores) {
+void PinThreads(pid_t pid, std::string_view name, const CoreList& cores) {
   std::error_code gone;
   std::filesystem::directory_iterator thread(Cat("/proc/", pid, "/task"), gone);
   for (; !gone && thread != std::filesystem::directory_iterator(); thread.increment(gone)) {
-    if (const auto id = ParseNumber<pid_t>(thread->path().filename().string())) Pin(*id, cores);
+    const auto id = ParseNumber<pid_t>(thread->path().filename().string());
+    const Result<std::string> its_name = ReadFile(thread->path() / "comm");
+    if (id && its_name.ok() && *its_name == Cat(name, "\n")) Pin(*id, cores);
   }
 }
 
-ScopedCores::ScopedCores(const CoreList& cores) : before_(AllowedCores()) { Pin(0, cores); }
+ScopedCores::ScopedCores(const CoreList& cores) : before_(AllowedCpus()) { Pin(0, cores); }
 ScopedCores::~ScopedCores() { Pin(0, before_); }
 
 void KeepTimeExactly() {

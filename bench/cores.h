@@ -4,17 +4,15 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <span>
+#include <string_view>
 #include <vector>
 
+#include "base/thread.h"
 #include "sheaf/status.h"
 
 namespace sheaf::bench {
 
 using CoreList = std::vector<int>;
-
-// The processors that the calling thread may run on.
-CoreList AllowedCores();
 
 struct CoreSplit {
   CoreList clients, routers, servers;
@@ -27,8 +25,8 @@ struct CoreSplit {
 // The `index`th of `count` even shares of the cores. Shares overlap only if there are too few cores.
 CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count);
 
-// Confines every thread that the process has now, and so those that they start.
-void PinProcess(pid_t pid, const CoreList& cores);
+// Confines the process's threads that have this name.
+void PinThreads(pid_t pid, std::string_view name, const CoreList& cores);
 
 // Confines the calling thread, and what it starts, until the end of the scope.
 class ScopedCores {

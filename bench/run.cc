@@ -82,7 +82,7 @@ Status Validate(const RunOptions& options) {
     if (!file.empty() && access(std::filesystem::absolute(file).parent_path().c_str(), W_OK) != 0)
       return ErrnoError(file);
   }
-  return MakeLayout(options.system, AllowedCores()).status();
+  return MakeLayout(options.system, AllowedCpus()).status();
 }
 
 // Otherwise the kernel might write a fresh workload's gigabytes in the middle of the run.

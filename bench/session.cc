@@ -223,7 +223,7 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
                                                const SystemOptions& options, NetworkFaults* network,
                                                double rate) {
   std::unique_ptr<Session> session(new Session(workload, reference, options, network));
-  SHEAF_ASSIGN(session->layout_, MakeLayout(options, AllowedCores()));
+  SHEAF_ASSIGN(session->layout_, MakeLayout(options, AllowedCpus()));
   SHEAF_TRY(options.is_sheaf() ? session->OpenSheaf() : session->OpenPeers());
   if (options.delay_ms > 0) {
     const auto delay =

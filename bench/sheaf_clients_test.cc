@@ -66,7 +66,7 @@ Tally Play(const std::vector<std::vector<Scripted>>& scripts) {
   const LoadShape shape{.clients = static_cast<uint32_t>(scripts.size())};
   Playback playback(workload, schedule, shape);
   playback.set_start(Now());
-  SHEAF_CHECK(SheafClients(std::move(clients), AllowedCores()).Play(playback).ok());
+  SHEAF_CHECK(SheafClients(std::move(clients), AllowedCpus()).Play(playback).ok());
 
   const VersionMap versions = {{11, 0}, {12, 1}, {13, 2}};
   Reference reference(workload);

@@ -36,13 +36,13 @@ Status SheafCluster::StartOwn() {
                                              .router_cache = !options_.no_cache,
                                              .router_defences = !options_.no_defences},
                                             options_.program));
-  {
-    const ScopedCores inherited(layout_.cores.servers);
-    SHEAF_TRY(local_->Up());
+  for (const LocalProcess& router : local_->WithRole(ProcessRole::kRouter)) {
+    const ScopedCores inherited(CoresOf(router));
+    SHEAF_TRY(local_->Launch({router.name}));
   }
-  for (const LocalProcess& process : local_->processes()) {
-    if (const std::optional<pid_t> pid = local_->Pid(process.name)) PinProcess(*pid, CoresOf(process));
-  }
+  const ScopedCores inherited(layout_.cores.servers);
+  SHEAF_TRY(local_->Up());
+  for (const LocalProcess& process : local_->processes()) PinServingThread(process);
   return {};
 }
 
@@ -61,19 +61,25 @@ SheafCluster::~SheafCluster() {
 
 CoreList SheafCluster::CoresOf(const LocalProcess& process) const {
   const CoreSplit& cores = layout_.cores;
-  if (process.role == ProcessRole::kRouter) {
-    const bool pinned = layout_.pin && cores.routers != cores.servers;
-    return pinned ? ShareOfCores(cores.routers, process.replica.value_or(0), layout_.routers) : cores.routers;
-  }
-  if (!layout_.pin || !process.shard) return cores.servers;
-  // A shard's replicas sit on different cores, and each replica number covers all of them.
-  const size_t place = *process.shard + size_t{process.replica.value_or(0)} * (layout_.shards + 1);
-  return {cores.servers[place % cores.servers.size()]};
+  if (process.role != ProcessRole::kRouter) return cores.servers;
+  const bool pinned = layout_.pin && cores.routers != cores.servers;
+  return pinned ? ShareOfCores(cores.routers, process.replica.value_or(0), layout_.routers) : cores.routers;
+}
+
+// A node's other threads stay free to load a version on whichever core has time.
+void SheafCluster::PinServingThread(const LocalProcess& process) const {
+  const std::optional<pid_t> pid = local_->Pid(process.name);
+  if (!pid || !layout_.pin || !process.shard) return;
+  // A reader takes the replicas in turn from one shard to the next; this step keeps its choices even.
+  const size_t place = *process.shard + (size_t{process.replica.value_or(0)} * layout_.replicas);
+  PinThreads(*pid, "serve", {layout_.cores.servers[place % layout_.cores.servers.size()]});
 }
 
 Status SheafCluster::Start(const LocalProcess& process) const {
   const ScopedCores inherited(CoresOf(process));
-  return local_->Start({process.name});
+  SHEAF_TRY(local_->Start({process.name}));
+  PinServingThread(process);
+  return {};
 }
 
 std::vector<ServerProcess> SheafCluster::RunningProcesses() const {

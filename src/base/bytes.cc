@@ -3,80 +3,109 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <mutex>
 #include <new>
 
 #include "base/status.h"
 
 namespace sheaf {
 
-// One thread's free blocks, by power-of-two capacity. The last one freed is reused first, while it is still
-// in the processor's cache. A block joins the pool of the thread that frees it.
+// Free blocks, by power-of-two capacity. The last one freed is reused first, while it is still in the
+// processor's cache. A block that comes back on the thread that took it stays in that thread's pool. Others
+// go to a common pool, which nobody ever waits for.
 class Bytes::Pool {
  public:
-  Pool() = default;
-  Pool(const Pool&) = delete;
-  Pool& operator=(const Pool&) = delete;
-  ~Pool() {
-    gone = true;
-    Empty();
+  static Block* Take(size_t size) {
+    if (size > kLargestPooled || gone) return Allocate(size);
+    const size_t capacity = std::bit_ceil(std::max(size, kSmallest));
+    Pool& own = OfThisThread();
+    Block* block = own.Pop(capacity);
+    if (block == nullptr) {
+      if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock) block = common.Pop(capacity);
+    }
+    if (block == nullptr) block = Allocate(capacity);
+    block->home = &own;
+    return block;
   }
 
+  static void Give(Block* block) {
+    if (block->home == nullptr || gone) return Free(block);
+    if (Pool& own = OfThisThread(); block->home == &own && own.Push(block)) return;
+    if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock && common.Push(block)) return;
+    Free(block);
+  }
+
+  static void EmptyOwnAndCommon() {
+    OfThisThread().Empty();
+    std::unique_lock lock(common_mutex);
+    Pool taken = std::exchange(common, Pool(kMostCommonBytes));
+    lock.unlock();
+    taken.Empty();
+  }
+
+ private:
+  static constexpr size_t kSmallest = 256;
+  static constexpr size_t kLargestPooled = size_t{8} << 20;
+  static constexpr size_t kMostThreadBytes = size_t{64} << 20;
+  static constexpr size_t kMostCommonBytes = size_t{256} << 20;
+
+  explicit constexpr Pool(size_t most_bytes) noexcept : most_bytes_(most_bytes) {}
+
   static Pool& OfThisThread() {
-    static thread_local Pool pool;
-    return pool;
+    struct Owner {
+      ~Owner() {
+        gone = true;
+        pool.Empty();
+      }
+      Pool pool{kMostThreadBytes};
+    };
+    static thread_local Owner owner;
+    return owner.pool;
+  }
+
+  static Block* Allocate(size_t capacity) {
+    void* memory = ::operator new(sizeof(Block) + capacity, std::align_val_t{kCacheLineBytes});
+    return new (memory) Block{.references = 0, .capacity = capacity, .next_free = nullptr, .home = nullptr};
+  }
+  static void Free(Block* block) { ::operator delete(block, std::align_val_t{kCacheLineBytes}); }
+
+  Block* Pop(size_t capacity) {
+    Block*& head = free_[std::countr_zero(capacity)];
+    if (head == nullptr) return nullptr;
+    bytes_ -= capacity;
+    return std::exchange(head, head->next_free);
+  }
+
+  bool Push(Block* block) {
+    if (bytes_ + block->capacity > most_bytes_) return false;
+    bytes_ += block->capacity;
+    block->next_free = std::exchange(free_[std::countr_zero(block->capacity)], block);
+    return true;
   }
 
   void Empty() {
     for (Block*& block : free_) {
       while (block != nullptr) Free(std::exchange(block, block->next_free));
     }
-    allowance_ = 0;
+    bytes_ = 0;
   }
-
-  static Block* Take(size_t size) {
-    if (size > kLargestPooled || gone) return Allocate(size);
-    const size_t capacity = std::bit_ceil(std::max(size, kSmallest));
-    Pool& pool = OfThisThread();
-    Block*& head = pool.free_[std::countr_zero(capacity)];
-    if (head == nullptr) {
-      pool.allowance_ = std::min(pool.allowance_ + capacity, kMaxPooledBytes);
-      return Allocate(capacity);
-    }
-    pool.allowance_ += capacity;
-    return std::exchange(head, head->next_free);
-  }
-
-  static void Give(Block* block) {
-    if (block->capacity > kLargestPooled || gone || !std::has_single_bit(block->capacity)) return Free(block);
-    Pool& pool = OfThisThread();
-    if (pool.allowance_ < block->capacity) return Free(block);
-    pool.allowance_ -= block->capacity;
-    block->next_free = std::exchange(pool.free_[std::countr_zero(block->capacity)], block);
-  }
-
- private:
-  static constexpr size_t kSmallest = 256;
-  static constexpr size_t kLargestPooled = size_t{8} << 20;
-  static constexpr size_t kMaxPooledBytes = size_t{64} << 20;
-
-  static Block* Allocate(size_t capacity) {
-    void* memory = ::operator new(sizeof(Block) + capacity, std::align_val_t{kCacheLineBytes});
-    return new (memory) Block{.references = 0, .capacity = capacity, .next_free = nullptr};
-  }
-  static void Free(Block* block) { ::operator delete(block, std::align_val_t{kCacheLineBytes}); }
 
   static inline thread_local bool gone = false;  // the thread is ending
+  static inline std::mutex common_mutex;
+  static Pool common;  // guarded by common_mutex
 
   std::array<Block*, std::bit_width(kLargestPooled)> free_{};
-  // How many more bytes may be kept. Only taking earns it, so a thread that just frees hoards nothing.
-  size_t allowance_ = 0;
+  size_t bytes_ = 0;
+  size_t most_bytes_;
 };
+
+constinit Bytes::Pool Bytes::Pool::common(kMostCommonBytes);
 
 Bytes::Block* Bytes::Obtain(size_t size) { return Pool::Take(size); }
 
 void Bytes::Recycle(Block* block) { Pool::Give(block); }
 
-void Bytes::EmptyPool() { Pool::OfThisThread().Empty(); }
+void Bytes::EmptyPool() { Pool::EmptyOwnAndCommon(); }
 
 Bytes Bytes::Copy(ByteSpan bytes) {
   Buffer buffer(bytes.size());

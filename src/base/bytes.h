@@ -52,7 +52,7 @@ class Bytes {
 
   static Bytes Copy(ByteSpan bytes);
 
-  // Frees the blocks that the calling thread keeps for reuse.
+  // Frees the blocks that are kept for reuse by the calling thread, or by any.
   static void EmptyPool();
 
   const std::byte* data() const { return data_; }
@@ -67,12 +67,13 @@ class Bytes {
  private:
   friend class Buffer;
 
+  class Pool;
   struct alignas(kCacheLineBytes) Block {
     std::atomic<uint32_t> references;
     size_t capacity;
     Block* next_free;
+    const Pool* home;  // of the thread that took it, only ever compared; null if it is not for pooling
   };
-  class Pool;
 
   static Block* Obtain(size_t size);
   static void Recycle(Block* block);

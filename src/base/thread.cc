@@ -63,10 +63,14 @@ Status PinThread(std::span<const int> cpus) {
   return {};
 }
 
-int AllowedCpuCount() {
+std::vector<int> AllowedCpus() {
   cpu_set_t set;
   SHEAF_CHECK(sched_getaffinity(0, sizeof set, &set) == 0);
-  return CPU_COUNT(&set);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
 }
 
 void PrepareServerProcess() {

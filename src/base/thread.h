@@ -3,6 +3,7 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "sheaf/status.h"
 
@@ -22,7 +23,8 @@ void RunInShortTurns(int niceness);
 Status PinThread(std::span<const int> cpus);
 
 // The processors that this thread may run on.
-int AllowedCpuCount();
+std::vector<int> AllowedCpus();
+inline int AllowedCpuCount() { return static_cast<int>(AllowedCpus().size()); }
 
 // For a role's main function, before it starts any thread: holds back SIGTERM and SIGINT for
 // WaitForStopSignal(), ignores SIGPIPE, and raises the limit on open files.

@@ -6,7 +6,6 @@
 
 #include "routing/links.h"
 #include "routing/router_call.h"
-#include "routing/serving_thread.h"
 
 namespace sheaf {
 namespace {
@@ -18,20 +17,19 @@ constexpr size_t kIdsPerLookup = 256;
 
 size_t WeightOf(const PendingLookup& lookup) { return lookup.request.ids.size() + kIdsPerLookup; }
 
-Status Cancelled() { return {Code::kCancelled, "the client is being destroyed"}; }
-
 }  // namespace
 
 class RouterPool::Worker {
  public:
   Worker(RouterPool& pool, const Security& security, size_t index)
-      : pool_(pool), loop_(Cat("sheaf-client-", index)) {
+      : pool_(pool), loop_(pool.crew_.loop(index)) {
     loop_.Call([&] {
-      PrepareServingThread(pool.options_.cpus, index);
-      links_ = std::make_unique<Links>(loop_, Links::Options{.security = security,
-                                                             .type = kRouterLookup,
-                                                             .defences = pool.options_.defences,
-                                                             .counters = pool.call_counters_});
+      links_ = std::make_unique<Links>(
+          loop_, Links::Options{.security = security,
+                                .type = kRouterLookup,
+                                .defences = pool.options_.defences,
+                                .counters = pool.call_counters_,
+                                .on_failure = [&pool](PeerId peer) { pool.ResolveAgain(peer); }});
     });
   }
 
@@ -55,7 +53,7 @@ class RouterPool::Worker {
       pool_.refused_.Add();
       return lookup.Fail({Code::kOverloaded, "too many lookups are in flight"});
     }
-    if (!loop_.Post([this, lookup]() mutable { Start(std::move(lookup)); })) lookup.Fail(Cancelled());
+    if (!loop_.Post([this, lookup]() mutable { Start(std::move(lookup)); })) lookup.Cancel();
   }
 
   // Ok once every link has been tried and one works.
@@ -74,9 +72,8 @@ class RouterPool::Worker {
     loop_.Call([this] {
       for (Call& call : calls_) links_->caller().Cancel(call);
       links_.reset();
-      for (const Call& call : std::exchange(calls_, {})) call.lookup.Fail(Cancelled());
+      for (const Call& call : std::exchange(calls_, {})) call.lookup.Cancel();
     });
-    loop_.Stop();
   }
 
  private:
@@ -100,7 +97,7 @@ class RouterPool::Worker {
   };
 
   void Start(PendingLookup lookup) {
-    if (!links_) return lookup.Fail(Cancelled());
+    if (!links_) return lookup.Cancel();
     Call& call = calls_.emplace_front(*this, std::move(lookup));
     call.self = calls_.begin();
     const Time now = Now();
@@ -129,27 +126,34 @@ class RouterPool::Worker {
 
   RouterPool& pool_;
   std::atomic<size_t> ids_in_flight_ = 0;
-  EventLoop loop_;
+  EventLoop& loop_;
   std::unique_ptr<Links> links_;
   std::shared_ptr<const Orders> orders_ = std::make_shared<Orders>(kOrders);
   std::list<Call> calls_;
   size_t turn_ = 0;
 };
 
-RouterPool::RouterPool(EngineOptions options, const Security& security) : options_(std::move(options)) {
+RouterPool::RouterPool(EngineOptions options, const Security& security)
+    : options_(std::move(options)), crew_("sheaf-client", options_.threads, options_.cpus) {
   for (int i = 0; i < options_.threads; ++i) workers_.push_back(std::make_unique<Worker>(*this, security, i));
-  SetRouters({});
+  const std::lock_guard lock(starting_);
   directory_ = std::make_unique<Directory>(options_.cluster, security, Directory::Sources::kRouters,
                                            [this](const View& view) { SetRouters(view.routers); });
+  directory_->Post([this] {
+    if (listed_.empty()) SetRouters({});
+  });
 }
 
 RouterPool::~RouterPool() {
   directory_->Stop();
   for (const auto& worker : workers_) worker->Stop();
+  crew_.Stop();
 }
 
 // Routers are known by address, since the configuration may list some that the view does not, or not yet.
 void RouterPool::SetRouters(std::vector<NodeInfo> routers) {
+  const std::lock_guard lock(starting_);
+  listed_ = routers;
   for (const std::string& address : options_.cluster.routers) {
     if (std::ranges::find(routers, address, &NodeInfo::address) == routers.end())
       routers.push_back({.address = address});
@@ -165,6 +169,12 @@ void RouterPool::SetRouters(std::vector<NodeInfo> routers) {
     worker->SetRouters(peer_table_.peers(), ranked);
     OrderByPreference(ranked, peer_table_.peers(), options_.cluster.zone, kConnectedRouters);  // the next few
   }
+}
+
+void RouterPool::ResolveAgain(PeerId peer) {
+  directory_->Post([this, peer] {
+    if (peer_table_.ResolveAgain(peer, Now())) SetRouters(listed_);
+  });
 }
 
 Status RouterPool::WaitUntilReady(Duration timeout) {

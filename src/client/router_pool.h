@@ -3,8 +3,10 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <vector>
 
+#include "routing/crew.h"
 #include "routing/directory.h"
 #include "routing/engine.h"
 #include "routing/lookup.h"
@@ -30,13 +32,17 @@ class RouterPool final : public LookupService {
   class Worker;
 
   void SetRouters(std::vector<NodeInfo> routers);
+  void ResolveAgain(PeerId peer);
 
   const EngineOptions options_;
   const uint64_t seed_ = RandomSeed();
   HedgedCaller::Counters call_counters_;
   Counter refused_;
-  PeerTable peer_table_;  // the directory's thread only
+  std::mutex starting_;           // holds the first routers back until directory_ is set
+  PeerTable peer_table_;          // the directory's thread only
+  std::vector<NodeInfo> listed_;  // in the view; the same
   std::atomic<size_t> next_worker_ = 0;
+  Crew crew_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<Directory> directory_;
 };

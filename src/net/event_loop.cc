@@ -93,6 +93,7 @@ void EventLoop::Run() {
   }
   for (;;) {
     RunPosted();
+    while (!timers_.empty()) timers_.extract(timers_.begin());  // what they own may still use the loop
     const std::lock_guard lock(mutex_);
     stopped_ = posted_.empty();
     if (stopped_) return;

@@ -11,13 +11,14 @@
 namespace sheaf {
 
 // Every version has the tables "a" (8-byte rows) and "b" (64-byte rows). Which IDs have a row, and every
-// row's bytes, differ from version to version.
+// row's bytes, differ from version to version. A few rows are all zeros, like those of missing IDs.
 inline size_t FakeRowBytes(std::string_view table) { return table == "a" ? 8 : 64; }
 inline bool FakeHasRow(uint64_t version, uint64_t id) { return id % 10 != version % 10; }
 inline std::string FakeRow(uint64_t version, std::string_view table, uint64_t id) {
   std::string row(FakeRowBytes(table), '\0');
   Random random(Mix(version) + id + row.size());
-  for (char& byte : row) byte = FakeHasRow(version, id) ? static_cast<char>(random.Next()) : '\0';
+  for (char& byte : row)
+    byte = FakeHasRow(version, id) && id % 97 != 96 ? static_cast<char>(random.Next()) : '\0';
   return row;
 }
 
@@ -73,7 +74,7 @@ class FakeNode {
       const Placement placement(manifest.plan, table);
       for (const uint64_t id : std::exchange(ids, ids.subspan(section.count)).first(section.count)) {
         const bool own = placement.ShardOf(id, header.shard / placement.width()) == header.shard;
-        rows += FakeRow(number, table.name, id);
+        rows += own ? FakeRow(number, table.name, id) : std::string(FakeRowBytes(table.name), 0);
         statuses +=
             static_cast<char>(own && FakeHasRow(number, id) ? RowStatus::kFound : RowStatus::kMissing);
       }
@@ -93,7 +94,7 @@ class FakeNode {
 
 class FakeCluster {
  public:
-  static constexpr uint32_t kShards = 4;
+  static constexpr uint32_t kShards = 10;  // enough for threads to share the calls
   static constexpr uint32_t kReplicas = 3;
 
   // Version 1 is published.

@@ -135,6 +135,17 @@ TEST_P(ReadPathTest, ServesEmptyExtremeAndLargestRequests) {
   EXPECT_TRUE(Query({{"a", Range(0, kMaxRequestIds)}}).Ask(*client_).ok());
 }
 
+TEST_P(ReadPathTest, ATableSplitOverManyFeaturesAndLookupsKeepsItsOrder) {
+  std::vector<std::jthread> callers;
+  for (uint64_t first = 0; first < 40'000; first += 10'000) {
+    callers.emplace_back([&, first] {
+      Query query{
+          {"b", Range(first, 17'000)}, {"a", Range(5, 900)}, {"b", {}}, {"b", Range(first + 50, 9000)}};
+      EXPECT_TRUE(query.Ask(*client_).ok());
+    });
+  }
+}
+
 TEST_P(ReadPathTest, BadRequestsAreRefusedAndWriteNothing) {
   EXPECT_EQ(Query({{"a", Range(0, kMaxRequestIds + 1)}}).Ask(*client_).status().code(), Code::kTooLarge);
 
@@ -303,7 +314,9 @@ TEST(Routers, AClientOutlivesAllButOne) {
 TEST(Routers, TenRoutersTakeEvenSharesOfEveryShardsReplicas) {
   FakeCluster cluster;
   cluster.AddListedRouters(10);
-  const Query query{{"a", {IdOn(0, 2), IdOn(1, 2), IdOn(2, 2), IdOn(3, 2)}}};
+  std::vector<uint64_t> one_of_each(FakeCluster::kShards);
+  for (uint32_t shard = 0; shard < one_of_each.size(); ++shard) one_of_each[shard] = IdOn(shard, 2);
+  const Query query{{"a", one_of_each}};
   Await([&] {  // until every router has connected to every node
     for (const auto& node : cluster.nodes) node->ids_asked = 0;
     for (const auto& router : cluster.routers) {

@@ -5,7 +5,6 @@
 namespace sheaf {
 namespace {
 
-constexpr int kEngineThreadsPerReader = 4;
 constexpr Duration kHeartbeatInterval = 1s;
 
 }  // namespace
@@ -13,9 +12,7 @@ constexpr Duration kHeartbeatInterval = 1s;
 Router::Router(const EngineOptions& options, const Security& security)
     : engine_(options, security), rpc_(loop_, security), server_(std::make_unique<Server>(loop_, security)) {
   std::vector<EventLoop*> readers;
-  for (int i = 0; i < options.threads; i += kEngineThreadsPerReader) {
-    readers.push_back(readers_.emplace_back(std::make_unique<EventLoop>("sheaf-reader")).get());
-  }
+  for (size_t i = 0; i < engine_.crew().size(); ++i) readers.push_back(&engine_.crew().loop(i));
   server_->Handle(
       kRouterLookup, kReadRight,
       [this](Bytes payload, const Responder& responder) { OnLookup(std::move(payload), responder); },

@@ -11,9 +11,8 @@
 
 namespace sheaf {
 
-// A few threads read clients' connections and submit their lookups. The engine's thread that finishes a
-// lookup also writes its reply. The router holds nothing that cannot be rebuilt, and needs no controller to
-// serve.
+// The engine's threads also read the clients' connections, and the one that copies an answer writes its
+// reply. The router holds nothing that cannot be rebuilt, and needs no controller to serve.
 class Router {
  public:
   Router(const EngineOptions& options, const Security& security);
@@ -44,7 +43,6 @@ class Router {
   NodeInfo self_;
   std::vector<std::string> controllers_;
   EventLoop loop_{"sheaf-router"};
-  std::vector<std::unique_ptr<EventLoop>> readers_;
   RpcClient rpc_;
   std::unique_ptr<Server> server_;
 };

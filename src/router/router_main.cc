@@ -14,13 +14,15 @@ Status RunRouter(const ConfigFile& file) {
   constexpr int kMostDefaultThreads = 8;
   constexpr Duration kLongestWarmUp = 3s;
   const NodeConfig node = NodeConfig::Read(file);
-  const EngineOptions engine{
+  EngineOptions engine{
       .cluster = node,  // NOLINT(cppcoreguidelines-slicing)
       .router_name = node.name,
       .threads = static_cast<int>(file.Integer(
           "threads", std::clamp(AllowedCpuCount() * 3 / 4, 1, kMostDefaultThreads), 1, kMaxEngineThreads)),
       .cache = file.Boolean("cache", true),
       .defences = file.Boolean("defences", true)};
+  // Threads that wake each other would otherwise be put on one processor, while another stands idle.
+  if (engine.threads == AllowedCpuCount()) engine.cpus = AllowedCpus();
   const std::string grpc_listen = file.String("grpc_listen");
   if (node.seeds.empty()) file.Reject("seeds", "must list at least one shard node");
   SHEAF_TRY(file.Check());

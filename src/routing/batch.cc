@@ -10,7 +10,9 @@
 namespace sheaf {
 namespace {
 
-constexpr uint32_t kUnused = std::numeric_limits<uint32_t>::max();
+constexpr uint32_t kNone = std::numeric_limits<uint32_t>::max();
+// A part that has this many IDs takes no more features, so that one large table can keep many threads busy.
+constexpr size_t kFullPartIds = 16384;
 
 static_assert(kMaxCallIds <= (size_t{1} << kRowIndexBits));
 static_assert(HotCache::kMaxIdsPerTable * 1.04 < (size_t{1} << kRowIndexBits));
@@ -31,18 +33,17 @@ void CountInMetrics(size_t ids, LookupStats stats) {
 
 class Batch::Member final : public Answer {
  public:
-  Member(const Batch& batch, bool counts_in_metrics)
-      : first_feature(batch.features_.size()),
+  Member(const Batch& batch, std::shared_ptr<const Schema> names, bool counts_in_metrics)
+      : schema(std::move(names)),
+        first_feature(batch.features_.size()),
         batch_(batch),
         index_(batch.members_.size()),
         counts_in_metrics_(counts_in_metrics) {}
 
   const Status& status() const override { return ok_; }
   uint64_t version() const override { return batch_.version().number(); }
-  bool complete() const override {
-    return !batch_.AnyUnanswered(index_, [](uint32_t) { return true; });
-  }
-  std::span<const TableShape> shapes() const override { return feature_shapes; }
+  bool complete() const override { return lacking.empty(); }
+  std::span<const TableShape> shapes() const override { return schema->shapes; }
   size_t row_bytes() const override { return total_row_bytes; }
 
   Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
@@ -52,10 +53,13 @@ class Batch::Member final : public Answer {
     return stats;
   }
 
+  bool Lacks(uint32_t source) const { return source < lacking.size() && lacking[source]; }
+
+  std::shared_ptr<const Schema> schema;
   size_t first_feature;
-  std::vector<TableShape> feature_shapes;
   size_t total_row_bytes = 0;
   size_t id_count = 0;
+  std::vector<bool> lacking;
 
  private:
   const Batch& batch_;
@@ -67,12 +71,14 @@ class Batch::Member final : public Answer {
 Batch::Batch(std::shared_ptr<const VersionRoutes> version, std::shared_ptr<const HotCache> cache)
     : version_(std::move(version)),
       cache_(std::move(cache)),
-      slot_of_table_(version_->manifest().tables.size(), kUnused),
+      newest_part_(version_->manifest().tables.size(), kNone),
       shards_(version_->manifest().plan.shards) {
   SHEAF_CHECK(!cache_ || cache_->version() == version_->manifest().identity);
 }
 
 Batch::~Batch() = default;
+
+// Adding
 
 bool Batch::has_room() const {
   return id_count_ + kMaxRequestIds <= kMaxCallIds && row_bytes_ + kMaxAnswerBytes <= kMaxCallRowBytes;
@@ -80,33 +86,18 @@ bool Batch::has_room() const {
 
 Status Batch::Add(const Request& request, bool counts_in_metrics) {
   SHEAF_CHECK(has_room());
-  auto member = std::make_unique<Member>(*this, counts_in_metrics);
-  std::vector<uint32_t> indices(request.tables.size());
-  member->feature_shapes.resize(indices.size());
-  for (size_t i = 0; i < indices.size(); ++i) {
-    SHEAF_ASSIGN(indices[i], version_->FindTable(request.tables[i]));
-    member->feature_shapes[i] = version_->manifest().tables[indices[i]].shape;
-    member->total_row_bytes += member->feature_shapes[i].row_bytes() * request.lengths[i];
-  }
+  SHEAF_ASSIGN(const std::shared_ptr<const Schema> schema, SchemaOf(request));
+  auto member = std::make_unique<Member>(*this, schema, counts_in_metrics);
+  for (size_t i = 0; i < schema->shapes.size(); ++i)
+    member->total_row_bytes += schema->shapes[i].row_bytes() * request.lengths[i];
   if (member->total_row_bytes > kMaxAnswerBytes) {
     return Error(Code::kTooLarge, "an answer has at most ", kMaxAnswerBytes, " bytes of rows, not ",
                  member->total_row_bytes);
   }
 
-  for (size_t i = 0; i < indices.size(); ++i) {
-    uint32_t& slot = slot_of_table_[indices[i]];
-    if (slot == kUnused) {
-      slot = tables_.size();
-      tables_.push_back(
-          {.index = indices[i], .row_bytes = static_cast<uint32_t>(member->feature_shapes[i].row_bytes())});
-    }
-    Table& table = tables_[slot];
-    table.features.push_back(features_.size());
-    features_.push_back({.slot = slot,
-                         .count = request.lengths[i],
-                         .first = table.id_count,
-                         .ids = request.ids.data() + member->id_count});
-    table.id_count += request.lengths[i];
+  for (size_t i = 0; i < schema->tables.size(); ++i) {
+    AddFeature(schema->tables[i], schema->shapes[i].row_bytes(),
+               request.ids.subspan(member->id_count, request.lengths[i]));
     member->id_count += request.lengths[i];
   }
   id_count_ += member->id_count;
@@ -115,88 +106,147 @@ Status Batch::Add(const Request& request, bool counts_in_metrics) {
   return {};
 }
 
-std::vector<Batch::Call> Batch::Plan(uint32_t lane, Duration remaining, RowFinder& finder) {
+Result<std::shared_ptr<const Batch::Schema>> Batch::SchemaOf(const Request& request) const {
+  if (!members_.empty() && std::ranges::equal(request.tables, members_.back()->schema->names))
+    return members_.back()->schema;
+  Schema schema{.names = request.tables};
+  for (const std::string& name : request.tables) {
+    SHEAF_ASSIGN(const uint32_t table, version_->FindTable(name));
+    schema.tables.push_back(table);
+    schema.shapes.push_back(version_->manifest().tables[table].shape);
+  }
+  return std::make_shared<const Schema>(std::move(schema));
+}
+
+void Batch::AddFeature(uint32_t table, size_t row_bytes, std::span<const uint64_t> ids) {
+  const auto feature = static_cast<uint32_t>(features_.size());
+  uint32_t& newest = newest_part_[table];
+  if (newest == kNone || parts_[newest].id_count >= kFullPartIds) {
+    newest = parts_.size();
+    parts_.push_back({.table = table,
+                      .row_bytes = static_cast<uint32_t>(row_bytes),
+                      .first_feature = feature,
+                      .last_feature = feature});
+  } else {
+    features_[std::exchange(parts_[newest].last_feature, feature)].next = feature;
+  }
+  features_.push_back({.part = newest,
+                       .count = static_cast<uint32_t>(ids.size()),
+                       .first = parts_[newest].id_count,
+                       .next = kNone,
+                       .ids = ids.data()});
+  parts_[newest].id_count += ids.size();
+}
+
+void Batch::Close(uint32_t lane) {
+  lane_ = lane;
   refs_ = Buffer(id_count_ * sizeof(RowRef));
-  sources_ = Buffer(tables_.size() * (shards_.size() + 1) * sizeof(RowSource));
-  std::vector<uint64_t*> lists(shards_.size());
-  uint32_t next_ref = 0;
-  for (uint32_t slot = 0; slot < tables_.size(); ++slot) {
-    tables_[slot].first_ref = std::exchange(next_ref, next_ref + tables_[slot].id_count);
-    if (slot + 1 < tables_.size()) PrefetchTable(slot + 1);
-    if (tables_[slot].id_count > 0) PlanTable(slot, lane, finder, lists);
+  lists_ = Buffer(id_count_ * sizeof(uint64_t));
+  bounds_ = Buffer(parts_.size() * (shards_.size() + 1) * sizeof(uint32_t));
+  source_stride_ = RoundUp(parts_.size(), kCacheLineBytes / sizeof(void*));
+  row_starts_ = Buffer((shards_.size() + 1) * source_stride_ * sizeof(void*));
+  status_starts_ = Buffer(row_starts_.size());
+  uint32_t next = 0;
+  for (size_t part = 0; part < parts_.size(); ++part) {
+    parts_[part].first = std::exchange(next, next + parts_[part].id_count);
+    if (!cache_) continue;
+    const HotCache::Table& cached = cache_->table(parts_[part].table);
+    SetSource(cache_source(), part, cached.rows, cached.statuses);
   }
-
-  std::vector<Call> calls;
-  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    if (shards_[shard].id_count > 0)
-      calls.push_back({.shard = shard, .payload = FinishCall(shard, remaining)});
-  }
-  unanswered_ = calls.size();
-  return calls;
 }
 
-void Batch::PrefetchTable(uint32_t slot) const {
-  const Table& table = tables_[slot];
-  for (const uint32_t index : table.features)
-    PrefetchBytes(features_[index].ids, features_[index].count * sizeof(uint64_t));
-  if (!cache_) return;
-  const HotCache::Table& cached = cache_->table(table.index);
-  if (cached.hash.slots > table.id_count * (kCacheLineBytes / sizeof(uint64_t)))
-    return;  // few lines will be read
-  PrefetchBytes(cached.hash.pilots, cached.hash.buckets);
-  PrefetchBytes(cached.keys, cached.hash.slots * sizeof(uint64_t));
+void Batch::SetSource(uint32_t source, size_t part, const std::byte* rows, const RowStatus* statuses) {
+  row_starts_.as<const std::byte*>()[(source * source_stride_) + part] = rows;
+  status_starts_.as<const RowStatus*>()[(source * source_stride_) + part] = statuses;
 }
 
-void Batch::PlanTable(uint32_t slot, uint32_t lane, RowFinder& finder, std::vector<uint64_t*>& lists) {
-  const Table& table = tables_[slot];
-  const Buffer gathered(table.id_count * sizeof(uint64_t));
-  for (const uint32_t index : table.features) {
-    const Feature& feature = features_[index];
-    std::copy_n(feature.ids, feature.count, gathered.as<uint64_t>() + feature.first);
-  }
-  const std::span<const uint64_t> ids(gathered.as<uint64_t>(), table.id_count);
+// Planning
 
-  const Placement& placement = version_->placement(table.index);
+void Batch::Plan(size_t part_number) {
+  thread_local RowFinder finder;
+  const Part& part = parts_[part_number];
+  const Placement& placement = version_->placement(part.table);
   const RowFinder::Target target{.placement = placement,
-                                 .first_shard = placement.FirstShard(lane % placement.copies()),
-                                 .cache = cache_ ? &cache_->table(table.index) : nullptr,
+                                 .first_shard = placement.FirstShard(lane_ % placement.copies()),
+                                 .cache = cache_ ? &cache_->table(part.table) : nullptr,
                                  .cache_source = cache_source()};
-  RowRef* refs = refs_.as<RowRef>() + table.first_ref;
+  const Buffer gathered = GatherIds(part);
+  const std::span<const uint64_t> ids(gathered.as<uint64_t>(), part.id_count);
+  RowRef* refs = refs_.as<RowRef>() + part.first;
   finder.Find(target, ids, refs);
-  if (cache_)
-    SourcesOf(slot)[cache_source()] = {.rows = target.cache->rows, .statuses = target.cache->statuses};
 
-  for (uint32_t offset = 0; offset < placement.width(); ++offset) {
-    const uint32_t count = finder.counts()[offset];
-    if (count == 0) continue;
-    Shard& shard = shards_[target.first_shard + offset];
-    if (shard.id_count == 0) {  // a guess at the whole call
-      shard.sections.reserve(tables_.size() - slot);
-      shard.call.Resize(sizeof(ShardCallHeader) +
-                        (((id_count_ / placement.width()) + tables_.size()) * sizeof(uint64_t)));
-    }
-    const size_t start = sizeof(ShardCallHeader) + (shard.id_count * sizeof(uint64_t));
-    shard.call.Resize(start + (count * sizeof(uint64_t)));
-    lists[target.first_shard + offset] = shard.call.as<uint64_t>(start);
-    PrefetchBytes(shard.call.data() + start, (count * sizeof(uint64_t)) + kCacheLineBytes);
-    shard.sections.push_back({.table = table.index, .count = count});
-    shard.id_count += count;
-    shard.row_bytes += size_t{count} * table.row_bytes;
+  uint32_t* bounds = BoundsOf(part_number);
+  bounds[0] = part.first;
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    const uint32_t offset = shard - target.first_shard;
+    bounds[shard + 1] = bounds[shard] + (offset < placement.width() ? finder.counts()[offset] : 0);
   }
-  finder.WriteLists(ids, refs, lists.data());
+  finder.WriteLists(ids, refs, bounds, lists_.as<uint64_t>());
 }
 
-Bytes Batch::FinishCall(uint32_t shard_number, Duration remaining) {
+// Also starts fetching what planning will need next.
+Buffer Batch::GatherIds(const Part& part) const {
+  for (uint32_t i = part.first_feature; i != kNone; i = features_[i].next)
+    PrefetchBytes(features_[i].ids, features_[i].count * sizeof(uint64_t));
+  const HotCache::Table* cached = cache_ ? &cache_->table(part.table) : nullptr;
+  const size_t keys_in_reach = part.id_count * (kCacheLineBytes / sizeof(uint64_t));
+  if (cached != nullptr && cached->hash.slots <= keys_in_reach) {  // most lines will be read
+    PrefetchBytes(cached->hash.pilots, cached->hash.buckets);
+    PrefetchBytes(cached->keys, cached->hash.slots * sizeof(uint64_t));
+  }
+  PrefetchBytes(refs_.as<RowRef>() + part.first, part.id_count * sizeof(RowRef));
+  PrefetchBytes(lists_.as<uint64_t>() + part.first, part.id_count * sizeof(uint64_t));
+  Buffer gathered(part.id_count * sizeof(uint64_t));
+  for (uint32_t i = part.first_feature; i != kNone; i = features_[i].next)
+    std::copy_n(features_[i].ids, features_[i].count, gathered.as<uint64_t>() + features_[i].first);
+  return gathered;
+}
+
+// Calling
+
+std::span<const uint64_t> Batch::ListOf(size_t part, uint32_t shard) const {
+  const uint32_t* bounds = BoundsOf(part) + shard;
+  return {lists_.as<uint64_t>() + bounds[0], bounds[1] - bounds[0]};
+}
+
+std::vector<uint32_t> Batch::ShardsNeeded() const {
+  std::vector<uint32_t> needed;
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    size_t part = 0;
+    while (part < parts_.size() && ListOf(part, shard).empty()) ++part;
+    if (part < parts_.size()) needed.push_back(shard);
+  }
+  return needed;
+}
+
+Bytes Batch::CallTo(uint32_t shard_number, Duration remaining) {
   Shard& shard = shards_[shard_number];
-  const size_t sections_start = shard.call.size();
-  shard.call.Resize(sections_start + (shard.sections.size() * sizeof(CallSection)));
-  std::ranges::copy(shard.sections, shard.call.as<CallSection>(sections_start));
-  *shard.call.as<ShardCallHeader>() = {.version = version_->manifest().identity,
-                                       .shard = shard_number,
-                                       .id_count = shard.id_count,
-                                       .section_count = static_cast<uint32_t>(shard.sections.size()),
-                                       .remaining_us = static_cast<uint32_t>(remaining / 1us)};
-  return std::move(shard.call).Freeze();
+  uint32_t section_count = 0;
+  for (size_t part = 0; part < parts_.size(); ++part) {
+    const std::span<const uint64_t> list = ListOf(part, shard_number);
+    PrefetchBytes(list.data(), list.size_bytes());
+    section_count += list.empty() ? 0 : 1;
+    shard.id_count += list.size();
+    shard.row_bytes += list.size() * parts_[part].row_bytes;
+  }
+
+  const size_t sections_start = sizeof(ShardCallHeader) + (shard.id_count * sizeof(uint64_t));
+  Buffer call(sections_start + (section_count * sizeof(CallSection)));
+  *call.as<ShardCallHeader>() = {
+      .version = version_->manifest().identity,
+      .shard = shard_number,
+      .id_count = shard.id_count,
+      .section_count = section_count,
+      .remaining_us = static_cast<uint32_t>(std::max(remaining, Duration()) / 1us)};
+  auto* ids = call.as<uint64_t>(sizeof(ShardCallHeader));
+  auto* section = call.as<CallSection>(sections_start);
+  for (size_t part = 0; part < parts_.size(); ++part) {
+    const std::span<const uint64_t> list = ListOf(part, shard_number);
+    if (list.empty()) continue;
+    ids = std::ranges::copy(list, ids).out;
+    *section++ = {.table = parts_[part].table, .count = static_cast<uint32_t>(list.size())};
+  }
+  return std::move(call).Freeze();
 }
 
 Result<ShardReplyHeader> Batch::Accept(uint32_t shard_number, Bytes reply) {
@@ -211,70 +261,92 @@ Result<ShardReplyHeader> Batch::Accept(uint32_t shard_number, Bytes reply) {
   }
 
   const std::byte* rows = reply.data() + sizeof header;
-  RowSource source{.rows = rows, .statuses = reinterpret_cast<const RowStatus*>(rows + shard.row_bytes)};
-  for (const CallSection& section : shard.sections) {
-    const uint32_t slot = slot_of_table_[section.table];
-    SourcesOf(slot)[shard_number] = source;
-    source.rows += size_t{section.count} * tables_[slot].row_bytes;
-    source.statuses += section.count;
+  const auto* statuses = reinterpret_cast<const RowStatus*>(rows + shard.row_bytes);
+  for (size_t part = 0; part < parts_.size(); ++part) {
+    SetSource(shard_number, part, rows, statuses);
+    const size_t count = ListOf(part, shard_number).size();
+    rows += count * parts_[part].row_bytes;
+    statuses += count;
   }
   shard.reply = std::move(reply);
-  --unanswered_;
   return header;
 }
 
-AnswerPtr Batch::AnswerOf(size_t member) const { return {shared_from_this(), members_[member].get()}; }
+// Answering
+
+AnswerPtr Batch::AnswerOf(size_t member, std::vector<bool> lacking) {
+  members_[member]->lacking = std::move(lacking);
+  return {shared_from_this(), members_[member].get()};
+}
 
 std::span<const Batch::Feature> Batch::FeaturesOf(size_t member) const {
-  return std::span(features_).subspan(members_[member]->first_feature,
-                                      members_[member]->feature_shapes.size());
+  return std::span(features_).subspan(members_[member]->first_feature, members_[member]->shapes().size());
 }
 
 std::span<const RowRef> Batch::RefsOf(const Feature& feature) const {
-  return {refs_.as<RowRef>() + tables_[feature.slot].first_ref + feature.first, feature.count};
+  return {refs_.as<RowRef>() + parts_[feature.part].first + feature.first, feature.count};
 }
 
-LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses) const {
+LookupStats Batch::Locate(size_t member, const std::byte** rows) const {
   static constexpr std::array<std::byte, kMaxRowBytes> kZeros{};
-  const size_t id_count = members_[member]->id_count;
-  const Buffer located((id_count + kRowsAhead) * sizeof(std::byte*));
-  const auto** next = located.as<const std::byte*>();
-  std::fill_n(next + id_count, kRowsAhead, kZeros.data());
-  std::vector<uint32_t> tally(shards_.size() + 1);
-
+  const Member& asker = *members_[member];
+  std::fill_n(rows + asker.id_count, kRowsAhead, kZeros.data());
   const std::span<const Feature> features = FeaturesOf(member);
   for (const Feature& feature : features) PrefetchBytes(RefsOf(feature).data(), RefsOf(feature).size_bytes());
-  const bool complete = members_[member]->complete();
+
+  std::vector<uint8_t> used(shards_.size() + 1);
+  LookupStats stats;
   for (const Feature& feature : features) {
     const auto locate = [&](std::span<const RowRef> refs) {
-      LocateRows(refs, SourcesOf(feature.slot), tables_[feature.slot].row_bytes, next, statuses,
-                 tally.data());
-      next += refs.size();
-      statuses += refs.size();
+      stats.cached_ids += LocateRows(refs, row_starts_.as<const std::byte*>() + feature.part, source_stride_,
+                                     parts_[feature.part].row_bytes, cache_source(), rows, used.data());
+      rows += refs.size();
     };
-    if (complete) {
+    if (asker.complete()) {
       locate(RefsOf(feature));
       continue;
     }
     for (const RowRef& ref : RefsOf(feature)) {
-      if (Answered(SourceOf(ref))) {
-        locate({&ref, 1});
+      if (asker.Lacks(SourceOf(ref))) {
+        *rows++ = kZeros.data();
       } else {
-        *next++ = kZeros.data();
-        *statuses++ = RowStatus::kUnavailable;
+        locate({&ref, 1});
       }
     }
   }
+  stats.shards = std::count(used.begin(), used.end() - 1, 1);
+  return stats;
+}
 
-  next = located.as<const std::byte*>();
-  for (const Feature& feature : features) {
-    rows = CopyRows({std::exchange(next, next + feature.count), feature.count},
-                    tables_[feature.slot].row_bytes, rows);
+LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses) const {
+  const Member& asker = *members_[member];
+  const Buffer located((asker.id_count + kRowsAhead) * sizeof(std::byte*));
+  const LookupStats stats = Locate(member, located.as<const std::byte*>());
+
+  const Buffer blanks((asker.id_count + 1) * sizeof(uint32_t));
+  auto* blank = blanks.as<uint32_t>();
+  uint32_t first = 0;
+  for (const Feature& feature : FeaturesOf(member)) {
+    const size_t row_bytes = parts_[feature.part].row_bytes;
+    blank = CopyRows({located.as<const std::byte*>() + first, feature.count}, row_bytes, rows, first, blank);
+    rows += feature.count * row_bytes;
+    first += feature.count;
   }
-  const uint32_t cached = tally.back();
-  tally.pop_back();
-  return {.cached_ids = cached,
-          .shards = static_cast<uint32_t>(tally.size() - std::ranges::count(tally, 0U))};
+  *blank = kNone;
+
+  std::fill_n(statuses, asker.id_count, RowStatus::kFound);
+  blank = blanks.as<uint32_t>();
+  first = 0;
+  for (const Feature& feature : FeaturesOf(member)) {
+    const RowStatus* const* starts = status_starts_.as<const RowStatus*>() + feature.part;
+    for (; *blank < first + feature.count; ++blank) {
+      const RowRef ref = RefsOf(feature)[*blank - first];
+      statuses[*blank] = asker.Lacks(SourceOf(ref)) ? RowStatus::kUnavailable
+                                                    : starts[SourceOf(ref) * source_stride_][IndexOf(ref)];
+    }
+    first += feature.count;
+  }
+  return stats;
 }
 
 }  // namespace sheaf

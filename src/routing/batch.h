@@ -12,16 +12,13 @@
 
 namespace sheaf {
 
-// Add() the lookups, Plan(), then Accept() each shard's reply. Replies stay in the buffers that they arrived
-// in. A caller's memory is written only by its answer's CopyTo(), in one pass, so neither a late reply nor an
-// attempt at another version can ever touch it.
+//   Add() each lookup -> Close() -> Plan() each part -> CallTo() and Accept() each shard -> AnswerOf() each
+//
+// The parts may be planned on different threads at once, and likewise the shards called and the answers
+// copied. Replies stay in the buffers that they arrived in. A caller's memory is written only by its answer's
+// CopyTo(), in one pass, so neither a late reply nor an attempt at another version can ever touch it.
 class Batch : public std::enable_shared_from_this<Batch> {
  public:
-  struct Call {
-    uint32_t shard;
-    Bytes payload;
-  };
-
   // The cache may be null; otherwise it is of this version.
   Batch(std::shared_ptr<const VersionRoutes> version, std::shared_ptr<const HotCache> cache);
   ~Batch();
@@ -30,75 +27,95 @@ class Batch : public std::enable_shared_from_this<Batch> {
   Status Add(const Request& request, bool counts_in_metrics);
   // Whether any further request would still fit in a call.
   bool has_room() const;
-  // Reads the requests' IDs, for the last time.
-  std::vector<Call> Plan(uint32_t lane, Duration remaining, RowFinder& finder);
+  void Close(uint32_t lane);
 
+  // A part is some of one table's IDs.
+  size_t part_count() const { return parts_.size(); }
+  // Reads those IDs from the requests, for the last time.
+  void Plan(size_t part);
+
+  // The shards that must be called, in rising order.
+  std::vector<uint32_t> ShardsNeeded() const;
+  Bytes CallTo(uint32_t shard, Duration remaining);
   // Checks that it is the whole reply to that shard's call, and keeps it.
   Result<ShardReplyHeader> Accept(uint32_t shard, Bytes reply);
 
-  // Calls `visit` with each shard that the member still lacks, perhaps repeatedly, until it returns true.
+  // Calls `visit` with each shard that the member needs, perhaps repeatedly, until it returns true.
   template <class Visit>
-  bool AnyUnanswered(size_t member, Visit visit) const;
-  // Rows of unanswered shards are marked unavailable. The answer keeps the batch alive.
-  AnswerPtr AnswerOf(size_t member) const;
+  bool AnyShardOf(size_t member, Visit visit) const;
+  // Once for each member. `lacking` is empty if every shard that it needs has been accepted. Otherwise it
+  // says for each shard whether to mark its rows unavailable. The answer keeps the batch alive.
+  AnswerPtr AnswerOf(size_t member, std::vector<bool> lacking);
 
   const VersionRoutes& version() const { return *version_; }
 
  private:
+  // What a list of table names means in this version. Lookups that follow each other usually share one.
+  struct Schema {
+    std::span<const std::string> names;
+    std::vector<uint32_t> tables;  // positions in the manifest
+    std::vector<TableShape> shapes;
+  };
   struct Feature {
-    uint32_t slot;  // in tables_
+    uint32_t part;
     uint32_t count;
-    uint32_t first;  // among the batch's IDs of that table
+    uint32_t first;  // among the part's IDs
+    uint32_t next;   // the part's next feature
     const uint64_t* ids;
   };
-  struct Table {
-    uint32_t index;  // in the manifest
+  struct Part {
+    uint32_t table;
     uint32_t row_bytes;
+    uint32_t first_feature;
+    uint32_t last_feature;
     uint32_t id_count = 0;
-    uint32_t first_ref = 0;
-    std::vector<uint32_t> features;
+    uint32_t first = 0;  // in refs_ and lists_
   };
-  struct Shard {
-    Buffer call;
-    std::vector<CallSection> sections;
+  struct alignas(kCacheLineBytes) Shard {
     uint32_t id_count = 0;
     size_t row_bytes = 0;
     Bytes reply;
   };
   class Member;
 
-  void PrefetchTable(uint32_t slot) const;
-  void PlanTable(uint32_t slot, uint32_t lane, RowFinder& finder, std::vector<uint64_t*>& lists);
-  Bytes FinishCall(uint32_t shard, Duration remaining);
+  Result<std::shared_ptr<const Schema>> SchemaOf(const Request& request) const;
+  void AddFeature(uint32_t table, size_t row_bytes, std::span<const uint64_t> ids);
+  Buffer GatherIds(const Part& part) const;
+  // Where each shard's list of the part's IDs begins in lists_, and where the last ends.
+  uint32_t* BoundsOf(size_t part) const { return bounds_.as<uint32_t>() + (part * (shards_.size() + 1)); }
+  std::span<const uint64_t> ListOf(size_t part, uint32_t shard) const;
+  void SetSource(uint32_t source, size_t part, const std::byte* rows, const RowStatus* statuses);
+  uint32_t cache_source() const { return shards_.size(); }
+
   std::span<const Feature> FeaturesOf(size_t member) const;
   std::span<const RowRef> RefsOf(const Feature& feature) const;
-  RowSource* SourcesOf(uint32_t slot) const {
-    return sources_.as<RowSource>() + (slot * (shards_.size() + 1));
-  }
-  uint32_t cache_source() const { return shards_.size(); }
-  bool Answered(uint32_t source) const { return source == cache_source() || !shards_[source].reply.empty(); }
+  LookupStats Locate(size_t member, const std::byte** rows) const;
   LookupStats Assemble(size_t member, std::byte* rows, RowStatus* statuses) const;
 
   std::shared_ptr<const VersionRoutes> version_;
   std::shared_ptr<const HotCache> cache_;
   std::vector<std::unique_ptr<Member>> members_;
   std::vector<Feature> features_;
-  std::vector<Table> tables_;            // those in use
-  std::vector<uint32_t> slot_of_table_;  // by position in the manifest
+  std::vector<Part> parts_;
+  std::vector<uint32_t> newest_part_;  // by position in the manifest
   std::vector<Shard> shards_;
-  Buffer refs_;     // a RowRef for each ID, by table, then by feature
-  Buffer sources_;  // by table, then by source; set as replies arrive
+  uint32_t lane_ = 0;
+  Buffer refs_;    // a RowRef for each ID, by part, then by feature
+  Buffer lists_;   // the IDs to fetch, by part, then by shard
+  Buffer bounds_;  // by part, then by shard
+  // Pointers by source, then by part, set as replies arrive. No two sources share a cache line.
+  Buffer row_starts_;
+  Buffer status_starts_;
+  size_t source_stride_ = 0;
   size_t id_count_ = 0;
   size_t row_bytes_ = 0;
-  size_t unanswered_ = 0;
 };
 
 template <class Visit>
-bool Batch::AnyUnanswered(size_t member, Visit visit) const {
-  if (unanswered_ == 0) return false;
+bool Batch::AnyShardOf(size_t member, Visit visit) const {
   for (const Feature& feature : FeaturesOf(member)) {
     for (const RowRef ref : RefsOf(feature)) {
-      if (!Answered(SourceOf(ref)) && visit(SourceOf(ref))) return true;
+      if (SourceOf(ref) != cache_source() && visit(SourceOf(ref))) return true;
     }
   }
   return false;

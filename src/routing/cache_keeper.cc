@@ -9,6 +9,7 @@
 namespace sheaf {
 namespace {
 
+constexpr int kNiceness = 5;
 constexpr Duration kReviewInterval = 250ms;
 constexpr int kRestAfterRebuilding = 10;  // times the time that it took
 // Sampled IDs a second: this many for each ID that the cache can hold, within bounds.
@@ -80,6 +81,7 @@ Traffic CacheKeeper::traffic() const {
 
 void CacheKeeper::Run() {
   NameThread("sheaf-cache");
+  RunInShortTurns(kNiceness);
   Time next_rebuild;
   for (;;) {
     std::unique_lock lock(mutex_);

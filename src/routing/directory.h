@@ -37,6 +37,8 @@ class Directory {
   Status Sync(Duration timeout);
   // Asks again soon: `address` if it is not empty, and otherwise several sources.
   void Refresh(const std::string& address = "");
+  // Runs `task` on the listener's thread, unless the directory has stopped.
+  void Post(EventLoop::Task task) { loop_.Post(std::move(task)); }
   // No listener call runs afterwards.
   void Stop() { loop_.Stop(); }
 

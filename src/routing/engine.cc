@@ -1,18 +1,10 @@
 #include "routing/engine.h"
 
 #include <algorithm>
-#include <numeric>
-#include <optional>
 #include <thread>
-
-#include "routing/links.h"
-#include "routing/scatter_gather.h"
-#include "routing/serving_thread.h"
 
 namespace sheaf {
 namespace {
-
-Status Cancelled() { return {Code::kCancelled, "shutting down"}; }
 
 size_t MeanRowBytes(const Manifest& manifest) {
   size_t total = 0;
@@ -22,94 +14,26 @@ size_t MeanRowBytes(const Manifest& manifest) {
 
 }  // namespace
 
-class Engine::Worker {
- public:
-  Worker(Engine& engine, const Security& security, size_t index) : loop_(Cat("sheaf-engine-", index)) {
-    loop_.Call([&] {
-      PrepareServingThread(engine.options_.cpus, index);
-      links_ =
-          std::make_unique<Links>(loop_, Links::Options{.security = security,
-                                                        .type = kShardCall,
-                                                        .defences = engine.options_.defences,
-                                                        .counters = engine.call_counters_,
-                                                        .next_tick = [this] { return flights_->next_tick(); },
-                                                        .tick = [this](Time now) { flights_->Tick(now); }});
-      flights_ = std::make_unique<ScatterGather>(
-          links_->caller(),
-          ScatterGather::Options{
-              .zone = engine.options_.cluster.zone,
-
-              .want_view = [&engine](const std::string& address) { engine.directory_->Refresh(address); },
-              .sample = [&engine](const Request& request, Time now) { engine.keeper_->Sample(request, now); },
-              .clock = Now});
-    });
-  }
-
-  void SetRoutes(std::shared_ptr<const Routes> routes) {
-    loop_.Post([this, routes = std::move(routes)] {
-      if (!flights_) return;
-      std::vector<PeerId> wanted;
-      for (const auto& version : routes->versions) {
-        for (const std::vector<PeerId>& holders : version->holders())
-          wanted.insert(wanted.end(), holders.begin(), holders.end());
-      }
-      if (wanted.empty()) {  // ready for the first publish
-        wanted.resize(routes->peers.size());
-        std::iota(wanted.begin(), wanted.end(), 0);
-      }
-      const size_t all = wanted.size();
-      links_->Keep(routes->peers, std::move(wanted), all);
-      flights_->SetRoutes(routes);
-      links_->Rearm();
-    });
-  }
-
-  void Start(std::vector<PendingLookup> lookups, std::shared_ptr<void> ticket) {
-    loop_.Post([this, lookups = std::move(lookups), ticket = std::move(ticket)]() mutable {
-      flights_->Start(std::move(lookups), ticket);
-      links_->Rearm();
-    });
-  }
-
-  // kPermissionDenied if that is all that the nodes say.
-  Status Admission() {
-    Status status;
-    loop_.Call([&] {
-      if (!links_->any_connected() && links_->last_error().code() == Code::kPermissionDenied)
-        status = links_->last_error();
-    });
-    return status;
-  }
-
-  bool Settled() {
-    bool settled = false;
-    loop_.Call([&] { settled = links_->settled(); });
-    return settled;
-  }
-
-  void Stop() {
-    loop_.Call([this] {
-      flights_.reset();
-      links_.reset();
-    });
-    loop_.Stop();
-  }
-
- private:
-  EventLoop loop_;
-  std::unique_ptr<Links> links_;
-  std::unique_ptr<ScatterGather> flights_;
-};
-
 Engine::Engine(EngineOptions options, const Security& security)
     : options_(std::move(options)),
       call_counters_{
           .calls = Counter(&GetCounter("sheaf_engine_calls_total", "Calls to shards, not counting hedges.")),
           .hedges = Counter(&GetCounter("sheaf_engine_hedges_total", "Hedges of those calls."))},
-      intake_(options_.threads) {
+      intake_(options_.threads),
+      crew_("sheaf-engine", options_.threads, options_.cpus),
+      context_{
+          .crew = crew_,
+          .workers = workers_,
+          .security = security,
+          .zone = options_.cluster.zone,
+          .defences = options_.defences,
+          .counters = call_counters_,
+          .want_view = [this](const std::string& address) { directory_->Refresh(address); },
+          .on_link_failure = [this](PeerId peer) { directory_->Post([this, peer] { ResolveAgain(peer); }); },
+          .sample = [this](const Request& request, Time now) { keeper_->Sample(request, now); }} {
   const std::lock_guard lock(routes_mutex_);  // holds the first view back until directory_ is set
   routes_.turn = RandomSeed() >> 32;
-  for (int i = 0; i < options_.threads; ++i) workers_.push_back(std::make_unique<Worker>(*this, security, i));
+  for (int i = 0; i < options_.threads; ++i) workers_.push_back(std::make_unique<Worker>(context_, i));
   keeper_ = std::make_unique<CacheKeeper>(CacheKeeper::Options{
       .cache = options_.cache,
       .submit = [this](PendingLookup lookup) { Submit(std::move(lookup)); },
@@ -126,9 +50,10 @@ Engine::~Engine() {
     stopping_ = true;
     queued = intake_.TakeAll();
   }
-  for (const PendingLookup& lookup : queued) lookup.Fail(Cancelled());
+  for (const PendingLookup& lookup : queued) lookup.Cancel();
   directory_->Stop();
   for (const auto& worker : workers_) worker->Stop();
+  crew_.Stop();
   alarm_loop_.Stop();
   keeper_->Stop();
 }
@@ -163,6 +88,13 @@ void Engine::OnView(const View& view) {
   intake_.SetShape(MeanRowBytes(newest->manifest()), newest->manifest().plan.lane_size());
 }
 
+void Engine::ResolveAgain(PeerId peer) {
+  if (!peer_table_.ResolveAgain(peer, Now())) return;
+  const std::lock_guard lock(routes_mutex_);
+  routes_.peers = peer_table_.peers();
+  ShareRoutes();
+}
+
 void Engine::OnWarm(uint64_t version, std::shared_ptr<const HotCache> cache) {
   const std::lock_guard lock(routes_mutex_);
   routes_.warm_version = version;
@@ -172,6 +104,7 @@ void Engine::OnWarm(uint64_t version, std::shared_ptr<const HotCache> cache) {
 
 // Each worker gets the routes before any lookup that is submitted after warm_version_ has changed.
 void Engine::ShareRoutes() {
+  ++routes_.serial;
   const auto shared = std::make_shared<const Routes>(routes_);
   for (const auto& worker : workers_) worker->SetRoutes(shared);
   const std::shared_ptr<const VersionRoutes> pinned = shared->Pin(0);
@@ -183,23 +116,32 @@ void Engine::Submit(PendingLookup lookup) {
   std::unique_lock lock(intake_mutex_);
   if (stopping_) {
     lock.unlock();
-    return lookup.Fail(Cancelled());
+    return lookup.Cancel();
+  }
+  if (!lookup.fills_cache) {
+    intake_.Add(std::move(lookup));
+    return Decide(std::move(lock));
   }
   // The keeper has one small lookup in flight, and overload is when its cache is needed most.
-  if (lookup.fills_cache) return workers_[fills_++ % workers_.size()]->Start({std::move(lookup)}, nullptr);
-  intake_.Add(std::move(lookup));
-  Decide();
+  Worker& worker = *workers_[fills_++ % workers_.size()];
+  lock.unlock();
+  worker.Start({std::move(lookup)}, nullptr);
 }
 
-void Engine::Decide() {
+void Engine::Decide(std::unique_lock<std::mutex> lock) {
   Intake::Decisions decisions = intake_.Decide(Now());
-  // All of this is posted under the lock, so that nothing is posted once the destructor has begun.
+  const bool sets_alarm = decisions.decide_again_at < alarm_at_;
+  if (sets_alarm) alarm_at_ = decisions.decide_again_at;
+  lock.unlock();  // a thread that is woken may take this one's processor
+
   for (Intake::Dispatch& dispatch : decisions.dispatches) {
-    std::shared_ptr<void> ticket(nullptr, [this, load = dispatch.load](void*) {
-      const std::lock_guard lock(intake_mutex_);
-      intake_.Finished(load, Now());
-      Decide();
-    });
+    std::shared_ptr<const Ticket> ticket(new Ticket{dispatch.shared},
+                                         [this, load = dispatch.load](Ticket* spent) {
+                                           delete spent;
+                                           std::unique_lock finishing(intake_mutex_);
+                                           intake_.Finished(load, Now());
+                                           Decide(std::move(finishing));
+                                         });
     workers_[dispatch.load.thread]->Start(std::move(dispatch.lookups), std::move(ticket));
   }
   if (!decisions.refused.empty()) {
@@ -209,13 +151,12 @@ void Engine::Decide() {
       for (const PendingLookup& lookup : refused) lookup.done(overloaded);
     });
   }
-  if (decisions.decide_again_at >= alarm_at_) return;
-  alarm_at_ = decisions.decide_again_at;
-  alarm_loop_.Post([this, when = alarm_at_] {
+  if (!sets_alarm) return;
+  alarm_loop_.Post([this, when = decisions.decide_again_at] {
     alarm_loop_.At(when, [this, when] {
-      const std::lock_guard lock(intake_mutex_);
+      std::unique_lock ringing(intake_mutex_);
       if (alarm_at_ == when) alarm_at_ = kNever;
-      Decide();
+      Decide(std::move(ringing));
     });
   });
 }

@@ -12,6 +12,7 @@
 #include "routing/intake.h"
 #include "routing/lookup.h"
 #include "routing/routes.h"
+#include "routing/worker.h"
 
 namespace sheaf {
 
@@ -26,9 +27,8 @@ struct EngineOptions {
   bool defences = true;
 };
 
-//   Submit() -> Intake -> one of the threads: ScatterGather -> HedgedCaller -> Links -> shard nodes
-//                                                  ^ Routes <- Directory (views), CacheKeeper (cache,
-//                                                  cut-over)
+//   Submit() -> Intake -> Workers: Boarding -> Flight -> Courier -> HedgedCaller -> Links -> shard nodes
+//                          ^ Routes <- Directory (views), CacheKeeper (cache, cut-over)
 //
 // A lookup is answered from the warm version if that meets its min_version, and otherwise from the newest,
 // uncached. The engine keeps no floor: ordering answers is the client's job. All methods may be called from
@@ -47,16 +47,16 @@ class Engine final : public LookupService {
 
   // The version that a lookup with no floor would now get, or 0.
   uint64_t warm_version() const { return warm_version_; }
+  const Crew& crew() const { return crew_; }
   Traffic traffic() const { return keeper_->traffic(); }
 
  private:
-  class Worker;
-
   void OnView(const View& view);
   void OnWarm(uint64_t version, std::shared_ptr<const HotCache> cache);
   void ShareRoutes();
-  // Acts on the intake's decisions. Needs intake_mutex_.
-  void Decide();
+  // Acts on the intake's decisions. Takes over a lock on intake_mutex_.
+  void Decide(std::unique_lock<std::mutex> lock);
+  void ResolveAgain(PeerId peer);
 
   const EngineOptions options_;
   HedgedCaller::Counters call_counters_;
@@ -74,7 +74,9 @@ class Engine final : public LookupService {
   bool stopping_ = false;                 // guarded by intake_mutex_
   EventLoop alarm_loop_{"sheaf-intake"};  // under load, lookups arrive often enough to make it needless
 
+  Crew crew_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  Worker::Context context_;
   std::unique_ptr<CacheKeeper> keeper_;
   std::unique_ptr<Directory> directory_;
 };

@@ -16,9 +16,10 @@ constexpr int kMaxProbeDoublings = 9;
 // A peer that says nothing at all for this long is not merely busy, so leaving it costs no budget.
 constexpr Duration kSilenceBeforeFailingOver = 200ms;
 constexpr Duration kSilenceBeforeReconnecting = 1s;
-// When every candidate is down or has refused, the call goes round again, for a while.
+// When every candidate is down or has refused, the call goes round again, for long enough that a
+// connection can be made although its first packet was lost.
 constexpr Duration kRetryInterval = 20ms;
-constexpr Duration kPatience = 1s;
+constexpr Duration kPatience = 1500ms;
 // Bounds what can pile up behind a peer that does not read.
 constexpr size_t kMaxAbandoned = 256;
 
@@ -233,7 +234,9 @@ void HedgedCaller::Hedge(Call& call, Time now) {
     last_news = std::max(last_news, peers_[id].last_heard);
   }
   const bool silent = now - last_news >= kSilenceBeforeFailingOver;
-  if (Choose(call, now) >= 0 && (silent || SpendBudget()) && SendToNext(call, now)) return;
+  // A hedge that would come too late only takes time from calls that could still succeed.
+  const bool useful = now + (mean_latency_ * 3 / 4) < call.deadline;
+  if (useful && Choose(call, now) >= 0 && (silent || SpendBudget()) && SendToNext(call, now)) return;
   // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
   call.refused_by_ = 0;
   Schedule(call, now + std::max(kRetryInterval, LearnedDelay()));

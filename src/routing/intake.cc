@@ -9,6 +9,7 @@ constexpr size_t kBatchBytes = size_t{4} << 20;
 // The limit on work in flight, for each thread, and how a batch's bytes move it.
 constexpr size_t kMostThreadBytes = size_t{12} << 20;
 constexpr size_t kLeastThreadBytes = size_t{4} << 20;
+constexpr size_t kIdleThreadBytes = size_t{768} << 10;
 constexpr size_t kBatchPercent = 75;
 constexpr int kSlowPercent = 90;
 constexpr size_t kBytesPerShrink = 3;
@@ -17,7 +18,8 @@ constexpr Duration kOverloadMemory = 10ms;
 constexpr size_t kQueueBytes = size_t{1} << 30;  // of answers; what waits is only the IDs
 constexpr size_t kBytesPerLookup = 4096;
 constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
-// A lookup waits for company at most as long as its own messages would take, and a small share of its time.
+// A lookup follows the last batch by at most as long as its own messages would take, and a small share of its
+// time.
 constexpr Duration kWindowPerShard = 25us;
 constexpr int kDeadlinePerWindow = 8;
 constexpr int kDeadlinePerWait = 3;
@@ -39,12 +41,11 @@ void Intake::Add(PendingLookup lookup) {
   const size_t ids = lookup.request.ids.size();
   const Duration window = std::min<Duration>(kWindowPerShard * std::min<size_t>(ids, shards_),
                                              (lookup.deadline - lookup.arrived) / kDeadlinePerWindow);
-  const Time leave_by = lookup.arrived + window;
   const size_t bytes = kBytesPerLookup + (ids * std::max(row_bytes_, kLeastRowBytes));
-  leave_by_ = std::min(leave_by_, leave_by);
+  leave_by_ = std::min(leave_by_, last_departure_ + window);
   shed_at_ = std::min(shed_at_, ShedAt(lookup));
   queued_bytes_ += bytes;
-  queue_.push_back({.lookup = std::move(lookup), .bytes = bytes, .leave_by = leave_by});
+  queue_.push_back({.lookup = std::move(lookup), .bytes = bytes, .window = window});
 }
 
 void Intake::Finished(const Load& load, Time now) {
@@ -94,7 +95,8 @@ PendingLookup Intake::Remove(Waiting& waiting) {
 }
 
 Intake::Dispatch Intake::TakeBatch(bool newest_first, Time now) {
-  Dispatch dispatch{.load = {.thread = LeastLoadedThread(), .slow_after = kNever}};
+  Dispatch dispatch{.load = {.thread = LeastLoadedThread(), .slow_after = kNever},
+                    .shared = bytes_in_flight_ < kIdleThreadBytes * (in_flight_.size() - 1)};
   Load& load = dispatch.load;
   while (!queue_.empty() && load.bytes < BatchBytes()) {
     Waiting& next = newest_first ? queue_.back() : queue_.front();
@@ -103,7 +105,8 @@ Intake::Dispatch Intake::TakeBatch(bool newest_first, Time now) {
     dispatch.lookups.push_back(Remove(next));
     newest_first ? queue_.pop_back() : queue_.pop_front();
   }
-  leave_by_ = queue_.empty() ? kNever : queue_.front().leave_by;
+  last_departure_ = now;
+  leave_by_ = queue_.empty() ? kNever : queue_.front().lookup.arrived + queue_.front().window;
   in_flight_[load.thread] += load.bytes;
   bytes_in_flight_ += load.bytes;
   next_thread_ = (load.thread + 1) % in_flight_.size();

@@ -11,7 +11,7 @@ namespace sheaf {
 
 // A message costs about as much as 300 rows, so the engine wants large batches; but waiting for one costs
 // latency. With one queue for all threads, a batch fills as many times faster as there are threads. It leaves
-// when it is full, when nothing else is in flight, or when a lookup has waited a short window, and goes to
+// when it is full, when nothing else is in flight, or a short window after the last one left, and goes to
 // the thread with least in flight.
 //
 // Work in flight shares the processor, so too much of it makes all of it late. Its limit shrinks with each
@@ -29,6 +29,7 @@ class Intake {
   struct Dispatch {
     Load load;
     std::vector<PendingLookup> lookups;
+    bool shared = false;  // so little else is in flight that other threads can help
   };
   struct Decisions {
     std::vector<Dispatch> dispatches;
@@ -50,7 +51,7 @@ class Intake {
   struct Waiting {
     PendingLookup lookup;
     size_t bytes;
-    Time leave_by;
+    Duration window;
   };
 
   PendingLookup Remove(Waiting& waiting);
@@ -68,6 +69,7 @@ class Intake {
   std::vector<size_t> in_flight_;  // bytes, by thread
   size_t bytes_in_flight_ = 0;
   size_t limit_;
+  Time last_departure_;
   Time overloaded_until_;
   size_t next_thread_ = 0;
 };

@@ -33,6 +33,17 @@ TEST_F(IntakeTest, ALoneLookupLeavesAtOnceAndTheNextOnesWaitForEachOther) {
   EXPECT_EQ(later.dispatches[0].load.thread, 1);
 }
 
+TEST_F(IntakeTest, ALookupLongAfterTheLastBatchDoesNotWaitAndOnlyAnIdleEngineSharesItsWork) {
+  std::vector<bool> shared;
+  for (int i = 0; i < 10; ++i, now_ += 2ms) {
+    const Intake::Decisions decisions = Offer();
+    ASSERT_EQ(decisions.dispatches.size(), 1);
+    shared.push_back(decisions.dispatches[0].shared);
+  }
+  EXPECT_TRUE(shared.front());
+  EXPECT_FALSE(shared.back());
+}
+
 TEST_F(IntakeTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadline) {
   size_t started = 0;
   size_t refused = 0;

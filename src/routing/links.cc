@@ -51,7 +51,7 @@ void Links::DialAsNeeded() {
   for (const PeerId peer : wanted_) {
     if (promising >= enough_) return;
     const Link& link = links_[peer];
-    if (link.address && !link.connection && !link.waiting) Dial(peer);
+    if (!link.connection && !link.waiting) link.address ? Dial(peer) : WaitBeforeDialling(peer);
     if (link.connection && link.failures == 0) ++promising;
   }
 }
@@ -118,6 +118,7 @@ void Links::WaitBeforeDialling(PeerId peer) {
   const Duration longest = kFirstBackOff * (1 << link.failures);
   link.failures = std::min(link.failures + 1, kMaxDoublings);
   link.waiting = true;
+  options_.on_failure(peer);
   link.timer = loop_.After((longest / 2) + Duration(random_.Below(longest.count() / 2)), [this, peer] {
     links_[peer].waiting = false;
     DialAsNeeded();

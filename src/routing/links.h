@@ -22,6 +22,8 @@ class Links final : private HedgedCaller::Transport {
     uint16_t type;  // of every call
     bool defences;
     HedgedCaller::Counters& counters;
+    // The peer could not be reached, or has no address. It will be tried again.
+    std::function<void(PeerId)> on_failure;
     // Optional: the user's own timed work. It runs after the caller's.
     std::function<Time()> next_tick;
     std::function<void(Time now)> tick;

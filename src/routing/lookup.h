@@ -17,6 +17,8 @@ struct PendingLookup {
   PendingLookup(const Request& asked, Time now, std::function<void(AnswerPtr)> on_answer);
 
   void Fail(Status failure) const;
+  // For when the client or the router is being destroyed.
+  void Cancel() const { Fail({Code::kCancelled, "shutting down"}); }
 
   Request request;
   Time arrived;

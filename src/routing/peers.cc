@@ -5,16 +5,32 @@
 namespace sheaf {
 
 std::vector<PeerId> PeerTable::Update(const std::vector<NodeInfo>& nodes) {
-  for (Peer& peer : peers_) peer.address.reset();
   std::vector<PeerId> ids;
   for (const NodeInfo& node : nodes) {
     const auto [entry, added] = ids_.try_emplace(node.name, peers_.size());
     if (added) peers_.emplace_back();
-    const Result<SocketAddress> address = SocketAddress::Resolve(node.address);
-    peers_[entry->second] = {.info = node, .address = address.ok() ? std::optional(*address) : std::nullopt};
+    Peer& peer = peers_[entry->second];
+    if (std::exchange(peer.info, node).address != node.address) peer.address.reset();
+    Resolve(peer);
     ids.push_back(entry->second);
   }
+  resolve_again_at_.assign(peers_.size(), kNever);
+  for (const PeerId id : ids) resolve_again_at_[id] = Time();
+  for (PeerId id = 0; id < peers_.size(); ++id) {
+    if (resolve_again_at_[id] == kNever) peers_[id].address.reset();
+  }
   return ids;
+}
+
+bool PeerTable::ResolveAgain(PeerId peer, Time now) {
+  if (now < resolve_again_at_[peer]) return false;
+  resolve_again_at_[peer] = now + 1s;
+  return Resolve(peers_[peer]);
+}
+
+bool PeerTable::Resolve(Peer& peer) const {
+  const Result<SocketAddress> found = resolve_(peer.info.address);
+  return found.ok() && std::exchange(peer.address, *found) != *found;
 }
 
 void OrderByPreference(std::span<PeerId> candidates, const std::vector<Peer>& peers, const std::string& zone,

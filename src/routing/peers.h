@@ -1,6 +1,7 @@
 // The nodes that a reader talks to, under numbers that stay the same from one view to the next.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -19,14 +20,25 @@ struct Peer {
 
 class PeerTable {
  public:
-  // Makes `nodes` the current set, and returns the number of each. Looks host names up, which can block.
+  using Resolver = std::function<Result<SocketAddress>(const std::string& address)>;
+
+  explicit PeerTable(Resolver resolve = SocketAddress::Resolve) : resolve_(std::move(resolve)) {}
+
+  // Makes `nodes` the current set, and returns the number of each. Looks host names up, which can block. A
+  // name that cannot be found keeps the address that it had.
   std::vector<PeerId> Update(const std::vector<NodeInfo>& nodes);
+  // For a peer that cannot be reached: looks its name up again, at most once a second. True if it has moved.
+  bool ResolveAgain(PeerId peer, Time now);
 
   // By PeerId.
   const std::vector<Peer>& peers() const { return peers_; }
 
  private:
+  bool Resolve(Peer& peer) const;
+
+  Resolver resolve_;
   std::vector<Peer> peers_;
+  std::vector<Time> resolve_again_at_;  // by PeerId; kNever for one that has left
   std::unordered_map<std::string, PeerId> ids_;
 };
 

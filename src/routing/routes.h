@@ -44,6 +44,7 @@ struct Routes {
   // newest.
   std::shared_ptr<const VersionRoutes> Pin(uint64_t min_version) const;
 
+  uint64_t serial = 0;  // rises with each that an engine makes
   std::vector<Peer> peers;
   std::vector<std::shared_ptr<const VersionRoutes>> versions;  // oldest first
   // Picks the engine's replicas: a router's rank among the routers, so that they take even shares; otherwise

@@ -8,21 +8,20 @@
 
 namespace sheaf {
 
-// Where one source's rows of one table begin.
-struct RowSource {
-  const std::byte* rows;
-  const RowStatus* statuses;
-};
-
-// Gives each ref's row and status, and adds one to tally[source] for each.
-void LocateRows(std::span<const RowRef> refs, const RowSource* sources, size_t row_bytes,
-                const std::byte** rows, RowStatus* statuses, uint32_t* tally);
+// Gives each ref's row, and sets used[source] to 1. A source's rows begin at starts[source * stride]. Returns
+// how many of the refs are to `counted_source`.
+size_t LocateRows(std::span<const RowRef> refs, const std::byte* const* starts, size_t stride,
+                  size_t row_bytes, uint32_t counted_source, const std::byte** rows, uint8_t* used);
 
 // CopyRows() looks this far past the end of its list, and fetches what it finds there without reading it.
 inline constexpr size_t kRowsAhead = 48;
 
 // By the time a batch is whole its replies have left the nearest caches, and the processor overlaps too few
-// misses by itself, so rows are fetched well ahead. Returns the end of the output.
-std::byte* CopyRows(std::span<const std::byte* const> rows, size_t row_bytes, std::byte* out);
+// misses by itself, so rows are fetched well ahead.
+//
+// A missing ID's row is zeros, so only the statuses of rows that begin with zeros need be fetched. Lists
+// those rows' positions, counted from `first`, in `blanks`, and returns the end of that list.
+uint32_t* CopyRows(std::span<const std::byte* const> rows, size_t row_bytes, std::byte* out, uint32_t first,
+                   uint32_t* blanks);
 
 }  // namespace sheaf

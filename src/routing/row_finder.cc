@@ -82,9 +82,10 @@ void RowFinder::AssignToShards(const Target& target, RowRef* __restrict refs) {
   }
 }
 
-void RowFinder::WriteLists(std::span<const uint64_t> ids, const RowRef* refs, uint64_t* const* lists) const {
+void RowFinder::WriteLists(std::span<const uint64_t> ids, const RowRef* refs, const uint32_t* starts,
+                           uint64_t* __restrict lists) const {
   for (const uint32_t position : std::span(misses_).first(miss_count_)) {
-    lists[SourceOf(refs[position])][IndexOf(refs[position])] = ids[position];
+    lists[starts[SourceOf(refs[position])] + IndexOf(refs[position])] = ids[position];
   }
 }
 

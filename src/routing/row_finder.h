@@ -39,8 +39,9 @@ class RowFinder {
   // first_shard + i must be asked for.
   void Find(const Target& target, std::span<const uint64_t> ids, RowRef* refs);
   std::span<const uint32_t> counts() const { return counts_; }
-  // Then writes each shard's IDs, in the order of their refs, to lists[shard].
-  void WriteLists(std::span<const uint64_t> ids, const RowRef* refs, uint64_t* const* lists) const;
+  // Then writes each shard's IDs, in the order of their refs, from lists[starts[shard]] on.
+  void WriteLists(std::span<const uint64_t> ids, const RowRef* refs, const uint32_t* starts,
+                  uint64_t* lists) const;
 
  private:
   size_t SelectMisses(const Target& target, size_t count, RowRef* refs);

@@ -13,7 +13,7 @@ Result<size_t> RowBytesOf(const ShardCall& call, const Copy& copy) {
     if (section.table >= tables.size()) {
       return Error(Code::kInvalidArgument, "the version has no table number ", section.table);
     }
-    bytes += size_t{section.count} * tables[section.table].row_bytes;
+    bytes += size_t{section.count} * copy.row_bytes(section.table);
   }
   if (bytes > kMaxCallRowBytes) {
     return Error(Code::kTooLarge, "a call's rows may take at most ", kMaxCallRowBytes, " bytes, not ", bytes);

@@ -1,0 +1,46 @@
+#include "routing/peers.h"
+
+#include <gtest/gtest.h>
+
+namespace sheaf {
+namespace {
+
+class PeerTableTest : public testing::Test {
+ protected:
+  std::string AddressOf(PeerId peer) const {
+    const std::optional<SocketAddress>& address = table_.peers()[peer].address;
+    return address ? address->ToString() : "none";
+  }
+
+  const std::vector<NodeInfo> nodes_ = {{.name = "a", .address = "host-a:7000"}};
+  std::string name_server_says_ = "127.0.0.1:7000";
+  PeerTable table_{[this](const std::string&) { return SocketAddress::Resolve(name_server_says_); }};
+  Time now_ = Time() + 1h;
+};
+
+TEST_F(PeerTableTest, KeepsAnAddressWhileNamesCannotBeLookedUp) {
+  table_.Update(nodes_);
+  name_server_says_ = "";
+  table_.Update(nodes_);
+  EXPECT_FALSE(table_.ResolveAgain(0, now_));
+  EXPECT_EQ(AddressOf(0), "127.0.0.1:7000");
+}
+
+TEST_F(PeerTableTest, FollowsANameThatMovesWithoutAskingTooOften) {
+  table_.Update(nodes_);
+  EXPECT_FALSE(table_.ResolveAgain(0, now_));
+  name_server_says_ = "127.0.0.2:7000";
+  EXPECT_FALSE(table_.ResolveAgain(0, now_ + 10ms));
+  EXPECT_TRUE(table_.ResolveAgain(0, now_ + 1s));
+  EXPECT_EQ(AddressOf(0), "127.0.0.2:7000");
+}
+
+TEST_F(PeerTableTest, ForgetsTheAddressOfANodeThatHasLeft) {
+  table_.Update(nodes_);
+  table_.Update({});
+  EXPECT_FALSE(table_.ResolveAgain(0, now_));
+  EXPECT_EQ(AddressOf(0), "none");
+}
+
+}  // namespace
+}  // namespace sheaf
