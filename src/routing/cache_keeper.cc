@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kNiceness = 5;
 constexpr Duration kReviewInterval = 250ms;
-constexpr int kRestAfterRebuilding = 10;  // times the time that it took
+constexpr int kRestAfterRebuilding = 10;  // times the time that it took, unless some ID surges
 // Sampled IDs a second: this many for each ID that the cache can hold, within bounds.
 constexpr size_t kSamplesPerCachedId = 25;
 constexpr size_t kLeastSampleRate = 50'000;
@@ -98,7 +98,8 @@ void CacheKeeper::Run() {
     if (!version) continue;
     Learn(*version, samples);
     const Time start = Now();
-    if (!cutting_over && (samples.empty() || start < next_rebuild)) continue;
+    const bool urgent = hot_list_.TakeSurge() || cutting_over;
+    if (!urgent && (samples.empty() || start < next_rebuild)) continue;
     Rebuild(*version);
     next_rebuild = start + ((Now() - start) * kRestAfterRebuilding);
   }

@@ -34,6 +34,30 @@ TEST(HotList, FindsTheHotIdsAmongOneOffsAndFollowsAChange) {
   EXPECT_GT(Found(list, 5000), kHot * 95 / 100);
 }
 
+TEST(HotList, TakesInASurgeLongBeforeItsCountsCouldCatchUp) {
+  constexpr uint64_t kSteady = 20'000;
+  constexpr uint64_t kFirstSurging = 1'000'000;
+  HotList list(kSteady);
+  Random random(1);
+  const auto feed = [&](int requests, size_t surging) {
+    std::vector<uint64_t> ids(4000);
+    for (int request = 0; request < requests; ++request) {
+      for (size_t i = 0; i < ids.size(); ++i)
+        ids[i] = i < surging ? kFirstSurging + i : random.Below(kSteady);
+      list.Observe("t", ids);
+    }
+  };
+  feed(900, 0);  // each steady ID is seen 180 times
+  list.TakeSurge();
+  feed(64, 0);
+  EXPECT_FALSE(list.TakeSurge());
+  feed(64, 500);
+  EXPECT_TRUE(list.TakeSurge());
+  EXPECT_EQ(std::ranges::count_if(list.Hottest({.tables = {{.name = "t"}}}, kSteady),
+                                  [](const HotList::Entry& entry) { return entry.id >= kFirstSurging; }),
+            500);
+}
+
 TEST(HotList, LeavesOutATableThatTheVersionLacks) {
   HotList list(kHot);
   Feed(list, 0, 50);
