@@ -143,16 +143,22 @@ void NetworkFaults::NoteNewConnection(const PacketHeader& syn) {
   const PortPair listening{syn.ports.remote, 0};
   const std::optional<uint64_t> caller = TcpSocketInode(syn.source_address, syn.target_address, syn.ports);
   const std::optional<uint64_t> listener = TcpSocketInode(syn.target_address, 0, listening);
-  pid_t caller_owner = kAny, listener_owner = kAny;
-  for (const pid_t pid : candidates) {
-    // Dead processes are dialled hundreds of times a second, and this search would hold up other callers.
-    if (!listener) break;
-    const std::unordered_set<uint64_t> inodes = SocketInodesOf(pid);
-    if (caller && inodes.contains(*caller)) caller_owner = pid;
-    if (listener && inodes.contains(*listener)) listener_owner = pid;
+  // A census takes milliseconds and holds up every other opening. So a burst of connections shares one, and
+  // a dead process, which is dialled hundreds of times a second, causes none.
+  if (listener && (census_.begun < syn.taken || census_.processes != candidates)) TakeCensus(candidates);
+  const auto owner_of = [&](std::optional<uint64_t> inode) {
+    const auto found = listener && inode ? census_.owners.find(*inode) : census_.owners.end();
+    return found == census_.owners.end() ? kAny : found->second;
+  };
+  NoteOwner(syn.ports, owner_of(caller));
+  NoteOwner(listening, owner_of(listener));
+}
+
+void NetworkFaults::TakeCensus(std::set<pid_t> processes) {
+  census_ = {.begun = Now(), .processes = std::move(processes)};
+  for (const pid_t pid : census_.processes) {
+    for (const uint64_t inode : SocketInodesOf(pid)) census_.owners[inode] = pid;
   }
-  NoteOwner(syn.ports, caller_owner);
-  NoteOwner(listening, listener_owner);
 }
 
 void NetworkFaults::NoteOwner(PortPair end, pid_t owner) {

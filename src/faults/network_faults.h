@@ -10,6 +10,7 @@
 #include <set>
 #include <shared_mutex>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "faults/delay_line.h"
@@ -68,11 +69,19 @@ class NetworkFaults {
  private:
   using Rules = std::multimap<std::string, PacketRule>;
 
+  // Who had which sockets open.
+  struct Census {
+    Time begun;
+    std::set<pid_t> processes;
+    std::unordered_map<uint64_t, pid_t> owners;  // By inode.
+  };
+
   explicit NetworkFaults(Divert divert) : divert_(divert) {}
 
   Status Enforce(Rules rules);
   Status WriteFilter();
   void NoteNewConnection(const PacketHeader& syn);
+  void TakeCensus(std::set<pid_t> processes);
   void NoteOwner(PortPair end, pid_t owner);
   std::optional<std::chrono::microseconds> Judge(const PacketHeader& packet);
   pid_t OwnerOf(PortPair end) const;
@@ -84,6 +93,7 @@ class NetworkFaults {
   Rules rules_;                       // Guarded by mutex_.
   std::map<PortPair, pid_t> owners_;  // The sockets of the processes in watched_. Guarded by mutex_.
   std::set<pid_t> watched_;           // Guarded by mutex_.
+  Census census_;                     // Used only by the thread that judges openings.
   std::unique_ptr<DelayLine> line_;   // Last, so that its threads end first.
 };
 

@@ -157,6 +157,7 @@ std::span<const QueuedPacket> PacketQueue::Take() {
     if (ReadAt<nlmsghdr>(notice, 0).nlmsg_type == (NFNL_SUBSYS_QUEUE << 8 | NFQNL_MSG_PACKET)) {
       QueuedPacket& packet = taken_.emplace_back(ParseNotice(notice, now, calendar_now));
       packet.sent = last_sent_ = std::max(packet.sent, last_sent_);
+      packet.header.taken = now;
     }
   }
   return taken_;

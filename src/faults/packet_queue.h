@@ -19,6 +19,7 @@ struct PacketHeader {
   uint32_t target_address = 0;
   PortPair ports;
   bool opens_connection = false;  // SYN without ACK.
+  Time taken;                     // From its queue, so its sockets existed by then.
 };
 
 struct QueuedPacket {
