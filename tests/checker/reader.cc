@@ -91,6 +91,7 @@ bool IsAnswered(Code code) { return code == Code::kOk || code == Code::kUnknownT
 struct Attempt {
   Request request;
   Read read;
+  std::shared_ptr<const Question> borrowed;  // freed when the lookup ends, so that a later use shows
 };
 
 // Output memory whose every byte is known, so that a stray write shows.
@@ -187,12 +188,13 @@ class Ranker {
   const Question& AnyQuestion() const { return questions_[Below(questions_.size())]; }
 
   static Attempt Prepare(const Question& question, Style style, microseconds deadline) {
-    return {
-        {.tables = question.tables, .lengths = question.lengths, .ids = question.ids, .deadline = deadline},
-        {.start_ns = UnixNs(),
-         .deadline_us = static_cast<uint32_t>(deadline.count()),
-         .request = question.index,
-         .style = style}};
+    const auto copy = std::make_shared<const Question>(question);
+    return {{.tables = copy->tables, .lengths = copy->lengths, .ids = copy->ids, .deadline = deadline},
+            {.start_ns = UnixNs(),
+             .deadline_us = static_cast<uint32_t>(deadline.count()),
+             .request = question.index,
+             .style = style},
+            copy};
   }
 
   // A lookup of the newest version. Some pass on another reader's floor, and some take a partial result.
@@ -217,7 +219,8 @@ class Ranker {
   }
 
   Code AskInto(Client& client, WatchedBuffer& buffer, Attempt attempt) {
-    auto& [request, read] = attempt;
+    const Request& request = attempt.request;
+    Read& read = attempt.read;
     if (!buffer.IsUntouched()) read.flags |= kBufferTouched;
     const Output output = buffer.Poison(request.ids.size());
     const Result<Outcome> outcome = client.Lookup(request, output);
@@ -258,6 +261,7 @@ class Ranker {
       client.LookupAsync(attempt.request, [this, attempt, calls](const Answer& answer) mutable {
         if (++*calls > 1) attempt.read.flags |= kNotCalledOnce;
         Receive(attempt, answer);
+        attempt.borrowed.reset();
         --in_flight_;
       });
     }

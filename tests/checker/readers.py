@@ -63,7 +63,8 @@ class Readers:
 
     def start(self, count: int, pause_us: int) -> None:
         for slot in range(count):
-            options = ["--slot", slot, "--pause-us", pause_us, "--threads", 1 + slot // 3 % 2]
+            options: list[object] = ["--slot", slot, "--pause-us", pause_us]
+            options += ["--threads", 3 if slot % 6 in (2, 3, 4) else 1]
             options += ["--life-ms", SHORT_LIFE_MS if slot % 6 in (2, 3) else 0]
             name, command = self._command(f"reader{slot}", slot % 6 in (1, 2, 4), *options)
             self.processes[name] = subprocess.Popen(command, stdin=subprocess.PIPE)

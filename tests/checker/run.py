@@ -121,7 +121,7 @@ class Clients:
 
 
 def run_local(options: Options) -> None:
-    shape = ["--shards", options.shards, "--spares", SPARES, "--routers", ROUTERS, "--router-threads", 2]
+    shape = ["--shards", options.shards, "--spares", SPARES, "--routers", ROUTERS, "--router-threads", 3]
     with contextlib.ExitStack() as stack, contextlib.suppress(GaveUpError):
         cluster = LocalCluster(options.folder / "cluster")
         stack.callback(cluster.remove)

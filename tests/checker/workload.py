@@ -22,6 +22,7 @@ NUMPY_TYPES = {"float32": "<f4", "float16": "<f2", "bfloat16": "V2", "int8": "i1
 HOT_IDS = 40
 EDGE_IDS = (0, 1, 2**64 - 1, 2**63, 2**63 - 1, 2**32, 2**32 + 1, 2**32 - 1)
 MIXED_REQUESTS = 192
+SWEEP_FEATURE_IDS = 10_000
 
 
 @dataclass(frozen=True)
@@ -144,12 +145,17 @@ def requests() -> list[Request]:
     def mixed(index: int) -> Request:
         if index % 16 == 0:  # can be answered by a cache alone
             return [("items", np.array([int(draw() * HOT_IDS) for _ in range(3)], np.intp))]
+        if index % 96 == 2:  # as large as a ranker's, so that an engine's threads share the work
+            return [feature(table, 100) for table in ("items", "users", "items", "tiny") * 10]
         request = [feature("items", int(draw() * 80)), feature("tiny", int(draw() * 4))]
         request += [feature("users", int(draw() * 30)), feature("items", 1 + int(draw() * 10))]
         return [feature(PASSING_TABLE, 10), *request] if index % 8 == 1 else request
 
-    sweeps: list[Request] = [[(name, np.arange(table.size))] for name, table in TABLES.items()]
-    return sweeps + [mixed(index) for index in range(MIXED_REQUESTS)]
+    def sweep(table: str) -> Request:
+        places = np.arange(TABLES[table].size)
+        return [(table, part) for part in np.split(places, places[SWEEP_FEATURE_IDS::SWEEP_FEATURE_IDS])]
+
+    return [sweep(table) for table in TABLES] + [mixed(index) for index in range(MIXED_REQUESTS)]
 
 
 def write_requests(path: Path) -> None:
