@@ -103,7 +103,7 @@ Status Trouble::PrepareAndApply(const FaultSpec& fault) {
   }
   KeepTimeExactly();
   std::this_thread::sleep_until(start_ + FromSeconds(fault.at_s));
-  const Status applied = Apply(fault);
+  Status applied = Apply(fault);
   SHEAF_TRY(network_->Lift(name));
   return applied;
 }

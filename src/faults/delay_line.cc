@@ -42,8 +42,8 @@ Result<std::unique_ptr<DelayLine>> DelayLine::Create(const std::string& table, u
   for (uint32_t queue = 0; queue <= threads; ++queue)
     script += Cat("add chain ip ", table, ' ', ChainOf(queue), ';');
   SHEAF_TRY(RunProgram({"nft", script}));
-  for (uint16_t number = 0; number <= threads; ++number) {
-    SHEAF_ASSIGN(PacketQueue queue, PacketQueue::Open(number, table, ChainOf(number)));
+  for (uint32_t number = 0; number <= threads; ++number) {
+    SHEAF_ASSIGN(PacketQueue queue, PacketQueue::Open(static_cast<uint16_t>(number), table, ChainOf(number)));
     line->threads_.emplace_back(&DelayLine::Serve, line.get(), std::move(queue), number == kOpeningsQueue);
   }
   return line;
