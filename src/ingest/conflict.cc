@@ -49,6 +49,11 @@ Status FindConflict(const TableFiles& table, uint64_t id) {
 
 }  // namespace
 
+std::string IdText(uint64_t id) {
+  const auto as_signed = static_cast<int64_t>(id);
+  return as_signed < 0 ? Cat(id, " (", as_signed, ")") : Cat(id);
+}
+
 Status ExplainConflict(const Status& refusal, const std::vector<TableFiles>& tables) {
   const std::optional<uint64_t> id = IdNamedIn(refusal.message());
   if (refusal.code() != Code::kInvalidArgument || !id) return refusal;
@@ -56,9 +61,8 @@ Status ExplainConflict(const Status& refusal, const std::vector<TableFiles>& tab
     if (refusal.message().find(table.name) == std::string::npos) continue;
     const Status found = FindConflict(table, *id);
     if (found.code() != Code::kConflict) continue;
-    const auto as_signed = static_cast<int64_t>(*id);
-    return Error(Code::kInvalidArgument, "table ", table.name, " has a duplicate ID ", *id,
-                 as_signed < 0 ? Cat(" (", as_signed, ")") : "", ", ", found.message());
+    return Error(Code::kInvalidArgument, "table ", table.name, " has a duplicate ID ", IdText(*id), ", ",
+                 found.message());
   }
   return refusal;
 }

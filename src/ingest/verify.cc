@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/hash.h"
+#include "ingest/conflict.h"
 #include "ingest/retry.h"
 
 namespace sheaf {
@@ -107,7 +108,7 @@ class TableChecker {
   void Note(uint64_t& count, uint64_t id, std::string_view what, const ArrayFile& source) {
     ++count;
     if (verdict_.problems.size() < TableVerdict::kMaxExamples) {
-      verdict_.problems.push_back(Cat("ID ", id, " ", what, " ", source.Name()));
+      verdict_.problems.push_back(Cat("ID ", IdText(id), " ", what, " ", source.Name()));
     }
   }
 
