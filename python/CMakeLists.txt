@@ -5,10 +5,11 @@ execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir OUTPUT_VARI
                 OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
 find_package(nanobind CONFIG REQUIRED)
 
-nanobind_add_module(_native NB_SUPPRESS_WARNINGS NOMINSIZE native/lookups.cc native/module.cc native/reply.cc
-                    native/writer.cc)
+nanobind_add_module(_native NB_SUPPRESS_WARNINGS NOMINSIZE native/lookups.cc native/module.cc native/query.cc
+                    native/reply.cc native/writer.cc)
 target_link_libraries(_native PRIVATE sheaf_client sheaf_ingest Python::NumPy)
-target_compile_definitions(_native PRIVATE SHEAF_VERSION="${PROJECT_VERSION}")
+# Without NDEBUG, nanobind checks for the GIL at every change of a reference count.
+target_compile_definitions(_native PRIVATE NDEBUG SHEAF_VERSION="${PROJECT_VERSION}")
 # The module brings its own C++ runtime and shows only its entry point, so it loads beside any other extension.
 target_link_options(_native PRIVATE -static-libstdc++ -Wl,--exclude-libs,ALL)
 

@@ -106,7 +106,7 @@ nb::object Reply::Statuses(nb::handle_t<Reply> self, size_t feature) {
   return View(self, reply.data_.data() + at.statuses_at, std::array<npy_intp, 1>{at.ids}, NPY_UINT8);
 }
 
-nb::dict Reply::RowsByName(nb::handle_t<Reply> self, const nb::list& names) {
+nb::dict Reply::RowsByName(nb::handle_t<Reply> self, const nb::tuple& names) {
   nb::dict rows;
   size_t feature = 0;
   for (const nb::handle name : names) {

@@ -37,7 +37,7 @@ class Reply {
   static nb::object Rows(nb::handle_t<Reply> self, size_t feature);
   static nb::object Statuses(nb::handle_t<Reply> self, size_t feature);
   // Every feature's rows under its name; empty if a name repeats or a table is bfloat16.
-  static nb::dict RowsByName(nb::handle_t<Reply> self, const nb::list& names);
+  static nb::dict RowsByName(nb::handle_t<Reply> self, const nb::tuple& names);
 
   Status status_;
   uint64_t version_ = 0;

@@ -11,17 +11,13 @@ class Inbox:
     """One for each loop, shared by all clients. Only the loop's own thread uses it."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self._mailbox = _native.Mailbox()
-        self._tickets = itertools.count()
+        self.mailbox = _native.Mailbox()
+        self.new_ticket = itertools.count().__next__
         self._waiting: dict[int, asyncio.Future[_native.Reply]] = {}
-        loop.add_reader(self._mailbox.fileno(), self._deliver)
+        loop.add_reader(self.mailbox.fileno(), self._deliver)
 
-    async def submit(
-        self, connection: _native.Connection, query: _native.Query, version: int | None
-    ) -> _native.Reply:
-        """Sends a lookup and waits for it. If cancelled, its reply is dropped."""
-        ticket = next(self._tickets)
-        connection.submit(query, version, self._mailbox, ticket)
+    async def expect(self, ticket: int) -> _native.Reply:
+        """Waits for the lookup just submitted with this ticket. If cancelled, its reply is dropped."""
         self._waiting[ticket] = asyncio.get_running_loop().create_future()
         try:
             return await self._waiting[ticket]
@@ -29,7 +25,7 @@ class Inbox:
             del self._waiting[ticket]
 
     def _deliver(self) -> None:
-        for ticket, outcome in self._mailbox.drain():
+        for ticket, outcome in self.mailbox.drain():
             future = self._waiting.get(ticket)
             if future is None or future.done():
                 continue

@@ -1,4 +1,4 @@
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -13,13 +13,6 @@ OptionFields: TypeAlias = tuple[str, str, int | None, bool]
 # Table, action, shape, rows now, writes and deletes.
 ChangeFields: TypeAlias = tuple[str, str, str, int, int, int]
 
-class Query:
-    def __init__(
-        self, tables: Sequence[str], deadline_ms: float, min_version: int, allow_partial: bool, /
-    ) -> None: ...
-    def set_arrays(self, arrays: Iterable[Any], /) -> None: ...
-    def set_jagged(self, values: Any, lengths: Any) -> None: ...
-
 class Reply:
     @property
     def version(self) -> int: ...
@@ -30,7 +23,7 @@ class Reply:
     def rows(self, feature: int, /) -> NDArray[Any]: ...
     def statuses(self, feature: int, /) -> NDArray[np.uint8]: ...
     # Empty if a name repeats or a table is bfloat16.
-    def rows_by_name(self, names: list[str], /) -> dict[Any, NDArray[Any]]: ...
+    def rows_by_name(self, names: tuple[str, ...], /) -> dict[Any, NDArray[Any]]: ...
 
 class Mailbox:
     def fileno(self) -> int: ...
@@ -43,8 +36,27 @@ class Connection:
     def close(self) -> None: ...
     def floor(self) -> int: ...
     def describe(self, version: int | None) -> tuple[int, list[tuple[str, int, int, int]]]: ...
-    def lookup(self, query: Query, version: int | None) -> Reply: ...
-    def submit(self, query: Query, version: int | None, mailbox: Mailbox, ticket: int) -> None: ...
+    # Both return the names of the request's tables.
+    def lookup(
+        self,
+        request: object,
+        deadline_ms: float,
+        min_version: int,
+        allow_partial: bool,
+        version: int | None,
+        /,
+    ) -> tuple[tuple[str, ...], Reply]: ...
+    def submit(
+        self,
+        request: object,
+        deadline_ms: float,
+        min_version: int,
+        allow_partial: bool,
+        version: int | None,
+        mailbox: Mailbox,
+        ticket: int,
+        /,
+    ) -> tuple[str, ...]: ...
 
 class Part:
     def write(

@@ -3,7 +3,7 @@
 import dataclasses
 import os
 from collections.abc import Mapping, Sequence
-from typing import TypeAlias, TypedDict, Unpack
+from typing import TypeAlias, TypedDict
 
 from sheaf import _native
 from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType
@@ -47,32 +47,11 @@ Request: TypeAlias = Mapping[str, ArrayLike] | Jagged
 
 
 class LookupOptions(TypedDict, total=False):
-    """The keywords of a lookup."""
+    """The keywords of a lookup, for typing a function that passes them on."""
 
-    deadline_ms: float  # by default 100
-    min_version: int  # the answer comes from this version or a newer one
-    allow_partial: bool  # at the deadline, mark the late IDs UNAVAILABLE instead of raising
-
-
-def _query(
-    request: Request,
-    deadline_ms: float = DEFAULT_DEADLINE_MS,
-    min_version: int = 0,
-    allow_partial: bool = False,
-) -> tuple[list[str], _native.Query]:
-    try:
-        tables = list(request.tables if isinstance(request, Jagged) else request.keys())
-        query = _native.Query(tables, deadline_ms, min_version, allow_partial)
-    except (AttributeError, TypeError):
-        raise TypeError(
-            "a lookup takes a Jagged or a mapping from table name to IDs, with deadline_ms a number, "
-            "min_version an integer from 0 and allow_partial a bool"
-        ) from None
-    if isinstance(request, Jagged):
-        query.set_jagged(request.values, request.lengths)
-    else:
-        query.set_arrays(request.values())
-    return tables, query
+    deadline_ms: float
+    min_version: int
+    allow_partial: bool
 
 
 class Reader:
@@ -82,18 +61,39 @@ class Reader:
         self._connection = connection
         self._version = version
 
-    def lookup(self, request: Request, **options: Unpack[LookupOptions]) -> LookupResult:
+    def lookup(
+        self,
+        request: Request,
+        *,
+        deadline_ms: float = DEFAULT_DEADLINE_MS,
+        min_version: int = 0,
+        allow_partial: bool = False,
+    ) -> LookupResult:
         """Fetches the rows of each table's IDs, all from one version. Other threads run meanwhile.
 
-        A lookup that cannot be answered in full by its deadline raises a SheafError, unless `allow_partial`.
+        That version is `min_version` or a newer one. A lookup that cannot be answered in full by its deadline
+        raises a SheafError, or with `allow_partial` marks the late IDs UNAVAILABLE.
         """
-        tables, query = _query(request, **options)
-        return LookupResult(tables, self._connection.lookup(query, self._version))
+        tables, reply = self._connection.lookup(
+            request, deadline_ms, min_version, allow_partial, self._version
+        )
+        return LookupResult(tables, reply)
 
-    async def lookup_async(self, request: Request, **options: Unpack[LookupOptions]) -> LookupResult:
+    async def lookup_async(
+        self,
+        request: Request,
+        *,
+        deadline_ms: float = DEFAULT_DEADLINE_MS,
+        min_version: int = 0,
+        allow_partial: bool = False,
+    ) -> LookupResult:
         """As `lookup`, for asyncio. It takes no thread, so many can be in flight."""
-        tables, query = _query(request, **options)
-        return LookupResult(tables, await current_inbox().submit(self._connection, query, self._version))
+        inbox = current_inbox()
+        ticket = inbox.new_ticket()
+        tables = self._connection.submit(
+            request, deadline_ms, min_version, allow_partial, self._version, inbox.mailbox, ticket
+        )
+        return LookupResult(tables, await inbox.expect(ticket))
 
     def describe(self) -> VersionInfo:
         """The version that a lookup would read now, and its tables."""

@@ -31,7 +31,7 @@ class LookupResult(Mapping[str, NDArray[Any]]):
 
     __slots__ = ("_by_name", "_by_position", "_positions", "_reply", "_tables")
 
-    def __init__(self, tables: list[str], reply: _native.Reply) -> None:
+    def __init__(self, tables: tuple[str, ...], reply: _native.Reply) -> None:
         self._tables = tables
         self._reply = reply
         self._by_name = reply.rows_by_name(tables)  # In the usual case, all that a ranker takes.

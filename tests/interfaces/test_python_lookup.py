@@ -2,6 +2,7 @@ import asyncio
 import gc
 import os
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -82,6 +83,45 @@ def test_signed_and_unsigned_spell_the_same_id(cluster: Cluster, client: sheaf.C
 def test_what_is_not_a_vector_of_integers_is_refused(client: sheaf.Client, tables: Tables, ids: Any) -> None:
     with pytest.raises(sheaf.InvalidArgumentError, match="ID"):
         client.lookup({"u8": ids})
+
+
+@pytest.mark.parametrize(
+    ("request_", "options"),
+    [
+        (None, {}),
+        ([1], {}),
+        ({1: [1]}, {}),
+        ({"u8": [1]}, {"deadline_ms": None}),
+        ({"u8": [1]}, {"min_version": -1}),
+        ({"u8": [1]}, {"allow_partial": "no"}),
+    ],
+)
+def test_arguments_of_the_wrong_type_are_refused(client: sheaf.Client, request_: Any, options: Any) -> None:
+    with pytest.raises(TypeError, match="a lookup takes"):
+        client.lookup(request_, **options)
+
+
+def test_each_request_is_read_with_its_own_tables(client: sheaf.Client, tables: Tables) -> None:
+    """The client keeps the last request's names, and the IDs outgrow the room made for the first table's."""
+    for names in (["u8", "i8"], ["u8", "i8"], ["i8", "u8"], ["i8"], ["i8", "f32", "u8"], [], ["u8"]):
+        request = {name: np.arange(30**at) for at, name in enumerate(names)}
+        jagged = sheaf.Jagged(
+            names, [i for ids in request.values() for i in ids], list(map(len, request.values()))
+        )
+        for form in (request, types.MappingProxyType(request), jagged):
+            result = client.lookup(form, deadline_ms=DEADLINE_MS)
+            assert list(result) == names
+            for name, ids in request.items():
+                assert result[name].tobytes() == tables[name][ids].tobytes()
+
+
+def test_an_asynchronous_lookup_takes_a_copy_of_its_ids(client: sheaf.Client, tables: Tables) -> None:
+    async def change_them_meanwhile() -> sheaf.LookupResult:
+        ids = np.arange(ROWS)
+        asyncio.get_running_loop().call_soon(ids.fill, 0)
+        return await client.lookup_async(sheaf.Jagged(["u8"], ids, [ROWS]), deadline_ms=DEADLINE_MS)
+
+    assert np.array_equal(asyncio.run(change_them_meanwhile())["u8"], tables["u8"])
 
 
 def test_jagged_requests_have_bags_and_shared_tables(client: sheaf.Client, tables: Tables) -> None:

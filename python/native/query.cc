@@ -1,0 +1,200 @@
+#include "query.h"
+
+#include <nanobind/stl/string.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "numpy_api.h"
+
+namespace sheaf::python {
+namespace {
+
+[[noreturn]] void RaiseUsage() {
+  throw nb::type_error(
+      "a lookup takes a Jagged or a mapping from table name to IDs, with deadline_ms a number, "
+      "min_version an integer from 0 and allow_partial a bool");
+}
+
+template <class T>
+T Argument(nb::handle object) {
+  T value{};
+  if (!nb::try_cast(object, value)) RaiseUsage();
+  return value;
+}
+
+// `object` as a NumPy array, if it is a contiguous vector in this machine's byte order.
+PyArrayObject* AsVector(nb::handle object) {
+  if (!PyArray_CheckExact(object.ptr())) return nullptr;
+  auto* array = reinterpret_cast<PyArrayObject*>(object.ptr());
+  return PyArray_NDIM(array) == 1 && PyArray_ISCARRAY_RO(array) ? array : nullptr;
+}
+
+// The caller's IDs as a vector of 64-bit integers, in the caller's own memory if they already are one.
+class IdArray {
+ public:
+  // `what` names the IDs in errors.
+  IdArray(nb::handle ids, nb::handle what) {
+    if (Take(nb::borrow(ids)) || Take(QuickConversion(ids))) return;
+    SHEAF_CHECK(Take(nb::module_::import_("sheaf._arrays").attr("as_ids")(ids, what)));
+  }
+
+  std::span<const uint64_t> span() const { return ids_; }
+  const nb::object& owner() const { return owner_; }
+
+ private:
+  bool Take(nb::object object) {
+    PyArrayObject* array = object.is_valid() ? AsVector(object) : nullptr;
+    if (array == nullptr || !PyArray_ISINTEGER(array)) return false;
+    if (PyArray_ITEMSIZE(array) != sizeof(uint64_t)) {
+      // Signed IDs keep their sign.
+      return Take(nb::steal(PyArray_Cast(array, NPY_INT64)));
+    }
+    ids_ = {static_cast<const uint64_t*>(PyArray_DATA(array)), static_cast<size_t>(PyArray_DIM(array, 0))};
+    owner_ = std::move(object);
+    return true;
+  }
+
+  // For a list of Python's own integers that fit in an int64, or a PyTorch tensor in main memory.
+  static nb::object QuickConversion(nb::handle ids) {
+    static PyObject* const kToNumpy = PyUnicode_InternFromString("numpy");
+    nb::object array = PyList_CheckExact(ids.ptr())
+                           ? ArrayOfList(nb::borrow<nb::list>(ids))
+                           : nb::steal(PyObject_CallMethodNoArgs(ids.ptr(), kToNumpy));
+    PyErr_Clear();
+    return array;
+  }
+
+  static nb::object ArrayOfList(const nb::list& list) {
+    const auto size = static_cast<npy_intp>(list.size());
+    nb::object array = nb::steal(PyArray_SimpleNew(1, &size, NPY_INT64));
+    if (!array.is_valid()) return {};
+    auto* next = static_cast<int64_t*>(PyArray_DATA(AsVector(array)));
+    for (const nb::handle item : list) {
+      if (!PyLong_CheckExact(item.ptr())) return {};
+      int overflow = 0;
+      *next++ = PyLong_AsLongLongAndOverflow(item.ptr(), &overflow);
+      if (overflow != 0) return {};
+    }
+    return array;
+  }
+
+  nb::object owner_;
+  std::span<const uint64_t> ids_;
+};
+
+// `bags` has the same number of entries for each table, as a batch of samples does.
+void SetLengths(Query& query, std::span<const uint64_t> bags) {
+  const size_t id_count = query.ids.size();
+  const size_t features = query.tables->size();
+  if (features == 0 ? !bags.empty() : bags.size() % features != 0) {
+    RaiseIfFailed(
+        Error(Code::kInvalidArgument, bags.size(), " lengths do not divide among ", features, " tables"));
+  }
+  query.lengths.resize(features);
+  uint64_t left = id_count;
+  for (size_t feature = 0; feature < features; ++feature) {
+    const size_t batch = bags.size() / features;
+    for (const uint64_t bag : bags.subspan(feature * batch, batch)) {
+      if (bag > left) {
+        RaiseIfFailed(Error(Code::kInvalidArgument, "the lengths are negative or add up to more than the ",
+                            id_count, " values"));
+      }
+      left -= bag;
+      query.lengths[feature] += static_cast<uint32_t>(bag);
+    }
+  }
+  if (left != 0) RaiseIfFailed(Error(Code::kInvalidArgument, "the lengths leave ", left, " values over"));
+}
+
+}  // namespace
+
+void Query::Append(std::span<const uint64_t> more, size_t expected) {
+  if (more.empty()) return;
+  const size_t size = ids.size() + more.size();
+  if (size * sizeof(uint64_t) > own_ids.size())
+    own_ids.Resize(std::max({size, 2 * ids.size(), expected}) * sizeof(uint64_t));
+  std::ranges::copy(more, own_ids.as<uint64_t>() + ids.size());
+  ids = {own_ids.as<uint64_t>(), size};
+}
+
+Query ParsedQuery::Detach() {
+  if (lender.is_valid()) query.Append(std::exchange(query.ids, {}), 0);
+  return std::move(query);
+}
+
+ParsedQuery QueryParser::Parse(nb::handle request, nb::handle deadline_ms, nb::handle min_version,
+                               nb::handle allow_partial) {
+  ParsedQuery parsed{.query = {.deadline = FromMilliseconds(Argument<double>(deadline_ms)),
+                               .min_version = Argument<uint64_t>(min_version),
+                               .allow_partial = Argument<bool>(allow_partial)}};
+  if (PyDict_CheckExact(request.ptr())) {
+    ParseDict(request, parsed);
+  } else if (nb::isinstance(request, jagged_type_)) {
+    ParseJagged(request, parsed);
+  } else {
+    if (!nb::hasattr(request, "keys")) RaiseUsage();
+    nb::dict copy;
+    copy.update(request);
+    ParseDict(copy, parsed);
+  }
+  return parsed;
+}
+
+// Converting IDs can run Python code, which may change the dict. So each name is taken together with its IDs.
+void QueryParser::ParseDict(nb::handle request, ParsedQuery& parsed) {
+  const auto tables = static_cast<size_t>(PyDict_Size(request.ptr()));
+  Query& query = parsed.query;
+  query.lengths.reserve(tables);
+  std::vector<nb::object> names;
+  names.reserve(tables);
+  PyObject* name = nullptr;
+  PyObject* ids = nullptr;
+  for (Py_ssize_t at = 0; PyDict_Next(request.ptr(), &at, &name, &ids) != 0;) {
+    const IdArray array(nb::borrow(ids), names.emplace_back(nb::borrow(name)));
+    // Tables mostly get similar numbers of IDs.
+    query.Append(array.span(), std::min(array.span().size() * tables, kMaxRequestIds));
+    query.lengths.push_back(static_cast<uint32_t>(array.span().size()));
+  }
+  SetNames(names, parsed);
+}
+
+void QueryParser::ParseJagged(nb::handle request, ParsedQuery& parsed) {
+  static PyObject* const kTables = PyUnicode_InternFromString("tables");
+  static PyObject* const kValues = PyUnicode_InternFromString("values");
+  static PyObject* const kLengths = PyUnicode_InternFromString("lengths");
+  const nb::object tables = nb::getattr(request, kTables);
+  if (!nb::isinstance<nb::iterable>(tables)) RaiseUsage();
+  std::vector<nb::object> names;
+  names.reserve(nb::len_hint(tables));
+  for (const nb::handle name : tables) names.push_back(nb::borrow(name));
+  SetNames(names, parsed);
+
+  const IdArray lengths(nb::getattr(request, kLengths), kLengths);
+  const IdArray values(nb::getattr(request, kValues), kValues);
+  parsed.lender = values.owner();
+  parsed.query.ids = values.span();
+  SetLengths(parsed.query, lengths.span());
+}
+
+void QueryParser::SetNames(std::span<const nb::object> names, ParsedQuery& parsed) {
+  if (std::ranges::equal(names, std::span(PySequence_Fast_ITEMS(names_.ptr()), names_.size()), {},
+                         &nb::object::ptr)) {
+    parsed.names = names_;
+    parsed.query.tables = tables_;
+    return;
+  }
+  auto tables = std::make_shared<std::vector<std::string>>();
+  tables->reserve(names.size());
+  nb::list list;
+  for (const nb::object& name : names) {
+    tables->push_back(Argument<std::string>(name));
+    list.append(name);
+  }
+  parsed.names = nb::tuple(list);
+  parsed.query.tables = tables_ = std::move(tables);
+  names_ = parsed.names;
+}
+
+}  // namespace sheaf::python
