@@ -79,7 +79,7 @@ fuzz:
 	scripts/fuzz.sh build/asan $(FUZZ_SECONDS) $(JOBS)
 
 package: env
-	@$(INSTALL) build package
+	@$(INSTALL) build python package
 	$(call build,release,sheaf sheaf-bench sheaf_shared)
 	rm -rf dist
 	cd build/release && cpack

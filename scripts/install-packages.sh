@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs those Debian packages of the named groups that are missing.
-# Usage: install-packages.sh build|test|lint|package...
+# Usage: install-packages.sh build|test|lint|python|package...
 set -euo pipefail
 
 declare -A groups=(
@@ -10,7 +10,8 @@ declare -A groups=(
   [test]="git patch curl jq etcd-client iproute2 nftables memcached prometheus chromium
     e2fsprogs libfaketime libeatmydata1"
   [lint]="git clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev llvm-19 shellcheck"
-  [package]="dpkg-dev file git python3-numpy systemd"
+  [python]="git python3-dev python3-venv"
+  [package]="dpkg-dev file python3-numpy systemd"
 )
 [[ $(uname -m) != x86_64 ]] || groups[build]+=" libipsec-mb-dev"
 

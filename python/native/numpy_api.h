@@ -8,3 +8,6 @@
 #define NO_IMPORT_ARRAY
 #endif
 #include <numpy/arrayobject.h>
+
+static_assert(NPY_ABI_VERSION >= 0x02000000,
+              "a module built with NumPy 1's headers does not load in NumPy 2");

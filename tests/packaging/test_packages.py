@@ -1,7 +1,7 @@
 """What `make package` leaves in dist/ does the main job away from the checkout."""
 
 import os
-import sys
+import sysconfig
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -79,19 +79,15 @@ def test_c_and_cpp_programs_build_against_the_deb(usr: Path, cluster: Cluster, t
 @pytest.mark.parametrize("source", ["wheel", "git"])
 def test_pip_installs_a_working_package(cluster: Cluster, tmp_path: Path, source: str) -> None:
     (wheel,) = ROOT.glob("dist/*.whl")
-    pip = [sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation"]
+    pip = [DEBIAN_PYTHON, "-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation"]
     requirement = wheel if source == "wheel" else f"git+{ROOT.as_uri()}"
     # The wheel has shown that an optimised build works, and a second one would take minutes.
     quick = {"SKBUILD_CMAKE_BUILD_TYPE": "None", "CXXFLAGS": "-O0"}
-    run(*pip, "--target", tmp_path, requirement, env=os.environ | quick, timeout=BUILD_TIMEOUT_S)
+    # These stand in for the packages that pip would fetch for the build. Debian's older NumPy is there too.
+    tools = {"PYTHONPATH": sysconfig.get_path("platlib")}
+    run(*pip, "--target", tmp_path, requirement, env=BARE | quick | tools, timeout=BUILD_TIMEOUT_S)
     assert (tmp_path / "sheaf/third-party/nanobind.txt").exists()
     assert (tmp_path / "sheaf/py.typed").exists()
-    run(
-        DEBIAN_PYTHON,
-        "-c",
-        MAIN_JOB,
-        cluster.folder,
-        tmp_path,
-        env=BARE | {"PYTHONPATH": str(tmp_path)},
-        cwd=tmp_path,
-    )
+    for numpy_from in ("", os.pathsep + tools["PYTHONPATH"]):  # Debian's NumPy 1, then NumPy 2
+        environment = BARE | {"PYTHONPATH": f"{tmp_path}{numpy_from}"}
+        run(DEBIAN_PYTHON, "-c", MAIN_JOB, cluster.folder, tmp_path, env=environment, cwd=tmp_path)
