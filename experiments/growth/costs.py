@@ -3,7 +3,7 @@
 Usage: costs.py PROGRAMS_FOLDER SCRATCH_FOLDER WORKLOAD SHARDS LANES [RANKERS]
 
 LANES is 0 for the planner's choice. With RANKERS, it instead measures how fast a version reaches that many
-clients, whose requests are cut to one ID a table so that one machine can carry them.
+clients.
 """
 
 import json
@@ -17,14 +17,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
 DEADLINE_MS = 1000  # so that a late request still counts its work
 RATE = 200
 RUN_S = 8
+REACH_RUN_S = 12
 FEW_RANKERS = 25
 GENERATORS = 5
-TIME_TO_CONNECT_S = 45
+TIME_TO_WARM_UP_S = 7
+RANKERS_CONNECTED_PER_S = 200
 RATE_PER_RANKER = 2
 
 
@@ -63,22 +63,14 @@ def open_files(process: Path) -> int:
     return len(list((process / "fd").iterdir()))
 
 
-def variant(workload: Path, folder: Path, versions: int, short_requests: bool) -> Path:
+def variant(workload: Path, folder: Path, versions: int) -> Path:
     folder.mkdir()
     spec = json.loads((workload / "workload.json").read_text())
     spec |= {"deadline_ms": DEADLINE_MS, "versions": spec["versions"][:versions]}
     (folder / "workload.json").write_text(json.dumps(spec))
     for version in spec["versions"]:
         (folder / version["dir"]).symlink_to(workload / version["dir"])
-    if not short_requests:
-        (folder / "requests").symlink_to(workload / "requests")
-        return folder
-    (folder / "requests").mkdir()
-    lengths = np.load(workload / "requests/lengths.npy")
-    firsts = np.cumsum(lengths, dtype=np.int64) - lengths.ravel()
-    ids = np.load(workload / "requests/ids.npy", mmap_mode="r")
-    np.save(folder / "requests/ids.npy", ids[firsts[lengths.ravel() > 0]])
-    np.save(folder / "requests/lengths.npy", np.minimum(lengths, 1))
+    (folder / "requests").symlink_to(workload / "requests")
     return folder
 
 
@@ -116,9 +108,9 @@ def run_generators(cluster: Cluster, workload: Path, rankers: int) -> Any:
         "--rate",
         share * RATE_PER_RANKER,
         "--duration",
-        12,
+        REACH_RUN_S,
         "--start-at",
-        time.time() + TIME_TO_CONNECT_S,
+        time.time() + TIME_TO_WARM_UP_S + rankers / RANKERS_CONNECTED_PER_S,
     ]
     parts = [workload / f"part{index}" for index in range(GENERATORS)]
     with ThreadPoolExecutor(GENERATORS) as pool:
@@ -147,11 +139,11 @@ def main() -> None:
     scratch.mkdir()
     cluster = Cluster(programs, scratch)
     try:
-        cluster.sheaf("cluster", "up", "--shards", shards, "--routers", 4, "--router-threads", 2)
+        cluster.sheaf("cluster", "up", "--shards", shards, "--routers", 4, "--router-threads", 3)
         if rankers:
-            measure_reach(cluster, variant(workload, scratch / "short", 3, short_requests=True), rankers[0])
+            measure_reach(cluster, variant(workload, scratch / "workload", 3), rankers[0])
         else:
-            measure_costs(cluster, variant(workload, scratch / "long", 1, short_requests=False), lanes)
+            measure_costs(cluster, variant(workload, scratch / "workload", 1), lanes)
     finally:
         cluster.sheaf("cluster", "down")
         shutil.rmtree(scratch)
