@@ -6,6 +6,7 @@ LANES is 0 for the planner's choice. With RANKERS, it instead measures how fast 
 clients.
 """
 
+import itertools
 import json
 import os
 import shutil
@@ -25,7 +26,7 @@ FEW_RANKERS = 25
 GENERATORS = 5
 TIME_TO_WARM_UP_S = 7
 RANKERS_CONNECTED_PER_S = 200
-RATE_PER_RANKER = 2
+RATES_PER_RANKER = (2, 4)
 
 
 class Cluster:
@@ -99,14 +100,14 @@ def measure_costs(cluster: Cluster, workload: Path, lanes: int) -> None:
     show("copies on a node", Counter(node["copies"] for node in nodes))
 
 
-def run_generators(cluster: Cluster, workload: Path, rankers: int) -> Any:
+def run_generators(cluster: Cluster, workload: Path, rankers: int, rate_each: int) -> Any:
     """Several, since one process may not have the open files for all the rankers."""
     share = rankers // GENERATORS
     flags = [
         "--rankers",
         share,
         "--rate",
-        share * RATE_PER_RANKER,
+        share * rate_each,
         "--duration",
         REACH_RUN_S,
         "--start-at",
@@ -123,14 +124,15 @@ def run_generators(cluster: Cluster, workload: Path, rankers: int) -> Any:
 
 
 def measure_reach(cluster: Cluster, workload: Path, rankers: int) -> None:
-    for count in (FEW_RANKERS, rankers):
+    """A ranker sees a version at its next request, so the longest gap in anyone's arrivals counts too."""
+    for count, rate_each in itertools.product((FEW_RANKERS, rankers), RATES_PER_RANKER):
         cluster.sheaf("publish", workload / "v1")
-        result = run_generators(cluster, workload, count)
+        result = run_generators(cluster, workload, count, rate_each)
         control_ms = result["server_cpu_us_per_request"]["control"] * result["offered"] / 1000
         figures = {
             key: result[key] for key in ("wrong", "fates", "publish_s", "visible_s", "p50_ms", "p99_ms")
         }
-        show(f"{count} rankers", figures | {"control CPU ms": round(control_ms)})
+        show(f"{count} rankers at {rate_each}/s", figures | {"control CPU ms": round(control_ms)})
 
 
 def main() -> None:

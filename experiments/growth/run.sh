@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# The one-machine figures of docs/scaling.md. It needs root, jq, NumPy, 32 cores, 100 GB of memory, and 40 GB of disk.
+# The one-machine figures of docs/scaling.md. It needs root, jq, NumPy, 24 cores, 100 GB of memory, and 40 GB of disk.
 # Usage, from the top of a built checkout: run.sh SCRATCH_FOLDER PART...
 set -uo pipefail
-scratch=$1
+scratch=$(realpath -m "$1")
+rates=500,1000,2000,3000,4500,7000
 programs=$PWD/build/release
 python=${PYTHON:-python3}
 mkdir -p "$scratch"
@@ -11,9 +12,16 @@ workload() { # FOLDER_NAME WORKLOAD [FLAGS...]
   [[ -d $scratch/$1 ]] || "$programs/sheaf-bench" generate "$2" "$scratch/$1" "${@:3}" 2>/dev/null
 }
 
+with_lanes() { # FOLDER_NAME NEW_FOLDER_NAME LANES
+  rm -rf "${scratch:?}/$2"
+  cp -rs "$scratch/$1" "$scratch/$2"
+  rm "$scratch/$2/workload.json"
+  jq ".lanes = $3" "$scratch/$1/workload.json" >"$scratch/$2/workload.json"
+}
+
 bench() { # FOLDER_NAME FLAGS...
   echo "$*: rate, passed, on time, p50, p99, fan-out, calls, router us, shard us, client us, wire KB, hits"
-  "$programs/sheaf-bench" run "$scratch/$1" --shards 180 --rankers 100 --json "${@:2}" 2>"$scratch/log" >"$scratch/out"
+  "$programs/sheaf-bench" run "$scratch/$1" --json "${@:2}" 2>"$scratch/log" >"$scratch/out"
   jq -c '[.rate, .passed, .on_time_share, .p50_ms, .p99_ms, .fanout_mean, .calls_per_request,
     .server_cpu_us_per_request.router, .server_cpu_us_per_request.shard, .client_cpu_us_per_request,
     (.wire_bytes_per_request / 1000 | round), .cache_hit_share]' "$scratch/out"
@@ -21,6 +29,8 @@ bench() { # FOLDER_NAME FLAGS...
     worst_cutover_on_time_share, peak_memory_bytes, failures}) + (.[0].setup | {lanes, cores, routers})' "$scratch/out"
   [[ -s $scratch/out ]] || tail -n 2 "$scratch/log"
 }
+
+bench_180() { bench "$@" --shards 180 --rankers 100; }
 
 measure() { # FOLDER_NAME SHARDS LANES [RANKERS]
   echo "$*"
@@ -31,27 +41,42 @@ for part in "${@:2}"; do
   case $part in
   lanes)
     workload kestrel kestrel
-    bench kestrel --rates 500,1000,2000,4000,7000,10000,14000 --duration 2
+    bench_180 kestrel --rates $rates --duration 2
     ;;
   plain)
     workload kestrel kestrel
-    cp -rs "$scratch/kestrel" "$scratch/plain"
-    rm "$scratch/plain/workload.json"
-    jq '.lanes = 1' "$scratch/kestrel/workload.json" >"$scratch/plain/workload.json"
-    bench plain --rates 1000,2000,4000,7000,10000,14000 --duration 2
-    rm -r "$scratch/plain"
+    with_lanes kestrel plain 1
+    bench_180 plain --rates $rates --duration 2
     ;;
   flat)
     workload flat flat --scale 0.1
-    bench flat --rates 2000 --duration 2
+    bench_180 flat --rates 2000 --duration 2
     ;;
   wide-rows)
     workload wide-rows kestrel --scale 0.1 --dim 128
-    bench wide-rows --rates 500,1000,2000,4000,7000 --duration 2
+    bench_180 wide-rows --rates $rates --duration 2
     ;;
-  trouble)
+  full-run)
     workload kestrel kestrel
-    bench kestrel --rate "${RATE:-1000}"
+    bench_180 kestrel --rate "${RATE:-1000}"
+    ;;
+  growth) # On the first 6, 12 and 24 cores.
+    workload small kestrel --scale 0.1
+    for times in 1 2 4; do
+      with_lanes small grown $times
+      (
+        taskset -cp 0-$((6 * times - 1)) $BASHPID >/dev/null
+        bench grown --shards $((15 * times)) --routers $((3 * times)) --rankers $((20 * times)) \
+          --client-cores $times --router-cores $((3 * times)) \
+          --rates "$(seq -s, $((1000 * times)) $((300 * times)) $((2500 * times)))" --duration 2
+      )
+    done
+    ;;
+  troubles)
+    workload small kestrel --scale 0.1
+    rm -rf "$scratch/hosts"
+    "$python" -m experiments.growth.troubles "$scratch/hosts" "$scratch/small" \
+      calm loss slow-node slow-router zone host --rates 4000,6000,8000,10000,12000
     ;;
   sizes)
     workload small kestrel --scale 0.1

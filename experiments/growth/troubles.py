@@ -2,6 +2,8 @@
 
 Run it from the top of the checkout: python -m experiments.growth.troubles --help
 
+Probes find the max rate first, and each trouble then comes at a fixed share of it.
+
 Nine hosts in three zones hold the shard nodes, a third of which are spares, and each zone has a router. Every
 host has its own share of the cores that this program may use, and a quarter of them are the rankers'.
 """
@@ -28,6 +30,9 @@ RATE_PER_RANKER = 100
 TIME_TO_WARM_UP_S = 7
 TROUBLE_AT_S = 1
 ZONE_AWAY_S = 4
+PROBE_S = 2
+DEGRADED_SHARE = 0.5  # of the max rate
+LOST_SHARE = 0.6
 
 
 def share(cores: list[int], index: int, count: int) -> list[int]:
@@ -61,6 +66,7 @@ class Experiment:
         self._workload = self._with_deadline(arguments.workload)
         self._await_health()
         self._service.ask("publish", self._workload / "v1").json()
+        self._max_rate = self._probe(arguments.rates)
 
     def _with_deadline(self, workload: Path) -> Path:
         folder: Path = self._arguments.folder / "workload"
@@ -88,15 +94,27 @@ class Experiment:
                 [str(word) for word in (*command, *words)], stdout=subprocess.PIPE, stderr=log, text=True
             )
 
-    def _show(self, name: str, bench: subprocess.Popen[str]) -> None:
-        for line in bench.communicate()[0].splitlines() or ["null"]:
-            result = json.loads(line)
-            if result is None:
-                raise RuntimeError(f"{name} did not run; see {self._arguments.folder / 'bench.log'}")
+    def _show(self, name: str, bench: subprocess.Popen[str]) -> list[dict[str, Any]]:
+        results = [json.loads(line) for line in bench.communicate()[0].splitlines()]
+        if not results:
+            raise RuntimeError(f"{name} did not run; see {self._arguments.folder / 'bench.log'}")
+        for result in results:
             keys = ("rate", "passed", "wrong", "on_time_share", "p50_ms", "p99_ms", "hedge_share")
             print(name, json.dumps({key: result[key] for key in keys}), flush=True)
+        return results
 
-    def _during(self, name: str, rate: int, duration_s: int, trouble: Callable[[], object]) -> None:
+    def _probe(self, rates: str) -> float:
+        rankers = max(int(rates.split(",")[-1]) // RATE_PER_RANKER, 1)
+        results = self._show(
+            "probe", self._bench("--rates", rates, "--duration", PROBE_S, "--rankers", rankers)
+        )
+        passed: list[float] = [result["rate"] for result in results if result["passed"]]
+        if not passed:
+            raise RuntimeError("no probe passed: give lower --rates")
+        return max(passed)
+
+    def _during(self, name: str, share_of_max: float, duration_s: int, trouble: Callable[[], object]) -> None:
+        rate = round(share_of_max * self._max_rate)
         start = time.time() + TIME_TO_WARM_UP_S
         flags = ["--rate", rate, "--duration", duration_s, "--rankers", max(rate // RATE_PER_RANKER, 1)]
         bench = self._bench(
@@ -123,29 +141,25 @@ class Experiment:
         whole = eventually(lambda: self._status()["under_replicated"] == 0)
         print(f"fully replicated: {whole}, after {time.monotonic() - start:.1f} s", flush=True)
 
-    def probes(self, rates: str) -> None:
-        rankers = max(int(rates.split(",")[-1]) // RATE_PER_RANKER, 1)
-        self._show("probe", self._bench("--rates", rates, "--duration", 2, "--rankers", rankers))
+    def calm(self) -> None:
+        self._during("calm", LOST_SHARE, 6, lambda: None)
 
-    def calm(self, rate: str) -> None:
-        self._during("calm", int(rate), 6, lambda: None)
-
-    def loss(self, rate: str) -> None:
+    def loss(self) -> None:
         self._lose_packets(EVERYONE)
-        self._during("loss", int(rate), 6, lambda: None)
+        self._during("loss", DEGRADED_SHARE, 6, lambda: None)
         self._lose_packets([])
 
-    def _slow(self, name: str, host: Host, rate: str) -> None:
-        self._during(name, int(rate), 6, lambda: host.delay_incoming(SLOW_MS))
+    def _slow(self, name: str, host: Host) -> None:
+        self._during(name, DEGRADED_SHARE, 6, lambda: host.delay_incoming(SLOW_MS))
         host.delay_incoming(0)
 
-    def slow_node(self, rate: str) -> None:
-        self._slow("slow-node", self._deployment.nodes[0], rate)
+    def slow_node(self) -> None:
+        self._slow("slow-node", self._deployment.nodes[0])
 
-    def slow_router(self, rate: str) -> None:
-        self._slow("slow-router", self._deployment.routers[0], rate)
+    def slow_router(self) -> None:
+        self._slow("slow-router", self._deployment.routers[0])
 
-    def host(self, rate: str) -> None:
+    def host(self) -> None:
         """The run outlasts the spares' wait of 15 s and their copying."""
         lost = self._deployment.nodes[-1:]
 
@@ -156,9 +170,9 @@ class Experiment:
             self._time_replication()
             print(f"{time.monotonic() - start:.1f} s after the loss", flush=True)
 
-        self._during("host", int(rate), 22, lose)
+        self._during("host", LOST_SHARE, 22, lose)
 
-    def zone(self, rate: str) -> None:
+    def zone(self) -> None:
         lost = [host for host in self._hosts if host.zone == self._hosts[0].zone]
 
         def lose() -> None:
@@ -167,7 +181,7 @@ class Experiment:
             self._cut(lost, cut=False)
             self._time_replication()
 
-        self._during("zone", int(rate), 10, lose)
+        self._during("zone", LOST_SHARE, 10, lose)
 
 
 def main() -> None:
@@ -175,10 +189,9 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="a new folder, for logs and timelines")
     parser.add_argument("workload", type=Path)
     parser.add_argument(
-        "steps",
-        nargs="+",
-        help="probes=RATE,RATE... or STEP=RATE: calm, loss, slow-node, slow-router, host, zone",
+        "steps", nargs="+", choices=["calm", "loss", "slow-node", "slow-router", "zone", "host"]
     )
+    parser.add_argument("--rates", required=True, help="to probe, in rising order: RATE,RATE...")
     parser.add_argument("--shards", type=int, default=30)
     parser.add_argument("--mtu", type=int, default=9000)
     parser.add_argument("--deadline-ms", type=float, default=12)
@@ -191,8 +204,7 @@ def main() -> None:
     arguments.folder.mkdir()
     experiment = Experiment(arguments)
     for step in arguments.steps:
-        name, rate = step.split("=")
-        getattr(experiment, name.replace("-", "_"))(rate)
+        getattr(experiment, step.replace("-", "_"))()
 
 
 if __name__ == "__main__":
