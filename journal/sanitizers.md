@@ -24,3 +24,6 @@ AddressSanitizer kills one. `scripts/sanitized.sh` sends every process's reports
 **The first ASan run found a real fault** in a macro used everywhere: `SHEAF_TRY(Call().status())` bound a reference
 into a temporary that was already gone. `Result::status()` now returns a copy when called on a temporary, which
 removes the whole kind.
+
+**Tests at `-O0` under ASan** were tried, to shorten CI. Side by side, once, the build fell from 126 s to 100 s and the
+tests rose from 64 s to 88 s, so they stay at `-O1`.
