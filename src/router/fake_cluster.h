@@ -28,14 +28,17 @@ class FakeNode {
     server_.Handle(kShardCall, kReadRight,
                    [this](const Bytes& call, const Responder& responder) { OnCall(call, responder); });
     server_.Handle(kGetView, kReadRight, [this](const Bytes&, const Responder& responder) {
-      responder.Reply(GetViewReply{view_});
+      responder.Reply(GetViewReply{shown_});
     });
     SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
   }
 
   const std::string& address() const { return server_.address(); }
   void SetView(const View& view) {
-    loop_.Call([&] { view_ = view; });
+    loop_.Call([&] {
+      view_ = view;
+      if (hears_news) shown_ = view;
+    });
   }
   // Keeps the replies to calls of this version, until Release().
   void Hold(uint64_t version) {
@@ -49,6 +52,7 @@ class FakeNode {
     });
   }
 
+  std::atomic<bool> hears_news = true;  // if not, it serves new versions without telling of them
   std::atomic<bool> refuses = false;
   std::atomic<bool> answers_for_another_version = false;
   std::atomic<size_t> ids_asked = 0;
@@ -65,7 +69,7 @@ class FakeNode {
     const uint64_t number = manifest.number + (answers_for_another_version ? 1 : 0);
 
     const ShardReplyHeader header{
-        {1, number}, call->header.shard, call->header.id_count, view_.Newest()->manifest.number};
+        {1, number}, call->header.shard, call->header.id_count, shown_.Newest()->manifest.number};
     std::string rows(AsText(std::as_bytes(std::span(&header, 1))));
     std::string statuses;
     std::span<const uint64_t> ids = call->ids;
@@ -86,6 +90,7 @@ class FakeNode {
   }
 
   View view_;
+  View shown_;
   uint64_t held_version_ = 0;
   EventLoop loop_{"fake-node"};
   std::vector<std::pair<Responder, Bytes>> held_;

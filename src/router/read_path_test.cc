@@ -244,6 +244,18 @@ TEST_P(ReadPathTest, AFloorFromAnotherClientIsMetOrRefused) {
       Code::kVersionUnavailable);
 }
 
+// As when the leader stalls while it hands a new catalog out.
+TEST_P(ReadPathTest, AFloorIsMetThoughOnlyOneNodeHasHeardOfItsVersion) {
+  for (uint64_t version = 2; version <= 5; ++version) {
+    for (const auto& node : cluster_.nodes) node->hears_news = node == cluster_.nodes[version * 5];
+    cluster_.Publish();
+    Query query{{"a", {5}}};
+    query.min_version = version;
+    // A lookup waits only a second for its version, which a stalled machine can use up.
+    ASSERT_TRUE(query.Ask(*client_).ok() || query.Ask(*client_).ok()) << version;
+  }
+}
+
 TEST_P(ReadPathTest, AnOldAnswerOvertakenByANewOneIsLookedUpAgain) {
   ASSERT_TRUE(Query({{"a", {4}}}).Ask(*client_).ok());
   HoldEverywhere(1);

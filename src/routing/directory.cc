@@ -14,6 +14,9 @@ constexpr Duration kSearchInterval = 50ms;
 constexpr Duration kRefreshInterval = 10ms;
 constexpr Duration kWaitForStragglers = 200ms;
 constexpr int kPollsPerFavourite = 8;  // one that is cut off from the rest would never have news
+// Going through the nodes costs a connection to each, and at a cut-over the news is usually on its way.
+constexpr size_t kSeeksBeforeSweeping = 5;
+constexpr size_t kSeeksPerSweep = 40;  // in a large cluster
 
 }  // namespace
 
@@ -53,6 +56,22 @@ void Directory::Refresh(const std::string& address) {
     address.empty() ? AskSeveral() : Ask(address);
     loop_.After(kRefreshInterval, [this] { refresh_wanted_ = false; });
   });
+}
+
+void Directory::Seek() {
+  Refresh();
+  if (seek_wanted_.exchange(true)) return;
+  loop_.Post([this] {
+    if (++seeks_without_news_ > kSeeksBeforeSweeping && HasVersions()) AskNextNodes();
+    loop_.After(kRefreshInterval, [this] { seek_wanted_ = false; });
+  });
+}
+
+void Directory::AskNextNodes() {
+  const std::shared_ptr<const View> view = view_;
+  const size_t nodes = view->nodes.size();
+  const size_t count = std::min(nodes, std::max(kPanelSize, nodes / kSeeksPerSweep));
+  for (size_t i = 0; i < count; ++i) Ask(view->nodes[next_node_++ % nodes].address);
 }
 
 void Directory::Poll() {
@@ -143,6 +162,7 @@ Status Directory::Adopt(View view) {
       return Error(Code::kUnavailable, "it belongs to another cluster");
     if (view.cluster == view_->cluster && !GetViewRequest::Knowing(*view_).IsOlderThan(view)) return {};
   }
+  seeks_without_news_ = 0;
   listener_(view);
   const std::lock_guard lock(mutex_);
   view_ = std::make_shared<const View>(std::move(view));

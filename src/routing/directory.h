@@ -37,6 +37,9 @@ class Directory {
   Status Sync(Duration timeout);
   // Asks again soon: `address` if it is not empty, and otherwise several sources.
   void Refresh(const std::string& address = "");
+  // For a version that the view lacks; repeat it meanwhile. Like Refresh(), but if that keeps bringing no
+  // news it goes through all the shard nodes, since a leader that stalls may have told only a few.
+  void Seek();
   // Runs `task` on the listener's thread, unless the directory has stopped.
   void Post(EventLoop::Task task) { loop_.Post(std::move(task)); }
   // No listener call runs afterwards.
@@ -49,6 +52,7 @@ class Directory {
   bool HasVersions() const { return view_ && !view_->versions.empty(); }
   void Poll();
   void AskSeveral();
+  void AskNextNodes();
   void Ask(const std::string& address);
   void OnReply(const std::string& address, Result<GetViewReply> reply);
   bool IsSecondHand(const std::string& address) const;
@@ -59,12 +63,15 @@ class Directory {
   const Sources sources_;
   const Listener listener_;
   std::atomic<bool> refresh_wanted_ = false;
+  std::atomic<bool> seek_wanted_ = false;
 
   // The loop's thread only.
   Random random_{RandomSeed()};
   std::string favourite_;           // empty after it failed
   std::vector<std::string> panel_;  // asked together; kept while they answer, to keep their connections
   int polls_ = 0;
+  size_t seeks_without_news_ = 0;
+  size_t next_node_ = random_.Next();
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;

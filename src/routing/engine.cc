@@ -29,6 +29,7 @@ Engine::Engine(EngineOptions options, const Security& security)
           .defences = options_.defences,
           .counters = call_counters_,
           .want_view = [this](const std::string& address) { directory_->Refresh(address); },
+          .seek_version = [this] { directory_->Seek(); },
           .on_link_failure = [this](PeerId peer) { directory_->Post([this, peer] { ResolveAgain(peer); }); },
           .sample = [this](const Request& request, Time now) { keeper_->Sample(request, now); }} {
   const std::lock_guard lock(routes_mutex_);  // holds the first view back until directory_ is set

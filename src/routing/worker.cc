@@ -43,7 +43,7 @@ Worker::Worker(Context& context, size_t thread)
             .start_again = [this](std::vector<PendingLookup> lookups) { Start(std::move(lookups), nullptr); },
             .clock = Now});
     boarding_ = std::make_unique<Boarding>(
-        Boarding::Options{.want_view = [this] { context_.want_view(""); },
+        Boarding::Options{.want_view = context_.seek_version,
                           .launch = [this](const std::shared_ptr<Flight>& flight) { Launch(flight); },
                           .clock = Now});
   });

@@ -30,6 +30,7 @@ class Worker {
     bool defences;
     HedgedCaller::Counters& counters;
     std::function<void(const std::string& address)> want_view;
+    std::function<void()> seek_version;
     std::function<void(PeerId)> on_link_failure;
     // Sees the first lookup of each batch.
     std::function<void(const Request&, Time now)> sample;
