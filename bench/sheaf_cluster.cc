@@ -70,9 +70,11 @@ CoreList SheafCluster::CoresOf(const LocalProcess& process) const {
 void SheafCluster::PinServingThread(const LocalProcess& process) const {
   const std::optional<pid_t> pid = local_->Pid(process.name);
   if (!pid || !layout_.pin || !process.shard) return;
-  // A reader takes the replicas in turn from one shard to the next; this step keeps its choices even.
-  const size_t place = *process.shard + (size_t{process.replica.value_or(0)} * layout_.replicas);
-  PinThreads(*pid, "serve", {layout_.cores.servers[place % layout_.cores.servers.size()]});
+  // A reader takes the replicas in turn from one shard to the next. Its choices are spread evenly over the
+  // cores, and the nodes of one core have their stand-ins on different cores, as on well-planned machines.
+  const size_t shard = *process.shard, replicas = layout_.replicas, cores = layout_.cores.servers.size();
+  const size_t turn = (process.replica.value_or(0) + replicas - (shard % replicas)) % replicas;
+  PinThreads(*pid, "serve", {layout_.cores.servers[(shard + (turn * (1 + (shard / cores)))) % cores]});
 }
 
 Status SheafCluster::Start(const LocalProcess& process) const {

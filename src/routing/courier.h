@@ -18,6 +18,7 @@ class Courier {
  public:
   struct Options {
     std::string zone;
+    size_t thread = 0;
     // A newer view is needed; the address, if not empty, is of a node that has one.
     std::function<void(const std::string& address)> want_view;
     // Must not call back into the courier or its HedgedCaller.

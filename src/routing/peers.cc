@@ -34,14 +34,15 @@ bool PeerTable::Resolve(Peer& peer) const {
 }
 
 void OrderByPreference(std::span<PeerId> candidates, const std::vector<Peer>& peers, const std::string& zone,
-                       uint64_t turn) {
+                       uint64_t turn, size_t thread) {
   const auto is_near = [&](PeerId id) { return !zone.empty() && peers[id].info.zone == zone; };
   const size_t near = std::ranges::stable_partition(candidates, is_near).begin() - candidates.begin();
   for (const std::span<PeerId> group : {candidates.first(near), candidates.subspan(near)}) {
     if (group.empty()) continue;
     std::ranges::rotate(group, group.begin() + static_cast<ptrdiff_t>(turn % group.size()));
     // Those who share a first choice differ in their second, so that a dead peer's load is shared out.
-    if ((turn / group.size()) % 2 == 1) std::ranges::reverse(group.subspan(1));
+    if (((turn / group.size()) + thread) % 2 == 1) std::ranges::reverse(group.subspan(1));
+    turn += thread;
   }
 }
 

@@ -5,6 +5,20 @@
 namespace sheaf {
 namespace {
 
+TEST(OrderByPreference, AnEnginesThreadsShareAFirstChoiceAndSplitItsLoadWhenItFails) {
+  const std::vector<Peer> peers = {{.info = {.zone = "a"}}, {.info = {.zone = "b"}}, {.info = {.zone = "c"}}};
+  for (const std::string zone : {"", "b"}) {
+    for (uint64_t turn = 0; turn < 6; ++turn) {
+      std::vector<PeerId> even = {0, 1, 2};
+      std::vector<PeerId> odd = even;
+      OrderByPreference(even, peers, zone, turn, 0);
+      OrderByPreference(odd, peers, zone, turn, 1);
+      EXPECT_EQ(even[0], zone.empty() ? turn % 3 : 1);
+      EXPECT_EQ(odd, std::vector({even[0], even[2], even[1]}));
+    }
+  }
+}
+
 class PeerTableTest : public testing::Test {
  protected:
   std::string AddressOf(PeerId peer) const {

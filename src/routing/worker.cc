@@ -38,6 +38,7 @@ Worker::Worker(Context& context, size_t thread)
         links_->caller(),
         Courier::Options{
             .zone = context_.zone,
+            .thread = thread_,
             .want_view = context_.want_view,
             .hand_over = [this](Flight::Arrivals arrivals) { HandOver(std::move(arrivals)); },
             .start_again = [this](std::vector<PendingLookup> lookups) { Start(std::move(lookups), nullptr); },
