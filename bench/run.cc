@@ -32,6 +32,7 @@ constexpr uint32_t kMostDelayThreads = 8;
 Status Print(const Tally& tally, const OutputOptions& output) {
   (output.json ? std::cerr : std::cout) << Summary(tally) << std::flush;
   if (output.json) PrintJson(ReportJson(tally));
+  std::cout.flush();  // a pipe gets each probe as it ends
   if (!output.timeline.empty()) SHEAF_TRY(WriteFile(output.timeline, TimelineJson(tally).text() + "\n"));
   return output.save.empty() ? Status() : tally.Save(output.save);
 }

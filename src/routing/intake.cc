@@ -5,11 +5,16 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kBatchBytes = size_t{4} << 20;
+// The size of a full batch, and how each one moves it.
+constexpr size_t kLeastFullBytes = size_t{4} << 20;
+constexpr size_t kMostFullBytes = size_t{8} << 20;
+constexpr int kQuickPercent = 25;
+constexpr size_t kFullBytesShrink = size_t{1} << 10;
+constexpr size_t kFullBytesGrowth = 9 * kFullBytesShrink;
 // The limit on work in flight, for each thread, and how a batch's bytes move it.
 constexpr size_t kMostThreadBytes = size_t{12} << 20;
 constexpr size_t kLeastThreadBytes = size_t{4} << 20;
-constexpr size_t kIdleThreadBytes = size_t{768} << 10;
+constexpr size_t kIdleThreadBytes = size_t{384} << 10;
 constexpr size_t kBatchPercent = 75;
 constexpr int kSlowPercent = 90;
 constexpr size_t kBytesPerShrink = 3;
@@ -30,7 +35,8 @@ Time ShedAt(const PendingLookup& lookup) {
 
 }  // namespace
 
-Intake::Intake(size_t threads) : in_flight_(threads), limit_(kMostThreadBytes * threads) {}
+Intake::Intake(size_t threads)
+    : in_flight_(threads), full_bytes_(kLeastFullBytes), limit_(kMostThreadBytes * threads) {}
 
 void Intake::SetShape(size_t row_bytes, uint32_t shards) {
   row_bytes_ = row_bytes;
@@ -51,6 +57,10 @@ void Intake::Add(PendingLookup lookup) {
 void Intake::Finished(const Load& load, Time now) {
   in_flight_[load.thread] -= load.bytes;
   bytes_in_flight_ -= load.bytes;
+  if (load.quick_until) {
+    full_bytes_ = now < *load.quick_until ? full_bytes_ + kFullBytesGrowth : full_bytes_ - kFullBytesShrink;
+    full_bytes_ = std::clamp(full_bytes_, kLeastFullBytes, kMostFullBytes);
+  }
   limit_ = now > load.slow_after ? limit_ - std::min(limit_, load.bytes / kBytesPerShrink)
                                  : limit_ + (load.bytes / kBytesPerGrowth);
   limit_ = std::clamp(limit_, kLeastThreadBytes * in_flight_.size(), kMostThreadBytes * in_flight_.size());
@@ -76,7 +86,7 @@ Intake::Decisions Intake::Decide(Time now) {
 
 // On a machine where even one full batch a thread is slow, batches shrink with the limit.
 size_t Intake::BatchBytes() const {
-  return std::min(kBatchBytes, limit_ / in_flight_.size() * kBatchPercent / 100);
+  return std::min(full_bytes_, limit_ / in_flight_.size() * kBatchPercent / 100);
 }
 
 // Ties go round, so that every thread's connections stay warm.
@@ -95,16 +105,19 @@ PendingLookup Intake::Remove(Waiting& waiting) {
 }
 
 Intake::Dispatch Intake::TakeBatch(bool newest_first, Time now) {
-  Dispatch dispatch{.load = {.thread = LeastLoadedThread(), .slow_after = kNever},
+  Dispatch dispatch{.load = {.thread = LeastLoadedThread()},
                     .shared = bytes_in_flight_ < kIdleThreadBytes * (in_flight_.size() - 1)};
   Load& load = dispatch.load;
+  Time deadline = kNever;
   while (!queue_.empty() && load.bytes < BatchBytes()) {
     Waiting& next = newest_first ? queue_.back() : queue_.front();
     load.bytes += next.bytes;
-    load.slow_after = std::min(load.slow_after, now + ((next.lookup.deadline - now) * kSlowPercent / 100));
+    deadline = std::min(deadline, next.lookup.deadline);
     dispatch.lookups.push_back(Remove(next));
     newest_first ? queue_.pop_back() : queue_.pop_front();
   }
+  load.slow_after = now + ((deadline - now) * kSlowPercent / 100);
+  if (load.bytes >= BatchBytes()) load.quick_until = now + ((deadline - now) * kQuickPercent / 100);
   last_departure_ = now;
   leave_by_ = queue_.empty() ? kNever : queue_.front().lookup.arrived + queue_.front().window;
   in_flight_[load.thread] += load.bytes;

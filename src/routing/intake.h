@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "routing/lookup.h"
@@ -13,6 +14,9 @@ namespace sheaf {
 // latency. With one queue for all threads, a batch fills as many times faster as there are threads. It leaves
 // when it is full, when nothing else is in flight, or a short window after the last one left, and goes to
 // the thread with least in flight.
+//
+// A larger batch is cheaper and slower. So "full" is the size at which the quickest tenth of full batches
+// take a quarter of their time, whatever the machine, the rows and the deadline.
 //
 // Work in flight shares the processor, so too much of it makes all of it late. Its limit shrinks with each
 // batch that uses nearly all its time, and grows with each that does not. At the limit lookups wait, and are
@@ -25,6 +29,7 @@ class Intake {
     size_t thread = 0;
     size_t bytes = 0;
     Time slow_after;
+    std::optional<Time> quick_until;  // for a full batch
   };
   struct Dispatch {
     Load load;
@@ -68,6 +73,7 @@ class Intake {
   Time shed_at_ = kNever;          // likewise, or earlier
   std::vector<size_t> in_flight_;  // bytes, by thread
   size_t bytes_in_flight_ = 0;
+  size_t full_bytes_;
   size_t limit_;
   Time last_departure_;
   Time overloaded_until_;

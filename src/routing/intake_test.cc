@@ -44,6 +44,24 @@ TEST_F(IntakeTest, ALookupLongAfterTheLastBatchDoesNotWaitAndOnlyAnIdleEngineSha
   EXPECT_FALSE(shared.back());
 }
 
+TEST_F(IntakeTest, FullBatchesGrowWhileTheyAreQuickAndShrinkWhenNoneIs) {
+  Offer();  // stays in flight, so that the others wait for company
+  const auto settled_size = [&](Duration per_lookup) {
+    size_t size = 0;
+    for (int batches = 0; batches < 5000;) {
+      for (const Intake::Dispatch& dispatch : Offer().dispatches) {
+        size = dispatch.lookups.size();
+        intake_.Finished(dispatch.load, now_ + (per_lookup * size));
+        ++batches;
+      }
+    }
+    return size;
+  };
+  EXPECT_NEAR(settled_size(125us), 24, 1);  // a quarter of 12 ms
+  EXPECT_EQ(settled_size(10us), 33);        // 8 MiB
+  EXPECT_EQ(settled_size(300us), 17);       // 4 MiB
+}
+
 TEST_F(IntakeTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadline) {
   size_t started = 0;
   size_t refused = 0;
