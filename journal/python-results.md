@@ -1,27 +1,30 @@
 # Keeping Python's lookup close to C++'s
 
 **Problem.** A Python lookup of 4,000 IDs in 40 tables may cost at most 15% more than one from C++. That lookup
-takes about a millisecond, of which the client's CPU is about 260 us, so the binding has some tens of microseconds.
+takes about 570 us, of which the client's CPU is about 150 us. Latency is easy, but in CPU time the binding has about 20 us,
+on caches that the wait has left cold.
 
 **The client's threads never take the GIL.** A callback that waited for the GIL would hold up every other lookup
-behind it, for as long as some Python thread computes. So the request is copied (32 KB), the answer goes into one
-pooled C++ buffer, and NumPy views that buffer afterwards. For asyncio the answer is put in a queue, and the loop
-watches an eventfd. Calling `call_soon_threadsafe` from the callback was rejected for the same reason, without
-building it.
+behind it, for as long as some Python thread computes. So the answer stays in one pooled C++ buffer, and NumPy views that
+buffer afterwards. For asyncio the answer is put in a queue, and the loop watches an eventfd. Calling
+`call_soon_threadsafe` from the callback was rejected for the same reason, without building it.
 
-**Making the 40 arrays was the cost, not reading the request.** Best of nine runs of 2,000, on a busy machine:
+**Steps**, as the dict form's CPU time over C++'s, from `make time-interfaces` on four cores:
 
-| Step | One `np.ndarray` a table, on demand | One for each run of equal shapes, then slices |
-|---|---|---|
-| Read a dict of 40 ID arrays (the same code in both) | 8.1 us | 4.8 us |
-| Take all 40 arrays | 37.2 us | 13.4 us |
-| Take one array | 3.3 us | 8.2 us |
+| Step | Ratio |
+|---|---|
+| Arrays read and made through NumPy's C interface | 1.22, one run |
+| One native call that keeps the last request's names; nanobind without its checks of the GIL | 1.15 to 1.19, four runs |
+| A router's reply viewed where it was received, without the copy of 256 KB | 1.06 to 1.14, nine runs |
 
-The first row shows that the machine was 1.7 times as fast during the second measurement, so the real gain is about
-1.6 times, not 2.8. With the first form the whole lookup took 3% longer than C++'s and used 15% more CPU (303 us
-against 264). The second form is kept, because a ranker takes every table that it asks for. Its two whole-lookup
-runs, both on a badly overloaded machine, gave 5% and 10% more time, and 19% and 29% more CPU, so the gain has not been
-confirmed end to end. It needs a quiet machine.
+Taking each array as `result[table]` cost 1.14 to 1.20 while that operator was written in Python, and 1.11 to 1.18 in C.
+What remains is spread thin: about 6 us to join 40 arrays of IDs, 7 us to make and free 40 arrays of rows, and 2 us of Python.
+Replies under 64 KiB are still copied, so that a small array does not keep a receive block of up to 1 MiB alive.
+
+**Wrong guesses.** Streaming stores for the joined IDs, copying a ready-made dict, and keeping the features' offsets in the
+reply's buffer each looked worth a percent or two in a profile. In 120 shuffled rounds against the old module, twice, they
+could not be told from noise, and were dropped. The first figures were taken while the C++ client used 260 to 600 us, and
+each gain there raised the ratio again.
 
 **Traps.**
 
@@ -34,3 +37,5 @@ confirmed end to end. It needs a quiet machine.
 - A client inherited through `fork()` has no threads, and its deadlines would never fire. It raises an error instead.
 - The first wheel was built by Python 3.12, which Debian 12 does not have. nanobind's stable ABI starts at 3.12 and
   does not help, so the tools' environment moved to 3.11, and the package test runs the wheel under `/usr/bin/python3`.
+- Debian links its NumPy 1 headers into Python's own include folder, so `pip install` built against those and the module did not
+  load in NumPy 2. The package test missed it by building only in the tools' environment. It now builds with Debian's Python.

@@ -1,5 +1,5 @@
 // Lookups. The client's threads never touch a Python object or wait for the GIL: they read the IDs from
-// memory that the request keeps alive, and copy the answer into a pooled buffer that NumPy then views.
+// memory that the request keeps alive, and leave the answer in a pooled buffer that NumPy then views.
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <sys/eventfd.h>

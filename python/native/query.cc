@@ -31,6 +31,13 @@ PyArrayObject* AsVector(nb::handle object) {
   return PyArray_NDIM(array) == 1 && PyArray_ISCARRAY_RO(array) ? array : nullptr;
 }
 
+void PrefetchArray(nb::handle object) {
+  if (!PyArray_CheckExact(object.ptr())) return;
+  auto* array = reinterpret_cast<PyArrayObject*>(object.ptr());
+  __builtin_prefetch(PyArray_DIMS(array));
+  __builtin_prefetch(PyArray_DATA(array));
+}
+
 // The caller's IDs as a vector of 64-bit integers, in the caller's own memory if they already are one.
 class IdArray {
  public:
@@ -142,22 +149,31 @@ ParsedQuery QueryParser::Parse(nb::handle request, nb::handle deadline_ms, nb::h
   return parsed;
 }
 
-// Converting IDs can run Python code, which may change the dict. So each name is taken together with its IDs.
+// Converting IDs can run Python code, which may change the dict, so its items are taken first. The arrays
+// have usually left the processor's cache, and separate passes let their misses overlap.
 void QueryParser::ParseDict(nb::handle request, ParsedQuery& parsed) {
   const auto tables = static_cast<size_t>(PyDict_Size(request.ptr()));
-  Query& query = parsed.query;
-  query.lengths.reserve(tables);
-  std::vector<nb::object> names;
-  names.reserve(tables);
+  std::vector<nb::object> items(2 * tables);
+  const std::span names = std::span(items).first(tables);
+  const std::span values = std::span(items).last(tables);
   PyObject* name = nullptr;
   PyObject* ids = nullptr;
-  for (Py_ssize_t at = 0; PyDict_Next(request.ptr(), &at, &name, &ids) != 0;) {
-    const IdArray array(nb::borrow(ids), names.emplace_back(nb::borrow(name)));
+  Py_ssize_t at = 0;
+  for (size_t table = 0; PyDict_Next(request.ptr(), &at, &name, &ids) != 0; ++table) {
+    names[table] = nb::borrow(name);
+    values[table] = nb::borrow(ids);
+  }
+  for (const nb::object& value : values) PrefetchArray(value);
+  SetNames(names, parsed);
+
+  Query& query = parsed.query;
+  query.lengths.resize(tables);
+  for (size_t table = 0; table < tables; ++table) {
+    const IdArray array(values[table], names[table]);
     // Tables mostly get similar numbers of IDs.
     query.Append(array.span(), std::min(array.span().size() * tables, kMaxRequestIds));
-    query.lengths.push_back(static_cast<uint32_t>(array.span().size()));
+    query.lengths[table] = static_cast<uint32_t>(array.span().size());
   }
-  SetNames(names, parsed);
 }
 
 void QueryParser::ParseJagged(nb::handle request, ParsedQuery& parsed) {

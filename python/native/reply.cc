@@ -1,12 +1,11 @@
 #include "reply.h"
 
 #include <array>
-#include <bit>
-#include <mutex>
 #include <span>
 #include <utility>
 
 #include "numpy_api.h"
+#include "routing/router_call.h"
 
 namespace sheaf::python {
 namespace {
@@ -14,63 +13,44 @@ namespace {
 // In the order of ElementType.
 constexpr std::array kNumpyTypes = {NPY_FLOAT32, NPY_FLOAT16, NPY_INT16, NPY_INT8, NPY_UINT8};
 
-// Answers are made on the client's threads and freed on Python's, so Buffer's own pools, which belong to one
-// thread each, would never get them back. Nobody waits for the lock: after a fork its holder may be gone.
-class SpareBuffers {
- public:
-  static SpareBuffers& Shared() {
-    static auto* const shared = new SpareBuffers();  // Clients' threads may outlive static destructors.
-    return *shared;
-  }
-
-  // The last one given back comes first, while it is still in the processor's cache.
-  Buffer Take(size_t size) {
-    if (size > kLargestKept) return Buffer(size);
-    size = std::bit_ceil(size);
-    const std::unique_lock lock(mutex_, std::try_to_lock);
-    std::vector<Buffer>& spares = by_size_[std::countr_zero(size)];
-    if (!lock || spares.empty()) return Buffer(size);
-    Buffer spare = std::move(spares.back());
-    spares.pop_back();
-    kept_bytes_ -= size;
-    return spare;
-  }
-
-  void Give(Buffer buffer) {
-    const size_t size = buffer.size();
-    if (size == 0 || size > kLargestKept) return;
-    const std::unique_lock lock(mutex_, std::try_to_lock);
-    if (!lock || kept_bytes_ + size > kMostKeptBytes) return;
-    kept_bytes_ += size;
-    by_size_[std::countr_zero(size)].push_back(std::move(buffer));
-  }
-
- private:
-  static constexpr size_t kLargestKept = size_t{16} << 20;
-  static constexpr size_t kMostKeptBytes = size_t{64} << 20;
-
-  std::mutex mutex_;
-  std::array<std::vector<Buffer>, std::bit_width(kLargestKept)> by_size_;  // guarded by mutex_
-  size_t kept_bytes_ = 0;                                                  // guarded by mutex_
-};
+// A smaller reply shares its block with other frames, which an array that is kept would then hold on to.
+constexpr size_t kLeastSharedBytes = 64 << 10;
 
 nb::object Checked(PyObject* made) {
   if (made == nullptr) throw nb::python_error();
   return nb::steal(made);
 }
 
-nb::object View(nb::handle owner, std::byte* data, std::span<const npy_intp> shape, int type) {
+// The view is writable, since only its owner has these bytes.
+nb::object View(nb::handle owner, const std::byte* data, std::span<const npy_intp> shape, int type) {
   nb::object view = Checked(PyArray_New(&PyArray_Type, static_cast<int>(shape.size()), shape.data(), type,
-                                        nullptr, data, 0, NPY_ARRAY_CARRAY, nullptr));
+                                        nullptr, const_cast<std::byte*>(data), 0, NPY_ARRAY_CARRAY, nullptr));
   auto* array = reinterpret_cast<PyArrayObject*>(view.ptr());
   if (PyArray_SetBaseObject(array, owner.inc_ref().ptr()) != 0) throw nb::python_error();
   // It is misaligned if it follows an odd number of narrower elements.
   return PyArray_ISALIGNED(array) ? view : Checked(PyArray_NewCopy(array, NPY_CORDER));
 }
 
-}  // namespace
+// `self[table]`: the entry of the dict `self._by_name`, or else `self._find(table)`.
+PyObject* Subscript(PyObject* self, PyObject* table) {
+  static PyObject* const kByName = PyUnicode_InternFromString("_by_name");
+  static PyObject* const kFind = PyUnicode_InternFromString("_find");
+  const nb::object by_name = nb::steal(PyObject_GetAttr(self, kByName));
+  if (!by_name.is_valid()) return nullptr;
+  if (PyObject* rows = PyDict_GetItemWithError(by_name.ptr(), table)) return Py_NewRef(rows);
+  return PyErr_Occurred() != nullptr ? nullptr : PyObject_CallMethodOneArg(self, kFind, table);
+}
 
-Reply::~Reply() { SpareBuffers::Shared().Give(std::move(data_)); }
+// A base class with only that operator. Written in Python, it adds about 4% to a lookup of 40 tables.
+nb::object MakeRowsByTable() {
+  std::array<PyType_Slot, 2> slots{{{Py_mp_subscript, reinterpret_cast<void*>(Subscript)}, {}}};
+  PyType_Spec spec{.name = "sheaf._native.RowsByTable",
+                   .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE,
+                   .slots = slots.data()};
+  return Checked(PyType_FromSpec(&spec));
+}
+
+}  // namespace
 
 void Reply::Fill(const Request& request, const Answer& answer) {
   status_ = answer.status();
@@ -78,9 +58,13 @@ void Reply::Fill(const Request& request, const Answer& answer) {
   version_ = answer.version();
   complete_ = answer.complete();
   const size_t row_bytes = answer.row_bytes();
-  data_ = SpareBuffers::Shared().Take(RoundUp(row_bytes + request.ids.size() + 1, kCacheLineBytes));
-  status_ = answer.CopyTo(data_.span().first(row_bytes), {data_.as<RowStatus>(row_bytes), request.ids.size()})
-                .status();
+  if (row_bytes >= kLeastSharedBytes) data_ = ShareRowsAndStatuses(answer);
+  if (data_.empty()) {
+    Buffer copy(row_bytes + request.ids.size());
+    status_ = answer.CopyTo(copy.span().first(row_bytes), {copy.as<RowStatus>(row_bytes), request.ids.size()})
+                  .status();
+    data_ = std::move(copy).Freeze();
+  }
 
   features_.reserve(request.lengths.size());
   size_t rows_at = 0;
@@ -117,6 +101,7 @@ nb::dict Reply::RowsByName(nb::handle_t<Reply> self, const nb::tuple& names) {
 }
 
 void Reply::Bind(nb::module_& module) {
+  module.attr("RowsByTable") = MakeRowsByTable();
   nb::class_<Reply>(module, "Reply")
       .def_ro("version", &Reply::version_)
       .def_ro("complete", &Reply::complete_)

@@ -14,15 +14,10 @@ namespace sheaf::python {
 // All rows, then one status for each ID. Any thread may fill or destroy one, without the GIL.
 class Reply {
  public:
-  Reply() = default;
-  Reply(Reply&&) = default;
-  Reply& operator=(Reply&&) = default;
-  ~Reply();
-
   void Fill(const Request& request, const Answer& answer);
   const Status& status() const { return status_; }
 
-  // Adds the class to the module.
+  // Adds the class, and the base of LookupResult, to the module.
   static void Bind(nb::module_& module);
 
  private:
@@ -42,7 +37,7 @@ class Reply {
   Status status_;
   uint64_t version_ = 0;
   bool complete_ = false;
-  Buffer data_;
+  Bytes data_;
   std::vector<Feature> features_;
 };
 

@@ -22,11 +22,12 @@ class RowStatus(enum.IntEnum):
     UNAVAILABLE = 2  # no replica answered in time; only with allow_partial
 
 
-class LookupResult(Mapping[str, NDArray[Any]]):
+class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
     """The rows of one version, as a mapping from table to `[ids, dim]` array.
 
     Rows are in request order, and zero unless found. The arrays are views of one buffer, which is the
     caller's to keep or change. Wherever a table's name is taken, so is its position in the request.
+    The rows of a bfloat16 table need the package ml_dtypes.
     """
 
     __slots__ = ("_by_name", "_by_position", "_positions", "_reply", "_tables")
@@ -48,16 +49,6 @@ class LookupResult(Mapping[str, NDArray[Any]]):
     def complete(self) -> bool:
         """False if some ID is UNAVAILABLE."""
         return self._reply.complete
-
-    def __getitem__(self, table: str | int) -> NDArray[Any]:
-        """The table's rows. Those of a bfloat16 table need the package ml_dtypes."""
-        if table in self._by_name:
-            return self._by_name[table]
-        if self.dtype(table) != "bfloat16":
-            return self._bits(table)
-        import ml_dtypes
-
-        return self._bits(table).view(ml_dtypes.bfloat16)
 
     def values(self) -> ValuesView[NDArray[Any]]:
         return self._by_name.values() if self._by_name else super().values()
@@ -98,6 +89,14 @@ class LookupResult(Mapping[str, NDArray[Any]]):
 
     def __repr__(self) -> str:
         return f"LookupResult(version={self.version}, complete={self.complete}, tables={list(self._tables)})"
+
+    def _find(self, table: str | int) -> NDArray[Any]:
+        """`self[table]`, for a table that is not in `_by_name`."""
+        if self.dtype(table) != "bfloat16":
+            return self._bits(table)
+        import ml_dtypes
+
+        return self._bits(table).view(ml_dtypes.bfloat16)
 
     def _bits(self, table: str | int) -> NDArray[Any]:
         """The table's rows, with int16 standing for bfloat16. It may be a copy, so it is kept."""

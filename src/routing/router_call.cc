@@ -33,6 +33,10 @@ class RouterAnswer final : public Answer {
     return header_.stats;
   }
 
+  Bytes RowsAndStatuses() const {
+    return payload_.Slice(sizeof header_, size_t{header_.row_bytes} + header_.id_count);
+  }
+
  private:
   RouterReplyHeader header_;
   Bytes payload_;
@@ -140,6 +144,11 @@ Result<AnswerPtr> ParseRouterReply(Bytes payload, const PendingLookup& lookup) {
   }
   if (row_bytes != header.row_bytes) return mismatch();
   return AnswerPtr(std::make_shared<RouterAnswer>(header, std::move(payload), std::move(shapes)));
+}
+
+Bytes ShareRowsAndStatuses(const Answer& answer) {
+  const auto* routed = dynamic_cast<const RouterAnswer*>(&answer);
+  return routed != nullptr ? routed->RowsAndStatuses() : Bytes();
 }
 
 }  // namespace sheaf

@@ -61,4 +61,8 @@ Bytes EncodeRouterReply(const Answer& answer, size_t id_count);
 // be.
 Result<AnswerPtr> ParseRouterReply(Bytes payload, const PendingLookup& lookup);
 
+// What CopyTo() would write, the rows and then the statuses, where a router's reply has them. Empty for any
+// other answer. Nothing else reads them once the lookup's callback has returned.
+Bytes ShareRowsAndStatuses(const Answer& answer);
+
 }  // namespace sheaf

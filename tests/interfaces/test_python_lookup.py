@@ -155,6 +155,33 @@ def test_tensors_share_the_results_memory_and_outlive_it(client: sheaf.Client, t
     assert tensor.view(torch.uint8).numpy().tobytes() == tables["bf16"][2].tobytes()
 
 
+@pytest.mark.parametrize("direct", [False, True])
+def test_large_results_are_the_callers_to_keep_and_change(
+    cluster: Cluster, tables: Tables, direct: bool
+) -> None:
+    """Those from a router are views of the bytes as received."""
+    requests: list[Tables] = [
+        {"f32": np.arange(start, start + 10_000) % (ROWS + 1), "u8": [start]} for start in range(20)
+    ]
+
+    async def look_up_all(client: sheaf.Client) -> list[sheaf.LookupResult]:
+        return await asyncio.gather(
+            *(client.lookup_async(each, deadline_ms=DEADLINE_MS) for each in requests)
+        )
+
+    with sheaf.Client(cluster, direct=direct) as client:
+        kept = asyncio.run(look_up_all(client))
+        for changed in asyncio.run(look_up_all(client)):
+            changed["f32"].fill(7)
+            changed.status("u8").fill(7)
+    with_zeros = np.vstack([tables["f32"], np.zeros((1, 3), np.float32)])
+    for request, result in zip(requests, kept, strict=True):
+        assert result["f32"].tobytes() == with_zeros[request["f32"]].tobytes()
+        assert np.array_equal(result.found("f32"), np.not_equal(request["f32"], ROWS))
+        assert np.array_equal(result["u8"], tables["u8"][request["u8"]])
+        assert result.found("u8").all()
+
+
 def test_failures_have_types_and_name_their_cause(client: sheaf.Client, tables: Tables) -> None:
     with pytest.raises(sheaf.UnknownTableError, match="no_such"):
         client.lookup({"no_such": [1]}, deadline_ms=DEADLINE_MS)

@@ -6,11 +6,12 @@ of the rounds. A Python lookup includes taking the array of every table from its
 
 import asyncio
 import collections
+import inspect
 import resource
 import statistics
 import tempfile
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +24,7 @@ from tests.interfaces.grpc_caller import Caller, load_messages
 from tests.interfaces.support import BUILD, DEADLINE_MS, SHEAF, Cluster, run, running_cluster
 
 TABLES, ROWS, DIM, SHARDS = 40, 50_000, 32, 8
-ROUNDS = 9
+ROUNDS = 21
 DISTINCT_REQUESTS = 50
 # Tables, IDs a table, and lookups a round.
 SIZES = [(1, 10, 500), (40, 100, 300), (40, 2500, 20)]
@@ -31,21 +32,25 @@ SIZES = [(1, 10, 500), (40, 100, 300), (40, 2500, 20)]
 Times = tuple[float, float]  # the median lookup and the caller's CPU time for each, in microseconds
 
 
-async def time_lookups(look_up: Callable[[int], Awaitable[object]], lookups: int) -> Times:
-    for i in range(lookups // 10):
-        await look_up(i % DISTINCT_REQUESTS)
-    times = []
-    cpu_before = time.process_time()
-    for i in range(lookups):
-        start = time.perf_counter()
-        await look_up(i % DISTINCT_REQUESTS)
-        times.append(time.perf_counter() - start)
-    return statistics.median(times) * 1e6, (time.process_time() - cpu_before) / lookups * 1e6
+async def time_lookups(look_up: Callable[[int], Any], lookups: int) -> Times:
+    asynchronous = inspect.iscoroutinefunction(look_up)
+    for count in (lookups // 10, lookups):  # The first pass warms up.
+        times = []
+        cpu_before = time.process_time()
+        for i in range(count):
+            start = time.perf_counter()
+            if asynchronous:
+                await look_up(i % DISTINCT_REQUESTS)
+            else:
+                look_up(i % DISTINCT_REQUESTS)
+            times.append(time.perf_counter() - start)
+        cpu_s = time.process_time() - cpu_before
+    return statistics.median(times) * 1e6, cpu_s / lookups * 1e6
 
 
 def python_interfaces(
     client: sheaf.Client, caller: Caller, ids: NDArray[np.int64]
-) -> dict[str, Callable[[int], Awaitable[object]]]:
+) -> dict[str, Callable[[int], Any]]:
     names = [f"t{i}" for i in range(ids.shape[1])]
     lengths = np.full(len(names), ids.shape[2])
     dicts = [dict(zip(names, request, strict=True)) for request in ids]
@@ -53,25 +58,30 @@ def python_interfaces(
     jagged = [sheaf.Jagged(names, request.ravel(), lengths) for request in ids]
     messages = [caller.request(*request.items(), min_version=0) for request in dicts]
 
-    async def by_dict(i: int) -> Any:
+    def by_dict(i: int) -> Any:
         return list(client.lookup(dicts[i], deadline_ms=DEADLINE_MS).values())
 
-    async def by_jagged(i: int) -> Any:
+    def by_jagged(i: int) -> Any:
         return list(client.lookup(jagged[i], deadline_ms=DEADLINE_MS).values())
 
-    async def by_tensors(i: int) -> Any:
+    def by_name(i: int) -> Any:
+        result = client.lookup(dicts[i], deadline_ms=DEADLINE_MS)
+        return [result[name] for name in names]
+
+    def by_tensors(i: int) -> Any:
         result = client.lookup(tensors[i], deadline_ms=DEADLINE_MS)
         return [result.tensor(name) for name in names]
 
     async def by_asyncio(i: int) -> Any:
         return list((await client.lookup_async(dicts[i], deadline_ms=DEADLINE_MS)).values())
 
-    async def by_grpc(i: int) -> Any:
+    def by_grpc(i: int) -> Any:
         return [np.frombuffer(table.rows, np.float16) for table in caller.send(messages[i]).tables]
 
     return {
         "Python, dict": by_dict,
         "Python, jagged": by_jagged,
+        "Python, by name": by_name,
         "Python, asyncio": by_asyncio,
         "Python, PyTorch": by_tensors,
         "gRPC, grpcio": by_grpc,
