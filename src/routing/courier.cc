@@ -97,7 +97,8 @@ std::shared_ptr<const Courier::Preferences> Courier::PreferencesOf(const Version
   if (!known) {
     Preferences preferences = version.holders();
     for (size_t shard = 0; shard < preferences.size(); ++shard) {
-      OrderByPreference(preferences[shard], routes_->peers, options_.zone, routes_->turn + shard, options_.thread);
+      OrderByPreference(preferences[shard], routes_->peers, options_.zone, routes_->turn + shard,
+                        options_.thread);
     }
     known = std::make_shared<const Preferences>(std::move(preferences));
   }

@@ -43,7 +43,8 @@ class PeerTable {
 };
 
 // Puts the peers of `zone` first, if it is not empty, and shuffles each of the two groups by `turn`.
-// Consecutive turns have different first choices. Consecutive threads share the first and differ in the second.
+// Consecutive turns have different first choices. Consecutive threads share the first and differ in the
+// second.
 void OrderByPreference(std::span<PeerId> candidates, const std::vector<Peer>& peers, const std::string& zone,
                        uint64_t turn, size_t thread = 0);
 
