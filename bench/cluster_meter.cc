@@ -12,11 +12,14 @@ namespace {
 // A call that times out costs its connection, and hundreds of new handshakes would make more calls time out.
 constexpr Duration kReplyTimeout = 5s;
 constexpr size_t kHandshakesAtOnce = 32;
+constexpr Duration kLongestRoundTrip = 1s;
+constexpr Duration kLongestGap = 2500ms;
 
 }  // namespace
 
 void CounterHistory::Add(Time time, double reading) {
-  const double growth = reading >= last_reading_ ? reading - last_reading_ : reading;
+  double growth = reading >= last_reading_ ? reading - last_reading_ : reading;
+  if (!totals_.empty() && time - totals_.back().first > kLongestGap) growth = 0;
   totals_.emplace_back(time, totals_.empty() ? 0 : totals_.back().second + growth);
   last_reading_ = reading;
 }
@@ -59,19 +62,20 @@ void ClusterMeter::Poll() {
 void ClusterMeter::Ask(Node& node) {
   ++unanswered_;
   rpc_.async().Call(node.address, kGetMetrics, Encode(Empty()), kReplyTimeout,
-                    [this, &node](Result<Bytes> reply) {
-                      if (reply.ok()) Note(node, AsText(*reply));
+                    [this, &node, asked = Now()](Result<Bytes> reply) {
+                      if (reply.ok()) Note(node, AsText(*reply), asked);
                       --unanswered_;
                     });
 }
 
-void ClusterMeter::Note(Node& node, std::string_view metrics) {
+void ClusterMeter::Note(Node& node, std::string_view metrics, Time asked) {
   const Time now = Now();
   const auto read = [&](std::string_view name) { return FindMetric(metrics, name).value_or(0); };
   const std::lock_guard lock(mutex_);
+  if (node.rows_stored == 0) node.rows_stored = read("sheaf_shard_rows_stored");
+  if (now - asked > kLongestRoundTrip) return;  // there is no telling when it was read
   if (node.shard) {
     node.rows_served.Add(now, read("sheaf_shard_rows_served_total"));
-    if (node.rows_stored == 0) node.rows_stored = read("sheaf_shard_rows_stored");
   } else {
     node.calls.Add(now, read("sheaf_engine_calls_total"));
     node.hedges.Add(now, read("sheaf_engine_hedges_total"));

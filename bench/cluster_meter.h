@@ -19,7 +19,8 @@ namespace sheaf::bench {
 class CounterHistory {
  public:
   void Add(Time time, double reading);
-  // The growth between two times, taken to be even between readings.
+  // The growth between two times, taken to be even between readings. What grew during a long silence is left
+  // out: spread over the silence, it would be added to the work of the replicas that stood in.
   double Growth(Time from, Time until) const { return At(until) - At(from); }
 
  private:
@@ -52,7 +53,7 @@ class ClusterMeter {
 
   explicit ClusterMeter(Security security) : rpc_(std::move(security)) {}
   void Ask(Node& node);
-  void Note(Node& node, std::string_view metrics);
+  void Note(Node& node, std::string_view metrics, Time asked);
 
   uint32_t shards_ = 0;
   double version_rows_ = 0;

@@ -36,7 +36,7 @@ CoreShares DefaultShares(const SystemOptions& options) {
   const bool quiet = options.rankers.has_value();
   if (options.backend == "valkey") return {quiet ? 0.22 : 0.16};
   if (options.backend == "memcached") return {quiet ? 0.16 : 0.125};
-  if (options.direct) return {0.5};
+  if (options.direct) return {0.52};
   return {0.25, 0.42};
 }
 

@@ -103,5 +103,15 @@ TEST(CounterHistoryTest, SpreadsGrowthOverGapsAndSurvivesARestart) {
   EXPECT_EQ(history.Growth(start - 1s, start + 9s), 230);
 }
 
+TEST(CounterHistoryTest, CreditsNothingToTheTimeThatANodeWasCutOff) {
+  const Time start;
+  CounterHistory history;
+  history.Add(start, 0);
+  history.Add(start + 4s, 100);
+  history.Add(start + 5s, 200);
+  EXPECT_EQ(history.Growth(start, start + 4s), 0);
+  EXPECT_EQ(history.Growth(start + 4s, start + 5s), 100);
+}
+
 }  // namespace
 }  // namespace sheaf::bench
