@@ -48,8 +48,7 @@ row buys adjacent lines, and that is worth little here. I kept the single array 
 address a row.
 
 After 24 deltas the arrays are laid out as fresh ones are. They measure 0 to 24% slower than the first fresh build, but
-so does a second fresh build, by up to 14%. Against that one, which was allocated at about the same time, they are
-between 5% faster and 12% slower. The 10% target is within this machine's noise, and needs a quiet machine to confirm.
+so does a second fresh build, by up to 14%. [A closer comparison](gather-limits.md) finds no difference.
 
 ## What I had wrong
 
@@ -73,8 +72,8 @@ AVX2 alone gave 33 and AVX-512 29, so the gather has no processor-specific code.
 
 **An overlay is not nearly free.** I planned to fold once an overlay reached 2% of its table. But a 0.2% overlay costs
 almost as much as a 5% one, about half as much again as none at 64 B: the price is in asking the filter for every ID. So
-every overlay is folded, and only older versions keep one. The price is a copy of each patched table for every delta,
-however small ([store-memory.md](store-memory.md)).
+every overlay is folded, and only older versions keep one. The price is a copy of each table that gains or loses an ID,
+however small the delta ([store-memory.md](store-memory.md)).
 
 **GCC deletes a function that only prefetches**, unless it is inlined first. That briefly made both rivals look four
 times slower than slots. The helpers are now `always_inline`.

@@ -45,6 +45,11 @@ Moving tables has to be cheap for this to work. CPU time for one node, in ms:
 | Compaction of the disk, every fifth or sixth delta | 21 more |
 | Restart, two versions | 32 to 45 |
 
+Copying every table into fresh huge pages still made a 5% delta cost over a third of a rebuild, against a target of a
+fifth. So when no ID came or went, rows are now overwritten in place, once the older versions have their overlays and no
+reader holds a snapshot from before. It is the one place where memory that readers share is written; `src/store/fold.h`
+says why none can see it.
+
 The disk goes from 1.13 times the row bytes up to 1.47, and back to 1.18 at each compaction.
 
 ## The rest of the process
