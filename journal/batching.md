@@ -37,6 +37,21 @@ We first took 6 MiB. Forty minutes later the same binary on the same virtual mac
 because the host had filled the other halves of our cores. Then 6 MiB was 2% late at 30,000 requests/s, while 4 MiB
 passed at 36,000. We took 4 MiB, which costs about 30 us a request more on a fast machine.
 
+On a later day the machine was fast again, and at 60,000 requests/s the median was 2.5 ms of the 12. No constant suits
+both days, so the size now follows the time that full batches take. It tracks their quickest tenth, not their mean:
+queueing slows the rest, and smaller batches would then add work just when there is too much. Four alternating probes each,
+on 24 processors at 66,000 requests/s:
+
+| Batch | Calls a request | Missed | Median |
+|---|---|---|---|
+| 4 MiB | 3.5 | 3.4, 1.3, 3.1, 4.7% | 4.0 ms |
+| 6 MiB | 2.4 | 2.9, 0.0, 0.5, 0.4% | 4.1 ms |
+| **The quickest tenth take a quarter of the deadline** | 2.6 | 0.0, 0.0, 0.1, 0.2% | 3.4 ms |
+| A third of the deadline | 2.1 | 0.1, 0.0, 0.1, 0.2% | 4.1 ms |
+
+At 58,000 the last had a p99 of 9.8 ms, against 8.4 ms for a quarter and 7.3 ms for 4 MiB. With 256 B rows the
+machine was saturated in those probes, and they decided nothing.
+
 ## Wrong guesses
 
 - We expected 200 us a request in all. Calls cost what we expected, but rows cost more than twice as much
@@ -49,5 +64,5 @@ passed at 36,000. We took 4 MiB, which costs about 30 us a request more on a fas
 
 ## What is left
 
-Waking a shard's idle processor is 11% of the engine's time, and the rest of a write another 17%. Handing assembly to
-other threads would allow batches about a third larger at the same latency; we estimate a gain of 10%.
+Waking a shard's idle processor is 11% of the engine's time, and the rest of a write another 17%. We expected 10% from
+handing assembly to other threads. [It lost](sharing-a-batch.md), except at light load.

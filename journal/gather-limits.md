@@ -2,7 +2,7 @@
 
 ## The problem
 
-The gather is a quarter of a shard node's time, and the only part of it that is ours rather than the kernel's. Earlier
+The gather is a quarter of a shard node's time, and the largest part of it that is ours rather than the kernel's. Earlier
 comparisons ([the index layout](index-layout.md)) had 14% of noise, which hid any smaller gain, and left open whether
 24 deltas slow a lookup.
 

@@ -29,12 +29,24 @@ a probe at 36,000 requests/s passed at 502 us a request, against about 500 with 
 202 KB, since dropping repeats across a batch already catches much of the hottest traffic. The cache's worth is in the
 network and in storms.
 
+## Storms
+
+`storm`'s busiest shard measured 1.66 times the mean, against a target of 1.5. That is just what a second without the
+cache would give, so we blamed slow learning, and added a small second set of counters that sees only the last 128,000
+sampled IDs. An ID that surges there gets at once the count that it would reach in time, and the cache is rebuilt without
+its usual rest.
+
+The figure stayed at 1.52. Printing it for each second showed that it was not the storm's shard at all, but the one with
+the isolated replica: that node's late readings were spread over the seconds in which others stood in. The fault was the
+meter's. With the new counters the storm's shard is at 1.25 to 1.30 in the very second of a jump. We have no such figure
+without them. They stay because the long-run counts need about a second at our size, and longer as the cache grows.
+
 ## Costs and doubts
 
 - A new router starts cold, for a few seconds at our size. At 2.4 million rows the sample is capped at 4 million IDs a
   second, so we estimate 10 s or more. It could ask a neighbour for its list.
-- A rebuild copies the whole cache, and rests ten times as long as it took. At 20,000 rows that allows four a second. At
-  2.4 million we estimate 5 to 10 s, so a storm would be met by the dropping of repeats alone for that long. The small
-  second table of the original plan is the cure, and is not built.
+- A rebuild copies the whole cache. At 2.4 million rows we estimate a second or more, during which a storm is met by the
+  dropping of repeats alone. The small second table of the original plan would cure that, at the price of a second probe
+  for every miss, and is not built.
 - We have run nothing larger than 20,000 cached rows.
 - Since every 64-bit value is a legal key, an empty slot cannot hold a sentinel. It holds a key that hashes elsewhere.

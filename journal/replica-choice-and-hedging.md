@@ -44,6 +44,23 @@ Steering alone fails here, though it had been enough for the prototype's p99. Ev
 late call holds up a whole batch, so each pause costs many more requests before it is noticed. A short fixed delay spends
 the budget on healthy calls, and scatters the traffic over cold replicas.
 
+## A travelling overload
+
+Near the max rate, misses came in episodes of about 30 ms, with the hedge budget spent. A trace of every batch showed why.
+One server core stalled, its five nodes were avoided, and all their calls went to five nodes that shared one other core.
+That core was then late, and passed on twice as much. Two things lined up. All of an engine's threads had the same second
+choice, and the benchmark's pinning put the second choices of one core's nodes together, as a careless placement on real
+machines would. Threads now alternate their second choice, and the pinning scatters them. We changed both at once. In
+probes at 66,000 requests/s, hedges had been 0.1 to 2.3% of calls, and were 0.1% afterwards unless the machine was
+saturated.
+
+## Hedging the stragglers
+
+Hedges use a thirtieth of their budget, so we tried spending more: when all but one or two calls of a batch have ended, hedge
+those 0.3 to 0.5 ms later (`experiments/read-path/sharing.patch`). At 48,000 requests/s p99 was 5.5 and 7.2 ms, against
+4.8 ms without. With 1 ms of delay at 1,000 requests/s, a full run had 99.35% on time, against 99.65%. One run each, so
+the loss is not certain, but there was no gain: a late batch is mostly late in its own thread. Dropped.
+
 ## What the outside checker found
 
 - **A router cut off from the shard nodes still answers probes.** So it was forgiven every 10 ms, each relapse cost a

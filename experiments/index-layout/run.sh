@@ -1,21 +1,20 @@
-#!/ bin / bash
-#Builds both programs and prints the tables of journal / index - layout.md.Takes some minutes and \
-    30 GB of memory.
+#!/bin/bash
+# Prints the tables of journal/index-layout.md and journal/gather-limits.md. Takes some minutes and 30 GB of memory.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 cmake --preset release >/dev/null
 cmake --build --preset release --target sheaf_store
 out=build/release/index-layout
 mkdir -p "$out"
-for program in gather deltas;
-do
+for program in gather deltas pipelines aged; do
   g++ -std=c++20 -O3 -Isrc -Iinclude "experiments/index-layout/$program.cc" \
     build/release/src/{store/libsheaf_store,model/libsheaf_model,base/libsheaf_base}.a -o "$out/$program"
 done
-for workload in kestrel flat;
-do
-"$out/gather" "$workload" 64
+for workload in kestrel flat; do
+  "$out/gather" "$workload" 64
   "$out/gather" "$workload" 256 30
   "$out/deltas" "$workload"
   "$out/deltas" "$workload" grow
+  "$out/pipelines" "$workload"
+  "$out/aged" "$workload"
 done
