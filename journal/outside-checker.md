@@ -13,7 +13,8 @@ lets a record from many machines be checked, and lets a changed check be run on 
 
 **What a read stores.** Raw rows would be several gigabytes an hour. One hash of each answer is tiny, but cannot tell a
 wrong row from a wrong "missing", nor name the ID. The reader stores a status and a 32-bit hash for each ID, draws from
-192 fixed requests, and stores equal answers once. The hour's record is 860 MB, and takes about 7 minutes to check. Whole-table sweeps cover the IDs that those requests leave out.
+192 fixed requests, and stores equal answers once. An hour's record is 1.4 GB, and takes about 3 minutes to
+check. Whole-table sweeps cover the IDs that those requests leave out.
 
 **When a read is owed.** "Every shard has a live replica" is too strong: a replica that was just restarted on an empty
 disk is live, and holds nothing. "The status says so" is too weak: there is no status while the control plane is down,
@@ -22,6 +23,13 @@ which is the case that matters. So a server counts from a status that shows it c
 **No timing in the short run.** A fault held for a fixed two seconds proves nothing on a slow machine, and a fixed limit
 on latency fails there. The nemesis holds its faults until every reader has been answered three times. Only the long run
 also demands that no single owed lookup fails.
+
+**Enough shards to share a batch.** An engine's threads share a batch's calls only when there are more than eight, and its
+planning and copying only when they take long, so three shards and small requests never ran that code. The long run has
+10 shards, engines of three threads and some requests of 4,000 IDs. Counters in a scratch build showed, in 60 s, 40,815
+batches whose calls were shared and 11,994 whose calls were not, but a helper in only 37 plans and 77 hand-overs. So the
+readers also ran for 8 minutes of faults under each of AddressSanitizer and ThreadSanitizer, 400,000 lookups each. The
+only reports were the race in OpenSSL that `scripts/tsan-suppressions.txt` lists. The servers were not instrumented.
 
 ## What it found
 
@@ -35,9 +43,12 @@ All of these are fixed. The first five came within 25 minutes of the first fault
 | A client stayed with a router that was cut off from the shard nodes. | An owed lookup failed after 2.6 s beside two healthy routers. | The router's own deadline error was taken as final. |
 | A quiet client spent its whole 3 s deadline on a paused router. | Two owed lookups in eight minutes, both when the client's other threads had stopped. | The hedge budget refilled only with calls, so a caller that was waiting could never earn a hedge. |
 | A cancelled publish could be told "already committed". | The scenario that cancels at varied moments. | While the nodes record an abort, the draft's phase reads as committing. |
+| A commit that could not succeed took 165 s to fail, and blocked rebalances meanwhile. | A command with no end after 120 s. | Each of 17 leaders began its 10 s watch afresh. The time is now kept in the catalog. |
+| A confirmed cancel was not final. | The model, once in 11 cancels. | The command repeated its request to begin, found the key free and published. Each attempt now has an identity. |
+| A floor from another client was called "not published" for 2.3 s. | Three owed lookups in an hour. | [Below](#the-floor-that-could-not-be-found). |
 
 No run of the unmodified service returned a wrong row, a false "missing" or an older version, or lost a confirmed one.
-What broke was availability, the `--base` guard and the wording of errors.
+What broke was availability, the `--base` guard, a cancel and the wording of errors.
 
 ## Where the checker was wrong
 
@@ -45,6 +56,21 @@ What broke was availability, the `--base` guard and the wording of errors.
 ran `nft` for each new connection of a named process, and a split names nearly all. It now diverts all traffic once.
 Even so, on a machine at a load of 100 a split once slowed every packet for 8 s, and four owed lookups failed. The
 injector now runs at a high priority.
+
+**And twice more.** A first hour, with 3 shards, failed 40 of 818,357 owed lookups, in two of its 86 splits. For each new
+connection the injector searched the open files of every named process, and dead nodes are dialled all the time. Skipping
+the search when nobody listens cut the median lookup from about 11 ms to 1 ms, but no failure was reproduced, and calling
+the injector fixed was a wrong guess. With 10 shards, two owed lookups failed within two minutes, again in a split: a
+new client's 90 connections each waited for a search. To tell that from a fault of the service, a split's rules were set
+to drop one packet in a million, with every node up. Two runs of 11 s each, alternating, of the reader that makes new clients:
+
+| Injector | Time to connect | Slowest lookup | Failed lookups |
+|---|---|---|---|
+| No rules | 68 to 157 ms | 6 ms | 0 |
+| A search for each connection | 902 to 1,588 ms | 1,501 ms | 8 |
+| One search for all the connections that wait | 153 to 187 ms | 5 ms | 0 |
+
+With that change, no owed lookup failed in the next hour's 95 splits.
 
 **A lost version could go unseen.** The planted bug that leaves a copy off the node's list was missed in six runs of 30 s.
 Any later write of the list hides it, so a crash must come right after the publish, and the crashes fell at random. The
@@ -54,46 +80,33 @@ whenever no fault is in force, and a shard with no holder at such a time is a vi
 
 ## Planted bugs
 
-All ten were caught. Runs last 30 s, each with a new seed.
+All 11 were caught. Runs last 30 s, each with a new seed, and a bug gets eight.
 
 | Bug | Caught in run |
 |---|---|
-| A copy is not listed on disk | 1, after the two changes above |
-| The third replica is never tried | 6 |
-| The other eight | 1 |
+| The third replica is never tried | 3 |
+| An overtaken answer is handed over | 7 |
+| The other nine | 1 |
 
-Twice, a stall on a starved machine passed for a catch of one of the first two: the finding read "In force: no fault".
+The second needs an answer that is overtaken at a cut-over, which is rare, so `make check-planted` can miss it.
+
+Twice, a stall on a starved machine passed for a catch of a bug against promise 3: the finding read "In force: no fault".
 Each patch now names the symptom that it must show.
 
-## The hour
+## The floor that could not be found
 
-The figures are in the guarantees. The five promises held, and two stricter rules did not.
+The leader hands a new catalog to one node every 2 ms. It was paused within milliseconds of publishing version 45, so
+only a few nodes knew of it, and nodes compare catalogs with each other only after 2.5 s without a leader. Five of the
+six readers had the version within 50 ms. The sixth was then given 45 as its floor. It asked for news every 20 ms, but
+always from the same five nodes, which it kept so as to keep their connections. Routed lookups in the same seconds
+took up to 1.6 s.
 
-**Forty owed lookups failed**, 39 in one round and one in another, both with a split in force and nodes dead. In the
-first, the median of even the successful lookups went from 1 ms to 88 ms as the faults began. The injector searched the
-open files of every named process for each new connection, on the threads that carry the packets, and dead nodes are
-dialled all the time. To tell that from a fault of the service, the same 57 rules were set to drop one packet in a
-million, and six nodes were killed. Two runs of 7 s each, alternating:
+| Option | Cost |
+|---|---|
+| Nodes pass each new catalog on at once | Undoes the pacing, at every publish, for a rare case. |
+| Readers ask random nodes each time | New TLS connections at every cut-over, when floors often run a little ahead. |
+| Readers go through all nodes, after 100 ms of asking with no news | A connection to each node, only in this case or for a floor that does not exist. |
 
-| Injector | Median lookup | 99th percentile |
-|---|---|---|
-| As in the hour | 13.6 and 8.8 ms | 332 and 225 ms |
-| No search when nobody listens | 1.1 and 0.6 ms | 12 and 8 ms |
-
-That shows the injector slowing healthy traffic. It did not reproduce a failed lookup, which also took cores that other
-work had saturated, so the injector is the likely cause and not a proven one.
-
-**One commit gave no answer for 120 s.** Its parts were on nodes that then restarted, so it could never succeed. A leader
-aborts such a draft after watching it for 10 s, and the watch starts again with each leader: there were 17 in 158 s.
-Meanwhile rebalances were refused. The retry got a truthful failure. This is not fixed.
-
-## Later commits
-
-They got shorter runs: 258 faults at `4c79083`, 175 at `870786a`, and 143 at `c53b3f5`. None broke one of the five promises
-or failed an owed lookup. In the second, a paused reader died of SIGHUP, which nothing in Sheaf sends, at the moment that
-the shell that had started the run exited.
-
-**The third found a cancel that was not final.** A publish had begun its draft and was still waiting for the answer when
-the control plane was killed. The new leader confirmed a cancel of that key. The same command then repeated its request
-to begin, found the key free, opened a second draft and published it. The controller could not tell a repeated request from
-a new attempt. Each attempt now has an identity, which the draft's outcome keeps.
+The last was chosen. `AFloorIsMetThoughOnlyOneNodeHasHeardOfItsVersion` failed 4 times of 4 before it, and passed 20 of
+20 with it, in about 130 ms a version. The fault has to fall in a window of a few milliseconds, and did so once in the
+hour's 3,225, so that test is the evidence for the fix, more than the 20 clean minutes that followed.
