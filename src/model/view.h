@@ -34,7 +34,8 @@ struct VersionView {
   // For each shard, the nodes to ask, as positions in View::nodes: its replicas, then any parked copies. A
   // listed node may lack the version for a while, and then refuses.
   std::vector<std::vector<uint32_t>> holders;
-  SHEAF_FIELDS(manifest, holders)
+  uint32_t replicas = 0;  // how many of each shard's holders come before the parked copies; 0 for all
+  SHEAF_FIELDS(manifest, holders, replicas)
 
   bool operator==(const VersionView&) const = default;
 };

@@ -157,6 +157,7 @@ View MakeView(const Catalog& catalog) {
   for (const VersionRecord& version : catalog.versions) {
     VersionView& shown = view.versions.emplace_back();
     shown.manifest = version.manifest;
+    shown.replicas = catalog.replica_count;
     for (const auto& names : version.holders) {
       auto& holders = shown.holders.emplace_back();
       for (const std::string& name : names) holders.push_back(positions.at(name));

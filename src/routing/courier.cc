@@ -95,12 +95,8 @@ void Courier::Call(std::shared_ptr<Flight> flight, std::span<const uint32_t> sha
 std::shared_ptr<const Courier::Preferences> Courier::PreferencesOf(const VersionRoutes& version) {
   std::shared_ptr<const Preferences>& known = preferences_[version.number()];
   if (!known) {
-    Preferences preferences = version.holders();
-    for (size_t shard = 0; shard < preferences.size(); ++shard) {
-      OrderByPreference(preferences[shard], routes_->peers, options_.zone, routes_->turn + shard,
-                        options_.thread);
-    }
-    known = std::make_shared<const Preferences>(std::move(preferences));
+    known = std::make_shared<const Preferences>(
+        version.Preferences(routes_->peers, options_.zone, routes_->turn, options_.thread));
   }
   return known;
 }

@@ -5,7 +5,7 @@
 namespace sheaf {
 
 VersionRoutes::VersionRoutes(const VersionView& version, const std::vector<PeerId>& peer_of_node)
-    : manifest_(version.manifest) {
+    : manifest_(version.manifest), replicas_(version.replicas) {
   for (const TableEntry& table : manifest_.tables) {
     tables_[table.name] = placements_.size();
     placements_.emplace_back(manifest_.plan, table);
@@ -22,6 +22,17 @@ Result<uint32_t> VersionRoutes::FindTable(std::string_view name) const {
   const auto found = tables_.find(name);
   if (found != tables_.end()) return found->second;
   return Error(Code::kUnknownTable, "unknown table \"", name, "\" in version ", number());
+}
+
+std::vector<std::vector<PeerId>> VersionRoutes::Preferences(const std::vector<Peer>& peers,
+                                                            const std::string& zone, uint64_t turn,
+                                                            size_t thread) const {
+  std::vector<std::vector<PeerId>> preferences = holders_;
+  for (std::vector<PeerId>& holders : preferences) {
+    const size_t replicas = replicas_ == 0 ? holders.size() : std::min<size_t>(replicas_, holders.size());
+    OrderByPreference(std::span(holders).first(replicas), peers, zone, turn++, thread);
+  }
+  return preferences;
 }
 
 Routes Routes::From(const View& view, PeerTable& peer_table) {

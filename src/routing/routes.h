@@ -24,11 +24,15 @@ class VersionRoutes {
   uint64_t number() const { return manifest_.number; }
   const Placement& placement(uint32_t table) const { return placements_[table]; }
   const std::vector<std::vector<PeerId>>& holders() const { return holders_; }
+  // Each shard's holders, best first. Parked copies come last, since their nodes have shards of their own.
+  std::vector<std::vector<PeerId>> Preferences(const std::vector<Peer>& peers, const std::string& zone,
+                                               uint64_t turn, size_t thread) const;
   // The table's position in the manifest, or kUnknownTable.
   Result<uint32_t> FindTable(std::string_view name) const;
 
  private:
   Manifest manifest_;
+  uint32_t replicas_;
   std::vector<Placement> placements_;
   std::vector<std::vector<PeerId>> holders_;
   std::unordered_map<std::string_view, uint32_t> tables_;
