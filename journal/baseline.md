@@ -16,8 +16,16 @@ It already had the shared queue and one call for each batch. It lacked the prefe
 catalogs and one replica for each engine. We have no full run of it; with unpaced catalogs, later commits failed the
 gate's cut-over rule at 25,000 requests/s.
 
-We also ran the baseline and `870786a` alternately, three times each, on a fresh machine. The highest passing probes
-were 143, 1,385 and 7,500 requests/s against 32,715, 824 and 14,679, with Valkey at 4,863, 3,670 and 3,591. That
-machine's processors waited for their host for 134 to 328 s in each run of about a minute, so the figures say only
-that a contended host ruins the tail, and ours more than Valkey's. [Performance](../docs/performance.md) has today's
-figures.
+We also ran the baseline and `04b1141` alternately on a fresh 32-processor machine, each with its own harness, and with new
+data for each run. The host was contended: the machine's processors waited for it for 1 to 19 s in the baseline's runs,
+and for 20 to 55 s in the others, which were shorter.
+
+| | The baseline | `04b1141` |
+|---|---|---|
+| Highest passing probe, direct, plain text, requests/s | 22,925, 14,235, 22,925 | 28,073, 27,013, 39,691 |
+| CPU a request there, us | 602, 612, 578 | 590, 519, 560 |
+| p99 at 1,000 requests/s through routers with TLS, ms | 8.7, 9.2, late | 5.7, 5.7, 5.3 |
+
+The gain in rate, 1.2 times by the medians, is much less than on a quieter host. An earlier attempt, in which processors
+waited for 134 to 328 s in each run, gave rates from 143 to 32,715 and said nothing. [Performance](../docs/performance.md)
+has today's figures.

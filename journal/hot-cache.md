@@ -36,10 +36,14 @@ cache would give, so we blamed slow learning, and added a small second set of co
 sampled IDs. An ID that surges there gets at once the count that it would reach in time, and the cache is rebuilt without
 its usual rest.
 
-The figure stayed at 1.52. Printing it for each second showed that it was not the storm's shard at all, but the one with
-the isolated replica: that node's late readings were spread over the seconds in which others stood in. The fault was the
-meter's. With the new counters the storm's shard is at 1.25 to 1.30 in the very second of a jump. We have no such figure
-without them. They stay because the long-run counts need about a second at our size, and longer as the cache grows.
+The figure stayed at 1.52. Printing it for each second showed that the storm's shard was at 1.25 to 1.30 in the very
+second of a jump, and that the worst shard was one with an isolated replica, whose late readings were spread over the
+seconds in which others stood in. We fixed the meter, declared the matter closed, and the next runs showed 2.0, on `kestrel`
+too. That one was real. When a replica is dead at a publish, a copy is parked on another shard's node, and readers took
+it as a first choice like any other, which doubled that node's load. Parked copies are now asked last.
+
+So neither cause was the cache. We have no figure for the storm's shard without the new counters. They stay because the
+long-run counts need about a second at our size, and longer as the cache grows.
 
 ## Costs and doubts
 

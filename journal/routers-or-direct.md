@@ -31,7 +31,28 @@ numbers that fit the one router pause in each probe. At first we hedged at two f
 is sooner than the mean, and healthy calls used up the budget. The delay is now never below 1.5 times the mean. We did
 not measure that change by itself.
 
+## Later
+
+[Sharing a batch](sharing-a-batch.md) among threads, and letting the engine's threads read the clients' sockets, took a
+routed request from about 1,250 us to between 730 and 1,130, as the host varied. Valkey's quiet clients gained as much
+from [shorter commands](peer-clients.md), so the ratio hardly moved. A profile at 20,000 requests/s from 200 rankers, on a
+fast host, in us a request:
+
+| | In all | Of that |
+|---|---|---|
+| Routers | 328 | Zeroing and filling socket pages 61, waking the receivers 49, the kernel's copy out 27, assembling 27 |
+| Shard nodes | 177 | The gather 33; most of the rest goes with the calls, twice as many a request as in direct mode |
+| Rankers | 183 | The kernel's copy out 44, the copy to the caller 25, checksums 13 |
+
+The answer's second trip through the kernel costs about 150 us by itself. Four times Valkey's quiet rate would need about
+430 us in all, and direct mode alone takes 270 to 300 on such a host. We see no way to that with sockets on one machine.
+
+The gate fails earlier still. With two routers three quarters busy, one that pauses for 50 ms leaves the other with half
+as much again as it can serve. At 18,000 requests/s each pause cost about 600 requests, which is nearly all that a delta's
+cut-over may lose. More and smaller routers would lose less and merge less; we have not measured that.
+
 ## What to try next
 
-Writing answers from threads other than the one that owns the batch, and steering away from a silent router in less time
-than a call takes.
+A probe sent with each lookup to a router that has been quiet, so that a paused one is noticed in a round trip rather
+than after a whole call. And dating a lookup from its arrival at the socket, so that a router that wakes up drops its
+stale work.
