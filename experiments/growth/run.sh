@@ -14,7 +14,7 @@ workload() { # FOLDER_NAME WORKLOAD [FLAGS...]
 
 with_lanes() { # FOLDER_NAME NEW_FOLDER_NAME LANES
   rm -rf "${scratch:?}/$2"
-  cp -rs "$scratch/$1" "$scratch/$2"
+  cp -rs "$scratch/$1/." "$scratch/$2"
   rm "$scratch/$2/workload.json"
   jq ".lanes = $3" "$scratch/$1/workload.json" >"$scratch/$2/workload.json"
 }

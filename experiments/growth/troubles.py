@@ -45,7 +45,9 @@ class Experiment:
         self._arguments = arguments
         cores = sorted(os.sched_getaffinity(0))
         clients, servers = len(cores) // 4, 5 * len(cores) // 8
-        self._client_cores, routers, nodes = cores[:clients], cores[clients:servers], cores[servers:]
+        routers, nodes = cores[clients:servers], cores[servers:]
+        # The rankers inherit this. So do the control plane and the delay lines, which would stall servers.
+        os.sched_setaffinity(0, cores[:clients])
         self._deployment = Deployment(
             arguments.folder,
             arguments.shards,
@@ -86,8 +88,8 @@ class Experiment:
             raise RuntimeError(f"the cluster is not healthy: {self._status()}")
 
     def _bench(self, *words: object) -> subprocess.Popen[str]:
-        command = ["taskset", "-c", ",".join(map(str, self._client_cores)), PROGRAMS / "sheaf-bench", "run"]
-        command += [self._workload, "--cluster", self._service.path, "--loaded", 1, "--calm", "--json"]
+        command = [PROGRAMS / "sheaf-bench", "run", self._workload, "--cluster", self._service.path]
+        command += ["--loaded", 1, "--calm", "--json"]
         command += ["--direct"] * self._arguments.direct
         with (self._arguments.folder / "bench.log").open("a") as log:
             return subprocess.Popen(
