@@ -7,31 +7,31 @@ requests into one call a shard, so it was possible that merging alone would make
 
 ## What was run
 
-The plan was 180 machines. None could be had: each request for virtual machines, down to twelve, was turned down for
-lack of capacity. So both placements ran as 180 x 3 on one 32-core machine, with TLS and 100 quiet rankers.
-`docs/scaling.md` has the table and what differed between the two runs.
+Both placements ran as 180 x 3 with TLS and about 100 quiet rankers, three times. `docs/scaling.md` has the last two in full.
 
-| At 1,000 requests/s | Plain | 4 lanes |
+| | Plain | 4 lanes |
 |---|---|---|
-| Fan-out | 180 | 59 |
-| On time | 0.05% | 84.6% |
-| Router CPU a request | 9.0 ms | 4.5 ms |
-| Shard CPU a request | 11.0 ms | 6.6 ms |
-| Largest shard over its share | 1.0, by the plan | 1.91 |
-| Publish of 20 million rows | 6.2 s | 17.1 s |
+| One machine, one thread for a batch: on time at 1,000 requests/s | 0.05% | 84.6% |
+| One machine, a batch's calls shared by up to four threads: the same | 99.8% | 100% |
+| There, router and shard CPU a request | 4.3 + 5.6 ms | 1.7 + 2.5 ms |
+| There, the highest probe that passed | 3,000, though 2,000 failed | 3,000 |
+| 183 shard machines, 100 ms deadline: the highest probe that passed | 500 | 1,600 |
+| There, a full publish | 3.0 s | 4.0 s |
 
 ## What it showed
 
-Merging did not rescue plain hashing: at 2,000 to 14,000 requests/s nothing was on time. Merging shares the *cost* of a
-batch's calls among its requests, but each request still *waits* for all of them, and one thread makes them one after
-another. At about 50 us a call, 180 calls are 9 ms of a 12 ms deadline. That is inferred from CPU time, not traced.
+At first merging did not rescue plain hashing. It shares the *cost* of a batch's calls among its requests, but each request
+still *waits* for all of them, and one thread made them one after another. At about 50 us a call, 180 calls were 9 ms of a
+12 ms deadline. Sharing the calls among threads, and cheaper TLS, removed that. On one machine lanes now halve the latency,
+but short probes do not separate the two placements' top rates.
 
-So lanes stay the default above a fan-out of 60. They did not pass the gate here either: the best probe had 97.4% on time.
+On separate machines they do. A message is dear there, twelve routers had almost nothing to merge, and a request waits for
+the slowest of all the machines that it touches. A third of the fan-out gave about three times the rate.
 
-The publish took 2.8 times as long for 1.9 times the rows. The laned one was the cluster's second, on a busier host, so
-this does not show that lanes cost more than their bytes. But 17 s on an idle cluster leaves little of a rebuild's 20 s.
+So lanes stay the default above a fan-out of 60. Their price on one machine is the publish, which took 2.4 times as long for
+1.9 times the rows; it is the rebuild's 20 s, not the lookups, that fails there at 3,000 requests/s.
 
-## Still open
+## A wrong guess
 
-On real machines the shard nodes would not share ten cores, and a router would not pay for the receiver's half of
-loopback TCP, so both placements should do better. Splitting one batch's calls over several threads was not tried.
+We expected both placements to do better on separate machines, where shard nodes do not share cores. Both did far worse,
+because the network that we had took 12 ms for the bare messages.

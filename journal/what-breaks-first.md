@@ -1,8 +1,9 @@
 # What breaks first as the cluster grows
 
 The expected order was the catalog, then etcd, then herds at cut-over. From 45 x 3 to 180 x 3, etcd's idle load did not
-move and the controllers' CPU for a publish went from 0.13 s to 0.5 s. What broke was setting up connections. All of this
-is from one machine, which exaggerates it, since every handshake competes with the controllers for the same cores.
+move and the controllers' CPU for a publish went from 0.13 s to 0.5 s. What broke was setting up connections. The first three
+sections are from one machine, which exaggerates it, since every handshake competes with the controllers for the same cores.
+On 183 machines the 549 nodes formed a cluster with one election, and a rebalance took 17 s.
 
 ## 1. A rebalance
 
@@ -55,12 +56,55 @@ cases apart, since a cut leaves bytes unacknowledged.
 ## 3. Many clients connecting at once
 
 The first try at 2,500 rankers in one process ran out of open files. Split over five processes, they needed about 28 s
-to connect and warm up against four routers, and missed their common start. There was no third try, so the time for a
-version to reach them is unmeasured.
+to connect and warm up against four routers. With cheaper handshakes they are ready within 20 s.
 
-## 4. Fan-out
+A version then took 5.4 to 6.7 s to reach them all at 2 requests/s each, which looked like a herd at the cut-over. It is
+the load generator's arithmetic: the longest of 2,500 exponential gaps of 0.5 s averages 4.2 s, and the publish itself
+returned in under 2 s. At 4 requests/s each it took 3.8 s. Evenly spaced requests would have met the target at 2, but
+would be an easier workload, so both figures are reported.
 
-See `lanes-against-plain-hashing.md`.
+## 4. Growth on separate machines
+
+**Nothing started.** The controllers reported only `etcd: Deadline Exceeded`, beside a healthy etcd. The machines knew each
+other from `/etc/hosts` and had no DNS server, and gRPC's own resolver gave no address within a call's timeout. The
+emulated hosts use numeric addresses, and so had hidden it. `sheaf` now selects the system's resolver. On three such machines
+the old program elected no leader and the new one did; no test in the repository covers it.
+
+**The deadline.** The bare messages took 12 ms at the median, so we tried 50 ms. That passed at 300 requests/s and missed 1
+to 5% at every rate from 600 to 1,500. We suspected BBR's pacing, but the sockets showed pacing rates above 1 Gbit/s and
+smoothed round trips of 6 to 127 ms, and some routers lost 7% of their time to their hosts. We settled on 100 ms, about the
+bare network's p99 at 800 requests/s.
+
+**Four times the machines gave 1.2 times the rate,** and less than twice the machines had given. The cause was not isolated.
+
+| Evidence | Points to |
+|---|---|
+| The bare network's p99 at 67 requests/s a router went from 28 to 37 to 110 ms. | The network, or the shared hosts |
+| At about 1,200 requests/s the largest cluster's routers were about 80% idle, and the tunnels took twice Sheaf's CPU. | The same |
+| The bare network still carried more on the largest cluster: at 1,600 requests/s its median was 28 ms, against 429 on the middle one. | Not its bandwidth |
+| At 135 requests/s a router nothing merges: 61 calls a request. The smallest cluster's routers ran at 430. | Sheaf: its window is at most 1.5 ms, even with a 100 ms deadline |
+
+The next things to try are six routers for 180 shards, and a window that grows with the measured round trip.
+
+The same steps on 6, 12 and 24 cores of one machine (`experiments/growth/run.sh scratch growth`, with routers of one thread)
+passed probes at 2,500, the highest tried, 4,400 and 4,000 requests/s. There too almost no calls merged, and the fan-out
+rose from 15 to 28. So the network is unlikely to be the whole cause.
+
+**A new client hedges nearly everything on a slow network.** It starts from a mean latency of 1 ms, learns over hundreds of
+calls, and has 64 hedges in hand. In a first probe at 3 requests/s a ranker, there were 1.9 hedges a call; later probes sat
+at the budget's 3%. Taking the first estimate from the connection's opening probe should cure it, and is not built.
+
+**A full publish plans for the last traffic, whatever it was.** After the run with requests of 4 IDs, the next publish chose
+a plan on which ordinary requests had a fan-out of 115. `--lanes` guards against that.
+
+For fan-out, see `lanes-against-plain-hashing.md`.
+
+## Slow hosts on one machine
+
+The first quiet run missed the gate with a slow shard host (98.9%) and a slow router (97.3%), each in one burst of under
+half a second. The delay lines and the control plane could run on the servers' cores, so they were confined to the rankers'.
+After that one run of six still had such a burst. Runs while other work shared the cores missed at random, with no trouble
+in force too, and were discarded.
 
 ## Testing power cuts without machines
 
