@@ -45,7 +45,7 @@ All of these are fixed. The first five came within 25 minutes of the first fault
 | A cancelled publish could be told "already committed". | The scenario that cancels at varied moments. | While the nodes record an abort, the draft's phase reads as committing. |
 | A commit that could not succeed took 165 s to fail, and blocked rebalances meanwhile. | A command with no end after 120 s. | Each of 17 leaders began its 10 s watch afresh. The time is now kept in the catalog. |
 | A confirmed cancel was not final. | The model, once in 11 cancels. | The command repeated its request to begin, found the key free and published. Each attempt now has an identity. |
-| A floor from another client was called "not published" for 2.3 s. | Three owed lookups in an hour. | [Below](#the-floor-that-could-not-be-found). |
+| A floor from another client was called "not published" for 2.3 s. | 3 of 813,347 owed lookups, in the second hour, at `068c75b`. | [Below](#the-floor-that-could-not-be-found). |
 
 No run of the unmodified service returned a wrong row, a false "missing" or an older version, or lost a confirmed one.
 What broke was availability, the `--base` guard, a cancel and the wording of errors.
@@ -70,7 +70,7 @@ to drop one packet in a million, with every node up. Two runs of 11 s each, alte
 | A search for each connection | 902 to 1,588 ms | 1,501 ms | 8 |
 | One search for all the connections that wait | 153 to 187 ms | 5 ms | 0 |
 
-With that change, no owed lookup failed in the next hour's 95 splits.
+With that change, no owed lookup failed in the second hour's 95 splits, or the third's 104.
 
 **A lost version could go unseen.** The planted bug that leaves a copy off the node's list was missed in six runs of 30 s.
 Any later write of the list hides it, so a crash must come right after the publish, and the crashes fell at random. The
@@ -109,4 +109,4 @@ took up to 1.6 s.
 
 The last was chosen. `AFloorIsMetThoughOnlyOneNodeHasHeardOfItsVersion` failed 4 times of 4 before it, and passed 20 of
 20 with it, in about 130 ms a version. The fault has to fall in a window of a few milliseconds, and did so once in the
-hour's 3,225, so that test is the evidence for the fix, more than the 20 clean minutes that followed.
+hour's 3,225, so that test is the evidence for the fix, more than the clean hour that followed.
