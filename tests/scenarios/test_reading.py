@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import sheaf
 from tests.checker.service import eventually
 from tests.scenarios.support import BOTH_WAYS, DEADLINE, Cluster, assert_refused, new_rows, replicas, rows_of
 
@@ -106,6 +107,11 @@ def test_hedges_stay_within_their_budget_while_every_replica_stalls(cluster: Clu
         try:
             for _ in range(150):
                 assert rows_of(cluster.lookup({"t": table}, *DEADLINE).json(), "t") == list(table.values())
+            # A new process waits for the nodes as it starts, so its lookup can slip between two stalls.
+            with sheaf.Client(cluster.path) as client:
+                for _ in range(600):
+                    result = client.lookup({"t": list(table)}, deadline_ms=20_000)
+                    assert result["t"].tobytes() == b"".join(table.values())
         finally:
             done.set()
     stalling.result()
