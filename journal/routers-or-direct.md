@@ -35,7 +35,7 @@ not measure that change by itself.
 
 [Sharing a batch](sharing-a-batch.md) among threads, and letting the engine's threads read the clients' sockets, took a
 routed request from about 1,250 us to between 730 and 1,130, as the host varied. Valkey's quiet clients gained as much
-from [shorter commands](peer-clients.md), so the ratio hardly moved. A profile at 20,000 requests/s from 200 rankers, on a
+from [shorter commands](peer-clients.md), so the ratio of the best probes stayed near 1.5. A profile at 20,000 requests/s from 200 rankers, on a
 fast host, in us a request:
 
 | | In all | Of that |
