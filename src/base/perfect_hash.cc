@@ -165,11 +165,17 @@ std::optional<PerfectHash> PerfectHash::IfDistinct(std::span<const uint64_t> key
   return hash;
 }
 
+PerfectHash::Function PerfectHash::UsualShape(size_t keys) {
+  const auto count = static_cast<double>(keys);
+  return {.buckets = static_cast<uint32_t>(count / kKeysPerBucket) + 1,
+          .slots = static_cast<uint32_t>(count / kLoad) + kSpareSlots};
+}
+
 bool PerfectHash::Build(std::span<const uint64_t> keys) {
   SHEAF_CHECK(keys.size() < (size_t{1} << 31));
-  const auto count = static_cast<double>(keys.size());
-  pilots_.resize(static_cast<size_t>(count / kKeysPerBucket) + 1);
-  slots_ = static_cast<uint32_t>(count / kLoad) + kSpareSlots;
+  const Function usual = UsualShape(keys.size());
+  pilots_.resize(usual.buckets);
+  slots_ = usual.slots;
   for (int attempt = 1;; ++attempt) {
     SHEAF_CHECK(attempt <= kMaxAttempts);
     multiplier_ = Mix(attempt) | 1;

@@ -37,6 +37,9 @@ class PerfectHash {
   // The same, or nothing if a key is repeated.
   static std::optional<PerfectHash> IfDistinct(std::span<const uint64_t> keys);
 
+  // The sizes of the function for this many keys, without its pilots. Rarely, the keys need a larger one.
+  static Function UsualShape(size_t keys);
+
   Function function() const {
     return {pilots_.data(), static_cast<uint32_t>(pilots_.size()), slots_, multiplier_};
   }

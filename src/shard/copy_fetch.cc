@@ -82,7 +82,7 @@ Status CopyFetch::Check(const CopyOffer& offer) const {
   return {};
 }
 
-uint64_t CopyFetch::PlanTransfer(const CopyOffer& offer) {
+std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
   // Whole tables can be carried even from a version that the peer does not hold.
   const Uid base_version =
       offer.base.empty() && !request_.bases.empty() ? request_.bases.front() : offer.base;
@@ -90,7 +90,7 @@ uint64_t CopyFetch::PlanTransfer(const CopyOffer& offer) {
   scan_ = {.key = key_, .base = offer.base, .max_bytes = context_.options.scan_bytes};
   spec_ = {.key = key_, .number = request_.manifest.number, .draft = draft_};
 
-  uint64_t memory_bytes = 0;
+  std::vector<ExpectedTable> replaced;
   for (const CopyTable& table : offer.tables) {
     const CopyTable* held = FindTable(base, table.name);
     TableAction action = TableAction::kReplace;
@@ -100,28 +100,33 @@ uint64_t CopyFetch::PlanTransfer(const CopyOffer& offer) {
       action = TableAction::kPatch;
       scan_.patched.push_back(table.name);
     } else {
-      memory_bytes += MemoryForRows(table.digest.rows, table.row_bytes);
+      replaced.push_back({table.name, table.row_bytes, table.digest.rows, table.digest.rows});
     }
     if (action != TableAction::kCarry) scan_.tables.push_back(table.name);
     if (action != TableAction::kReplace) spec_.base = base->key();
     spec_.tables.push_back(
         {.name = table.name, .row_bytes = table.row_bytes, .action = action, .expected = table.digest});
   }
-  return memory_bytes;
+  return replaced;
 }
 
 void CopyFetch::BeginTransfer(size_t peer, const CopyOffer& offer) {
   if (cancelled_ || !events_.may_transfer()) return Finish(Cancelled());
   transferring_ = true;
   peer_ = peer;
-  const uint64_t memory_bytes = PlanTransfer(offer);
+  std::vector<ExpectedTable> replaced = PlanTransfer(offer);
   if (scan_.tables.empty()) {
     spec_.draft.reset();
     return Seal();
   }
   context_.host.Compute(
       Lane::kStore,
-      [&store = store_, draft = draft_, memory_bytes] { return store.BeginDraft(draft, memory_bytes); },
+      [&store = store_, draft = draft_, replaced = std::move(replaced)] {
+        uint64_t memory_bytes = 0;
+        for (const ExpectedTable& table : replaced)
+          memory_bytes += MemoryForRows(table.most_rows, table.row_bytes);
+        return store.BeginDraft(draft, memory_bytes, replaced);
+      },
       [self = shared_from_this()](const Status& status) {
         status.ok() ? self->RequestChunk() : self->Finish(status);
       });

@@ -1,5 +1,8 @@
 #include "shard/draft_intake.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "shard/store_values.h"
 
 namespace sheaf {
@@ -8,15 +11,32 @@ namespace {
 // Rows waiting for the disk, from all writers together.
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 
-uint64_t ExpectedMemory(const DraftRecord& draft, uint32_t shard) {
-  uint64_t bytes = 0;
+// Hashing deals a table's rows out unevenly. Room for this many standard deviations more than the even share
+// is too little for one table in 700.
+constexpr double kSpareDeviations = 3;
+
+struct Expectation {
+  uint64_t memory_bytes = 0;
+  std::vector<ExpectedTable> replaced;
+};
+
+Expectation Expect(const DraftRecord& draft, uint32_t shard) {
+  Expectation expectation;
   for (const DraftTable& table : draft.tables) {
     const Placement placement(draft.plan, table.entry);
     if (table.change == ChangeKind::kDrop || shard >= placement.FirstShard(placement.copies())) continue;
-    bytes += MemoryForRows(table.entry.rows / placement.width(),
-                           static_cast<uint32_t>(table.entry.shape.row_bytes()));
+    const uint64_t rows = table.entry.rows / placement.width();
+    const auto row_bytes = static_cast<uint32_t>(table.entry.shape.row_bytes());
+    expectation.memory_bytes += MemoryForRows(rows, row_bytes);
+    if (table.change == ChangeKind::kPatch || rows == 0) continue;
+    const double deviation = std::sqrt(static_cast<double>(rows) * (1 - 1.0 / placement.width()));
+    const auto spare = static_cast<uint64_t>(std::ceil(kSpareDeviations * deviation));
+    expectation.replaced.push_back({.name = table.entry.name,
+                                    .row_bytes = row_bytes,
+                                    .fewest_rows = rows - std::min(rows, 2 * spare),
+                                    .most_rows = rows + spare});
   }
-  return bytes;
+  return expectation;
 }
 
 }  // namespace
@@ -52,9 +72,9 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   drafts_[key] = {.inlet = inlet};
   context_.host.Compute(
       Lane::kStore,
-      [&inlets = inlets_, inlet, key, bytes = ExpectedMemory(draft, shard)] {
+      [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard)] {
         inlets.Open(key, inlet);
-        return inlet->store.BeginDraft(key, bytes);
+        return inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.replaced);
       },
       [this, key](const Status& status) {
         const auto found = drafts_.find(key);

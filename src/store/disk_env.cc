@@ -6,10 +6,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <climits>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
+#include <utility>
 
 #include "base/file.h"
 #include "base/status.h"
@@ -20,11 +23,68 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A direct write's memory, offset and size must be multiples of the disk's block.
+constexpr size_t kDirectAlignment = 4096;
+// Each direct write waits for the disk. At a quarter of this size they took four times the CPU.
+constexpr size_t kDirectWriteBytes = size_t{1} << 20;
+
 class DiskWriter final : public WritableFile {
  public:
   DiskWriter(Fd fd, std::string path) : fd_(std::move(fd)), path_(std::move(path)) {}
 
+  void BypassCache() override {
+    // NOLINTNEXTLINE(modernize-make-unique): it would touch every page, however small the file
+    if (SetDirect(true)) block_.reset(new DirectBlock);
+  }
+
   Status Append(std::span<const ByteSpan> pieces) override {
+    if (block_ == nullptr) {
+      SHEAF_TRY(Write(pieces));
+      StartWriteback();
+      return {};
+    }
+    for (ByteSpan piece : pieces) {
+      while (!piece.empty()) {
+        const size_t taken = std::min(piece.size(), kDirectWriteBytes - pending_bytes_);
+        std::memcpy(block_->bytes.data() + pending_bytes_, piece.data(), taken);
+        piece = piece.subspan(taken);
+        pending_bytes_ += taken;
+        if (pending_bytes_ == kDirectWriteBytes) SHEAF_TRY(WritePending());
+      }
+    }
+    return {};
+  }
+
+  Status Flush() override {
+    if (block_ == nullptr) return {};
+    SetDirect(false);  // The tail is not a whole number of blocks.
+    SHEAF_TRY(WritePending());
+    block_.reset();
+    return {};
+  }
+
+  Status Sync() override {
+    SHEAF_TRY(Flush());
+    return fdatasync(fd_.get()) == 0 ? Status() : ErrnoError("cannot sync " + path_);
+  }
+
+ private:
+  struct alignas(kDirectAlignment) DirectBlock {
+    std::array<std::byte, kDirectWriteBytes> bytes;
+  };
+
+  // Whether the mode changed. Some file systems have no direct writes.
+  bool SetDirect(bool direct) {
+    if (direct == direct_ || fcntl(fd_.get(), F_SETFL, direct ? O_DIRECT : 0) != 0) return false;
+    direct_ = direct;
+    return true;
+  }
+
+  Status WritePending() {
+    return Write(std::array{ByteSpan(block_->bytes).first(std::exchange(pending_bytes_, 0))});
+  }
+
+  Status Write(std::span<const ByteSpan> pieces) {
     std::vector<iovec> vectors;
     for (const ByteSpan piece : pieces) {
       if (!piece.empty()) vectors.push_back({const_cast<std::byte*>(piece.data()), piece.size()});
@@ -33,6 +93,8 @@ class DiskWriter final : public WritableFile {
       const ssize_t written =
           writev(fd_.get(), left.data(), static_cast<int>(std::min<size_t>(left.size(), IOV_MAX)));
       if (written < 0 && errno == EINTR) continue;
+      // The disk wants another alignment, or a short write has spoilt ours.
+      if (written < 0 && errno == EINVAL && SetDirect(false)) continue;
       if (written < 0) return ErrnoError("cannot write " + path_);
       size_ += written;
       Consume(left, written);
@@ -40,7 +102,7 @@ class DiskWriter final : public WritableFile {
     return {};
   }
 
-  void StartWriteback() override {
+  void StartWriteback() {
     // The kernel writes whole folios, and one that is appended to afterwards would be written twice.
     constexpr off_t kLargestFolioBytes = off_t{1} << 20;
     const off_t end = size_ / kLargestFolioBytes * kLargestFolioBytes;
@@ -50,9 +112,6 @@ class DiskWriter final : public WritableFile {
     started_ = end;
   }
 
-  Status Sync() override { return fdatasync(fd_.get()) == 0 ? Status() : ErrnoError("cannot sync " + path_); }
-
- private:
   static void Consume(std::span<iovec>& left, size_t bytes) {
     for (; !left.empty() && bytes >= left.front().iov_len; left = left.subspan(1))
       bytes -= left.front().iov_len;
@@ -64,6 +123,10 @@ class DiskWriter final : public WritableFile {
   std::string path_;
   off_t size_ = 0;
   off_t started_ = 0;
+  bool direct_ = false;
+  std::unique_ptr<DirectBlock>
+      block_;  // From BypassCache until Flush. It starts with `pending_bytes_` unwritten.
+  size_t pending_bytes_ = 0;
 };
 
 class DiskReader final : public ReadableFile {

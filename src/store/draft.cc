@@ -26,8 +26,38 @@ Status Draft::Fail(Status failure) {
   failure_ = std::move(failure);
   segment_.reset();
   writers_.clear();
+  Unstage();
   disk_bytes_ = 0;
   return failure_;
+}
+
+void Draft::Stage(PageHeap& heap, std::span<const ExpectedTable> tables, uint64_t all_bytes) {
+  heap.EndRun();
+  for (const ExpectedTable& table : tables) {
+    Result<StagedTable> staged = StagedTable::Create(heap, table);
+    if (staged.ok()) staged_.emplace(table.name, *std::move(staged));
+  }
+  heap.EndRun();
+  for (const auto& [name, table] : staged_) staged_bytes_ += table.memory_bytes();
+  read_soon_ = staged_bytes_ <= all_bytes / 2;
+}
+
+std::optional<StagedTable> Draft::RemoveStaged(const std::string& table) {
+  auto found = staged_.extract(table);
+  if (found.empty()) return std::nullopt;
+  staged_bytes_ -= found.mapped().memory_bytes();
+  return std::move(found.mapped());
+}
+
+std::optional<StagedTable> Draft::TakeStaged(const std::string& table) {
+  std::optional<StagedTable> staged = RemoveStaged(table);
+  if (staged && staged->rows() != UpsertsFor(table).rows) staged.reset();
+  return staged;
+}
+
+void Draft::Unstage() {
+  staged_.clear();
+  staged_bytes_ = 0;
 }
 
 bool Draft::Has(const std::string& writer, uint64_t sequence) const {
@@ -52,7 +82,7 @@ Status Draft::Append(const std::string& writer, uint64_t sequence, std::span<con
 Status Draft::Write(Writer& writer, std::span<const RecordBatch> batches) {
   if (std::ranges::all_of(batches, IsEmpty)) return {};
   if (!segment_) {
-    SHEAF_ASSIGN(segment_, SegmentWriter::Create(env_, segment_number_));
+    SHEAF_ASSIGN(segment_, SegmentWriter::Create(env_, segment_number_, read_soon_));
   }
   SHEAF_ASSIGN(const std::vector<Chunk> chunks, segment_->Append(batches));
   disk_bytes_ = segment_->bytes();
@@ -63,6 +93,8 @@ Status Draft::Write(Writer& writer, std::span<const RecordBatch> batches) {
     received.tally.Add(batch);
     received.chunks.push_back(chunks[i]);
     if (batch.upserts() > 0) received.row_sizes.insert(batch.row_bytes);
+    const auto staged = staged_.find(batch.table);
+    if (staged != staged_.end() && !staged->second.Add(batch)) RemoveStaged(batch.table);
   }
   return {};
 }

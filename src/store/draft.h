@@ -12,13 +12,14 @@
 #include "store/copy_list.h"
 #include "store/seal_spec.h"
 #include "store/segment.h"
+#include "store/staged_table.h"
 
 namespace sheaf {
 
 //   open --Finish--> finished --Sync--> durable          Any state --Fail--> failed
 //
-// Rows go straight to the segment. Memory holds only tallies and the places of chunks. The draft never
-// removes its file: the store does, once neither a draft nor a copy refers to it.
+// Rows go straight to the segment. Memory holds tallies, the places of chunks, and the rows of staged tables.
+// The draft never removes its file: the store does, once neither a draft nor a copy refers to it.
 class Draft {
  public:
   Draft(Env& env, uint64_t segment_number) : env_(env), segment_number_(segment_number) {}
@@ -26,6 +27,10 @@ class Draft {
   // The first failure of the disk or of memory, which ended the draft.
   const Status& failure() const { return failure_; }
   Status Fail(Status failure);
+
+  // Before the first Append. Stages as many of the tables as `heap` has room for. `all_bytes` is the memory
+  // for all of the draft's records.
+  void Stage(PageHeap& heap, std::span<const ExpectedTable> tables, uint64_t all_bytes);
 
   // Whether a batch under this name and number was appended before.
   bool Has(const std::string& writer, uint64_t sequence) const;
@@ -43,6 +48,12 @@ class Draft {
   // After Finish: the sum over that layer's upserts, in which a repeated row counts each time.
   Digest UpsertsFor(const std::string& table) const;
 
+  // After Finish: gives up the table's staged rows, if they are exactly the records of its layer.
+  std::optional<StagedTable> TakeStaged(const std::string& table);
+
+  // Frees every staged table.
+  void Unstage();
+
   // After Finish: makes the segment's content durable.
   Status Sync();
 
@@ -52,6 +63,7 @@ class Draft {
   bool finished() const { return counted_.has_value(); }
   uint64_t segment_number() const { return segment_number_; }
   uint64_t disk_bytes() const { return disk_bytes_; }
+  uint64_t staged_bytes() const { return staged_bytes_; }
 
  private:
   struct Received {
@@ -65,6 +77,7 @@ class Draft {
   };
 
   Status Write(Writer& writer, std::span<const RecordBatch> batches);
+  std::optional<StagedTable> RemoveStaged(const std::string& table);
   Status CheckTally(const WriterTally& claimed) const;
   Result<std::set<std::string>> CountedWriters(const SealSpec& spec) const;
   Result<SegmentIndex> MakeIndex(const SealSpec& spec, const std::set<std::string>& counted) const;
@@ -73,6 +86,9 @@ class Draft {
   uint64_t segment_number_;
   std::optional<SegmentWriter> segment_;  // From the first record until it is durable.
   std::map<std::string, Writer> writers_;
+  std::map<std::string, StagedTable> staged_;  // Each has every record that arrived for its table.
+  uint64_t staged_bytes_ = 0;
+  bool read_soon_ = true;  // Whether the seal will read most of the segment.
   uint64_t record_memory_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   std::optional<std::set<std::string>> counted_;  // Set by Finish, like the layers.

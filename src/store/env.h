@@ -19,14 +19,18 @@ class WritableFile {
  public:
   virtual ~WritableFile() = default;
 
-  // Appends the pieces in order, where readers see them at once. After a failure the tail is undefined.
+  // Before the first Append: the content will not be read soon, and need not pass through the page cache.
+  virtual void BypassCache() = 0;
+
+  // Appends the pieces in order. They start on their way to the disk, so that Sync has little left to do.
+  // After a failure the tail is undefined.
   virtual Status Append(std::span<const ByteSpan> pieces) = 0;
 
-  // Starts writing what was appended to the disk, without waiting, so that Sync has less to do.
-  virtual void StartWriteback() = 0;
+  // Lets readers see all that was appended.
+  virtual Status Flush() = 0;
 
-  // Makes the content durable; the name also needs Env::SyncFolder. After a failure the content is lost for
-  // good, even if a later Sync succeeds.
+  // Flushes, and makes the content durable; the name also needs Env::SyncFolder. After a failure the content
+  // is lost for good, even if a later Sync succeeds.
   virtual Status Sync() = 0;
 };
 

@@ -27,6 +27,14 @@ class FlatTable {
   static Result<FlatTable> Create(PageHeap& heap, PageHeap::Use use, std::span<const uint64_t> ids,
                                   uint32_t row_bytes, const FlatTable* like = nullptr);
 
+  // Makes a table of the first `rows` slots of `block`, at least one, by moving each to its place within the
+  // block. Gives nothing if an ID is repeated or the block is too small. `like` is as above.
+  static std::optional<FlatTable> Arrange(PageHeap::Block block, size_t rows, uint32_t row_bytes,
+                                          const FlatTable* like);
+
+  // The block that a table of up to this many rows nearly always fits.
+  static size_t BytesFor(size_t rows, uint32_t row_bytes);
+
   // A copy in new memory, whose rows may be replaced with Put.
   Result<FlatTable> Clone(PageHeap& heap) const;
 
@@ -72,10 +80,20 @@ class FlatTable {
   uint64_t layout() const { return layout_; }
 
  private:
-  FlatTable() = default;
+  FlatTable(size_t rows, uint32_t row_bytes) : rows_(rows), row_bytes_(row_bytes) {}
 
-  // Takes a block for the slots and pilots of `hash`, and copies the pilots there.
-  Status Allocate(PageHeap& heap, PageHeap::Use use, const PerfectHash::Function& hash);
+  // The function of `like` if it fits these keys, or else one that lives in `built`. Nothing if one repeats.
+  std::optional<PerfectHash::Function> ChooseHash(std::span<const uint64_t> keys, const FlatTable* like,
+                                                  std::optional<PerfectHash>& built) const;
+
+  // Takes a block that has room for the slots and pilots of `hash`, and copies the pilots there.
+  void Occupy(PageHeap::Block block, const PerfectHash::Function& hash);
+
+  // Sets the layout and the filler, which is the ID of the first key.
+  void Describe(std::span<const uint64_t> keys, uint64_t first_id);
+
+  // Moves the slot at each position to where the key at that position belongs, and fills the others.
+  void MoveIntoPlace(std::span<const uint64_t> keys);
 
   size_t stride() const { return sizeof(uint64_t) + row_bytes_; }
   std::byte* MutableSlot(size_t slot) { return block_.data() + slot * stride(); }

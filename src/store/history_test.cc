@@ -110,15 +110,19 @@ class History {
     return change;
   }
 
-  // Two writers share the records, with some overlap. A third, which died, sent other rows.
+  // Two writers share the records, perhaps with some overlap. A third, which died, sent other rows. The
+  // tables' sizes are announced with room for both.
   Status Send(const DraftKey& draft, const Changes& changes, SealSpec& spec) {
-    SHEAF_TRY(node_.store->BeginDraft(draft, 0));
+    std::vector<ExpectedTable> expected = Announce(changes);
+    for (ExpectedTable& table : expected) table.most_rows += random_.Below(3 * kIdRange);
+    SHEAF_TRY(node_.store->BeginDraft(draft, 0, expected));
+    const uint64_t classes = Chance(50) ? 3 : 2;
     for (const std::string writer : {"even", "odd", "dead"}) {
       std::vector<RecordBatch> batches;
       for (const auto& [name, whole] : changes) {
         Change part = writer == "dead" ? RandomChange(nullptr) : whole;
         std::erase_if(part.upserts,
-                      [&](const auto& row) { return row.first % 3 == (writer == "even" ? 1 : 2); });
+                      [&](const auto& row) { return row.first % classes == (writer == "even" ? 1 : 0); });
         batches.push_back(Batch(name, part));
       }
       if (writer == "dead" && Chance(70)) continue;

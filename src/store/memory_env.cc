@@ -23,7 +23,8 @@ class MemoryEnv::Writer final : public WritableFile {
     return {};
   }
 
-  void StartWriteback() override {}
+  void BypassCache() override {}
+  Status Flush() override { return {}; }
 
   Status Sync() override {
     const std::scoped_lock lock(env_.mutex_);

@@ -80,6 +80,7 @@ class PageHeap::Block {
   Block() = default;
 
   std::byte* data() const { return data_.get(); }
+  size_t size() const { return data_.get_deleter().bytes; }
   uint64_t run() const { return data_.get_deleter().run; }
 
  private:

@@ -15,6 +15,14 @@ namespace sheaf {
 // A draft's identity and the shard that it fills.
 using DraftKey = CopyKey;
 
+// A table that a draft replaces, and about how many rows will come for it. A wrong guess only costs time.
+struct ExpectedTable {
+  std::string name;
+  uint32_t row_bytes = 0;
+  uint64_t fewest_rows = 0;
+  uint64_t most_rows = 0;
+};
+
 enum class TableAction : uint8_t {
   kCarry = 0,    // The base's table, unchanged.
   kReplace = 1,  // The draft's upserts alone. The base need not have the table.

@@ -40,8 +40,9 @@ std::optional<uint64_t> ParseSegmentFileName(std::string_view name) {
   return ParseNumber<uint64_t>(name.substr(kNamePrefix.size()));
 }
 
-Result<SegmentWriter> SegmentWriter::Create(Env& env, uint64_t number) {
+Result<SegmentWriter> SegmentWriter::Create(Env& env, uint64_t number, bool read_soon) {
   SHEAF_ASSIGN(auto file, env.Create(SegmentFileName(number)));
+  if (!read_soon) file->BypassCache();
   SegmentWriter writer(std::move(file), number);
   const SegmentHeader header;
   SHEAF_TRY(writer.Write(std::array<ByteSpan, 1>{std::as_bytes(std::span(&header, 1))}));
@@ -51,7 +52,6 @@ Result<SegmentWriter> SegmentWriter::Create(Env& env, uint64_t number) {
 Status SegmentWriter::Write(std::span<const ByteSpan> pieces) {
   SHEAF_TRY(file_->Append(pieces));
   for (const ByteSpan piece : pieces) bytes_ += piece.size();
-  file_->StartWriteback();
   return {};
 }
 
@@ -76,6 +76,7 @@ Result<SegmentRef> SegmentWriter::Finish(const SegmentIndex& index) {
   const Bytes encoded = Encode(index);
   const SegmentRef ref{number_, bytes_, bytes_ + encoded.size(), Checksum(encoded)};
   SHEAF_TRY(Write(std::array<ByteSpan, 1>{encoded}));
+  SHEAF_TRY(file_->Flush());
   return ref;
 }
 

@@ -70,7 +70,8 @@ std::optional<uint64_t> ParseSegmentFileName(std::string_view name);
 // After any failure the segment is useless: destroy the writer and remove the file.
 class SegmentWriter {
  public:
-  static Result<SegmentWriter> Create(Env& env, uint64_t number);
+  // Without `read_soon`, it does not pass through the page cache.
+  static Result<SegmentWriter> Create(Env& env, uint64_t number, bool read_soon);
 
   // Writes valid batches, and returns a chunk for each, for the index.
   Result<std::vector<Chunk>> Append(std::span<const RecordBatch> batches);

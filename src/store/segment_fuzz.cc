@@ -94,7 +94,7 @@ Folder MakeValidFolder() {
   const std::vector<RecordBatch> batches = {{"t", 2, ids({1, 2, 3, 1}), Bytes::Copy(AsBytes("aabbccaa")), {}},
                                             {"t", 2, ids({2, 4}), Bytes::Copy(AsBytes("ddee")), ids({3})}};
   MemoryEnv env;
-  SegmentWriter writer = *SegmentWriter::Create(env, 1);
+  SegmentWriter writer = *SegmentWriter::Create(env, 1, /*read_soon=*/true);
   const std::vector<Chunk> chunks = *writer.Append(batches);
   const SegmentIndex index{{"w"}, {{"a", {2, {chunks[0]}}}, {"b", {2, {chunks[1]}}}}};
   std::string body(writer.bytes(), '\0');

@@ -65,8 +65,8 @@ struct SealedTable {
 
 struct OpenDraft {
   Draft records;
-  uint64_t reserved_bytes = 0;
-  std::set<CopyKey> copies{};  // Those that it was sealed as.
+  uint64_t reserved_bytes = 0;  // Its staged tables have taken their part of this from the heap.
+  std::set<CopyKey> copies{};   // Those that it was sealed as.
 };
 
 class LocalStore final : public ShardStore {
@@ -80,7 +80,8 @@ class LocalStore final : public ShardStore {
   std::vector<CopyKey> List() const override { return KeysOf(copies_); }
   std::vector<DraftKey> ListDrafts() const override { return KeysOf(drafts_); }
 
-  Status BeginDraft(const DraftKey& key, uint64_t memory_bytes) override;
+  Status BeginDraft(const DraftKey& key, uint64_t memory_bytes,
+                    std::span<const ExpectedTable> expected) override;
   Status Append(const DraftKey& key, const std::string& writer, uint64_t sequence,
                 std::span<const RecordBatch> batches) override;
   Result<CopyHandle> Seal(const SealSpec& spec, std::optional<Conflict>* conflict) override;
@@ -100,9 +101,10 @@ class LocalStore final : public ShardStore {
 
   Result<OpenDraft*> FindDraft(const DraftKey& key);
   Status Reserve(OpenDraft& draft, uint64_t bytes);
+  void Stage(OpenDraft& draft, std::span<const ExpectedTable> expected);
 
   Result<CopyHandle> SealNew(const SealSpec& spec, Draft* draft, std::optional<Conflict>* conflict);
-  Result<SealedTable> SealOne(const SealTable& table, const HeldCopy* base, const Draft* draft,
+  Result<SealedTable> SealOne(const SealTable& table, const HeldCopy* base, Draft* draft,
                               TableBuilder& builder) const;
   Status EnsureDurable(const CopyRecord& record);
 
@@ -119,6 +121,7 @@ class LocalStore final : public ShardStore {
   void Publish();
   void Tidy();
   void UpdateUsage();
+  void CountMemory();
 
   Env& env_;
   StoreOptions options_;
@@ -138,6 +141,7 @@ class LocalStore final : public ShardStore {
   bool list_stale_ = false;               // The durable list may differ from `copies_`.
   bool upkeep_due_ = true;                // Something has changed since Maintain last found nothing to do.
   bool memory_suspect_ = false;
+  uint64_t heap_bytes_ = 0;  // In use when memory was last counted.
 
   std::atomic<uint64_t> memory_bytes_ = 0;
   std::atomic<uint64_t> reserved_bytes_ = 0;
@@ -200,12 +204,27 @@ Status LocalStore::Reserve(OpenDraft& draft, uint64_t bytes) {
   return {};
 }
 
-Status LocalStore::BeginDraft(const DraftKey& key, uint64_t memory_bytes) {
+// Staged tables have room for the most rows that may come. If that is more than the memory limit allows, the
+// draft goes without them.
+void LocalStore::Stage(OpenDraft& draft, std::span<const ExpectedTable> expected) {
+  uint64_t bytes = 0;
+  for (const ExpectedTable& table : expected) {
+    if (table.most_rows > kMaxRowsPerTable) return;
+    bytes += StagedTable::MemoryFor(table);
+  }
+  if (bytes == 0 || !heap_->Admit(bytes).ok()) return;
+  draft.reserved_bytes = std::max(draft.reserved_bytes, bytes);
+  draft.records.Stage(*heap_, expected, draft.reserved_bytes);
+}
+
+Status LocalStore::BeginDraft(const DraftKey& key, uint64_t memory_bytes,
+                              std::span<const ExpectedTable> expected) {
   auto draft = drafts_.find(key);
   const bool is_new = draft == drafts_.end();
   if (is_new) draft = drafts_.emplace(key, OpenDraft{Draft(env_, NewSegmentNumber())}).first;
   SHEAF_TRY(draft->second.records.failure());
   Status reserved = Reserve(draft->second, memory_bytes);
+  if (reserved.ok() && is_new) Stage(draft->second, expected);
   if (!reserved.ok() && is_new) drafts_.erase(draft);
   UpdateUsage();
   return reserved;
@@ -219,7 +238,6 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
   for (const RecordBatch& batch : batches) SHEAF_TRY(batch.Validate());
   if (records.finished()) return Error(Code::kConflict, "the draft is sealed and takes no more records");
 
-  const uint64_t reserved_before = draft->reserved_bytes;
   const uint64_t disk_before = records.disk_bytes();
   Status status = Reserve(*draft, records.MemoryWith(batches));
   status = status.ok() ? records.Append(writer, sequence, batches) : records.Fail(status);
@@ -227,9 +245,9 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
     Tidy();
     return status;
   }
-  // Appends are many, so they adjust the totals instead of counting them afresh.
+  // Appends are many, so they do not go through every segment.
   disk_bytes_ += records.disk_bytes() - disk_before;
-  heap_->set_reserved_bytes(reserved_bytes_ += draft->reserved_bytes - reserved_before);
+  CountMemory();
   return {};
 }
 
@@ -252,6 +270,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
   const uint64_t reserved_bytes = draft != nullptr ? std::exchange(draft->reserved_bytes, 0) : 0;
   Tidy();
   Result<CopyHandle> copy = SealNew(spec, draft != nullptr ? &draft->records : nullptr, conflict);
+  if (draft != nullptr) draft->records.Unstage();
   heap_->EndRun();
   if (!copy.ok() && draft != nullptr) draft->reserved_bytes = reserved_bytes;
   if (copy.ok() && draft != nullptr) draft->copies.insert(spec.key);
@@ -277,7 +296,6 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
     SHEAF_TRY(Draft(env_, 0).Finish(spec));  // Refuses tallies of records that cannot have arrived.
   }
 
-  // The tables are built from the page cache while the disk is still writing the segment.
   CopyRecord record{.key = spec.key, .number = spec.number};
   std::vector<Snapshot::Handle> snapshots;
   TableBuilder builder(env_, *heap_, /*cold=*/false);
@@ -303,7 +321,7 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
   return copy;
 }
 
-Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* base, const Draft* draft,
+Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* base, Draft* draft,
                                         TableBuilder& builder) const {
   SealedTable sealed;
   if (table.action != TableAction::kReplace) {
@@ -333,6 +351,11 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
   }
   const Snapshot::Handle last = NewestSnapshot(copies_, table.name);
   const BuildHints hints{draft->UpsertsFor(table.name), last != nullptr ? last->flat().get() : nullptr};
+  if (std::optional<StagedTable> staged = draft->TakeStaged(table.name); staged && patched == nullptr) {
+    if (std::optional<FlatTable> flat = std::move(*staged).Finish(hints.like)) {
+      return SealedTable{std::move(sealed.chain), Snapshot::Flat(*std::move(flat), *hints.tally)};
+    }
+  }
   SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, patched, std::span(&*layer, 1), hints));
   return sealed;
 }
@@ -378,7 +401,7 @@ void LocalStore::Drop(const CopyKey& key) {
 
 Result<bool> LocalStore::Maintain() {
   directory_.Reclaim();
-  if (heap_->used_bytes() < memory_bytes_) upkeep_due_ = true;  // A fold may fit now.
+  if (heap_->used_bytes() < heap_bytes_) upkeep_due_ = true;  // A fold may fit now.
   if (!upkeep_due_ && !list_stale_) return false;
   Result<bool> worked = MaintainStep();
   Tidy();
@@ -405,7 +428,7 @@ Result<bool> LocalStore::CompactStep() {
   if (!compaction_) {
     std::vector<Rewrite> plan = PlanCompaction(copies_, damaged_segments_);
     if (plan.empty()) return false;
-    SHEAF_ASSIGN(SegmentWriter segment, SegmentWriter::Create(env_, NewSegmentNumber()));
+    SHEAF_ASSIGN(SegmentWriter segment, SegmentWriter::Create(env_, NewSegmentNumber(), /*read_soon=*/false));
     compaction_.emplace(std::move(plan), std::move(segment));
   }
   const Result<bool> complete = compaction_->Step();
@@ -524,20 +547,31 @@ void LocalStore::UpdateUsage() {
   std::map<uint64_t, uint64_t> file_bytes;
   for (const SegmentRef& ref : SegmentsOf(copies_)) file_bytes[ref.number] = ref.file_bytes;
   if (compaction_) file_bytes[compaction_->segment().number()] = compaction_->segment().bytes();
-  uint64_t reserved_bytes = 0;
   for (const auto& [key, draft] : drafts_) {
-    if (!draft.records.failure().ok()) continue;
-    file_bytes[draft.records.segment_number()] = draft.records.disk_bytes();
-    reserved_bytes += draft.reserved_bytes;
+    if (draft.records.failure().ok()) file_bytes[draft.records.segment_number()] = draft.records.disk_bytes();
   }
   uint64_t disk_bytes = 0;
   for (const auto& [number, bytes] : file_bytes) disk_bytes += bytes;
-
-  heap_->set_reserved_bytes(reserved_bytes);
-  upkeep_due_ |= reserved_bytes < reserved_bytes_ || heap_->used_bytes() < memory_bytes_;
-  memory_bytes_ = heap_->used_bytes();
-  reserved_bytes_ = reserved_bytes;
   disk_bytes_ = disk_bytes;
+  CountMemory();
+}
+
+// Staged tables are shown as reserved, though to the heap they are in use.
+void LocalStore::CountMemory() {
+  uint64_t reserved_bytes = 0;
+  uint64_t staged_bytes = 0;
+  for (const auto& [key, draft] : drafts_) {
+    if (!draft.records.failure().ok()) continue;
+    const uint64_t staged = draft.records.staged_bytes();
+    reserved_bytes += std::max(draft.reserved_bytes, staged);
+    staged_bytes += staged;
+  }
+  heap_->set_reserved_bytes(reserved_bytes - staged_bytes);
+  const uint64_t heap_bytes = heap_->used_bytes();
+  upkeep_due_ |= reserved_bytes < reserved_bytes_ || heap_bytes < heap_bytes_;
+  heap_bytes_ = heap_bytes;
+  memory_bytes_ = heap_bytes - staged_bytes;
+  reserved_bytes_ = reserved_bytes;
 }
 
 }  // namespace

@@ -63,8 +63,13 @@ class ShardStore {
 
   // Starts a draft and reserves `memory_bytes` for it (a sum of MemoryForRows, or 0 if unknown), or fails
   // with the shortfall. For a draft that is already open it can only raise the reservation. A draft does not
-  // survive a restart.
-  virtual Status BeginDraft(const DraftKey& draft, uint64_t memory_bytes) = 0;
+  // survive a restart. The rows of `expected` tables, which `memory_bytes` includes, take their memory as
+  // they arrive, which makes the seal much cheaper.
+  virtual Status BeginDraft(const DraftKey& draft, uint64_t memory_bytes,
+                            std::span<const ExpectedTable> expected) = 0;
+  Status BeginDraft(const DraftKey& draft, uint64_t memory_bytes) {
+    return BeginDraft(draft, memory_bytes, {});
+  }
 
   // Writes the batches to the draft's segment. `writer` names one attempt at one part, and appears in error
   // messages. A (writer, sequence) pair that was already appended is ignored, so retries are safe; sequence

@@ -21,10 +21,13 @@ using testing::IsEmpty;
 constexpr auto kReplace = TableAction::kReplace;
 constexpr auto kPatch = TableAction::kPatch;
 
-// A node with a draft of the table "t", whose rows have two bytes.
-class DraftTest : public testing::Test {
+// A node with a draft of the table "t", whose rows have two bytes. The parameter is whether it is staged.
+class DraftTest : public testing::TestWithParam<bool> {
  protected:
-  DraftTest() { SHEAF_CHECK(node_.store->BeginDraft(Key(1), 0).ok()); }
+  DraftTest() {
+    const ExpectedTable table{.name = "t", .row_bytes = 2, .most_rows = 8};
+    SHEAF_CHECK(node_.store->BeginDraft(Key(1), 0, std::span(&table, GetParam() ? 1 : 0)).ok());
+  }
 
   Status Send(const std::string& writer, const Rows& upserts, const std::vector<uint64_t>& deletes = {}) {
     const std::vector<RecordBatch> batches = {Batch("t", {kReplace, 2, upserts, deletes})};
@@ -38,13 +41,15 @@ class DraftTest : public testing::Test {
   std::optional<Conflict> conflict_;
 };
 
-TEST_F(DraftTest, AcceptsIdenticalDuplicates) {
+INSTANTIATE_TEST_SUITE_P(Staged, DraftTest, testing::Bool());
+
+TEST_P(DraftTest, AcceptsIdenticalDuplicates) {
   ASSERT_OK(Send("one", {{7, "aa"}, {8, "bb"}}));
   ASSERT_OK(Send("two", {{7, "aa"}}));
   EXPECT_TRUE(Matches(*Seal(), {{"t", {2, {{7, "aa"}, {8, "bb"}}}}}));
 }
 
-TEST_F(DraftTest, RefusesTwoRowsForOneIdAndLeavesNothingBehind) {
+TEST_P(DraftTest, RefusesTwoRowsForOneIdAndLeavesNothingBehind) {
   ASSERT_OK(Send("one", {{7, "aa"}}));
   ASSERT_OK(Send("two", {{7, "ab"}}));
   EXPECT_EQ(Seal().status().ToString(),
@@ -56,14 +61,14 @@ TEST_F(DraftTest, RefusesTwoRowsForOneIdAndLeavesNothingBehind) {
             0);
 }
 
-TEST_F(DraftTest, RefusesAnUpsertAndADeleteOfOneId) {
+TEST_P(DraftTest, RefusesAnUpsertAndADeleteOfOneId) {
   ASSERT_OK(Send("one", {}, {7}));
   ASSERT_OK(Send("two", {{7, "aa"}}));
   EXPECT_THAT(Seal().status().message(),
               HasSubstr("ID 7 is both upserted and deleted, from writers 'one' and 'two'"));
 }
 
-TEST_F(DraftTest, RefusesToSealUntilALateBatchHasArrived) {
+TEST_P(DraftTest, RefusesToSealUntilALateBatchHasArrived) {
   const std::vector<RecordBatch> batches = {Batch("t", {kReplace, 2, {{7, "aa"}}})};
   spec_.writers = {Tally("slow", batches)};
   EXPECT_THAT(Seal().status().ToString(),
@@ -74,26 +79,26 @@ TEST_F(DraftTest, RefusesToSealUntilALateBatchHasArrived) {
   EXPECT_EQ(node_.store->Append(Key(1), "slow", 1, batches).code(), Code::kConflict);
 }
 
-TEST_F(DraftTest, NoticesRowsThatChangedPlacesOnTheWay) {
+TEST_P(DraftTest, NoticesRowsThatChangedPlacesOnTheWay) {
   ASSERT_OK(Send("one", {{7, "aa"}, {8, "bb"}}));
   spec_.writers = {Tally("one", std::vector{Batch("t", {kReplace, 2, {{7, "bb"}, {8, "aa"}}})})};
   EXPECT_EQ(Seal().status().code(), Code::kCorrupt);
 }
 
-TEST_F(DraftTest, RefusesATallyWhenThereIsNoDraft) {
+TEST_P(DraftTest, RefusesATallyWhenThereIsNoDraft) {
   ASSERT_OK(Send("one", {{7, "aa"}}));
   spec_.draft.reset();
   EXPECT_EQ(Seal().status().code(), Code::kCorrupt);
 }
 
-TEST_F(DraftTest, RefusesAnUnexpectedDigest) {
+TEST_P(DraftTest, RefusesAnUnexpectedDigest) {
   ASSERT_OK(Send("one", {{7, "aa"}}));
   spec_.tables[0].expected = Digest{1, 12345};
   EXPECT_EQ(Seal().status().code(), Code::kCorrupt);
   EXPECT_THAT(node_.store->List(), IsEmpty());
 }
 
-TEST_F(DraftTest, RefusesRecordsThatDoNotFitTheSpec) {
+TEST_P(DraftTest, RefusesRecordsThatDoNotFitTheSpec) {
   ASSERT_OK(Send("one", {{7, "aa"}}));
   spec_.tables = {{"t", 4, kReplace}};
   EXPECT_THAT(Seal().status().message(), HasSubstr("rows of 2 bytes for table 't', whose rows have 4"));
@@ -101,21 +106,21 @@ TEST_F(DraftTest, RefusesRecordsThatDoNotFitTheSpec) {
   EXPECT_THAT(Seal().status().message(), HasSubstr("neither replaces nor patches"));
 }
 
-TEST_F(DraftTest, AMalformedBatchChangesNothing) {
+TEST_P(DraftTest, AMalformedBatchChangesNothing) {
   RecordBatch batch = Batch("t", {kReplace, 2, {{7, "aaa"}}});
   EXPECT_EQ(node_.store->Append(Key(1), "one", 0, std::span(&batch, 1)).code(), Code::kInvalidArgument);
   ASSERT_OK(Send("one", {{7, "aa"}}));
   ASSERT_OK(Seal());
 }
 
-TEST_F(DraftTest, DoesNotSurviveARestart) {
+TEST_P(DraftTest, DoesNotSurviveARestart) {
   ASSERT_OK(Send("one", {{7, "aa"}}));
   node_.Restart();
   EXPECT_EQ(Seal().status().code(), Code::kNotFound);
   EXPECT_THAT(node_.Segments(), IsEmpty());
 }
 
-TEST_F(DraftTest, StaysFailedAfterAFailedSync) {
+TEST_P(DraftTest, StaysFailedAfterAFailedSync) {
   ASSERT_OK(Send("one", {{7, "aa"}}));
   node_.env.FailSyncs(true);
   EXPECT_EQ(Seal().status().code(), Code::kIoError);
@@ -125,7 +130,7 @@ TEST_F(DraftTest, StaysFailedAfterAFailedSync) {
 }
 
 // Another publisher changed "u" after the draft was first sealed.
-TEST_F(DraftTest, SealsAgainOnANewerBaseWithoutASecondCopyOfItsRows) {
+TEST_P(DraftTest, SealsAgainOnANewerBaseWithoutASecondCopyOfItsRows) {
   ASSERT_OK(Send("one", {{7, "aa"}}));
   const CopyHandle first = *Seal();
   ASSERT_OK(node_.Publish(2, 0, {{"u", Fill(kReplace, 1, 10, 8)}}));
@@ -406,8 +411,10 @@ TEST(Store, WorksOnARealFolderWhichItLocks) {
   Changes changes = {{"large", Fill(kReplace, 1, 2500, 1000)}};
   for (int i = 0; i < 600; ++i)
     changes[Cat("t", i)] = Fill(kReplace, i, 2, 8);  // More than one writev takes.
-  ASSERT_OK(node.Publish(1, 0, changes));
-  ASSERT_OK(node.Publish(2, 1, {{"large", Fill(kPatch, 2, 50, 1000)}}));
+  ASSERT_OK(node.Publish(1, 0, changes));            // It bypasses the page cache, and a delta does not.
+  for (auto& [name, change] : changes)
+    change = Fill(kPatch, 1000, change.upserts.size() / 2, change.row_bytes);
+  ASSERT_OK(node.Publish(2, 1, changes));
   node.store.reset();
   node.store = *ShardStore::Open(**env, {}, nullptr);
   EXPECT_TRUE(node.ServesAll());

@@ -91,6 +91,16 @@ inline std::vector<SealTable> SealTables(const Model& outcome, const Changes& ch
   return tables;
 }
 
+// The replaced tables, with their exact sizes.
+inline std::vector<ExpectedTable> Announce(const Changes& changes) {
+  std::vector<ExpectedTable> expected;
+  for (const auto& [name, change] : changes) {
+    const size_t rows = change.upserts.size();
+    if (change.action == TableAction::kReplace) expected.push_back({name, change.row_bytes, rows, rows});
+  }
+  return expected;
+}
+
 // Gathers every row of the model, their neighbours and the `probes`, in one call, and compares the digests.
 inline testing::AssertionResult Matches(const CopyHandle& copy, const Model& model,
                                         std::span<const uint64_t> probes = {}) {
@@ -156,7 +166,7 @@ class Node {
                         Key(number),
                         SealTables(outcome, changes),
                         {Tally("writer", batches)}};
-    Status status = store->BeginDraft(Key(number), 0);
+    Status status = store->BeginDraft(Key(number), 0, Announce(changes));
     if (status.ok()) status = store->Append(Key(number), "writer", 0, batches);
     if (status.ok()) status = store->Seal(spec).status();
     store->CloseDraft(Key(number));

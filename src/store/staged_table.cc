@@ -1,0 +1,39 @@
+#include "store/staged_table.h"
+
+#include <cstring>
+
+#include "base/status.h"
+
+namespace sheaf {
+
+uint64_t StagedTable::MemoryFor(const ExpectedTable& expected) {
+  return RoundUp(FlatTable::BytesFor(expected.most_rows, expected.row_bytes), kCacheLineBytes);
+}
+
+Result<StagedTable> StagedTable::Create(PageHeap& heap, const ExpectedTable& expected) {
+  SHEAF_CHECK(expected.most_rows <= kMaxRowsPerTable);
+  SHEAF_ASSIGN(PageHeap::Block block, heap.Allocate(MemoryFor(expected)));
+  return StagedTable(expected, std::move(block));
+}
+
+bool StagedTable::Add(const RecordBatch& batch) {
+  const size_t row_bytes = expected_.row_bytes;
+  if (batch.deletes() > 0 || batch.row_bytes != row_bytes || rows_ + batch.upserts() > expected_.most_rows) {
+    return false;
+  }
+  const size_t stride = sizeof(uint64_t) + row_bytes;
+  std::byte* slot = block_.data() + rows_ * stride;
+  for (size_t i = 0; i < batch.upserts(); ++i, slot += stride) {
+    std::memcpy(slot, batch.ids.data() + i * sizeof(uint64_t), sizeof(uint64_t));
+    std::memcpy(slot + sizeof(uint64_t), batch.rows.data() + i * row_bytes, row_bytes);
+  }
+  rows_ += batch.upserts();
+  return true;
+}
+
+std::optional<FlatTable> StagedTable::Finish(const FlatTable* like) && {
+  if (rows_ == 0 || rows_ < expected_.fewest_rows) return std::nullopt;
+  return FlatTable::Arrange(std::move(block_), rows_, expected_.row_bytes, like);
+}
+
+}  // namespace sheaf

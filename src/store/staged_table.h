@@ -1,0 +1,43 @@
+// A whole table's rows, kept as they arrive in the memory that will serve them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "store/flat_table.h"
+#include "store/records.h"
+#include "store/seal_spec.h"
+
+namespace sheaf {
+
+// It spares a seal from reading the rows back, and so the segment from passing through the page cache. It is
+// only a short cut: whenever it refuses, the table is built from the segment.
+class StagedTable {
+ public:
+  // The memory that Create takes.
+  static uint64_t MemoryFor(const ExpectedTable& expected);
+
+  // Touches none of the memory: the rows fault it in as they come.
+  static Result<StagedTable> Create(PageHeap& heap, const ExpectedTable& expected);
+
+  // Takes a valid batch. Refuses deletes, rows of another size, and more rows than expected.
+  bool Add(const RecordBatch& batch);
+
+  // The table of the rows that were added. Refuses a repeated ID, and fewer rows than expected, which would
+  // waste the rest of the memory. `like` is as in FlatTable::Create.
+  std::optional<FlatTable> Finish(const FlatTable* like) &&;
+
+  size_t rows() const { return rows_; }
+  uint64_t memory_bytes() const { return block_.size(); }
+
+ private:
+  StagedTable(ExpectedTable expected, PageHeap::Block block)
+      : expected_(std::move(expected)), block_(std::move(block)) {}
+
+  ExpectedTable expected_;
+  PageHeap::Block block_;  // Slots as in a FlatTable, in the order of their arrival.
+  size_t rows_ = 0;
+};
+
+}  // namespace sheaf
