@@ -68,7 +68,7 @@ TEST(GenerateTest, EachStormHitsOneShardWhateverTheShardCount) {
         std::ranges::lower_bound(workload.arrivals(), time_s / 60) - workload.arrivals().begin();
     std::vector<std::set<std::pair<size_t, uint64_t>>> distinct(shards);
     ForEachId(workload, static_cast<uint32_t>(first), [&](size_t t, uint64_t id) {
-      distinct[Placement({shards, 1}, {workload.table_names()[t]}).ShardOf(id)].emplace(t, id);
+      distinct[Placement({shards, 1}, {workload.table_names()[t]}).ShardOf(id, 0)].emplace(t, id);
     });
     const auto most = std::ranges::max_element(distinct, {}, [](const auto& ids) { return ids.size(); });
     return std::pair(most - distinct.begin(), most->size());

@@ -118,6 +118,7 @@ class Session::Run {
       tally_.setup["shards"] = Cat(status.shards);
       tally_.setup["replicas"] = Cat(status.replicas);
       tally_.setup["lanes"] = Cat(status.versions.back().manifest.plan.lanes);
+      tally_.setup["wide_shards"] = Cat(status.versions.back().manifest.plan.wide_shards);
     }
     UsageMeter usage([this] { return session_.Servers(); });
     SHEAF_ASSIGN(const Time start, ChooseStart());

@@ -78,7 +78,7 @@ MUTANTS = [
     Mutant(
         "a rebalance sends laned rows from no lane",
         "src/shard/rebalance_upload.cc",
-        "!table.laned || source.key().shard < manifest.plan.lane_size()",
+        "Placement(manifest.plan, table).CopyOn(source.key().shard) == 0U",
         "!table.laned",
     ),
 ]

@@ -86,7 +86,7 @@ Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, 
     placed.push_back(&table.entry);
     entries.push_back(table.entry);
   }
-  PlannerOptions options;
+  PlannerOptions options = term.options.planner;
   options.shards = shards;
   options.lanes = request.lanes.value_or(std::min(term.catalog.fixed_lanes, shards));
   SHEAF_ASSIGN(const PlannedPlacement planned,

@@ -27,7 +27,8 @@ Tables TablesOf(const VersionRecord* version) {
 
 // Whether each row of the table is where `plan` would put it.
 bool Fits(const Table& table, Plan plan) {
-  return table.placed_by.shards == plan.shards && (!table.entry.laned || table.placed_by.lanes == plan.lanes);
+  return table.placed_by.shards == plan.shards &&
+         Placement(table.placed_by, table.entry) == Placement(plan, table.entry);
 }
 
 Status PlanChanged() {
@@ -116,8 +117,13 @@ Result<Digest> WholeTable(const Manifest& manifest, size_t table,
                           const std::vector<std::vector<Digest>>& shards) {
   const Placement placement(manifest.plan, manifest.tables[table]);
   std::vector<Digest> copies(placement.copies());
-  for (uint32_t shard = 0; shard < placement.copies() * placement.width(); ++shard) {
-    copies[shard / placement.width()] += shards[shard][table];
+  for (uint32_t shard = 0; shard < manifest.plan.shards; ++shard) {
+    if (const std::optional<uint32_t> copy = placement.CopyOn(shard)) {
+      copies[*copy] += shards[shard][table];
+    } else if (shards[shard][table].rows > 0) {
+      return Error(Code::kCorrupt, "shard ", shard, " holds rows of table ", manifest.tables[table].name,
+                   ", which the plan puts elsewhere");
+    }
   }
   if (std::ranges::count(copies, copies.front()) != std::ssize(copies)) {
     return Error(Code::kCorrupt, "the lanes hold different rows for table ", manifest.tables[table].name);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "planner/planner.h"
 
 namespace sheaf {
 
@@ -21,6 +22,9 @@ struct ControlOptions {
   Duration retire_after = 10s;
   // How long a replica is silent before a spare takes its seat.
   Duration replace_after = 60s;
+
+  // The limits of plans. The shard and lane counts are each draft's own.
+  PlannerOptions planner;
 
   std::function<void(const std::string&)> log;  // told of each decision, if set
 };

@@ -216,7 +216,7 @@ class TestCluster {
     std::vector<Digest> digests(candidate.tables.size());
     for (size_t i = 0; i < digests.size(); ++i) {
       const Placement placement(candidate.manifest.plan, candidate.manifest.tables[i]);
-      if (shard % placement.width() != 0 || shard / placement.width() >= placement.copies()) continue;
+      if (shard != placement.FirstShard(placement.CopyOn(shard).value_or(0))) continue;
       const bool written =
           draft.kind == DraftKind::kPublish && draft.FindTable(candidate.manifest.tables[i].name);
       digests[i] = written ? Digest{rows_in_next_table, draft.id.high} : candidate.tables[i].digest;

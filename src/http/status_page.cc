@@ -162,14 +162,17 @@ Html Routers(const ClusterStatus& status) {
 Html Versions(const ClusterStatus& status) {
   Html rows;
   for (const VersionStatus& version : std::views::reverse(status.versions)) {
+    const Plan plan = version.manifest.plan;
     uint64_t total_rows = 0;
     for (const TableEntry& table : version.manifest.tables) total_rows += table.rows;
     rows.Add(Row(Cat(version.manifest.number, version.retiring ? " (retiring)" : ""), version.manifest.label,
                  DraftKindName(version.kind), Utc(version.published_unix_s), version.manifest.tables.size(),
-                 Grouped(total_rows), version.manifest.plan.lanes, version.fewest_copies));
+                 Grouped(total_rows), Cat(plan.lanes, " × ", plan.lane_size()), plan.wide_width(),
+                 version.manifest.BatchShards(), version.fewest_copies));
   }
   return Section("Versions",
-                 {"Version", "Label", "Kind", "Published", "Tables", "Rows", "Lanes", "Fewest live copies"},
+                 {"Version", "Label", "Kind", "Published", "Tables", "Rows", "Lanes", "Shards of wide tables",
+                  "Shards a batch calls", "Fewest live copies"},
                  rows);
 }
 

@@ -22,8 +22,7 @@ Result<DryRun> TryWithoutPublishing(ControlClient& control, BeginDraft request) 
                  ", so this would publish nothing");
   }
   const Manifest current = planned.current.value_or(Manifest());
-  DryRun result{
-      .current_version = current.number, .shards = planned.plan.shards, .lanes = planned.plan.lanes};
+  DryRun result{.current_version = current.number, .plan = planned.plan};
   for (const TableChange& change : request.tables) {
     const std::optional<uint32_t> position = current.FindTable(change.name);
     const TableEntry before = position ? current.tables[*position] : TableEntry();

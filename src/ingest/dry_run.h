@@ -23,8 +23,7 @@ struct PlannedChange {
 
 struct DryRun {
   uint64_t current_version = 0;
-  uint32_t shards = 0;
-  uint32_t lanes = 0;
+  Plan plan;
   std::vector<PlannedChange> changes;
 };
 

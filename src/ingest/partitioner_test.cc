@@ -51,8 +51,13 @@ class Receiver {
   std::map<uint32_t, std::map<std::string, TableTally>> tallies_;
 };
 
-TEST(PartitionerTest, EveryRecordReachesEachOfItsShardsOnceInBoundedMessages) {
-  const Plan plan{.shards = 7, .lanes = 3};
+class PartitionerTest : public ::testing::TestWithParam<Plan> {};
+INSTANTIATE_TEST_SUITE_P(OverlappedAndSplit, PartitionerTest,
+                         ::testing::Values(Plan{.shards = 7, .lanes = 3},
+                                           Plan{.shards = 7, .lanes = 2, .wide_shards = 3}));
+
+TEST_P(PartitionerTest, EveryRecordReachesEachOfItsShardsOnceInBoundedMessages) {
+  const Plan plan = GetParam();
   const std::vector<TableEntry> tables = {
       {.name = "narrow", .shape = {3, ElementType::kUint8}},
       {.name = "laned", .shape = {1000, ElementType::kUint8}, .laned = true},

@@ -59,7 +59,7 @@ Status ShardSorter::Add(const TableEntry& table, size_t row_bytes, std::span<con
   const Placement placement = run_->placement;
   const size_t bin_records = run_->bin_records;
   for (size_t i = 0; i < ids.size(); ++i) {
-    const uint32_t offset = placement.ShardOf(ids[i]);
+    const uint32_t offset = placement.OffsetOf(ids[i]);
     Bin& bin = bins_[offset];
     uint64_t* id = bin.ids.as<uint64_t>() + bin.records;
     *id = ids[i];

@@ -10,6 +10,12 @@ std::optional<uint32_t> Manifest::FindTable(std::string_view name) const {
   return found - tables.begin();
 }
 
+uint32_t Manifest::BatchShards() const {
+  const auto laned = std::ranges::count(tables, true, &TableEntry::laned);
+  const uint32_t wide = laned < std::ssize(tables) ? plan.wide_width() : 0;
+  return std::min(plan.shards, wide + (laned > 0 ? plan.lane_size() : 0));
+}
+
 Status Manifest::Validate() const {
   SHEAF_TRY(ValidatePlan(plan));
   if (tables.size() > kMaxTables) {
@@ -50,6 +56,11 @@ Status ValidatePlan(Plan plan) {
   if (plan.lanes == 0 || plan.lanes > plan.shards) {
     return Error(Code::kInvalidArgument, plan.shards, " shards make 1 to ", plan.shards, " lanes, not ",
                  plan.lanes);
+  }
+  if (plan.split() &&
+      (plan.wide_shards >= plan.shards || (plan.shards - plan.wide_shards) % plan.lanes != 0)) {
+    return Error(Code::kInvalidArgument, plan.shards, " shards do not divide into ", plan.wide_shards,
+                 " wide shards and ", plan.lanes, " equal lanes");
   }
   return {};
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "base/codec.h"
@@ -16,13 +17,22 @@ namespace sheaf {
 
 inline constexpr uint32_t kMaxShards = 4000;
 
-// Lane l is the shards [l * lane_size(), (l + 1) * lane_size()). Any shards left over hold wide tables only.
+// Lane l is the shards [l * lane_size(), (l + 1) * lane_size()). If `wide_shards` is 0, wide tables are
+// hashed over all shards, the lanes' too. Otherwise the plan is split: they are hashed over the last
+// `wide_shards` shards, and the lanes divide the others exactly.
 struct Plan {
   uint32_t shards = 1;
   uint32_t lanes = 1;
-  SHEAF_FIELDS(shards, lanes)
+  uint32_t wide_shards = 0;
 
-  uint32_t lane_size() const { return shards / lanes; }
+  // A release that knows only the first two fields would look for rows on the wrong shards of a split plan,
+  // and call them missing. So such a plan shows it 0 lanes, which it refuses, and the true count comes last.
+  auto fields() { return std::tie(shards, lanes, wide_shards, lanes); }
+  auto fields() const { return std::tuple(shards, split() ? 0 : lanes, wide_shards, lanes); }
+
+  bool split() const { return wide_shards > 0; }
+  uint32_t lane_size() const { return (shards - wide_shards) / lanes; }
+  uint32_t wide_width() const { return split() ? wide_shards : shards; }
   bool operator==(const Plan&) const = default;
 };
 
@@ -30,7 +40,7 @@ struct TableEntry {
   std::string name;
   TableShape shape;
   uint64_t rows = 0;   // distinct IDs, however many lanes hold them
-  bool laned = false;  // copied into every lane; otherwise wide, hashed once over all shards
+  bool laned = false;  // copied into every lane; otherwise wide, hashed once over many shards
   SHEAF_FIELDS(name, shape, rows, laned)
 
   bool operator==(const TableEntry&) const = default;
@@ -45,6 +55,8 @@ struct Manifest {
   SHEAF_FIELDS(number, identity, label, plan, tables)
 
   std::optional<uint32_t> FindTable(std::string_view name) const;
+  // The most shards that one batch of requests can call, since it keeps to one lane.
+  uint32_t BatchShards() const;
   // Checks everything that Placement and the readers rely on.
   Status Validate() const;
   bool operator==(const Manifest&) const = default;
@@ -67,22 +79,30 @@ class Placement {
  public:
   Placement(Plan plan, const TableEntry& table)
       : salt_(TableSalt(table.name)),
-        width_(table.laned ? plan.lane_size() : plan.shards),
+        first_(table.laned ? 0 : plan.shards - plan.wide_width()),
+        width_(table.laned ? plan.lane_size() : plan.wide_width()),
         copies_(table.laned ? plan.lanes : 1) {}
 
   uint64_t salt() const { return salt_; }
   uint32_t copies() const { return copies_; }
   // One copy is spread over the shards [FirstShard(copy), FirstShard(copy) + width()).
   uint32_t width() const { return width_; }
-  uint32_t FirstShard(uint32_t copy) const { return copy * width_; }
+  uint32_t FirstShard(uint32_t copy) const { return first_ + copy * width_; }
   uint32_t OffsetOfKey(uint64_t key) const { return Reduce(static_cast<uint32_t>(key >> 32), width_); }
+  uint32_t OffsetOf(uint64_t id) const { return OffsetOfKey(KeyOf(id, salt_)); }
+  uint32_t ShardOf(uint64_t id, uint32_t copy) const { return FirstShard(copy) + OffsetOf(id); }
 
-  uint32_t ShardOf(uint64_t id, uint32_t copy = 0) const {
-    return FirstShard(copy) + OffsetOfKey(KeyOf(id, salt_));
+  // The copy that the shard holds a part of, if any.
+  std::optional<uint32_t> CopyOn(uint32_t shard) const {
+    if (shard < first_ || shard >= FirstShard(copies_)) return std::nullopt;
+    return (shard - first_) / width_;
   }
+
+  bool operator==(const Placement&) const = default;
 
  private:
   uint64_t salt_;
+  uint32_t first_;
   uint32_t width_;
   uint32_t copies_;
 };

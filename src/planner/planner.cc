@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
+#include <optional>
 
 namespace sheaf {
 namespace {
@@ -11,8 +13,11 @@ constexpr double kUnevenFillDeviations = 4;
 // Lanes that miss the target must still cut the fan-out to this share of a wide plan's to be worth their
 // memory.
 constexpr double kWorthwhileFanoutShare = 2.0 / 3;
-// Shards that fit in no lane sit nearly idle, and the others make up for them.
-constexpr double kMaxBusiestShardRatio = 1.25;
+// The share of lookups that a hot cache may answer. They are mostly of the laned tables, which leaves the
+// wide shards with more than their share of the rest.
+constexpr double kCachedShare = 0.3;
+// Plans whose batches call up to this many times the fewest shards count as equally good.
+constexpr double kNearlyFewestCalls = 1.05;
 
 // The sums over a set of tables.
 struct Weight {
@@ -23,6 +28,11 @@ struct Weight {
   Weight operator+(const Weight& other) const {
     return {rows + other.rows, bytes + other.bytes, ids + other.ids};
   }
+  Weight operator-(const Weight& other) const {
+    return {std::max(0.0, rows - other.rows), std::max(0.0, bytes - other.bytes),
+            std::max(0.0, ids - other.ids)};
+  }
+  Weight operator*(double factor) const { return {rows * factor, bytes * factor, ids * factor}; }
 };
 
 Weight WeightOf(const TableEntry& table, const Traffic& traffic) {
@@ -38,21 +48,41 @@ double ChanceUntouched(double width, double ids) {
   return std::pow(1 - 1 / width, whole) * (1 - (ids - whole) / width);
 }
 
-PlanEstimate Estimate(Plan plan, const Weight& laned, const Weight& all) {
-  const double shards = plan.shards;
+// The shards that are touched by so many IDs of laned and of wide tables, in one lane.
+double Fanout(Plan plan, double laned_ids, double wide_ids) {
   const double lane = plan.lane_size();
-  const double wide_ids = std::max(0.0, all.ids - laned.ids);
-  const double missed_by_wide = ChanceUntouched(shards, wide_ids);
-  // How much more than its even share a shard inside a lane gets, if it has `share` of each laned amount.
-  const auto ratio = [&](double Weight::* amount, double share) {
-    return all.*amount == 0 ? 1 : 1 + laned.*amount * (share * shards - 1) / all.*amount;
-  };
+  const double missed_by_laned = ChanceUntouched(lane, laned_ids);
+  const double missed_by_wide = ChanceUntouched(plan.wide_width(), wide_ids);
+  const double in_both = plan.split() ? 0 : lane * (1 - missed_by_laned) * (1 - missed_by_wide);
+  return lane * (1 - missed_by_laned) + plan.wide_width() * (1 - missed_by_wide) - in_both;
+}
+
+// In rows or in bytes, whichever is worse. 1 if there is nothing to store.
+double SizeRatio(const Weight& part, const Weight& all) {
+  return all.rows == 0 ? 1 : std::max(part.rows / all.rows, part.bytes / all.bytes);
+}
+
+double IdsRatio(const Weight& part, const Weight& all) { return all.ids == 0 ? 1 : part.ids / all.ids; }
+
+// What all the shards together would have, if each had as much of the wide tables as those that hold them.
+Weight AsWideShards(Plan plan, const Weight& wide) {
+  return wide * (static_cast<double>(plan.shards) / plan.wide_width());
+}
+
+PlanEstimate Estimate(Plan plan, const Weight& laned, const Weight& all) {
+  const Weight wide = all - laned;
+  const Weight on_wide = AsWideShards(plan, wide);
+  Weight on_lane = laned * (static_cast<double>(plan.shards) / plan.lane_size());
+  on_lane.ids /= plan.lanes;
+  if (!plan.split()) on_lane = on_lane + on_wide;
+  const Weight stored = wide + laned * plan.lanes;
   return {
-      .fanout = lane * (1 - ChanceUntouched(lane, laned.ids) * missed_by_wide) +
-                (shards - lane) * (1 - missed_by_wide),
-      .busiest_shard_ratio = ratio(&Weight::ids, 1 / (lane * plan.lanes)),
-      .largest_shard_ratio = std::max(ratio(&Weight::rows, 1 / lane), ratio(&Weight::bytes, 1 / lane)),
-      .stored_bytes = static_cast<uint64_t>(all.bytes + laned.bytes * (plan.lanes - 1)),
+      .fanout = Fanout(plan, laned.ids, wide.ids),
+      .busiest_shard_ratio = std::max(IdsRatio(on_lane, all), IdsRatio(on_wide, all)),
+      .largest_shard_ratio = std::max(SizeRatio(on_lane, all), SizeRatio(on_wide, all)),
+      .stored_bytes = static_cast<uint64_t>(stored.bytes),
+      .batch_fanout = Fanout(plan, laned.ids * kBatchRequests, wide.ids * kBatchRequests),
+      .stored_ratio = SizeRatio(stored, all),
   };
 }
 
@@ -65,7 +95,7 @@ struct Choice {
 class Planner {
  public:
   Planner(const std::vector<TableEntry>& tables, const Traffic& traffic, const PlannerOptions& options)
-      : options_(options) {
+      : options_(options), sampled_(traffic.requests > 0) {
     for (const TableEntry& table : tables) {
       Weight weight = WeightOf(table, traffic);
       if (traffic.requests == 0 && options.lanes > 0) weight.ids = 1;
@@ -74,18 +104,33 @@ class Planner {
       all_ = all_ + weight;
     }
     std::ranges::stable_sort(candidates_, std::greater<>(), [this](size_t table) {
-      return weights_[table].ids / BudgetShare(weights_[table]);
+      return weights_[table].ids / SizeRatio(weights_[table], all_);
     });
+    Weight sum;
+    for (const size_t table : candidates_) sums_.push_back(sum = sum + weights_[table]);
   }
 
   Choice Choose() const {
+    const Choice overlapped = ChooseOverlapped();
+    return sampled_ ? ChooseSplit(overlapped.estimate).value_or(overlapped) : overlapped;
+  }
+
+ private:
+  // A split plan that lanes the first `tables` candidates.
+  struct Split {
+    Plan plan;
+    size_t tables;
+    PlanEstimate estimate;
+  };
+
+  Choice ChooseOverlapped() const {
     if (options_.lanes > 0) return Fill(options_.lanes, /*enough_fanout=*/0);
     Choice wide = Fill(1, 0);
     Choice best = wide;
     for (uint32_t lanes = 2; lanes <= options_.shards && best.estimate.fanout > options_.target_fanout;
          ++lanes) {
       Choice choice = Fill(lanes, options_.target_fanout);
-      if (choice.estimate.busiest_shard_ratio > kMaxBusiestShardRatio) continue;
+      if (choice.estimate.busiest_shard_ratio > options_.busiest_shard_ratio) continue;
       if (choice.estimate.fanout < best.estimate.fanout) best = std::move(choice);
     }
     const double worthwhile = std::max(options_.target_fanout, wide.estimate.fanout * kWorthwhileFanoutShare);
@@ -93,15 +138,62 @@ class Planner {
     return best;
   }
 
- private:
-  double BudgetShare(const Weight& weight) const {
-    return std::max(weight.rows / all_.rows, weight.bytes / all_.bytes);
+  std::optional<Choice> ChooseSplit(const PlanEstimate& rival) const {
+    std::vector<Split> splits = SplitsThatBeat(rival);
+    double fewest_calls = std::numeric_limits<double>::infinity();
+    for (const Split& split : splits) {
+      if (split.estimate.stored_ratio <= options_.stored_factor)
+        fewest_calls = std::min(fewest_calls, split.estimate.batch_fanout);
+    }
+    std::erase_if(splits, [&](const Split& split) {
+      return split.estimate.batch_fanout > fewest_calls * kNearlyFewestCalls;
+    });
+    if (splits.empty()) return std::nullopt;
+    const Split best = std::ranges::min(splits, {}, [](const Split& split) {
+      return std::pair(split.estimate.stored_ratio, split.estimate.batch_fanout);
+    });
+    Choice choice{.plan = best.plan, .laned = candidates_, .estimate = best.estimate};
+    choice.laned.resize(best.tables);
+    return choice;
   }
 
-  bool Fits(const PlanEstimate& estimate) const {
-    const double rows_on_shard = estimate.largest_shard_ratio * all_.rows / options_.shards;
-    return estimate.largest_shard_ratio * (1 + kUnevenFillDeviations / std::sqrt(rows_on_shard)) <=
-           options_.memory_factor;
+  std::vector<Split> SplitsThatBeat(const PlanEstimate& rival) const {
+    const uint32_t shards = options_.shards;
+    // A table that is added later is wide, and however large it is, so many shards hold it within the budget.
+    const auto fewest_wide = std::max(1U, static_cast<uint32_t>(std::ceil(shards / options_.memory_factor)));
+    std::vector<Split> splits;
+    for (uint32_t lanes = 2; lanes < shards; ++lanes) {
+      if (options_.lanes > 0 && lanes != options_.lanes) continue;
+      for (uint32_t wide = shards % lanes; wide < shards; wide += lanes) {
+        if (wide < fewest_wide) continue;
+        const std::optional<Split> split = Relieve({.shards = shards, .lanes = lanes, .wide_shards = wide});
+        if (split && Beats(split->estimate, rival)) splits.push_back(*split);
+      }
+    }
+    return splits;
+  }
+
+  // Lanes as few tables as leave the wide shards within their limits, since more would spare a batch no call.
+  std::optional<Split> Relieve(Plan plan) const {
+    const auto laned = std::ranges::partition_point(sums_, [&](const Weight& sum) {
+      const Weight on_wide = AsWideShards(plan, all_ - sum);
+      return IdsRatio(on_wide, all_) > options_.busiest_shard_ratio * (1 - kCachedShare) ||
+             !Fits(SizeRatio(on_wide, all_));
+    });
+    if (laned == sums_.end() || laned->rows >= all_.rows) return std::nullopt;
+    return Split{plan, static_cast<size_t>(laned - sums_.begin()) + 1, Estimate(plan, *laned, all_)};
+  }
+
+  bool Beats(const PlanEstimate& split, const PlanEstimate& rival) const {
+    return Fits(split.largest_shard_ratio) && split.busiest_shard_ratio <= options_.busiest_shard_ratio &&
+           split.batch_fanout <= rival.batch_fanout * options_.worthwhile_batch_share &&
+           split.fanout <= std::max(options_.target_fanout, rival.fanout) &&
+           split.stored_ratio <= std::max(options_.stored_factor, rival.stored_ratio);
+  }
+
+  bool Fits(double shard_ratio) const {
+    const double even_rows = all_.rows / options_.shards;
+    return shard_ratio + kUnevenFillDeviations * std::sqrt(shard_ratio / even_rows) <= options_.memory_factor;
   }
 
   // Lanes tables in order of merit, skipping those that do not fit, until the fan-out is low enough.
@@ -112,7 +204,7 @@ class Planner {
     for (const size_t table : candidates_) {
       if (lanes == 1 || choice.estimate.fanout <= enough_fanout) break;
       const PlanEstimate estimate = Estimate(choice.plan, laned + weights_[table], all_);
-      if (!Fits(estimate)) continue;
+      if (!Fits(estimate.largest_shard_ratio)) continue;
       laned = laned + weights_[table];
       choice.laned.push_back(table);
       choice.estimate = estimate;
@@ -121,8 +213,10 @@ class Planner {
   }
 
   PlannerOptions options_;
+  bool sampled_;
   std::vector<Weight> weights_;
   std::vector<size_t> candidates_;  // Tables that could be laned, the most IDs for their memory first.
+  std::vector<Weight> sums_;        // Of the candidates, up to and including each.
   Weight all_;
 };
 

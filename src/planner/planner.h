@@ -1,4 +1,4 @@
-// Chooses which tables to copy into lanes, spending memory so that a request touches fewer shards.
+// Chooses which tables to copy into lanes, spending memory so that requests touch fewer shards.
 // Everything here is a pure function.
 #pragma once
 
@@ -11,13 +11,22 @@
 
 namespace sheaf {
 
+// About how many requests a busy engine merges into one call to each shard.
+inline constexpr uint32_t kBatchRequests = 16;
+
 struct PlannerOptions {
   uint32_t shards = 1;
-  // 0 asks for the fewest lanes that reach `target_fanout`.
+  // 0 leaves the count to the planner.
   uint32_t lanes = 0;
   // No shard may be expected to store more than this many times its even share, of rows or of bytes.
   double memory_factor = 2;
   double target_fanout = 60;
+  // The most IDs that a shard may be expected to serve, over the mean.
+  double busiest_shard_ratio = 1.25;
+  // A split plan must cut the shards that a batch calls to this share.
+  double worthwhile_batch_share = 0.7;
+  // What a split plan may store, over one copy of every table. Each copy lengthens a rebuild.
+  double stored_factor = 1.4;
 };
 
 // What a placement is expected to cost, if readers use the lanes evenly and IDs hash evenly.
@@ -26,7 +35,9 @@ struct PlanEstimate {
   double busiest_shard_ratio = 1;  // Rows served, over the mean.
   double largest_shard_ratio = 1;  // Rows or bytes stored, whichever is worse, over the even share.
   uint64_t stored_bytes = 0;       // IDs and rows in all lanes, on one replica of every shard.
-  SHEAF_FIELDS(fanout, busiest_shard_ratio, largest_shard_ratio, stored_bytes)
+  double batch_fanout = 0;         // Shards that a batch of kBatchRequests calls. 0 without traffic.
+  double stored_ratio = 1;         // Rows or bytes in all lanes, whichever is worse, over one copy of each.
+  SHEAF_FIELDS(fanout, busiest_shard_ratio, largest_shard_ratio, stored_bytes, batch_fanout, stored_ratio)
 };
 
 struct PlannedPlacement {
@@ -46,6 +57,12 @@ struct PlannedPlacement {
 //
 // With a fixed lane count, every table that is read and fits the budget is laned, the most read for its size
 // first. With no traffic, all tables count as read alike.
+//
+// That plan gives way to a split one, with the same lane count if that is fixed, which makes a batch call
+// worthwhile fewer shards and has a fan-out within the target, or no worse. Of those that store at most
+// `stored_factor` and call nearly the fewest shards, it is the one that stores least. It stores more only if
+// the plan that it replaces would too. Its wide shards are enough to stay within the budget whatever wide
+// tables are added later. With no traffic, no plan is split.
 //
 // Fails only for invalid options.
 Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Traffic& traffic,

@@ -77,7 +77,7 @@ class FakeNode {
       const TableEntry& table = manifest.tables[section.table];
       const Placement placement(manifest.plan, table);
       for (const uint64_t id : std::exchange(ids, ids.subspan(section.count)).first(section.count)) {
-        const bool own = placement.ShardOf(id, header.shard / placement.width()) == header.shard;
+        const bool own = placement.ShardOf(id, placement.CopyOn(header.shard).value_or(0)) == header.shard;
         rows += own ? FakeRow(number, table.name, id) : std::string(FakeRowBytes(table.name), 0);
         statuses +=
             static_cast<char>(own && FakeHasRow(number, id) ? RowStatus::kFound : RowStatus::kMissing);
@@ -164,7 +164,7 @@ class FakeCluster {
   }
 
   static uint32_t ShardOf(uint64_t id_in_table_a) {
-    return Placement({.shards = kShards}, {.name = "a"}).ShardOf(id_in_table_a);
+    return Placement({.shards = kShards}, {.name = "a"}).ShardOf(id_in_table_a, 0);
   }
   std::span<std::unique_ptr<FakeNode>> ReplicasOf(uint32_t shard) {
     return std::span(nodes).subspan(size_t{shard} * kReplicas, kReplicas);

@@ -86,7 +86,8 @@ void Engine::OnView(const View& view) {
   if (!newest) return;
   keeper_->SetNewest(newest);
   const std::lock_guard lock(intake_mutex_);
-  intake_.SetShape(MeanRowBytes(newest->manifest()), newest->manifest().plan.lane_size());
+  const Plan plan = newest->manifest().plan;
+  intake_.SetShape(MeanRowBytes(newest->manifest()), plan.wide_shards + plan.lane_size());
 }
 
 void Engine::ResolveAgain(PeerId peer) {

@@ -24,7 +24,7 @@ Expectation Expect(const DraftRecord& draft, uint32_t shard) {
   Expectation expectation;
   for (const DraftTable& table : draft.tables) {
     const Placement placement(draft.plan, table.entry);
-    if (table.change == ChangeKind::kDrop || shard >= placement.FirstShard(placement.copies())) continue;
+    if (table.change == ChangeKind::kDrop || !placement.CopyOn(shard)) continue;
     const uint64_t rows = table.entry.rows / placement.width();
     const auto row_bytes = static_cast<uint32_t>(table.entry.shape.row_bytes());
     expectation.memory_bytes += MemoryForRows(rows, row_bytes);

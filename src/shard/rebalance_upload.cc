@@ -23,7 +23,7 @@ constexpr Duration kFinishPause = 500ms;
 Copy TablesToSend(const Copy& source, const Manifest& manifest) {
   std::vector<std::string> names;
   for (const TableEntry& table : manifest.tables) {
-    if (!table.laned || source.key().shard < manifest.plan.lane_size()) names.push_back(table.name);
+    if (Placement(manifest.plan, table).CopyOn(source.key().shard) == 0U) names.push_back(table.name);
   }
   return source.Select(names);
 }

@@ -29,7 +29,7 @@ Probe Probe::For(const Manifest& manifest, uint32_t shard) {
   std::vector<CallSection> sections;
   for (const TableEntry& table : manifest.tables) {
     const Placement placement(manifest.plan, table);
-    const uint32_t copy = std::min(shard / placement.width(), placement.copies() - 1);
+    const uint32_t copy = placement.CopyOn(shard).value_or(0);
     std::vector<uint64_t>& ids = probe.ids.emplace_back();
     std::ranges::copy_if(AllIds(), std::back_inserter(ids),
                          [&](uint64_t id) { return placement.ShardOf(id, copy) == shard; });
@@ -68,6 +68,7 @@ void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
   simulator_.Trace("checker: version ", manifest.number, " is ", manifest.label, ", ", manifest.identity);
   simulator_.Count(Cat("versions: ", DraftKindName(intent.request.kind)));
   if (std::ranges::any_of(manifest.tables, &TableEntry::laned)) simulator_.Count("versions with lanes");
+  if (manifest.plan.split()) simulator_.Count(Cat("split plans: ", DraftKindName(intent.request.kind)));
   if (manifest.number < last_number())
     simulator_.Fail("version ", manifest.number, " came after ", last_number());
   if (!published_keys_.emplace(manifest.label, manifest.number).second)

@@ -14,11 +14,13 @@ constexpr uint32_t kMostParts = 3;
 constexpr uint32_t kMostShards = 4;
 constexpr uint32_t kRollbackReach = 3;
 constexpr uint32_t kWriteAttempts = 3;
+constexpr uint32_t kMostIdsPerTable = 100;
 constexpr uint64_t kClaimedRows = 100'000;
 
 constexpr double kRollbackChance = 0.12;
 constexpr double kRebalanceChance = 0.12;
 constexpr double kRebuildChance = 0.2;
+constexpr double kFreeLanesChance = 0.5;
 constexpr double kPatchChance = 0.6;
 constexpr double kDropChance = 0.08;
 constexpr double kContradictionChance = 0.04;
@@ -97,7 +99,7 @@ Intent Publisher::NewIntent() {
   } else if (newest > 0 && simulator_.Chance(kRebalanceChance)) {
     request.kind = DraftKind::kRebalance;
     const size_t room = world_.nodes.size() / world_.checker.newest().replica_count;
-    request.shards = 1 + random.Below(std::min<uint32_t>(kMostShards, room));
+    request.shards = 1 + random.Below(world_.splits_plans ? room : std::min<size_t>(kMostShards, room));
     request.lanes = 1 + random.Below(request.shards);
     request.traffic = {.requests = 1, .ids = {{kTables[0], 100}, {kTables[1], 50}}};
   } else if (simulator_.Chance(kRebuildChance)) {
@@ -108,6 +110,11 @@ Intent Publisher::NewIntent() {
   } else {
     request.parts = 1 + random.Below(kMostParts);
     AddRandomChanges(intent);
+  }
+  if (world_.splits_plans && request.lanes) {
+    if (simulator_.Chance(kFreeLanesChance)) request.lanes = 0;
+    request.traffic.requests = 1;
+    for (const char* table : kTables) request.traffic.ids[table] = random.Below(kMostIdsPerTable);
   }
   return intent;
 }

@@ -7,6 +7,12 @@ namespace {
 
 constexpr uint32_t kControllers = 3;
 constexpr uint32_t kMostShards = 3;
+constexpr uint64_t kSeedsPerSplittingWorld = 3;
+// With the fewest shards that a split plan can have, this gives it 3 to 5.
+constexpr uint32_t kExtraShardsToSplit = 2;
+// No cluster and no table here is large enough for a split plan to be worthwhile.
+constexpr PlannerOptions kEagerPlanner{
+    .memory_factor = 10, .busiest_shard_ratio = 5, .worthwhile_batch_share = 1, .stored_factor = 5};
 constexpr uint32_t kMostSpares = 3;
 constexpr double kTwoReplicasChance = 0.1;
 constexpr std::array<uint32_t, 3> kScanBytes = {64, 500, 1 << 20};
@@ -16,12 +22,17 @@ constexpr Duration kRetryPause = 100ms;
 
 }  // namespace
 
-World::World(uint64_t seed, bool print) : simulator(seed, print) {
+World::World(uint64_t seed, bool print)
+    : splits_plans(seed % kSeedsPerSplittingWorld == 0), simulator(seed, print) {
   Random& random = simulator.random();
   ControlOptions control{.shards = 1 + random.Below(kMostShards),
                          .replicas = simulator.Chance(kTwoReplicasChance) ? 2U : 3U,
                          .retire_after = simulator.Between(1s, 6s),
                          .replace_after = simulator.Between(3s, 30s)};
+  if (splits_plans) {
+    control.shards += kExtraShardsToSplit;
+    control.planner = kEagerPlanner;
+  }
   NodeOptions options{.repair_bytes_per_s = 1024 + random.Below(1 << 15),
                       .scan_bytes = simulator.Pick(kScanBytes),
                       .scrub_interval = simulator.Between(10s, 60s)};

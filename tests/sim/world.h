@@ -25,6 +25,7 @@ struct World {
   // From a controller that leads, if one does.
   Result<ClusterStatus> GetStatus() const;
 
+  const bool splits_plans;  // whether the planner takes any chance to split a plan
   Simulator simulator;
   Network network{simulator};
   FakeKvStore etcd;

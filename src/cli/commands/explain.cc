@@ -57,11 +57,11 @@ void Print(const ExplainFlags& flags, const Manifest& manifest, const TableEntry
                                    {"agree", Agree(replies)},
                                    {"replicas", replicas}}));
   }
-  std::cout << Cat("version ", manifest.number, ": ", table.name, " is ",
-                   table.laned
-                       ? Cat("copied into ", manifest.plan.lanes, " lanes of ", manifest.plan.lane_size())
-                       : Cat("spread over ", manifest.plan.shards),
-                   " shards\n", text.ToString());
+  std::cout << Cat(
+      "version ", manifest.number, ": ", table.name, " is ",
+      table.laned ? Cat("copied into ", manifest.plan.lanes, " lanes of ", manifest.plan.lane_size())
+                  : Cat("spread over ", manifest.plan.split() ? "the last " : "", manifest.plan.wide_width()),
+      " shards\n", text.ToString());
 }
 
 Status RunExplain(const ExplainFlags& flags) {

@@ -98,20 +98,28 @@ void PrintProposal(const Proposal& proposal, bool json) {
         {{"name", table.name}, {"rows", table.rows}, {"ids_per_request", ids}, {"laned", table.laned}}));
   }
 
-  TextTable plan_text(
-      {"PLAN", "SHARDS", "LANES", "FAN-OUT", "BUSIEST SHARD", "LARGEST SHARD", "MB A REPLICA"});
+  TextTable plan_text({"PLAN", "SHARDS", "LANES", "WIDE ON", "FAN-OUT", "CALLS/BATCH", "BUSIEST SHARD",
+                       "LARGEST SHARD", "MB A REPLICA"});
   const auto describe = [&](const std::string& name, Plan plan, const std::vector<TableEntry>& entries) {
     const PlanEstimate estimate = EstimatePlacement(plan, entries, traffic);
-    const auto fanout = traffic.requests > 0 ? std::optional(Rounded(estimate.fanout)) : std::nullopt;
-    plan_text.Add({name, Cat(plan.shards), Cat(plan.lanes), fanout ? Cat(*fanout) : "unknown",
+    const auto if_sampled = [&](double value) {
+      return traffic.requests > 0 ? std::optional(Rounded(value)) : std::nullopt;
+    };
+    const auto fanout = if_sampled(estimate.fanout);
+    const auto calls = if_sampled(estimate.batch_fanout);
+    plan_text.Add({name, Cat(plan.shards), Cat(plan.lanes, " x ", plan.lane_size()), Cat(plan.wide_width()),
+                   fanout ? Cat(*fanout) : "unknown", calls ? Cat(*calls) : "unknown",
                    Cat(Rounded(estimate.busiest_shard_ratio), " x mean"),
                    Cat(Rounded(estimate.largest_shard_ratio), " x even"),
                    Cat(Rounded(static_cast<double>(estimate.stored_bytes) / 1e6))});
     return Json::Object({{"shards", plan.shards},
                          {"lanes", plan.lanes},
+                         {"wide_shards", plan.wide_shards},
                          {"fanout_mean", fanout},
+                         {"calls_per_batch", calls},
                          {"busiest_shard_ratio", Rounded(estimate.busiest_shard_ratio)},
                          {"largest_shard_ratio", Rounded(estimate.largest_shard_ratio)},
+                         {"stored_ratio", Rounded(estimate.stored_ratio)},
                          {"stored_bytes", estimate.stored_bytes}});
   };
   const Json current =

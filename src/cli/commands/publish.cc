@@ -40,12 +40,14 @@ void PrintChanges(const DryRun& planned, bool json) {
   if (json) {
     return PrintJson(Json::Object({{"dry_run", true},
                                    {"current_version", planned.current_version},
-                                   {"shards", planned.shards},
-                                   {"lanes", planned.lanes},
+                                   {"shards", planned.plan.shards},
+                                   {"lanes", planned.plan.lanes},
+                                   {"wide_shards", planned.plan.wide_shards},
                                    {"tables", tables}}));
   }
-  std::cout << text.ToString() << "Other tables carry over. Shards: " << planned.shards
-            << ". Lanes: " << planned.lanes << ". This was a dry run: nothing changed.\n";
+  std::cout << text.ToString() << "Other tables carry over. Shards: " << planned.plan.shards
+            << ". Lanes: " << planned.plan.lanes << ". Wide tables are on " << planned.plan.wide_width()
+            << " shards. This was a dry run: nothing changed.\n";
 }
 
 Status RunDry(const PublishFlags& flags, const FolderOptions& folder) {

@@ -83,7 +83,9 @@ Json VersionJson(const VersionStatus& version) {
   Json json = Json::Object({{"version", manifest.number},
                             {"label", manifest.label},
                             {"shards", manifest.plan.shards},
-                            {"lanes", manifest.plan.lanes}});
+                            {"lanes", manifest.plan.lanes},
+                            {"wide_shards", manifest.plan.wide_shards},
+                            {"batch_shards", manifest.BatchShards()}});
   if (HasHistory(version)) {
     json.Set("kind", DraftKindName(version.kind))
         .Set("content", version.content)
@@ -161,7 +163,8 @@ void PrintVersionsText(const std::vector<VersionStatus>& versions) {
     std::cout << "Nothing is published yet.\n";
     return;
   }
-  TextTable list({"VERSION", "STATE", "KIND", "ROWS OF", "PUBLISHED", "SHARDS", "LANES", "COPIES", "LABEL"});
+  TextTable list({"VERSION", "STATE", "KIND", "ROWS OF", "PUBLISHED", "SHARDS", "LANES", "WIDE ON",
+                  "A BATCH CALLS", "COPIES", "LABEL"});
   for (const VersionStatus& version : versions) {
     const auto known = [&](std::string text) { return HasHistory(version) ? std::move(text) : "?"; };
     const Manifest& manifest = version.manifest;
@@ -170,8 +173,9 @@ void PrintVersionsText(const std::vector<VersionStatus>& versions) {
               : version.retiring           ? "retiring"
                                            : "kept",
               known(Cat(DraftKindName(version.kind))), known(Cat(version.content)),
-              known(UtcText(version.published_unix_s)), Cat(manifest.plan.shards), Cat(manifest.plan.lanes),
-              known(Cat(version.fewest_copies)), manifest.label});
+              known(UtcText(version.published_unix_s)), Cat(manifest.plan.shards),
+              Cat(manifest.plan.lanes, " x ", manifest.plan.lane_size()), Cat(manifest.plan.wide_width()),
+              Cat(manifest.BatchShards()), known(Cat(version.fewest_copies)), manifest.label});
   }
   std::cout << list.ToString();
 
