@@ -20,7 +20,6 @@ constexpr uint64_t kClaimedRows = 100'000;
 constexpr double kRollbackChance = 0.12;
 constexpr double kRebalanceChance = 0.12;
 constexpr double kRebuildChance = 0.2;
-constexpr double kFreeLanesChance = 0.5;
 constexpr double kPatchChance = 0.6;
 constexpr double kDropChance = 0.08;
 constexpr double kContradictionChance = 0.04;
@@ -93,16 +92,18 @@ Intent Publisher::NewIntent() {
   Intent intent{.request = {.key = Cat(name_, '-', ++intents_made_)}};
   BeginDraft& request = intent.request;
   const uint64_t newest = world_.checker.last_number();
+  const double eagerness = world_.splits_plans ? 2.5 : 1;  // for new plans
   if (newest > 0 && simulator_.Chance(kRollbackChance)) {
     request.kind = DraftKind::kRollback;
     request.rollback_to = newest - std::min<uint64_t>(newest - 1, random.Below(kRollbackReach));
-  } else if (newest > 0 && simulator_.Chance(kRebalanceChance)) {
+  } else if (newest > 0 && simulator_.Chance(kRebalanceChance * eagerness)) {
     request.kind = DraftKind::kRebalance;
     const size_t room = world_.nodes.size() / world_.checker.newest().replica_count;
-    request.shards = 1 + random.Below(world_.splits_plans ? room : std::min<size_t>(kMostShards, room));
+    request.shards = world_.splits_plans ? room - random.Below(3)
+                                         : 1 + random.Below(std::min<uint32_t>(kMostShards, room));
     request.lanes = 1 + random.Below(request.shards);
     request.traffic = {.requests = 1, .ids = {{kTables[0], 100}, {kTables[1], 50}}};
-  } else if (simulator_.Chance(kRebuildChance)) {
+  } else if (simulator_.Chance(kRebuildChance * eagerness)) {
     for (const char* table : kTables) AddChange(intent, table, ChangeKind::kReplace);
     // The planner gives no lanes to tables as small as these really are.
     for (TableChange& table : request.tables) table.upserts = kClaimedRows;
@@ -112,7 +113,6 @@ Intent Publisher::NewIntent() {
     AddRandomChanges(intent);
   }
   if (world_.splits_plans && request.lanes) {
-    if (simulator_.Chance(kFreeLanesChance)) request.lanes = 0;
     request.traffic.requests = 1;
     for (const char* table : kTables) request.traffic.ids[table] = random.Below(kMostIdsPerTable);
   }

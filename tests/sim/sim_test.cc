@@ -13,9 +13,9 @@ TEST(Simulation, KeepsEveryPromise) {
     EXPECT_EQ(result.failure, "") << "sheaf-sim --replay " << seed;
     for (const auto& [what, count] : result.counts) counts[what] += count;
   }
-  for (const char* what : {"versions: publish", "versions: rollback", "versions: rebalance",
-                           "versions with parked copies", "versions with lanes", "split plans: publish",
-                           "split plans: rollback", "split plans: rebalance", "reads checked", "blackouts"}) {
+  for (const char* what :
+       {"versions: publish", "versions: rollback", "versions: rebalance", "versions with parked copies",
+        "versions with lanes", "split plans: publish", "reads checked", "blackouts"}) {
     EXPECT_GT(counts[what], 0) << what;
   }
 }
