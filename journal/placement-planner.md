@@ -5,11 +5,17 @@
 Hashing 4,000 IDs over 180 shards touches all 180. Lanes cut that, but each laned row is stored, uploaded and synced once
 for each lane, and a rebuild has to be visible within seconds. The planner has to decide when they are worth it.
 
+Calls are a second cost. An engine merges about 17 requests into a batch and calls each shard that any of them needs, at
+45 to 70 us of CPU a call, which is a third to a half of a request's cost. While wide tables are hashed over all shards,
+lanes spare a batch almost no call: with 4 lanes on 60 shards a request touches 28, and a batch all 60. At 36,000
+requests/s that plan made 4.3 calls and used 513 us a request, against 3.5 and 428 us with no lanes.
+
 ## Model
 
 Fan-out has a closed form. With lanes of `w` shards out of `S`, `a` laned IDs and `b` wide IDs a request, a shard of the
 chosen lane is missed with chance `(1 - 1/w)^a (1 - 1/S)^b`, and any other with chance `(1 - 1/S)^b`. For each lane
-count the planner adds tables greedily, the most IDs for their share of the budget first.
+count the planner adds tables greedily, the most IDs for their share of the budget first. In a *split* plan the wide
+tables have `W` shards of their own, so the two terms are apart. A batch is a request with 16 times the IDs.
 
 A unit test compares the formula with requests sent through the real hash. On a real cluster of 180 shards x 1 replica
 (`kestrel` at scale 0.1, 4,492 requests) it predicted a fan-out of 59.23, and `sheaf-bench` measured 59.23, with the
@@ -17,24 +23,48 @@ busiest shard at 1.06 times the mean and the largest at 1.93 times its even shar
 
 ## Options
 
-From `sheaf plan` on the full-size workloads. Memory is the largest shard over its even share.
+Plans with wide tables on all shards, from `sheaf plan` on the full-size workloads. Memory is the largest shard over its even share.
 
 | Workload | Shards | Lanes | Laned tables | Fan-out | Memory | |
 |---|---|---|---|---|---|---|
 | `kestrel` | 180 | 2 | 39 | 92.0 | 1.86 | |
 | `kestrel` | 180 | 3 | 36 | 70.2 | 1.88 | |
 | `kestrel` | 180 | 4 | 35 | 59.2 | 1.90 | chosen |
-| `kestrel` | 60 | 1 | 0 | 60.0 | 1.00 | chosen |
+| `kestrel` | 60 | 1 | 0 | 60.0 | 1.00 | |
 | `kestrel` | 60 | 4 | 35 | 27.9 | 1.90 | |
 | `flat` | 180 | 1 | 0 | 180.0 | 1.00 | chosen |
 | `flat` | 180 | 2 | 39 | 128.4 | 1.98 | |
 | `flat` | 180 | 3 | 19 | 180.0 | 1.95 | |
 | `flat`, budget 2.1 | 180 | 2 | 40 | 90.0 | 2.00 | chosen with that budget |
 
+Split plans for `kestrel` on 60 shards. A request's fan-out equals a batch's calls.
+
+| Wide shards | Lanes | Calls a batch | Rows stored | Memory | |
+|---|---|---|---|---|---|
+| 30 | 3 of 10 | 40 | 1.14 | 1.86 | |
+| 32 | 4 of 7 | 39 | 1.20 | 1.75 | |
+| 30 | 5 of 6 | 36 | 1.28 | 1.86 | chosen |
+| 30 | 6 of 5 | 35 | 1.35 | 1.86 | |
+| 30 | 10 of 3 | 33 | 1.63 | 1.86 | |
+
+On a real cluster of 60 x 3 (scale 0.1, direct, 3 s at 5,000 requests/s, one run) the chosen plan had a fan-out of 36.0,
+the busiest shard at 1.13 times the mean and the largest at 1.88 times its even share. On 180 shards the wide shards alone
+would be a fan-out of 90, so the four lanes stay.
+
 ## Choices
 
-- **Stop at a fan-out of 60, not at the lowest possible.** On 60 shards, four lanes would nearly double every rebuild's
-  bytes.
+- **Stop at a fan-out of 60, not at the lowest possible.** On 60 shards, four lanes over all of them would nearly
+  double every rebuild's bytes.
+- **Give wide tables at least half the shards.** On paper, 28 wide shards and 4 lanes of 8 make the same 36 calls for
+  1.22 times the rows. But those shards start at 1.98 times their share, and any table added later lands on them. With
+  half, no wide table can take them past 2, so a publish needs no rule of its own and never forces a new plan.
+- **Leave the wide shards 30% of their load to spare.** A hot cache answers about that share of the lookups, mostly of
+  the laned tables. Laning only 18 tables would store less and still meet 1.25 on paper, but with a warm cache the wide
+  shards would be near 1.4, by our estimate. Laning more than it takes spares no call, so one of `kestrel`'s small tables stays wide.
+- **A split plan must spare 30% of the calls, and store at most 1.4 times the rows.** Every copy lengthens a rebuild. Both
+  limits are judgements, as is taking the smaller of two plans within 5% of each other.
+- **Make an older release refuse a split plan.** A field that is merely appended would be skipped, and an old client would
+  ask the wrong shards and be told "missing". Raising the catalog's format would not reach clients, which see only the view.
 - **Leave room for uneven hashing.** Two lanes of all of `flat` are exactly twice the even share on average, so about
   half the shards would be over it. The budget must hold for a shard that is four standard deviations too full. This is
   why `flat` cannot have its fan-out of 90 by default: the one table left wide brings 100 IDs, which alone touch 77

@@ -81,6 +81,12 @@ MUTANTS = [
         "Placement(manifest.plan, table).CopyOn(source.key().shard) == 0U",
         "!table.laned",
     ),
+    Mutant(
+        "a writer sends wide rows to the lanes of a split plan",
+        "src/ingest/shard_sorter.cc",
+        "run_->placement.FirstShard(copy) + offset",
+        "copy * run_->placement.width() + offset",
+    ),
 ]
 
 

@@ -301,6 +301,14 @@ std::optional<std::string> FindObstacle(const Term& term, const DraftRecord& dra
   return FindMissingReplicas(term, draft.plan.shards);
 }
 
+Status AdviseOnRoom(const DraftRecord& draft, const Status& refusal) {
+  if (refusal.code() != Code::kNoSpace || draft.plan.lanes == 1) return refusal;
+  return Error(
+      refusal.code(), refusal.message(), "; the plan has ", draft.plan.lanes, " lanes, and wide tables on ",
+      draft.plan.wide_width(), " of ", draft.plan.shards,
+      " shards: --lanes 1, in a rebalance or a publish of every table, stores each row once, over all");
+}
+
 Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) {
   Catalog next = term.catalog;
   SHEAF_TRY(SeatNewShards(term, draft.plan.shards, next));

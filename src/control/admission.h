@@ -22,6 +22,10 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request);
 // What the draft has to wait for, if anything: another draft, or replicas that are down.
 std::optional<std::string> FindObstacle(const Term& term, const DraftRecord& draft);
 
+// Adds to a node's refusal for want of room that the draft's plan fills some shards more than others, if it
+// does.
+Status AdviseOnRoom(const DraftRecord& draft, const Status& refusal);
+
 // Gives the draft its id and holders, seats spares on any new shards, and adds the draft to the catalog. On
 // failure nothing has changed.
 Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft);

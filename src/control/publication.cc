@@ -169,7 +169,7 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
       if (report == nullptr) {
         all_answered = all_answered && !term_.fleet.IsExpected(name);
       } else if (AbortsDraft(report->error) && Lists(term_.catalog.replicas[shard], name)) {
-        return report->error.Within(Cat("shard ", shard, " on ", name));
+        return AdviseOnRoom(draft, report->error.Within(Cat("shard ", shard, " on ", name)));
       }
     }
   }
