@@ -47,7 +47,8 @@ reader is up to date.
 
 ## Planted bugs
 
-`experiments/simulation-mutants/plant_bugs.py`, 1,000 seeds each:
+`experiments/simulation-mutants/plant_bugs.py`, 1,000 seeds each. Only the two bugs in placement were run with the
+seeds that split plans:
 
 | Bug | Seeds that catch it |
 |---|---|
@@ -59,7 +60,8 @@ reader is up to date.
 | A seal replaces a table that it should patch | 469 |
 | A node deletes what the catalog does not list | 438 |
 | Nodes do not gossip | 160 |
-| A rebalance sends laned rows from no lane | 48 |
+| A writer sends wide rows to the lanes of a split plan | 152 |
+| A rebalance sends laned rows from no lane | 102 |
 | A new leader does not wait for the nodes | 0, and 1 in two earlier runs with other schedules |
 
 The last row is the weak spot. The leader also stops as soon as any node shows a newer catalog, so the wait matters only
