@@ -55,8 +55,12 @@ Result<std::unique_ptr<ClusterMeter>> ClusterMeter::Open(const ClusterConfig& co
   return meter;
 }
 
-void ClusterMeter::Poll() {
-  for (Node& node : nodes_) Ask(node);
+void ClusterMeter::Poll(Duration time) {
+  Time next = Now();
+  for (Node& node : nodes_) {
+    std::this_thread::sleep_until(std::exchange(next, next + (time / std::ssize(nodes_))));
+    Ask(node);
+  }
 }
 
 void ClusterMeter::Ask(Node& node) {

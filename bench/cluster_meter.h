@@ -35,8 +35,8 @@ class ClusterMeter {
  public:
   static Result<std::unique_ptr<ClusterMeter>> Open(const ClusterConfig& config, const ClusterStatus& status);
 
-  // Asks every node, and returns at once.
-  void Poll();
+  // Asks every node, evenly over `time`, and does not wait for the replies.
+  void Poll(Duration time = {});
   // Returns once each node has answered, or failed to.
   void AwaitReplies(size_t all_but = 0);
 

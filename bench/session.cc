@@ -17,6 +17,8 @@ namespace sheaf::bench {
 namespace {
 
 constexpr const char* kDelayRule = "delay";
+// Asking every node at once would be a fault of the benchmark's own making.
+constexpr Duration kTimeToPoll = 200ms;
 constexpr double kShortestWarmUpS = 2;
 constexpr double kLongestWarmUpS = 5;
 // For showing the planner the traffic.
@@ -146,10 +148,12 @@ class Session::Run {
   void Sample(Time start, UsageMeter& usage) {
     const Time end = start + FromSeconds(plan_.duration_s);
     for (Time next = start; abandoned_.SleepUntil(next); next = std::min(next + 1s, end)) {
-      if (meter_) meter_->Poll();
+      const bool at_an_end = next == start || next == end;
+      if (meter_ && at_an_end) meter_->Poll();
       usage.Sample();
       if (next == start) usage.Reset();
       if (next == end) return usage.Freeze();
+      if (meter_ && !at_an_end) meter_->Poll(std::min(kTimeToPoll, end - next));
     }
   }
 

@@ -24,10 +24,11 @@ class RouterPool::Worker {
   Worker(RouterPool& pool, const Security& security, size_t index)
       : pool_(pool), loop_(pool.crew_.loop(index)) {
     loop_.Call([&] {
+      using enum HedgedCaller::Defences;
       links_ = std::make_unique<Links>(
           loop_, Links::Options{.security = security,
                                 .type = kRouterLookup,
-                                .defences = pool.options_.defences,
+                                .defences = pool.options_.defences ? kEscorts : kNone,
                                 .counters = pool.call_counters_,
                                 .on_failure = [&pool](PeerId peer) { pool.ResolveAgain(peer); }});
     });
@@ -106,6 +107,7 @@ class RouterPool::Worker {
       return Finish(call, {Code::kDeadlineExceeded, "the deadline passed before the lookup was sent"});
     // The router gives up a little early, so that its partial result or its reason arrives in time.
     call.payload = EncodeRouterCall(call.lookup, remaining - (remaining / 8));
+    if (call.lookup.exact_version != 0) call.final_if_unanimous = Code::kVersionUnavailable;
     call.orders = orders_;
     call.candidates = (*orders_)[turn_++ % kOrders];
     call.wanted_by = call.deadline = call.lookup.deadline;

@@ -28,7 +28,7 @@ struct ShardCallHeader {
   uint32_t shard = 0;
   uint32_t id_count = 0;
   uint32_t section_count = 0;
-  uint32_t remaining_us = 0;  // of the deadline
+  uint32_t remaining_us = 0;  // of the deadline; 0 for none
 };
 static_assert(sizeof(ShardCallHeader) == 32);
 

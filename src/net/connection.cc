@@ -20,6 +20,15 @@ constexpr std::array<std::byte, kFrameAlignment> kPadding{};
 
 Status SocketError() { return {Code::kUnavailable, ErrnoError("connection failed").message()}; }
 
+// Zero unless the socket was accepted, and so has SO_TIMESTAMPNS.
+Duration AgeOf(const msghdr& received) {
+  const cmsghdr* header = CMSG_FIRSTHDR(&received);
+  if (header == nullptr) return 0ns;
+  const auto stamp = Load<timespec>(reinterpret_cast<const std::byte*>(CMSG_DATA(header)));
+  return std::chrono::system_clock::now().time_since_epoch() - std::chrono::seconds(stamp.tv_sec) -
+         Duration(stamp.tv_nsec);
+}
+
 }  // namespace
 
 Connection::Connection(EventLoop& loop, Fd socket, const Security& security, Handlers handlers, bool accepted)
@@ -160,8 +169,19 @@ Status Connection::Receive() {
 }
 
 Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
-  const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
-  if (size > 0) return static_cast<size_t>(size);
+  iovec vector{.iov_base = space.data(), .iov_len = space.size()};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(socket_.get(), &message, 0);
+  if (size > 0) {
+    // The kernel dates data by the wall clock, which may have jumped since.
+    const Time now = Now();
+    const Duration age = AgeOf(message);
+    arrived_ = age > 0ns && now - age > drained_ ? now - age : now;
+    if (static_cast<size_t>(size) < space.size()) drained_ = loop_->turn_began();
+    return static_cast<size_t>(size);
+  }
   if (size == 0) {
     return Error(Code::kUnavailable, "the peer closed the connection",
                  open_ ? "" : " during the TLS handshake");
@@ -211,6 +231,7 @@ Status Connection::Deliver() {
       break;
     }
     if (!std::exchange(heard_a_frame_, true) && frame->header.type == kRefusal) SHEAF_TRY(frame->status());
+    frame->arrived = arrived_;
     handlers_.on_frame(*this, std::move(*frame));
   }
   return {};

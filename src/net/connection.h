@@ -104,6 +104,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   std::unique_ptr<TlsHandshake> handshake_;  // with TLS, until it is open
   Rights peer_rights_ = kAnyRight;
   bool heard_a_frame_ = false;
+  Time arrived_;          // of the last bytes read
+  Time drained_ = Now();  // whatever is still unread came later
 
   // The loop's thread may read the fields below without the mutex where only it writes them.
   std::mutex mutex_;

@@ -68,6 +68,11 @@ EventLoop::Timer EventLoop::At(Time when, Task task) {
   return timers_.emplace(Timer(when, ++timers_made_), std::move(task)).first->first;
 }
 
+void EventLoop::AfterIdling(Duration time, Task task) {
+  idling_left_ = time;
+  after_idling_ = std::move(task);
+}
+
 void EventLoop::Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher) {
   watchers_[fd] = std::move(watcher);
   Control(EPOLL_CTL_ADD, fd, events);
@@ -101,8 +106,9 @@ void EventLoop::Run() {
 }
 
 void EventLoop::ServeSockets() {
-  Duration wait = 1h;
-  if (!timers_.empty()) wait = std::clamp<Duration>(timers_.begin()->first.first - Now(), 0ns, wait);
+  const Time idle_from = Now();
+  Duration wait = after_idling_ ? std::max<Duration>(idling_left_, 0ns) : 1h;
+  if (!timers_.empty()) wait = std::clamp<Duration>(timers_.begin()->first.first - idle_from, 0ns, wait);
   {
     const std::lock_guard lock(mutex_);
     if (!posted_.empty()) wait = 0ns;
@@ -112,6 +118,7 @@ void EventLoop::ServeSockets() {
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
   turn_began_ = Now();
+  idling_left_ -= turn_began_ - idle_from;
   {
     const std::lock_guard lock(mutex_);
     sleeping_ = false;
@@ -125,6 +132,7 @@ void EventLoop::ServeSockets() {
   }
   RunPosted();
   RunTimers();
+  if (after_idling_ && idling_left_ <= 0ns) std::exchange(after_idling_, nullptr)();
 }
 
 void EventLoop::RunPosted() {

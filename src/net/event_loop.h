@@ -58,6 +58,8 @@ class EventLoop {
   Timer After(Duration delay, Task task) { return At(Now() + delay, std::move(task)); }
   // Does nothing if the timer has fired or is a default one.
   void Cancel(Timer timer) { timers_.erase(timer); }
+  // Runs the task once the loop has had nothing to do for `time` in all. It replaces any such task.
+  void AfterIdling(Duration time, Task task);
   // The loop keeps the watcher alive until Unwatch(), which must come before the descriptor is closed.
   void Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher);
   void Unwatch(int fd);
@@ -74,6 +76,8 @@ class EventLoop {
   std::unordered_map<int, std::shared_ptr<Watcher>> watchers_;
   std::map<Timer, Task> timers_;
   uint64_t timers_made_ = 0;
+  Task after_idling_;
+  Duration idling_left_{};
   Time turn_began_;
   bool running_ = true;
 

@@ -49,7 +49,12 @@ std::span<std::byte> FrameReader::Space(size_t at_least) {
 void FrameReader::Received(size_t size) {
   end_ += size;
   if (end_ == buffer_.size()) read_size_ = std::min(2 * read_size_, kLargestRead);
-  if (start_ == end_) *this = FrameReader(read_size_);
+  if (start_ == end_) Release();
+}
+
+void FrameReader::Release() {
+  buffer_ = Buffer();
+  start_ = end_ = 0;
 }
 
 Result<std::optional<FrameHeader>> FrameReader::Peek() const {
@@ -75,8 +80,9 @@ Result<std::optional<Frame>> FrameReader::Take(const FrameHeader& header) {
   start_ += std::exchange(needed_, 0);
   if (start_ == end_) {
     // A frame keeps its whole block alive, so small frames should not come in large blocks for long.
-    const bool oversized = end_ < read_size_ / 8 && read_size_ > kSmallestRead;
-    *this = FrameReader(oversized ? read_size_ / 2 : read_size_);
+    small_reads_ = end_ < read_size_ / 8 ? std::min(small_reads_ + 1, kSmallReadsToShrink) : 0;
+    if (small_reads_ == kSmallReadsToShrink && read_size_ > kSmallestRead) read_size_ /= 2;
+    Release();
   }
   return std::optional(std::move(frame));
 }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "sheaf/status.h"
 
 namespace sheaf {
@@ -44,7 +45,8 @@ FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Paylo
 
 struct Frame {
   FrameHeader header;
-  Bytes payload;  // verified, and 8-byte aligned
+  Bytes payload;   // verified, and 8-byte aligned
+  Time arrived{};  // at this machine, on an accepted connection
 
   // The error that the frame carries, or ok.
   Status status() const;
@@ -67,12 +69,16 @@ class FrameReader {
  private:
   static constexpr size_t kSmallestRead = size_t{16} << 10;
   static constexpr size_t kLargestRead = size_t{1} << 20;
+  static constexpr int kSmallReadsToShrink = 4;
+
+  void Release();
 
   Buffer buffer_;
   size_t start_ = 0;  // of the first frame not yet taken
   size_t end_ = 0;
-  size_t needed_ = 0;  // by that frame, if known
-  size_t read_size_;   // follows the frames' sizes, so that most take one read
+  size_t needed_ = 0;    // by that frame, if known
+  int small_reads_ = 0;  // in a row
+  size_t read_size_;     // follows the frames' sizes, so that most take one read
 };
 
 }  // namespace sheaf

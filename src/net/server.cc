@@ -9,7 +9,10 @@ namespace sheaf {
 
 struct Responder::Loan {
   Loan(Connection& lender, const Frame& request)
-      : connection(lender.shared_from_this()), header(request.header), rights(lender.peer_rights()) {
+      : connection(lender.shared_from_this()),
+        header(request.header),
+        arrived(request.arrived),
+        rights(lender.peer_rights()) {
     connection->Borrow(header.payload_bytes);
   }
   Loan(const Loan&) = delete;
@@ -18,6 +21,7 @@ struct Responder::Loan {
 
   std::shared_ptr<Connection> connection;
   FrameHeader header;
+  Time arrived;
   Rights rights;
 };
 
@@ -33,6 +37,10 @@ void Responder::Fail(const Status& error) const {
 }
 
 Rights Responder::rights() const { return loan_->rights; }
+
+std::chrono::microseconds Responder::waited() const {
+  return std::chrono::floor<std::chrono::microseconds>(Now() - loan_->arrived);
+}
 
 Server::Server(EventLoop& loop, Security security) : loop_(loop), security_(std::move(security)) {
   Handle(kGetMetrics, kAnyRight, [](const Bytes&, const Responder& responder) {

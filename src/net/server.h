@@ -34,6 +34,8 @@ class Responder {
   void Reply(const Status& status) const { status.ok() ? Reply(Empty()) : Fail(status); }
 
   Rights rights() const;
+  // Since the request reached this machine, which may be long before it was read.
+  std::chrono::microseconds waited() const;
 
  private:
   struct Loan;

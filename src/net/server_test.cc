@@ -113,6 +113,26 @@ TEST_P(TransportTest, PipelinedPayloadsOfAnySizeComeBackIntactAndInOrder) {
   EXPECT_EQ(order, sizes);
 }
 
+TEST_P(TransportTest, TimeInTheSocketCountsAsWaiting) {
+  constexpr Duration kStall = 50ms;
+  EventLoop loop("stalling");
+  Server server(loop, As("node"));
+  server.Handle(kEcho, kReadRight, [](const Bytes&, const Responder& responder) {
+    responder.Send(Bytes::Copy(AsBytes(Cat(responder.waited() / 1ms))));
+  });
+  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+  ASSERT_TRUE(rpc_.Call(server.address(), kEcho, {}, kPatience).ok());
+
+  std::promise<Result<Bytes>> reply;
+  loop.Call([&] {
+    rpc_.async().Call(server.address(), kEcho, {}, kPatience,
+                      [&](Result<Bytes> got) { reply.set_value(got); });
+    EXPECT_TRUE(rpc_.Call(server_.address(), kEcho, {}, kPatience).ok());  // so the first has been sent
+    std::this_thread::sleep_for(kStall);
+  });
+  EXPECT_GE(ParseNumber<int>(AsText(*reply.get_future().get())), kStall / 1ms);
+}
+
 TEST_P(TransportTest, ACallAfterATimeoutIsAnswered) {
   EXPECT_EQ(rpc_.Call(server_.address(), kNeverAnswered, {}, 20ms).status().code(), Code::kDeadlineExceeded);
   EXPECT_TRUE(rpc_.Call(server_.address(), kEcho, {}, kPatience).ok());

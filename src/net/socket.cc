@@ -118,6 +118,7 @@ Result<std::unique_ptr<Listener>> Listener::Open(EventLoop& loop, const std::str
   SHEAF_ASSIGN(SocketAddress local, SocketAddress::Resolve(address));
   SHEAF_ASSIGN(Fd socket, NewSocket(local));
   SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  SetOption(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (bind(socket.get(), AsGeneric(local), local.size) != 0 || listen(socket.get(), SOMAXCONN) != 0 ||
       getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local.storage), &local.size) != 0) {
     return ErrnoError(Cat("cannot listen on ", address));

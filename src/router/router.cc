@@ -40,7 +40,11 @@ void Router::OnLookup(Bytes payload, const Responder& responder) {
   Result<RouterCall> parsed = RouterCall::Parse(std::move(payload));
   if (!parsed.ok()) return responder.Fail(parsed.status());
   const auto call = std::make_shared<const RouterCall>(*std::move(parsed));
-  Lookup(call->request(), call->exact_version(), [call, responder](const Answer& answer) {
+  Request request = call->request();
+  request.deadline -= responder.waited();
+  if (request.deadline <= 0us)
+    return responder.Fail({Code::kDeadlineExceeded, "the deadline passed before the router read the lookup"});
+  Lookup(request, call->exact_version(), [call, responder](const Answer& answer) {
     if (!answer.status().ok()) return responder.Fail(answer.status());
     responder.Send(EncodeRouterReply(answer, call->request().ids.size()));
   });

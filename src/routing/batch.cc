@@ -237,7 +237,7 @@ Bytes Batch::CallTo(uint32_t shard_number, Duration remaining) {
       .shard = shard_number,
       .id_count = shard.id_count,
       .section_count = section_count,
-      .remaining_us = static_cast<uint32_t>(std::max(remaining, Duration()) / 1us)};
+      .remaining_us = static_cast<uint32_t>(std::max<Duration>(remaining, 1us) / 1us)};
   auto* ids = call.as<uint64_t>(sizeof(ShardCallHeader));
   auto* section = call.as<CallSection>(sections_start);
   for (size_t part = 0; part < parts_.size(); ++part) {

@@ -31,6 +31,7 @@ Engine::Engine(EngineOptions options, const Security& security)
           .want_view = [this](const std::string& address) { directory_->Refresh(address); },
           .seek_version = [this] { directory_->Seek(); },
           .on_link_failure = [this](PeerId peer) { directory_->Post([this, peer] { ResolveAgain(peer); }); },
+          .set_waiting = [this](size_t thread, bool waiting) { SetWaiting(thread, waiting); },
           .sample = [this](const Request& request, Time now) { keeper_->Sample(request, now); }} {
   const std::lock_guard lock(routes_mutex_);  // holds the first view back until directory_ is set
   routes_.turn = RandomSeed() >> 32;
@@ -128,6 +129,12 @@ void Engine::Submit(PendingLookup lookup) {
   Worker& worker = *workers_[fills_++ % workers_.size()];
   lock.unlock();
   worker.Start({std::move(lookup)}, nullptr);
+}
+
+void Engine::SetWaiting(size_t thread, bool waiting) {
+  std::unique_lock lock(intake_mutex_);
+  intake_.SetWaiting(thread, waiting);
+  if (waiting) Decide(std::move(lock));
 }
 
 void Engine::Decide(std::unique_lock<std::mutex> lock) {

@@ -54,6 +54,7 @@ class Engine final : public LookupService {
   void OnView(const View& view);
   void OnWarm(uint64_t version, std::shared_ptr<const HotCache> cache);
   void ShareRoutes();
+  void SetWaiting(size_t thread, bool waiting);
   // Acts on the intake's decisions. Takes over a lock on intake_mutex_.
   void Decide(std::unique_lock<std::mutex> lock);
   void ResolveAgain(PeerId peer);

@@ -9,10 +9,11 @@ namespace sheaf {
 namespace {
 
 constexpr double kBudgetPerCall = 0.03;
-constexpr int kLatencyMemory = 256;  // calls
 constexpr Duration kShortestDelay = 2ms;
 constexpr Duration kProbeInterval = 10ms;
 constexpr int kMaxProbeDoublings = 9;
+constexpr Duration kEscortInterval = 1ms;
+constexpr Duration kLeastEscortMargin = 1ms;
 // A peer that says nothing at all for this long is not merely busy, so leaving it costs no budget.
 constexpr Duration kSilenceBeforeFailingOver = 200ms;
 constexpr Duration kSilenceBeforeReconnecting = 1s;
@@ -75,6 +76,7 @@ void HedgedCaller::OnConnected(PeerId peer, Time now) {
 }
 
 void HedgedCaller::OnDisconnected(PeerId peer, const Status& why, Time now) {
+  ForgetEscort(peer);
   for (const Attempt& attempt : std::exchange(PeerAt(peer), {}).attempts) {
     if (attempt.call == nullptr) continue;
     attempt.call->waiting_on_ &= ~Bit(attempt.candidate);
@@ -90,11 +92,16 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   const Attempt attempt = *found;
   peer.attempts.erase(found);
   peer.last_heard = now;
+  ForgetEscort(id);
   const Duration latency = now - attempt.sent;
-  const bool prompt = latency <= LearnedDelay();
   if (attempt.call == nullptr) {
-    if (prompt && attempt.probe) peer.suspect = false;
     --peer.abandoned;
+    if (attempt.probe) {
+      if (latency <= ProbeDelay()) peer.suspect = false;
+      probes_.Add(std::min(latency, 2 * ProbeDelay()));
+    }
+    // It may just have woken.
+    if (escorts_ && peer.suspect && attempt.sent < peer.suspected_at) LookAfter(id, now);
     return;
   }
 
@@ -103,9 +110,11 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   Status status = frame.status();
   if (status.ok()) status = call.Accept(std::move(frame.payload), id);
   if (!status.ok()) return OnRefusal(call, attempt.candidate, status, now);
-  if (prompt) peer.relapses = 0;
-  if (prompt) peer.suspect = false;
-  mean_latency_ += (std::min(latency, 2 * LearnedDelay()) - mean_latency_) / kLatencyMemory;
+  if (latency <= LearnedDelay()) {
+    peer.relapses = 0;
+    peer.suspect = false;
+  }
+  calls_.Add(std::min(latency, 2 * LearnedDelay()));
   End(call, status, now);
 }
 
@@ -115,7 +124,8 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   call.ever_refused_by_ |= Bit(candidate);
   if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded)
     Suspect(call.candidates[candidate], now);
-  if (IsFinal(why.code()) || (now >= call.give_up_at_ && AllHaveRefused(call))) return End(call, why, now);
+  const bool last_round = now >= call.give_up_at_ || why.code() == call.final_if_unanimous;
+  if (IsFinal(why.code()) || (last_round && AllHaveRefused(call))) return End(call, why, now);
   if (call.waiting_on_ != 0) return;
   if (why.code() != Code::kOverloaded && why.code() != Code::kDeadlineExceeded) return Advance(call, now);
   // Passing overload on is extra load, just as a hedge is.
@@ -144,6 +154,11 @@ void HedgedCaller::Tick(Time now) {
     End(call, failure, now);
   }
 
+  std::erase_if(escorts_out_, [&](const Escort& escort) {
+    if (now >= escort.late_at) HedgeAllAt(escort.peer, now);
+    return now >= escort.late_at;
+  });
+
   next_tick_ = kNever;
   for (Call* call : active_) {
     if (now >= call->act_at_ && call->waiting_on_ != 0) {
@@ -156,7 +171,19 @@ void HedgedCaller::Tick(Time now) {
   }
 }
 
-Duration HedgedCaller::LearnedDelay() const { return std::max(kShortestDelay, mean_latency_ * 5 / 2); }
+Time HedgedCaller::next_tick() const {
+  if (active_.empty()) return kNever;
+  Time next = next_tick_;
+  for (const Escort& escort : escorts_out_) next = std::min(next, escort.late_at);
+  return next;
+}
+
+Duration HedgedCaller::LearnedDelay() const { return std::max(kShortestDelay, calls_.mean() * 5 / 2); }
+
+Duration HedgedCaller::ProbeDelay() const {
+  if (!escorts_) return LearnedDelay();
+  return probes_.mean() + std::max(kLeastEscortMargin, 4 * probes_.deviation());
+}
 
 // The best candidate that the call has not tried, or -1.
 int HedgedCaller::Choose(const Call& call, Time now) {
@@ -180,6 +207,7 @@ int HedgedCaller::Choose(const Call& call, Time now) {
 void HedgedCaller::Suspect(PeerId id, Time now) {
   Peer& peer = peers_[id];
   if (std::exchange(peer.suspect, true)) return;
+  peer.suspected_at = now;
   peer.probe_at = now + (kProbeInterval * (1 << peer.relapses));
   peer.relapses = std::min(peer.relapses + 1, kMaxProbeDoublings);
 }
@@ -190,14 +218,39 @@ void HedgedCaller::LookAfter(PeerId id, Time now) {
   if (peer.attempts.empty()) {
     if (now < peer.probe_at) return;
     peer.probe_at = now + kProbeInterval;
-    peer.attempts.push_back(
-        {.id = ++attempts_made_, .call = nullptr, .candidate = 0, .sent = now, .probe = true});
-    ++peer.abandoned;
-    transport_.Send(id, attempts_made_, {});
+    Probe(id, now);
   } else if (peer.abandoned == peer.attempts.size() &&
              now - std::max(peer.last_heard, peer.attempts.front().sent) > kSilenceBeforeReconnecting) {
     peer = {};
     transport_.Reconnect(id);
+  }
+}
+
+void HedgedCaller::Probe(PeerId id, Time now) {
+  peers_[id].attempts.push_back(
+      {.id = ++attempts_made_, .call = nullptr, .candidate = 0, .sent = now, .probe = true});
+  ++peers_[id].abandoned;
+  transport_.Send(id, attempts_made_, {});
+}
+
+void HedgedCaller::SendEscort(PeerId id, Time now) {
+  Peer& peer = peers_[id];
+  const bool has_one = std::ranges::find(escorts_out_, id, &Escort::peer) != escorts_out_.end();
+  if (has_one || peer.suspect || now < peer.last_escort + kEscortInterval) return;
+  peer.last_escort = now;
+  escorts_out_.push_back({.peer = id, .late_at = now + ProbeDelay()});
+  Probe(id, now);
+}
+
+void HedgedCaller::ForgetEscort(PeerId id) {
+  std::erase_if(escorts_out_, [id](const Escort& escort) { return escort.peer == id; });
+}
+
+// Brings forward the hedges of the calls that wait for this peer alone.
+void HedgedCaller::HedgeAllAt(PeerId id, Time now) {
+  for (const Attempt& attempt : peers_[id].attempts) {
+    if (attempt.call != nullptr && std::has_single_bit(attempt.call->waiting_on_))
+      Schedule(*attempt.call, now);
   }
 }
 
@@ -215,7 +268,9 @@ bool HedgedCaller::SendToNext(Call& call, Time now) {
   const Time horizon = call.wanted_by > now ? call.wanted_by : call.deadline;
   // But never so early that an ordinary call would be hedged, which spends the budget on nothing.
   const Duration delay =
-      std::min(LearnedDelay(), std::max({kShortestDelay, (horizon - now) * 2 / 5, mean_latency_ * 3 / 2}));
+      std::min(LearnedDelay(), std::max({kShortestDelay, (horizon - now) * 2 / 5, calls_.mean() * 3 / 2}));
+  const bool hedge_is_tight = now + delay + (2 * calls_.mean()) > horizon;
+  if (escorts_ && hedge_is_tight && ProbeDelay() < delay && call.candidates.size() > 1) SendEscort(id, now);
   Schedule(call, defences_ ? now + delay : kNever);
   return true;
 }
@@ -235,7 +290,7 @@ void HedgedCaller::Hedge(Call& call, Time now) {
   }
   const bool silent = now - last_news >= kSilenceBeforeFailingOver;
   // A hedge that would come too late only takes time from calls that could still succeed.
-  const bool useful = now + (mean_latency_ * 3 / 4) < call.deadline;
+  const bool useful = now + (calls_.mean() * 3 / 4) < call.deadline;
   if (useful && Choose(call, now) >= 0 && (silent || SpendBudget()) && SendToNext(call, now)) return;
   // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
   call.refused_by_ = 0;

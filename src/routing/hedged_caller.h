@@ -4,12 +4,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/metrics.h"
 #include "net/frame.h"
+#include "routing/latency_estimate.h"
 
 namespace sheaf {
 
@@ -21,6 +23,9 @@ using PeerId = uint32_t;
 //
 // A suspect is sent only probes, or calls that have nowhere better to go, until it answers promptly. Probes
 // wait longer after each relapse, since a peer may answer them and still fail its calls.
+//
+// When calls take so much of their time that a hedge would come too late, a probe can escort them. A peer
+// answers that at once, so one that has stopped is noticed within a round trip, and all its calls are hedged.
 class HedgedCaller {
  public:
   static constexpr size_t kMaxCandidates = 64;
@@ -49,6 +54,7 @@ class HedgedCaller {
     Payload payload;
     Time wanted_by;  // hedges leave early enough for this
     Time deadline;
+    std::optional<Code> final_if_unanimous;  // a refusal that is not worth a second round
 
    protected:
     ~Call() = default;
@@ -72,9 +78,17 @@ class HedgedCaller {
     Counter hedges;
   };
 
-  // Without `defences` there is no steering and no hedging.
-  HedgedCaller(Transport& transport, bool defences, Counters& counters)
-      : transport_(transport), defences_(defences), counters_(counters) {}
+  enum class Defences : uint8_t {
+    kNone,
+    kHedges,   // and steering
+    kEscorts,  // and all of the above; for peers whose calls take much longer than a round trip
+  };
+
+  HedgedCaller(Transport& transport, Defences defences, Counters& counters)
+      : transport_(transport),
+        defences_(defences != Defences::kNone),
+        escorts_(defences == Defences::kEscorts),
+        counters_(counters) {}
 
   // The call never ends inside Start().
   void Start(Call& call, Time now);
@@ -86,7 +100,7 @@ class HedgedCaller {
   void OnReply(PeerId peer, Frame frame, Time now);
   // Call at next_tick(), after passing on every reply that arrived before `now`.
   void Tick(Time now);
-  Time next_tick() const { return active_.empty() ? kNever : next_tick_; }
+  Time next_tick() const;
 
  private:
   struct Attempt {
@@ -100,17 +114,28 @@ class HedgedCaller {
     bool connected = false;
     bool suspect = false;
     int relapses = 0;  // suspicions since it last served a call promptly
+    Time suspected_at;
     Time probe_at;
     size_t abandoned = 0;  // attempts with no call
     Time last_heard;
+    Time last_escort;
     std::deque<Attempt> attempts;  // oldest first
+  };
+  struct Escort {
+    PeerId peer;
+    Time late_at;
   };
 
   Peer& PeerAt(PeerId peer);
   Duration LearnedDelay() const;
+  Duration ProbeDelay() const;
   int Choose(const Call& call, Time now);
   void Suspect(PeerId id, Time now);
   void LookAfter(PeerId id, Time now);
+  void Probe(PeerId id, Time now);
+  void SendEscort(PeerId id, Time now);
+  void ForgetEscort(PeerId id);
+  void HedgeAllAt(PeerId id, Time now);
   bool AllHaveRefused(const Call& call);
   bool SendToNext(Call& call, Time now);
   void Advance(Call& call, Time now);
@@ -124,12 +149,15 @@ class HedgedCaller {
 
   Transport& transport_;
   const bool defences_;
+  const bool escorts_;
   Counters& counters_;
   std::vector<Peer> peers_;
   std::vector<Call*> active_;
   Time next_tick_ = kNever;
   uint64_t attempts_made_ = 0;
-  Duration mean_latency_ = 1ms;
+  std::vector<Escort> escorts_out_;  // to peers that have said nothing since
+  LatencyEstimate calls_;
+  LatencyEstimate probes_;
   double budget_ = kBudgetDepth;
 };
 

@@ -31,7 +31,8 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     bool probe;
   };
 
-  explicit HedgedCallerTest(bool defences = true) : caller_(*this, defences, counters_) {
+  explicit HedgedCallerTest(HedgedCaller::Defences defences = HedgedCaller::Defences::kHedges)
+      : caller_(*this, defences, counters_) {
     for (const PeerId peer : peers_) caller_.OnConnected(peer, now_);
   }
 
@@ -191,9 +192,80 @@ TEST_F(HedgedCallerTest, ALongSilentConnectionIsReplaced) {
   EXPECT_THAT(reconnected_, ElementsAre(0));
 }
 
+TEST_F(HedgedCallerTest, ARefusalThatIsFinalIfUnanimousGetsOneRound) {
+  TestCall& call = Start(1h);
+  call.final_if_unanimous = Code::kVersionUnavailable;
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    EXPECT_FALSE(call.outcome);
+    Reply(sent_.at(i), Code::kVersionUnavailable);
+  }
+  EXPECT_EQ(call.outcome, Code::kVersionUnavailable);
+}
+
+TEST_F(HedgedCallerTest, ANewCallerSoonLearnsThatItsNetworkIsSlow) {
+  for (int i = 0; i < 100; ++i) {
+    sent_.clear();
+    Start(100ms);
+    Wait(15ms);
+    for (const Sent sent : std::vector(sent_)) Reply(sent);
+  }
+  EXPECT_LT(counters_.hedges.value(), 15);
+}
+
+// Probes take 2 ms and calls 6 ms, so an ordinary hedge would come too late for a deadline of 12 ms.
+class EscortingCallerTest : public HedgedCallerTest {
+ protected:
+  EscortingCallerTest() : HedgedCallerTest(HedgedCaller::Defences::kEscorts) {
+    for (int i = 0; i < 1000; ++i) ServeOne(12ms);
+    sent_.clear();
+  }
+
+  void ServeOne(Duration deadline) {
+    sent_.clear();
+    Start(deadline);
+    Wait(2ms);
+    for (const Sent sent : std::vector(sent_)) {
+      if (sent.probe) Reply(sent);
+    }
+    Wait(4ms);
+    for (size_t next = 0; next < sent_.size();) Reply(sent_[next++]);  // a reply may prompt a probe
+  }
+};
+
+TEST_F(EscortingCallerTest, AStoppedPeerLosesAllItsCallsInTimeAndGetsNewOnesAsSoonAsItWakes) {
+  Start();
+  Wait(1ms);
+  Start();
+  Wait(2500us);
+  Start();
+  ASSERT_THAT(Destinations(), ElementsAre(0, 0, 1, 1, 1));
+
+  for (const Sent sent : std::vector(sent_)) {
+    if (sent.peer != 0) Reply(sent);
+  }
+  Wait(50ms);
+  for (const Sent sent : std::vector(sent_)) Reply(sent, sent.probe ? Code::kOk : Code::kDeadlineExceeded);
+  ASSERT_TRUE(sent_.back().probe);
+  Wait(2ms);
+  Reply(sent_.back());
+  Start();
+  EXPECT_EQ(Destinations().back(), 0);
+}
+
+TEST_F(EscortingCallerTest, AnAnsweredEscortCausesNoHedge) {
+  ServeOne(12ms);
+  EXPECT_EQ(sent_.size(), 2);
+  EXPECT_THAT(Destinations(), ElementsAre(0));
+}
+
+TEST_F(EscortingCallerTest, ACallWithTimeToSpareGoesAlone) {
+  ServeOne(100ms);
+  EXPECT_EQ(sent_.size(), 1);
+}
+
 class UndefendedCallerTest : public HedgedCallerTest {
  protected:
-  UndefendedCallerTest() : HedgedCallerTest(/*defences=*/false) {}
+  UndefendedCallerTest() : HedgedCallerTest(HedgedCaller::Defences::kNone) {}
 };
 
 TEST_F(UndefendedCallerTest, KeepsToASilentPeer) {

@@ -24,8 +24,9 @@ constexpr size_t kQueueBytes = size_t{1} << 30;  // of answers; what waits is on
 constexpr size_t kBytesPerLookup = 4096;
 constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
 // A lookup follows the last batch by at most as long as its own messages would take, and a small share of its
-// time.
-constexpr Duration kWindowPerShard = 25us;
+// time. Where batches are slow, so are messages.
+constexpr Duration kLeastWindowPerShard = 25us;
+constexpr int kBatchTimePerWindow = 4;
 constexpr int kDeadlinePerWindow = 8;
 constexpr int kDeadlinePerWait = 3;
 
@@ -36,7 +37,7 @@ Time ShedAt(const PendingLookup& lookup) {
 }  // namespace
 
 Intake::Intake(size_t threads)
-    : in_flight_(threads), full_bytes_(kLeastFullBytes), limit_(kMostThreadBytes * threads) {}
+    : threads_(threads), full_bytes_(kLeastFullBytes), limit_(kMostThreadBytes * threads) {}
 
 void Intake::SetShape(size_t row_bytes, uint32_t shards) {
   row_bytes_ = row_bytes;
@@ -45,7 +46,9 @@ void Intake::SetShape(size_t row_bytes, uint32_t shards) {
 
 void Intake::Add(PendingLookup lookup) {
   const size_t ids = lookup.request.ids.size();
-  const Duration window = std::min<Duration>(kWindowPerShard * std::min<size_t>(ids, shards_),
+  const Duration per_shard =
+      std::max(kLeastWindowPerShard, batch_time_.mean() / kBatchTimePerWindow / shards_);
+  const Duration window = std::min<Duration>(per_shard * std::min<size_t>(ids, shards_),
                                              (lookup.deadline - lookup.arrived) / kDeadlinePerWindow);
   const size_t bytes = kBytesPerLookup + (ids * std::max(row_bytes_, kLeastRowBytes));
   leave_by_ = std::min(leave_by_, last_departure_ + window);
@@ -55,21 +58,23 @@ void Intake::Add(PendingLookup lookup) {
 }
 
 void Intake::Finished(const Load& load, Time now) {
-  in_flight_[load.thread] -= load.bytes;
+  threads_[load.thread].bytes -= load.bytes;
   bytes_in_flight_ -= load.bytes;
+  batch_time_.Add(std::min(now - load.left, 4 * batch_time_.mean()));
   if (load.quick_until) {
     full_bytes_ = now < *load.quick_until ? full_bytes_ + kFullBytesGrowth : full_bytes_ - kFullBytesShrink;
     full_bytes_ = std::clamp(full_bytes_, kLeastFullBytes, kMostFullBytes);
   }
   limit_ = now > load.slow_after ? limit_ - std::min(limit_, load.bytes / kBytesPerShrink)
                                  : limit_ + (load.bytes / kBytesPerGrowth);
-  limit_ = std::clamp(limit_, kLeastThreadBytes * in_flight_.size(), kMostThreadBytes * in_flight_.size());
+  limit_ = std::clamp(limit_, kLeastThreadBytes * threads_.size(), kMostThreadBytes * threads_.size());
 }
 
 Intake::Decisions Intake::Decide(Time now) {
   Decisions decisions;
   while (!queue_.empty()) {
-    const bool full = bytes_in_flight_ >= limit_;
+    const std::optional<size_t> thread = FreeThread();
+    const bool full = !thread || bytes_in_flight_ >= limit_;
     if (full || now < overloaded_until_) {
       decisions.decide_again_at = Shed(now, decisions.refused);
       if (!decisions.refused.empty()) overloaded_until_ = now + kOverloadMemory;
@@ -79,24 +84,27 @@ Intake::Decisions Intake::Decide(Time now) {
       decisions.decide_again_at = leave_by_;
       break;
     }
-    decisions.dispatches.push_back(TakeBatch(/*newest_first=*/now < overloaded_until_, now));
+    decisions.dispatches.push_back(TakeBatch(*thread, /*newest_first=*/now < overloaded_until_, now));
   }
   return decisions;
 }
 
 // On a machine where even one full batch a thread is slow, batches shrink with the limit.
 size_t Intake::BatchBytes() const {
-  return std::min(full_bytes_, limit_ / in_flight_.size() * kBatchPercent / 100);
+  return std::min(full_bytes_, limit_ / threads_.size() * kBatchPercent / 100);
 }
 
-// Ties go round, so that every thread's connections stay warm.
-size_t Intake::LeastLoadedThread() const {
-  size_t thread = next_thread_;
-  for (size_t step = 1; step < in_flight_.size(); ++step) {
-    const size_t other = (next_thread_ + step) % in_flight_.size();
-    if (in_flight_[other] < in_flight_[thread]) thread = other;
+// The least loaded of those that are not at work. Ties go round, so that every thread's connections stay
+// warm.
+std::optional<size_t> Intake::FreeThread() const {
+  std::optional<size_t> best;
+  for (size_t step = 0; step < threads_.size(); ++step) {
+    const size_t next = (next_thread_ + step) % threads_.size();
+    const Thread& thread = threads_[next];
+    if (thread.bytes > 0 && !thread.waiting) continue;
+    if (!best || thread.bytes < threads_[*best].bytes) best = next;
   }
-  return thread;
+  return best;
 }
 
 PendingLookup Intake::Remove(Waiting& waiting) {
@@ -104,15 +112,15 @@ PendingLookup Intake::Remove(Waiting& waiting) {
   return std::move(waiting.lookup);
 }
 
-Intake::Dispatch Intake::TakeBatch(bool newest_first, Time now) {
-  Dispatch dispatch{.load = {.thread = LeastLoadedThread()},
-                    .shared = bytes_in_flight_ < kIdleThreadBytes * (in_flight_.size() - 1)};
+Intake::Dispatch Intake::TakeBatch(size_t thread, bool newest_first, Time now) {
+  Dispatch dispatch{.load = {.thread = thread, .left = now},
+                    .shared = bytes_in_flight_ < kIdleThreadBytes * (threads_.size() - 1)};
   Load& load = dispatch.load;
-  Time deadline = kNever;
+  Time deadline = now;
   while (!queue_.empty() && load.bytes < BatchBytes()) {
     Waiting& next = newest_first ? queue_.back() : queue_.front();
     load.bytes += next.bytes;
-    deadline = std::min(deadline, next.lookup.deadline);
+    deadline = std::max(deadline, next.lookup.deadline);
     dispatch.lookups.push_back(Remove(next));
     newest_first ? queue_.pop_back() : queue_.pop_front();
   }
@@ -120,9 +128,10 @@ Intake::Dispatch Intake::TakeBatch(bool newest_first, Time now) {
   if (load.bytes >= BatchBytes()) load.quick_until = now + ((deadline - now) * kQuickPercent / 100);
   last_departure_ = now;
   leave_by_ = queue_.empty() ? kNever : queue_.front().lookup.arrived + queue_.front().window;
-  in_flight_[load.thread] += load.bytes;
+  threads_[load.thread].bytes += load.bytes;
+  threads_[load.thread].waiting = false;
   bytes_in_flight_ += load.bytes;
-  next_thread_ = (load.thread + 1) % in_flight_.size();
+  next_thread_ = (load.thread + 1) % threads_.size();
   return dispatch;
 }
 

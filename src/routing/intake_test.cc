@@ -38,10 +38,29 @@ TEST_F(IntakeTest, ALookupLongAfterTheLastBatchDoesNotWaitAndOnlyAnIdleEngineSha
   for (int i = 0; i < 10; ++i, now_ += 2ms) {
     const Intake::Decisions decisions = Offer();
     ASSERT_EQ(decisions.dispatches.size(), 1);
+    intake_.SetWaiting(decisions.dispatches[0].load.thread, true);
     shared.push_back(decisions.dispatches[0].shared);
   }
   EXPECT_TRUE(shared.front());
   EXPECT_FALSE(shared.back());
+}
+
+TEST_F(IntakeTest, ABacklogGoesToTheFirstThreadThatHasNothingToDo) {
+  for (int i = 0; i < 2; ++i, now_ += 2ms) ASSERT_EQ(Offer().dispatches.size(), 1);
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(Offer().dispatches.empty());
+  intake_.SetWaiting(1, true);
+  const Intake::Decisions decisions = intake_.Decide(now_);
+  ASSERT_EQ(decisions.dispatches.size(), 1);
+  EXPECT_EQ(decisions.dispatches[0].load.thread, 1);
+}
+
+TEST_F(IntakeTest, WhereBatchesAreSlowLookupsWaitLongerForEachOther) {
+  for (int i = 0; i < 1000; ++i) {
+    const Intake::Load load = Offer(100ms).dispatches.at(0).load;
+    intake_.Finished(load, now_ += 20ms);
+  }
+  Offer(100ms);
+  EXPECT_NEAR((Offer(100ms).decide_again_at - now_) / 1us, 5000, 200);
 }
 
 TEST_F(IntakeTest, FullBatchesGrowWhileTheyAreQuickAndShrinkWhenNoneIs) {
@@ -67,7 +86,10 @@ TEST_F(IntakeTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadline) 
   size_t refused = 0;
   for (int i = 0; i < 10'000; ++i, now_ += 20us) {
     const Intake::Decisions decisions = Offer();
-    for (const Intake::Dispatch& dispatch : decisions.dispatches) started += dispatch.lookups.size();
+    for (const Intake::Dispatch& dispatch : decisions.dispatches) {
+      started += dispatch.lookups.size();
+      intake_.SetWaiting(dispatch.load.thread, true);
+    }
     for (const PendingLookup& lookup : decisions.refused) ASSERT_LT(now_ - lookup.arrived, 6ms);
     refused += decisions.refused.size();
   }

@@ -20,7 +20,7 @@ class Links final : private HedgedCaller::Transport {
   struct Options {
     Security security;
     uint16_t type;  // of every call
-    bool defences;
+    HedgedCaller::Defences defences;
     HedgedCaller::Counters& counters;
     // The peer could not be reached, or has no address. It will be tried again.
     std::function<void(PeerId)> on_failure;

@@ -14,6 +14,8 @@ constexpr size_t kMostTeamThreads = 4;
 // the others are busy.
 constexpr size_t kFewCalls = 8;
 constexpr size_t kManyCalls = 96;
+// Longer than a batch ordinarily waits for its last replies.
+constexpr Duration kIdlingBeforeAnotherBatch = 400us;
 
 size_t MostHelpers(bool shared) { return shared ? kMostTeamThreads - 1 : 0; }
 
@@ -22,6 +24,7 @@ size_t MostHelpers(bool shared) { return shared ? kMostTeamThreads - 1 : 0; }
 Worker::Worker(Context& context, size_t thread)
     : context_(context), thread_(thread), loop_(context.crew.loop(thread)) {
   loop_.Call([&] {
+    using enum HedgedCaller::Defences;
     const auto next_tick = [this] { return std::min(courier_->next_tick(), boarding_->next_tick()); };
     const auto tick = [this](Time now) {
       courier_->Tick(now);
@@ -29,7 +32,7 @@ Worker::Worker(Context& context, size_t thread)
     };
     links_ = std::make_unique<Links>(loop_, Links::Options{.security = context_.security,
                                                            .type = kShardCall,
-                                                           .defences = context_.defences,
+                                                           .defences = context_.defences ? kHedges : kNone,
                                                            .counters = context_.counters,
                                                            .on_failure = context_.on_link_failure,
                                                            .next_tick = next_tick,
@@ -40,7 +43,7 @@ Worker::Worker(Context& context, size_t thread)
             .zone = context_.zone,
             .thread = thread_,
             .want_view = context_.want_view,
-            .hand_over = [this](Flight::Arrivals arrivals) { HandOver(std::move(arrivals)); },
+            .hand_over = [this](Flight::Arrivals arrivals) { OnArrivals(std::move(arrivals)); },
             .start_again = [this](std::vector<PendingLookup> lookups) { Start(std::move(lookups), nullptr); },
             .clock = Now});
     boarding_ = std::make_unique<Boarding>(
@@ -93,9 +96,14 @@ void Worker::Start(std::vector<PendingLookup> lookups, std::shared_ptr<const Tic
     if (!links_) return cancel();
     if (!waiting->empty() && !waiting->front().fills_cache) context_.sample(waiting->front().request, Now());
     boarding_->Start(std::move(*waiting), ticket);
+    SayWhenWaiting();
     links_->Rearm();
   });
   if (!posted) cancel();
+}
+
+void Worker::SayWhenWaiting() {
+  loop_.AfterIdling(kIdlingBeforeAnotherBatch, [this] { context_.set_waiting(thread_, true); });
 }
 
 void Worker::Launch(const std::shared_ptr<Flight>& flight) {
@@ -126,6 +134,13 @@ void Worker::Call(const std::shared_ptr<Flight>& flight, std::span<const uint32_
   UseRoutes(flight->routes());
   courier_->Call(flight, shards);
   links_->Rearm();
+}
+
+void Worker::OnArrivals(Flight::Arrivals arrivals) {
+  if (arrivals.lookups.empty()) return;
+  context_.set_waiting(thread_, false);
+  HandOver(std::move(arrivals));
+  SayWhenWaiting();
 }
 
 void Worker::HandOver(Flight::Arrivals arrivals) const {

@@ -32,6 +32,8 @@ class Worker {
     std::function<void(const std::string& address)> want_view;
     std::function<void()> seek_version;
     std::function<void(PeerId)> on_link_failure;
+    // See Intake::SetWaiting().
+    std::function<void(size_t thread, bool waiting)> set_waiting;
     // Sees the first lookup of each batch.
     std::function<void(const Request&, Time now)> sample;
   };
@@ -53,8 +55,10 @@ class Worker {
  private:
   // These run on the worker's thread.
   void UseRoutes(const std::shared_ptr<const Routes>& routes);
+  void SayWhenWaiting();
   void Launch(const std::shared_ptr<Flight>& flight);
   void Call(const std::shared_ptr<Flight>& flight, std::span<const uint32_t> shards);
+  void OnArrivals(Flight::Arrivals arrivals);
 
   // These run on any of the crew's.
   void SendOff(const std::shared_ptr<Flight>& flight) const;

@@ -23,16 +23,18 @@ Result<size_t> RowBytesOf(const ShardCall& call, const Copy& copy) {
 
 }  // namespace
 
-Result<Bytes> ReadPath::Answer(ByteSpan call) const {
+Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited) const {
   if (call.empty()) return Bytes();
-  Result<Bytes> reply = Gather(call);
+  Result<Bytes> reply = Gather(call, waited);
   (reply.ok() ? metrics_.calls : metrics_.refused_calls).Add();
   return reply;
 }
 
-Result<Bytes> ReadPath::Gather(ByteSpan payload) const {
+Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
   SHEAF_ASSIGN(const ShardCall call, ShardCall::Parse(payload));
   const ShardCallHeader& asked = call.header;
+  if (asked.remaining_us != 0 && waited > std::chrono::microseconds(asked.remaining_us))
+    return Error(Code::kDeadlineExceeded, "the deadline passed before the node read the call");
   const ShardStore* store = store_.load(std::memory_order_acquire);
   const CopyHandle copy = store == nullptr ? nullptr : store->Find({asked.version, asked.shard});
   if (copy == nullptr) {

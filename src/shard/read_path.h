@@ -15,8 +15,9 @@ namespace sheaf {
 class ReadPath {
  public:
   // The reply, from exactly the named version and shard, or kVersionUnavailable. A malformed or oversized
-  // call is refused too. An empty call is a probe, and gets an empty reply. `call` must be 8-byte aligned.
-  Result<Bytes> Answer(ByteSpan call) const;
+  // call is refused too, and so is one that has `waited` past its deadline. An empty call is a probe, and
+  // gets an empty reply. `call` must be 8-byte aligned.
+  Result<Bytes> Answer(ByteSpan call, Duration waited = {}) const;
 
   // While the store is null, as it is at first, everything is refused. It must outlive all calls to Answer.
   void Serve(const ShardStore* store) { store_.store(store, std::memory_order_release); }
@@ -28,7 +29,7 @@ class ReadPath {
   bool TakeServed() const { return served_.exchange(false, std::memory_order_relaxed); }
 
  private:
-  Result<Bytes> Gather(ByteSpan payload) const;
+  Result<Bytes> Gather(ByteSpan payload, Duration waited) const;
 
   std::atomic<const ShardStore*> store_ = nullptr;
   std::atomic<uint64_t> newest_version_ = 0;

@@ -95,7 +95,7 @@ void ShardServer::AddRoutes() {
   server_->Handle(
       kShardCall, kReadRight | kNodeRight,
       [&reads = agent_.read_path()](const Bytes& call, const Responder& responder) {
-        Respond(responder, reads.Answer(call));
+        Respond(responder, reads.Answer(call, responder.waited()));
       },
       serving);
   // A reader's connection may begin with this.

@@ -101,6 +101,14 @@ TEST_F(ShardServerTest, ServesWhatAPeerSentItAfterARestart) {
   EXPECT_EQ(Read(1, version, {99'999, 100'000, 0, 0}), "100499 missing 500 500");
 }
 
+TEST(ReadPath, RefusesACallThatWaitedPastItsDeadline) {
+  const ShardCallHeader header{.remaining_us = 5000};
+  const ByteSpan call = std::as_bytes(std::span(&header, 1));
+  const ReadPath empty;
+  EXPECT_EQ(empty.Answer(call, 4ms).status().code(), Code::kVersionUnavailable);
+  EXPECT_EQ(empty.Answer(call, 6ms).status().code(), Code::kDeadlineExceeded);
+}
+
 TEST_F(ShardServerTest, ReadsStayExactWhileVersionsComeAndGo) {
   TestCatalog control = NewCatalog();
   const Uid first = Publish(control, ChangeKind::kReplace, CountingRows(1000, 0));
