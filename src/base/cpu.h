@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "base/bytes.h"
 
@@ -15,10 +16,20 @@
 
 namespace sheaf {
 
-// Into the second-level cache, which can await far more lines at once than the first.
+// On some processors the second-level cache can await far more lines at once than the first.
+enum class Cache : uint8_t { kFirst = 3, kSecond = 2 };
+
+// GCC deletes a function that only prefetches unless it is inlined first, so these, and any that wrap them,
+// are always_inline.
+template <Cache kCache = Cache::kSecond>
+[[gnu::always_inline]] inline void Prefetch(const void* address) {
+  __builtin_prefetch(address, 0, static_cast<int>(kCache));
+}
+
+template <Cache kCache = Cache::kSecond>
 [[gnu::always_inline]] inline void PrefetchBytes(const void* start, size_t size) {
   for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const std::byte*>(start) + offset, 0, 2);
+    Prefetch<kCache>(static_cast<const std::byte*>(start) + offset);
   }
 }
 

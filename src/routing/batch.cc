@@ -13,6 +13,7 @@ namespace {
 constexpr uint32_t kNone = std::numeric_limits<uint32_t>::max();
 // A part that has this many IDs takes no more features, so that one large table can keep many threads busy.
 constexpr size_t kFullPartIds = 16384;
+constexpr std::array<std::byte, kMaxRowBytes> kZeros{};
 
 static_assert(kMaxCallIds <= (size_t{1} << kRowIndexBits));
 static_assert(HotCache::kMaxIdsPerTable * 1.04 < (size_t{1} << kRowIndexBits));
@@ -287,57 +288,59 @@ std::span<const RowRef> Batch::RefsOf(const Feature& feature) const {
   return {refs_.as<RowRef>() + parts_[feature.part].first + feature.first, feature.count};
 }
 
-LookupStats Batch::Locate(size_t member, const std::byte** rows) const {
-  static constexpr std::array<std::byte, kMaxRowBytes> kZeros{};
-  const Member& asker = *members_[member];
-  std::fill_n(rows + asker.id_count, kRowsAhead, kZeros.data());
-  const std::span<const Feature> features = FeaturesOf(member);
-  for (const Feature& feature : features) PrefetchBytes(RefsOf(feature).data(), RefsOf(feature).size_bytes());
-
-  std::vector<uint8_t> used(shards_.size() + 1);
-  LookupStats stats;
-  for (const Feature& feature : features) {
-    const auto locate = [&](std::span<const RowRef> refs) {
-      stats.cached_ids += LocateRows(refs, row_starts_.as<const std::byte*>() + feature.part, source_stride_,
-                                     parts_[feature.part].row_bytes, cache_source(), rows, used.data());
-      rows += refs.size();
-    };
-    if (asker.complete()) {
-      locate(RefsOf(feature));
-      continue;
+size_t Batch::Locate(const Member& asker, const Feature& feature, const std::byte** rows,
+                     uint8_t* used) const {
+  const auto locate = [&](std::span<const RowRef> refs) {
+    return LocateRows(refs, row_starts_.as<const std::byte*>() + feature.part, source_stride_,
+                      parts_[feature.part].row_bytes, cache_source(), rows, used);
+  };
+  if (asker.complete()) return locate(RefsOf(feature));
+  size_t cached = 0;
+  for (const RowRef& ref : RefsOf(feature)) {
+    if (asker.Lacks(SourceOf(ref))) {
+      *rows = kZeros.data();
+    } else {
+      cached += locate({&ref, 1});
     }
-    for (const RowRef& ref : RefsOf(feature)) {
-      if (asker.Lacks(SourceOf(ref))) {
-        *rows++ = kZeros.data();
-      } else {
-        locate({&ref, 1});
-      }
-    }
+    ++rows;
   }
-  stats.shards = std::count(used.begin(), used.end() - 1, 1);
-  return stats;
+  return cached;
 }
 
 LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses) const {
   const Member& asker = *members_[member];
-  const Buffer located((asker.id_count + kRowsAhead) * sizeof(std::byte*));
-  const LookupStats stats = Locate(member, located.as<const std::byte*>());
-
+  const std::span<const Feature> features = FeaturesOf(member);
+  for (const Feature& feature : features)
+    PrefetchBytes<Cache::kFirst>(RefsOf(feature).data(), RefsOf(feature).size_bytes());
+  const Buffer places((asker.id_count + kRowsAhead) * sizeof(std::byte*));
+  auto* const place = places.as<const std::byte*>();
+  std::fill_n(place + asker.id_count, kRowsAhead, kZeros.data());
   const Buffer blanks((asker.id_count + 1) * sizeof(uint32_t));
   auto* blank = blanks.as<uint32_t>();
+  std::vector<uint8_t> used(shards_.size() + 1);
+  LookupStats stats;
+
+  // Later rows are located while earlier ones are on their way from memory.
+  auto unlocated = features.begin();
+  size_t located = 0;
   uint32_t first = 0;
-  for (const Feature& feature : FeaturesOf(member)) {
+  for (const Feature& feature : features) {
+    for (; unlocated != features.end() && located < first + feature.count + kRowsAhead; ++unlocated) {
+      stats.cached_ids += Locate(asker, *unlocated, place + located, used.data());
+      located += unlocated->count;
+    }
     const size_t row_bytes = parts_[feature.part].row_bytes;
-    blank = CopyRows({located.as<const std::byte*>() + first, feature.count}, row_bytes, rows, first, blank);
+    blank = CopyRows({place + first, feature.count}, row_bytes, rows, first, blank);
     rows += feature.count * row_bytes;
     first += feature.count;
   }
+  stats.shards = std::count(used.begin(), used.end() - 1, 1);
   *blank = kNone;
 
   std::fill_n(statuses, asker.id_count, RowStatus::kFound);
   blank = blanks.as<uint32_t>();
   first = 0;
-  for (const Feature& feature : FeaturesOf(member)) {
+  for (const Feature& feature : features) {
     const RowStatus* const* starts = status_starts_.as<const RowStatus*>() + feature.part;
     for (; *blank < first + feature.count; ++blank) {
       const RowRef ref = RefsOf(feature)[*blank - first];

@@ -89,7 +89,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
   std::span<const Feature> FeaturesOf(size_t member) const;
   std::span<const RowRef> RefsOf(const Feature& feature) const;
-  LookupStats Locate(size_t member, const std::byte** rows) const;
+  // Sets used[source] for each source that it reads, and returns how many rows the cache has.
+  size_t Locate(const Member& asker, const Feature& feature, const std::byte** rows, uint8_t* used) const;
   LookupStats Assemble(size_t member, std::byte* rows, RowStatus* statuses) const;
 
   std::shared_ptr<const VersionRoutes> version_;

@@ -18,6 +18,7 @@ constexpr size_t kMostBytesPrefetched = 512;  // the processor follows a longer 
       std::max<size_t>(kRowsAhead * kCacheLineBytes / std::max(row_bytes, kCacheLineBytes), 2);
   for (const std::byte* const& row : rows) {
     PrefetchBytes((&row)[ahead], std::min(row_bytes, kMostBytesPrefetched));
+    PrefetchBytes<Cache::kFirst>((&row)[ahead / 2], std::min(row_bytes, kMostBytesPrefetched));
     std::memcpy(out, row, row_bytes);
     out += row_bytes;
     *blanks = position++;

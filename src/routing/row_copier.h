@@ -14,10 +14,10 @@ size_t LocateRows(std::span<const RowRef> refs, const std::byte* const* starts, 
                   size_t row_bytes, uint32_t counted_source, const std::byte** rows, uint8_t* used);
 
 // CopyRows() looks this far past the end of its list, and fetches what it finds there without reading it.
-inline constexpr size_t kRowsAhead = 48;
+inline constexpr size_t kRowsAhead = 128;
 
 // By the time a batch is whole its replies have left the nearest caches, and the processor overlaps too few
-// misses by itself, so rows are fetched well ahead.
+// misses by itself, so rows are fetched well ahead, and half-way there into the first-level cache.
 //
 // A missing ID's row is zeros, so only the statuses of rows that begin with zeros need be fetched. Lists
 // those rows' positions, counted from `first`, in `blanks`, and returns the end of that list.

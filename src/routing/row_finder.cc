@@ -9,9 +9,9 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kSlotsPerMiss = 4;
-constexpr size_t kLeastSlots = 4096;
+constexpr size_t kLeastSlots = 1024;
 constexpr size_t kMostSlots = 65536;
+constexpr uint32_t kPositionMask = 0xffff;
 
 SHEAF_VECTORISED void HashIds(std::span<const uint64_t> ids, uint64_t salt, uint64_t* __restrict keys) {
   for (size_t i = 0; i < ids.size(); ++i) keys[i] = KeyOf(ids[i], salt);
@@ -61,24 +61,26 @@ size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __res
 void RowFinder::AssignToShards(const Target& target, RowRef* __restrict refs) {
   counts_.assign(target.placement.width(), 0);
   last_seen_.resize(kMostSlots);
-  const size_t mask = std::clamp(std::bit_ceil(miss_count_ * kSlotsPerMiss), kLeastSlots, kMostSlots) - 1;
+  const size_t mask = std::clamp(std::bit_ceil(miss_count_), kLeastSlots, kMostSlots) - 1;
+  const auto salt = static_cast<uint32_t>(Mix(++runs_));  // so that what earlier runs left seldom matches
   const Placement placement = target.placement;
   const uint32_t first_shard = target.first_shard;
   const uint64_t* __restrict keys = keys_.data();
-  uint16_t* __restrict last_seen = last_seen_.data();
+  uint32_t* __restrict last_seen = last_seen_.data();
   uint32_t* __restrict counts = counts_.data();
   for (const uint32_t position : std::span(misses_).first(miss_count_)) {
     const uint64_t key = keys[position];
-    const uint16_t seen = std::exchange(last_seen[key & mask], static_cast<uint16_t>(position));
-    const uint32_t earlier = position - std::min<uint32_t>(static_cast<uint16_t>(position - seen), position);
-    const uint32_t is_new =
-        static_cast<uint32_t>(earlier == position) | static_cast<uint32_t>(keys[earlier] != key);
-
+    const uint32_t mark = ((static_cast<uint32_t>(key) ^ salt) & ~kPositionMask) | (position & kPositionMask);
+    const uint32_t seen = std::exchange(last_seen[key & mask], mark);
+    if ((seen ^ mark) <= kPositionMask) [[unlikely]] {
+      const uint32_t back = (mark - seen) & kPositionMask;
+      if (back != 0 && back <= position && keys[position - back] == key) {
+        refs[position] = refs[position - back];
+        continue;
+      }
+    }
     const uint32_t offset = placement.OffsetOfKey(key);
-    const uint32_t new_mask = 0 - is_new;
-    refs[position] =
-        (MakeRowRef(first_shard + offset, counts[offset]) & new_mask) | (refs[earlier] & ~new_mask);
-    counts[offset] += is_new;
+    refs[position] = MakeRowRef(first_shard + offset, counts[offset]++);
   }
 }
 

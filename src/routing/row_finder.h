@@ -21,8 +21,8 @@ constexpr uint32_t IndexOf(RowRef ref) { return ref & ((1U << kRowIndexBits) - 1
 static_assert(kMaxShards < (1U << (32 - kRowIndexBits)));
 
 // Working memory for one thread. Taking a table at a time keeps that table's part of the cache, and the
-// record of repeats, in the processor's nearest caches. No step branches on an ID, since no such branch is
-// predictable.
+// record of repeats, in the processor's nearest caches. No step branches on whether an ID is cached, since
+// that is unpredictable.
 //
 // Repeats are found through a table that remembers only the last ID in each slot, so a few slip through and
 // are fetched twice, which is harmless.
@@ -51,7 +51,9 @@ class RowFinder {
   std::vector<uint8_t> missed_;
   std::vector<uint32_t> misses_;  // positions of the IDs that the cache lacks
   size_t miss_count_ = 0;
-  std::vector<uint16_t> last_seen_;  // by key: the low bits of a position; never cleared, always checked
+  // By key: more bits of it, above the low bits of a position. Never cleared, always checked.
+  std::vector<uint32_t> last_seen_;
+  uint64_t runs_ = 0;
   std::vector<uint32_t> counts_;
 };
 
