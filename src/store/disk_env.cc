@@ -15,6 +15,8 @@
 #include <utility>
 
 #include "base/file.h"
+#include "base/huge_memory.h"
+#include "base/random.h"
 #include "base/status.h"
 #include "store/env.h"
 
@@ -25,41 +27,36 @@ namespace fs = std::filesystem;
 
 // A direct write's memory, offset and size must be multiples of the disk's block.
 constexpr size_t kDirectAlignment = 4096;
-// Each direct write waits for the disk. At a quarter of this size they took four times the CPU.
 constexpr size_t kDirectWriteBytes = size_t{1} << 20;
 
+// A file that bypasses the page cache still sends its head and its tail through it. The middle is gathered in
+// a huge page and written directly: from scattered pages, one write can fill a virtual disk's whole queue.
 class DiskWriter final : public WritableFile {
  public:
   DiskWriter(Fd fd, std::string path) : fd_(std::move(fd)), path_(std::move(path)) {}
 
+  // A small file is all head. The head's length is random because the nodes of a publish get their rows in
+  // step: they would all wait for their disks at once, and then all leave them idle.
   void BypassCache() override {
-    // NOLINTNEXTLINE(modernize-make-unique): it would touch every page, however small the file
-    if (SetDirect(true)) block_.reset(new DirectBlock);
+    head_left_ = kDirectWriteBytes + RoundUp(RandomSeed() % kDirectWriteBytes, kDirectAlignment);
   }
 
   Status Append(std::span<const ByteSpan> pieces) override {
-    if (block_ == nullptr) {
-      SHEAF_TRY(Write(pieces));
-      StartWriteback();
-      return {};
-    }
+    if (head_left_ == 0 && gathered_.size() == 0) return WriteCached(pieces);
     for (ByteSpan piece : pieces) {
       while (!piece.empty()) {
-        const size_t taken = std::min(piece.size(), kDirectWriteBytes - pending_bytes_);
-        std::memcpy(block_->bytes.data() + pending_bytes_, piece.data(), taken);
+        SHEAF_ASSIGN(const size_t taken, gathered_.size() > 0 ? Gather(piece) : WriteHead(piece));
         piece = piece.subspan(taken);
-        pending_bytes_ += taken;
-        if (pending_bytes_ == kDirectWriteBytes) SHEAF_TRY(WritePending());
       }
     }
     return {};
   }
 
   Status Flush() override {
-    if (block_ == nullptr) return {};
-    SetDirect(false);  // The tail is not a whole number of blocks.
-    SHEAF_TRY(WritePending());
-    block_.reset();
+    head_left_ = 0;
+    SetDirect(false);
+    SHEAF_TRY(WriteGathered());
+    gathered_ = {};
     return {};
   }
 
@@ -69,19 +66,40 @@ class DiskWriter final : public WritableFile {
   }
 
  private:
-  struct alignas(kDirectAlignment) DirectBlock {
-    std::array<std::byte, kDirectWriteBytes> bytes;
-  };
+  // These two return how much of the piece they took. Where direct writes cannot be had, the head has no end.
+  Result<size_t> WriteHead(ByteSpan piece) {
+    const size_t taken = head_left_ > 0 ? std::min(piece.size(), head_left_) : piece.size();
+    SHEAF_TRY(WriteCached(std::array{piece.first(taken)}));
+    if (head_left_ > 0 && (head_left_ -= taken) == 0) {
+      Result<HugeMemory> page = HugeMemory::Allocate(kHugePageBytes);
+      if (page.ok() && SetDirect(true)) gathered_ = *std::move(page);
+    }
+    return taken;
+  }
+
+  Result<size_t> Gather(ByteSpan piece) {
+    const size_t taken = std::min(piece.size(), kDirectWriteBytes - gathered_bytes_);
+    std::memcpy(gathered_.data() + gathered_bytes_, piece.data(), taken);
+    gathered_bytes_ += taken;
+    if (gathered_bytes_ == kDirectWriteBytes) SHEAF_TRY(WriteGathered());
+    return taken;
+  }
+
+  Status WriteGathered() {
+    return Write(std::array{ByteSpan(gathered_.data(), std::exchange(gathered_bytes_, 0))});
+  }
+
+  Status WriteCached(std::span<const ByteSpan> pieces) {
+    SHEAF_TRY(Write(pieces));
+    StartWriteback();
+    return {};
+  }
 
   // Whether the mode changed. Some file systems have no direct writes.
   bool SetDirect(bool direct) {
     if (direct == direct_ || fcntl(fd_.get(), F_SETFL, direct ? O_DIRECT : 0) != 0) return false;
     direct_ = direct;
     return true;
-  }
-
-  Status WritePending() {
-    return Write(std::array{ByteSpan(block_->bytes).first(std::exchange(pending_bytes_, 0))});
   }
 
   Status Write(std::span<const ByteSpan> pieces) {
@@ -124,9 +142,10 @@ class DiskWriter final : public WritableFile {
   off_t size_ = 0;
   off_t started_ = 0;
   bool direct_ = false;
-  std::unique_ptr<DirectBlock>
-      block_;  // From BypassCache until Flush. It starts with `pending_bytes_` unwritten.
-  size_t pending_bytes_ = 0;
+  size_t head_left_ = 0;
+  HugeMemory
+      gathered_;  // Empty outside the middle. It starts with `gathered_bytes_` that are yet to be written.
+  size_t gathered_bytes_ = 0;
 };
 
 class DiskReader final : public ReadableFile {

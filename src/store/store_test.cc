@@ -408,7 +408,7 @@ TEST(Store, WorksOnARealFolderWhichItLocks) {
 
   Node node;
   node.store = *ShardStore::Open(**env, {}, nullptr);
-  Changes changes = {{"large", Fill(kReplace, 1, 2500, 1000)}};
+  Changes changes = {{"large", Fill(kReplace, 1, 4500, 1000)}};
   for (int i = 0; i < 600; ++i)
     changes[Cat("t", i)] = Fill(kReplace, i, 2, 8);  // More than one writev takes.
   ASSERT_OK(node.Publish(1, 0, changes));            // It bypasses the page cache, and a delta does not.
