@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Publishes a workload's versions in turn to an idle local cluster, and prints what each one cost.
 
-Usage: measure.py SHEAF WORKLOAD_DIR [--shards N] [--lanes N] [--tls] [--perf PREFIX]
+Usage: publish_cost.py SHEAF WORKLOAD_DIR [--shards N] [--lanes N] [--tls] [--perf PREFIX]
 
 The CPU time of a publish runs until the nodes have settled, so it includes folding and retirement.
 `machine` is every core's busy time, with the kernel's own threads: it means something only on a quiet one.
