@@ -114,6 +114,7 @@ void AddCosts(const Tally& tally, Json& json) {
   json.Set("cpu_us_per_request", per_request(total_s))
       .Set("client_cpu_us_per_request", per_request(costs.client_cpu_s))
       .Set("server_cpu_us_per_request", by_role)
+      .Set("stolen_cores", Round(costs.stolen_cpu_s / tally.duration_s, 2))
       .Set("hedge_share", Round(costs.calls == 0 ? 0 : 1.0 * costs.hedges / costs.calls, 6))
       .Set("calls_per_request", Round(costs.calls / offered, 2))
       .Set("wire_bytes_per_request", Round(costs.wire_bytes / offered, 0))

@@ -117,6 +117,7 @@ Status Tally::Merge(const Tally& other) {
   faults.insert(faults.end(), other.faults.begin(), other.faults.end());
   problems.insert(problems.end(), other.problems.begin(), other.problems.end());
   costs.client_cpu_s += other.costs.client_cpu_s;
+  costs.stolen_cpu_s += other.costs.stolen_cpu_s;
   costs.wire_bytes += other.costs.wire_bytes;
   costs.calls += other.costs.calls;
   costs.hedges += other.costs.hedges;

@@ -89,7 +89,8 @@ struct Costs {
   uint64_t peak_memory_bytes = 0;
   uint64_t calls = 0;
   uint64_t hedges = 0;
-  SHEAF_FIELDS(client_cpu_s, server_cpu_s, wire_bytes, peak_memory_bytes, calls, hedges)
+  double stolen_cpu_s = 0;  // By a hypervisor, from the whole machine.
+  SHEAF_FIELDS(client_cpu_s, server_cpu_s, wire_bytes, peak_memory_bytes, calls, hedges, stolen_cpu_s)
 };
 
 struct Tally {

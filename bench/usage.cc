@@ -58,6 +58,15 @@ uint64_t WireBytes() {
   return total;
 }
 
+double StolenSeconds() {
+  constexpr size_t kStealColumn = 8;
+  std::ifstream table("/proc/stat");
+  std::string column;
+  for (size_t i = 0; i <= kStealColumn; ++i) table >> column;
+  return static_cast<double>(ParseNumber<uint64_t>(column).value_or(0)) /
+         static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
 }  // namespace
 
 void UsageMeter::Reset() {
@@ -87,6 +96,8 @@ void UsageMeter::Sample() {
   }
   const double own_cpu_s = CpuSeconds(0).value_or(0);
   costs_.client_cpu_s += own_cpu_s - std::exchange(last_own_cpu_s_, own_cpu_s);
+  const double stolen_s = StolenSeconds();
+  costs_.stolen_cpu_s += stolen_s - std::exchange(last_stolen_s_, stolen_s);
   const uint64_t wire_bytes = WireBytes();
   costs_.wire_bytes += wire_bytes - std::exchange(last_wire_bytes_, wire_bytes);
 }

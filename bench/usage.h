@@ -40,6 +40,7 @@ class UsageMeter {
   mutable std::mutex mutex_;
   std::map<pid_t, double> last_cpu_s_;
   double last_own_cpu_s_ = 0;
+  double last_stolen_s_ = 0;
   uint64_t last_wire_bytes_ = 0;
   bool frozen_ = false;
   Costs costs_;

@@ -46,6 +46,28 @@ repeat. The pass is 7% of the engine's time, so on `kestrel` it about breaks eve
 a storm in the moments before the cache learns it. The table of repeats is lossy and never cleared, since a missed
 repeat only fetches a row twice.
 
+## Timing the loops in place
+
+On a machine that drifts by a tenth from one probe to the next, no probe can show a gain of 3%. So each run of a loop took one
+of several variants at random, inside a real run at 46,000 to 50,000 requests/s, and was timed by itself
+(`experiments/read-path/inner-loops.patch`). Identical variants then agreed to 1%. An AMD EPYC (Zen 5), in ns an ID; compare
+only within a column:
+
+| Copying rows to the caller | | | Planning | |
+|---|---|---|---|---|
+| Into the second-level cache, 48 rows ahead, as before | 11.1 | | Repeats found without a branch, as before | 13.2 |
+| The same, 96 ahead | 10.1 | | **A tag beside each position, and a branch** | 9.4 |
+| Into the first-level cache, 96 ahead; later, 128 | 7.9 | 7.6 | The same in a table twice the size | 10.3 |
+| **The second at 128, and the first at 64** | | 7.3 | Repeats not dropped at all | 7.9 |
+
+We had made the search for repeats branch-free because no branch on an ID is predictable. But only 3% of IDs repeat, so this one
+is, and the branch-free form paid two more dependent loads for every ID. Prefetching into the first level alone was twice as
+slow [on Zen 4](index-layout.md), so we do both. In the gather it would save 9% on Zen 5, and we left that.
+
+Two wrong guesses. The loops whose store addresses depend on loads were slowest, so we suspected that speculative store bypass
+was off; with warm data they take 1 ns a row either way. And we blamed the gather's 100 ns for a 256 B row on its cold reply
+buffer; touching the buffer beforehand, untimed, saved 2%. It is the slots' lines, from a memory that the host shares out.
+
 ## What is left
 
 At 44,000 requests/s the engine's threads spend 13% in the kernel's copy, 16% assembling, 14% planning and 6% on

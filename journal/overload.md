@@ -17,6 +17,8 @@ No fixed cap is right for every machine, row size and deadline.
   first waited as long as it may.
 - Batches shrink with the limit, down to 3 MiB.
 
+The limit is too slow for a sudden overload of the engine's own threads, so [a batch now waits for a free one](a-paused-router.md).
+
 A model of the threads as shared processors is in `src/routing/intake_test.cc`; the measured goodput is in
 [performance](../docs/performance.md).
 

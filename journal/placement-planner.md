@@ -73,6 +73,18 @@ would be a fan-out of 90, so the four lanes stay.
   The threshold is a judgement, not a measurement.
 - **Count both rows and bytes** against the budget, so that a few very wide rows cannot hide in it.
 
+## What a split plan gains
+
+We had assumed that lanes would help a busy reader on 60 shards a little. They hurt: with 4 overlapped lanes a request's
+fan-out was 28, but a batch of 17 has 340 IDs of the wide tables, and still called nearly every shard. At 36,000 requests/s that cost 513 us a
+request against 428 without lanes. What counts is the shards that a *batch* calls. `kestrel`, direct, 24 cores of an AMD EPYC
+(Zen 5), two alternating series of probes:
+
+| | Calls a request | CPU a request at 46,000/s | On time at 52,000/s |
+|---|---|---|---|
+| Plain hashing | 3.4 to 3.5 | 397, 411 us | 94.7%, 94.7% |
+| **30 wide shards, and 5 lanes of 6** | 1.7 | 339, 340 us | 98.8%, 99.8% |
+
 ## What went wrong
 
 The first run on 180 shards had a fan-out of 180, although the planner's tests passed. The benchmark had sent half a

@@ -47,12 +47,4 @@ fast host, in us a request:
 The answer's second trip through the kernel costs about 150 us by itself. Four times Valkey's quiet rate would need about
 430 us in all, and direct mode alone takes 270 to 300 on such a host. We see no way to that with sockets on one machine.
 
-The gate fails earlier still. With two routers three quarters busy, one that pauses for 50 ms leaves the other with half
-as much again as it can serve. At 18,000 requests/s each pause cost about 600 requests, which is nearly all that a delta's
-cut-over may lose. More and smaller routers would lose less and merge less; we have not measured that.
-
-## What to try next
-
-A probe sent with each lookup to a router that has been quiet, so that a paused one is noticed in a round trip rather
-than after a whole call. And dating a lookup from its arrival at the socket, so that a router that wakes up drops its
-stale work.
+The gate failed earlier still, whenever [a router paused](a-paused-router.md).
