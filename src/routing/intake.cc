@@ -101,7 +101,7 @@ std::optional<size_t> Intake::FreeThread() const {
   for (size_t step = 0; step < threads_.size(); ++step) {
     const size_t next = (next_thread_ + step) % threads_.size();
     const Thread& thread = threads_[next];
-    if (thread.bytes > 0 && !thread.waiting) continue;
+    if (thread.bytes >= kIdleThreadBytes && !thread.waiting) continue;
     if (!best || thread.bytes < threads_[*best].bytes) best = next;
   }
   return best;
@@ -116,14 +116,14 @@ Intake::Dispatch Intake::TakeBatch(size_t thread, bool newest_first, Time now) {
   Dispatch dispatch{.load = {.thread = thread, .left = now},
                     .shared = bytes_in_flight_ < kIdleThreadBytes * (threads_.size() - 1)};
   Load& load = dispatch.load;
-  Time deadline = now;
   while (!queue_.empty() && load.bytes < BatchBytes()) {
     Waiting& next = newest_first ? queue_.back() : queue_.front();
     load.bytes += next.bytes;
-    deadline = std::max(deadline, next.lookup.deadline);
     dispatch.lookups.push_back(Remove(next));
     newest_first ? queue_.pop_back() : queue_.pop_front();
   }
+  // Neither one hurried lookup nor one patient one should speak for every batch.
+  const Time deadline = dispatch.lookups[dispatch.lookups.size() / 2].deadline;
   load.slow_after = now + ((deadline - now) * kSlowPercent / 100);
   if (load.bytes >= BatchBytes()) load.quick_until = now + ((deadline - now) * kQuickPercent / 100);
   last_departure_ = now;

@@ -15,8 +15,9 @@ namespace sheaf {
 // latency. With one queue for all threads, a batch fills as many times faster as there are threads. It leaves
 // when it is full, when nothing else is in flight, or a short window after the last one left.
 //
-// It goes only to a thread that has no batch, or that is merely waiting for replies. So a backlog stays here,
-// where the first free thread takes it and what is hopeless can be refused, and not behind a busy thread.
+// It goes only to a thread that has little in flight, or that is merely waiting for replies. So a backlog
+// stays here, where the first free thread takes it and what is hopeless can be refused, and not behind a busy
+// thread.
 //
 // A larger batch is cheaper and slower. So "full" is the size at which the quickest tenth of full batches
 // take a quarter of their time, whatever the machine, the rows and the deadline.

@@ -46,7 +46,7 @@ TEST_F(IntakeTest, ALookupLongAfterTheLastBatchDoesNotWaitAndOnlyAnIdleEngineSha
 }
 
 TEST_F(IntakeTest, ABacklogGoesToTheFirstThreadThatHasNothingToDo) {
-  for (int i = 0; i < 2; ++i, now_ += 2ms) ASSERT_EQ(Offer().dispatches.size(), 1);
+  for (int i = 0; i < 4; ++i, now_ += 2ms) ASSERT_EQ(Offer().dispatches.size(), 1);
   for (int i = 0; i < 100; ++i) ASSERT_TRUE(Offer().dispatches.empty());
   intake_.SetWaiting(1, true);
   const Intake::Decisions decisions = intake_.Decide(now_);
