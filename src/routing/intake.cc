@@ -60,7 +60,7 @@ void Intake::Add(PendingLookup lookup) {
 void Intake::Finished(const Load& load, Time now) {
   threads_[load.thread].bytes -= load.bytes;
   bytes_in_flight_ -= load.bytes;
-  batch_time_.Add(std::min(now - load.left, 4 * batch_time_.mean()));
+  batch_time_.Add(std::min(now - load.left, 2 * batch_time_.mean()));
   if (load.quick_until) {
     full_bytes_ = now < *load.quick_until ? full_bytes_ + kFullBytesGrowth : full_bytes_ - kFullBytesShrink;
     full_bytes_ = std::clamp(full_bytes_, kLeastFullBytes, kMostFullBytes);
@@ -74,6 +74,7 @@ Intake::Decisions Intake::Decide(Time now) {
   Decisions decisions;
   while (!queue_.empty()) {
     const std::optional<size_t> thread = FreeThread();
+    if (!thread && queued_bytes_ < BatchBytes()) break;  // the first to be free will take them all
     const bool full = !thread || bytes_in_flight_ >= limit_;
     if (full || now < overloaded_until_) {
       decisions.decide_again_at = Shed(now, decisions.refused);

@@ -24,8 +24,8 @@ namespace sheaf {
 //
 // Work in flight shares the shard nodes, so too much of it makes all of it late. Its limit shrinks with each
 // batch that uses nearly all its time, and grows with each that does not. At the limit, or with no thread
-// free, lookups wait, and are refused once they have used a third of their time. While that goes on the
-// newest leave first, having the most time left.
+// free and a full batch waiting, lookups wait, and are refused once they have used a third of their time.
+// While that goes on the newest leave first, having the most time left.
 class Intake {
  public:
   // Hand it back to Finished().

@@ -54,8 +54,14 @@ TEST_F(IntakeTest, ABacklogGoesToTheFirstThreadThatHasNothingToDo) {
   EXPECT_EQ(decisions.dispatches[0].load.thread, 1);
 }
 
+TEST_F(IntakeTest, AFewLookupsBehindBusyThreadsAreNotRefused) {
+  for (int i = 0; i < 10; ++i, now_ += 2ms) EXPECT_TRUE(Offer().refused.empty());
+  intake_.SetWaiting(0, true);
+  EXPECT_EQ(intake_.Decide(now_).dispatches.at(0).lookups.size(), 6);
+}
+
 TEST_F(IntakeTest, WhereBatchesAreSlowLookupsWaitLongerForEachOther) {
-  for (int i = 0; i < 1000; ++i) {
+  for (int i = 0; i < 2000; ++i) {
     const Intake::Load load = Offer(100ms).dispatches.at(0).load;
     intake_.Finished(load, now_ += 20ms);
   }
