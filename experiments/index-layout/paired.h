@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <functional>
 #include <string>
+#include <string_view>
 #include <thread>
 #include <vector>
 
@@ -85,6 +86,17 @@ inline void Compare(const std::vector<Contender>& contenders, const Workload& wo
     std::printf("| %s | %.1f | %.3f | %.3f to %.3f |\n", contenders[i].name.c_str(), own[middle],
                 ratios[middle], ratios[middle - margin], ratios[middle + margin]);
   }
+}
+
+// For a program whose one argument names the workload.
+inline int Main(int argc, char** argv, void (*run)(std::string_view workload)) {
+  const std::string_view name = argc == 2 ? argv[1] : "";
+  if (name != "kestrel" && name != "flat") {
+    std::fprintf(stderr, "usage: %s kestrel|flat\n", argv[0]);
+    return 2;
+  }
+  run(name);
+  return 0;
 }
 
 }  // namespace sheaf::layout

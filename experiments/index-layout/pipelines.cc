@@ -195,11 +195,4 @@ void Run(std::string_view name) {
 }  // namespace
 }  // namespace sheaf::layout
 
-int main(int argc, char** argv) {
-  const std::string_view name = argc == 2 ? argv[1] : "";
-  if (name != "kestrel" && name != "flat") {
-    std::fprintf(stderr, "usage: pipelines kestrel|flat\n");
-    return 2;
-  }
-  sheaf::layout::Run(name);
-}
+int main(int argc, char** argv) { return sheaf::layout::Main(argc, argv, sheaf::layout::Run); }
