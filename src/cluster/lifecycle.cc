@@ -102,6 +102,7 @@ Status LocalCluster::Launch(const std::vector<std::string>& names) const {
   for (const std::string& name : names) {
     SHEAF_ASSIGN(LocalProcess process, Find(name));
     const std::optional<LockHolder> holder = LockHolder::Find(LockPath(name));
+    if (!holder) LockHolder::AwaitLast(LockPath(name), Now() + kKillTimeout);
     if (!holder || (holder->IsDying() && holder->AwaitExit(Now() + kKillTimeout))) {
       starting.push_back(std::move(process));
     }

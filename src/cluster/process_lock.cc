@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
+#include <tuple>
 
 #include "base/status.h"
 
@@ -24,13 +25,19 @@ std::optional<pid_t> HolderOf(const Fd& file) {
   return lock.l_pid;
 }
 
+Fd OpenProcess(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
 }  // namespace
 
 Result<bool> HoldProcessLock(const std::string& path) {
   const int file = open(path.c_str(), O_RDWR | O_CREAT, 0644);  // Left open, and inherited across exec.
   if (file < 0) return ErrnoError(path);
   const struct flock lock = WholeFile();
-  if (fcntl(file, F_SETLK, &lock) == 0) return true;
+  if (fcntl(file, F_SETLK, &lock) == 0) {
+    const pid_t pid = getpid();  // Only for AwaitLast, so a full disk is no reason to fail.
+    std::ignore = pwrite(file, &pid, sizeof pid, 0);
+    return true;
+  }
   if (errno == EACCES || errno == EAGAIN) return false;
   return ErrnoError(path);
 }
@@ -39,10 +46,19 @@ std::optional<LockHolder> LockHolder::Find(const std::string& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   const std::optional<pid_t> pid = HolderOf(file);
   if (!pid) return std::nullopt;
-  Fd handle(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
+  Fd handle = OpenProcess(*pid);
   // If that id still holds the lock, the handle was opened on the holder and not on a successor to its id.
   if (HolderOf(file) != pid) return std::nullopt;
   return LockHolder(*pid, std::move(handle));
+}
+
+// The stored id may be another process's by now. That is harmless: it is awaited only if it is dying too.
+void LockHolder::AwaitLast(const std::string& path, Time deadline) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  pid_t pid = 0;
+  if (pread(file.get(), &pid, sizeof pid, 0) != sizeof pid) return;
+  const LockHolder last(pid, OpenProcess(pid));
+  if (last.handle_.valid() && last.IsDying()) std::ignore = last.AwaitExit(deadline);
 }
 
 Status LockHolder::Signal(int signal) const {

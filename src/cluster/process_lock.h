@@ -25,6 +25,10 @@ class LockHolder {
   // Nullopt if nobody holds the lock.
   static std::optional<LockHolder> Find(const std::string& path);
 
+  // A killed process drops the lock before it lets go of its folder and its ports. If the last holder is
+  // between the two, this waits until it has exited, or until `deadline`.
+  static void AwaitLast(const std::string& path, Time deadline);
+
   pid_t pid() const { return pid_; }
   // Signalling a process that has exited meanwhile is not an error.
   Status Signal(int signal) const;
