@@ -85,6 +85,13 @@ request against 428 without lanes. What counts is the shards that a *batch* call
 | Plain hashing | 3.4 to 3.5 | 397, 411 us | 94.7%, 94.7% |
 | **30 wide shards, and 5 lanes of 6** | 1.7 | 339, 340 us | 98.8%, 99.8% |
 
+## Which traffic a publish believes
+
+A publish used to plan for the routers' latest sample, so 20 test lookups after a restart, or a night of one batch job, could
+take the lanes away for a day. Never following the routers would leave a first, poor sample in place for ever. Averaging the
+old with the new lets one scan of a huge table outweigh the rest. So a publish follows a sample that is large and resembles the
+last, and an abrupt change waits for a rebalance. Its thresholds, 1,000 requests and half the IDs, are judgements.
+
 ## What went wrong
 
 The first run on 180 shards had a fan-out of 180, although the planner's tests passed. The benchmark had sent half a

@@ -11,6 +11,9 @@ namespace sheaf {
 namespace {
 
 constexpr uint64_t kFewestSampledRequests = 20;
+// A sample this large is taken for the real traffic. A smaller one may have been a test.
+constexpr uint64_t kEstablishedRequests = 1000;
+constexpr double kLeastResemblance = 0.5;
 constexpr size_t kMaxOpenDrafts = 64;
 constexpr Duration kShortestIdleTimeout = 1s;
 constexpr Duration kLongestIdleTimeout = 168h;
@@ -76,6 +79,23 @@ bool ReplacesEverything(const Catalog& catalog, const DraftRecord& draft) {
            const DraftTable* change = draft.FindTable(table.name);
            return change != nullptr && change->change != ChangeKind::kPatch;
          });
+}
+
+// Whether a request of either traffic has most of its IDs for these tables in common with one of the other.
+// If `last` read none of them, it says nothing against `seen`.
+bool Resembles(const Traffic& seen, const Traffic& last, const std::vector<TableChange>& tables) {
+  double last_ids = 0;
+  double in_both = 0;
+  double in_either = 0;
+  for (const TableChange& table : tables) {
+    if (table.change == ChangeKind::kDrop) continue;
+    const double before = IdsPerRequest(last, table.name);
+    const double now = IdsPerRequest(seen, table.name);
+    last_ids += before;
+    in_both += std::min(before, now);
+    in_either += std::max(before, now);
+  }
+  return last_ids == 0 || in_both >= kLeastResemblance * in_either;
 }
 
 Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, DraftRecord& draft) {
@@ -261,7 +281,11 @@ uint32_t Fingerprint(const BeginDraft& request) {
 Traffic PlanningTraffic(const Term& term, const BeginDraft& request) {
   if (request.traffic.requests > 0) return request.traffic;
   Traffic seen = term.fleet.RouterTraffic();
-  return seen.requests >= kFewestSampledRequests ? seen : term.catalog.traffic;
+  const Traffic& last = term.catalog.traffic;
+  if (seen.requests < kFewestSampledRequests) return last;
+  if (request.kind == DraftKind::kRebalance) return seen;
+  if (seen.requests < std::min(last.requests, kEstablishedRequests)) return last;
+  return last.requests < kEstablishedRequests || Resembles(seen, last, request.tables) ? seen : last;
 }
 
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {

@@ -13,7 +13,9 @@ namespace sheaf {
 // Tells apart two requests that use one key.
 uint32_t Fingerprint(const BeginDraft& request);
 
-// The caller's traffic, or else the routers' if they have seen enough, or else that of the last plan.
+// The caller's traffic, or else the routers' if they have seen enough, or else that of the last plan. Nobody
+// watches the plan of a publish, so it takes the routers' only if that is no thinner than the last plan's,
+// and resembles it.
 Traffic PlanningTraffic(const Term& term, const BeginDraft& request);
 
 // Checks the request and chooses its plan. The draft has no id or holders yet.

@@ -1,70 +1,64 @@
-// What follows a split plan.
+#include "control/admission.h"
+
 #include "control/test_cluster.h"
 
 namespace sheaf {
 namespace {
 
-using ::testing::ElementsAre;
-using ::testing::HasSubstr;
-using ::testing::IsEmpty;
+Traffic Sample(uint64_t requests, uint64_t ids_of_a, uint64_t ids_of_b) {
+  return {.requests = requests, .ids = {{"a", requests * ids_of_a}, {"b", requests * ids_of_b}}};
+}
 
-constexpr Plan kSplit{.shards = 6, .lanes = 3, .wide_shards = 3};
-
-class SplitPlan : public ::testing::Test {
+// A cluster of the tables "a" and "b", with one router.
+class PlanningTrafficTest : public testing::Test {
  protected:
-  SplitPlan() {
-    EXPECT_THAT(Replace("hot", 10'000), IsVersion(1));
-    EXPECT_THAT(Replace("huge", 1'000'000), IsVersion(2));
+  void Show(const Traffic& seen) {
+    cluster_.router_version = std::numeric_limits<uint64_t>::max();
+    cluster_.router_traffic = seen;
+    cluster_.Run(100ms);
   }
 
-  Result<uint64_t> Replace(const std::string& table, uint64_t rows) {
-    cluster_.rows_in_next_table = rows;
-    return cluster_.Publish(TestCluster::Replace(Cat(table, rows), {table}));
+  // Whether a publish of both tables is planned for what the router has seen.
+  bool PublishFollows(const Traffic& seen) {
+    Show(seen);
+    const Traffic before = cluster_.Saved().traffic;
+    ++version_;
+    EXPECT_THAT(cluster_.Publish(TestCluster::Replace(Cat(version_), {"a", "b"})), IsVersion(version_));
+    const Traffic after = cluster_.Saved().traffic;
+    EXPECT_TRUE(after.fields() == seen.fields() || after.fields() == before.fields());
+    return after.fields() == seen.fields();
   }
 
-  static BeginDraft Split() {
-    BeginDraft rebalance = TestCluster::Rebalance("split");
-    rebalance.traffic = {1, {{"hot", 60}, {"huge", 40}}};
-    return rebalance;
-  }
-
-  TestCluster cluster_{kSplit.shards};
+  TestCluster cluster_;
+  uint64_t version_ = 0;
 };
 
-TEST_F(SplitPlan, HoldsALaterTableOfAnySizeWithinTheBudget) {
-  ASSERT_THAT(cluster_.Publish(Split()), IsVersion(3));
-  ASSERT_THAT(Replace("added", 1'000'000'000), IsVersion(4));
-  EXPECT_EQ(cluster_.Saved().Current()->manifest.plan, kSplit);
-  EXPECT_THAT(cluster_.GetStatus().warnings, IsEmpty());
+TEST_F(PlanningTrafficTest, APublishFollowsTrafficThatDrifts) {
+  ASSERT_TRUE(PublishFollows(Sample(8000, 100, 10)));
+  EXPECT_TRUE(PublishFollows(Sample(5000, 80, 30)));
+  EXPECT_TRUE(PublishFollows(Sample(5000, 60, 60)));
 }
 
-TEST_F(SplitPlan, WarnsOnceALanedTableHasOutgrownIt) {
-  ASSERT_THAT(cluster_.Publish(Split()), IsVersion(3));
-  ASSERT_THAT(Replace("hot", 1'000'000), IsVersion(4));
-  EXPECT_THAT(cluster_.GetStatus().warnings, ElementsAre(HasSubstr("over 2 times their even share")));
-  ASSERT_THAT(cluster_.Publish(TestCluster::Rebalance("anew")), IsVersion(5));
-  EXPECT_THAT(cluster_.GetStatus().warnings, IsEmpty());
+TEST_F(PlanningTrafficTest, APublishIgnoresAFewLookupsAndAnOddNight) {
+  ASSERT_TRUE(PublishFollows(Sample(8000, 100, 10)));
+  EXPECT_FALSE(PublishFollows(Sample(50, 100, 10)));
+  EXPECT_FALSE(PublishFollows(Sample(9000, 1, 0)));
+  EXPECT_FALSE(PublishFollows(Sample(9000, 100, 5000)));
 }
 
-TEST_F(SplitPlan, WarnsOnceItsLanesAreEmpty) {
-  ASSERT_THAT(cluster_.Publish(Split()), IsVersion(3));
-  ASSERT_THAT(cluster_.Publish({.key = "drop", .tables = {{"hot", ChangeKind::kDrop}}, .parts = 0}),
-              IsVersion(4));
-  EXPECT_THAT(cluster_.GetStatus().warnings, ElementsAre(HasSubstr("3 shards hold no table")));
+TEST_F(PlanningTrafficTest, RealTrafficReplacesATestThatCameFirst) {
+  ASSERT_TRUE(PublishFollows(Sample(50, 0, 1)));
+  EXPECT_TRUE(PublishFollows(Sample(8000, 100, 10)));
 }
 
-TEST_F(SplitPlan, IsNamedAsACauseOfAMemoryShortfall) {
-  cluster_.nodes["s5r0"].refusal = {Code::kNoSpace, "short by 7 MB"};
-  EXPECT_THAT(cluster_.Publish(Split()),
-              FailsWith(Code::kNoSpace, "wide tables on 3 of 6 shards: --lanes 1"));
-}
-
-TEST_F(SplitPlan, RefusesAWideTableThatWasPlacedBeforeARollbackToAnotherPlan) {
-  ASSERT_THAT(cluster_.Publish(Split()), IsVersion(3));
-  const Result<DraftRef> draft = cluster_.Write(TestCluster::Replace("late", {"added"}));
-  ASSERT_TRUE(draft.ok());
-  ASSERT_THAT(cluster_.Publish(TestCluster::Rollback("back", 2)), IsVersion(4));
-  EXPECT_THAT(cluster_.Commit(*draft), FailsWith(Code::kConflict, "plan changed"));
+TEST_F(PlanningTrafficTest, ARebalanceTakesWhateverTheRoutersHaveSeen) {
+  ASSERT_TRUE(PublishFollows(Sample(8000, 100, 10)));
+  Show(Sample(50, 1, 200));
+  BeginDraft rebalance;
+  rebalance.key = "rebalance";
+  rebalance.kind = DraftKind::kRebalance;
+  ASSERT_TRUE(cluster_.Call<DraftStatus>(kBeginRebalance, rebalance).ok());
+  EXPECT_EQ(cluster_.Saved().traffic.requests, 50);
 }
 
 }  // namespace

@@ -91,6 +91,7 @@ class TestCluster {
       heartbeat.router = {"router", "router:1", ""};
       heartbeat.version = *router_version;
       leader_->Handle(kRouterHeartbeat, Encode(heartbeat), now, [](const Result<Bytes>&) {});
+      leader_->OnTraffic("router", router_traffic);
     }
     leader_->Tick(now);
     if (const auto catalog = leader_->TakeWrite()) {
@@ -203,6 +204,7 @@ class TestCluster {
   FakeKvStore etcd;
   std::map<std::string, FakeNode> nodes;
   std::optional<uint64_t> router_version;
+  Traffic router_traffic;
   uint64_t rows_in_next_table = 100;
   Time now = Time() + 1h;
   int writes = 0;
