@@ -79,7 +79,8 @@ samples inside one kernel entry, for two full publishes and a delta at a quarter
 | `agent` | `malloc_trim` | 44 | 3 ms |
 
 A huge page that was freed moments ago faults in 0.12 ms. The rest is probably the hypervisor, to which this guest
-returns memory that has been free for 2 s.
+returns memory that has been free for 2 s. These runs [overstate the delay](cost-of-a-publish.md#wrong-guesses), since the
+kernel yields within them.
 
 - All nodes trimmed their heaps at the same moment after a publish, at normal priority. A span with 36% of its requests
   late, two seconds after a cut-over, fitted that. Each node now waits a random time of up to 1.5 s.
