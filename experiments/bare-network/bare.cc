@@ -18,6 +18,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <mutex>
 #include <optional>
 #include <random>
 #include <string>
@@ -33,7 +34,7 @@ constexpr size_t kAskedBytesPerId = 8;
 constexpr size_t kAnsweredBytesPerId = 65;
 constexpr uint32_t kMostIds = 4000;
 constexpr size_t kBufferWords = kMostIds * kAnsweredBytesPerId / sizeof(uint32_t);
-constexpr Seconds kWarmUp(1);
+constexpr std::chrono::milliseconds kConnecting(2000), kWarmUp(1000), kGrace(500);
 
 uint32_t IdsFromEnvironment(const char* name) {
   const char* text = std::getenv(name);
@@ -117,36 +118,41 @@ void Serve(uint16_t port, size_t fanout, const std::vector<std::string>& address
   for (;;) std::thread(Answer, WithoutDelay(accept(listener, nullptr, nullptr)), fanout, addresses).detach();
 }
 
-// Latencies in ms, from the scheduled time. What is still unsent at the end counts with its wait so far.
-std::vector<double> Rank(double rate, Seconds length, size_t fanout,
-                         const std::vector<std::string>& addresses) {
-  Scatterer scatterer(fanout, addresses);
-  const uint32_t ids = IdsFromEnvironment("IDS");
-  for (size_t i = 0; i < 4 * addresses.size() / fanout; ++i) scatterer.Fetch(ids);
-  std::mt19937 random{std::random_device()()};
-  std::exponential_distribution<double> gap(rate);
-  std::vector<double> latencies;
-  const auto start = Clock::now() + kWarmUp;
-  for (auto due = start - kWarmUp; (due += Seconds(gap(random))) < start + length;) {
-    std::this_thread::sleep_until(due);
-    if (Clock::now() < start + length + kWarmUp) scatterer.Fetch(ids);
-    if (due >= start) latencies.push_back(Seconds(Clock::now() - due).count() * 1000);
-  }
-  return latencies;
-}
+// One Poisson schedule for all threads, so that a request waits only if every thread is busy.
+class Arrivals {
+ public:
+  Arrivals(double rate, Clock::time_point first) : gap_(rate), due_(first) {}
 
-// Prints every latency, so that those of several machines can be put together.
+  Clock::time_point Next() {
+    const std::lock_guard lock(mutex_);
+    return due_ += std::chrono::duration_cast<Clock::duration>(Seconds(gap_(random_)));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::mt19937 random_{std::random_device()()};
+  std::exponential_distribution<double> gap_;
+  Clock::time_point due_;
+};
+
+// Prints every latency, so that those of several machines can be put together: in ms, from the scheduled
+// time. What is still unsent at the end counts with its wait so far.
 void Ask(size_t threads, double rate, Seconds length, size_t fanout,
          const std::vector<std::string>& addresses) {
-  std::vector<std::vector<double>> results(threads);
-  {
-    std::vector<std::jthread> rankers;
-    for (auto& result : results)
-      rankers.emplace_back([&] { result = Rank(rate / threads, length, fanout, addresses); });
-  }
-  for (const auto& result : results) {
-    for (const double ms : result) std::printf("%.2f\n", ms);
-  }
+  const uint32_t ids = IdsFromEnvironment("IDS");
+  const auto start = Clock::now() + kConnecting + kWarmUp;
+  Arrivals arrivals(rate, start - kWarmUp);
+  const auto rank = [&] {
+    Scatterer scatterer(fanout, addresses);
+    for (size_t i = 0; i < 4 * addresses.size() / fanout; ++i) scatterer.Fetch(ids);
+    for (Clock::time_point due; (due = arrivals.Next()) < start + length;) {
+      std::this_thread::sleep_until(due);
+      if (Clock::now() < start + length + kGrace) scatterer.Fetch(ids);
+      if (due >= start) std::printf("%.2f\n", Seconds(Clock::now() - due).count() * 1000);
+    }
+  };
+  std::vector<std::jthread> rankers;
+  while (rankers.size() < threads) rankers.emplace_back(rank);
 }
 
 }  // namespace
