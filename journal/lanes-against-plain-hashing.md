@@ -26,7 +26,8 @@ still *waits* for all of them, and one thread made them one after another. At ab
 but short probes do not separate the two placements' top rates.
 
 On separate machines they do. A message is dear there, twelve routers had almost nothing to merge, and a request waits for
-the slowest of all the machines that it touches. A third of the fan-out gave about three times the rate.
+the slowest of all the machines that it touches. A third of the fan-out gave about three times the rate. That network is
+unusually hard on a router that calls many machines (`what-breaks-first.md`), so expect less of a gain on a real one.
 
 So lanes stay the default above a fan-out of 60. Their price on one machine is the publish, which took 2.4 times as long for
 1.9 times the rows; it is the rebuild's 20 s, not the lookups, that fails there at 3,000 requests/s.

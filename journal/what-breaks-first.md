@@ -63,7 +63,17 @@ the load generator's arithmetic: the longest of 2,500 exponential gaps of 0.5 s 
 returned in under 2 s. At 4 requests/s each it took 3.8 s. Evenly spaced requests would have met the target at 2, but
 would be an easier workload, so both figures are reported.
 
-## 4. Growth on separate machines
+The publish is the only part that Sheaf controls. We suspected the cache fill, and a first delta that is slower than later
+ones. It is neither: on 60 x 3 and 8 cores, five deltas took 0.53 to 0.63 s on an idle cluster and 1.66 to 1.71 s beside a mere
+50 requests/s, and with full caches the publisher heard within 0.2 s of the commit. (Other work on the disk stretched some
+deltas to 4 s in either case.) The difference is the catalog's pacing, which costs 2 ms for each node on a machine in each of
+four rounds, and is in force for 2 s after a lookup. It protects the gate in cut-overs, and matters only where very many nodes
+share a machine, so it stays. With 15 nodes a machine, the target was met at 2 requests/s.
+
+A first try on those machines gave the rankers 10 s to connect and warm up. Four of twelve generators were not ready, and the
+others missed up to 5% of requests, with the worst moments in the first 7 s. The reported runs gave them 30 s.
+
+## 4. Separate machines
 
 **Nothing started.** The controllers reported only `etcd: Deadline Exceeded`, beside a healthy etcd. The machines knew each
 other from `/etc/hosts` and had no DNS server, and gRPC's own resolver gave no address within a call's timeout. The
@@ -75,21 +85,6 @@ to 5% at every rate from 600 to 1,500. We suspected BBR's pacing, but the socket
 smoothed round trips of 6 to 127 ms, and some routers lost 7% of their time to their hosts. We settled on 100 ms, about the
 bare network's p99 at 800 requests/s.
 
-**Four times the machines gave 1.2 times the rate,** and less than twice the machines had given. The cause was not isolated.
-
-| Evidence | Points to |
-|---|---|
-| The bare network's p99 at 67 requests/s a router went from 28 to 37 to 110 ms. | The network, or the shared hosts |
-| At about 1,200 requests/s the largest cluster's routers were about 80% idle, and the tunnels took twice Sheaf's CPU. | The same |
-| The bare network still carried more on the largest cluster: at 1,600 requests/s its median was 28 ms, against 429 on the middle one. | Not its bandwidth |
-| At 135 requests/s a router nothing merges: 61 calls a request. The smallest cluster's routers ran at 430. | Sheaf: its window is at most 1.5 ms, even with a 100 ms deadline |
-
-The next things to try are six routers for 180 shards, and a window that grows with the measured round trip.
-
-The same steps on 6, 12 and 24 cores of one machine (`experiments/growth/run.sh scratch growth`, with routers of one thread)
-passed probes at 2,500, the highest tried, 4,400 and 4,000 requests/s. There too almost no calls merged, and the fan-out
-rose from 15 to 28. So the network is unlikely to be the whole cause.
-
 **A new client hedges nearly everything on a slow network.** It starts from a mean latency of 1 ms, learns over hundreds of
 calls, and has 64 hedges in hand. In a first probe at 3 requests/s a ranker, there were 1.9 hedges a call; later probes sat
 at the budget's 3%. Taking the first estimate from the connection's opening probe should cure it, and is not built.
@@ -98,6 +93,33 @@ at the budget's 3%. Taking the first estimate from the connection's opening prob
 a plan on which ordinary requests had a fan-out of 115. `--lanes` guards against that.
 
 For fan-out, see `lanes-against-plain-hashing.md`.
+
+## 5. Growth
+
+Over 48, 93 and 183 shard machines, four times the machines gave 1.2 times the rate. `docs/scaling.md` has the figures.
+
+| Suspect | Test | Result |
+|---|---|---|
+| The network's total capacity | Four small clusters at once, which share nothing else | No. Their bare messages passed at 1,700 requests/s in all, on the same 60 machines where one large cluster's failed at 1,000. |
+| Sheaf: a fan-out of 59 instead of 45, and no merging | The same shards, lanes and routers over 3, 6 and 12 shard machines | A small part. The rate grew 3.6 times, and a router's CPU for a request by about a fifth. |
+| The number of machines that a router calls | One bare router sends the same 45 messages to 15 machines, or to 45 | **Yes.** At 250 requests/s its p99 went from 30 to 239 ms, with six of its eight cores idle. |
+
+So the cause is outside Sheaf. We did not find out why the tunnels behave so; the shard machines' CPU for a bare request
+doubled too, which suggests that messages to one machine share work. One zone by itself gave Sheaf 2.4 times the rate, not 1.2,
+so the cluster of 211 lost something more, which we could not isolate at a third of its size.
+
+**Merging is the remedy that Sheaf has.** A batch's window was fixed at about 1 ms, so on a network with round trips of 10 ms
+almost nothing merged. Ten times that window raised the highest passing probe from 4,000 to 6,000 requests/s on 12 shard
+machines, and from 1,000 to 1,800 on 60. It even lowered the median at 3,600 requests/s, from 30 to 16 ms. The window now
+follows the time that batches take. On another set of 12 machines that passed at 4,800; it has not run on the small ones.
+
+**A wrong guess.** The same steps on 6, 12 and 24 cores of one machine (`experiments/growth/run.sh scratch growth`) passed probes
+at 2,500, the highest tried, 4,400 and 4,000 requests/s, and we took that to clear the network. That series has only 15 to 60
+shards, so its fan-out nearly doubled, from 15 to 28. It was not repeated.
+
+**The load generator.** In the first full runs a ranker machine also published, and read 540 nodes' counters every second. At
+3,400 requests/s that machine had 95.7% on time, and the whole run 98.6%; one small cluster of four passed at 950. Those jobs
+now run on the control machine.
 
 ## Slow hosts on one machine
 

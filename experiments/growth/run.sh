@@ -50,7 +50,7 @@ for part in "${@:2}"; do
     ;;
   flat)
     workload flat flat --scale 0.1
-    bench_180 flat --rates 2000 --duration 2
+    measure flat 180 0
     ;;
   wide-rows)
     workload wide-rows kestrel --scale 0.1 --dim 128
