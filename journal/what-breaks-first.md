@@ -85,9 +85,9 @@ to 5% at every rate from 600 to 1,500. We suspected BBR's pacing, but the socket
 smoothed round trips of 6 to 127 ms, and some routers lost 7% of their time to their hosts. We settled on 100 ms, about the
 bare network's p99 at 800 requests/s.
 
-**A new client hedges nearly everything on a slow network.** It starts from a mean latency of 1 ms, learns over hundreds of
-calls, and has 64 hedges in hand. In a first probe at 3 requests/s a ranker, there were 1.9 hedges a call; later probes sat
-at the budget's 3%. Taking the first estimate from the connection's opening probe should cure it, and is not built.
+**A new client hedged nearly everything on a slow network.** It started from a mean latency of 1 ms, learned over hundreds of
+calls, and had 64 hedges in hand. In a first probe at 3 requests/s a ranker, there were 1.9 hedges a call; later probes sat
+at the budget's 3%. The starting guess now weighs as much as eight calls. That first probe was not repeated.
 
 **A full publish plans for the last traffic, whatever it was.** After the run with requests of 4 IDs, the next publish chose
 a plan on which ordinary requests had a fan-out of 115. `--lanes` guards against that.
