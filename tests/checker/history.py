@@ -81,6 +81,7 @@ class History:
         self._check_order()
         self._check_cancels(record.events["cancel"])
         self._check_statuses(record.statuses())
+        self._count_split_plans(record.events["plans"])
 
     def _successes(self, key: str) -> list[Event]:
         return [attempt for attempt in self._attempts[key] if attempt["code"] == "ok"]
@@ -160,6 +161,16 @@ class History:
             held = {self.versions[number].content for number in status["retained"] if number in self.versions}
             if not held.issuperset(self._owed_contents(status["version"])):
                 self._verdict.violation("durable", f"at {when} only {status['retained']} are retained")
+
+    def _count_split_plans(self, listings: list[Event]) -> None:
+        """Leaves out the versions that retired before any publisher listed them."""
+        split = {number: number in listing["split"] for listing in listings for number in listing["listed"]}
+        for older, newer in itertools.pairwise(self.versions.values()):
+            before, after = split.get(older.number), split.get(newer.number)
+            if None not in (before, after) and (before or after):
+                way = "under" if before and after else "to" if after else "from"
+                kind = self._operations[newer.key]["operation"]["kind"]
+                self._verdict.figures[f"versions {way} a split plan: {kind}"] += 1
 
     def _owed_contents(self, current: int) -> list[int]:
         newest_first = [

@@ -36,6 +36,7 @@ class Operator:
             "add nodes": self._add_nodes,
             "add a shard": lambda: self._rebalance(f"--shards={shards + 1}"),
             "rebalance": lambda: self._rebalance(f"--lanes={self._random.choice((1, 2))}"),
+            "rebalance as the planner likes": lambda: self._rebalance("--lanes=0"),
             "drain a node": self._drain,
             "remove a shard": lambda: self._rebalance(f"--shards={shards}"),
             "replace a dead node from the spares": self._lose_node,

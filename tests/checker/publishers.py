@@ -13,7 +13,7 @@ from typing import Any, Literal
 
 from tests.checker.record import EventLog
 from tests.checker.service import Reply, Service, finish
-from tests.checker.workload import PASSING_TABLE, TABLES, Change, Shape
+from tests.checker.workload import PASSING_TABLE, TABLES, Change, Shape, row_bytes
 
 # After any other end of a command, it may yet have published.
 UNCERTAIN = ("unknown_outcome", "killed", "hung")
@@ -64,8 +64,8 @@ class Publisher:
         self.published = 0
 
     def publish_everything(self) -> bool:
-        """Without sabotage. Returns whether it was published."""
-        changes = [self._replace(table) for table in TABLES]
+        """In the widest shapes, and without sabotage. Returns whether it was published."""
+        changes = [self._replace(name, max(table.shapes, key=row_bytes)) for name, table in TABLES.items()]
         return self._perform(Operation(self._next_key(), changes=changes), calm=True)
 
     def rebalance(self, *options: str) -> bool:
@@ -77,16 +77,17 @@ class Publisher:
         while not stop.wait(self._random.uniform(0, 2 * pause_s)):
             listing = self._service.ask("versions")
             if listing.code == "ok" and (versions := listing.json()):
+                split = [version["version"] for version in versions if version["wide_shards"]]
+                self._log.add("plans", listed=[version["version"] for version in versions], split=split)
                 self._perform(self._choose(versions, own_tables, shards), calm=False)
 
     def _next_key(self) -> str:
         self._count += 1
         return f"{self._name}-{self._count}"
 
-    def _replace(self, table: str) -> Change:
-        return Change(
-            table, "replace", self._random.choice(TABLES[table].shapes), self._random.getrandbits(63)
-        )
+    def _replace(self, table: str, shape: Shape | None = None) -> Change:
+        shape = shape or self._random.choice(TABLES[table].shapes)
+        return Change(table, "replace", shape, self._random.getrandbits(63))
 
     def _patch(self, table: str, shape: Shape) -> Change:
         draw, salt = self._random, self._random.getrandbits(63)
@@ -102,9 +103,9 @@ class Publisher:
         operation = Operation(self._next_key(), options=["--allow-shrink"])
         tables = [table for table in TABLES if draw.random() < (0.8 if table in own_tables else 0.1)]
         tables = tables or own_tables[:1]
-        weights = {"delta": 12, "replace": 3, "everything": 1.5, "season": 2, "rollback": 2, "rebalance": 1}
+        weights = {"delta": 12, "replace": 3, "everything": 2, "season": 2, "rollback": 2, "rebalance": 3}
         (choice,) = draw.choices(list(weights), list(weights.values()))
-        lanes = f"--lanes={draw.choice((0, 1, 2))}"
+        lanes = f"--lanes={draw.choice((0, 0, 1, 2))}"  # only a free count gives a split plan
         if choice == "rollback":
             return Operation(operation.key, "rollback", to=draw.choice(versions)["version"])
         if choice == "rebalance":

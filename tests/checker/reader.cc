@@ -29,7 +29,7 @@ constexpr microseconds kRetryPause = 200ms;
 constexpr int kSweepAttempts = 50;
 constexpr uint32_t kMostInFlight = 64;
 constexpr uint32_t kSnapshotReach = 3;  // versions below the newest seen
-constexpr size_t kWidestRowBytes = 64;
+constexpr size_t kWidestRowBytes = 128;
 constexpr std::byte kPoison{0xA5};
 
 struct Flags {

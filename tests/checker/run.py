@@ -98,7 +98,8 @@ class Clients:
             self.log.add("trouble", rule="heals", text="a healthy cluster refused three publishes in a row")
             raise GaveUpError
 
-    def audit(self, status: dict[str, Any], direct: bool) -> None:
+    def audit(self, status: dict[str, Any], direct: bool = True) -> None:
+        """Routers would sample it as traffic, and for minutes the planner would choose no split plan."""
         for version in status["retained"]:
             self.readers.audit(version, direct)
         self.observer.status()  # shows which of them were retained throughout
@@ -114,7 +115,7 @@ class Clients:
         if not eventually(settled):
             self.log.add("trouble", rule="heals", text=f"the cluster did not settle at the end: {status}")
             raise GaveUpError
-        self.audit(status, direct=True)
+        self.audit(status)
         self.audit(status, direct=False)
         self.publish_in_calm()
         self.observer.status()
@@ -141,12 +142,11 @@ def run_local(options: Options) -> None:
 
 
 def _operate(cluster: LocalCluster, clients: Clients, options: Options) -> None:
-    draw = random.Random(options.seed)
     publisher = clients.new_publisher("operator")
     operator = Operator(cluster, publisher, clients.observer, clients.log, options.seed)
     for _ in range(options.operations):
         if not WIND_UP.is_set():
-            operator.perform_all(options.shards, lambda status: clients.audit(status, draw.random() < 0.5))
+            operator.perform_all(options.shards, clients.audit)
 
 
 def _torment(cluster: LocalCluster, network: Network | None, clients: Clients, options: Options) -> None:
@@ -169,7 +169,7 @@ def _torment(cluster: LocalCluster, network: Network | None, clients: Clients, o
         or clients.published() < options.publishes
     ):
         if nemesis.round() and draw.random() < AUDIT_SHARE:
-            clients.audit(nemesis.heal(), direct=draw.random() < 0.5)
+            clients.audit(nemesis.heal())
         if time.monotonic() > reported + PROGRESS_PERIOD_S:
             reported = time.monotonic()
             print(

@@ -57,7 +57,7 @@ def test_a_short_run_keeps_every_promise(record: Path) -> None:
 def test_live_operations_keep_every_promise_and_excuse_no_lookup(tmp_path: Path) -> None:
     folder = run_checker(tmp_path, "--operations=1")
     operations = {event["name"]: event for event in Record([folder]).events["operated"]}
-    assert len(operations) == 8
+    assert len(operations) == 9
 
     # A rolling restart touches every server, which in a run of faults would excuse any failure.
     restart = operations["rolling restart"]

@@ -31,9 +31,11 @@ class Table:
     shapes: tuple[Shape, ...]
 
 
-# A cache holds one row in 1,000, so `items` makes room for all the hot IDs.
+# A cache holds one row in 1,000, so `items` makes room for all the hot IDs. In its widest shape, a shard's
+# segment is large enough to skip the page cache. It has most rows but 40% of the traffic: on 10 or 12 shards,
+# a split plan needs between 38% and 43%.
 TABLES = {
-    "items": Table(280_000, ((8, "float16"), (5, "float32"))),
+    "items": Table(280_000, ((8, "float16"), (5, "float32"), (32, "float32"))),
     "users": Table(20_000, ((4, "float32"), (16, "bfloat16"), (64, "uint8"))),
     "tiny": Table(60, ((3, "int8"), (1, "uint8"))),
     "seasonal": Table(3_000, ((6, "float16"), (7, "int8"))),
@@ -146,9 +148,9 @@ def requests() -> list[Request]:
         if index % 16 == 0:  # can be answered by a cache alone
             return [("items", np.array([int(draw() * HOT_IDS) for _ in range(3)], np.intp))]
         if index % 96 == 2:  # as large as a ranker's, so that an engine's threads share the work
-            return [feature(table, 100) for table in ("items", "users", "items", "tiny") * 10]
-        request = [feature("items", int(draw() * 80)), feature("tiny", int(draw() * 4))]
-        request += [feature("users", int(draw() * 30)), feature("items", 1 + int(draw() * 10))]
+            return [feature(table, 100) for table in ("items", "users", "tiny", "users") * 10]
+        request = [feature("items", int(draw() * 54)), feature("tiny", int(draw() * 4))]
+        request += [feature("users", int(draw() * 56)), feature("items", 1 + int(draw() * 10))]
         return [feature(PASSING_TABLE, 10), *request] if index % 8 == 1 else request
 
     def sweep(table: str) -> Request:
