@@ -49,12 +49,20 @@ CPU of all processes and the kernel:
 
 \* The machine's first run, on memory that it had never used. The new code had no such run.
 
-So a rebuild takes about 15% less CPU where memory is cheap. On the machine where it is dear, at a quarter of the size and with the
-free fragments taken up, the first publish fell from 38 and 40 core-seconds to 27 and 26, and the rebuild from 33 and 32 to 30 and
-29. **No gain under load is established.** The only such runs were small enough for the old page cache to be cheap, and came before
-the two fixes below: the rebuild took 11.2 and 9.8 s before, and 11.7 and 13.4 s after.
+So a rebuild takes about 15% less CPU where memory is cheap.
 
-What remains is flat. The publisher has a third, half of it the kernel's three copies into sockets.
+Under load it was measured only at a quarter of the size, on the machine where memory is dear: 256 B rows, 15 x 3, 8 cores, 4,000
+requests/s, runs of 24 s. Another process held most of the free fragments, as a full-size rebuild would. Three alternating runs:
+
+| | Before | Now |
+|---|---|---|
+| The rebuild is visible after, s | 17.2, 13.7, 14.1 | 12.9, 8.2, 10.0 |
+| On time in the worst cut-over | 64%, 88%, 98.2% | 67%, 99.6%, 99.0% |
+
+The machine was busy with other work, so the shares say little. With the fragments free, at 5,000 requests/s and before the writes
+were mended as below, there was no gain: 11.2 and 9.8 s before, and 11.7 and 13.4 s after.
+
+What remains is flat. The publisher has a quarter to a third, much of it the kernel's three copies into sockets.
 
 ## Wrong guesses
 
