@@ -19,7 +19,11 @@ Status StatusOfCommit(const KvCommit& commit, std::string_view conflict) {
 
 Result<CatalogStore> CatalogStore::Campaign(KvStore& kv, const std::string& controller) {
   SHEAF_ASSIGN(const std::optional<KvEntry> leader, kv.Get(kLeaderKey));
-  if (leader) return Error(Code::kConflict, leader->value, " leads");
+  if (leader) {
+    SHEAF_ASSIGN(const bool overdue, kv.IsLeaseOverdue(leader->lease));
+    if (!overdue) return Error(Code::kConflict, leader->value, " leads");
+    SHEAF_TRY(kv.RevokeLease(leader->lease));
+  }
   SHEAF_ASSIGN(const LeaseId lease, kv.GrantLease(kLeaderLease));
   CatalogStore store(kv, lease);
   if (Status claimed = store.Claim(controller); !claimed.ok()) {

@@ -17,6 +17,19 @@ TEST(CatalogStore, OnlyOneControllerLeadsAndADeposedOneCannotWrite) {
   EXPECT_EQ(first.Renew().code(), Code::kNotLeader);
 }
 
+TEST(CatalogStore, AStandbyEndsAnOverdueLeaseThatEtcdHasKept) {
+  FakeKvStore etcd;
+  CatalogStore first = *CatalogStore::Campaign(etcd, "first");
+  etcd.SetWallClockBack(1h);
+  etcd.AdvanceTime(kLeaderLease);
+  ASSERT_TRUE(first.Renew().ok());
+  etcd.AdvanceTime(kLeaderLease);
+  EXPECT_THAT(CatalogStore::Campaign(etcd, "second"), FailsWith(Code::kConflict, "first leads"));
+  etcd.AdvanceTime(1s);
+  ASSERT_TRUE(CatalogStore::Campaign(etcd, "second").ok());
+  EXPECT_EQ(first.Save(Catalog()).code(), Code::kConflict);
+}
+
 TEST(Failover, ANewLeaderAtAnyStepFinishesTheCommitUnderTheSameNumber) {
   for (int steps = 0; steps < 12; ++steps) {
     TestCluster cluster;

@@ -237,6 +237,16 @@ class EtcdStore final : public KvStore {
     return response.ttl() > 0;
   }
 
+  Result<bool> IsLeaseOverdue(LeaseId lease) override {
+    pb::LeaseRequest request;
+    request.set_id(lease);
+    pb::LeaseResponse response;
+    SHEAF_TRY(members_->Retry([&](const Channel& channel, grpc::ClientContext& context) {
+      return pb::Lease::Stub(channel).LeaseTimeToLive(&context, request, &response);
+    }));
+    return response.ttl() < 0;
+  }
+
   Status RevokeLease(LeaseId lease) override {
     pb::LeaseRequest request;
     request.set_id(lease);

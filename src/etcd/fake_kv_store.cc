@@ -78,6 +78,13 @@ Result<bool> FakeKvStore::RenewLease(LeaseId lease) {
   return true;
 }
 
+Result<bool> FakeKvStore::IsLeaseOverdue(LeaseId lease) {
+  const std::lock_guard lock(mutex_);
+  if (!available_) return Down();
+  const auto found = leases_.find(lease);
+  return found == leases_.end() || found->second.expiry + std::chrono::seconds(1) <= now_;
+}
+
 Status FakeKvStore::RevokeLease(LeaseId lease) {
   const std::lock_guard lock(mutex_);
   if (!available_) return Down();
@@ -103,9 +110,14 @@ void FakeKvStore::AdvanceTime(std::chrono::nanoseconds elapsed) {
   now_ += elapsed;
   std::vector<LeaseId> expired;
   for (const auto& [id, lease] : leases_) {
-    if (lease.expiry <= now_) expired.push_back(id);
+    if (lease.expiry + wall_clock_lag_ <= now_) expired.push_back(id);
   }
   for (const LeaseId id : expired) EndLeaseLocked(id);
+}
+
+void FakeKvStore::SetWallClockBack(std::chrono::nanoseconds by) {
+  const std::lock_guard lock(mutex_);
+  wall_clock_lag_ += by;
 }
 
 void FakeKvStore::SetAvailable(bool available) {

@@ -29,11 +29,15 @@ class FakeKvStore final : public KvStore {
   KvCommit Commit(const KvTransaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds ttl) override;
   Result<bool> RenewLease(LeaseId lease) override;
+  Result<bool> IsLeaseOverdue(LeaseId lease) override;
   Status RevokeLease(LeaseId lease) override;
   Status Compact(int64_t revision) override;
 
   // Moves the store's own time forward, ending the leases that were not renewed.
   void AdvanceTime(std::chrono::nanoseconds elapsed);
+
+  // Leases then end this much later than they are due, as in etcd 3.4.
+  void SetWallClockBack(std::chrono::nanoseconds by);
 
   // While unavailable, every call fails and has no effect.
   void SetAvailable(bool available);
@@ -62,6 +66,7 @@ class FakeKvStore final : public KvStore {
   std::deque<CommitFault> faults_;
   std::vector<KvTransaction> delayed_;
   std::chrono::nanoseconds now_{0};
+  std::chrono::nanoseconds wall_clock_lag_{0};
   int64_t revision_ = 1;
   LeaseId last_lease_ = kNoLease;
   bool available_ = true;

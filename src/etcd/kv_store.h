@@ -92,6 +92,10 @@ class KvStore {
   // True if the lease was renewed, false if it has ended.
   virtual Result<bool> RenewLease(LeaseId lease) = 0;
 
+  // True if the lease has ended, or should have a second ago. etcd 3.4 ends leases by the wall clock, so one
+  // outlives its time by as much as that clock is set back; but it answers this by a steady clock.
+  virtual Result<bool> IsLeaseOverdue(LeaseId lease) = 0;
+
   // Ends the lease and deletes its keys. A lease that has already ended is not an error.
   virtual Status RevokeLease(LeaseId lease) = 0;
 

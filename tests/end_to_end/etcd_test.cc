@@ -82,10 +82,12 @@ void CheckLeases(KvStore& store, const std::function<void()>& pass_time) {
   ASSERT_EQ(store.Commit({.puts = {{"held", "", revoked}}}).outcome, KvOutcome::kCommitted);
   EXPECT_EQ(store.Get("held")->value().lease, revoked);
   EXPECT_TRUE(*store.RenewLease(revoked));
+  EXPECT_FALSE(*store.IsLeaseOverdue(revoked));
   ASSERT_OK(store.RevokeLease(revoked));
   ASSERT_OK(store.RevokeLease(revoked));
   EXPECT_FALSE(store.Get("held")->has_value());
   EXPECT_FALSE(*store.RenewLease(revoked));
+  EXPECT_TRUE(*store.IsLeaseOverdue(revoked));
   EXPECT_EQ(store.Commit({.puts = {{"held", "", revoked}}}).outcome, KvOutcome::kFailed);
 
   ASSERT_EQ(store.Commit({.puts = {{"held", "", *store.GrantLease(2s)}}}).outcome, KvOutcome::kCommitted);
