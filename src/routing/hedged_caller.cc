@@ -21,6 +21,11 @@ constexpr Duration kSilenceBeforeReconnecting = 1s;
 // connection can be made although its first packet was lost.
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kPatience = 1500ms;
+// A peer rests once it lags by this much, and by half of a call. The memories are in calls.
+constexpr Duration kLeastLag = 600us;
+constexpr Duration kRest = 50ms;
+constexpr int kRecentMemory = 32;
+constexpr int kLagMemory = 4;
 // Bounds what can pile up behind a peer that does not read.
 constexpr size_t kMaxAbandoned = 256;
 
@@ -114,6 +119,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
     peer.relapses = 0;
     peer.suspect = false;
   }
+  if (rests_) RestIfLagging(peer, std::min(latency, LearnedDelay()), now);
   calls_.Add(std::min(latency, 2 * LearnedDelay()));
   End(call, status, now);
 }
@@ -187,6 +193,7 @@ Duration HedgedCaller::ProbeDelay() const {
 
 // The best candidate that the call has not tried, or -1.
 int HedgedCaller::Choose(const Call& call, Time now) {
+  int resting = -1;
   int best = -1;
   Duration best_wait = Duration::max();
   for (uint32_t i = 0; i < call.candidates.size(); ++i) {
@@ -194,14 +201,26 @@ int HedgedCaller::Choose(const Call& call, Time now) {
     if (!peer.connected || ((call.waiting_on_ | call.refused_by_) & Bit(i)) != 0) continue;
     const Duration wait = peer.attempts.empty() ? 0ns : now - peer.attempts.front().sent;
     const bool clogged = peer.abandoned >= kMaxAbandoned;
-    if (!clogged && (!defences_ || (!peer.suspect && wait <= LearnedDelay()))) return static_cast<int>(i);
+    if (!clogged && (!defences_ || (!peer.suspect && wait <= LearnedDelay()))) {
+      if (now >= peer.rests_until) return static_cast<int>(i);
+      if (resting < 0) resting = static_cast<int>(i);
+      continue;
+    }
     LookAfter(call.candidates[i], now);
     if (peer.connected && !clogged && wait < best_wait) {
       best = static_cast<int>(i);
       best_wait = wait;
     }
   }
-  return best;
+  return resting >= 0 ? resting : best;
+}
+
+void HedgedCaller::RestIfLagging(Peer& peer, Duration latency, Time now) {
+  recent_latency_ += (latency - recent_latency_) / kRecentMemory;
+  peer.lag += (latency - recent_latency_ - peer.lag) / kLagMemory;
+  if (peer.lag <= std::max(kLeastLag, recent_latency_ / 2)) return;
+  peer.lag /= 2;
+  peer.rests_until = now + kRest;
 }
 
 void HedgedCaller::Suspect(PeerId id, Time now) {

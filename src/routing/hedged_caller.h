@@ -24,6 +24,8 @@ using PeerId = uint32_t;
 // A suspect is sent only probes, or calls that have nowhere better to go, until it answers promptly. Probes
 // wait longer after each relapse, since a peer may answer them and still fail its calls.
 //
+// A peer that is only slower than the others, call after call, can be given a short rest.
+//
 // When calls take so much of their time that a hedge would come too late, a probe can escort them. A peer
 // answers that at once, so one that has stopped is noticed within a round trip, and all its calls are hedged.
 class HedgedCaller {
@@ -81,12 +83,14 @@ class HedgedCaller {
   enum class Defences : uint8_t {
     kNone,
     kHedges,   // and steering
-    kEscorts,  // and all of the above; for peers whose calls take much longer than a round trip
+    kRests,    // with hedges; for peers that are equally near
+    kEscorts,  // with hedges; for peers whose calls take much longer than a round trip
   };
 
   HedgedCaller(Transport& transport, Defences defences, Counters& counters)
       : transport_(transport),
         defences_(defences != Defences::kNone),
+        rests_(defences == Defences::kRests),
         escorts_(defences == Defences::kEscorts),
         counters_(counters) {}
 
@@ -119,6 +123,8 @@ class HedgedCaller {
     size_t abandoned = 0;  // attempts with no call
     Time last_heard;
     Time last_escort;
+    Duration lag{};  // how much longer than recent_latency_ its last few calls took
+    Time rests_until;
     std::deque<Attempt> attempts;  // oldest first
   };
   struct Escort {
@@ -130,6 +136,7 @@ class HedgedCaller {
   Duration LearnedDelay() const;
   Duration ProbeDelay() const;
   int Choose(const Call& call, Time now);
+  void RestIfLagging(Peer& peer, Duration latency, Time now);
   void Suspect(PeerId id, Time now);
   void LookAfter(PeerId id, Time now);
   void Probe(PeerId id, Time now);
@@ -149,6 +156,7 @@ class HedgedCaller {
 
   Transport& transport_;
   const bool defences_;
+  const bool rests_;
   const bool escorts_;
   Counters& counters_;
   std::vector<Peer> peers_;
@@ -158,6 +166,7 @@ class HedgedCaller {
   std::vector<Escort> escorts_out_;  // to peers that have said nothing since
   LatencyEstimate calls_;
   LatencyEstimate probes_;
+  Duration recent_latency_ = calls_.mean();  // of about the last batch
   double budget_ = kBudgetDepth;
 };
 

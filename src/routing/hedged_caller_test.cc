@@ -74,6 +74,36 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   HedgedCaller caller_;
 };
 
+class RestingTest : public HedgedCallerTest {
+ protected:
+  RestingTest() : HedgedCallerTest(HedgedCaller::Defences::kRests) {}
+
+  PeerId Served(Duration latency) {
+    Start();
+    Wait(latency);
+    Reply(sent_.back());
+    return sent_.back().peer;
+  }
+};
+
+TEST_F(RestingTest, APeerThatLagsCallAfterCallRestsBrieflyWithNoHedge) {
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(Served(300us), 0);
+  EXPECT_EQ(Served(1900us), 0);
+  EXPECT_EQ(Served(1900us), 0) << "one slow call is no reason";
+  EXPECT_EQ(Served(300us), 1);
+  Wait(50ms);
+  EXPECT_EQ(Served(300us), 0);
+  EXPECT_EQ(counters_.hedges.value(), 0);
+}
+
+TEST_F(RestingTest, ARestingPeerIsStillCalledWhenNoOtherCanBe) {
+  for (int i = 0; i < 100; ++i) Served(300us);
+  for (int i = 0; i < 2; ++i) Served(1900us);
+  ASSERT_EQ(Served(300us), 1);
+  for (const PeerId peer : {1, 2}) caller_.OnDisconnected(peer, {Code::kUnavailable, "gone"}, now_);
+  EXPECT_EQ(Served(300us), 0);
+}
+
 TEST_F(HedgedCallerTest, APromptReplyNeedsNoHedge) {
   const TestCall& call = Start();
   Wait(1ms);

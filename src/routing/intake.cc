@@ -29,6 +29,13 @@ constexpr Duration kLeastWindowPerShard = 25us;
 constexpr int kBatchTimePerWindow = 4;
 constexpr int kDeadlinePerWindow = 8;
 constexpr int kDeadlinePerWait = 3;
+// Smaller batches say little of a thread's speed. The memories are in batches.
+constexpr size_t kLeastTimedBytes = size_t{1} << 20;
+constexpr double kEngineMemory = 32;
+constexpr double kThreadMemory = 4;
+constexpr double kPassedOverMemory = 256;
+constexpr double kMostSlowness = 3;
+constexpr double kOrdinarySlowness = 1.25;
 
 Time ShedAt(const PendingLookup& lookup) {
   return lookup.arrived + ((lookup.deadline - lookup.arrived) / kDeadlinePerWait);
@@ -61,6 +68,7 @@ void Intake::Finished(const Load& load, Time now) {
   threads_[load.thread].bytes -= load.bytes;
   bytes_in_flight_ -= load.bytes;
   batch_time_.Add(std::min(now - load.left, 2 * batch_time_.mean()));
+  LearnSlowness(load, now);
   if (load.quick_until) {
     full_bytes_ = now < *load.quick_until ? full_bytes_ + kFullBytesGrowth : full_bytes_ - kFullBytesShrink;
     full_bytes_ = std::clamp(full_bytes_, kLeastFullBytes, kMostFullBytes);
@@ -68,6 +76,16 @@ void Intake::Finished(const Load& load, Time now) {
   limit_ = now > load.slow_after ? limit_ - std::min(limit_, load.bytes / kBytesPerShrink)
                                  : limit_ + (load.bytes / kBytesPerGrowth);
   limit_ = std::clamp(limit_, kLeastThreadBytes * threads_.size(), kMostThreadBytes * threads_.size());
+}
+
+void Intake::LearnSlowness(const Load& load, Time now) {
+  for (Thread& thread : threads_) thread.slowness += (1 - thread.slowness) / kPassedOverMemory;
+  if (load.bytes < kLeastTimedBytes || now <= load.left) return;
+  const double ns_per_byte = static_cast<double>((now - load.left) / 1ns) / static_cast<double>(load.bytes);
+  if (ns_per_byte_ == 0) ns_per_byte_ = ns_per_byte;
+  const double slowness = std::min(ns_per_byte / ns_per_byte_, kMostSlowness);
+  ns_per_byte_ *= 1 + ((slowness - 1) / kEngineMemory);
+  threads_[load.thread].slowness += (slowness - threads_[load.thread].slowness) / kThreadMemory;
 }
 
 Intake::Decisions Intake::Decide(Time now) {
@@ -96,14 +114,16 @@ size_t Intake::BatchBytes() const {
 }
 
 // The least loaded of those that are not at work. Ties go round, so that every thread's connections stay
-// warm.
+// warm, unless one thread is clearly quicker.
 std::optional<size_t> Intake::FreeThread() const {
   std::optional<size_t> best;
   for (size_t step = 0; step < threads_.size(); ++step) {
     const size_t next = (next_thread_ + step) % threads_.size();
     const Thread& thread = threads_[next];
     if (thread.bytes >= kIdleThreadBytes && !thread.waiting) continue;
-    if (!best || thread.bytes < threads_[*best].bytes) best = next;
+    const Thread& rival = threads_[best.value_or(next)];
+    const bool quicker = thread.bytes == rival.bytes && thread.slowness * kOrdinarySlowness < rival.slowness;
+    if (!best || thread.bytes < rival.bytes || quicker) best = next;
   }
   return best;
 }
@@ -117,7 +137,9 @@ Intake::Dispatch Intake::TakeBatch(size_t thread, bool newest_first, Time now) {
   Dispatch dispatch{.load = {.thread = thread, .left = now},
                     .shared = bytes_in_flight_ < kIdleThreadBytes * (threads_.size() - 1)};
   Load& load = dispatch.load;
-  while (!queue_.empty() && load.bytes < BatchBytes()) {
+  const double share = std::clamp(kOrdinarySlowness / threads_[thread].slowness, 0.5, 1.0);
+  const auto most_bytes = static_cast<size_t>(static_cast<double>(BatchBytes()) * share);
+  while (!queue_.empty() && load.bytes < most_bytes) {
     Waiting& next = newest_first ? queue_.back() : queue_.front();
     load.bytes += next.bytes;
     dispatch.lookups.push_back(Remove(next));

@@ -19,6 +19,8 @@ namespace sheaf {
 // stays here, where the first free thread takes it and what is hopeless can be refused, and not behind a busy
 // thread.
 //
+// A thread's core may be slower than the others for a while. It is then chosen last, and its batches shrink.
+//
 // A larger batch is cheaper and slower. So "full" is the size at which the quickest tenth of full batches
 // take a quarter of their time, whatever the machine, the rows and the deadline.
 //
@@ -69,10 +71,12 @@ class Intake {
   struct Thread {
     size_t bytes = 0;  // in flight
     bool waiting = false;
+    double slowness = 1;  // its recent time for a byte, over that of all threads
   };
 
   PendingLookup Remove(Waiting& waiting);
   size_t BatchBytes() const;
+  void LearnSlowness(const Load& load, Time now);
   std::optional<size_t> FreeThread() const;
   Dispatch TakeBatch(size_t thread, bool newest_first, Time now);
   Time Shed(Time now, std::vector<PendingLookup>& refused);
@@ -88,6 +92,7 @@ class Intake {
   size_t full_bytes_;
   size_t limit_;
   LatencyEstimate batch_time_;
+  double ns_per_byte_ = 0;
   Time last_departure_;
   Time overloaded_until_;
   size_t next_thread_ = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 
 namespace sheaf {
 namespace {
@@ -52,6 +53,29 @@ TEST_F(IntakeTest, ABacklogGoesToTheFirstThreadThatHasNothingToDo) {
   const Intake::Decisions decisions = intake_.Decide(now_);
   ASSERT_EQ(decisions.dispatches.size(), 1);
   EXPECT_EQ(decisions.dispatches[0].load.thread, 1);
+}
+
+TEST_F(IntakeTest, ASlowThreadGetsSmallerBatchesAndIsChosenLastUntilThatIsForgotten) {
+  std::array<size_t, 2> sizes{};
+  std::vector<Intake::Dispatch> running = Offer().dispatches;
+  for (int round = 0; round < 60; ++round) {
+    for (int i = 0; i < 40; ++i) std::ranges::move(Offer(1s).dispatches, std::back_inserter(running));
+    for (const Intake::Dispatch& dispatch : std::exchange(running, {})) {
+      const auto size = sizes.at(dispatch.load.thread) = dispatch.lookups.size();
+      intake_.Finished(dispatch.load, now_ + (size * (dispatch.load.thread == 0 ? 100us : 500us)));
+    }
+  }
+  EXPECT_LT(sizes[1], sizes[0] * 0.9);
+
+  intake_.TakeAll();
+  std::vector<size_t> chosen;
+  for (int i = 0; i < 1000; ++i) {
+    const Intake::Load load = Offer().dispatches.at(0).load;
+    chosen.push_back(load.thread);
+    intake_.Finished(load, now_ += 1ms);
+  }
+  EXPECT_EQ(std::count(chosen.begin(), chosen.begin() + 100, 1), 0);
+  EXPECT_EQ(std::count(chosen.end() - 100, chosen.end(), 1), 50);
 }
 
 TEST_F(IntakeTest, AFewLookupsBehindBusyThreadsAreNotRefused) {

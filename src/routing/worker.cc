@@ -25,6 +25,7 @@ Worker::Worker(Context& context, size_t thread)
     : context_(context), thread_(thread), loop_(context.crew.loop(thread)) {
   loop_.Call([&] {
     using enum HedgedCaller::Defences;
+    const HedgedCaller::Defences defences = context_.zone.empty() ? kRests : kHedges;
     const auto next_tick = [this] { return std::min(courier_->next_tick(), boarding_->next_tick()); };
     const auto tick = [this](Time now) {
       courier_->Tick(now);
@@ -32,7 +33,7 @@ Worker::Worker(Context& context, size_t thread)
     };
     links_ = std::make_unique<Links>(loop_, Links::Options{.security = context_.security,
                                                            .type = kShardCall,
-                                                           .defences = context_.defences ? kHedges : kNone,
+                                                           .defences = context_.defences ? defences : kNone,
                                                            .counters = context_.counters,
                                                            .on_failure = context_.on_link_failure,
                                                            .next_tick = next_tick,
