@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from tests.checker.publishers import Operation
+from tests.checker.publishers import UNCERTAIN, Operation
 from tests.checker.record import Event, Record, clock_text
 from tests.checker.verdict import Verdict
 from tests.checker.workload import TABLES, Change, Shape, fingerprints, row_bytes
@@ -137,10 +137,22 @@ class History:
         for cancel in cancels:
             self._verdict.figures[f"cancels: {cancel['code']}"] += 1
             for attempt in self._successes(cancel["key"]) if cancel["code"] == "ok" else []:
-                if attempt["start"] < cancel["start"]:
+                if attempt["start"] >= cancel["start"]:
+                    continue
+                if self._may_have_overtaken(cancel, attempt):
+                    self._verdict.figures["cancels that overtook a retry"] += 1
+                else:
                     self._verdict.violation(
                         "truthful", f"{cancel['key']} was cancelled, yet published as {attempt['version']}"
                     )
+
+    def _may_have_overtaken(self, cancel: Event, attempt: Event) -> bool:
+        """A cancel can end a dead attempt's draft while the retry is still on its way to the leader."""
+        left_a_draft = any(
+            other["code"] in UNCERTAIN and other["time"] <= attempt["start"]
+            for other in self._attempts[attempt["key"]]
+        )
+        return left_a_draft and attempt["time"] > cancel["start"] and not cancel.get("after_begin")
 
     def _check_statuses(self, statuses: list[Event]) -> None:
         retired: dict[int, float] = {}

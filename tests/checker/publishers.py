@@ -157,10 +157,13 @@ class Publisher:
         self._log.add("trouble", rule="truthful", text=f"the outcome of {operation.key} could not be learned")
         return "unknown_outcome"
 
-    def _cancel(self, operation: Operation) -> str:
-        start = time.time()
-        reply = self._service.ask("draft cancel", "--key", operation.key)
-        self._log.add("cancel", key=operation.key, start=start, code=reply.code, message=reply.err)
+    def _cancel(self, operation: Operation, after_begin: bool = False) -> str:
+        """`after_begin`: an attempt is running, and surely has its draft."""
+        key, start = operation.key, time.time()
+        reply = self._service.ask("draft cancel", "--key", key)
+        self._log.add(
+            "cancel", key=key, start=start, code=reply.code, message=reply.err, after_begin=after_begin
+        )
         return reply.code
 
     def _attempt(self, operation: Operation, calm: bool) -> str:
@@ -225,7 +228,7 @@ class Publisher:
         elif how == "interrupt":
             process.send_signal(signal.SIGINT)
         elif how == "cancel":
-            self._cancel(operation)
+            self._cancel(operation, operation.parts > 0 or self._service.is_uploading(process))
         else:
             process.send_signal(signal.SIGSTOP)
             time.sleep(self._random.uniform(0, LONGEST_PAUSE_S))

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -75,6 +76,16 @@ class Service:
 
     def ask(self, command: str, *words: object) -> Reply:
         return finish(self.begin(command, *words))
+
+    def is_uploading(self, process: subprocess.Popen[str]) -> bool:
+        """Until it has a draft, a command has at most one connection to each controller, and no other."""
+        config = self.path / "client.toml" if self.path.is_dir() else self.path
+        try:
+            files = [os.readlink(link) for link in Path(f"/proc/{process.pid}/fd").iterdir()]
+        except OSError:  # it has just closed one, or ended
+            return False
+        controllers = tomllib.loads(config.read_text())["controllers"]
+        return sum(file.startswith("socket:") for file in files) > len(controllers)
 
 
 def is_healthy(status: dict[str, Any]) -> bool:

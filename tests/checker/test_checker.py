@@ -12,7 +12,7 @@ import pytest
 from tests.checker import plant
 from tests.checker.availability import Limits
 from tests.checker.check import check
-from tests.checker.record import Code, ReaderRecord, Record, Style
+from tests.checker.record import Code, EventLog, ReaderRecord, Record, Style
 from tests.checker.service import PROGRAMS, ROOT
 
 FAULTS = 40
@@ -114,6 +114,21 @@ def test_a_published_version_that_was_reported_as_failed_is_caught(forgery: Path
     path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
 
     assert check([forgery], LIMITS).broken["truthful"]
+
+
+@pytest.mark.parametrize(
+    ("is_retry", "after_begin", "excused"), [(False, False, False), (True, True, False), (True, False, True)]
+)
+def test_a_publish_outlives_a_cancel_only_as_a_retry_that_may_not_have_begun(
+    forgery: Path, is_retry: bool, after_begin: bool, excused: bool
+) -> None:
+    first = next(event for event in Record([forgery]).events["attempt"] if event["version"] == 1)
+    log, key, start = EventLog(forgery, "forged"), first["key"], first["start"]
+    if is_retry:
+        log.add("attempt", key=key, start=start - 2, time=start - 1, code="killed", version=None, message="")
+    log.add("cancel", key=key, start=start + 0.001, code="ok", message="", after_begin=after_begin)
+
+    assert ("truthful" not in check([forgery], LIMITS).broken) == excused
 
 
 @pytest.mark.parametrize("patch", sorted(plant.PATCHES.glob("*.patch")), ids=lambda patch: patch.stem)
