@@ -33,7 +33,7 @@ only reports were the race in OpenSSL that `scripts/tsan-suppressions.txt` lists
 
 ## What it found
 
-All of these are fixed. The first five came within 25 minutes of the first fault run.
+All of these are fixed; [two later findings](#clocks-that-go-back) are not. The first five came within 25 minutes of the first fault run.
 
 | Finding | How it showed | Cause |
 |---|---|---|
@@ -46,6 +46,7 @@ All of these are fixed. The first five came within 25 minutes of the first fault
 | A commit that could not succeed took 165 s to fail, and blocked rebalances meanwhile. | A command with no end after 120 s. | Each of 17 leaders began its 10 s watch afresh. The time is now kept in the catalog. |
 | A confirmed cancel was not final. | The model, once in 11 cancels. | The command repeated its request to begin, found the key free and published. Each attempt now has an identity. |
 | A floor from another client was called "not published" for 2.3 s. | 3 of 813,347 owed lookups, in the second hour, at `068c75b`. | [Below](#the-floor-that-could-not-be-found). |
+| No controller led after etcd's clock was set back. | "The cluster did not heal", on separate machines, at `ed7d9ed`. | [Below](#the-lease-that-did-not-end). |
 
 No run of the unmodified service returned a wrong row, a false "missing" or an older version, or lost a confirmed one.
 What broke was availability, the `--base` guard, a cancel and the wording of errors.
@@ -77,6 +78,14 @@ Any later write of the list hides it, so a crash must come right after the publi
 large faults now mostly wait for a confirmation. That lost the data, and the checker still passed: the status showed no
 replica as complete, so no read was owed, and then a full publish made the cluster healthy again. Reads are now also owed
 whenever no fault is in force, and a shard with no holder at such a time is a violation.
+
+**A cancel can overtake a retry.** At `acb8028` the checker reported "cancelled, yet published". A publisher had been killed
+with its draft open. Its retry was started, and 2 ms later a cancel. The leader aborted the old draft and, in the same
+millisecond, began the retry's. No reply lay between, so that was the retry's first request, and cancel-then-begin is a legal
+order of two overlapping commands. The checker had taken a process's start for the moment when it is bound, which no server
+can know. It now excuses only a retry after an uncertain attempt that had no connection to a shard node when the cancel
+began, and counts these. First attempts, drafts in parts and retries that are uploading are bound as before. Under that
+rule the same record has one such case and no violation.
 
 ## Planted bugs
 
@@ -110,3 +119,55 @@ took up to 1.6 s.
 The last was chosen. `AFloorIsMetThoughOnlyOneNodeHasHeardOfItsVersion` failed 4 times of 4 before it, and passed 20 of
 20 with it, in about 130 ms a version. The fault has to fall in a window of a few milliseconds, and did so once in the
 hour's 3,225, so that test is the evidence for the fix, more than the clean hour that followed.
+
+## Clocks that go back
+
+Sheaf times itself by the steady clock. Two things that it depends on do not. Both showed only once the servers' wall
+clocks were stepped every 2 s, all through the faults; a fixed offset and a few jumps had found neither.
+
+### The lease that did not end
+
+At `ed7d9ed`, all three control machines lost power. etcd 3.4.23 elected a member whose clock was 10.9 hours fast, and that
+clock then went back 7.3 hours. The dead controller's 2 s lease never expired: minutes later etcd still said
+`remaining(-308s)`, with the leader key attached. No controller led, so nothing could be published or repaired. Lookups went
+on, and none of 340,599 owed ones failed. `etcdctl lease revoke` gave a leader within 0.8 s.
+
+etcd queues expiries by the wall clock, but computes the time left by the steady one. So since `124c6d9` a standby asks for
+the time left, and revokes a lease that is a second overdue. A mistaken revocation costs only an election, since every write
+is fenced on the leader key.
+
+The minimal case kills the leading controller and sets the clock of etcd's leader back an hour, with no renewal between: a
+renewal queues the lease anew. In nine such trials at `acb8028`, the leader key changed hands after 2.7 to 3.1 s, against 1.9
+to 2.5 s with no step. A bare lease granted just before each step was still there 2 s past its time, so etcd's fault was in
+force. The plan of faults that had failed then healed, as did seven more power cuts of the control plane.
+
+### The deadline that did not fire
+
+Open at `acb8028`. In that same run, the leader's zone could not send for 10 s.
+
+| Seconds after the cut | |
+|---|---|
+| 6.7 | Another controller leads. |
+| 8.7 | It retires versions 101 and 102, and readers' snapshots of them are rightly refused. |
+| 10.1 | The network heals. |
+| 11.7 | The old leader answers a status, as leader, with 101 and 102 retained. That makes 311 refused snapshots owed. |
+| 11.8 | It steps down, on an error from etcd's side. Its own deadline of 3 s never fired. |
+
+gRPC 1.51's timer threads sleep until an absolute time of the wall clock: a stuck controller had them in `futex` with
+`FUTEX_CLOCK_REALTIME`. After a step back, no deadline fires until the clock has caught up. And `Leadership` looks at the age
+of its lease only when a renewal returns. On a local cluster of one shard, with the step 2 s before the fault:
+
+| Fault | No step | 10 s back | An hour back |
+|---|---|---|---|
+| All of etcd is paused. The leader steps down after | 3.1 and 3.3 s | 8.2 s | Not in 30 s, three times of three; then 0.1 s after the clock is restored |
+| One etcd member is paused, and the leader is killed. Another leads after | 2.5 s | | Not in 42 s |
+
+So the checker was right, and its rule stays. Safety did not depend on it, since the old leader's writes are fenced.
+
+## A port that was taken
+
+Open at `acb8028`. In the second rolling restart, a router exited with "Address already in use" for its gRPC port, 29,240.
+`sheaf cluster` picks ports below 32,768, where Linux's default range for outgoing connections starts, but that machine's
+range was 16,384 to 32,767. So an outgoing connection most likely took the port while the router was down; the holder was
+not seen. The router's main port had opened by then, so `cluster restart` missed the exit, and was still waiting for it to
+serve when the checker gave up after 120 s. Runs with network faults have a network namespace, and so a range, of their own.
