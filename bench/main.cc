@@ -45,6 +45,8 @@ void AddSystemFlags(Command& command, SystemOptions& system) {
               "Cores for the clients alone; 0 lets everything share all")
       .Option("--router-cores", &system.router_cores, "Cores for the routers alone; the servers get the rest")
       .Option("--no-pin", &system.no_pin, "Let threads move within their share of the cores")
+      .Option("--load-anywhere", &system.load_anywhere,
+              "Let shard nodes load a version in any core's idle time")
       .Option("--logs", &system.logs_dir, "Copy the cluster's logs to this folder before removing it")
       .Option("--cluster", &system.cluster, "Use this cluster, and publish to it: a folder or a client file")
       .Option("--loaded", &system.loaded, "With --cluster: the version that `load` printed; skips loading")

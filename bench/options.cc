@@ -88,6 +88,7 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
                                              options.router_cores.value_or(count(shares.routers))));
   const CoreSplit& cores = layout.cores;
   const auto size = [](const CoreList& list) { return static_cast<uint32_t>(list.size()); };
+  layout.loading_cores = options.load_anywhere ? all_cores : cores.servers;
   layout.pin = cores.is_split && !options.no_pin;
   layout.shards = options.shards.value_or(options.is_sheaf() ? kDefaultShards : size(cores.servers));
   layout.replicas = options.is_sheaf() ? options.replicas.value_or(kDefaultReplicas) : 1;

@@ -18,6 +18,7 @@ struct SystemOptions {
   std::optional<uint32_t> client_cores, router_cores;
   std::optional<uint32_t> batch_us, keys_per_command;  // For a peer.
   bool no_pin = false;
+  bool load_anywhere = false;
   bool direct = false;
   bool no_cache = false;
   bool no_defences = false;
@@ -38,6 +39,7 @@ struct SystemOptions {
 // The options with their defaults worked out.
 struct Layout {
   CoreSplit cores;
+  CoreList loading_cores;  // For the threads of shard nodes that take in a version.
   bool pin = false;
   uint32_t shards = 0;
   uint32_t replicas = 0;

@@ -42,7 +42,7 @@ Status SheafCluster::StartOwn() {
   }
   const ScopedCores inherited(layout_.cores.servers);
   SHEAF_TRY(local_->Up());
-  for (const LocalProcess& process : local_->processes()) PinServingThread(process);
+  for (const LocalProcess& process : local_->processes()) PinNodeThreads(process);
   return {};
 }
 
@@ -67,9 +67,10 @@ CoreList SheafCluster::CoresOf(const LocalProcess& process) const {
 }
 
 // A node's other threads stay free to load a version on whichever core has time.
-void SheafCluster::PinServingThread(const LocalProcess& process) const {
+void SheafCluster::PinNodeThreads(const LocalProcess& process) const {
   const std::optional<pid_t> pid = local_->Pid(process.name);
   if (!pid || !layout_.pin || !process.shard) return;
+  for (const char* loader : {"store", "bulk"}) PinThreads(*pid, loader, layout_.loading_cores);
   // A reader takes the replicas in turn from one shard to the next. Its choices are spread evenly over the
   // cores, and the nodes of one core have their stand-ins on different cores, as on well-planned machines.
   const size_t shard = *process.shard, replicas = layout_.replicas, cores = layout_.cores.servers.size();
@@ -80,7 +81,7 @@ void SheafCluster::PinServingThread(const LocalProcess& process) const {
 Status SheafCluster::Start(const LocalProcess& process) const {
   const ScopedCores inherited(CoresOf(process));
   SHEAF_TRY(local_->Start({process.name}));
-  PinServingThread(process);
+  PinNodeThreads(process);
   return {};
 }
 

@@ -49,7 +49,7 @@ class SheafCluster {
 
   Status StartOwn();
   CoreList CoresOf(const LocalProcess& process) const;
-  void PinServingThread(const LocalProcess& process) const;
+  void PinNodeThreads(const LocalProcess& process) const;
   Result<Published> RunSheaf(std::vector<std::string> arguments) const;
 
   const SystemOptions options_;
