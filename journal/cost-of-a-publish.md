@@ -62,6 +62,10 @@ requests/s, runs of 24 s. Another process held most of the free fragments, as a 
 The machine was busy with other work, so the shares say little. With the fragments free, at 5,000 requests/s and before the writes
 were mended as below, there was no gain: 11.2 and 9.8 s before, and 11.7 and 13.4 s after.
 
+At full size under load, on the machine where memory is dear, the rebuild still sets the max rate of 256 B rows. At 13,000 requests/s,
+with 99.9% on time, it took 29 s on the 14 server cores, and 17.8 s when it could also use the idle time of the clients' 10
+(`--load-anywhere`). The disk was then writing 1.4 GB/s, and has 19 GB to write.
+
 What remains is flat. The publisher has a quarter to a third, much of it the kernel's three copies into sockets.
 
 ## Wrong guesses

@@ -27,7 +27,7 @@ do not know of each other, still draw.
 
 Steering is a by-product of hedging: a peer is suspect from the moment that a hedge timer fires on it. We did not use the
 latency of replies for this, because a reply can sit for a millisecond while our own thread assembles answers, and the
-peer would be blamed. Timers run only after the loop has read every socket.
+peer would be blamed. Timers run only after the loop has read every socket. [Later](uneven-cores.md) we used it as well.
 
 Without either defence, a full run at 1,000 requests/s had 91.7% on time, against 99.9% with both.
 At 30,000 requests/s with the pauses, one probe of 5 s each:

@@ -1,0 +1,52 @@
+# Cores that are not equally fast
+
+## The problem
+
+Near the max rate, runs failed in episodes of about half a second, with a quarter of the machine idle. We sampled every
+core through full runs, and timed every batch. In an episode two of the eight server cores were saturated while the others were
+half idle. In the engine, one thread took 7 ms for a batch and its neighbours 3 ms. The machine is virtual, and its host slows some
+processors and not others. A real fleet has slow machines too.
+
+Neither defence saw this. Batches went round the threads in turn, all of one size. A replica was avoided only once a call was
+late enough to hedge, and a probe, which is empty, soon cleared it.
+
+## Options
+
+- **A.** Among threads that are equally free, choose the one whose recent batches were quicker.
+- **B.** Rest a replica for 50 ms when its last few calls lag the others' by half a call, and by 0.6 ms.
+- **C.** Shrink a slow thread's batches, by up to half.
+
+The host's drift hides any of these between two runs. So every process changed variant each 0.4 s inside one full run of
+`kestrel` (`experiments/read-path/uneven-cores.patch`). The share of requests that missed, on 24 cores of an AMD EPYC (Zen 5); a row is one run:
+
+| | None | A | B | C | A and B | **All three** |
+|---|---|---|---|---|---|---|
+| Quiet rankers at 18,000 requests/s | 3.1% | 1.6% | | 2.2% | | 0.8% |
+| The same | 3.4% | 2.2% | | | 2.2% | 1.1% |
+| Quiet rankers at 20,000 | 5.1% | | 3.1% | | | |
+| Quiet rankers at 23,000 | 16.5% | | 10.6% | | | |
+| Direct at 50,000 | 0.5% | 1.3% | | | 1.0% | 0.6% |
+| Direct at 60,000, saturated | 12.0% | 11.5% | | 12.3% | | 11.8% |
+
+We took all three. Behind routers they remove two thirds of the misses, which is worth only a few percent of rate, since misses
+rise steeply. In direct mode they did nothing for the misses, and the typical p99 at 50,000 fell from 8.9 to 8.0 ms. Resting a replica
+at half the lag gave 3.6% and 11.5%, no better.
+
+B undoes [an earlier choice](replica-choice-and-hedging.md#hedging-and-steering) not to steer by the latency of replies. It compares
+a replica with the calls around it, so a delay in our own thread falls on all alike, and a mistake costs only a colder replica.
+It is off for a reader that has a zone, whose other replicas are farther away.
+
+## What did not help
+
+Other splits of the cores for quiet rankers, in two alternating series of probes at 20,000 requests/s. The default had 94.8 and 96.2% on time;
+unpinned routers of seven threads 99.7 and 92.0%; two more cores for the servers 96.2 and 87.1%; and no split at all 89.0 and 86.5%.
+
+## Wrong guesses
+
+For three runs we hunted a delay outside the engine, because its batches looked healthy during the episodes. We had lined the trace up
+with the log's "offering" line, and the run starts 0.7 s after it.
+
+## Left open
+
+Many runs have one episode about 7.2 s in, whatever the mode or the rate. That is near the time at which the version from before the
+rebalance retires, and 180 nodes free its memory at once. We did not confirm the cause. It costs at most about 0.2% of a run.
