@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <numeric>
 #include <utility>
 
@@ -37,23 +38,27 @@ bool IsFree(uint16_t port) {
          bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
-// The first port of each block that `owner` does not have: those without an owner first, in random order so
-// that users who cannot see each other's records seldom meet, then the longest reserved.
+// The first port of each block that `owner` does not have: those without an owner first, then the longest
+// reserved. Among equals, those that no outgoing connection can take come first, in random order so that
+// users who cannot see each other's records seldom meet.
 std::vector<uint32_t> BlocksByPreference(const fs::path& registry, const fs::path& owner) {
   Random random(RandomSeed());
-  std::vector<std::tuple<time_t, uint64_t, uint32_t>> ranked;
+  uint32_t first_outgoing = 0, last_outgoing = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_outgoing >> last_outgoing;
+  std::vector<std::tuple<time_t, bool, uint64_t, uint32_t>> ranked;
   for (uint32_t first = kFirstPort; first < kEndPort; first += kBlockPorts) {
     const fs::path link = registry / Cat(first);
     std::error_code ignored;
     if (fs::equivalent(link, owner, ignored)) continue;
     struct stat record{};
     const bool reserved = PathExists(link) && lstat(link.c_str(), &record) == 0;
-    ranked.emplace_back(reserved ? record.st_mtime : 0, random.Next(), first);
+    const bool outgoing = first + kBlockPorts > first_outgoing && first <= last_outgoing;
+    ranked.emplace_back(reserved ? record.st_mtime : 0, outgoing, random.Next(), first);
   }
   std::ranges::sort(ranked);
   std::vector<uint32_t> blocks;
   blocks.reserve(ranked.size());
-  for (const auto& [reserved_at, shuffle, first] : ranked) blocks.push_back(first);
+  for (const auto& [reserved_at, outgoing, shuffle, first] : ranked) blocks.push_back(first);
   return blocks;
 }
 

@@ -10,8 +10,8 @@
 
 namespace sheaf {
 
-// `count` ports that nothing listens on. They lie below the kernel's range for outgoing connections, so that
-// a process's port is still free when it restarts.
+// `count` ports that nothing listens on. They lie outside the kernel's range for outgoing connections if they
+// can, so that a process's port is still free when it restarts.
 //
 // The ports are recorded in /tmp as `owner`'s for as long as that folder exists, whether or not its cluster
 // is running. Another folder of this user gets them only when all others are taken.

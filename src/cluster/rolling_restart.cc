@@ -89,7 +89,8 @@ Status RollingRestart(const LocalCluster& cluster,
   }
   for (const std::string& name : Running(cluster, ProcessRole::kRouter)) {
     SHEAF_TRY(restart({name}));
-    SHEAF_TRY(Await([&] { return CheckRouterServes(*control, name); }));
+    SHEAF_TRY(Await([&] { return cluster.Pid(name) ? CheckRouterServes(*control, name) : Status(); }));
+    SHEAF_TRY(cluster.CheckRunning(name));
     std::this_thread::sleep_for(kSettleTime);
   }
   for (const std::string& name : Running(cluster, ProcessRole::kController)) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -88,9 +89,8 @@ class Members {
     const UncheckedByTsan in_grpc;
     const Channel channel = Current();
     grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + timeout);
     context.AddMetadata("hasleader", "true");  // A member that is cut off then fails at once.
-    grpc::Status status = call(channel, context);
+    grpc::Status status = CallWithin(timeout, call, channel, context);
     if (!status.ok() && !IsRejection(status)) Abandon(channel);
     return status;
   }
@@ -112,6 +112,20 @@ class Members {
   }
 
  private:
+  // gRPC's own deadlines wait for the wall clock, so they come as late as that clock is set back.
+  static grpc::Status CallWithin(Duration timeout, const Call& call, const Channel& channel,
+                                 grpc::ClientContext& context) {
+    std::promise<void> ended;
+    const std::jthread watchdog([&context, timeout, end = ended.get_future()] {
+      const UncheckedByTsan in_grpc;
+      if (end.wait_for(timeout) == std::future_status::timeout) context.TryCancel();
+    });
+    const grpc::Status status = call(channel, context);
+    ended.set_value();
+    return status.error_code() == grpc::CANCELLED ? grpc::Status(grpc::DEADLINE_EXCEEDED, "no answer in time")
+                                                  : status;
+  }
+
   // Each visit to a member gets a new channel. A channel that has failed waits out a back-off, and a
   // connection to a machine that vanished stays open for minutes.
   Channel Current() {

@@ -1,33 +1,20 @@
 """Finding hosts by name."""
 
-import os
 import re
 import socket
 import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
+from tests.scenarios.namespaces import run_in_namespaces, set_up_namespaces
 from tests.scenarios.support import Cluster, new_rows
 
 NAME = "etcd.sheaf.test"
-PRIVATELY = (
-    "unshare",
-    "--map-root-user",
-    "--net",
-    "--mount",
-    "--pid",
-    "--fork",
-    "--kill-child",
-    "--mount-proc",
-)
 
 
 def publish_with_silent_dns(scratch: Path) -> None:
     """Replaces the resolver's files, so it runs only in namespaces of its own."""
-    assert os.getpid() == 1
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    set_up_namespaces()
     for name, text in ("hosts", f"127.0.0.1 localhost {NAME}\n"), ("resolv.conf", "nameserver 127.0.0.1\n"):
         (scratch / name).write_text(text)
         subprocess.run(["mount", "--bind", scratch / name, f"/etc/{name}"], check=True)
@@ -47,9 +34,7 @@ def publish_with_silent_dns(scratch: Path) -> None:
 
 
 def test_controllers_reach_an_etcd_that_only_the_hosts_file_names(tmp_path: Path) -> None:
-    if subprocess.run([*PRIVATELY, "true"], check=False).returncode != 0:
-        pytest.skip("this machine does not allow namespaces")
-    subprocess.run([*PRIVATELY, sys.executable, "-m", "tests.scenarios.test_names", tmp_path], check=True)
+    run_in_namespaces("tests.scenarios.test_names", tmp_path)
 
 
 if __name__ == "__main__":
