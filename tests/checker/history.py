@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from tests.checker.publishers import UNCERTAIN, Operation
+from tests.checker.publishers import ALREADY_MADE, UNCERTAIN, Operation
 from tests.checker.record import Event, Record, clock_text
 from tests.checker.verdict import Verdict
 from tests.checker.workload import TABLES, Change, Shape, fingerprints, row_bytes
@@ -152,7 +152,9 @@ class History:
             other["code"] in UNCERTAIN and other["time"] <= attempt["start"]
             for other in self._attempts[attempt["key"]]
         )
-        return left_a_draft and attempt["time"] > cancel["start"] and not cancel.get("after_begin")
+        had_begun = cancel.get("after_begin") or attempt["time"] <= cancel["start"]
+        # Such a retry makes a draft of its own, so it cannot find the version already made.
+        return left_a_draft and not had_begun and ALREADY_MADE not in attempt["message"]
 
     def _check_statuses(self, statuses: list[Event]) -> None:
         retired: dict[int, float] = {}

@@ -17,9 +17,11 @@ from tests.checker.workload import PASSING_TABLE, TABLES, Change, Shape, row_byt
 
 # After any other end of a command, it may yet have published.
 UNCERTAIN = ("unknown_outcome", "killed", "hung")
+ALREADY_MADE = "an earlier attempt with this key made this version"
 SABOTAGE = ("kill", "pause", "interrupt", "cancel")
 SABOTAGE_SHARE = 0.3
 LONGEST_PAUSE_S = 3.0
+WATCH_INTERVAL_S = 0.002
 RESOLVE_PATIENCE_S = 600
 
 
@@ -217,8 +219,16 @@ class Publisher:
         self._usual_s = min(time.monotonic() - start, 2 * self._usual_s)
         return reply
 
+    def _watch(self, process: subprocess.Popen[str], duration_s: float) -> bool:
+        """Waits that long. Returns whether the command was seen uploading, which ends before its commit."""
+        end = time.monotonic() + duration_s
+        while not (seen := self._service.is_uploading(process)) and time.monotonic() + WATCH_INTERVAL_S < end:
+            time.sleep(WATCH_INTERVAL_S)
+        time.sleep(max(0, end - time.monotonic()))
+        return seen or self._service.is_uploading(process)
+
     def _sabotage(self, operation: Operation, process: subprocess.Popen[str]) -> None:
-        time.sleep(self._random.uniform(0, self._usual_s))
+        has_uploaded = self._watch(process, self._random.uniform(0, self._usual_s))
         if process.poll() is not None:
             return
         how = self._random.choice(SABOTAGE)
@@ -228,7 +238,7 @@ class Publisher:
         elif how == "interrupt":
             process.send_signal(signal.SIGINT)
         elif how == "cancel":
-            self._cancel(operation, operation.parts > 0 or self._service.is_uploading(process))
+            self._cancel(operation, operation.parts > 0 or has_uploaded)
         else:
             process.send_signal(signal.SIGSTOP)
             time.sleep(self._random.uniform(0, LONGEST_PAUSE_S))

@@ -12,6 +12,7 @@ import pytest
 from tests.checker import plant
 from tests.checker.availability import Limits
 from tests.checker.check import check
+from tests.checker.publishers import ALREADY_MADE
 from tests.checker.record import Code, EventLog, ReaderRecord, Record, Style
 from tests.checker.service import PROGRAMS, ROOT
 
@@ -129,6 +130,16 @@ def test_a_publish_outlives_a_cancel_only_as_a_retry_that_may_not_have_begun(
     log.add("cancel", key=key, start=start + 0.001, code="ok", message="", after_begin=after_begin)
 
     assert ("truthful" not in check([forgery], LIMITS).broken) == excused
+
+
+def test_a_retry_that_finds_a_cancelled_draft_published_is_caught(forgery: Path) -> None:
+    first = next(event for event in Record([forgery]).events["attempt"] if event["version"] == 1)
+    log, key, start = EventLog(forgery, "forged"), first["key"], first["start"]
+    log.add("attempt", key=key, start=start - 2, time=start - 1, code="killed", version=None, message="")
+    log.add("attempt", key=key, start=start, time=first["time"], code="ok", version=1, message=ALREADY_MADE)
+    log.add("cancel", key=key, start=start + 0.001, code="ok", message="", after_begin=False)
+
+    assert check([forgery], LIMITS).broken["truthful"]
 
 
 @pytest.mark.parametrize("patch", sorted(plant.PATCHES.glob("*.patch")), ids=lambda patch: patch.stem)
