@@ -33,7 +33,7 @@ only reports were the race in OpenSSL that `scripts/tsan-suppressions.txt` lists
 
 ## What it found
 
-All of these are fixed; [two later findings](#clocks-that-go-back) are not. The first five came within 25 minutes of the first fault run.
+All of these are fixed. The first five came within 25 minutes of the first fault run.
 
 | Finding | How it showed | Cause |
 |---|---|---|
@@ -47,6 +47,8 @@ All of these are fixed; [two later findings](#clocks-that-go-back) are not. The 
 | A confirmed cancel was not final. | The model, once in 11 cancels. | The command repeated its request to begin, found the key free and published. Each attempt now has an identity. |
 | A floor from another client was called "not published" for 2.3 s. | 3 of 813,347 owed lookups, in the second hour, at `068c75b`. | [Below](#the-floor-that-could-not-be-found). |
 | No controller led after etcd's clock was set back. | "The cluster did not heal", on separate machines, at `ed7d9ed`. | [Below](#the-lease-that-did-not-end). |
+| A leader that was cut off did not step down after its clock was set back. | 311 of 753,976 owed lookups, on separate machines, at `acb8028`. | [Below](#the-deadline-that-did-not-fire). |
+| A rolling restart left a router down. | The live operations ended after 17 of 27, at `acb8028`. | [Below](#a-port-that-was-taken). |
 
 No run of the unmodified service returned a wrong row, a false "missing" or an older version, or lost a confirmed one.
 What broke was availability, the `--base` guard, a cancel and the wording of errors.
@@ -86,6 +88,13 @@ order of two overlapping commands. The checker had taken a process's start for t
 can know. It now excuses only a retry after an uncertain attempt that had no connection to a shard node when the cancel
 began, and counts these. First attempts, drafts in parts and retries that are uploading are bound as before. Under that
 rule the same record has one such case and no violation.
+
+That exception was wider than it had to be. It looked at the retry's connections only when the cancel began, and a command
+closes them before it commits, which is when a cancel races hardest. The checker now watches every 2 ms from the command's
+start. It also excused a retry that was told "an earlier attempt with this key made this version", which means that the
+cancelled draft was published. That is now a violation. What remains excused is a retry that never uploads (a rollback, a
+rebalance or a drop), or was not seen to: a client shows no sign of when the leader admitted it. The runs at `0aefe36` used
+the wider rule and never needed its exception. The narrower one has had only the short runs of `make test`.
 
 ## Planted bugs
 
@@ -143,7 +152,7 @@ force. The plan of faults that had failed then healed, as did seven more power c
 
 ### The deadline that did not fire
 
-Open at `acb8028`. In that same run, the leader's zone could not send for 10 s.
+In that same run at `acb8028`, the leader's zone could not send for 10 s.
 
 | Seconds after the cut | |
 |---|---|
@@ -157,17 +166,29 @@ gRPC 1.51's timer threads sleep until an absolute time of the wall clock: a stuc
 `FUTEX_CLOCK_REALTIME`. After a step back, no deadline fires until the clock has caught up. And `Leadership` looks at the age
 of its lease only when a renewal returns. On a local cluster of one shard, with the step 2 s before the fault:
 
-| Fault | No step | 10 s back | An hour back |
-|---|---|---|---|
-| All of etcd is paused. The leader steps down after | 3.1 and 3.3 s | 8.2 s | Not in 30 s, three times of three; then 0.1 s after the clock is restored |
-| One etcd member is paused, and the leader is killed. Another leads after | 2.5 s | | Not in 42 s |
+| Fault | Commit | No step | 10 s back | An hour back |
+|---|---|---|---|---|
+| All of etcd is paused. The leader steps down after | `acb8028` | 3.1 and 3.3 s | 8.2 s | Not in 30 s, three times of three; then 0.1 s after the clock is restored |
+| | `0aefe36` | 3.1 and 3.3 s | 3.1 s | 3.1 to 3.3 s, in three trials |
+| One etcd member is paused, and the leader is killed. Another leads after | `acb8028` | 2.5 s | | Not in 42 s |
+| | `0aefe36` | 4.4 s | | 2.2 s |
 
 So the checker was right, and its rule stays. Safety did not depend on it, since the old leader's writes are fenced.
 
+Since `0aefe36`, calls to etcd have no gRPC deadline. A thread waits on the steady clock, and cancels the call. Under the same
+plans of faults and clock steps, 0 of 778,637 owed lookups failed. This time the zone that could not send did not hold the
+leader. But three other cuts deposed a leader, each time on the new timeout. So the table above is the direct evidence. No
+test in the repository steps a clock under a call to etcd, so none would notice if gRPC's deadlines came back.
+
 ## A port that was taken
 
-Open at `acb8028`. In the second rolling restart, a router exited with "Address already in use" for its gRPC port, 29,240.
-`sheaf cluster` picks ports below 32,768, where Linux's default range for outgoing connections starts, but that machine's
+In the second rolling restart at `acb8028`, a router exited with "Address already in use" for its gRPC port, 29,240.
+`sheaf cluster` picked any ports below 32,768, where Linux's default range for outgoing connections starts, but that machine's
 range was 16,384 to 32,767. So an outgoing connection most likely took the port while the router was down; the holder was
 not seen. The router's main port had opened by then, so `cluster restart` missed the exit, and was still waiting for it to
 serve when the checker gave up after 120 s. Runs with network faults have a network namespace, and so a range, of their own.
+
+Since `0aefe36`, `sheaf cluster` prefers ports outside the machine's range, and `cluster restart` reports a router that exits.
+On a machine with the same range, the cluster's ports lay between 12,576 and 15,583, and all 27 operations passed, with three
+rolling restarts. It is a preference: a folder keeps the ports that it has, and once other folders have reserved all the
+ports outside the range, a new one takes ports inside it.
