@@ -48,5 +48,21 @@ with the log's "offering" line, and the run starts 0.7 s after it.
 
 ## Left open
 
-Many runs have one episode about 7.2 s in, whatever the mode or the rate. That is near the time at which the version from before the
-rebalance retires, and 180 nodes free its memory at once. We did not confirm the cause. It costs at most about 0.2% of a run.
+Many runs have one episode about 7.2 s in, even at half the max rate. That is near the time at which the version from before the
+rebalance retires, and 180 nodes free its memory at once. We have not confirmed the cause. One suspect is that the store's thread, which has
+idle priority, holds the process's memory map while it unmaps. Another is the hypervisor taking the pages back.
+
+It may also explain why quiet rankers' probes got no better, and perhaps worse, since `4250de2`, whose rebalance kept its plan. Alternating, with 150
+rankers; each cell has three runs:
+
+| | `4250de2` | With split plans and the three changes |
+|---|---|---|
+| Zen 4: the best probe, requests/s | 12,474, 14,549, 12,474 | 11,114, 12,474, 11,550 |
+| Zen 5, at 8,000 requests/s: p50, ms | 4.2, 4.6, 4.0 | 2.8, 2.3, 2.5 |
+| On time at 14,000, the next probe | 99.96, 99.58, 99.88% | 99.94, 96.5, 93.7% |
+| At 17,000 | 99.5, 99.6, 89.1% | 96.5, 98.0, 97.1% |
+| At 20,000 | 98.7, 93.8, 73.6% | 99.3, 98.4, 97.5% |
+| Zen 4, direct: the best probe | 26,729, 32,400, 36,365 | 36,365, 39,273, 37,791 |
+
+The new code's misses at 14,000 came with 5 to 6% of calls hedged, against 0.5%, and it missed less at a higher rate a few seconds later. That looks like
+a passing stall, not a lower capacity. The test would be to probe again once the old version has gone.
