@@ -52,7 +52,7 @@ Many runs have one episode about 7.2 s in, even at half the max rate. That is ne
 rebalance retires, and 180 nodes free its memory at once. We have not confirmed the cause. One suspect is that the store's thread, which has
 idle priority, holds the process's memory map while it unmaps. Another is the hypervisor taking the pages back.
 
-It may also explain why quiet rankers' probes got no better, and perhaps worse, since `4250de2`, whose rebalance kept its plan. Alternating, with 150
+It may also explain why quiet rankers' probes got no better, and perhaps worse, since `4250de2`, which had no split plan to rebalance to. Alternating, with 150
 rankers; each cell has three runs:
 
 | | `4250de2` | With split plans and the three changes |

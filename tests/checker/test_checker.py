@@ -66,7 +66,8 @@ def test_live_operations_keep_every_promise_and_excuse_no_lookup(tmp_path: Path)
     reader = ReaderRecord.load(path)
     starts = reader.reads["start_ns"] / 1e9
     during = (starts > restart["start"] + 1) & (starts < restart["start"] + 5)
-    reader.reads["code"][during & reader.succeeded] = Code.UNAVAILABLE
+    answered = reader.succeeded | (reader.reads["code"] == Code.UNKNOWN_TABLE)
+    reader.reads["code"][during & answered] = Code.UNAVAILABLE
     reader.reads.tofile(path)
     assert check([folder], Limits(stall_s=2, strict=False)).broken["durable"]
 
