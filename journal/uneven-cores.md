@@ -65,4 +65,5 @@ rankers; each cell has three runs:
 | Zen 4, direct: the best probe | 26,729, 32,400, 36,365 | 36,365, 39,273, 37,791 |
 
 The new code's misses at 14,000 came with 5 to 6% of calls hedged, against 0.5%, and it missed less at a higher rate a few seconds later. That looks like
-a passing stall, not a lower capacity. The test would be to probe again once the old version has gone.
+a passing stall, not a lower capacity. In three more series, the probe at 14,000 had 97.2, 99.0 and 94.9% on time, and one about ten seconds later 98.9, 98.2 and 99.0%.
+The host was withholding up to 2.7 cores by then, so that settles nothing.
