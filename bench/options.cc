@@ -17,6 +17,9 @@ constexpr uint32_t kThreadsPerRouter = 7;
 constexpr uint32_t kFewestRouters = 2;  // One can be paused.
 constexpr uint32_t kMostThreads = 1024;
 constexpr double kLongestDelayMs = 1000;
+// The delay line outranks every process and spends some 30 us on a packet, so it would crowd a pinned server
+// off its core.
+constexpr double kDelayLineShare = 0.2;
 constexpr uint32_t kLongestBatchUs = 1'000'000;
 
 // The fastest settings that journal/peer-clients.md found.
@@ -62,6 +65,7 @@ Status Validate(const SystemOptions& options) {
   if (!(options.delay_ms >= 0 && options.delay_ms <= kLongestDelayMs)) {
     return bad("--delay-ms is from 0 to ", kLongestDelayMs);
   }
+  if (options.load_anywhere && options.no_pin) return bad("--load-anywhere has no effect with --no-pin");
   if (options.follow && !options.loaded) return bad("--follow needs --loaded");
   if (options.cluster.empty()) return options.loaded ? bad("--loaded needs --cluster") : Status();
 
@@ -77,23 +81,27 @@ Status Validate(const SystemOptions& options) {
 
 Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores) {
   SHEAF_TRY(Validate(options));
-  const auto all = static_cast<uint32_t>(all_cores.size());
-  const bool split_by_default =
-      options.cluster.empty() && (all >= kFewestCoresToSplit || options.client_cores);
+  const auto size = [](const CoreList& list) { return static_cast<uint32_t>(list.size()); };
+  const bool many_cores = options.cluster.empty() && all_cores.size() >= kFewestCoresToSplit;
+  const bool split_by_default = many_cores || (options.cluster.empty() && options.client_cores);
   const CoreShares shares = split_by_default ? DefaultShares(options) : CoreShares();
-  const auto count = [&](double share) { return static_cast<uint32_t>(std::lround(share * all)); };
+  CoreList usable = all_cores;
+  const auto count = [&](double share) { return static_cast<uint32_t>(std::lround(share * size(usable))); };
 
   Layout layout;
-  SHEAF_ASSIGN(layout.cores, CoreSplit::Make(all_cores, options.client_cores.value_or(count(shares.clients)),
+  if (options.delay_ms > 0 && many_cores && options.client_cores != 0U) {
+    layout.network_cores.assign(usable.end() - count(kDelayLineShare), usable.end());
+    usable.resize(usable.size() - layout.network_cores.size());
+  }
+  SHEAF_ASSIGN(layout.cores, CoreSplit::Make(usable, options.client_cores.value_or(count(shares.clients)),
                                              options.router_cores.value_or(count(shares.routers))));
   const CoreSplit& cores = layout.cores;
-  const auto size = [](const CoreList& list) { return static_cast<uint32_t>(list.size()); };
-  layout.loading_cores = options.load_anywhere ? all_cores : cores.servers;
+  layout.loading_cores = options.load_anywhere ? usable : cores.servers;
   layout.pin = cores.is_split && !options.no_pin;
   layout.shards = options.shards.value_or(options.is_sheaf() ? kDefaultShards : size(cores.servers));
   layout.replicas = options.is_sheaf() ? options.replicas.value_or(kDefaultReplicas) : 1;
   layout.clients = options.rankers.value_or(1);
-  const uint32_t shared_threads = std::max(all / (options.cluster.empty() ? 4 : 2), 1U);
+  const uint32_t shared_threads = std::max(size(usable) / (options.cluster.empty() ? 4 : 2), 1U);
   layout.threads_per_client =
       options.rankers ? 1 : options.threads.value_or(cores.is_split ? size(cores.clients) : shared_threads);
   if (!options.is_sheaf()) {

@@ -39,6 +39,7 @@ struct SystemOptions {
 // The options with their defaults worked out.
 struct Layout {
   CoreSplit cores;
+  CoreList network_cores;  // The delay line's own, if it has any.
   CoreList loading_cores;  // For the threads of shard nodes that take in a version.
   bool pin = false;
   uint32_t shards = 0;

@@ -124,6 +124,8 @@ class Benchmark {
           "one `sheaf-faults enter`");
     }
     if (needs_network) {
+      SHEAF_ASSIGN(const Layout layout, MakeLayout(system, AllowedCpus()));
+      const ScopedCores inherited(layout.network_cores.empty() ? AllowedCpus() : layout.network_cores);
       const auto cores = static_cast<uint32_t>(AllowedCpuCount());
       SHEAF_ASSIGN(network_, NetworkFaults::Start(NetworkFaults::Divert::kNamedProcesses,
                                                   std::min(cores, kMostDelayThreads)));

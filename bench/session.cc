@@ -353,6 +353,7 @@ std::map<std::string, std::string> Session::DescribeSetup() const {
     setup["cores"] =
         Cat(cores.clients.size(), " client, ", cores.routers == cores.servers ? 0 : cores.routers.size(),
             " router, ", cores.servers.size(), " server");
+    if (!layout_.network_cores.empty()) setup["cores"] += Cat(", ", layout_.network_cores.size(), " network");
   }
   if (fleet_) setup["batching"] = Cat(layout_.batch_us, " us, ", layout_.keys_per_command, " keys a command");
   if (routed && options_.cluster.empty())
