@@ -28,17 +28,21 @@ namespace fs = std::filesystem;
 // A direct write's memory, offset and size must be multiples of the disk's block.
 constexpr size_t kDirectAlignment = 4096;
 constexpr size_t kDirectWriteBytes = size_t{1} << 20;
+// A file no longer than this is not worth a huge page.
+constexpr size_t kHeadBytes = size_t{128} << 10;
 
-// A file that bypasses the page cache still sends its head and its tail through it. The middle is gathered in
-// a huge page and written directly: from scattered pages, one write can fill a virtual disk's whole queue.
+// A file that bypasses the page cache still sends its head and its last partial block through it. Both are
+// short, since freeing cached pages holds a lock that every socket on the machine needs. The rest is gathered
+// in a huge page and written directly: from scattered pages, one write can fill a virtual disk's whole queue.
 class DiskWriter final : public WritableFile {
  public:
   DiskWriter(Fd fd, std::string path) : fd_(std::move(fd)), path_(std::move(path)) {}
 
-  // A small file is all head. The head's length is random because the nodes of a publish get their rows in
-  // step: they would all wait for their disks at once, and then all leave them idle.
+  // The first direct write's length is random because the nodes of a publish get their rows in step: they
+  // would all wait for their disks at once, and then all leave them idle.
   void BypassCache() override {
-    head_left_ = kDirectWriteBytes + RoundUp(RandomSeed() % kDirectWriteBytes, kDirectAlignment);
+    head_left_ = kHeadBytes;
+    next_write_bytes_ = RoundUp(1 + (RandomSeed() % kDirectWriteBytes), kDirectAlignment);
   }
 
   Status Append(std::span<const ByteSpan> pieces) override {
@@ -54,10 +58,12 @@ class DiskWriter final : public WritableFile {
 
   Status Flush() override {
     head_left_ = 0;
+    const HugeMemory page = std::exchange(gathered_, {});
+    const ByteSpan rest(page.data(), std::exchange(gathered_bytes_, 0));
+    const size_t whole_blocks = rest.size() / kDirectAlignment * kDirectAlignment;
+    SHEAF_TRY(Write(std::array{rest.first(whole_blocks)}));
     SetDirect(false);
-    SHEAF_TRY(WriteGathered());
-    gathered_ = {};
-    return {};
+    return Write(std::array{rest.subspan(whole_blocks)});
   }
 
   Status Sync() override {
@@ -78,15 +84,13 @@ class DiskWriter final : public WritableFile {
   }
 
   Result<size_t> Gather(ByteSpan piece) {
-    const size_t taken = std::min(piece.size(), kDirectWriteBytes - gathered_bytes_);
+    const size_t taken = std::min(piece.size(), next_write_bytes_ - gathered_bytes_);
     std::memcpy(gathered_.data() + gathered_bytes_, piece.data(), taken);
     gathered_bytes_ += taken;
-    if (gathered_bytes_ == kDirectWriteBytes) SHEAF_TRY(WriteGathered());
+    if (gathered_bytes_ < next_write_bytes_) return taken;
+    next_write_bytes_ = kDirectWriteBytes;
+    SHEAF_TRY(Write(std::array{ByteSpan(gathered_.data(), std::exchange(gathered_bytes_, 0))}));
     return taken;
-  }
-
-  Status WriteGathered() {
-    return Write(std::array{ByteSpan(gathered_.data(), std::exchange(gathered_bytes_, 0))});
   }
 
   Status WriteCached(std::span<const ByteSpan> pieces) {
@@ -146,6 +150,7 @@ class DiskWriter final : public WritableFile {
   HugeMemory
       gathered_;  // Empty outside the middle. It starts with `gathered_bytes_` that are yet to be written.
   size_t gathered_bytes_ = 0;
+  size_t next_write_bytes_ = 0;
 };
 
 class DiskReader final : public ReadableFile {

@@ -1,0 +1,43 @@
+#include <gtest/gtest.h>
+
+#include "base/file.h"
+#include "base/random.h"
+#include "store/env.h"
+#include "store/test_util.h"
+
+namespace sheaf::store_test {
+namespace {
+
+constexpr size_t kKiB = 1024;
+
+TEST(DiskEnv, AFileThatBypassesTheCacheReadsBackWholeWhereverItEnds) {
+  const TempDir folder;
+  const std::unique_ptr<Env> env = *OpenDiskEnv(folder.path());
+  Random random(1);
+  std::string content(3000 * kKiB, '\0');
+  for (char& byte : content) byte = static_cast<char>(random.Below(256));
+
+  // Around the end of the head, of a block, and of several direct writes.
+  for (const size_t flushed : {size_t{0}, size_t{1}, 128 * kKiB, (128 * kKiB) + 1, 132 * kKiB,
+                               (132 * kKiB) + 1, (1152 * kKiB) - 1, 2900 * kKiB}) {
+    const ByteSpan all = AsBytes(content).first(flushed + 5000);
+    const std::unique_ptr<WritableFile> file = *env->Create("file");
+    file->BypassCache();
+    for (size_t at = 0, size = 0; at < flushed; at += size) {
+      size = std::min<size_t>(flushed - at, random.Below(200 * kKiB));
+      ASSERT_OK(file->Append(std::array{all.subspan(at, size)}));
+    }
+    ASSERT_OK(file->Flush());
+    const std::unique_ptr<ReadableFile> reader = *env->Open("file");
+    EXPECT_EQ(*reader->Size(), flushed);
+
+    ASSERT_OK(file->Append(std::array{all.subspan(flushed)}));
+    ASSERT_OK(file->Sync());
+    std::string read(*reader->Size(), '\0');
+    ASSERT_OK(reader->Read(0, read.size(), read.data()));
+    EXPECT_TRUE(read == AsText(all)) << flushed;
+  }
+}
+
+}  // namespace
+}  // namespace sheaf::store_test
