@@ -57,6 +57,8 @@ class RouterPool::Worker {
     if (!loop_.Post([this, lookup]() mutable { Start(std::move(lookup)); })) lookup.Cancel();
   }
 
+  size_t ids_in_flight() const { return ids_in_flight_.load(std::memory_order_relaxed); }
+
   // Ok once every link has been tried and one works.
   Status Readiness(bool patient) {
     Status status;
@@ -118,7 +120,12 @@ class RouterPool::Worker {
   void Finish(Call& call, const Status& outcome) {
     std::list<Call> finished;
     finished.splice(finished.end(), calls_, call.self);
-    ids_in_flight_ -= WeightOf(call.lookup);
+    const size_t weight = WeightOf(call.lookup);
+    HandOver(call, outcome);
+    ids_in_flight_ -= weight;  // only now, so that a slow callback counts as load
+  }
+
+  void HandOver(Call& call, const Status& outcome) {
     if (outcome.ok()) return call.lookup.done(std::move(call.answer));
     if (outcome.code() == Code::kOverloaded) pool_.refused_.Add();
     if (outcome.code() != Code::kUnavailable) return call.lookup.Fail(outcome);
@@ -198,7 +205,14 @@ Status RouterPool::WaitUntilReady(Duration timeout) {
 
 void RouterPool::Submit(PendingLookup lookup) {
   if (const Status valid = ValidateRequest(lookup.request); !valid.ok()) return lookup.Fail(valid);
-  workers_[next_worker_++ % workers_.size()]->Submit(std::move(lookup));
+  // Threads take turns, but one that has stalled soon has the most in flight, and is passed over.
+  const size_t turn = next_worker_++;
+  Worker* best = workers_[turn % workers_.size()].get();
+  for (size_t step = 1; step < workers_.size(); ++step) {
+    Worker* next = workers_[(turn + step) % workers_.size()].get();
+    if (next->ids_in_flight() < best->ids_in_flight()) best = next;
+  }
+  best->Submit(std::move(lookup));
 }
 
 ClientCounters RouterPool::counters() const {

@@ -323,6 +323,23 @@ TEST(Routers, AClientOutlivesAllButOne) {
   }
 }
 
+TEST(Routers, AClientPassesOverAThreadThatIsHeldUp) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client = cluster.Connect({.threads = 2});
+  const Query held{{"a", std::vector<uint64_t>(2000, 2)}};
+  std::promise<void> entered, release;
+  client->LookupAsync(held.request(), [&, released = release.get_future().share()](const Answer&) {
+    entered.set_value();
+    released.wait();
+  });
+  entered.get_future().wait();
+  auto others = std::async(std::launch::async, [&] {
+    for (int i = 0; i < 4; ++i) EXPECT_TRUE(Query({{"a", {2}}}).Ask(*client).ok());
+  });
+  EXPECT_EQ(others.wait_for(30s), std::future_status::ready);
+  release.set_value();
+}
+
 TEST(Routers, TenRoutersTakeEvenSharesOfEveryShardsReplicas) {
   FakeCluster cluster;
   cluster.AddListedRouters(10);
