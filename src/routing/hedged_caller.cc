@@ -10,6 +10,11 @@ namespace {
 
 constexpr double kBudgetPerCall = 0.03;
 constexpr Duration kShortestDelay = 2ms;
+// A call that is this far beyond the others is hedged at once, unless that would eat into the budget's
+// reserve.
+constexpr int kOutlierDeviations = 3;
+constexpr Duration kLeastOutlierMargin = 700us;
+constexpr double kBudgetReserve = 16;
 constexpr Duration kProbeInterval = 10ms;
 constexpr int kMaxProbeDoublings = 9;
 constexpr Duration kEscortInterval = 1ms;
@@ -186,6 +191,17 @@ Time HedgedCaller::next_tick() const {
 
 Duration HedgedCaller::LearnedDelay() const { return std::max(kShortestDelay, calls_.mean() * 5 / 2); }
 
+Duration HedgedCaller::HedgeDelay(Duration time_left) const {
+  // Hedge while there is still time for the hedge to be answered, and perhaps for a third try. But never so
+  // early that an ordinary call would be hedged, which spends the budget on nothing.
+  const Duration usual =
+      std::min(LearnedDelay(), std::max({kShortestDelay, time_left * 2 / 5, calls_.mean() * 3 / 2}));
+  if (escorts_ || budget_ <= kBudgetReserve) return usual;
+  const Duration outlier =
+      calls_.mean() + std::max(kLeastOutlierMargin, kOutlierDeviations * calls_.deviation());
+  return std::clamp(outlier, kShortestDelay, usual);
+}
+
 Duration HedgedCaller::ProbeDelay() const {
   if (!escorts_) return LearnedDelay();
   return probes_.mean() + std::max(kLeastEscortMargin, 4 * probes_.deviation());
@@ -283,11 +299,8 @@ bool HedgedCaller::SendToNext(Call& call, Time now) {
   call.last_sent_ = now;
   transport_.Send(id, attempts_made_, call.payload);
 
-  // Hedge while there is still time for the hedge to be answered, and perhaps for a third try.
   const Time horizon = call.wanted_by > now ? call.wanted_by : call.deadline;
-  // But never so early that an ordinary call would be hedged, which spends the budget on nothing.
-  const Duration delay =
-      std::min(LearnedDelay(), std::max({kShortestDelay, (horizon - now) * 2 / 5, calls_.mean() * 3 / 2}));
+  const Duration delay = HedgeDelay(horizon - now);
   const bool hedge_is_tight = now + delay + (2 * calls_.mean()) > horizon;
   if (escorts_ && hedge_is_tight && ProbeDelay() < delay && call.candidates.size() > 1) SendEscort(id, now);
   Schedule(call, defences_ ? now + delay : kNever);

@@ -134,6 +134,7 @@ class HedgedCaller {
 
   Peer& PeerAt(PeerId peer);
   Duration LearnedDelay() const;
+  Duration HedgeDelay(Duration time_left) const;
   Duration ProbeDelay() const;
   int Choose(const Call& call, Time now);
   void RestIfLagging(Peer& peer, Duration latency, Time now);

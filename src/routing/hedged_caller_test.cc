@@ -57,6 +57,12 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   void Reply(Sent to, Code code = Code::kOk) {
     caller_.OnReply(to.peer, {{.code = code, .call = to.attempt}}, now_);
   }
+  PeerId Served(Duration latency, Duration deadline = 12ms) {
+    Start(deadline);
+    Wait(latency);
+    Reply(sent_.back());
+    return sent_.back().peer;
+  }
   std::vector<PeerId> Destinations() const {
     std::vector<PeerId> peers;
     for (const Sent& sent : sent_) {
@@ -77,13 +83,6 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
 class RestingTest : public HedgedCallerTest {
  protected:
   RestingTest() : HedgedCallerTest(HedgedCaller::Defences::kRests) {}
-
-  PeerId Served(Duration latency) {
-    Start();
-    Wait(latency);
-    Reply(sent_.back());
-    return sent_.back().peer;
-  }
 };
 
 TEST_F(RestingTest, APeerThatLagsCallAfterCallRestsBrieflyWithNoHedge) {
@@ -111,6 +110,23 @@ TEST_F(HedgedCallerTest, APromptReplyNeedsNoHedge) {
   Wait(1s);
   EXPECT_EQ(call.outcome, Code::kOk);
   EXPECT_THAT(Destinations(), ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, AnOutlierAmongSteadyCallsIsHedgedEarlyButNotFromTheReserve) {
+  for (int i = 0; i < 2000; ++i) Served(1800us, 1s);
+  const auto hedges = [&] { return counters_.hedges.value(); };
+  for (int i = 0; i < 60; ++i) Start(1s);
+  Wait(2400us);
+  EXPECT_EQ(hedges(), 0);
+  Wait(200us);
+  EXPECT_EQ(hedges(), 60);
+
+  for (TestCall& call : calls_) caller_.Cancel(call);
+  Start(1s);
+  Wait(4400us);
+  EXPECT_EQ(hedges(), 60) << "the budget is down to its reserve";
+  Wait(200us);
+  EXPECT_EQ(hedges(), 61);
 }
 
 TEST_F(HedgedCallerTest, TriesAllThreeWithinTheDeadlineAndIgnoresTheLosers) {
