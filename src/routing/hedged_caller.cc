@@ -191,15 +191,9 @@ Time HedgedCaller::next_tick() const {
 
 Duration HedgedCaller::LearnedDelay() const { return std::max(kShortestDelay, calls_.mean() * 5 / 2); }
 
-Duration HedgedCaller::HedgeDelay(Duration time_left) const {
-  // Hedge while there is still time for the hedge to be answered, and perhaps for a third try. But never so
-  // early that an ordinary call would be hedged, which spends the budget on nothing.
-  const Duration usual =
-      std::min(LearnedDelay(), std::max({kShortestDelay, time_left * 2 / 5, calls_.mean() * 3 / 2}));
-  if (escorts_ || budget_ <= kBudgetReserve) return usual;
-  const Duration outlier =
-      calls_.mean() + std::max(kLeastOutlierMargin, kOutlierDeviations * calls_.deviation());
-  return std::clamp(outlier, kShortestDelay, usual);
+Duration HedgedCaller::OutlierDelay() const {
+  return std::max(kShortestDelay,
+                  calls_.mean() + std::max(kLeastOutlierMargin, kOutlierDeviations * calls_.deviation()));
 }
 
 Duration HedgedCaller::ProbeDelay() const {
@@ -284,8 +278,9 @@ void HedgedCaller::ForgetEscort(PeerId id) {
 // Brings forward the hedges of the calls that wait for this peer alone.
 void HedgedCaller::HedgeAllAt(PeerId id, Time now) {
   for (const Attempt& attempt : peers_[id].attempts) {
-    if (attempt.call != nullptr && std::has_single_bit(attempt.call->waiting_on_))
-      Schedule(*attempt.call, now);
+    if (attempt.call == nullptr || !std::has_single_bit(attempt.call->waiting_on_)) continue;
+    attempt.call->late_at_ = now;
+    Schedule(*attempt.call, now);
   }
 }
 
@@ -299,11 +294,16 @@ bool HedgedCaller::SendToNext(Call& call, Time now) {
   call.last_sent_ = now;
   transport_.Send(id, attempts_made_, call.payload);
 
+  // Hedge while there is still time for the hedge to be answered, and perhaps for a third try.
   const Time horizon = call.wanted_by > now ? call.wanted_by : call.deadline;
-  const Duration delay = HedgeDelay(horizon - now);
+  // But never so early that an ordinary call would be hedged, which spends the budget on nothing.
+  const Duration delay =
+      std::min(LearnedDelay(), std::max({kShortestDelay, (horizon - now) * 2 / 5, calls_.mean() * 3 / 2}));
   const bool hedge_is_tight = now + delay + (2 * calls_.mean()) > horizon;
   if (escorts_ && hedge_is_tight && ProbeDelay() < delay && call.candidates.size() > 1) SendEscort(id, now);
-  Schedule(call, defences_ ? now + delay : kNever);
+  call.late_at_ = now + delay;
+  const Time hedge_at = escorts_ ? call.late_at_ : std::min(call.late_at_, now + OutlierDelay());
+  Schedule(call, defences_ ? hedge_at : kNever);
   return true;
 }
 
@@ -314,6 +314,7 @@ void HedgedCaller::Advance(Call& call, Time now) {
 }
 
 void HedgedCaller::Hedge(Call& call, Time now) {
+  if (now < call.late_at_ && budget_ < kBudgetReserve + 1) return Schedule(call, call.late_at_);
   Time last_news = call.last_sent_;
   for (uint64_t late = call.waiting_on_; late != 0; late &= late - 1) {
     const PeerId id = call.candidates[std::countr_zero(late)];

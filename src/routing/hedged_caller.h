@@ -70,6 +70,7 @@ class HedgedCaller {
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
     Time last_sent_;
+    Time late_at_;  // before this, a hedge may not draw on the budget's reserve
     Time act_at_;
     Time give_up_at_;  // if it has nowhere to go
     Status last_refusal_;
@@ -134,7 +135,7 @@ class HedgedCaller {
 
   Peer& PeerAt(PeerId peer);
   Duration LearnedDelay() const;
-  Duration HedgeDelay(Duration time_left) const;
+  Duration OutlierDelay() const;
   Duration ProbeDelay() const;
   int Choose(const Call& call, Time now);
   void RestIfLagging(Peer& peer, Duration latency, Time now);

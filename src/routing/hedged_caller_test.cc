@@ -119,14 +119,11 @@ TEST_F(HedgedCallerTest, AnOutlierAmongSteadyCallsIsHedgedEarlyButNotFromTheRese
   Wait(2400us);
   EXPECT_EQ(hedges(), 0);
   Wait(200us);
-  EXPECT_EQ(hedges(), 60);
-
-  for (TestCall& call : calls_) caller_.Cancel(call);
-  Start(1s);
-  Wait(4400us);
-  EXPECT_EQ(hedges(), 60) << "the budget is down to its reserve";
+  EXPECT_EQ(hedges(), 48) << "a quarter of the budget of 64 is kept";
+  Wait(1800us);
+  EXPECT_EQ(hedges(), 48);
   Wait(200us);
-  EXPECT_EQ(hedges(), 61);
+  EXPECT_EQ(hedges(), 60) << "the others are late by now";
 }
 
 TEST_F(HedgedCallerTest, TriesAllThreeWithinTheDeadlineAndIgnoresTheLosers) {
