@@ -25,7 +25,7 @@ constexpr size_t kBytesPerLookup = 4096;
 constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
 // A lookup follows the last batch by at most as long as its own messages would take, and a small share of its
 // time. Where batches are slow, so are messages.
-constexpr Duration kLeastWindowPerShard = 25us;
+constexpr Duration kLeastWindowPerShard = 35us;
 constexpr int kBatchTimePerWindow = 4;
 constexpr int kDeadlinePerWindow = 8;
 constexpr int kDeadlinePerWait = 3;
