@@ -5,8 +5,9 @@
 //   bare ask THREADS RATE SECONDS FANOUT ADDRESS...   rankers: open loop, Poisson, RATE in all
 //
 // A request is 4,000 IDs of 8 bytes, and its reply 65 bytes an ID. Whoever fans out splits both evenly over
-// FANOUT of its addresses (host:port). IDS and FETCHED in the environment set the IDs of a request, and those
-// of them that a router must fetch.
+// FANOUT of its addresses (host:port). As with lanes, the addresses form equal runs, the longest that FANOUT
+// holds, and a request goes to one run and to others at random. IDS and FETCHED in the environment set the
+// IDs of a request, and those of them that a router must fetch.
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -79,15 +80,23 @@ class Scatterer {
 
   void Fetch(uint32_t ids) {
     const uint32_t each = std::max<uint32_t>(ids / fanout_, 1);
-    std::ranges::shuffle(sockets_, random_);
+    const std::vector<int> chosen = Choose();
     buffer_[0] = each;
-    for (size_t i = 0; i < fanout_; ++i)
-      Require(Send(sockets_[i], buffer_.data(), each * kAskedBytesPerId), "send");
-    for (size_t i = 0; i < fanout_; ++i)
-      Require(Receive(sockets_[i], buffer_.data(), each * kAnsweredBytesPerId), "receive");
+    for (const int fd : chosen) Require(Send(fd, buffer_.data(), each * kAskedBytesPerId), "send");
+    for (const int fd : chosen) Require(Receive(fd, buffer_.data(), each * kAnsweredBytesPerId), "receive");
   }
 
  private:
+  std::vector<int> Choose() {
+    const size_t lanes = (sockets_.size() + fanout_ - 1) / fanout_;
+    const size_t lane_size = sockets_.size() / lanes;
+    std::vector<int> chosen = sockets_;
+    std::ranges::rotate(chosen, chosen.begin() + (random_() % lanes * lane_size));
+    std::shuffle(chosen.begin() + lane_size, chosen.end(), random_);
+    chosen.resize(fanout_);
+    return chosen;
+  }
+
   size_t fanout_;
   std::vector<int> sockets_;
   std::vector<uint32_t> buffer_ = std::vector<uint32_t>(kBufferWords);

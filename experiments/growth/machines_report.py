@@ -1,22 +1,32 @@
-"""Adds up what `machine.py` left on every machine, and prints a line for each probe.
+"""Adds up what `machine.py` left on every machine, and prints the figures of each step.
 
 Usage: machines_report.py PROGRAMS_FOLDER FOLDER STEP...
 
 FOLDER has each machine's --out folder. CPU is in ms a request, for the role's own processes and then for its
-whole machines. Busy is the mean and the most among a role's machines.
+whole machines. Busy and stolen are the mean and the most among a role's machines.
 """
 
 import json
 import statistics
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
-KEYS = "passed wrong on_time_share p50_ms p99_ms fanout_mean calls_per_request hedge_share"
-FULL_RUN_KEYS = (
-    "worst_cutover_on_time_share publish_s visible_s busiest_shard_ratio largest_shard_ratio failures"
-)
+KEYS = "passed offered wrong on_time_share p50_ms p99_ms fanout_mean calls_per_request hedge_share"
+BALANCE_KEYS = "busiest_shard_ratio largest_shard_ratio cache_hit_share"
+FULL_RUN_KEYS = "worst_cutover_on_time_share publish_s visible_s failures"
+
+
+def read(path: Path) -> Any:
+    return json.loads(path.read_text())
+
+
+def rounded(value: Any) -> Any:
+    if isinstance(value, list):
+        return [rounded(each) for each in value]
+    return round(value, 4 if value < 1 else 2) if isinstance(value, float) else value
 
 
 def merge_sheaf(programs: Path, parts: list[Path], step: dict[str, Any]) -> dict[str, Any]:
@@ -25,13 +35,13 @@ def merge_sheaf(programs: Path, parts: list[Path], step: dict[str, Any]) -> dict
     if not done.stdout:
         return {"error": done.stderr}
     result = json.loads(done.stdout)
-    keys = f"offered {KEYS} {FULL_RUN_KEYS if step['full_run'] else ''}".split()
-    return {key: result[key] for key in keys}
+    keys = f"{KEYS} {BALANCE_KEYS} {FULL_RUN_KEYS if step['full_run'] else ''}".split()
+    return {key: result[key] for key in keys} | {"lanes": result["setup"].get("lanes")}
 
 
 def merge_bare(parts: list[Path], step: dict[str, Any]) -> dict[str, Any]:
     each = [part.read_text().split() if part.exists() else [] for part in parts]
-    if not all(each):
+    if not all(words and words[-1][-1].isdigit() for words in each):
         return {"error": "a ranker did not finish"}
     latencies = [float(word) for words in each for word in words]
     percentiles = statistics.quantiles(latencies, n=100)
@@ -39,50 +49,56 @@ def merge_bare(parts: list[Path], step: dict[str, Any]) -> dict[str, Any]:
     return {"on_time_share": on_time, "p50_ms": percentiles[49], "p99_ms": percentiles[98]}
 
 
-def describe_load(used: list[dict[str, float]], rate: float) -> str:
-    def each(key: str) -> float:
-        return sum(machine[key] / machine["wall_s"] for machine in used) / rate
-
-    busy = [machine["busy_s"] / machine["all_s"] for machine in used]
-    stolen = max(machine["stolen_s"] / machine["all_s"] for machine in used)
-    return (
-        f"CPU {1000 * each('own_s'):.2f}/{1000 * each('busy_s'):.2f}"
-        f" busy {statistics.mean(busy):.0%}/{max(busy):.0%} stolen {stolen:.0%}"
-        f" segments {each('segments'):.0f} resent {each('resent'):.2f}"
-    )
+def describe_load(role: str, machines: list[dict[str, Any]], rate: float) -> str:
+    own = sum(machine["roles"][role] / machine["wall_s"] for machine in machines)
+    whole = sum(machine["busy_s"] / machine["wall_s"] for machine in machines)
+    text = f"{role}: {own:.3f} cores, CPU {1000 * own / rate:.2f}/{1000 * whole / rate:.2f}"
+    for kind in ("busy", "stolen"):
+        shares = [machine[f"{kind}_s"] / machine["all_s"] for machine in machines]
+        text += f" {kind} {statistics.mean(shares):.0%}/{max(shares):.0%}"
+    return text
 
 
-def report(programs: Path, machines: dict[Path, Any]) -> None:
-    """For the machines of one cluster."""
-    first, meters = next(iter(machines.items()))
-    step, leader = meters["step"], f"*/{first.name}/lead{meters['cluster']}-part"
-    rankers = [folder for folder, meters in machines.items() if meters["role"] == "ranker"]
-    for probe, rate_each in enumerate(step["rates"]):
+def report_events(machines: list[Path]) -> None:
+    faults: Counter[str] = Counter()
+    for folder in machines:
+        for problem in read(folder / "step.json")["problems"]:
+            print(f"  PROBLEM on {folder.parent.name}: {problem}")
+        if (path := folder / "load.json").exists():
+            print(f"  loaded in {read(path)['took_s']:.1f} s")
+        if (path := folder / "replication.json").exists():
+            print("  fully replicated, from each Unix time:", read(path))
+        if (path := folder / "faults.log").exists():
+            faults.update(line.split()[1] for line in path.read_text().splitlines())
+    if faults:
+        print("  faults applied:", dict(faults))
+
+
+def report(programs: Path, machines: list[Path]) -> None:
+    report_events(machines)
+    notes = {folder: read(folder / "step.json") for folder in machines}
+    step = notes[machines[0]]["step"]
+    rankers = [folder for folder in machines if notes[folder]["ranks"]]
+    publishers = [folder for folder in machines if folder not in rankers and (folder / "bench.log").exists()]
+    meters = [read(folder / "meters.json") for folder in machines]
+    for probe, rate in enumerate(step["rates"]):
         if step["bare_fanout"]:
             result = merge_bare([folder / f"latencies.{probe}" for folder in rankers], step)
         else:
-            parts = [*first.parents[1].glob(f"{leader}.{probe}"), *(f / f"part.{probe}" for f in rankers)]
-            result = merge_sheaf(programs, parts, step)
-        rate = rate_each * step["units"]
-        print(
-            f"  {rate}/s", *(f"{k}={round(v, 4) if isinstance(v, float) else v}" for k, v in result.items())
-        )
-        for role in ("router", "shard", "ranker"):
-            used = [meters["used"][probe] for meters in machines.values() if meters["role"] == role]
-            print(f"    {role}s:", describe_load(used, rate))
+            result = merge_sheaf(programs, [f / f"part.{probe}" for f in publishers + rankers], step)
+        print(f"  {rate}/s", *(f"{key}={rounded(value)}" for key, value in result.items()))
+        for role in ("router", "shard", "ranker", "controller", "etcd"):
+            if used := [spans[probe] for spans in meters if role in spans[probe]["roles"]]:
+                print("   ", describe_load(role, used, rate))
 
 
 def main() -> None:
     programs, folder, *steps = sys.argv[1:]
     for step in steps:
-        machines = {
-            path.parent: json.loads(path.read_text()) for path in Path(folder).glob(f"*/{step}/meters.json")
-        }
-        for cluster in sorted({meters["cluster"] for meters in machines.values()}):
-            print(f"{step}, cluster {cluster}")
-            report(
-                Path(programs), {k: meters for k, meters in machines.items() if meters["cluster"] == cluster}
-            )
+        machines = sorted(path.parent for path in Path(folder).glob(f"*/{step}/step.json"))
+        print(f"{step}, on {len(machines)} machines")
+        if machines:
+            report(Path(programs), machines)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,44 @@
+"""A workload with another deadline, or smaller requests. It needs no NumPy."""
+
+import itertools
+import json
+import shutil
+from array import array
+from pathlib import Path
+
+NPY_MAGIC = b"\x93NUMPY\x01\x00"
+NPY_PREFIX_BYTES = len(NPY_MAGIC) + 2
+NPY_HEADER_BYTES = 118  # which aligns the data to 64
+
+
+def read_npy(path: Path) -> memoryview:
+    content = memoryview(path.read_bytes())
+    return content[NPY_PREFIX_BYTES + int.from_bytes(content[len(NPY_MAGIC) : NPY_PREFIX_BYTES], "little") :]
+
+
+def write_npy(path: Path, values: "array[int]", shape: tuple[int, ...]) -> None:
+    header = repr({"descr": f"<u{values.itemsize}", "fortran_order": False, "shape": shape})
+    header = header.ljust(NPY_HEADER_BYTES - 1) + "\n"
+    path.write_bytes(NPY_MAGIC + NPY_HEADER_BYTES.to_bytes(2, "little") + header.encode() + values.tobytes())
+
+
+def keep_first_ids(source: Path, folder: Path, tables: int) -> None:
+    lengths, ids = read_npy(source / "lengths.npy").cast("I"), read_npy(source / "ids.npy").cast("Q")
+    starts = itertools.accumulate(lengths, initial=0)
+    kept = array("Q", (ids[start] for start, length in zip(starts, lengths, strict=False) if length))
+    folder.mkdir()
+    write_npy(folder / "ids.npy", kept, (len(kept),))
+    shape = (len(lengths) // tables, tables)
+    write_npy(folder / "lengths.npy", array("I", (min(length, 1) for length in lengths)), shape)
+
+
+def make_variant(source: Path, folder: Path, deadline_ms: float, one_id_a_table: bool) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir()
+    spec = json.loads((source / "workload.json").read_text()) | {"deadline_ms": deadline_ms}
+    (folder / "workload.json").write_text(json.dumps(spec))
+    for part in filter(Path.is_dir, source.iterdir()):
+        if one_id_a_table and part.name == "requests":
+            keep_first_ids(part, folder / part.name, len(spec["tables"]))
+        else:
+            (folder / part.name).symlink_to(part)
