@@ -30,7 +30,8 @@ bench() { # FOLDER_NAME FLAGS...
   [[ -s $scratch/out ]] || tail -n 2 "$scratch/log"
 }
 
-bench_180() { bench "$@" --shards 180 --rankers 100; }
+# With so little merged, the shard nodes need most of the cores.
+bench_180() { bench "$@" --shards 180 --rankers 100 --client-cores 3 --router-cores 8; }
 
 measure() { # FOLDER_NAME SHARDS LANES [RANKERS]
   echo "$*"
