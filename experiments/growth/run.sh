@@ -20,11 +20,11 @@ with_lanes() { # FOLDER_NAME NEW_FOLDER_NAME LANES
 }
 
 bench() { # FOLDER_NAME FLAGS...
-  echo "$*: rate, passed, on time, p50, p99, fan-out, calls, router us, shard us, client us, wire KB, hits"
+  echo "$*: rate, passed, on time, p50, p99, fan-out, calls, router us, shard us, client us, wire KB, hits, stolen"
   "$programs/sheaf-bench" run "$scratch/$1" --json "${@:2}" 2>"$scratch/log" >"$scratch/out"
   jq -c '[.rate, .passed, .on_time_share, .p50_ms, .p99_ms, .fanout_mean, .calls_per_request,
     .server_cpu_us_per_request.router, .server_cpu_us_per_request.shard, .client_cpu_us_per_request,
-    (.wire_bytes_per_request / 1000 | round), .cache_hit_share]' "$scratch/out"
+    (.wire_bytes_per_request / 1000 | round), .cache_hit_share, .stolen_cores]' "$scratch/out"
   jq -sc '{wrong: map(.wrong) | add} + (.[0] | {busiest_shard_ratio, largest_shard_ratio, publish_s, visible_s,
     worst_cutover_on_time_share, peak_memory_bytes, failures}) + (.[0].setup | {lanes, cores, routers})' "$scratch/out"
   [[ -s $scratch/out ]] || tail -n 2 "$scratch/log"
