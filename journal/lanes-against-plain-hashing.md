@@ -7,7 +7,8 @@ requests into one call a shard, so it was possible that merging alone would make
 
 ## What was run
 
-Both placements ran as 180 x 3 with TLS and about 100 quiet rankers, three times. `docs/scaling.md` has the last two in full.
+Both placements ran as 180 x 3 with TLS and about 100 quiet rankers, four times. `docs/scaling.md` has the latest on one machine
+and on many.
 
 | | Plain | 4 lanes |
 |---|---|---|
@@ -15,8 +16,12 @@ Both placements ran as 180 x 3 with TLS and about 100 quiet rankers, three times
 | One machine, a batch's calls shared by up to four threads: the same | 99.8% | 100% |
 | There, router and shard CPU a request | 4.3 + 5.6 ms | 1.7 + 2.5 ms |
 | There, the highest probe that passed | 3,000, though 2,000 failed | 3,000 |
-| 183 shard machines, 100 ms deadline: the highest probe that passed | 500 | 1,600 |
+| 183 shard machines and 12 routers at `4ad8966`, 100 ms deadline: the highest probe that passed | 500 | 1,600 |
 | There, a full publish | 3.0 s | 4.0 s |
+| There, one replica of every shard | 144 MB | 274 MB |
+| 183 shard machines and 21 routers at `ade52a0`, 100 ms deadline: the highest probe that passed | 600, and 1,200 failed | 3,600, the highest tried |
+| There, router and shard CPU a request, at 1,200 requests/s | 6.9 + 10.7 ms | 3.0 + 4.7 ms |
+| There, a full publish | 4.3 and 6.4 s, each a new cluster's first | 3.4 to 5.3 s |
 
 ## What it showed
 
@@ -26,7 +31,8 @@ still *waits* for all of them, and one thread made them one after another. At ab
 but short probes do not separate the two placements' top rates.
 
 On separate machines they do. A message is dear there, twelve routers had almost nothing to merge, and a request waits for
-the slowest of all the machines that it touches. A third of the fan-out gave about three times the rate. That network is
+the slowest of all the machines that it touches. A third of the fan-out gave three times the rate, and three to six times
+once each machine's shards were of one lane. That network is
 unusually hard on a router that calls many machines (`what-breaks-first.md`), so expect less of a gain on a real one.
 
 So lanes stay the default above a fan-out of 60. Their price on one machine is the publish, which took 2.4 times as long for

@@ -3,7 +3,7 @@
 The expected order was the catalog, then etcd, then herds at cut-over. From 45 x 3 to 180 x 3, etcd's idle load did not
 move and the controllers' CPU for a publish went from 0.13 s to 0.5 s. What broke was setting up connections. The first three
 sections are from one machine, which exaggerates it, since every handshake competes with the controllers for the same cores.
-On 183 machines the 549 nodes formed a cluster with one election, and a rebalance took 17 s.
+On 183 machines the 549 nodes form a cluster in 3 s, and a rebalance takes 16 s.
 
 ## 1. A rebalance
 
@@ -68,7 +68,8 @@ ones. It is neither: on 60 x 3 and 8 cores, five deltas took 0.53 to 0.63 s on a
 50 requests/s, and with full caches the publisher heard within 0.2 s of the commit. (Other work on the disk stretched some
 deltas to 4 s in either case.) The difference is the catalog's pacing, which costs 2 ms for each node on a machine in each of
 four rounds, and is in force for 2 s after a lookup. It protects the gate in cut-overs, and matters only where very many nodes
-share a machine, so it stays. With 15 nodes a machine, the target was met at 2 requests/s.
+share a machine, so it stays. With 15 nodes a machine, 60 x 3 at `d676a10` met the target at 2 requests/s: six deltas returned in
+0.6 to 0.8 s, and reached 2,508 rankers in 4.3 to 4.9 s. On 180 x 3 a delta takes about 1.7 s, and the target is missed at that rate.
 
 A first try on those machines gave the rankers 10 s to connect and warm up. Four of twelve generators were not ready, and the
 others missed up to 5% of requests, with the worst moments in the first 7 s. The reported runs gave them 30 s.
@@ -80,14 +81,46 @@ other from `/etc/hosts` and had no DNS server, and gRPC's own resolver gave no a
 emulated hosts use numeric addresses, and so had hidden it. `sheaf` now selects the system's resolver. On three such machines
 the old program elected no leader and the new one did; no test in the repository covers it.
 
-**The deadline.** The bare messages took 12 ms at the median, so we tried 50 ms. That passed at 300 requests/s and missed 1
-to 5% at every rate from 600 to 1,500. We suspected BBR's pacing, but the sockets showed pacing rates above 1 Gbit/s and
-smoothed round trips of 6 to 127 ms, and some routers lost 7% of their time to their hosts. We settled on 100 ms, about the
-bare network's p99 at 800 requests/s.
+**Where the 12 ms go.** The first runs settled on a deadline of 100 ms, because the bare messages took 12 ms at the median. A
+second look, on 22 to 121 machines at `33abf04`, took that apart. One byte's round trip is 2 to 3 ms. A reply of 260 KB makes
+it 4.3 ms, and 60 messages to 20 machines make it 6.5 ms. A routed lookup needs both of the last two, so it cannot meet 12 ms.
+A direct one has a chance, so we tried these:
+
+| Idea | Test | Result |
+|---|---|---|
+| BBR paces the messages, or restarts slowly | Reno, with no slow start after idle; bare, 60 messages | p50 7.0 and 6.7 ms, against 6.8 and 7.5. Within the noise; we kept Reno. |
+| Pure ACKs and bytes | The same 60 messages with 1 ID each, instead of 47 | 5.4 ms against 6.3. It is the messages that cost. ACKs were not tested apart. |
+| Fewer machines a request | 60 messages to 20, 10 and 6 machines | 6.3, 5.2 and 4.7 ms. So a machine's nodes now ask for consecutive shards, which are of one lane: about 27 machines a request, by count. The leader's own dealing spreads a lane over all machines. |
+| Cold tunnels | A stream of small messages beside the requests | Worse: 9.1 ms against 6.5, though a lone round trip falls from 2.9 to 1.6 ms when it is repeated 3,000 times a second. |
+| Sleeping cores | A loop of idle priority on every core | Much worse: 48% on time against 90 to 92%. |
+| Larger routers | A look at the threads of one with eight cores | Its traffic seems to pass through single threads of the tunnel, so we used more routers of three cores. The sizes were not compared. |
+| Busy hosts | Leave out the machines with the most stolen time, which was 10 to 40% on about one in ten | **The largest gain.** Bare: from 92-95% within 12 ms to 98%. |
+| The hedge budget runs out at 12 ms, so hedge later as it empties | Half of 12 rankers patched, then the other half | None: 94.2% on time against 94.7%, and 91.1% against 90.7% at twice the rate. Dropped. |
+
+The best result was a full run with one zone on 45 chosen machines: p50 5.2 ms and 96.1% on time. Five of its eight rankers'
+machines had 99.3 to 99.8%, and two had under 88%. A quarter of an hour later, other machines gave 94 to 95%, and an hour later
+the cluster of 256 gave 72%, where the bare network had 79%. The hosts' load changes within minutes, so a choice of machines
+does not last. On that cluster a second choice, by stolen time in five minutes of runs, made 50 ms pass in a full run; with the
+first choice, by a bare probe of 15 s, even probes failed there above 600 requests/s.
+
+**Wrong answers that were the driver's.** One rehearsal counted 132 answers on a machine as `unknown_version`. Its publish had
+outlasted the time allowed for it, so the rankers were told to expect the version before. The driver now reports that.
 
 **A new client hedged nearly everything on a slow network.** It started from a mean latency of 1 ms, learned over hundreds of
 calls, and had 64 hedges in hand. In a first probe at 3 requests/s a ranker, there were 1.9 hedges a call; later probes sat
 at the budget's 3%. The starting guess now weighs as much as eight calls. That first probe was not repeated.
+
+**Many rankers beyond the max rate collapse.** 2,505 rankers offered 5,010 requests/s, where 3,000 passed the gate. With a deadline
+of 1 s only 2,300 a second were on time, though an offered 3,600 had given 3,500 within 100 ms. Routers refused almost nothing,
+and used nearly twice the CPU. We suspect that the queue forms in the tunnels, where a router's intake cannot see it, and that
+the clients add to it, since each starts with 64 hedges in hand and reconnects after 1 s of silence. None of that was tested.
+
+**A ranker that loses its zone's routers.** A client keeps three routers, all from its own zone if that has three. When the zone's
+servers were cut off, it hung up after 1 s and dialled the next three of the same zone, each with a timeout of 5 s. Those rankers
+had no answers for about 7 s, and the run had 95.7% on time. We then patched the clients, at `33abf04`, to keep a fourth
+router connected, from another zone. The cut cost about 200 requests in 0.4 s instead of 4,200, but both such runs still missed
+the gate, at 98.0% and 98.1%. In the first, two machines that lost 39% and 45% of their time to their hosts held the last two
+replicas of the same shards. They were replaced for the second, in which others lost as much, and 1.3% missed even before the cut.
 
 **A full publish plans for the last traffic, whatever it was.** After the run with requests of 4 IDs, the next publish chose
 a plan on which ordinary requests had a fan-out of 115. `--lanes` guards against that.
@@ -96,7 +129,8 @@ For fan-out, see `lanes-against-plain-hashing.md`.
 
 ## 5. Growth
 
-Over 48, 93 and 183 shard machines, four times the machines gave 1.2 times the rate. `docs/scaling.md` has the figures.
+At `4ad8966`, over 48, 93 and 183 shard machines with 3, 6 and 12 routers, probes passed at 1,300, 2,100 and 1,600 requests/s:
+four times the machines gave 1.2 times the rate.
 
 | Suspect | Test | Result |
 |---|---|---|
@@ -111,7 +145,16 @@ so the cluster of 211 lost something more, which we could not isolate at a third
 **Merging is the remedy that Sheaf has.** A batch's window was fixed at about 1 ms, so on a network with round trips of 10 ms
 almost nothing merged. Ten times that window raised the highest passing probe from 4,000 to 6,000 requests/s on 12 shard
 machines, and from 1,000 to 1,800 on 60. It even lowered the median at 3,600 requests/s, from 30 to 16 ms. The window now
-follows the time that batches take. On another set of 12 machines that passed at 4,800; it has not run on the small ones.
+follows the time that batches take. On another set of 12 machines that passed at 4,800.
+
+**The repeat grew 4.0 times** on the small machines, at `ade52a0`; `docs/scaling.md` has the figures. Four things had changed, and
+we did not separate them: that window, a machine's shards being of one lane, twice the routers with fewer cores each, and leaving
+out the busiest hosts. The smallest cluster also got slower, 1,100 requests/s against 1,300, which helps the ratio.
+
+**Bursts in cut-overs.** On 10 to 37 machines at `33abf04`, with 45 nodes a machine, 13 of 17 full runs failed, nine of them
+only in cut-overs. The misses came in bursts of 0.1 to 0.5 s on all rankers at once: as the rebuild's upload began, and in
+several runs at 22.9 s or at 34 s, which is about 12 s after a commit, when an older version retires. That cause is a guess.
+The series was not repeated after `cd28904`, which makes retiring cheaper.
 
 **A wrong guess.** The same steps on 6, 12 and 24 cores of one machine (`experiments/growth/run.sh scratch growth`) passed probes
 at 2,500, the highest tried, 4,400 and 4,000 requests/s, and we took that to clear the network. That series has only 15 to 60

@@ -147,7 +147,7 @@ class Run:
     def _sheaf_jobs(self) -> Iterator[Job]:
         source = self._folders.workloads / self._step.workload
         if self._me == self._deployment.publisher or self._zone is not None:
-            make_variant(source, self._workload, self._step.deadline_ms, self._step.one_id_a_table)
+            make_variant(source, self._workload, self._step.deadline_ms, self._step.ids)
         if self._me == self._deployment.publisher:
             yield self._lead
             if self._step.watch_replication:

@@ -6,7 +6,8 @@ FULL_RUN_S = 60
 PROBE_GAP_S = 4  # as sheaf-bench has it
 BARE_LEAD_S = 3  # in which it connects and warms up
 WIND_DOWN_S = 3
-FULL_RUN_WIND_DOWN_S = 6
+FULL_RUN_WIND_DOWN_S = 6  # for the last version to reach everyone, and for the check
+LOST_SERVERS_WIND_DOWN_S = 15  # The publisher's generator waits for their counters.
 
 
 @dataclass
@@ -17,7 +18,7 @@ class Step:
     full_run: bool = False  # at the first rate, instead of probes
     deadline_ms: float = 12
     workload: str = "kestrel"
-    one_id_a_table: bool = False  # for very many rankers on a slow network
+    ids: int = 0  # if set, requests are cut to this many, for very many rankers on a slow network
     # Above 0, the step begins with this much time to publish the workload's first version. It must be the
     # current one, so a step needs this after a full run or a change of workload.
     load_s: int = 0
@@ -39,4 +40,6 @@ class Step:
     def length_s(self) -> int:
         if not self.rates:
             return self.load_s
+        if self.watch_replication:
+            return self.spans()[-1][1] + LOST_SERVERS_WIND_DOWN_S
         return self.spans()[-1][1] + (FULL_RUN_WIND_DOWN_S if self.full_run else WIND_DOWN_S)

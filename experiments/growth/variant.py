@@ -22,23 +22,23 @@ def write_npy(path: Path, values: "array[int]", shape: tuple[int, ...]) -> None:
     path.write_bytes(NPY_MAGIC + NPY_HEADER_BYTES.to_bytes(2, "little") + header.encode() + values.tobytes())
 
 
-def keep_first_ids(source: Path, folder: Path, tables: int) -> None:
+def shorten_requests(source: Path, folder: Path, tables: int, kept_tables: int) -> None:
+    """Keeps one ID of each of the first tables."""
     lengths, ids = read_npy(source / "lengths.npy").cast("I"), read_npy(source / "ids.npy").cast("Q")
-    starts = itertools.accumulate(lengths, initial=0)
-    kept = array("Q", (ids[start] for start, length in zip(starts, lengths, strict=False) if length))
+    kept = array("I", (length > 0 and index % tables < kept_tables for index, length in enumerate(lengths)))
+    starts = itertools.compress(itertools.accumulate(lengths, initial=0), kept)
     folder.mkdir()
-    write_npy(folder / "ids.npy", kept, (len(kept),))
-    shape = (len(lengths) // tables, tables)
-    write_npy(folder / "lengths.npy", array("I", (min(length, 1) for length in lengths)), shape)
+    write_npy(folder / "ids.npy", array("Q", (ids[start] for start in starts)), (sum(kept),))
+    write_npy(folder / "lengths.npy", kept, (len(kept) // tables, tables))
 
 
-def make_variant(source: Path, folder: Path, deadline_ms: float, one_id_a_table: bool) -> None:
+def make_variant(source: Path, folder: Path, deadline_ms: float, ids: int) -> None:
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir()
     spec = json.loads((source / "workload.json").read_text()) | {"deadline_ms": deadline_ms}
     (folder / "workload.json").write_text(json.dumps(spec))
     for part in filter(Path.is_dir, source.iterdir()):
-        if one_id_a_table and part.name == "requests":
-            keep_first_ids(part, folder / part.name, len(spec["tables"]))
+        if ids and part.name == "requests":
+            shorten_requests(part, folder / part.name, len(spec["tables"]), ids)
         else:
             (folder / part.name).symlink_to(part)
