@@ -94,7 +94,7 @@ closes them before it commits, which is when a cancel races hardest. The checker
 start. It also excused a retry that was told "an earlier attempt with this key made this version", which means that the
 cancelled draft was published. That is now a violation. What remains excused is a retry that never uploads (a rollback, a
 rebalance or a drop), or was not seen to: a client shows no sign of when the leader admitted it. The runs at `0aefe36` used
-the wider rule and never needed its exception. The narrower one has had only the short runs of `make test`.
+the wider rule and never needed its exception. The runs at `ade52a0` passed under the narrower one.
 
 ## Planted bugs
 
@@ -192,3 +192,20 @@ Since `0aefe36`, `sheaf cluster` prefers ports outside the machine's range, and 
 On a machine with the same range, the cluster's ports lay between 12,576 and 15,583, and all 27 operations passed, with three
 rolling restarts. It is a preference: a folder keeps the ports that it has, and once other folders have reserved all the
 ports outside the range, a new one takes ports inside it.
+
+## Power cuts after direct writes
+
+Since `cd28904`, a segment is written directly from 128 KiB up to its last whole block. The simulation's disk has no such
+path, and a killed process loses no writes, so only `make check-hosts` tests that it is durable. A second run of it, with
+seed 2, passed under a trace of `iomap_dio_rw_begin`: before each of the six cuts of all hosts, all nine replicas had
+written about 10 MB directly.
+
+That run has one size of segment, and reads only after the cluster has healed, so a peer could mend a lost tail unseen.
+A one-off script at `ade52a0` therefore published 30 versions to one shard, with segments of 127 KiB to 147 MiB, and killed
+every host within 8 ms of each confirmation, dropping its unsynced writes. It then booted each replica alone, with no
+control plane, and ran `sheaf verify`. All 90 copies matched. The trace showed direct writes up to the last whole block in
+all 81 segments over 132 KiB. With syncs turned into no-ops, the same script lost all three copies.
+
+Not covered: a cut aimed at a compaction, which writes the same way, and a disk that refuses direct writes. The checker
+also does not judge the hedge budget, the batch window or the choice of a client's thread, which changed since `0aefe36`;
+it shows only that answers stayed right and in order, and that lookups ended near their deadlines at the latest.
