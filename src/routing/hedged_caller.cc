@@ -14,7 +14,7 @@ constexpr Duration kShortestDelay = 2ms;
 // reserve.
 constexpr int kOutlierDeviations = 3;
 constexpr Duration kLeastOutlierMargin = 700us;
-constexpr double kBudgetReserve = 16;
+constexpr double kBudgetReserve = 48;
 constexpr Duration kProbeInterval = 10ms;
 constexpr int kMaxProbeDoublings = 9;
 constexpr Duration kEscortInterval = 1ms;

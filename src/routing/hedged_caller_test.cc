@@ -119,9 +119,9 @@ TEST_F(HedgedCallerTest, AnOutlierAmongSteadyCallsIsHedgedEarlyButNotFromTheRese
   Wait(2400us);
   EXPECT_EQ(hedges(), 0);
   Wait(200us);
-  EXPECT_EQ(hedges(), 48) << "a quarter of the budget of 64 is kept";
+  EXPECT_EQ(hedges(), 16) << "three quarters of the budget of 64 are kept";
   Wait(1800us);
-  EXPECT_EQ(hedges(), 48);
+  EXPECT_EQ(hedges(), 16);
   Wait(200us);
   EXPECT_EQ(hedges(), 60) << "the others are late by now";
 }
