@@ -36,14 +36,15 @@ class RouterPool::Worker {
 
   // `ranked` is best first.
   void SetRouters(std::vector<Peer> peers, std::vector<PeerId> ranked) {
-    loop_.Post([this, peers = std::move(peers), ranked = std::move(ranked)] {
+    loop_.Post([this, peers = std::move(peers), ranked = std::move(ranked)]() mutable {
+      const size_t connected = AddStandby(ranked, kConnectedRouters, peers, pool_.options_.cluster.zone);
       auto orders = std::make_shared<Orders>(kOrders, ranked);
       for (size_t turn = 0; turn < kOrders; ++turn) {
         const auto first_few = std::span((*orders)[turn]).first(std::min(ranked.size(), kConnectedRouters));
         OrderByPreference(first_few, peers, pool_.options_.cluster.zone, turn);
       }
       orders_ = std::move(orders);
-      links_->Keep(peers, ranked, kConnectedRouters);
+      links_->Keep(peers, ranked, connected);
     });
   }
 

@@ -1,6 +1,7 @@
 #include "routing/peers.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sheaf {
 
@@ -44,6 +45,14 @@ void OrderByPreference(std::span<PeerId> candidates, const std::vector<Peer>& pe
     if (((turn / group.size()) + thread) % 2 == 1) std::ranges::reverse(group.subspan(1));
     turn += thread;
   }
+}
+
+size_t AddStandby(std::span<PeerId> ranked, size_t few, const std::vector<Peer>& peers,
+                  const std::string& zone) {
+  const auto far = std::ranges::find_if(ranked, [&](PeerId id) { return peers[id].info.zone != zone; });
+  if (zone.empty() || far == ranked.end() || std::cmp_less(far - ranked.begin(), few)) return few;
+  std::rotate(ranked.begin() + static_cast<ptrdiff_t>(few), far, far + 1);
+  return few + 1;
 }
 
 }  // namespace sheaf

@@ -48,4 +48,9 @@ class PeerTable {
 void OrderByPreference(std::span<PeerId> candidates, const std::vector<Peer>& peers, const std::string& zone,
                        uint64_t turn, size_t thread = 0);
 
+// If the first `few` are all in the zone, they could be lost together, so the best peer of another zone moves
+// up behind them. Returns how many to stay connected to.
+size_t AddStandby(std::span<PeerId> ranked, size_t few, const std::vector<Peer>& peers,
+                  const std::string& zone);
+
 }  // namespace sheaf

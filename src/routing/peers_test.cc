@@ -5,6 +5,18 @@
 namespace sheaf {
 namespace {
 
+TEST(AddStandby, KeepsAPeerOfAnotherZoneOnlyIfTheFirstFewHaveNone) {
+  std::vector<Peer> peers;
+  for (const char* zone : {"a", "a", "a", "a", "b", "b"}) peers.push_back({.info = {.zone = zone}});
+  std::vector<PeerId> ranked = {0, 1, 2, 3, 4, 5};
+  EXPECT_EQ(AddStandby(ranked, 3, peers, ""), 3);
+  EXPECT_EQ(AddStandby(ranked, 5, peers, "a"), 5);
+  EXPECT_EQ(AddStandby(std::span(ranked).first(4), 3, peers, "a"), 3) << "there is no other zone";
+  EXPECT_EQ(ranked, (std::vector<PeerId>{0, 1, 2, 3, 4, 5}));
+  EXPECT_EQ(AddStandby(ranked, 3, peers, "a"), 4);
+  EXPECT_EQ(ranked, (std::vector<PeerId>{0, 1, 2, 4, 3, 5}));
+}
+
 TEST(OrderByPreference, AnEnginesThreadsShareAFirstChoiceAndSplitItsLoadWhenItFails) {
   const std::vector<Peer> peers = {{.info = {.zone = "a"}}, {.info = {.zone = "b"}}, {.info = {.zone = "c"}}};
   for (const std::string zone : {"", "b"}) {
