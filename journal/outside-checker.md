@@ -209,3 +209,27 @@ all 81 segments over 132 KiB. With syncs turned into no-ops, the same script los
 Not covered: a cut aimed at a compaction, which writes the same way, and a disk that refuses direct writes. The checker
 also does not judge the hedge budget, the batch window or the choice of a client's thread, which changed since `0aefe36`;
 it shows only that answers stayed right and in order, and that lookups ended near their deadlines at the latest.
+
+## The loss of a zone
+
+Since `4f28946`, a client whose three routers are all in its zone keeps a fourth connected, from another zone. The checker's
+cluster has only three routers, so it never runs that code. The test was instead
+[four cuts on separate machines](../docs/guarantees.md#a-zone-is-cut-off), with four routers a zone. They are all the cuts that were run.
+
+The first search passed 2,400 requests/s and failed 3,000. Every miss at 3,000 was on one rankers' machine of zone A, which lost
+about half of its time to its host. Both cuts passed at 60% of 2,400, but that load was light for the servers. So the machine was
+replaced, and a second search passed 4,400 and failed 5,200. In that search, two server machines applied their pauses 30 s late,
+by a mistake in their start time. Two more cuts ran at 60% of 4,400.
+
+| Zone cut off | Requests/s | Misses of its rankers: in the 9 s before | In the cut's first second | In its other 24 s | In the 11 s after |
+|---|---|---|---|---|---|
+| A, with the slow machine | 1,440 | 13 | 31 of 435 | 41 of 11,599 | 41 |
+| B | 1,440 | 0 | 0 of 488 | 0 of 11,596 | 0 |
+| C | 2,640 | 0 | 22 of 918 | 60 of 21,083 | 0 |
+| A | 2,640 | 0 | 72 of 848 | 127 of 21,322 | 17 |
+
+The outage of 7 s is gone: in their worst 100 ms, a cut zone's rankers still had 52% on time. The margin is small, though. Over
+the 25 s of the last cut they had 99.10%, and in the third run zone A's rankers had 99.18% though their zone was not cut.
+
+Not covered: 180 shards, where the earlier runs missed the gate; a publish during the cut; a client that starts during it; and
+the old client on these machines. The publisher's ranker, at 2 requests/s, is counted in every zone's figures.
