@@ -37,6 +37,11 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
+def has_stopped(pid: int) -> bool:
+    """A process's threads run on after SIGSTOP, until one of them is scheduled to take the signal."""
+    return "\nState:\tT" in Path(f"/proc/{pid}/status").read_text()
+
+
 class Cluster:
     """A running cluster. It can be passed wherever a path to one is taken."""
 
@@ -68,6 +73,7 @@ class Cluster:
         try:
             for pid in pids:
                 os.kill(pid, signal.SIGSTOP)
+            wait_until(lambda: all(map(has_stopped, pids)))
             yield
         finally:
             for pid in pids:
