@@ -59,7 +59,7 @@ saturated.
 Hedges use a thirtieth of their budget, so we tried spending more: when all but one or two calls of a batch have ended, hedge
 those 0.3 to 0.5 ms later (`experiments/read-path/sharing.patch`). At 48,000 requests/s p99 was 5.5 and 7.2 ms, against
 4.8 ms without. With 1 ms of delay at 1,000 requests/s, a full run had 99.35% on time, against 99.65%. One run each, so
-the loss is not certain, but there was no gain: a late batch is mostly late in its own thread. Dropped.
+the loss is not certain, but there was no gain: a late batch is mostly late in its own thread. Dropped. [Hedging outliers](a-slow-network.md#hedging-outliers) did better.
 
 ## What the outside checker found
 

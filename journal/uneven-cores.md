@@ -48,6 +48,8 @@ with the log's "offering" line, and the run starts 0.7 s after it.
 
 ## Left open
 
+The episode below was [later traced and removed](a-slow-network.md#the-stall-at-a-retirement); both suspects were wrong.
+
 Many runs have one episode about 7.2 s in, even at half the max rate. That is near the time at which the version from before the
 rebalance retires, and 180 nodes free its memory at once. We have not confirmed the cause. One suspect is that the store's thread, which has
 idle priority, holds the process's memory map while it unmaps. Another is the hypervisor taking the pages back.

@@ -164,6 +164,18 @@ shards, so its fan-out nearly doubled, from 15 to 28. It was not repeated.
 3,400 requests/s that machine had 95.7% on time, and the whole run 98.6%; one small cluster of four passed at 950. Those jobs
 now run on the control machine.
 
+## 6. Left open
+
+**Overload from thousands of rankers.** Each client thread starts with 64 hedges in hand. That is a second's work for a busy client, but half
+a minute's at 2 requests/s, so 2,500 of them can double the load just when the routers are slow. A router that queues a quiet ranker's only lookup
+for 200 ms also looks silent, and leaving it is then free. Both fit the collapse, and neither has been tested. We would try a depth that follows the
+calls in flight, and a probe before judging silence.
+
+**A zone that holds the leader.** On emulated hosts, some cuts of a zone stall nearly all lookups for 0.4 s, starting 2.1 to 2.5 s after the cut. We
+took it for a regression: alternating, `33abf04` passed six of six and `4f28946` three of six. On another machine it came with the early hedges
+and the longer window both off, and once in three runs of `33abf04`. Of six runs of the new code, the three that failed had a second election and the others none,
+though the old code's failing run logged none. We suspect 90 nodes on shared cores all shaking hands with the new leader at once. Separate machines passed such a cut at 100 ms.
+
 ## Slow hosts on one machine
 
 The first quiet run missed the gate with a slow shard host (98.9%) and a slow router (97.3%), each in one burst of under
