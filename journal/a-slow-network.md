@@ -75,6 +75,21 @@ We had suspected the memory map's lock, or the hypervisor. It was `unlink`. A se
 Freeing those pages holds the allocator's lock, and every socket on the machine spun on it. The head is now 128 KiB, and the tail one block. In two calm runs each, 34 to 40% of
 that tenth of a second was late before, and none after.
 
+## What it costs elsewhere
+
+Alternating probes of 2 s in plain text, with no delay, on 24 cores of Zen 3; three runs each:
+
+| | `33abf04` | `4f28946` |
+|---|---|---|
+| Direct at 10,000 requests/s: p50, ms | 2.6, 1.9, 2.1 | 2.6, 2.6, 2.6 |
+| Its CPU a request, us | 654, 580, 591 | 536, 536, 543 |
+| Direct at 34,000: on time | 97.9, 98.6, 99.94% | 100, 100, 100% |
+| 120 quiet rankers at 6,000: p50, ms | 2.3, 2.3, 2.2 | 2.5, 2.7, 2.5 |
+| At 9,000: on time | 96.3, 100, 99.99% | 97.9, 96.0, 100% |
+| At 12,000 | 96.3, 96.7, 95.4% | 97.5, 96.6, 93.0% |
+
+A light load waits up to half a millisecond longer, for about a tenth less CPU. Quiet rankers' probes gained nothing.
+
 ## Results
 
 Full runs with the delay, in series fixed beforehand; each cell has `stolen_cores` for every run. [The manual](../docs/performance.md#at-1000-requestss) has the last series in full.
