@@ -17,6 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from experiments.growth.variant import make_variant
 from tests.checker.service import PROGRAMS, eventually, is_healthy
 from tests.hosts.deployment import Deployment
 from tests.hosts.host import BRIDGE, Host, enter_namespaces, loss_rules, make_switch, run
@@ -65,19 +66,11 @@ class Experiment:
             host.set_mtu(arguments.mtu)
             host.boot()
         run("ip", "link", "set", BRIDGE, "mtu", arguments.mtu, "gso_max_segs", 1)
-        self._workload = self._with_deadline(arguments.workload)
+        self._workload = arguments.folder / "workload"
+        make_variant(arguments.workload.absolute(), self._workload, arguments.deadline_ms, ids=0)
         self._await_health()
         self._service.ask("publish", self._workload / "v1").json()
         self._max_rate = self._probe(arguments.rates)
-
-    def _with_deadline(self, workload: Path) -> Path:
-        folder: Path = self._arguments.folder / "workload"
-        folder.mkdir()
-        spec = json.loads((workload / "workload.json").read_text())
-        (folder / "workload.json").write_text(json.dumps(spec | {"deadline_ms": self._arguments.deadline_ms}))
-        for part in filter(Path.is_dir, workload.iterdir()):
-            (folder / part.name).symlink_to(part.absolute())
-        return folder
 
     def _status(self) -> dict[str, Any]:
         reply = self._service.ask("status")
