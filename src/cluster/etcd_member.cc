@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "cluster/ports.h"
 #include "cluster/process_lock.h"
 #include "pki/certificates.h"
 
@@ -81,11 +82,22 @@ Result<Arguments> Rejoin(const LocalCluster& cluster, const LocalProcess& member
   std::vector<LocalProcess> members = cluster.WithRole(ProcessRole::kEtcd);
   std::vector<LocalProcess> others = members;
   std::erase_if(others, [&](const LocalProcess& other) { return other.name == member.name; });
+  const std::string turns = cluster.RunDir() / "rejoining";
+  SHEAF_TRY(MakeFolders(turns));
+  SHEAF_ASSIGN(const Fd turn, LockFolder(turns));
   SHEAF_ASSIGN(const std::vector<EtcdMember> listed,
                ReplaceEtcdMember(EtcdOptionsFor(cluster, others), Url(cluster, member.extra_port)));
   std::erase_if(members, [&](const LocalProcess& other) {
     return std::ranges::find(listed, Url(cluster, other.extra_port), &EtcdMember::peer_url) == listed.end();
   });
+  // etcd checks the list against whichever member it asks first, and exits if that one is behind.
+  for (const LocalProcess& other : members) {
+    if (other.name == member.name || !IsListening(other.port)) continue;
+    SHEAF_ASSIGN(const std::vector<EtcdMember> known, ListEtcdMembers(EtcdOptionsFor(cluster, {other})));
+    if (!std::ranges::is_permutation(known, listed, {}, &EtcdMember::id, &EtcdMember::id)) {
+      return Error(Code::kUnavailable, other.name, " does not know of this member yet");
+    }
+  }
   return Arguments{"--initial-cluster-state=existing", InitialCluster(cluster, members)};
 }
 
@@ -118,6 +130,10 @@ EtcdOptions EtcdOptionsFor(const LocalCluster& cluster, const std::vector<LocalP
   return options;
 }
 
+bool HasEtcdData(const LocalCluster& cluster, const LocalProcess& member) {
+  return PathExists(cluster.DataDir(member.name) / "member/wal");
+}
+
 EtcdStart ChooseEtcdStart(const std::vector<EtcdDisk>& disks, size_t member) {
   if (disks[member] == EtcdDisk::kInvited) return EtcdStart::kAccept;
   if (disks[member] == EtcdDisk::kErased) {
@@ -130,9 +146,9 @@ EtcdStart ChooseEtcdStart(const std::vector<EtcdDisk>& disks, size_t member) {
 EtcdStart ChooseEtcdStart(const LocalCluster& cluster, const LocalProcess& member) {
   std::vector<EtcdDisk> disks;
   for (const LocalProcess& each : cluster.WithRole(ProcessRole::kEtcd)) {
-    disks.push_back(PathExists(cluster.DataDir(each.name) / "member/wal") ? EtcdDisk::kHasData
-                    : PathExists(InvitationPath(cluster, each))           ? EtcdDisk::kInvited
-                                                                          : EtcdDisk::kErased);
+    disks.push_back(HasEtcdData(cluster, each)                  ? EtcdDisk::kHasData
+                    : PathExists(InvitationPath(cluster, each)) ? EtcdDisk::kInvited
+                                                                : EtcdDisk::kErased);
   }
   return ChooseEtcdStart(disks, member.replica.value_or(0));
 }

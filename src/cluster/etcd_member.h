@@ -13,6 +13,9 @@ namespace sheaf {
 // How to reach these members of the cluster's etcd, as a controller would.
 EtcdOptions EtcdOptionsFor(const LocalCluster& cluster, const std::vector<LocalProcess>& members);
 
+// False from the loss of a member's disk until it has been let in again.
+bool HasEtcdData(const LocalCluster& cluster, const LocalProcess& member);
+
 enum class EtcdDisk : uint8_t {
   kHasData,
   kInvited,  // Empty, and named in a new cluster that it has not joined yet.

@@ -35,6 +35,11 @@ std::string LastLine(const std::string& path) {
   return last;
 }
 
+// etcd listens before it joins. Until it has, it may yet exit, and it counts as erased.
+bool HasStarted(const LocalCluster& cluster, const LocalProcess& process) {
+  return IsListening(process.port) && (process.role != ProcessRole::kEtcd || HasEtcdData(cluster, process));
+}
+
 // An erased etcd member listens only once the others have let it in, which needs all that have data.
 bool WaitsForEtcdQuorum(const LocalCluster& cluster, const LocalProcess& process) {
   if (process.role != ProcessRole::kEtcd || ChooseEtcdStart(cluster, process) != EtcdStart::kRejoin)
@@ -124,7 +129,7 @@ Status LocalCluster::Start(const std::vector<std::string>& names) const {
   const Time deadline = Now() + kStartTimeout;
   for (const std::string& name : names) {
     SHEAF_ASSIGN(const LocalProcess process, Find(name));
-    while (!IsListening(process.port) && !WaitsForEtcdQuorum(*this, process)) {
+    while (!HasStarted(*this, process) && !WaitsForEtcdQuorum(*this, process)) {
       SHEAF_TRY(CheckRunning(name));
       if (Now() > deadline)
         return Error(Code::kDeadlineExceeded, name, " is not listening: see ", LogPath(name));

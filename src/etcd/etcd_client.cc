@@ -294,6 +294,14 @@ std::vector<EtcdMember> ToMembers(const google::protobuf::RepeatedPtrField<pb::M
   return list;
 }
 
+Result<std::vector<EtcdMember>> List(Members& members) {
+  pb::MemberListResponse listed;
+  SHEAF_TRY(members.Retry([&](const Channel& channel, grpc::ClientContext& context) {
+    return pb::Cluster::Stub(channel).MemberList(&context, {}, &listed);
+  }));
+  return ToMembers(listed.members());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options) {
@@ -301,15 +309,20 @@ Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options) {
   return std::unique_ptr<KvStore>(std::make_unique<EtcdStore>(std::move(members)));
 }
 
+Result<std::vector<EtcdMember>> ListEtcdMembers(const EtcdOptions& options) {
+  SHEAF_ASSIGN(const auto members, Members::Create(options));
+  return List(*members);
+}
+
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdOptions& options, const std::string& peer_url) {
   SHEAF_ASSIGN(const auto members, Members::Create(options));
-  pb::MemberListResponse listed;
-  SHEAF_TRY(members->Retry([&](const Channel& channel, grpc::ClientContext& context) {
-    return pb::Cluster::Stub(channel).MemberList(&context, {}, &listed);
-  }));
-  std::vector<EtcdMember> list = ToMembers(listed.members());
-  if (const auto old = std::ranges::find(list, peer_url, &EtcdMember::peer_url); old != list.end()) {
-    if (old->name.empty()) return list;  // An earlier attempt added it.
+  SHEAF_ASSIGN(std::vector<EtcdMember> list, List(*members));
+  const auto old = std::ranges::find(list, peer_url, &EtcdMember::peer_url);
+  if (old != list.end() && old->name.empty()) return list;  // An earlier attempt added it.
+  if (const auto joining = std::ranges::find(list, "", &EtcdMember::name); joining != list.end()) {
+    return Error(Code::kUnavailable, "etcd: the member at ", joining->peer_url, " is joining");
+  }
+  if (old != list.end()) {
     pb::MemberRemoveRequest request;
     request.set_id(old->id);
     pb::Ignored ignored;

@@ -30,8 +30,14 @@ struct EtcdMember {
   std::string peer_url;
 };
 
+// The members, as far as the one that answers has applied the changes to them.
+Result<std::vector<EtcdMember>> ListEtcdMembers(const EtcdOptions& options);
+
 // Makes room for a member that lost its disk: removes the member at `peer_url`, and adds one there that has
 // not started. Returns all members. It needs a quorum of the others, and can be repeated after any failure.
+//
+// It fails while another member has been added and has not started: that one would exit on finding a list
+// other than the one it was given. So callers must take turns.
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdOptions& options, const std::string& peer_url);
 
 }  // namespace sheaf
