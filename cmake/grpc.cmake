@@ -23,6 +23,10 @@ add_library(sheaf::grpc_static ALIAS grpc_static)
 target_link_libraries(grpc_static INTERFACE "-Wl,--start-group,${archives},--end-group" OpenSSL::SSL
                                             OpenSSL::Crypto Threads::Threads ${CMAKE_DL_LIBS})
 
+add_library(grpc_outlives_main STATIC ${CMAKE_CURRENT_LIST_DIR}/grpc_outlives_main.cc)
+target_link_libraries(grpc_outlives_main PRIVATE OpenSSL::Crypto)
+target_link_libraries(grpc_static INTERFACE grpc_outlives_main -Wl,--undefined=SheafKeepOpenSslAtExit)
+
 if(SHEAF_TSAN)
   add_library(grpc_threads_under_tsan STATIC ${CMAKE_CURRENT_LIST_DIR}/grpc_threads_under_tsan.cc)
   target_include_directories(grpc_threads_under_tsan PRIVATE ${PROJECT_SOURCE_DIR}/src)
