@@ -42,6 +42,14 @@ member, and only then becomes etcd, under the same pid. With two members erased 
 restarted with `--force-new-cluster`. It may be behind, which is safe only because the controllers compare the catalog
 with the shard nodes' before they write.
 
+Two erased members first rejoined side by side. We reasoned that Raft would order them, since after the first is added the
+second needs its vote. But etcd 3.4 can commit both additions before the first member has started. That one then finds a
+member that it was not told of, and exits with "member count is unequal". On a quiet machine this hardly ever happens. With 24
+clusters at once it took 8 of 105 rejoins, and half of those after `start` had reported success, since etcd listens before it joins.
+
+Now they take turns under a lock, none is added while another has not started, each waits until the running members list it, and
+`start` waits for the member's log to exist. The same load then passed 288 of 288.
+
 ## Result
 
 For 180 shards x 3 replicas with TLS, on 32 cores (one run, unoptimised build, no routers): `up` 2.6 s, `ps` 12 ms,

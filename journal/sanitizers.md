@@ -25,5 +25,12 @@ AddressSanitizer kills one. `scripts/sanitized.sh` sends every process's reports
 into a temporary that was already gone. `Result::status()` now returns a copy when called on a temporary, which
 removes the whole kind.
 
+**A leak that was a crash.** One ASan run in eight, on a loaded machine, reported two blocks of 904 bytes from OpenSSL, with
+no caller. That is the size of a thread's error queue, so we suspected OpenSSL's exit handler of running under gRPC's
+threads. Stopping healthy controllers some thousands of times showed nothing. Stopping them just after etcd members had been
+killed or paused, so that gRPC was still dialling, gave 8 crashes in 720 exits: its resolver thread was reading a key with
+tables that the handler had freed. (Each exit was drawn out by 60 ms.) With `OPENSSL_INIT_NO_ATEXIT` there were none in 1,440.
+The leak itself was never seen again, before or after. Reports now name the command line.
+
 **Tests at `-O0` under ASan** were tried, to shorten CI. Side by side, once, the build fell from 126 s to 100 s and the
 tests rose from 64 s to 88 s, so they stay at `-O1`.

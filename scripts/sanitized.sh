@@ -8,7 +8,7 @@ shift
 mkdir -p "$reports"
 rm -f "$reports"/report.*
 
-options=log_path=$reports/report:print_stacktrace=1
+options=log_path=$reports/report:print_stacktrace=1:print_cmdline=1
 suppressions=$(realpath "$(dirname "$0")/tsan-suppressions.txt")
 ASAN_OPTIONS=$options UBSAN_OPTIONS=$options TSAN_OPTIONS=$options:suppressions=$suppressions "$@"
 result=$?

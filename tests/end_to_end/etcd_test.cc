@@ -1,4 +1,6 @@
 // The contract of KvStore, held against both the fake and a real etcd; then etcd through faults.
+#include <openssl/crypto.h>
+
 #include <csignal>
 #include <thread>
 
@@ -95,6 +97,16 @@ void CheckLeases(KvStore& store, const std::function<void()>& pass_time) {
     pass_time();
     return !store.Get("held")->has_value();
   }));
+}
+
+[[noreturn]] void ExitAndTellIfOpenSslIsTornDown() {
+  OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr);
+  OPENSSL_atexit([] { _Exit(1); });
+  std::exit(0);
+}
+
+TEST(GrpcDeathTest, OpenSslStaysUsableWhileTheProgramExits) {
+  EXPECT_EXIT(ExitAndTellIfOpenSslIsTornDown(), ::testing::ExitedWithCode(0), "");
 }
 
 TEST(KvStoreTest, TheFakeKeepsTheContract) {
