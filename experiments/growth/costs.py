@@ -18,6 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from experiments.growth.variant import make_variant
+
 DEADLINE_MS = 1000  # so that a late request still counts its work
 RATE = 200
 RUN_S = 8
@@ -48,6 +50,17 @@ class Cluster:
         flags = ["--cluster", self.folder, "--loaded", self.sheaf("status")["version"], "--no-faults"]
         return self.call("sheaf-bench", "run", workload, *flags, *words)
 
+    def bench_together(self, workload: Path, *words: object) -> Any:
+        """Several generators, since one process may not have the open files for all the rankers."""
+        parts = [workload / f"part{index}" for index in range(GENERATORS)]
+        with ThreadPoolExecutor(GENERATORS) as pool:
+            first, *_ = pool.map(
+                lambda part: self.bench(workload, *words, "--save", part, *["--follow"] * (part != parts[0])),
+                parts,
+            )
+        own = {key: first[key] for key in ("server_cpu_us_per_request", "offered", "stolen_cores")}
+        return self.call("sheaf-bench", "merge", *parts) | own
+
     def by_role(self, measure: Any) -> Counter[str]:
         totals: Counter[str] = Counter()
         for process in self.sheaf("cluster", "ps"):
@@ -62,17 +75,6 @@ def cpu_ms(process: Path) -> int:
 
 def open_files(process: Path) -> int:
     return len(list((process / "fd").iterdir()))
-
-
-def variant(workload: Path, folder: Path, versions: int) -> Path:
-    folder.mkdir()
-    spec = json.loads((workload / "workload.json").read_text())
-    spec |= {"deadline_ms": DEADLINE_MS, "versions": spec["versions"][:versions]}
-    (folder / "workload.json").write_text(json.dumps(spec))
-    for version in spec["versions"]:
-        (folder / version["dir"]).symlink_to(workload / version["dir"])
-    (folder / "requests").symlink_to(workload / "requests")
-    return folder
 
 
 def show(what: str, figures: object) -> None:
@@ -100,34 +102,17 @@ def measure_costs(cluster: Cluster, workload: Path, lanes: int) -> None:
     show("copies on a node", Counter(node["copies"] for node in nodes))
 
 
-def run_generators(cluster: Cluster, workload: Path, rankers: int, rate_each: int) -> Any:
-    """Several, since one process may not have the open files for all the rankers."""
-    share = rankers // GENERATORS
-    flags = [
-        "--rankers",
-        share,
-        "--rate",
-        share * rate_each,
-        "--duration",
-        REACH_RUN_S,
-        "--start-at",
-        time.time() + TIME_TO_WARM_UP_S + rankers / RANKERS_CONNECTED_PER_S,
-    ]
-    parts = [workload / f"part{index}" for index in range(GENERATORS)]
-    with ThreadPoolExecutor(GENERATORS) as pool:
-        first, *_ = pool.map(
-            lambda part: cluster.bench(workload, *flags, "--save", part, *["--follow"] * (part != parts[0])),
-            parts,
-        )
-    own = {key: first[key] for key in ("server_cpu_us_per_request", "offered")}
-    return cluster.call("sheaf-bench", "merge", *parts) | own
+def start_time(rankers: int) -> float:
+    return time.time() + TIME_TO_WARM_UP_S + rankers / RANKERS_CONNECTED_PER_S
 
 
 def measure_reach(cluster: Cluster, workload: Path, rankers: int) -> None:
     """A ranker sees a version at its next request, so the longest gap in anyone's arrivals counts too."""
     for count, rate_each in itertools.product((FEW_RANKERS, rankers), RATES_PER_RANKER):
         cluster.sheaf("publish", workload / "v1")
-        result = run_generators(cluster, workload, count, rate_each)
+        share = count // GENERATORS
+        flags = ["--rankers", share, "--rate", share * rate_each, "--duration", REACH_RUN_S]
+        result = cluster.bench_together(workload, *flags, "--start-at", start_time(count))
         control_ms = result["server_cpu_us_per_request"]["control"] * result["offered"] / 1000
         figures = {
             key: result[key] for key in ("wrong", "fates", "publish_s", "visible_s", "p50_ms", "p99_ms")
@@ -142,10 +127,12 @@ def main() -> None:
     cluster = Cluster(programs, scratch)
     try:
         cluster.sheaf("cluster", "up", "--shards", shards, "--routers", 4, "--router-threads", 3)
+        variant = scratch / "workload"
+        make_variant(workload, variant, DEADLINE_MS, versions=3 if rankers else 1)
         if rankers:
-            measure_reach(cluster, variant(workload, scratch / "workload", 3), rankers[0])
+            measure_reach(cluster, variant, rankers[0])
         else:
-            measure_costs(cluster, variant(workload, scratch / "workload", 1), lanes)
+            measure_costs(cluster, variant, lanes)
     finally:
         cluster.sheaf("cluster", "down")
         shutil.rmtree(scratch)

@@ -35,7 +35,7 @@ bench_180() { bench "$@" --shards 180 --rankers 100 --client-cores 3 --router-co
 
 measure() { # FOLDER_NAME SHARDS LANES [RANKERS]
   echo "$*"
-  "$python" experiments/growth/costs.py "$programs" "$scratch/cluster" "$scratch/$1" "${@:2}" 2>&1 | tail -n 9
+  "$python" -m experiments.growth.costs "$programs" "$scratch/cluster" "$scratch/$1" "${@:2}" 2>&1 | tail -n 9
 }
 
 for part in "${@:2}"; do
@@ -86,6 +86,12 @@ for part in "${@:2}"; do
   rankers)
     workload small kestrel --scale 0.1
     measure small 60 0 2500
+    ;;
+  overload)
+    workload small kestrel --scale 0.1
+    # shellcheck disable=SC2086 # a list
+    "$python" -m experiments.growth.overload "$programs" "$scratch/cluster" "$scratch/small" \
+      ${LOADS:-100,25,10000 100,2500,10000 1000,2500,3500 1000,2500,10000} 2>&1 | tail -n 6
     ;;
   many-rows)
     for millions in 20 200; do

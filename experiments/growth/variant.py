@@ -1,4 +1,4 @@
-"""A workload with another deadline, or smaller requests. It needs no NumPy."""
+"""A workload with another deadline, smaller requests or fewer versions. It needs no NumPy."""
 
 import itertools
 import json
@@ -32,10 +32,13 @@ def shorten_requests(source: Path, folder: Path, tables: int, kept_tables: int) 
     write_npy(folder / "lengths.npy", kept, (len(kept) // tables, tables))
 
 
-def make_variant(source: Path, folder: Path, deadline_ms: float, ids: int) -> None:
+def make_variant(
+    source: Path, folder: Path, deadline_ms: float, ids: int = 0, versions: int | None = None
+) -> None:
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir()
     spec = json.loads((source / "workload.json").read_text()) | {"deadline_ms": deadline_ms}
+    spec["versions"] = spec["versions"][:versions]
     (folder / "workload.json").write_text(json.dumps(spec))
     for part in filter(Path.is_dir, source.iterdir()):
         if ids and part.name == "requests":
