@@ -9,6 +9,10 @@ namespace sheaf {
 namespace {
 
 constexpr double kBudgetPerCall = 0.03;
+// Thousands of quiet clients may spend their savings together, so a client saves no more than a few hedges
+// and the calls that it makes in this time.
+constexpr double kLeastBudgetDepth = 3;
+constexpr Duration kSavedTraffic = 500ms;
 constexpr Duration kShortestDelay = 2ms;
 // A call that is this far beyond the others is hedged at once, unless that would eat into the budget's
 // reserve.
@@ -19,8 +23,8 @@ constexpr Duration kProbeInterval = 10ms;
 constexpr int kMaxProbeDoublings = 9;
 constexpr Duration kEscortInterval = 1ms;
 constexpr Duration kLeastEscortMargin = 1ms;
-// A peer that says nothing at all for this long is not merely busy, so leaving it costs no budget.
-constexpr Duration kSilenceBeforeFailingOver = 200ms;
+constexpr Duration kSilenceBeforeProbing = 150ms;
+constexpr Duration kSilenceAfterProbing = 50ms;
 constexpr Duration kSilenceBeforeReconnecting = 1s;
 // When every candidate is down or has refused, the call goes round again, for long enough that a
 // connection can be made although its first packet was lost.
@@ -51,7 +55,7 @@ void HedgedCaller::Start(Call& call, Time now) {
   active_.push_back(&call);
   call.give_up_at_ = now + std::min(kPatience, (call.deadline - now) / 2);
   counters_.calls.Add();
-  budget_ = std::min(budget_ + kBudgetPerCall, kBudgetDepth);
+  EarnBudget(now);
   Advance(call, now);
 }
 
@@ -102,6 +106,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   const Attempt attempt = *found;
   peer.attempts.erase(found);
   peer.last_heard = now;
+  peer.answered_up_to = std::max(peer.answered_up_to, attempt.sent);
   ForgetEscort(id);
   const Duration latency = now - attempt.sent;
   if (attempt.call == nullptr) {
@@ -321,13 +326,46 @@ void HedgedCaller::Hedge(Call& call, Time now) {
     Suspect(id, now);
     last_news = std::max(last_news, peers_[id].last_heard);
   }
-  const bool silent = now - last_news >= kSilenceBeforeFailingOver;
+  const Time silent_at = last_news + kSilenceBeforeProbing;
   // A hedge that would come too late only takes time from calls that could still succeed.
   const bool useful = now + (calls_.mean() * 3 / 4) < call.deadline;
-  if (useful && Choose(call, now) >= 0 && (silent || SpendBudget()) && SendToNext(call, now)) return;
+  if (const int next = useful ? Choose(call, now) : -1; next >= 0) {
+    const bool stranded = now >= silent_at && IsStranded(call, call.candidates[next], now);
+    if ((stranded || SpendBudget()) && SendToNext(call, now)) return;
+  }
   // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
   call.refused_by_ = 0;
-  Schedule(call, now + std::max(kRetryInterval, LearnedDelay()));
+  Schedule(call, std::max(now + kRetryInterval, std::min(now + LearnedDelay(), silent_at)));
+}
+
+// Whether the call's peers ignore a probe while `other` answers a later message. Then they are not merely
+// busy, nor is everyone, so leaving them costs no budget.
+bool HedgedCaller::IsStranded(const Call& call, PeerId other, Time now) {
+  Time probed;
+  for (uint64_t late = call.waiting_on_; late != 0; late &= late - 1)
+    probed = std::max(probed, ProbeOnce(call.candidates[std::countr_zero(late)], now));
+  if (now - probed < kSilenceAfterProbing) return false;
+  if (peers_[other].answered_up_to > probed) return true;
+  ProbeOnce(other, now);
+  return false;
+}
+
+// Returns when the peer's unanswered probe left.
+Time HedgedCaller::ProbeOnce(PeerId id, Time now) {
+  const auto probe = std::ranges::find_if(peers_[id].attempts, &Attempt::probe);
+  if (probe != peers_[id].attempts.end()) return probe->sent;
+  Probe(id, now);
+  return now;
+}
+
+void HedgedCaller::EarnBudget(Time now) {
+  if (escorts_) {
+    const std::chrono::duration<double> idle = now - std::exchange(last_call_, now);
+    recent_calls_ = 1 + (recent_calls_ / (1 + (idle / kSavedTraffic)));
+    const double depth = std::min(kLeastBudgetDepth + recent_calls_, kMostBudgetDepth);
+    budget_ *= depth / std::exchange(budget_depth_, depth);  // it stays as full as it was
+  }
+  budget_ = std::min(budget_ + kBudgetPerCall, budget_depth_);
 }
 
 bool HedgedCaller::SpendBudget() {

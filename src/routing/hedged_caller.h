@@ -19,7 +19,8 @@ using PeerId = uint32_t;
 
 // A call goes to the first candidate that is connected and not under suspicion. If no reply has come after a
 // delay learned from recent calls, that peer falls under suspicion and, budget permitting, the call also goes
-// to the next. A refusal or a lost connection moves the call on at once, outside the budget.
+// to the next. A refusal or a lost connection moves the call on at once, outside the budget. So does a long
+// silence, if a probe shows that it is this peer's alone.
 //
 // A suspect is sent only probes, or calls that have nowhere better to go, until it answers promptly. Probes
 // wait longer after each relapse, since a peer may answer them and still fail its calls.
@@ -85,7 +86,7 @@ class HedgedCaller {
     kNone,
     kHedges,   // and steering
     kRests,    // with hedges; for peers that are equally near
-    kEscorts,  // with hedges; for peers whose calls take much longer than a round trip
+    kEscorts,  // with hedges; for routers, which have many callers and take much longer than a round trip
   };
 
   HedgedCaller(Transport& transport, Defences defences, Counters& counters)
@@ -123,6 +124,7 @@ class HedgedCaller {
     Time probe_at;
     size_t abandoned = 0;  // attempts with no call
     Time last_heard;
+    Time answered_up_to;  // when the newest attempt that it has answered left
     Time last_escort;
     Duration lag{};  // how much longer than recent_latency_ its last few calls took
     Time rests_until;
@@ -142,6 +144,7 @@ class HedgedCaller {
   void Suspect(PeerId id, Time now);
   void LookAfter(PeerId id, Time now);
   void Probe(PeerId id, Time now);
+  Time ProbeOnce(PeerId id, Time now);
   void SendEscort(PeerId id, Time now);
   void ForgetEscort(PeerId id);
   void HedgeAllAt(PeerId id, Time now);
@@ -149,12 +152,14 @@ class HedgedCaller {
   bool SendToNext(Call& call, Time now);
   void Advance(Call& call, Time now);
   void Hedge(Call& call, Time now);
+  bool IsStranded(const Call& call, PeerId other, Time now);
   void OnRefusal(Call& call, uint32_t candidate, const Status& why, Time now);
   void Schedule(Call& call, Time when);
   void End(Call& call, const Status& outcome, Time now);
+  void EarnBudget(Time now);
   bool SpendBudget();
 
-  static constexpr double kBudgetDepth = 64;
+  static constexpr double kMostBudgetDepth = 64;
 
   Transport& transport_;
   const bool defences_;
@@ -169,7 +174,10 @@ class HedgedCaller {
   LatencyEstimate calls_;
   LatencyEstimate probes_;
   Duration recent_latency_ = calls_.mean();  // of about the last batch
-  double budget_ = kBudgetDepth;
+  Time last_call_;
+  double recent_calls_ = 0;
+  double budget_depth_ = kMostBudgetDepth;
+  double budget_ = budget_depth_;
 };
 
 }  // namespace sheaf

@@ -9,8 +9,11 @@
 namespace sheaf {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::ElementsAre;
+using ::testing::Ge;
 using ::testing::IsEmpty;
+using ::testing::Le;
 
 struct TestCall final : HedgedCaller::Call {
   Status Accept(Bytes /*reply*/, PeerId /*peer*/) override { return {}; }
@@ -29,6 +32,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     PeerId peer;
     uint64_t attempt;
     bool probe;
+    Time at;
   };
 
   explicit HedgedCallerTest(HedgedCaller::Defences defences = HedgedCaller::Defences::kHedges)
@@ -37,7 +41,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   }
 
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override {
-    sent_.push_back({peer, attempt, payload.bytes.empty()});
+    sent_.push_back({peer, attempt, payload.bytes.empty(), now_});
   }
   void Reconnect(PeerId peer) override { reconnected_.push_back(peer); }
 
@@ -62,6 +66,20 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     Wait(latency);
     Reply(sent_.back());
     return sent_.back().peer;
+  }
+  // Waits, while these peers answer each probe after `lag`.
+  void WaitAnsweringProbes(Duration time, const std::vector<PeerId>& alive, Duration lag = 0ms) {
+    for (const Time until = now_ + time; now_ < until; Wait(1ms)) {
+      for (const Sent sent : std::vector(sent_)) {
+        if (sent.probe && now_ >= sent.at + lag && std::ranges::count(alive, sent.peer) > 0) Reply(sent);
+      }
+    }
+  }
+  void UseUpTheBudget() {
+    for (int i = 0; i < 210; ++i) Start(100ms);
+    Wait(60ms);
+    for (const Sent sent : std::vector(sent_)) Reply(sent);
+    sent_.clear();
   }
   std::vector<PeerId> Destinations() const {
     std::vector<PeerId> peers;
@@ -186,15 +204,36 @@ TEST_F(HedgedCallerTest, HedgesStayWithinBudgetWhenEveryPeerIsSlow) {
 }
 
 TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStillLeavesASilentPeer) {
-  for (int i = 0; i < 210; ++i) Start(100ms);
-  Wait(60ms);
-  for (const Sent sent : std::vector(sent_)) Reply(sent);
-  sent_.clear();
+  UseUpTheBudget();
   Start(3s);
-  Wait(100ms);
+  std::vector<PeerId> others = peers_;
+  std::erase(others, Destinations().at(0));
+  WaitAnsweringProbes(100ms, others);
   EXPECT_EQ(Destinations().size(), 1);
-  Wait(200ms);
+  WaitAnsweringProbes(200ms, others);
   EXPECT_EQ(Destinations().size(), 2);
+}
+
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallFindsTheOnlyPeerThatIsNotSilent) {
+  UseUpTheBudget();
+  Start(3s);
+  ASSERT_THAT(Destinations(), ElementsAre(0));
+  WaitAnsweringProbes(400ms, {2});
+  EXPECT_THAT(Destinations(), ElementsAre(0, 2));
+}
+
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStaysInTheQueueOfAPeerThatAnswersProbes) {
+  UseUpTheBudget();
+  Start(3s);
+  WaitAnsweringProbes(2s, peers_);
+  EXPECT_EQ(Destinations().size(), 1);
+}
+
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStaysWhenEveryPeerIsFarBehind) {
+  UseUpTheBudget();
+  Start(3s);
+  WaitAnsweringProbes(500ms, peers_, 300ms);
+  EXPECT_EQ(Destinations().size(), 1);
 }
 
 TEST_F(HedgedCallerTest, ARefusalOrALostConnectionMovesOnAtOnceAndCostsNoBudget) {
@@ -304,6 +343,41 @@ TEST_F(EscortingCallerTest, AnAnsweredEscortCausesNoHedge) {
 TEST_F(EscortingCallerTest, ACallWithTimeToSpareGoesAlone) {
   ServeOne(100ms);
   EXPECT_EQ(sent_.size(), 1);
+}
+
+// The hedges that a client sends when every router turns slow.
+class SavingsTest : public HedgedCallerTest {
+ protected:
+  SavingsTest() : HedgedCallerTest(HedgedCaller::Defences::kEscorts) {}
+
+  uint64_t HedgesOf(int calls, Duration latency, Duration pause) {
+    const uint64_t before = counters_.hedges.value();
+    for (int i = 0; i < calls; ++i) {
+      sent_.clear();
+      Start(1s);
+      Wait(latency);
+      for (size_t next = 0; next < sent_.size();) Reply(sent_[next++]);
+      Wait(pause);
+    }
+    return counters_.hedges.value() - before;
+  }
+};
+
+TEST_F(SavingsTest, AQuietClientSavesOnlyAFewHedges) {
+  ASSERT_EQ(HedgesOf(5000, 1ms, 500ms), 0);
+  EXPECT_THAT(HedgesOf(30, 100ms, 400ms), AllOf(Ge(4), Le(6)));
+}
+
+TEST_F(SavingsTest, EvenANewClientCanHedgeAllOfABurst) {
+  for (int i = 0; i < 50; ++i) Start(1s);
+  Wait(3ms);
+  EXPECT_EQ(counters_.hedges.value(), 50);
+}
+
+TEST_F(SavingsTest, AClientThatSpentAllWhenBusyCanSoonHedgeWhenQuiet) {
+  UseUpTheBudget();
+  HedgesOf(40, 1ms, 500ms);
+  EXPECT_EQ(HedgesOf(1, 500ms, 0ms), 1);
 }
 
 class UndefendedCallerTest : public HedgedCallerTest {

@@ -164,16 +164,20 @@ Time Intake::Shed(Time now, std::vector<PendingLookup>& refused) {
     refused.push_back(Remove(queue_.back()));
   if (now < shed_at_) return shed_at_;
   shed_at_ = kNever;
+  Duration shortest_wait = 1h;
   std::erase_if(queue_, [&](Waiting& waiting) {
     if (now < ShedAt(waiting.lookup)) {
       shed_at_ = std::min(shed_at_, ShedAt(waiting.lookup));
+      shortest_wait = std::min(shortest_wait, ShedAt(waiting.lookup) - waiting.lookup.arrived);
       return false;
     }
     refused.push_back(Remove(waiting));
     return true;
   });
-  constexpr Duration kLeastInterval = 200us;  // each pass reads the whole queue
-  shed_at_ = std::max(shed_at_, now + kLeastInterval);
+  // Each pass reads the whole queue, which is longer if lookups are patient.
+  constexpr Duration kLeastInterval = 200us;
+  constexpr int kPassesPerWait = 32;
+  shed_at_ = std::max(shed_at_, now + std::max(kLeastInterval, shortest_wait / kPassesPerWait));
   return shed_at_;
 }
 
