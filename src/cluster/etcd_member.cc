@@ -10,7 +10,6 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/status.h"
-#include "cluster/ports.h"
 #include "cluster/process_lock.h"
 #include "pki/certificates.h"
 
@@ -20,6 +19,7 @@ namespace {
 using Arguments = std::vector<std::string>;
 
 constexpr Duration kRejoinPause = 200ms;
+constexpr Duration kCatchUpTime = 5s;
 
 // Holds the new cluster's token. Each cluster has its own, so that it refuses a disk from an earlier one.
 std::string InvitationPath(const LocalCluster& cluster, const LocalProcess& member) {
@@ -78,6 +78,18 @@ Result<Arguments> Accept(const LocalCluster& cluster, const LocalProcess& member
                    InitialCluster(cluster, cluster.WithRole(ProcessRole::kEtcd))};
 }
 
+// A joining member checks its list against whichever member it asks first, and exits if that one is behind.
+// One that does not answer is not waited for, since it may need the new member for a quorum.
+void LetCatchUp(const LocalCluster& cluster, const LocalProcess& member,
+                const std::vector<EtcdMember>& listed) {
+  for (const Time give_up = Now() + kCatchUpTime; Now() < give_up;
+       std::this_thread::sleep_for(kRejoinPause)) {
+    const Result<std::vector<EtcdMember>> known = ListEtcdMembers(EtcdOptionsFor(cluster, {member}));
+    if (!known.ok() || std::ranges::is_permutation(*known, listed, {}, &EtcdMember::id, &EtcdMember::id))
+      return;
+  }
+}
+
 Result<Arguments> Rejoin(const LocalCluster& cluster, const LocalProcess& member) {
   std::vector<LocalProcess> members = cluster.WithRole(ProcessRole::kEtcd);
   std::vector<LocalProcess> others = members;
@@ -90,13 +102,8 @@ Result<Arguments> Rejoin(const LocalCluster& cluster, const LocalProcess& member
   std::erase_if(members, [&](const LocalProcess& other) {
     return std::ranges::find(listed, Url(cluster, other.extra_port), &EtcdMember::peer_url) == listed.end();
   });
-  // etcd checks the list against whichever member it asks first, and exits if that one is behind.
   for (const LocalProcess& other : members) {
-    if (other.name == member.name || !IsListening(other.port)) continue;
-    SHEAF_ASSIGN(const std::vector<EtcdMember> known, ListEtcdMembers(EtcdOptionsFor(cluster, {other})));
-    if (!std::ranges::is_permutation(known, listed, {}, &EtcdMember::id, &EtcdMember::id)) {
-      return Error(Code::kUnavailable, other.name, " does not know of this member yet");
-    }
+    if (other.name != member.name) LetCatchUp(cluster, other, listed);
   }
   return Arguments{"--initial-cluster-state=existing", InitialCluster(cluster, members)};
 }

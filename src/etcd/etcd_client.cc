@@ -69,6 +69,8 @@ class Members {
     return members;
   }
 
+  void DoWithoutLeader() { needs_leader_ = false; }
+
   // Makes a call that is safe to repeat, on one member after another, until one answers.
   Status Retry(const Call& call) {
     const Time give_up = Now() + kCallTimeout;
@@ -89,7 +91,7 @@ class Members {
     const UncheckedByTsan in_grpc;
     const Channel channel = Current();
     grpc::ClientContext context;
-    context.AddMetadata("hasleader", "true");  // A member that is cut off then fails at once.
+    if (needs_leader_) context.AddMetadata("hasleader", "true");  // One that is cut off then fails at once.
     grpc::Status status = CallWithin(timeout, call, channel, context);
     if (!status.ok() && !IsRejection(status)) Abandon(channel);
     return status;
@@ -150,6 +152,7 @@ class Members {
 
   std::vector<std::string> endpoints_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  bool needs_leader_ = true;
   std::mutex mutex_;  // Guards the two below.
   size_t current_ = 0;
   Channel channel_;
@@ -294,14 +297,6 @@ std::vector<EtcdMember> ToMembers(const google::protobuf::RepeatedPtrField<pb::M
   return list;
 }
 
-Result<std::vector<EtcdMember>> List(Members& members) {
-  pb::MemberListResponse listed;
-  SHEAF_TRY(members.Retry([&](const Channel& channel, grpc::ClientContext& context) {
-    return pb::Cluster::Stub(channel).MemberList(&context, {}, &listed);
-  }));
-  return ToMembers(listed.members());
-}
-
 }  // namespace
 
 Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options) {
@@ -311,17 +306,23 @@ Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options) {
 
 Result<std::vector<EtcdMember>> ListEtcdMembers(const EtcdOptions& options) {
   SHEAF_ASSIGN(const auto members, Members::Create(options));
-  return List(*members);
+  members->DoWithoutLeader();  // There may be none until the caller has joined.
+  pb::MemberListResponse listed;
+  SHEAF_TRY(members->Retry([&](const Channel& channel, grpc::ClientContext& context) {
+    return pb::Cluster::Stub(channel).MemberList(&context, {}, &listed);
+  }));
+  return ToMembers(listed.members());
 }
 
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdOptions& options, const std::string& peer_url) {
-  SHEAF_ASSIGN(const auto members, Members::Create(options));
-  SHEAF_ASSIGN(std::vector<EtcdMember> list, List(*members));
+  SHEAF_ASSIGN(std::vector<EtcdMember> list, ListEtcdMembers(options));
   const auto old = std::ranges::find(list, peer_url, &EtcdMember::peer_url);
   if (old != list.end() && old->name.empty()) return list;  // An earlier attempt added it.
   if (const auto joining = std::ranges::find(list, "", &EtcdMember::name); joining != list.end()) {
     return Error(Code::kUnavailable, "etcd: the member at ", joining->peer_url, " is joining");
   }
+  SHEAF_ASSIGN(const auto members, Members::Create(options));
+  SHEAF_TRY(members->FindLiveMember());
   if (old != list.end()) {
     pb::MemberRemoveRequest request;
     request.set_id(old->id);

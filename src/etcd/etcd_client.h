@@ -30,7 +30,7 @@ struct EtcdMember {
   std::string peer_url;
 };
 
-// The members, as far as the one that answers has applied the changes to them.
+// The members, as far as the one that answers has applied the changes to them. It needs no quorum.
 Result<std::vector<EtcdMember>> ListEtcdMembers(const EtcdOptions& options);
 
 // Makes room for a member that lost its disk: removes the member at `peer_url`, and adds one there that has

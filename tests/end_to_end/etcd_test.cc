@@ -154,11 +154,29 @@ TEST(EtcdTest, ErasedMembersRejoinAndKeepTheDataWhileOneDiskSurvives) {
   EXPECT_TRUE(etcd.MemberHas(1, "first"));
   EXPECT_TRUE(etcd.MemberHas(2, "first"));
 
+  etcd.cluster.Wipe({"etcd-0", "etcd-1"});  // The survivor is the last that each asks.
+  ASSERT_OK(etcd.cluster->Start({"etcd-0", "etcd-1"}));
+  EXPECT_TRUE(etcd.MemberHas(0, "first"));
+  EXPECT_TRUE(etcd.MemberHas(1, "first"));
+
   etcd.cluster.Wipe(etcd.cluster.Names(ProcessRole::kEtcd));
   for (const std::string& member : etcd.cluster.Names(ProcessRole::kEtcd))
     ASSERT_OK(etcd.cluster->Start({member}));
   EXPECT_TRUE(etcd.Writes("anew"));
   EXPECT_FALSE(etcd.MemberHas(2, "first"));
+}
+
+TEST(EtcdTest, NoMemberIsAddedWhileAnotherHasNotStarted) {
+  Etcd etcd;
+  EtcdOptions options = etcd.cluster.Etcd();
+  options.endpoints.resize(1);
+  const auto add_at_port_of = [&](const std::string& idle) {
+    return ReplaceEtcdMember(options, "https://" + etcd.cluster->Find(idle)->address());
+  };
+  ASSERT_TRUE(Eventually([&] { return add_at_port_of("controller-0").ok(); }));
+  EXPECT_TRUE(
+      Eventually([&] { return add_at_port_of("controller-1").status().message().ends_with("is joining"); }));
+  EXPECT_EQ(ListEtcdMembers(options)->size(), 4U);
 }
 
 TEST(EtcdTest, OnlyAControllersCertificateIsLetIn) {
