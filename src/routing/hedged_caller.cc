@@ -43,6 +43,9 @@ bool IsFinal(Code code) {
   return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge;
 }
 
+// Whether a refusal says that the peer is broken, and not busy or behind.
+bool IsFailure(Code code) { return code == Code::kUnavailable || code == Code::kDeadlineExceeded; }
+
 uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
 
 }  // namespace
@@ -92,6 +95,7 @@ void HedgedCaller::OnConnected(PeerId peer, Time now) {
 void HedgedCaller::OnDisconnected(PeerId peer, const Status& why, Time now) {
   ForgetEscort(peer);
   for (const Attempt& attempt : std::exchange(PeerAt(peer), {}).attempts) {
+    Refund(attempt);
     if (attempt.call == nullptr) continue;
     attempt.call->waiting_on_ &= ~Bit(attempt.candidate);
     attempt.call->last_refusal_ = Status(Code::kUnavailable, why.message());
@@ -111,6 +115,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   const Duration latency = now - attempt.sent;
   if (attempt.call == nullptr) {
     --peer.abandoned;
+    if (IsFailure(frame.header.code)) Refund(attempt);
     if (attempt.probe) {
       if (latency <= ProbeDelay()) peer.suspect = false;
       probes_.Add(std::min(latency, 2 * ProbeDelay()));
@@ -131,6 +136,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   }
   if (rests_) RestIfLagging(peer, std::min(latency, LearnedDelay()), now);
   calls_.Add(std::min(latency, 2 * LearnedDelay()));
+  if (escorts_) MarkOutrun(call);
   End(call, status, now);
 }
 
@@ -138,14 +144,13 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   call.refused_by_ |= Bit(candidate);
   call.last_refusal_ = why;
   call.ever_refused_by_ |= Bit(candidate);
-  if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded)
-    Suspect(call.candidates[candidate], now);
+  if (IsFailure(why.code())) Suspect(call.candidates[candidate], now);
   const bool last_round = now >= call.give_up_at_ || why.code() == call.final_if_unanimous;
   if (IsFinal(why.code()) || (last_round && AllHaveRefused(call))) return End(call, why, now);
   if (call.waiting_on_ != 0) return;
   if (why.code() != Code::kOverloaded && why.code() != Code::kDeadlineExceeded) return Advance(call, now);
   // Passing overload on is extra load, just as a hedge is.
-  if (!defences_ || Choose(call, now) < 0 || !SpendBudget()) return End(call, why, now);
+  if (!defences_ || Choose(call, now) < 0 || !SpendBudget(call)) return End(call, why, now);
   SendToNext(call, now);
 }
 
@@ -255,7 +260,7 @@ void HedgedCaller::LookAfter(PeerId id, Time now) {
     Probe(id, now);
   } else if (peer.abandoned == peer.attempts.size() &&
              now - std::max(peer.last_heard, peer.attempts.front().sent) > kSilenceBeforeReconnecting) {
-    peer = {};
+    for (const Attempt& attempt : std::exchange(peer, {}).attempts) Refund(attempt);
     transport_.Reconnect(id);
   }
 }
@@ -331,7 +336,7 @@ void HedgedCaller::Hedge(Call& call, Time now) {
   const bool useful = now + (calls_.mean() * 3 / 4) < call.deadline;
   if (const int next = useful ? Choose(call, now) : -1; next >= 0) {
     const bool stranded = now >= silent_at && IsStranded(call, call.candidates[next], now);
-    if ((stranded || SpendBudget()) && SendToNext(call, now)) return;
+    if ((stranded || SpendBudget(call)) && SendToNext(call, now)) return;
   }
   // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
   call.refused_by_ = 0;
@@ -368,11 +373,25 @@ void HedgedCaller::EarnBudget(Time now) {
   budget_ = std::min(budget_ + kBudgetPerCall, budget_depth_);
 }
 
-bool HedgedCaller::SpendBudget() {
+bool HedgedCaller::SpendBudget(Call& call) {
   if (budget_ < 1) return false;
   budget_ -= 1;
+  ++call.hedges_;
   counters_.hedges.Add();
   return true;
+}
+
+void HedgedCaller::MarkOutrun(Call& call) {
+  for (uint64_t late = call.waiting_on_; late != 0 && call.hedges_ > 0; late &= late - 1, --call.hedges_) {
+    Peer& peer = peers_[call.candidates[std::countr_zero(late)]];
+    std::ranges::find(peer.attempts, &call, &Attempt::call)->outrun = true;
+  }
+}
+
+// A hedge that saved a call from a broken router was no extra load. A quiet client needs it back for the
+// next.
+void HedgedCaller::Refund(const Attempt& failed) {
+  if (failed.outrun) budget_ = std::min(budget_ + 1, budget_depth_);
 }
 
 void HedgedCaller::Schedule(Call& call, Time when) {

@@ -70,6 +70,7 @@ class HedgedCaller {
     uint64_t waiting_on_ = 0;  // a bit for each candidate
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
+    int hedges_ = 0;  // paid for
     Time last_sent_;
     Time late_at_;  // before this, a hedge may not draw on the budget's reserve
     Time act_at_;
@@ -115,6 +116,7 @@ class HedgedCaller {
     uint32_t candidate;
     Time sent;
     bool probe = false;
+    bool outrun = false;  // by a hedge that was paid for
   };
   struct Peer {
     bool connected = false;
@@ -157,7 +159,9 @@ class HedgedCaller {
   void Schedule(Call& call, Time when);
   void End(Call& call, const Status& outcome, Time now);
   void EarnBudget(Time now);
-  bool SpendBudget();
+  bool SpendBudget(Call& call);
+  void MarkOutrun(Call& call);
+  void Refund(const Attempt& failed);
 
   static constexpr double kMostBudgetDepth = 64;
 

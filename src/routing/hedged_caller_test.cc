@@ -225,8 +225,27 @@ TEST_F(HedgedCallerTest, WithNoBudgetLeftACallFindsTheOnlyPeerThatIsNotSilent) {
 TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStaysInTheQueueOfAPeerThatAnswersProbes) {
   UseUpTheBudget();
   Start(3s);
-  WaitAnsweringProbes(2s, peers_);
-  EXPECT_EQ(Destinations().size(), 1);
+  for (int i = 0; i < 2000; ++i) {
+    WaitAnsweringProbes(1ms, {1, 2});
+    WaitAnsweringProbes(1ms, {0}, 45ms);
+  }
+  EXPECT_THAT(Destinations(), ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, ASilentPeerIsSentOneProbe) {
+  UseUpTheBudget();
+  Start(3s);
+  Wait(900ms);
+  EXPECT_EQ(std::ranges::count_if(sent_, [](const Sent& sent) { return sent.probe && sent.peer == 0; }), 1);
+}
+
+TEST_F(HedgedCallerTest, AQuietCallerOfShardsKeepsItsWholeBudget) {
+  for (int i = 0; i < 10; ++i) {
+    Start();
+    Wait(900ms);
+    for (const Sent sent : std::exchange(sent_, {})) Reply(sent);
+  }
+  EXPECT_EQ(counters_.hedges.value(), 20);
 }
 
 TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStaysWhenEveryPeerIsFarBehind) {
@@ -345,7 +364,7 @@ TEST_F(EscortingCallerTest, ACallWithTimeToSpareGoesAlone) {
   EXPECT_EQ(sent_.size(), 1);
 }
 
-// The hedges that a client sends when every router turns slow.
+// A client's budget for hedges among routers.
 class SavingsTest : public HedgedCallerTest {
  protected:
   SavingsTest() : HedgedCallerTest(HedgedCaller::Defences::kEscorts) {}
@@ -361,11 +380,45 @@ class SavingsTest : public HedgedCallerTest {
     }
     return counters_.hedges.value() - before;
   }
+
+  // A minute of calls, while router 0 answers probes, and gives calls only `refusal`, if anything, at the
+  // end.
+  ptrdiff_t FailuresWithABrokenRouter(Duration gap, std::optional<Code> refusal) {
+    calls_.clear();
+    for (Duration time = 0ms; time < 62s; time += 1ms) {
+      if (time < 60s && time % gap == 0ms) Start(1s);
+      Wait(1ms);
+      for (const PeerId peer : std::exchange(reconnected_, {})) caller_.OnConnected(peer, now_);
+      for (const Sent sent : std::exchange(sent_, {})) {
+        if (sent.probe || sent.peer != 0) {
+          Reply(sent);
+        } else if (refusal) {
+          now_ < sent.at + 875ms ? sent_.push_back(sent) : Reply(sent, *refusal);
+        }
+      }
+    }
+    return std::ranges::count_if(calls_, [](const TestCall& call) { return call.outcome != Code::kOk; });
+  }
 };
 
 TEST_F(SavingsTest, AQuietClientSavesOnlyAFewHedges) {
   ASSERT_EQ(HedgesOf(5000, 1ms, 500ms), 0);
   EXPECT_THAT(HedgesOf(30, 100ms, 400ms), AllOf(Ge(4), Le(6)));
+}
+
+TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatIsCutOffFromTheShards) {
+  for (const Duration gap : {1000ms, 500ms, 100ms})
+    EXPECT_EQ(FailuresWithABrokenRouter(gap, Code::kDeadlineExceeded), 0);
+}
+
+TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatAnswersOnlyProbes) {
+  for (const Duration gap : {1000ms, 500ms, 100ms})
+    EXPECT_EQ(FailuresWithABrokenRouter(gap, std::nullopt), 0);
+}
+
+TEST_F(SavingsTest, AHedgeIsNotGivenBackWhenTheRouterWasOnlyOverloaded) {
+  FailuresWithABrokenRouter(1s, Code::kOverloaded);
+  EXPECT_LE(counters_.hedges.value(), 7);
 }
 
 TEST_F(SavingsTest, EvenANewClientCanHedgeAllOfABurst) {

@@ -164,7 +164,7 @@ Time Intake::Shed(Time now, std::vector<PendingLookup>& refused) {
     refused.push_back(Remove(queue_.back()));
   if (now < shed_at_) return shed_at_;
   shed_at_ = kNever;
-  Duration shortest_wait = 1h;
+  Duration shortest_wait = Duration::max();
   std::erase_if(queue_, [&](Waiting& waiting) {
     if (now < ShedAt(waiting.lookup)) {
       shed_at_ = std::min(shed_at_, ShedAt(waiting.lookup));
@@ -177,7 +177,8 @@ Time Intake::Shed(Time now, std::vector<PendingLookup>& refused) {
   // Each pass reads the whole queue, which is longer if lookups are patient.
   constexpr Duration kLeastInterval = 200us;
   constexpr int kPassesPerWait = 32;
-  shed_at_ = std::max(shed_at_, now + std::max(kLeastInterval, shortest_wait / kPassesPerWait));
+  shed_at_ = std::max(shed_at_,
+                      now + std::clamp(shortest_wait / kPassesPerWait, kLeastInterval, kOverloadMemory / 2));
   return shed_at_;
 }
 

@@ -127,6 +127,17 @@ TEST_F(IntakeTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadline) 
   EXPECT_EQ(started + refused + intake_.TakeAll().size(), 10'000);
 }
 
+TEST_F(IntakeTest, PatientLookupsAreRefusedManyAtATimeAndHardlyLater) {
+  size_t passes = 0;
+  for (int i = 0; i < 10'000; ++i, now_ += 100us) {
+    const Intake::Decisions decisions = Offer(1s);
+    for (const PendingLookup& lookup : decisions.refused) ASSERT_LT(now_ - lookup.arrived, 340ms);
+    passes += decisions.refused.empty() ? 0 : 1;
+  }
+  EXPECT_GT(passes, 0);
+  EXPECT_LT(passes, 200);
+}
+
 // Each thread shares its time among its batches, and needs 200 us a lookup: 10,000 a second in all.
 TEST_F(IntakeTest, AtTwiceTheCapacityMostOfTheCapacityIsOnTime) {
   struct Running {
