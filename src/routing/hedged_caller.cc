@@ -57,6 +57,7 @@ void HedgedCaller::Start(Call& call, Time now) {
   call.position_ = active_.size();
   active_.push_back(&call);
   call.give_up_at_ = now + std::min(kPatience, (call.deadline - now) / 2);
+  call.overdue_at_ = now + ((call.deadline - now) * 2 / 5);
   counters_.calls.Add();
   EarnBudget(now);
   Advance(call, now);
@@ -150,7 +151,7 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   if (call.waiting_on_ != 0) return;
   if (why.code() != Code::kOverloaded && why.code() != Code::kDeadlineExceeded) return Advance(call, now);
   // Passing overload on is extra load, just as a hedge is.
-  if (!defences_ || Choose(call, now) < 0 || !SpendBudget(call)) return End(call, why, now);
+  if (!defences_ || Choose(call, now) < 0 || !SpendBudget(call, now)) return End(call, why, now);
   SendToNext(call, now);
 }
 
@@ -336,11 +337,12 @@ void HedgedCaller::Hedge(Call& call, Time now) {
   const bool useful = now + (calls_.mean() * 3 / 4) < call.deadline;
   if (const int next = useful ? Choose(call, now) : -1; next >= 0) {
     const bool stranded = now >= silent_at && IsStranded(call, call.candidates[next], now);
-    if ((stranded || SpendBudget(call)) && SendToNext(call, now)) return;
+    if ((stranded || SpendBudget(call, now)) && SendToNext(call, now)) return;
   }
   // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
   call.refused_by_ = 0;
-  Schedule(call, std::max(now + kRetryInterval, std::min(now + LearnedDelay(), silent_at)));
+  const Time again = std::max(now + kRetryInterval, std::min(now + LearnedDelay(), silent_at));
+  Schedule(call, spare_ >= 1 && now < call.overdue_at_ ? std::min(again, call.overdue_at_) : again);
 }
 
 // Whether the call's peers ignore a probe while `other` answers a later message. Then they are not merely
@@ -370,12 +372,19 @@ void HedgedCaller::EarnBudget(Time now) {
     const double depth = std::min(kLeastBudgetDepth + recent_calls_, kMostBudgetDepth);
     budget_ *= depth / std::exchange(budget_depth_, depth);  // it stays as full as it was
   }
-  budget_ = std::min(budget_ + kBudgetPerCall, budget_depth_);
+  Credit(kBudgetPerCall);
 }
 
-bool HedgedCaller::SpendBudget(Call& call) {
-  if (budget_ < 1) return false;
-  budget_ -= 1;
+void HedgedCaller::Credit(double hedges) {
+  const double to_spare = escorts_ ? std::min(hedges, kSpareHedges - spare_) : 0;
+  spare_ += to_spare;
+  budget_ = std::min(budget_ + hedges - to_spare, budget_depth_);
+}
+
+bool HedgedCaller::SpendBudget(Call& call, Time now) {
+  double& purse = budget_ < 1 && now >= call.overdue_at_ ? spare_ : budget_;
+  if (purse < 1) return false;
+  purse -= 1;
   ++call.hedges_;
   counters_.hedges.Add();
   return true;
@@ -391,7 +400,7 @@ void HedgedCaller::MarkOutrun(Call& call) {
 // A hedge that saved a call from a broken router was no extra load. A quiet client needs it back for the
 // next.
 void HedgedCaller::Refund(const Attempt& failed) {
-  if (failed.outrun) budget_ = std::min(budget_ + 1, budget_depth_);
+  if (failed.outrun) Credit(1);
 }
 
 void HedgedCaller::Schedule(Call& call, Time when) {

@@ -72,7 +72,8 @@ class HedgedCaller {
     uint64_t ever_refused_by_ = 0;
     int hedges_ = 0;  // paid for
     Time last_sent_;
-    Time late_at_;  // before this, a hedge may not draw on the budget's reserve
+    Time late_at_;     // before this, a hedge may not draw on the budget's reserve
+    Time overdue_at_;  // by now a router that is only busy would have refused it
     Time act_at_;
     Time give_up_at_;  // if it has nowhere to go
     Status last_refusal_;
@@ -159,11 +160,13 @@ class HedgedCaller {
   void Schedule(Call& call, Time when);
   void End(Call& call, const Status& outcome, Time now);
   void EarnBudget(Time now);
-  bool SpendBudget(Call& call);
+  void Credit(double hedges);
+  bool SpendBudget(Call& call, Time now);
   void MarkOutrun(Call& call);
   void Refund(const Attempt& failed);
 
   static constexpr double kMostBudgetDepth = 64;
+  static constexpr double kSpareHedges = 3;
 
   Transport& transport_;
   const bool defences_;
@@ -182,6 +185,7 @@ class HedgedCaller {
   double recent_calls_ = 0;
   double budget_depth_ = kMostBudgetDepth;
   double budget_ = budget_depth_;
+  double spare_ = escorts_ ? kSpareHedges : 0;  // for overdue calls, so that mere jitter cannot leave none
 };
 
 }  // namespace sheaf

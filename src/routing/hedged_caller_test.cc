@@ -78,7 +78,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   void UseUpTheBudget() {
     for (int i = 0; i < 210; ++i) Start(100ms);
     Wait(60ms);
-    for (const Sent sent : std::vector(sent_)) Reply(sent);
+    for (size_t next = 0; next < sent_.size();) Reply(sent_[next++]);  // a reply may prompt a probe
     sent_.clear();
   }
   std::vector<PeerId> Destinations() const {
@@ -237,6 +237,18 @@ TEST_F(HedgedCallerTest, ASilentPeerIsSentOneProbe) {
   Start(3s);
   Wait(900ms);
   EXPECT_EQ(std::ranges::count_if(sent_, [](const Sent& sent) { return sent.probe && sent.peer == 0; }), 1);
+}
+
+TEST_F(HedgedCallerTest, ACallerOfShardsGetsNoHedgeBack) {
+  for (int i = 0; i < 1000; ++i) {
+    sent_.clear();
+    Start(100ms);
+    Wait(60ms);
+    for (const Sent sent : std::vector(sent_.rbegin(), sent_.rend()))
+      Reply(sent, sent.attempt == sent_.back().attempt ? Code::kOk : Code::kDeadlineExceeded);
+    Wait(50ms);
+  }
+  EXPECT_LE(counters_.hedges.value(), 64 + 30);
 }
 
 TEST_F(HedgedCallerTest, AQuietCallerOfShardsKeepsItsWholeBudget) {
@@ -406,6 +418,38 @@ TEST_F(SavingsTest, AQuietClientSavesOnlyAFewHedges) {
   EXPECT_THAT(HedgesOf(30, 100ms, 400ms), AllOf(Ge(4), Le(6)));
 }
 
+TEST_F(SavingsTest, SlownessLeavesTheSpareHedgesForABrokenRouter) {
+  for (const std::optional<Code> refusal : {std::optional(Code::kDeadlineExceeded), std::optional<Code>()}) {
+    HedgesOf(1000, 1ms, 500ms);
+    HedgesOf(10, 100ms, 400ms);
+    ASSERT_EQ(HedgesOf(1, 300ms, 200ms), 0);
+    EXPECT_EQ(FailuresWithABrokenRouter(500ms, refusal), 0);
+  }
+}
+
+TEST_F(SavingsTest, TheSpareHedgesRunOutToo) { EXPECT_THAT(HedgesOf(30, 900ms, 0ms), AllOf(Ge(7), Le(9))); }
+
+TEST_F(SavingsTest, OnlyAHedgeThatWasPaidForAndWonComesBackWhenTheConnectionIsLost) {
+  // Router 0 gets a call and then goes away. Returns whether the call was hedged.
+  const auto hedged = [&](bool hedge_wins) {
+    sent_.clear();
+    const uint64_t before = counters_.hedges.value();
+    TestCall& call = Start(1s);
+    while (Destinations().size() == 1 && !call.outcome) Wait(1ms);
+    if (hedge_wins && !call.outcome) Reply(sent_.back());
+    caller_.Cancel(call);
+    for (const PeerId peer : peers_) {
+      caller_.OnDisconnected(peer, {Code::kUnavailable, "reset"}, now_);
+      caller_.OnConnected(peer, now_);
+    }
+    Wait(1s);
+    return counters_.hedges.value() > before;
+  };
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(hedged(true));
+  for (int i = 0; i < 10; ++i) hedged(false);
+  EXPECT_FALSE(hedged(true));
+}
+
 TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatIsCutOffFromTheShards) {
   for (const Duration gap : {1000ms, 500ms, 100ms})
     EXPECT_EQ(FailuresWithABrokenRouter(gap, Code::kDeadlineExceeded), 0);
@@ -418,7 +462,7 @@ TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatAnswersOnlyProbes) {
 
 TEST_F(SavingsTest, AHedgeIsNotGivenBackWhenTheRouterWasOnlyOverloaded) {
   FailuresWithABrokenRouter(1s, Code::kOverloaded);
-  EXPECT_LE(counters_.hedges.value(), 7);
+  EXPECT_LE(counters_.hedges.value(), 10);
 }
 
 TEST_F(SavingsTest, EvenANewClientCanHedgeAllOfABurst) {
@@ -429,6 +473,7 @@ TEST_F(SavingsTest, EvenANewClientCanHedgeAllOfABurst) {
 
 TEST_F(SavingsTest, AClientThatSpentAllWhenBusyCanSoonHedgeWhenQuiet) {
   UseUpTheBudget();
+  ASSERT_EQ(HedgesOf(1, 500ms, 0ms), 0);
   HedgesOf(40, 1ms, 500ms);
   EXPECT_EQ(HedgesOf(1, 500ms, 0ms), 1);
 }
