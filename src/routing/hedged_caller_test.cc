@@ -429,7 +429,30 @@ TEST_F(SavingsTest, SlownessLeavesTheSpareHedgesForABrokenRouter) {
 
 TEST_F(SavingsTest, TheSpareHedgesRunOutToo) { EXPECT_THAT(HedgesOf(30, 900ms, 0ms), AllOf(Ge(7), Le(9))); }
 
-TEST_F(SavingsTest, OnlyAHedgeThatWasPaidForAndWonComesBackWhenTheConnectionIsLost) {
+TEST_F(SavingsTest, TheSpareHedgesRefill) {
+  HedgesOf(30, 900ms, 0ms);
+  HedgesOf(1000, 1ms, 500ms);
+  HedgesOf(10, 100ms, 400ms);
+  EXPECT_EQ(FailuresWithABrokenRouter(500ms, Code::kDeadlineExceeded), 0);
+}
+
+TEST_F(SavingsTest, LeavingASilentRouterForFreeEarnsNothingBack) {
+  HedgesOf(20, 900ms, 0ms);
+  sent_.clear();
+  const uint64_t before = counters_.hedges.value();
+  const TestCall& call = Start(1s);
+  const PeerId silent = Destinations().at(0);
+  std::vector<PeerId> others = peers_;
+  std::erase(others, silent);
+  while (Destinations().size() == 1 && !call.outcome) WaitAnsweringProbes(1ms, others);
+  Reply(sent_.back());
+  ASSERT_EQ(call.outcome, Code::kOk);
+  caller_.OnDisconnected(silent, {Code::kUnavailable, "reset"}, now_);
+  HedgesOf(1, 900ms, 0ms);
+  EXPECT_EQ(counters_.hedges.value(), before);
+}
+
+TEST_F(SavingsTest, OnlyAHedgeThatWonComesBackWhenTheConnectionIsLost) {
   // Router 0 gets a call and then goes away. Returns whether the call was hedged.
   const auto hedged = [&](bool hedge_wins) {
     sent_.clear();
