@@ -47,8 +47,11 @@ second needs its vote. But etcd 3.4 can commit both additions before the first m
 member that it was not told of, and exits with "member count is unequal". On a quiet machine this hardly ever happens. With 24
 clusters at once it took 8 of 105 rejoins, and half of those after `start` had reported success, since etcd listens before it joins.
 
-Now they take turns under a lock, none is added while another has not started, each waits until the running members list it, and
+Now they take turns under a lock, none is added while another has not started, each gives the others a moment to list it, and
 `start` waits for the member's log to exist. The same load then passed 288 of 288.
+
+The first version of that fix could hang for ever, as a review showed by pausing the launcher for 3 s just after the addition. It asked
+for the list in a way that needs a leader, and the survivor has none until the new member starts. Listing now needs no leader.
 
 ## Result
 

@@ -112,8 +112,7 @@ at the budget's 3%. The starting guess now weighs as much as eight calls. That f
 
 **Many rankers beyond the max rate collapse.** 2,505 rankers offered 5,010 requests/s, where 3,000 passed the gate. With a deadline
 of 1 s only 2,300 a second were on time, though an offered 3,600 had given 3,500 within 100 ms. Routers refused almost nothing,
-and used nearly twice the CPU. We suspect that the queue forms in the tunnels, where a router's intake cannot see it, and that
-the clients add to it, since each starts with 64 hedges in hand and reconnects after 1 s of silence. None of that was tested.
+and used nearly twice the CPU. The clients' hedges [multiplied the load](quiet-clients-overload.md).
 
 **A ranker that loses its zone's routers.** A client keeps three routers, all from its own zone if that has three. When the zone's
 servers were cut off, it hung up after 1 s and dialled the next three of the same zone, each with a timeout of 5 s. Those rankers
@@ -165,11 +164,6 @@ shards, so its fan-out nearly doubled, from 15 to 28. It was not repeated.
 now run on the control machine.
 
 ## 6. Left open
-
-**Overload from thousands of rankers.** Each client thread starts with 64 hedges in hand. That is a second's work for a busy client, but half
-a minute's at 2 requests/s, so 2,500 of them can double the load just when the routers are slow. A router that queues a quiet ranker's only lookup
-for 200 ms also looks silent, and leaving it is then free. Both fit the collapse, and neither has been tested. We would try a depth that follows the
-calls in flight, and a probe before judging silence.
 
 **A zone that holds the leader.** On emulated hosts, some cuts of a zone stall nearly all lookups for 0.4 s, starting 2.1 to 2.5 s after the cut. We
 took it for a regression: alternating, `33abf04` passed six of six and `4f28946` three of six. On another machine it came with the early hedges

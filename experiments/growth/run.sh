@@ -91,7 +91,7 @@ for part in "${@:2}"; do
     workload small kestrel --scale 0.1
     # shellcheck disable=SC2086 # a list
     "$python" -m experiments.growth.overload "$programs" "$scratch/cluster" "$scratch/small" \
-      ${LOADS:-100,25,10000 100,2500,10000 1000,2500,3500 1000,2500,10000} 2>&1 | tail -n 6
+      ${LOADS:-12,2500,10000 100,2500,10000 1000,2500,10000} 2>&1 | tail -n 6
     ;;
   many-rows)
     for millions in 20 200; do
