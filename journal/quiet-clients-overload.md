@@ -99,4 +99,6 @@ Every full run at 1,000 requests/s on Zen 3, with `stolen_cores`. The first row 
 | `ffe2108` | Failed at 0.45, 0.81 and 0.84 | Failed at 2.06 | Direct passed at 0.16; routers failed a cut-over at 0.18 |
 | `5bcb459` | Passed at 0.01 and 0.05; failed at 1.03 | Passed at 0.02, 0.04 and 0.04; failed a cut-over at 0.36 | Routers passed at 0.01 |
 
+On Zen 5, `5bcb459` also passed direct with no delay (99.88% on time, 0.06 stolen), and failed with `--no-defences`, as it should (96.17%, 0.05 stolen).
+
 With 100 quiet rankers at 3,000 requests/s, all seven runs passed with at least 99.98% on time: three before, three at `db740d1` and one at `5bcb459`.

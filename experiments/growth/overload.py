@@ -1,4 +1,4 @@
-"""What a small cluster serves on time when few or thousands of rankers overload it. It needs 24 cores.
+"""What a small cluster serves on time when few or thousands of rankers overload it. It needs 32 cores.
 
 Usage: overload.py PROGRAMS_FOLDER SCRATCH_FOLDER WORKLOAD DEADLINE_MS,RANKERS,RATE...
 
