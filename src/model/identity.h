@@ -1,0 +1,49 @@
+// What makes two clusters, or two versions, the same. Numbers only put versions in order.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/codec.h"
+#include "base/random.h"
+
+namespace sheaf {
+
+// A level numbers the protocol and the stored records together. Peers talk if their ranges overlap.
+inline constexpr uint32_t kLowestLevel = 2;
+inline constexpr uint32_t kHighestLevel = 2;
+
+struct ClusterId {
+  std::string name;  // from the configuration; empty if it gives none
+  Uid founding;      // drawn when the first draft begins, and kept with the data; empty until known
+  SHEAF_FIELDS(name, founding)
+
+  // Whether the two are known to be different clusters. An empty part contradicts nothing.
+  bool Contradicts(const ClusterId& other) const {
+    return (!name.empty() && !other.name.empty() && name != other.name) ||
+           (!founding.empty() && !other.founding.empty() && founding != other.founding);
+  }
+  // For messages.
+  std::string ToString() const {
+    return (name.empty() ? "unnamed" : name) + (founding.empty() ? "" : "/" + founding.ToString());
+  }
+  bool operator==(const ClusterId&) const = default;
+};
+
+inline constexpr uint32_t kDefaultModel = 0;
+
+// Floors and caches hold all of it. One number with two identities is an error.
+struct VersionId {
+  uint32_t model = kDefaultModel;
+  uint64_t number = 0;  // 0 for none
+  Uid identity;
+  SHEAF_FIELDS(model, number, identity)
+
+  bool operator==(const VersionId&) const = default;
+};
+
+// What a server says of itself in every reply. The numbers travel on the wire, and a reader takes any that it
+// does not know for unhealthy.
+enum class Health : uint8_t { kServing = 0, kOverloaded = 1, kBehind = 2, kCutOff = 3 };
+
+}  // namespace sheaf
