@@ -61,9 +61,12 @@ struct TableSpec {
   TableMode mode = TableMode::kReplace;
   // A patch may leave the dimension 0 to mean the table's present shape. Ignored for a drop.
   TableShape shape;
-  // About how many rows all parts together will write, or 0 if that is not known. With it, a version that
-  // does not fit is refused before the upload, and the planner can place the table in lanes.
+  // How many different IDs all parts together will write, or 0 if that is not known. With it, a version that
+  // does not fit is refused before the upload, the planner can place the table in lanes, and a commit with
+  // any other count fails.
   uint64_t expected_rows = 0;
+  // Set this if `expected_rows` is only about right. The commit then does not check it.
+  bool rows_are_estimate = false;
 };
 
 struct PublishOptions {
@@ -77,6 +80,13 @@ struct PublishOptions {
   std::optional<uint32_t> lanes;
   // Without this, a publish that would remove most of a table's rows is refused.
   bool allow_shrink = false;
+  // Without this, a table keeps its dimension and element type.
+  bool allow_reshape = false;
+  // Without this, a table that has IDs is not replaced by rows that have none and are numbered from 0.
+  bool allow_numbering = false;
+  // Without this, a new table is refused if it looks like a served one under another name, such as
+  // "module.user" beside "user", and the publish leaves the served one as it is.
+  bool allow_similar_names = false;
 };
 
 struct DraftSpec {

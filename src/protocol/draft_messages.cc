@@ -1,6 +1,18 @@
 #include "protocol/draft_messages.h"
 
+#include "base/hash.h"
+
 namespace sheaf {
+
+uint64_t InputChecksum(std::span<const TableTally> sent) {
+  uint64_t sum = 0;
+  for (const TableTally& tally : sent) {
+    // Odd factors lose no bit, and keep the sum linear.
+    const uint64_t name = Checksum(tally.table);
+    sum += tally.upserts.checksum * (name | 1) + tally.deletes.checksum * (Mix(name) | 1);
+  }
+  return sum;
+}
 
 std::string_view DraftKindName(DraftKind kind) {
   switch (kind) {

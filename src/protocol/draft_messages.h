@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -35,12 +36,22 @@ struct TableChange {
   // Estimates over all parts, for the planner and the early checks of memory and row loss.
   std::optional<uint64_t> upserts;
   uint64_t deletes = 0;
-  SHEAF_FIELDS(name, change, shape, upserts, deletes)
+  // `upserts` is the caller's promise of how many different IDs get a row, and the commit checks it.
+  bool exact = false;
+  // The rows came without IDs, and the writer numbers them from 0. FinishPart says so too, for writers that
+  // only find out then.
+  bool numbered = false;
+  SHEAF_FIELDS(name, change, shape, upserts, deletes, exact, numbered)
 };
+
+// One number for all that some writers sent, whatever its order and its split into parts: the numbers of
+// parts add up. Each record counts once, however many lanes get it.
+uint64_t InputChecksum(std::span<const TableTally> sent);
 
 struct BeginDraft {
   // The retry key. If a draft with this key is open or was published, that is the answer, and nothing begins.
-  // If the request differs from that one's, the answer is kConflict. An aborted draft's key is free again.
+  // If the request differs from that one's, the answer is kConflict. An aborted draft's key may be used
+  // again, but a publish keeps the base of its first try.
   std::string key;
   std::string label;
   DraftKind kind = DraftKind::kPublish;
@@ -66,8 +77,12 @@ struct BeginDraft {
   bool dry_run = false;  // checks and plans, and changes nothing
   // The same in each repeat of one call. If the draft that it began was cancelled, a repeat is cancelled too.
   Uid attempt;
+  // kPublish. PublishOptions describes them.
+  bool allow_reshape = false;
+  bool allow_numbering = false;
+  bool allow_similar_names = false;
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
-               idle_timeout, dry_run, attempt)
+               idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names)
 };
 
 // Names a draft by `id`, or if that is empty, the newest draft with `key`. Give both when both are known.
@@ -83,7 +98,11 @@ struct FinishPart {
   DraftRef draft;
   uint32_t number = 0;
   Part part;
-  SHEAF_FIELDS(draft, number, part)
+  // From a publisher: what the part holds of each table, with each record counted once however many lanes
+  // got it, and the tables whose rows it numbered from 0.
+  std::vector<TableTally> sent;
+  std::vector<std::string> numbered;
+  SHEAF_FIELDS(draft, number, part, sent, numbered)
 };
 
 // If a part is missing, this fails with kInvalidArgument, naming it, and the draft stays open; a rebalance
@@ -91,7 +110,10 @@ struct FinishPart {
 struct CommitDraft {
   DraftRef draft;
   bool wait_for_routers = true;
-  SHEAF_FIELDS(draft, wait_for_routers)
+  // The InputChecksum of all that the caller means to publish, if it knows. kConflict if the draft, or the
+  // version that its key already made, came from other input.
+  std::optional<uint64_t> input;
+  SHEAF_FIELDS(draft, wait_for_routers, input)
 };
 
 enum class DraftPhase : uint8_t {
