@@ -19,10 +19,10 @@ UNSHARE = (
 )
 
 
-def run_in_namespaces(module: str, scratch: Path) -> None:
+def run_in_namespaces(module: str, *arguments: str | Path) -> None:
     if subprocess.run([*UNSHARE, "true"], check=False).returncode != 0:
         pytest.skip("this machine does not allow namespaces")
-    subprocess.run([*UNSHARE, sys.executable, "-m", module, scratch], check=True)
+    subprocess.run([*UNSHARE, sys.executable, "-m", module, *arguments], check=True)
 
 
 def set_up_namespaces() -> None:

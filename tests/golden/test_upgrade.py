@@ -1,0 +1,94 @@
+"""Today's programs, started on the folder of a cluster that the first release stored.
+
+Its files name fixed ports, so each test has a network of its own.
+"""
+
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from tests.checker.service import eventually
+from tests.golden import contents
+from tests.golden.contents import PUBLISHES, RETAINED, Publish, rows
+from tests.scenarios.namespaces import run_in_namespaces, set_up_namespaces
+from tests.scenarios.support import Cluster, Tables, assert_refused
+
+# Every ID that any table ever had, those of the draft that was never committed too.
+EVER_WRITTEN = sorted(
+    {
+        i
+        for step in (*PUBLISHES.values(), contents.OPEN_PART)
+        for table in step.upserts.values()
+        for i in table
+    }
+)
+
+
+def restore_etcd(cluster: Cluster, scratch: Path) -> None:
+    cluster.start(*cluster.names("etcd"))
+    endpoint = cluster.processes()["etcd-0"]["address"]
+    put = ["etcdctl", "--endpoints", endpoint, "put", contents.CATALOG_KEY]
+    value = (scratch / contents.ETCD_CATALOG).read_bytes()
+    assert eventually(lambda: subprocess.run(put, input=value, check=False).returncode == 0)
+
+
+def assert_retains(cluster: Cluster, versions: dict[int, Tables]) -> None:
+    for version, tables in versions.items():
+        cluster.assert_serves(version, tables, "--version", version, gone=EVER_WRITTEN)
+
+
+def assert_keys_are_remembered(cluster: Cluster, scratch: Path) -> None:
+    for version, step in PUBLISHES.items():
+        reply = cluster.ask("publish", *step.options, step.write(scratch / f"v{version}"))
+        assert reply.json()["version"] == version
+    assert cluster.ask("rebalance", *contents.REBALANCE).json()["version"] == 3
+    assert cluster.ask("rollback", *contents.ROLLBACK).json()["version"] == 6
+    assert_refused(cluster.ask("publish", *PUBLISHES[4].options, scratch / "v5"), "conflict", "fourth")
+    assert cluster.status()["version"] == 6
+
+
+def publish_a_delta_and_roll_back(cluster: Cluster, scratch: Path) -> dict[int, Tables]:
+    delta = Publish(("--delta", "--base", "6"), {"tag": rows("tag", [0, 5, 400], 8)}, {"item": [1003]})
+    patched = cluster.ask("publish", *delta.options, delta.write(scratch / "delta")).json()["version"]
+    cluster.assert_serves(patched, delta.applied_to(RETAINED[6]), gone=EVER_WRITTEN)
+    restored = cluster.ask("rollback", "--to", 3).json()["version"]
+    cluster.assert_serves(restored, RETAINED[3], gone=EVER_WRITTEN)
+    assert 6 < patched < restored
+    return {patched: delta.applied_to(RETAINED[6]), restored: RETAINED[3]}
+
+
+def upgrade(scratch: Path, etcd: str) -> None:
+    set_up_namespaces()
+    with tarfile.open(contents.ARCHIVE) as archive:
+        archive.extractall(scratch, filter="data")
+    cluster = Cluster(scratch)
+    if etcd == "intact":
+        restore_etcd(cluster, scratch)
+    cluster.up()
+    cluster.await_health()
+
+    versions = cluster.ask("versions").json()
+    assert [(each["version"], each["content"]) for each in versions] == [(1, 1), (3, 2), (5, 5), (6, 4)]
+    assert versions[0]["label"] == "überall"
+    cluster.assert_serves(6, RETAINED[6])
+    assert_retains(cluster, RETAINED)
+    assert_keys_are_remembered(cluster, scratch)
+    made = publish_a_delta_and_roll_back(cluster, scratch)
+
+    # What the new programs stored on top of the old files opens too.
+    cluster.kill(*cluster.processes())
+    cluster.up()
+    assert_retains(cluster, made | {6: RETAINED[6]})
+    cluster.remove()
+
+
+@pytest.mark.parametrize("etcd", ["intact", "lost"])
+def test_a_cluster_of_the_first_release_opens_whole(tmp_path: Path, etcd: str) -> None:
+    run_in_namespaces("tests.golden.test_upgrade", tmp_path, etcd)
+
+
+if __name__ == "__main__":
+    upgrade(Path(sys.argv[1]), sys.argv[2])
