@@ -6,7 +6,6 @@ FUZZ_SECONDS ?= 5
 
 # Runs the rest of the line in the environment of environment.yml.
 IN_ENV = scripts/in-env.sh
-HAVE_ENV := $(shell command -v micromamba)
 INSTALL = scripts/install-packages.sh
 
 # -U forgets what CMake found in an earlier environment.
@@ -15,7 +14,7 @@ WITH_PYTHON = -U '*Python*' -U 'nanobind*' -U 'NB_*' -DSHEAF_PYTHON=ON \
 
 # $(call build,PRESET,TARGETS[,OPTIONS]) and $(call ctest,PRESET)
 build = cmake --preset $(1) --log-level=WARNING $(3) && cmake --build --preset $(1) -j$(JOBS) --target $(2)
-ctest = $(if $(HAVE_ENV),$(IN_ENV)) ctest --test-dir build/$(1) -j$(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
+ctest = $(IN_ENV) ctest --test-dir build/$(1) -j$(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
 
 .PHONY: build check check-hosts check-planted demo env python package lint format fuzz time-interfaces clean
 .PHONY: test test-cpp test-python test-asan test-tsan test-package
@@ -31,10 +30,9 @@ demo: build
 env:
 	@scripts/python-env.sh
 
-test: test-cpp $(if $(HAVE_ENV),test-python)
-	$(if $(HAVE_ENV),,@echo "SKIPPED Valkey and the tests written in Python: they need micromamba on PATH.")
+test: test-cpp test-python
 
-test-cpp:
+test-cpp: env
 	@$(INSTALL) build test
 	$(call build,release,all)
 	$(call ctest,release)
@@ -51,7 +49,7 @@ time-interfaces: python
 	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.timing.compare_interfaces
 	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.timing.compare_publishing
 
-test-asan test-tsan: test-%:
+test-asan test-tsan: test-%: env
 	@$(INSTALL) build test lint
 	$(call build,$*,all)
 	scripts/sanitized.sh build/$*/reports $(call ctest,$*) --label-exclude release_only

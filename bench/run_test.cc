@@ -82,7 +82,6 @@ TEST_F(RunTest, ThePeersPassTheSameCheck) {
     for (const auto& [shape, value] : {std::pair("--rankers", "3"), std::pair("--batch-us", "50000")}) {
       const ProgramOutput run = Bench(
           {"--backend", peer, "--shards", "2", "--duration", "0.5", "--keys-per-command", "2", shape, value});
-      if (run.err.find("is not on PATH") != std::string::npos) GTEST_SKIP() << run.err;
       EXPECT_THAT(run.out, HasSubstr(R"("passed": true)")) << run.err;
     }
   }

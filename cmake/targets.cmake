@@ -1,3 +1,12 @@
+# sheaf_add_gtest(PROGRAM)
+#
+# CTest shows a program that left a test out as skipped, not as passed. The pattern is GoogleTest's last line,
+# so it cannot hide a failure, which is listed after it.
+function(sheaf_add_gtest program)
+  add_test(NAME ${program} COMMAND ${program})
+  set_tests_properties(${program} PROPERTIES SKIP_REGULAR_EXPRESSION ". +SKIPPED . [^\n]*\n$")
+endfunction()
+
 # sheaf_library(NAME [DEPS target...] [TEST_DEPS target...] [EXCLUDE file...])
 #
 # Makes the static library sheaf_NAME from the folder's sources. The folder's *_test.cc files become the
@@ -22,7 +31,7 @@ function(sheaf_library name)
   if(SHEAF_TESTS AND tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE sheaf_${name} ${arg_TEST_DEPS} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    sheaf_add_gtest(${name}_test)
   endif()
 
   if(SHEAF_FUZZ)

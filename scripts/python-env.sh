@@ -11,7 +11,14 @@ exec 9>"$prefix.lock"
 flock 9
 if [[ ! -e $prefix/complete ]]; then
   if ! command -v micromamba >/dev/null; then
-    echo "The Python environment (environment.yml) needs micromamba on PATH." >&2
+    cat >&2 <<'END'
+FAILED: micromamba is not on PATH. It installs the tools of environment.yml, which the tests, the linters and
+the packages need, and Debian has no package of it. It is one program, and needs no root:
+
+    https://mamba.readthedocs.io/en/latest/installation/micromamba-installation.html
+
+Put it on PATH and run this again. 'make build' and 'make demo' work without it.
+END
     exit 1
   fi
   echo "Installing environment.yml into $prefix" >&2

@@ -104,7 +104,9 @@ class Victim {
 class NetworkFaultsTest : public testing::TestWithParam<NetworkFaults::Divert> {
  protected:
   void SetUp() override {
-    if (const Status entered = EnterPrivateNetwork(); !entered.ok()) GTEST_SKIP() << entered.ToString();
+    if (const Status entered = EnterPrivateNetwork(); !entered.ok()) {
+      GTEST_SKIP() << "NEEDS ROOT: " << entered.ToString();
+    }
     victim_ = std::make_unique<Victim>(7001, 7002);
     auto started = NetworkFaults::Start(GetParam(), 2);
     ASSERT_TRUE(started.ok()) << started.status().ToString();

@@ -30,12 +30,14 @@ def run_checker(folder: Path, *options: str) -> Path:
     return folder
 
 
+def can_cut_the_network() -> bool:
+    faults = PROGRAMS / "sheaf-faults"
+    return subprocess.run([faults, "enter", faults, "serve"], input=b"").returncode == 0
+
+
 @pytest.fixture(scope="module")
 def record(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    can_cut = subprocess.run(
-        [PROGRAMS / "sheaf-faults", "enter", PROGRAMS / "sheaf-faults", "serve"], input=b""
-    )
-    network = ["--no-network"] if can_cut.returncode != 0 else []
+    network = [] if can_cut_the_network() else ["--no-network"]
     return run_checker(
         tmp_path_factory.mktemp("record"), f"--faults={FAULTS}", f"--publishes={PUBLISHES}", *network
     )
@@ -53,6 +55,13 @@ def test_a_short_run_keeps_every_promise(record: Path) -> None:
         "versions read in full",
     ):
         assert verdict.figures[exercised] > 0, verdict.report()
+
+
+def test_the_short_run_has_network_faults(record: Path) -> None:
+    if not can_cut_the_network():
+        pytest.skip("NEEDS ROOT, so the checker ran without cuts, losses and delays")
+    kinds = {fault["kind"].split(":")[0] for fault in Record([record]).events["fault"]}
+    assert kinds & {"isolate", "cut one way", "split", "drop", "delay"}
 
 
 def test_live_operations_keep_every_promise_and_excuse_no_lookup(tmp_path: Path) -> None:

@@ -21,7 +21,7 @@ UNSHARE = (
 
 def run_in_namespaces(module: str, *arguments: str | Path) -> None:
     if subprocess.run([*UNSHARE, "true"], check=False).returncode != 0:
-        pytest.skip("this machine does not allow namespaces")
+        pytest.skip("NEEDS ROOT, or a machine that lets users make namespaces")
     subprocess.run([*UNSHARE, sys.executable, "-m", module, *arguments], check=True)
 
 

@@ -151,7 +151,7 @@ def test_with_room_for_one_and_a_half_copies_a_delta_fits_and_a_rebuild_is_refus
 def small_disks(cluster: Cluster) -> Iterator[Cluster]:
     """Each replica of shard 0 has a file system of 2 MiB."""
     if os.geteuid() != 0:
-        pytest.skip("mounting a small file system needs root")
+        pytest.skip("NEEDS ROOT, to mount a small file system")
     cluster.kill(*replicas(0))
     mounted = []
     try:
@@ -159,7 +159,7 @@ def small_disks(cluster: Cluster) -> Iterator[Cluster]:
             if subprocess.run(
                 ["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", cluster.data(name)]
             ).returncode:
-                pytest.skip("this machine does not allow mounting")
+                pytest.skip("NEEDS ROOT with the right to mount")
             mounted.append(cluster.data(name))
         cluster.up()
         yield cluster

@@ -1,0 +1,38 @@
+"""No run passes by skipping. Only the want of root may leave a test out, and then the run ends by saying so."""
+
+from collections.abc import Generator
+from typing import TypeVar
+
+import pytest
+
+EXCUSE = "NEEDS ROOT"
+
+Report = TypeVar("Report", pytest.TestReport, pytest.CollectReport)
+
+
+def _reason(report: Report) -> str:
+    return str(report.longrepr[-1] if isinstance(report.longrepr, tuple) else report.longrepr)
+
+
+def _fail_unless_excused(report: Report) -> Report:
+    if report.skipped and EXCUSE not in _reason(report):
+        report.outcome = "failed"
+        report.longrepr = f"Only a test that {EXCUSE} may be left out. {_reason(report)}"
+    return report
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report() -> Generator[None, pytest.CollectReport, pytest.CollectReport]:
+    return _fail_unless_excused((yield))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    return _fail_unless_excused((yield))
+
+
+def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
+    if skipped := terminalreporter.stats.get("skipped"):
+        terminalreporter.section(f"{len(skipped)} TESTS DID NOT RUN", sep="!", red=True, bold=True)
+        for report in skipped:
+            terminalreporter.line(f"{report.nodeid}: {_reason(report)}")
