@@ -83,7 +83,7 @@ MUTANTS = [
     ),
     Mutant(
         "a writer sends wide rows to the lanes of a split plan",
-        "src/ingest/shard_sorter.cc",
+        "src/protocol/shard_sorter.cc",
         "run_->placement.FirstShard(copy) + offset",
         "copy * run_->placement.width() + offset",
     ),

@@ -22,10 +22,10 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "bindings.h"
-#include "ingest/begin_request.h"
-#include "ingest/control_link.h"
-#include "ingest/dry_run.h"
-#include "ingest/version_folder.h"
+#include "input/version_folder.h"
+#include "writer/begin_request.h"
+#include "writer/control_link.h"
+#include "writer/dry_run.h"
 
 namespace sheaf::python {
 namespace {
@@ -169,9 +169,10 @@ class Files {
         drop_(std::move(drop)) {}
 
   nb::list Try(std::string cluster, double patience_ms, const OptionFields& options) const {
-    const auto tables = RunWithoutGil([&] { return ScanVersionFolder(path_, folder_); });
+    auto input = RunWithoutGil([&] { return ScanVersionFolder(path_, folder_); });
+    input->drop = drop_;
     return DryRunOf(OptionsFor(std::move(cluster), patience_ms),
-                    MakeBeginRequest(*tables, folder_.delta, OptionsOf(options), drop_));
+                    MakeBeginRequest(*input, OptionsOf(options)));
   }
 
   uint64_t Publish(std::string cluster, double patience_ms, const OptionFields& options,

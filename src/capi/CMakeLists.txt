@@ -2,8 +2,8 @@ sheaf_library(capi DEPS sheaf_client)
 
 # libsheaf.so: all that the headers in include/sheaf declare, for programs outside this tree.
 add_library(sheaf_shared SHARED $<TARGET_OBJECTS:sheaf_capi> $<TARGET_OBJECTS:sheaf_client>
-                                $<TARGET_OBJECTS:sheaf_ingest>)
-target_link_libraries(sheaf_shared PRIVATE sheaf_client sheaf_ingest)
+                                $<TARGET_OBJECTS:sheaf_writer>)
+target_link_libraries(sheaf_shared PRIVATE sheaf_client sheaf_writer)
 target_link_options(sheaf_shared PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(sheaf_shared INTERFACE $<INSTALL_INTERFACE:include>)
 set_target_properties(sheaf_shared PROPERTIES

@@ -1,1 +1,1 @@
-sheaf_library(shard DEPS sheaf_config sheaf_http sheaf_ingest sheaf_net sheaf_protocol sheaf_store)
+sheaf_library(shard DEPS sheaf_config sheaf_http sheaf_net sheaf_protocol sheaf_store)

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ingest/partitioner.h"
+#include "protocol/partitioner.h"
 #include "protocol/write_messages.h"
 
 namespace sheaf {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "ingest/partitioner.h"
+#include "protocol/partitioner.h"
 
 namespace sheaf::sim {
 namespace {

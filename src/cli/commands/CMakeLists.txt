@@ -3,7 +3,7 @@ sheaf_library(commands EXCLUDE main.cc DEPS
   sheaf_client
   sheaf_cluster
   sheaf_controller
-  sheaf_ingest
+  sheaf_writer
   sheaf_pki
   sheaf_planner
   sheaf_router

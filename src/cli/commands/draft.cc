@@ -18,6 +18,7 @@ struct DraftFlags : ClusterFlags {
   DraftSpec spec;
   uint32_t idle_timeout_s = static_cast<uint32_t>(spec.idle_timeout.count());
   bool delta = false;
+  bool estimated_rows = false;
 
   uint32_t part = 0;  // write
   std::string path;
@@ -54,9 +55,10 @@ Status Begin(const DraftFlags& flags) {
   spec.idle_timeout = std::chrono::seconds(flags.idle_timeout_s);
   for (const std::string& text : flags.tables) {
     SHEAF_ASSIGN(spec.tables.emplace_back(), ParseTable(text, flags.delta));
+    spec.tables.back().rows_are_estimate = flags.estimated_rows;
   }
   for (const std::string& name : flags.drop) spec.tables.push_back({.name = name, .mode = TableMode::kDrop});
-  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
+  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags.cluster)));
   SHEAF_ASSIGN(const DraftInfo draft, publisher->Begin(spec));
   if (flags.json) {
     PrintJson(Json::Object({{"key", draft.key}, {"published", draft.published}}));
@@ -70,7 +72,7 @@ Status Begin(const DraftFlags& flags) {
 
 Status Write(const DraftFlags& flags) {
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(/*delta=*/false));
-  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
+  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags.cluster)));
   SHEAF_ASSIGN(const auto part, publisher->OpenPart(flags.key, flags.part));
   SHEAF_TRY(part->WriteFolder(flags.path, folder));
   SHEAF_TRY(part->Finish());
@@ -83,14 +85,14 @@ Status Write(const DraftFlags& flags) {
 }
 
 Status Commit(const DraftFlags& flags) {
-  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
+  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags.cluster)));
   SHEAF_ASSIGN(const Published published, publisher->Commit(flags.key));
   PrintPublished(flags, published);
   return {};
 }
 
 Status Cancel(const DraftFlags& flags) {
-  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
+  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags.cluster)));
   SHEAF_TRY(publisher->Cancel(flags.key));
   if (flags.json) {
     PrintJson(Json::Object({{"key", flags.key}, {"cancelled", true}}));
@@ -117,6 +119,8 @@ void AddDraftCommands(Command& parent) {
       .Required("--parts", &flags.spec.parts, "How many parts the commit needs")
       .Option("--delta", &flags.delta, "Patch the tables instead of replacing them")
       .Option("--drop", &flags.drop, "Remove this table; may be repeated")
+      .Option("--estimated-rows", &flags.estimated_rows,
+              "ROWS is only about right, so the commit does not check it")
       .Option("--idle-timeout-s", &flags.idle_timeout_s, "Discard the draft if nobody writes for this long");
   AddPublishFlags(begin, flags.spec.options);
 

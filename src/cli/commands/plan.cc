@@ -8,10 +8,10 @@
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
-#include "ingest/begin_request.h"
-#include "ingest/version_folder.h"
+#include "input/version_folder.h"
 #include "planner/planner.h"
 #include "protocol/control_client.h"
+#include "writer/begin_request.h"
 
 namespace sheaf {
 namespace {
@@ -50,13 +50,15 @@ Result<Traffic> ParseTraffic(const std::vector<std::string>& values) {
 }
 
 // What the controller would do, for a publish of the files or, without any, for a rebalance.
-Result<Proposal> AskCluster(const PlanFlags& flags, const std::vector<TableFiles>& files,
-                            const Traffic& traffic) {
-  BeginDraft request =
-      MakeBeginRequest(files, /*delta=*/false, {.lanes = flags.lanes, .allow_shrink = true}, {});
+Result<Proposal> AskCluster(const PlanFlags& flags, const Input& files, const Traffic& traffic) {
+  BeginDraft request = MakeBeginRequest(files, {.lanes = flags.lanes,
+                                                .allow_shrink = true,
+                                                .allow_reshape = true,
+                                                .allow_numbering = true,
+                                                .allow_similar_names = true});
   request.dry_run = true;
   request.traffic = traffic;
-  if (files.empty()) {
+  if (files.tables.empty()) {
     request.kind = DraftKind::kRebalance;
     request.shards = flags.shards.value_or(0);
   }
@@ -74,10 +76,9 @@ Result<Proposal> AskCluster(const PlanFlags& flags, const std::vector<TableFiles
   return proposal;
 }
 
-Result<Proposal> PlanAlone(const PlanFlags& flags, const std::vector<TableFiles>& files,
-                           const Traffic& traffic) {
+Result<Proposal> PlanAlone(const PlanFlags& flags, const Input& files, const Traffic& traffic) {
   std::vector<TableEntry> tables;
-  for (const TableFiles& table : files)
+  for (const InputTable& table : files.tables)
     tables.push_back({.name = table.name, .shape = table.shape, .rows = table.rows});
   PlannerOptions options{.shards = *flags.shards, .lanes = flags.lanes.value_or(0)};
   options.memory_factor = flags.memory_factor.value_or(options.memory_factor);
@@ -142,7 +143,7 @@ Status RunPlan(const PlanFlags& flags) {
   }
   SHEAF_ASSIGN(const Traffic traffic, ParseTraffic(flags.traffic));
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(/*delta=*/false));
-  std::vector<TableFiles> files;
+  Input files;
   if (!flags.path.empty()) {
     SHEAF_ASSIGN(files, ScanVersionFolder(flags.path, folder));
   }

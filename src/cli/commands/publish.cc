@@ -1,3 +1,5 @@
+#include "writer/publish.h"
+
 #include <iostream>
 
 #include "cli/commands/commands.h"
@@ -5,9 +7,7 @@
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
-#include "ingest/begin_request.h"
-#include "ingest/dry_run.h"
-#include "ingest/version_folder.h"
+#include "input/version_folder.h"
 
 namespace sheaf {
 namespace {
@@ -50,28 +50,23 @@ void PrintChanges(const DryRun& planned, bool json) {
             << " shards. This was a dry run: nothing changed.\n";
 }
 
-Status RunDry(const PublishFlags& flags, const FolderOptions& folder) {
-  std::vector<TableFiles> tables;
-  if (!flags.path.empty()) {
-    SHEAF_ASSIGN(tables, ScanVersionFolder(flags.path, folder));
-  }
-  SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
-  SHEAF_ASSIGN(
-      const DryRun planned,
-      TryWithoutPublishing(*control, MakeBeginRequest(tables, flags.delta, flags.options, flags.drop)));
-  PrintChanges(planned, flags.json);
-  return {};
-}
-
 Status RunPublish(const PublishFlags& flags) {
   if (flags.path.empty() && flags.drop.empty()) {
     return Error(Code::kInvalidArgument, "nothing to publish: give PATH, or --drop TABLE");
   }
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(flags.delta));
-  if (flags.dry_run) return RunDry(flags, folder);
-  SHEAF_ASSIGN(const auto publisher, ConnectPublisher(flags.cluster));
-  SHEAF_ASSIGN(const Published published,
-               publisher->PublishFolder(flags.path, folder, flags.options, flags.drop));
+  Input input;
+  if (!flags.path.empty()) {
+    SHEAF_ASSIGN(input, ScanVersionFolder(flags.path, folder));
+  }
+  input.drop = flags.drop;
+  const PublisherOptions publisher = StartPublishing(flags.cluster);
+  if (flags.dry_run) {
+    SHEAF_ASSIGN(const DryRun planned, DryRunInput(publisher, input, flags.options));
+    PrintChanges(planned, flags.json);
+    return {};
+  }
+  SHEAF_ASSIGN(const Published published, PublishInput(publisher, input, flags.options));
   PrintPublished(flags, published);
   return {};
 }

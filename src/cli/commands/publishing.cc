@@ -71,7 +71,12 @@ void AddPublishFlags(Command& command, PublishOptions& options) {
   command.Option("--label", &options.label, "Free text, shown beside the version")
       .Option("--base", &options.base, "Fail if a table that this touches has changed since version N")
       .Option("--lanes", &options.lanes, "Fix the lane count, when replacing every table; 0 for automatic")
-      .Option("--allow-shrink", &options.allow_shrink, "Let a table lose more than half of its rows");
+      .Option("--allow-shrink", &options.allow_shrink, "Let a table lose more than half of its rows")
+      .Option("--allow-reshape", &options.allow_reshape, "Let a table change its dimension or element type")
+      .Option("--allow-numbering", &options.allow_numbering,
+              "Let rows numbered from 0 replace a table that has IDs")
+      .Option("--allow-similar-names", &options.allow_similar_names,
+              "Add a table that looks like a served one under another name");
 }
 
 ProgressMeter::ProgressMeter(std::string verb)
@@ -97,16 +102,20 @@ void ProgressMeter::EndLine() {
   if (std::exchange(line_open_, false)) std::cerr << "\n";
 }
 
-Result<std::unique_ptr<Publisher>> ConnectPublisher(const std::string& cluster) {
-  RunInShortTurns(kNiceness);
-  CatchStopSignalsOnce();
-  const auto report = [meter = std::make_shared<ProgressMeter>("sent")](const Progress& progress) {
+std::function<void(const Progress&)> ReportOnStderr(std::string verb) {
+  return [meter = std::make_shared<ProgressMeter>(std::move(verb))](const Progress& progress) {
     if (progress.stage == Progress::Stage::kWriting) meter->Update(progress.done, progress.total);
     if (progress.stage == Progress::Stage::kNotice) meter->Say(progress.notice);
     if (progress.stage == Progress::Stage::kCommitting && meter->shown()) meter->Say("committing");
   };
-  return Publisher::Connect(
-      {.cluster = cluster, .on_progress = report, .interrupted = [] { return stop_requested.load(); }});
+}
+
+PublisherOptions StartPublishing(const std::string& cluster) {
+  RunInShortTurns(kNiceness);
+  CatchStopSignalsOnce();
+  return {.cluster = cluster, .on_progress = ReportOnStderr("sent"), .interrupted = [] {
+            return stop_requested.load();
+          }};
 }
 
 void PrintPublished(const ClusterFlags& flags, const Published& published) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,7 +23,7 @@ struct FolderFlags {
   Result<FolderOptions> Parse(bool delta) const;
 };
 
-// Adds --label, --base, --lanes and --allow-shrink.
+// Adds --label, --base, --lanes and the --allow flags.
 void AddPublishFlags(Command& command, PublishOptions& options);
 
 // Shows how far long work has come: one line that redraws itself on a terminal, otherwise a line every few
@@ -50,9 +50,13 @@ class ProgressMeter {
   bool line_open_ = false;
 };
 
-// A publisher that reports on stderr and runs at low priority, so that it does not slow a ranker on the same
-// machine. SIGINT or SIGTERM makes it clean up and stop; a second one ends the process at once.
-Result<std::unique_ptr<Publisher>> ConnectPublisher(const std::string& cluster);
+// Shows notices, and progress as "`verb` 5 of 9 rows".
+std::function<void(const Progress&)> ReportOnStderr(std::string verb);
+
+// The options of a publisher that reports on stderr. The process now runs at low priority, so that it does
+// not slow a ranker on the same machine. SIGINT or SIGTERM makes it clean up and stop; a second one ends the
+// process at once.
+PublisherOptions StartPublishing(const std::string& cluster);
 
 void PrintPublished(const ClusterFlags& flags, const Published& published);
 

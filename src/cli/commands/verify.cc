@@ -1,13 +1,12 @@
-#include "ingest/verify.h"
+#include "writer/verify.h"
 
-#include <algorithm>
 #include <iostream>
 
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
-#include "ingest/version_folder.h"
+#include "input/version_folder.h"
 
 namespace sheaf {
 namespace {
@@ -44,32 +43,11 @@ void PrintVerdicts(uint64_t version, bool matches, const std::vector<TableVerdic
 
 Status RunVerify(const VerifyFlags& flags) {
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(flags.delta));
-  SHEAF_ASSIGN(const std::vector<TableFiles> tables, ScanVersionFolder(flags.path, folder));
-  // Routers' samples steer the planner, and a scan of every row is no ranker's traffic.
-  SHEAF_ASSIGN(const auto client,
-               Client::Connect({.cluster = flags.cluster, .direct = !flags.through_routers, .cache = false}));
-  uint64_t version = flags.version.value_or(0);
-  if (!flags.version) {
-    SHEAF_ASSIGN(const VersionInfo newest, client->Describe());
-    version = newest.version;
-  }
-
-  Progress progress;
-  for (const TableFiles& table : tables) progress.total += table.rows + table.deletes;
-  ProgressMeter meter("checked");
-  const VerifyOptions options{.delta = flags.delta, .on_checked = [&](uint64_t records) {
-                                meter.Update(progress.done += records, progress.total);
-                              }};
-  SHEAF_ASSIGN(const std::vector<TableVerdict> verdicts,
-               VerifyTables(*client->Snapshot(version), tables, options));
-  meter.EndLine();
-
-  const auto wrong =
-      std::ranges::find_if(verdicts, [](const TableVerdict& table) { return !table.problems.empty(); });
-  PrintVerdicts(version, wrong == verdicts.end(), verdicts, flags.json);
-  if (wrong == verdicts.end()) return {};
-  return Error(Code::kConflict, "version ", version, " differs from the files: table ", wrong->table, ": ",
-               wrong->problems[0]);
+  SHEAF_ASSIGN(const Input input, ScanVersionFolder(flags.path, folder));
+  SHEAF_ASSIGN(const Verification result, VerifyInput({flags.cluster, flags.version, flags.through_routers},
+                                                      input, {.on_progress = ReportOnStderr("checked")}));
+  PrintVerdicts(result.version, result.Verdict().ok(), result.tables, flags.json);
+  return result.Verdict();
 }
 
 }  // namespace

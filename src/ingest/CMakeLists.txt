@@ -1,1 +1,0 @@
-sheaf_library(ingest DEPS sheaf_client sheaf_config sheaf_model sheaf_net sheaf_protocol sheaf_store)

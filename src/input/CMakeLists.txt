@@ -1,0 +1,1 @@
+sheaf_library(input DEPS sheaf_base sheaf_model)

@@ -1,0 +1,51 @@
+// Holds a publish to one unchanging state of its files (journal/input-rule.md).
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "base/file.h"
+#include "base/status.h"
+
+namespace sheaf {
+
+// Enough about a file to notice that it was replaced or written to.
+struct FileStamp {
+  uint64_t inode = 0;
+  uint64_t bytes = 0;
+  int64_t modified_ns = 0;
+
+  bool operator==(const FileStamp&) const = default;
+};
+
+struct OpenedFile {
+  Fd file;
+  FileStamp stamp;
+};
+
+// Opens a regular file for reading. Errors name it.
+Result<OpenedFile> OpenInputFile(const std::filesystem::path& path);
+Result<FileStamp> StampOf(const Fd& file, const std::filesystem::path& path);
+Status ChangedWhileRead(const std::filesystem::path& path);
+
+class FileWatch {
+ public:
+  // Call it before the file is first read. Fails if the file has changed since an earlier call.
+  Status AddFile(const std::filesystem::path& path);
+  // The same for a file that was found to be in this state.
+  Status AddFile(const std::filesystem::path& path, const FileStamp& stamp);
+  // The folder must go on having these `entries`, apart from what cannot be data. ListFolder calls it.
+  void AddFolder(const std::filesystem::path& path, std::vector<std::filesystem::path> entries);
+
+  // Fails, naming the file, if anything has changed, or if a process on this machine has one of the files
+  // open or mapped for writing.
+  Status Check() const;
+
+ private:
+  std::map<std::filesystem::path, FileStamp> files_;
+  std::map<std::filesystem::path, std::vector<std::filesystem::path>> folders_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,88 @@
+#include "input/part_names.h"
+
+#include <algorithm>
+#include <charconv>
+#include <vector>
+
+namespace sheaf {
+namespace {
+
+void DropSeparator(std::string_view& name) {
+  if (name.ends_with('-') || name.ends_with('_') || name.ends_with('.')) name.remove_suffix(1);
+}
+
+// These remove something from the end of `name`, with the separator before it, or leave `name` alone.
+bool TakeWord(std::string_view& name, std::string_view word) {
+  if (!name.ends_with(word)) return false;
+  name.remove_suffix(word.size());
+  DropSeparator(name);
+  return true;
+}
+
+std::optional<uint32_t> TakeNumber(std::string_view& name) {
+  const std::string_view digits = name.substr(name.find_last_not_of("0123456789") + 1);
+  uint32_t number = 0;
+  if (std::from_chars(digits.data(), digits.data() + digits.size(), number).ec != std::errc())
+    return std::nullopt;
+  TakeWord(name, digits);
+  return number;
+}
+
+}  // namespace
+
+PartName ParsePartName(std::string_view name) {
+  const std::optional<uint32_t> last = TakeNumber(name);
+  if (!last) return {.stem = std::string(name)};
+  PartNumber number{.index = *last};
+  if (std::string_view rest = name; *last > 0 && TakeWord(rest, "of")) {
+    if (const std::optional<uint32_t> index = TakeNumber(rest)) {
+      number = {.index = *index, .count = *last};
+      name = rest;
+    }
+  }
+  for (const std::string_view word : {"part", "rank", "shard"}) {
+    if (TakeWord(name, word)) break;
+  }
+  return {.stem = std::string(name), .number = number};
+}
+
+Status CheckAllPartsPresent(const std::filesystem::path& folder, std::span<const PartNumber> numbers,
+                            bool marked_finished) {
+  std::vector<PartNumber> sorted(numbers.begin(), numbers.end());
+  std::ranges::sort(sorted);
+  const std::string where = folder.string();
+  const uint32_t count = sorted.front().count;
+  if (std::ranges::any_of(sorted, [count](const PartNumber& part) { return part.count != count; })) {
+    return Error(Code::kInvalidArgument, where, " mixes parts that disagree on how many parts there are");
+  }
+
+  const uint32_t lowest = sorted.front().index;
+  const uint32_t highest = sorted.back().index;
+  const uint32_t first = count > 0 && highest == count && lowest > 0 ? 1 : 0;
+  if (count > 0 && highest - first >= count) {
+    return Error(Code::kInvalidArgument, where, " has a part ", highest,
+                 ", but their names say that there are ", count, " parts");
+  }
+  uint32_t present = 0;  // How many parts there are before the first gap.
+  while (present < sorted.size() && sorted[present].index == first + present) ++present;
+
+  if (count > 0 && present == 0 && first == 0 && lowest == 1) {
+    // Nothing shows whether the parts count from 0 or from 1, so name one that is missing either way.
+    while (present < sorted.size() && sorted[present].index == present + 1) ++present;
+    if (present + 1 == count)
+      return Error(Code::kInvalidArgument, where, " lacks part 0 (or part ", count, ") of ", count);
+    return Error(Code::kInvalidArgument, where, " lacks part ", present + 1, " of ", count);
+  }
+  if (present < count)
+    return Error(Code::kInvalidArgument, where, " lacks part ", first + present, " of ", count);
+  if (present < sorted.size()) return Error(Code::kInvalidArgument, where, " lacks part ", present);
+  if (count == 0 && !marked_finished) {
+    return Error(Code::kInvalidArgument, where, " has parts 0 to ", highest, ", and nothing shows that part ",
+                 highest + 1,
+                 " is not missing: name the parts like vectors-3-of-8.npy, or create a file _SUCCESS there "
+                 "once all are written");
+  }
+  return {};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,26 @@
+// The header of the safetensors format: an 8-byte length, then a JSON object that places each tensor.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "input/array.h"
+
+namespace sheaf {
+
+inline constexpr size_t kSafetensorsLengthBytes = 8;
+
+// From the file's first kSafetensorsLengthBytes bytes (or all of a shorter file), how many bytes from its
+// start ParseSafetensorsHeader needs. The answer is at most `file_bytes`, and about 100 MB.
+Result<size_t> SafetensorsHeaderBytes(std::string_view start, uint64_t file_bytes);
+
+// The tensors by name. On success they fill the rest of the file exactly, with no hole or overlap. Errors do
+// not name the file.
+Result<std::map<std::string, ArrayLayout>> ParseSafetensorsHeader(std::string_view start,
+                                                                  uint64_t file_bytes);
+
+}  // namespace sheaf

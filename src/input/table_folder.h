@@ -1,0 +1,21 @@
+// Finds the parts of one table in its folder. docs/publishing.md lists the layouts.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+#include "base/status.h"
+#include "input/table_files.h"
+
+namespace sheaf {
+
+// The parts, in the order of their numbers, with none missing. `dim` is needed only for HugeCTR's files,
+// which have no header; 0 if it is not known. `marked_finished` says that a folder above has a file _SUCCESS.
+Result<std::vector<PartFiles>> FindParts(const std::filesystem::path& folder, uint32_t dim,
+                                         bool marked_finished, Input& input);
+
+// A table that is one .npy file, whose row i has ID i. Fails if a file beside it suggests other IDs.
+Result<std::vector<PartFiles>> PartsOfOneArray(const std::filesystem::path& file);
+
+}  // namespace sheaf

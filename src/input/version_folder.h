@@ -1,0 +1,17 @@
+// A trainer's output: a folder with a subfolder for each table, safetensors files of named tables, or both.
+// docs/publishing.md lists the layouts.
+#pragma once
+
+#include <filesystem>
+
+#include "base/status.h"
+#include "input/input.h"
+#include "sheaf/writer.h"
+
+namespace sheaf {
+
+// Reads and checks every header under `path`, a folder or one safetensors file, and no rows. The tables are
+// sorted by name, and there is at least one.
+Result<Input> ScanVersionFolder(const std::filesystem::path& path, const FolderOptions& options);
+
+}  // namespace sheaf

@@ -1,0 +1,255 @@
+#include "input/version_folder.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "input/conflict.h"
+#include "input/test_files.h"
+
+namespace sheaf::test {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+
+// Everything that would be published, as "table: id=row -deleted", or else the error.
+std::string Contents(const std::string& path, const FolderOptions& options = {}) {
+  const Result<Input> input = ScanVersionFolder(path, options);
+  if (!input.ok()) return input.status().message();
+  std::string text;
+  for (const InputTable& table : input->tables) {
+    text += Cat(text.empty() ? "" : "; ", table.name, ":");
+    const size_t row_bytes = table.shape.row_bytes();
+    const Status rows = table.VisitRows([&](std::string_view, std::span<const uint64_t> ids, ByteSpan bytes) {
+      for (size_t i = 0; i < ids.size(); ++i)
+        text += Cat(" ", ids[i], "=", AsText(bytes.subspan(i * row_bytes, row_bytes)));
+      return Status();
+    });
+    const Status deletes = table.VisitDeletes([&](std::string_view, std::span<const uint64_t> ids) {
+      for (const uint64_t id : ids) text += Cat(" -", id);
+      return Status();
+    });
+    EXPECT_TRUE(rows.ok() && deletes.ok());
+  }
+  return text;
+}
+
+std::string Contents(const Folder& folder, const FolderOptions& options = {}) {
+  return Contents(folder.path(), options);
+}
+
+// What becomes of a table whose parts have these names.
+std::string WithParts(const std::vector<std::string>& suffixes, bool marked_finished = false) {
+  Folder folder;
+  for (const std::string& suffix : suffixes) folder.Put(Cat("t/vectors", suffix, ".npy"), PairsNpy("ab"));
+  if (marked_finished) folder.Put("_SUCCESS", "");
+  return Contents(folder);
+}
+
+TEST(VersionFolderTest, ReadsTablesWithAndWithoutIdsAmongStrayFiles) {
+  Folder folder;
+  folder.Put("a/ids.npy", IdsNpy({7, -1}))
+      .Put("a/vectors.npy", PairsNpy("abcd"))
+      .Put("b/vectors.npy", PairsNpy("efgh"));
+  for (const char* stray :
+       {".DS_Store", "_SUCCESS", "README.md", "a/._ids.npy", "a/.vectors.npy.crc", "a/meta.json",
+        "__MACOSX/a/x", ".ipynb_checkpoints/x", "a/optimizer.pt", "a/ids.csv", "_temporary/0/x"}) {
+    folder.Put(stray, "junk");
+  }
+  EXPECT_EQ(Contents(folder), "a: 7=ab 18446744073709551615=cd; b: 0=ef 1=gh");
+}
+
+TEST(VersionFolderTest, ATablesNameMayStartWithAnUnderscore) {
+  EXPECT_EQ(Contents(Folder().Put("_t/vectors.npy", PairsNpy("ab")).Put("_logs/history", "")), "_t: 0=ab");
+}
+
+TEST(VersionFolderTest, DeletesBelongOnlyInADelta) {
+  Folder folder;
+  folder.Put("a/deleted.npy", IdsNpy({4})).Put("b/deleted.npy", Npy("<f8", "0,", ""));
+  EXPECT_EQ(Contents(folder, {.delta = true}), "a: -4; b:");
+  EXPECT_THAT(Contents(folder), AllOf(HasSubstr("a/deleted.npy"), HasSubstr("--delta")));
+}
+
+TEST(VersionFolderTest, RefusesATableThatWouldBeServedWrongly) {
+  const auto with = [](const std::string& name, const std::string& contents) {
+    Folder folder;
+    return Contents(folder.Put("t/vectors.npy", PairsNpy("ab")).Put("t/" + name, contents));
+  };
+  EXPECT_THAT(with("id.npy", IdsNpy({5})), HasSubstr("t/id.npy is none of"));
+  EXPECT_THAT(with("ids.npy", IdsNpy({5, 6})), AllOf(HasSubstr("ids.npy has 2 IDs"), HasSubstr("1 vectors")));
+  EXPECT_THAT(with("ids.npy", Npy("<U1", "1,", "abcd")), HasSubstr("ids.npy holds strings"));
+  EXPECT_THAT(with("ids.npy", Npy("<f4", "1,", "abcd")), HasSubstr("floating-point IDs"));
+  EXPECT_THAT(with("IDs.npy.gz", ""), HasSubstr("not in a format"));
+  for (const char* ids : {"keys.csv", "user_ids.txt", "id2idx.json", "vocab.txt"}) {
+    EXPECT_THAT(with(ids, "5"), HasSubstr("save it as ids.npy"));
+  }
+  EXPECT_THAT(with("ids.npy.tmp", ""), HasSubstr("unfinished"));
+  EXPECT_THAT(with("_temporary/0/x", ""), HasSubstr("unfinished"));
+  EXPECT_THAT(with("vectors.npy", Npy("<f8", "1, 1", "12345678")),
+              AllOf(HasSubstr("float64"), HasSubstr("never converts")));
+  EXPECT_THAT(with("vectors.npy", Npy("|u1", "2,", "ab")), HasSubstr("[rows, dim]"));
+  EXPECT_THAT(with("vectors.npy", Npy("<f4", "0, 4294967297", "")), HasSubstr("at most 65536 bytes"));
+  EXPECT_THAT(with("vectors-0-of-1.npy", PairsNpy("cd")), HasSubstr("stale"));
+}
+
+TEST(VersionFolderTest, PointsTheWayForWhatItCannotRead) {
+  EXPECT_THAT(Contents(Folder().Put("t/part-00000-c000.snappy.parquet", "PAR1")), HasSubstr("Python"));
+  EXPECT_THAT(Contents(Folder().Put("t/day=1/part-0.parquet", "PAR1")), HasSubstr("Python"));
+  EXPECT_THAT(Contents(Folder().Put("model.pt", "PK")), HasSubstr("pickle"));
+  EXPECT_THAT(Contents(Folder().Put("vectors.npy", PairsNpy("ab"))), HasSubstr("PATH/<table>/"));
+  EXPECT_THAT(Contents(Folder().Put("t/ids.npy", IdsNpy({1}))), HasSubstr("no vectors"));
+  EXPECT_THAT(Contents(Folder()), HasSubstr("no tables"));
+  EXPECT_THAT(Contents("/no/such/folder"), HasSubstr("No such file"));
+}
+
+TEST(VersionFolderTest, UntypedVectorsNeedADeclarationThatNeverConverts) {
+  Folder folder;
+  folder.Put("brain/vectors.npy", Npy("|V2", "1, 1", "ab"))
+      .Put("float/vectors.npy", Npy("<f4", "1, 1", "cdef"));
+  EXPECT_THAT(Contents(folder), HasSubstr("--dtype bfloat16"));
+  EXPECT_EQ(Contents(folder, {.types = {.all = ElementType::kBfloat16}}), "brain: 0=ab; float: 0=cdef");
+  EXPECT_THAT(Contents(folder, {.types = {.all = ElementType::kFloat32}}), HasSubstr("sizes differ"));
+  EXPECT_THAT(Contents(folder, {.types = {.all = ElementType::kFloat16}, .only = {"float"}}),
+              HasSubstr("never converts"));
+  EXPECT_THAT(Contents(folder, {.types = {.named = {{"brian", ElementType::kBfloat16}}}}),
+              HasSubstr("no table 'brian'"));
+}
+
+TEST(VersionFolderTest, PartsWithoutIdsAreNumberedInTheOrderOfTheirNumbers) {
+  Folder folder;
+  for (int part = 0; part <= 10; ++part) {
+    folder.Put(Cat("t/vectors_", part, "-of-11.npy"), PairsNpy(part == 2 ? "ab" : part == 10 ? "cd" : ""));
+  }
+  EXPECT_EQ(Contents(folder), "t: 0=ab 1=cd");
+}
+
+TEST(VersionFolderTest, NamesTheMissingPart) {
+  EXPECT_EQ(WithParts({"-00001-of-00002", "-00002-of-00002"}), "t: 0=ab 1=ab");
+  EXPECT_EQ(WithParts({".part0", ".part1"}, /*marked_finished=*/true), "t: 0=ab 1=ab");
+  EXPECT_THAT(WithParts({"-0-of-3", "-2-of-3"}), HasSubstr("lacks part 1 of 3"));
+  EXPECT_THAT(WithParts({"-0-of-3", "-1-of-3"}), HasSubstr("lacks part 2 of 3"));
+  EXPECT_THAT(WithParts({"-1-of-3", "-2-of-3"}), HasSubstr("lacks part 0 (or part 3) of 3"));
+  EXPECT_THAT(WithParts({"-2-of-3", "-3-of-3"}), HasSubstr("lacks part 1 of 3"));
+  EXPECT_THAT(WithParts({"-0-of-2", "-1-of-2", "-2-of-2"}), HasSubstr("there are 2 parts"));
+  EXPECT_THAT(WithParts({"-0-of-1", "-1-of-2"}), HasSubstr("disagree"));
+  EXPECT_THAT(WithParts({"-0", "-2"}, /*marked_finished=*/true), HasSubstr("lacks part 1"));
+  EXPECT_THAT(WithParts({"-0", "-1"}), HasSubstr("_SUCCESS"));
+}
+
+TEST(VersionFolderTest, PartsMayBeFoldersAndMustAgree) {
+  Folder folder;
+  folder.Put("t/part-0-of-2/ids.npy", IdsNpy({5})).Put("t/part-0-of-2/vectors.npy", PairsNpy("ab"));
+  EXPECT_THAT(Contents(folder), HasSubstr("lacks part 1 of 2"));
+  EXPECT_THAT(Contents(folder.Put("t/part-1-of-2/vectors.npy", PairsNpy("cd"))),
+              HasSubstr("has no IDs beside it"));
+  EXPECT_EQ(Contents(folder.Put("t/part-1-of-2/ids.npy", IdsNpy({9}))), "t: 5=ab 9=cd");
+  EXPECT_THAT(Contents(folder.Put("t/part-1-of-2/vectors.npy", Npy("|i1", "1, 2", "cd"))),
+              HasSubstr("2 x int8"));
+}
+
+TEST(VersionFolderTest, AStateDictGivesItsTablesOnlyWhenTheyAreChosen) {
+  Folder folder;
+  folder.Put("model.safetensors",
+             Safetensors({{"sparse.ebc.embedding_bags.user.weight", "F16", "2,1", "abcd"},
+                          {"item.weight", "BF16", "1,1", "ef"},
+                          {"item.ids", "I32", "1", Raw<int32_t>({9})},
+                          {"mlp.weight", "F32", "1,1", "ghij"},
+                          {"mlp.bias", "F32", "1", "klmn"}}));
+  EXPECT_THAT(Contents(folder), AllOf(HasSubstr("mlp.bias"), HasSubstr("--table")));
+  EXPECT_EQ(Contents(folder.path() + "/model.safetensors", {.only = {"item", "user"}}),
+            "item: 9=ef; user: 0=ab 1=cd");
+}
+
+TEST(VersionFolderTest, IdsUnderAnotherNameAreNeverSkipped) {
+  Folder folder;
+  folder.Put("m.safetensors", Safetensors({{"user.weight", "U8", "1,2", "ab"},
+                                           {"mc.user._mch_sorted_raw_ids", "I64", "1", Raw<int64_t>({9})}}));
+  EXPECT_THAT(Contents(folder, {.only = {"user"}}), HasSubstr("may hold the IDs"));
+}
+
+TEST(VersionFolderTest, AnyListThatMayBeTheIdsOfAChosenTableIsUsedOrRefused) {
+  const auto beside_user = [](const std::string& name, const std::string& shape, std::string data) {
+    Folder folder;
+    folder.Put("m.safetensors",
+               Safetensors({{"user.weight", "U8", "1,2", "ab"}, {name, "I64", shape, std::move(data)}}));
+    return Contents(folder, {.only = {"user"}});
+  };
+  const std::string nine = Raw<int64_t>({9});
+  EXPECT_EQ(beside_user("user.weight_id", "1,1", nine), "user: 9=ab");
+  EXPECT_THAT(beside_user("ids", "1", nine), HasSubstr("may hold the IDs"));
+  EXPECT_THAT(beside_user("raw_keys", "1,1", nine), HasSubstr("may hold the IDs"));
+  EXPECT_EQ(beside_user("position_ids", "2", nine + nine), "user: 0=ab");
+  EXPECT_EQ(beside_user("norm.num_batches_tracked", "", nine), "user: 0=ab");
+}
+
+TEST(VersionFolderTest, AFileOfBareIdsAndVectorsIsTheTableThatItIsNamedAfter) {
+  Folder folder;
+  folder.Put("user.safetensors",
+             Safetensors({{"embeddings", "U8", "1,2", "ab"}, {"ids", "U8", "1", "\x09"}}));
+  EXPECT_EQ(Contents(folder), "user: 9=ab");
+  EXPECT_THAT(Contents(folder, {.only = {"embeddings"}}), HasSubstr("it has 'user'"));
+}
+
+TEST(VersionFolderTest, TablesAreChosenByTheEndsOfTheirNamesAndRenamed) {
+  Folder folder;
+  folder.Put("m.safetensors", Safetensors({{"module.a.user.weight", "U8", "1,2", "ab"},
+                                           {"module.b.user.weight", "U8", "1,2", "cd"},
+                                           {"module.item.weight", "U8", "1,2", "ef"}}));
+  folder.Put("0_sparse.model/key", Raw<int64_t>({8})).Put("0_sparse.model/emb_vector", "ghij");
+  EXPECT_EQ(Contents(folder,
+                     {.dims = {.named = {{"ad", 1}}}, .only = {"item", "user=b.user", "ad=0_sparse.model"}}),
+            "ad: 8=ghij; item: 0=ef; user: 0=cd");
+  EXPECT_THAT(Contents(folder, {.only = {"user"}}), HasSubstr("any of 'module.a.user', 'module.b.user'"));
+  EXPECT_THAT(Contents(folder, {.only = {"x=item", "x=a.user"}}), HasSubstr("repeats"));
+}
+
+TEST(VersionFolderTest, ATablesOwnFolderOrArrayIsPublishedUnderAGivenName) {
+  Folder folder;
+  const std::string array = folder.Put("vectors.npy", PairsNpy("ab")).path() + "/vectors.npy";
+  EXPECT_THAT(Contents(folder), HasSubstr("--table"));
+  EXPECT_EQ(Contents(array, {.only = {"t"}}), "t: 0=ab");
+  EXPECT_EQ(Contents(folder.Put("ids.npy", IdsNpy({9})), {.only = {"t"}}), "t: 9=ab");
+  EXPECT_THAT(Contents(array, {.only = {"t"}}), HasSubstr("may hold the IDs"));
+}
+
+TEST(VersionFolderTest, ShardedSafetensorsMustAllBeThere) {
+  Folder folder;
+  folder.Put("model-00001-of-00002.safetensors",
+             Safetensors({{"a", "U8", "1,2", "ab"}, {"b", "U8", "1,2", "cd"}}));
+  EXPECT_THAT(Contents(folder), HasSubstr("lacks part"));
+  folder.Put("model-00002-of-00002.safetensors",
+             Safetensors({{"a.ids", "U8", "1", "\x05"}, {"b", "U8", "1,2", "ef"}}));
+  EXPECT_EQ(Contents(folder), "a: 5=ab; b: 0=cd 1=ef");
+}
+
+TEST(VersionFolderTest, HugeCtrFilesNeedTheirDimension) {
+  Folder folder;
+  folder.Put("t/key", Raw<int64_t>({8, 3}))
+      .Put("t/emb_vector", "abcdefghijklmnop")
+      .Put("t/slot_id", "ignored");
+  EXPECT_THAT(Contents(folder), HasSubstr("--dim"));
+  EXPECT_EQ(Contents(folder, {.dims = {.all = 2}}), "t: 8=abcdefgh 3=ijklmnop");
+  EXPECT_THAT(Contents(folder.Put("t/emb_vector", "abcdefgh"), {.dims = {.all = 2}}), HasSubstr("has 2 IDs"));
+  EXPECT_THAT(Contents(folder.Put("t/emb_vector", "abcdefghi"), {.dims = {.all = 2}}),
+              HasSubstr("truncated"));
+}
+
+TEST(ConflictTest, NamesBothFilesAndSkipsHarmlessRepeats) {
+  Folder folder;
+  folder.Put("t/ids-0-of-2.npy", IdsNpy({1, 7, 7})).Put("t/vectors-0-of-2.npy", PairsNpy("aabbbb"));
+  folder.Put("t/ids-1-of-2.npy", IdsNpy({7}))
+      .Put("t/vectors-1-of-2.npy", PairsNpy("cc"))
+      .Put("t/deleted.npy", IdsNpy({1}));
+  const auto explain =
+      [tables = ScanVersionFolder(folder.path(), {.delta = true})->tables](const std::string& refusal) {
+        return ExplainConflict(Status(Code::kInvalidArgument, refusal), tables).message();
+      };
+  EXPECT_THAT(explain("table t: ID 7"),
+              AllOf(HasSubstr(Cat("row 1 of ", folder.path(), "/t/vectors-0-of-2.npy")),
+                    HasSubstr(Cat("row 0 of ", folder.path(), "/t/vectors-1-of-2.npy"))));
+  EXPECT_THAT(explain("table t: ID 1"), HasSubstr("deleted.npy"));
+  EXPECT_EQ(explain("table t: ID 2"), "table t: ID 2");
+}
+
+}  // namespace
+}  // namespace sheaf::test

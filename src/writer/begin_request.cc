@@ -1,0 +1,64 @@
+#include "writer/begin_request.h"
+
+namespace sheaf {
+namespace {
+
+// One process writes a folder from start to end, so a short silence means that it has died. Its draft holds
+// memory on every node, and may hold up the next rebuild.
+constexpr Duration kFolderIdleTimeout = 15s;
+
+BeginDraft RequestWith(const PublishOptions& options) {
+  return {.key = options.key.empty() ? Uid::New().ToString() : options.key,
+          .label = options.label,
+          .base = options.base,
+          .allow_shrink = options.allow_shrink,
+          .lanes = options.lanes,
+          .allow_reshape = options.allow_reshape,
+          .allow_numbering = options.allow_numbering,
+          .allow_similar_names = options.allow_similar_names};
+}
+
+std::optional<TableShape> KnownShape(TableShape shape) {
+  return shape.dim == 0 ? std::nullopt : std::optional(shape);
+}
+
+ChangeKind KindOf(TableMode mode) {
+  if (mode == TableMode::kDrop) return ChangeKind::kDrop;
+  return mode == TableMode::kPatch ? ChangeKind::kPatch : ChangeKind::kReplace;
+}
+
+}  // namespace
+
+BeginDraft MakeBeginRequest(const DraftSpec& spec) {
+  BeginDraft request = RequestWith(spec.options);
+  request.parts = spec.parts;
+  request.idle_timeout = spec.idle_timeout;
+  for (const TableSpec& table : spec.tables) {
+    TableChange& change =
+        request.tables.emplace_back(TableChange{.name = table.name, .change = KindOf(table.mode)});
+    if (table.mode == TableMode::kDrop) continue;
+    change.shape = KnownShape(table.shape);
+    if (table.expected_rows > 0) change.upserts = table.expected_rows;
+    change.exact = change.upserts && !table.rows_are_estimate;
+  }
+  return request;
+}
+
+BeginDraft MakeBeginRequest(const Input& input, const PublishOptions& options) {
+  BeginDraft request = RequestWith(options);
+  request.parts = input.tables.empty() ? 0 : 1;
+  request.idle_timeout = kFolderIdleTimeout;
+  for (const InputTable& table : input.tables) {
+    request.tables.push_back({.name = table.name,
+                              .change = input.delta ? ChangeKind::kPatch : ChangeKind::kReplace,
+                              .shape = KnownShape(table.shape),
+                              .upserts = table.rows,
+                              .deletes = table.deletes,
+                              .numbered = table.numbered && table.rows > 0});
+  }
+  for (const std::string& name : input.drop)
+    request.tables.push_back({.name = name, .change = ChangeKind::kDrop});
+  return request;
+}
+
+}  // namespace sheaf

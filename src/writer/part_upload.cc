@@ -1,0 +1,179 @@
+#include "writer/part_upload.h"
+
+#include <algorithm>
+
+#include "input/version_folder.h"
+#include "writer/retry.h"
+
+namespace sheaf {
+namespace {
+
+// The controller's news of who is down may be stale, so a shard that seems to have nobody gets every holder.
+std::vector<std::vector<NodeInfo>> ChooseHolders(const DraftStatus& draft) {
+  std::vector<std::vector<NodeInfo>> holders;
+  for (const std::vector<DraftTarget>& targets : draft.targets) {
+    const bool any_live = std::ranges::any_of(targets, &DraftTarget::live);
+    std::vector<NodeInfo>& chosen = holders.emplace_back();
+    for (const DraftTarget& target : targets) {
+      if (target.live || !any_live) chosen.push_back(target.node);
+    }
+  }
+  return holders;
+}
+
+Status CheckWritable(const DraftStatus& draft, uint32_t part) {
+  if (draft.phase == DraftPhase::kAborted) return draft.error;
+  if (IsCommitted(draft.phase)) {
+    return Error(Code::kConflict, "draft \"", draft.key,
+                 "\" is already committed or cancelled, and takes no more rows");
+  }
+  if (draft.phase != DraftPhase::kOpen) {
+    return Error(Code::kUnavailable, "draft \"", draft.key, "\" is not open yet: ", draft.detail);
+  }
+  if (part >= draft.part_count) {
+    return Error(Code::kInvalidArgument, "draft \"", draft.key, "\" has ", draft.part_count,
+                 " parts, counted from 0, and so no part ", part);
+  }
+  SHEAF_TRY(ValidatePlan(draft.plan));
+  if (draft.targets.size() != draft.plan.shards ||
+      std::ranges::any_of(draft.targets, &std::vector<DraftTarget>::empty)) {
+    return Error(Code::kUnavailable, "some shard of draft \"", draft.key, "\" has no node");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PartUpload>> PartUpload::Open(std::shared_ptr<ControlLink> link, DraftStatus draft,
+                                                     uint32_t part) {
+  SHEAF_TRY(CheckWritable(draft, part));
+  SHEAF_ASSIGN(const Security security, Security::Load(link->cluster().credentials));
+  return std::make_unique<PartUpload>(std::move(link), security, std::move(draft), part);
+}
+
+PartUpload::PartUpload(std::shared_ptr<ControlLink> link, const Security& security, DraftStatus draft,
+                       uint32_t part)
+    : link_(std::move(link)), draft_(std::move(draft)), number_(part), part_{.upload = Uid::New()} {
+  keeper_.emplace(security, link_->cluster().controllers, draft_);
+  uploader_.emplace(security, draft_.id, part_.upload, ChooseHolders(draft_),
+                    UploadPolicy{.patience = link_->options().patience}, [this] { return Poll(); });
+  sorter_.emplace(draft_.plan, [this](uint32_t shard, std::vector<RecordBatch> batches) {
+    return uploader_->Send(shard, std::move(batches));
+  });
+}
+
+Result<TableShape> PartUpload::ShapeOf(std::string_view table) const {
+  SHEAF_ASSIGN(const DraftTable* found, FindTable(table));
+  return found->entry.shape;
+}
+
+Status PartUpload::Write(std::string_view table, std::span<const uint64_t> ids,
+                         std::span<const std::byte> rows) {
+  SHEAF_TRY(state_);
+  SHEAF_ASSIGN(const DraftTable* found, FindTable(table));
+  const TableShape shape = found->entry.shape;
+  if (rows.size() != ids.size() * shape.row_bytes()) {
+    return Error(Code::kInvalidArgument, ids.size(), " rows of table ", table, " (", ShapeText(shape),
+                 ") take ", ids.size() * shape.row_bytes(), " bytes, not ", rows.size());
+  }
+  part_.upserts += ids.size();
+  return Latch(sorter_->Upsert(found->entry, ids, rows));
+}
+
+Status PartUpload::Delete(std::string_view table, std::span<const uint64_t> ids) {
+  SHEAF_TRY(state_);
+  SHEAF_ASSIGN(const DraftTable* found, FindPatchedTable(table));
+  part_.deletes += ids.size();
+  return Latch(sorter_->Delete(found->entry, ids));
+}
+
+Status PartUpload::WriteFolder(const std::string& path, const FolderOptions& options) {
+  FolderOptions any_change = options;
+  any_change.delta = true;  // The draft says which tables may have deletes.
+  SHEAF_ASSIGN(const Input input, ScanVersionFolder(path, any_change));
+  SHEAF_TRY(link_->Admit(input));
+  return WriteInput(input);
+}
+
+Status PartUpload::WriteInput(const Input& input) {
+  SHEAF_TRY(state_);
+  Progress progress;
+  for (const InputTable& table : input.tables) {
+    SHEAF_TRY(CheckFits(table));
+    progress.total += table.rows + table.deletes;
+  }
+  const auto advance = [&](size_t records) {
+    progress.done += records;
+    link_->Report(progress);
+    return Poll();
+  };
+  for (const InputTable& table : input.tables) {
+    SHEAF_TRY(Latch(table.VisitRows([&](std::string_view, std::span<const uint64_t> ids, ByteSpan rows) {
+      SHEAF_TRY(Write(table.name, ids, rows));
+      return advance(ids.size());
+    })));
+    SHEAF_TRY(Latch(table.VisitDeletes([&](std::string_view, std::span<const uint64_t> ids) {
+      SHEAF_TRY(Delete(table.name, ids));
+      return advance(ids.size());
+    })));
+  }
+  return Latch(input.watch.Check());
+}
+
+Status PartUpload::Finish() {
+  if (finished_) return {};
+  SHEAF_TRY(state_);
+  SHEAF_TRY(Latch(sorter_->Flush()));
+  SHEAF_TRY(Latch(uploader_->Finish()));
+  SHEAF_TRY(Latch(Poll()));
+  const FinishPart request{.draft = {.id = draft_.id, .key = draft_.key}, .number = number_, .part = part_};
+  SHEAF_TRY(Latch(link_->control().Finish(request).status()));
+  finished_ = true;
+  (void)Latch(Error(Code::kInvalidArgument, "part ", number_, " is already finished"));
+  return {};
+}
+
+Result<const DraftTable*> PartUpload::FindTable(std::string_view name) const {
+  const auto found =
+      std::ranges::lower_bound(draft_.tables, name, std::less<>(),
+                               [](const DraftTable& table) -> std::string_view { return table.entry.name; });
+  if (found == draft_.tables.end() || found->entry.name != name || found->change == ChangeKind::kDrop) {
+    return Error(Code::kUnknownTable, "draft \"", draft_.key, "\" neither replaces nor patches a table ",
+                 name);
+  }
+  return &*found;
+}
+
+Result<const DraftTable*> PartUpload::FindPatchedTable(std::string_view name) const {
+  SHEAF_ASSIGN(const DraftTable* found, FindTable(name));
+  if (found->change == ChangeKind::kPatch) return found;
+  return Error(Code::kInvalidArgument, "table ", name, " is being replaced; only a delta can delete rows");
+}
+
+Status PartUpload::CheckFits(const InputTable& files) const {
+  SHEAF_ASSIGN(const DraftTable* found,
+               files.deletes > 0 ? FindPatchedTable(files.name) : FindTable(files.name));
+  if (files.shape.dim == 0 || files.shape == found->entry.shape) return {};
+  return Error(Code::kInvalidArgument, files.origin, " has rows of ", ShapeText(files.shape), ", but table ",
+               files.name, " has ", ShapeText(found->entry.shape));
+}
+
+Status PartUpload::Poll() {
+  for (std::string& notice : uploader_->TakeNotices()) link_->Notice(std::move(notice));
+  return link_->CheckInterrupt();
+}
+
+Status PartUpload::Latch(Status status) {
+  if (status.ok() || !state_.ok()) return state_;
+  sorter_.reset();
+  uploader_.reset();
+  keeper_.reset();
+  state_ = std::move(status);
+  if (MeansDraftEnded(state_) && !link_->TakeInterrupted()) {
+    const Result<DraftStatus> now = link_->control().Get({.id = draft_.id, .key = draft_.key});
+    if (now.ok() && now->phase != DraftPhase::kOpen) state_ = CheckWritable(*now, number_);
+  }
+  return state_;
+}
+
+}  // namespace sheaf

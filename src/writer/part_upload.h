@@ -1,0 +1,55 @@
+// One attempt at one part of a draft: the implementation of PartWriter.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "input/input.h"
+#include "protocol/shard_sorter.h"
+#include "sheaf/writer.h"
+#include "writer/control_link.h"
+#include "writer/draft_keeper.h"
+#include "writer/uploader.h"
+
+namespace sheaf {
+
+class PartUpload final : public PartWriter {
+ public:
+  // `draft` is the controller's description of an open draft.
+  static Result<std::unique_ptr<PartUpload>> Open(std::shared_ptr<ControlLink> link, DraftStatus draft,
+                                                  uint32_t part);
+  PartUpload(std::shared_ptr<ControlLink> link, const Security& security, DraftStatus draft, uint32_t part);
+
+  Result<TableShape> ShapeOf(std::string_view table) const override;
+  Status Write(std::string_view table, std::span<const uint64_t> ids,
+               std::span<const std::byte> rows) override;
+  Status Delete(std::string_view table, std::span<const uint64_t> ids) override;
+  Status WriteFolder(const std::string& path, const FolderOptions& options) override;
+  Status Finish() override;
+
+  // Checks all the tables against the draft before it sends any, and the files again after the last row.
+  Status WriteInput(const Input& input);
+
+ private:
+  Result<const DraftTable*> FindTable(std::string_view name) const;
+  Result<const DraftTable*> FindPatchedTable(std::string_view name) const;
+  Status CheckFits(const InputTable& files) const;
+  Status Poll();
+  // Makes a failure permanent.
+  Status Latch(Status status);
+
+  std::shared_ptr<ControlLink> link_;
+  DraftStatus draft_;
+  uint32_t number_;
+  Part part_;
+  Status state_;  // Not ok once the part has failed or is finished.
+  bool finished_ = false;
+  // Empty unless state_ is ok, so that an ended part holds no threads or connections.
+  std::optional<DraftKeeper> keeper_;
+  std::optional<Uploader> uploader_;
+  std::optional<ShardSorter> sorter_;
+};
+
+}  // namespace sheaf

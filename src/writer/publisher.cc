@@ -1,0 +1,143 @@
+#include "input/conflict.h"
+#include "input/version_folder.h"
+#include "writer/begin_request.h"
+#include "writer/control_link.h"
+#include "writer/part_upload.h"
+#include "writer/publish.h"
+
+namespace sheaf {
+namespace {
+
+// A draft that cannot be cancelled in this time is left to its idle timeout.
+constexpr Duration kCleanupPatience = 3s;
+
+class ClusterPublisher final : public Publisher {
+ public:
+  explicit ClusterPublisher(std::shared_ptr<ControlLink> link) : link_(std::move(link)) {}
+
+  Result<DraftInfo> Begin(const DraftSpec& spec) override {
+    SHEAF_ASSIGN(const DraftStatus draft, link_->control().Begin(MakeBeginRequest(spec)));
+    if (!IsCommitted(draft.phase)) return DraftInfo{.key = draft.key};
+    SHEAF_ASSIGN(const uint64_t version, AwaitCommit(RefOf(draft)));
+    return DraftInfo{.key = draft.key, .published = version};
+  }
+
+  Result<std::unique_ptr<PartWriter>> OpenPart(const std::string& key, uint32_t part) override {
+    SHEAF_ASSIGN(DraftStatus draft, link_->control().Get({.key = key}));
+    SHEAF_ASSIGN(std::shared_ptr<ControlLink> own_link,
+                 ControlLink::Connect(link_->cluster(), link_->options()));
+    SHEAF_ASSIGN(std::unique_ptr<PartWriter> writer,
+                 PartUpload::Open(std::move(own_link), std::move(draft), part));
+    return writer;
+  }
+
+  Result<Published> Commit(const std::string& key) override {
+    // Fixing the draft's identity first keeps this commit off a later draft that takes the same key.
+    SHEAF_ASSIGN(const DraftStatus draft, link_->control().Get({.key = key}));
+    SHEAF_ASSIGN(const uint64_t version, AwaitCommit(RefOf(draft)));
+    return Published{.version = version, .repeated = IsCommitted(draft.phase)};
+  }
+
+  Status Cancel(const std::string& key) override {
+    SHEAF_ASSIGN(const DraftStatus draft, link_->control().Cancel({.key = key}));
+    if (draft.phase == DraftPhase::kAborted) return {};
+    return Error(Code::kConflict, "too late: \"", key, "\" was published as version ", draft.number);
+  }
+
+  Result<Published> PublishFolder(const std::string& path, const FolderOptions& folder,
+                                  const PublishOptions& options,
+                                  const std::vector<std::string>& drop) override {
+    Input input;
+    if (!path.empty() || drop.empty()) {
+      SHEAF_ASSIGN(input, ScanVersionFolder(path, folder));
+    }
+    input.drop = drop;
+    return Publish(input, options);
+  }
+
+  Result<Published> Publish(const Input& input, const PublishOptions& options) {
+    SHEAF_TRY(link_->Admit(input));
+    const BeginDraft request = MakeBeginRequest(input, options);
+    Result<DraftStatus> draft = link_->control().Begin(request);
+    if (!draft.ok()) {
+      if (link_->TakeInterrupted()) (void)Discard({.key = request.key});
+      return draft.status();
+    }
+    const DraftRef ref = RefOf(*draft);
+    bool repeated = IsCommitted(draft->phase);
+    if (!repeated && !input.tables.empty()) {
+      const Status written = Upload(*std::move(draft), input);
+      // A conflict is another attempt with the same key that got to the commit first, or a cancel that the
+      // nodes were still recording. Waiting for the outcome tells which.
+      repeated = written.code() == Code::kConflict && IsClosedNow(ref);
+      if (!written.ok() && !repeated) {
+        (void)Discard(ref);
+        return written;
+      }
+    }
+    const Result<uint64_t> version = CommitOrWithdraw(ref);
+    if (!version.ok()) return ExplainConflict(version.status(), input.tables);
+    return Published{.version = *version, .repeated = repeated};
+  }
+
+ private:
+  static DraftRef RefOf(const DraftStatus& draft) { return {.id = draft.id, .key = draft.key}; }
+
+  Status Upload(DraftStatus draft, const Input& input) {
+    SHEAF_ASSIGN(const std::unique_ptr<PartUpload> part, PartUpload::Open(link_, std::move(draft), 0));
+    SHEAF_TRY(part->WriteInput(input));
+    return part->Finish();
+  }
+
+  bool IsClosedNow(const DraftRef& ref) {
+    const Result<DraftStatus> draft = link_->control().Get(ref);
+    return draft.ok() && (IsCommitted(draft->phase) || draft->phase == DraftPhase::kAborted);
+  }
+
+  Result<uint64_t> AwaitCommit(const DraftRef& ref) {
+    link_->Report({.stage = Progress::Stage::kCommitting});
+    return link_->control().Commit({.draft = ref});
+  }
+
+  // An interrupt races a cancel against the commit, and reports whichever won.
+  Result<uint64_t> CommitOrWithdraw(const DraftRef& ref) {
+    Result<uint64_t> version = AwaitCommit(ref);
+    if (version.status().code() != Code::kUnknownOutcome || link_->CheckInterrupt().ok()) return version;
+    const Result<DraftStatus> ended = Discard(ref);
+    if (!ended.ok()) return version;
+    if (ended->phase == DraftPhase::kAborted)
+      return Error(Code::kCancelled, "interrupted; nothing was published");
+    return ended->number;
+  }
+
+  // Uses a client of its own, which an interrupt does not stop.
+  Result<DraftStatus> Discard(const DraftRef& ref) {
+    SHEAF_ASSIGN(const auto control,
+                 ControlClient::Connect(link_->cluster(), {.patience = kCleanupPatience}));
+    return control->Cancel(ref);
+  }
+
+  std::shared_ptr<ControlLink> link_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Publisher>> Publisher::Connect(const PublisherOptions& options) {
+  SHEAF_ASSIGN(std::shared_ptr<ControlLink> link, ControlLink::Connect(options));
+  return std::unique_ptr<Publisher>(std::make_unique<ClusterPublisher>(std::move(link)));
+}
+
+Result<Published> PublishInput(const PublisherOptions& publisher, const Input& input,
+                               const PublishOptions& options) {
+  SHEAF_ASSIGN(std::shared_ptr<ControlLink> link, ControlLink::Connect(publisher));
+  return ClusterPublisher(std::move(link)).Publish(input, options);
+}
+
+Result<DryRun> DryRunInput(const PublisherOptions& publisher, const Input& input,
+                           const PublishOptions& options) {
+  SHEAF_ASSIGN(const auto link, ControlLink::Connect(publisher));
+  SHEAF_TRY(link->Admit(input));
+  return TryWithoutPublishing(link->control(), MakeBeginRequest(input, options));
+}
+
+}  // namespace sheaf

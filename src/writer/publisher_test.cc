@@ -1,0 +1,192 @@
+// What the user is told, against a scripted controller and nodes on real sockets.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <atomic>
+#include <numeric>
+
+#include "input/test_files.h"
+#include "net/server.h"
+#include "protocol/draft_messages.h"
+#include "protocol/write_messages.h"
+#include "sheaf/writer.h"
+
+namespace sheaf::test {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class PublisherTest : public ::testing::Test {
+ protected:
+  struct Node {
+    std::unique_ptr<Server> server;
+    std::atomic<uint64_t> rows = 0;
+    std::atomic<Code> answer = Code::kOk;
+  };
+
+  // One shard of three nodes, and one open draft.
+  void SetUp() override {
+    draft_ = {
+        .id = Uid::New(), .key = "k", .number = 7, .part_count = 1, .idle_timeout = 30s, .targets = {{}}};
+    draft_.tables = {{.entry = {.name = "t", .shape = {2, ElementType::kUint8}}}};
+    for (Node& node : nodes_) {
+      StartNode(node);
+      draft_.targets[0].push_back(
+          {.node = {Cat("n", draft_.targets[0].size()), node.server->address()}, .live = true});
+    }
+    StartController();
+    folder_.Put("v/t/vectors.npy", PairsNpy("aabbcc"));
+    folder_.Put("client.toml", Cat("insecure = true\ncontrollers = [\"", controller_.address(), "\"]\n"));
+    options_ = {.cluster = folder_.path(), .on_progress = [this](const Progress& progress) {
+                  if (progress.stage == Progress::Stage::kNotice) notices_.push_back(progress.notice);
+                }};
+  }
+
+  Result<Published> Publish() {
+    return (*Publisher::Connect(options_))->PublishFolder(folder_.path() + "/v", {}, {.key = "k"}, {});
+  }
+  std::unique_ptr<PartWriter> OpenPart() { return *(*Publisher::Connect(options_))->OpenPart("k", 0); }
+  std::vector<uint64_t> RowsOnNodes() const { return {nodes_[0].rows, nodes_[1].rows, nodes_[2].rows}; }
+  void AllNodesAnswer(Code code) {
+    for (Node& node : nodes_) node.answer = code;
+  }
+
+  std::atomic<DraftPhase> phase_ = DraftPhase::kOpen;
+  // The phase that the draft takes on, when a node gets rows and when the commit is asked for.
+  std::atomic<DraftPhase> after_rows_ = DraftPhase::kOpen;
+  std::atomic<DraftPhase> after_commit_ = DraftPhase::kPublished;
+  std::atomic<bool> leader_lost_at_commit_ = false;
+  std::atomic<bool> commit_asked_ = false;
+  DraftStatus draft_;
+  EventLoop loop_{"fakes"};
+  std::array<Node, 3> nodes_;
+  Server controller_{loop_, Security::Insecure()};
+  Folder folder_;
+  PublisherOptions options_;
+  std::vector<std::string> notices_;
+
+ private:
+  void StartNode(Node& node) {
+    node.server = std::make_unique<Server>(loop_, Security::Insecure());
+    node.server->HandleMessage<WriteRows>(
+        kWriteRows, kPublishRight, [this, &node](const WriteRows& message, const Responder& responder) {
+          if (after_rows_ != DraftPhase::kOpen) phase_ = after_rows_.load();
+          if (node.answer != Code::kOk) return responder.Fail({node.answer, "the node's reason"});
+          for (const RecordBatch& batch : message.batches) node.rows += batch.upserts();
+          responder.Reply(Empty());
+        });
+    node.server->Handle(kFinishUpload, kPublishRight,
+                        [](const Bytes&, const Responder& responder) { responder.Reply(Empty()); });
+    ASSERT_TRUE(node.server->Listen("127.0.0.1:0").ok());
+  }
+
+  void StartController() {
+    for (const uint16_t type : {kBeginDraft, kGetDraft, kFinishPart, kCommitDraft, kCancelDraft}) {
+      controller_.Handle(type, kPublishRight, [this, type](const Bytes&, const Responder& responder) {
+        if (type == kCommitDraft) commit_asked_ = true;
+        if (commit_asked_ && leader_lost_at_commit_) return responder.Fail({Code::kNotLeader, "no leader"});
+        if (type == kCommitDraft && phase_ != DraftPhase::kAborted) phase_ = after_commit_.load();
+        if (type == kCancelDraft && phase_ != DraftPhase::kPublished) phase_ = DraftPhase::kAborted;
+        DraftStatus status = draft_;
+        status.phase = phase_;
+        if (status.phase == DraftPhase::kAborted)
+          status.error = {Code::kCancelled, "the controller's reason"};
+        responder.Reply(status);
+      });
+    }
+    ASSERT_TRUE(controller_.Listen("127.0.0.1:0").ok());
+  }
+};
+
+TEST_F(PublisherTest, AFolderReachesEveryReplica) {
+  const Result<Published> published = Publish();
+  ASSERT_TRUE(published.ok()) << published.status().message();
+  EXPECT_EQ(published->version, 7);
+  EXPECT_FALSE(published->repeated);
+  EXPECT_THAT(RowsOnNodes(), ElementsAre(3, 3, 3));
+}
+
+TEST_F(PublisherTest, GoesOnWithoutADeadReplicaAndSaysSo) {
+  nodes_[1].server.reset();
+  EXPECT_TRUE(Publish().ok());
+  EXPECT_THAT(RowsOnNodes(), ElementsAre(3, 0, 3));
+  EXPECT_THAT(notices_, ElementsAre(HasSubstr("without node n1")));
+}
+
+TEST_F(PublisherTest, ARetryOfAPublishedKeySendsNothing) {
+  phase_ = DraftPhase::kPublished;
+  EXPECT_TRUE(Publish()->repeated);
+  EXPECT_THAT(RowsOnNodes(), ElementsAre(0, 0, 0));
+}
+
+TEST_F(PublisherTest, ARetryThatIsOvertakenByItsFirstAttemptReportsThatOnesVersion) {
+  after_rows_ = DraftPhase::kCommitting;
+  AllNodesAnswer(Code::kCancelled);
+  const Result<Published> published = Publish();
+  ASSERT_TRUE(published.ok()) << published.status().message();
+  EXPECT_TRUE(published->repeated);
+}
+
+TEST_F(PublisherTest, AFailedUploadDiscardsTheDraft) {
+  AllNodesAnswer(Code::kNoSpace);
+  EXPECT_EQ(Publish().status().code(), Code::kNoSpace);
+  EXPECT_EQ(phase_, DraftPhase::kAborted);
+  EXPECT_FALSE(commit_asked_);
+}
+
+TEST_F(PublisherTest, ADraftAbortedDuringTheUploadGivesTheControllersReason) {
+  after_rows_ = DraftPhase::kAborted;
+  AllNodesAnswer(Code::kCancelled);
+  EXPECT_THAT(Publish().status().message(), HasSubstr("the controller's reason"));
+}
+
+TEST_F(PublisherTest, AnUnansweredCommitIsUnknownAndNamesTheKey) {
+  leader_lost_at_commit_ = true;
+  options_.patience = 2s;
+  const Status status = Publish().status();
+  EXPECT_EQ(status.code(), Code::kUnknownOutcome);
+  EXPECT_THAT(status.message(), HasSubstr("key k"));
+}
+
+TEST_F(PublisherTest, AnInterruptDuringTheCommitReportsWhatTheCancelAchieved) {
+  after_commit_ = DraftPhase::kCommitting;
+  options_.interrupted = [this] { return commit_asked_.load(); };
+  EXPECT_THAT(Publish().status().message(), HasSubstr("nothing was published"));
+
+  phase_ = DraftPhase::kOpen;
+  commit_asked_ = false;
+  options_.interrupted = [this] {
+    if (commit_asked_) phase_ = DraftPhase::kPublished;
+    return commit_asked_.load();
+  };
+  EXPECT_EQ(Publish()->version, 7);
+}
+
+TEST_F(PublisherTest, ARefusedCallLeavesTheWriterUsable) {
+  const std::unique_ptr<PartWriter> part = OpenPart();
+  const std::vector<uint64_t> ids = {1, 2};
+  EXPECT_EQ(part->Write("u", ids, AsBytes("aabb")).code(), Code::kUnknownTable);
+  EXPECT_THAT(part->Write("t", ids, AsBytes("aab")).message(), HasSubstr("take 4 bytes, not 3"));
+  EXPECT_THAT(part->Delete("t", ids).message(), HasSubstr("only a delta"));
+  EXPECT_TRUE(part->Write("t", ids, AsBytes("aabb")).ok());
+  EXPECT_TRUE(part->Finish().ok());
+  EXPECT_THAT(part->Write("t", ids, AsBytes("aabb")).message(), HasSubstr("already finished"));
+  EXPECT_THAT(RowsOnNodes(), ElementsAre(2, 2, 2));
+}
+
+TEST_F(PublisherTest, AWriterBlocksRatherThanQueueWithoutBound) {
+  AllNodesAnswer(Code::kOverloaded);
+  int megabytes = 0;
+  options_.interrupted = [&, seen = -1]() mutable { return std::exchange(seen, megabytes) == megabytes; };
+  const std::unique_ptr<PartWriter> part = OpenPart();
+  std::vector<uint64_t> ids(100'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  const std::vector<std::byte> rows(ids.size() * 2);
+  while (megabytes < 100 && part->Write("t", ids, rows).ok()) ++megabytes;
+  EXPECT_LT(megabytes, 64);
+}
+
+}  // namespace
+}  // namespace sheaf::test

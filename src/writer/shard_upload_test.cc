@@ -1,0 +1,174 @@
+#include "writer/shard_upload.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <set>
+
+#include "base/random.h"
+#include "protocol/write_messages.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr Duration kStep = 50ms;
+constexpr size_t kRowMessages = 20;
+
+// Three holders, and an upload of kRowMessages messages and the finishing one.
+class Rig : public ShardUpload::Host {
+ public:
+  struct Node {
+    bool answers_writes = true;
+    bool answers_pings = true;
+    std::function<Status()> reply = [] { return Status(); };
+    std::vector<uint64_t> inbox;
+    bool pinged = false;
+    std::set<uint64_t> stored;
+
+    void Pause(bool paused) { answers_writes = answers_pings = !paused; }
+  };
+
+  Rig() {
+    for (size_t i = 0; i < kRowMessages; ++i) upload_.Push({.type = kWriteRows});
+    upload_.Push({.type = kFinishUpload});
+  }
+
+  void Run(Duration duration) {
+    for (Duration passed{}; passed < duration; passed += kStep) {
+      for (size_t holder = 0; holder < nodes.size(); ++holder) Serve(holder);
+      upload_.Tick(kStep);
+    }
+  }
+
+  bool Succeeded() const { return outcome && outcome->ok(); }
+
+  std::array<Node, 3> nodes;
+  std::vector<size_t> left_behind;
+  size_t released = 0;
+  std::optional<Status> outcome;
+
+ private:
+  void Serve(size_t holder) {
+    Node& node = nodes[holder];
+    if (node.answers_pings && std::exchange(node.pinged, false)) upload_.OnPingReply(holder, {});
+    while (node.answers_writes && !node.inbox.empty()) {
+      const uint64_t index = node.inbox.back();  // Newest first, so replies come out of order.
+      node.inbox.pop_back();
+      if (index == kRowMessages) {
+        EXPECT_EQ(node.stored.size(), kRowMessages);
+      }
+      const Status status = node.reply();
+      if (status.ok()) node.stored.insert(index);
+      upload_.OnReply(holder, index, status);
+    }
+  }
+
+  void Send(size_t holder, uint64_t index, const UploadMessage& /*message*/) override {
+    nodes[holder].inbox.push_back(index);
+    EXPECT_LE(nodes[holder].inbox.size(), UploadPolicy().window);
+  }
+  void Ping(size_t holder) override { nodes[holder].pinged = true; }
+  void Release(UploadMessage /*message*/) override { ++released; }
+  void OnLeftBehind(size_t holder, const Status& /*why*/) override { left_behind.push_back(holder); }
+  void OnEnd(const Status& status) override {
+    EXPECT_FALSE(outcome.has_value());
+    EXPECT_EQ(released, kRowMessages + 1);
+    outcome = status;
+  }
+
+  ShardUpload upload_{3, UploadPolicy(), *this};
+};
+
+TEST(ShardUploadTest, APausedHolderStallsNobodyAndCatchesUp) {
+  Rig rig;
+  rig.nodes[1].Pause(true);
+  rig.Run(500ms);
+  EXPECT_EQ(rig.nodes[0].stored.size(), kRowMessages + 1);
+  EXPECT_FALSE(rig.outcome.has_value());
+  rig.nodes[1].Pause(false);
+  rig.Run(kStep);
+  EXPECT_TRUE(rig.Succeeded());
+  EXPECT_EQ(rig.nodes[1].stored.size(), kRowMessages + 1);
+  EXPECT_THAT(rig.left_behind, IsEmpty());
+}
+
+TEST(ShardUploadTest, ASilentHolderIsLeftBehindAfterTheGrace) {
+  Rig rig;
+  rig.nodes[2].Pause(true);
+  rig.Run(1s);
+  EXPECT_TRUE(rig.Succeeded());
+  EXPECT_THAT(rig.left_behind, ElementsAre(2));
+}
+
+TEST(ShardUploadTest, ABusyHolderThatAnswersPingsIsGivenLongerButNotForever) {
+  Rig rig;
+  rig.nodes[0].answers_writes = false;
+  rig.Run(9s);
+  EXPECT_THAT(rig.left_behind, IsEmpty());
+  rig.Run(1s);
+  EXPECT_TRUE(rig.Succeeded());
+  EXPECT_THAT(rig.left_behind, ElementsAre(0));
+}
+
+TEST(ShardUploadTest, TheSecondLastHolderIsGivenLonger) {
+  Rig rig;
+  rig.nodes[0].Pause(true);
+  rig.nodes[1].Pause(true);
+  rig.Run(4s);
+  EXPECT_EQ(rig.left_behind.size(), 1);
+  rig.Run(1s);
+  EXPECT_TRUE(rig.Succeeded());
+}
+
+TEST(ShardUploadTest, WhenAllAreSilentNobodyIsBlamedUntilPatienceEnds) {
+  Rig rig;
+  for (Rig::Node& node : rig.nodes) node.Pause(true);
+  rig.Run(29s);
+  EXPECT_FALSE(rig.outcome.has_value());
+  rig.Run(1s);
+  EXPECT_THAT(rig.outcome.value_or(Status()).message(), HasSubstr("no replica accepted rows"));
+  EXPECT_THAT(rig.left_behind, IsEmpty());
+}
+
+TEST(ShardUploadTest, FailsWithTheNodesOwnErrorWhenAllRefuse) {
+  Rig rig;
+  for (Rig::Node& node : rig.nodes) node.reply = [] { return Status(Code::kNoSpace, "disk full"); };
+  rig.Run(kStep);
+  EXPECT_EQ(rig.outcome.value_or(Status()).code(), Code::kNoSpace);
+}
+
+TEST(ShardUploadTest, OneHoldersWordThatTheDraftHasEndedIsEnough) {
+  Rig rig;
+  rig.nodes[0].Pause(true);
+  rig.nodes[1].reply = [] { return Status(Code::kCancelled, "aborted"); };
+  rig.Run(kStep);
+  EXPECT_EQ(rig.outcome.value_or(Status()).code(), Code::kCancelled);
+}
+
+TEST(ShardUploadTest, EveryHolderNotLeftBehindHasEverythingWhateverFails) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Random random(seed);
+    Rig rig;
+    for (Rig::Node& node : rig.nodes) {
+      node.reply = [&random] { return random.Below(3) == 0 ? Status(Code::kOverloaded, "busy") : Status(); };
+    }
+    while (!rig.outcome) {
+      for (Rig::Node& node : rig.nodes) node.Pause(random.Below(3) == 0);
+      rig.Run(kStep * (1 + random.Below(20)));
+    }
+    ASSERT_TRUE(rig.Succeeded()) << seed;
+    for (size_t holder = 0; holder < rig.nodes.size(); ++holder) {
+      if (std::ranges::count(rig.left_behind, holder) == 0) {
+        EXPECT_EQ(rig.nodes[holder].stored.size(), kRowMessages + 1) << seed;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,176 @@
+#include "writer/uploader.h"
+
+#include <algorithm>
+
+#include "base/thread.h"
+#include "net/rpc_client.h"
+#include "protocol/message_packer.h"
+#include "protocol/write_messages.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kBudgetBytes = size_t{32} << 20;
+// Beside busy servers each thread gets only a slice of its core, so it takes many to use what is left.
+constexpr size_t kMaxSenders = 8;
+constexpr Duration kTick = 50ms;
+constexpr Duration kPollPeriod = 100ms;
+constexpr Duration kWriteTimeout = 10s;
+constexpr Duration kPingTimeout = 2s;
+
+size_t BytesOf(const std::vector<RecordBatch>& batches) {
+  size_t bytes = 0;
+  for (const RecordBatch& batch : batches)
+    bytes += sizeof batch + batch.ids.size() + batch.rows.size() + batch.deleted.size();
+  return bytes;
+}
+
+}  // namespace
+
+// One thread, and the shards whose connections it owns.
+class Uploader::Sender {
+ public:
+  explicit Sender(const Security& security) : rows(loop, security), pings(loop, security) {}
+  ~Sender() { loop.Stop(); }
+
+  void Start() {
+    loop.Post([this] { Tick(); });
+  }
+
+  EventLoop loop{"upload"};
+  RpcClient rows;
+  RpcClient pings;  // On connections of their own, so that they do not queue behind rows.
+  std::vector<ShardUpload*> uploads;
+
+ private:
+  void Tick() {
+    for (ShardUpload* upload : uploads) upload->Tick(kTick);
+    loop.After(kTick, [this] { Tick(); });
+  }
+};
+
+// Gives one ShardUpload its sockets. But for Push and Finish, it runs on the sender's thread.
+class Uploader::Shard : public ShardUpload::Host {
+ public:
+  Shard(Uploader& owner, Sender& sender, uint32_t number, MessagePacker packer, std::vector<NodeInfo> holders,
+        const UploadPolicy& policy)
+      : owner_(owner),
+        sender_(sender),
+        number_(number),
+        packer_(std::move(packer)),
+        holders_(std::move(holders)),
+        upload_(holders_.size(), policy, *this) {
+    sender.uploads.push_back(&upload_);
+  }
+
+  void Push(std::vector<RecordBatch> batches) {
+    sender_.loop.Post([this, batches = std::move(batches)]() mutable {
+      UploadMessage message{.type = kWriteRows, .payload = packer_.PackRows(batches)};
+      const size_t unpacked_bytes = BytesOf(batches);
+      owner_.Account(message.payload.bytes.size(), unpacked_bytes, std::move(batches));
+      upload_.Push(std::move(message));
+    });
+  }
+
+  void Finish() {
+    sender_.loop.Post([this] {
+      UploadMessage message{.type = kFinishUpload, .payload = packer_.PackFinish()};
+      owner_.Account(message.payload.bytes.size(), 0);
+      upload_.Push(std::move(message));
+    });
+  }
+
+ private:
+  void Send(size_t holder, uint64_t index, const UploadMessage& message) override {
+    sender_.rows.Call(holders_[holder].address, message.type, message.payload, kWriteTimeout,
+                      [this, holder, index](const Result<Bytes>& reply) {
+                        upload_.OnReply(holder, index, reply.status());
+                      });
+  }
+
+  void Ping(size_t holder) override {
+    sender_.pings.Call(
+        holders_[holder].address, kWriterPing, Encode(Empty()), kPingTimeout,
+        [this, holder](const Result<Bytes>& reply) { upload_.OnPingReply(holder, reply.status()); });
+  }
+
+  void Release(UploadMessage message) override { owner_.Account(0, message.payload.bytes.size()); }
+
+  void OnLeftBehind(size_t holder, const Status& why) override {
+    const std::lock_guard lock(owner_.mutex_);
+    owner_.notices_.push_back(
+        Cat("going on without node ", holders_[holder].name, " of shard ", number_, ": ", why.message()));
+  }
+
+  void OnEnd(const Status& outcome) override {
+    const std::lock_guard lock(owner_.mutex_);
+    --owner_.unfinished_shards_;
+    if (!outcome.ok() && owner_.failure_.ok()) owner_.failure_ = outcome.Within(Cat("shard ", number_));
+    owner_.changed_.notify_one();
+  }
+
+  Uploader& owner_;
+  Sender& sender_;
+  uint32_t number_;
+  MessagePacker packer_;
+  std::vector<NodeInfo> holders_;
+  ShardUpload upload_;
+};
+
+Uploader::Uploader(const Security& security, Uid draft, Uid upload,
+                   std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy, Poll poll)
+    : poll_(std::move(poll)), unfinished_shards_(holders.size()) {
+  const size_t senders = std::clamp<size_t>(AllowedCpuCount() - 1, 1, std::min(kMaxSenders, holders.size()));
+  for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(security));
+  for (uint32_t shard = 0; shard < holders.size(); ++shard) {
+    shards_.push_back(std::make_unique<Shard>(*this, *senders_[shard % senders], shard,
+                                              MessagePacker(draft, shard, upload), std::move(holders[shard]),
+                                              policy));
+  }
+  for (const auto& sender : senders_) sender->Start();
+}
+
+Uploader::~Uploader() { senders_.clear(); }
+
+Status Uploader::Send(uint32_t shard, std::vector<RecordBatch> batches) {
+  SHEAF_TRY(Await([this] { return held_bytes_ < kBudgetBytes; }));
+  std::vector<std::vector<RecordBatch>> packed;
+  {
+    const std::lock_guard lock(mutex_);
+    held_bytes_ += BytesOf(batches);
+    packed.swap(packed_);
+  }
+  shards_[shard]->Push(std::move(batches));
+  return {};
+}
+
+Status Uploader::Finish() {
+  for (const auto& shard : shards_) shard->Finish();
+  return Await([this] { return unfinished_shards_ == 0; });
+}
+
+void Uploader::Account(size_t added, size_t removed, std::vector<RecordBatch> packed) {
+  const std::lock_guard lock(mutex_);
+  const bool was_full = held_bytes_ >= kBudgetBytes;
+  held_bytes_ = held_bytes_ + added - removed;
+  if (!packed.empty()) packed_.push_back(std::move(packed));
+  if (was_full && held_bytes_ < kBudgetBytes) changed_.notify_one();
+}
+
+std::vector<std::string> Uploader::TakeNotices() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(notices_, {});
+}
+
+Status Uploader::Await(const std::function<bool()>& ready) {
+  while (true) {
+    if (Now() >= next_poll_) {
+      SHEAF_TRY(poll_());
+      next_poll_ = Now() + kPollPeriod;
+    }
+    std::unique_lock lock(mutex_);
+    if (changed_.wait_until(lock, next_poll_, [&] { return !failure_.ok() || ready(); })) return failure_;
+  }
+}
+
+}  // namespace sheaf

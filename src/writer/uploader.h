@@ -1,0 +1,68 @@
+// Packs an upload's messages and carries them to the shard nodes, on a few threads of its own, which inherit
+// the caller's priority.
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "model/view.h"
+#include "net/security.h"
+#include "store/records.h"
+#include "writer/shard_upload.h"
+
+namespace sheaf {
+
+// One thread at a time may call it. A message is kept once, however many holders still lack it, and all
+// shards share one budget: a holder that stalls uses up only its own shard's share while the others go on.
+class Uploader {
+ public:
+  // Runs on the caller's thread, several times a second during Send and Finish. A failure ends the call.
+  using Poll = std::function<Status()>;
+
+  // `holders` has at least one node for each shard.
+  Uploader(const Security& security, Uid draft, Uid upload, std::vector<std::vector<NodeInfo>> holders,
+           const UploadPolicy& policy, Poll poll);
+  Uploader(const Uploader&) = delete;
+  Uploader& operator=(const Uploader&) = delete;
+  // Drops whatever is still unsent.
+  ~Uploader();
+
+  // Waits until the budget has room. Fails once any shard has lost all its holders.
+  Status Send(uint32_t shard, std::vector<RecordBatch> batches);
+  // Waits until each shard's remaining holders have acknowledged everything, the writer's account included.
+  Status Finish();
+
+  // A sentence for each holder left behind since the last call.
+  std::vector<std::string> TakeNotices();
+
+ private:
+  class Sender;
+  class Shard;
+
+  // A sender holds `added` bytes more and `removed` fewer, and is done with `packed`.
+  void Account(size_t added, size_t removed, std::vector<RecordBatch> packed = {});
+  Status Await(const std::function<bool()>& ready);
+
+  Poll poll_;
+  Time next_poll_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  size_t held_bytes_ = 0;             // Guarded by mutex_.
+  size_t unfinished_shards_;          // Guarded by mutex_.
+  Status failure_;                    // Guarded by mutex_.
+  std::vector<std::string> notices_;  // Guarded by mutex_.
+  // Guarded by mutex_. Buffers are pooled by thread, so packed batches go back to the caller to be freed
+  // there.
+  std::vector<std::vector<RecordBatch>> packed_;
+
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::vector<std::unique_ptr<Sender>> senders_;
+};
+
+}  // namespace sheaf

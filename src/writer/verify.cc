@@ -1,0 +1,183 @@
+#include "writer/verify.h"
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+#include <thread>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/hash.h"
+#include "input/conflict.h"
+#include "writer/retry.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxLookupBytes = size_t{4} << 20;
+constexpr auto kLookupDeadline = 5s;
+constexpr int kLookupAttempts = 5;
+constexpr Duration kRetryPause = 200ms;
+
+// Files may repeat a row, so their row count alone could hide as many served rows that they lack.
+Result<uint64_t> CountDistinctIds(const InputTable& table, uint64_t ids_per_pass) {
+  if (table.numbered) return table.rows;
+  // A private seed, so that no choice of IDs can put them all into one pass.
+  const uint64_t seed = std::random_device()();
+  const auto passes = static_cast<uint32_t>((table.rows + ids_per_pass - 1) / ids_per_pass);
+  uint64_t distinct = 0;
+  std::vector<uint64_t> kept;
+  for (uint32_t pass = 0; pass < passes; ++pass) {
+    kept.clear();
+    SHEAF_TRY(table.source->VisitIds([&](std::string_view, std::span<const uint64_t> ids) {
+      for (const uint64_t id : ids) {
+        if (Reduce(static_cast<uint32_t>(Mix(id ^ Mix(seed))), passes) == pass) kept.push_back(id);
+      }
+      return Status();
+    }));
+    std::ranges::sort(kept);
+    distinct += static_cast<uint64_t>(std::unique(kept.begin(), kept.end()) - kept.begin());
+  }
+  return distinct;
+}
+
+class TableChecker {
+ public:
+  TableChecker(Reader& snapshot, const InputTable& files, const TableInfo& served,
+               const VerifyOptions& options, Progress& progress)
+      : snapshot_(snapshot),
+        files_(files),
+        served_(served),
+        options_(options),
+        progress_(progress),
+        verdict_{.table = files.name} {}
+
+  Result<TableVerdict> Check(bool delta) {
+    const auto compare_rows = [this](std::string_view source, std::span<const uint64_t> ids, ByteSpan rows) {
+      return Compare(source, ids, rows.data());
+    };
+    SHEAF_TRY(files_.VisitRows(compare_rows, kMaxLookupBytes));
+    SHEAF_TRY(files_.VisitDeletes([this](std::string_view source, std::span<const uint64_t> ids) {
+      return Compare(source, ids, nullptr);
+    }));
+    if (delta) return verdict_;
+    SHEAF_ASSIGN(const uint64_t distinct, CountDistinctIds(files_, options_.ids_per_pass));
+    // If the files repeat rows, the missing ones may have been counted more than once, and are left out.
+    const uint64_t served_from_files = distinct - (distinct == files_.rows ? verdict_.missing : 0);
+    if (served_.rows > served_from_files) {
+      verdict_.extra = served_.rows - served_from_files;
+      verdict_.problems.push_back(Cat(verdict_.extra, " served rows are not in the files"));
+    }
+    return verdict_;
+  }
+
+ private:
+  // `expected` is null for IDs that must have no row.
+  Status Compare(std::string_view source, std::span<const uint64_t> ids, const std::byte* expected) {
+    const size_t row_bytes = served_.shape.row_bytes();
+    const size_t step = std::min(kMaxLookupBytes / row_bytes, kMaxRequestIds);
+    for (size_t first = 0; first < ids.size(); first += step) {
+      const std::span<const uint64_t> some = ids.subspan(first, std::min(step, ids.size() - first));
+      SHEAF_TRY(Fetch(some));
+      for (size_t i = 0; i < some.size(); ++i) {
+        const bool found = statuses_[i] == RowStatus::kFound;
+        if (expected == nullptr) {
+          if (found) Note(verdict_.not_deleted, some[i], "is served, though deleted in", source);
+        } else if (!found) {
+          Note(verdict_.missing, some[i], "is not served, though it is in", source);
+        } else if (std::memcmp(&rows_[i * row_bytes], expected + (first + i) * row_bytes, row_bytes) != 0) {
+          Note(verdict_.different, some[i], "is served with other bytes than in", source);
+        }
+      }
+    }
+    verdict_.checked += ids.size();
+    progress_.done += ids.size();
+    if (options_.on_progress) options_.on_progress(progress_);
+    return {};
+  }
+
+  Status Fetch(std::span<const uint64_t> ids) {
+    rows_.resize(ids.size() * served_.shape.row_bytes());
+    statuses_.resize(ids.size());
+    const auto length = static_cast<uint32_t>(ids.size());
+    const Request request{
+        .tables = {&served_.name, 1}, .lengths = {&length, 1}, .ids = ids, .deadline = kLookupDeadline};
+    for (int attempt = 1;; ++attempt) {
+      if (options_.interrupted && options_.interrupted()) return Error(Code::kCancelled, "interrupted");
+      Status status = snapshot_.Lookup(request, Output{.rows = rows_, .statuses = statuses_}).status();
+      if (!WorthRetrying(status.code()) || attempt == kLookupAttempts) return status;
+      std::this_thread::sleep_for(kRetryPause);
+    }
+  }
+
+  void Note(uint64_t& count, uint64_t id, std::string_view what, std::string_view source) {
+    ++count;
+    if (verdict_.problems.size() < TableVerdict::kMaxExamples) {
+      verdict_.problems.push_back(Cat("ID ", IdText(id), " ", what, " ", source));
+    }
+  }
+
+  Reader& snapshot_;
+  const InputTable& files_;
+  const TableInfo& served_;
+  const VerifyOptions& options_;
+  Progress& progress_;
+  TableVerdict verdict_;
+  std::vector<std::byte> rows_;
+  std::vector<RowStatus> statuses_;
+};
+
+}  // namespace
+
+Result<std::vector<TableVerdict>> VerifyTables(Reader& snapshot, const Input& input,
+                                               const VerifyOptions& options) {
+  SHEAF_TRY(CheckInput(input));
+  for (std::string& notice : NoticesAbout(input)) {
+    if (options.on_progress)
+      options.on_progress({.stage = Progress::Stage::kNotice, .notice = std::move(notice)});
+  }
+  Progress progress;
+  for (const InputTable& table : input.tables) progress.total += table.rows + table.deletes;
+  SHEAF_ASSIGN(const VersionInfo version, snapshot.Describe());
+  std::vector<TableVerdict> verdicts;
+  for (const InputTable& files : input.tables) {
+    const auto served = std::ranges::find(version.tables, files.name, &TableInfo::name);
+    TableVerdict verdict{.table = files.name};
+    if (served == version.tables.end()) {
+      verdict.problems.push_back(Cat("version ", version.version, " has no such table"));
+    } else if (files.shape.dim != 0 && files.shape != served->shape) {
+      verdict.problems.push_back(
+          Cat("it is served as ", ShapeText(served->shape), ", and the files have ", ShapeText(files.shape)));
+    } else {
+      SHEAF_ASSIGN(verdict, TableChecker(snapshot, files, *served, options, progress).Check(input.delta));
+    }
+    verdicts.push_back(std::move(verdict));
+  }
+  SHEAF_TRY(input.watch.Check());
+  return verdicts;
+}
+
+Status Verification::Verdict() const {
+  for (const TableVerdict& table : tables) {
+    if (table.problems.empty()) continue;
+    return Error(Code::kConflict, "version ", version, " differs from the input: table ", table.table, ": ",
+                 table.problems[0]);
+  }
+  return {};
+}
+
+Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
+                                 const VerifyOptions& options) {
+  SHEAF_ASSIGN(
+      const auto client,
+      Client::Connect({.cluster = target.cluster, .direct = !target.through_routers, .cache = false}));
+  Verification result{.version = target.version.value_or(0)};
+  if (!target.version) {
+    SHEAF_ASSIGN(const VersionInfo newest, client->Describe());
+    result.version = newest.version;
+  }
+  SHEAF_ASSIGN(result.tables, VerifyTables(*client->Snapshot(result.version), input, options));
+  return result;
+}
+
+}  // namespace sheaf
