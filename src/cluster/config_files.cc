@@ -48,7 +48,7 @@ std::string TlsFiles(std::string_view prefix, std::string_view dir, std::string_
 // How to find the cluster and be let in.
 std::string Access(const LocalCluster& cluster, const LocalProcess& user, std::string_view certs_dir,
                    std::string_view certificate) {
-  return Addresses("controllers", cluster.WithRole(ProcessRole::kController)) +
+  return ClusterNameText(cluster) + Addresses("controllers", cluster.WithRole(ProcessRole::kController)) +
          Addresses("seeds", Seeds(cluster, user)) +
          (cluster.options().insecure ? Plain("insecure", true) : TlsFiles("tls", certs_dir, certificate));
 }
@@ -75,6 +75,10 @@ std::string RoleKeys(const LocalCluster& cluster, const LocalProcess& process) {
 }
 
 }  // namespace
+
+std::string ClusterNameText(const LocalCluster& cluster) {
+  return cluster.name().empty() ? "" : Text("cluster", cluster.name());
+}
 
 std::string ProcessConfigText(const LocalCluster& cluster, const LocalProcess& process) {
   // Each process stands for a machine of its own, or no spare could take over a replica.

@@ -12,6 +12,9 @@ std::string ProcessConfigText(const LocalCluster& cluster, const LocalProcess& p
 
 std::string ClientConfigText(const LocalCluster& cluster);
 
+// The line that names the cluster.
+std::string ClusterNameText(const LocalCluster& cluster);
+
 // `text`, which a user may have edited, with the seeds and routers of `generated`.
 std::string WithNewAddresses(std::string text, const std::string& generated);
 

@@ -141,6 +141,7 @@ Status LocalCluster::Start(const std::vector<std::string>& names) const {
 }
 
 Status LocalCluster::Up() const {
+  SHEAF_TRY(NameIfUnnamed());
   // Hundreds of nodes that all look for a leader at once would leave etcd and the controllers no time to
   // elect one. So they start in waves, the control plane in the first.
   const std::vector<std::string> names = NamesOf(processes_);

@@ -9,6 +9,7 @@
 #include "cluster/config_files.h"
 #include "cluster/ports.h"
 #include "cluster/process_lock.h"
+#include "config/config_file.h"
 #include "pki/certificates.h"
 
 namespace sheaf {
@@ -25,8 +26,11 @@ struct Layout {
   uint32_t format = kLayoutFormat;
   LocalClusterOptions options;
   std::vector<LocalProcess> processes;
-  SHEAF_FIELDS(format, options, processes)
+  std::string name;
+  SHEAF_FIELDS(format, options, processes, name)
 };
+
+std::string NewName() { return "local-" + Uid::New().ToString().substr(0, 12); }
 
 Status Validate(const LocalClusterOptions& options) {
   if (options.shards == 0 || options.replicas == 0) {
@@ -116,10 +120,11 @@ Result<LocalCluster> LocalCluster::Create(const fs::path& dir, const LocalCluste
   AppendNumbered(processes, ProcessRole::kShard, 0, options.spares);
   AppendNumbered(processes, ProcessRole::kRouter, 0, options.routers);
   SHEAF_TRY(AssignPorts(cluster.dir_, processes));
+  cluster.name_ = NewName();
   cluster.options_ = options;
   cluster.processes_ = std::move(processes);
 
-  if (!options.insecure) SHEAF_TRY(MakeClusterCertificates(cluster.CertsDir()));
+  if (!options.insecure) SHEAF_TRY(MakeClusterCertificates(cluster.CertsDir(), {}, cluster.name_));
   SHEAF_TRY(cluster.Save());
   return cluster;
 }
@@ -132,6 +137,7 @@ Result<LocalCluster> LocalCluster::Open(const fs::path& dir, const fs::path& pro
     return Error(Code::kCorrupt, dir / kLayoutFile, " is damaged, or is from a newer release");
   }
   LocalCluster cluster(dir, program);
+  cluster.name_ = std::move(layout->name);
   cluster.options_ = std::move(layout->options);
   cluster.processes_ = std::move(layout->processes);
   return cluster;
@@ -156,6 +162,27 @@ Result<std::vector<std::string>> LocalCluster::Add(uint32_t spares, uint32_t rou
   return NamesOf(added);
 }
 
+// The layout holds the name before any configuration does, so a second try gives the same one.
+Status LocalCluster::NameIfUnnamed() const {
+  SHEAF_ASSIGN(const Fd lock, LockFolder(dir_));
+  SHEAF_ASSIGN(LocalCluster current, Open(dir_, program_));
+  if (current.name_.empty()) {
+    current.name_ = NewName();
+    SHEAF_TRY(current.SaveLayout());
+  }
+  std::vector<fs::path> paths = {ClientConfigPath()};
+  for (const LocalProcess& process : current.processes_) {
+    if (process.role != ProcessRole::kEtcd) paths.push_back(ConfigPath(process.name));
+  }
+  for (const fs::path& path : paths) {
+    SHEAF_ASSIGN(const ConfigFile file, ConfigFile::Load(path));
+    if (file.Has("cluster")) continue;
+    SHEAF_ASSIGN(const std::string text, ReadFile(path));
+    SHEAF_TRY(WriteFile(path, ClusterNameText(current) + text));
+  }
+  return {};
+}
+
 Status LocalCluster::Save() const {
   SHEAF_TRY(MakeFolders(dir_ / "config"));
   SHEAF_TRY(WriteConfig(ClientConfigPath(), ClientConfigText(*this)));
@@ -163,7 +190,11 @@ Status LocalCluster::Save() const {
     if (process.role == ProcessRole::kEtcd) continue;
     SHEAF_TRY(WriteConfig(ConfigPath(process.name), ProcessConfigText(*this, process)));
   }
-  return WriteFile(dir_ / kLayoutFile, AsText(Encode(Layout{kLayoutFormat, options_, processes_})));
+  return SaveLayout();
+}
+
+Status LocalCluster::SaveLayout() const {
+  return WriteFile(dir_ / kLayoutFile, AsText(Encode(Layout{kLayoutFormat, options_, processes_, name_})));
 }
 
 Result<LocalProcess> LocalCluster::Find(std::string_view name) const {

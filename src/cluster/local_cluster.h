@@ -114,6 +114,8 @@ class LocalCluster {
   const std::vector<LocalProcess>& processes() const { return processes_; }
   Result<LocalProcess> Find(std::string_view name) const;
   std::vector<LocalProcess> WithRole(ProcessRole role) const;
+  // Random. A folder of an older release gains it at its next Up().
+  const std::string& name() const { return name_; }
   const LocalClusterOptions& options() const { return options_; }
 
   const std::filesystem::path& dir() const { return dir_; }  // Absolute.
@@ -131,9 +133,12 @@ class LocalCluster {
 
   // Writes the configuration files, or updates the addresses in those that exist, then the layout.
   Status Save() const;
+  Status SaveLayout() const;
+  Status NameIfUnnamed() const;
 
   std::filesystem::path dir_;
   std::filesystem::path program_;
+  std::string name_;
   LocalClusterOptions options_;
   std::vector<LocalProcess> processes_;
 };

@@ -1,1 +1,1 @@
-sheaf_library(config DEPS sheaf_net)
+sheaf_library(config DEPS sheaf_net sheaf_pki)

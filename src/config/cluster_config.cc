@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/status.h"
+#include "pki/certificates.h"
 
 namespace sheaf {
 namespace {
@@ -13,6 +14,20 @@ std::string HostName() {
   utsname system{};
   uname(&system);
   return system.nodename;
+}
+
+LookupPath ReadPath(const ConfigFile& file) {
+  const std::string path = file.String("path", "auto");
+  if (path == "routers") return LookupPath::kRouters;
+  if (path == "direct") return LookupPath::kDirect;
+  if (path != "auto") file.Reject("path", R"(must be "auto", "routers" or "direct")");
+  return LookupPath::kAuto;
+}
+
+std::optional<uint64_t> ReadCacheBytes(const ConfigFile& file) {
+  constexpr int64_t kMost = int64_t{1} << 40;
+  if (!file.Has("cache_bytes")) return std::nullopt;
+  return file.Integer("cache_bytes", 0, 0, kMost);
 }
 
 }  // namespace
@@ -24,12 +39,19 @@ ClusterConfig ClusterConfig::Read(const ConfigFile& file) {
     if (path.empty() && !insecure) file.Reject(key, "is required unless insecure = true");
     return path;
   };
+  const std::string cluster = file.String("cluster");
+  if (const Status named = CheckClusterName(cluster); !named.ok()) file.Reject("cluster", named.message());
   return {.controllers = file.Strings("controllers"),
           .seeds = file.Strings("seeds"),
           .routers = file.Strings("routers"),
           .zone = file.String("zone"),
-          .credentials = {
-              .insecure = insecure, .ca = pem("tls_ca"), .cert = pem("tls_cert"), .key = pem("tls_key")}};
+          .credentials = {.insecure = insecure,
+                          .ca = pem("tls_ca"),
+                          .cert = pem("tls_cert"),
+                          .key = pem("tls_key"),
+                          .cluster = cluster},
+          .path = ReadPath(file),
+          .cache_bytes = ReadCacheBytes(file)};
 }
 
 Result<ClusterConfig> ClusterConfig::Load(const std::string& path) {

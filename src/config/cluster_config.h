@@ -1,6 +1,7 @@
 // The settings that say how to reach a cluster, and those that every role adds to them.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,13 +10,19 @@
 
 namespace sheaf {
 
+// Where a client sends its lookups.
+enum class LookupPath : uint8_t { kAuto, kRouters, kDirect };
+
 struct ClusterConfig {
   // Addresses. Any one that answers is enough to learn the rest of the cluster.
   std::vector<std::string> controllers;  // for publishing and administration
   std::vector<std::string> seeds;        // shard nodes
   std::vector<std::string> routers;
   std::string zone;         // the caller's own
-  Credentials credentials;  // insecure, or tls_ca, tls_cert and tls_key
+  Credentials credentials;  // cluster; and insecure, or tls_ca, tls_cert and tls_key
+  // For clients, and the second for routers too.
+  LookupPath path = LookupPath::kAuto;
+  std::optional<uint64_t> cache_bytes;
 
   // Reads these keys; problems go to file.Check().
   static ClusterConfig Read(const ConfigFile& file);

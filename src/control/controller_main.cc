@@ -53,7 +53,8 @@ Status RunController(const ConfigFile& file) {
   ControlOptions options = ReadOptions(file, node);
   const EtcdOptions etcd_options = ReadEtcdOptions(file, node);
   SHEAF_TRY(file.Check());
-  SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials));
+  SHEAF_ASSIGN(const Security security,
+               Security::LoadForServer(node.credentials, Role::kController, node.name));
   SHEAF_ASSIGN(const std::unique_ptr<KvStore> etcd, ConnectToEtcd(etcd_options));
 
   EventLoop loop("control");

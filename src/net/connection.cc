@@ -33,21 +33,23 @@ Duration AgeOf(const msghdr& received) {
 
 Connection::Connection(EventLoop& loop, Fd socket, const Security& security, Handlers handlers, bool accepted)
     : accepted_(accepted),
+      security_(security),
       handlers_(std::move(handlers)),
       handshake_(security.context() != nullptr ? std::make_unique<TlsHandshake>(security, accepted)
                                                : nullptr),
       loop_(&loop),
       socket_(std::move(socket)),
-      connecting_(!accepted),
-      open_(accepted && !handshake_) {}
+      connecting_(!accepted) {}
 
 Connection::~Connection() = default;
 
 Result<std::shared_ptr<Connection>> Connection::Dial(EventLoop& loop, const SocketAddress& address,
-                                                     const Security& security, Handlers handlers) {
+                                                     const Security& security, Handlers handlers,
+                                                     DialIntent intent) {
   SHEAF_ASSIGN(Fd socket, StartConnecting(address));
   std::shared_ptr<Connection> connection(
       new Connection(loop, std::move(socket), security, std::move(handlers), /*accepted=*/false));
+  connection->intent_ = intent;
   connection->Attach();
   return connection;
 }
@@ -57,13 +59,11 @@ std::shared_ptr<Connection> Connection::Accept(EventLoop& loop, Fd socket, const
   std::shared_ptr<Connection> connection(
       new Connection(loop, std::move(socket), security, std::move(handlers), /*accepted=*/true));
   connection->Attach();
-  if (!connection->open_) {
-    // A connection changes loops only once it is open.
-    loop.After(kHandshakeTimeout, [weak = std::weak_ptr(connection)] {
-      const std::shared_ptr<Connection> late = weak.lock();
-      if (late && !late->open_) late->FailUnless(Error(Code::kDeadlineExceeded, "no handshake"));
-    });
-  }
+  // A connection changes loops only once it is open.
+  loop.After(kHandshakeTimeout, [weak = std::weak_ptr(connection)] {
+    const std::shared_ptr<Connection> late = weak.lock();
+    if (late && !late->open_) late->FailUnless(Error(Code::kDeadlineExceeded, "no handshake"));
+  });
   return connection;
 }
 
@@ -96,18 +96,19 @@ void Connection::OnLoopGone() { Close(); }
 void Connection::FailUnless(const Status& status) {
   if (status.ok() || !socket_.valid()) return;
   const bool incompatible = status.code() == Code::kPermissionDenied || status.code() == Code::kCorrupt;
-  if (accepted_ && !heard_a_frame_ && incompatible) Refuse();
+  if (accepted_ && !open_ && incompatible) {
+    SendLastWord(handshake_ ? "the cluster needs TLS and a certificate, but insecure is set"
+                            : "the cluster speaks another version of the protocol");
+  }
   Close();
   if (handlers_.on_close) handlers_.on_close(status);
 }
 
 // The caller reads this, or takes it for a failed handshake if only it speaks TLS. It does not try again.
-void Connection::Refuse() {
-  const Payload why =
-      Bytes::Copy(AsBytes(handshake_ ? "the cluster needs TLS and a certificate, but insecure is set"
-                                     : "the cluster speaks another version of the protocol"));
+void Connection::SendLastWord(std::string_view why) {
+  const Payload text = Bytes::Copy(AsBytes(why));
   const std::lock_guard lock(mutex_);
-  Transmit({.header = MakeFrameHeader(kRefusal, 0, Code::kPermissionDenied, why), .payload = why.bytes});
+  Transmit({.header = MakeFrameHeader(kRefusal, 0, Code::kPermissionDenied, text), .payload = text.bytes});
 }
 
 // Receiving
@@ -148,7 +149,7 @@ Status Connection::FinishConnecting() {
     UpdateEvents();
   }
   if (handshake_) return AdvanceHandshake({});
-  BecomeOpen();
+  Greet();
   return {};
 }
 
@@ -183,8 +184,7 @@ Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
     return static_cast<size_t>(size);
   }
   if (size == 0) {
-    return Error(Code::kUnavailable, "the peer closed the connection",
-                 open_ ? "" : " during the TLS handshake");
+    return Error(Code::kUnavailable, "the peer closed the connection", open_ ? "" : " during the handshake");
   }
   if (errno == EAGAIN || errno == EINTR) return size_t{0};
   return SocketError();
@@ -198,18 +198,10 @@ Status Connection::AdvanceHandshake(ByteSpan input) {
     SHEAF_ASSIGN(records_, std::move(records));
   }
   if (!records_) return {};
+  certified_cluster_ = handshake_->peer_cluster();
   peer_rights_ = std::exchange(handshake_, nullptr)->peer_rights();
-  BecomeOpen();
+  if (!accepted_) Greet();
   return {};
-}
-
-void Connection::BecomeOpen() {
-  const std::lock_guard lock(mutex_);
-  open_ = true;
-  for (const Outgoing& frame : std::exchange(early_, {})) {
-    unsent_bytes_ -= frame.payload.size();
-    Transmit(frame);
-  }
 }
 
 // Records are opened only as the next frame needs them. So its size is known in time to give it a buffer that
@@ -217,12 +209,9 @@ void Connection::BecomeOpen() {
 Status Connection::Deliver() {
   while (socket_.valid() && !PauseIfCongested()) {
     SHEAF_ASSIGN(const std::optional<FrameHeader> header, reader_.Peek());
-    if (header && handlers_.choose_loop) {
-      EventLoop* chosen = std::exchange(handlers_.choose_loop, nullptr)(header->type);
-      if (chosen != loop_) {
-        MoveTo(*chosen);
-        break;
-      }
+    if (header && !open_ && accepted_ && header->type != kHello) return RefuseOldPeer();
+    if (header && (!open_ || header->type == kHello) && header->payload_bytes > kMaxHelloBytes) {
+      return Error(Code::kCorrupt, "a hello of ", header->payload_bytes, " bytes");
     }
     SHEAF_ASSIGN(std::optional<Frame> frame, header ? reader_.Take(*header) : std::optional<Frame>());
     if (!frame) {
@@ -230,7 +219,15 @@ Status Connection::Deliver() {
       if (opened) continue;
       break;
     }
-    if (!std::exchange(heard_a_frame_, true) && frame->header.type == kRefusal) SHEAF_TRY(frame->status());
+    if (!open_ || header->type == kHello) {
+      SHEAF_TRY(OnHello(*frame));
+      EventLoop* chosen =
+          handlers_.choose_loop ? std::exchange(handlers_.choose_loop, nullptr)(peer_.intent.purpose) : loop_;
+      if (chosen == loop_) continue;
+      MoveTo(*chosen);
+      break;
+    }
+    SHEAF_TRY(Reconsider());
     frame->arrived = arrived_;
     handlers_.on_frame(*this, std::move(*frame));
   }
@@ -256,6 +253,7 @@ void Connection::MoveTo(EventLoop& loop) {
   loop.Post([self = shared_from_this()] {
     if (!self->socket_.valid()) return;
     self->Attach();
+    self->FailUnless(self->Reconsider());
     self->FailUnless(self->Deliver());
   });
 }
@@ -297,10 +295,14 @@ void Connection::UpdateEvents() {
 // Sending
 
 void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code code) {
-  Outgoing frame{.header = MakeFrameHeader(type, call, code, payload), .payload = payload.bytes};
+  const Health health = accepted_ ? security_.identity().health() : Health::kServing;
+  Outgoing frame{.header = MakeFrameHeader(type, call, code, payload, health), .payload = payload.bytes};
   const std::lock_guard lock(mutex_);
   if (!socket_.valid()) return;
-  if (open_) return Transmit(frame);
+  if (open_) {
+    if (AnnounceChange()) Transmit(frame);
+    return;
+  }
   unsent_bytes_ += frame.payload.size();
   early_.push_back(std::move(frame));
 }

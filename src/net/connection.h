@@ -22,23 +22,33 @@ class TlsHandshake;
 // Its loop reads it and runs its handlers. Any thread may send: the sender does the write itself, while the
 // bytes are still in its cache, and the loop only writes what the kernel would not take at once.
 //
+// It opens once each side has accepted the other's Hello. A refusal closes it with kUnavailable, as any other
+// failure to connect does, and no call has then been sent.
+//
 // An accepted connection applies back-pressure. It stops handing frames over while too much output is unsent
 // or too much input is on loan, so a peer that floods or stops reading holds a bounded amount of memory.
-class Connection final : public EventLoop::Watcher, public std::enable_shared_from_this<Connection> {
+class Connection final : public EventLoop::Watcher,
+                         public LocalIdentity::Observer,
+                         public std::enable_shared_from_this<Connection> {
  public:
   struct Handlers {
     std::function<void(Connection&, Frame)> on_frame;
     // Called once, unless Close() came first.
     std::function<void(const Status&)> on_close;
-    // Optional: given the first frame's type, the loop that is to serve the connection from then on.
-    std::function<EventLoop*(uint16_t type)> choose_loop;
+    // Optional: both hellos were accepted. It comes before any frame.
+    std::function<void(Connection&)> on_open;
+    // Optional: just before on_close, if that is for a refusal by either side, at the start or later.
+    std::function<void(const Refusal&)> on_refusal;
+    // Optional: given the dialler's purpose, the loop that is to serve the connection from then on.
+    std::function<EventLoop*(uint16_t purpose)> choose_loop;
     // Optional: runs the steps of the TLS handshake. Close the connection before destroying it.
     HandshakePacer* pacer = nullptr;
   };
 
   // On the loop's thread. No handler runs before these return. The loop keeps the connection until it closes.
   static Result<std::shared_ptr<Connection>> Dial(EventLoop& loop, const SocketAddress& address,
-                                                  const Security& security, Handlers handlers);
+                                                  const Security& security, Handlers handlers,
+                                                  DialIntent intent = {});
   static std::shared_ptr<Connection> Accept(EventLoop& loop, Fd socket, const Security& security,
                                             Handlers handlers);
   ~Connection() override;
@@ -57,10 +67,13 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   // All that was written has reached the peer's machine, whether or not its process has read it.
   bool Delivered() const { return !connecting_ && AllAcknowledged(socket_); }
   Rights peer_rights() const { return peer_rights_; }
+  // Once open: the peer's latest.
+  const Hello& peer() const { return peer_; }
 
  private:
   static constexpr size_t kLoanOverhead = size_t{16}
                                           << 10;  // at least the block that the payload keeps alive
+  static constexpr size_t kMaxHelloBytes = 4096;
   static constexpr size_t kMaxBorrowedBytes = size_t{32} << 20;
   static constexpr size_t kMaxUnsentBytes = size_t{8} << 20;
 
@@ -73,6 +86,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
 
   void OnEvents(uint32_t events) override;
   void OnLoopGone() override;
+  void OnClusterChanged() override;
   void Attach();
   void Detach();
   void Serve(uint32_t events);
@@ -81,14 +95,24 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   Result<size_t> ReceiveInto(std::span<std::byte> space);
   Status AdvanceHandshake(ByteSpan input);
   Result<bool> OpenRecord();
+  void Greet();
+  Status OnHello(const Frame& frame);
+  Status Reconsider();
+  std::optional<Refusal> Judge(const Hello& peer) const;
+  Status Refuse(const Refusal& refusal);
+  Status RefuseOldPeer();
   void BecomeOpen();
   Status Deliver();
   void MoveTo(EventLoop& loop);
   bool PauseIfCongested();
   void FailUnless(const Status& status);
-  void Refuse();
+  void SendLastWord(std::string_view why);
+
+  Hello OwnHello() const;
 
   // These need mutex_.
+  void TransmitHello(const Hello& hello);
+  bool AnnounceChange();
   void Transmit(const Outgoing& frame);
   void Emit(const Bytes& bytes);
   void Queue(Bytes bytes);
@@ -99,19 +123,24 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   void UpdateEvents();
 
   const bool accepted_;
+  const Security security_;
   Handlers handlers_;
   FrameReader reader_;
   std::unique_ptr<TlsHandshake> handshake_;  // with TLS, until it is open
   Rights peer_rights_ = kAnyRight;
-  bool heard_a_frame_ = false;
-  Time arrived_;          // of the last bytes read
-  Time drained_ = Now();  // whatever is still unread came later
+  std::string certified_cluster_;  // the name in the peer's certificate, if any
+  uint64_t changes_judged_ = 0;    // of the identity
+  Time arrived_;                   // of the last bytes read
+  Time drained_ = Now();           // whatever is still unread came later
 
   // The loop's thread may read the fields below without the mutex where only it writes them.
   std::mutex mutex_;
   EventLoop* loop_;
   Fd socket_;                             // none once closed
   std::unique_ptr<RecordLayer> records_;  // with TLS, once it is open; receiving needs no mutex
+  DialIntent intent_;
+  Hello peer_;
+  uint64_t changes_announced_ = 0;  // of the identity
   bool connecting_;
   bool open_ = false;
   bool watched_ = false;

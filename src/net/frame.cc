@@ -9,6 +9,8 @@
 namespace sheaf {
 namespace {
 
+constexpr int kHealthShift = 8;
+
 uint32_t HeaderChecksum(const FrameHeader& header) {
   return static_cast<uint32_t>(
       Checksum(std::as_bytes(std::span(&header, 1)).first(offsetof(FrameHeader, header_checksum))));
@@ -20,12 +22,13 @@ Payload::Payload(Bytes contents) : bytes(std::move(contents)), checksum(Checksum
   SHEAF_CHECK(bytes.size() <= kMaxPayloadBytes);
 }
 
-FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload) {
-  FrameHeader header{.type = type,
-                     .code = code,
-                     .call = call,
-                     .payload_checksum = payload.checksum,
-                     .payload_bytes = static_cast<uint32_t>(payload.bytes.size())};
+FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload, Health health) {
+  FrameHeader header{
+      .type = type,
+      .code = static_cast<Code>(static_cast<uint16_t>(code) | static_cast<uint16_t>(health) << kHealthShift),
+      .call = call,
+      .payload_checksum = payload.checksum,
+      .payload_bytes = static_cast<uint32_t>(payload.bytes.size())};
   header.header_checksum = HeaderChecksum(header);
   return header;
 }
@@ -77,6 +80,8 @@ Result<std::optional<Frame>> FrameReader::Take(const FrameHeader& header) {
 
   Frame frame{.header = header, .payload = buffer_.Share(start_ + sizeof header, header.payload_bytes)};
   if (Checksum(frame.payload) != header.payload_checksum) return Error(Code::kCorrupt, "damaged frame");
+  frame.health = static_cast<Health>(static_cast<uint16_t>(header.code) >> kHealthShift);
+  frame.header.code = static_cast<Code>(static_cast<uint8_t>(header.code));
   start_ += std::exchange(needed_, 0);
   if (start_ == end_) {
     // A frame keeps its whole block alive, so small frames should not come in large blocks for long.

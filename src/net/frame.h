@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "model/identity.h"
 #include "sheaf/status.h"
 
 namespace sheaf {
@@ -16,13 +17,15 @@ inline constexpr size_t kMaxPayloadBytes = size_t{640} << 20;
 
 // A server's last word, in plain text, to a caller that it cannot talk to. The payload says why.
 inline constexpr uint16_t kRefusal = 0;
+// The payload is a Hello.
+inline constexpr uint16_t kHello = 0xFFFF;
 
 struct FrameHeader {
   static constexpr uint32_t kMagic = 0x01'46'48'53;  // "SHF", then the protocol's version
 
   uint32_t magic = kMagic;
   uint16_t type = 0;      // a reply repeats its request's
-  Code code = Code::kOk;  // otherwise the payload is the error's message
+  Code code = Code::kOk;  // otherwise the payload is the error's message; see Frame::health
   uint64_t call = 0;      // chosen by the caller; a reply repeats it
   uint64_t payload_checksum = 0;
   uint32_t payload_bytes = 0;
@@ -41,12 +44,16 @@ struct Payload {
   uint64_t checksum;
 };
 
-FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload);
+FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload,
+                            Health health = Health::kServing);
 
 struct Frame {
   FrameHeader header;
   Bytes payload;   // verified, and 8-byte aligned
   Time arrived{};  // at this machine, on an accepted connection
+  // What the server said of itself. It travels in the high byte of the code, which is cleared on receipt.
+  // Any value but kServing, a later release's too, means unhealthy.
+  Health health = Health::kServing;
 
   // The error that the frame carries, or ok.
   Status status() const;

@@ -17,14 +17,14 @@ constexpr Duration kLongestSilence = 10s;
 // Used on the loop only.
 class RpcClient::State : public std::enable_shared_from_this<State> {
  public:
-  State(EventLoop& loop, Security security, Duration idle_timeout)
-      : loop_(loop), security_(std::move(security)), idle_timeout_(idle_timeout) {}
+  State(EventLoop& loop, Security security, RpcOptions options)
+      : loop_(loop), security_(std::move(security)), options_(std::move(options)) {}
 
   void Start(const std::string& address, uint16_t type, const Payload& payload, Duration timeout,
              Callback done) {
     if (closed_) return;
     SweepLater();
-    const Result<std::shared_ptr<Channel>> found = ChannelTo(address);
+    const Result<std::shared_ptr<Channel>> found = ChannelTo(address, type);
     if (!found.ok()) return done(found.status().Within(address));
     const std::shared_ptr<Channel>& channel = *found;
 
@@ -75,7 +75,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     EventLoop::Timer timer;
   };
 
-  Result<std::shared_ptr<Channel>> ChannelTo(const std::string& address) {
+  Result<std::shared_ptr<Channel>> ChannelTo(const std::string& address, uint16_t purpose) {
     if (const auto found = channels_.find(address); found != channels_.end()) return found->second;
     SHEAF_ASSIGN(const SocketAddress resolved, SocketAddress::Resolve(address));
     auto channel = std::make_shared<Channel>(Channel{.address = address});
@@ -84,7 +84,9 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     Connection::Handlers handlers{
         .on_frame = [this, weak](Connection&, Frame frame) { OnReply(*weak.lock(), std::move(frame)); },
         .on_close = [this, weak](const Status& why) { OnClose(*weak.lock(), why); }};
-    SHEAF_ASSIGN(channel->connection, Connection::Dial(loop_, resolved, security_, std::move(handlers)));
+    if (options_.on_refusal) handlers.on_refusal = std::bind_front(options_.on_refusal, address);
+    SHEAF_ASSIGN(channel->connection, Connection::Dial(loop_, resolved, security_, std::move(handlers),
+                                                       {options_.expected, purpose}));
     return channels_[address] = channel;
   }
 
@@ -130,16 +132,16 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
 
   void SweepLater() {
     if (sweep_) return;
-    sweep_ = loop_.After(idle_timeout_, [this] {
+    sweep_ = loop_.After(options_.idle_timeout, [this] {
       sweep_.reset();
-      CloseUnusedSince(Now() - idle_timeout_);
+      CloseUnusedSince(Now() - options_.idle_timeout);
       if (!channels_.empty()) SweepLater();
     });
   }
 
   EventLoop& loop_;
   Security security_;
-  Duration idle_timeout_;
+  RpcOptions options_;
   std::unordered_map<std::string, std::shared_ptr<Channel>> channels_;
   std::unordered_map<uint64_t, PendingCall> calls_;
   uint64_t calls_made_ = 0;
@@ -147,8 +149,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   bool closed_ = false;
 };
 
-RpcClient::RpcClient(EventLoop& loop, Security security, Duration idle_timeout)
-    : loop_(loop), state_(std::make_shared<State>(loop, std::move(security), idle_timeout)) {}
+RpcClient::RpcClient(EventLoop& loop, Security security, RpcOptions options)
+    : loop_(loop), state_(std::make_shared<State>(loop, std::move(security), std::move(options))) {}
 
 RpcClient::~RpcClient() {
   loop_.Call([this] { state_->Close(); });

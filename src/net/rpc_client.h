@@ -10,6 +10,15 @@
 
 namespace sheaf {
 
+struct RpcOptions {
+  Roles expected = kAnyRole;
+  // A connection that is unused for this long is closed within as long again.
+  Duration idle_timeout = 30s;
+  // Optional. It runs on the loop, before the calls to that address fail with kUnavailable, and must not
+  // destroy the client.
+  std::function<void(const std::string& address, const Refusal&)> on_refusal;
+};
+
 // Calls any number of addresses, over one connection each, opened on demand. Calls to an address leave in
 // order. After a timeout with packets being lost, later calls use a new connection, which heals faster than
 // TCP's back-off. A peer that is only slow keeps its connection for a while: a new handshake would slow it
@@ -21,9 +30,8 @@ class RpcClient {
  public:
   using Callback = std::function<void(Result<Bytes>)>;
 
-  // The loop must outlive the client. Host names are looked up on it. A connection that is unused for
-  // `idle_timeout` is closed within as long again.
-  RpcClient(EventLoop& loop, Security security, Duration idle_timeout = 30s);
+  // The loop must outlive the client. Host names are looked up on it.
+  RpcClient(EventLoop& loop, Security security, RpcOptions options = {});
   RpcClient(const RpcClient&) = delete;
   RpcClient& operator=(const RpcClient&) = delete;
   // Drops the calls in flight: no callback runs afterwards.
@@ -55,7 +63,8 @@ class RpcClient {
 // An RpcClient with a thread of its own. Any number of threads may call at once.
 class BlockingRpc {
  public:
-  explicit BlockingRpc(Security security) : client_(loop_, std::move(security)) {}
+  explicit BlockingRpc(Security security, RpcOptions options = {})
+      : client_(loop_, std::move(security), std::move(options)) {}
 
   Result<Bytes> Call(const std::string& address, uint16_t type, Payload payload, Duration timeout);
 

@@ -30,8 +30,11 @@ std::string DescribeRights(Rights rights) {
   return text;
 }
 
-Result<Security> Security::Load(const Credentials& credentials) {
-  Security security;
+Result<Security> Security::Load(const Credentials& credentials) { return LoadAs(credentials, {}); }
+
+Result<Security> Security::LoadAs(const Credentials& credentials, Hello self) {
+  self.cluster.name = credentials.cluster;
+  Security security(std::move(self));
   if (credentials.insecure) return security;
   security.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = security.context();
@@ -46,6 +49,14 @@ Result<Security> Security::Load(const Credentials& credentials) {
   if (SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) != 1) {
     return unusable(credentials.key);
   }
+  if (const ClusterId certified{.name = ClusterNameOf(SSL_CTX_get0_certificate(context))};
+      !certified.name.empty()) {
+    if (certified.Contradicts(security.identity().cluster())) {
+      return Error(Code::kInvalidArgument, credentials.cert, " is for the cluster ", certified.name,
+                   ", but the configuration names ", credentials.cluster);
+    }
+    security.identity().SetCluster(certified);
+  }
   TlsHandshake::Configure(context);
   PreferQuickKeyExchange(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -54,8 +65,8 @@ Result<Security> Security::Load(const Credentials& credentials) {
   return security;
 }
 
-Result<Security> Security::LoadForServer(const Credentials& credentials) {
-  SHEAF_ASSIGN(Security security, Load(credentials));
+Result<Security> Security::LoadForServer(const Credentials& credentials, Role role, std::string name) {
+  SHEAF_ASSIGN(Security security, LoadAs(credentials, {.role = role, .name = std::move(name)}));
   if (credentials.insecure) return security;
   X509* certificate = SSL_CTX_get0_certificate(security.context());
   STACK_OF(X509)* chain = nullptr;

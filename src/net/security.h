@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "net/local_identity.h"
 #include "sheaf/status.h"
 
 struct ssl_ctx_st;
@@ -28,26 +29,33 @@ struct Credentials {
   std::string ca;
   std::string cert;
   std::string key;
+  std::string cluster;  // its name; if empty, the one in the certificate's subject, if any
 };
 
-// Loaded credentials. Copies are cheap, and any thread may use them.
+// Loaded credentials, and the identity that goes with them. Copies are cheap and share that identity, and any
+// thread may use them.
 //
 // Both sides of a connection show a certificate from the cluster's CA, and a server's must have the node
 // right. Host names are not checked, because identity is not an address.
 class Security {
  public:
+  // For a client.
   static Result<Security> Load(const Credentials& credentials);
   // For one of the cluster's servers: also checks that its peers would accept the certificate.
-  static Result<Security> LoadForServer(const Credentials& credentials);
+  static Result<Security> LoadForServer(const Credentials& credentials, Role role, std::string name);
   // Plain text, with every right for every peer.
-  static Security Insecure() { return {}; }
+  static Security Insecure(Hello self = {}) { return Security(std::move(self)); }
+
+  LocalIdentity& identity() const { return *identity_; }
 
   // Null if insecure.
   ssl_ctx_st* context() const { return context_.get(); }
 
  private:
-  Security() = default;
+  explicit Security(Hello self) : identity_(std::make_shared<LocalIdentity>(std::move(self))) {}
+  static Result<Security> LoadAs(const Credentials& credentials, Hello self);
 
+  std::shared_ptr<LocalIdentity> identity_;
   std::shared_ptr<ssl_ctx_st> context_;
 };
 

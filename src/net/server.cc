@@ -38,6 +38,8 @@ void Responder::Fail(const Status& error) const {
 
 Rights Responder::rights() const { return loan_->rights; }
 
+const Hello& Responder::peer() const { return loan_->connection->peer(); }
+
 std::chrono::microseconds Responder::waited() const {
   return std::chrono::floor<std::chrono::microseconds>(Now() - loan_->arrived);
 }
@@ -46,6 +48,7 @@ Server::Server(EventLoop& loop, Security security) : loop_(loop), security_(std:
   Handle(kGetMetrics, kAnyRight, [](const Bytes&, const Responder& responder) {
     responder.Send(Bytes::Copy(AsBytes(RenderMetrics())));
   });
+  AllowUnfounded({kGetMetrics});
 }
 
 Server::~Server() {
@@ -71,6 +74,10 @@ Server::~Server() {
 void Server::Handle(uint16_t type, Rights rights, Handler handler, std::vector<EventLoop*> loops) {
   SHEAF_CHECK(!listener_);
   routes_[type] = {.rights = rights, .handler = std::move(handler), .loops = std::move(loops)};
+}
+
+void Server::AllowUnfounded(std::initializer_list<uint16_t> types) {
+  for (const uint16_t type : types) routes_.at(type).allows_unfounded = true;
 }
 
 Status Server::Listen(const std::string& address) {
@@ -113,6 +120,11 @@ void Server::Dispatch(Connection& connection, Frame frame) {
   if ((connection.peer_rights() & route.rights) == 0) {
     return responder.Fail(Error(Code::kPermissionDenied, "this needs a certificate with the ",
                                 DescribeRights(route.rights), " right"));
+  }
+  if (connection.peer().cluster.founding.empty() && !route.allows_unfounded &&
+      security_.identity().founded()) {
+    return responder.Fail(Error(Code::kUnavailable, "the caller has yet to learn that this is the cluster ",
+                                security_.identity().cluster().ToString()));
   }
   route.handler(std::move(frame.payload), std::move(responder));
 }

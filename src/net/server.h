@@ -34,6 +34,8 @@ class Responder {
   void Reply(const Status& status) const { status.ok() ? Reply(Empty()) : Fail(status); }
 
   Rights rights() const;
+  // Only inside the handler, on its thread.
+  const Hello& peer() const;
   // Since the request reached this machine, which may be long before it was read.
   std::chrono::microseconds waited() const;
 
@@ -44,8 +46,8 @@ class Responder {
 };
 
 // Connections are accepted and authenticated on the server's own loop. Each then moves, for good, to a loop
-// chosen by the type of its first message. So callers keep separate connections for separate kinds of
-// traffic, but a handler must be safe on any of the server's loops.
+// chosen by the purpose in its hello, a message type. So callers keep separate connections for separate kinds
+// of traffic, but a handler must be safe on any of the server's loops.
 class Server {
  public:
   using Handler = std::function<void(Bytes payload, Responder responder)>;
@@ -57,8 +59,8 @@ class Server {
   // Closes all connections. No handler runs afterwards. Not from one of the server's loops.
   ~Server();
 
-  // Before Listen(). A caller needs one of `rights`. Connections that begin with this type are dealt out over
-  // `loops`; with none they stay on the server's own.
+  // Before Listen(). A caller needs one of `rights`. Connections with this type as their purpose are dealt
+  // out over `loops`; with none they stay on the server's own.
   void Handle(uint16_t type, Rights rights, Handler handler, std::vector<EventLoop*> loops = {});
 
   // The same for an encoded message.
@@ -73,6 +75,10 @@ class Server {
     Handle(type, rights, std::move(decoding), std::move(loops));
   }
 
+  // After Handle(). Once this server knows its cluster's founding, it serves a caller that does not only
+  // these types, by which one learns or founds the cluster.
+  void AllowUnfounded(std::initializer_list<uint16_t> types);
+
   Status Listen(const std::string& address);
   // After Listen(); with the real port.
   const std::string& address() const { return listener_->address(); }
@@ -82,6 +88,7 @@ class Server {
     Rights rights = 0;
     Handler handler;
     std::vector<EventLoop*> loops;
+    bool allows_unfounded = false;
     size_t connections_dealt = 0;
   };
   struct Peer {

@@ -84,7 +84,7 @@ INSTANTIATE_TEST_SUITE_P(PlainAndTls, TransportTest, testing::Bool());
 TEST_P(TransportTest, AnIdleConnectionIsClosedThoughNoOtherCallFollows) {
   const TestServer server(As("node"));
   EventLoop loop("client");
-  RpcClient client(loop, As("reader"), /*idle_timeout=*/20ms);
+  RpcClient client(loop, As("reader"), {.idle_timeout = 20ms});
   const auto open_files = [] {
     return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
   };
@@ -235,11 +235,14 @@ TEST_F(SecuredTest, AServerDoesNotStartWithACertificateThatItsPeersWouldRefuse) 
   const CertificateFiles node = CertificateFilesOf(certificates_.path(), "node");
   const CertificateFiles reader = CertificateFilesOf(certificates_.path(), "reader");
   const CertificateFiles other = CertificateFilesOf(certificates_.path() + "/etcd", "member");
-  EXPECT_TRUE(Security::LoadForServer({false, node.ca, node.cert, node.key}).ok());
-  EXPECT_THAT(Security::LoadForServer({false, node.ca, reader.cert, reader.key}).status().message(),
+  EXPECT_TRUE(Security::LoadForServer({false, node.ca, node.cert, node.key}, Role::kShard, "n").ok());
+  EXPECT_THAT(Security::LoadForServer({false, node.ca, reader.cert, reader.key}, Role::kShard, "n")
+                  .status()
+                  .message(),
               HasSubstr("node right"));
-  EXPECT_THAT(Security::LoadForServer({false, other.ca, node.cert, node.key}).status().message(),
-              HasSubstr("not valid"));
+  EXPECT_THAT(
+      Security::LoadForServer({false, other.ca, node.cert, node.key}, Role::kShard, "n").status().message(),
+      HasSubstr("not valid"));
 }
 
 TEST_F(SecuredTest, AReaderCannotPoseAsAServer) {

@@ -71,6 +71,11 @@ class StockPeer {
     SHEAF_CHECK(header.size() == sizeof(FrameHeader));
     return header + Read(Load<FrameHeader>(AsBytes(header).data()).frame_bytes() - header.size());
   }
+  // In either role: the hellos may cross.
+  void Greet(Role role) const {
+    Write(Framed(std::string(AsText(Encode(Hello{.role = role}))), kHello));
+    EXPECT_EQ(Load<FrameHeader>(AsBytes(ReadFrame()).data()).type, kHello);
+  }
   int ReadAlert() const {
     ERR_clear_error();
     EXPECT_EQ(Read(1), "");
@@ -112,6 +117,7 @@ class StockTlsTest : public testing::Test {
     const std::jthread caller([&] { call(rpc, listener->address()); });
     StockPeer server(FilesOf("node"), accepted.get_future().get());
     ASSERT_EQ(SSL_accept(server.ssl()), 1);
+    server.Greet(Role::kShard);
     serve(server);
   }
 
@@ -125,6 +131,7 @@ TEST_F(StockTlsTest, AClientThatPadsItsRecordsAndChangesKeysWithinFramesIsServed
   StockPeer client(FilesOf("reader"), Dial());
   SSL_set_block_padding(client.ssl(), 1000);
   ASSERT_EQ(SSL_connect(client.ssl()), 1);
+  client.Greet(Role::kClient);
   for (const size_t size : kSizes) {
     const std::string frame = Framed(RandomText(size), kEcho);
     client.Write(frame.substr(0, frame.size() / 2));
@@ -139,6 +146,7 @@ TEST_F(StockTlsTest, AClientThatAsksForShortRecordsGetsThem) {
   StockPeer client(FilesOf("reader"), Dial());
   SSL_set_tlsext_max_fragment_length(client.ssl(), TLSEXT_max_fragment_length_1024);
   ASSERT_EQ(SSL_connect(client.ssl()), 1);
+  client.Greet(Role::kClient);
   const std::string frames = Framed(RandomText(5000), kEcho) + Framed(RandomText(7), kEcho);
   client.Write(frames);
   EXPECT_TRUE(client.Read(frames.size()) == frames);
@@ -150,6 +158,7 @@ TEST_F(StockTlsTest, AClientThatPrefersAnotherKeyExchangeIsServed) {
     StockPeer client(FilesOf("reader"), Dial());
     ASSERT_EQ(SSL_set1_groups_list(client.ssl(), groups), 1);
     ASSERT_EQ(SSL_connect(client.ssl()), 1) << groups;
+    client.Greet(Role::kClient);
     client.Write(Framed(groups, kEcho));
     EXPECT_EQ(client.ReadFrame(), Framed(groups, kEcho));
   }

@@ -11,16 +11,34 @@
 
 namespace sheaf {
 
-Rights RightsOf(const X509* certificate) {
+namespace {
+
+std::vector<std::string_view> UnitsOf(const X509* certificate) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
-  Rights rights = 0;
+  std::vector<std::string_view> units;
   for (int i = -1; (i = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, i)) >= 0;) {
     const ASN1_STRING* unit = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, i));
-    const std::string_view text(reinterpret_cast<const char*>(ASN1_STRING_get0_data(unit)),
-                                ASN1_STRING_length(unit));
-    for (const auto& [right, name] : kRightNames) rights |= text == name ? right : 0;
+    units.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(unit)), ASN1_STRING_length(unit));
+  }
+  return units;
+}
+
+}  // namespace
+
+Rights RightsOf(const X509* certificate) {
+  Rights rights = 0;
+  for (const std::string_view unit : UnitsOf(certificate)) {
+    for (const auto& [right, name] : kRightNames) rights |= unit == name ? right : 0;
   }
   return (rights & kNodeRight) != 0 ? rights | kReadRight : rights;
+}
+
+std::string ClusterNameOf(const X509* certificate) {
+  constexpr std::string_view kPrefix = "cluster:";
+  for (const std::string_view unit : UnitsOf(certificate)) {
+    if (unit.starts_with(kPrefix)) return std::string(unit.substr(kPrefix.size()));
+  }
+  return "";
 }
 
 std::string TakeTlsError() {
@@ -113,6 +131,7 @@ Result<std::unique_ptr<RecordLayer>> TlsHandshake::Advance(ByteSpan input) {
     return Error(Code::kPermissionDenied, "TLS: ", TakeTlsError());
   }
   peer_rights_ = RightsOf(SSL_get0_peer_certificate(ssl_));
+  peer_cluster_ = ClusterNameOf(SSL_get0_peer_certificate(ssl_));
   if (!is_server_ && (peer_rights_ & kNodeRight) == 0) {
     return Error(Code::kPermissionDenied, "the server's certificate lacks the node right");
   }

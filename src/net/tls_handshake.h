@@ -23,6 +23,8 @@ inline constexpr std::array<std::pair<Rights, std::string_view>, 4> kRightNames 
 
 // What a certificate grants, once it has been verified.
 Rights RightsOf(const x509_st* certificate);
+// The cluster that it is for, or nothing.
+std::string ClusterNameOf(const x509_st* certificate);
 
 // The reason for this thread's first OpenSSL error. Clears them all.
 std::string TakeTlsError();
@@ -49,6 +51,7 @@ class TlsHandshake {
   Bytes TakeOutput() { return std::exchange(output_, {}).Freeze(); }
   // Once it has succeeded.
   Rights peer_rights() const { return peer_rights_; }
+  const std::string& peer_cluster() const { return peer_cluster_; }
 
  private:
   static bio_st* NewBio(TlsHandshake* handshake);
@@ -58,6 +61,7 @@ class TlsHandshake {
   ssl_st* ssl_;
   bool is_server_;
   Rights peer_rights_ = 0;
+  std::string peer_cluster_;
   ByteSpan input_;
   Buffer output_;
   std::optional<TrafficSecret> sending_;

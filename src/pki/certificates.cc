@@ -59,6 +59,7 @@ Status Validate(const CertificateRequest& request) {
     return Error(Code::kInvalidArgument, "the name '", request.name, "' must be 1 to ", kMaxNameBytes,
                  " letters, digits, '-', '_' or '.'");
   }
+  SHEAF_TRY(CheckClusterName(request.cluster).Within("the cluster's name"));
   for (const std::string& right : request.rights) {
     if (std::ranges::find(kRights, right) == kRights.end()) {
       return Error(Code::kInvalidArgument, "'", right, "' is not a right: use read, publish, admin or node");
@@ -127,6 +128,8 @@ Result<Identity> MakeIdentity(const CertificateRequest& request, const Identity*
                           [certificate](const std::string& right) {
                             return AddNameField(certificate, NID_organizationalUnitName, right);
                           }) &&
+      (request.cluster.empty() ||
+       AddNameField(certificate, NID_organizationalUnitName, "cluster:" + request.cluster)) &&
       AddNameField(certificate, NID_commonName, request.name) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
       X509_set_pubkey(certificate, made.key.get()) == 1 &&
@@ -213,6 +216,12 @@ Status Complete(const fs::path& dir, const std::vector<CertificateRequest>& requ
 
 }  // namespace
 
+Status CheckClusterName(std::string_view name) {
+  constexpr size_t kMost = 48;
+  if (name.empty() || (IsPlainText(name, "-_.") && name.size() <= kMost)) return {};
+  return Error(Code::kInvalidArgument, "must be at most ", kMost, " letters, digits, '-', '_' or '.'");
+}
+
 CertificateFiles CertificateFilesOf(const fs::path& dir, std::string_view name) {
   return {dir / Cat(kAuthorityName, ".pem"), dir / Cat(name, ".pem"), dir / Cat(name, ".key")};
 }
@@ -227,12 +236,15 @@ Result<CertificateFiles> IssueCertificate(const fs::path& dir, const Certificate
   return files;
 }
 
-Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts) {
-  SHEAF_TRY(Complete(dir, {{"node", {"node", "read", "publish"}},
-                           {"router", {"node", "read"}, hosts},
-                           {"reader", {"read"}},
-                           {"publisher", {"read", "publish"}},
-                           {"admin", {"read", "publish", "admin"}}}));
+Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts,
+                               const std::string& cluster) {
+  std::vector<CertificateRequest> requests = {{"node", {"node", "read", "publish"}},
+                                              {"router", {"node", "read"}, hosts},
+                                              {"reader", {"read"}},
+                                              {"publisher", {"read", "publish"}},
+                                              {"admin", {"read", "publish", "admin"}}};
+  for (CertificateRequest& request : requests) request.cluster = cluster;
+  SHEAF_TRY(Complete(dir, requests));
   return Complete(dir / "etcd", {{"member", {}, hosts}, {"controller"}});
 }
 

@@ -29,8 +29,12 @@ struct CertificateFiles {
 //   etcd/member.{pem,key}       etcd members; valid for loopback and `hosts`
 //   etcd/controller.{pem,key}   controllers, as etcd's clients
 //
-// Keys are ECDSA P-256, in files of mode 0600.
-Status MakeClusterCertificates(const std::filesystem::path& dir, const std::vector<std::string>& hosts = {});
+// Each of the first five names `cluster`, if that is given. Keys are ECDSA P-256, in files of mode 0600.
+Status MakeClusterCertificates(const std::filesystem::path& dir, const std::vector<std::string>& hosts = {},
+                               const std::string& cluster = "");
+
+// Whether a certificate's subject can hold it. It may be empty.
+Status CheckClusterName(std::string_view name);
 
 // The files of `name` under the authority in `dir`: (dir, "reader") or (dir / "etcd", "controller").
 CertificateFiles CertificateFilesOf(const std::filesystem::path& dir, std::string_view name);
@@ -42,6 +46,7 @@ struct CertificateRequest {
   std::vector<std::string> rights;  // One OU field each: "read", "publish", "admin" or "node".
   std::vector<std::string> hosts;   // DNS names and IP addresses, for peers that check them.
   uint32_t days = kDefaultDays;
+  std::string cluster;  // If given, one more OU field: "cluster:NAME".
 };
 
 // Signs one more certificate with the authority in `dir`. Refuses to replace an existing one.

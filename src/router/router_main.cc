@@ -26,7 +26,7 @@ Status RunRouter(const ConfigFile& file) {
   const std::string grpc_listen = file.String("grpc_listen");
   if (node.seeds.empty()) file.Reject("seeds", "must list at least one shard node");
   SHEAF_TRY(file.Check());
-  SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials));
+  SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kRouter, node.name));
 
   PrepareServerProcess();
   Router router(engine, security);

@@ -58,7 +58,7 @@ Status RunShard(const ConfigFile& file) {
   if (node.data_dir.empty()) file.Reject("data_dir", "is required");
   if (node.controllers.empty()) file.Reject("controllers", "is required");
   SHEAF_TRY(file.Check());
-  SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials));
+  SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kShard, node.name));
 
   PrepareServerProcess();
   SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, [] { kill(getpid(), SIGTERM); }));

@@ -1,0 +1,82 @@
+#include "net/local_identity.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kRefusalsLast = 300s;
+
+}  // namespace
+
+LocalIdentity::LocalIdentity(Hello self)
+    : self_(std::move(self)), binds_(self_.role == Role::kClient || self_.role == Role::kRouter), founded_(!self_.cluster.founding.empty()) {}
+
+Hello LocalIdentity::hello() const {
+  const std::lock_guard lock(mutex_);
+  return self_;
+}
+
+template <class Edit>
+void LocalIdentity::Change(Edit edit) {
+  std::vector<std::weak_ptr<Observer>> observers;
+  {
+    const std::lock_guard lock(mutex_);
+    const ClusterId before = self_.cluster;
+    edit(self_.cluster);
+    if (self_.cluster == before) return;
+    founded_ = !self_.cluster.founding.empty();
+    changes_.fetch_add(1, std::memory_order_release);
+    observers = observers_;
+  }
+  for (const auto& weak : observers) {
+    if (const std::shared_ptr<Observer> observer = weak.lock()) observer->OnClusterChanged();
+  }
+}
+
+void LocalIdentity::SetCluster(const ClusterId& cluster) {
+  Change([&](ClusterId& own) { own = cluster; });
+}
+
+void LocalIdentity::SetFounding(Uid founding) {
+  Change([&](ClusterId& own) { own.founding = founding; });
+}
+
+void LocalIdentity::NoteAnswer(const ClusterId& answer) {
+  Change([&](ClusterId& own) {
+    if (!binds_ || own.Contradicts(answer)) return;
+    if (own.name.empty()) own.name = answer.name;
+    if (own.founding.empty()) own.founding = answer.founding;
+  });
+}
+
+void LocalIdentity::BindToFirstAnswer(bool bind) {
+  const std::lock_guard lock(mutex_);
+  binds_ = bind;
+}
+
+void LocalIdentity::Observe(std::weak_ptr<Observer> observer) {
+  const std::lock_guard lock(mutex_);
+  if (observers_.size() >= sweep_at_) {
+    std::erase_if(observers_, [](const auto& weak) { return weak.expired(); });
+    sweep_at_ = (2 * observers_.size()) + 16;
+  }
+  observers_.push_back(std::move(observer));
+}
+
+bool LocalIdentity::NoteRefusal(const Refusal& refusal) {
+  const std::lock_guard lock(mutex_);
+  const bool known = std::erase_if(refusals_, [&](const auto& kept) { return kept.second.why == refusal.why; }) > 0;
+  if (refusals_.size() == kMaxRefusalsKept) refusals_.pop_front();
+  refusals_.emplace_back(Now(), refusal);
+  return !known;
+}
+
+std::vector<Refusal> LocalIdentity::RecentRefusals() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Refusal> recent;
+  for (const auto& [when, refusal] : refusals_) {
+    if (Now() - when < kRefusalsLast) recent.push_back(refusal);
+  }
+  return recent;
+}
+
+}  // namespace sheaf

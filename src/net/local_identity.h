@@ -1,0 +1,70 @@
+// Who one server process, or one client object, says that it is.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "net/hello.h"
+
+namespace sheaf {
+
+// Shared by all of its owner's connections. Any thread may call anything.
+class LocalIdentity {
+ public:
+  static constexpr size_t kMaxRefusalsKept = 16;
+
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // On the thread that changed it, with no lock held.
+    virtual void OnClusterChanged() = 0;
+  };
+
+  explicit LocalIdentity(Hello self);
+
+  Hello hello() const;
+  ClusterId cluster() const { return hello().cluster; }
+  bool founded() const { return founded_.load(std::memory_order_relaxed); }
+  // Connections whose peer contradicts the new value end: once this returns, none of them sends a frame or
+  // begins to hand one over. The other peers are told before any later frame.
+  void SetCluster(const ClusterId& cluster);
+  void SetFounding(Uid founding);
+
+  // Whether the first server that knows what this side does not, the name or the founding, settles it. So it
+  // is for clients and routers, unless they turn it off to decide for themselves.
+  void BindToFirstAnswer(bool bind);
+
+  // What every reply on an accepted connection says from now on. It costs one relaxed store.
+  void SetHealth(Health health) { health_.store(health, std::memory_order_relaxed); }
+  Health health() const { return health_.load(std::memory_order_relaxed); }
+
+  // The peers that were refused at the hello in the last few minutes, oldest first, each once.
+  std::vector<Refusal> RecentRefusals() const;
+
+  // For connections.
+  uint64_t changes() const { return changes_.load(std::memory_order_acquire); }
+  void Observe(std::weak_ptr<Observer> observer);
+  void NoteAnswer(const ClusterId& answer);
+  // Whether it is news.
+  bool NoteRefusal(const Refusal& refusal);
+
+ private:
+  template <class Edit>
+  void Change(Edit edit);
+
+  mutable std::mutex mutex_;
+  Hello self_;                                      // guarded by mutex_
+  bool binds_;                                      // guarded by mutex_
+  std::deque<std::pair<Time, Refusal>> refusals_;   // guarded by mutex_
+  std::vector<std::weak_ptr<Observer>> observers_;  // guarded by mutex_; the dead are swept out now and then
+  size_t sweep_at_ = 0;                             // guarded by mutex_
+  std::atomic<uint64_t> changes_ = 0;
+  std::atomic<bool> founded_;
+  std::atomic<Health> health_ = Health::kServing;
+};
+
+}  // namespace sheaf
