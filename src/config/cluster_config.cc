@@ -3,6 +3,7 @@
 #include <sys/utsname.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "base/status.h"
 #include "pki/certificates.h"
@@ -28,6 +29,13 @@ std::optional<uint64_t> ReadCacheBytes(const ConfigFile& file) {
   constexpr int64_t kMost = int64_t{1} << 40;
   if (!file.Has("cache_bytes")) return std::nullopt;
   return file.Integer("cache_bytes", 0, 0, kMost);
+}
+
+// Containers have their own host names, but share this.
+std::string BootId() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
 }
 
 }  // namespace
@@ -73,7 +81,11 @@ NodeConfig NodeConfig::Read(const ConfigFile& file) {
     file.Reject("advertise", "must give an address that other machines can reach");
   }
   config.data_dir = file.Path("data_dir");
-  config.machine = file.String("machine", HostName());
+  config.machine = file.String("machine");
+  if (config.machine.empty()) {
+    config.machine = HostName();
+    config.boot = BootId();
+  }
   config.http_listen = file.String("http_listen");
   return config;
 }

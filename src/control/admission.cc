@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "control/candidate.h"
+#include "control/input_rules.h"
 #include "control/placement.h"
+#include "control/retry_keys.h"
 #include "planner/planner.h"
 
 namespace sheaf {
@@ -38,15 +40,13 @@ Status CheckLimits(const Catalog& catalog, const BeginDraft& request) {
   return {};
 }
 
-std::string Describe(TableShape shape) { return Cat(shape.dim, " x ", ElementTypeName(shape.type)); }
-
 const TableEntry* FindCurrentTable(const Catalog& catalog, const std::string& name) {
   const VersionRecord* current = catalog.Current();
   const auto position = current == nullptr ? std::nullopt : current->manifest.FindTable(name);
   return position ? &current->manifest.tables[*position] : nullptr;
 }
 
-Result<DraftTable> CheckChange(const Catalog& catalog, const BeginDraft& request, const TableChange& change) {
+Result<DraftTable> CheckChange(const Catalog& catalog, const TableChange& change) {
   SHEAF_TRY(ValidateTableName(change.name));
   const TableEntry* old = FindCurrentTable(catalog, change.name);
   DraftTable table{{change.name, {}, change.upserts.value_or(0), old != nullptr && old->laned},
@@ -54,8 +54,6 @@ Result<DraftTable> CheckChange(const Catalog& catalog, const BeginDraft& request
   if (change.change == ChangeKind::kReplace) {
     if (!change.shape) return Error(Code::kInvalidArgument, "table ", change.name, " needs a shape");
     SHEAF_TRY(ValidateShape(*change.shape).Within(Cat("table ", change.name)));
-    if (old != nullptr && change.upserts && !request.allow_shrink)
-      SHEAF_TRY(CheckRowLoss(*old, *change.upserts));
     table.entry.shape = *change.shape;
     return table;
   }
@@ -64,10 +62,6 @@ Result<DraftTable> CheckChange(const Catalog& catalog, const BeginDraft& request
     return Error(
         Code::kUnknownTable, "unknown table ", change.name,
         change.change == ChangeKind::kPatch ? ": a delta needs a table that was published in full" : "");
-  }
-  if (change.change == ChangeKind::kPatch && change.shape && *change.shape != old->shape) {
-    return Error(Code::kInvalidArgument, "the delta's shape, ", Describe(*change.shape),
-                 ", differs from table ", change.name, "'s, ", Describe(old->shape));
   }
   table.entry.shape = old->shape;
   return table;
@@ -120,13 +114,15 @@ Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& dra
   const Catalog& catalog = term.catalog;
   if (request.tables.empty()) return Error(Code::kInvalidArgument, "a publish needs at least one table");
   for (const TableChange& change : request.tables) {
-    SHEAF_ASSIGN(draft.tables.emplace_back(), CheckChange(catalog, request, change));
+    SHEAF_ASSIGN(draft.tables.emplace_back(), CheckChange(catalog, change));
   }
   const auto name_of = [](const DraftTable& table) -> const std::string& { return table.entry.name; };
   std::ranges::sort(draft.tables, {}, name_of);
   if (const auto twice = std::ranges::adjacent_find(draft.tables, {}, name_of); twice != draft.tables.end()) {
     return Error(Code::kInvalidArgument, "table ", twice->entry.name, " is named twice");
   }
+  SHEAF_TRY(CheckIntent(catalog, request));
+  draft.terms = TermsOf(request);
   draft.part_count = request.parts;
 
   const VersionRecord* current = catalog.Current();
@@ -256,27 +252,30 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, uint32_t shards)
   return holders;
 }
 
+// Moves a retried publish back to the base of its first try, so that it cannot undo what came in between.
+Status KeepFirstBase(const Catalog& catalog, DraftRecord& draft) {
+  const std::optional<uint64_t> first = BaseOfFirstTry(catalog, draft.key);
+  if (draft.kind != DraftKind::kPublish || !first || *first >= draft.began_at) return {};
+  draft.began_at = *first;
+  const Status status = Compose(catalog, draft).status();
+  if (status.ok()) return {};
+  return Error(status.code(), status.message(), ", on which the key ", draft.key,
+               " was first tried: to publish over that, use a new key");
+}
+
 // The catalog's size once every open draft has its parts and its candidate.
 size_t ProjectedBytes(const Catalog& catalog) {
-  const size_t part_bytes = sizeof(uint32_t) + Encode(Part()).size();
   size_t bytes = Encode(catalog).size();
   for (const DraftRecord& draft : catalog.drafts) {
     const Result<Composition> composed = Compose(catalog, draft);
     if (draft.candidate || !composed.ok()) continue;
-    bytes += (draft.part_count - draft.parts.size()) * part_bytes + Encode(composed->version).size() +
+    bytes += (draft.part_count - draft.parts.size()) * PartBytes(draft) + Encode(composed->version).size() +
              Encode(catalog.replicas).size();
   }
   return bytes;
 }
 
 }  // namespace
-
-uint32_t Fingerprint(const BeginDraft& request) {
-  // A sum, because callers may list the tables in any order.
-  uint64_t sum = Checksum(Cat(DraftKindName(request.kind), ' ', request.rollback_to, ' ', request.shards));
-  for (const TableChange& table : request.tables) sum += Checksum(Encode(table));
-  return static_cast<uint32_t>(sum);
-}
 
 Traffic PlanningTraffic(const Term& term, const BeginDraft& request) {
   if (request.traffic.requests > 0) return request.traffic;
@@ -309,6 +308,7 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {
     return Error(Code::kInvalidArgument, "unknown kind of draft");
   }
   SHEAF_TRY(Compose(term.catalog, draft));
+  SHEAF_TRY(KeepFirstBase(term.catalog, draft));
   return draft;
 }
 
@@ -345,6 +345,7 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
     next.fixed_lanes = request.lanes.value_or(next.fixed_lanes);
     next.traffic = PlanningTraffic(term, request);
   }
+  RememberTry(next, draft);
   next.drafts.push_back(std::move(draft));
   if (const size_t bytes = ProjectedBytes(next); bytes > kMaxCatalogBytes) {
     return Error(Code::kTooLarge, "the catalog would take ", bytes, " bytes, above its limit of ",

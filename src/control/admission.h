@@ -1,7 +1,6 @@
 // Turns a request to begin into a draft: everything that can be refused before a row is sent.
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <string>
 
@@ -9,9 +8,6 @@
 #include "protocol/draft_messages.h"
 
 namespace sheaf {
-
-// Tells apart two requests that use one key.
-uint32_t Fingerprint(const BeginDraft& request);
 
 // The caller's traffic, or else the routers' if they have seen enough, or else that of the last plan. Nobody
 // watches the plan of a publish, so it takes the routers' only if that is no thinner than the last plan's,

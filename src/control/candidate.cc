@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "control/input_rules.h"
+
 namespace sheaf {
 namespace {
 
@@ -54,7 +56,9 @@ Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable&
                  ", after this publish's base, version ", draft.began_at);
   }
   if (change.change == ChangeKind::kReplace) {
-    tables[name] = {change.entry, {}, draft.plan};
+    const auto ids = draft.terms.ids.find(name);
+    const TableRecord record{.ids = ids == draft.terms.ids.end() ? IdOrigin::kUnknown : ids->second};
+    tables[name] = {change.entry, record, draft.plan};
     return {};
   }
   if (found == tables.end())
@@ -131,6 +135,22 @@ Result<Digest> WholeTable(const Manifest& manifest, size_t table,
   return copies.front();
 }
 
+bool HaveSameRows(const VersionRecord& a, const VersionRecord& b) {
+  const auto same_table = [](const TableEntry& x, const TableEntry& y) {
+    return x.name == y.name && x.shape == y.shape;
+  };
+  return std::ranges::equal(a.manifest.tables, b.manifest.tables, same_table) &&
+         std::ranges::equal(a.tables, b.tables, {}, &TableRecord::digest, &TableRecord::digest);
+}
+
+uint64_t ContentOf(const Catalog& catalog, const VersionRecord& candidate) {
+  uint64_t content = candidate.manifest.number;
+  for (const VersionRecord& version : catalog.versions) {
+    if (HaveSameRows(version, candidate)) content = version.content;
+  }
+  return content;
+}
+
 }  // namespace
 
 Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft) {
@@ -154,8 +174,9 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
                    " differ from those that were published");
     }
     const auto old = before.find(entry.name);
-    if (changes && !draft.allow_shrink && old != before.end()) {
-      SHEAF_TRY(CheckRowLoss(old->second.entry, digest.rows));
+    if (changes) {
+      SHEAF_TRY(CheckRowCount(draft, *draft.FindTable(entry.name),
+                              old == before.end() ? nullptr : &old->second.entry, digest.rows));
     }
     entry.rows = digest.rows;
     candidate.tables[i].digest = digest;
@@ -163,12 +184,6 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
   candidate.shard_checksums.clear();
   for (const auto& tables : shards) candidate.shard_checksums.push_back(ShardChecksum(tables));
   return {};
-}
-
-Status CheckRowLoss(const TableEntry& before, uint64_t rows_after) {
-  if (rows_after >= before.rows - before.rows / 2) return {};
-  return Error(Code::kInvalidArgument, "table ", before.name, " would shrink from ", before.rows, " rows to ",
-               rows_after, ": if that is meant, pass --allow-shrink");
 }
 
 void RecordDrops(Catalog& catalog, const Manifest& next) {
@@ -187,7 +202,7 @@ void RecordDrops(Catalog& catalog, const Manifest& next) {
 void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecord& candidate) {
   const uint64_t number = catalog.next_number;
   candidate.manifest.number = number;
-  if (draft.kind == DraftKind::kPublish) candidate.content = number;
+  if (draft.kind == DraftKind::kPublish) candidate.content = ContentOf(catalog, candidate);
   const Tables before = TablesOf(catalog.Current());
   for (size_t i = 0; i < candidate.tables.size(); ++i) {
     const TableEntry& entry = candidate.manifest.tables[i];
@@ -196,6 +211,8 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
     const bool same = !written && old != before.end() && old->second.entry.shape == entry.shape &&
                       old->second.record.digest == candidate.tables[i].digest;
     candidate.tables[i].changed_in = same ? old->second.record.changed_in : number;
+    candidate.tables[i].rolled_back =
+        same ? old->second.record.rolled_back : draft.kind == DraftKind::kRollback;
   }
 }
 

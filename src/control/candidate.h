@@ -26,13 +26,11 @@ Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft);
 Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
                      const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate);
 
-// Refuses a table that would keep less than half of its rows.
-Status CheckRowLoss(const TableEntry& before, uint64_t rows_after);
-
 // Notes the tables of the current version that `next` lacks, just before `next` is published.
 void RecordDrops(Catalog& catalog, const Manifest& next);
 
-// Sets the candidate's number, and what follows from it.
+// Sets the candidate's number, and what follows from it. With the rows of a retained version, it gets that
+// version's content, and so takes no other's place.
 void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecord& candidate);
 
 }  // namespace sheaf

@@ -14,7 +14,6 @@ namespace sheaf {
 namespace {
 
 constexpr int64_t kMostReplicas = 9;
-constexpr int64_t kMostKeptContents = 32;
 constexpr Duration kLongestDelay = 24h * 365;
 
 Duration ReadSeconds(const ConfigFile& file, const std::string& key, Duration fallback) {

@@ -16,7 +16,7 @@ constexpr Duration kSampleTimeout = 500ms;
 constexpr Duration kHurryInterval = 20ms;
 constexpr Duration kRouterTimeout = 2s;
 
-constexpr std::array<std::pair<uint16_t, Rights>, 11> kRoutes = {{
+constexpr std::array<std::pair<uint16_t, Rights>, 12> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kNodeRight},
     {kBeginDraft, kPublishRight},
@@ -28,6 +28,7 @@ constexpr std::array<std::pair<uint16_t, Rights>, 11> kRoutes = {{
     {kGetStatus, kAnyRight},
     {kCheckStop, kAnyRight},
     {kChangeNode, kAdminRight},
+    {kKeepVersions, kAdminRight},
 }};
 
 int64_t UnixSeconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }

@@ -121,17 +121,20 @@ std::vector<std::string> FindWarnings(const Term& term) {
   size_t sharing_machine = 0;
   size_t sharing_zone = 0;
   for (const auto& names : catalog.replicas) {
-    std::set<std::string> machines;
+    std::vector<const NodeDescription*> earlier;
+    bool shares_machine = false;
     std::set<std::string> zones;
     size_t seated = 0;
     for (const std::string& name : names) {
       if (name.empty()) continue;
       ++seated;
-      machines.insert(catalog.members.at(name).node.machine);
-      zones.insert(catalog.members.at(name).node.info.zone);
+      const NodeDescription& node = catalog.members.at(name).node;
+      for (const NodeDescription* other : earlier) shares_machine |= ShareMachine(node, *other);
+      earlier.push_back(&node);
+      zones.insert(node.info.zone);
     }
     vacant += names.size() - seated;
-    sharing_machine += machines.size() < seated ? 1 : 0;
+    sharing_machine += shares_machine ? 1 : 0;
     sharing_zone += zones.size() < std::min(seated, all_zones.size()) ? 1 : 0;
   }
   std::vector<std::string> warnings = term.fleet.NameClashes();
@@ -149,6 +152,13 @@ std::vector<std::string> FindWarnings(const Term& term) {
       warnings.push_back(*std::move(stale));
   }
   return warnings;
+}
+
+// Until a version is published its rows may be only in its holders' memory, and a node that restarts comes
+// back without them. So no count of live holders shows that one can be spared.
+bool LosesRows(const Term& term, const DraftRecord& draft, const std::string& name) {
+  return term.fleet.IsUp(name) &&
+         std::ranges::any_of(draft.holders, [&](const auto& names) { return Lists(names, name); });
 }
 
 }  // namespace
@@ -200,6 +210,13 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request) {
     if (left < needed) {
       verdict.reasons.push_back(
           Cat("shard ", shard, " would keep ", left, " up-to-date replicas, and needs ", needed));
+    }
+  }
+  for (const DraftRecord& draft : catalog.drafts) {
+    for (const std::string& name : request.nodes) {
+      if (!LosesRows(term, draft, name)) continue;
+      verdict.reasons.push_back(Cat(name, " holds rows of the open ", DraftKindName(draft.kind), " with key ",
+                                    draft.key, ": wait for it to end, or cancel it"));
     }
   }
   verdict.safe = verdict.reasons.empty();

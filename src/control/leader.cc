@@ -173,6 +173,8 @@ class Leader::Impl {
         return With(payload, &Impl::OnCheckStop, reply);
       case kChangeNode:
         return With(payload, &Impl::OnChangeNode, reply);
+      case kKeepVersions:
+        return With(payload, &Impl::OnKeepVersions, reply);
       default:
         return Error(Code::kInvalidArgument, "a controller takes no message of type ", type);
     }
@@ -260,7 +262,7 @@ class Leader::Impl {
   }
 
   Status OnCommit(CommitDraft request, const Reply& reply) {
-    SHEAF_TRY(publication_->Commit(request.draft));
+    SHEAF_TRY(publication_->Commit(request));
     const DraftPhase phase = request.wait_for_routers ? DraftPhase::kPublished : DraftPhase::kWarming;
     return AwaitPhase(std::move(request.draft), phase, reply);
   }
@@ -304,6 +306,11 @@ class Leader::Impl {
     SHEAF_TRY(ApplyNodeChange(term_, request));
     MaintainHolders(term_);
     return AnswerOnceSaved(Encode(Empty()), reply);
+  }
+
+  Status OnKeepVersions(KeepVersions request, const Reply& reply) {
+    SHEAF_ASSIGN(const KeepVersions kept, ChangeKeepVersions(term_, request));
+    return AnswerOnceSaved(Encode(kept), reply);
   }
 
   Status Await(Call::Answer answer, const Reply& reply) {

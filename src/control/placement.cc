@@ -20,7 +20,7 @@ struct Overlap {
 Overlap OverlapOf(const NodeDescription& node, const Nodes& others) {
   Overlap overlap;
   for (const NodeDescription* other : others) {
-    overlap.machine += other->machine == node.machine ? 1 : 0;
+    overlap.machine += ShareMachine(*other, node) ? 1 : 0;
     overlap.zone += other->info.zone == node.info.zone ? 1 : 0;
   }
   return overlap;
@@ -55,7 +55,8 @@ class Dealer {
  public:
   explicit Dealer(const Nodes& spares) {
     for (const NodeDescription* node : spares) {
-      spares_.push_back({node, &++in_zone_[node->info.zone], &++on_machine_[node->machine]});
+      spares_.push_back({node, &++in_zone_[node->info.zone],
+                         &++on_machine_[node->boot.empty() ? node->machine : node->boot]});
     }
   }
 
@@ -85,6 +86,10 @@ class Dealer {
 };
 
 }  // namespace
+
+bool ShareMachine(const NodeDescription& a, const NodeDescription& b) {
+  return a.machine == b.machine || (!a.boot.empty() && a.boot == b.boot);
+}
 
 std::map<std::string, Seat> SeatsByNode(const Catalog& catalog) {
   std::map<std::string, Seat> seats;

@@ -12,6 +12,9 @@ namespace sheaf {
 
 using NodeFilter = std::function<bool(const std::string& name)>;
 
+// Whether two nodes name the same machine, or run on one kernel, as containers on one host do.
+bool ShareMachine(const NodeDescription& a, const NodeDescription& b);
+
 // Gives vacant seats to usable spares: first to those that wish for them, then so that no shard has two
 // replicas on one machine, nor in one zone if that can be helped. Returns the number of seats that stay
 // vacant.

@@ -5,7 +5,9 @@
 
 #include "control/admission.h"
 #include "control/candidate.h"
+#include "control/input_rules.h"
 #include "control/reconcile.h"
+#include "control/retry_keys.h"
 
 namespace sheaf {
 namespace {
@@ -65,29 +67,12 @@ DraftRecord* Publication::FindOpen(const DraftRef& ref) {
   return &*found;
 }
 
-Status Publication::CheckKeyReuse(const BeginDraft& request, bool& known) const {
-  const Catalog& catalog = term_.catalog;
-  const auto used = std::ranges::find(catalog.used_keys, Checksum(request.key), &UsedKey::key_hash);
-  const auto open = std::ranges::find(catalog.drafts, request.key, &DraftRecord::key);
-  known = used != catalog.used_keys.end() || open != catalog.drafts.end();
-  if (used != catalog.used_keys.end() && used->fingerprint != Fingerprint(request)) {
-    return Error(Code::kConflict, "the key ", request.key, " already made version ", used->number,
-                 ", from different input: use a new key");
-  }
-  if (open != catalog.drafts.end() && open->fingerprint != Fingerprint(request)) {
-    return Error(Code::kConflict, "the key ", request.key,
-                 " belongs to an open draft with different input: use a new key, or cancel that draft");
-  }
-  return {};
-}
-
 Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request) {
   for (const DraftOutcome& outcome : term_.catalog.history) {
     const bool repeats = !request.attempt.empty() && outcome.attempt == request.attempt;
     if (repeats && outcome.error.code() == Code::kCancelled) return outcome.error;
   }
-  bool known = false;
-  SHEAF_TRY(CheckKeyReuse(request, known));
+  SHEAF_ASSIGN(const bool known, IsRetry(term_.catalog, request));
   if (known && !request.dry_run) {
     Touch({{}, request.key});
     return std::optional<DraftStatus>();
@@ -117,12 +102,14 @@ Status Publication::Finish(const FinishPart& request) {
     return Error(Code::kInvalidArgument, "there is no part ", request.number, ": the draft has ",
                  draft->part_count, " parts, which count from 0");
   }
-  draft->parts[request.number] = request.part;
-  return {};
+  // The parts that a commit was checked against stay.
+  if (draft->parts.contains(request.number) && ProgressOf(*draft).commit_requested) return {};
+  return AcceptPart(term_.catalog, request, *draft);
 }
 
-Status Publication::Commit(const DraftRef& ref) {
-  DraftRecord* draft = FindOpen(ref);
+Status Publication::Commit(const CommitDraft& request) {
+  SHEAF_TRY(CheckSameInput(term_.catalog, request));
+  DraftRecord* draft = FindOpen(request.draft);
   if (draft == nullptr || draft->state != DraftState::kWriting) return {};
   if (draft->kind != DraftKind::kRebalance) SHEAF_TRY(CheckParts(*draft));
   ProgressOf(*draft).commit_requested = true;
@@ -279,7 +266,7 @@ void Publication::Publish(DraftRecord& draft) {
   const uint64_t number = version.manifest.number;
   catalog.stamp.published = number;
   if (draft.kind == DraftKind::kRebalance) catalog.shard_count = draft.plan.shards;
-  AppendBounded(catalog.used_keys, {Checksum(draft.key), number, draft.fingerprint}, kRememberedKeys);
+  RememberPublished(catalog, draft, number);
   term_.Log("published version ", number, " from ", DraftKindName(draft.kind), ' ', draft.id);
   DraftOutcome outcome;
   outcome.number = number;

@@ -24,7 +24,7 @@ class Publication {
   Result<std::optional<DraftStatus>> Begin(const BeginDraft& request);
   void Touch(const DraftRef& ref);
   Status Finish(const FinishPart& request);
-  Status Commit(const DraftRef& ref);
+  Status Commit(const CommitDraft& request);
   void Cancel(const DraftRef& ref);
 
   void Tick();
@@ -58,7 +58,6 @@ class Publication {
 
   Progress& ProgressOf(const DraftRecord& draft);
   DraftRecord* FindOpen(const DraftRef& ref);
-  Status CheckKeyReuse(const BeginDraft& request, bool& known) const;
 
   // Each returns why the draft must be aborted, or else ok. Publish ends the draft.
   Status Advance(DraftRecord& draft);

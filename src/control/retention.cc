@@ -1,5 +1,6 @@
 #include "control/retention.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace sheaf {
@@ -11,7 +12,8 @@ constexpr Duration kShortestGrace = 1s;
 
 }  // namespace
 
-std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t contents) {
+std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured) {
+  const uint32_t contents = std::max(catalog.keep_versions, configured);
   std::set<uint64_t> kept;
   std::set<uint64_t> seen;
   for (size_t i = catalog.versions.size(); i-- > 0 && seen.size() < contents;) {
@@ -26,8 +28,23 @@ std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t contents) {
   return kept;
 }
 
+Result<KeepVersions> ChangeKeepVersions(Term& term, const KeepVersions& request) {
+  const uint32_t configured = term.options.keep_contents;
+  if (!request.count) return KeepVersions{std::max(term.catalog.keep_versions, configured)};
+  if (*request.count == 0 || *request.count > kMostKeptContents)
+    return Error(Code::kInvalidArgument, "keep_versions is between 1 and ", kMostKeptContents);
+  if (*request.count < configured) {
+    return Error(Code::kConflict, term.options.name, " has keep_versions = ", configured,
+                 " and would raise the count again: first lower that key on every controller");
+  }
+  term.catalog.keep_versions = *request.count;
+  term.Log("keep_versions is now ", *request.count);
+  return request;
+}
+
 void Retention::Tick(Term& term) {
   Catalog& catalog = term.catalog;
+  catalog.keep_versions = std::max(catalog.keep_versions, term.options.keep_contents);
   const std::set<uint64_t> kept = KeptVersions(catalog, term.options.keep_contents);
   size_t unkept = catalog.versions.size() - kept.size();
   std::map<uint64_t, Time> still_waiting;

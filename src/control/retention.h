@@ -6,12 +6,16 @@
 #include <set>
 
 #include "control/term.h"
+#include "protocol/admin_messages.h"
 
 namespace sheaf {
 
-// The numbers of the newest version of each of the last `contents` contents, and of those that drafts build
-// on.
-std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t contents);
+// The numbers of the newest version of each of the last few contents, and of those that drafts build on. It
+// keeps the catalog's `keep_versions` contents, or the leader's `configured` count if that is higher.
+std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured);
+
+// An administrator's request, which is the only way to lower the count. Returns the count in force.
+Result<KeepVersions> ChangeKeepVersions(Term& term, const KeepVersions& request);
 
 class Retention {
  public:

@@ -206,6 +206,7 @@ class TestCluster {
   std::optional<uint64_t> router_version;
   Traffic router_traffic;
   uint64_t rows_in_next_table = 100;
+  std::optional<uint64_t> checksum_of_next_table;  // by default, each draft has other rows
   Time now = Time() + 1h;
   int writes = 0;
 
@@ -221,7 +222,8 @@ class TestCluster {
       if (shard != placement.FirstShard(placement.CopyOn(shard).value_or(0))) continue;
       const bool written =
           draft.kind == DraftKind::kPublish && draft.FindTable(candidate.manifest.tables[i].name);
-      digests[i] = written ? Digest{rows_in_next_table, draft.id.high} : candidate.tables[i].digest;
+      digests[i] = written ? Digest{rows_in_next_table, checksum_of_next_table.value_or(draft.id.high)}
+                           : candidate.tables[i].digest;
       digests[i].checksum += error;
     }
     return digests;

@@ -17,6 +17,16 @@ inline constexpr uint16_t kGetStatus = 120;  // Empty -> ClusterStatus
 inline constexpr uint16_t kCheckStop = 121;  // CheckStop -> StopVerdict
 // This needs the admin right.
 inline constexpr uint16_t kChangeNode = 122;  // ChangeNode -> Empty
+// So does this.
+inline constexpr uint16_t kKeepVersions = 129;  // KeepVersions -> KeepVersions
+
+inline constexpr uint32_t kMostKeptContents = 32;
+
+// How many different contents the cluster retains. A request without a count only asks.
+struct KeepVersions {
+  std::optional<uint32_t> count;
+  SHEAF_FIELDS(count)
+};
 
 struct NodeStatus {
   NodeDescription node;
@@ -76,7 +86,7 @@ struct CheckStop {
 };
 
 // Safe means that every shard that they hold keeps two live replicas with all retained versions (one, if the
-// cluster has only two replicas a shard).
+// cluster has only two replicas a shard), and that none of them holds rows of an open draft.
 struct StopVerdict {
   bool safe = false;
   std::vector<std::string> reasons;  // why not

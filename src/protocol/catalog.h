@@ -39,7 +39,9 @@ struct NodeDescription {
   NodeInfo info;
   std::string machine;
   std::optional<Seat> wish;
-  SHEAF_FIELDS(info, machine, wish)
+  // The running kernel's identity, which containers on one host share. Empty if `machine` was configured.
+  std::string boot;
+  SHEAF_FIELDS(info, machine, wish, boot)
 
   bool operator==(const NodeDescription&) const = default;
 };
@@ -63,10 +65,15 @@ struct NumberSet {
   void Add(uint64_t number);
 };
 
+// Where a table's IDs came from. Format 1 did not record it.
+enum class IdOrigin : uint8_t { kUnknown = 0, kGiven = 1, kNumbered = 2 };
+
 struct TableRecord {
   Digest digest;            // of the whole table, counted once however many lanes hold it
   uint64_t changed_in = 0;  // the last version that changed it; a rebalance changes nothing
-  SHEAF_FIELDS(digest, changed_in)
+  IdOrigin ids = IdOrigin::kUnknown;
+  bool rolled_back = false;  // that version was a rollback
+  SHEAF_FIELDS(digest, changed_in, ids, rolled_back)
 };
 
 enum class DraftKind : uint8_t {
@@ -115,7 +122,18 @@ struct Part {
   Uid upload;
   uint64_t upserts = 0;
   uint64_t deletes = 0;
-  SHEAF_FIELDS(upload, upserts, deletes)
+  // The controllers' own, from FinishPart: its InputChecksum, and its rows for deltas that declared a count.
+  std::optional<uint64_t> input;
+  std::map<std::string, Digest> patched;
+  SHEAF_FIELDS(upload, upserts, deletes, input, patched)
+};
+
+// What a publish said of its rows, by table.
+struct DraftTerms {
+  bool allow_numbering = false;
+  std::map<std::string, uint64_t> declared_rows;
+  std::map<std::string, IdOrigin> ids;
+  SHEAF_FIELDS(allow_numbering, declared_rows, ids)
 };
 
 //   kWriting ──► kSealing ──► kProposed ──► published ──► retired
@@ -166,9 +184,10 @@ struct DraftRecord {
   Uid attempt;               // of the request that began it
   // The controllers' own: how long some shard of the candidate has had too few replicas that can make it.
   Duration hopeless_for{};
+  DraftTerms terms;
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
                tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
-               hopeless_for)
+               hopeless_for, terms)
 
   const DraftTable* FindTable(std::string_view name) const;
 };
@@ -192,7 +211,15 @@ struct UsedKey {
   uint64_t key_hash = 0;
   uint64_t number = 0;
   uint32_t fingerprint = 0;
-  SHEAF_FIELDS(key_hash, number, fingerprint)
+  std::optional<uint64_t> input;  // its InputChecksum; format 1 had none
+  SHEAF_FIELDS(key_hash, number, fingerprint, input)
+};
+
+// The retry key of a publish that began and has not been published.
+struct TriedKey {
+  uint64_t key_hash = 0;
+  uint64_t base = 0;
+  SHEAF_FIELDS(key_hash, base)
 };
 
 // Where a catalog stands in history.
@@ -243,9 +270,11 @@ struct Catalog {
   // the newest version whose drops are no longer all listed.
   std::map<std::string, uint64_t> dropped_in;
   uint64_t drops_forgotten_in = 0;
+  std::vector<TriedKey> tried_keys;  // recent, oldest first
+  uint32_t keep_versions = 0;        // leaders only raise it
   SHEAF_FIELDS(format, stamp, shard_count, replica_count, members, replicas, routers, versions, drafts,
                next_number, next_serial, discarded, history, used_keys, fixed_lanes, traffic, unheard,
-               dropped_in, drops_forgotten_in)
+               dropped_in, drops_forgotten_in, tried_keys, keep_versions)
 
   // Each gives null if there is none.
   const VersionRecord* Current() const { return versions.empty() ? nullptr : &versions.back(); }

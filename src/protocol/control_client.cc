@@ -129,14 +129,17 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
                          (found.status().code() == Code::kNotFound && request.draft.id.empty());
     return refused ? found.status() : UnknownOutcome(request.draft, found.status());
   }
-  const CommitDraft pinned{{found->id, found->key}, request.wait_for_routers};
+  const CommitDraft pinned{{found->id, found->key}, request.wait_for_routers, request.input};
   const uint64_t attempts_before = attempts_;
   const Result<DraftStatus> ended = AwaitPhase(
       kCommitDraft, pinned, request.wait_for_routers ? DraftPhase::kPublished : DraftPhase::kWarming);
   if (ended.ok())
     return ended->phase == DraftPhase::kAborted ? Result<uint64_t>(ended->error) : ended->number;
   // A refusal settles the matter only if no earlier attempt can have been accepted.
-  const bool refused = attempts_ == attempts_before + 1 && ended.status().code() == Code::kInvalidArgument;
+  // A conflict always does: the key belongs to other input.
+  const Code code = ended.status().code();
+  const bool refused =
+      code == Code::kConflict || (attempts_ == attempts_before + 1 && code == Code::kInvalidArgument);
   return refused ? ended.status() : UnknownOutcome(pinned.draft, ended.status());
 }
 
@@ -158,6 +161,10 @@ Result<ClusterStatus> ControlClient::GetStatus() { return Call<ClusterStatus>(kG
 
 Result<StopVerdict> ControlClient::CanStop(std::vector<std::string> nodes) {
   return Call<StopVerdict>(kCheckStop, CheckStop{std::move(nodes)});
+}
+
+Result<KeepVersions> ControlClient::Keep(const KeepVersions& request) {
+  return Call<KeepVersions>(kKeepVersions, request);
 }
 
 Status ControlClient::Change(const ChangeNode& request) {

@@ -57,6 +57,7 @@ class ControlClient {
   Result<ClusterStatus> GetStatus();
   Result<StopVerdict> CanStop(std::vector<std::string> nodes);
   Status Change(const ChangeNode& request);
+  Result<KeepVersions> Keep(const KeepVersions& request);
 
  private:
   Result<Bytes> CallLeader(uint16_t type, const Bytes& payload);

@@ -34,7 +34,8 @@ std::optional<Seat> ReadWish(const ConfigFile& file) {
 NodeOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
   NodeOptions options{.self = {.info = {.name = node.name, .address = node.advertise, .zone = node.zone},
                                .machine = node.machine,
-                               .wish = ReadWish(file)},
+                               .wish = ReadWish(file),
+                               .boot = node.boot},
                       .controllers = node.controllers,
                       .seeds = node.seeds};
   options.memory_limit_bytes = file.Integer("memory_limit_bytes", DefaultMemoryLimit(), 1, kLargest);

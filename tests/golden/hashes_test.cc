@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/hash.h"
-#include "control/admission.h"
+#include "control/retry_keys.h"
 #include "model/manifest.h"
 #include "protocol/catalog.h"
 #include "store/records.h"
@@ -97,11 +97,11 @@ TEST(Format1, FingerprintsOfRetryKeys) {
   const TableChange replace{.name = "user", .shape = TableShape{16, ElementType::kBfloat16}, .upserts = 1000};
   const TableChange patch{.name = "item", .change = ChangeKind::kPatch, .deletes = 5};
   const TableChange drop{.name = "old", .change = ChangeKind::kDrop};
-  EXPECT_EQ(Fingerprint({.tables = {replace}}), 0xb773c1a9U);
-  EXPECT_EQ(Fingerprint({.tables = {replace, patch, drop}}), 0x54ff3102U);
-  EXPECT_EQ(Fingerprint({.tables = {drop, patch, replace}}), 0x54ff3102U);
-  EXPECT_EQ(Fingerprint({.kind = DraftKind::kRollback, .rollback_to = 4}), 0xcbfe2b52U);
-  EXPECT_EQ(Fingerprint({.kind = DraftKind::kRebalance, .shards = 12}), 0x491d67bdU);
+  EXPECT_EQ(Format1Fingerprint({.tables = {replace}}), 0xb773c1a9U);
+  EXPECT_EQ(Format1Fingerprint({.tables = {replace, patch, drop}}), 0x54ff3102U);
+  EXPECT_EQ(Format1Fingerprint({.tables = {drop, patch, replace}}), 0x54ff3102U);
+  EXPECT_EQ(Format1Fingerprint({.kind = DraftKind::kRollback, .rollback_to = 4}), 0xcbfe2b52U);
+  EXPECT_EQ(Format1Fingerprint({.kind = DraftKind::kRebalance, .shards = 12}), 0x491d67bdU);
 }
 
 }  // namespace

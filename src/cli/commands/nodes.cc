@@ -1,4 +1,4 @@
-// sheaf drain, undrain, forget and safe-to-stop
+// sheaf drain, undrain, forget, safe-to-stop and keep-versions
 #include <algorithm>
 #include <iostream>
 #include <thread>
@@ -17,6 +17,7 @@ struct NodeFlags : ClusterFlags {
   std::vector<std::string> names;
   bool no_wait = false;
   uint32_t wait_s = 0;
+  std::optional<uint32_t> keep;
 };
 
 Status AwaitDrained(ControlClient& control, const std::string& name) {
@@ -64,6 +65,18 @@ Status RunSafeToStop(const NodeFlags& flags) {
   return Error(Code::kConflict, "not safe to stop:", reasons);
 }
 
+Status RunKeepVersions(const NodeFlags& flags) {
+  SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
+  SHEAF_ASSIGN(const KeepVersions kept, control->Keep({flags.keep}));
+  const uint32_t count = kept.count.value_or(0);
+  if (flags.json) {
+    PrintJson(Json::Object({{"keep_versions", count}}));
+  } else {
+    std::cout << "The cluster keeps " << count << " different contents.\n";
+  }
+  return {};
+}
+
 }  // namespace
 
 void AddNodeCommands(Command& parent) {
@@ -86,6 +99,9 @@ void AddNodeCommands(Command& parent) {
       .Option("--wait-s", &flags.wait_s, "Keep asking for this many seconds")
       .Required("NODE", &flags.names, "Shard nodes' names")
       .OnRun([&flags] { return RunSafeToStop(flags); });
+  AddClusterCommand(parent, "keep-versions", "Show or set how many different contents stay readable", flags)
+      .Option("--set", &flags.keep, "The new count; lowering it retires older versions")
+      .OnRun([&flags] { return RunKeepVersions(flags); });
 }
 
 }  // namespace sheaf

@@ -1,0 +1,213 @@
+#include "control/input_rules.h"
+
+#include <algorithm>
+#include <cctype>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace sheaf {
+namespace {
+
+std::string Describe(TableShape shape) { return Cat(shape.dim, " x ", ElementTypeName(shape.type)); }
+
+struct Served {
+  const TableEntry& entry;
+  const TableRecord& record;
+};
+
+std::optional<Served> FindServed(const Catalog& catalog, std::string_view name) {
+  const VersionRecord* current = catalog.Current();
+  const auto position = current == nullptr ? std::nullopt : current->manifest.FindTable(name);
+  if (!position) return std::nullopt;
+  return Served{current->manifest.tables[*position], current->tables[*position]};
+}
+
+// The steps of a dotted path, less those that training frameworks add by themselves.
+std::vector<std::string> StepsOf(std::string_view name) {
+  std::vector<std::string> steps(1);
+  for (const char c : name) {
+    if (c == '.' || c == '/') {
+      steps.emplace_back();
+    } else {
+      steps.back() += static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+    }
+  }
+  if (steps.size() > 1 && steps.back() == "weight") steps.pop_back();
+  const auto is_wrapper = [](const std::string& step) {
+    return step.starts_with('_') || step == "module" || step == "model";
+  };
+  steps.erase(std::remove_if(steps.begin(), steps.end() - 1, is_wrapper), steps.end() - 1);
+  return steps;
+}
+
+Status CheckRowLoss(const TableEntry& before, uint64_t rows_after) {
+  if (rows_after >= before.rows - before.rows / 2) return {};
+  return Error(Code::kInvalidArgument, "table ", before.name, " would shrink from ", before.rows, " rows to ",
+               rows_after, ": if that is meant, pass --allow-shrink");
+}
+
+// For rows that came without IDs.
+Status CheckNumbering(const Served& served, ChangeKind change, bool allowed) {
+  const std::string& name = served.entry.name;
+  if (change == ChangeKind::kPatch) {
+    return Error(Code::kInvalidArgument, "the delta for table ", name,
+                 " has no IDs, so nothing says which rows it changes");
+  }
+  if (allowed || served.record.ids == IdOrigin::kNumbered || served.entry.rows == 0) return {};
+  return Error(
+      Code::kInvalidArgument, "table ", name,
+      served.record.ids == IdOrigin::kGiven ? " has IDs" : " may have IDs (an earlier release published it)",
+      ", but its new rows have none and would be numbered from 0: if that is meant, pass "
+      "--allow-numbering");
+}
+
+bool WasRolledBack(const Catalog& catalog, const TableRecord& table) {
+  // Format 1 has no mark on the table, only the recent history.
+  return table.rolled_back || std::ranges::any_of(catalog.history, [&](const DraftOutcome& outcome) {
+           return outcome.number == table.changed_in && outcome.kind == DraftKind::kRollback;
+         });
+}
+
+Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const TableChange& change,
+                        const Served& served) {
+  const TableShape shape = change.shape.value_or(served.entry.shape);
+  if (change.change == ChangeKind::kPatch) {
+    if (shape != served.entry.shape) {
+      return Error(Code::kInvalidArgument, "the delta's shape, ", Describe(shape), ", differs from table ",
+                   change.name, "'s, ", Describe(served.entry.shape));
+    }
+    if (!request.base && WasRolledBack(catalog, served.record)) {
+      return Error(Code::kConflict, "version ", served.record.changed_in, " rolled table ", change.name,
+                   " back, and this delta may be for the rows that were withdrawn: if it is for the served "
+                   "ones, pass --base ",
+                   catalog.Current()->manifest.number);
+    }
+  } else {
+    if (shape != served.entry.shape && !request.allow_reshape) {
+      return Error(Code::kInvalidArgument, "table ", change.name, " would change its shape from ",
+                   Describe(served.entry.shape), " to ", Describe(shape),
+                   " under its readers: if that is meant, pass --allow-reshape");
+    }
+    if (change.upserts && !request.allow_shrink) SHEAF_TRY(CheckRowLoss(served.entry, *change.upserts));
+  }
+  if (!change.numbered || change.upserts == 0) return {};
+  return CheckNumbering(served, change.change, request.allow_numbering);
+}
+
+std::vector<std::string_view> UntouchedTables(const Catalog& catalog, const BeginDraft& request) {
+  std::vector<std::string_view> untouched;
+  if (catalog.Current() == nullptr) return untouched;
+  std::set<std::string_view> touched;
+  for (const TableChange& change : request.tables) touched.insert(change.name);
+  for (const TableEntry& table : catalog.Current()->manifest.tables) {
+    if (!touched.contains(table.name)) untouched.push_back(table.name);
+  }
+  return untouched;
+}
+
+Status CheckNewName(std::string_view name, const std::vector<std::string_view>& untouched) {
+  for (const std::string_view old : untouched) {
+    if (!LooksRenamed(name, old)) continue;
+    return Error(Code::kInvalidArgument, "the new table ", name, " looks like ", old,
+                 " under another name, and ", old, " would go on serving its old rows: publish it as ", old,
+                 ", or drop ", old, ", or pass --allow-similar-names");
+  }
+  return {};
+}
+
+// The nodes count a replaced table's rows. Only its writers can count a delta's.
+bool WritersCount(const DraftRecord& draft, const std::string& name) {
+  const DraftTable* table = draft.FindTable(name);
+  return table != nullptr && table->change == ChangeKind::kPatch && draft.terms.declared_rows.contains(name);
+}
+
+// Parts that wrote the very same rows count once.
+uint64_t PatchedRows(const DraftRecord& draft, const std::string& name) {
+  std::set<uint64_t> seen;
+  uint64_t rows = 0;
+  for (const auto& [number, part] : draft.parts) {
+    const auto found = part.patched.find(name);
+    if (found != part.patched.end() && seen.insert(found->second.checksum).second) rows += found->second.rows;
+  }
+  return rows;
+}
+
+}  // namespace
+
+Status CheckIntent(const Catalog& catalog, const BeginDraft& request) {
+  const std::vector<std::string_view> untouched = UntouchedTables(catalog, request);
+  for (const TableChange& change : request.tables) {
+    if (change.change == ChangeKind::kDrop) continue;
+    if (const std::optional<Served> served = FindServed(catalog, change.name)) {
+      SHEAF_TRY(CheckServedTable(catalog, request, change, *served));
+    } else if (!request.allow_similar_names) {
+      SHEAF_TRY(CheckNewName(change.name, untouched));
+    }
+  }
+  return {};
+}
+
+DraftTerms TermsOf(const BeginDraft& request) {
+  DraftTerms terms{.allow_numbering = request.allow_numbering};
+  for (const TableChange& change : request.tables) {
+    if (change.exact && change.upserts) terms.declared_rows[change.name] = *change.upserts;
+    terms.ids[change.name] = change.numbered ? IdOrigin::kNumbered : IdOrigin::kGiven;
+  }
+  return terms;
+}
+
+Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft) {
+  for (const std::string& name : request.numbered) {
+    const DraftTable* table = draft.FindTable(name);
+    if (table == nullptr) return Error(Code::kUnknownTable, "the draft does not write table ", name);
+    if (const std::optional<Served> served = FindServed(catalog, name))
+      SHEAF_TRY(CheckNumbering(*served, table->change, draft.terms.allow_numbering));
+  }
+  for (const std::string& name : request.numbered) draft.terms.ids[name] = IdOrigin::kNumbered;
+
+  Part part{.upload = request.part.upload, .upserts = request.part.upserts, .deletes = request.part.deletes};
+  if (draft.kind == DraftKind::kPublish) part.input = InputChecksum(request.sent);
+  for (const TableTally& tally : request.sent) {
+    if (WritersCount(draft, tally.table)) part.patched[tally.table] = tally.upserts;
+  }
+  draft.parts[request.number] = std::move(part);
+  return {};
+}
+
+size_t PartBytes(const DraftRecord& draft) {
+  Part part{.input = 0};
+  for (const auto& [name, rows] : draft.terms.declared_rows) {
+    if (WritersCount(draft, name)) part.patched[name] = {};
+  }
+  return sizeof(uint32_t) + Encode(part).size();
+}
+
+Status CheckRowCount(const DraftRecord& draft, const DraftTable& table, const TableEntry* before,
+                     uint64_t rows) {
+  const std::string& name = table.entry.name;
+  if (const auto declared = draft.terms.declared_rows.find(name);
+      declared != draft.terms.declared_rows.end()) {
+    const uint64_t written = WritersCount(draft, name) ? PatchedRows(draft, name) : rows;
+    if (written != declared->second) {
+      return Error(Code::kInvalidArgument, "the draft declared ", declared->second, " rows for table ", name,
+                   ", but its parts hold ", written, " different ones");
+    }
+  }
+  return before == nullptr || draft.allow_shrink ? Status() : CheckRowLoss(*before, rows);
+}
+
+bool LooksRenamed(std::string_view a, std::string_view b) {
+  std::vector<std::string> shorter = StepsOf(a);
+  std::vector<std::string> longer = StepsOf(b);
+  if (shorter.size() > longer.size()) std::swap(shorter, longer);
+  if (shorter.back() != longer.back()) return false;
+  size_t matched = 0;
+  for (const std::string& step : longer) {
+    if (matched < shorter.size() && step == shorter[matched]) ++matched;
+  }
+  return matched == shorter.size();
+}
+
+}  // namespace sheaf

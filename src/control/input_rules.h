@@ -1,0 +1,33 @@
+// What a publish may do to the served tables without a flag, and whether it delivered what it declared. Pure
+// functions, so a dry run and every kind of writer get the same answers.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include "protocol/draft_messages.h"
+
+namespace sheaf {
+
+// Refuses, before a row is sent: a table that changes shape, loses its IDs or most of its rows, a delta with
+// no IDs or for rows that were rolled back, and a new table that looks like a served one renamed.
+Status CheckIntent(const Catalog& catalog, const BeginDraft& request);
+
+// What the checks below need to remember of the request.
+DraftTerms TermsOf(const BeginDraft& request);
+
+// Records a finished part in the draft, unless it numbered rows that must have IDs.
+Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft);
+// The most that one part of the draft adds to the catalog.
+size_t PartBytes(const DraftRecord& draft);
+
+// Checks a table that the draft writes, once the nodes have counted its `rows`, against the declared count
+// and against `before`, the served table, if there is one.
+Status CheckRowCount(const DraftRecord& draft, const DraftTable& table, const TableEntry* before,
+                     uint64_t rows);
+
+// Whether two names differ only in case, or in the wrappers around one dotted path, as "module.user" and
+// "user" do.
+bool LooksRenamed(std::string_view a, std::string_view b);
+
+}  // namespace sheaf

@@ -1,0 +1,154 @@
+#include "control/input_rules.h"
+
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+// A cluster that serves the table "a", of 100 rows with IDs, as version 1.
+class InputRulesTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_THAT(cluster_.Publish(Replace()), IsVersion(1)); }
+
+  BeginDraft Replace(const std::vector<std::string>& tables = {"a"}) {
+    return TestCluster::Replace(Cat("key", ++keys_), tables);
+  }
+
+  BeginDraft Patch() {
+    BeginDraft request = Replace();
+    request.tables[0].change = ChangeKind::kPatch;
+    return request;
+  }
+
+  // Publishes one part for each of `sent`.
+  Result<uint64_t> PublishParts(BeginDraft request, const std::vector<Digest>& sent,
+                                const std::vector<std::string>& numbered = {}) {
+    request.parts = sent.size();
+    SHEAF_ASSIGN(const DraftStatus draft, cluster_.Call<DraftStatus>(kBeginDraft, request));
+    const DraftRef ref{draft.id, draft.key};
+    for (uint32_t part = 0; part < sent.size(); ++part) {
+      const FinishPart finish{ref, part, {.upload = {1, part}}, {{"a", sent[part], {}}}, numbered};
+      SHEAF_TRY(cluster_.Call<DraftStatus>(kFinishPart, finish));
+    }
+    return cluster_.Commit(ref);
+  }
+
+  TestCluster cluster_;
+  int keys_ = 0;
+};
+
+TEST_F(InputRulesTest, AChangeOfShapeNeedsAFlag) {
+  BeginDraft request = Replace();
+  for (const TableShape shape : {TableShape{8, ElementType::kFloat32}, {4, ElementType::kFloat16}}) {
+    request.tables[0].shape = shape;
+    for (const bool dry_run : {true, false}) {
+      request.dry_run = dry_run;
+      EXPECT_THAT(cluster_.Publish(request), FailsWith(Code::kInvalidArgument, "--allow-reshape"));
+    }
+  }
+  request.allow_reshape = true;
+  EXPECT_THAT(cluster_.Publish(request), IsVersion(2));
+}
+
+TEST_F(InputRulesTest, ATableLosesItsIdsOnlyWithAFlagAndThenNeedsNone) {
+  BeginDraft request = Replace();
+  request.tables[0].numbered = true;
+  EXPECT_THAT(cluster_.Publish(request), FailsWith(Code::kInvalidArgument, "--allow-numbering"));
+  EXPECT_THAT(PublishParts(Replace(), {{100, 1}}, {"a"}),
+              FailsWith(Code::kInvalidArgument, "--allow-numbering"));
+  request.allow_numbering = true;
+  ASSERT_THAT(cluster_.Publish(request), IsVersion(2));
+  ASSERT_THAT(cluster_.Publish(Patch()), IsVersion(3));
+  EXPECT_THAT(PublishParts(Replace(), {{100, 1}}, {"a"}), IsVersion(4));
+  EXPECT_THAT(PublishParts(Replace(), {{100, 1}}, {"a"}), IsVersion(5));
+}
+
+TEST_F(InputRulesTest, ATableOfFormat1MayHaveIds) {
+  Catalog catalog = cluster_.Saved();
+  catalog.versions.back().tables[0].ids = IdOrigin::kUnknown;
+  BeginDraft request = Replace();
+  EXPECT_TRUE(CheckIntent(catalog, request).ok());
+  request.tables[0].numbered = true;
+  EXPECT_EQ(CheckIntent(catalog, request).code(), Code::kInvalidArgument);
+}
+
+TEST_F(InputRulesTest, NoFlagLetsADeltaGoWithoutIds) {
+  BeginDraft request = Patch();
+  request.allow_numbering = true;
+  EXPECT_THAT(PublishParts(request, {{3, 1}}, {"a"}), FailsWith(Code::kInvalidArgument, "has no IDs"));
+  request.key = "early";
+  request.tables[0].numbered = true;
+  EXPECT_THAT(cluster_.Publish(request), FailsWith(Code::kInvalidArgument, "has no IDs"));
+}
+
+TEST_F(InputRulesTest, ADeltaForRolledBackRowsNeedsABaseUntilTheTableIsPublished) {
+  ASSERT_THAT(cluster_.Publish(Replace()), IsVersion(2));
+  ASSERT_THAT(cluster_.Publish(TestCluster::Rollback("back", 1)), IsVersion(3));
+  for (int version = 4; version < 60; ++version)  // Until the history has forgotten the rollback.
+    ASSERT_THAT(cluster_.Publish(Replace({"b"})), IsVersion(version));
+  BeginDraft delta = Patch();
+  EXPECT_THAT(cluster_.Publish(delta), FailsWith(Code::kConflict, "--base 59"));
+  delta.base = 2;
+  EXPECT_THAT(cluster_.Publish(delta), FailsWith(Code::kConflict, "changed by version 3"));
+  delta.base = 59;
+  EXPECT_THAT(cluster_.Publish(delta), IsVersion(60));
+  EXPECT_THAT(cluster_.Publish(Patch()), IsVersion(61));
+}
+
+TEST_F(InputRulesTest, ARollbackOfOtherTablesAsksNoBase) {
+  ASSERT_THAT(cluster_.Publish(Replace({"b"})), IsVersion(2));
+  ASSERT_THAT(cluster_.Publish(TestCluster::Rollback("back", 1)), IsVersion(3));
+  EXPECT_THAT(cluster_.Publish(Patch()), IsVersion(4));
+}
+
+TEST_F(InputRulesTest, AReplacedTableHasExactlyTheDeclaredRows) {
+  BeginDraft request = Replace();
+  request.tables[0].exact = true;
+  for (const uint64_t declared : {99, 101}) {
+    request.tables[0].upserts = declared;
+    EXPECT_THAT(cluster_.Publish(request), FailsWith(Code::kInvalidArgument, "hold 100"));
+  }
+  request.tables[0].upserts = 100;
+  EXPECT_THAT(cluster_.Publish(request), IsVersion(2));
+  BeginDraft estimate = Replace();
+  estimate.tables[0].upserts = 150;
+  EXPECT_THAT(cluster_.Publish(estimate), IsVersion(3));
+}
+
+TEST_F(InputRulesTest, ADeltaHasExactlyTheDeclaredRows) {
+  BeginDraft request = Patch();
+  request.tables[0].exact = true;
+  request.tables[0].upserts = 10;
+  EXPECT_THAT(PublishParts(request, {{5, 1}, {}}), FailsWith(Code::kInvalidArgument, "hold 5"));
+  EXPECT_THAT(PublishParts(request, {{5, 1}, {5, 1}}), FailsWith(Code::kInvalidArgument, "hold 5"));
+  EXPECT_THAT(PublishParts(request, {{5, 1}, {5, 2}}), IsVersion(2));
+}
+
+TEST_F(InputRulesTest, ARenamingMayNotLeaveTheOldNameStale) {
+  BeginDraft request = Replace({"module.a"});
+  EXPECT_THAT(cluster_.Publish(request), FailsWith(Code::kInvalidArgument, "--allow-similar-names"));
+  request.allow_similar_names = true;
+  EXPECT_THAT(cluster_.Publish(request), IsVersion(2));
+  EXPECT_THAT(cluster_.Publish(Replace({"module.a"})), IsVersion(3));
+
+  BeginDraft move = Replace({"net.a", "a", "module.a"});
+  move.tables[1].change = ChangeKind::kDrop;
+  EXPECT_THAT(cluster_.Publish(move), IsVersion(4));
+}
+
+TEST(LooksRenamed, SeesThroughWrappers) {
+  for (const auto& [a, b] : {std::pair("user", "net.user"),
+                             {"module.user", "_orig_mod.user"},
+                             {"tower.user", "tower._fsdp_wrapped_module.user"},
+                             {"user", "User.weight"},
+                             {"model", "module.model"}}) {
+    EXPECT_TRUE(LooksRenamed(a, b) && LooksRenamed(b, a)) << a << ' ' << b;
+  }
+  for (const auto& [a, b] :
+       {std::pair("user", "user_2"), {"user", "user.bias"}, {"left.emb", "right.emb"}, {"_a", "_b"}}) {
+    EXPECT_FALSE(LooksRenamed(a, b) || LooksRenamed(b, a)) << a << ' ' << b;
+  }
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,129 @@
+#include "control/retry_keys.h"
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kRememberedTries = 1000;
+
+// The bytes that format 1 hashed.
+struct Format1TableChange {
+  std::string name;
+  ChangeKind change = ChangeKind::kReplace;
+  std::optional<TableShape> shape;
+  std::optional<uint64_t> upserts;
+  uint64_t deletes = 0;
+  SHEAF_FIELDS(name, change, shape, upserts, deletes)
+};
+
+std::string NumberText(std::optional<uint64_t> number) { return number ? Cat(*number) : "none"; }
+
+template <class Key>
+const Key* FindKey(const std::vector<Key>& keys, const std::string& key) {
+  const auto found = std::ranges::find(keys, Checksum(key), &Key::key_hash);
+  return found == keys.end() ? nullptr : &*found;
+}
+
+template <class Key>
+void Remember(std::vector<Key>& keys, const Key& key, size_t limit) {
+  if (keys.size() >= limit) keys.erase(keys.begin());
+  keys.push_back(key);
+}
+
+// Unknown until every part is finished, and for parts that format 1 recorded.
+std::optional<uint64_t> InputOf(const DraftRecord& draft) {
+  if (draft.parts.size() < draft.part_count) return std::nullopt;
+  uint64_t sum = 0;
+  for (const auto& [number, part] : draft.parts) {
+    if (!part.input) return std::nullopt;
+    sum += *part.input;
+  }
+  return sum;
+}
+
+Status AlreadyPublished(const std::string& key, const UsedKey& used, std::string_view difference) {
+  return Error(Code::kConflict, "the key ", key, " already made version ", used.number,
+               ", from different input (", difference, "): use a new key");
+}
+
+Status AlreadyOpen(const std::string& key, std::string_view difference) {
+  return Error(Code::kConflict, "the key ", key, " belongs to an open draft with different input (",
+               difference, "): use a new key, or cancel that draft");
+}
+
+}  // namespace
+
+uint32_t Fingerprint(const BeginDraft& request) {
+  uint64_t sum =
+      Checksum(Cat("kind=", DraftKindName(request.kind), " to=", request.rollback_to,
+                   " shards=", request.shards, " parts=", request.parts, " base=", NumberText(request.base)));
+  // A sum, because callers may list the tables in any order.
+  for (const TableChange& table : request.tables) {
+    const TableShape shape = table.shape.value_or(TableShape());
+    sum += Checksum(Cat("table=", table.name, " change=", static_cast<int>(table.change), " dim=", shape.dim,
+                        " type=", static_cast<int>(shape.type), " upserts=", NumberText(table.upserts),
+                        " deletes=", table.deletes));
+  }
+  return static_cast<uint32_t>(sum);
+}
+
+uint32_t Format1Fingerprint(const BeginDraft& request) {
+  uint64_t sum = Checksum(Cat(DraftKindName(request.kind), ' ', request.rollback_to, ' ', request.shards));
+  for (const TableChange& table : request.tables) {
+    sum += Checksum(
+        Encode(Format1TableChange{table.name, table.change, table.shape, table.upserts, table.deletes}));
+  }
+  return static_cast<uint32_t>(sum);
+}
+
+Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request) {
+  constexpr std::string_view kDifference = "other tables, row counts or parts, or another base";
+  const auto matches = [&](uint32_t stored) {
+    return stored == Fingerprint(request) || stored == Format1Fingerprint(request);
+  };
+  if (const UsedKey* used = FindKey(catalog.used_keys, request.key)) {
+    if (!matches(used->fingerprint)) return AlreadyPublished(request.key, *used, kDifference);
+    return true;
+  }
+  const auto open = std::ranges::find(catalog.drafts, request.key, &DraftRecord::key);
+  if (open == catalog.drafts.end()) return false;
+  if (open->kind == DraftKind::kPublish && open->part_count != request.parts)
+    return AlreadyOpen(request.key, Cat(open->part_count, " parts, not ", request.parts));
+  if (!matches(open->fingerprint)) return AlreadyOpen(request.key, kDifference);
+  return true;
+}
+
+Status CheckSameInput(const Catalog& catalog, const CommitDraft& request) {
+  if (!request.input) return {};
+  constexpr std::string_view kDifference = "other rows";
+  const auto differs = [&](std::optional<uint64_t> input) { return input && input != request.input; };
+  const std::string& key = request.draft.key;
+  const DraftRecord* open = catalog.FindDraft(request.draft.id);
+  if (open != nullptr && differs(InputOf(*open))) return AlreadyOpen(key, kDifference);
+  const UsedKey* used = FindKey(catalog.used_keys, key);
+  if (used != nullptr && differs(used->input)) return AlreadyPublished(key, *used, kDifference);
+  return {};
+}
+
+std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const std::string& key) {
+  const TriedKey* tried = FindKey(catalog.tried_keys, key);
+  return tried == nullptr ? std::nullopt : std::optional(tried->base);
+}
+
+void RememberTry(Catalog& catalog, const DraftRecord& draft) {
+  if (draft.kind != DraftKind::kPublish || BaseOfFirstTry(catalog, draft.key)) return;
+  Remember(catalog.tried_keys, {Checksum(draft.key), draft.began_at}, kRememberedTries);
+}
+
+void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number) {
+  const uint64_t hash = Checksum(draft.key);
+  std::erase_if(catalog.tried_keys, [&](const TriedKey& tried) { return tried.key_hash == hash; });
+  Remember(catalog.used_keys, {hash, number, draft.fingerprint, InputOf(draft)}, kRememberedKeys);
+}
+
+}  // namespace sheaf

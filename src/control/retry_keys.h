@@ -1,0 +1,30 @@
+// A retry means what its first try meant, on the same base, or it fails. Pure functions of the catalog.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "protocol/draft_messages.h"
+
+namespace sheaf {
+
+// Tells apart two requests that use one key. It hashes named values, so messages can gain fields. Flags that
+// only permit something are left out, since a retry may add one.
+uint32_t Fingerprint(const BeginDraft& request);
+// What format 1 stored with its keys.
+uint32_t Format1Fingerprint(const BeginDraft& request);
+
+// Whether the key names an open draft or a published version. kConflict if that came from another request.
+Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request);
+
+// kConflict if the caller says what it means to publish, and the draft or its version has other input.
+Status CheckSameInput(const Catalog& catalog, const CommitDraft& request);
+
+// The base of an earlier publish with this key that began and was never published.
+std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const std::string& key);
+
+// For when a draft opens, and when it is published.
+void RememberTry(Catalog& catalog, const DraftRecord& draft);
+void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number);
+
+}  // namespace sheaf

@@ -1,0 +1,71 @@
+#include "control/retry_keys.h"
+
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+class RetryKeysTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_THAT(cluster_.Publish(TestCluster::Replace("first")), IsVersion(1)); }
+
+  TestCluster cluster_;
+  BeginDraft request_ = TestCluster::Replace("key");
+};
+
+TEST_F(RetryKeysTest, AnotherBaseOrPartCountIsAnotherRequest) {
+  request_.base = 1;
+  BeginDraft more_parts = request_;
+  more_parts.parts = 2;
+  ASSERT_TRUE(cluster_.Write(request_).ok());
+  EXPECT_THAT(cluster_.Write(more_parts), FailsWith(Code::kConflict, "1 parts, not 2"));
+  ASSERT_THAT(cluster_.Publish(request_), IsVersion(2));
+  request_.allow_shrink = true;
+  EXPECT_THAT(cluster_.Publish(request_), IsVersion(2));
+  request_.base = 2;
+  EXPECT_THAT(cluster_.Publish(request_), FailsWith(Code::kConflict, "already made version 2"));
+}
+
+TEST_F(RetryKeysTest, ACommitOfOtherRowsFailsBeforeAndAfterThePublish) {
+  const DraftRef ref = *cluster_.Write(request_);
+  const std::vector<TableTally> sent = {{"a", {100, 7}, {}}};
+  ASSERT_TRUE(cluster_.Call<DraftStatus>(kFinishPart, FinishPart{ref, 0, {.upload = {1, 1}}, sent}).ok());
+  const auto commit = [&](const std::vector<TableTally>& meant) {
+    return cluster_.Call<DraftStatus>(kCommitDraft, CommitDraft{ref, true, InputChecksum(meant)});
+  };
+  EXPECT_THAT(commit({{"a", {100, 8}, {}}}), FailsWith(Code::kConflict, "other rows"));
+  ASSERT_THAT(cluster_.Commit(ref), IsVersion(2));
+  cluster_.Elect();
+  EXPECT_THAT(commit({{"a", {100, 8}, {}}}), FailsWith(Code::kConflict, "other rows"));
+  EXPECT_THAT(commit({{"b", {100, 7}, {}}}), FailsWith(Code::kConflict, "other rows"));
+  EXPECT_TRUE(commit({{"a", {40, 3}, {}}, {"a", {60, 4}, {}}}).ok());
+}
+
+TEST_F(RetryKeysTest, ARetryOfAnAbandonedPublishDoesNotUndoALaterOne) {
+  ASSERT_TRUE(cluster_.Write(request_).ok());
+  cluster_.Run(kDefaultIdleTimeout + 1s);
+  ASSERT_THAT(cluster_.Publish(TestCluster::Replace("later")), IsVersion(2));
+  cluster_.Elect();
+  EXPECT_THAT(cluster_.Publish(request_), FailsWith(Code::kConflict, "first tried"));
+  request_.base = 2;
+  EXPECT_THAT(cluster_.Publish(request_), FailsWith(Code::kConflict, "first tried"));
+}
+
+TEST_F(RetryKeysTest, ARetryGoesThroughIfOnlyOtherTablesChanged) {
+  ASSERT_TRUE(cluster_.Call<DraftStatus>(kCancelDraft, *cluster_.Write(request_)).ok());
+  ASSERT_THAT(cluster_.Publish(TestCluster::Replace("later", {"b"})), IsVersion(2));
+  EXPECT_THAT(cluster_.Publish(request_), IsVersion(3));
+  EXPECT_TRUE(cluster_.Saved().tried_keys.empty());
+}
+
+TEST_F(RetryKeysTest, AKeyOfFormat1StillMatchesItsRequest) {
+  Catalog catalog;
+  catalog.used_keys.push_back({Checksum(request_.key), 1, Format1Fingerprint(request_)});
+  EXPECT_TRUE(*IsRetry(catalog, request_));
+  EXPECT_TRUE(CheckSameInput(catalog, {{{}, request_.key}, true, 5}).ok());
+  request_.tables[0].upserts = 3;
+  EXPECT_FALSE(IsRetry(catalog, request_).ok());
+}
+
+}  // namespace
+}  // namespace sheaf
