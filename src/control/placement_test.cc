@@ -22,6 +22,7 @@ TEST(Placement, ContainersOnOneKernelTakeOneSeatOfAShard) {
 TEST(SafeToStop, WaitsForAnOpenDraftThatTheNodeHoldsRowsOf) {
   TestCluster cluster;
   cluster.AddNode("spare");
+  cluster.Run(1s);
   const auto is_safe = [&](const std::string& name) {
     return cluster.Call<StopVerdict>(kCheckStop, CheckStop{{name}})->safe;
   };

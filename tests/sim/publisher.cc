@@ -155,6 +155,7 @@ void Publisher::AddChange(Intent& intent, const std::string& table, ChangeKind c
 void Publisher::Take(Intent intent) {
   intent.request.label = intent.request.key;
   intent.request.allow_shrink = true;
+  intent.request.allow_reshape = true;
   intent.request.idle_timeout = kIdleTimeout;
   world_.checker.Expect(intent);
   intent_ = std::move(intent);
