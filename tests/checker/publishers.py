@@ -102,7 +102,7 @@ class Publisher:
         served: dict[str, Shape] = {
             name: (table["dim"], table["dtype"]) for name, table in versions[-1]["tables"].items()
         }
-        operation = Operation(self._next_key(), options=["--allow-shrink"])
+        operation = Operation(self._next_key(), options=["--allow-shrink", "--allow-reshape"])
         tables = [table for table in TABLES if draw.random() < (0.8 if table in own_tables else 0.1)]
         tables = tables or own_tables[:1]
         weights = {"delta": 12, "replace": 3, "everything": 2, "season": 2, "rollback": 2, "rebalance": 3}
