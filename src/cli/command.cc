@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <iostream>
 #include <limits>
+#include <system_error>
 #include <type_traits>
 
 #include "base/text.h"
@@ -86,7 +87,7 @@ class CommandParser {
       std::cerr << app.help();
       return kUsageExitCode;
     }
-    const Status status = chosen_->action_();
+    const Status status = RunAction();
     const bool written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
     if (status.ok() && written) return 0;
     std::cerr << Cat(root.name_, ": ", status.ok() ? "cannot write the output" : status.ToString(), "\n");
@@ -94,6 +95,12 @@ class CommandParser {
   }
 
  private:
+  Status RunAction() const try { return chosen_->action_(); } catch (const std::system_error& error) {
+    return {Code::kIoError, error.what()};
+  } catch (const std::bad_alloc&) {
+    return {Code::kNoSpace, "out of memory"};
+  }
+
   void Build(const Command& command, CLI::App& app) {
     app.preparse_callback([this, &command](size_t) { chosen_ = &command; });
     app.require_subcommand(0, 1);

@@ -22,8 +22,8 @@ class HttpEndpoint::Exchange : public EventLoop::Watcher, public std::enable_sha
   Exchange(HttpEndpoint& endpoint, Fd socket) : endpoint_(endpoint), socket_(std::move(socket)) {}
 
   void Open() {
+    if (!endpoint_.loop_.Watch(socket_.get(), EPOLLIN, shared_from_this()).ok()) return;
     endpoint_.exchanges_.push_back(shared_from_this());
-    endpoint_.loop_.Watch(socket_.get(), EPOLLIN, shared_from_this());
     timeout_ = endpoint_.loop_.After(kExchangeTimeout, [this] { Close(); });
   }
 

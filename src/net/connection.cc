@@ -8,6 +8,7 @@
 #include <cerrno>
 
 #include "base/status.h"
+#include "net/dialler.h"
 #include "net/handshake_pacer.h"
 #include "net/tls_handshake.h"
 
@@ -18,7 +19,8 @@ constexpr size_t kMaxPiecesPerWrite = 64;
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr std::array<std::byte, kFrameAlignment> kPadding{};
 
-Status SocketError() { return {Code::kUnavailable, ErrnoError("connection failed").message()}; }
+// Short enough to need no memory itself.
+Status OutOfMemory() { return {Code::kUnavailable, "out of memory"}; }
 
 // Zero unless the socket was accepted, and so has SO_TIMESTAMPNS.
 Duration AgeOf(const msghdr& received) {
@@ -31,34 +33,66 @@ Duration AgeOf(const msghdr& received) {
 
 }  // namespace
 
-Connection::Connection(EventLoop& loop, Fd socket, const Security& security, Handlers handlers, bool accepted)
-    : accepted_(accepted),
-      security_(security),
-      handlers_(std::move(handlers)),
-      handshake_(security.context() != nullptr ? std::make_unique<TlsHandshake>(security, accepted)
-                                               : nullptr),
-      loop_(&loop),
-      socket_(std::move(socket)),
-      connecting_(!accepted) {}
+Connection::Connection(EventLoop& loop, Security security, Handlers handlers, bool accepted)
+    : accepted_(accepted), security_(std::move(security)), handlers_(std::move(handlers)), loop_(&loop) {}
 
 Connection::~Connection() = default;
 
-Result<std::shared_ptr<Connection>> Connection::Dial(EventLoop& loop, const SocketAddress& address,
+Result<std::shared_ptr<Connection>> Connection::Dial(EventLoop& loop, const std::string& address,
                                                      const Security& security, Handlers handlers,
-                                                     DialIntent intent) {
-  SHEAF_ASSIGN(Fd socket, StartConnecting(address));
+                                                     DialIntent intent) try {
   std::shared_ptr<Connection> connection(
-      new Connection(loop, std::move(socket), security, std::move(handlers), /*accepted=*/false));
+      new Connection(loop, security, std::move(handlers), /*accepted=*/false));
   connection->intent_ = intent;
-  connection->Attach();
+  SHEAF_ASSIGN(connection->dialler_, Dialler::Start(loop, security.resolver(), address,
+                                                    std::bind_front(&Connection::OnDialled, connection)));
   return connection;
+} catch (const std::bad_alloc&) {
+  return OutOfMemory();
 }
 
-std::shared_ptr<Connection> Connection::Accept(EventLoop& loop, Fd socket, const Security& security,
-                                               Handlers handlers) {
+void Connection::OnDialled(Result<Fd> socket, SocketAddresses others) {
+  other_addresses_ = std::move(others);
+  FailUnless(socket.ok() ? Begin(*std::move(socket)) : socket.status());
+}
+
+bool Connection::DialOthers() {
+  if (open_ || other_addresses_.empty()) return false;
+  const auto dialler = Dialler::Start(*loop_, std::exchange(other_addresses_, {}),
+                                      std::bind_front(&Connection::OnDialled, shared_from_this()));
+  if (!dialler.ok()) return false;
+  dialler_ = *dialler;
+  reader_ = FrameReader();
+  handshake_.reset();
+  const std::lock_guard lock(mutex_);
+  DropSocket();
+  records_.reset();
+  return true;
+}
+
+Status Connection::Begin(Fd socket) try {
+  {
+    const std::lock_guard lock(mutex_);
+    socket_ = std::move(socket);
+  }
+  SHEAF_TRY(Attach());
+  if (security_.context() != nullptr) handshake_ = std::make_unique<TlsHandshake>(security_, accepted_);
+  if (accepted_) return {};
+  if (handshake_) return AdvanceHandshake({});
+  Greet();
+  return {};
+} catch (const std::bad_alloc&) {
+  return OutOfMemory();
+}
+
+Result<std::shared_ptr<Connection>> Connection::Accept(EventLoop& loop, Fd socket, const Security& security,
+                                                       Handlers handlers) {
   std::shared_ptr<Connection> connection(
-      new Connection(loop, std::move(socket), security, std::move(handlers), /*accepted=*/true));
-  connection->Attach();
+      new Connection(loop, security, std::move(handlers), /*accepted=*/true));
+  if (const Status begun = connection->Begin(std::move(socket)); !begun.ok()) {
+    connection->Close();
+    return begun;
+  }
   // A connection changes loops only once it is open.
   loop.After(kHandshakeTimeout, [weak = std::weak_ptr(connection)] {
     const std::shared_ptr<Connection> late = weak.lock();
@@ -67,12 +101,13 @@ std::shared_ptr<Connection> Connection::Accept(EventLoop& loop, Fd socket, const
   return connection;
 }
 
-void Connection::Attach() {
+Status Connection::Attach() {
   const std::lock_guard lock(mutex_);
   events_ = EPOLLIN;
-  loop_->Watch(socket_.get(), events_, shared_from_this());
+  SHEAF_TRY(loop_->Watch(socket_.get(), events_, shared_from_this()));
   watched_ = true;
   UpdateEvents();
+  return {};
 }
 
 void Connection::Detach() {
@@ -83,18 +118,25 @@ void Connection::Detach() {
 
 void Connection::Close() {
   const std::shared_ptr<Connection> self = shared_from_this();  // the loop may hold the last reference
+  if (const std::shared_ptr<Dialler> dialler = dialler_.lock()) dialler->Cancel();
   const std::lock_guard lock(mutex_);
+  closed_ = true;
+  DropSocket();
+  early_.clear();
+  unsent_bytes_ = 0;
+}
+
+void Connection::DropSocket() {
   if (std::exchange(watched_, false)) loop_->Unwatch(socket_.get());
   socket_ = Fd();
-  early_.clear();
+  for (const Bytes& bytes : unsent_) unsent_bytes_ -= bytes.size();
   unsent_.clear();
-  unsent_bytes_ = 0;
 }
 
 void Connection::OnLoopGone() { Close(); }
 
 void Connection::FailUnless(const Status& status) {
-  if (status.ok() || !socket_.valid()) return;
+  if (status.ok() || closed_ || DialOthers()) return;
   const bool incompatible = status.code() == Code::kPermissionDenied || status.code() == Code::kCorrupt;
   if (accepted_ && !open_ && incompatible) {
     SendLastWord(handshake_ ? "the cluster needs TLS and a certificate, but insecure is set"
@@ -117,44 +159,24 @@ void Connection::OnEvents(uint32_t events) {
   if (!handshake_ || handlers_.pacer == nullptr) return Serve(events);
   handlers_.pacer->Add([self = shared_from_this(), events] {
     if (!self->socket_.valid()) return;
-    self->Attach();
-    self->Serve(events);
+    const Status attached = self->Attach();
+    attached.ok() ? self->Serve(events) : self->FailUnless(attached);
   });
   Detach();
 }
 
 void Connection::Serve(uint32_t events) {
-  if (connecting_) return FailUnless(FinishConnecting());
   if ((events & EPOLLOUT) != 0) {
     const std::lock_guard lock(mutex_);
     Flush();
   }
-  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) FailUnless(Receive());
-}
-
-Status Connection::FinishConnecting() {
-  // The event may have been meant for a closed socket with the same descriptor.
-  sockaddr_storage peer{};
-  socklen_t size = sizeof peer;
-  if (getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&peer), &size) != 0) {
-    int error = 0;
-    size = sizeof error;
-    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-    errno = error;
-    return error == 0 ? Status() : SocketError();
-  }
-  {
-    const std::lock_guard lock(mutex_);
-    connecting_ = false;
-    UpdateEvents();
-  }
-  if (handshake_) return AdvanceHandshake({});
-  Greet();
-  return {};
+  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) == 0) return;
+  const Status received = Receive();
+  FailUnless(received.ok() ? Deliver() : received);
 }
 
 // One read for each turn of the loop, so that no peer can keep it from the others.
-Status Connection::Receive() {
+Status Connection::Receive() try {
   if (handshake_) {
     const Buffer input(TlsHandshake::kMaxInputBytes);
     SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
@@ -166,7 +188,9 @@ Status Connection::Receive() {
     SHEAF_ASSIGN(const size_t size, ReceiveInto(reader_.Space()));
     reader_.Received(size);
   }
-  return Deliver();
+  return {};
+} catch (const std::bad_alloc&) {
+  return OutOfMemory();
 }
 
 Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
@@ -234,7 +258,7 @@ Status Connection::Deliver() {
   return {};
 }
 
-Result<bool> Connection::OpenRecord() {
+Result<bool> Connection::OpenRecord() try {
   if (!records_) return false;
   Result<bool> opened = records_->Open(reader_);
   if (!opened.ok()) {
@@ -242,6 +266,8 @@ Result<bool> Connection::OpenRecord() {
     Emit(records_->SealAlert());
   }
   return opened;
+} catch (const std::bad_alloc&) {
+  return OutOfMemory();
 }
 
 void Connection::MoveTo(EventLoop& loop) {
@@ -252,7 +278,7 @@ void Connection::MoveTo(EventLoop& loop) {
   }
   loop.Post([self = shared_from_this()] {
     if (!self->socket_.valid()) return;
-    self->Attach();
+    self->FailUnless(self->Attach());
     self->FailUnless(self->Reconsider());
     self->FailUnless(self->Deliver());
   });
@@ -288,7 +314,7 @@ void Connection::ResumeIfRelieved() {
 }
 
 void Connection::UpdateEvents() {
-  const uint32_t wanted = (paused_ ? 0U : EPOLLIN) | (connecting_ || !unsent_.empty() ? EPOLLOUT : 0U);
+  const uint32_t wanted = (paused_ ? 0U : EPOLLIN) | (!unsent_.empty() ? EPOLLOUT : 0U);
   if (watched_ && std::exchange(events_, wanted) != wanted) loop_->ChangeEvents(socket_.get(), wanted);
 }
 
@@ -298,7 +324,7 @@ void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code
   const Health health = accepted_ ? security_.identity().health() : Health::kServing;
   Outgoing frame{.header = MakeFrameHeader(type, call, code, payload, health), .payload = payload.bytes};
   const std::lock_guard lock(mutex_);
-  if (!socket_.valid()) return;
+  if (closed_) return;
   if (open_) {
     if (AnnounceChange()) Transmit(frame);
     return;
@@ -312,7 +338,7 @@ void Connection::SendError(uint16_t type, uint64_t call, const Status& error) {
   Send(type, call, Bytes::Copy(AsBytes(error.message())), error.code());
 }
 
-void Connection::Transmit(const Outgoing& frame) {
+void Connection::Transmit(const Outgoing& frame) try {
   const size_t padding = RoundUp(frame.payload.size(), kFrameAlignment) - frame.payload.size();
   const std::array<ByteSpan, 3> pieces = {std::as_bytes(std::span(&frame.header, 1)), frame.payload,
                                           std::span(kPadding).first(padding)};
@@ -326,6 +352,8 @@ void Connection::Transmit(const Outgoing& frame) {
                                                : Bytes::Copy(piece.subspan(done)));
   }
   UpdateEvents();
+} catch (const std::bad_alloc&) {
+  shutdown(socket_.get(), SHUT_RDWR);  // part of the frame may have left
 }
 
 void Connection::Emit(const Bytes& bytes) {

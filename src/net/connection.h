@@ -15,6 +15,7 @@
 
 namespace sheaf {
 
+class Dialler;
 class HandshakePacer;
 class RecordLayer;
 class TlsHandshake;
@@ -46,11 +47,17 @@ class Connection final : public EventLoop::Watcher,
   };
 
   // On the loop's thread. No handler runs before these return. The loop keeps the connection until it closes.
-  static Result<std::shared_ptr<Connection>> Dial(EventLoop& loop, const SocketAddress& address,
+  // A host name is looked up on another thread, and each of its addresses is tried until one opens.
+  static Result<std::shared_ptr<Connection>> Dial(EventLoop& loop, const std::string& address,
                                                   const Security& security, Handlers handlers,
                                                   DialIntent intent = {});
-  static std::shared_ptr<Connection> Accept(EventLoop& loop, Fd socket, const Security& security,
-                                            Handlers handlers);
+  static Result<std::shared_ptr<Connection>> Dial(EventLoop& loop, const SocketAddress& address,
+                                                  const Security& security, Handlers handlers,
+                                                  DialIntent intent = {}) {
+    return Dial(loop, address.ToString(), security, std::move(handlers), intent);
+  }
+  static Result<std::shared_ptr<Connection>> Accept(EventLoop& loop, Fd socket, const Security& security,
+                                                    Handlers handlers);
   ~Connection() override;
 
   // Any thread. Frames leave in order, once the connection is open; after it has closed they are dropped.
@@ -65,7 +72,7 @@ class Connection final : public EventLoop::Watcher,
   void Close();
   bool open() const { return open_; }
   // All that was written has reached the peer's machine, whether or not its process has read it.
-  bool Delivered() const { return !connecting_ && AllAcknowledged(socket_); }
+  bool Delivered() const { return socket_.valid() && AllAcknowledged(socket_); }
   Rights peer_rights() const { return peer_rights_; }
   // Once open: the peer's latest.
   const Hello& peer() const { return peer_; }
@@ -82,15 +89,17 @@ class Connection final : public EventLoop::Watcher,
     Bytes payload;
   };
 
-  Connection(EventLoop& loop, Fd socket, const Security& security, Handlers handlers, bool accepted);
+  Connection(EventLoop& loop, Security security, Handlers handlers, bool accepted);
 
   void OnEvents(uint32_t events) override;
   void OnLoopGone() override;
   void OnClusterChanged() override;
-  void Attach();
+  Status Attach();
   void Detach();
   void Serve(uint32_t events);
-  Status FinishConnecting();
+  void OnDialled(Result<Fd> socket, SocketAddresses others);
+  bool DialOthers();
+  Status Begin(Fd socket);
   Status Receive();
   Result<size_t> ReceiveInto(std::span<std::byte> space);
   Status AdvanceHandshake(ByteSpan input);
@@ -111,6 +120,7 @@ class Connection final : public EventLoop::Watcher,
   Hello OwnHello() const;
 
   // These need mutex_.
+  void DropSocket();
   void TransmitHello(const Hello& hello);
   bool AnnounceChange();
   void Transmit(const Outgoing& frame);
@@ -125,6 +135,8 @@ class Connection final : public EventLoop::Watcher,
   const bool accepted_;
   const Security security_;
   Handlers handlers_;
+  std::weak_ptr<Dialler> dialler_;
+  SocketAddresses other_addresses_;  // to try if this one does not open
   FrameReader reader_;
   std::unique_ptr<TlsHandshake> handshake_;  // with TLS, until it is open
   Rights peer_rights_ = kAnyRight;
@@ -136,12 +148,12 @@ class Connection final : public EventLoop::Watcher,
   // The loop's thread may read the fields below without the mutex where only it writes them.
   std::mutex mutex_;
   EventLoop* loop_;
-  Fd socket_;                             // none once closed
+  Fd socket_;                             // none while dialling, and once closed
   std::unique_ptr<RecordLayer> records_;  // with TLS, once it is open; receiving needs no mutex
   DialIntent intent_;
   Hello peer_;
   uint64_t changes_announced_ = 0;  // of the identity
-  bool connecting_;
+  bool closed_ = false;
   bool open_ = false;
   bool watched_ = false;
   uint32_t events_ = 0;

@@ -59,11 +59,12 @@ std::optional<Refusal> Connection::Judge(const Hello& peer) const {
   if (std::optional<Refusal> refusal = CheckHello(own, peer)) return refusal;
   if (own.cluster.Contradicts({.name = certified_cluster_})) {
     return Refusal{Refusal::Kind::kCertificate, peer,
-                   Cat("the certificate of ", peer.Who(), " is for the cluster ", certified_cluster_, ", and ",
-                       own.Who(), " belongs to ", own.cluster.name)};
+                   Cat("the certificate of ", peer.Who(), " is for the cluster ", certified_cluster_,
+                       ", and ", own.Who(), " belongs to ", own.cluster.name)};
   }
   if (peer.role != Role::kClient && (peer_rights_ & kNodeRight) == 0) {
-    return Refusal{Refusal::Kind::kCertificate, peer, Cat("the certificate of ", peer.Who(), " is not a server's")};
+    return Refusal{Refusal::Kind::kCertificate, peer,
+                   Cat("the certificate of ", peer.Who(), " is not a server's")};
   }
   return std::nullopt;
 }
@@ -111,7 +112,7 @@ Status Connection::Refuse(const Refusal& refusal) {
     TransmitHello(own);
   }
   if (security_.identity().NoteRefusal(refusal) && accepted_) LogWarning("refused a caller: ", refusal.why);
-  if (handlers_.on_refusal) handlers_.on_refusal(refusal);
+  if (handlers_.on_refusal && (open_ || other_addresses_.empty())) handlers_.on_refusal(refusal);
   return {Code::kUnavailable, refusal.why};
 }
 

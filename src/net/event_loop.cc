@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <future>
+#include <system_error>
 
 #include "base/status.h"
 #include "base/thread.h"
@@ -17,10 +19,20 @@ thread_local EventLoop* current_loop = nullptr;
 
 }  // namespace
 
+Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name) {
+  try {
+    return std::make_unique<EventLoop>(name);
+  } catch (const std::exception& error) {
+    return Error(Code::kNoSpace, "cannot start the thread ", name, ": ", error.what());
+  }
+}
+
 EventLoop::EventLoop(const std::string& name)
     : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  SHEAF_CHECK(epoll_.valid() && wake_.valid());
-  Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET);  // edge-triggered, so it never needs reading
+  // Edge-triggered, so it never needs reading.
+  if (!epoll_.valid() || !wake_.valid() || !Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET)) {
+    throw std::system_error(errno, std::generic_category(), "no descriptor for an event loop");
+  }
   thread_ = std::thread([this, name] {
     NameThread(name);
     Run();
@@ -73,21 +85,24 @@ void EventLoop::AfterIdling(Duration time, Task task) {
   after_idling_ = std::move(task);
 }
 
-void EventLoop::Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher) {
+Status EventLoop::Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher) {
   watchers_[fd] = std::move(watcher);
-  Control(EPOLL_CTL_ADD, fd, events);
+  if (Control(EPOLL_CTL_ADD, fd, events)) return {};
+  const Status failure = ErrnoError("cannot watch a socket");
+  watchers_.erase(fd);
+  return {Code::kUnavailable, failure.message()};
 }
 
 void EventLoop::Unwatch(int fd) {
   const auto watcher = watchers_.extract(fd);
-  if (watcher) Control(EPOLL_CTL_DEL, fd, 0);
+  if (watcher) SHEAF_CHECK(Control(EPOLL_CTL_DEL, fd, 0));
 }
 
-void EventLoop::ChangeEvents(int fd, uint32_t events) { Control(EPOLL_CTL_MOD, fd, events); }
+void EventLoop::ChangeEvents(int fd, uint32_t events) { SHEAF_CHECK(Control(EPOLL_CTL_MOD, fd, events)); }
 
-void EventLoop::Control(int operation, int fd, uint32_t events) {
+bool EventLoop::Control(int operation, int fd, uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = fd}};
-  SHEAF_CHECK(epoll_ctl(epoll_.get(), operation, fd, &event) == 0);
+  return epoll_ctl(epoll_.get(), operation, fd, &event) == 0;
 }
 
 void EventLoop::Run() {
@@ -105,6 +120,21 @@ void EventLoop::Run() {
   }
 }
 
+// Linux before 5.11, and some sandboxes, refuse epoll_pwait2. Timers there fire up to a millisecond late.
+int EventLoop::Wait(std::span<epoll_event> events, Duration timeout) {
+  const int room = static_cast<int>(events.size());
+  if (has_fine_timeouts_) {
+    const timespec fine{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    const int count = epoll_pwait2(epoll_.get(), events.data(), room, &fine, nullptr);
+    if (count >= 0 || errno == EINTR) return count;
+    has_fine_timeouts_ = false;
+  }
+  const auto coarse = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+  const int count = epoll_wait(epoll_.get(), events.data(), room, coarse);
+  SHEAF_CHECK(count >= 0 || errno == EINTR);
+  return count;
+}
+
 void EventLoop::ServeSockets() {
   const Time idle_from = Now();
   Duration wait = after_idling_ ? std::max<Duration>(idling_left_, 0ns) : 1h;
@@ -114,9 +144,8 @@ void EventLoop::ServeSockets() {
     if (!posted_.empty()) wait = 0ns;
     sleeping_ = wait > 0ns;
   }
-  const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+  const int count = Wait(events, wait);
   turn_began_ = Now();
   idling_left_ -= turn_began_ - idle_from;
   {

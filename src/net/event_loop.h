@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <thread>
 #include <unordered_map>
@@ -14,6 +15,8 @@
 
 #include "base/clock.h"
 #include "base/file.h"
+
+struct epoll_event;
 
 namespace sheaf {
 
@@ -34,6 +37,9 @@ class EventLoop {
   };
 
   // Starts the thread. To pin it or lower its priority, post a task that does so.
+  // A shortage of threads, descriptors or memory is kNoSpace.
+  static Result<std::unique_ptr<EventLoop>> Start(const std::string& name);
+  // The same, but a shortage throws std::system_error or std::bad_alloc, as it does for a std::thread.
   explicit EventLoop(const std::string& name);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
@@ -61,15 +67,16 @@ class EventLoop {
   // Runs the task once the loop has had nothing to do for `time` in all. It replaces any such task.
   void AfterIdling(Duration time, Task task);
   // The loop keeps the watcher alive until Unwatch(), which must come before the descriptor is closed.
-  void Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher);
+  Status Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher);
   void Unwatch(int fd);
 
  private:
   void Run();
+  int Wait(std::span<epoll_event> events, Duration timeout);
   void ServeSockets();
   void RunPosted();
   void RunTimers();
-  void Control(int operation, int fd, uint32_t events);
+  bool Control(int operation, int fd, uint32_t events);
 
   Fd epoll_;
   Fd wake_;
@@ -80,6 +87,7 @@ class EventLoop {
   Duration idling_left_{};
   Time turn_began_;
   bool running_ = true;
+  bool has_fine_timeouts_ = true;
 
   std::mutex mutex_;
   std::vector<Task> posted_;  // guarded by mutex_

@@ -39,8 +39,9 @@ class HelloTest : public testing::Test {
   // The refusal that one call meets, which the server must not have served.
   Refusal RefusalOf(const Hello& caller, Roles expected = kAnyRole) {
     Refusal seen;
-    BlockingRpc rpc(Security::Insecure(caller),
-                    {.expected = expected, .on_refusal = [&](const auto&, const Refusal& why) { seen = why; }});
+    BlockingRpc rpc(
+        Security::Insecure(caller),
+        {.expected = expected, .on_refusal = [&](const auto&, const Refusal& why) { seen = why; }});
     const Status status = rpc.Call(server_.address(), kWork, {}, kPatience).status();
     EXPECT_EQ(status.code(), Code::kUnavailable);
     EXPECT_THAT(status.message(), HasSubstr(seen.why));
@@ -51,8 +52,8 @@ class HelloTest : public testing::Test {
   std::shared_ptr<Connection> Dial(const Security& security, Connection::Handlers handlers) {
     std::shared_ptr<Connection> connection;
     caller_loop_.Call([&] {
-      connection = *Connection::Dial(caller_loop_, *SocketAddress::Resolve(server_.address()), security,
-                                     std::move(handlers), {.purpose = kWork});
+      connection = *Connection::Dial(caller_loop_, server_.address(), security, std::move(handlers),
+                                     {.purpose = kWork});
     });
     return connection;
   }
@@ -90,11 +91,14 @@ TEST_F(HelloTest, LevelsMustOverlap) {
   const Refusal refusal = RefusalOf({.lowest_level = 90, .highest_level = 91});
   EXPECT_EQ(refusal.kind, Refusal::Kind::kOtherLevel);
   EXPECT_THAT(refusal.why, AllOf(HasSubstr("90 to 91"), HasSubstr(Cat(kLowestLevel, " to "))));
-  EXPECT_TRUE(BlockingRpc(Security::Insecure({.highest_level = 91})).Call(server_.address(), kWork, {}, kPatience).ok());
+  EXPECT_TRUE(BlockingRpc(Security::Insecure({.highest_level = 91}))
+                  .Call(server_.address(), kWork, {}, kPatience)
+                  .ok());
 }
 
 TEST_F(HelloTest, TheListOfRefusalsIsBounded) {
-  for (size_t i = 0; i < 2 * LocalIdentity::kMaxRefusalsKept; ++i) RefusalOf({.cluster = {.name = Cat("c", i)}});
+  for (size_t i = 0; i < 2 * LocalIdentity::kMaxRefusalsKept; ++i)
+    RefusalOf({.cluster = {.name = Cat("c", i)}});
   EXPECT_EQ(node_.identity().RecentRefusals().size(), LocalIdentity::kMaxRefusalsKept);
 }
 
@@ -108,7 +112,8 @@ TEST_F(HelloTest, ACallerWithNoFoundingMayOnlyLearnItAndThenKeepsItsConnection) 
   const Security spare = Security::Insecure({.role = Role::kShard});
   BlockingRpc rpc(spare);
   EXPECT_TRUE(rpc.Call(server_.address(), kLearn, {}, kPatience).ok());
-  EXPECT_THAT(rpc.Call(server_.address(), kWork, {}, kPatience).status().message(), HasSubstr("yet to learn"));
+  EXPECT_THAT(rpc.Call(server_.address(), kWork, {}, kPatience).status().message(),
+              HasSubstr("yet to learn"));
   spare.identity().SetFounding(kFirst);
   EXPECT_TRUE(rpc.Call(server_.address(), kWork, {}, kPatience).ok());
 }
@@ -130,9 +135,11 @@ TEST_F(HelloTest, AnIdleConnectionEndsWhenEitherSideJoinsAnotherCluster) {
 
 TEST_F(HelloTest, AnswersAndErrorsCarryHealth) {
   node_.identity().SetHealth(Health::kBehind);
-  for (const auto& [type, code] : {std::pair(kWork, Code::kOk), std::pair(uint16_t{99}, Code::kInvalidArgument)}) {
+  for (const auto& [type, code] :
+       {std::pair(kWork, Code::kOk), std::pair(uint16_t{99}, Code::kInvalidArgument)}) {
     std::promise<Frame> reply;
-    Dial(Security::Insecure(), {.on_frame = [&](Connection&, Frame frame) { reply.set_value(std::move(frame)); }})
+    Dial(Security::Insecure(),
+         {.on_frame = [&](Connection&, Frame frame) { reply.set_value(std::move(frame)); }})
         ->Send(type, 1, {});
     const Frame frame = reply.get_future().get();
     EXPECT_EQ(frame.health, Health::kBehind);
@@ -148,7 +155,7 @@ void SendHeader(const Fd& socket, uint16_t type, Code code) {
 
 // A caller of format 1 begins with a call, and shows the text of a kRefusal frame.
 TEST_F(HelloTest, AnOlderCallerIsToldToUpgrade) {
-  const SocketAddress address = *SocketAddress::Resolve(server_.address());
+  const SocketAddress address = *SocketAddress::Parse(server_.address());
   const Fd old(socket(AF_INET, SOCK_STREAM, 0));
   ASSERT_EQ(connect(old.get(), reinterpret_cast<const sockaddr*>(&address.storage), address.size), 0);
   SendHeader(old, kWork, Code::kOk);
@@ -181,7 +188,8 @@ TEST(ClusterNameTest, ACertificateNamesItsClusterAndOpensNoOther) {
   EventLoop loop("server");
   Server server(loop, *Security::LoadForServer({false, node.ca, node.cert, node.key}, Role::kShard, "n"));
   ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
-  const CertificateFiles other = *IssueCertificate(dir.path(), {.name = "o", .rights = {"read"}, .cluster = "west"});
+  const CertificateFiles other =
+      *IssueCertificate(dir.path(), {.name = "o", .rights = {"read"}, .cluster = "west"});
   const Security stranger = *Security::Load({false, other.ca, other.cert, other.key});
   EXPECT_EQ(stranger.identity().cluster().name, "west");
   stranger.identity().SetCluster({.name = "east"});

@@ -5,12 +5,16 @@
 #include <set>
 #include <unordered_map>
 
+#include "net/backoff.h"
+
 namespace sheaf {
 namespace {
 
 // A peer whose machine takes our bytes may say nothing for this long. Then it may be its replies that are
 // lost.
 constexpr Duration kLongestSilence = 10s;
+// Short, since heartbeats come this way: a node must find a controller that is back before it seems dead.
+constexpr Duration kLongestBackoff = 500ms;
 
 }  // namespace
 
@@ -68,6 +72,11 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     std::optional<Time> silent_since;  // the first call after the last reply
     bool retired = false;              // takes no new calls, and closes after its last
   };
+  struct Failure {
+    Backoff backoff{kLongestBackoff};
+    Time until;
+    Status why;
+  };
   struct PendingCall {
     std::shared_ptr<Channel> channel;
     Callback done;
@@ -77,15 +86,19 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
 
   Result<std::shared_ptr<Channel>> ChannelTo(const std::string& address, uint16_t purpose) {
     if (const auto found = channels_.find(address); found != channels_.end()) return found->second;
-    SHEAF_ASSIGN(const SocketAddress resolved, SocketAddress::Resolve(address));
+    if (const auto failed = failures_.find(address);
+        failed != failures_.end() && Now() < failed->second.until) {
+      return failed->second.why;
+    }
     auto channel = std::make_shared<Channel>(Channel{.address = address});
     // A channel's connection is closed before the channel goes, so its handlers may use it freely.
     const std::weak_ptr weak = channel;
     Connection::Handlers handlers{
         .on_frame = [this, weak](Connection&, Frame frame) { OnReply(*weak.lock(), std::move(frame)); },
-        .on_close = [this, weak](const Status& why) { OnClose(*weak.lock(), why); }};
+        .on_close = [this, weak](const Status& why) { OnClose(*weak.lock(), why); },
+        .on_open = [this, address](Connection&) { failures_.erase(address); }};
     if (options_.on_refusal) handlers.on_refusal = std::bind_front(options_.on_refusal, address);
-    SHEAF_ASSIGN(channel->connection, Connection::Dial(loop_, resolved, security_, std::move(handlers),
+    SHEAF_ASSIGN(channel->connection, Connection::Dial(loop_, address, security_, std::move(handlers),
                                                        {options_.expected, purpose}));
     return channels_[address] = channel;
   }
@@ -102,8 +115,15 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     const std::shared_ptr<State> self = shared_from_this();  // a callback may destroy the client
     Retire(channel);
     const Code code = why.code() == Code::kPermissionDenied ? why.code() : Code::kUnavailable;
+    if (!channel.connection->open()) NoteFailure(channel.address, {code, why.message()});
     for (const uint64_t id : std::set(channel.calls))
       Finish(id, Error(code, channel.address, ": ", why.message()));
+  }
+
+  void NoteFailure(const std::string& address, Status why) {
+    Failure& failure = failures_[address];
+    failure.until = Now() + failure.backoff.Next(random_);
+    failure.why = std::move(why);
   }
 
   static bool IsOnlySlow(const Channel& channel) {
@@ -135,6 +155,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     sweep_ = loop_.After(options_.idle_timeout, [this] {
       sweep_.reset();
       CloseUnusedSince(Now() - options_.idle_timeout);
+      std::erase_if(failures_,
+                    [&](const auto& entry) { return entry.second.until + options_.idle_timeout < Now(); });
       if (!channels_.empty()) SweepLater();
     });
   }
@@ -144,6 +166,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   RpcOptions options_;
   std::unordered_map<std::string, std::shared_ptr<Channel>> channels_;
   std::unordered_map<uint64_t, PendingCall> calls_;
+  std::unordered_map<std::string, Failure> failures_;  // to open, by address
+  Random random_{RandomSeed()};
   uint64_t calls_made_ = 0;
   std::optional<EventLoop::Timer> sweep_;
   bool closed_ = false;

@@ -24,13 +24,15 @@ struct RpcOptions {
 // TCP's back-off. A peer that is only slow keeps its connection for a while: a new handshake would slow it
 // more.
 //
+// For a while after an address has failed to connect, calls to it fail at once, for the same reason.
+//
 // A failure is the server's own, or kUnavailable (no connection), kDeadlineExceeded or kPermissionDenied.
 // After the first two, the server may or may not have acted.
 class RpcClient {
  public:
   using Callback = std::function<void(Result<Bytes>)>;
 
-  // The loop must outlive the client. Host names are looked up on it.
+  // The loop must outlive the client.
   RpcClient(EventLoop& loop, Security security, RpcOptions options = {});
   RpcClient(const RpcClient&) = delete;
   RpcClient& operator=(const RpcClient&) = delete;

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "base/status.h"
+#include "net/resolver.h"
 #include "net/tls_handshake.h"
 
 namespace sheaf {
@@ -29,6 +30,9 @@ std::string DescribeRights(Rights rights) {
   }
   return text;
 }
+
+Security::Security(Hello self)
+    : identity_(std::make_shared<LocalIdentity>(std::move(self))), resolver_(std::make_shared<Resolver>()) {}
 
 Result<Security> Security::Load(const Credentials& credentials) { return LoadAs(credentials, {}); }
 

@@ -12,6 +12,8 @@ struct ssl_ctx_st;
 
 namespace sheaf {
 
+class Resolver;
+
 // A set of rights. A certificate grants those named by its subject's OU fields.
 using Rights = uint8_t;
 inline constexpr Rights kReadRight = 1;     // "read"
@@ -47,15 +49,19 @@ class Security {
   static Security Insecure(Hello self = {}) { return Security(std::move(self)); }
 
   LocalIdentity& identity() const { return *identity_; }
+  const std::shared_ptr<Resolver>& resolver() const { return resolver_; }
+  // Before any copy is made.
+  void set_resolver(std::shared_ptr<Resolver> resolver) { resolver_ = std::move(resolver); }
 
   // Null if insecure.
   ssl_ctx_st* context() const { return context_.get(); }
 
  private:
-  explicit Security(Hello self) : identity_(std::make_shared<LocalIdentity>(std::move(self))) {}
+  explicit Security(Hello self);
   static Result<Security> LoadAs(const Credentials& credentials, Hello self);
 
   std::shared_ptr<LocalIdentity> identity_;
+  std::shared_ptr<Resolver> resolver_;
   std::shared_ptr<ssl_ctx_st> context_;
 };
 

@@ -98,7 +98,9 @@ void Server::OnAccept(Fd socket) {
             if (why.code() != Code::kUnavailable) LogWarning("dropped a caller: ", why);
           },
       .choose_loop = [this, peer](uint16_t type) { return peer->loop = ChooseLoop(type); }};
-  peer->connection = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));
+  const auto accepted = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));
+  if (!accepted.ok()) return LogWarning("dropped a caller: ", accepted.status());
+  peer->connection = *accepted;
   peers_.push_back(std::move(peer));
 }
 

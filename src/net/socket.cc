@@ -27,7 +27,7 @@ void SetOption(const Fd& socket, int level, int name, int value) {
 // Accepted sockets inherit these options from their listener.
 Result<Fd> NewSocket(const SocketAddress& address) {
   Fd socket(::socket(address.storage.sin6_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket.valid()) return ErrnoError("cannot open a socket");
+  if (!socket.valid()) return Status(Code::kUnavailable, ErrnoError("cannot open a socket").message());
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
@@ -39,9 +39,7 @@ const sockaddr* AsGeneric(const SocketAddress& address) {
   return reinterpret_cast<const sockaddr*>(&address.storage);
 }
 
-}  // namespace
-
-Result<SocketAddress> SocketAddress::Resolve(const std::string& text) {
+Result<SocketAddresses> LookUp(const std::string& text, int flags) {
   const size_t colon = text.rfind(':');
   if (colon == std::string::npos || colon == 0 || !ParseNumber<uint16_t>(text.substr(colon + 1))) {
     return Error(Code::kInvalidArgument, "\"", text, "\" is not an address of the form host:port");
@@ -49,15 +47,47 @@ Result<SocketAddress> SocketAddress::Resolve(const std::string& text) {
   std::string host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
 
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(host.c_str(), text.c_str() + colon + 1, &hints, &found); error != 0) {
     return Error(Code::kUnavailable, "cannot resolve ", text, ": ", gai_strerror(error));
   }
-  SocketAddress address{.size = found->ai_addrlen};
-  std::memcpy(&address.storage, found->ai_addr, address.size);
+  SocketAddresses addresses;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+    SocketAddress address{.size = each->ai_addrlen};
+    std::memcpy(&address.storage, each->ai_addr, address.size);
+    addresses.push_back(address);
+  }
   freeaddrinfo(found);
-  return address;
+  return addresses;
+}
+
+}  // namespace
+
+Result<SocketAddress> SocketAddress::Parse(const std::string& text) {
+  SHEAF_ASSIGN(const SocketAddresses addresses, LookUp(text, AI_NUMERICHOST));
+  return addresses.front();
+}
+
+Result<SocketAddresses> SocketAddress::ResolveAll(const std::string& text) { return LookUp(text, 0); }
+
+Result<SocketAddress> SocketAddress::Resolve(const std::string& text) {
+  SHEAF_ASSIGN(const SocketAddresses addresses, ResolveAll(text));
+  return addresses.front();
+}
+
+Status SocketError() { return {Code::kUnavailable, ErrnoError("connection failed").message()}; }
+
+Result<bool> IsConnected(const Fd& socket) {
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0) return true;
+  int error = 0;
+  size = sizeof error;
+  getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error == 0) return false;
+  errno = error;
+  return SocketError();
 }
 
 std::string SocketAddress::ToString() const {
@@ -100,7 +130,7 @@ class Listener::Acceptor : public EventLoop::Watcher {
   void OnEvents(uint32_t /*events*/) override {
     Fd accepted(accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (accepted.valid()) return on_accept_(std::move(accepted));
-    if (errno != EMFILE && errno != ENFILE) return;
+    if (errno != EMFILE && errno != ENFILE && errno != ENOBUFS && errno != ENOMEM) return;
     LogWarning(ErrnoError("cannot accept a connection"));
     loop_.ChangeEvents(fd(), 0);  // rather than spin until a descriptor is free
     resume_ = loop_.After(1s, [this] { loop_.ChangeEvents(fd(), EPOLLIN); });
@@ -124,7 +154,9 @@ Result<std::unique_ptr<Listener>> Listener::Open(EventLoop& loop, const std::str
     return ErrnoError(Cat("cannot listen on ", address));
   }
   auto acceptor = std::make_shared<Acceptor>(loop, std::move(socket), std::move(on_accept));
-  loop.Call([&] { loop.Watch(acceptor->fd(), EPOLLIN, acceptor); });
+  Status watched;
+  loop.Call([&] { watched = loop.Watch(acceptor->fd(), EPOLLIN, acceptor); });
+  SHEAF_TRY(watched);
   return std::unique_ptr<Listener>(new Listener(loop, std::move(acceptor), local.ToString()));
 }
 

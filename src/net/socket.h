@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "net/event_loop.h"
@@ -13,11 +14,20 @@
 
 namespace sheaf {
 
+struct SocketAddress;
+using SocketAddresses = std::vector<SocketAddress>;
+
 struct SocketAddress {
   sockaddr_in6 storage{};  // large enough for either family
   socklen_t size = 0;
 
-  // "host:port" or "[v6]:port". A host name is looked up, which can block.
+  // "host:port" or "[v6]:port". kInvalidArgument if it has neither form.
+  //
+  // For a host in numbers only. It never blocks.
+  static Result<SocketAddress> Parse(const std::string& text);
+  // All of a host's addresses, at least one. It can block for many seconds, so loops use a Resolver.
+  static Result<SocketAddresses> ResolveAll(const std::string& text);
+  // The first of those.
   static Result<SocketAddress> Resolve(const std::string& text);
   std::string ToString() const;
   bool operator==(const SocketAddress& other) const;
@@ -25,6 +35,12 @@ struct SocketAddress {
 
 // Starts to connect. The socket becomes writable, or fails, later.
 Result<Fd> StartConnecting(const SocketAddress& address);
+
+// False while it is still trying.
+Result<bool> IsConnected(const Fd& socket);
+
+// kUnavailable, with errno's text.
+Status SocketError();
 
 // Whether the peer's kernel has acknowledged all that was written to a connected socket.
 bool AllAcknowledged(const Fd& socket);

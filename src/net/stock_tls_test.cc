@@ -105,7 +105,7 @@ class StockTlsTest : public testing::Test {
     const CertificateFiles files = FilesOf(name);
     return *Security::Load({.ca = files.ca, .cert = files.cert, .key = files.key});
   }
-  Fd Dial() const { return *StartConnecting(*SocketAddress::Resolve(server_.address())); }
+  Fd Dial() const { return *StartConnecting(*SocketAddress::Parse(server_.address())); }
 
   // Runs `serve` as a stock server for one connection, while `call` calls it.
   void WithStockServer(const std::function<void(StockPeer&)>& serve,

@@ -1,0 +1,64 @@
+#include "net/event_loop.h"
+
+#include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <future>
+#include <thread>
+
+#include "net/rpc_client.h"
+
+namespace sheaf {
+namespace {
+
+// Makes one system call fail on this thread, and on those that it starts.
+void FailCall(uint32_t call, uint32_t error) {
+  std::array<sock_filter, 4> filter = {{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1),
+                                        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error),
+                                        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{.len = filter.size(), .filter = filter.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+}
+
+TEST(EventLoopTest, TimersFireWhereTheNewerWaitIsRefused) {
+  const std::jthread confined([] {
+    FailCall(SYS_epoll_pwait2, ENOSYS);
+    std::promise<void> fired;
+    EventLoop loop("coarse");
+    loop.Post([&] { loop.After(300us, [&] { fired.set_value(); }); });
+    EXPECT_EQ(fired.get_future().wait_for(60s), std::future_status::ready);
+  });
+}
+
+TEST(EventLoopTest, AShortageOfDescriptorsOrThreadsIsAnError) {
+  const std::vector<std::vector<uint32_t>> shortages = {
+      {SYS_epoll_create1}, {SYS_eventfd2}, {SYS_epoll_ctl}, {SYS_clone, SYS_clone3}};
+  for (const std::vector<uint32_t>& calls : shortages) {
+    const std::jthread confined([&] {
+      for (const uint32_t call : calls) FailCall(call, ENOMEM);
+      EXPECT_EQ(EventLoop::Start("short").status().code(), Code::kNoSpace) << calls.front();
+    });
+  }
+}
+
+TEST(EventLoopTest, AShortageWhileDiallingFailsOnlyTheCall) {
+  for (const uint32_t call : {SYS_socket, SYS_epoll_ctl}) {
+    EventLoop loop("short");
+    const auto listener = *Listener::Open(loop, "127.0.0.1:0", [](Fd) {});
+    EventLoop confined("confined");
+    confined.Call([call] { FailCall(call, ENOMEM); });
+    RpcClient client(confined, Security::Insecure());
+    std::promise<Status> result;
+    client.Call(listener->address(), 1, {}, 60s, [&](const Result<Bytes>& reply) { result.set_value(reply.status()); });
+    EXPECT_NE(result.get_future().get().message().find("memory"), std::string::npos) << call;
+  }
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,60 @@
+#include "net/resolver.h"
+
+#include <sys/eventfd.h>
+
+#include <system_error>
+#include <thread>
+
+#include "base/status.h"
+#include "base/thread.h"
+
+namespace sheaf {
+
+Result<std::shared_ptr<const Fd>> Resolver::Refresh(const std::string& address) {
+  auto ended = std::make_shared<const Fd>(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!ended->valid()) return ErrnoError(Cat("cannot resolve ", address));
+  const std::lock_guard lock(mutex_);
+  Name& name = names_[address];
+  if (!name.pending) {
+    try {
+      if (threads_ < kMaxThreads) {
+        std::thread([self = shared_from_this()] { self->Work(); }).detach();
+        ++threads_;
+      }
+    } catch (const std::system_error& error) {
+      if (threads_ == 0) return Error(Code::kUnavailable, "no thread to resolve ", address, ": ", error.what());
+    }
+    queue_.push_back(address);
+    name.pending = true;
+  }
+  std::erase_if(name.waiting, [](const auto& weak) { return weak.expired(); });
+  name.waiting.push_back(ended);
+  return ended;
+}
+
+Result<SocketAddresses> Resolver::Latest(const std::string& address) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = names_.find(address);
+  return found != names_.end() ? found->second.latest : Name().latest;
+}
+
+void Resolver::Work() {
+  NameThread("sheaf-resolve");
+  std::unique_lock lock(mutex_);
+  while (!queue_.empty()) {
+    const std::string address = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    Result<SocketAddresses> found = look_up_(address);
+    lock.lock();
+    Name& name = names_.at(address);
+    if (found.ok() || !name.latest.ok()) name.latest = std::move(found);
+    name.pending = false;
+    for (const auto& weak : std::exchange(name.waiting, {})) {
+      if (const auto ended = weak.lock()) eventfd_write(ended->get(), 1);
+    }
+  }
+  --threads_;
+}
+
+}  // namespace sheaf
