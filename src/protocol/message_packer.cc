@@ -19,4 +19,9 @@ Bytes MessagePacker::PackFinish() const {
   return Encode(finish);
 }
 
+TableTally MessagePacker::TallyOf(const std::string& table) const {
+  const auto found = tallies_.find(table);
+  return found == tallies_.end() ? TableTally{.table = table} : found->second;
+}
+
 }  // namespace sheaf

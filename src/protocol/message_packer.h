@@ -19,6 +19,9 @@ class MessagePacker {
   Bytes PackRows(const std::vector<RecordBatch>& batches);
   Bytes PackFinish() const;
 
+  // What has been packed of one table.
+  TableTally TallyOf(const std::string& table) const;
+
  private:
   WriteRows next_;
   std::map<std::string, TableTally> tallies_;

@@ -108,6 +108,7 @@ Status PartUpload::WriteInput(const Input& input) {
     return Poll();
   };
   for (const InputTable& table : input.tables) {
+    if (table.numbered && table.rows > 0) numbered_.insert(table.name);
     SHEAF_TRY(Latch(table.VisitRows([&](std::string_view, std::span<const uint64_t> ids, ByteSpan rows) {
       SHEAF_TRY(Write(table.name, ids, rows));
       return advance(ids.size());
@@ -126,7 +127,12 @@ Status PartUpload::Finish() {
   SHEAF_TRY(Latch(sorter_->Flush()));
   SHEAF_TRY(Latch(uploader_->Finish()));
   SHEAF_TRY(Latch(Poll()));
-  const FinishPart request{.draft = {.id = draft_.id, .key = draft_.key}, .number = number_, .part = part_};
+  TallySent();
+  const FinishPart request{.draft = {.id = draft_.id, .key = draft_.key},
+                           .number = number_,
+                           .part = part_,
+                           .sent = sent_,
+                           .numbered = {numbered_.begin(), numbered_.end()}};
   SHEAF_TRY(Latch(link_->control().Finish(request).status()));
   finished_ = true;
   (void)Latch(Error(Code::kInvalidArgument, "part ", number_, " is already finished"));
@@ -156,6 +162,21 @@ Status PartUpload::CheckFits(const InputTable& files) const {
   if (files.shape.dim == 0 || files.shape == found->entry.shape) return {};
   return Error(Code::kInvalidArgument, files.origin, " has rows of ", ShapeText(files.shape), ", but table ",
                files.name, " has ", ShapeText(found->entry.shape));
+}
+
+// The first copy of a table has each record once, and its packers have already hashed them.
+void PartUpload::TallySent() {
+  for (const DraftTable& table : draft_.tables) {
+    if (table.change == ChangeKind::kDrop) continue;
+    TableTally total{.table = table.entry.name};
+    const Placement placement(draft_.plan, table.entry);
+    for (uint32_t offset = 0; offset < placement.width(); ++offset) {
+      const TableTally tally = uploader_->TallyOf(placement.FirstShard(0) + offset, total.table);
+      total.upserts += tally.upserts;
+      total.deletes += tally.deletes;
+    }
+    if (total.upserts.rows + total.deletes.rows > 0) sent_.push_back(std::move(total));
+  }
 }
 
 Status PartUpload::Poll() {

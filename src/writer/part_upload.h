@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "input/input.h"
@@ -31,11 +33,14 @@ class PartUpload final : public PartWriter {
 
   // Checks all the tables against the draft before it sends any, and the files again after the last row.
   Status WriteInput(const Input& input);
+  // After Finish has succeeded: each record that was written, counted once.
+  const std::vector<TableTally>& sent() const { return sent_; }
 
  private:
   Result<const DraftTable*> FindTable(std::string_view name) const;
   Result<const DraftTable*> FindPatchedTable(std::string_view name) const;
   Status CheckFits(const InputTable& files) const;
+  void TallySent();
   Status Poll();
   // Makes a failure permanent.
   Status Latch(Status status);
@@ -44,6 +49,8 @@ class PartUpload final : public PartWriter {
   DraftStatus draft_;
   uint32_t number_;
   Part part_;
+  std::vector<TableTally> sent_;
+  std::set<std::string> numbered_;
   Status state_;  // Not ok once the part has failed or is finished.
   bool finished_ = false;
   // Empty unless state_ is ok, so that an ended part holds no threads or connections.

@@ -65,17 +65,23 @@ class ClusterPublisher final : public Publisher {
     }
     const DraftRef ref = RefOf(*draft);
     bool repeated = IsCommitted(draft->phase);
+    std::optional<uint64_t> checksum;
     if (!repeated && !input.tables.empty()) {
-      const Status written = Upload(*std::move(draft), input);
+      const Result<uint64_t> written = Upload(*std::move(draft), input);
       // A conflict is another attempt with the same key that got to the commit first, or a cancel that the
       // nodes were still recording. Waiting for the outcome tells which.
-      repeated = written.code() == Code::kConflict && IsClosedNow(ref);
-      if (!written.ok() && !repeated) {
+      repeated = written.status().code() == Code::kConflict && IsClosedNow(ref);
+      if (written.ok()) {
+        checksum = *written;
+      } else if (!repeated) {
         (void)Discard(ref);
-        return written;
+        return written.status();
       }
     }
-    const Result<uint64_t> version = CommitOrWithdraw(ref);
+    if (repeated && !input.tables.empty()) {
+      SHEAF_ASSIGN(checksum, ChecksumWithoutSending(input));
+    }
+    const Result<uint64_t> version = CommitOrWithdraw(ref, checksum);
     if (!version.ok()) return ExplainConflict(version.status(), input.tables);
     return Published{.version = *version, .repeated = repeated};
   }
@@ -83,10 +89,31 @@ class ClusterPublisher final : public Publisher {
  private:
   static DraftRef RefOf(const DraftStatus& draft) { return {.id = draft.id, .key = draft.key}; }
 
-  Status Upload(DraftStatus draft, const Input& input) {
+  // Returns the InputChecksum of what it sent.
+  Result<uint64_t> Upload(DraftStatus draft, const Input& input) {
     SHEAF_ASSIGN(const std::unique_ptr<PartUpload> part, PartUpload::Open(link_, std::move(draft), 0));
     SHEAF_TRY(part->WriteInput(input));
-    return part->Finish();
+    SHEAF_TRY(part->Finish());
+    return InputChecksum(part->sent());
+  }
+
+  // A key that already made a version succeeds again only for the same rows.
+  Result<uint64_t> ChecksumWithoutSending(const Input& input) {
+    std::vector<TableTally> tallies;
+    for (const InputTable& table : input.tables) {
+      TableTally& tally = tallies.emplace_back(TableTally{.table = table.name});
+      const size_t row_bytes = table.shape.row_bytes();
+      SHEAF_TRY(table.VisitRows([&](std::string_view, std::span<const uint64_t> ids, ByteSpan rows) {
+        for (size_t i = 0; i < ids.size(); ++i) tally.upserts.Add(ids[i], &rows[i * row_bytes], row_bytes);
+        return link_->CheckInterrupt();
+      }));
+      SHEAF_TRY(table.VisitDeletes([&](std::string_view, std::span<const uint64_t> ids) {
+        for (const uint64_t id : ids) tally.deletes.Add(id, nullptr, 0);
+        return link_->CheckInterrupt();
+      }));
+    }
+    SHEAF_TRY(input.watch.Check());
+    return InputChecksum(tallies);
   }
 
   bool IsClosedNow(const DraftRef& ref) {
@@ -94,14 +121,14 @@ class ClusterPublisher final : public Publisher {
     return draft.ok() && (IsCommitted(draft->phase) || draft->phase == DraftPhase::kAborted);
   }
 
-  Result<uint64_t> AwaitCommit(const DraftRef& ref) {
+  Result<uint64_t> AwaitCommit(const DraftRef& ref, std::optional<uint64_t> input = std::nullopt) {
     link_->Report({.stage = Progress::Stage::kCommitting});
-    return link_->control().Commit({.draft = ref});
+    return link_->control().Commit({.draft = ref, .input = input});
   }
 
   // An interrupt races a cancel against the commit, and reports whichever won.
-  Result<uint64_t> CommitOrWithdraw(const DraftRef& ref) {
-    Result<uint64_t> version = AwaitCommit(ref);
+  Result<uint64_t> CommitOrWithdraw(const DraftRef& ref, std::optional<uint64_t> input) {
+    Result<uint64_t> version = AwaitCommit(ref, input);
     if (version.status().code() != Code::kUnknownOutcome || link_->CheckInterrupt().ok()) return version;
     const Result<DraftStatus> ended = Discard(ref);
     if (!ended.ok()) return version;

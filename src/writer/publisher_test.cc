@@ -59,6 +59,8 @@ class PublisherTest : public ::testing::Test {
   std::atomic<DraftPhase> after_commit_ = DraftPhase::kPublished;
   std::atomic<bool> leader_lost_at_commit_ = false;
   std::atomic<bool> commit_asked_ = false;
+  std::atomic<uint64_t> sent_checksum_ = 0;
+  std::atomic<uint64_t> committed_checksum_ = 0;
   DraftStatus draft_;
   EventLoop loop_{"fakes"};
   std::array<Node, 3> nodes_;
@@ -84,7 +86,9 @@ class PublisherTest : public ::testing::Test {
 
   void StartController() {
     for (const uint16_t type : {kBeginDraft, kGetDraft, kFinishPart, kCommitDraft, kCancelDraft}) {
-      controller_.Handle(type, kPublishRight, [this, type](const Bytes&, const Responder& responder) {
+      controller_.Handle(type, kPublishRight, [this, type](const Bytes& body, const Responder& responder) {
+        if (type == kFinishPart) sent_checksum_ = InputChecksum(Decode<FinishPart>(body)->sent);
+        if (type == kCommitDraft) committed_checksum_ = Decode<CommitDraft>(body)->input.value_or(0);
         if (type == kCommitDraft) commit_asked_ = true;
         if (commit_asked_ && leader_lost_at_commit_) return responder.Fail({Code::kNotLeader, "no leader"});
         if (type == kCommitDraft && phase_ != DraftPhase::kAborted) phase_ = after_commit_.load();
@@ -108,11 +112,30 @@ TEST_F(PublisherTest, AFolderReachesEveryReplica) {
   EXPECT_THAT(RowsOnNodes(), ElementsAre(3, 3, 3));
 }
 
+TEST_F(PublisherTest, ARepeatTellsTheControllerWhatItWouldHaveSent) {
+  ASSERT_TRUE(Publish().ok());
+  EXPECT_NE(sent_checksum_, 0);
+  EXPECT_EQ(committed_checksum_.exchange(0), sent_checksum_);
+  ASSERT_TRUE(Publish()->repeated);
+  EXPECT_EQ(committed_checksum_, sent_checksum_);
+  folder_.Put("v/t/vectors.npy", PairsNpy("aabbcC"));
+  ASSERT_TRUE(Publish()->repeated);
+  EXPECT_NE(committed_checksum_, sent_checksum_);
+}
+
+TEST_F(PublisherTest, AFileThatComesDuringTheUploadStopsThePublish) {
+  options_.on_progress = [this](const Progress& progress) {
+    if (progress.done > 0) folder_.Put("v/t/ids.npy", IdsNpy({7, 8, 9}));
+  };
+  EXPECT_THAT(Publish().status().message(), HasSubstr("ids.npy came or went"));
+  EXPECT_EQ(phase_, DraftPhase::kAborted);
+}
+
 TEST_F(PublisherTest, GoesOnWithoutADeadReplicaAndSaysSo) {
   nodes_[1].server.reset();
   EXPECT_TRUE(Publish().ok());
   EXPECT_THAT(RowsOnNodes(), ElementsAre(3, 0, 3));
-  EXPECT_THAT(notices_, ElementsAre(HasSubstr("without node n1")));
+  EXPECT_THAT(notices_, ElementsAre(HasSubstr("numbered from 0"), HasSubstr("without node n1")));
 }
 
 TEST_F(PublisherTest, ARetryOfAPublishedKeySendsNothing) {

@@ -49,7 +49,7 @@ class Uploader::Sender {
   }
 };
 
-// Gives one ShardUpload its sockets. But for Push and Finish, it runs on the sender's thread.
+// Gives one ShardUpload its sockets. But for Push, Finish and packer, it runs on the sender's thread.
 class Uploader::Shard : public ShardUpload::Host {
  public:
   Shard(Uploader& owner, Sender& sender, uint32_t number, MessagePacker packer, std::vector<NodeInfo> holders,
@@ -79,6 +79,8 @@ class Uploader::Shard : public ShardUpload::Host {
       upload_.Push(std::move(message));
     });
   }
+
+  const MessagePacker& packer() const { return packer_; }
 
  private:
   void Send(size_t holder, uint64_t index, const UploadMessage& message) override {
@@ -147,6 +149,10 @@ Status Uploader::Send(uint32_t shard, std::vector<RecordBatch> batches) {
 Status Uploader::Finish() {
   for (const auto& shard : shards_) shard->Finish();
   return Await([this] { return unfinished_shards_ == 0; });
+}
+
+TableTally Uploader::TallyOf(uint32_t shard, const std::string& table) const {
+  return shards_[shard]->packer().TallyOf(table);
 }
 
 void Uploader::Account(size_t added, size_t removed, std::vector<RecordBatch> packed) {

@@ -37,6 +37,8 @@ class Uploader {
   Status Send(uint32_t shard, std::vector<RecordBatch> batches);
   // Waits until each shard's remaining holders have acknowledged everything, the writer's account included.
   Status Finish();
+  // After Finish has succeeded: what one shard got of one table.
+  TableTally TallyOf(uint32_t shard, const std::string& table) const;
 
   // A sentence for each holder left behind since the last call.
   std::vector<std::string> TakeNotices();
