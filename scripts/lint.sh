@@ -21,6 +21,7 @@ check '*.py *.pyi' ruff check --quiet
 check '*.py *.pyi' ruff format --quiet --diff
 check '*.py' mypy
 check '*.h *.cc :!experiments :!examples :!*test*' scripts/duplicate-types.awk
+check 'src/*.h src/*.cc :!src/*test*' scripts/check-layers.awk
 
 # Every source file that CMake builds, but not those that it generates.
 echo "== clang-tidy-19"

@@ -1,4 +1,4 @@
-"""No run passes by skipping. Only the want of root may leave a test out, and then the run ends by saying so."""
+"""No run passes by skipping. Only the want of root may leave a test out, and the run ends by saying so."""
 
 from collections.abc import Generator
 from typing import TypeVar

@@ -6,9 +6,9 @@
 #include "base/thread.h"
 #include "config/cluster_config.h"
 #include "control/controller_service.h"
+#include "control/status_page.h"
 #include "etcd/etcd_client.h"
 #include "http/endpoint.h"
-#include "http/status_page.h"
 
 namespace sheaf {
 namespace {

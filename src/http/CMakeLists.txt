@@ -1,1 +1,1 @@
-sheaf_library(http DEPS sheaf_net sheaf_protocol)
+sheaf_library(http DEPS sheaf_net)

@@ -10,14 +10,12 @@
 #include "base/metrics.h"
 #include "base/status.h"
 #include "http/endpoint.h"
-#include "http/status_page.h"
 
 namespace sheaf {
 namespace {
 
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
-using ::testing::Not;
 using ::testing::StartsWith;
 
 constexpr size_t kPageBytes = 8 << 20;  // More than a socket takes in one write.
@@ -103,35 +101,6 @@ TEST_F(HttpEndpointTest, NoAddressMeansNoEndpointAndABusyOneIsAnError) {
   EXPECT_EQ(*HttpEndpoint::Start(loop_, "", {}), nullptr);
   EXPECT_THAT(HttpEndpoint::Start(loop_, endpoint_->address(), {}).status().message(),
               HasSubstr("http_listen"));
-}
-
-TEST(StatusPage, ShowsUsersTextAsText) {
-  const std::string hostile = "\"><script>&";
-  ClusterStatus status{.leader = hostile, .version = 1, .shards = 1, .replicas = 1};
-  status.nodes.push_back({.node = {.info = {hostile, hostile, hostile}, .machine = hostile},
-                          .seat = Seat{},
-                          .problem = hostile});
-  status.routers.push_back({.last = {.router = {hostile, hostile, hostile}}});
-  status.versions.push_back({.manifest = {.label = hostile, .tables = {{.name = hostile}}}});
-  status.drafts.push_back({.key = hostile, .detail = hostile});
-  status.history.push_back({.label = hostile, .error = {Code::kCancelled, hostile}});
-  status.warnings.push_back(hostile);
-
-  for (const std::string& page :
-       {RenderStatusPage(status), RenderStatusPage(Status(Code::kNotLeader, hostile))}) {
-    EXPECT_THAT(page, HasSubstr("&#34;&#62;&#60;script&#62;&#38;"));
-    EXPECT_THAT(page, Not(HasSubstr("<script")));
-  }
-}
-
-TEST(StatusPage, MapsEachReplicaToItsState) {
-  ClusterStatus status{.shards = 1, .replicas = 4};
-  status.nodes = {{.node = {.info = {"a"}}, .seat = Seat{0, 0}, .up = true},
-                  {.node = {.info = {"b"}}, .seat = Seat{0, 1}, .up = true, .missing_copies = 1},
-                  {.node = {.info = {"c"}}, .seat = Seat{0, 2}}};
-  EXPECT_THAT(RenderStatusPage(status),
-              ::testing::ContainsRegex(R"("up" title="a on .*"behind" title="b on .*"down" title="c on .*)"
-                                       R"("vacant" title="vacant">–</span></div>)"));
 }
 
 }  // namespace

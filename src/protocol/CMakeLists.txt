@@ -1,1 +1,1 @@
-sheaf_library(protocol DEPS sheaf_base sheaf_config sheaf_model sheaf_net sheaf_store)
+sheaf_library(protocol DEPS sheaf_base sheaf_config sheaf_model sheaf_net)

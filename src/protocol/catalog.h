@@ -13,7 +13,7 @@
 
 #include "base/codec.h"
 #include "model/read_messages.h"
-#include "store/records.h"
+#include "model/records.h"
 
 namespace sheaf {
 

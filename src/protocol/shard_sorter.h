@@ -10,7 +10,7 @@
 
 #include "base/bytes.h"
 #include "model/manifest.h"
-#include "store/records.h"
+#include "model/records.h"
 
 namespace sheaf {
 

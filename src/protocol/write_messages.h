@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "store/records.h"
+#include "model/records.h"
 
 namespace sheaf {
 

@@ -12,9 +12,9 @@
 
 #include "base/codec.h"
 #include "base/random.h"
+#include "model/records.h"
 #include "model/shard_call.h"
 #include "store/gather.h"
-#include "store/records.h"
 
 namespace sheaf {
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/records.h"
 #include "store/copy.h"
-#include "store/records.h"
 
 namespace sheaf {
 

@@ -18,8 +18,8 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/records.h"
 #include "store/env.h"
-#include "store/records.h"
 
 namespace sheaf {
 

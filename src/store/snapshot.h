@@ -7,9 +7,9 @@
 #include <span>
 #include <vector>
 
+#include "model/records.h"
 #include "sheaf/status.h"
 #include "store/flat_table.h"
-#include "store/records.h"
 
 namespace sheaf {
 

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "model/records.h"
 #include "store/flat_table.h"
-#include "store/records.h"
 #include "store/seal_spec.h"
 
 namespace sheaf {

@@ -13,10 +13,10 @@
 #include <string>
 #include <vector>
 
+#include "model/records.h"
 #include "sheaf/status.h"
 #include "store/copy.h"
 #include "store/env.h"
-#include "store/records.h"
 #include "store/seal_spec.h"
 
 namespace sheaf {

@@ -1,1 +1,1 @@
-sheaf_library(writer DEPS sheaf_client sheaf_config sheaf_input sheaf_model sheaf_net sheaf_protocol sheaf_store)
+sheaf_library(writer DEPS sheaf_client sheaf_config sheaf_input sheaf_model sheaf_net sheaf_protocol)

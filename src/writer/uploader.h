@@ -11,9 +11,9 @@
 #include <string>
 #include <vector>
 
+#include "model/records.h"
 #include "model/view.h"
 #include "net/security.h"
-#include "store/records.h"
 #include "writer/shard_upload.h"
 
 namespace sheaf {

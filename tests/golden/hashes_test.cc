@@ -5,8 +5,8 @@
 #include "base/hash.h"
 #include "control/retry_keys.h"
 #include "model/manifest.h"
+#include "model/records.h"
 #include "protocol/catalog.h"
-#include "store/records.h"
 
 namespace sheaf {
 namespace {

@@ -1,4 +1,4 @@
-#include "http/status_page.h"
+#include "control/status_page.h"
 
 #include <array>
 #include <ctime>

@@ -1,4 +1,4 @@
-#include "store/records.h"
+#include "model/records.h"
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
