@@ -130,6 +130,9 @@ struct FolderOptions {
   // The tables to read; empty for all. "NAME=SOURCE" publishes the files' table SOURCE as NAME, which is then
   // its name above too.
   std::set<std::string> only;
+  // Shell patterns for the names of files, folders and tensors to pass over. Without them, whatever could be
+  // data and would not be read stops the publish.
+  std::set<std::string> skip;
 };
 
 // Streams one part of a draft straight to the shard nodes, in memory that does not grow with the table. One

@@ -1,1 +1,3 @@
 sheaf_library(input DEPS sheaf_base sheaf_model)
+find_library(ZLIB_ARCHIVE libz.a REQUIRED)
+target_link_libraries(sheaf_input PRIVATE ${ZLIB_ARCHIVE})

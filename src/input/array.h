@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,11 +33,19 @@ struct Scalar {
   bool operator==(const Scalar&) const = default;
 };
 
+// The CRC-32 that an archive records for an array. It covers the array's header too.
+struct RecordedCrc {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint32_t value = 0;
+};
+
 struct ArrayLayout {
   Scalar scalar;
   std::vector<uint64_t> shape;
   bool column_major = false;
   uint64_t offset = 0;  // Of the first element, from the start of the file.
+  std::optional<RecordedCrc> crc;
 
   uint64_t rows() const { return shape.empty() ? 1 : shape[0]; }
   uint64_t columns() const { return shape.size() < 2 ? 1 : shape[1]; }

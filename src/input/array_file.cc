@@ -1,6 +1,7 @@
 #include "input/array_file.h"
 
 #include <unistd.h>
+#include <zlib.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -41,11 +42,11 @@ Result<std::string> ReadStart(const OpenedFile& opened, const std::filesystem::p
   return ReadText(opened, path, 0, std::min<uint64_t>(most_bytes, opened.stamp.bytes));
 }
 
-Result<std::map<std::string, ArrayLayout>> ReadLayouts(const OpenedFile& opened,
-                                                       const std::filesystem::path& path) {
+Result<SafetensorsHeader> ReadHeader(const OpenedFile& opened, const std::filesystem::path& path) {
   if (path.extension() == ".npz") {
-    return ParseNpz(opened.stamp.bytes,
-                    [&](uint64_t offset, size_t bytes) { return ReadText(opened, path, offset, bytes); });
+    const auto read = [&](uint64_t offset, size_t bytes) { return ReadText(opened, path, offset, bytes); };
+    SHEAF_ASSIGN(auto arrays, ParseNpz(opened.stamp.bytes, read));
+    return SafetensorsHeader{.tensors = std::move(arrays)};
   }
   SHEAF_ASSIGN(const std::string length, ReadStart(opened, path, kSafetensorsLengthBytes));
   SHEAF_ASSIGN(const size_t header_bytes, SafetensorsHeaderBytes(length, opened.stamp.bytes));
@@ -93,16 +94,16 @@ Result<ArrayFile> DescribeNpy(const std::filesystem::path& path) {
   return ArrayFile{.path = path, .layout = std::move(*layout), .stamp = opened.stamp};
 }
 
-Result<std::vector<ArrayFile>> DescribeTensors(const std::filesystem::path& path) {
+Result<TensorFile> DescribeTensors(const std::filesystem::path& path) {
   SHEAF_ASSIGN(const OpenedFile opened, OpenInputFile(path));
-  auto tensors = ReadLayouts(opened, path);
-  if (!tensors.ok()) return tensors.status().Within(path.string());
+  auto header = ReadHeader(opened, path);
+  if (!header.ok()) return header.status().Within(path.string());
 
-  std::vector<ArrayFile> arrays;
-  for (auto& [name, layout] : *tensors) {
-    arrays.push_back({.path = path, .tensor = name, .layout = std::move(layout), .stamp = opened.stamp});
+  TensorFile file{.notes = std::move(header->notes)};
+  for (auto& [name, layout] : header->tensors) {
+    file.arrays.push_back({.path = path, .tensor = name, .layout = std::move(layout), .stamp = opened.stamp});
   }
-  return arrays;
+  return file;
 }
 
 Result<ArrayFile> DescribeRaw(const std::filesystem::path& path, Scalar scalar, uint64_t columns) {
@@ -120,7 +121,9 @@ Result<ArrayFile> DescribeRaw(const std::filesystem::path& path, Scalar scalar, 
 Result<ArrayReader> ArrayReader::Open(const ArrayFile& array) {
   SHEAF_ASSIGN(OpenedFile opened, OpenInputFile(array.path));
   if (opened.stamp != array.stamp) return ChangedWhileRead(array.path);
-  return ArrayReader(array, std::move(opened.file));
+  ArrayReader reader(array, std::move(opened.file));
+  if (array.layout.crc) SHEAF_TRY(reader.SumUpTo(array.layout.offset));
+  return reader;
 }
 
 Status ArrayReader::ReadRows(std::span<std::byte> out) {
@@ -133,7 +136,7 @@ Status ArrayReader::ReadRows(std::span<std::byte> out) {
   SHEAF_TRY(transposed ? ReadTransposed(rows, out) : ReadAt(next_row_ * layout.columns(), out));
   if (layout.scalar.big_endian) ReverseEachWord(layout.scalar.bytes, out);
   next_row_ += rows;
-  return next_row_ == layout.rows() ? CheckUnchanged() : Status();
+  return next_row_ == layout.rows() ? CheckWhole() : Status();
 }
 
 Status ArrayReader::ReadIds(std::span<uint64_t> ids) {
@@ -151,9 +154,12 @@ Status ArrayReader::ReadIds(std::span<uint64_t> ids) {
   return {};
 }
 
-Status ArrayReader::ReadAt(uint64_t element, std::span<std::byte> out) const {
+Status ArrayReader::ReadAt(uint64_t element, std::span<std::byte> out) {
   const ArrayLayout& layout = array_->layout;
-  return ReadExactly(file_, array_->path, layout.offset + element * layout.scalar.bytes, out);
+  const uint64_t offset = layout.offset + element * layout.scalar.bytes;
+  SHEAF_TRY(ReadExactly(file_, array_->path, offset, out));
+  if (layout.crc && offset == summed_to_) Sum(out);
+  return {};
 }
 
 Status ArrayReader::ReadTransposed(uint64_t rows, std::span<std::byte> out) {
@@ -179,9 +185,31 @@ Status ArrayReader::ReadTransposed(uint64_t rows, std::span<std::byte> out) {
   return {};
 }
 
-Status ArrayReader::CheckUnchanged() const {
+void ArrayReader::Sum(std::span<const std::byte> next) {
+  crc_ = static_cast<uint32_t>(crc32_z(crc_, reinterpret_cast<const Bytef*>(next.data()), next.size()));
+  summed_to_ += next.size();
+}
+
+// Reads what was not read in order: the header, and most of a column-major array.
+Status ArrayReader::SumUpTo(uint64_t offset) {
+  constexpr uint64_t kStepBytes = 256 << 10;
+  std::vector<std::byte> step;
+  while (summed_to_ < offset) {
+    step.resize(std::min(kStepBytes, offset - summed_to_));
+    SHEAF_TRY(ReadExactly(file_, array_->path, summed_to_, step));
+    Sum(step);
+  }
+  return {};
+}
+
+Status ArrayReader::CheckWhole() {
+  const std::optional<RecordedCrc>& recorded = array_->layout.crc;
+  if (recorded) SHEAF_TRY(SumUpTo(recorded->end));
   SHEAF_ASSIGN(const FileStamp stamp, StampOf(file_, array_->path));
-  return stamp == array_->stamp ? Status() : ChangedWhileRead(array_->path);
+  if (stamp != array_->stamp) return ChangedWhileRead(array_->path);
+  if (!recorded || recorded->value == crc_) return {};
+  return Error(Code::kInvalidArgument, array_->Name(),
+               " is damaged: it does not match the archive's CRC-32 checksum");
 }
 
 }  // namespace sheaf

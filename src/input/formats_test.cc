@@ -60,10 +60,10 @@ TEST(NpyTest, NamesWhatItRefuses) {
 TEST(SafetensorsTest, OffsetsCountFromTheDataAndEmptyTensorsAreLegal) {
   const std::string file =
       Safetensors({{"a", "U8", "3", "abc"}, {"none", "F32", "0,4", ""}, {"b", "BF16", "1,1", "de"}});
-  const auto tensors = ParseSafetensorsHeader(file, file.size());
-  ASSERT_TRUE(tensors.ok()) << tensors.status().message();
-  EXPECT_EQ(file.substr(tensors->at("b").offset), "de");
-  EXPECT_EQ(tensors->size(), 3);
+  const auto header = ParseSafetensorsHeader(file, file.size());
+  ASSERT_TRUE(header.ok()) << header.status().message();
+  EXPECT_EQ(file.substr(header->tensors.at("b").offset), "de");
+  EXPECT_EQ(header->tensors.size(), 3);
 }
 
 TEST(SafetensorsTest, NamesWhatItRefuses) {

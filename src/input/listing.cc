@@ -1,16 +1,19 @@
 #include "input/listing.h"
 
 #include <algorithm>
-#include <cctype>
 #include <initializer_list>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "input/not_data.h"
+
 namespace sheaf {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kMostEntriesNamed = 20;
 
 bool IsAnyOf(std::string_view text, std::initializer_list<std::string_view> choices) {
   return std::ranges::find(choices, text) != choices.end();
@@ -23,13 +26,17 @@ bool LooksUnfinished(const fs::path& path) {
                  {".tmp", ".part", ".partial", ".incomplete", ".inprogress", "._COPYING_", ".gstmp"});
 }
 
-// A leading underscore marks a writer's own files, but is also legal in a table's name.
-bool IsHidden(const fs::path& path) {
-  const std::string name = path.filename().string();
-  if (name.starts_with('.') || name == "_temporary" || name == "lost+found") return true;
-  if (!name.starts_with('_')) return false;
-  std::error_code ignored;
-  return !fs::exists(path / "vectors.npy", ignored) && !fs::exists(path / "deleted.npy", ignored);
+// Spark and Hadoop work in _temporary, and may leave failed attempts there. Anything in it that is newer than
+// the marker belongs to a later job.
+bool EndedBefore(const fs::path& attempts, const fs::path& marker) {
+  std::error_code error;
+  const fs::file_time_type finished = fs::last_write_time(marker, error);
+  if (error || fs::last_write_time(attempts, error) > finished) return false;
+  for (fs::recursive_directory_iterator entry(attempts, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->last_write_time(error) > finished || error) return false;
+  }
+  return !error;
 }
 
 Status Unfinished(const fs::path& sign) {
@@ -37,75 +44,47 @@ Status Unfinished(const fs::path& sign) {
                " shows that this output is unfinished; wait for its writer, or remove it");
 }
 
+void SetAsideOtherFormats(Listing& listing) {
+  const bool has_model = std::ranges::any_of(listing.files, [](const fs::path& file) {
+    return file.extension() == ".safetensors" && file.filename().string().starts_with("model");
+  });
+  if (!has_model) return;
+  std::ranges::copy_if(listing.files, std::back_inserter(listing.not_data), IsAnotherFormatOfModel);
+  std::erase_if(listing.files, IsAnotherFormatOfModel);
+}
+
 }  // namespace
 
-Result<Listing> ListFolder(const fs::path& folder, FileWatch& watch) {
+Result<Listing> ListAsItIs(const fs::path& folder) {
   Listing listing;
-  bool has_attempts = false;  // Spark and Hadoop keep them in _temporary, and may leave failed ones behind.
   std::error_code error;
   for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
     const fs::path& path = entry->path();
     if (path.filename() == "_SUCCESS") listing.marked_finished = true;
-    if (path.filename() == "_temporary") has_attempts = true;
-    if (IsHidden(path)) {
-      listing.not_data.push_back(path);
-      continue;
-    }
-    if (LooksUnfinished(path)) return Unfinished(path);
-    std::error_code kind_error;
-    const bool is_folder = entry->is_directory(kind_error);
-    if (kind_error) return Error(Code::kIoError, "cannot read ", path, ": ", kind_error.message());
-    (is_folder ? listing.folders : listing.files).push_back(path);
+    std::error_code broken_link;  // It counts as a file, which fails when it is read.
+    const bool is_folder = entry->is_directory(broken_link);
+    const bool not_data = path.filename() == "_temporary" ? EndedBefore(path, folder / "_SUCCESS")
+                                                          : CannotBeData(path, is_folder);
+    (not_data ? listing.not_data : is_folder ? listing.folders : listing.files).push_back(path);
   }
   if (error) return Error(Code::kIoError, "cannot list ", folder, ": ", error.message());
-  if (has_attempts && !listing.marked_finished) return Unfinished(folder / "_temporary");
-  std::ranges::sort(listing.files);
-  std::ranges::sort(listing.folders);
+  SetAsideOtherFormats(listing);
+  for (auto* entries : {&listing.files, &listing.folders, &listing.not_data}) std::ranges::sort(*entries);
+  return listing;
+}
+
+Result<Listing> ListFolder(const fs::path& folder, FileWatch& watch) {
+  SHEAF_ASSIGN(Listing listing, ListAsItIs(folder));
   std::vector<fs::path> entries = listing.files;
   entries.insert(entries.end(), listing.folders.begin(), listing.folders.end());
+  for (const fs::path& entry : entries) {
+    if (LooksUnfinished(entry) || entry.filename() == "_temporary") return Unfinished(entry);
+  }
   watch.AddFolder(folder, std::move(entries));
   return listing;
 }
 
-Status RefuseUnread(const fs::path& entry) {
-  return ExplainUnreadable(entry).value_or(
-      Error(Code::kInvalidArgument, entry, " may be data, and is not read; move it away"));
-}
-
-void NotePassedOver(const std::vector<fs::path>& entries, std::string_view reason,
-                    std::vector<std::string>& notices) {
-  for (const fs::path& entry : entries) notices.push_back(Cat("passed over ", entry, ": ", reason));
-}
-
-bool IsTablesOwnFile(const fs::path& file) {
-  return file.extension() == ".npy" || file.filename() == "emb_vector";
-}
-
-std::vector<fs::path> TensorFilesIn(const Listing& listing) {
-  const auto ending_in = [&](std::string_view extension) {
-    std::vector<fs::path> files = listing.files;
-    std::erase_if(files, [&](const fs::path& file) { return file.extension() != extension; });
-    return files;
-  };
-  std::vector<fs::path> files = ending_in(".safetensors");
-  if (!files.empty() || !listing.folders.empty() || std::ranges::any_of(listing.files, IsTablesOwnFile))
-    return files;
-  return ending_in(".npz");
-}
-
-bool SuggestsIds(std::string_view name) {
-  std::string word;
-  for (const char c : Cat(name, ' ')) {
-    if (std::isalpha(static_cast<unsigned char>(c)) != 0) {
-      word += static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-    } else if (IsAnyOf(std::exchange(word, {}), {"id", "ids", "key", "keys", "vocab", "vocabulary"})) {
-      return true;
-    }
-  }
-  return false;
-}
-
-std::optional<Status> ExplainUnreadable(const fs::path& file) {
+std::optional<Status> ExplainFormat(const fs::path& file) {
   const std::string extension = file.extension().string();
   if (extension == ".parquet") {
     return Error(Code::kInvalidArgument, file,
@@ -118,6 +97,23 @@ std::optional<Status> ExplainUnreadable(const fs::path& file) {
                  "safetensors, or publish the tensors with the Python package's writer");
   }
   return std::nullopt;
+}
+
+Status RefuseUnread(const fs::path& entry) {
+  return Error(Code::kInvalidArgument, entry,
+               " could hold IDs, deletes or rows, and would not be read; if it does not, move it away");
+}
+
+void NotePassedOver(const std::vector<fs::path>& entries, std::string_view reason,
+                    std::vector<std::string>& notices) {
+  if (entries.empty()) return;
+  std::string text = Cat("passed over (", reason, "): ", entries[0]);
+  const size_t named = std::min(entries.size(), kMostEntriesNamed);
+  for (size_t i = 1; i < named; ++i) {
+    const bool beside = entries[i].parent_path() == entries[i - 1].parent_path();
+    text += Cat(", ", beside ? entries[i].filename() : entries[i]);
+  }
+  notices.push_back(named == entries.size() ? text : Cat(text, " and ", entries.size() - named, " more"));
 }
 
 }  // namespace sheaf

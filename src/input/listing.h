@@ -3,7 +3,9 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/status.h"
@@ -15,7 +17,7 @@ struct Listing {
   // Everything that could be data, sorted. Symbolic links are followed.
   std::vector<std::filesystem::path> files;
   std::vector<std::filesystem::path> folders;
-  // The rest: markers, checksums, documents, source code, settings and logs.
+  // The rest, by the list in not_data.h.
   std::vector<std::filesystem::path> not_data;
   bool marked_finished = false;  // It has a file _SUCCESS.
 };
@@ -24,21 +26,18 @@ struct Listing {
 // are for the reader to add.
 Result<Listing> ListFolder(const std::filesystem::path& folder, FileWatch& watch);
 
-// The error for an entry that could be data and that no reader takes. It says what to do.
+// The same without the checks, for a folder that is only being looked into.
+Result<Listing> ListAsItIs(const std::filesystem::path& folder);
+
+// If the name belongs to a format that trainers write and the command does not read, an error that says what
+// to do.
+std::optional<Status> ExplainFormat(const std::filesystem::path& file);
+
+// The error for an entry that could be data and that no reader takes.
 Status RefuseUnread(const std::filesystem::path& entry);
 
 // Adds to `notices` a sentence that names `entries` and gives the reason, unless there are none.
 void NotePassedOver(const std::vector<std::filesystem::path>& entries, std::string_view reason,
                     std::vector<std::string>& notices);
-
-// The files of named tensors: safetensors, and .npz if there is nothing else to read. Beside other data, a
-// .npz is more likely a trainer's own state.
-std::vector<std::filesystem::path> TensorFilesIn(const Listing& listing);
-
-// Whether the name is of a file that belongs inside one table's folder.
-bool IsTablesOwnFile(const std::filesystem::path& file);
-
-std::optional<Status> ExplainUnreadable(const std::filesystem::path& file);
-bool SuggestsIds(std::string_view name);
 
 }  // namespace sheaf

@@ -40,6 +40,7 @@ constexpr Field<uint64_t> kWideEndDirectoryAt{48};
 
 constexpr Record kEntry{"PK\1\2", 46};
 constexpr Field<uint16_t> kEntryMethod{10};
+constexpr Field<uint32_t> kEntryCrc{16};
 constexpr Field<uint32_t> kEntryStoredBytes{20};
 constexpr Field<uint32_t> kEntryFullBytes{24};
 constexpr Field<uint16_t> kEntryNameBytes{28};
@@ -114,6 +115,7 @@ class Archive {
     SHEAF_ASSIGN(const std::string start, read_(at, std::min<uint64_t>(bytes, kMaxNpyHeaderBytes)));
     SHEAF_ASSIGN(ArrayLayout layout, ParseNpyHeader(start, bytes));
     layout.offset += at;
+    layout.crc = {.begin = at, .end = at + bytes, .value = static_cast<uint32_t>(kEntryCrc.In(entry))};
     return layout;
   }
 

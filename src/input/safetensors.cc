@@ -108,15 +108,18 @@ Result<size_t> SafetensorsHeaderBytes(std::string_view start, uint64_t file_byte
   return kSafetensorsLengthBytes + json_bytes;
 }
 
-Result<std::map<std::string, ArrayLayout>> ParseSafetensorsHeader(std::string_view start,
-                                                                  uint64_t file_bytes) {
+Result<SafetensorsHeader> ParseSafetensorsHeader(std::string_view start, uint64_t file_bytes) {
   SHEAF_ASSIGN(const size_t data_at, SafetensorsHeaderBytes(start, file_bytes));
   SHEAF_ASSIGN(const Json header, ParseJson(start.substr(0, data_at).substr(kSafetensorsLengthBytes)));
 
-  std::map<std::string, ArrayLayout> tensors;
+  SafetensorsHeader parsed;
   std::vector<Extent> extents;
   for (const auto& [name, tensor] : header.get_ref<const Json::object_t&>()) {
-    if (name == "__metadata__") continue;
+    if (name == "__metadata__") {
+      for (const auto& [key, note] : tensor.items())
+        parsed.notes[key] = note.is_string() ? note.get<std::string>() : note.dump();
+      continue;
+    }
     const auto dtype = tensor.find("dtype");
     std::optional<std::vector<uint64_t>> shape = Numbers(tensor, "shape");
     const std::vector<uint64_t> offsets = Numbers(tensor, "data_offsets").value_or(std::vector<uint64_t>());
@@ -133,10 +136,10 @@ Result<std::map<std::string, ArrayLayout>> ParseSafetensorsHeader(std::string_vi
                    needed, " bytes, and the header gives it ", offsets[1] - offsets[0]);
     }
     extents.emplace_back(offsets[0], offsets[1]);
-    tensors.emplace(name, std::move(layout));
+    parsed.tensors.emplace(name, std::move(layout));
   }
   SHEAF_TRY(CheckExtentsFill(std::move(extents), file_bytes - data_at));
-  return tensors;
+  return parsed;
 }
 
 }  // namespace sheaf

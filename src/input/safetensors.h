@@ -18,9 +18,13 @@ inline constexpr size_t kSafetensorsLengthBytes = 8;
 // start ParseSafetensorsHeader needs. The answer is at most `file_bytes`, and about 100 MB.
 Result<size_t> SafetensorsHeaderBytes(std::string_view start, uint64_t file_bytes);
 
-// The tensors by name. On success they fill the rest of the file exactly, with no hole or overlap. Errors do
+struct SafetensorsHeader {
+  std::map<std::string, ArrayLayout> tensors;
+  std::map<std::string, std::string> notes;  // Its "__metadata__".
+};
+
+// On success the tensors fill the rest of the file exactly, with no hole or overlap. Errors do
 // not name the file.
-Result<std::map<std::string, ArrayLayout>> ParseSafetensorsHeader(std::string_view start,
-                                                                  uint64_t file_bytes);
+Result<SafetensorsHeader> ParseSafetensorsHeader(std::string_view start, uint64_t file_bytes);
 
 }  // namespace sheaf

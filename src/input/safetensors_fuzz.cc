@@ -5,9 +5,9 @@ namespace {
 
 // Whatever is accepted, and could be read, must lie inside the file.
 void Check(std::string_view file) {
-  const auto tensors = sheaf::ParseSafetensorsHeader(file, file.size());
-  if (!tensors.ok()) return;
-  for (const auto& [name, layout] : *tensors) {
+  const auto header = sheaf::ParseSafetensorsHeader(file, file.size());
+  if (!header.ok()) return;
+  for (const auto& [name, layout] : header->tensors) {
     if (layout.scalar.kind == sheaf::ScalarKind::kOther) continue;
     SHEAF_CHECK(layout.offset <= file.size() && *layout.DataBytes() <= file.size() - layout.offset);
   }

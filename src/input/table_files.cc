@@ -41,7 +41,7 @@ std::optional<ElementType> StoredType(const Scalar& scalar) {
 Result<ElementType> TypeOfVectors(const ArrayFile& vectors, std::optional<ElementType> declared) {
   const Scalar& scalar = vectors.layout.scalar;
   if (const std::optional<ElementType> stored = StoredType(scalar)) return *stored;
-  const bool raw_bits = scalar.kind == ScalarKind::kUntyped || (scalar.is_integer() && scalar.bytes == 2);
+  const bool raw_bits = NeedsDeclaration(scalar);
   if (raw_bits && declared && ElementBytes(*declared) == scalar.bytes) return *declared;
   if (raw_bits && declared) {
     return Error(Code::kInvalidArgument, vectors.Name(), " holds ", scalar.Name(),
@@ -58,6 +58,8 @@ Result<ElementType> TypeOfVectors(const ArrayFile& vectors, std::optional<Elemen
 
 Status CheckVectors(const PartFiles& part) {
   const ArrayFile& vectors = *part.vectors;
+  if (!vectors.objection.empty())
+    return Error(Code::kInvalidArgument, vectors.Name(), " ", vectors.objection);
   const ArrayLayout& layout = vectors.layout;
   if (layout.shape.size() != 2 || layout.columns() == 0) {
     return Error(Code::kInvalidArgument, vectors.Name(), " has shape ", layout.ShapeText(),
@@ -150,6 +152,10 @@ class FileRows final : public RowSource {
 };
 
 }  // namespace
+
+bool NeedsDeclaration(const Scalar& scalar) {
+  return scalar.kind == ScalarKind::kUntyped || (scalar.is_integer() && scalar.bytes == 2);
+}
 
 Result<InputTable> AssembleTable(std::string name, std::vector<PartFiles> parts,
                                  std::optional<ElementType> declared) {

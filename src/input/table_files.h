@@ -21,6 +21,9 @@ struct PartFiles {
 // Which of a part's arrays something is.
 using ArrayRole = std::optional<ArrayFile> PartFiles::*;
 
+// Whether vectors of this type can be published only with a declared one.
+bool NeedsDeclaration(const Scalar& scalar);
+
 // Checks that the parts make one table: either every part with vectors has IDs, or none has and rows are
 // numbered from 0 through all the parts. `declared` names the element type of vectors whose file does not
 // (2-byte voids, or 16-bit integers standing in for 16-bit floats); it never overrides a type that Sheaf

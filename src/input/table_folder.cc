@@ -1,10 +1,10 @@
 #include "input/table_folder.h"
 
 #include <algorithm>
-#include <cctype>
 #include <map>
 #include <set>
 
+#include "input/checkpoint.h"
 #include "input/listing.h"
 #include "input/part_names.h"
 #include "input/tensor_tables.h"
@@ -17,21 +17,13 @@ namespace fs = std::filesystem;
 constexpr Scalar kHugeCtrKey{.kind = ScalarKind::kSigned, .bytes = 8};
 constexpr Scalar kHugeCtrValue{.kind = ScalarKind::kFloat, .bytes = 4};
 
-// The role that a file in some other format, such as "ids.csv", seems meant to have.
-std::optional<ArrayRole> IntendedRole(const fs::path& file) {
-  std::string name = file.filename().string();
-  if (SuggestsIds(name)) return &PartFiles::ids;
-  std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
-  return RoleNamed(ParsePartName(name.substr(0, name.find('.'))).stem);
-}
-
 class PartFinder {
  public:
-  PartFinder(fs::path folder, uint32_t dim, Input& input)
-      : folder_(std::move(folder)), dim_(dim), input_(input) {}
+  PartFinder(fs::path folder, uint32_t dim, FileWatch& watch, Bystanders& bystanders)
+      : folder_(std::move(folder)), dim_(dim), watch_(watch), bystanders_(bystanders) {}
 
   Result<std::vector<PartFiles>> Find(bool marked_finished) {
-    SHEAF_ASSIGN(const Listing listing, ListFolder(folder_, input_.watch));
+    SHEAF_ASSIGN(const Listing listing, ListFolder(folder_, watch_));
     SHEAF_TRY(AddFiles(listing, std::nullopt));
     for (const fs::path& subfolder : listing.folders) SHEAF_TRY(AddPartFolder(subfolder));
     if (parts_.empty()) return NoData(folder_, listing);
@@ -41,9 +33,10 @@ class PartFinder {
                                      marked_finished || listing.marked_finished));
     }
     SHEAF_TRY(CheckWholeOrParts());
-    SHEAF_TRY(CheckSkippedAreSpare());
+    for (const fs::path& file : unread_) SHEAF_TRY(bystanders_.Refuse(file));
     std::vector<PartFiles> ordered;
     for (auto& [number, part] : parts_) ordered.push_back(std::move(part));
+    SHEAF_TRY(CheckSplitByRow(ordered, /*declared=*/true));
     return ordered;
   }
 
@@ -52,23 +45,25 @@ class PartFinder {
 
   static Status NoData(const fs::path& folder, const Listing& listing) {
     for (const fs::path& file : listing.files) {
-      if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
+      if (std::optional<Status> refusal = ExplainFormat(file)) return *refusal;
     }
     return Error(Code::kInvalidArgument, folder,
                  " has no vectors.npy, deleted.npy, .npz or .safetensors file, or key and emb_vector pair");
   }
 
   Status AddPartFolder(const fs::path& subfolder) {
-    SHEAF_ASSIGN(const Listing listing, ListFolder(subfolder, input_.watch));
+    if (bystanders_.Skips(subfolder)) return {};
+    SHEAF_ASSIGN(const Listing listing, ListFolder(subfolder, watch_));
     const size_t before = arrays_;
     const PartName name = ParsePartName(subfolder.filename().string());
     if (name.number && name.stem.empty()) {
       series_["/"].insert(*name.number);
       SHEAF_TRY(AddFiles(listing, name.number));
+      unread_.insert(unread_.end(), listing.folders.begin(), listing.folders.end());
       return arrays_ > before ? Status() : NoData(subfolder, listing);
     }
     for (const fs::path& file : listing.files) {
-      if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
+      if (std::optional<Status> refusal = ExplainFormat(file)) return *refusal;
     }
     return Error(Code::kInvalidArgument, subfolder,
                  " is not a part of its table, which would be named like part-3-of-8");
@@ -76,18 +71,24 @@ class PartFinder {
 
   // `enclosing` is the number of the part's own folder, if the files are in one.
   Status AddFiles(const Listing& listing, const Number& enclosing) {
-    const std::vector<fs::path> tensor_files = TensorFilesIn(listing);
-    for (const fs::path& file : listing.files) {
+    bystanders_.AddNotData(listing.not_data);
+    std::vector<fs::path> files = listing.files;
+    std::erase_if(files, [&](const fs::path& file) { return bystanders_.Skips(file); });
+    const bool has_raw_vectors =
+        std::ranges::any_of(files, [](const fs::path& file) { return file.filename() == "emb_vector"; });
+    for (const fs::path& file : files) {
       if (file.extension() == ".npy") {
         SHEAF_TRY(AddNpy(file, enclosing));
-      } else if (std::ranges::binary_search(tensor_files, file)) {
-        SHEAF_TRY(AddTensors(file, enclosing));
       } else if (file.filename() == "emb_vector") {
         SHEAF_TRY(AddHugeCtr(file, enclosing));
-      } else {
-        skipped_.push_back(file);
+      } else if (!IsCheckpointFile(file) && !(has_raw_vectors && file.filename() == "key")) {
+        unread_.push_back(file);
       }
     }
+    // Inside a part's folder, the files of one checkpoint are a series of their own.
+    if (enclosing) SHEAF_TRY(CheckAllFilesPresent(files));
+    SHEAF_ASSIGN(std::vector<ArrayFile> tensors, ReadCheckpoint(files, watch_));
+    for (ArrayFile& tensor : tensors) SHEAF_TRY(AddTensor(std::move(tensor), enclosing));
     return {};
   }
 
@@ -103,16 +104,14 @@ class PartFinder {
     return Add(*role, std::move(array), NumberOf(name, enclosing));
   }
 
-  Status AddTensors(const fs::path& file, const Number& enclosing) {
-    SHEAF_ASSIGN(std::vector<ArrayFile> tensors, DescribeTensors(file));
-    const Number number = NumberOf(ParsePartName(file.stem().string()), enclosing);
-    for (ArrayFile& tensor : tensors) {
-      const std::optional<ArrayRole> role = ParseTensorName(tensor).role;
-      if (!role)
-        return Error(Code::kInvalidArgument, tensor.Name(), " is neither vectors nor named ids or deleted");
-      SHEAF_TRY(Add(*role, std::move(tensor), number));
-    }
-    return {};
+  Status AddTensor(ArrayFile tensor, const Number& enclosing) {
+    const Number number = NumberOf(ParsePartName(tensor.path.stem().string()), enclosing);
+    // The folder names the table, so a tied name adds nothing.
+    if (!tensor.tied_to.empty() || bystanders_.Skips(tensor)) return {};
+    const std::optional<ArrayRole> role = ParseTensorName(tensor).role;
+    if (!role)
+      return Error(Code::kInvalidArgument, tensor.Name(), " is neither vectors nor named ids or deleted");
+    return Add(*role, std::move(tensor), number);
   }
 
   Status AddHugeCtr(const fs::path& vectors_file, const Number& enclosing) {
@@ -150,24 +149,12 @@ class PartFinder {
     return {};
   }
 
-  // Skipping "ids.csv" is harmless only if the IDs are also in a file that was read.
-  Status CheckSkippedAreSpare() const {
-    for (const fs::path& file : skipped_) {
-      const std::optional<ArrayRole> role = IntendedRole(file);
-      const auto has_role = [&](const auto& numbered) { return (numbered.second.**role).has_value(); };
-      if (!role || std::ranges::any_of(parts_, has_role)) continue;
-      return Error(Code::kInvalidArgument, file,
-                   " seems to belong to its table, but is not in a format that Sheaf reads; save it as ",
-                   *role == &PartFiles::ids ? "ids" : "", ".npy, or remove it");
-    }
-    return {};
-  }
-
   fs::path folder_;
   uint32_t dim_;
-  Input& input_;
+  FileWatch& watch_;
+  Bystanders& bystanders_;
   size_t arrays_ = 0;
-  std::vector<fs::path> skipped_;
+  std::vector<fs::path> unread_;
   std::map<Number, PartFiles> parts_;
   // Names that differ only in their number. Each such series must be complete.
   std::map<std::string, std::set<PartNumber>> series_;
@@ -176,8 +163,8 @@ class PartFinder {
 }  // namespace
 
 Result<std::vector<PartFiles>> FindParts(const fs::path& folder, uint32_t dim, bool marked_finished,
-                                         Input& input) {
-  return PartFinder(folder, dim, input).Find(marked_finished);
+                                         FileWatch& watch, Bystanders& bystanders) {
+  return PartFinder(folder, dim, watch, bystanders).Find(marked_finished);
 }
 
 Result<std::vector<PartFiles>> PartsOfOneArray(const fs::path& file) {
@@ -185,17 +172,12 @@ Result<std::vector<PartFiles>> PartsOfOneArray(const fs::path& file) {
     return Error(Code::kInvalidArgument, file,
                  " is only one part of a table; give the folder of all the parts");
   }
-  std::error_code error;
-  const fs::path folder = file.has_parent_path() ? file.parent_path() : ".";
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
-    const fs::path& other = entry->path();
-    if (other.extension() != ".npy" || other.filename() == file.filename()) continue;
-    if (!SuggestsIds(other.filename().string())) continue;
-    return Error(Code::kInvalidArgument, other, " may hold the IDs of ", file,
-                 "; put them in a folder, as ids.npy and vectors.npy");
-  }
   SHEAF_ASSIGN(ArrayFile vectors, DescribeNpy(file));
   return std::vector{PartFiles{.vectors = std::move(vectors)}};
+}
+
+bool IsTablesOwnFile(const fs::path& file) {
+  return file.extension() == ".npy" || file.filename() == "emb_vector";
 }
 
 }  // namespace sheaf

@@ -6,16 +6,21 @@
 #include <vector>
 
 #include "base/status.h"
+#include "input/bystanders.h"
 #include "input/table_files.h"
 
 namespace sheaf {
 
-// The parts, in the order of their numbers, with none missing. `dim` is needed only for HugeCTR's files,
-// which have no header; 0 if it is not known. `marked_finished` says that a folder above has a file _SUCCESS.
+// The parts, in the order of their numbers, with none missing. Everything else in the folder must be on the
+// list of what cannot be data, or skipped. `dim` is needed only for HugeCTR's files, which have no header; 0
+// if it is not known. `marked_finished` says that a folder above has a file _SUCCESS.
 Result<std::vector<PartFiles>> FindParts(const std::filesystem::path& folder, uint32_t dim,
-                                         bool marked_finished, Input& input);
+                                         bool marked_finished, FileWatch& watch, Bystanders& bystanders);
 
-// A table that is one .npy file, whose row i has ID i. Fails if a file beside it suggests other IDs.
+// A table that is one .npy file, whose row i has ID i.
 Result<std::vector<PartFiles>> PartsOfOneArray(const std::filesystem::path& file);
+
+// Whether the name is of a file that belongs inside one table's folder.
+bool IsTablesOwnFile(const std::filesystem::path& file);
 
 }  // namespace sheaf

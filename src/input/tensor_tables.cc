@@ -1,9 +1,10 @@
 #include "input/tensor_tables.h"
 
 #include <algorithm>
+#include <cctype>
+#include <numeric>
 
-#include "input/listing.h"
-#include "input/table_choice.h"
+#include "input/checkpoint.h"
 
 namespace sheaf {
 namespace {
@@ -14,49 +15,46 @@ constexpr std::string_view kTorchRecPrefix = "embedding_bags.";
 
 bool HasRole(const Tensor& tensor, ArrayRole role) { return tensor.name.role == role; }
 
-// A writer that spreads a model over files keeps each tensor whole, but may part a table's IDs from its
-// vectors. Ranks that each write a file repeat the names instead.
-Result<std::vector<PartFiles>> GroupIntoParts(const std::vector<const Tensor*>& tensors) {
-  const bool repeats = std::ranges::any_of(tensors, [&](const Tensor* tensor) {
-    return std::ranges::count_if(
-               tensors, [&](const Tensor* other) { return HasRole(*other, *tensor->name.role); }) > 1;
-  });
-  std::map<std::optional<PartNumber>, PartFiles> numbered;
-  for (const Tensor* tensor : tensors) {
-    PartFiles& part = numbered[repeats ? tensor->file_number : std::nullopt];
-    SHEAF_TRY(AddToPart(part, *tensor->name.role, tensor->array));
-  }
-  std::vector<PartFiles> parts;
-  for (auto& [number, part] : numbered) parts.push_back(std::move(part));
-  return parts;
-}
-
 bool IsListOfIntegers(const ArrayLayout& layout) {
-  const bool column = layout.shape.size() == 2 && layout.columns() == 1 && layout.scalar.bytes > 2;
-  return layout.scalar.is_integer() && (layout.shape.size() == 1 || column);
+  const bool wide = layout.shape.size() == 2 && layout.scalar.bytes > 2;
+  return layout.scalar.is_integer() && (layout.shape.size() == 1 || wide);
 }
 
-// Skipping the IDs of a table would number its rows from 0, and nothing later could notice.
-Status CheckMaySkip(const ArrayFile& skipped, const std::string& table, const PartFiles& part) {
-  if (part.ids || !part.vectors || !IsListOfIntegers(skipped.layout)) return {};
-  const bool fits = skipped.layout.rows() == part.vectors->layout.rows() && SuggestsIds(skipped.tensor);
-  if (!fits && skipped.tensor.find(table) == std::string::npos) return {};
-  if (skipped.tensor.find("_mch_") != std::string::npos) {
-    return Error(Code::kInvalidArgument, skipped.Name(), " may hold the IDs of table '", table,
-                 "', which has managed collisions; save the raw IDs as '", table,
-                 ".ids' and their rows, in the same order, as '", table, ".weight'");
-  }
-  return Error(Code::kInvalidArgument, skipped.Name(), " may hold the IDs of table '", table, "'; name it '",
-               table, ".ids', or remove it");
+// Only "3-of-8" marks a part here: "model-2" may as well be a model's own name.
+PartName NameOfFile(const fs::path& file) {
+  PartName name = ParsePartName(file.stem().string());
+  return name.number && name.number->count == 0 ? PartName{.stem = file.stem().string()} : name;
 }
 
-// Whether the tensors are named only for what they are, with no table's name.
-bool AreOneUnnamedTable(std::span<const ArrayFile> tensors) {
+// The files whose tensors are named only for what they are, with no table's name.
+std::set<fs::path> FilesOfOneUnnamedTable(const std::vector<ArrayFile>& arrays) {
   const auto is_list = [](const ArrayFile& one) { return one.tensor == "ids" || one.tensor == "deleted"; };
-  return std::ranges::any_of(tensors, is_list) && std::ranges::all_of(tensors, [&](const ArrayFile& one) {
-           return is_list(one) || one.tensor == "vectors" || one.tensor == "weight" ||
-                  one.tensor == "embeddings";
-         });
+  std::set<fs::path> files;
+  for (const ArrayFile& one : arrays) {
+    if (is_list(one)) files.insert(one.path);
+  }
+  for (const ArrayFile& one : arrays) {
+    if (!is_list(one) && one.tensor != "vectors" && one.tensor != "weight" && one.tensor != "embeddings")
+      files.erase(one.path);
+  }
+  return files;
+}
+
+// "ema.embedding_bags.user" and "model.embedding_bags.user" are two tables.
+void SeparateNamesakes(std::vector<Tensor>& tensors) {
+  std::map<std::string, std::set<std::string>> modules;
+  for (const Tensor& tensor : tensors) {
+    if (HasRole(tensor, &PartFiles::vectors)) modules[tensor.name.table].insert(tensor.name.module);
+  }
+  for (Tensor& tensor : tensors) {
+    tensor.has_namesake = modules[tensor.name.table].size() > 1;
+    if (tensor.has_namesake) tensor.name.table = tensor.name.module;
+  }
+}
+
+std::string WithoutDigits(std::string name) {
+  std::erase_if(name, [](unsigned char c) { return std::isdigit(c) != 0; });
+  return name;
 }
 
 }  // namespace
@@ -84,33 +82,34 @@ TensorName ParseTensorName(const ArrayFile& tensor) {
   std::optional<ArrayRole> role = RoleNamed(last == "weight_id" ? "ids" : last);
   if ((role || last == "weight") && dot != std::string_view::npos) table = table.substr(0, dot);
   if (!role && tensor.layout.shape.size() == 2) role = &PartFiles::vectors;
+  const std::string_view module = table;
   if (const size_t at = table.rfind(kTorchRecPrefix); at != std::string_view::npos) {
     table.remove_prefix(at + kTorchRecPrefix.size());
   }
-  return {.table = std::string(table), .role = role};
+  return {.table = std::string(table), .module = std::string(module), .role = role};
 }
 
-Result<std::vector<Tensor>> ReadTensors(std::span<const fs::path> files) {
+std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays) {
+  const std::set<fs::path> unnamed = FilesOfOneUnnamedTable(arrays);
   std::vector<Tensor> tensors;
-  std::map<std::string, std::vector<PartNumber>> series;
-  for (const fs::path& file : files) {
-    // Only "3-of-8" marks a part here: "model-2" may as well be a model's own name.
-    PartName file_name = ParsePartName(file.stem().string());
-    if (file_name.number && file_name.number->count == 0) file_name = {.stem = file.stem().string()};
-    if (file_name.number) series[file_name.stem].push_back(*file_name.number);
+  for (const ArrayFile& array : arrays) {
+    Tensor& tensor = tensors.emplace_back(Tensor{ParseTensorName(array), array, NameOfFile(array.path)});
+    if (unnamed.contains(array.path)) tensor.name.table = tensor.name.module = tensor.file.stem;
+  }
+  SeparateNamesakes(tensors);
+  return tensors;
+}
 
-    SHEAF_ASSIGN(std::vector<ArrayFile> arrays, DescribeTensors(file));
-    const bool unnamed = AreOneUnnamedTable(arrays);
-    for (ArrayFile& array : arrays) {
-      TensorName name = ParseTensorName(array);
-      if (unnamed) name.table = file_name.stem;
-      tensors.push_back({std::move(name), std::move(array), file_name.number});
-    }
+Status CheckAllFilesPresent(std::span<const fs::path> files) {
+  std::map<fs::path, std::set<PartNumber>> series;
+  for (const fs::path& file : files) {
+    const PartName name = NameOfFile(file);
+    if (IsTensorFile(file) && name.number) series[file.parent_path() / name.stem].insert(*name.number);
   }
   for (const auto& [stem, numbers] : series) {
-    SHEAF_TRY(CheckAllPartsPresent(files[0].parent_path() / stem, numbers, false));
+    SHEAF_TRY(CheckAllPartsPresent(stem, std::vector(numbers.begin(), numbers.end()), false));
   }
-  return tensors;
+  return {};
 }
 
 std::set<std::string> TablesAmong(std::span<const Tensor> tensors) {
@@ -122,30 +121,78 @@ std::set<std::string> TablesAmong(std::span<const Tensor> tensors) {
   return tables;
 }
 
-Result<std::map<std::string, std::vector<PartFiles>>> GroupTensors(std::span<const Tensor> tensors,
-                                                                   const std::set<std::string>& only) {
-  const std::set<std::string> possible = TablesAmong(tensors);
-  std::map<std::string, std::vector<const Tensor*>> by_table;
-  std::vector<const ArrayFile*> strays;
+Status CheckTiesKeepIds(std::span<const Tensor> members, std::span<const Tensor> all) {
+  if (std::ranges::any_of(members, [](const Tensor& tensor) { return HasRole(tensor, &PartFiles::ids); }))
+    return {};
+  const auto shares_bytes = [&](const Tensor& other) {
+    return std::ranges::any_of(members, [&](const Tensor& member) {
+      return member.array.tied_to == other.array.tensor || other.array.tied_to == member.array.tensor;
+    });
+  };
+  for (const Tensor& other : all) {
+    if (!HasRole(other, &PartFiles::vectors) || !shares_bytes(other)) continue;
+    for (const Tensor& ids : all) {
+      if (!HasRole(ids, &PartFiles::ids) || ids.name.table != other.name.table) continue;
+      return Error(Code::kInvalidArgument, members[0].array.Name(), " is tied to table '", other.name.table,
+                   "', which has IDs; save them as '", members[0].name.table, ".ids' too");
+    }
+  }
+  return {};
+}
+
+// A writer that spreads a model over files keeps each tensor whole, but may part a table's IDs from its
+// vectors. Ranks that each write a file repeat the names instead.
+Result<std::vector<PartFiles>> GroupIntoParts(std::span<const Tensor> tensors) {
+  const auto count = [&](ArrayRole role) {
+    return std::ranges::count_if(tensors, [&](const Tensor& tensor) { return HasRole(tensor, role); });
+  };
+  const bool repeats =
+      std::max({count(&PartFiles::ids), count(&PartFiles::vectors), count(&PartFiles::deleted)}) > 1;
+  std::map<std::optional<PartNumber>, PartFiles> numbered;
+  const Tensor* first = nullptr;
   for (const Tensor& tensor : tensors) {
-    if (tensor.name.role && (only.empty() || only.contains(tensor.name.table))) {
-      by_table[tensor.name.table].push_back(&tensor);
-    } else if (only.empty()) {
-      return Error(Code::kInvalidArgument, tensor.array.Name(),
-                   " is not a table's vectors, .ids or .deleted; choose the tables with --table, from ",
-                   ListOfTables(possible));
-    } else if (!tensor.name.role || !possible.contains(tensor.name.table)) {
-      strays.push_back(&tensor.array);
+    if (HasRole(tensor, &PartFiles::vectors)) {
+      if (first == nullptr) first = &tensor;
+      if (tensor.file.stem != first->file.stem || !tensor.file.number != !first->file.number ||
+          tensor.array.tensor != first->array.tensor) {
+        return Error(Code::kInvalidArgument, first->array.Name(), " and ", tensor.array.Name(),
+                     " are both table '", tensor.name.table,
+                     "', and not parts of one export; remove whichever is stale");
+      }
     }
+    SHEAF_TRY(
+        AddToPart(numbered[repeats ? tensor.file.number : std::nullopt], *tensor.name.role, tensor.array));
   }
-  std::map<std::string, std::vector<PartFiles>> tables;
-  for (const auto& [name, members] : by_table) {
-    SHEAF_ASSIGN(tables[name], GroupIntoParts(members));
-    for (const PartFiles& part : tables[name]) {
-      for (const ArrayFile* stray : strays) SHEAF_TRY(CheckMaySkip(*stray, name, part));
+  std::vector<PartFiles> parts;
+  for (auto& [number, part] : numbered) parts.push_back(std::move(part));
+  SHEAF_TRY(CheckSplitByRow(parts, /*declared=*/false));
+  return parts;
+}
+
+Status CheckSplitByRow(std::span<const PartFiles> parts, bool declared) {
+  const ArrayFile* first = nullptr;
+  std::map<uint64_t, size_t> parts_by_rows;
+  for (const PartFiles& part : parts) {
+    if (!part.vectors || part.vectors->tensor.empty()) continue;
+    if (first == nullptr) first = &*part.vectors;
+    if (WithoutDigits(part.vectors->tensor) != WithoutDigits(first->tensor)) {
+      return Error(Code::kInvalidArgument, first->Name(), " and ", part.vectors->Name(),
+                   " are different tensors, and so not parts of one table");
     }
+    // With IDs, pieces of one row are found as duplicates.
+    if (!part.ids && part.vectors->layout.rows() > 0) ++parts_by_rows[part.vectors->layout.rows()];
   }
-  return tables;
+  // Split into k groups of columns, or copied k times, a tensor has each count of rows in a multiple of k
+  // parts.
+  size_t groups = 0;
+  for (const auto& [rows, count] : parts_by_rows) groups = std::gcd(groups, count);
+  if (groups < 2 || first->tensor.ends_with("vectors") || (declared && !first->tensor.ends_with("weight")))
+    return {};
+  return Error(
+      Code::kInvalidArgument, first->Name(),
+      " has as many rows in another file, and no IDs, so it may be split by column or copied, and not "
+      "split by row. Join the pieces, save each with its .ids, or, if they are consecutive rows, name them "
+      ".vectors");
 }
 
 }  // namespace sheaf

@@ -24,6 +24,7 @@ Status AddToPart(PartFiles& part, ArrayRole role, ArrayFile array);
 
 struct TensorName {
   std::string table;
+  std::string module;             // The same before TorchRec's prefix was taken off.
   std::optional<ArrayRole> role;  // None for a tensor that cannot belong to a table, such as a bias.
 };
 
@@ -34,19 +35,28 @@ TensorName ParseTensorName(const ArrayFile& tensor);
 struct Tensor {
   TensorName name;
   ArrayFile array;
-  std::optional<PartNumber> file_number;
+  PartName file;
+  bool has_namesake = false;  // Another module's table has the same short name, so both keep their long ones.
 };
 
-// The tensors in these files of one folder. A file of just "ids" and "vectors" is the table that
-// the file is named after.
-Result<std::vector<Tensor>> ReadTensors(std::span<const std::filesystem::path> files);
+// Names the tensors of one folder. A file of just "ids" and "vectors" is the table that the file is named
+// after.
+std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays);
+
+// Fails if a file named like "model-1-of-4" lacks one of its fellows.
+Status CheckAllFilesPresent(std::span<const std::filesystem::path> files);
 
 // The names of the tables that the tensors could make.
 std::set<std::string> TablesAmong(std::span<const Tensor> tensors);
 
-// If `only` is empty, every tensor must belong to a table. Otherwise the other tables and the dense layers
-// are skipped, but nothing that may hold a chosen table's IDs.
-Result<std::map<std::string, std::vector<PartFiles>>> GroupTensors(std::span<const Tensor> tensors,
-                                                                   const std::set<std::string>& only);
+// Fails if `members` have no IDs, and their vectors are tied to those of a table among `all` that has.
+Status CheckTiesKeepIds(std::span<const Tensor> members, std::span<const Tensor> all);
+
+// The parts of the table that these tensors make. Each has a role.
+Result<std::vector<PartFiles>> GroupIntoParts(std::span<const Tensor> tensors);
+
+// Fails if the parts' vectors may be anything but different rows of one tensor. `declared` says that the
+// caller put them into a table's folder as its parts.
+Status CheckSplitByRow(std::span<const PartFiles> parts, bool declared);
 
 }  // namespace sheaf

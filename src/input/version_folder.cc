@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "input/bystanders.h"
+#include "input/checkpoint.h"
 #include "input/listing.h"
 #include "input/table_choice.h"
 #include "input/table_folder.h"
@@ -13,78 +15,157 @@ namespace {
 
 namespace fs = std::filesystem;
 
-using PartsByTable = std::map<std::string, std::vector<PartFiles>>;
+struct FoundTable {
+  std::string source;  // Its name in the files.
+  std::vector<PartFiles> parts;
+};
+using PartsByTable = std::map<std::string, FoundTable>;
 
 constexpr std::string_view kLayout = "the layout is PATH/<table>/ids.npy and PATH/<table>/vectors.npy";
 
-Result<Listing> ListInput(const fs::path& path, Input& input) {
-  std::error_code error;
-  const fs::file_status status = fs::status(path, error);
-  if (error) return Error(Code::kNotFound, "cannot read ", path, ": ", error.message());
-  if (fs::is_directory(status)) return ListFolder(path, input.watch);
-  return Listing{.files = {path}};
-}
+// Sorts everything under one path into tables and bystanders.
+class TableFinder {
+ public:
+  TableFinder(const fs::path& path, const FolderOptions& options, FileWatch& watch, Bystanders& bystanders)
+      : path_(path), options_(options), watch_(watch), bystanders_(bystanders) {}
 
-// PATH is a table's own folder or array, and not a version folder.
-Result<PartsByTable> OneTable(const fs::path& path, const std::string& name, const FolderOptions& options,
-                              Input& input) {
-  PartsByTable tables;
-  std::error_code ignored;
-  const bool folder = fs::is_directory(path, ignored);
-  if (!folder && path.extension() != ".npy") {
-    return Error(Code::kInvalidArgument, path, " is only half of a table; give its folder");
+  Result<PartsByTable> Find() {
+    SHEAF_TRY(List());
+    if (options_.only.size() == 1 && listing_.folders.empty() &&
+        std::ranges::any_of(listing_.files, IsTablesOwnFile) &&
+        std::ranges::none_of(listing_.files,
+                             [](const fs::path& file) { return file.extension() == ".safetensors"; })) {
+      return OneTable(*options_.only.begin());
+    }
+    TakeSkipped();
+    SHEAF_TRY(CheckAllFilesPresent(listing_.files));
+    SHEAF_ASSIGN(std::vector<ArrayFile> arrays, ReadCheckpoint(listing_.files, watch_));
+    std::erase_if(arrays, [&](const ArrayFile& array) { return bystanders_.Skips(array); });
+    const std::vector<Tensor> tensors = NameTensors(arrays);
+    std::set<std::string> found = TablesAmong(tensors);
+    for (const fs::path& folder : listing_.folders) found.insert(folder.filename().string());
+    if (options_.only.empty() || found.empty()) SHEAF_TRY(CheckNoneLoose(found.empty()));
+    if (found.empty() && tensors.empty()) return NoTables();
+
+    auto names = ChooseTables(options_.only, found);
+    if (!names.ok()) return names.status().Within(path_.string());
+    names_ = *std::move(names);
+    SHEAF_TRY(AddTensors(tensors));
+    for (const fs::path& folder : listing_.folders) SHEAF_TRY(AddFolder(folder));
+    for (const fs::path& file : listing_.files) {
+      if (IsCheckpointFile(file)) continue;
+      if (names_.empty()) return bystanders_.Refuse(file);
+      bystanders_.AddFile(file);
+    }
+    return std::move(tables_);
   }
-  SHEAF_ASSIGN(tables[name], folder ? FindParts(path, options.dims.For(name).value_or(0), false, input)
-                                    : PartsOfOneArray(path));
-  return tables;
-}
 
-Status NoTables(const fs::path& path, const Listing& listing) {
-  for (const fs::path& file : listing.files) {
-    if (std::optional<Status> refusal = ExplainUnreadable(file)) return *refusal;
+ private:
+  Status List() {
+    std::error_code error;
+    is_folder_ = fs::is_directory(path_, error);
+    if (error) return Error(Code::kNotFound, "cannot read ", path_, ": ", error.message());
+    if (is_folder_) {
+      SHEAF_ASSIGN(listing_, ListFolder(path_, watch_));
+      return {};
+    }
+    listing_.files = {path_};
+    return bystanders_.AddNeighbours(path_);
   }
-  return Error(Code::kInvalidArgument, path, " holds no tables; ", kLayout);
-}
 
-Result<PartsByTable> FindTables(const fs::path& path, const FolderOptions& options, Input& input) {
-  SHEAF_ASSIGN(const Listing listing, ListInput(path, input));
-  SHEAF_ASSIGN(const std::vector<Tensor> tensors, ReadTensors(TensorFilesIn(listing)));
-  std::set<std::string> found = TablesAmong(tensors);
-  for (const fs::path& folder : listing.folders) found.insert(folder.filename().string());
+  void TakeSkipped() {
+    bystanders_.AddNotData(listing_.not_data);
+    const auto skips = [&](const fs::path& entry) { return is_folder_ && bystanders_.Skips(entry); };
+    std::erase_if(listing_.files, skips);
+    std::erase_if(listing_.folders, skips);
+  }
 
-  // Skipping such a file would publish a version without its table.
-  const auto loose = std::ranges::find_if(listing.files, IsTablesOwnFile);
-  if (loose != listing.files.end() && (options.only.empty() || found.empty())) {
-    if (options.only.size() == 1) return OneTable(path, *options.only.begin(), options, input);
+  // The path is a table's own folder or array, and not a version folder.
+  Result<PartsByTable> OneTable(const std::string& name) {
+    if (!is_folder_ && path_.extension() != ".npy") {
+      return Error(Code::kInvalidArgument, path_, " is only half of a table; give its folder");
+    }
+    tables_[name].source = name;
+    SHEAF_ASSIGN(tables_[name].parts, is_folder_ ? PartsIn(path_, name) : PartsOfOneArray(path_));
+    return std::move(tables_);
+  }
+
+  Result<std::vector<PartFiles>> PartsIn(const fs::path& folder, const std::string& name) {
+    return FindParts(folder, options_.dims.For(name).value_or(0), listing_.marked_finished, watch_,
+                     bystanders_);
+  }
+
+  Status CheckNoneLoose(bool alone) const {
+    const auto loose = std::ranges::find_if(listing_.files, IsTablesOwnFile);
+    if (loose == listing_.files.end()) return {};
     return Error(Code::kInvalidArgument, *loose, " is not inside a table's folder; ", kLayout,
-                 found.empty() ? ". If PATH is one table, name it with --table" : "");
+                 alone ? ". If PATH is one table, name it with --table" : "");
   }
-  if (found.empty() && tensors.empty()) return NoTables(path, listing);
 
-  const auto names = ChooseTables(options.only, found);
-  if (!names.ok()) return names.status().Within(path.string());
-  std::set<std::string> sources;
-  for (const auto& [source, name] : *names) sources.insert(source);
-  const auto name_of = [&](const std::string& source) {
-    return sources.empty() ? source : names->at(source);
-  };
+  Status NoTables() const {
+    for (const fs::path& file : listing_.files) {
+      if (std::optional<Status> refusal = ExplainFormat(file)) return *refusal;
+    }
+    return Error(Code::kInvalidArgument, path_, " holds no tables; ", kLayout);
+  }
 
-  PartsByTable tables;
-  SHEAF_ASSIGN(PartsByTable of_tensors, GroupTensors(tensors, sources));
-  for (auto& [source, parts] : of_tensors) tables[name_of(source)] = std::move(parts);
-  for (const fs::path& folder : listing.folders) {
+  bool IsChosen(const std::string& source) const { return names_.empty() || names_.contains(source); }
+  const std::string& NameOf(const std::string& source) const {
+    return names_.empty() ? source : names_.at(source);
+  }
+
+  Status AddTensors(const std::vector<Tensor>& tensors) {
+    const std::set<std::string> possible = TablesAmong(tensors);
+    std::map<std::string, std::vector<Tensor>> by_table;
+    for (const Tensor& tensor : tensors) {
+      if (names_.empty() && (!tensor.name.role || tensor.has_namesake)) {
+        return Error(Code::kInvalidArgument, tensor.array.Name(),
+                     tensor.has_namesake ? " is one of several tables with the same short name"
+                                         : " is not a table's vectors, .ids or .deleted",
+                     "; choose the tables with --table, from ", ListOfTables(possible));
+      }
+      if (tensor.name.role && IsChosen(tensor.name.table)) {
+        by_table[tensor.name.table].push_back(tensor);
+      } else {
+        bystanders_.AddTensor(tensor.array, tensor.name.role && possible.contains(tensor.name.table));
+      }
+    }
+    for (const std::string& table : possible) {
+      if (!IsChosen(table)) bystanders_.AddTable(table);
+    }
+    for (const auto& [source, members] : by_table) {
+      SHEAF_TRY(CheckTiesKeepIds(members, tensors));
+      tables_[NameOf(source)].source = source;
+      SHEAF_ASSIGN(tables_[NameOf(source)].parts, GroupIntoParts(members));
+    }
+    return {};
+  }
+
+  Status AddFolder(const fs::path& folder) {
     const std::string source = folder.filename().string();
-    if (!sources.empty() && !sources.contains(source)) continue;
-    if (of_tensors.contains(source)) {
+    if (!IsChosen(source)) {
+      bystanders_.AddFolder(folder);
+      return {};
+    }
+    if (source.starts_with('.')) return bystanders_.Refuse(folder);
+    const auto [table, is_new] = tables_.emplace(NameOf(source), FoundTable{.source = source});
+    if (!is_new) {
       return Error(Code::kInvalidArgument, "table '", source, "' is both the folder ", folder,
                    " and a tensor beside it");
     }
-    const std::string name = name_of(source);
-    SHEAF_ASSIGN(tables[name],
-                 FindParts(folder, options.dims.For(name).value_or(0), listing.marked_finished, input));
+    SHEAF_ASSIGN(table->second.parts, PartsIn(folder, table->first));
+    return {};
   }
-  return tables;
-}
+
+  const fs::path& path_;
+  const FolderOptions& options_;
+  FileWatch& watch_;
+  Bystanders& bystanders_;
+  bool is_folder_ = false;
+  Listing listing_;
+  std::map<std::string, std::string> names_;  // From source to name; empty if every table is chosen.
+  PartsByTable tables_;
+};
 
 Status CheckNamedTablesExist(const fs::path& path, const PartsByTable& found, const FolderOptions& options) {
   std::set<std::string> named;
@@ -143,18 +224,64 @@ Status CheckAndWatch(const std::vector<PartFiles>& parts, Input& input) {
   return {};
 }
 
+// A declaration for all tables is meant for those that need it. Among several, tables of 16-bit integers may
+// be just that, so it covers them only if they are all uint16.
+Status CheckNoneIsRetyped(const PartsByTable& found, const FolderOptions& options) {
+  if (!options.types.all) return {};
+  std::map<std::string, const ArrayFile*> untyped;
+  for (const auto& [name, table] : found) {
+    for (const PartFiles& part : table.parts) {
+      if (part.vectors && !options.types.named.contains(name) &&
+          NeedsDeclaration(part.vectors->layout.scalar))
+        untyped.emplace(name, &*part.vectors);
+    }
+  }
+  const bool all_unsigned = std::ranges::all_of(
+      untyped, [](const auto& each) { return each.second->layout.scalar.kind == ScalarKind::kUnsigned; });
+  for (const auto& [name, vectors] : untyped) {
+    // safetensors has types for both kinds of 16-bit float, so its integers are meant as integers.
+    const bool meant = vectors->path.extension() != ".safetensors" && (untyped.size() == 1 || all_unsigned);
+    if (meant || !vectors->layout.scalar.is_integer()) continue;
+    const std::string_view type = ElementTypeName(*options.types.all);
+    return Error(Code::kInvalidArgument, vectors->Name(), " holds ", vectors->layout.scalar.Name(),
+                 ", which Sheaf does not store; if these are the bits of ", type,
+                 ", say so by name: --dtype ", name, "=", type);
+  }
+  return {};
+}
+
+// "user.weight_scale" has a row for each of "user", under the same IDs.
+Status CheckScalesHaveIds(const std::vector<InputTable>& tables) {
+  for (const InputTable& scales : tables) {
+    if (!scales.numbered) continue;
+    for (const InputTable& table : tables) {
+      if (table.numbered || table.rows != scales.rows || !scales.name.starts_with(table.name)) continue;
+      if (scales.name[table.name.size()] != '.' && !SpeaksOfScales(WordsOf(scales.name))) continue;
+      return Error(Code::kInvalidArgument, scales.origin, " has a row for each of table '", table.name,
+                   "', but not its IDs; save them for '", scales.name, "' too");
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& options) {
   Input input{.delta = options.delta};
-  SHEAF_ASSIGN(PartsByTable found, FindTables(path, options, input));
+  Bystanders bystanders(options.skip);
+  SHEAF_ASSIGN(PartsByTable found, TableFinder(path, options, input.watch, bystanders).Find());
   SHEAF_TRY(CheckNamedTablesExist(path, found, options));
-  for (auto& [name, parts] : found) {
+  SHEAF_TRY(CheckNoneIsRetyped(found, options));
+  for (auto& [name, table] : found) {
     SHEAF_TRY(ValidateTableName(name).Within(path.string()));
-    SHEAF_TRY(CheckAndWatch(parts, input));
-    SHEAF_ASSIGN(input.tables.emplace_back(), AssembleTable(name, std::move(parts), options.types.For(name)));
+    SHEAF_TRY(CheckAndWatch(table.parts, input));
+    SHEAF_ASSIGN(input.tables.emplace_back(),
+                 AssembleTable(name, std::move(table.parts), options.types.For(name)));
+    SHEAF_TRY(bystanders.CheckNoneBelongsTo(input.tables.back(), table.source, options.delta));
   }
   SHEAF_TRY(CheckDeclarations(input.tables, options));
+  SHEAF_TRY(CheckScalesHaveIds(input.tables));
+  input.passed_over = bystanders.Notices();
   return input;
 }
 

@@ -52,8 +52,8 @@ TEST(VersionFolderTest, ReadsTablesWithAndWithoutIdsAmongStrayFiles) {
       .Put("a/vectors.npy", PairsNpy("abcd"))
       .Put("b/vectors.npy", PairsNpy("efgh"));
   for (const char* stray :
-       {".DS_Store", "_SUCCESS", "README.md", "a/._ids.npy", "a/.vectors.npy.crc", "a/meta.json",
-        "__MACOSX/a/x", ".ipynb_checkpoints/x", "a/optimizer.pt", "a/ids.csv", "_temporary/0/x"}) {
+       {"_temporary/0/x", ".DS_Store", "README.md", "a/._ids.npy", "a/.vectors.npy.crc", "a/meta.json",
+        "__MACOSX/a/x", ".ipynb_checkpoints/x", "a/optimizer.pt", "_SUCCESS"}) {
     folder.Put(stray, "junk");
   }
   EXPECT_EQ(Contents(folder), "a: 7=ab 18446744073709551615=cd; b: 0=ef 1=gh");
@@ -79,9 +79,9 @@ TEST(VersionFolderTest, RefusesATableThatWouldBeServedWrongly) {
   EXPECT_THAT(with("ids.npy", IdsNpy({5, 6})), AllOf(HasSubstr("ids.npy has 2 IDs"), HasSubstr("1 vectors")));
   EXPECT_THAT(with("ids.npy", Npy("<U1", "1,", "abcd")), HasSubstr("ids.npy holds strings"));
   EXPECT_THAT(with("ids.npy", Npy("<f4", "1,", "abcd")), HasSubstr("floating-point IDs"));
-  EXPECT_THAT(with("IDs.npy.gz", ""), HasSubstr("not in a format"));
+  EXPECT_THAT(with("IDs.npy.gz", ""), HasSubstr("would not be read"));
   for (const char* ids : {"keys.csv", "user_ids.txt", "id2idx.json", "vocab.txt"}) {
-    EXPECT_THAT(with(ids, "5"), HasSubstr("save it as ids.npy"));
+    EXPECT_THAT(with(ids, "5"), HasSubstr(Cat("--skip ", ids)));
   }
   EXPECT_THAT(with("ids.npy.tmp", ""), HasSubstr("unfinished"));
   EXPECT_THAT(with("_temporary/0/x", ""), HasSubstr("unfinished"));
@@ -218,8 +218,8 @@ TEST(VersionFolderTest, ShardedSafetensorsMustAllBeThere) {
              Safetensors({{"a", "U8", "1,2", "ab"}, {"b", "U8", "1,2", "cd"}}));
   EXPECT_THAT(Contents(folder), HasSubstr("lacks part"));
   folder.Put("model-00002-of-00002.safetensors",
-             Safetensors({{"a.ids", "U8", "1", "\x05"}, {"b", "U8", "1,2", "ef"}}));
-  EXPECT_EQ(Contents(folder), "a: 5=ab; b: 0=cd 1=ef");
+             Safetensors({{"a.ids", "U8", "1", "\x05"}, {"b", "U8", "2,2", "efgh"}}));
+  EXPECT_EQ(Contents(folder), "a: 5=ab; b: 0=cd 1=ef 2=gh");
 }
 
 TEST(VersionFolderTest, HugeCtrFilesNeedTheirDimension) {

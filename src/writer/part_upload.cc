@@ -88,9 +88,10 @@ Status PartUpload::Delete(std::string_view table, std::span<const uint64_t> ids)
 }
 
 Status PartUpload::WriteFolder(const std::string& path, const FolderOptions& options) {
-  FolderOptions any_change = options;
-  any_change.delta = true;  // The draft says which tables may have deletes.
-  SHEAF_ASSIGN(const Input input, ScanVersionFolder(path, any_change));
+  FolderOptions as_drafted = options;
+  as_drafted.delta = std::ranges::any_of(
+      draft_.tables, [](const DraftTable& table) { return table.change == ChangeKind::kPatch; });
+  SHEAF_ASSIGN(const Input input, ScanVersionFolder(path, as_drafted));
   SHEAF_TRY(link_->Admit(input));
   return WriteInput(input);
 }

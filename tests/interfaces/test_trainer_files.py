@@ -112,9 +112,11 @@ def test_npz_files(
     np.savez_compressed(file, ids=ids, vectors=vectors)
     assert "np.savez_compressed" in refusal(cluster, "publish", file)
 
-    # Beside a table's folder it is a stray file, and inside one it is that table.
+    # Beside a table's folder it could be that table's IDs, and inside one it is that table.
     (tmp_path / table).mkdir()
     (tmp_path / table / "rows.npz").write_bytes(whole)
+    assert file.name in refusal(cluster, "verify", tmp_path)
+    file.unlink()
     assert sheaf(cluster, "verify", tmp_path)["matches"]
 
 

@@ -57,11 +57,13 @@ void FolderFlags::AddTo(Command& command) {
   command.Option("--dtype", &types, "[TABLE=]TYPE: what untyped files hold, such as bfloat16. Never converts")
       .Option("--dim", &dims, "[TABLE=]N: the dimension of HugeCTR's emb_vector files")
       .Option("--table", &tables,
-              "NAME[=SOURCE]: read only this table from PATH, or rename it; may be repeated");
+              "NAME[=SOURCE]: read only this table from PATH, or rename it; may be repeated")
+      .Option("--skip", &skip, "PATTERN: pass over files, folders and tensors so named; may be repeated");
 }
 
 Result<FolderOptions> FolderFlags::Parse(bool delta) const {
-  FolderOptions options{.delta = delta, .only = {tables.begin(), tables.end()}};
+  FolderOptions options{
+      .delta = delta, .only = {tables.begin(), tables.end()}, .skip = {skip.begin(), skip.end()}};
   SHEAF_ASSIGN(options.types, ParsePerTable("--dtype", types, ParseElementType));
   SHEAF_ASSIGN(options.dims, ParsePerTable("--dim", dims, ParseDim));
   return options;

@@ -17,8 +17,9 @@ struct FolderFlags {
   std::vector<std::string> types;
   std::vector<std::string> dims;
   std::vector<std::string> tables;
+  std::vector<std::string> skip;
 
-  // Adds --dtype, --dim and --table.
+  // Adds --dtype, --dim, --table and --skip.
   void AddTo(Command& command);
   Result<FolderOptions> Parse(bool delta) const;
 };

@@ -1,0 +1,143 @@
+#include "input/checkpoint.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+
+#include "input/not_data.h"
+#include "input/part_names.h"
+#include "input/words.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+using Notes = std::map<std::string, std::string>;
+
+constexpr std::string_view kIndexEnding = ".safetensors.index.json";
+constexpr std::string_view kShardingNote = "DCP_SHARDING_INFO";
+
+// torch.distributed.checkpoint records where each tensor starts, but neither its whole shape nor the number
+// of ranks. So nothing could show that the last piece is there.
+bool IsOneRanksPiece(const ArrayFile& array, const Json& sharding) {
+  if (array.path.filename().string().starts_with("shard-") || !sharding.is_object()) return true;
+  const auto entry = sharding.find(array.tensor);
+  if (entry == sharding.end()) return false;
+  const auto offsets = entry->find("saved_offsets");
+  return offsets == entry->end() || std::ranges::any_of(*offsets, [](const Json& at) { return at != 0; });
+}
+
+bool ChangesMeaning(const ArrayFile& array, const std::string& key, const std::string& value) {
+  const Words words = WordsOf(key);
+  const bool is_list =
+      value.starts_with('[') || value.starts_with('{') || value.find(',') != std::string::npos;
+  return (SpeaksOfOffsets(words) && value != "0") || (is_list && SpeaksOfIds(words)) ||
+         ListsIntegers(value) || (SpeaksOfScales(words) && array.layout.scalar.bytes == 1);
+}
+
+void ApplyNotes(TensorFile& file) {
+  for (const auto& [key, value] : file.notes) {
+    const Json sharding =
+        key == kShardingNote ? Json::parse(value, nullptr, /*allow_exceptions=*/false) : Json();
+    for (ArrayFile& array : file.arrays) {
+      if (key == kShardingNote) {
+        if (!IsOneRanksPiece(array, sharding)) continue;
+        array.objection =
+            "is one rank's piece of a tensor, and nothing records how many pieces there are; consolidate the "
+            "checkpoint first";
+      } else if (ChangesMeaning(array, key, value)) {
+        array.objection =
+            Cat("has the note '", key,
+                "' in its file's header, which Sheaf cannot apply; save what it says as tensors");
+      }
+    }
+  }
+}
+
+// Returns the index's own notes.
+Result<Notes> CheckIndex(const fs::path& path, const std::vector<ArrayFile>& arrays) {
+  SHEAF_ASSIGN(const std::string text, ReadFile(path.string()));
+  const Json index = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  const auto places = index.find("weight_map");
+  if (places == index.end() || !places->is_object() || !std::ranges::all_of(*places, &Json::is_string))
+    return Error(Code::kInvalidArgument, path, " is not an index with a weight_map");
+
+  const std::string name = path.filename().string();
+  const std::string stem = name.substr(0, name.size() - kIndexEnding.size());
+  const auto files = places->get<Notes>();
+  Notes unseen = files;
+  for (const ArrayFile& array : arrays) {
+    const auto place = files.find(array.tensor);
+    if (place != files.end() && array.path.filename() == place->second) {
+      unseen.erase(array.tensor);
+    } else if (place != files.end() || ParsePartName(array.path.stem().string()).stem == stem) {
+      return Error(Code::kInvalidArgument, array.Name(), " is not listed there by ", path,
+                   "; remove whichever is left from an earlier export");
+    }
+  }
+  if (!unseen.empty()) {
+    return Error(Code::kInvalidArgument, path, " places '", unseen.begin()->first, "' in ",
+                 unseen.begin()->second, ", which is missing or lacks it");
+  }
+  Notes notes;
+  const auto metadata = index.find("metadata");
+  if (metadata == index.end()) return notes;
+  for (const auto& [key, value] : metadata->items()) {
+    if (value.is_string()) notes[key] = value.get<std::string>();
+  }
+  return notes;
+}
+
+// safetensors' save_model stores a shared tensor once, and notes each other name with the one that it kept.
+void AddTiedNames(const Notes& notes, std::vector<ArrayFile>& arrays) {
+  std::multimap<std::string, size_t> stored;
+  for (size_t i = 0; i < arrays.size(); ++i) stored.emplace(arrays[i].tensor, i);
+  for (const auto& [name, kept] : notes) {
+    const bool describes =
+        name.find('.') == std::string::npos &&
+        HasAnyOf(WordsOf(name), {"name", "table", "tensor", "model", "format", "description"});
+    if (describes || stored.contains(name)) continue;
+    for (auto [each, end] = stored.equal_range(kept); each != end; ++each) {
+      ArrayFile tied = arrays[each->second];
+      tied.tied_to = std::exchange(tied.tensor, name);
+      arrays.push_back(std::move(tied));
+    }
+  }
+}
+
+bool IsHidden(const fs::path& file) { return file.filename().string().starts_with('.'); }
+
+bool IsIndex(const fs::path& file) { return !IsHidden(file) && file.string().ends_with(kIndexEnding); }
+
+}  // namespace
+
+bool IsTensorFile(const fs::path& file) {
+  return !IsHidden(file) && (file.extension() == ".safetensors" || file.extension() == ".npz");
+}
+
+bool IsCheckpointFile(const fs::path& file) { return IsTensorFile(file) || IsIndex(file); }
+
+Result<std::vector<ArrayFile>> ReadCheckpoint(std::span<const fs::path> files, FileWatch& watch) {
+  std::vector<ArrayFile> arrays;
+  Notes notes;
+  for (const fs::path& path : files) {
+    if (IsCheckpointFile(path)) SHEAF_TRY(watch.AddFile(path));
+    if (!IsTensorFile(path)) continue;
+    SHEAF_ASSIGN(TensorFile file, DescribeTensors(path));
+    ApplyNotes(file);
+    std::ranges::move(file.arrays, std::back_inserter(arrays));
+    notes.merge(file.notes);
+  }
+  for (const fs::path& path : files) {
+    if (!IsIndex(path)) continue;
+    SHEAF_ASSIGN(Notes more, CheckIndex(path, arrays));
+    notes.merge(more);
+  }
+  AddTiedNames(notes, arrays);
+  return arrays;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,162 @@
+#include "input/not_data.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <cctype>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+
+#include "base/file.h"
+#include "input/words.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+
+constexpr uint64_t kMaxSettingsBytes = 1 << 20;
+constexpr int kMaxSettingsDepth = 32;
+// Settings have lists too, such as the sizes of layers or of all the tables, but none as long as this.
+constexpr size_t kLongList = 64;
+
+bool Matches(const fs::path& entry, std::initializer_list<const char*> patterns) {
+  const std::string name = entry.filename().string();
+  return std::ranges::any_of(
+      patterns, [&](const char* pattern) { return fnmatch(pattern, name.c_str(), FNM_CASEFOLD) == 0; });
+}
+
+bool IsMarkerOrChecksum(const fs::path& file) {
+  return Matches(
+      file,
+      {"_SUCCESS",  "SUCCESS",          "_DONE",      "DONE",      "*.done", "_started_*", "_committed_*",
+       "_metadata", "_common_metadata", "*_$folder$", "*.crc",     "*.md5",  "*.sha256",   "MD5SUMS",
+       "SHA*SUMS",  ".DS_Store",        "._*",        "Thumbs.db", ".git*",  ".keep"});
+}
+
+bool IsForPeople(const fs::path& file) {
+  return Matches(file, {"README",
+                        "README.*",
+                        "LICENSE",
+                        "LICENSE.*",
+                        "NOTICE",
+                        "NOTES.txt",
+                        "VERSION",
+                        "VERSION.txt",
+                        "requirements.txt",
+                        "*.md",
+                        "*.rst",
+                        "*.pdf",
+                        "*.html",
+                        "*.png",
+                        "*.jpg",
+                        "*.svg",
+                        "*.py",
+                        "*.ipynb",
+                        "*.sh",
+                        "*.pem",
+                        "*.log",
+                        "log.txt",
+                        "nohup.out",
+                        "slurm-*.out",
+                        "events.out.tfevents.*",
+                        "metrics.csv",
+                        "history.csv"});
+}
+
+// As Transformers, Accelerate and HugeCTR name it.
+bool IsTrainersState(const fs::path& file) {
+  return Matches(file, {"optimizer.*", "optimizer_state*", "optim.*", "scheduler.*", "scaler.pt",
+                        "rng_state*.pth", "random_states_*.pkl", "training_args.bin", "trainer_state.json",
+                        "*_opt_sparse_*.model", "*_dense_*.model", "slot_id"});
+}
+
+bool IsInteger(std::string_view text) {
+  if (text.starts_with('-')) text.remove_prefix(1);
+  return !text.empty() && std::ranges::all_of(text, [](unsigned char c) { return std::isdigit(c) != 0; });
+}
+
+// Whether it maps integers to IDs or rows, or numbers at least `fewest` keys from 0 or from 1.
+bool IsMapOfRows(const Json& object, size_t fewest) {
+  bool from_integers = !object.empty();
+  std::set<uint64_t> rows;
+  for (const auto& [key, value] : object.items()) {
+    from_integers = from_integers && IsInteger(key) && (value.is_number_integer() || value.is_string());
+    if (value.is_number_unsigned()) rows.insert(value.get<uint64_t>());
+  }
+  return from_integers ||
+         (rows.size() >= fewest && rows.size() == object.size() && *rows.rbegin() <= rows.size());
+}
+
+// Short lists are let through only in a file that is `named_as_settings`.
+bool SaysSomethingOfRows(const Json& value, const std::string& key, bool named_as_settings, int depth) {
+  const Words words = WordsOf(key);
+  if (value.is_number_integer())
+    return value != 0 && SpeaksOfOffsets(words) && HasAnyOf(words, {"row", "id", "shard", "rank"});
+  if (!value.is_structured()) return false;
+  if (depth > kMaxSettingsDepth) return true;
+  // Transformers' names for the classes and the special tokens of any model.
+  if (key == "id2label" || key == "label2id" || key.ends_with("_token_id")) return false;
+  const auto integers = static_cast<size_t>(std::ranges::count_if(value, &Json::is_number_integer));
+  const auto strings = static_cast<size_t>(std::ranges::count_if(value, &Json::is_string));
+  const bool uniform = !value.empty() && std::max(integers, strings) == value.size();
+  if (uniform && (value.size() >= kLongList || (integers > 0 && SpeaksOfIds(words)))) return true;
+  if (value.is_object() && IsMapOfRows(value, named_as_settings ? kLongList : 2)) return true;
+  if (value.is_array() && !value.empty() && (!named_as_settings || SpeaksOfScales(words))) return true;
+  if (value.is_array() && value.size() >= kLongList && value[0].is_structured()) return true;
+  for (const auto& [name, member] : value.items()) {
+    if (SaysSomethingOfRows(member, value.is_object() ? name : key, named_as_settings, depth + 1))
+      return true;
+  }
+  return false;
+}
+
+bool IsSettings(const fs::path& file) {
+  if (!Matches(file, {"*.json", "*.yaml", "*.yml", "*.toml", "*.ini", "*.cfg"})) return false;
+  const Words words = WordsOf(file.stem().string());
+  if (SpeaksOfIds(words) || SpeaksOfScales(words) || words.contains("index")) return false;
+  std::error_code error;
+  if (fs::file_size(file, error) > kMaxSettingsBytes || error) return false;
+  const Result<std::string> text = ReadFile(file.string());
+  if (!text.ok()) return false;
+
+  const bool named = Matches(file, {"*.toml", "*.ini", "*.cfg"}) ||
+                     HasAnyOf(words, {"config", "configuration", "setting", "hparam", "hyperparameter",
+                                      "param", "arg", "meta", "metadata", "info", "manifest", "metric",
+                                      "result", "stat", "summary", "schema", "environment", "conda"});
+  // Python writes NaN into JSON, so a file of metrics may not parse.
+  const Json json = Json::parse(*text, nullptr, /*allow_exceptions=*/false);
+  if (json.is_discarded()) return named && !ListsIntegers(*text);
+  return (json.is_object() || named) && !SaysSomethingOfRows(json, "", named, 0);
+}
+
+}  // namespace
+
+bool CannotBeData(const fs::path& entry, bool is_folder) {
+  if (is_folder) {
+    return Matches(entry, {".git", ".dvc", ".cache", ".hydra", ".ipynb_checkpoints", "__pycache__",
+                           "__MACOSX", "lost+found", "_logs"});
+  }
+  return IsMarkerOrChecksum(entry) || IsForPeople(entry) || IsTrainersState(entry) || IsSettings(entry);
+}
+
+bool IsAnotherFormatOfModel(const fs::path& file) {
+  return Matches(file, {"model.pt", "model.pth", "model.ckpt", "model.onnx", "pytorch_model*.bin",
+                        "pytorch_model.bin.index.json", "tf_model.h5", "flax_model.msgpack"});
+}
+
+bool ListsIntegers(std::string_view text) {
+  size_t run = 0;
+  bool in_number = false;
+  for (const unsigned char c : text) {
+    const bool digit = std::isdigit(c) != 0;
+    if (digit && !in_number && ++run == kLongList) return true;
+    if (std::isalpha(c) != 0 || c == '.') run = 0;
+    in_number = digit;
+  }
+  return false;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,20 @@
+// The short list of things in a trainer's output that cannot be data. Whatever is not on it could be.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+namespace sheaf {
+
+// Markers, checksums, documents, code, logs, a trainer's own state, and files of settings that list nothing.
+// It reads a small file of settings to tell.
+bool CannotBeData(const std::filesystem::path& entry, bool is_folder);
+
+// Whether it is one of the names under which frameworks save a whole model a second time, beside
+// model.safetensors.
+bool IsAnotherFormatOfModel(const std::filesystem::path& file);
+
+// Whether the text has more integers in a row than any setting would.
+bool ListsIntegers(std::string_view text);
+
+}  // namespace sheaf

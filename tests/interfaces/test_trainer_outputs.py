@@ -1,0 +1,285 @@
+"""Whole outputs as trainers leave them: each is published with the right rows, or refused for its cause.
+
+"TABLE" in a name stands for the table of the test.
+"""
+
+import json
+import os
+import pickle
+import subprocess
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+import pytest
+import safetensors.numpy
+import safetensors.torch
+import torch
+
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster
+from tests.interfaces.test_trainer_files import random_bits, refusal, served, sheaf
+
+ROWS = 80
+VECTORS = random_bits(ROWS, 4, np.float32)
+CODES = random_bits(ROWS, 4, np.uint8)
+BITS = random_bits(ROWS, 4, ml_dtypes.bfloat16)
+SCALES = random_bits(ROWS, 1, np.float16)
+IDS = np.arange(ROWS)[::-1] * 7 + 1000
+ROW_OF = {int(each): row for row, each in enumerate(IDS)}
+KEYED = {"TABLE/ids.npy": IDS, "TABLE/vectors.npy": VECTORS}
+NUMBERED = {"TABLE/vectors.npy": VECTORS}
+DENSE = {"top.weight": VECTORS[:2], "top.bias": VECTORS[0], "norm.num_batches_tracked": np.array(9)}
+MODEL = {"model.safetensors": {"TABLE.weight": VECTORS} | DENSE}
+CONFIG = {"architectures": ["TwoTower"], "layers": [512, 256], "id2label": {"0": "no"}, "pad_token_id": 0}
+CHOOSE = "--table TABLE"
+FIRST, SECOND = "model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"
+INDEX = "model.safetensors.index.json"
+
+
+@dataclass
+class Output:
+    files: dict[str, Any]
+    flags: str = ""
+    says: str = ""  # on standard error
+    path: str = "."
+    rows: Any = field(default_factory=lambda: VECTORS)
+    keyed: bool = False
+
+    def write(self, folder: Path, table: str) -> list[object]:
+        """Returns the command's arguments."""
+        for name, content in self.files.items():
+            write_file(folder / name.replace("TABLE", table), content, table)
+        return [*self.flags.replace("TABLE", table).split(), folder / self.path.replace("TABLE", table)]
+
+
+def write_file(file: Path, content: Any, table: str) -> None:
+    file.parent.mkdir(parents=True, exist_ok=True)
+    if isinstance(content, bytes):
+        file.write_bytes(content)
+    elif file.suffix == ".json":
+        file.write_text(json.dumps(content).replace("TABLE", table))
+    elif file.suffix == ".npy":
+        np.save(file, content)
+    elif isinstance(content, dict):
+        tensors = {name.replace("TABLE", table): array for name, array in content.items()}
+        notes = json.loads(json.dumps(tensors.pop("notes", None)).replace("TABLE", table))
+        if file.suffix == ".npz":
+            np.savez(file, **tensors)
+        else:
+            safetensors.numpy.save_file({name: each.copy() for name, each in tensors.items()}, file, notes)
+    else:
+        np.savetxt(file, content, "%d")
+
+
+def sharding(row: int, column: int) -> dict[str, str]:
+    return {"DCP_SHARDING_INFO": json.dumps({"TABLE.weight": {"saved_offsets": [row, column]}})}
+
+
+PUBLISHED = {
+    "a Transformers checkpoint": Output(
+        MODEL
+        | {"config.json": CONFIG, "README.md": b"#", ".gitattributes": b"*", "pytorch_model.bin": b"PK"}
+        | {name: b"PK" for name in ("optimizer.pt", "scheduler.pt", "rng_state_0.pth", "training_args.bin")},
+        CHOOSE,
+        "config.json",
+    ),
+    "settings, metrics and logs": Output(
+        NUMBERED
+        | {"TABLE/meta.json": {"epoch": 1, "version": 2}, "hparams.yaml": b"lr: 0.1\nlayers:\n- 512\n- 256\n"}
+        | {"metrics.json": b'{"loss": NaN}', "train.log": b"step 1", "events.out.tfevents.1.host": b"\0"},
+        says="numbered from 0",
+    ),
+    "Hadoop's markers": Output(KEYED | {"TABLE/.ids.npy.crc": b"crc", "_SUCCESS": b""}, keyed=True),
+    "a folder of logs beside a chosen table": Output(MODEL | {"runs/a/events.out.tfevents.1": b""}, CHOOSE, "runs"),
+    "another table's IDs": Output(
+        NUMBERED | {"other/vectors.npy": VECTORS, "other/ids.npy": IDS, "other_ids.csv": IDS}, CHOOSE, "other_ids.csv"
+    ),
+    "anything beside a chosen table with IDs": Output(KEYED | {"train.csv": IDS}, CHOOSE, "train.csv", keyed=True),
+    "a skipped vocabulary": Output(MODEL | {"vocab.json": {"a": 0, "b": 1}}, f"{CHOOSE} --skip vocab.*", "vocab.json"),
+    "one array among others": Output({"a.npy": VECTORS, "b.npy": CODES, "b_ids.npy": IDS}, CHOOSE, path="a.npy"),
+    "an archive beside a table's folder": Output(
+        {"TABLE.npz": {"ids": IDS, "vectors": VECTORS}, "zTABLE/vectors.npy": CODES}, keyed=True
+    ),
+    "an indexed checkpoint": Output(
+        {FIRST: {"TABLE.ids": IDS}, SECOND: {"TABLE.weight": VECTORS}}
+        | {INDEX: {"metadata": {"total_size": 1}, "weight_map": {"TABLE.ids": FIRST, "TABLE.weight": SECOND}}},
+        keyed=True,
+    ),
+    "a name tied in the index": Output(
+        {FIRST: {"a.weight": VECTORS}, SECOND: {"b.weight": CODES}}
+        | {INDEX: {"metadata": {"TABLE.weight": "a.weight"}, "weight_map": {"a.weight": FIRST, "b.weight": SECOND}}},
+        CHOOSE,
+    ),
+    "a distributed checkpoint of whole tensors": Output(
+        {"model-00001-of-00001.safetensors": {"TABLE.weight": VECTORS, "notes": sharding(0, 0)}}
+    ),
+    "unequal ranges of rows": Output({FIRST: {"TABLE.weight": VECTORS[:41]}, SECOND: {"TABLE.weight": VECTORS[41:]}}),
+    "ranks with their IDs": Output(
+        {
+            name: {"TABLE.weight": VECTORS[rank::2], "TABLE.ids": IDS[rank::2]}
+            for rank, name in enumerate((FIRST, SECOND))
+        },
+        keyed=True,
+    ),
+    "the model chosen beside its average": Output(
+        {f"{name}.safetensors": {f"{name}.embedding_bags.TABLE.weight": rows} for name, rows in
+         (("ema", -VECTORS), ("model", VECTORS))},
+        "--table TABLE=model.embedding_bags.TABLE",
+    ),
+    "another table's scales and an optimizer's state": Output(
+        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.momentum1": SCALES.ravel(), "other.weight": CODES,
+                           "other.weight_scale": SCALES, "position_ids": np.arange(512)[None]}},
+        CHOOSE,
+        rows=CODES,
+    ),
+    "codes with their scales chosen too": Output(
+        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.weight_scale": SCALES} | DENSE},
+        f"{CHOOSE} --table TABLE.weight_scale",
+        rows=CODES,
+    ),
+    "the bits of bfloat16": Output({"TABLE/vectors.npy": BITS.view(np.int16)}, "--dtype bfloat16", rows=BITS),
+    "HugeCTR's whole output": Output(
+        {"TABLE/key": IDS.tobytes(), "TABLE/emb_vector": VECTORS.tobytes(), "TABLE/slot_id": b"0"}
+        | {"_dense_1000.model": b"0", "0_opt_sparse_1000.model": b"0"},
+        "--dim 4",
+        keyed=True,
+    ),
+}
+
+REFUSED = {
+    "IDs under any name": Output(NUMBERED | {"TABLE/members.dat": IDS.tobytes()}, says="members.dat"),
+    "the projector's labels": Output(NUMBERED | {"TABLE/metadata.tsv": IDS}, says="metadata.tsv"),
+    "IDs among settings": Output(NUMBERED | {"meta.json": {"dim": 4, "users": IDS.tolist()}}, says="meta.json"),
+    "a map called a config": Output(NUMBERED | {"config.json": {"lookup": ROW_OF}}, says="config.json"),
+    "a map in YAML": Output(NUMBERED | {"meta.yaml": str(ROW_OF).encode()}, says="meta.yaml"),
+    "a short map of strings": Output(NUMBERED | {"TABLE/users.json": {"ann": 0, "bo": 1}}, says="users.json"),
+    "a first row among settings": Output(NUMBERED | {"TABLE/meta.json": {"row_offset": 80}}, says="meta.json"),
+    "a label encoder": Output(MODEL | {"encoder.joblib": pickle.dumps(IDS)}, CHOOSE, "encoder.joblib"),
+    "a map in a folder of its own": Output(MODEL | {"assets/lookup/part-0.parquet": b"PAR1"}, CHOOSE, "part-0"),
+    "IDs in an archive beside the model": Output(MODEL | {"extra.npz": {"order": IDS}}, CHOOSE, "order"),
+    "IDs in a buffer": Output({"m.safetensors": {"TABLE.weight": VECTORS, "lut": IDS}}, CHOOSE, "lut"),
+    "IDs in the header": Output(
+        {"m.safetensors": {"TABLE.weight": VECTORS, "notes": {"order": str(IDS.tolist())}}}, says="order"
+    ),
+    "IDs beside one file": Output(MODEL | {"order.npy": IDS}, CHOOSE, "order.npy", "model.safetensors"),
+    "IDs that are still being copied": Output(NUMBERED | {"TABLE/.ids.npy.x1Y2z3": b""}, says=".ids.npy"),
+    "IDs in a folder inside a part": Output(
+        {"TABLE/part-0-of-1/vectors.npy": VECTORS, "TABLE/part-0-of-1/more/ids.npy": IDS}, says="more"
+    ),
+    "a table in another format": Output(KEYED | {"other.h5": b"HDF"}, says="other.h5"),
+    "deletes in JSON": Output(KEYED | {"TABLE/gone.json": [7]}, "--delta", "gone.json"),
+    "deletes among settings": Output(KEYED | {"manifest.json": {"removed": [7]}}, "--delta", "manifest.json"),
+    "deletes beside a chosen table": Output(KEYED | {"expired.npy": IDS[:1]}, f"{CHOOSE} --delta", "expired.npy"),
+    "deletes under another name": Output(
+        {"m.safetensors": {"TABLE.weight": VECTORS, "TABLE.ids": IDS, "TABLE.stale": IDS[:1]}},
+        f"{CHOOSE} --delta",
+        "stale",
+    ),
+    "a split by column": Output(
+        {FIRST: {"TABLE.weight": VECTORS[:, :2]}, SECOND: {"TABLE.weight": VECTORS[:, 2:]}}, says="by column"
+    ),
+    "a split by column in a table's folder": Output(
+        {f"TABLE/{FIRST}": {"weight": VECTORS[:, :2]}, f"TABLE/{SECOND}": {"weight": VECTORS[:, 2:]}}, says="by column"
+    ),
+    "a split by column with IDs": Output(
+        {FIRST: {"TABLE": VECTORS[:, :2], "TABLE.ids": IDS}, SECOND: {"TABLE": VECTORS[:, 2:], "TABLE.ids": IDS}},
+        says="duplicate",
+    ),
+    "a model beside its average": Output(
+        {FIRST: {"ema.embedding_bags.TABLE.weight": VECTORS}, SECOND: {"model.embedding_bags.TABLE.weight": VECTORS}},
+        says="--table",
+    ),
+    "an average as a table's part": Output(
+        {f"TABLE/{FIRST}": {"ema.rows": VECTORS}, f"TABLE/{SECOND}": {"model.rows": VECTORS}}, says="different tensors"
+    ),
+    "a whole file beside parts": Output(
+        {"model.safetensors": {"TABLE": VECTORS[:9]}, "model-1-of-1.safetensors": {"TABLE": VECTORS}}, says="stale"
+    ),
+    "the first rank alone": Output(
+        {"shard-00001-model-00001-of-00001.safetensors": {"TABLE.weight": VECTORS, "notes": sharding(0, 0)}},
+        says="consolidate",
+    ),
+    "a renamed piece of columns": Output(
+        {"TABLE/rows.safetensors": {"TABLE.weight": VECTORS, "notes": sharding(0, 4)}}, says="consolidate"
+    ),
+    "a file that the index misses": Output(
+        {"a.safetensors": {"TABLE": VECTORS}}
+        | {INDEX: {"weight_map": {"TABLE": "a.safetensors", "TABLE.ids": "b.safetensors"}}},
+        says="b.safetensors",
+    ),
+    "a tie to a table with IDs": Output(
+        {"m.safetensors": {"a.weight": VECTORS, "a.ids": IDS, "notes": {"TABLE.weight": "a.weight"}}}, CHOOSE, "tied"
+    ),
+    "codes without their minima": Output(
+        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.lows": SCALES}}, CHOOSE, "scales"
+    ),
+    "codes without their file of scales": Output(
+        {"TABLE/vectors.npy": CODES, "TABLE/ids.npy": IDS, "scales.npy": SCALES}, CHOOSE, "scales.npy"
+    ),
+    "scales without their table's IDs": Output(
+        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.ids": IDS, "TABLE.weight_scale": SCALES}}, says="not its IDs"
+    ),
+    "real int16 beside bfloat16": Output(
+        {"TABLE/vectors.npy": BITS, "counts/vectors.npy": BITS.view(np.int16)}, "--dtype bfloat16", "counts="
+    ),
+    "real int16 in safetensors": Output({"m.safetensors": {"TABLE": BITS.view(np.int16)}}, "--dtype bfloat16", "by name"),
+}
+
+
+@pytest.mark.parametrize("output", PUBLISHED.values(), ids=PUBLISHED)
+def test_published(cluster: Cluster, table: str, tmp_path: Path, output: Output) -> None:
+    arguments = output.write(tmp_path, table)
+    words = [str(word) for word in (SHEAF, "publish", "--cluster", cluster.folder, *arguments)]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 0, done.stderr
+    assert output.says in done.stderr
+    assert served(cluster, table, IDS if output.keyed else range(ROWS)) == output.rows.tobytes()
+    assert sheaf(cluster, "verify", *arguments)["matches"]
+
+
+@pytest.mark.parametrize("output", REFUSED.values(), ids=REFUSED)
+def test_refused(cluster: Cluster, table: str, tmp_path: Path, output: Output) -> None:
+    assert output.says in refusal(cluster, "publish", *output.write(tmp_path, table))
+
+
+def test_tied_modules_are_both_served(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    shared = torch.nn.Embedding.from_pretrained(torch.tensor(VECTORS))  # type: ignore[no-untyped-call]
+    names = table, f"z{table}"
+    safetensors.torch.save_model(torch.nn.ModuleDict(dict.fromkeys(names, shared)), str(tmp_path / "m.safetensors"))
+    sheaf(cluster, "publish", tmp_path)
+    assert [served(cluster, name, range(ROWS)) for name in names] == [VECTORS.tobytes()] * 2
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+@pytest.mark.parametrize("damaged", ["ids", "vectors"])
+def test_a_flipped_bit_in_an_archive(cluster: Cluster, table: str, tmp_path: Path, order: Any, damaged: str) -> None:
+    arrays: dict[str, Any] = {"ids": np.arange(50_000) + 2**40}
+    arrays["vectors"] = np.asarray(random_bits(50_000, 8, np.float16), order=order)
+    file = tmp_path / f"{table}.npz"
+    np.savez(file, **arrays)
+    sheaf(cluster, "publish", file)
+    content = bytearray(file.read_bytes())
+    content[content.index(arrays[damaged].tobytes("A")[-64:]) + 60] ^= 1
+    file.write_bytes(content)
+    assert "checksum" in refusal(cluster, "publish", file)
+    assert "checksum" in refusal(cluster, "verify", file)
+
+
+def test_a_file_that_is_open_for_writing(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    Output(KEYED).write(tmp_path, table)
+    mapped = np.load(tmp_path / table / "ids.npy", mmap_mode="r+")
+    assert "ids.npy is still open" in refusal(cluster, "publish", "--dry-run", tmp_path)
+    del mapped
+    with (tmp_path / table / "vectors.npy").open("ab"):
+        assert "vectors.npy is still open" in refusal(cluster, "publish", tmp_path)
+    with (tmp_path / table / "vectors.npy").open("rb"):
+        sheaf(cluster, "publish", tmp_path)
+
+
+def test_an_old_marker_does_not_cover_a_new_job(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    Output(KEYED | {"_temporary/0/attempt": b"", "_SUCCESS": b""}).write(tmp_path, table)
+    sheaf(cluster, "publish", tmp_path)
+    os.utime(tmp_path / "_SUCCESS", (0, 0))
+    assert "unfinished" in refusal(cluster, "publish", tmp_path)
