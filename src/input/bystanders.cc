@@ -15,6 +15,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMaxFolderDepth = 4;
+constexpr std::string_view kIds = "the IDs";
+constexpr std::string_view kDeletes = "deletes";
+constexpr std::string_view kScales = "the scales";
 
 // The words that tell a table from the others: "user" of "module.user_embedding".
 Words TellingWords(std::string_view table) {
@@ -80,9 +83,9 @@ Status Bystanders::Refuse(const fs::path& entry) {
 }
 
 void Bystanders::AddTable(const std::string& name) {
-  // Scales and lists of IDs can look like tables, but own nothing.
+  // Scales can look like a table, but own nothing.
   const Words words = TellingWords(name);
-  if (!SpeaksOfScales(words) && !SpeaksOfIds(words)) other_tables_.push_back(words);
+  if (!SpeaksOfScales(words)) other_tables_.push_back(words);
 }
 
 void Bystanders::AddTensor(const ArrayFile& tensor, bool of_a_table) {
@@ -153,41 +156,42 @@ bool Bystanders::IsAnotherTables(const Bystander& other, const Words& chosen) co
 }
 
 std::string_view Bystanders::RoleFor(const Bystander& other, const InputTable& table,
-                                     const std::string& source, bool delta) const {
+                                     const std::string& source, bool delta) {
   const Words own = TellingWords(source);
-  const bool named = Mentions(other.words, own) || Mentions(other.words, TellingWords(table.name));
-  const bool inside =
-      other.name.starts_with(source + ".") || other.name.find(Cat(".", source, ".")) != std::string::npos;
-  const bool codes = table.shape.dim > 0 && ElementBytes(table.shape.type) == 1;
-  const bool of_optimizer = HasAnyOf(other.words, {"optimizer", "optim", "momentum", "avg", "sum", "step"});
-  const bool could_scale = SpeaksOfScales(other.words)
-                               ? named || inside || (codes && !other.is_table)
-                               : codes && inside && other.layout && !of_optimizer &&
-                                     !other.name.ends_with(".weight") && !IsListOfIds(*other.layout);
-  if (IsAnotherTables(other, own)) return {};
-  if (could_scale && (!table.numbered || !other.layout || !IsListOfIds(*other.layout))) return "the scales";
-  if (other.is_table || (!table.numbered && !delta)) return {};
+  const bool inside = Cat(".", other.name).find(Cat(".", source, ".")) != std::string::npos;
+  const bool named = inside || Mentions(other.words, own) || Mentions(other.words, TellingWords(table.name));
+  // The table may itself be called "user_id".
+  Words rest = other.words;
+  if (named) std::erase_if(rest, [&](const std::string& word) { return own.contains(word); });
+  const bool of_optimizer = HasAnyOf(rest, {"optimizer", "optim", "momentum", "avg", "sum", "step"});
+  const bool integers = other.layout && IsListOfIds(*other.layout);
 
-  const std::string_view role = table.numbered ? "the IDs" : "deletes";
+  const bool quantised = table.shape.dim > 0 && ElementBytes(table.shape.type) == 1;
+  const bool own_buffer =
+      inside && other.layout && !integers && !of_optimizer && !other.name.ends_with(".weight");
+  if (SpeaksOfScales(rest) ? named || (quantised && !other.is_table) : quantised && own_buffer)
+    return kScales;
+
+  if (other.is_table || (!table.numbered && !delta)) return {};
+  const std::string_view role = table.numbered ? kIds : kDeletes;
   if (!other.layout) return role;
-  const uint64_t elements = ElementsOf(*other.layout);
-  // Transformers keeps these two in every checkpoint.
+  // Transformers keeps these two in its checkpoints.
   if (other.name.ends_with("position_ids") || other.name.ends_with("token_type_ids")) return {};
-  if (!IsListOfIds(*other.layout))
-    return SpeaksOfIds(other.words) && other.layout->columns() == 1 && elements > 1 ? role : "";
+  const uint64_t elements = ElementsOf(*other.layout);
+  if (SpeaksOfIds(rest) && other.layout->columns() == 1 && elements > 1) return role;
+  if (!integers || of_optimizer) return {};
   // A counter, or a few sizes, cannot map a table many times as long.
-  const bool too_short = table.numbered ? elements < table.rows / 2 : of_optimizer;
-  return too_short && !SpeaksOfIds(other.words) && (of_optimizer || !(named || inside)) ? "" : role;
+  return delta || named || SpeaksOfIds(rest) || elements >= table.rows / 2 ? role : std::string_view();
 }
 
 Status Bystanders::CheckNoneBelongsTo(const InputTable& table, const std::string& source, bool delta) const {
   for (const Bystander& other : bystanders_) {
     const std::string_view role = RoleFor(other, table, source, delta);
-    if (role.empty()) continue;
-    std::string advice = Cat("save them as ", role == "deletes" ? "deleted" : "ids",
-                             ".npy in the table's folder, or as a tensor '", source,
-                             role == "deletes" ? ".deleted'" : ".ids'");
-    if (role == "the scales") advice = "join them to its rows, or publish them as a table too";
+    if (role.empty() || IsAnotherTables(other, TellingWords(source))) continue;
+    std::string advice =
+        Cat("save them as ", role == kDeletes ? "deleted" : "ids",
+            ".npy in the table's folder, or as a tensor '", source, role == kDeletes ? ".deleted'" : ".ids'");
+    if (role == kScales) advice = "join them to its rows, or publish them as a table too";
     if (other.words.contains("mch")) {
       advice = Cat("it has managed collisions, so save the raw IDs as '", source,
                    ".ids' and their rows, in the same order, as '", source, ".weight'");

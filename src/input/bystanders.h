@@ -57,8 +57,8 @@ class Bystanders {
   // Whether the name fits some table that was not chosen better than the one with these words.
   bool IsAnotherTables(const Bystander& other, const Words& chosen) const;
   // What it could be to the table, or nothing.
-  std::string_view RoleFor(const Bystander& other, const InputTable& table, const std::string& source,
-                           bool delta) const;
+  static std::string_view RoleFor(const Bystander& other, const InputTable& table, const std::string& source,
+                                  bool delta);
 
   std::set<std::string> skip_;
   std::vector<Bystander> bystanders_;

@@ -40,6 +40,8 @@ bool ChangesMeaning(const ArrayFile& array, const std::string& key, const std::s
 
 void ApplyNotes(TensorFile& file) {
   for (const auto& [key, value] : file.notes) {
+    const bool is_tie = std::ranges::find(file.arrays, value, &ArrayFile::tensor) != file.arrays.end();
+    if (is_tie) continue;
     const Json sharding =
         key == kShardingNote ? Json::parse(value, nullptr, /*allow_exceptions=*/false) : Json();
     for (ArrayFile& array : file.arrays) {

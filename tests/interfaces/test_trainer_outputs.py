@@ -7,6 +7,7 @@ import json
 import os
 import pickle
 import subprocess
+import zlib
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -36,6 +37,12 @@ CONFIG = {"architectures": ["TwoTower"], "layers": [512, 256], "id2label": {"0":
 CHOOSE = "--table TABLE"
 FIRST, SECOND = "model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"
 INDEX = "model.safetensors.index.json"
+
+
+@pytest.fixture
+def table(request: pytest.FixtureRequest) -> str:
+    """Has none of the words of the test's name, which could cause a refusal by themselves."""
+    return f"t{zlib.crc32(request.node.name.encode())}"
 
 
 @dataclass
@@ -97,6 +104,11 @@ PUBLISHED = {
         NUMBERED | {"other/vectors.npy": VECTORS, "other/ids.npy": IDS, "other_ids.csv": IDS}, CHOOSE, "other_ids.csv"
     ),
     "anything beside a chosen table with IDs": Output(KEYED | {"train.csv": IDS}, CHOOSE, "train.csv", keyed=True),
+    "tables that are named for IDs": Output(
+        {"m.safetensors": {f"{name}_id.{key}": each for name in ("user", "item") for key, each in (("weight", VECTORS), ("momentum1", VECTORS[:, 0]))}}
+        | {"item_id_map.json": ROW_OF},
+        "--table TABLE=user_id",
+    ),
     "a skipped vocabulary": Output(MODEL | {"vocab.json": {"a": 0, "b": 1}}, f"{CHOOSE} --skip vocab.*", "vocab.json"),
     "one array among others": Output({"a.npy": VECTORS, "b.npy": CODES, "b_ids.npy": IDS}, CHOOSE, path="a.npy"),
     "an archive beside a table's folder": Output(
@@ -241,7 +253,7 @@ def test_published(cluster: Cluster, table: str, tmp_path: Path, output: Output)
 
 @pytest.mark.parametrize("output", REFUSED.values(), ids=REFUSED)
 def test_refused(cluster: Cluster, table: str, tmp_path: Path, output: Output) -> None:
-    assert output.says in refusal(cluster, "publish", *output.write(tmp_path, table))
+    assert output.says in refusal(cluster, "publish", *output.write(tmp_path, table)).replace(str(tmp_path), "")
 
 
 def test_tied_modules_are_both_served(cluster: Cluster, table: str, tmp_path: Path) -> None:
