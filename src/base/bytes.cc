@@ -6,6 +6,7 @@
 #include <mutex>
 #include <new>
 
+#include "base/sanitizers.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -16,7 +17,7 @@ namespace sheaf {
 class Bytes::Pool {
  public:
   static Block* Take(size_t size) {
-    if (size > kLargestPooled || gone) return Allocate(size);
+    if (kAddressSanitizer || size > kLargestPooled || gone) return Allocate(size);
     const size_t capacity = std::bit_ceil(std::max(size, kSmallest));
     Pool& own = OfThisThread();
     Block* block = own.Pop(capacity);

@@ -15,7 +15,6 @@ constexpr double kKeysPerBucket = 2.5;
 constexpr double kLoad = 0.97;
 constexpr uint32_t kSpareSlots = 4;  // tiny sets need more room than their share
 constexpr int kPilots = 256;
-constexpr int kMaxAttempts = 64;  // each is roomier than the last, and a second is rare
 
 // Places buckets, largest first, each with the first pilot that finds all its slots free. If there is none,
 // the bucket takes the slots that are cheapest to clear, and their buckets are placed again.
@@ -157,11 +156,11 @@ class Builder {
 
 }  // namespace
 
-PerfectHash::PerfectHash(std::span<const uint64_t> keys) { SHEAF_CHECK(Build(keys)); }
+PerfectHash::PerfectHash(std::span<const uint64_t> keys, uint64_t seed) { SHEAF_CHECK(Build(keys, seed)); }
 
-std::optional<PerfectHash> PerfectHash::IfDistinct(std::span<const uint64_t> keys) {
-  std::optional<PerfectHash> hash(std::in_place);
-  if (!hash->Build(keys)) hash.reset();
+std::optional<PerfectHash> PerfectHash::IfDistinct(std::span<const uint64_t> keys, uint64_t seed) {
+  std::optional<PerfectHash> hash(std::in_place, std::span<const uint64_t>(), seed);
+  if (!hash->Build(keys, seed)) hash.reset();
   return hash;
 }
 
@@ -171,14 +170,14 @@ PerfectHash::Function PerfectHash::UsualShape(size_t keys) {
           .slots = static_cast<uint32_t>(count / kLoad) + kSpareSlots};
 }
 
-bool PerfectHash::Build(std::span<const uint64_t> keys) {
+bool PerfectHash::Build(std::span<const uint64_t> keys, uint64_t seed) {
   SHEAF_CHECK(keys.size() < (size_t{1} << 31));
   const Function usual = UsualShape(keys.size());
   pilots_.resize(usual.buckets);
   slots_ = usual.slots;
-  for (int attempt = 1;; ++attempt) {
-    SHEAF_CHECK(attempt <= kMaxAttempts);
-    multiplier_ = Mix(attempt) | 1;
+  // Each attempt is roomier than the last, and a second is rare.
+  for (Random random(seed);;) {
+    multiplier_ = random.Next() | 1;
     Builder builder(keys, function(), pilots_);
     if (builder.PlaceAll()) return true;
     if (builder.met_repeat()) return false;

@@ -1,12 +1,14 @@
 // A nearly minimal perfect hash: about three bits a key, and one memory read to find a key's slot.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "base/hash.h"
+#include "base/random.h"
 
 namespace sheaf {
 
@@ -14,7 +16,8 @@ namespace sheaf {
 // that no other key uses. About 3% of the slots stay empty. Any other key lands on an arbitrary slot, so the
 // caller must store whole keys and compare them.
 //
-// Keys must look random, as the outputs of Mix() do; a narrow range of their high half is fine.
+// Any keys will do, since the function is drawn at random, and again if it does not fit them. Whoever chooses
+// keys must not know the seed.
 class PerfectHash {
  public:
   // What a lookup needs. It borrows the pilots, which may be copied anywhere.
@@ -24,7 +27,9 @@ class PerfectHash {
     uint32_t slots = 0;
     uint64_t multiplier = 0;
 
-    uint32_t Bucket(uint64_t key) const { return Reduce(static_cast<uint32_t>(key), buckets); }
+    uint32_t Bucket(uint64_t key) const {
+      return Reduce(static_cast<uint32_t>((key * (std::rotl(multiplier, 32) | 1)) >> 32), buckets);
+    }
     uint32_t Slot(uint64_t key, uint8_t pilot) const {
       return Reduce(static_cast<uint32_t>(((key ^ (pilot * 0x9e3779b97f4a7c15)) * multiplier) >> 32), slots);
     }
@@ -32,10 +37,10 @@ class PerfectHash {
   };
 
   // `keys` must be distinct and fewer than 2^31. There is always at least one bucket and one slot.
-  explicit PerfectHash(std::span<const uint64_t> keys = {});
+  explicit PerfectHash(std::span<const uint64_t> keys = {}, uint64_t seed = RandomSeed());
 
   // The same, or nothing if a key is repeated.
-  static std::optional<PerfectHash> IfDistinct(std::span<const uint64_t> keys);
+  static std::optional<PerfectHash> IfDistinct(std::span<const uint64_t> keys, uint64_t seed = RandomSeed());
 
   // The sizes of the function for this many keys, without its pilots. Rarely, the keys need a larger one.
   static Function UsualShape(size_t keys);
@@ -47,7 +52,7 @@ class PerfectHash {
   uint32_t slots() const { return slots_; }
 
  private:
-  bool Build(std::span<const uint64_t> keys);
+  bool Build(std::span<const uint64_t> keys, uint64_t seed);
 
   std::vector<uint8_t> pilots_;
   uint32_t slots_ = 0;

@@ -6,7 +6,7 @@ namespace sheaf {
 namespace {
 
 void ExpectDistinctSlots(const std::vector<uint64_t>& keys) {
-  const PerfectHash hash(keys);
+  const PerfectHash hash(keys, /*seed=*/keys.size());
   std::vector<bool> used(hash.slots());
   for (const uint64_t key : keys) {
     const uint32_t slot = hash.function().Slot(key);
@@ -37,6 +37,18 @@ TEST(PerfectHash, NoticesOneRepeatedKeyAtAnySize) {
     keys.pop_back();
   }
   EXPECT_FALSE(PerfectHash::IfDistinct(std::vector<uint64_t>(100'000, 7)).has_value());
+}
+
+TEST(PerfectHash, TakesKeysThatAgreeInMostOfTheirBits) {
+  for (int shift = 0; shift <= 52; shift += 4) {
+    std::vector<uint64_t> keys;
+    for (uint64_t i = 0; i < 4000; ++i) keys.push_back(i << shift);
+    ExpectDistinctSlots(keys);
+  }
+}
+
+TEST(PerfectHash, DrawsItsOwnFunctionEachTime) {
+  EXPECT_NE(PerfectHash().function().multiplier, PerfectHash().function().multiplier);
 }
 
 TEST(PerfectHash, StaysCompactOnTheKeysOfOneShard) {

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdint>
 
+#include "base/cgroup.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -71,6 +72,10 @@ std::vector<int> AllowedCpus() {
     if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+int AllowedCpuCount() {
+  return static_cast<int>(std::clamp<uint64_t>(ReadCgroupLimits().cpus, 1, AllowedCpus().size()));
 }
 
 void PrepareServerProcess() {

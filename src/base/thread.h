@@ -24,7 +24,9 @@ Status PinThread(std::span<const int> cpus);
 
 // The processors that this thread may run on.
 std::vector<int> AllowedCpus();
-inline int AllowedCpuCount() { return static_cast<int>(AllowedCpus().size()); }
+
+// How many threads can be kept busy: one for each of those, or fewer under a control group's quota.
+int AllowedCpuCount();
 
 // For a role's main function, before it starts any thread: holds back SIGTERM and SIGINT for
 // WaitForStopSignal(), ignores SIGPIPE, and raises the limit on open files.

@@ -22,7 +22,7 @@ Status RunRouter(const ConfigFile& file) {
       .cache = file.Boolean("cache", true),
       .defences = file.Boolean("defences", true)};
   // Threads that wake each other would otherwise be put on one processor, while another stands idle.
-  if (engine.threads == AllowedCpuCount()) engine.cpus = AllowedCpus();
+  if (engine.threads == std::ssize(AllowedCpus())) engine.cpus = AllowedCpus();
   const std::string grpc_listen = file.String("grpc_listen");
   if (node.seeds.empty()) file.Reject("seeds", "must list at least one shard node");
   SHEAF_TRY(file.Check());

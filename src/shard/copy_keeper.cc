@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxTransfers = 4;
 constexpr Duration kFirstRetryPause = 50ms;
 constexpr Duration kLongestRetryPause = 2s;
+constexpr Duration kFirstReloadPause = 100ms;
+constexpr Duration kLongestReloadPause = 5min;
 
 std::string Describe(const CopyKey& key) { return Cat("shard ", key.shard, " of version ", key.version); }
 
@@ -27,14 +29,16 @@ CopyKeeper::CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, DraftIntak
       catalogs_(catalogs),
       intake_(intake),
       store_(store),
-      on_change_(std::move(on_change)) {
+      on_change_(std::move(on_change)),
+      unserved_(store.ListUnserved()) {
   for (const CopyKey& key : keys) Hold(*store.Find(key));
 }
 
 void CopyKeeper::Reconcile() {
   duties_ = ListDuties(catalogs_.known(), context_.name());
   DropUnwanted();
-  DropMismatched();
+  RejectMismatched();
+  TendUnserved();
   AbandonNeedlessEfforts();
   // The more urgent of a shard's copies gets one try before the others compete with it.
   std::set<uint32_t> claimed_shards;
@@ -48,14 +52,21 @@ void CopyKeeper::Reconcile() {
 
 void CopyKeeper::Forget(const std::vector<CopyKey>& keys) {
   for (const CopyKey& key : keys) {
-    context_.host.Warn(Cat("lost ", Describe(key), " to damage"));
+    context_.host.Warn(Cat("set aside ", Describe(key), ", which is damaged or cannot be read"));
     held_.erase(key);
   }
+  if (!keys.empty()) ChangeStore([] {}, [] {});
 }
 
 void CopyKeeper::Hold(const Copy& copy) {
   held_[copy.key()] = DigestsOf(copy.tables());
+  unserved_.copies.erase(copy.key());
   ++store_changes_;
+}
+
+bool CopyKeeper::Holds(const Uid& version) const {
+  const auto first = held_.lower_bound({version, 0});
+  return first != held_.end() && first->first.version == version;
 }
 
 void CopyKeeper::DropUnwanted() {
@@ -63,7 +74,12 @@ void CopyKeeper::DropUnwanted() {
   const Catalog& stored = catalogs_.stored();
   std::vector<CopyKey> unwanted;
   bool awaits_catalog = false;
-  for (const auto& [key, tables] : held_) {
+  std::set<CopyKey> on_disk;
+  for (const auto& [key, tables] : held_) on_disk.insert(key);
+  for (const auto& [key, entry] : unserved_.copies) {
+    if (!dropping_.contains(key)) on_disk.insert(key);
+  }
+  for (const CopyKey& key : on_disk) {
     const bool may_drop = MayDropCopy(known, context_.name(), key.version, key.shard);
     const bool makes_room = catalogs_.disk_full() && known.FindVersion(key.version) == nullptr;
     if (may_drop && (makes_room || MayDropCopy(stored, context_.name(), key.version, key.shard))) {
@@ -76,7 +92,7 @@ void CopyKeeper::DropUnwanted() {
   if (awaits_catalog) catalogs_.StoreNow();
 }
 
-void CopyKeeper::DropMismatched() {
+void CopyKeeper::RejectMismatched() {
   for (const Duty& duty : duties_) {
     const auto held = held_.find(duty.key);
     const std::optional<uint64_t> expected = duty.checksum();
@@ -84,20 +100,68 @@ void CopyKeeper::DropMismatched() {
     context_.host.Warn(Cat(Describe(duty.key), " differs from the catalog's, and will be fetched again"));
     ShardMetrics::Get().corruptions.Add();
     wrong_copies_.insert(duty.key);
-    Drop(duty.key);
+    held_.erase(held);
+    ChangeStore([&store = store_, key = duty.key] { store.Reject(key); },
+                [this, key = duty.key] { wrong_copies_.erase(key); });
     efforts_[duty.key].seal_failed = true;
   }
 }
 
 void CopyKeeper::Drop(const CopyKey& key) {
   held_.erase(key);
-  context_.host.Run(
-      Lane::kStore, [&store = store_, key] { store.Drop(key); },
-      [this, key] {
-        wrong_copies_.erase(key);
+  dropping_.insert(key);
+  ChangeStore([&store = store_, key] { store.Drop(key); }, [this, key] { dropping_.erase(key); });
+}
+
+void CopyKeeper::ChangeStore(std::function<void()> change, std::function<void()> done) {
+  context_.host.Compute(
+      Lane::kStore,
+      [&store = store_, change = std::move(change)] {
+        change();
+        return store.ListUnserved();
+      },
+      [this, done = std::move(done)](Unserved unserved) {
+        unserved_ = std::move(unserved);
+        done();
         ++store_changes_;
         on_change_();
       });
+}
+
+void CopyKeeper::TendUnserved() {
+  if (unserved_.empty()) reload_pause_ = {};
+  if (unserved_.empty() || std::exchange(tending_, true)) return;
+  reload_pause_ = std::clamp(2 * reload_pause_, kFirstReloadPause, kLongestReloadPause);
+  context_.host.After(reload_pause_, [this] {
+    const auto loaded = std::make_shared<std::vector<CopyHandle>>();
+    ChangeStore(
+        [&store = store_, loaded, keys = WorthReloading(), complete = HoldsAllItShould()] {
+          *loaded = store.Reload(keys);
+          if (complete) store.DropUnlisted();
+        },
+        [this, loaded] {
+          tending_ = false;
+          for (const CopyHandle& copy : *loaded) {
+            context_.host.Note(Cat("read ", Describe(copy->key()), " from disk again"));
+            if (!dropping_.contains(copy->key())) Hold(*copy);
+          }
+        });
+  });
+}
+
+std::vector<CopyKey> CopyKeeper::WorthReloading() const {
+  std::vector<CopyKey> keys;
+  for (const auto& [key, entry] : unserved_.copies) {
+    const auto duty = std::ranges::find(duties_, key, &Duty::key);
+    const std::optional<uint64_t> expected = duty != duties_.end() ? duty->checksum() : std::nullopt;
+    if (expected ? *expected == ShardChecksum(DigestsOf(entry.tables)) : !entry.rejected) keys.push_back(key);
+  }
+  return keys;
+}
+
+bool CopyKeeper::HoldsAllItShould() const {
+  return catalogs_.known().Current() != nullptr &&
+         std::ranges::all_of(duties_, [&](const Duty& duty) { return held_.contains(duty.key); });
 }
 
 void CopyKeeper::AbandonNeedlessEfforts() {

@@ -23,9 +23,11 @@ namespace sheaf {
 // Invariants:
 // - A copy is reported as held only while it is durable, matches the catalog's checksum if there is one, and
 //   no catalog that may be on this disk lets the node delete it.
-// - A copy is deleted only if the known and the stored catalog both say so, or if its content is not what the
-//   catalog says. On a disk too full to store the catalog, the known one's record of a retirement or an abort
-//   is enough, since nothing else could ever make room.
+// - A copy is deleted only if the known and the stored catalog both say so. On a disk too full to store the
+//   catalog, the known one's record of a retirement or an abort is enough, since nothing else could ever make
+//   room.
+// - A copy that cannot be read, or whose content is not what the catalog says, is set aside. The node tries
+//   its own disk again while it asks its peers.
 class CopyKeeper {
  public:
   struct Summary {
@@ -42,7 +44,7 @@ class CopyKeeper {
   // Starts whatever seals, fetches and deletions are due.
   void Reconcile();
 
-  // The store has lost these copies to damage.
+  // The store has set these copies aside.
   void Forget(const std::vector<CopyKey>& keys);
 
   std::vector<CopyReport> Reports() const;
@@ -51,8 +53,11 @@ class CopyKeeper {
   // The copy, if it is held in the sense above.
   CopyHandle FindHeld(const CopyKey& key) const;
 
-  // Whether the store still has a copy that was found to differ from the catalog. Its deletion may have to
-  // wait for the store's lane.
+  // Whether the store serves any shard of the version.
+  bool Holds(const Uid& version) const;
+
+  // Whether the store still serves a copy that was found to differ from the catalog. Setting it aside may
+  // have to wait for the store's lane.
   bool has_wrong_copy() const { return !wrong_copies_.empty(); }
 
   // Rises whenever a copy is added or deleted.
@@ -71,9 +76,13 @@ class CopyKeeper {
 
   void Hold(const Copy& copy);
   void DropUnwanted();
-  void DropMismatched();
+  void RejectMismatched();
+  void TendUnserved();
+  std::vector<CopyKey> WorthReloading() const;
+  bool HoldsAllItShould() const;
   void AbandonNeedlessEfforts();
   void Drop(const CopyKey& key);
+  void ChangeStore(std::function<void()> change, std::function<void()> done);
   bool IsHeld(const CopyKey& key) const;
   CopyReport ReportOn(const Duty& duty) const;
 
@@ -97,6 +106,10 @@ class CopyKeeper {
   std::map<CopyKey, std::vector<Digest>> held_;  // with the digests of its tables
   std::map<CopyKey, Effort> efforts_;            // one stays until its seal or fetch has ended
   std::set<CopyKey> wrong_copies_;
+  std::set<CopyKey> dropping_;
+  Unserved unserved_;     // as the store last told it
+  bool tending_ = false;  // a try at that is due or under way
+  Duration reload_pause_{};
   uint64_t store_changes_ = 0;
 };
 

@@ -15,10 +15,10 @@ struct LoadedStore {
   Damage damage;
 };
 
-Result<LoadedStore> LoadStore(Env& env, uint64_t memory_limit_bytes) {
+Result<LoadedStore> LoadStore(Env& env, const NodeOptions& options) {
   LoadedStore loaded;
   SHEAF_ASSIGN(loaded.store,
-               ShardStore::Open(env, {.memory_limit_bytes = memory_limit_bytes}, &loaded.damage));
+               ShardStore::Open(env, {options.memory_limit_bytes, options.index_seed}, &loaded.damage));
   loaded.copies = loaded.store->List();
   return loaded;
 }
@@ -82,8 +82,7 @@ Status NodeAgent::Start() {
 
 void NodeAgent::Load() {
   context_.host.Compute(
-      Lane::kStore,
-      [&env = env_, limit = context_.options.memory_limit_bytes] { return LoadStore(env, limit); },
+      Lane::kStore, [&env = env_, &options = context_.options] { return LoadStore(env, options); },
       [this](Result<LoadedStore> loaded) {
         if (!loaded.ok()) return context_.host.Halt(loaded.status().Within("cannot load the data folder"));
         context_.host.Note(Cat("loaded ", loaded->copies.size(), " copies"));
@@ -115,6 +114,7 @@ void NodeAgent::Reconcile() {
   Holdings& holdings = *holdings_;
   // Deletions go first, so that a new draft finds their memory free.
   holdings.copies.Reconcile();
+  read_path_.misses().Learn(catalogs_.known(), std::bind_front(&CopyKeeper::Holds, &holdings.copies));
   read_path_.Serve(holdings.copies.has_wrong_copy() ? nullptr : holdings.store.get());
   holdings.intake.Reconcile();
   holdings.rebalancer.Reconcile();

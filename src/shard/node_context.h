@@ -20,6 +20,7 @@ struct NodeOptions {
   uint64_t repair_bytes_per_s = uint64_t{200} << 20;  // for each copy that is being fetched
   uint32_t scan_bytes = uint32_t{1} << 20;            // one step of a repair or a rebalance
   Duration scrub_interval = 1h;                       // one pass over all of the node's disk and memory
+  uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
 };
 
 struct NodeContext {

@@ -48,8 +48,9 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
                                    .shard = copy->key().shard,
                                    .id_count = asked.id_count,
                                    .newest_version = newest_version_.load(std::memory_order_relaxed)};
-  copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader),
-               reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes));
+  auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes);
+  copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses);
+  SHEAF_TRY(misses_.Check(*copy, call.sections, call.ids, statuses));
   metrics_.rows_served.Add(asked.id_count);
   served_.store(true, std::memory_order_relaxed);
   return std::move(reply).Freeze();

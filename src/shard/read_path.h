@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "shard/miss_check.h"
 #include "shard/shard_metrics.h"
 #include "store/store.h"
 
@@ -22,6 +23,8 @@ class ReadPath {
   // While the store is null, as it is at first, everything is refused. It must outlive all calls to Answer.
   void Serve(const ShardStore* store) { store_.store(store, std::memory_order_release); }
 
+  MissCheck& misses() { return misses_; }
+
   // The news that rides on every reply.
   void Announce(uint64_t newest_version) { newest_version_.store(newest_version, std::memory_order_relaxed); }
 
@@ -34,6 +37,7 @@ class ReadPath {
   std::atomic<const ShardStore*> store_ = nullptr;
   std::atomic<uint64_t> newest_version_ = 0;
   mutable std::atomic<bool> served_ = false;
+  MissCheck misses_;
   ShardMetrics metrics_ = ShardMetrics::Get();
 };
 

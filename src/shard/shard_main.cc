@@ -5,6 +5,7 @@
 #include <csignal>
 #include <limits>
 
+#include "base/cgroup.h"
 #include "base/log.h"
 #include "base/thread.h"
 #include "config/cluster_config.h"
@@ -21,7 +22,7 @@ constexpr int64_t kLeastRepairBytesPerS = 1024;
 constexpr std::chrono::seconds kLongestScrubInterval = std::chrono::days(365);
 
 int64_t DefaultMemoryLimit() {
-  return sysconf(_SC_PHYS_PAGES) * kDefaultMemoryPercent / 100 * sysconf(_SC_PAGESIZE);
+  return static_cast<int64_t>(AllowedMemoryBytes()) * kDefaultMemoryPercent / 100;
 }
 
 std::optional<Seat> ReadWish(const ConfigFile& file) {

@@ -61,16 +61,18 @@ ScanChunk Copy::Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* bas
   size_t bytes = 0;
   while (next.table < tables_.size()) {
     const CopyTable& table = tables_[next.table];
-    const Difference difference(*snapshots_[next.table],
-                                base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr);
-    if (next.layout != difference.layout() || next.position > difference.size()) {
-      next = {next.table, difference.layout(), 0};
-    }
+    const Snapshot& target = *snapshots_[next.table];
+    const Snapshot* old = base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr;
+    const uint64_t content = Mix(table.digest.checksum) + (old != nullptr ? old->digest().checksum : 0);
+    const ScanOrders::Ids ids =
+        target.scan_orders().FindOrMake(content, [&] { return DifferingIds(target, old); });
+    if (next.content != content || next.position > ids->size()) next = {next.table, content, 0};
     RecordBatch batch{.table = table.name};
-    next.position = difference.Read(next.position, max_bytes - bytes, batch);
+    next.position += ReadRecords(target, std::span(*ids).subspan(next.position), max_bytes - bytes, batch);
     bytes += batch.ids.size() + batch.rows.size() + batch.deleted.size();
     if (batch.upserts() + batch.deletes() > 0) chunk.batches.push_back(std::move(batch));
-    if (next.position < difference.size()) break;
+    if (next.position < ids->size()) break;
+    target.scan_orders().Forget(content);
     next = {.table = next.table + 1};
     if (bytes >= max_bytes) break;
   }

@@ -41,9 +41,9 @@ struct CopyTable {
 // Where a scan stands. It starts default-constructed and may travel between processes.
 struct ScanCursor {
   uint32_t table = 0;
-  uint64_t layout = 0;
+  uint64_t content = 0;  // Stands for the table's rows and its base's.
   uint64_t position = 0;
-  SHEAF_FIELDS(table, layout, position)
+  SHEAF_FIELDS(table, content, position)
 };
 
 struct ScanChunk {
@@ -53,7 +53,7 @@ struct ScanChunk {
   SHEAF_FIELDS(batches, next, done)
 };
 
-// Immutable, so any thread may use it. Every method works on memory alone and takes no lock.
+// Immutable, so any thread may use it. Every method works on memory alone, and only Scan takes a lock.
 class Copy {
  public:
   Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots);
@@ -83,9 +83,9 @@ class Copy {
   // base's table into this one: seal it with kPatch. Every other table yields all its rows: seal it with
   // kReplace. Use the same base throughout a scan.
   //
-  // A scan of one Copy object yields each record once. A cursor also works on another object with the same
-  // content, after a restart or on another node; if the layout differs there, the current table starts again,
-  // and a draft accepts the repeats. Any cursor is safe to pass.
+  // A scan yields each record once, in the order of the IDs, and a table's first chunk sorts them. A cursor
+  // also works on another object with the same content, after a restart or on another node. Any cursor is
+  // safe to pass.
   ScanChunk Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base = nullptr) const;
 
   bool HasTable(std::string_view name, uint32_t row_bytes) const;

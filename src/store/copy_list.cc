@@ -15,8 +15,8 @@ std::shared_ptr<const Snapshot> NewestSnapshot(const HeldCopies& copies, const s
   return nullptr;
 }
 
-Result<CopyList> ReadCopyList(Env& env) {
-  SHEAF_ASSIGN(const std::string content, ReadCheckedFile(env, kCopyListFileName));
+Result<CopyList> ReadCopyList(Env& env, const std::string& name) {
+  SHEAF_ASSIGN(const std::string content, ReadCheckedFile(env, name));
   SHEAF_ASSIGN(CopyList list, Decode<CopyList>(AsBytes(content)));
   for (const CopyRecord& record : list.copies) {
     if (record.chains.size() != record.tables.size() ||

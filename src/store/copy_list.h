@@ -70,6 +70,6 @@ std::shared_ptr<const Snapshot> NewestSnapshot(const HeldCopies& copies, const s
 constexpr bool IsLegalRowSize(uint32_t row_bytes) { return row_bytes > 0 && row_bytes <= kMaxRowBytes; }
 
 // Fails as ReadCheckedFile does.
-Result<CopyList> ReadCopyList(Env& env);
+Result<CopyList> ReadCopyList(Env& env, const std::string& name = kCopyListFileName);
 
 }  // namespace sheaf

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "store/copy_list.h"
 #include "store/test_util.h"
 
 namespace sheaf::store_test {
@@ -31,6 +32,8 @@ class DamageTest : public testing::Test {
     node_.env.CopyFrom(backup_);
   }
   uint64_t SizeOf(const std::string& name) { return *(*backup_.Open(name))->Size(); }
+
+  void Reload() { node_.store->Reload(std::array{Key(1), Key(2), Key(3)}); }
 
   void FlipARowInMemory(uint64_t number) {
     *const_cast<std::byte*>(node_.store->Find(Key(number))->Find(0, 3)) ^= std::byte{1};
@@ -69,7 +72,7 @@ TEST_F(DamageTest, ARestartNoticesAShortMissingOrSwappedSegment) {
   EXPECT_THAT(node_.Restart().lost, ElementsAre(Key(1), Key(2), Key(3)));
 }
 
-TEST_F(DamageTest, ADamagedListGivesAnEmptyStoreThatWorks) {
+TEST_F(DamageTest, ADamagedListKeepsEverySegmentUntilTheNodeGivesThemUp) {
   for (uint64_t offset = 0; offset < SizeOf("copies"); ++offset) {
     Restore();
     node_.env.Corrupt("copies", offset);
@@ -77,6 +80,70 @@ TEST_F(DamageTest, ADamagedListGivesAnEmptyStoreThatWorks) {
     ASSERT_THAT(node_.store->List(), IsEmpty());
   }
   ASSERT_OK(node_.Publish(4, 0, {{"t", Fill(TableAction::kReplace, 4, 8, 4)}}));
+  node_.Crash(0);
+  EXPECT_TRUE(node_.store->ListUnserved().unlisted);
+  EXPECT_EQ(node_.Segments().size(), 4);
+  node_.store->DropUnlisted();
+  EXPECT_THAT(*node_.env.List(), ElementsAre("copies", "segment-5"));
+}
+
+TEST_F(DamageTest, AListThatIsGoneCostsNoSegment) {
+  ASSERT_OK(node_.env.Remove("copies"));
+  node_.Restart();
+  node_.Crash(0);
+  EXPECT_EQ(node_.Segments().size(), 3);
+}
+
+// A bad sector is reported as damage, and a lack of memory or descriptors is not. Either may pass.
+TEST_F(DamageTest, ReadsThatFailFromAnyPointOfAStartCostNothingOnceTheyWorkAgain) {
+  for (const Code code : {Code::kCorrupt, Code::kIoError, Code::kNoSpace}) {
+    bool failed = true;
+    for (uint64_t reads = 0; failed; ++reads) {
+      Restore();
+      node_.env.FailReadsAfter(reads, code);
+      auto opened = ShardStore::Open(node_.env, {}, nullptr);
+      failed = !opened.ok() || !(*opened)->ListUnserved().empty();
+      if (opened.ok()) {
+        node_.store = *std::move(opened);
+        ASSERT_OK(node_.Settle());
+        Reload();
+      }
+      node_.env.FailReadsAfter(std::nullopt);
+      if (node_.store == nullptr) node_.Restart();
+      Reload();  // The list, and then its copies.
+      Reload();
+      ASSERT_TRUE(node_.ServesAll()) << "after " << reads << " reads";
+      ASSERT_TRUE(node_.store->ListUnserved().empty());
+      node_.Crash(reads);
+      ASSERT_TRUE(node_.ServesAll());
+    }
+  }
+}
+
+TEST_F(DamageTest, ACopyWhoseDigestDiffersIsKeptUntilItIsDropped) {
+  CopyList list = *ReadCopyList(node_.env);
+  ++list.copies.back().tables[0].digest.checksum;
+  ASSERT_OK(WriteCheckedFile(node_.env, kCopyListFileName, AsText(Encode(list))));
+  ASSERT_THAT(node_.Restart().lost, ElementsAre(Key(3)));
+  node_.Drop(1);
+  node_.Drop(2);
+  ASSERT_OK(node_.Settle());
+  ASSERT_THAT(node_.Crash(0).lost, ElementsAre(Key(3)));
+  EXPECT_THAT(node_.Segments(), ElementsAre("segment-3"));
+  node_.Drop(3);
+  EXPECT_THAT(node_.Segments(), IsEmpty());
+}
+
+TEST_F(DamageTest, ARejectedCopyStaysAsideThroughARestartUntilASoundOneReplacesIt) {
+  node_.store->Reject(Key(3));
+  node_.Crash(0);
+  EXPECT_EQ(node_.store->Find(Key(3)), nullptr);
+  EXPECT_TRUE(node_.store->ListUnserved().copies.at(Key(3)).rejected);
+  EXPECT_THAT(node_.Segments(), Contains("segment-3"));
+  ASSERT_OK(node_.Publish(3, 0, {{"t", Fill(TableAction::kReplace, 4, 8, 4)}}));
+  EXPECT_THAT(*node_.env.List(), ElementsAre("copies", "segment-1", "segment-2", "segment-4"));
+  node_.Crash(0);
+  EXPECT_TRUE(node_.ServesAll());
 }
 
 TEST_F(DamageTest, ANewerFormatIsRefusedAndLeftAlone) {
@@ -117,14 +184,13 @@ TEST_F(DamageTest, AScrubReloadsDamagedMemoryFromDisk) {
 TEST_F(DamageTest, AReloadThatFailsForAPassingReasonKeepsTheDiskAndIsRetried) {
   FlipARowInMemory(1);
   node_.env.FailOpens(true);
-  while (node_.store->Find(Key(1)) != nullptr) ASSERT_THAT(node_.store->Scrub(16).damage.lost, IsEmpty());
+  while (node_.store->Find(Key(1)) != nullptr) node_.store->Scrub(16);
   node_.Drop(3);
   ASSERT_OK(node_.Settle());
-  EXPECT_EQ(node_.Publish(4, 0, {{"t", Fill(TableAction::kReplace, 4, 8, 4)}}).code(), Code::kIoError);
   EXPECT_THAT(node_.Segments(), ElementsAre("segment-1", "segment-2"));
 
   node_.env.FailOpens(false);
-  EXPECT_THAT(node_.store->Scrub(16).damage.findings, IsEmpty());
+  Reload();
   EXPECT_TRUE(node_.ServesAll());
   EXPECT_THAT(node_.Crash(0).findings, IsEmpty());
   EXPECT_THAT(node_.store->List(), ElementsAre(Key(1), Key(2)));

@@ -44,7 +44,7 @@ Result<FlatTable> FlatTable::Create(PageHeap& heap, PageHeap::Use use, std::span
   std::vector<uint64_t> keys(ids.size());
   std::ranges::transform(ids, keys.begin(), KeyOf);
   std::optional<PerfectHash> built;
-  const std::optional<PerfectHash::Function> hash = table.ChooseHash(keys, like, built);
+  const std::optional<PerfectHash::Function> hash = table.ChooseHash(keys, like, heap.index_seed(), built);
   if (!hash) return Error(Code::kConflict, "an ID is repeated");
   SHEAF_ASSIGN(PageHeap::Block block, heap.Allocate(BlockBytes(*hash, row_bytes), use));
   table.Occupy(std::move(block), *hash);
@@ -60,7 +60,7 @@ std::optional<FlatTable> FlatTable::Arrange(PageHeap::Block block, size_t rows, 
   std::vector<uint64_t> keys(rows);
   for (size_t i = 0; i < rows; ++i) keys[i] = KeyOf(Load<uint64_t>(block.data() + i * table.stride()));
   std::optional<PerfectHash> built;
-  const std::optional<PerfectHash::Function> hash = table.ChooseHash(keys, like, built);
+  const std::optional<PerfectHash::Function> hash = table.ChooseHash(keys, like, block.index_seed(), built);
   if (!hash || BlockBytes(*hash, row_bytes) > block.size()) return std::nullopt;
   table.Occupy(std::move(block), *hash);
   table.Describe(keys, Load<uint64_t>(table.view_.slots));
@@ -73,10 +73,10 @@ size_t FlatTable::BytesFor(size_t rows, uint32_t row_bytes) {
 }
 
 std::optional<PerfectHash::Function> FlatTable::ChooseHash(std::span<const uint64_t> keys,
-                                                           const FlatTable* like,
+                                                           const FlatTable* like, uint64_t seed,
                                                            std::optional<PerfectHash>& built) const {
   if (like != nullptr && like->rows_ == rows_ && Separates(like->view_.hash, keys)) return like->view_.hash;
-  built = PerfectHash::IfDistinct(keys);
+  built = PerfectHash::IfDistinct(keys, seed);
   return built ? std::optional(built->function()) : std::nullopt;
 }
 

@@ -84,7 +84,7 @@ class FlatTable {
 
   // The function of `like` if it fits these keys, or else one that lives in `built`. Nothing if one repeats.
   std::optional<PerfectHash::Function> ChooseHash(std::span<const uint64_t> keys, const FlatTable* like,
-                                                  std::optional<PerfectHash>& built) const;
+                                                  uint64_t seed, std::optional<PerfectHash>& built) const;
 
   // Takes a block that has room for the slots and pilots of `hash`, and copies the pilots there.
   void Occupy(PageHeap::Block block, const PerfectHash::Function& hash);

@@ -21,7 +21,7 @@ uint64_t IdAt(uint64_t index) {
 
 class History {
  public:
-  explicit History(uint64_t seed) : random_(seed) {
+  explicit History(uint64_t seed) : random_(seed), node_({.index_seed = seed}) {
     for (uint32_t index = 0; index < kIdRange; index += 1 + index / 16) probes_.push_back(IdAt(index));
   }
 
@@ -182,7 +182,10 @@ class History {
   }
 
   void NoteRestart(const Damage& damage) {
-    for (const CopyKey& key : damage.lost) EXPECT_TRUE(unsure_.contains(key.version.low));
+    for (const CopyKey& key : damage.lost) {
+      EXPECT_TRUE(unsure_.contains(key.version.low));
+      node_.store->Drop(key);
+    }
     for (const CopyKey& key : node_.store->List()) {
       if (node_.models.contains(key.version.low)) continue;
       EXPECT_TRUE(Matches(node_.store->Find(key), unsure_.at(key.version.low), probes_));

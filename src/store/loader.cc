@@ -11,7 +11,14 @@ namespace {
 // Loads each distinct table once.
 class TableLoader {
  public:
-  TableLoader(Env& env, PageHeap& heap) : heap_(heap), builder_(env, heap, /*cold=*/true) {}
+  TableLoader(Env& env, PageHeap& heap, const HeldCopies& copies)
+      : heap_(heap), builder_(env, heap, /*cold=*/true) {
+    for (const auto& [key, held] : copies) {
+      for (size_t i = 0; i < held.record.chains.size(); ++i) {
+        if (!held.record.chains[i].empty()) loaded_[held.record.chains[i]] = held.copy->snapshots()[i];
+      }
+    }
+  }
 
   // Chains must come in sorted order, which puts each after those that it extends.
   Result<Snapshot::Handle> Load(const Chain& chain, const CopyTable& table) {
@@ -34,7 +41,8 @@ class TableLoader {
     const Snapshot* parent = nullptr;
     size_t parent_layers = 0;
     const Snapshot* sibling = nullptr;
-    for (auto entry = loaded_.rbegin(); entry != loaded_.rend() && parent == nullptr; ++entry) {
+    for (auto entry = std::reverse_iterator(loaded_.lower_bound(chain));
+         entry != loaded_.rend() && parent == nullptr; ++entry) {
       const auto& [other, snapshot] = *entry;
       if (chain.empty() || other.front() != chain.front() || snapshot->row_bytes() != row_bytes) break;
       if (snapshot->overlay_ids() == 0) sibling = snapshot.get();
@@ -55,7 +63,7 @@ class TableLoader {
 
 }  // namespace
 
-Result<HeldCopies> LoadCopies(Env& env, PageHeap& heap, const CopyList& list, Damage& damage) {
+void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copies, Damage& damage) {
   struct Place {
     size_t copy;
     size_t table;
@@ -68,23 +76,20 @@ Result<HeldCopies> LoadCopies(Env& env, PageHeap& heap, const CopyList& list, Da
     snapshots.emplace_back(record.tables.size());
   }
 
-  TableLoader loader(env, heap);
+  TableLoader loader(env, heap, copies);
   std::set<size_t> lost;
   for (const auto& [chain, place] : places) {
     if (lost.contains(place.copy)) continue;
     const CopyTable& table = list.copies[place.copy].tables[place.table];
     Result<Snapshot::Handle> snapshot = loader.Load(chain, table);
-    // A seal refuses conflicting records, so on disk they are damage too.
-    if (const Code code = snapshot.status().code();
-        code == Code::kCorrupt || code == Code::kInvalidArgument) {
+    if (!snapshot.ok()) {
       damage.findings.push_back(Cat("table '", table.name, "': ", snapshot.status().message()));
       lost.insert(place.copy);
     } else {
-      SHEAF_ASSIGN(snapshots[place.copy][place.table], std::move(snapshot));
+      snapshots[place.copy][place.table] = *std::move(snapshot);
     }
   }
 
-  HeldCopies copies;
   for (size_t i = 0; i < list.copies.size(); ++i) {
     const CopyRecord& record = list.copies[i];
     if (lost.contains(i)) {
@@ -94,7 +99,6 @@ Result<HeldCopies> LoadCopies(Env& env, PageHeap& heap, const CopyList& list, Da
                             std::make_shared<Copy>(record.key, record.tables, std::move(snapshots[i]))};
     }
   }
-  return copies;
 }
 
 }  // namespace sheaf

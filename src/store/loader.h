@@ -7,8 +7,8 @@
 
 namespace sheaf {
 
-// Reads and verifies every copy of `list`, so that versions share rows as they did before. A copy with a
-// damaged table is left out and added to `damage`. Other failures, which may pass, fail the whole load.
-Result<HeldCopies> LoadCopies(Env& env, PageHeap& heap, const CopyList& list, Damage& damage);
+// Reads and verifies every copy of `list`, and adds it to `copies`, so that versions share rows as they did
+// before. A copy with a table that is damaged, or cannot be read just now, is added to `damage` instead.
+void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copies, Damage& damage);
 
 }  // namespace sheaf

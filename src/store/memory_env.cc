@@ -50,6 +50,8 @@ class MemoryEnv::Reader final : public ReadableFile {
 
   Status Read(uint64_t offset, size_t size, void* out) override {
     const std::scoped_lock lock(env_.mutex_);
+    if (env_.reads_left_ == 0) return Error(env_.read_failure_, "cannot read ", name_);
+    if (env_.reads_left_) --*env_.reads_left_;
     const std::string& content = inode_->content;
     if (offset > content.size() || size > content.size() - offset) {
       return Error(Code::kCorrupt, name_, " is truncated");
@@ -195,6 +197,12 @@ void MemoryEnv::FailOnceAfter(uint64_t changes) {
 void MemoryEnv::FailOpens(bool fail) {
   const std::scoped_lock lock(mutex_);
   fail_opens_ = fail;
+}
+
+void MemoryEnv::FailReadsAfter(std::optional<uint64_t> reads, Code code) {
+  const std::scoped_lock lock(mutex_);
+  reads_left_ = reads;
+  read_failure_ = code;
 }
 
 void MemoryEnv::FailSyncs(bool fail) {

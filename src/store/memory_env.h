@@ -47,6 +47,9 @@ class MemoryEnv final : public Env {
   // While set, no file can be opened for reading, as when a process is out of descriptors.
   void FailOpens(bool fail);
 
+  // Lets `reads` more reads succeed, then fails them all with `code`. No value ends the fault.
+  void FailReadsAfter(std::optional<uint64_t> reads, Code code = Code::kIoError);
+
   // Appends fail once all files together would exceed `bytes`. No value means no limit.
   void SetCapacity(std::optional<uint64_t> bytes);
 
@@ -88,6 +91,8 @@ class MemoryEnv final : public Env {
   std::vector<FolderChange> unsynced_;
   std::optional<uint64_t> changes_left_;
   std::optional<uint64_t> capacity_bytes_;
+  std::optional<uint64_t> reads_left_;
+  Code read_failure_ = Code::kIoError;
   bool fail_once_ = false;
   bool fail_syncs_ = false;
   bool fail_opens_ = false;

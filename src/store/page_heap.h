@@ -26,7 +26,8 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   enum class Use : uint8_t { kTable, kOverlay };
 
   // 0 means no limit.
-  explicit PageHeap(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  explicit PageHeap(uint64_t limit_bytes, uint64_t index_seed = 0)
+      : index_seed_(index_seed), limit_bytes_(limit_bytes) {}
   PageHeap(const PageHeap&) = delete;
   PageHeap& operator=(const PageHeap&) = delete;
   ~PageHeap();
@@ -44,6 +45,7 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   void set_limit_bytes(uint64_t bytes);
   void set_reserved_bytes(uint64_t bytes);
 
+  uint64_t index_seed() const { return index_seed_; }
   uint64_t used_bytes() const;
 
   // The bytes that no block uses in the huge pages that some block does.
@@ -61,6 +63,7 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   Status FindRoomLocked(size_t bytes);
   void Free(Region* region, const std::byte* data, size_t bytes);
 
+  const uint64_t index_seed_;
   mutable std::mutex mutex_;  // Guards every field.
   uint64_t limit_bytes_;
   uint64_t reserved_bytes_ = 0;
@@ -81,6 +84,7 @@ class PageHeap::Block {
 
   std::byte* data() const { return data_.get(); }
   size_t size() const { return data_.get_deleter().bytes; }
+  uint64_t index_seed() const { return data_.get_deleter().heap->index_seed(); }
   uint64_t run() const { return data_.get_deleter().run; }
 
  private:

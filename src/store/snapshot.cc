@@ -147,6 +147,32 @@ Snapshot::Handle Snapshot::FoldInPlace() const {
   return std::make_shared<Snapshot>(Snapshot(flat_, digest_));
 }
 
+std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base) {
+  ChangedIds ids = ListChanges(Difference(target, base));
+  ids.upserts.insert(ids.upserts.end(), ids.deletes.begin(), ids.deletes.end());
+  std::ranges::sort(ids.upserts);
+  return std::move(ids.upserts);
+}
+
+size_t ReadRecords(const Snapshot& table, std::span<const uint64_t> ids, size_t max_bytes,
+                   RecordBatch& batch) {
+  const size_t row_bytes = table.row_bytes();
+  ids = ids.first(std::min(ids.size(), max_bytes / (sizeof(uint64_t) + row_bytes) + 1));
+  ChangedIds changed;
+  Buffer rows(ids.size() * row_bytes);
+  for (size_t i = 0; i < ids.size(); ++i) {
+    table.flat()->LookAhead(ids, i);
+    const std::byte* row = table.Find(ids[i]);
+    if (row != nullptr) std::memcpy(rows.data() + changed.upserts.size() * row_bytes, row, row_bytes);
+    (row != nullptr ? changed.upserts : changed.deletes).push_back(ids[i]);
+  }
+  batch.row_bytes = table.row_bytes();
+  batch.ids = CopyIds(changed.upserts);
+  batch.rows = std::move(rows).Freeze().Slice(0, changed.upserts.size() * row_bytes);
+  batch.deleted = CopyIds(changed.deletes);
+  return ids.size();
+}
+
 Difference::Difference(const Snapshot& target, const Snapshot* base) : target_(target), base_(base) {
   if (base == &target) return;
   const bool shared_flat = base != nullptr && base->flat() == target.flat();

@@ -10,6 +10,7 @@
 #include "model/records.h"
 #include "sheaf/status.h"
 #include "store/flat_table.h"
+#include "store/scan_orders.h"
 
 namespace sheaf {
 
@@ -48,6 +49,7 @@ class Snapshot {
 
   const std::byte* Find(uint64_t id) const { return view_.Find(id); }
 
+  ScanOrders& scan_orders() const { return *scan_orders_; }
   const TableView& view() const { return view_; }
   const Digest& digest() const { return digest_; }
   uint32_t row_bytes() const { return view_.row_bytes; }
@@ -75,10 +77,19 @@ class Snapshot {
 
   TableView view_;
   Digest digest_;
+  std::unique_ptr<ScanOrders> scan_orders_ = std::make_unique<ScanOrders>();
   std::shared_ptr<const FlatTable> flat_;
   std::unique_ptr<Overlay> overlay_;
   std::weak_ptr<const Snapshot> shielded_from_;
 };
+
+// Sorted: the IDs whose rows differ between the two; with no base, all those of `target`.
+std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base);
+
+// Fills `batch` with the first of `ids`, as upserts or deletes, until they take `max_bytes`. Returns how
+// many.
+size_t ReadRecords(const Snapshot& table, std::span<const uint64_t> ids, size_t max_bytes,
+                   RecordBatch& batch);
 
 // The upserts and deletes that turn `base` into `target`; with no base, the rows of `target`. They are spread
 // over the positions [0, size()), so a walk can stop and go on later. It borrows both snapshots.

@@ -20,6 +20,7 @@
 #include "store/fold.h"
 #include "store/loader.h"
 #include "store/scrubber.h"
+#include "store/set_aside.h"
 #include "store/table_builder.h"
 
 namespace sheaf {
@@ -87,6 +88,10 @@ class LocalStore final : public ShardStore {
   Result<CopyHandle> Seal(const SealSpec& spec, std::optional<Conflict>* conflict) override;
   void CloseDraft(const DraftKey& key) override;
   void Drop(const CopyKey& key) override;
+  Unserved ListUnserved() const override;
+  void Reject(const CopyKey& key) override;
+  std::vector<CopyHandle> Reload(std::span<const CopyKey> keys) override;
+  void DropUnlisted() override;
   Result<bool> Maintain() override;
   ScrubProgress Scrub(uint64_t max_bytes) override;
 
@@ -112,10 +117,12 @@ class LocalStore final : public ShardStore {
   Result<bool> CompactStep();
   Status CommitCompaction(const Compaction& compaction);
   void NoteDamaged(uint64_t segment);
-  Status Load(const CopyList& list, Damage& damage);
+  void Load(const CopyList& list, Damage& damage);
+  void RecoverLostLists();
   void ReloadFromDisk(Damage& damage);
 
   CopyList CurrentList() const;
+  std::set<SegmentRef> ListedSegments() const;
   Status WriteList(const CopyList& list);
   uint64_t NewSegmentNumber();
   void Publish();
@@ -125,10 +132,11 @@ class LocalStore final : public ShardStore {
 
   Env& env_;
   StoreOptions options_;
-  std::shared_ptr<PageHeap> heap_ = std::make_shared<PageHeap>(options_.memory_limit_bytes);
+  std::shared_ptr<PageHeap> heap_ =
+      std::make_shared<PageHeap>(options_.memory_limit_bytes, options_.index_seed);
   HeldCopies copies_;
-  CopyDirectory directory_;            // The handles of `copies_`, for other threads.
-  std::optional<CopyList> withdrawn_;  // In place of `copies_`, while they wait to be read from disk again.
+  CopyDirectory directory_;  // The handles of `copies_`, for other threads.
+  SetAside aside_{env_};     // No key is both here and in `copies_`.
   std::map<DraftKey, OpenDraft> drafts_;
   FoldScheduler folds_{*heap_};
   std::optional<Compaction> compaction_;
@@ -153,20 +161,29 @@ Status LocalStore::Recover(Damage& damage) {
   for (const std::string& name : names) {
     if (const auto number = ParseSegmentFileName(name)) segments_.insert(*number);
   }
-  if (!segments_.empty()) last_segment_number_ = *segments_.rbegin();
+  aside_.Recover(names);
+  last_segment_number_ =
+      std::max(segments_.empty() ? 0 : *segments_.rbegin(), aside_.last_unlisted_segment());
 
-  Result<CopyList> list = ReadCopyList(env_);
-  if (list.status().code() == Code::kCorrupt) {
+  const Result<CopyList> list = ReadCopyList(env_);
+  const bool absent = list.status().code() == Code::kNotFound;
+  if (list.status().code() == Code::kCorrupt ||
+      (absent && last_segment_number_ > aside_.last_unlisted_segment())) {
     damage.findings.push_back(Cat("the list of copies is lost: ", list.status().message()));
-    list_stale_ = true;
-  } else if (list.status().code() != Code::kNotFound) {
+    SHEAF_TRY(aside_.AddList(++last_segment_number_));
+  } else if (absent) {
+    // So that the segment of a first draft is not taken for that of a lost list.
+    std::ignore = WriteList({});
+  } else {
     SHEAF_TRY(list);
+    CopyList accepted;
     for (const CopyRecord& record : list->copies) {
       for (const SegmentRef& ref : SegmentsOf(record)) {
         last_segment_number_ = std::max(last_segment_number_, ref.number);
       }
+      aside_.IsRejected(record) ? aside_.Add(record) : accepted.copies.push_back(record);
     }
-    SHEAF_TRY(Load(*list, damage));
+    Load(accepted, damage);
   }
 
   // The last process may have died between renaming the list and syncing the folder.
@@ -178,15 +195,67 @@ Status LocalStore::Recover(Damage& damage) {
   return {};
 }
 
-Status LocalStore::Load(const CopyList& list, Damage& damage) {
-  heap_->set_limit_bytes(0);
-  Result<HeldCopies> loaded = LoadCopies(env_, *heap_, list, damage);
+// The limit holds only beside a draft, which may be fetching the same rows.
+void LocalStore::Load(const CopyList& list, Damage& damage) {
+  if (drafts_.empty()) heap_->set_limit_bytes(0);
+  LoadCopies(env_, *heap_, list, copies_, damage);
   heap_->set_limit_bytes(options_.memory_limit_bytes);
   heap_->EndRun();
-  SHEAF_ASSIGN(copies_, std::move(loaded));
-  list_stale_ |= copies_.size() != list.copies.size();
+  for (const CopyRecord& record : list.copies) {
+    if (copies_.contains(record.key)) {
+      aside_.Remove(record.key);
+    } else {
+      aside_.Add(record);
+    }
+  }
   Publish();
-  return {};
+}
+
+Unserved LocalStore::ListUnserved() const {
+  Unserved unserved{.unlisted = !aside_.lists().empty()};
+  for (const auto& [key, record] : aside_.copies())
+    unserved.copies[key] = {record.tables, aside_.IsRejected(record)};
+  return unserved;
+}
+
+void LocalStore::Reject(const CopyKey& key) {
+  const auto held = copies_.find(key);
+  if (held == copies_.end()) return;
+  const CopyRecord record = std::move(held->second.record);
+  copies_.erase(held);
+  Publish();
+  aside_.Reject(record);
+  Tidy();
+}
+
+std::vector<CopyHandle> LocalStore::Reload(std::span<const CopyKey> keys) {
+  CopyList list;
+  for (const auto& [key, record] : aside_.copies()) {
+    if (std::ranges::find(keys, key) != keys.end()) list.copies.push_back(record);
+  }
+  Damage known_already;
+  Load(list, known_already);
+  RecoverLostLists();
+  Tidy();
+  std::vector<CopyHandle> loaded;
+  for (const CopyRecord& record : list.copies) {
+    if (CopyHandle copy = Find(record.key)) loaded.push_back(std::move(copy));
+  }
+  return loaded;
+}
+
+void LocalStore::RecoverLostLists() {
+  for (const auto& [number, list] : aside_.ReadLists()) {
+    for (const CopyRecord& record : list.copies) {
+      if (!copies_.contains(record.key) && !aside_.copies().contains(record.key)) aside_.Add(record);
+    }
+    if (WriteList(CurrentList()).ok()) aside_.RemoveList(number);
+  }
+}
+
+void LocalStore::DropUnlisted() {
+  for (const uint64_t number : std::set(aside_.lists())) aside_.RemoveList(number);
+  Tidy();
 }
 
 Result<OpenDraft*> LocalStore::FindDraft(const DraftKey& key) {
@@ -253,7 +322,6 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
 
 Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict>* conflict) {
   SHEAF_TRY(CheckTables(spec));
-  if (withdrawn_) return Error(Code::kIoError, "the node has yet to read its copies from disk again");
   if (const auto held = copies_.find(spec.key); held != copies_.end()) {
     SHEAF_TRY(CheckOutcome(spec, held->second.record.tables));
     SHEAF_TRY(EnsureDurable(held->second.record));
@@ -313,8 +381,10 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
   }
 
   CopyList list = CurrentList();
+  std::erase_if(list.copies, [&](const CopyRecord& aside) { return aside.key == spec.key; });
   list.copies.push_back(record);
   SHEAF_TRY(WriteList(list));
+  aside_.Remove(spec.key);
   CopyHandle copy = std::make_shared<Copy>(spec.key, record.tables, std::move(snapshots));
   copies_[spec.key] = {std::move(record), copy};
   Publish();
@@ -391,8 +461,7 @@ void LocalStore::CloseDraft(const DraftKey& key) {
 }
 
 void LocalStore::Drop(const CopyKey& key) {
-  const auto has_key = [&](const CopyRecord& record) { return record.key == key; };
-  if ((withdrawn_ ? std::erase_if(withdrawn_->copies, has_key) : copies_.erase(key)) == 0) return;
+  if (copies_.erase(key) == 0 && !aside_.Remove(key)) return;
   Publish();
   // If this fails the segments go all the same: on a full disk, that is what makes room for the list.
   std::ignore = WriteList(CurrentList());
@@ -448,16 +517,18 @@ Status LocalStore::CommitCompaction(const Compaction& compaction) {
   }
   doubtful_segments_.insert(compaction.segment().number());
   SHEAF_TRY(WriteList(list));
-  for (CopyRecord& record : list.copies) copies_.at(record.key).record.chains = std::move(record.chains);
+  for (CopyRecord& record : list.copies) {
+    if (const auto held = copies_.find(record.key); held != copies_.end()) {
+      held->second.record = std::move(record);
+    } else {
+      aside_.Add(record);
+    }
+  }
   return {};
 }
 
 ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   ScrubProgress progress;
-  if (withdrawn_) {
-    ReloadFromDisk(progress.damage);
-    return progress;
-  }
   if (!scrubber_) {
     scrubber_.emplace(env_, copies_);
     if (const Status read = ReadCopyList(env_).status(); !read.ok() && !copies_.empty()) {
@@ -478,27 +549,29 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   return progress;
 }
 
-// No answer is better than a wrong one, so every copy is withdrawn until it has been read again. A failure
-// that is not damage, such as a lack of descriptors, leaves the disk alone, and the next Scrub tries again.
+// No answer is better than a wrong one, so every copy is withdrawn until it has been read again.
 void LocalStore::ReloadFromDisk(Damage& damage) {
-  withdrawn_ = CurrentList();
+  CopyList list;
+  for (const auto& [key, held] : copies_) list.copies.push_back(held.record);
   compaction_.reset();
   copies_.clear();
   Publish();
   directory_.Reclaim();
-  if (const Status loaded = Load(*withdrawn_, damage); loaded.ok()) {
-    withdrawn_.reset();
-  } else {
-    damage.findings.push_back(loaded.message());
-  }
+  Load(list, damage);
   Tidy();
 }
 
 CopyList LocalStore::CurrentList() const {
-  if (withdrawn_) return *withdrawn_;
   CopyList list;
+  for (const auto& [key, record] : aside_.copies()) list.copies.push_back(record);
   for (const auto& [key, held] : copies_) list.copies.push_back(held.record);
   return list;
+}
+
+std::set<SegmentRef> LocalStore::ListedSegments() const {
+  std::set<SegmentRef> segments = SegmentsOf(copies_);
+  for (const auto& [key, record] : aside_.copies()) segments.merge(SegmentsOf(record));
+  return segments;
 }
 
 Status LocalStore::WriteList(const CopyList& list) {
@@ -525,19 +598,15 @@ void LocalStore::Publish() {
 void LocalStore::Tidy() {
   directory_.Reclaim();
   std::set<uint64_t> needed = doubtful_segments_;
-  for (const SegmentRef& ref : SegmentsOf(copies_)) needed.insert(ref.number);
-  if (withdrawn_) {
-    for (const CopyRecord& record : withdrawn_->copies) {
-      for (const SegmentRef& ref : SegmentsOf(record)) needed.insert(ref.number);
-    }
-  }
+  for (const SegmentRef& ref : ListedSegments()) needed.insert(ref.number);
   if (compaction_) needed.insert(compaction_->segment().number());
   for (const auto& [key, draft] : drafts_) {
     if (draft.records.failure().ok()) needed.insert(draft.records.segment_number());
   }
   // A file that cannot be removed is tried again next time.
   std::erase_if(segments_, [&](uint64_t number) {
-    return !needed.contains(number) && env_.Remove(SegmentFileName(number)).ok();
+    return !needed.contains(number) && number > aside_.last_unlisted_segment() &&
+           env_.Remove(SegmentFileName(number)).ok();
   });
   std::erase_if(damaged_segments_, [&](uint64_t number) { return !needed.contains(number); });
   UpdateUsage();
@@ -545,7 +614,7 @@ void LocalStore::Tidy() {
 
 void LocalStore::UpdateUsage() {
   std::map<uint64_t, uint64_t> file_bytes;
-  for (const SegmentRef& ref : SegmentsOf(copies_)) file_bytes[ref.number] = ref.file_bytes;
+  for (const SegmentRef& ref : ListedSegments()) file_bytes[ref.number] = ref.file_bytes;
   if (compaction_) file_bytes[compaction_->segment().number()] = compaction_->segment().bytes();
   for (const auto& [key, draft] : drafts_) {
     if (draft.records.failure().ok()) file_bytes[draft.records.segment_number()] = draft.records.disk_bytes();

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -22,7 +23,8 @@
 namespace sheaf {
 
 struct StoreOptions {
-  uint64_t memory_limit_bytes = 0;  // On rows, indexes and what drafts have reserved. 0 means none.
+  uint64_t memory_limit_bytes = 0;     // On rows, indexes and what drafts have reserved. 0 means none.
+  uint64_t index_seed = RandomSeed();  // Whoever chooses IDs must not know it.
 };
 
 struct StoreUsage {
@@ -34,7 +36,19 @@ struct StoreUsage {
 // What a load or a scrub found wrong.
 struct Damage {
   std::vector<std::string> findings;  // One line each, for the log.
-  std::vector<CopyKey> lost;          // Copies that are gone as a result, to be fetched from peers.
+  std::vector<CopyKey> lost;          // Copies that are set aside as a result, to be fetched from peers.
+};
+
+// What the store keeps on disk but does not serve.
+struct Unserved {
+  struct Entry {
+    std::vector<CopyTable> tables;
+    bool rejected = false;  // Otherwise it could not be loaded.
+  };
+  std::map<CopyKey, Entry> copies;
+  bool unlisted = false;  // A list of copies was lost, so there are segments of unknown use.
+
+  bool empty() const { return copies.empty() && !unlisted; }
 };
 
 struct ScrubProgress {
@@ -45,10 +59,10 @@ struct ScrubProgress {
 
 class ShardStore {
  public:
-  // Loads and verifies every copy in `env`, which must outlive the store, and removes unsealed drafts. Damage
-  // is not a failure: the copies that it affects are left out and reported in `damage`. If the list of copies
-  // itself is damaged, the store starts empty, with a finding. Fails, changing nothing, if the folder cannot
-  // be read or has a newer format. The memory limit does not apply to what is already on disk.
+  // Loads and verifies every copy in `env`, which must outlive the store, and removes unsealed drafts. A copy
+  // that is damaged or cannot be read is set aside and reported in `damage`. So is a damaged list of copies,
+  // with every segment. Fails, deleting nothing, if the folder cannot be read or has a newer format. The
+  // memory limit does not apply to what is already on disk.
   static Result<std::unique_ptr<ShardStore>> Open(Env& env, const StoreOptions& options, Damage* damage);
 
   virtual ~ShardStore() = default;
@@ -105,6 +119,19 @@ class ShardStore {
   // If the disk fails, Maintain retries, and a restart before then may bring the copy back or report it lost.
   virtual void Drop(const CopyKey& key) = 0;
 
+  // A copy that is set aside keeps its files until a Seal replaces it or it is dropped.
+  virtual Unserved ListUnserved() const = 0;
+
+  // Sets aside a copy whose content is not what it should be. Only Reload brings it back.
+  virtual void Reject(const CopyKey& key) = 0;
+
+  // Tries again to load those of `keys` that are set aside, and returns the copies that now serve. It also
+  // tries to read lost lists, whose copies are then set aside.
+  virtual std::vector<CopyHandle> Reload(std::span<const CopyKey> keys) = 0;
+
+  // Deletes lost lists and their segments. For when the node has every copy that it should.
+  virtual void DropUnlisted() = 0;
+
   // Does one bounded step of upkeep: frees memory that readers have released, folds deltas into one large
   // table or a few small ones, or writes a few megabytes of a compaction. Never changes a copy's content. A
   // delta is not folded while its draft is open. Returns whether there is more to do at once: if so, call
@@ -113,8 +140,7 @@ class ShardStore {
   virtual Result<bool> Maintain() = 0;
 
   // Verifies the next `max_bytes` or so of the disk and of memory. A damaged file is rewritten from memory by
-  // Maintain, and damaged memory is reloaded from disk at once. Copies are lost only if both are bad. If the
-  // disk cannot be read for another reason, Find and Seal fail until a later Scrub has reloaded it.
+  // Maintain, and damaged memory is reloaded from disk at once. A copy that cannot be reloaded is set aside.
   virtual ScrubProgress Scrub(uint64_t max_bytes) = 0;
 };
 

@@ -57,8 +57,8 @@ TEST_P(DraftTest, RefusesTwoRowsForOneIdAndLeavesNothingBehind) {
   EXPECT_EQ(conflict_.value_or(Conflict()).fields(), Conflict({"t", 7, "one", "two"}).fields());
   node_.store->CloseDraft(Key(1));
   EXPECT_EQ(node_.store->Find(Key(1)), nullptr);
-  EXPECT_EQ(node_.store->usage().memory_bytes + node_.store->usage().reserved_bytes + node_.env.TotalBytes(),
-            0);
+  EXPECT_EQ(node_.store->usage().memory_bytes + node_.store->usage().reserved_bytes, 0);
+  EXPECT_THAT(node_.Segments(), IsEmpty());
 }
 
 TEST_P(DraftTest, RefusesAnUpsertAndADeleteOfOneId) {
@@ -174,6 +174,29 @@ TEST(Store, ATableIsReplacedByOneOfTheSameSize) {
       ASSERT_OK(node.Publish(number, 0, {{"t", Fill(kReplace, number, rows, 8, number - 2)}}));
     }
     EXPECT_TRUE(node.ServesAll()) << rows;
+  }
+}
+
+// Under a hash that everyone knows, these would all meet in one place of any index.
+TEST(Store, TakesIdsThatWereChosenToCollide) {
+  constexpr uint64_t kInverse = 0xcfee444d8b59a89b;  // Of the multiplier in Mix.
+  const auto unmix = [](uint64_t x) {
+    for (int round = 0; round < 2; ++round) x = (x ^ (x >> 32)) * kInverse;
+    return x ^ (x >> 32);
+  };
+  ASSERT_EQ(Mix(unmix(12345)), 12345);
+  for (const uint64_t salt : {uint64_t{0}, uint64_t{0x5bd1e9955bd1e995}}) {
+    Node node;
+    for (uint64_t number = 1; number <= 3; ++number) {
+      Change change{number == 1 ? kReplace : kPatch, 8};
+      for (uint64_t i = number * 3000; i < (number + 1) * 3000; ++i) {
+        change.upserts[unmix(i << 32) ^ salt] = change.upserts[unmix(i) ^ salt] = "12345678";
+      }
+      ASSERT_OK(node.Publish(number, number - 1, {{"t", change}}));
+      ASSERT_OK(node.Settle());
+    }
+    node.Restart();
+    EXPECT_TRUE(node.ServesAll());
   }
 }
 

@@ -30,8 +30,8 @@ struct Run {
 // Only IDs are held: rows go from the page cache straight to their slots.
 class Records {
  public:
-  Records(const std::optional<Digest>& tally, std::optional<Conflict>& conflict)
-      : tally_(tally), conflict_(conflict) {}
+  Records(const std::optional<Digest>& tally, std::optional<Conflict>& conflict, uint64_t seed)
+      : tally_(tally), conflict_(conflict), seed_(seed) {}
 
   Status AddLayer(const Layer& layer, SegmentReader& reader, uint32_t row_bytes) {
     const auto part = reader.index().parts.find(layer.part);
@@ -116,7 +116,7 @@ class Records {
 
   // The place in `firsts_` that has, or would have, this ID.
   size_t PlaceOf(uint64_t id) const {
-    size_t place = Reduce(static_cast<uint32_t>(KeyOf(id)), static_cast<uint32_t>(firsts_.size()));
+    size_t place = Reduce(static_cast<uint32_t>(Mix(id ^ seed_)), static_cast<uint32_t>(firsts_.size()));
     while (firsts_[place] != kNone && ids_[firsts_[place]] != id) {
       if (++place == firsts_.size()) place = 0;
     }
@@ -160,6 +160,7 @@ class Records {
 
   std::optional<Digest> tally_;
   std::optional<Conflict>& conflict_;
+  uint64_t seed_;
   std::vector<Run> runs_;
   size_t count_ = 0;
   std::vector<uint64_t> ids_;
@@ -234,7 +235,7 @@ Result<SegmentReader*> TableBuilder::Reader(const SegmentRef& ref) {
 
 Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot* base,
                                              std::span<const Layer> layers, const BuildHints& hints) {
-  Records records(hints.tally, conflict_);
+  Records records(hints.tally, conflict_, heap_.index_seed());
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
     SHEAF_ASSIGN(SegmentReader * reader, Reader(layer->segment));
     SHEAF_TRY(records.AddLayer(*layer, *reader, row_bytes));

@@ -298,6 +298,32 @@ TEST_F(NodeTest, ReplacesACopyThatDiffersFromTheCatalog) {
   EXPECT_EQ(Read(2, version), "101");
 }
 
+TEST_F(NodeTest, TheLastReplicaServesAgainOnceItsDiskCanBeRead) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
+  nodes_[0]->Start();
+  nodes_[0]->disk().FailReadsAfter(0, Code::kCorrupt);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(0, version), kRefused);
+  nodes_[0]->disk().FailReadsAfter(std::nullopt);
+  simulator_.RunFor(3 * kAmpleTime);
+  EXPECT_EQ(Read(0, version), "101");
+}
+
+TEST_F(NodeTest, KeepsTheSegmentsOfADamagedListUntilAPeerHasReplacedThem) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
+  nodes_[0]->disk().Corrupt("copies", 30);
+  Restart(0);
+  EXPECT_TRUE(nodes_[0]->disk().Open("segment-1").ok());
+  nodes_[1]->Start();
+  simulator_.RunFor(3 * kAmpleTime);
+  EXPECT_EQ(Read(0, version), "101");
+  EXPECT_FALSE(nodes_[0]->disk().Open("segment-1").ok());
+}
+
 TEST_F(NodeTest, ARebalanceThatKeepsFailingStoresItsRowsOnce) {
   StartNodes();
   const Uid source = Publish(ChangeKind::kReplace, CountingRows(1000, 100));

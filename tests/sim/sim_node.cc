@@ -27,6 +27,7 @@ void SimNode::Start() {
   Note(Cat("starts at ", address()));
   life_ = NewLife(name());
   lane_free_at_ = {};
+  options_.index_seed = Checksum(name());
   agent_ =
       std::make_unique<NodeAgent>(static_cast<NodeHost&>(*this), disk_, options_, simulator_.random().Next());
   if (const Status status = agent_->Start(); !status.ok()) return Halt(status);

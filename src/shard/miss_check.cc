@@ -1,0 +1,61 @@
+#include "shard/miss_check.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/status.h"
+
+namespace sheaf {
+
+void MissCheck::Learn(const Catalog& catalog, const std::function<bool(const Uid&)>& holds) {
+  std::map<Uid, const Manifest*> listed;
+  for (const VersionRecord& version : catalog.versions) listed[version.manifest.identity] = &version.manifest;
+  for (const DraftRecord& draft : catalog.drafts) {
+    if (draft.candidate) listed[draft.candidate->manifest.identity] = &draft.candidate->manifest;
+  }
+  const Placements& known = placements_.current();
+  const auto is_known = [&](const auto& entry) { return known.contains(entry.first); };
+  const auto is_gone = [&](const auto& entry) { return !listed.contains(entry.first) && !holds(entry.first); };
+  if (std::ranges::all_of(listed, is_known) && std::ranges::none_of(known, is_gone)) return;
+
+  Placements next = known;
+  std::erase_if(next, is_gone);
+  for (const auto& [identity, manifest] : listed) {
+    if (next.contains(identity)) continue;
+    std::vector<Placement>& tables = next[identity];
+    for (const TableEntry& table : manifest->tables) tables.emplace_back(manifest->plan, table);
+  }
+  placements_.Publish(std::move(next));
+}
+
+Status MissCheck::Check(const Copy& copy, std::span<const CallSection> sections,
+                        std::span<const uint64_t> ids, const RowStatus* statuses) const {
+  const auto next_miss = [&](size_t from) -> size_t {
+    if (from == ids.size()) return from;
+    const void* found = std::memchr(statuses + from, static_cast<int>(RowStatus::kMissing), ids.size() - from);
+    return found != nullptr ? static_cast<const RowStatus*>(found) - statuses : ids.size();
+  };
+  size_t miss = next_miss(0);
+  if (miss == ids.size()) return {};
+
+  const CopyKey& key = copy.key();
+  return placements_.Read([&](const Placements& placements) -> Status {
+    const auto version = placements.find(key.version);
+    if (version == placements.end() || version->second.size() != copy.tables().size()) {
+      return Error(Code::kVersionUnavailable, "this node has yet to learn which IDs belong to ", key);
+    }
+    size_t end = 0;
+    for (const CallSection& section : sections) {
+      for (end += section.count; miss < end; miss = next_miss(miss + 1)) {
+        const Placement& placement = version->second[section.table];
+        const std::optional<uint32_t> lane = placement.CopyOn(key.shard);
+        if (lane && placement.ShardOf(ids[miss], *lane) == key.shard) continue;
+        return Error(Code::kInvalidArgument, "ID ", ids[miss], " of table '", copy.tables()[section.table].name,
+                     "' does not belong to ", key, ": the caller places IDs differently from this cluster");
+      }
+    }
+    return {};
+  });
+}
+
+}  // namespace sheaf

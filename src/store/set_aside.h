@@ -1,0 +1,56 @@
+// What a node keeps on its disk although it cannot serve it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "store/copy_list.h"
+#include "store/env.h"
+
+namespace sheaf {
+
+// Two things are set aside:
+// - Copies that could not be loaded, or that the store's owner has rejected. They stay in the list of copies.
+//   The file `copies.rejected` repeats the rejected ones, so that a restart does not serve them.
+// - A list of copies that could not be read. It is renamed to `copies.lost-N`, and may name any segment below N.
+class SetAside {
+ public:
+  explicit SetAside(Env& env) : env_(env) {}
+
+  // At a start, with the names in the folder.
+  void Recover(std::span<const std::string> names);
+
+  const std::map<CopyKey, CopyRecord>& copies() const { return copies_; }
+  bool IsRejected(const CopyRecord& record) const;
+
+  void Add(const CopyRecord& record) { copies_[record.key] = record; }
+  void Reject(const CopyRecord& record);
+
+  // The copy has been loaded, replaced or dropped. Returns whether it was set aside.
+  bool Remove(const CopyKey& key);
+
+  // Durably sets aside the list of copies, or notes its absence. `number` is above every segment's.
+  Status AddList(uint64_t number);
+
+  // The lists that can be read again, by their numbers.
+  std::map<uint64_t, CopyList> ReadLists() const;
+  void RemoveList(uint64_t number);
+  const std::set<uint64_t>& lists() const { return lists_; }
+
+  // Segments up to this number may belong to a lost list.
+  uint64_t last_unlisted_segment() const { return lists_.empty() ? 0 : *lists_.rbegin(); }
+
+ private:
+  void WriteRejected();
+
+  Env& env_;
+  std::map<CopyKey, CopyRecord> copies_;
+  std::map<CopyKey, std::vector<CopyTable>> rejected_;
+  std::set<uint64_t> lists_;
+};
+
+}  // namespace sheaf
