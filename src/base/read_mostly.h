@@ -9,8 +9,9 @@
 
 namespace sheaf {
 
-// A value is immutable once it is published. A reader counts itself in before it loads the value, and out when
-// it has done with it. So once the count has been seen at zero after a change, no reader has an older one.
+// A value is immutable once it is published. A reader counts itself in before it loads the value, and out
+// when it has done with it. So once the count has been seen at zero after a change, no reader has an older
+// one.
 template <class Value>
 class ReadMostly {
  public:

@@ -15,7 +15,9 @@ void MissCheck::Learn(const Catalog& catalog, const std::function<bool(const Uid
   }
   const Placements& known = placements_.current();
   const auto is_known = [&](const auto& entry) { return known.contains(entry.first); };
-  const auto is_gone = [&](const auto& entry) { return !listed.contains(entry.first) && !holds(entry.first); };
+  const auto is_gone = [&](const auto& entry) {
+    return !listed.contains(entry.first) && !holds(entry.first);
+  };
   if (std::ranges::all_of(listed, is_known) && std::ranges::none_of(known, is_gone)) return;
 
   Placements next = known;
@@ -32,7 +34,8 @@ Status MissCheck::Check(const Copy& copy, std::span<const CallSection> sections,
                         std::span<const uint64_t> ids, const RowStatus* statuses) const {
   const auto next_miss = [&](size_t from) -> size_t {
     if (from == ids.size()) return from;
-    const void* found = std::memchr(statuses + from, static_cast<int>(RowStatus::kMissing), ids.size() - from);
+    const void* found =
+        std::memchr(statuses + from, static_cast<int>(RowStatus::kMissing), ids.size() - from);
     return found != nullptr ? static_cast<const RowStatus*>(found) - statuses : ids.size();
   };
   size_t miss = next_miss(0);
@@ -50,8 +53,9 @@ Status MissCheck::Check(const Copy& copy, std::span<const CallSection> sections,
         const Placement& placement = version->second[section.table];
         const std::optional<uint32_t> lane = placement.CopyOn(key.shard);
         if (lane && placement.ShardOf(ids[miss], *lane) == key.shard) continue;
-        return Error(Code::kInvalidArgument, "ID ", ids[miss], " of table '", copy.tables()[section.table].name,
-                     "' does not belong to ", key, ": the caller places IDs differently from this cluster");
+        return Error(Code::kInvalidArgument, "ID ", ids[miss], " of table '",
+                     copy.tables()[section.table].name, "' does not belong to ", key,
+                     ": the caller places IDs differently from this cluster");
       }
     }
     return {};

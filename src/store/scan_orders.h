@@ -9,8 +9,9 @@
 
 namespace sheaf {
 
-// Each node's index has its own secret order, so a scan goes by ID, and any peer can take it over. Sorting for
-// every chunk would be too slow: the sorted IDs are kept here until a scan has reached their end. Thread-safe.
+// Each node's index has its own secret order, so a scan goes by ID, and any peer can take it over. Sorting
+// for every chunk would be too slow: the sorted IDs are kept here until a scan has reached their end.
+// Thread-safe.
 class ScanOrders {
  public:
   using Ids = std::shared_ptr<const std::vector<uint64_t>>;

@@ -13,7 +13,8 @@ constexpr std::string_view kLostListPrefix = "copies.lost-";
 void SetAside::Recover(std::span<const std::string> names) {
   for (const std::string_view name : names) {
     if (!name.starts_with(kLostListPrefix)) continue;
-    if (const auto number = ParseNumber<uint64_t>(name.substr(kLostListPrefix.size()))) lists_.insert(*number);
+    if (const auto number = ParseNumber<uint64_t>(name.substr(kLostListPrefix.size())))
+      lists_.insert(*number);
   }
   // If this is lost, the owner rejects the same copies again.
   if (const Result<CopyList> rejected = ReadCopyList(env_, kRejectedFileName); rejected.ok()) {

@@ -16,7 +16,8 @@ namespace sheaf {
 // Two things are set aside:
 // - Copies that could not be loaded, or that the store's owner has rejected. They stay in the list of copies.
 //   The file `copies.rejected` repeats the rejected ones, so that a restart does not serve them.
-// - A list of copies that could not be read. It is renamed to `copies.lost-N`, and may name any segment below N.
+// - A list of copies that could not be read. It is renamed to `copies.lost-N`, and may name any segment below
+// N.
 class SetAside {
  public:
   explicit SetAside(Env& env) : env_(env) {}
