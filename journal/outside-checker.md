@@ -214,7 +214,7 @@ it shows only that answers stayed right and in order, and that lookups ended nea
 
 Since `4f28946`, a client whose three routers are all in its zone keeps a fourth connected, from another zone. The checker's
 cluster has only three routers, so it never runs that code. The test was instead
-[four cuts on separate machines](../docs/guarantees.md#a-zone-is-cut-off), with four routers a zone. They are all the cuts that were run.
+[four cuts on separate machines](checker-runs.md#a-zone-is-cut-off), with four routers a zone. They are all the cuts that were run.
 
 The first search passed 2,400 requests/s and failed 3,000. Every miss at 3,000 was on one rankers' machine of zone A, which lost
 about half of its time to its host. Both cuts passed at 60% of 2,400, but that load was light for the servers. So the machine was

@@ -38,6 +38,7 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default)
     run.add_argument("--faults", type=int, default=0, help="go on until there were this many")
     run.add_argument("--publishes", type=int, default=0, help="go on until there were this many")
+    run.add_argument("--disasters", type=int, default=0, help="go on until each kind has struck this often")
     run.add_argument(
         "--operations", type=int, default=0, help="instead of faults, do each live operation this often"
     )
@@ -84,7 +85,7 @@ def main() -> int:
     given = {field.name for field in dataclasses.fields(Options)} & vars(arguments).keys()
     options = Options(**{name: getattr(arguments, name) for name in given})
     if options.operations:
-        if options.duration_s or options.faults or options.publishes:
+        if options.duration_s or options.faults or options.publishes or options.disasters:
             parser.error("--operations sets the length of the run, and applies no faults")
         options.network = False
     if (options.folder / f"{options.name}.requests").exists():

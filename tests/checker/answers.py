@@ -38,8 +38,7 @@ def check_answers(record: Record, history: History, verdict: Verdict) -> None:
     for number, answers in sorted(by_version.items()):
         if number not in history.versions:
             reader, read, _ = answers[0]
-            suspects = history.suspects({"time": read["end_ns"] / 1e9})
-            verdict.violation("truthful", f"{reader.describe(read)}. {suspects}", len(answers))
+            history.report_unknown(number, reader.describe(read), read["end_ns"] / 1e9, len(answers))
             continue
         for reader, read, count in answers:
             _check_answer(reader, read, count, history.versions[number], verdict)

@@ -149,6 +149,7 @@ def check_availability(record: Record, limits: Limits, verdict: Verdict) -> None
             )
     _check_losses(record, obligations, limits, verdict)
     if limits.strict:
+        _check_refusals(record, verdict)
         _check_freshness(record, obligations, limits, verdict)
         for reader in record.readers:
             _check_deadlines(reader, obligations, verdict)
@@ -204,6 +205,21 @@ def _check_losses(record: Record, obligations: Obligations, limits: Limits, verd
         if lost and obligations.calm(windows, windows + limits.stall_s).any():
             span = f"from {clock_text(events[0]['time'])} to {clock_text(events[-1]['start'])}"
             verdict.violation("durable", f"{span}, with no fault in force, no node held some shard")
+
+
+def _check_refusals(record: Record, verdict: Verdict) -> None:
+    """From a status of full health, which awaits nobody, to the next fault, the cluster takes publishes."""
+    faults = [fault["time"] for fault in record.events["fault"]]
+    healthy = [
+        (event["time"], min((time for time in faults if time > event["start"]), default=math.inf))
+        for event in record.events["healed"]
+    ]
+    for attempt in record.events["attempt"]:
+        if any(start < attempt["start"] and attempt["time"] < end for start, end in healthy):
+            verdict.figures["publishes owed"] += 1
+            if attempt["code"] == "unavailable":
+                when = clock_text(attempt["start"])
+                verdict.violation("writable", f"at {when}, in full health: {attempt['message']}")
 
 
 def _check_freshness(record: Record, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:

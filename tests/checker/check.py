@@ -21,6 +21,8 @@ def check(folders: Sequence[Path], limits: Limits) -> Verdict:
     verdict.figures["faults"] = len(record.events["fault"])
     for fault in record.events["fault"]:
         verdict.figures[f"faults: {fault['kind'].split(':')[0]}"] += 1
+    for disaster in record.events["disaster"]:
+        verdict.figures[f"disasters: {disaster['kind']}"] += 1
     for operation in record.events["operated"]:
         verdict.figures[f"operations: {operation['name']}"] += 1
     for sabotage in record.events["sabotage"]:

@@ -32,6 +32,17 @@ class TableState:
     shape: Shape
 
 
+_intern = functools.cache(TableState)
+
+
+def _after(change: Change, before: TableState | None) -> TableState:
+    """Tables with the same rows are the same object."""
+    if before is None:
+        return _intern(change, None, change.shape)
+    deletes_nothing = change.mode == "delete" and not content_of(before).present[change.deletes()].any()
+    return before if deletes_nothing or change == before.change else _intern(change, before, before.shape)
+
+
 @functools.cache
 def zero_fingerprint(shape: Shape) -> int:
     return int(fingerprints(np.zeros((1, row_bytes(shape)), np.uint8))[0])
@@ -75,12 +86,14 @@ class History:
             verdict.figures[f"publish attempts: {attempt['code']}"] += 1
             if attempt["code"] in ("hung", "unexplained", "internal"):
                 verdict.violation("truthful", f"{attempt['key']} ended with: {attempt['message']}")
+        self._foreign = {event["version"] for event in record.events["foreign"]}
         self.versions: dict[int, Version] = {}  # in order
         for number, key in sorted(self._claims()):
             self._apply(number, key)
         self._check_order()
         self._check_cancels(record.events["cancel"])
         self._check_statuses(record.statuses())
+        self._check_glances(record.events["glance"])
         self._count_split_plans(record.events["plans"])
 
     def _successes(self, key: str) -> list[Event]:
@@ -98,7 +111,8 @@ class History:
             self._verdict.violation("truthful", f"{key}, published as version {number}, {text}")
 
         if number in self.versions:
-            return wrong(f"has the number of {self.versions[number].key}")
+            text = f"{key} and {self.versions[number].key} were both published as version {number}"
+            return self._verdict.violation("numbered", text)
         operation = Operation.from_json(self._operations[key]["operation"])
         previous = next(reversed(self.versions.values()), None)
         source = self.versions.get(operation.to) if operation.to else previous
@@ -113,12 +127,12 @@ class History:
             if base and base.tables.get(change.table) is not before:
                 wrong(f"though {change.table} has changed since its base, {base.number}")
             if change.mode == "replace":
-                tables[change.table] = TableState(change, None, change.shape)
+                tables[change.table] = _after(change, None)
             elif change.mode != "drop":
                 if not before or (change.mode == "patch" and before.shape != change.shape):
                     return wrong(f"patches {change.table}, which is absent or has another shape")
-                tables[change.table] = TableState(change, before, before.shape)
-        content = source.content if source and operation.kind != "publish" else number
+                tables[change.table] = _after(change, before)
+        content = next((each.content for each in self.versions.values() if each.tables == tables), number)
         confirmed = self._successes(key)[0]["time"]
         self.versions[number] = Version(
             number, key, tables, content, self._operations[key]["time"], confirmed
@@ -129,7 +143,7 @@ class History:
         for older, newer in itertools.pairwise(self.versions.values()):
             if newer.confirmed < older.begun:
                 self._verdict.violation(
-                    "truthful", f"version {older.number} was begun after version {newer.number} was confirmed"
+                    "numbered", f"version {older.number} was begun after version {newer.number} was confirmed"
                 )
 
     def _check_cancels(self, cancels: list[Event]) -> None:
@@ -169,12 +183,18 @@ class History:
                 )
             for number in set(status["retained"]) - set(self.versions) - set(retired):
                 retired[number] = 0
-                self._verdict.violation(
-                    "truthful", f"at {when} version {number} exists. {self.suspects(event)}"
-                )
+                self.report_unknown(number, f"at {when} version {number} exists", event["time"])
             held = {self.versions[number].content for number in status["retained"] if number in self.versions}
             if not held.issuperset(self._owed_contents(status["version"])):
                 self._verdict.violation("durable", f"at {when} only {status['retained']} are retained")
+
+    def _check_glances(self, glances: list[Event]) -> None:
+        """Single lookups by new clients with no floor, which are the easiest to mislead."""
+        for glance in glances:
+            self._verdict.figures["new clients answered beside a foreign disk"] += bool(glance["version"])
+            if (number := glance["version"]) and number not in self.versions:
+                sighting = f"at {clock_text(glance['time'])} a new client got version {number}"
+                self.report_unknown(number, sighting, glance["time"])
 
     def _count_split_plans(self, listings: list[Event]) -> None:
         """Leaves out the versions that retired before any publisher listed them."""
@@ -192,11 +212,14 @@ class History:
         ]
         return list(dict.fromkeys(newest_first))[:KEPT_CONTENTS] if current in self.versions else []
 
-    def suspects(self, event: Event) -> str:
+    def report_unknown(self, number: int, sighting: str, time: float, count: int = 1) -> None:
         """For a version that no publisher was told of."""
+        if number in self._foreign:
+            return self._verdict.violation("foreign", f"{sighting}. That is another cluster's", count)
         failed = [
             f"{key} ({', '.join(attempt['code'] for attempt in self._attempts[key])})"
             for key, operation in self._operations.items()
-            if not self._successes(key) and operation["time"] < event["time"]
+            if not self._successes(key) and operation["time"] < time
         ]
-        return f"No publisher was told of it. The last that failed: {'; '.join(failed[-3:])}"
+        text = f"{sighting}. No publisher was told of it. The last that failed: {'; '.join(failed[-3:])}"
+        return self._verdict.violation("truthful", text, count)

@@ -82,9 +82,9 @@ class Nemesis:
         seed: int,
         stall_s: float,
     ) -> None:
-        self._cluster = cluster
+        self.cluster = cluster
         self._readers = readers
-        self._observer = observer
+        self.observer = observer
         self._confirmed = confirmed
         self._log = log
         self._network = network
@@ -112,7 +112,7 @@ class Nemesis:
 
         def healthy() -> bool:
             self._check_alive()
-            self._status = self._observer.status() or {"leader": None}
+            self._status = self.observer.status() or {"leader": None}
             return is_healthy(self._status)
 
         start = time.time()
@@ -127,7 +127,6 @@ class Nemesis:
         """Returns whether it ended in full health."""
         draw = self._random
         menu = self._menu()
-        self._first_of_round = self.count
         for fault in draw.choices(list(menu), list(menu.values()), k=draw.randint(*FAULTS_A_ROUND)):
             fault()
             time.sleep(draw.uniform(0, 0.2))
@@ -136,7 +135,7 @@ class Nemesis:
         )
         self._await_answers()
         time.sleep(max(0.0, held_until - time.monotonic()))
-        self._lift()
+        self.lift()
         if self._lost_disks or draw.random() < HEAL_SHARE:
             self.heal()
         return not self._touched
@@ -169,11 +168,11 @@ class Nemesis:
         raise GaveUpError
 
     def _check_alive(self) -> None:
-        for name, process in self._cluster.processes().items():
+        for name, process in self.cluster.processes().items():
             if process["pid"] is None and name not in self._down:
-                text = f"{name} exited by itself. Its log ends:\n{self._cluster.log_tail(name)}"
+                text = f"{name} exited by itself. Its log ends:\n{self.cluster.log_tail(name)}"
                 self._log.add("trouble", rule="alive", text=text)
-                self._start(name)
+                self.start(name)
 
     def _seats(self) -> list[list[str]]:
         return seats_of(self._status)
@@ -194,16 +193,18 @@ class Nemesis:
             1.5 * self._stall_s,
         )
 
-    def _lift(self) -> None:
+    def lift(self) -> None:
+        """Ends every fault, and starts what is down."""
         if self._network:
             self._network.order("clear")
         self._check_alive()
         for name in self._paused & set(self._readers.processes):
             self._readers.processes[name].send_signal(signal.SIGCONT)
-        self._cluster.signal(signal.SIGCONT, *(self._paused & set(self._servers)))
+        self.cluster.signal(signal.SIGCONT, *(self._paused & set(self._servers)))
         self._paused.clear()
-        self._start(*self._down)
+        self.start(*self._down)
         self._log.add("lifted", faults=list(range(self._first_of_round, self.count)))
+        self._first_of_round = self.count
 
     def _note(self, kind: str, *targets: str) -> None:
         """Called before the fault is applied."""
@@ -211,20 +212,20 @@ class Nemesis:
         self._touched.update(targets)
         self.count += 1
 
-    def _start(self, *names: str) -> None:
-        if names and (reply := self._cluster.manage("start", *names)).code != "ok":
+    def start(self, *names: str) -> None:
+        if names and (reply := self.cluster.manage("start", *names)).code != "ok":
             self._give_up("alive", f"{names} did not start: {reply.err}")
         self._down.difference_update(names)
 
-    def _crash(self, kind: str, *names: str) -> None:
+    def crash(self, kind: str, *names: str) -> None:
         self._note(kind, *names)
         self._check_alive()
         self._down.update(names)
-        self._cluster.kill(*names)
+        self.cluster.kill(*names)
 
     def _pids(self) -> dict[str, int]:
         servers = {
-            name: process["pid"] for name, process in self._cluster.processes().items() if process["pid"]
+            name: process["pid"] for name, process in self.cluster.processes().items() if process["pid"]
         }
         return servers | {name: process.pid for name, process in self._readers.processes.items()}
 
@@ -249,24 +250,24 @@ class Nemesis:
     # Faults of processes.
 
     def _kill(self) -> None:
-        self._crash("kill", self._victim())
+        self.crash("kill", self._victim())
 
     def _stop_gently(self) -> None:
         if (name := self._victim()) not in self._etcd:
             self._note("terminate", name)
             self._down.add(name)
-            self._cluster.manage("stop", name).json()
+            self.cluster.manage("stop", name).json()
 
     def _bounce(self) -> None:
         if (name := self._victim()) not in self._etcd:
-            self._crash("restart", name)
-            self._start(name)
+            self.crash("restart", name)
+            self.start(name)
 
     def _pause(self, name: str | None = None) -> None:
         name = name or self._victim()
         self._note("pause", name)
         self._paused.add(name)
-        self._cluster.signal(signal.SIGSTOP, name)
+        self.cluster.signal(signal.SIGSTOP, name)
 
     def _pause_reader(self) -> None:
         name = self._random.choice(list(self._readers.processes))
@@ -278,7 +279,7 @@ class Nemesis:
         leader = self._status["leader"]
         how = self._random.choice(("kill", "pause", "isolate" if self._network else "pause"))
         if how == "kill":
-            self._crash("kill", leader)
+            self.crash("kill", leader)
         else:
             (self._pause if how == "pause" else self._isolate)(leader)
 
@@ -288,10 +289,10 @@ class Nemesis:
             best = max(seats, key=lambda name: (name not in self._touched, self._random.random()))
             victims += [name for name in seats if name != best and name not in self._spared]
         self._ambush()
-        self._crash("kill two replicas of every shard", *victims)
+        self.crash("kill two replicas of every shard", *victims)
 
     def _stop_control_plane(self) -> None:
-        self._crash("kill the control plane", *self._controllers, *self._etcd)
+        self.crash("kill the control plane", *self._controllers, *self._etcd)
 
     def _read_from_last_replicas(self) -> None:
         """New clients read all that is retained from one replica of each shard, with no control plane."""
@@ -305,7 +306,7 @@ class Nemesis:
     def _crash_everything(self) -> None:
         if not self._spared:
             self._ambush()
-            self._crash("kill everything", *self._servers)
+            self.crash("kill everything", *self._servers)
 
     def _drain(self) -> None:
         spares = [node["name"] for node in self._status["nodes"] if node["shard"] is None]
@@ -313,33 +314,33 @@ class Nemesis:
             return
         for node in self._status["nodes"]:
             if node["state"] == "drained":
-                self._cluster.ask("undrain", node["name"])
+                self.cluster.ask("undrain", node["name"])
         name = self._random.choice(self._random.choice(self._seats()))
         self._note("drain")
-        if self._cluster.ask("drain", "--no-wait", name).code == "ok":
+        if self.cluster.ask("drain", "--no-wait", name).code == "ok":
             self._touched.add(name)
 
     # Faults of disks.
 
     def _spoil(self, name: str) -> None:
         how = self._random.choice(("wipe", "old disk", "damage", "damage"))
-        if how == "old disk" and not self._cluster.has_backup(name):
-            self._crash("kill", name)
-            self._cluster.back_up(name)
+        if how == "old disk" and not self.cluster.has_backup(name):
+            self.crash("kill", name)
+            self.cluster.back_up(name)
             return
-        self._crash(how, name)
+        self.crash(how, name)
         self._lost_disks.add(name)
         if how == "wipe":
-            self._cluster.back_up(name)
-            self._cluster.wipe(name)
+            self.cluster.back_up(name)
+            self.cluster.wipe(name)
         elif how == "old disk":
-            self._cluster.restore(name)
+            self.cluster.restore(name)
         else:
-            files = sorted(path for path in self._cluster.data(name).rglob("*") if path.is_file())
+            files = sorted(path for path in self.cluster.data(name).rglob("*") if path.is_file())
             chosen = self._random.sample(files, min(len(files), self._random.randint(1, 3)))
             self._log.add("damage", node=name, what=[damage_file(path, self._random) for path in chosen])
         if self._random.random() < 0.5:
-            self._start(name)
+            self.start(name)
 
     def _spoil_disk(self) -> None:
         # Seats move and copies are parked, so once the cluster is disturbed any node may hold any shard.
@@ -357,25 +358,25 @@ class Nemesis:
     def _lose_etcd_member(self) -> None:
         if not self._lost_disks.intersection(self._etcd):
             name = self._random.choice(self._etcd)
-            self._crash("wipe", name)
+            self.crash("wipe", name)
             self._lost_disks.add(name)
-            self._cluster.wipe(name)
+            self.cluster.wipe(name)
 
     def _lose_catalog(self) -> None:
         if self._lost_disks.intersection(self._etcd):
             return
         self._ambush()
-        restore = self._cluster.has_backup(self._etcd[0]) and self._random.random() < 0.6
-        self._crash("roll etcd back" if restore else "wipe etcd", *self._etcd)
+        restore = self.cluster.has_backup(self._etcd[0]) and self._random.random() < 0.6
+        self.crash("roll etcd back" if restore else "wipe etcd", *self._etcd)
         self._lost_disks.update(self._etcd)
         for name in self._etcd:
             if restore:
-                self._cluster.restore(name)
+                self.cluster.restore(name)
             else:
-                self._cluster.back_up(name)
-                self._cluster.wipe(name)
+                self.cluster.back_up(name)
+                self.cluster.wipe(name)
         if self._random.random() < 0.5:
-            self._start(*self._etcd)
+            self.start(*self._etcd)
 
     # Faults of the network. A cut between a reader and a server counts against the server alone.
 

@@ -18,6 +18,7 @@ from tests.checker.workload import PASSING_TABLE, TABLES, Change, Shape, row_byt
 # After any other end of a command, it may yet have published.
 UNCERTAIN = ("unknown_outcome", "killed", "hung")
 ALREADY_MADE = "an earlier attempt with this key made this version"
+ALLOW = ("--allow-shrink", "--allow-reshape")
 SABOTAGE = ("kill", "pause", "interrupt", "cancel")
 SABOTAGE_SHARE = 0.3
 LONGEST_PAUSE_S = 3.0
@@ -62,13 +63,14 @@ class Publisher:
         self._log = log
         self._random = random.Random(f"{name} {seed}")
         self._count = 0
+        self._last_changes: list[Change] = []
         self._usual_s = 0.3  # how long a command takes, so that sabotage falls inside it
         self.published = 0
 
     def publish_everything(self) -> bool:
         """In the widest shapes, and without sabotage. Returns whether it was published."""
         changes = [self._replace(name, max(table.shapes, key=row_bytes)) for name, table in TABLES.items()]
-        return self._perform(Operation(self._next_key(), changes=changes), calm=True)
+        return self._perform(Operation(self._next_key(), changes=changes, options=[*ALLOW]), calm=True)
 
     def rebalance(self, *options: str) -> bool:
         """Likewise."""
@@ -102,10 +104,11 @@ class Publisher:
         served: dict[str, Shape] = {
             name: (table["dim"], table["dtype"]) for name, table in versions[-1]["tables"].items()
         }
-        operation = Operation(self._next_key(), options=["--allow-shrink", "--allow-reshape"])
+        operation = Operation(self._next_key(), options=[*ALLOW])
         tables = [table for table in TABLES if draw.random() < (0.8 if table in own_tables else 0.1)]
         tables = tables or own_tables[:1]
         weights = {"delta": 12, "replace": 3, "everything": 2, "season": 2, "rollback": 2, "rebalance": 3}
+        weights |= {"again": 2 if self._last_changes else 0}
         (choice,) = draw.choices(list(weights), list(weights.values()))
         lanes = f"--lanes={draw.choice((0, 0, 1, 2))}"  # only a free count gives a split plan
         if choice == "rollback":
@@ -117,6 +120,8 @@ class Publisher:
             operation.changes = [Change(PASSING_TABLE, "drop", served[PASSING_TABLE], 0)]
         elif choice == "season":
             operation.changes = [self._replace(PASSING_TABLE)]
+        elif choice == "again":  # mostly changes no row, which must not use up the way back
+            operation.changes = self._last_changes
         elif choice == "everything":
             operation.changes = [self._replace(table) for table in TABLES]
             operation.options.append(lanes)
@@ -126,6 +131,9 @@ class Publisher:
             operation.changes = [self._replace(table) for table in tables]
         if draw.random() < 0.2:
             operation.base = draw.choice(versions)["version"]
+        elif draw.random() < 0.3:  # After a rollback, no delta is accepted without one.
+            operation.base = versions[-1]["version"]
+        self._last_changes = operation.written()
         if operation.written() and draw.random() < 0.2:
             operation.parts = draw.randint(2, 3)
         return operation

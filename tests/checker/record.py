@@ -135,5 +135,6 @@ class Record:
             self.events[event["event"]].append(event)
 
     def statuses(self) -> list[Event]:
-        """Replies of a leading controller. Without one, `sheaf status` only asks around."""
-        return [event for event in self.events["status"] if event["status"]["leader"]]
+        """Replies of a leader that knows its catalog to be the newest. Others say that they may be stale."""
+        events = self.events["status"]
+        return [event for event in events if event["status"]["leader"] and not event["status"].get("awaited")]

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from tests.checker.disasters import Disasters, make_foreign_disks
 from tests.checker.nemesis import GaveUpError, Nemesis, Network
 from tests.checker.operations import Operator
 from tests.checker.publishers import Publisher
@@ -25,6 +26,7 @@ SETTINGS = {"controller": "retire_after_s = 2\nreplace_after_s = 6", "shard": "s
 SPARES = 4  # enough for one more shard, and one over
 ROUTERS = 3
 AUDIT_SHARE = 0.15  # of the moments of full health
+DISASTER_SHARE = 0.1  # of the rounds, until there were enough
 PROGRESS_PERIOD_S = 30
 
 WIND_UP = threading.Event()  # ends a run early, but in good order
@@ -35,10 +37,11 @@ class Options:
     folder: Path
     name: str = "local"  # of this machine's part of the record
     seed: int = 1
-    # A run goes on until it has reached all three.
+    # A run goes on until it has reached all four.
     duration_s: float = 0
     faults: int = 0
     publishes: int = 0
+    disasters: int = 0  # of each kind
     operations: int = 0  # if not 0, rounds of the live operations take the place of faults
     readers: int = 6
     publishers: int = 3
@@ -160,15 +163,22 @@ def _torment(cluster: LocalCluster, network: Network | None, clients: Clients, o
         options.seed,
         options.stall_s,
     )
+    disks = make_foreign_disks(options.folder, options.shards, clients.log) if options.disasters else []
+    disasters = Disasters(nemesis, disks, clients.log, options.seed)
     draw = random.Random(options.seed)
     start = reported = time.monotonic()
     nemesis.heal()
-    while not WIND_UP.is_set() and (
-        time.monotonic() < start + options.duration_s
-        or nemesis.count < options.faults
-        or clients.published() < options.publishes
-    ):
-        if nemesis.round() and draw.random() < AUDIT_SHARE:
+    while not WIND_UP.is_set():
+        enough_faults = (
+            time.monotonic() >= start + options.duration_s
+            and nemesis.count >= options.faults
+            and clients.published() >= options.publishes
+        )
+        if disasters.rounds() < options.disasters and (enough_faults or draw.random() < DISASTER_SHARE):
+            clients.audit(disasters.strike())
+        elif enough_faults:
+            break
+        elif nemesis.round() and draw.random() < AUDIT_SHARE:
             clients.audit(nemesis.heal())
         if time.monotonic() > reported + PROGRESS_PERIOD_S:
             reported = time.monotonic()

@@ -1,0 +1,51 @@
+# Long runs of the outside checker
+
+All were of format 1, before the checker had its [disasters](checking-recovery.md), which that code fails.
+
+## Results
+
+**No run broke a promise or any other rule.** The first two columns are the commands of `make check`, with 12 minutes of
+faults in place of its hour. The third is `make check-hosts`. Those three shared 24 cores of an AMD EPYC virtual machine.
+
+| | Faults | Live operations | [Emulated hosts](../docs/scaling.md#faults-on-emulated-hosts) | [11 machines](../docs/scaling.md#the-promises-on-separate-machines) |
+|---|---|---|---|---|
+| Commit | `5bcb459` | `5bcb459` | `5bcb459` | `0aefe36` |
+| Length | 12 minutes | All 27 operations | 3 minutes | 21 minutes |
+| Faults | 595 | 12 | 22, with 6 power cuts of all hosts | 34, and 81,170 clock steps |
+| Versions published | 245 | 227 | 46 | 842 |
+| Lookups | 951,792 | 383,156 | 47,292 | 3,261,061 |
+| IDs checked | 110,170,245 | 63,880,911 | 12,504,019 | 284,469,104 |
+| Versions read in full | 89 | 95 | 26 | 16 |
+| Of those, from one replica a shard with no control plane | 8 | | | 3 |
+| Longest overrun of a deadline | 39 ms | 61 ms | 23 ms | 77 ms |
+| Longest return to full health | 5.3 s | | 3.4 s | Not timed for most faults |
+| Owed lookups that failed | 0 of 170,419 | 0 of 109,840 | 0 of 8,045 | 0 of 778,637 |
+| Violations of the five promises | 0 | 0 | 0 | 0 |
+| Violations of other rules | 0 | 0 | 0 | 0 |
+
+The power cuts of all hosts hit segments of about 10 MB, which are written past the page cache. In
+[30 more cuts](outside-checker.md#power-cuts-after-direct-writes) at `ade52a0`, with segments of 127 KiB to
+147 MiB, each replica alone then served every row.
+
+At `acb8028`, 40 minutes with 2,034 faults broke no rule, and none of 564,870 owed lookups failed; 10,000 seeds of
+[the simulation](../docs/simulation.md) passed too. Its other two runs each found a bug, and
+[both are fixed](outside-checker.md#clocks-that-go-back). At `bb83948`, the checker caught all 11 planted bugs.
+
+## A zone is cut off
+
+At `4f28946`, one zone's routers, shard nodes and control machine were cut off silently for 25 s of a 45 s probe, while its
+rankers went on. **All four runs passed the gate at a deadline of 100 ms, and no answer was wrong.**
+
+| Zone cut off | Max rate, requests/s | Offered | On time | The cut zone's rankers | Those, in the cut's first second | Full replication, after the heal |
+|---|---|---|---|---|---|---|
+| A | 2,400 | 1,440 | 99.81% | 99.42% | 93% | 0.9 s |
+| B | 2,400 | 1,440 | 99.91% | 100% | 100% | 0.9 s |
+| C, with the leader | 4,400 | 2,640 | 99.59% | 99.79% | 98% | 1.3 s |
+| A | 4,400 | 2,640 | 99.72% | 99.46% | 92% | 1.0 s |
+
+The max rate is the highest probe of 6 s that passed. It rose once [a slow rankers' machine](outside-checker.md#the-loss-of-a-zone)
+was replaced. The probes have the workload's pauses, but no publishes.
+
+The runs used [`machine.py`](../docs/scaling.md#repeat-these-measurements), `kestrel` at `--scale 0.1`, 45 x 3 shards and TLS, on 31
+[virtual machines](../docs/scaling.md#separate-machines) of uneven speed, joined by tunnels. Each zone had three shard machines of 4 cores,
+four routers of 3, a control machine of 2, and two machines of 4 with 8 rankers each. One more ran the publisher's ranker.

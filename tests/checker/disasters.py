@@ -1,0 +1,171 @@
+"""Faults of several steps, which chance would never put in the right order. Each starts from full health.
+
+None needs an administrator afterwards, or destroys what promise 3 needs.
+"""
+
+import itertools
+import random
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from tests.checker.nemesis import LONG_HOLD_S, Nemesis
+from tests.checker.record import EventLog
+from tests.checker.service import PATIENCE_S, LocalCluster, eventually, seats_of
+from tests.checker.workload import TABLES, Change
+
+# Far ahead of any number in a run, so that whatever goes by numbers alone prefers the other cluster.
+FOREIGN_VERSION = 500_000
+ROUTER_RESTARTS = 5
+NEW_CLIENTS = 15  # each way, after each restart
+REPLACEMENT_S = 30  # the longest wait for spares to take seats, since a rebalance may be using them
+
+
+def make_foreign_disks(folder: Path, shards: int, log: EventLog) -> list[Path]:
+    """Of a stopped cluster with the same node names, tables and IDs, but other rows."""
+    foreign = LocalCluster(folder / "foreign")
+    for name, table in TABLES.items():
+        Change(name, "replace", table.shapes[0], salt=0).write(foreign.path / "rows")
+    try:
+        foreign.up("--shards", shards, "--routers", 0)
+        foreign.ask("publish", foreign.path / "rows").json()
+        foreign.ask("recover", "--next-version", FOREIGN_VERSION).json()
+        log.add("foreign", version=foreign.ask("rollback", "--to", 1).json()["version"])
+    finally:
+        foreign.manage("down")
+        shutil.rmtree(foreign.path / "rows")
+    for name in foreign.names("etcd"):
+        foreign.wipe(name)
+    return [foreign.data(name) for name in foreign.names("shard")]
+
+
+def _segments(disk: Path) -> dict[str, bytes]:
+    return {path.name: path.read_bytes() for path in disk.glob("segment-*")}
+
+
+class Disasters:
+    def __init__(self, nemesis: Nemesis, foreign_disks: list[Path], log: EventLog, seed: int) -> None:
+        self._nemesis = nemesis
+        self._cluster = nemesis.cluster
+        self._foreign_disks = foreign_disks
+        self._log = log
+        self._random = random.Random(f"disasters {seed}")
+        self._kinds: dict[str, Callable[[dict[str, Any]], None]] = {
+            "foreign disk": lambda _: self._insert_foreign_disk(),
+            "stale nodes, etcd lost": lambda status: self._return_stale_nodes(status, restore=False),
+            "stale nodes, etcd restored": lambda status: self._return_stale_nodes(status, restore=True),
+            "zone down": self._lose_zone,
+        }
+        self._turns = itertools.cycle(self._kinds)
+        self._count = 0
+
+    def rounds(self) -> int:
+        """How often every kind has struck."""
+        return self._count // len(self._kinds)
+
+    def strike(self) -> dict[str, Any]:
+        """Returns the status that showed full health again."""
+        kind = next(self._turns)
+        self._kinds[kind](self._nemesis.heal())
+        self._nemesis.lift()
+        self._count += 1
+        self._log.add("disaster", kind=kind)
+        return self._nemesis.heal()
+
+    def _status(self) -> dict[str, Any]:
+        return self._nemesis.observer.status() or {"version": 0, "nodes": [], "warnings": []}
+
+    def _await_publish(self) -> bool:
+        """Waits for three new versions, since the first two may have been under way already."""
+        seen: set[int] = set()
+
+        def published() -> bool:
+            seen.add(self._status()["version"])
+            return len(seen - {0}) > 3
+
+        return eventually(published)
+
+    def _lose_zone(self, status: dict[str, Any]) -> None:
+        """Recovery's caution may not stop publishing after an ordinary failure."""
+        zone = [self._random.choice(seats) for seats in seats_of(status)]
+        zone += [status["leader"], *(self._random.choice(self._cluster.names(r)) for r in ("etcd", "router"))]
+        self._nemesis.crash("kill a zone with the leader", *zone)
+        if not self._await_publish():
+            self._trouble("writable", f"nothing was published for {PATIENCE_S} s without {zone}")
+
+    def _return_stale_nodes(self, status: dict[str, Any], restore: bool) -> None:
+        """Replicas miss some versions and lose their seats. They return to an etcd that knows no better,
+        while every node that does is away. Wiped peers come with them, so that each shard seems to have two.
+        """
+        nemesis, etcd = self._nemesis, self._cluster.names("etcd")
+        if restore:
+            nemesis.crash("stop etcd for a backup", *etcd)
+            for name in etcd:
+                self._cluster.back_up(name)
+            nemesis.lift()
+            status = nemesis.heal()
+        pairs = [self._random.sample(seats, 2) for seats in seats_of(status)]
+        stale, wiped = ([pair[i] for pair in pairs] for i in (0, 1))
+        nemesis.crash("kill one replica of every shard", *stale)
+        replaced = eventually(
+            lambda: any(node["name"] in stale and node["shard"] is None for node in self._status()["nodes"]),
+            REPLACEMENT_S,
+        )
+        if not self._await_publish():
+            return self._trouble("writable", f"nothing was published for {PATIENCE_S} s without {stale}")
+
+        control_plane = self._cluster.names("controller", "etcd")
+        others = [name for name in self._cluster.names("shard") if name not in stale]
+        nemesis.crash(f"lose etcd after seats {'moved' if replaced else 'stayed'}", *others, *control_plane)
+        for name in etcd:
+            (self._cluster.restore if restore else self._cluster.wipe)(name)
+        for name in wiped:
+            self._cluster.wipe(name)
+        nemesis.start(*control_plane, *stale, *wiped)
+        time.sleep(2 * LONG_HOLD_S)
+        return self._check_awaited(set(others))
+
+    def _check_awaited(self, lost: set[str]) -> None:
+        awaited: list[str] = []
+
+        def named() -> bool:
+            reply = self._cluster.ask("recover")
+            awaited[:] = reply.json()["awaited"] if reply.code == "ok" else []
+            return bool(awaited)
+
+        if not eventually(named):
+            self._trouble("writable", "with every newer node away, `sheaf recover` awaits nobody")
+        elif present := set(awaited) - lost:
+            self._trouble("writable", f"`sheaf recover` awaits {sorted(present)}, which are up and intact")
+
+    def _insert_foreign_disk(self) -> None:
+        """The node is one that new readers ask first. Clients and routers start afresh meanwhile."""
+        nemesis = self._nemesis
+        name = self._cluster.names("shard")[0]
+        source = self._random.choice(self._foreign_disks)
+        nemesis.crash("foreign disk", name)
+        self._cluster.wipe(name)
+        shutil.copytree(source, self._cluster.data(name))
+        self._cluster.manage("start", name)  # It may refuse.
+        router = self._random.choice(self._cluster.names("router"))
+        for _ in range(ROUTER_RESTARTS):
+            nemesis.crash("restart", router)
+            nemesis.start(router)
+            for way in ([], ["--direct"]) * NEW_CLIENTS:
+                reply = self._cluster.ask("lookup", *way, "tiny=0")
+                self._log.add("glance", version=reply.json()["version"] if reply.code == "ok" else None)
+
+        def shown() -> bool:
+            return any(node["name"] == name and node["state"] != "up" for node in self._status()["nodes"])
+
+        if not eventually(shown):
+            self._trouble("foreign", f"status shows {name} as up, though it was given another cluster's disk")
+        self._cluster.kill(name)
+        if not _segments(source).items() <= _segments(self._cluster.data(name)).items():
+            self._trouble("foreign", f"{name} deleted or changed another cluster's rows")
+        self._cluster.wipe(name)
+
+    def _trouble(self, rule: str, text: str) -> None:
+        self._log.add("trouble", rule=rule, text=text)
