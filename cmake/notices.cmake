@@ -5,7 +5,7 @@
 include_guard(GLOBAL)
 
 # What the client and the publisher hold.
-set(SHEAF_CLIENT_LIBRARIES libipsec-mb-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev)
+set(SHEAF_CLIENT_LIBRARIES libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev)
 
 function(sheaf_install_notices)
   cmake_parse_arguments(arg "" "DESTINATION;COMPONENT" "PACKAGES" ${ARGN})

@@ -66,6 +66,12 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} found damaged data on its disk"
 
+      - alert: SheafCertificateExpiring
+        expr: sheaf_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks"
+
       - alert: SheafProcessDown
         expr: up{job="sheaf"} == 0
         for: 10m

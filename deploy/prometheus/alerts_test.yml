@@ -113,3 +113,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: unlimited}
             exp_annotations: {summary: Node unlimited found damaged data on its disk}
+
+  - name: a certificate near its end is noticed
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_certificate_expiry_timestamp_seconds{instance="soon"}', values: 86400x5}
+      - {series: 'sheaf_certificate_expiry_timestamp_seconds{instance="later"}', values: 8640000x5}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: SheafCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: soon}
+            exp_annotations: {summary: The certificate of soon expires within two weeks}

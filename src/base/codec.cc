@@ -25,6 +25,12 @@ Bytes Parser::TakeBytes(size_t size) {
   return owner_->Slice(bytes.data() - owner_->data(), bytes.size());
 }
 
+bool Parser::Spend(size_t memory) {
+  failed_ = failed_ || memory > memory_left_;
+  if (!failed_) memory_left_ -= memory;
+  return !failed_;
+}
+
 void Parser::Read(void* to, size_t size) { std::ranges::copy(Take(size), static_cast<std::byte*>(to)); }
 
 }  // namespace sheaf::codec

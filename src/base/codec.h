@@ -7,13 +7,16 @@
 // Numbers and enums are little-endian at their own width. Strings, Bytes, vectors, sets and maps have a
 // 32-bit count first; optionals a flag. A struct is its length in bytes, then its fields, so fields may be
 // appended in later releases: a reader skips those that it does not know, and leaves absent ones at their
-// defaults. Decoding is safe on any input, but does not check that an enum's number is one of its values.
+// defaults. Decoding is safe on any input. It refuses a number that is none of its enum's values, and input
+// that would take more than 16 times its own size in memory, beyond the first 4 MiB.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <tuple>
 #include <type_traits>
 #include <utility>
@@ -46,7 +49,8 @@ template <class T>
 concept Plain = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::is_enum_v<T> ||
                 std::is_same_v<T, Uid> || std::is_same_v<T, Duration>;
 template <class T>
-concept PlainSequence = Plain<typename T::value_type> && requires(T sequence) { sequence.resize(0); };
+concept PlainSequence = Plain<typename T::value_type> && !std::is_enum_v<typename T::value_type> &&
+                        requires(T sequence) { sequence.resize(0); };
 template <class T>
 concept Record = requires(T record) { record.fields(); };
 template <class T>
@@ -63,6 +67,23 @@ template <class T>
 struct Element<T> {
   using Type = std::pair<typename T::key_type, typename T::mapped_type>;
 };
+
+// GCC and Clang print a value that has no enumerator as a cast, "(Type)7".
+template <auto kValue>
+consteval bool HasName() {
+  const std::string_view text = __PRETTY_FUNCTION__;
+  const char before_end = text[text.find_last_not_of("0123456789]")];
+  return before_end != ')';
+}
+
+// Found by the compiler, so that no list can fall behind its enum. Values must be below 256.
+template <class Enum>
+bool IsEnumerator(Enum value) {
+  static constexpr auto kNamed = []<size_t... kNumber>(std::index_sequence<kNumber...>) {
+    return std::array{HasName<static_cast<Enum>(kNumber)>()...};
+  }(std::make_index_sequence<256>());
+  return static_cast<size_t>(value) < kNamed.size() && kNamed[static_cast<size_t>(value)];
+}
 
 class Writer {
  public:
@@ -105,18 +126,22 @@ class Writer {
 class Parser {
  public:
   // If `in` lies within `owner`, fields of type Bytes share it rather than copy.
-  explicit Parser(ByteSpan in, const Bytes* owner = nullptr) : in_(in), owner_(owner) {}
+  explicit Parser(ByteSpan in, const Bytes* owner = nullptr)
+      : in_(in), owner_(owner), memory_left_(kFreeMemory + (kMostGrowth * in.size())) {}
 
   template <class T>
   void Get(T& value) {
     if constexpr (Plain<T>) {
       Read(&value, sizeof value);
+      if constexpr (std::is_enum_v<T>) failed_ = failed_ || !IsEnumerator(value);
     } else if constexpr (std::is_same_v<T, bool>) {
       value = Next<uint8_t>() != 0;
     } else if constexpr (Record<T>) {
       Parser inner(Take(Next<uint32_t>()), owner_);
+      inner.memory_left_ = memory_left_;
       std::apply([&](auto&... field) { ((inner.done() ? void() : inner.Get(field)), ...); }, value.fields());
       failed_ = failed_ || inner.failed_;
+      memory_left_ = inner.memory_left_;
     } else if constexpr (std::is_same_v<T, TableShape>) {
       Get(value.dim);
       Get(value.type);
@@ -137,7 +162,7 @@ class Parser {
       Parser(bytes).Read(value.data(), bytes.size());
     } else {
       value.clear();
-      for (auto count = Next<uint32_t>(); count > 0 && !failed_; --count) {
+      for (auto count = Next<uint32_t>(); count > 0 && Spend(sizeof(typename T::value_type)); --count) {
         value.insert(value.end(), Next<typename Element<T>::Type>());
       }
     }
@@ -147,6 +172,9 @@ class Parser {
   bool failed() const { return failed_; }
 
  private:
+  static constexpr size_t kFreeMemory = size_t{4} << 20;
+  static constexpr size_t kMostGrowth = 16;
+
   template <class T>
   T Next() {
     T value{};
@@ -157,9 +185,12 @@ class Parser {
   ByteSpan Take(size_t size);
   Bytes TakeBytes(size_t size);
   void Read(void* to, size_t size);
+  // For one more element. False once the parse has failed.
+  bool Spend(size_t memory);
 
   ByteSpan in_;
   const Bytes* owner_;
+  size_t memory_left_;
   bool failed_ = false;
 };
 

@@ -48,5 +48,29 @@ TEST(Codec, RefusesACountThatTheInputCannotHold) {
   EXPECT_FALSE(Decode<std::vector<Old>>(Encode(~uint32_t{0})).ok());
 }
 
+enum class Sparse : uint8_t { kLow = 1, kHigh2 = 200 };
+
+TEST(Codec, RefusesANumberThatIsNoneOfItsEnumsValues) {
+  for (int number = 0; number < 256; ++number) {
+    const auto value = static_cast<Sparse>(number);
+    EXPECT_EQ(Decode<Sparse>(Encode(value)).ok(), number == 1 || number == 200) << number;
+    EXPECT_EQ(Decode<std::vector<Sparse>>(Encode(std::vector{value})).ok(), number == 1 || number == 200);
+  }
+  EXPECT_FALSE(Decode<Code>(Encode(static_cast<Code>(300))).ok());
+}
+
+struct Roomy {
+  std::array<char, 500> unsent{};
+  uint8_t sent = 0;
+  SHEAF_FIELDS(sent)
+};
+
+TEST(Codec, RefusesInputThatWouldSwellInMemoryHoweverItIsNested) {
+  using Lists = std::vector<std::vector<Roomy>>;
+  EXPECT_TRUE(Decode<Lists>(Encode(Lists(10, std::vector<Roomy>(100)))).ok());
+  EXPECT_FALSE(Decode<Lists>(Encode(Lists(1000, std::vector<Roomy>(100)))).ok());
+  EXPECT_TRUE(Decode<std::vector<std::string>>(Encode(std::vector<std::string>(1'000'000))).ok());
+}
+
 }  // namespace
 }  // namespace sheaf

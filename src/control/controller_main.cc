@@ -60,7 +60,10 @@ Status RunController(const ConfigFile& file) {
   ControllerService service(loop, security, *etcd, std::move(options));
   SHEAF_TRY(service.Listen(node.listen));
   HttpHandlers pages;
-  pages.ready = [&] { return service.Ready(); };
+  pages.ready = [&] {
+    SHEAF_TRY(security.CheckExpiry());
+    return service.Ready();
+  };
   pages.status_page = [&] { return RenderStatusPage(service.GetStatus()); };
   SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(loop, node.http_listen, std::move(pages)));
   LogInfo("controller ", node.name, " listens on ", node.listen);

@@ -18,10 +18,10 @@ constexpr Duration kRouterTimeout = 2s;
 
 constexpr std::array<std::pair<uint16_t, Rights>, 12> kRoutes = {{
     {kHeartbeat, kNodeRight},
-    {kRouterHeartbeat, kNodeRight},
+    {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
     {kGetDraft, kPublishRight | kAdminRight},
-    {kFinishPart, kPublishRight},
+    {kFinishPart, kPublishRight | kNodeRight},
     {kCommitDraft, kPublishRight},
     {kCancelDraft, kPublishRight | kAdminRight},
     {kBeginRebalance, kAdminRight},

@@ -142,7 +142,8 @@ Html OtherNodes(const ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     if (node.seat && node.up && node.missing_copies == 0 && !node.draining && node.problem.empty()) continue;
     rows.Add(Row(node.node.info.name, node.seat ? Cat("shard ", node.seat->shard) : "spare", PlaceOf(node),
-                 Cat(StateOf(node).name, node.draining ? ", draining" : ""), node.problem));
+                 Cat(StateOf(node).name, node.draining ? ", draining" : ""),
+                 node.problem.empty() ? "" : "see sheaf status"));
   }
   return Section("Nodes in trouble, and spares", {"Node", "Seat", "Machine", "State", "Latest problem"},
                  rows);
@@ -176,13 +177,15 @@ Html Versions(const ClusterStatus& status) {
                  rows);
 }
 
+// Errors' messages can quote IDs, and anyone may read this page.
 Html Failures(const ClusterStatus& status) {
   Html rows;
   for (const auto& ended : std::views::reverse(status.history) | std::views::take(kHistoryShown)) {
     if (ended.error.ok()) continue;
-    rows.Add(Row(Utc(ended.unix_s), ended.label.empty() ? ended.key : ended.label, ended.error.message()));
+    rows.Add(
+        Row(Utc(ended.unix_s), ended.label.empty() ? ended.key : ended.label, CodeName(ended.error.code())));
   }
-  return Section("Recently aborted", {"When", "Label or key", "Why"}, rows);
+  return Section("Recently aborted", {"When", "Label or key", "Why (sheaf status has more)"}, rows);
 }
 
 Html Tables(const ClusterStatus& status) {

@@ -29,6 +29,15 @@ TEST(StatusPage, ShowsUsersTextAsText) {
   }
 }
 
+TEST(StatusPage, ShowsNoIdThatAnErrorQuotes) {
+  const std::string message = "ID 987654321 is given twice";
+  ClusterStatus status;
+  status.nodes.push_back({.problem = message});
+  status.history.push_back({.error = {Code::kInvalidArgument, message}});
+  EXPECT_THAT(RenderStatusPage(status), HasSubstr("invalid_argument"));
+  EXPECT_THAT(RenderStatusPage(status), Not(HasSubstr("987654321")));
+}
+
 TEST(StatusPage, MapsEachReplicaToItsState) {
   ClusterStatus status{.shards = 1, .replicas = 4};
   status.nodes = {{.node = {.info = {"a"}}, .seat = Seat{0, 0}, .up = true},

@@ -7,7 +7,6 @@
 #include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server.h>
 #include <grpcpp/server_builder.h>
-#include <openssl/pem.h>
 
 #include <algorithm>
 #include <future>
@@ -22,7 +21,6 @@
 #include "health.pb.h"
 #include "lookup.grpc.pb.h"
 #include "net/event_loop.h"
-#include "net/tls_handshake.h"
 
 namespace sheaf {
 namespace {
@@ -65,30 +63,43 @@ grpc::StatusCode GrpcCode(Code code) {
   }
 }
 
-// The rights of certificates that TLS has already verified. Parsing one costs more than a lookup.
-class RightsCache {
+// Judges callers as Sheaf's own connections do: gRPC's TLS has only checked that they lead to a root.
+class Gate {
  public:
-  Rights Of(const grpc::ServerContext& context) {
-    const auto values = context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-    if (values.size() != 1) return 0;
-    const std::string_view pem(values[0].data(), values[0].size());
-    const std::lock_guard lock(mutex_);
-    if (const auto known = rights_.find(pem); known != rights_.end()) return known->second;
-    if (rights_.size() == kRememberedCertificates) rights_.clear();
-    return rights_[std::string(pem)] = Parse(pem);
+  explicit Gate(Security security) : security_(std::move(security)) {}
+
+  Status Admit(const grpc::ServerContext& context) {
+    if (security_.context() == nullptr) return {};
+    SHEAF_ASSIGN(const Grant grant, GrantOf(*context.auth_context()));
+    if (const Status valid = grant.CheckExpiry(); !valid.ok()) {
+      CountExpiredCertificate();
+      return {Code::kPermissionDenied, valid.message()};
+    }
+    SHEAF_TRY(security_.CheckExpiry());
+    if ((grant.rights & kReadRight) != 0) return {};
+    return Error(Code::kPermissionDenied, "the caller's certificate lacks the read right");
   }
 
  private:
-  static Rights Parse(std::string_view pem) {
-    const std::unique_ptr<BIO, decltype(&BIO_free)> text(
-        BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
-    const std::unique_ptr<X509, decltype(&X509_free)> certificate(
-        PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
-    return certificate ? RightsOf(certificate.get()) : 0;
+  // Verifying costs far more than a lookup, so the result is kept.
+  Result<Grant> GrantOf(const grpc::AuthContext& caller) {
+    const auto own = caller.FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+    if (own.size() != 1) return Error(Code::kPermissionDenied, "the caller has no certificate");
+    const std::string_view pem(own[0].data(), own[0].size());
+    const std::lock_guard lock(mutex_);
+    if (const auto known = grants_.find(pem); known != grants_.end()) return known->second;
+    std::string chain(pem);
+    for (const auto& more : caller.FindPropertyValues(GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME))
+      chain.append(more.data(), more.size());
+    const Result<Grant> grant = security_.VerifyClient(chain);
+    if (!grant.ok()) return grant.status().Within("the caller's certificate");
+    if (grants_.size() == kRememberedCertificates) grants_.clear();
+    return grants_[std::string(pem)] = *grant;
   }
 
+  const Security security_;
   std::mutex mutex_;
-  std::map<std::string, Rights, std::less<>> rights_;  // guarded by mutex_
+  std::map<std::string, Grant, std::less<>> grants_;  // guarded by mutex_
 };
 
 microseconds TimeFor(const grpc::ServerContext& context, bool allow_partial) {
@@ -141,8 +152,8 @@ void Fill(const Request& request, const CopiedAnswer& answer, v1::LookupResponse
 
 class LookupService final : public GrpcService, private v1::Sheaf::Service {
  public:
-  LookupService(bool insecure, GrpcService::Lookup lookup, std::function<Status()> ready)
-      : insecure_(insecure), lookup_(std::move(lookup)), ready_(std::move(ready)) {}
+  LookupService(Security security, GrpcService::Lookup lookup, std::function<Status()> ready)
+      : gate_(std::move(security)), lookup_(std::move(lookup)), ready_(std::move(ready)) {}
   ~LookupService() override {
     health_loop_.Stop();
     if (server_) server_->Shutdown(std::chrono::system_clock::now() + 1s);
@@ -179,9 +190,7 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
 
   Status Serve(const grpc::ServerContext& context, const v1::LookupRequest& asked,
                v1::LookupResponse& response) {
-    if (!insecure_ && (rights_.Of(context) & kReadRight) == 0) {
-      return Error(Code::kPermissionDenied, "the caller's certificate lacks the read right");
-    }
+    SHEAF_TRY(gate_.Admit(context));
     if (asked.version_case() == v1::LookupRequest::VERSION_NOT_SET) {
       return Error(Code::kInvalidArgument,
                    "set min_version to the highest version that you have seen, or to 0 at first");
@@ -218,10 +227,9 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
     return {};
   }
 
-  const bool insecure_;
+  Gate gate_;
   const GrpcService::Lookup lookup_;
   const std::function<Status()> ready_;
-  RightsCache rights_;
   std::unique_ptr<grpc::Server> server_;
   EventLoop health_loop_{"sheaf-health"};
 };
@@ -247,8 +255,13 @@ Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& addre
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   grpc::health::v1::HealthCheckRequest::descriptor();  // Links the descriptors in, for reflection.
 
+  SHEAF_ASSIGN(Security security, Security::Load(credentials));
+  if (!credentials.insecure && !security.has_root()) {
+    return Error(Code::kInvalidArgument, "grpc_listen: gRPC needs the root authority in ", credentials.ca,
+                 " too");
+  }
   SHEAF_ASSIGN(auto loaded, LoadCredentials(credentials));
-  auto service = std::make_unique<LookupService>(credentials.insecure, std::move(lookup), std::move(ready));
+  auto service = std::make_unique<LookupService>(std::move(security), std::move(lookup), std::move(ready));
   SHEAF_TRY(service->Listen(address, std::move(loaded)));
   return std::unique_ptr<GrpcService>(std::move(service));
 }

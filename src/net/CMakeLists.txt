@@ -1,5 +1,1 @@
 sheaf_library(net DEPS sheaf_model OpenSSL::SSL TEST_DEPS sheaf_pki)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
-  find_library(IPSEC_MB_ARCHIVE libIPSec_MB.a REQUIRED)
-  target_link_libraries(sheaf_net PRIVATE ${IPSEC_MB_ARCHIVE})
-endif()

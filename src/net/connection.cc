@@ -10,12 +10,15 @@
 #include "base/status.h"
 #include "net/dialler.h"
 #include "net/handshake_pacer.h"
-#include "net/tls_handshake.h"
+#include "net/tls_stream.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kMaxPiecesPerWrite = 64;
+constexpr size_t kTlsReadBytes = size_t{256} << 10;
+constexpr size_t kHandshakeReadBytes = size_t{16} << 10;
+constexpr Rights kBulkRights = kPublishRight | kNodeRight;
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr std::array<std::byte, kFrameAlignment> kPadding{};
 
@@ -63,10 +66,8 @@ bool Connection::DialOthers() {
   if (!dialler.ok()) return false;
   dialler_ = *dialler;
   reader_ = FrameReader();
-  handshake_.reset();
   const std::lock_guard lock(mutex_);
   DropSocket();
-  records_.reset();
   return true;
 }
 
@@ -74,11 +75,14 @@ Status Connection::Begin(Fd socket) try {
   {
     const std::lock_guard lock(mutex_);
     socket_ = std::move(socket);
+    handshaking_ = security_.context() != nullptr;
+    if (handshaking_) {
+      SHEAF_ASSIGN(tls_, TlsStream::Start(security_.context(), accepted_));
+    }
   }
   SHEAF_TRY(Attach());
-  if (security_.context() != nullptr) handshake_ = std::make_unique<TlsHandshake>(security_, accepted_);
   if (accepted_) return {};
-  if (handshake_) return AdvanceHandshake({});
+  if (handshaking_) return AdvanceHandshake();
   Greet();
   return {};
 } catch (const std::bad_alloc&) {
@@ -131,6 +135,7 @@ void Connection::DropSocket() {
   socket_ = Fd();
   for (const Bytes& bytes : unsent_) unsent_bytes_ -= bytes.size();
   unsent_.clear();
+  share_.Hold(0);
 }
 
 void Connection::OnLoopGone() { Close(); }
@@ -139,8 +144,8 @@ void Connection::FailUnless(const Status& status) {
   if (status.ok() || closed_ || DialOthers()) return;
   const bool incompatible = status.code() == Code::kPermissionDenied || status.code() == Code::kCorrupt;
   if (accepted_ && !open_ && incompatible) {
-    SendLastWord(handshake_ ? "the cluster needs TLS and a certificate, but insecure is set"
-                            : "the cluster speaks another version of the protocol");
+    SendLastWord(handshaking_ ? "the cluster needs TLS and a certificate, but insecure is set"
+                              : "the cluster speaks another version of the protocol");
   }
   Close();
   if (handlers_.on_close) handlers_.on_close(status);
@@ -156,7 +161,7 @@ void Connection::SendLastWord(std::string_view why) {
 // Receiving
 
 void Connection::OnEvents(uint32_t events) {
-  if (!handshake_ || handlers_.pacer == nullptr) return Serve(events);
+  if (!handshaking_ || handlers_.pacer == nullptr) return Serve(events);
   handlers_.pacer->Add([self = shared_from_this(), events] {
     if (!self->socket_.valid()) return;
     const Status attached = self->Attach();
@@ -171,23 +176,27 @@ void Connection::Serve(uint32_t events) {
     Flush();
   }
   if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) == 0) return;
+  // What was read before a pause comes first. While paused, only a broken socket has events to read.
+  if (tls_ && tls_->has_input())
+    return FailUnless(paused_ && (events & (EPOLLERR | EPOLLHUP)) != 0
+                          ? Error(Code::kUnavailable, "the peer has gone")
+                          : Deliver());
   const Status received = Receive();
   FailUnless(received.ok() ? Deliver() : received);
 }
 
 // One read for each turn of the loop, so that no peer can keep it from the others.
 Status Connection::Receive() try {
-  if (handshake_) {
-    const Buffer input(TlsHandshake::kMaxInputBytes);
-    SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
-    SHEAF_TRY(AdvanceHandshake(input.span().first(size)));
-  } else if (records_) {
-    SHEAF_ASSIGN(const size_t size, ReceiveInto(records_->Space()));
-    records_->Received(size);
-  } else {
+  if (!tls_) {
     SHEAF_ASSIGN(const size_t size, ReceiveInto(reader_.Space()));
     reader_.Received(size);
+    return {};
   }
+  if (!handshaking_) SHEAF_TRY(CheckExpiry());
+  const Buffer input(open_ ? kTlsReadBytes : kHandshakeReadBytes);
+  SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
+  if (size > 0) tls_->Feed(input.Share(0, size));
+  if (handshaking_) return AdvanceHandshake();
   return {};
 } catch (const std::bad_alloc&) {
   return OutOfMemory();
@@ -214,18 +223,47 @@ Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
   return SocketError();
 }
 
-Status Connection::AdvanceHandshake(ByteSpan input) {
-  Result<std::unique_ptr<RecordLayer>> records = handshake_->Advance(input);
+Status Connection::CheckExpiry() const {
+  Status valid = security_.CheckExpiry();
+  if (valid.ok()) valid = peer_grant_.CheckExpiry();
+  if (!valid.ok()) CountExpiredCertificate();
+  return valid;
+}
+
+Status Connection::AdvanceHandshake() {
+  const Result<bool> done = tls_->Handshake();
   {
     const std::lock_guard lock(mutex_);
-    Emit(handshake_->TakeOutput());
-    SHEAF_ASSIGN(records_, std::move(records));
+    Emit(tls_->TakeOutput());
+    if (!done.ok() || !*done) return done.status();
+    handshaking_ = false;
+    peer_grant_ = tls_->peer();
+    if ((peer_rights() & kBulkRights) == 0) share_.Join(handlers_.budget);
   }
-  if (!records_) return {};
-  certified_cluster_ = handshake_->peer_cluster();
-  peer_rights_ = std::exchange(handshake_, nullptr)->peer_rights();
-  if (!accepted_) Greet();
+  if (accepted_) return {};
+  if ((peer_rights() & kRouterRight) == 0)
+    return Error(Code::kPermissionDenied, "the server's certificate is a client's");
+  Greet();
   return {};
+}
+
+// Before any memory is set aside for the frame.
+Status Connection::Admit(const FrameHeader& header) {
+  if (!open_ && accepted_ && header.type != kHello) return RefuseOldPeer();
+  size_t most = accepted_ && (peer_rights() & kBulkRights) == 0 ? kMaxReaderPayloadBytes : kMaxPayloadBytes;
+  if (!open_ || header.type == kHello) most = kMaxHelloBytes;
+  if (header.payload_bytes <= most) return {};
+  return Error(Code::kTooLarge, "the peer began a message of ", header.payload_bytes, " bytes, and may send ",
+               most);
+}
+
+Status Connection::AwaitRest(size_t frame_bytes) {
+  if (frame_bytes <= MemoryBudget::kFreeBytes) frame_bytes = 0;
+  if (frame_bytes == awaited_bytes_) return {};
+  const std::lock_guard lock(mutex_);
+  awaited_bytes_ = frame_bytes;
+  if (share_.Hold(awaited_bytes_ + unsent_bytes_)) return {};
+  return Error(Code::kOverloaded, "too many large messages are unfinished");
 }
 
 // Records are opened only as the next frame needs them. So its size is known in time to give it a buffer that
@@ -233,17 +271,15 @@ Status Connection::AdvanceHandshake(ByteSpan input) {
 Status Connection::Deliver() {
   while (socket_.valid() && !PauseIfCongested()) {
     SHEAF_ASSIGN(const std::optional<FrameHeader> header, reader_.Peek());
-    if (header && !open_ && accepted_ && header->type != kHello) return RefuseOldPeer();
-    if (header && (!open_ || header->type == kHello) && header->payload_bytes > kMaxHelloBytes) {
-      return Error(Code::kCorrupt, "a hello of ", header->payload_bytes, " bytes");
-    }
+    if (header) SHEAF_TRY(Admit(*header));
     SHEAF_ASSIGN(std::optional<Frame> frame, header ? reader_.Take(*header) : std::optional<Frame>());
+    SHEAF_TRY(AwaitRest(header && !frame ? header->frame_bytes() : 0));
     if (!frame) {
       SHEAF_ASSIGN(const bool opened, OpenRecord());
       if (opened) continue;
       break;
     }
-    if (!open_ || header->type == kHello) {
+    if (!open_ || frame->header.type == kHello) {
       SHEAF_TRY(OnHello(*frame));
       EventLoop* chosen =
           handlers_.choose_loop ? std::exchange(handlers_.choose_loop, nullptr)(peer_.intent.purpose) : loop_;
@@ -259,13 +295,14 @@ Status Connection::Deliver() {
 }
 
 Result<bool> Connection::OpenRecord() try {
-  if (!records_) return false;
-  Result<bool> opened = records_->Open(reader_);
-  if (!opened.ok()) {
-    const std::lock_guard lock(mutex_);
-    Emit(records_->SealAlert());
-  }
-  return opened;
+  if (!tls_ || handshaking_) return false;
+  const std::lock_guard lock(mutex_);
+  if (!tls_->readable()) return false;
+  const Result<size_t> size = tls_->Read(reader_.Space());
+  Emit(tls_->TakeOutput());
+  if (!size.ok()) return size.status();
+  reader_.Received(*size);
+  return *size > 0;
 } catch (const std::bad_alloc&) {
   return OutOfMemory();
 }
@@ -342,7 +379,7 @@ void Connection::Transmit(const Outgoing& frame) try {
   const size_t padding = RoundUp(frame.payload.size(), kFrameAlignment) - frame.payload.size();
   const std::array<ByteSpan, 3> pieces = {std::as_bytes(std::span(&frame.header, 1)), frame.payload,
                                           std::span(kPadding).first(padding)};
-  if (records_) return Emit(records_->Seal(pieces));
+  if (tls_ && !handshaking_) return tls_->Write(pieces).ok() ? Emit(tls_->TakeOutput()) : Abort();
   size_t written = unsent_.empty() ? Write(pieces) : 0;
   for (const ByteSpan piece : pieces) {
     const size_t done = std::min(written, piece.size());
@@ -353,8 +390,11 @@ void Connection::Transmit(const Outgoing& frame) try {
   }
   UpdateEvents();
 } catch (const std::bad_alloc&) {
-  shutdown(socket_.get(), SHUT_RDWR);  // part of the frame may have left
+  Abort();  // part of the frame may have left
 }
+
+// From any thread. The loop then reads the end of the stream, after whatever the peer still had to say.
+void Connection::Abort() { shutdown(socket_.get(), SHUT_RDWR); }
 
 void Connection::Emit(const Bytes& bytes) {
   if (bytes.empty()) return;
@@ -365,6 +405,7 @@ void Connection::Emit(const Bytes& bytes) {
 }
 
 void Connection::Queue(Bytes bytes) {
+  if (!share_.Hold(awaited_bytes_ + unsent_bytes_ + bytes.size())) return Abort();
   unsent_bytes_ += bytes.size();
   unsent_.push_back(std::move(bytes));
 }
@@ -375,6 +416,7 @@ void Connection::Flush() {
   std::copy_n(unsent_.begin(), count, pieces.begin());
   size_t written = Write(std::span(pieces).first(count));
   unsent_bytes_ -= written;
+  share_.Hold(awaited_bytes_ + unsent_bytes_);
   while (!unsent_.empty() && written >= unsent_.front().size()) {
     written -= unsent_.front().size();
     unsent_.pop_front();
@@ -392,8 +434,7 @@ size_t Connection::Write(std::span<const ByteSpan> pieces) {
   const msghdr message{.msg_iov = vector.data(), .msg_iovlen = pieces.size()};
   const ssize_t written = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
   if (written >= 0) return written;
-  // The loop learns of a failure by reading, after whatever the peer still had to say.
-  if (errno != EAGAIN && errno != EINTR) shutdown(socket_.get(), SHUT_RDWR);
+  if (errno != EAGAIN && errno != EINTR) Abort();
   return 0;
 }
 

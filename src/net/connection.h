@@ -10,6 +10,7 @@
 
 #include "net/event_loop.h"
 #include "net/frame.h"
+#include "net/memory_budget.h"
 #include "net/security.h"
 #include "net/socket.h"
 
@@ -17,14 +18,14 @@ namespace sheaf {
 
 class Dialler;
 class HandshakePacer;
-class RecordLayer;
-class TlsHandshake;
+class TlsStream;
 
 // Its loop reads it and runs its handlers. Any thread may send: the sender does the write itself, while the
 // bytes are still in its cache, and the loop only writes what the kernel would not take at once.
 //
 // It opens once each side has accepted the other's Hello. A refusal closes it with kUnavailable, as any other
 // failure to connect does, and no call has then been sent.
+// Once either side's certificate has expired, it ends as soon as anything arrives.
 //
 // An accepted connection applies back-pressure. It stops handing frames over while too much output is unsent
 // or too much input is on loan, so a peer that floods or stops reading holds a bounded amount of memory.
@@ -44,7 +45,13 @@ class Connection final : public EventLoop::Watcher,
     std::function<EventLoop*(uint16_t purpose)> choose_loop;
     // Optional: runs the steps of the TLS handshake. Close the connection before destroying it.
     HandshakePacer* pacer = nullptr;
+    // Optional: covers a caller's unfinished frame and unread replies, unless it may publish or is a node. A
+    // connection that would overdraw it is closed.
+    std::shared_ptr<MemoryBudget> budget;
   };
+
+  // The longest payload from a caller that may neither publish nor act as a node. The largest read call fits.
+  static constexpr size_t kMaxReaderPayloadBytes = size_t{16} << 20;
 
   // On the loop's thread. No handler runs before these return. The loop keeps the connection until it closes.
   // A host name is looked up on another thread, and each of its addresses is tried until one opens.
@@ -73,7 +80,7 @@ class Connection final : public EventLoop::Watcher,
   bool open() const { return open_; }
   // All that was written has reached the peer's machine, whether or not its process has read it.
   bool Delivered() const { return socket_.valid() && AllAcknowledged(socket_); }
-  Rights peer_rights() const { return peer_rights_; }
+  Rights peer_rights() const { return peer_grant_.rights; }
   // Once open: the peer's latest.
   const Hello& peer() const { return peer_; }
 
@@ -102,8 +109,11 @@ class Connection final : public EventLoop::Watcher,
   Status Begin(Fd socket);
   Status Receive();
   Result<size_t> ReceiveInto(std::span<std::byte> space);
-  Status AdvanceHandshake(ByteSpan input);
+  Status CheckExpiry() const;
+  Status AdvanceHandshake();
   Result<bool> OpenRecord();
+  Status Admit(const FrameHeader& header);
+  Status AwaitRest(size_t frame_bytes);
   void Greet();
   Status OnHello(const Frame& frame);
   Status Reconsider();
@@ -126,6 +136,7 @@ class Connection final : public EventLoop::Watcher,
   void Transmit(const Outgoing& frame);
   void Emit(const Bytes& bytes);
   void Queue(Bytes bytes);
+  void Abort();
   void Flush();
   size_t Write(std::span<const ByteSpan> pieces);
   bool Congested() const;
@@ -138,18 +149,19 @@ class Connection final : public EventLoop::Watcher,
   std::weak_ptr<Dialler> dialler_;
   SocketAddresses other_addresses_;  // to try if this one does not open
   FrameReader reader_;
-  std::unique_ptr<TlsHandshake> handshake_;  // with TLS, until it is open
-  Rights peer_rights_ = kAnyRight;
-  std::string certified_cluster_;  // the name in the peer's certificate, if any
-  uint64_t changes_judged_ = 0;    // of the identity
-  Time arrived_;                   // of the last bytes read
-  Time drained_ = Now();           // whatever is still unread came later
+  Grant peer_grant_;
+  uint64_t changes_judged_ = 0;  // of the identity
+  Time arrived_;                 // of the last bytes read
+  Time drained_ = Now();         // whatever is still unread came later
 
   // The loop's thread may read the fields below without the mutex where only it writes them.
   std::mutex mutex_;
   EventLoop* loop_;
-  Fd socket_;                             // none while dialling, and once closed
-  std::unique_ptr<RecordLayer> records_;  // with TLS, once it is open; receiving needs no mutex
+  Fd socket_;                       // none while dialling, and once closed
+  std::unique_ptr<TlsStream> tls_;  // only the loop touches its input
+  bool handshaking_ = false;
+  MemoryBudget::Share share_;
+  size_t awaited_bytes_ = 0;  // of a large frame that has begun to arrive
   DialIntent intent_;
   Hello peer_;
   uint64_t changes_announced_ = 0;  // of the identity

@@ -1,4 +1,6 @@
 // How a Connection says hello, and keeps to what was said.
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/status.h"
 #include "net/connection.h"
@@ -40,6 +42,11 @@ Status Connection::OnHello(const Frame& frame) {
   if (!open_ && !accepted_ && frame.header.code == Code::kInvalidArgument) return RefuseOldPeer();
   if (frame.header.type != kHello) return Error(Code::kCorrupt, "the peer did not begin with a hello");
   SHEAF_ASSIGN(Hello peer, Decode<Hello>(frame.payload));
+  // These go into logs and onto terminals.
+  if (std::ranges::any_of(peer.name + peer.cluster.name + peer.refusal,
+                          [](unsigned char c) { return c < ' '; })) {
+    return Error(Code::kCorrupt, "a hello with control characters");
+  }
 
   LocalIdentity& identity = security_.identity();
   if (!open_) identity.Observe(weak_from_this());
@@ -57,14 +64,15 @@ Status Connection::OnHello(const Frame& frame) {
 std::optional<Refusal> Connection::Judge(const Hello& peer) const {
   const Hello own = OwnHello();
   if (std::optional<Refusal> refusal = CheckHello(own, peer)) return refusal;
-  if (own.cluster.Contradicts({.name = certified_cluster_})) {
+  if (own.cluster.Contradicts({.name = peer_grant_.cluster})) {
     return Refusal{Refusal::Kind::kCertificate, peer,
-                   Cat("the certificate of ", peer.Who(), " is for the cluster ", certified_cluster_,
+                   Cat("the certificate of ", peer.Who(), " is for the cluster ", peer_grant_.cluster,
                        ", and ", own.Who(), " belongs to ", own.cluster.name)};
   }
-  if (peer.role != Role::kClient && (peer_rights_ & kNodeRight) == 0) {
+  if (peer.role != Role::kClient && (peer_rights() & RightsFor(peer.role)) == 0) {
     return Refusal{Refusal::Kind::kCertificate, peer,
-                   Cat("the certificate of ", peer.Who(), " is not a server's")};
+                   Cat("the certificate of ", peer.Who(), " lacks the ", DescribeRights(RightsFor(peer.role)),
+                       " right")};
   }
   return std::nullopt;
 }

@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 #include "base/status.h"
-#include "net/test_streams.h"
+#include "net/test_frames.h"
 
 namespace sheaf {
 namespace {

@@ -1,34 +1,75 @@
 #include "net/security.h"
 
 #include <openssl/err.h>
+#include <openssl/pem.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
+#include "base/file.h"
+#include "base/metrics.h"
 #include "base/status.h"
 #include "net/resolver.h"
-#include "net/tls_handshake.h"
+#include "net/tls_stream.h"
 
 namespace sheaf {
 namespace {
 
-// A system's settings may put P-384 first, which quadruples the cost of a handshake and adds nothing to
-// AES-128 and P-256 certificates. It stays acceptable, for peers that offer it. OpenSSL ignores a list that
-// names a group it lacks, so the post-quantum one is used from 3.5 on, and a system without X25519 keeps its
-// own.
-void PreferQuickKeyExchange(SSL_CTX* context) {
-  for (const char* groups : {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
-    if (SSL_CTX_set1_groups_list(context, groups) == 1) break;
+struct FreeCertificates {
+  void operator()(STACK_OF(X509) * certificates) const { sk_X509_pop_free(certificates, X509_free); }
+};
+using Certificates = std::unique_ptr<STACK_OF(X509), FreeCertificates>;
+
+Result<Certificates> ParseCertificates(std::string_view pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(
+      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  Certificates certificates(sk_X509_new_null());
+  while (X509* next =
+             text && certificates ? PEM_read_bio_X509_AUX(text.get(), nullptr, nullptr, nullptr) : nullptr) {
+    if (sk_X509_push(certificates.get(), next) == 0) X509_free(next);
   }
+  const bool whole = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
   ERR_clear_error();
+  if (!whole || sk_X509_num(certificates.get()) <= 0)
+    return Error(Code::kInvalidArgument, "no certificate, or a damaged one");
+  return certificates;
+}
+
+Result<Certificates> ReadCertificates(const std::string& path) {
+  const Result<std::string> text = ReadFile(path);
+  Result<Certificates> read = text.ok() ? ParseCertificates(*text) : text.status();
+  if (!read.ok())
+    return Error(Code::kInvalidArgument, "cannot use \"", path, "\": ", read.status().message());
+  return read;
+}
+
+bool SignedAnother(X509* authority, const Certificates& all) {
+  for (int i = 0; i < sk_X509_num(all.get()); ++i) {
+    X509* other = sk_X509_value(all.get(), i);
+    if (X509_self_signed(other, 0) != 1 && X509_check_issued(authority, other) == X509_V_OK) return true;
+  }
+  return false;
+}
+
+// `purpose` is OpenSSL's name for what the holder wants to be.
+Result<Grant> Verify(SSL_CTX* context, const Certificates& chain, const char* purpose) {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  if (!check ||
+      X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), sk_X509_value(chain.get(), 0),
+                          chain.get()) != 1 ||
+      X509_STORE_CTX_set_default(check.get(), purpose) != 1) {
+    return Error(Code::kNoSpace, TakeTlsError());
+  }
+  if (X509_verify_cert(check.get()) == 1) return Grant::Of(X509_STORE_CTX_get0_chain(check.get()));
+  ERR_clear_error();
+  return Error(Code::kPermissionDenied, X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
 }
 
 }  // namespace
 
-std::string DescribeRights(Rights rights) {
-  std::string text;
-  for (const auto& [right, name] : kRightNames) {
-    if ((rights & right) != 0) text += Cat(text.empty() ? "" : " or ", name);
-  }
-  return text;
+Rights RightsFor(Role role) {
+  if (role == Role::kClient) return kAnyRight;
+  return role == Role::kRouter ? kRouterRight : kNodeRight;
 }
 
 Security::Security(Hello self)
@@ -40,53 +81,72 @@ Result<Security> Security::LoadAs(const Credentials& credentials, Hello self) {
   self.cluster.name = credentials.cluster;
   Security security(std::move(self));
   if (credentials.insecure) return security;
-  security.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SHEAF_ASSIGN(security.context_, TlsStream::NewContext());
   SSL_CTX* context = security.context();
-  SHEAF_CHECK(context != nullptr);
-
   const auto unusable = [](const std::string& path) {
     return Error(Code::kInvalidArgument, "cannot use \"", path, "\": ", TakeTlsError());
   };
-  if (SSL_CTX_load_verify_file(context, credentials.ca.c_str()) != 1) return unusable(credentials.ca);
+
+  SHEAF_ASSIGN(const Certificates authorities, ReadCertificates(credentials.ca));
+  X509_STORE* trusted = SSL_CTX_get_cert_store(context);
+  X509_STORE_set_flags(trusted, X509_V_FLAG_PARTIAL_CHAIN);
+  for (int i = 0; i < sk_X509_num(authorities.get()); ++i) {
+    X509* authority = sk_X509_value(authorities.get(), i);
+    security.has_root_ |= X509_self_signed(authority, 0) == 1;
+    if (!SignedAnother(authority, authorities) && X509_STORE_add_cert(trusted, authority) != 1)
+      return unusable(credentials.ca);
+  }
+
+  SHEAF_ASSIGN(const Certificates own, ReadCertificates(credentials.cert));
   if (SSL_CTX_use_certificate_chain_file(context, credentials.cert.c_str()) != 1)
     return unusable(credentials.cert);
-  if (SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) != 1) {
+  if (SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) != 1)
     return unusable(credentials.key);
+  security.own_ = Grant::Of(own.get());
+  if (const Status valid = security.CheckExpiry(); !valid.ok()) {
+    return Error(Code::kPermissionDenied, credentials.cert, ": ", valid.message());
   }
-  if (const ClusterId certified{.name = ClusterNameOf(SSL_CTX_get0_certificate(context))};
-      !certified.name.empty()) {
+
+  if (const ClusterId certified{.name = security.own_.cluster}; !certified.name.empty()) {
     if (certified.Contradicts(security.identity().cluster())) {
       return Error(Code::kInvalidArgument, credentials.cert, " is for the cluster ", certified.name,
                    ", but the configuration names ", credentials.cluster);
     }
     security.identity().SetCluster(certified);
   }
-  TlsHandshake::Configure(context);
-  PreferQuickKeyExchange(context);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // The peer has the CA already, and thousands of handshakes may be waiting at once.
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   return security;
 }
 
 Result<Security> Security::LoadForServer(const Credentials& credentials, Role role, std::string name) {
   SHEAF_ASSIGN(Security security, LoadAs(credentials, {.role = role, .name = std::move(name)}));
   if (credentials.insecure) return security;
-  X509* certificate = SSL_CTX_get0_certificate(security.context());
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(security.context(), &chain);
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
-                                                                              X509_STORE_CTX_free);
-  SHEAF_CHECK(
-      X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(security.context()), certificate, chain) == 1);
-  if (X509_verify_cert(check.get()) != 1) {
-    return Error(Code::kInvalidArgument, credentials.cert, " is not valid under ", credentials.ca, ": ",
-                 X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  if ((security.own_.rights & RightsFor(role)) == 0) {
+    return Error(Code::kInvalidArgument, credentials.cert, " lacks the ", DescribeRights(RightsFor(role)),
+                 " right, which a ", DescribeRoles(AnyOf(role)), " needs");
   }
-  if ((RightsOf(certificate) & kNodeRight) == 0) {
-    return Error(Code::kInvalidArgument, credentials.cert, " lacks the node right, which a server needs");
+  SHEAF_ASSIGN(const Certificates own, ReadCertificates(credentials.cert));
+  for (const char* purpose : {"ssl_server", "ssl_client"}) {
+    const Result<Grant> verified = Verify(security.context(), own, purpose);
+    if (!verified.ok()) {
+      return Error(Code::kInvalidArgument, credentials.cert, " is not valid under ", credentials.ca, ": ",
+                   verified.status().message());
+    }
+    security.own_ = *verified;
   }
+  GetGauge("sheaf_certificate_expiry_timestamp_seconds",
+           "When this server's certificate, or its authority's, expires.")
+      .Set(static_cast<double>(security.own_.expires_unix_s));
   return security;
+}
+
+Result<Grant> Security::VerifyClient(std::string_view pem_chain) const {
+  SHEAF_ASSIGN(const Certificates chain, ParseCertificates(pem_chain));
+  SHEAF_ASSIGN(Grant grant, Verify(context(), chain, "ssl_client"));
+  if (const ClusterId own = identity().cluster(); own.Contradicts({.name = grant.cluster})) {
+    return Error(Code::kPermissionDenied, "it is for the cluster ", grant.cluster, ", and this is ",
+                 own.name);
+  }
+  return grant;
 }
 
 }  // namespace sheaf

@@ -1,10 +1,11 @@
-// Who a process is, and what its peers may do.
+// Who a process is, and whom it trusts.
 #pragma once
 
-#include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 
+#include "net/grant.h"
 #include "net/local_identity.h"
 #include "sheaf/status.h"
 
@@ -13,17 +14,6 @@ struct ssl_ctx_st;
 namespace sheaf {
 
 class Resolver;
-
-// A set of rights. A certificate grants those named by its subject's OU fields.
-using Rights = uint8_t;
-inline constexpr Rights kReadRight = 1;     // "read"
-inline constexpr Rights kPublishRight = 2;  // "publish"
-inline constexpr Rights kAdminRight = 4;    // "admin"
-inline constexpr Rights kNodeRight = 8;     // "node": one of the cluster's servers; it may also read
-inline constexpr Rights kAnyRight = kReadRight | kPublishRight | kAdminRight | kNodeRight;
-
-// "read or admin"
-std::string DescribeRights(Rights rights);
 
 // PEM files, unless `insecure`.
 struct Credentials {
@@ -34,11 +24,16 @@ struct Credentials {
   std::string cluster;  // its name; if empty, the one in the certificate's subject, if any
 };
 
+// The right that a process needs to claim a role; any will do for a client.
+Rights RightsFor(Role role);
+
 // Loaded credentials, and the identity that goes with them. Copies are cheap and share that identity, and any
 // thread may use them.
 //
-// Both sides of a connection show a certificate from the cluster's CA, and a server's must have the node
-// right. Host names are not checked, because identity is not an address.
+// Both sides of a connection show a certificate under one of the cluster's authorities, and a server's must
+// have the right for its role. Those authorities are the ones in `ca` that signed no other there, so a root
+// beside the cluster's intermediate lets nobody else in. Host names are not checked, because identity is not
+// an address.
 class Security {
  public:
   // For a client.
@@ -53,6 +48,15 @@ class Security {
   // Before any copy is made.
   void set_resolver(std::shared_ptr<Resolver> resolver) { resolver_ = std::move(resolver); }
 
+  // Fails once this process's own certificate has expired. A server is then not ready.
+  Status CheckExpiry() const { return own_.CheckExpiry(); }
+
+  // For a client that another TLS library has let in: its certificate, then any intermediates. Not if
+  // insecure.
+  Result<Grant> VerifyClient(std::string_view pem_chain) const;
+  // Whether `ca` holds a self-signed authority, as such libraries require.
+  bool has_root() const { return has_root_; }
+
   // Null if insecure.
   ssl_ctx_st* context() const { return context_.get(); }
 
@@ -63,6 +67,8 @@ class Security {
   std::shared_ptr<LocalIdentity> identity_;
   std::shared_ptr<Resolver> resolver_;
   std::shared_ptr<ssl_ctx_st> context_;
+  Grant own_;
+  bool has_root_ = false;
 };
 
 }  // namespace sheaf

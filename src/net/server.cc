@@ -97,7 +97,8 @@ void Server::OnAccept(Fd socket) {
           [](const Status& why) {
             if (why.code() != Code::kUnavailable) LogWarning("dropped a caller: ", why);
           },
-      .choose_loop = [this, peer](uint16_t type) { return peer->loop = ChooseLoop(type); }};
+      .choose_loop = [this, peer](uint16_t type) { return peer->loop = ChooseLoop(type); },
+      .budget = budget_};
   const auto accepted = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));
   if (!accepted.ok()) return LogWarning("dropped a caller: ", accepted.status());
   peer->connection = *accepted;
@@ -122,6 +123,10 @@ void Server::Dispatch(Connection& connection, Frame frame) {
   if ((connection.peer_rights() & route.rights) == 0) {
     return responder.Fail(Error(Code::kPermissionDenied, "this needs a certificate with the ",
                                 DescribeRights(route.rights), " right"));
+  }
+  if (route.rights == kAnyRight && frame.payload.size() > kMaxOpenMessageBytes) {
+    return responder.Fail(
+        Error(Code::kTooLarge, "this message may have at most ", kMaxOpenMessageBytes, " bytes"));
   }
   if (connection.peer().cluster.founding.empty() && !route.allows_unfounded &&
       security_.identity().founded()) {

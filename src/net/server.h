@@ -50,6 +50,11 @@ class Responder {
 // of traffic, but a handler must be safe on any of the server's loops.
 class Server {
  public:
+  // A message that any right allows is refused beyond this, so that decoding it costs little.
+  static constexpr size_t kMaxOpenMessageBytes = size_t{256} << 10;
+  // See Connection::Handlers::budget.
+  static constexpr size_t kReadersBudgetBytes = size_t{256} << 20;
+
   using Handler = std::function<void(Bytes payload, Responder responder)>;
 
   // The loops must outlive the server.
@@ -103,6 +108,7 @@ class Server {
   EventLoop& loop_;
   Security security_;
   std::unordered_map<uint16_t, Route> routes_;
+  std::shared_ptr<MemoryBudget> budget_ = std::make_shared<MemoryBudget>(kReadersBudgetBytes);
   std::unique_ptr<Listener> listener_;
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
   size_t sweep_at_ = 0;

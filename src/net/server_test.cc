@@ -98,7 +98,7 @@ TEST_P(TransportTest, AnIdleConnectionIsClosedThoughNoOtherCallFollows) {
 }
 
 TEST_P(TransportTest, PipelinedPayloadsOfAnySizeComeBackIntactAndInOrder) {
-  const std::vector<size_t> sizes = {0, 1, 7, 8, 16352, 16384, 16385, 100'003, 20 << 20, 3, 9 << 20, 5000, 0};
+  const std::vector<size_t> sizes = {0, 1, 7, 8, 16352, 16384, 16385, 100'003, 15 << 20, 3, 9 << 20, 5000, 0};
   std::latch finished(static_cast<ptrdiff_t>(sizes.size()));
   std::vector<size_t> order;
   for (const size_t size : sizes) {
@@ -150,6 +150,14 @@ TEST_P(TransportTest, APeerThatIsOnlySlowIsNotDialledAgain) {
               Code::kDeadlineExceeded);
   }
   loop.Call([&] { EXPECT_LE(accepted.size(), 1); });
+}
+
+TEST_P(TransportTest, AMessageThatAnyoneMaySendMustBeShort) {
+  EXPECT_EQ(
+      rpc_.Call(server_.address(), kGetMetrics, RandomBytes(Server::kMaxOpenMessageBytes + 1), kPatience)
+          .status()
+          .code(),
+      Code::kTooLarge);
 }
 
 TEST_P(TransportTest, AnUnknownTypeIsRefused) {

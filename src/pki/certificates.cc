@@ -20,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kAuthorityName = "ca";
-constexpr std::array<std::string_view, 4> kRights = {"read", "publish", "admin", "node"};
+constexpr std::array<std::string_view, 5> kRights = {"read", "publish", "admin", "node", "router"};
 constexpr uint32_t kAuthorityDays = 20 * 365;
 constexpr int kSerialBits = 127;
 constexpr size_t kMaxNameBytes = 64;  // X.509's limit on a common name.
@@ -54,6 +54,14 @@ bool IsPlainText(std::string_view text, std::string_view punctuation) {
   });
 }
 
+bool Names(const CertificateRequest& request, std::string_view right) {
+  return std::ranges::find(request.rights, right) != request.rights.end();
+}
+
+bool IsForServer(const CertificateRequest& request) {
+  return request.for_server || Names(request, "node") || Names(request, "router");
+}
+
 Status Validate(const CertificateRequest& request) {
   if (!IsPlainText(request.name, "-_.") || request.name.size() > kMaxNameBytes) {
     return Error(Code::kInvalidArgument, "the name '", request.name, "' must be 1 to ", kMaxNameBytes,
@@ -62,8 +70,15 @@ Status Validate(const CertificateRequest& request) {
   SHEAF_TRY(CheckClusterName(request.cluster).Within("the cluster's name"));
   for (const std::string& right : request.rights) {
     if (std::ranges::find(kRights, right) == kRights.end()) {
-      return Error(Code::kInvalidArgument, "'", right, "' is not a right: use read, publish, admin or node");
+      return Error(Code::kInvalidArgument, "'", right,
+                   "' is not a right: use read, publish, admin, node or router");
     }
+  }
+  if (IsForServer(request) && (Names(request, "publish") || Names(request, "admin"))) {
+    return Error(Code::kInvalidArgument, "a server's certificate cannot have the publish or admin right");
+  }
+  if (!IsForServer(request) && !request.hosts.empty()) {
+    return Error(Code::kInvalidArgument, "only a certificate with the node or router right can name hosts");
   }
   for (const std::string& host : request.hosts) {
     const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
@@ -91,7 +106,7 @@ bool AddNameField(X509* certificate, int field, const std::string& value) {
                                     reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1, 0) == 1;
 }
 
-bool AddExtensions(X509* certificate, X509* issuer, const std::vector<std::string>& hosts) {
+bool AddExtensions(X509* certificate, X509* issuer, const CertificateRequest& request) {
   X509V3_CTX context;
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   const auto add = [&](int kind, const std::string& value) {
@@ -105,8 +120,10 @@ bool AddExtensions(X509* certificate, X509* issuer, const std::vector<std::strin
            add(NID_key_usage, "critical,keyCertSign,cRLSign");
   }
   return add(NID_authority_key_identifier, "keyid") && add(NID_basic_constraints, "critical,CA:FALSE") &&
-         add(NID_key_usage, "critical,digitalSignature") && add(NID_ext_key_usage, "serverAuth,clientAuth") &&
-         add(NID_subject_alt_name, AlternativeNames(hosts));
+         add(NID_key_usage, "critical,digitalSignature") &&
+         (IsForServer(request) ? add(NID_ext_key_usage, "serverAuth,clientAuth") &&
+                                     add(NID_subject_alt_name, AlternativeNames(request.hosts))
+                               : add(NID_ext_key_usage, "clientAuth"));
 }
 
 // A new key and its certificate, signed by `authority`, or by itself as a new authority if that is null.
@@ -133,7 +150,7 @@ Result<Identity> MakeIdentity(const CertificateRequest& request, const Identity*
       AddNameField(certificate, NID_commonName, request.name) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
       X509_set_pubkey(certificate, made.key.get()) == 1 &&
-      AddExtensions(certificate, issuer.certificate.get(), request.hosts) &&
+      AddExtensions(certificate, issuer.certificate.get(), request) &&
       X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
   SHEAF_TRY(Checked(signed_ok, Cat("sign the certificate of ", request.name)));
   return made;
@@ -238,14 +255,14 @@ Result<CertificateFiles> IssueCertificate(const fs::path& dir, const Certificate
 
 Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts,
                                const std::string& cluster) {
-  std::vector<CertificateRequest> requests = {{"node", {"node", "read", "publish"}},
-                                              {"router", {"node", "read"}, hosts},
+  std::vector<CertificateRequest> requests = {{"node", {"node"}},
+                                              {"router", {"router"}, hosts},
                                               {"reader", {"read"}},
                                               {"publisher", {"read", "publish"}},
                                               {"admin", {"read", "publish", "admin"}}};
   for (CertificateRequest& request : requests) request.cluster = cluster;
   SHEAF_TRY(Complete(dir, requests));
-  return Complete(dir / "etcd", {{"member", {}, hosts}, {"controller"}});
+  return Complete(dir / "etcd", {{.name = "member", .hosts = hosts, .for_server = true}, {"controller"}});
 }
 
 }  // namespace sheaf

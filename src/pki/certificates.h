@@ -20,8 +20,8 @@ struct CertificateFiles {
 // Makes `dir` hold a cluster's certificates. Whatever is already there is kept, so it is safe to run again.
 //
 //   ca.{pem,key}                the cluster's authority
-//   node.{pem,key}              shard nodes and controllers: rights node, read, publish
-//   router.{pem,key}            rights node, read; valid for loopback and `hosts`
+//   node.{pem,key}              shard nodes and controllers: right node
+//   router.{pem,key}            right router; valid for loopback and `hosts`
 //   reader.{pem,key}            right read
 //   publisher.{pem,key}         rights read, publish
 //   admin.{pem,key}             rights read, publish, admin
@@ -43,10 +43,12 @@ struct CertificateRequest {
   static constexpr uint32_t kDefaultDays = 3650;
 
   std::string name;                 // The common name, and the stem of the two files.
-  std::vector<std::string> rights;  // One OU field each: "read", "publish", "admin" or "node".
+  std::vector<std::string> rights;  // One OU field each: "read", "publish", "admin", "node" or "router".
   std::vector<std::string> hosts;   // DNS names and IP addresses, for peers that check them.
   uint32_t days = kDefaultDays;
   std::string cluster;  // If given, one more OU field: "cluster:NAME".
+  // Only a server's certificate has hosts, loopback among them, or passes as a server's with any TLS library.
+  bool for_server = false;  // The rights node and router imply it.
 };
 
 // Signs one more certificate with the authority in `dir`. Refuses to replace an existing one.

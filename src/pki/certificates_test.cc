@@ -53,6 +53,17 @@ TEST_F(CertificatesTest, EachHolderHasOnlyItsRightsAndCannotSignOthers) {
   EXPECT_EQ(X509_check_ca(Load(dir_ / "admin.pem").get()), 0);
 }
 
+TEST_F(CertificatesTest, OnlyServersCertificatesPassAsServers) {
+  for (const char* name : {"reader", "publisher", "admin", "etcd/controller"}) {
+    EXPECT_EQ(X509_check_purpose(Load(CertificateFilesOf(dir_, name).cert).get(), X509_PURPOSE_SSL_SERVER, 0),
+              0)
+        << name;
+  }
+  EXPECT_EQ(X509_check_purpose(Load(dir_ / "router.pem").get(), X509_PURPOSE_SSL_SERVER, 0), 1);
+  EXPECT_FALSE(IssueCertificate(dir_, {.name = "a", .rights = {"read"}, .hosts = {"a.example"}}).ok());
+  EXPECT_FALSE(IssueCertificate(dir_, {.name = "b", .rights = {"node", "publish"}}).ok());
+}
+
 TEST_F(CertificatesTest, EtcdHasItsOwnAuthorityAndNamesItsHosts) {
   EXPECT_TRUE(SignedBy(dir_ / "node.pem", dir_ / "ca.pem"));
   EXPECT_FALSE(SignedBy(dir_ / "node.pem", dir_ / "etcd/ca.pem"));
@@ -94,7 +105,8 @@ TEST_F(CertificatesTest, BadRequestsAreRefusedByName) {
   EXPECT_THAT(IssueCertificate(dir_, {"x", {"write"}}).status().message(),
               HasSubstr("'write' is not a right"));
   EXPECT_THAT(IssueCertificate(dir_, {"../x", {"read"}}).status().message(), HasSubstr("../x"));
-  EXPECT_THAT(IssueCertificate(dir_, {"x", {"read"}, {"a,DNS:b"}}).status().message(), HasSubstr("a,DNS:b"));
+  EXPECT_THAT(IssueCertificate(dir_, {"x", {"router"}, {"a,DNS:b"}}).status().message(),
+              HasSubstr("a,DNS:b"));
   EXPECT_EQ(IssueCertificate(dir_, {"ca", {"read"}}).status().code(), Code::kConflict);
   EXPECT_THAT(IssueCertificate(temp_.path(), {"x", {"read"}}).status().message(), HasSubstr("ca.pem"));
 }

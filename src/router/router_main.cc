@@ -36,7 +36,10 @@ Status RunRouter(const ConfigFile& file) {
   }
   SHEAF_TRY(router.Listen(node.listen));
   router.Announce({.name = node.name, .address = node.advertise, .zone = node.zone}, node.controllers);
-  const auto ready = [&] { return router.Readiness(); };
+  const auto ready = [&] {
+    SHEAF_TRY(security.CheckExpiry());
+    return router.Readiness();
+  };
   SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen, {.ready = ready}));
   std::unique_ptr<GrpcService> grpc;
   if (!grpc_listen.empty()) {

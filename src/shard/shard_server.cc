@@ -41,7 +41,7 @@ Result<std::unique_ptr<ShardServer>> ShardServer::Start(const ShardSettings& set
   SHEAF_ASSIGN(std::unique_ptr<Env> env, OpenDiskEnv(settings.data_dir));
   std::unique_ptr<ShardServer> server(
       new ShardServer(settings, security, std::move(env), std::move(on_halt)));
-  SHEAF_TRY(server->Open(settings));
+  SHEAF_TRY(server->Open(settings, security));
   return server;
 }
 
@@ -63,9 +63,11 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
 
 ShardServer::~ShardServer() { std::ignore = Stop(); }
 
-Status ShardServer::Open(const ShardSettings& settings) {
-  SHEAF_ASSIGN(http_, HttpEndpoint::Start(agent_loop_, settings.http_listen,
-                                          {.ready = [this] { return agent_.Ready(); }}));
+Status ShardServer::Open(const ShardSettings& settings, const Security& security) {
+  SHEAF_ASSIGN(http_, HttpEndpoint::Start(agent_loop_, settings.http_listen, {.ready = [this, security] {
+                                            SHEAF_TRY(security.CheckExpiry());
+                                            return agent_.Ready();
+                                          }}));
   // In one turn of the agent's loop, so that no message comes before the start, and no heartbeat goes out for
   // a node that cannot listen.
   Status status;

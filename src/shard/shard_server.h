@@ -44,7 +44,7 @@ class ShardServer final : private NodeHost {
   ShardServer(const ShardSettings& settings, const Security& security, std::unique_ptr<Env> env,
               std::function<void()> on_halt);
 
-  Status Open(const ShardSettings& settings);
+  Status Open(const ShardSettings& settings, const Security& security);
   void AddRoutes();
   void RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops);
 

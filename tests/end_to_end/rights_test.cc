@@ -28,6 +28,7 @@ TEST(RightsTest, EachCommandNeedsItsRight) {
 
   EXPECT_THAT(RunAs(cluster, reader, "publish", {version}), FailsWith("permission_denied"));
   EXPECT_THAT(RunAs(cluster, Holder("certs/router"), "publish", {version}), FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, Holder("certs/node"), "publish", {version}), FailsWith("permission_denied"));
   ASSERT_THAT(RunAs(cluster, publisher, "publish", {version}), Prints(R"({"version": 1})"));
   EXPECT_THAT(RunAs(cluster, reader, "lookup", {"t=1"}), Prints("a101"));
   EXPECT_THAT(RunAs(cluster, reader, "lookup", {"--direct", "t=1"}), Prints("a101"));

@@ -103,6 +103,16 @@ def test_a_caller_needs_this_clusters_certificate_and_the_read_right(
     assert failure(cluster.certificate("blind")).startswith("PERMISSION_DENIED")
 
 
+def test_a_certificate_of_the_same_authority_for_another_cluster_is_refused(
+    cluster: Cluster, messages: Any, version: int
+) -> None:
+    certs = cluster.folder / "certs"
+    run(SHEAF, "certs", "--dir", certs, "--name", "west", "--right", "read", "--cluster-name", "west")
+    caller = Caller(cluster, messages, cluster.certificate("west"))
+    with caller.channel:
+        assert "for the cluster west" in caller.failure(("bytes", [1]), min_version=0)
+
+
 def test_grpcurl_finds_the_service_by_reflection(cluster: Cluster, version: int) -> None:
     certificate, key = cluster.certificate("reader")
     grpcurl = ["grpcurl", "-cacert", cluster.certificate("ca")[0], "-cert", certificate, "-key", key]

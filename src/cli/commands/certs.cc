@@ -14,6 +14,7 @@ constexpr uint32_t kDefaultDays = CertificateRequest::kDefaultDays;
 struct CertsFlags {
   std::string dir;
   std::vector<std::string> hosts;
+  std::string cluster;
   std::string name;
   std::vector<std::string> rights;
   std::optional<uint32_t> days;
@@ -23,12 +24,12 @@ struct CertsFlags {
 Result<CertificateFiles> MakeCertificates(const CertsFlags& flags) {
   if (!flags.name.empty()) {
     if (flags.rights.empty()) return Error(Code::kInvalidArgument, "--name needs at least one --right");
-    return IssueCertificate(flags.dir,
-                            {flags.name, flags.rights, flags.hosts, flags.days.value_or(kDefaultDays)});
+    return IssueCertificate(
+        flags.dir, {flags.name, flags.rights, flags.hosts, flags.days.value_or(kDefaultDays), flags.cluster});
   }
   if (!flags.rights.empty() || flags.days)
     return Error(Code::kInvalidArgument, "--right and --days need --name");
-  SHEAF_TRY(MakeClusterCertificates(flags.dir, flags.hosts));
+  SHEAF_TRY(MakeClusterCertificates(flags.dir, flags.hosts, flags.cluster));
   return CertificateFilesOf(flags.dir, "admin");
 }
 
@@ -51,8 +52,10 @@ void AddCertsCommand(Command& parent) {
   auto& flags = command.MakeFlags<CertsFlags>();
   command.Required("--dir", &flags.dir, "The folder of the certificates; files already there are kept")
       .Option("--host", &flags.hosts, "A name or IP address of an etcd member or a gRPC router; repeatable")
+      .Option("--cluster-name", &flags.cluster,
+              "Make the certificates valid for the cluster of this name only")
       .Option("--name", &flags.name, "Sign one more certificate, as NAME.pem and NAME.key")
-      .Option("--right", &flags.rights, "With --name: read, publish, admin or node; repeatable")
+      .Option("--right", &flags.rights, "With --name: read, publish, admin, node or router; repeatable")
       .Option("--days", &flags.days, Cat("With --name: how long it is valid (default ", kDefaultDays, ")"))
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunCerts(flags); });

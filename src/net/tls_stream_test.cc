@@ -1,17 +1,18 @@
-// Our connections against a peer whose records, too, are OpenSSL's.
+// Our connections against a peer that uses OpenSSL in the ordinary way, on a socket.
 #include <gtest/gtest.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/ioctl.h>
 
 #include <csignal>
+#include <deque>
 #include <future>
 #include <thread>
 
 #include "base/random.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
-#include "net/test_streams.h"
+#include "net/test_frames.h"
 #include "pki/certificates.h"
 
 namespace sheaf {
@@ -176,6 +177,52 @@ TEST_F(StockTlsTest, PlainTextAfterTheHandshakeIsAnsweredOnlyWithAnAlert) {
   const std::string frame = Framed("plain", kEcho);
   ASSERT_EQ(send(client.socket(), frame.data(), frame.size(), 0), frame.size());
   EXPECT_EQ(client.ReadAlert(), SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_F(StockTlsTest, AClientThatOnlyChangesKeysIsDropped) {
+  StockPeer client(FilesOf("reader"), Dial());
+  ASSERT_EQ(SSL_connect(client.ssl()), 1);
+  client.Greet(Role::kClient);
+  for (int update = 0; update < 100; ++update) {
+    SSL_key_update(client.ssl(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    SSL_do_handshake(client.ssl());
+  }
+  EXPECT_EQ(client.Read(1), "");
+}
+
+std::string HeaderOf(size_t payload_bytes, uint16_t type) {
+  return Framed(std::string(payload_bytes, 0), type).substr(0, sizeof(FrameHeader));
+}
+
+TEST_F(StockTlsTest, AFrameBeyondTheCallersLimitEndsTheConnectionAtItsHeader) {
+  for (const bool greeted : {false, true}) {
+    StockPeer client(FilesOf("reader"), Dial());
+    ASSERT_EQ(SSL_connect(client.ssl()), 1);
+    if (greeted) client.Greet(Role::kClient);
+    client.Write(greeted ? HeaderOf(Connection::kMaxReaderPayloadBytes + 1, kEcho) : HeaderOf(5000, kHello));
+    EXPECT_EQ(client.Read(1), "");
+  }
+}
+
+TEST_F(StockTlsTest, UnfinishedFramesOfManyReadersShareOneBudgetAndSmallCallsGoOn) {
+  const std::string header = HeaderOf(Connection::kMaxReaderPayloadBytes, kEcho);
+  const std::string small = Framed("small", kEcho);
+  std::deque<StockPeer> clients;
+  const auto begin_large_frame = [&]() -> StockPeer& {
+    StockPeer& client = clients.emplace_back(FilesOf("reader"), Dial());
+    EXPECT_EQ(SSL_connect(client.ssl()), 1);
+    client.Greet(Role::kClient);
+    client.Write(small + header);
+    EXPECT_EQ(client.ReadFrame(), small);
+    return client;
+  };
+  for (size_t i = 0; i <= Server::kReadersBudgetBytes / Connection::kMaxReaderPayloadBytes; ++i)
+    begin_large_frame();
+  EXPECT_EQ(begin_large_frame().Read(1), "");
+
+  clients.clear();
+  const Bytes large = Bytes::Copy(AsBytes(RandomText(1 << 20)));
+  EXPECT_TRUE(BlockingRpc(As("reader")).Call(server_.address(), kEcho, large, kPatience).ok());
 }
 
 TEST_F(StockTlsTest, AServerThatSendsTicketsAndChangesKeysIsUnderstood) {

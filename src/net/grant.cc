@@ -1,0 +1,80 @@
+#include "net/grant.h"
+
+#include <openssl/x509.h>
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::array<std::pair<Rights, std::string_view>, 5> kRightNames = {
+    {{kReadRight, "read"}, {kPublishRight, "publish"}, {kAdminRight, "admin"}, {kNodeRight, "node"}, {kRouterRight, "router"}}};
+constexpr std::string_view kClusterPrefix = "cluster:";
+
+std::vector<std::string_view> SubjectFields(const X509* certificate, int kind) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  std::vector<std::string_view> fields;
+  for (int i = -1; (i = X509_NAME_get_index_by_NID(subject, kind, i)) >= 0;) {
+    const ASN1_STRING* field = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, i));
+    fields.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(field)), ASN1_STRING_length(field));
+  }
+  return fields;
+}
+
+Rights Implied(Rights named, std::string_view holder) {
+  // The first release had no router right, and gave its router.pem these two.
+  if (holder == "router" && named == (kNodeRight | kReadRight)) named = kRouterRight;
+  if ((named & kNodeRight) != 0) return kNodeRight | kRouterRight | kReadRight;
+  if ((named & kRouterRight) != 0) return kRouterRight | kReadRight;
+  return named;
+}
+
+}  // namespace
+
+std::string DescribeRights(Rights rights) {
+  std::string text;
+  for (const auto& [right, name] : kRightNames) {
+    if ((rights & right) != 0) text += Cat(text.empty() ? "" : " or ", name);
+  }
+  return text;
+}
+
+Grant Grant::Of(const stack_st_X509* chain) {
+  const X509* own = sk_X509_value(chain, 0);
+  Grant grant;
+  for (const std::string_view name : SubjectFields(own, NID_commonName)) grant.holder = name;
+  Rights named = 0;
+  for (const std::string_view unit : SubjectFields(own, NID_organizationalUnitName)) {
+    for (const auto& [right, name] : kRightNames) named |= unit == name ? right : 0;
+    if (unit.starts_with(kClusterPrefix)) grant.cluster = unit.substr(kClusterPrefix.size());
+  }
+  grant.rights = Implied(named, grant.holder);
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    tm end{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, i)), &end);  // or else it ended in 1900
+    grant.expires_unix_s = std::min<int64_t>(grant.expires_unix_s, timegm(&end));
+  }
+  return grant;
+}
+
+Status Grant::CheckExpiry() const {
+  const int64_t now = time(nullptr);
+  if (now < expires_unix_s) return {};
+  return Error(Code::kUnavailable, "the certificate of ", holder, ", or its authority's, expired ", now - expires_unix_s, " s ago");
+}
+
+void CountExpiredCertificate() {
+  static Counter& count = GetCounter("sheaf_expired_certificates_total",
+                                     "Connections and gRPC calls ended or refused for an expired certificate.");
+  count.Add();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,43 @@
+// What a verified certificate lets its holder do, and until when.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+
+#include "sheaf/status.h"
+
+struct stack_st_X509;
+
+namespace sheaf {
+
+// A set of rights. A certificate grants those named by its subject's OU fields.
+using Rights = uint8_t;
+inline constexpr Rights kReadRight = 1;
+inline constexpr Rights kPublishRight = 2;
+inline constexpr Rights kAdminRight = 4;
+inline constexpr Rights kNodeRight = 8;     // a shard node or controller; it includes the next
+inline constexpr Rights kRouterRight = 16;  // it includes the first
+inline constexpr Rights kAnyRight = kReadRight | kPublishRight | kAdminRight | kNodeRight | kRouterRight;
+
+// "read or admin"
+std::string DescribeRights(Rights rights);
+
+// The default is that of an insecure cluster.
+struct Grant {
+  Rights rights = kAnyRight;
+  std::string holder;   // the common name
+  std::string cluster;  // from the OU field "cluster:NAME", if there is one
+  int64_t expires_unix_s = std::numeric_limits<int64_t>::max();  // the earliest in the chain
+
+  // The holder's certificate comes first. A server's never grants publish or admin, whatever it says.
+  static Grant Of(const stack_st_X509* chain);
+
+  // kUnavailable once it has expired. Cheap enough for every message.
+  Status CheckExpiry() const;
+};
+
+// For the metric.
+void CountExpiredCertificate();
+
+}  // namespace sheaf

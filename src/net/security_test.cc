@@ -1,0 +1,173 @@
+#include "net/security.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <map>
+#include <thread>
+
+#include "base/metrics.h"
+#include "net/rpc_client.h"
+#include "net/server.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr Duration kPatience = 60s;
+constexpr int kDay = 86'400;
+
+// Certificates as a company's own tools might make them, with no limits on their use.
+class SecurityTest : public testing::Test {
+ protected:
+  SecurityTest() {
+    Sign("root", "root");
+    Sign("ours", "root");
+    Sign("sibling", "root");
+    Sign("node", "ours", {"node"});
+    Sign("reader", "ours", {"read"});
+  }
+
+  // With no rights, an authority.
+  void Sign(const std::string& name, const std::string& issuer, const std::vector<std::string>& rights = {}, int seconds = kDay) {
+    Holder& made = holders_[name];
+    X509* certificate = made.certificate.get();
+    const auto add = [&](const char* field, const std::string& value) {
+      X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), field, MBSTRING_ASC,
+                                 reinterpret_cast<const uint8_t*>(value.c_str()), -1, -1, 0);
+    };
+    for (const std::string& right : rights) add("OU", right);
+    add("CN", name);
+    X509_set_version(certificate, X509_VERSION_3);
+    X509_gmtime_adj(X509_getm_notBefore(certificate), -kDay);
+    X509_gmtime_adj(X509_getm_notAfter(certificate), seconds);
+    X509_set_pubkey(certificate, made.key.get());
+    X509_set_issuer_name(certificate, X509_get_subject_name(holders_.at(issuer).certificate.get()));
+    BASIC_CONSTRAINTS constraints{.ca = rights.empty() ? 0xff : 0, .pathlen = nullptr};
+    X509_add1_ext_i2d(certificate, NID_basic_constraints, &constraints, 1, 0);
+    ASSERT_GT(X509_sign(certificate, holders_.at(issuer).key.get(), EVP_sha256()), 0);
+  }
+
+  std::string Pem(const std::vector<std::string>& names) {
+    std::string path = Cat(dir_.path(), "/", ++files_, ".pem");
+    const File file(BIO_new_file(path.c_str(), "w"), BIO_free);
+    for (const std::string& name : names) PEM_write_bio_X509(file.get(), holders_.at(name).certificate.get());
+    return path;
+  }
+  Credentials Of(const std::vector<std::string>& chain, const std::vector<std::string>& trusted = {"ours"}) {
+    const std::string key = Cat(dir_.path(), "/", chain[0], ".key");
+    const File file(BIO_new_file(key.c_str(), "w"), BIO_free);
+    PEM_write_bio_PrivateKey(file.get(), holders_.at(chain[0]).key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+    return {.ca = Pem(trusted), .cert = Pem(chain), .key = key};
+  }
+
+  // It answers with the caller's rights.
+  std::unique_ptr<Server> Serve(const Security& security) {
+    auto server = std::make_unique<Server>(loop_, security);
+    server->Handle(kAsk, kAnyRight, [](const Bytes&, const Responder& to) { to.Reply(to.rights()); });
+    SHEAF_CHECK(server->Listen("127.0.0.1:0").ok());
+    return server;
+  }
+  static Security AsShard(const Credentials& credentials) { return *Security::LoadForServer(credentials, Role::kShard, "n"); }
+  static Result<Rights> Ask(BlockingRpc& rpc, const Server& server) {
+    return rpc.CallMessage<Rights>(server.address(), kAsk, Empty(), kPatience);
+  }
+  static Result<Rights> Ask(const Credentials& caller, const Server& server) {
+    BlockingRpc rpc(*Security::Load(caller));
+    return Ask(rpc, server);
+  }
+  static void AwaitExpiry(const Security& security) {
+    while (security.CheckExpiry().ok()) std::this_thread::sleep_for(20ms);
+  }
+
+  static constexpr int kBriefSeconds = 4;
+
+ private:
+  static constexpr uint16_t kAsk = 50;
+  using File = std::unique_ptr<BIO, decltype(&BIO_free)>;
+  struct Holder {
+    std::unique_ptr<X509, decltype(&X509_free)> certificate{X509_new(), X509_free};
+    std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key{EVP_EC_gen("P-256"), EVP_PKEY_free};
+  };
+
+  TempDir dir_;
+  int files_ = 0;
+  std::map<std::string, Holder> holders_;
+  EventLoop loop_{"server"};
+};
+
+TEST_F(SecurityTest, AnIntermediateAuthorityWorksAndLetsNoSiblingInWithOrWithoutItsRoot) {
+  Sign("stranger", "sibling", {"read"});
+  Sign("elder", "root", {"read"});
+  for (const std::vector<std::string>& trusted : {std::vector<std::string>{"ours"}, {"root", "ours"}}) {
+    const Security node = AsShard(Of({"node"}, trusted));
+    const auto server = Serve(node);
+    EXPECT_TRUE(Ask(Of({"reader"}, trusted), *server).ok());
+    EXPECT_TRUE(Ask(Of({"reader", "ours"}, trusted), *server).ok());
+    EXPECT_TRUE(node.VerifyClient(*ReadFile(Pem({"reader"}))).ok());
+    for (const std::vector<std::string>& chain : {std::vector<std::string>{"stranger", "sibling", "root"}, {"elder"}}) {
+      EXPECT_EQ(Ask(Of(chain), *server).status().code(), Code::kPermissionDenied) << chain[0];
+      EXPECT_FALSE(node.VerifyClient(*ReadFile(Pem(chain))).ok());
+    }
+  }
+}
+
+TEST_F(SecurityTest, TheFirstReleasesServerCertificatesGetOnlyTheirRolesRights) {
+  Sign("old", "ours", {"node", "read", "publish"});
+  Sign("router", "ours", {"node", "read"});
+  const auto server = Serve(AsShard(Of({"old"})));
+  EXPECT_EQ(*Ask(Of({"old"}), *server), kNodeRight | kRouterRight | kReadRight);
+  EXPECT_EQ(*Ask(Of({"router"}), *server), kRouterRight | kReadRight);
+  EXPECT_TRUE(Security::LoadForServer(Of({"router"}), Role::kRouter, "r").ok());
+}
+
+TEST_F(SecurityTest, ARoutersCertificateDoesNotPassAsANodes) {
+  Sign("front", "ours", {"router"});
+  EXPECT_THAT(Security::LoadForServer(Of({"front"}), Role::kShard, "n").status().message(), HasSubstr("node right"));
+  const auto router = Serve(*Security::LoadForServer(Of({"front"}), Role::kRouter, "r"));
+  BlockingRpc rpc(AsShard(Of({"node"})), {.expected = AnyOf(Role::kShard, Role::kController)});
+  EXPECT_THAT(Ask(rpc, *router).status().message(), HasSubstr("wrong role"));
+}
+
+TEST_F(SecurityTest, AReadersCertificateWithNoLimitOnItsUseDoesNotPassAsAServers) {
+  EXPECT_THAT(Ask(Of({"reader"}), *Serve(*Security::Load(Of({"reader"})))).status().message(), HasSubstr("a client's"));
+}
+
+TEST_F(SecurityTest, AnOpenConnectionEndsWhenEitherCertificateExpires) {
+  Sign("brief-reader", "ours", {"read"}, kBriefSeconds);
+  Sign("brief-node", "ours", {"node"}, kBriefSeconds);
+  const Security brief_node = AsShard(Of({"brief-node"}));
+  const auto brief_server = Serve(brief_node);
+  const auto server = Serve(AsShard(Of({"node"})));
+  BlockingRpc brief_reader(*Security::Load(Of({"brief-reader"})));
+  BlockingRpc reader(*Security::Load(Of({"reader"})));
+  ASSERT_TRUE(Ask(brief_reader, *server).ok());
+  ASSERT_TRUE(Ask(reader, *brief_server).ok());
+
+  AwaitExpiry(brief_node);
+  for (int call = 0; call < 2; ++call) {  // on the old connection, then on a new one
+    EXPECT_THAT(Ask(brief_reader, *server).status().message(), HasSubstr("expired"));
+    const Status failure = Ask(reader, *brief_server).status();
+    EXPECT_THAT(failure.message(), HasSubstr("expired"));
+    EXPECT_EQ(failure.code(), Code::kUnavailable);
+    std::this_thread::sleep_for(50ms);
+  }
+  EXPECT_TRUE(Ask(reader, *server).ok());
+  EXPECT_GE(FindMetric(RenderMetrics(), "sheaf_expired_certificates_total"), 2);
+  EXPECT_THAT(Security::Load(Of({"brief-reader"})).status().message(), HasSubstr("expired"));
+}
+
+TEST_F(SecurityTest, AServerExpiresWithItsAuthority) {
+  Sign("brief", "root", {}, kBriefSeconds);
+  Sign("lasting", "brief", {"node"});
+  const Security node = AsShard(Of({"lasting"}, {"brief"}));
+  EXPECT_LE(FindMetric(RenderMetrics(), "sheaf_certificate_expiry_timestamp_seconds"), time(nullptr) + kBriefSeconds);
+  AwaitExpiry(node);
+  EXPECT_THAT(node.CheckExpiry().message(), HasSubstr("expired"));
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,193 @@
+#include "net/tls_stream.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <array>
+#include <system_error>
+
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kRecordOverhead = 22;
+// Half of what RFC 8446 allows AES-GCM. OpenSSL does not change keys by itself.
+constexpr size_t kRecordsPerKey = size_t{1} << 23;
+// OpenSSL reads twice for a record. A key update costs a serving thread three derivations, and thousands of
+// them fit in one read from the socket.
+constexpr size_t kMaxReadsWithoutData = 2 * 32;
+
+// A system's settings may put P-384 first, which quadruples the cost of a handshake and adds nothing to
+// AES-128 and P-256 certificates. It stays acceptable, for peers that offer it. OpenSSL ignores a list that
+// names a group it lacks, so the post-quantum one is used from 3.5 on, and a system without X25519 keeps its
+// own.
+void PreferQuickKeyExchange(SSL_CTX* context) {
+  for (const char* groups : {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
+    if (SSL_CTX_set1_groups_list(context, groups) == 1) break;
+  }
+  ERR_clear_error();
+}
+
+}  // namespace
+
+std::string TakeTlsError() {
+  const auto error = ERR_peek_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(error)) return std::generic_category().message(ERR_GET_REASON(error));
+  const char* reason = ERR_reason_error_string(error);
+  return reason != nullptr ? reason : "connection closed";
+}
+
+Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
+  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
+    return Error(Code::kUnavailable, "cannot set TLS up: ", TakeTlsError());
+  }
+  PreferQuickKeyExchange(context);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // The peer has the authority already, and most of thousands of connections are idle.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  return owner;
+}
+
+int TlsStream::ReadInput(BIO* bio, char* to, size_t wanted, size_t* taken) {
+  auto& self = *static_cast<TlsStream*>(BIO_get_data(bio));
+  BIO_clear_retry_flags(bio);
+  *taken = std::min(wanted, self.input_.size() - self.input_used_);
+  if (*taken == 0) {
+    BIO_set_retry_read(bio);
+    return 0;
+  }
+  if (*taken == wanted && ++self.reads_without_data_ > kMaxReadsWithoutData) return 0;
+  std::memcpy(to, self.input_.data() + self.input_used_, *taken);
+  self.input_used_ += *taken;
+  if (self.input_used_ == self.input_.size()) {
+    self.input_ = {};
+    self.input_used_ = 0;
+  }
+  return 1;
+}
+
+int TlsStream::WriteOutput(BIO* bio, const char* from, size_t size, size_t* written) try {
+  Buffer& output = static_cast<TlsStream*>(BIO_get_data(bio))->output_;
+  output.Resize(output.size() + size);
+  std::memcpy(output.data() + output.size() - size, from, size);
+  *written = size;
+  return 1;
+} catch (const std::bad_alloc&) {
+  return 0;
+}
+
+Result<std::unique_ptr<TlsStream>> TlsStream::Start(SSL_CTX* context, bool is_server) {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "sheaf");
+    if (method == nullptr) throw std::bad_alloc();
+    BIO_meth_set_read_ex(method, ReadInput);
+    BIO_meth_set_write_ex(method, WriteOutput);
+    // NOLINTNEXTLINE(google-runtime-int): OpenSSL's signature
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return method;
+  }();
+  std::unique_ptr<TlsStream> stream(new TlsStream());
+  stream->ssl_ = SSL_new(context);
+  BIO* bio = stream->ssl_ != nullptr ? BIO_new(kMethod) : nullptr;
+  if (bio == nullptr) return Error(Code::kUnavailable, "TLS: ", TakeTlsError());
+  BIO_set_data(bio, stream.get());
+  BIO_set_init(bio, 1);
+  SSL_set_bio(stream->ssl_, bio, bio);
+  is_server ? SSL_set_accept_state(stream->ssl_) : SSL_set_connect_state(stream->ssl_);
+  return stream;
+}
+
+TlsStream::~TlsStream() { SSL_free(ssl_); }
+
+Result<bool> TlsStream::Handshake() {
+  ERR_clear_error();
+  reads_without_data_ = 0;
+  const int result = SSL_do_handshake(ssl_);
+  if (result == 1 || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return result == 1;
+  if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER) {
+    return Error(Code::kPermissionDenied, "the peer does not use TLS; is it insecure? (", TakeTlsError(), ")");
+  }
+  const auto verdict = SSL_get_verify_result(ssl_);
+  if (verdict == X509_V_OK) return Error(Code::kPermissionDenied, "TLS: ", TakeTlsError());
+  const bool expired = verdict == X509_V_ERR_CERT_HAS_EXPIRED;
+  if (expired) CountExpiredCertificate();
+  const bool is_server = SSL_is_server(ssl_) == 1;
+  return Error(expired && !is_server ? Code::kUnavailable : Code::kPermissionDenied, "TLS: ", TakeTlsError(), " for the ",
+               is_server ? "caller" : "server", ": ", X509_verify_cert_error_string(verdict));
+}
+
+Grant TlsStream::peer() const { return Grant::Of(SSL_get0_verified_chain(ssl_)); }
+
+// In TLS 1.3 a client's handshake ends before the server has judged it, so the verdict comes as it reads.
+Status TlsStream::Failure() const {
+  if (reads_without_data_ > kMaxReadsWithoutData) {
+    ERR_clear_error();
+    return {Code::kUnavailable, "TLS: too many records without data"};
+  }
+  const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
+  const bool refused = (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) || alert == SSL_AD_UNKNOWN_CA ||
+                       alert == SSL_AD_DECRYPT_ERROR || alert == SSL_AD_CERTIFICATE_REQUIRED;
+  return Error(refused ? Code::kPermissionDenied : Code::kUnavailable, "TLS: ", TakeTlsError());
+}
+
+bool TlsStream::readable() const { return has_input() || SSL_pending(ssl_) > 0; }
+
+Result<size_t> TlsStream::Read(std::span<std::byte> space) {
+  size_t size = 0;
+  if (SSL_read_ex(ssl_, space.data(), space.size(), &size) == 1) {
+    reads_without_data_ = 0;
+    return size;
+  }
+  const bool closed = (SSL_get_shutdown(ssl_) & SSL_RECEIVED_SHUTDOWN) != 0;
+  if (!closed && SSL_want_read(ssl_) && BIO_should_retry(SSL_get_rbio(ssl_))) return size_t{0};
+  return Failure();
+}
+
+// A record costs as much as copying many kilobytes, so short pieces are joined to their neighbours.
+Status TlsStream::Write(std::span<const ByteSpan> pieces) {
+  size_t total = 0;
+  for (const ByteSpan piece : pieces) total += piece.size();
+  const size_t records = (total / kRecordBytes) + 1;
+  if (records_under_key_ += records; records_under_key_ > kRecordsPerKey) {
+    records_under_key_ = records;
+    if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return Failure();
+  }
+  const size_t before = output_.size();
+  output_.Resize(before + total + (records * kRecordOverhead));
+  output_.Resize(before);
+
+  std::array<std::byte, kRecordBytes> joined;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t filled = 0;
+  for (ByteSpan piece : pieces) {
+    while (!piece.empty()) {
+      size_t size = piece.size() == total ? total : piece.size() / kRecordBytes * kRecordBytes;
+      if (filled == 0 && size > 0) {
+        SHEAF_TRY(WriteRecords(piece.first(size)));
+      } else {
+        size = std::min(piece.size(), kRecordBytes - filled);
+        std::memcpy(joined.data() + filled, piece.data(), size);
+        filled += size;
+        if (filled == kRecordBytes || size == total) SHEAF_TRY(WriteRecords({joined.data(), std::exchange(filled, 0)}));
+      }
+      piece = piece.subspan(size);
+      total -= size;
+    }
+  }
+  return {};
+}
+
+Status TlsStream::WriteRecords(ByteSpan text) {
+  size_t written = 0;
+  return SSL_write_ex(ssl_, text.data(), text.size(), &written) == 1 ? Status() : Failure();
+}
+
+}  // namespace sheaf
