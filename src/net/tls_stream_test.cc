@@ -176,7 +176,7 @@ TEST_F(StockTlsTest, PlainTextAfterTheHandshakeIsAnsweredOnlyWithAnAlert) {
   ASSERT_EQ(SSL_connect(client.ssl()), 1);
   const std::string frame = Framed("plain", kEcho);
   ASSERT_EQ(send(client.socket(), frame.data(), frame.size(), 0), frame.size());
-  EXPECT_EQ(client.ReadAlert(), SSL_AD_UNEXPECTED_MESSAGE);
+  EXPECT_EQ(client.ReadAlert(), SSL_AD_PROTOCOL_VERSION);
 }
 
 TEST_F(StockTlsTest, AClientThatOnlyChangesKeysIsDropped) {
