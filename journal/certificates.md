@@ -13,3 +13,24 @@ authority would let any ranker pose as a shard node. So a client checks the auth
 **etcd.** With one authority, etcd would accept a ranker's certificate unless its own users and roles were switched on.
 Those are stored in etcd, so they would be gone exactly when etcd is rebuilt from nothing, leaving it open to every
 reader. A second authority holds from the first byte, and needs no set-up step.
+
+## Least rights, expiry and bounds (2027-01-07)
+
+A review found that `node.pem` could drop a table, that `router.pem` could take a seat, that a reader's certificate passed as a gRPC
+server, and that an expired reader went on reading. Nothing here had a rival built.
+
+- **Routers have a right of their own,** and a server's certificate never has `publish`. Nodes had it for one message, which
+  finishes a part of a rebalance. Both rules are applied where a certificate is read, so the first release's `node.pem` and
+  `router.pem` lose those powers without being signed again. Its clients' certificates cannot be mended so: they say
+  `serverAuth`, and it is the gRPC client's library that believes them.
+- **Controllers still share `node.pem`.** A key taken from a shard node can therefore pose as a controller. A third kind
+  would end that, but needs new certificates on every existing cluster.
+- **Only the lowest authorities in `tls_ca` are trusted.** OpenSSL's partial chains alone would make an intermediate work. But
+  gRPC needs the root in the same file, and the root lets in every sibling. gRPC callers are verified a second time, by the same
+  function, once for each certificate.
+- **Expiry is checked when bytes arrive,** against the wall clock. A timer for each connection would run on the steady clock,
+  and miss a clock that is set or a machine that sleeps. An idle connection can outlive its certificate, but can ask nothing.
+- **Enums are checked by the compiler's own list of enumerators,** read from `__PRETTY_FUNCTION__`. A declared last value is
+  plainer, but whoever appends a value and forgets it makes every peer refuse good messages.
+- **A bound on decoding was not enough.** Empty strings grow eightfold, which honest messages may too, so 16 MiB of them would
+  pass any useful ratio. Messages that any right allows are therefore limited to 256 KiB as well.

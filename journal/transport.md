@@ -122,3 +122,13 @@ The first full-size rebalance with TLS never finished. Each of 60 senders dialle
 low-priority thread. Its pings timed out, each timeout opened another connection at normal priority, and in three minutes
 the nodes dropped 21,819 unfinished handshakes. A sender now talks to four nodes at a time, and the same rebalance takes
 22 s, against 5 s in plain text.
+
+## Records go back to OpenSSL (2027-01-07)
+
+The choice above was wrong. Our records were quicker, but they were security code that no system update reaches, shipped inside
+every ranker. They took their keys from OpenSSL's key log, and called six functions that intel-ipsec-mb's header does not
+declare. They are now in `experiments/tls/own_records/`.
+
+What stays: TLS sees buffers, so a frame is still one system call; a record is opened only when a frame needs it; keys change after
+2^23 records; and a run of records without data closes the connection. OpenSSL does neither of the last two by itself. Reading now takes the
+connection's mutex, since one OpenSSL object serves both directions.

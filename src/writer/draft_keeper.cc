@@ -16,7 +16,7 @@ DraftKeeper::DraftKeeper(const Security& security, std::vector<std::string> cont
     : controllers_(std::move(controllers)),
       reminder_(Encode(DraftRef{.id = draft.id, .key = draft.key})),
       period_(std::clamp(draft.idle_timeout / kRemindersPerTimeout, kShortestPeriod, kLongestPeriod)),
-      rpc_(loop_, security) {
+      rpc_(loop_, security, {.expected = AnyOf(Role::kController)}) {
   loop_.Post([this] { loop_.After(period_, [this] { Remind(); }); });
 }
 

@@ -64,14 +64,14 @@ class PublisherTest : public ::testing::Test {
   DraftStatus draft_;
   EventLoop loop_{"fakes"};
   std::array<Node, 3> nodes_;
-  Server controller_{loop_, Security::Insecure()};
+  Server controller_{loop_, Security::Insecure({.role = Role::kController})};
   Folder folder_;
   PublisherOptions options_;
   std::vector<std::string> notices_;
 
  private:
   void StartNode(Node& node) {
-    node.server = std::make_unique<Server>(loop_, Security::Insecure());
+    node.server = std::make_unique<Server>(loop_, Security::Insecure({.role = Role::kShard}));
     node.server->HandleMessage<WriteRows>(
         kWriteRows, kPublishRight, [this, &node](const WriteRows& message, const Responder& responder) {
           if (after_rows_ != DraftPhase::kOpen) phase_ = after_rows_.load();

@@ -30,7 +30,9 @@ size_t BytesOf(const std::vector<RecordBatch>& batches) {
 // One thread, and the shards whose connections it owns.
 class Uploader::Sender {
  public:
-  explicit Sender(const Security& security) : rows(loop, security), pings(loop, security) {}
+  explicit Sender(const Security& security)
+      : rows(loop, security, {.expected = AnyOf(Role::kShard)}),
+        pings(loop, security, {.expected = AnyOf(Role::kShard)}) {}
   ~Sender() { loop.Stop(); }
 
   void Start() {
