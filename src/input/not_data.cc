@@ -37,6 +37,7 @@ bool IsMarkerOrChecksum(const fs::path& file) {
 }
 
 bool IsForPeople(const fs::path& file) {
+  if (file.extension() == ".log" && SpeaksOfIds(WordsOf(file.stem().string()))) return false;
   return Matches(file, {"README",
                         "README.*",
                         "LICENSE",

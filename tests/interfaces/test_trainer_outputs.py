@@ -99,35 +99,60 @@ PUBLISHED = {
         says="numbered from 0",
     ),
     "Hadoop's markers": Output(KEYED | {"TABLE/.ids.npy.crc": b"crc", "_SUCCESS": b""}, keyed=True),
-    "a folder of logs beside a chosen table": Output(MODEL | {"runs/a/events.out.tfevents.1": b""}, CHOOSE, "runs"),
-    "another table's IDs": Output(
-        NUMBERED | {"other/vectors.npy": VECTORS, "other/ids.npy": IDS, "other_ids.csv": IDS}, CHOOSE, "other_ids.csv"
+    "a folder of logs beside a chosen table": Output(
+        MODEL | {"runs/a/events.out.tfevents.1": b""}, CHOOSE, "runs"
     ),
-    "anything beside a chosen table with IDs": Output(KEYED | {"train.csv": IDS}, CHOOSE, "train.csv", keyed=True),
+    "another table's IDs": Output(
+        NUMBERED | {"other/vectors.npy": VECTORS, "other/ids.npy": IDS, "other_ids.csv": IDS},
+        CHOOSE,
+        "other_ids.csv",
+    ),
+    "anything beside a chosen table with IDs": Output(
+        KEYED | {"train.csv": IDS}, CHOOSE, "train.csv", keyed=True
+    ),
     "tables that are named for IDs": Output(
-        {"m.safetensors": {f"{name}_id.{key}": each for name in ("user", "item") for key, each in (("weight", VECTORS), ("momentum1", VECTORS[:, 0]))}}
+        {
+            "m.safetensors": {
+                f"{name}_id.{key}": each
+                for name in ("user", "item")
+                for key, each in (("weight", VECTORS), ("momentum1", VECTORS[:, 0]))
+            }
+        }
         | {"item_id_map.json": ROW_OF},
         "--table TABLE=user_id",
     ),
-    "a skipped vocabulary": Output(MODEL | {"vocab.json": {"a": 0, "b": 1}}, f"{CHOOSE} --skip vocab.*", "vocab.json"),
-    "one array among others": Output({"a.npy": VECTORS, "b.npy": CODES, "b_ids.npy": IDS}, CHOOSE, path="a.npy"),
+    "a skipped vocabulary": Output(
+        MODEL | {"vocab.json": {"a": 0, "b": 1}}, f"{CHOOSE} --skip vocab.*", "vocab.json"
+    ),
+    "one array among others": Output(
+        {"a.npy": VECTORS, "b.npy": CODES, "b_ids.npy": IDS}, CHOOSE, path="a.npy"
+    ),
     "an archive beside a table's folder": Output(
         {"TABLE.npz": {"ids": IDS, "vectors": VECTORS}, "zTABLE/vectors.npy": CODES}, keyed=True
     ),
     "an indexed checkpoint": Output(
         {FIRST: {"TABLE.ids": IDS}, SECOND: {"TABLE.weight": VECTORS}}
-        | {INDEX: {"metadata": {"total_size": 1}, "weight_map": {"TABLE.ids": FIRST, "TABLE.weight": SECOND}}},
+        | {
+            INDEX: {"metadata": {"total_size": 1}, "weight_map": {"TABLE.ids": FIRST, "TABLE.weight": SECOND}}
+        },
         keyed=True,
     ),
     "a name tied in the index": Output(
         {FIRST: {"a.weight": VECTORS}, SECOND: {"b.weight": CODES}}
-        | {INDEX: {"metadata": {"TABLE.weight": "a.weight"}, "weight_map": {"a.weight": FIRST, "b.weight": SECOND}}},
+        | {
+            INDEX: {
+                "metadata": {"TABLE.weight": "a.weight"},
+                "weight_map": {"a.weight": FIRST, "b.weight": SECOND},
+            }
+        },
         CHOOSE,
     ),
     "a distributed checkpoint of whole tensors": Output(
         {"model-00001-of-00001.safetensors": {"TABLE.weight": VECTORS, "notes": sharding(0, 0)}}
     ),
-    "unequal ranges of rows": Output({FIRST: {"TABLE.weight": VECTORS[:41]}, SECOND: {"TABLE.weight": VECTORS[41:]}}),
+    "unequal ranges of rows": Output(
+        {FIRST: {"TABLE.weight": VECTORS[:41]}, SECOND: {"TABLE.weight": VECTORS[41:]}}
+    ),
     "ranks with their IDs": Output(
         {
             name: {"TABLE.weight": VECTORS[rank::2], "TABLE.ids": IDS[rank::2]}
@@ -136,13 +161,22 @@ PUBLISHED = {
         keyed=True,
     ),
     "the model chosen beside its average": Output(
-        {f"{name}.safetensors": {f"{name}.embedding_bags.TABLE.weight": rows} for name, rows in
-         (("ema", -VECTORS), ("model", VECTORS))},
+        {
+            f"{name}.safetensors": {f"{name}.embedding_bags.TABLE.weight": rows}
+            for name, rows in (("ema", -VECTORS), ("model", VECTORS))
+        },
         "--table TABLE=model.embedding_bags.TABLE",
     ),
     "another table's scales and an optimizer's state": Output(
-        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.momentum1": SCALES.ravel(), "other.weight": CODES,
-                           "other.weight_scale": SCALES, "position_ids": np.arange(512)[None]}},
+        {
+            "m.safetensors": {
+                "TABLE.weight": CODES,
+                "TABLE.momentum1": SCALES.ravel(),
+                "other.weight": CODES,
+                "other.weight_scale": SCALES,
+                "position_ids": np.arange(512)[None],
+            }
+        },
         CHOOSE,
         rows=CODES,
     ),
@@ -163,13 +197,19 @@ PUBLISHED = {
 REFUSED = {
     "IDs under any name": Output(NUMBERED | {"TABLE/members.dat": IDS.tobytes()}, says="members.dat"),
     "the projector's labels": Output(NUMBERED | {"TABLE/metadata.tsv": IDS}, says="metadata.tsv"),
-    "IDs among settings": Output(NUMBERED | {"meta.json": {"dim": 4, "users": IDS.tolist()}}, says="meta.json"),
+    "IDs among settings": Output(
+        NUMBERED | {"meta.json": {"dim": 4, "users": IDS.tolist()}}, says="meta.json"
+    ),
     "a map called a config": Output(NUMBERED | {"config.json": {"lookup": ROW_OF}}, says="config.json"),
     "a map in YAML": Output(NUMBERED | {"meta.yaml": str(ROW_OF).encode()}, says="meta.yaml"),
     "a short map of strings": Output(NUMBERED | {"TABLE/users.json": {"ann": 0, "bo": 1}}, says="users.json"),
-    "a first row among settings": Output(NUMBERED | {"TABLE/meta.json": {"row_offset": 80}}, says="meta.json"),
+    "a first row among settings": Output(
+        NUMBERED | {"TABLE/meta.json": {"row_offset": 80}}, says="meta.json"
+    ),
     "a label encoder": Output(MODEL | {"encoder.joblib": pickle.dumps(IDS)}, CHOOSE, "encoder.joblib"),
-    "a map in a folder of its own": Output(MODEL | {"assets/lookup/part-0.parquet": b"PAR1"}, CHOOSE, "part-0"),
+    "a map in a folder of its own": Output(
+        MODEL | {"assets/lookup/part-0.parquet": b"PAR1"}, CHOOSE, "part-0"
+    ),
     "IDs in an archive beside the model": Output(MODEL | {"extra.npz": {"order": IDS}}, CHOOSE, "order"),
     "IDs in a buffer": Output({"m.safetensors": {"TABLE.weight": VECTORS, "lut": IDS}}, CHOOSE, "lut"),
     "IDs in the header": Output(
@@ -181,9 +221,12 @@ REFUSED = {
         {"TABLE/part-0-of-1/vectors.npy": VECTORS, "TABLE/part-0-of-1/more/ids.npy": IDS}, says="more"
     ),
     "a table in another format": Output(KEYED | {"other.h5": b"HDF"}, says="other.h5"),
+    "deletes in a log": Output(KEYED | {"TABLE/evicted.log": IDS[:1]}, "--delta", "evicted.log"),
     "deletes in JSON": Output(KEYED | {"TABLE/gone.json": [7]}, "--delta", "gone.json"),
     "deletes among settings": Output(KEYED | {"manifest.json": {"removed": [7]}}, "--delta", "manifest.json"),
-    "deletes beside a chosen table": Output(KEYED | {"expired.npy": IDS[:1]}, f"{CHOOSE} --delta", "expired.npy"),
+    "deletes beside a chosen table": Output(
+        KEYED | {"expired.npy": IDS[:1]}, f"{CHOOSE} --delta", "expired.npy"
+    ),
     "deletes under another name": Output(
         {"m.safetensors": {"TABLE.weight": VECTORS, "TABLE.ids": IDS, "TABLE.stale": IDS[:1]}},
         f"{CHOOSE} --delta",
@@ -193,21 +236,30 @@ REFUSED = {
         {FIRST: {"TABLE.weight": VECTORS[:, :2]}, SECOND: {"TABLE.weight": VECTORS[:, 2:]}}, says="by column"
     ),
     "a split by column in a table's folder": Output(
-        {f"TABLE/{FIRST}": {"weight": VECTORS[:, :2]}, f"TABLE/{SECOND}": {"weight": VECTORS[:, 2:]}}, says="by column"
+        {f"TABLE/{FIRST}": {"weight": VECTORS[:, :2]}, f"TABLE/{SECOND}": {"weight": VECTORS[:, 2:]}},
+        says="by column",
     ),
     "a split by column with IDs": Output(
-        {FIRST: {"TABLE": VECTORS[:, :2], "TABLE.ids": IDS}, SECOND: {"TABLE": VECTORS[:, 2:], "TABLE.ids": IDS}},
+        {
+            FIRST: {"TABLE": VECTORS[:, :2], "TABLE.ids": IDS},
+            SECOND: {"TABLE": VECTORS[:, 2:], "TABLE.ids": IDS},
+        },
         says="duplicate",
     ),
     "a model beside its average": Output(
-        {FIRST: {"ema.embedding_bags.TABLE.weight": VECTORS}, SECOND: {"model.embedding_bags.TABLE.weight": VECTORS}},
+        {
+            FIRST: {"ema.embedding_bags.TABLE.weight": VECTORS},
+            SECOND: {"model.embedding_bags.TABLE.weight": VECTORS},
+        },
         says="--table",
     ),
     "an average as a table's part": Output(
-        {f"TABLE/{FIRST}": {"ema.rows": VECTORS}, f"TABLE/{SECOND}": {"model.rows": VECTORS}}, says="different tensors"
+        {f"TABLE/{FIRST}": {"ema.rows": VECTORS}, f"TABLE/{SECOND}": {"model.rows": VECTORS}},
+        says="different tensors",
     ),
     "a whole file beside parts": Output(
-        {"model.safetensors": {"TABLE": VECTORS[:9]}, "model-1-of-1.safetensors": {"TABLE": VECTORS}}, says="stale"
+        {"model.safetensors": {"TABLE": VECTORS[:9]}, "model-1-of-1.safetensors": {"TABLE": VECTORS}},
+        says="stale",
     ),
     "the first rank alone": Output(
         {"shard-00001-model-00001-of-00001.safetensors": {"TABLE.weight": VECTORS, "notes": sharding(0, 0)}},
@@ -222,7 +274,9 @@ REFUSED = {
         says="b.safetensors",
     ),
     "a tie to a table with IDs": Output(
-        {"m.safetensors": {"a.weight": VECTORS, "a.ids": IDS, "notes": {"TABLE.weight": "a.weight"}}}, CHOOSE, "tied"
+        {"m.safetensors": {"a.weight": VECTORS, "a.ids": IDS, "notes": {"TABLE.weight": "a.weight"}}},
+        CHOOSE,
+        "tied",
     ),
     "codes without their minima": Output(
         {"m.safetensors": {"TABLE.weight": CODES, "TABLE.lows": SCALES}}, CHOOSE, "scales"
@@ -231,12 +285,15 @@ REFUSED = {
         {"TABLE/vectors.npy": CODES, "TABLE/ids.npy": IDS, "scales.npy": SCALES}, CHOOSE, "scales.npy"
     ),
     "scales without their table's IDs": Output(
-        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.ids": IDS, "TABLE.weight_scale": SCALES}}, says="not its IDs"
+        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.ids": IDS, "TABLE.weight_scale": SCALES}},
+        says="not its IDs",
     ),
     "real int16 beside bfloat16": Output(
         {"TABLE/vectors.npy": BITS, "counts/vectors.npy": BITS.view(np.int16)}, "--dtype bfloat16", "counts="
     ),
-    "real int16 in safetensors": Output({"m.safetensors": {"TABLE": BITS.view(np.int16)}}, "--dtype bfloat16", "by name"),
+    "real int16 in safetensors": Output(
+        {"m.safetensors": {"TABLE": BITS.view(np.int16)}}, "--dtype bfloat16", "by name"
+    ),
 }
 
 
@@ -253,20 +310,26 @@ def test_published(cluster: Cluster, table: str, tmp_path: Path, output: Output)
 
 @pytest.mark.parametrize("output", REFUSED.values(), ids=REFUSED)
 def test_refused(cluster: Cluster, table: str, tmp_path: Path, output: Output) -> None:
-    assert output.says in refusal(cluster, "publish", *output.write(tmp_path, table)).replace(str(tmp_path), "")
+    assert output.says in refusal(cluster, "publish", *output.write(tmp_path, table)).replace(
+        str(tmp_path), ""
+    )
 
 
 def test_tied_modules_are_both_served(cluster: Cluster, table: str, tmp_path: Path) -> None:
-    shared = torch.nn.Embedding.from_pretrained(torch.tensor(VECTORS))  # type: ignore[no-untyped-call]
+    shared = torch.nn.Embedding.from_pretrained(torch.tensor(VECTORS))
     names = table, f"z{table}"
-    safetensors.torch.save_model(torch.nn.ModuleDict(dict.fromkeys(names, shared)), str(tmp_path / "m.safetensors"))
+    safetensors.torch.save_model(
+        torch.nn.ModuleDict(dict.fromkeys(names, shared)), str(tmp_path / "m.safetensors")
+    )
     sheaf(cluster, "publish", tmp_path)
     assert [served(cluster, name, range(ROWS)) for name in names] == [VECTORS.tobytes()] * 2
 
 
 @pytest.mark.parametrize("order", ["C", "F"])
 @pytest.mark.parametrize("damaged", ["ids", "vectors"])
-def test_a_flipped_bit_in_an_archive(cluster: Cluster, table: str, tmp_path: Path, order: Any, damaged: str) -> None:
+def test_a_flipped_bit_in_an_archive(
+    cluster: Cluster, table: str, tmp_path: Path, order: Any, damaged: str
+) -> None:
     arrays: dict[str, Any] = {"ids": np.arange(50_000) + 2**40}
     arrays["vectors"] = np.asarray(random_bits(50_000, 8, np.float16), order=order)
     file = tmp_path / f"{table}.npz"
