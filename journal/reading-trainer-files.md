@@ -1,5 +1,7 @@
 # What to skip and what to refuse in a trainer's output
 
+The list of suspect names below has been replaced: see [input-rule.md](input-rule.md).
+
 ## Problem
 
 Output folders hold stray files, which must not disturb a publish. But IDs are optional, so skipping the wrong file does

@@ -176,7 +176,7 @@ def test_a_full_disk_refuses_the_publish_and_harms_nothing(small_disks: Cluster)
     before = cluster.processes()
 
     too_large = cluster.folder({"t": new_rows(range(10_000), row_bytes=1024)})
-    assert_refused(cluster.ask("publish", too_large), "no_space")
+    assert_refused(cluster.ask("publish", "--allow-reshape", too_large), "no_space")
 
     assert cluster.processes() == before
     cluster.assert_serves(1, first)

@@ -1,0 +1,54 @@
+# Read everything, or refuse it
+
+2027-01-07. This replaces the choice in [reading-trainer-files.md](reading-trainer-files.md).
+
+## The problem
+
+The readers skipped a file unless a word of its name was on a list of suspects. That list had already been lengthened
+once. Checks from outside still published rows under other IDs, with exit code 0, beside `songIds.csv`, `uids.txt`,
+`user2idx.json` and `mapping.pkl`, and dropped the deletes in `deleted.txt`. `verify` agreed, since it read the files in
+the same way. Python had a second flow, with a third set of habits.
+
+A longer list cannot work: a miss is silent, and trainers choose the names.
+
+## The choice
+
+The list is turned round. A short one says what cannot be data (`src/input/not_data.cc`), and a miss is a refusal that
+names the file. `--skip` is the way on. Files, arrays and Parquet are row sources in one `Input`, so publishing, the dry
+run and `verify` cannot drift apart.
+
+Only the checksum below was measured. The options that lost were reasoned about, not built.
+
+**Settings are judged by content as well as by name.** Refusing all JSON would stop every Transformers folder at
+`config.json`. Passing it would pass `vocab.json`. Content alone cannot tell `{"layers": [512, 256]}` from
+`{"gone": [7, 8]}`. So a short list passes only in a file named like settings, and a list of 64 or a map from integers
+never does. The hole that remains: under 64 IDs in such a file, under a key that does not speak of IDs or deletes.
+
+**`--table` excuses only what cannot belong to a chosen table.** For a float table with its own IDs, outside a delta, that
+is all but its scales. For one without IDs, it is only what a header shows to be no list of IDs, or what is named after
+another table. The price is `--skip` for a tokenizer's files, even where token numbers are the row numbers. A file
+published by itself is held to the same test against its neighbours, since `embeddings.npy` often lies beside its map.
+
+**Equal pieces without IDs are refused.** Two files with a [100, 8] tensor of one name are 200 rows, or 16 columns, or two
+copies. Split into k groups of columns, a tensor has each row count in a multiple of k pieces, so other counts prove a
+split by row. This stops even splits by row that used to publish. They must now say so, by the name `.vectors`.
+
+**A rank's offsets are refused, not obeyed.** The header of `torch.distributed.checkpoint` gives where a piece starts, but
+neither the whole shape nor the number of ranks. Obeying it would publish a table that lacks its last piece.
+
+**Open files are found with a read lease.** Size and time show nothing while a writer that has mapped the file is
+computing. Scanning `/proc` misses other containers, and waiting for quiet has no safe length. The kernel refuses a lease
+while anyone has the file open or mapped for writing. It tells only the owner and root, and knows nothing of other
+machines, or of a writer that was killed halfway. Every file and listing is checked again after the last row.
+
+**The CRC of a `.npz` is summed as the rows stream past,** with zlib. A pass beforehand would read the file twice; now
+only column-major arrays are. For 2,000,000 rows of 64 B with IDs, the publisher's user CPU time was 0.17 s from `.npy`
+(0.14 to 0.25) and 0.25 s from `.npz` (0.20 to 0.26): medians of five alternating runs at -O1, on a busy machine.
+
+## What I got wrong
+
+I first looked for words such as "scale" and "id" in a tensor's whole name. A test whose table happened to have "scales" in
+its name was refused for its optimizer's state, and every table called `user_id` would have been too. The table's own
+words are now taken out first.
+
+Checksums in separate files, such as `SHA256SUMS`, are printed as passed over and not checked.
