@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,10 +17,17 @@
 
 namespace sheaf {
 
+// Where a client sends its lookups.
+enum class LookupPath : uint8_t {
+  kAuto,     // large calls straight to the shard nodes, and small ones through routers, which merge them
+  kRouters,  // only through routers
+  kDirect,   // only to the shard nodes
+};
+
 struct ClientOptions {
   // A client configuration file, or the folder of a local cluster.
   std::string cluster;
-  // Route inside this process and talk to the shard nodes, instead of going through routers.
+  // The same as path = kDirect. False leaves the path as it is.
   bool direct = false;
   // Threads that do the client's work. One serves about 2,500 requests/s of 4,000 IDs.
   int threads = 1;
@@ -29,9 +37,12 @@ struct ClientOptions {
   uint64_t min_version = 0;
   // How long Connect() waits for the cluster.
   std::chrono::milliseconds connect_timeout = std::chrono::seconds(10);
-  // For measuring what they are worth. Through routers, the cache is the router's own setting.
-  bool cache = true;     // the hot cache of direct mode
+  // For measuring what they are worth. A router's are its own settings.
+  bool cache = true;     // false is cache_bytes = 0
   bool defences = true;  // hedging and steering
+  // If set, these override the configuration file's.
+  std::optional<LookupPath> path;
+  std::optional<uint64_t> cache_bytes;
 };
 
 // Caller-owned memory for an answer; see Answer::CopyTo. It is written only if the lookup succeeds, and never
@@ -53,11 +64,12 @@ struct VersionInfo {
   std::vector<TableInfo> tables;  // by name
 };
 
-// Totals since Connect(). A call is one message to a shard node (direct mode) or to a router.
+// Totals since Connect(). A call is one message to a shard node or a router.
 struct ClientCounters {
   uint64_t calls = 0;
   uint64_t hedges = 0;
   uint64_t refused = 0;
+  uint64_t cache_fetched_bytes = 0;  // of rows, to fill the hot cache
 };
 
 // Something to look rows up in. All methods may be called from any thread, but the blocking ones not from a
@@ -70,14 +82,15 @@ struct ClientCounters {
 //   kOverloaded                  it was refused early, because it would not have been answered in time
 //   kUnavailable                 no router, or no replica of some shard, can be reached
 //   kVersionUnavailable          the version asked for is retired or not published
-//   kCancelled                   the client was destroyed first
+//   kCancelled                   the request's `cancel` was used, or the client was destroyed first
+//   kNoSpace                     the process is out of memory
 class Reader {
  public:
   virtual ~Reader() = default;
 
   // The cheapest form: no output memory is tied up while the request is in flight.
   virtual void LookupAsync(const Request& request, AnswerCallback done) = 0;
-  // The tables of the version that a lookup would read now. Blocks.
+  // The tables of the newest version. Later lookups read that one or a newer one. Blocks.
   virtual Result<VersionInfo> Describe() = 0;
 
   // `done` is called as an AnswerCallback is.

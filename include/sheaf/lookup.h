@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <stop_token>
 #include <string>
 
 #include "sheaf/status.h"
@@ -30,6 +31,9 @@ struct Request {
   uint64_t min_version = 0;
   // At the deadline, mark unanswered IDs kUnavailable rather than fail the request.
   bool allow_partial = false;
+  // Optional. Once a stop is requested, from any thread, the lookup soon ends, with kCancelled if it has no
+  // answer yet.
+  std::stop_token cancel;
 };
 
 // What the lookup cost.

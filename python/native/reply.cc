@@ -5,16 +5,12 @@
 #include <utility>
 
 #include "numpy_api.h"
-#include "routing/router_call.h"
 
 namespace sheaf::python {
 namespace {
 
 // In the order of ElementType.
 constexpr std::array kNumpyTypes = {NPY_FLOAT32, NPY_FLOAT16, NPY_INT16, NPY_INT8, NPY_UINT8};
-
-// A smaller reply shares its block with other frames, which an array that is kept would then hold on to.
-constexpr size_t kLeastSharedBytes = 64 << 10;
 
 nb::object Checked(PyObject* made) {
   if (made == nullptr) throw nb::python_error();
@@ -58,12 +54,14 @@ void Reply::Fill(const Request& request, const Answer& answer) {
   version_ = answer.version();
   complete_ = answer.complete();
   const size_t row_bytes = answer.row_bytes();
-  if (row_bytes >= kLeastSharedBytes) data_ = ShareRowsAndStatuses(answer);
-  if (data_.empty()) {
+  try {
     Buffer copy(row_bytes + request.ids.size());
     status_ = answer.CopyTo(copy.span().first(row_bytes), {copy.as<RowStatus>(row_bytes), request.ids.size()})
                   .status();
     data_ = std::move(copy).Freeze();
+  } catch (const std::bad_alloc&) {
+    status_ = {Code::kNoSpace, "out of memory for the answer"};
+    return;
   }
 
   features_.reserve(request.lengths.size());

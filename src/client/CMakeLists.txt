@@ -1,1 +1,1 @@
-sheaf_library(client DEPS sheaf_routing)
+sheaf_library(client DEPS sheaf_engine)

@@ -4,8 +4,7 @@
 
 #include "base/thread.h"
 #include "client/ordered_lookup.h"
-#include "client/router_pool.h"
-#include "routing/engine.h"
+#include "engine/engine.h"
 
 namespace sheaf {
 namespace {
@@ -30,19 +29,19 @@ Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint
 
 class SnapshotReader final : public Reader {
  public:
-  SnapshotReader(LookupService& service, uint64_t version) : service_(service), version_(version) {}
+  SnapshotReader(Engine& engine, uint64_t version) : engine_(engine), version_(version) {}
 
   void LookupAsync(const Request& request, AnswerCallback done) override {
     PendingLookup lookup(request, Now(),
                          [done = std::move(done)](const AnswerPtr& answer) { done(*answer); });
     if (const Status valid = Check(request.min_version); !valid.ok()) return lookup.Fail(valid);
-    lookup.exact_version = version_;
-    service_.Submit(std::move(lookup));
+    lookup.exact.number = version_;
+    engine_.Submit(std::move(lookup));
   }
 
   Result<VersionInfo> Describe() override {
     SHEAF_TRY(Check(0));
-    return DescribeVersion(service_.directory(), version_, 0);
+    return DescribeVersion(engine_.directory(), version_, 0);
   }
 
  private:
@@ -53,44 +52,34 @@ class SnapshotReader final : public Reader {
     return {};
   }
 
-  LookupService& service_;
+  Engine& engine_;
   uint64_t version_;
 };
 
 class OrderedClient final : public Client {
  public:
-  OrderedClient(std::unique_ptr<LookupService> service, uint64_t floor)
-      : gate_(floor), service_(*service), owned_service_(std::move(service)) {}
+  OrderedClient(std::unique_ptr<Engine> engine, uint64_t floor)
+      : gate_(floor), engine_(*engine), owned_engine_(std::move(engine)) {}
 
   void LookupAsync(const Request& request, AnswerCallback done) override {
-    LookupInOrder(service_, gate_, request, std::move(done));
+    LookupInOrder(engine_, gate_, request, std::move(done));
   }
-  Result<VersionInfo> Describe() override { return DescribeVersion(service_.directory(), 0, floor()); }
+  Result<VersionInfo> Describe() override {
+    SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_.directory(), 0, floor()));
+    gate_.AskFor(info.version);
+    return info;
+  }
   uint64_t floor() const override { return gate_.floor(); }
   std::unique_ptr<Reader> Snapshot(uint64_t version) override {
-    return std::make_unique<SnapshotReader>(service_, version);
+    return std::make_unique<SnapshotReader>(engine_, version);
   }
-  ClientCounters counters() const override { return service_.counters(); }
+  ClientCounters counters() const override { return engine_.counters(); }
 
  private:
   VersionGate gate_;
-  LookupService& service_;  // callbacks may still use it while it is being destroyed
-  std::unique_ptr<LookupService> owned_service_;
+  Engine& engine_;  // callbacks may still use it while it is being destroyed
+  std::unique_ptr<Engine> owned_engine_;
 };
-
-template <class Service>
-Result<std::unique_ptr<Client>> ConnectThrough(const ClientOptions& options) {
-  SHEAF_ASSIGN(ClusterConfig cluster, ClusterConfig::Load(options.cluster));
-  SHEAF_ASSIGN(const Security security, Security::Load(cluster.credentials));
-  auto service = std::make_unique<Service>(EngineOptions{.cluster = std::move(cluster),
-                                                         .threads = options.threads,
-                                                         .cpus = options.cpus,
-                                                         .cache = options.cache,
-                                                         .defences = options.defences},
-                                           security);
-  SHEAF_TRY(service->WaitUntilReady(options.connect_timeout));
-  return std::unique_ptr<Client>(std::make_unique<OrderedClient>(std::move(service), options.min_version));
-}
 
 Result<Outcome> CopyOut(const Answer& answer, Output output) {
   SHEAF_ASSIGN(const LookupStats stats, answer.CopyTo(output.rows, output.statuses));
@@ -107,9 +96,21 @@ Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
     return Error(Code::kInvalidArgument, "a client has 1 to ", kMaxEngineThreads, " threads, not ",
                  options.threads);
   }
-  if (!options.direct) return ConnectThrough<RouterPool>(options);
-  RaiseOpenFileLimit();  // each thread connects to every shard node
-  return ConnectThrough<Engine>(options);
+  SHEAF_ASSIGN(ClusterConfig cluster, ClusterConfig::Load(options.cluster));
+  if (options.direct && options.path.value_or(LookupPath::kDirect) != LookupPath::kDirect)
+    return Error(Code::kInvalidArgument, "a client cannot be direct and have another path");
+  cluster.path = options.direct ? LookupPath::kDirect : options.path.value_or(cluster.path);
+  if (options.cache_bytes) cluster.cache_bytes = options.cache_bytes;
+  if (!options.cache) cluster.cache_bytes = 0;
+  if (cluster.path == LookupPath::kDirect) RaiseOpenFileLimit();  // each thread may connect to every node
+  SHEAF_ASSIGN(const Security security, Security::Load(cluster.credentials));
+  SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start({.cluster = std::move(cluster),
+                                                              .threads = options.threads,
+                                                              .cpus = options.cpus,
+                                                              .defences = options.defences},
+                                                             security));
+  SHEAF_TRY(engine->WaitUntilReady(options.connect_timeout));
+  return std::unique_ptr<Client>(std::make_unique<OrderedClient>(std::move(engine), options.min_version));
 }
 
 void Reader::LookupAsync(const Request& request, Output output, std::function<void(Result<Outcome>)> done) {

@@ -12,8 +12,8 @@ constexpr Duration kLongestHold = 10ms;
 // One try. Once it has an answer, it is used only on the loop that delivered it.
 class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
  public:
-  OrderedLookup(LookupService& service, VersionGate& gate, PendingLookup original, AnswerCallback done)
-      : service_(service), gate_(gate), original_(std::move(original)), done_(std::move(done)) {}
+  OrderedLookup(Engine& engine, VersionGate& gate, PendingLookup original, AnswerCallback done)
+      : engine_(engine), gate_(gate), original_(std::move(original)), done_(std::move(done)) {}
   OrderedLookup(const OrderedLookup&) = delete;
   OrderedLookup& operator=(const OrderedLookup&) = delete;
 
@@ -26,8 +26,9 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
     gate_.Enter(place_, original_.request.min_version);
     PendingLookup lookup = original_;
     lookup.request.min_version = place_.mark();
+    lookup.if_current = true;
     lookup.done = [self = shared_from_this()](AnswerPtr answer) { self->OnAnswer(std::move(answer)); };
-    service_.Submit(std::move(lookup));
+    engine_.Submit(std::move(lookup));
   }
 
  private:
@@ -60,7 +61,7 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
     const AnswerPtr answer = std::exchange(answer_, nullptr);
     if (verdict == VersionGate::Verdict::kHandOver) return Finish(*answer);
     gate_.Leave(place_);
-    std::make_shared<OrderedLookup>(service_, gate_, original_, std::move(done_))->Start();
+    std::make_shared<OrderedLookup>(engine_, gate_, original_, std::move(done_))->Start();
   }
 
   void Finish(const Answer& answer) {
@@ -68,7 +69,7 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
     gate_.Leave(place_);
   }
 
-  LookupService& service_;
+  Engine& engine_;
   VersionGate& gate_;
   const PendingLookup original_;
   AnswerCallback done_;
@@ -80,8 +81,8 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
 
 }  // namespace
 
-void LookupInOrder(LookupService& service, VersionGate& gate, const Request& request, AnswerCallback done) {
-  std::make_shared<OrderedLookup>(service, gate, PendingLookup(request, Now(), nullptr), std::move(done))
+void LookupInOrder(Engine& engine, VersionGate& gate, const Request& request, AnswerCallback done) {
+  std::make_shared<OrderedLookup>(engine, gate, PendingLookup(request, Now(), nullptr), std::move(done))
       ->Start();
 }
 

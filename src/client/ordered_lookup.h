@@ -2,12 +2,12 @@
 #pragma once
 
 #include "client/version_gate.h"
-#include "routing/lookup.h"
+#include "engine/engine.h"
 
 namespace sheaf {
 
 // Submits the request with the gate's floor, and calls `done` when the gate allows. A held answer waits
 // briefly for older lookups, then insists. A stale one is looked up again in the time that is left.
-void LookupInOrder(LookupService& service, VersionGate& gate, const Request& request, AnswerCallback done);
+void LookupInOrder(Engine& engine, VersionGate& gate, const Request& request, AnswerCallback done);
 
 }  // namespace sheaf

@@ -45,6 +45,11 @@ void VersionGate::Leave(Place& place) {
   WakeThoseFree();
 }
 
+void VersionGate::AskFor(uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  newest_seen_ = std::max(newest_seen_, version);
+}
+
 uint64_t VersionGate::floor() const {
   const std::lock_guard lock(mutex_);
   return floor_;

@@ -43,6 +43,8 @@ class VersionGate {
   Verdict Arrive(Place& place, uint64_t version, bool insist, std::function<void()> wake);
   void Leave(Place& place);
 
+  // Lookups that enter from now on ask for this version or a newer one.
+  void AskFor(uint64_t version);
   uint64_t floor() const;
 
  private:

@@ -7,11 +7,9 @@
 
 #include "config/config_file.h"
 #include "net/security.h"
+#include "sheaf/client.h"
 
 namespace sheaf {
-
-// Where a client sends its lookups.
-enum class LookupPath : uint8_t { kAuto, kRouters, kDirect };
 
 struct ClusterConfig {
   // Addresses. Any one that answers is enough to learn the rest of the cluster.

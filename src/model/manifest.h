@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/random.h"
+#include "model/identity.h"
 #include "sheaf/table.h"
 
 namespace sheaf {
@@ -54,6 +55,7 @@ struct Manifest {
   std::vector<TableEntry> tables;  // sorted by name, bytewise; shard calls name a table by its position here
   SHEAF_FIELDS(number, identity, label, plan, tables)
 
+  VersionId id() const { return {.number = number, .identity = identity}; }
   std::optional<uint32_t> FindTable(std::string_view name) const;
   // The most shards that one batch of requests can call, since it keeps to one lane.
   uint32_t BatchShards() const;
@@ -88,7 +90,10 @@ class Placement {
   // One copy is spread over the shards [FirstShard(copy), FirstShard(copy) + width()).
   uint32_t width() const { return width_; }
   uint32_t FirstShard(uint32_t copy) const { return first_ + copy * width_; }
-  uint32_t OffsetOfKey(uint64_t key) const { return Reduce(static_cast<uint32_t>(key >> 32), width_); }
+  static uint32_t OffsetOfKey(uint64_t key, uint32_t width) {
+    return Reduce(static_cast<uint32_t>(key >> 32), width);
+  }
+  uint32_t OffsetOfKey(uint64_t key) const { return OffsetOfKey(key, width_); }
   uint32_t OffsetOf(uint64_t id) const { return OffsetOfKey(KeyOf(id, salt_)); }
   uint32_t ShardOf(uint64_t id, uint32_t copy) const { return FirstShard(copy) + OffsetOf(id); }
 

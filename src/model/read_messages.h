@@ -13,13 +13,13 @@
 namespace sheaf {
 
 // Type 1, kGetMetrics, is in net/server.h.
-inline constexpr uint16_t kShardCall = 10;       // reader -> shard node; model/shard_call.h
+inline constexpr uint16_t kShardCall = 10;       // reader -> shard node or router; model/shard_call.h
 inline constexpr uint16_t kGetView = 11;         // anyone -> shard node or router
-inline constexpr uint16_t kRouterLookup = 20;    // client -> router; routing/router_call.h
 inline constexpr uint16_t kGetRouterState = 21;  // Empty -> RouterState
 inline constexpr uint16_t kGetTraffic = 22;      // Empty -> Traffic
 // RouterHeartbeat -> Empty; to each controller, every second.
 inline constexpr uint16_t kRouterHeartbeat = 23;
+inline constexpr uint16_t kReportTraffic = 24;  // client -> router: Traffic -> Empty
 
 struct GetViewRequest {
   Revision known;

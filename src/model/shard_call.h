@@ -1,36 +1,54 @@
-// The hot message: a reader asks one replica for rows of one shard of one version.
+// The one read call: a reader asks a shard node or a router for rows of one version.
 //
 //   call:   ShardCallHeader | ids: uint64[id_count] | CallSection[section_count]
 //   reply:  ShardReplyHeader | rows, in call order, without padding | RowStatus[id_count]
 //
 // The sections divide the IDs among tables, in order. A missing ID's row is zeros, so the reader knows every
-// row's place before the reply comes. A replica that cannot answer all of it from exactly that version and
-// shard refuses with kVersionUnavailable.
+// row's place before the reply comes. A node that cannot answer all of it from exactly that version and shard
+// refuses with kVersionUnavailable. A router answers for any shard. An empty payload is a probe, and gets an
+// empty reply.
+//
+// Either header may grow: bytes beyond those known are skipped, and an unknown flag is refused.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
 #include "base/bytes.h"
-#include "base/random.h"
+#include "model/identity.h"
 #include "sheaf/lookup.h"
 #include "sheaf/status.h"
 
 namespace sheaf {
 
-inline constexpr size_t kMaxCallIds = size_t{1} << 20;
-// A replica refuses a call whose rows would be larger, with kTooLarge.
-inline constexpr size_t kMaxCallRowBytes = kMaxAnswerBytes + (size_t{64} << 20);
+// A larger call is refused with kTooLarge. Readers split their lookups into calls well below both.
+inline constexpr size_t kMaxCallIds = size_t{1} << 16;
+inline constexpr size_t kMaxCallRowBytes = size_t{4} << 20;
+
+// For a router: the IDs are of any shards.
+inline constexpr uint32_t kAnyShard = ~uint32_t{0};
 
 struct ShardCallHeader {
+  // If a newer version must be read by now, say so instead of answering.
+  static constexpr uint16_t kIfCurrent = 1;
+  // A router may mark rows unavailable.
+  static constexpr uint16_t kAllowPartial = 2;
+
+  uint16_t header_bytes = sizeof(ShardCallHeader);  // a multiple of 8
+  uint16_t flags = 0;
+  uint32_t model = kDefaultModel;
+  uint64_t number = 0;  // only orders the version; `version` names it
   Uid version;
   uint32_t shard = 0;
   uint32_t id_count = 0;
   uint32_t section_count = 0;
   uint32_t remaining_us = 0;  // of the deadline; 0 for none
+  uint32_t patience_us = 0;   // how long the caller would gladly wait, if that lets a server merge work
+  uint32_t unused = 0;
 };
-static_assert(sizeof(ShardCallHeader) == 32);
+static_assert(sizeof(ShardCallHeader) == 56);
 
 struct CallSection {
   uint32_t table = 0;  // its position in the manifest, where tables are sorted by name
@@ -38,14 +56,29 @@ struct CallSection {
 };
 static_assert(sizeof(CallSection) == 8);
 
-// With the frame's header this fills a cache line, so rows start on one.
+// With the frame's header this fills two cache lines, so rows start on one.
 struct ShardReplyHeader {
+  // For kIfCurrent: no rows follow, and the caller must read `newest_version` or a later one.
+  static constexpr uint16_t kSuperseded = 1;
+  // Some rows are marked unavailable.
+  static constexpr uint16_t kPartial = 2;
+
+  uint16_t header_bytes = sizeof(ShardReplyHeader);
+  uint16_t flags = 0;
+  uint32_t model = kDefaultModel;
   Uid version;
   uint32_t shard = 0;
   uint32_t id_count = 0;
-  uint64_t newest_version = 0;  // news: the newest published version in the replica's view
+  uint64_t newest_version = 0;  // news: the newest that the server can describe and serve
+  LookupStats stats;            // a router's
+  std::array<uint64_t, 6> unused{};
+
+  // One that repeats what the call asked.
+  static ShardReplyHeader For(const ShardCallHeader& call, uint64_t newest_version);
+  // Checks that the payload begins with such a header. The rows start at its `header_bytes`.
+  static Result<ShardReplyHeader> Parse(ByteSpan payload, const ShardCallHeader& call);
 };
-static_assert(sizeof(ShardReplyHeader) == 32);
+static_assert(sizeof(ShardReplyHeader) == 96);
 
 // A parsed call. It borrows the payload.
 struct ShardCall {
@@ -55,6 +88,12 @@ struct ShardCall {
 
   // `payload` must be 8-byte aligned, as a frame's is.
   static Result<ShardCall> Parse(ByteSpan payload);
+
+  // Whether it asks for a version below `required`, and wants to be told so.
+  bool IsSuperseded(uint64_t required) const {
+    return (header.flags & ShardCallHeader::kIfCurrent) != 0 && header.number < required;
+  }
+  Bytes SupersededReply(uint64_t newest_version) const;
 };
 
 constexpr size_t ShardReplyBytes(size_t row_bytes, size_t id_count) {

@@ -60,16 +60,20 @@ class FakeNode {
 
  private:
   void OnCall(const Bytes& payload, const Responder& responder) {
+    if (payload.empty()) return responder.Send({});
     const Result<ShardCall> call = ShardCall::Parse(payload);
     if (!call.ok()) return responder.Fail(call.status());
     ids_asked += call->ids.size();
-    const VersionView* version = view_.Find(call->header.version.low);
-    if (refuses || version == nullptr) return responder.Fail({Code::kVersionUnavailable, "not held"});
+    const uint64_t newest = shown_.newest_number();
+    if (call->IsSuperseded(newest)) return responder.Send(call->SupersededReply(newest));
+    const VersionView* version = view_.Find(call->header.number);
+    if (refuses || version == nullptr || version->manifest.identity != call->header.version)
+      return responder.Fail({Code::kVersionUnavailable, "not held"});
     const Manifest& manifest = version->manifest;
     const uint64_t number = manifest.number + (answers_for_another_version ? 1 : 0);
 
-    const ShardReplyHeader header{
-        {1, number}, call->header.shard, call->header.id_count, shown_.Newest()->manifest.number};
+    ShardReplyHeader header = ShardReplyHeader::For(call->header, newest);
+    header.version.low = number;
     std::string rows(AsText(std::as_bytes(std::span(&header, 1))));
     std::string statuses;
     std::span<const uint64_t> ids = call->ids;
@@ -94,7 +98,7 @@ class FakeNode {
   uint64_t held_version_ = 0;
   EventLoop loop_{"fake-node"};
   std::vector<std::pair<Responder, Bytes>> held_;
-  Server server_{loop_, Security::Insecure()};
+  Server server_{loop_, Security::Insecure({.role = Role::kShard})};
 };
 
 class FakeCluster {
@@ -113,7 +117,7 @@ class FakeCluster {
     Publish();
   }
 
-  // Even versions put table "b" in two lanes.
+  // Even versions put table "b" in two lanes, and every fourth has a split plan.
   void Publish() {
     const uint64_t number = view_.versions.empty() ? 1 : view_.Newest()->manifest.number + 1;
     const auto table = [&](const char* name, bool laned) {
@@ -122,11 +126,17 @@ class FakeCluster {
     };
     VersionView& version = view_.versions.emplace_back();
     version.manifest = {.number = number,
-                        .identity = {1, number},
-                        .plan = {.shards = kShards, .lanes = 2},
+                        .identity = {history_, number},
+                        .plan = {.shards = kShards, .lanes = 2, .wide_shards = number % 4 == 0 ? 4U : 0U},
                         .tables = {table("a", false), table("b", number % 2 == 0)}};
     for (uint32_t first = 0; first < nodes.size(); first += kReplicas)
       version.holders.push_back({first, first + 1, first + 2});
+    Announce();
+  }
+
+  // As after a restore: the newest number is given to another version.
+  void PublishAgainUnderTheSameNumber() {
+    view_.versions.back().manifest.identity.high = ++history_;
     Announce();
   }
 
@@ -143,16 +153,18 @@ class FakeCluster {
     for (const NodeInfo& listed : view_.routers) AddRouter(listed.name, /*cache=*/false);
   }
 
-  Router& AddRouter(const std::string& name = "", bool cache = true) {
-    Router& router = *routers.emplace_back(std::make_unique<Router>(
-        EngineOptions{.cluster = config_, .router_name = name, .threads = 2, .cache = cache},
-        Security::Insecure()));
+  Router& AddRouter(const std::string& name = "unlisted", bool cache = true) {
+    EngineOptions options{.cluster = config_, .router_name = name, .threads = 2};
+    if (!cache) options.cluster.cache_bytes = 0;
+    Router& router =
+        *routers.emplace_back(*Router::Start(options, Security::Insecure({.role = Role::kRouter})));
+    SHEAF_CHECK(router.WaitUntilConnected(60s).ok());
     SHEAF_CHECK(router.Listen("127.0.0.1:0").ok());
     return router;
   }
 
   std::unique_ptr<Client> Connect(ClientOptions options) {
-    while (!options.direct && routers.size() < 2) AddRouter();
+    while (!options.direct && options.path != LookupPath::kDirect && routers.size() < 2) AddRouter();
     std::string text = "insecure = true\nseeds = [";
     for (const std::string& seed : config_.seeds) text += Cat("'", seed, "',");
     text += "]\nrouters = [";
@@ -189,6 +201,7 @@ class FakeCluster {
   TempDir folder_;
   ClusterConfig config_;
   View view_;
+  uint64_t history_ = 1;
 };
 
 }  // namespace sheaf

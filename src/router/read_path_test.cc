@@ -1,4 +1,4 @@
-// The whole read path, from the public client to the shard nodes' sockets, in both modes.
+// The whole read path, from the public client to the shard nodes' sockets, on every path.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -35,7 +35,8 @@ struct Query {
             .ids = ids,
             .deadline = deadline,
             .min_version = min_version,
-            .allow_partial = allow_partial};
+            .allow_partial = allow_partial,
+            .cancel = cancel};
   }
 
   // Holds any answer against the version that it names.
@@ -69,6 +70,7 @@ struct Query {
   std::chrono::microseconds deadline = 60s;
   uint64_t min_version = 0;
   bool allow_partial = false;
+  std::stop_token cancel;
   std::vector<std::byte> rows;
   std::vector<RowStatus> statuses;
 };
@@ -91,7 +93,7 @@ void Await(Condition condition) {
     ASSERT_LT(Now(), give_up);
 }
 
-class ReadPathTest : public testing::TestWithParam<bool> {
+class ReadPathTest : public testing::TestWithParam<LookupPath> {
  protected:
   // Until several answers in a row, and so every router, say so.
   void AwaitCached(Query& query, uint64_t version, size_t ids) {
@@ -110,9 +112,10 @@ class ReadPathTest : public testing::TestWithParam<bool> {
   }
 
   FakeCluster cluster_;
-  std::unique_ptr<Client> client_ = cluster_.Connect({.direct = GetParam(), .threads = 2});
+  std::unique_ptr<Client> client_ = cluster_.Connect({.threads = 2, .path = GetParam()});
 };
-INSTANTIATE_TEST_SUITE_P(RoutedAndDirect, ReadPathTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(EveryPath, ReadPathTest,
+                         testing::Values(LookupPath::kAuto, LookupPath::kRouters, LookupPath::kDirect));
 
 TEST_P(ReadPathTest, EachPositionGetsItsOwnRowWhenSomeAreCachedRepeatedOrMissing) {
   Query hot{{"a", {7}}};
@@ -238,9 +241,9 @@ TEST_P(ReadPathTest, ASnapshotReadsTheOldVersionUntilItRetiresAndLeavesTheFloorA
 
 TEST_P(ReadPathTest, AFloorFromAnotherClientIsMetOrRefused) {
   cluster_.Publish();
-  EXPECT_EQ(Query({{"a", {5}}}).Ask(*cluster_.Connect({.direct = GetParam(), .min_version = 2}))->version, 2);
+  EXPECT_EQ(Query({{"a", {5}}}).Ask(*cluster_.Connect({.min_version = 2, .path = GetParam()}))->version, 2);
   EXPECT_EQ(
-      Query({{"a", {5}}}).Ask(*cluster_.Connect({.direct = GetParam(), .min_version = 3})).status().code(),
+      Query({{"a", {5}}}).Ask(*cluster_.Connect({.min_version = 3, .path = GetParam()})).status().code(),
       Code::kVersionUnavailable);
 }
 
@@ -313,10 +316,71 @@ TEST_P(ReadPathTest, DestroyingTheClientCancelsEachLookupOnce) {
   EXPECT_EQ(cancelled, 100);
 }
 
+TEST_P(ReadPathTest, ACancelledLookupEndsAtOnceAndSparesTheOthers) {
+  HoldEverywhere(1);
+  std::stop_source stop;
+  Query cancelled{{"a", Range(0, 100)}};
+  cancelled.cancel = stop.get_token();
+  auto first = std::async(std::launch::async, [&] { return cancelled.Ask(*client_); });
+  auto second = std::async(std::launch::async, [&] { return Query({{"a", Range(0, 100)}}).Ask(*client_); });
+  Await([&] { return cluster_.Total(&FakeNode::held_count) > 0; });
+  stop.request_stop();
+  EXPECT_EQ(first.get().status().code(), Code::kCancelled);
+  EXPECT_EQ(cancelled.Ask(*client_).status().code(), Code::kCancelled);
+  EXPECT_THAT(cancelled.rows, Each(kUntouched));
+  ReleaseEverywhere();
+  EXPECT_TRUE(second.get().ok());
+}
+
+TEST_P(ReadPathTest, ANumberThatNamesASecondVersionIsRefusedUntilTheNextNumber) {
+  Query hot{{"a", {7}}};
+  AwaitCached(hot, 1, 1);
+  cluster_.PublishAgainUnderTheSameNumber();
+  Await([&] { return !hot.Ask(*client_).ok(); });
+  const Status refusal = hot.Ask(*client_).status();
+  EXPECT_EQ(refusal.code(), Code::kVersionUnavailable);
+  EXPECT_THAT(refusal.message(), HasSubstr("two different versions"));
+  cluster_.Publish();
+  Await([&] { return hot.Ask(*client_).ok(); });
+  EXPECT_EQ(client_->floor(), 2);
+}
+
+TEST_P(ReadPathTest, ALookupAfterDescribeIsNoOlder) {
+  for (uint64_t version = 2; version <= 5; ++version) {
+    cluster_.Publish();
+    Await([&] { return client_->Describe()->version == version; });
+    EXPECT_EQ(Query({{"b", Range(0, 2000)}}).Ask(*client_)->version, version);
+  }
+}
+
+TEST(Paths, AnIdleClientsCachedLookupGetsTheVersionThatTheNodesRequire) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client = cluster.Connect({.direct = true});
+  Query hot{{"a", {7}}};
+  Await([&] { return hot.Ask(*client)->stats.cached_ids == 1; });
+  cluster.Publish();
+  EXPECT_EQ(hot.Ask(*client)->version, 2);
+}
+
+TEST(Paths, TheDefaultCallsDenseTablesDirectlyAndSparseOnesThroughARouterWhileThereIsOne) {
+  FakeCluster cluster;
+  for (int i = 0; i < 3; ++i) cluster.Publish();
+  const std::unique_ptr<Client> client = cluster.Connect({.cache = false});
+  Query query{{"a", Range(0, 100)}, {"b", Range(0, 3000)}};
+  const auto calls = [&] {
+    const uint64_t before = client->counters().calls;
+    EXPECT_EQ(query.Ask(*client)->version, 4);
+    return client->counters().calls - before;
+  };
+  Await([&] { return calls() == 3 + 1; });
+  cluster.routers.clear();
+  Await([&] { return calls() == 3 + 4; });
+}
+
 TEST(Routers, AClientOutlivesAllButOne) {
   FakeCluster cluster;
   for (int i = 0; i < 6; ++i) cluster.AddRouter();
-  const std::unique_ptr<Client> client = cluster.Connect({});
+  const std::unique_ptr<Client> client = cluster.Connect({.path = LookupPath::kRouters});
   for (int i = 0; i < 5; ++i) {
     cluster.routers[i].reset();
     for (int k = 0; k < 5; ++k) ASSERT_TRUE(Query({{"a", {2}}}).Ask(*client).ok());

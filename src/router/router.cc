@@ -1,33 +1,56 @@
 #include "router/router.h"
 
-#include "routing/router_call.h"
-
 namespace sheaf {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 1s;
+constexpr Duration kHealthInterval = 50ms;
+
+Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version) {
+  SHEAF_TRY(answer.status());
+  Buffer reply(ShardReplyBytes(answer.row_bytes(), call.id_count));
+  ShardReplyHeader& header = *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, newest_version);
+  header.flags = answer.complete() ? 0 : ShardReplyHeader::kPartial;
+  SHEAF_ASSIGN(header.stats,
+               answer.CopyTo(reply.span().subspan(sizeof header, answer.row_bytes()),
+                             {reply.as<RowStatus>(sizeof header + answer.row_bytes()), call.id_count}));
+  return std::move(reply).Freeze();
+}
 
 }  // namespace
 
-Router::Router(const EngineOptions& options, const Security& security)
-    : engine_(options, security), rpc_(loop_, security), server_(std::make_unique<Server>(loop_, security)) {
-  std::vector<EventLoop*> readers;
-  for (size_t i = 0; i < engine_.crew().size(); ++i) readers.push_back(&engine_.crew().loop(i));
+Result<std::unique_ptr<Router>> Router::Start(const EngineOptions& options, const Security& security) {
+  SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start(options, security));
+  return std::unique_ptr<Router>(new Router(std::move(engine), security));
+}
+
+Router::Router(std::unique_ptr<Engine> engine, const Security& security)
+    : security_(security),
+      engine_(*engine),
+      owned_engine_(std::move(engine)),
+      rpc_(loop_, security),
+      server_(std::make_unique<Server>(loop_, security)) {
   server_->Handle(
-      kRouterLookup, kReadRight,
-      [this](Bytes payload, const Responder& responder) { OnLookup(std::move(payload), responder); },
-      readers);
+      kShardCall, kReadRight,
+      [this](Bytes payload, const Responder& responder) { OnCall(std::move(payload), responder); },
+      engine_.loops());
   server_->HandleMessage<GetViewRequest>(
-      kGetView, kAnyRight, [this](GetViewRequest request, const Responder& responder) {
-        const std::shared_ptr<const View> view = engine_.directory().view();
-        responder.Reply(view && request.IsOlderThan(*view) ? GetViewReply{*view} : GetViewReply());
-      });
+      kGetView, kAnyRight,
+      [this](const GetViewRequest& request, const Responder& responder) { OnGetView(request, responder); });
   server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes&, const Responder& responder) {
     engine_.directory().Refresh();
     responder.Reply(RouterState{engine_.warm_version()});
   });
-  server_->Handle(kGetTraffic, kAnyRight,
-                  [this](const Bytes&, const Responder& responder) { responder.Reply(engine_.traffic()); });
+  server_->Handle(kGetTraffic, kAnyRight, [this](const Bytes&, const Responder& responder) {
+    responder.Reply(engine_.cache_keeper().traffic());
+  });
+  server_->HandleMessage<Traffic>(kReportTraffic, kReadRight,
+                                  [this](const Traffic& traffic, const Responder& responder) {
+                                    engine_.cache_keeper().AddTraffic(traffic);
+                                    responder.Reply(Status());
+                                  });
+  server_->AllowUnfounded({kGetView, kGetRouterState, kGetTraffic});
+  loop_.Post([this] { UpdateHealth(); });
 }
 
 Router::~Router() {
@@ -35,33 +58,71 @@ Router::~Router() {
   loop_.Stop();
 }
 
-void Router::OnLookup(Bytes payload, const Responder& responder) {
+void Router::OnGetView(const GetViewRequest& request, const Responder& responder) {
+  if (const Status outage = engine_.directory().outage(); !outage.ok()) return responder.Fail(outage);
+  const std::shared_ptr<const View> view = engine_.directory().view();
+  if (!view || !request.IsOlderThan(*view)) return responder.Reply(GetViewReply());
+  if (encoded_view_.first != view) encoded_view_ = {view, Encode(GetViewReply{*view})};
+  responder.Send(encoded_view_.second);
+}
+
+void Router::OnCall(Bytes payload, const Responder& responder) {
   if (payload.empty()) return responder.Send({});
-  Result<RouterCall> parsed = RouterCall::Parse(std::move(payload));
-  if (!parsed.ok()) return responder.Fail(parsed.status());
-  const auto call = std::make_shared<const RouterCall>(*std::move(parsed));
-  Request request = call->request();
-  request.deadline -= responder.waited();
-  if (request.deadline <= 0us)
-    return responder.Fail({Code::kDeadlineExceeded, "the deadline passed before the router read the lookup"});
-  Lookup(request, call->exact_version(), [call, responder](const Answer& answer) {
-    if (!answer.status().ok()) return responder.Fail(answer.status());
-    responder.Send(EncodeRouterReply(answer, call->request().ids.size()));
+  const Result<ShardCall> call = ShardCall::Parse(payload);
+  if (!call.ok()) return responder.Fail(call.status());
+  const ShardCallHeader& header = call->header;
+  if (header.number == 0 || header.version.empty())
+    return responder.Fail({Code::kInvalidArgument, "the call names no version"});
+  if (const uint64_t warm = engine_.warm_version(); call->IsSuperseded(warm))
+    return responder.Send(call->SupersededReply(warm));
+
+  const std::chrono::microseconds remaining = header.remaining_us != 0 ? header.remaining_us * 1us : 1h;
+  PendingLookup lookup({.ids = call->ids,
+                        .deadline = remaining,
+                        .allow_partial = (header.flags & ShardCallHeader::kAllowPartial) != 0},
+                       Now() - responder.waited(), nullptr);
+  lookup.sections = call->sections;
+  lookup.exact = {.number = header.number, .identity = header.version};
+  lookup.caller = reinterpret_cast<uintptr_t>(&responder.peer());  // one for each connection
+  lookup.patience = header.patience_us * 1us;
+  Submit(std::move(lookup), [this, payload = std::move(payload), responder](const Answer& answer) {
+    if (answer.status().code() == Code::kOverloaded) security_.identity().SetHealth(Health::kOverloaded);
+    const Result<Bytes> reply =
+        EncodeReply(Load<ShardCallHeader>(payload.data()), answer, engine_.warm_version());
+    reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
   });
 }
 
 void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallback done) {
-  const Time start = Now();
-  PendingLookup lookup(request, start, [this, start, done = std::move(done)](const AnswerPtr& answer) {
+  PendingLookup lookup(request, Now(), nullptr);
+  lookup.exact.number = exact_version;
+  Submit(std::move(lookup), std::move(done));
+}
+
+void Router::Submit(PendingLookup lookup, AnswerCallback done) {
+  lookup.done = [this, start = lookup.arrived, done = std::move(done)](const AnswerPtr& answer) {
     done(*answer);
     metrics_.Record(*answer, Now() - start);
-  });
-  lookup.exact_version = exact_version;
+  };
   engine_.Submit(std::move(lookup));
 }
 
+void Router::UpdateHealth() {
+  const Time now = Now();
+  const Directory& directory = engine_.directory();
+  Health health = engine_.IsOverloaded(now) ? Health::kOverloaded : Health::kServing;
+  if (directory.IsCutOff(now)) health = Health::kCutOff;
+  if (!directory.view()) health = Health::kBehind;
+  security_.identity().SetHealth(health);
+  loop_.After(kHealthInterval, [this] { UpdateHealth(); });
+}
+
 Status Router::Readiness() {
-  return engine_.directory().view() ? Status() : Status(Code::kUnavailable, "no shard node has answered yet");
+  const Directory& directory = engine_.directory();
+  SHEAF_TRY(directory.outage());
+  if (!directory.view()) return {Code::kUnavailable, "no shard node has answered yet"};
+  if (directory.IsCutOff(Now())) return {Code::kUnavailable, "no shard node has answered for a second"};
+  return {};
 }
 
 void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "engine/engine.h"
 #include "net/server.h"
 #include "router/router_metrics.h"
-#include "routing/engine.h"
 
 namespace sheaf {
 
@@ -15,7 +15,7 @@ namespace sheaf {
 // reply. The router holds nothing that cannot be rebuilt, and needs no controller to serve.
 class Router {
  public:
-  Router(const EngineOptions& options, const Security& security);
+  static Result<std::unique_ptr<Router>> Start(const EngineOptions& options, const Security& security);
   Router(const Router&) = delete;
   Router& operator=(const Router&) = delete;
   ~Router();
@@ -27,7 +27,7 @@ class Router {
   // Tells the controllers every second that this router exists, so that clients come to know of it.
   void Announce(NodeInfo self, std::vector<std::string> controllers);
 
-  // Any thread. Like Engine::Submit, but counted in the router's metrics; `exact_version` may be 0.
+  // Any thread. For callers that name tables, and have no engine of their own; `exact_version` may be 0.
   void Lookup(const Request& request, uint64_t exact_version, AnswerCallback done);
   Status Readiness();
 
@@ -35,11 +35,19 @@ class Router {
   EventLoop& loop() { return loop_; }
 
  private:
-  void OnLookup(Bytes payload, const Responder& responder);
+  Router(std::unique_ptr<Engine> engine, const Security& security);
+
+  void OnCall(Bytes payload, const Responder& responder);
+  void OnGetView(const GetViewRequest& request, const Responder& responder);
+  void Submit(PendingLookup lookup, AnswerCallback done);
+  void UpdateHealth();
   void Beat();
 
   RouterMetrics metrics_;
-  Engine engine_;
+  const Security security_;
+  Engine& engine_;  // callbacks may still use it while it is being destroyed
+  std::unique_ptr<Engine> owned_engine_;
+  std::pair<std::shared_ptr<const View>, Payload> encoded_view_;  // loop_ only
   NodeInfo self_;
   std::vector<std::string> controllers_;
   EventLoop loop_{"sheaf-router"};

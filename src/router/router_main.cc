@@ -19,8 +19,8 @@ Status RunRouter(const ConfigFile& file) {
       .router_name = node.name,
       .threads = static_cast<int>(file.Integer(
           "threads", std::clamp(AllowedCpuCount() * 3 / 4, 1, kMostDefaultThreads), 1, kMaxEngineThreads)),
-      .cache = file.Boolean("cache", true),
       .defences = file.Boolean("defences", true)};
+  if (!file.Boolean("cache", true)) engine.cluster.cache_bytes = 0;
   // Threads that wake each other would otherwise be put on one processor, while another stands idle.
   if (engine.threads == std::ssize(AllowedCpus())) engine.cpus = AllowedCpus();
   const std::string grpc_listen = file.String("grpc_listen");
@@ -29,7 +29,8 @@ Status RunRouter(const ConfigFile& file) {
   SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kRouter, node.name));
 
   PrepareServerProcess();
-  Router router(engine, security);
+  SHEAF_ASSIGN(const std::unique_ptr<Router> started, Router::Start(engine, security));
+  Router& router = *started;
   // Clients come back as soon as the port opens, and their lookups would wait behind the handshakes.
   if (const Status connected = router.WaitUntilConnected(kLongestWarmUp); !connected.ok()) {
     LogWarning("listening, but not ready: ", connected);

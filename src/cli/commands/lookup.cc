@@ -17,6 +17,7 @@ constexpr uint32_t kDefaultDeadlineMs = 5000;
 
 struct LookupFlags : ClusterFlags {
   bool direct = false;
+  bool routed = false;
   std::optional<uint64_t> version;
   std::optional<uint64_t> min_version;
   uint32_t deadline_ms = kDefaultDeadlineMs;
@@ -99,7 +100,10 @@ Status RunLookup(const LookupFlags& flags) {
   if (flags.version == 0U) return Error(Code::kInvalidArgument, "there is no version 0: the first is 1");
   SHEAF_ASSIGN(const std::vector<TableIds> tables, ParseTableIds(flags.arguments));
   SHEAF_ASSIGN(const auto client,
-               Client::Connect({.cluster = flags.cluster, .direct = flags.direct, .cache = false}));
+               Client::Connect({.cluster = flags.cluster,
+                                .direct = flags.direct,
+                                .cache = false,
+                                .path = flags.routed ? std::optional(LookupPath::kRouters) : std::nullopt}));
   const std::unique_ptr<Reader> snapshot = flags.version ? client->Snapshot(*flags.version) : nullptr;
   SHEAF_ASSIGN(const Rows rows, Read(snapshot ? *snapshot : *client, tables, flags));
   Print(tables, rows, flags.json);
@@ -111,7 +115,8 @@ Status RunLookup(const LookupFlags& flags) {
 void AddLookupCommand(Command& parent) {
   auto& flags = parent.MakeFlags<LookupFlags>();
   AddClusterCommand(parent, "lookup", "Look rows up", flags)
-      .Option("--direct", &flags.direct, "Ask the shard nodes instead of a router")
+      .Option("--direct", &flags.direct, "Ask only the shard nodes")
+      .Option("--routed", &flags.routed, "Ask only routers")
       .Option("--version", &flags.version, "Read exactly this retained version")
       .Option("--min-version", &flags.min_version, "Read this version or a newer one")
       .Option("--deadline-ms", &flags.deadline_ms, "How long to wait for the rows, once connected")

@@ -14,7 +14,12 @@ constexpr std::chrono::microseconds kTimeout = 2s;
 Bytes EncodeCall(const Manifest& manifest, const NodeProbe::Question& question) {
   const uint32_t count = question.row ? 1 : 0;
   Buffer call(sizeof(ShardCallHeader) + count * (sizeof(uint64_t) + sizeof(CallSection)));
-  Store(call.data(), ShardCallHeader{manifest.identity, question.shard, count, count, kTimeout.count()});
+  Store(call.data(), ShardCallHeader{.number = manifest.number,
+                                     .version = manifest.identity,
+                                     .shard = question.shard,
+                                     .id_count = count,
+                                     .section_count = count,
+                                     .remaining_us = kTimeout.count()});
   if (question.row) {
     Store(call.data() + sizeof(ShardCallHeader), question.row->id);
     Store(call.data() + sizeof(ShardCallHeader) + sizeof(uint64_t), CallSection{question.row->table, 1});

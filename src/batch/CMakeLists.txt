@@ -1,0 +1,1 @@
+sheaf_library(batch DEPS sheaf_cache sheaf_calls)

@@ -1,0 +1,174 @@
+// Concurrent lookups of one version, merged so that each shard or router gets one call for all of them.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "batch/lookup.h"
+#include "batch/routes.h"
+#include "batch/row_copier.h"
+#include "model/shard_call.h"
+
+namespace sheaf {
+
+// A plan has two groups of tables, each on a range of shards of its own. Arrays of two are in this order.
+enum class Group : uint8_t { kWide, kLaned };
+inline constexpr std::array kGroups = {Group::kWide, Group::kLaned};
+
+template <class T>
+struct ByGroup : std::array<T, kGroups.size()> {
+  T& operator[](Group group) { return this->data()[static_cast<size_t>(group)]; }
+  const T& operator[](Group group) const { return this->data()[static_cast<size_t>(group)]; }
+};
+
+// What a batch asks of one group.
+struct Demand {
+  size_t ids = 0;
+  size_t row_bytes = 0;
+};
+
+struct BatchPath {
+  uint32_t lane = 0;
+  ByGroup<bool> routed{};
+};
+
+//   Add() each lookup -> Plan() -> Encode() and Accept() each call -> AnswerOf() each member
+//
+// Replies stay in the buffers that they arrived in. A caller's memory is written only by its answer's
+// CopyTo(), in one pass, so neither a late reply nor an attempt at another version can ever touch it.
+class Batch : public std::enable_shared_from_this<Batch> {
+ public:
+  // A call asks for no more than this, so that a large lookup never holds a server up for long.
+  static constexpr size_t kCallRowBytes = size_t{1} << 20;
+
+  // The cache may be null; otherwise it is of this version. `flags` are those of every call.
+  Batch(VersionPtr version, std::shared_ptr<const HotCache> cache, uint16_t flags);
+  ~Batch();
+
+  // The lookup must be valid, and is read until Plan() returns. Members are numbered from 0, and a refused
+  // lookup does not become one.
+  Status Add(const PendingLookup& lookup);
+  const ByGroup<Demand>& demand() const { return demand_; }
+  void Plan(const BatchPath& path);
+  // After Plan(): a call for no rows, whose reply shows whether the version is current.
+  void AddEmptyCall(uint32_t shard) { calls_.push_back({.shard = shard}); }
+
+  size_t call_count() const { return calls_.size(); }
+  uint32_t ShardOf(size_t call) const { return calls_[call].shard; }  // kAnyShard for a router
+  size_t RowBytesOf(size_t call) const { return calls_[call].row_bytes; }
+  Bytes Encode(size_t call, Duration remaining, Duration patience) const;
+  // Checks that it is the whole reply to that call. Unless it says "superseded", keeps it, in place of any
+  // earlier one.
+  Result<ShardReplyHeader> Accept(size_t call, Bytes reply);
+
+  // Calls `visit` with each call that the member needs, perhaps repeatedly, until it returns true.
+  template <class Visit>
+  bool AnyCallOf(size_t member, Visit visit) const;
+  // Once for each member. Rows of calls that have no reply yet are marked unavailable. The answer keeps the
+  // batch alive.
+  AnswerPtr AnswerOf(size_t member);
+
+  const VersionRoutes& version() const { return *version_; }
+
+ private:
+  static constexpr uint32_t kNone = ~uint32_t{0};
+
+  // What a list of table names means in this version. Lookups that follow each other usually share one.
+  struct Schema {
+    std::span<const std::string> names;
+    std::vector<uint32_t> tables;  // positions in the manifest
+    std::vector<TableShape> shapes;
+  };
+  // Consecutive IDs of one member, all in one part.
+  struct Piece {
+    uint32_t part;
+    uint32_t count;
+    uint32_t first;  // among the part's IDs
+    uint32_t next;   // the part's next piece
+    const uint64_t* ids;
+  };
+  // Some of one table's IDs, few enough for one call.
+  struct Part {
+    uint32_t table;
+    uint32_t row_bytes;
+    Group group;
+    uint32_t first_piece;
+    uint32_t last_piece;
+    uint32_t id_count = 0;
+    uint32_t first_ref = 0;
+    uint32_t first_cell = 0;
+    uint32_t width = 0;  // its sources but the cache
+  };
+  // What one source has of one part: a section of a call, or the cache's rows of the table.
+  struct Cell {
+    uint32_t part;
+    uint32_t first;  // in lists_
+    uint32_t count;
+    uint32_t call;
+    uint32_t next;  // the call's next cell
+    const RowStatus* statuses;
+  };
+  struct Call {
+    uint32_t shard;
+    uint32_t first_cell = kNone;
+    uint32_t last_cell = kNone;
+    uint32_t cell_count = 0;
+    uint32_t id_count = 0;
+    uint32_t row_bytes = 0;
+    LookupStats stats;  // a router's
+    Bytes reply;
+  };
+  class Member;
+
+  Result<std::shared_ptr<const Schema>> SchemaOf(const Request& request) const;
+  void AddIds(uint32_t table, std::span<const uint64_t> ids);
+  void PlanPart(uint32_t number, std::span<uint32_t> open_calls);
+  void AddToCall(uint32_t cell, uint32_t shard, uint32_t& open_call);
+  ShardCallHeader HeaderOf(size_t call) const;
+
+  std::span<const Piece> PiecesOf(size_t member) const;
+  std::span<const RowRef> RefsOf(const Piece& piece) const {
+    return {refs_.as<RowRef>() + parts_[piece.part].first_ref + piece.first, piece.count};
+  }
+  const Cell& CellOf(const Piece& piece, RowRef ref) const {
+    return cells_[parts_[piece.part].first_cell + SourceOf(ref)];
+  }
+  RowStatus StatusOf(const Member& asker, const Piece& piece, RowRef ref) const;
+  size_t Locate(const Member& asker, const Piece& piece, const std::byte** rows, uint8_t* used) const;
+  LookupStats Assemble(size_t member, std::byte* rows, RowStatus* statuses) const;
+  LookupStats Tally(const ByGroup<std::vector<uint8_t>>& used, size_t cached_ids, size_t routed_ids) const;
+
+  const VersionPtr version_;
+  const std::shared_ptr<const HotCache> cache_;
+  const uint16_t flags_;
+  std::vector<std::unique_ptr<Member>> members_;
+  std::vector<Piece> pieces_;
+  std::vector<Part> parts_;
+  std::vector<uint32_t> newest_part_;  // by position in the manifest
+  ByGroup<Demand> demand_{};
+
+  BatchPath path_;
+  ByGroup<uint32_t> first_shard_{};
+  ByGroup<uint32_t> width_{};
+  Buffer refs_;                                 // a RowRef for each ID, by part, then by piece
+  Buffer lists_;                                // the IDs to fetch, by part, then by source
+  std::vector<Cell> cells_;                     // by part, then by source
+  std::vector<const std::byte*> rows_of_cell_;  // set as replies arrive
+  std::vector<Call> calls_;
+  size_t calls_answered_ = 0;
+  bool any_partial_reply_ = false;
+};
+
+template <class Visit>
+bool Batch::AnyCallOf(size_t member, Visit visit) const {
+  for (const Piece& piece : PiecesOf(member)) {
+    for (const RowRef ref : RefsOf(piece)) {
+      if (const uint32_t call = CellOf(piece, ref).call; call != kNone && visit(call)) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,85 @@
+#include "batch/lookup.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::chrono::microseconds kLongestDeadline = 1h;
+
+class Failure final : public Answer {
+ public:
+  explicit Failure(Status status) : status_(std::move(status)) {}
+
+  const Status& status() const override { return status_; }
+  uint64_t version() const override { return 0; }
+  bool complete() const override { return false; }
+  std::span<const TableShape> shapes() const override { return {}; }
+  size_t row_bytes() const override { return 0; }
+  Result<LookupStats> CopyTo(std::span<std::byte> /*rows*/,
+                             std::span<RowStatus> /*statuses*/) const override {
+    return status_;
+  }
+
+ private:
+  Status status_;
+};
+
+}  // namespace
+
+PendingLookup::PendingLookup(const Request& asked, Time now, std::function<void(AnswerPtr)> on_answer)
+    : request(asked),
+      arrived(now),
+      deadline(now + std::clamp(asked.deadline, 0us, kLongestDeadline)),
+      done(std::move(on_answer)) {}
+
+void PendingLookup::Fail(Status failure) const { done(FailedAnswer(std::move(failure))); }
+
+void PendingLookup::Cancel() const { done(CancelledAnswer(*this)); }
+
+Status ValidateRequest(const Request& request) {
+  if (request.ids.size() > kMaxRequestIds) {
+    return Error(Code::kTooLarge, "a request has at most ", kMaxRequestIds, " IDs, not ", request.ids.size());
+  }
+  if (request.tables.size() > kMaxRequestFeatures) {
+    return Error(Code::kTooLarge, "a request has at most ", kMaxRequestFeatures, " features, not ",
+                 request.tables.size());
+  }
+  if (request.tables.size() != request.lengths.size()) {
+    return Error(Code::kInvalidArgument, "the request names ", request.tables.size(), " tables but has ",
+                 request.lengths.size(), " lengths");
+  }
+  const uint64_t total = std::accumulate(request.lengths.begin(), request.lengths.end(), uint64_t{0});
+  if (total != request.ids.size()) {
+    return Error(Code::kInvalidArgument, "the lengths add up to ", total, ", but there are ",
+                 request.ids.size(), " IDs");
+  }
+  for (const std::string& table : request.tables) {
+    if (table.size() > kMaxTableNameBytes) {
+      return Error(Code::kUnknownTable, "no table's name is longer than ", kMaxTableNameBytes, " bytes");
+    }
+  }
+  if (request.deadline <= 0us) return Error(Code::kInvalidArgument, "the deadline must be positive");
+  return {};
+}
+
+Status CheckRoom(size_t row_bytes, size_t id_count, std::span<std::byte> rows,
+                 std::span<RowStatus> statuses) {
+  if (rows.size() >= row_bytes && statuses.size() >= id_count) return {};
+  return Error(Code::kInvalidArgument, "the answer needs ", row_bytes, " bytes of rows and ", id_count,
+               " statuses, but there is room for ", rows.size(), " and ", statuses.size());
+}
+
+AnswerPtr FailedAnswer(Status failure) {
+  SHEAF_CHECK(!failure.ok());
+  return std::make_shared<Failure>(std::move(failure));
+}
+
+AnswerPtr CancelledAnswer(const PendingLookup& lookup) {
+  return FailedAnswer({Code::kCancelled, lookup.cancelled() ? "the caller cancelled it" : "shutting down"});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,51 @@
+// A request on its way through Sheaf.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/clock.h"
+#include "model/shard_call.h"
+#include "sheaf/lookup.h"
+
+namespace sheaf {
+
+// May be kept, but is used only on the thread that it was delivered on.
+using AnswerPtr = std::shared_ptr<const Answer>;
+
+struct PendingLookup {
+  // Takes its times from `now` and the request's deadline.
+  PendingLookup(const Request& asked, Time now, std::function<void(AnswerPtr)> on_answer);
+
+  void Fail(Status failure) const;
+  // For when its caller has asked for that, or the client or the router is being destroyed.
+  void Cancel() const;
+  bool IsNearlyOutOfTime(Time now) const { return (deadline - now) * 10 < deadline - arrived; }
+  bool cancelled() const { return request.cancel.stop_requested(); }
+
+  Request request;
+  // For a call to a router, in place of the request's tables and lengths.
+  std::span<const CallSection> sections;
+  Time arrived;
+  Time deadline;
+  // Called exactly once. A successful answer always comes on an event loop's thread.
+  std::function<void(AnswerPtr)> done;
+  // If it has a number, this version and no other. Without an identity, whichever has that number.
+  VersionId exact;
+  bool if_current = false;    // it starts again if a server says that a newer version must be read
+  bool fills_cache = false;   // skips the queue, and is left out of samples and metrics
+  uint64_t caller = 0;        // callers take turns
+  Duration patience{};        // how long it may wait for company while the engine is idle
+  size_t admitted_bytes = 0;  // what it counts for in the engine's limit, until that is released
+};
+
+// The checks that need no manifest.
+Status ValidateRequest(const Request& request);
+
+// kInvalidArgument unless the caller's spans can hold the answer.
+Status CheckRoom(size_t row_bytes, size_t id_count, std::span<std::byte> rows, std::span<RowStatus> statuses);
+
+AnswerPtr FailedAnswer(Status failure);
+AnswerPtr CancelledAnswer(const PendingLookup& lookup);
+
+}  // namespace sheaf

@@ -1,0 +1,68 @@
+#include "batch/routes.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+std::vector<std::vector<PeerId>> HoldersOf(const VersionView& version,
+                                           const std::vector<PeerId>& peer_of_node) {
+  std::vector<std::vector<PeerId>> holders;
+  for (const std::vector<uint32_t>& nodes : version.holders) {
+    std::vector<PeerId>& peers = holders.emplace_back();
+    for (const uint32_t node : nodes) {
+      if (std::ranges::find(peers, peer_of_node[node]) == peers.end()) peers.push_back(peer_of_node[node]);
+    }
+  }
+  return holders;
+}
+
+}  // namespace
+
+VersionRoutes::VersionRoutes(const VersionView& version, const std::vector<PeerId>& peer_of_node)
+    : manifest_(version.manifest), replicas_(version.replicas), holders_(HoldersOf(version, peer_of_node)) {
+  for (const TableEntry& table : manifest_.tables) {
+    tables_[table.name] = placements_.size();
+    placements_.emplace_back(manifest_.plan, table);
+  }
+}
+
+bool VersionRoutes::Matches(const VersionView& version, const std::vector<PeerId>& peer_of_node) const {
+  return manifest_.id() == version.manifest.id() && replicas_ == version.replicas &&
+         holders_ == HoldersOf(version, peer_of_node);
+}
+
+Result<uint32_t> VersionRoutes::FindTable(std::string_view name) const {
+  const auto found = tables_.find(name);
+  if (found != tables_.end()) return found->second;
+  return Error(Code::kUnknownTable, "unknown table \"", name, "\" in version ", number());
+}
+
+std::vector<std::vector<PeerId>> VersionRoutes::Preferences(const std::vector<Peer>& peers,
+                                                            const std::string& zone, uint64_t turn,
+                                                            size_t thread) const {
+  std::vector<std::vector<PeerId>> preferences = holders_;
+  for (std::vector<PeerId>& holders : preferences) {
+    const size_t replicas = replicas_ == 0 ? holders.size() : std::min<size_t>(replicas_, holders.size());
+    OrderByPreference(std::span(holders).first(replicas), peers, zone, turn++, thread);
+  }
+  return preferences;
+}
+
+VersionPtr Routes::Find(const VersionId& id) const {
+  const auto found = std::ranges::find(versions, id.number, &VersionRoutes::number);
+  if (found == versions.end()) return nullptr;
+  const bool is_it =
+      id.identity.empty() ? std::ranges::count(reused, id.number) == 0 : id.identity == (*found)->identity();
+  return is_it ? *found : nullptr;
+}
+
+VersionPtr Routes::Pin(uint64_t min_version) const {
+  if (warm.number >= min_version && reused.empty()) {
+    if (VersionPtr version = Find(warm)) return version;
+  }
+  if (versions.empty() || versions.back()->number() < min_version) return nullptr;
+  return Find({.number = versions.back()->number()});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,68 @@
+// A view, prepared for routing. Immutable, and shared by all of an engine's threads.
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "calls/peers.h"
+#include "model/view.h"
+
+namespace sheaf {
+
+class HotCache;
+
+class VersionRoutes {
+ public:
+  // `peer_of_node` translates the view's node positions.
+  VersionRoutes(const VersionView& version, const std::vector<PeerId>& peer_of_node);
+  VersionRoutes(const VersionRoutes&) = delete;
+  VersionRoutes& operator=(const VersionRoutes&) = delete;
+
+  const Manifest& manifest() const { return manifest_; }
+  uint64_t number() const { return manifest_.number; }
+  const Uid& identity() const { return manifest_.identity; }
+  const Placement& placement(uint32_t table) const { return placements_[table]; }
+  const std::vector<std::vector<PeerId>>& holders() const { return holders_; }
+  // Each shard's holders, best first. Parked copies come last, since their nodes have shards of their own.
+  std::vector<std::vector<PeerId>> Preferences(const std::vector<Peer>& peers, const std::string& zone,
+                                               uint64_t turn, size_t thread) const;
+  // The table's position in the manifest, or kUnknownTable.
+  Result<uint32_t> FindTable(std::string_view name) const;
+  // Whether it would be made again from these.
+  bool Matches(const VersionView& version, const std::vector<PeerId>& peer_of_node) const;
+
+ private:
+  Manifest manifest_;
+  uint32_t replicas_;
+  std::vector<Placement> placements_;
+  std::vector<std::vector<PeerId>> holders_;
+  std::unordered_map<std::string_view, uint32_t> tables_;
+};
+
+using VersionPtr = std::shared_ptr<const VersionRoutes>;
+
+struct Routes {
+  // Null if there is none. Without an identity, the number decides.
+  VersionPtr Find(const VersionId& id) const;
+  VersionPtr Newest() const { return versions.empty() ? nullptr : versions.back(); }
+  // The version for a lookup that needs at least `min_version`: the warm one if it will do, or else the
+  // newest.
+  VersionPtr Pin(uint64_t min_version) const;
+
+  std::shared_ptr<const std::vector<Peer>> peers = std::make_shared<std::vector<Peer>>();
+  std::vector<PeerId> nodes;
+  std::vector<PeerId> routers;       // in this engine's own random order
+  std::vector<VersionPtr> versions;  // oldest first
+  // Numbers that this engine has seen name two different versions. It serves neither by number again.
+  std::vector<uint64_t> reused;
+  Status outage;  // why nothing can be served, if the cluster is gone
+  // Picks the engine's replicas and lane: a router's rank among the routers, so that they take even shares;
+  // otherwise random.
+  uint64_t turn = 0;
+  VersionId warm;
+  std::shared_ptr<const HotCache> cache;  // of the warm version, or null
+};
+
+}  // namespace sheaf

@@ -1,0 +1,1 @@
+sheaf_library(cache DEPS sheaf_model)

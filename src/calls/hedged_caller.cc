@@ -1,0 +1,282 @@
+#include "calls/hedged_caller.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/status.h"
+
+namespace sheaf {
+namespace {
+
+// A call is late this far beyond the mean.
+constexpr int kLateDeviations = 4;
+constexpr Duration kLeastLateMargin = 1ms;
+constexpr Duration kShortestDelay = 2ms;
+constexpr Duration kSilenceBeforeReconnecting = 1s;
+// When every candidate is down or has refused, the call goes round again, for long enough that a
+// connection can be made although its first packet was lost.
+constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kPatience = 1500ms;
+// Bounds what can pile up behind a peer that does not read.
+constexpr size_t kMaxAbandoned = 256;
+
+// Whether another peer would say the same.
+bool IsFinal(Code code) {
+  return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge;
+}
+
+uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
+
+}  // namespace
+
+void HedgedCaller::Start(Call& call, Time now) {
+  SHEAF_CHECK(call.position_ == Call::kIdle && call.candidates.size() <= kMaxCandidates);
+  if (active_.empty()) next_tick_ = kNever;
+  call.position_ = active_.size();
+  active_.push_back(&call);
+  call.give_up_at_ = now + std::min(kPatience, (call.deadline - now) / 2);
+  counters_.calls.Add();
+  budget_.Earn(call.siblings != nullptr ? ++call.siblings->calls - call.siblings->answered : 1);
+  Advance(call, now);
+}
+
+void HedgedCaller::Cancel(Call& call) {
+  if (call.position_ == Call::kIdle) return;
+  for (; call.waiting_on_ != 0; call.waiting_on_ &= call.waiting_on_ - 1) {
+    Peer& peer = peers_[call.candidates[std::countr_zero(call.waiting_on_)]];
+    std::ranges::find(peer.attempts, &call, &Attempt::call)->call = nullptr;
+    ++peer.abandoned;
+  }
+  active_[call.position_] = active_.back();
+  active_.back()->position_ = call.position_;
+  active_.pop_back();
+  call.position_ = Call::kIdle;
+}
+
+void HedgedCaller::End(Call& call, const Status& outcome) {
+  Cancel(call);
+  if (call.siblings != nullptr) ++call.siblings->answered;
+  call.OnEnd(outcome);
+}
+
+// Peers
+
+HedgedCaller::Peer& HedgedCaller::PeerAt(PeerId peer) {
+  if (peer >= peers_.size()) peers_.resize(peer + 1);
+  return peers_[peer];
+}
+
+void HedgedCaller::OnConnected(PeerId peer, PeerKind kind, Time now) {
+  PeerAt(peer) = {.connected = true, .kind = kind};
+  peers_[peer].health.OnWord(Health::kServing, now);
+  for (Call* call : active_) {
+    if (call->waiting_on_ == 0) Advance(*call, now);
+  }
+}
+
+void HedgedCaller::OnDisconnected(PeerId peer, const Status& why, Time now) {
+  for (const Attempt& attempt : std::exchange(PeerAt(peer), {}).attempts) {
+    if (attempt.call == nullptr) continue;
+    attempt.call->waiting_on_ &= ~Bit(attempt.candidate);
+    attempt.call->last_refusal_ = Status(Code::kUnavailable, why.message());
+    if (attempt.call->waiting_on_ == 0) Advance(*attempt.call, now);
+  }
+}
+
+Duration HedgedCaller::LateAfter(const Peer& peer) {
+  const LatencyEstimate& latency = LatencyOf(peer);
+  return std::max(kShortestDelay,
+                  latency.mean() + std::max(kLeastLateMargin, kLateDeviations * latency.deviation()));
+}
+
+HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
+  const Peer& peer = PeerAt(id);
+  if (!peer.connected) return Standing::kOutOfReach;
+  const Duration wait = peer.attempts.empty() ? 0ns : now - peer.attempts.front().sent;
+  const bool clogged = peer.abandoned >= kMaxAbandoned;
+  if (!clogged && (!defences_ || (peer.health.trusted() && wait <= LateAfter(peer))))
+    return Standing::kTrusted;
+  LookAfter(id, now);
+  if (clogged || !peer.connected) return Standing::kOutOfReach;
+  if (std::min(wait, now - peer.health.heard_at()) >= kSilence && !peer.health.SaysOverloaded(now))
+    return Standing::kSilent;
+  return peer.health.says_broken() ? Standing::kSaysBroken : Standing::kDoubted;
+}
+
+bool HedgedCaller::IsUsable(PeerId peer, Time now) { return StandingOf(peer, now) <= Standing::kDoubted; }
+
+// Gives a peer that is being avoided its way back.
+void HedgedCaller::LookAfter(PeerId id, Time now) {
+  Peer& peer = peers_[id];
+  if (peer.attempts.empty()) {
+    if (peer.health.TakeProbe(now)) Probe(id, now);
+  } else if (peer.abandoned == peer.attempts.size() &&
+             now - std::max(peer.health.heard_at(), peer.attempts.front().sent) >
+                 kSilenceBeforeReconnecting) {
+    peer = {};
+    transport_.Reconnect(id);
+  }
+}
+
+void HedgedCaller::Probe(PeerId id, Time now) {
+  peers_[id].attempts.push_back(
+      {.id = ++attempts_made_, .call = nullptr, .candidate = 0, .probe = true, .sent = now});
+  ++peers_[id].abandoned;
+  transport_.Send(id, attempts_made_, {});
+}
+
+// The best candidate that the call has not tried, or -1.
+int HedgedCaller::Choose(const Call& call, Time now) {
+  int best = -1;
+  Standing best_standing = Standing::kOutOfReach;
+  bool any_in_reach = false;
+  for (uint32_t i = 0; i < call.candidates.size() && best_standing != Standing::kTrusted; ++i) {
+    if (i + call.last_resorts == call.candidates.size() && any_in_reach) break;
+    const Standing standing = StandingOf(call.candidates[i], now);
+    any_in_reach |= standing < Standing::kSilent;
+    if (standing >= best_standing || ((call.waiting_on_ | call.refused_by_) & Bit(i)) != 0) continue;
+    best = static_cast<int>(i);
+    best_standing = standing;
+  }
+  return best;
+}
+
+// Replies
+
+void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
+  Peer& peer = PeerAt(id);
+  const auto found = std::ranges::find(peer.attempts, frame.header.call, &Attempt::id);
+  if (found == peer.attempts.end()) return;
+  const Attempt attempt = *found;
+  peer.attempts.erase(found);
+  peer.health.OnWord(frame.health, now);
+  const Duration latency = now - attempt.sent;
+  const Duration late_after = LateAfter(peer);
+  if (attempt.call == nullptr) {
+    --peer.abandoned;
+    if (attempt.probe && latency <= late_after) peer.health.OnPromptProbe();
+    return;
+  }
+
+  Call& call = *attempt.call;
+  call.waiting_on_ &= ~Bit(attempt.candidate);
+  Status status = frame.status();
+  if (status.ok()) status = call.Accept(std::move(frame), id);
+  if (!status.ok()) return OnRefusal(call, attempt.candidate, status, now);
+  if (latency <= late_after) peer.health.OnPromptCall();
+  LatencyOf(peer).Add(std::min(latency, 2 * late_after));
+  End(call, status);
+}
+
+void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, Time now) {
+  call.refused_by_ |= Bit(candidate);
+  call.ever_refused_by_ |= Bit(candidate);
+  call.last_refusal_ = why;
+  PeerHealth& health = peers_[call.candidates[candidate]].health;
+  if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded) health.OnLapse(now);
+  if (IsFinal(why.code()) || (now >= call.give_up_at_ && AllHaveRefused(call))) return End(call, why);
+  if (call.waiting_on_ != 0) return;
+  const bool busy = why.code() == Code::kOverloaded || why.code() == Code::kDeadlineExceeded;
+  if (!busy || health.says_broken()) return Advance(call, now);
+  const int next = defences_ ? Choose(call, now) : -1;
+  if (next < 0 || !budget_.Spend()) return End(call, why);
+  counters_.hedges.Add();
+  SendTo(call, next, now);
+}
+
+bool HedgedCaller::AllHaveRefused(const Call& call) {
+  for (uint32_t i = 0; i + call.last_resorts < call.candidates.size(); ++i) {
+    if (PeerAt(call.candidates[i]).connected && (call.ever_refused_by_ & Bit(i)) == 0) return false;
+  }
+  return call.ever_refused_by_ != 0;
+}
+
+// Time
+
+void HedgedCaller::Tick(Time now) {
+  for (size_t i = active_.size(); i-- > 0;) {
+    Call& call = *active_[i];
+    if (now >= call.deadline || (call.waiting_on_ == 0 && now >= call.give_up_at_))
+      End(call, WhyUnanswered(call));
+  }
+  next_tick_ = kNever;
+  for (Call* call : active_) {
+    if (now >= call->act_at_ && call->waiting_on_ != 0) {
+      Hedge(*call, now);
+    } else if (now >= call->act_at_) {
+      call->refused_by_ = 0;
+      Advance(*call, now);
+    }
+    next_tick_ = std::min(next_tick_, call->act_at_);
+  }
+}
+
+Status HedgedCaller::WhyUnanswered(const Call& call) {
+  if (call.waiting_on_ != 0 && !AllHaveRefused(call))
+    return {Code::kDeadlineExceeded, "no reply before the deadline"};
+  return call.last_refusal_.ok() ? Status(Code::kUnavailable, "none can be reached") : call.last_refusal_;
+}
+
+void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
+  const PeerId id = call.candidates[candidate];
+  Peer& peer = peers_[id];
+  peer.attempts.push_back({.id = ++attempts_made_,
+                           .call = &call,
+                           .candidate = static_cast<uint32_t>(candidate),
+                           .probe = false,
+                           .sent = now});
+  call.waiting_on_ |= Bit(candidate);
+  call.last_sent_ = now;
+  transport_.Send(id, attempts_made_, call.payload);
+
+  // Hedge while there is still time for the hedge to be answered, but not so early that an ordinary call is.
+  const Time horizon = call.wanted_by > now ? call.wanted_by : call.deadline;
+  const Duration latest = std::max({kShortestDelay, (horizon - now) * 2 / 5, LatencyOf(peer).mean() * 3 / 2});
+  const Duration delay = std::min({LateAfter(peer), latest, kSilence / 2});
+  call.lonely_until_ = now + std::min(2 * delay, kSilence / 2);
+  Schedule(call, defences_ ? now + delay : kNever);
+}
+
+// For a call with nothing in flight.
+void HedgedCaller::Advance(Call& call, Time now) {
+  if (const int next = Choose(call, now); next >= 0) return SendTo(call, next, now);
+  Schedule(call, std::min(now + kRetryInterval, call.give_up_at_));
+}
+
+void HedgedCaller::Hedge(Call& call, Time now) {
+  const bool straggles =
+      call.siblings == nullptr || (2 * call.siblings->answered) + 1 >= call.siblings->calls;
+  if (!straggles && now < call.lonely_until_) return Schedule(call, call.lonely_until_);
+
+  const Duration waited = now - call.last_sent_;
+  bool all_broken = true;
+  for (uint64_t late = call.waiting_on_; late != 0; late &= late - 1) {
+    const PeerId id = call.candidates[std::countr_zero(late)];
+    Peer& peer = peers_[id];
+    peer.health.OnLapse(now);
+    all_broken &= peer.health.says_broken() || (waited >= kSilence && !peer.health.SaysOverloaded(now));
+    // It gets the chance to say that it is only busy.
+    if (now - std::max(call.last_sent_, peer.health.heard_at()) >= kSilence / 2 &&
+        std::ranges::none_of(peer.attempts, &Attempt::probe)) {
+      Probe(id, now);
+    }
+  }
+  if (const int next = Choose(call, now); next >= 0) {
+    // A hedge that would come too late only takes time from calls that could still succeed.
+    const bool useful = now + (LatencyOf(peers_[call.candidates[next]]).mean() * 3 / 4) < call.deadline;
+    if (useful && (all_broken || budget_.Spend())) {
+      counters_.hedges.Add();
+      return SendTo(call, next, now);
+    }
+  }
+  // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
+  call.refused_by_ = 0;
+  Schedule(call, now + kRetryInterval);
+}
+
+void HedgedCaller::Schedule(Call& call, Time when) {
+  call.act_at_ = std::min(when, call.deadline);
+  next_tick_ = std::min(next_tick_, call.act_at_);
+}
+
+}  // namespace sheaf

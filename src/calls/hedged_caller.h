@@ -1,0 +1,150 @@
+// Gets one good reply from any of several peers, shard nodes or routers. It owns no socket, thread or clock.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/metrics.h"
+#include "calls/hedge_budget.h"
+#include "calls/latency_estimate.h"
+#include "calls/peer_health.h"
+#include "calls/peers.h"
+#include "net/frame.h"
+
+namespace sheaf {
+
+// 1. A call goes to its first candidate that is connected and trusted, or else to the least bad.
+// 2. A straggler, a call that is late while its siblings have been answered, also goes to the next, within a
+//    budget. So does a call that was refused for overload. The late peer is no longer trusted.
+// 3. Leaving a broken peer is free: one that hangs up, refuses, says that it is broken, or leaves a call
+//    unanswered for kSilence without saying that it is overloaded.
+class HedgedCaller {
+ public:
+  static constexpr size_t kMaxCandidates = 64;
+  static constexpr Duration kSilence = 250ms;
+
+  // Neither method may call back into the HedgedCaller.
+  class Transport {
+   public:
+    // An empty payload is a probe, which any reply answers.
+    virtual void Send(PeerId peer, uint64_t attempt, const Payload& payload) = 0;
+    // The connection has been silent for long: replace it.
+    virtual void Reconnect(PeerId peer) = 0;
+
+   protected:
+    ~Transport() = default;
+  };
+
+  // Calls that were made together, and so should be answered together.
+  struct Siblings {
+    size_t calls = 0;
+    size_t answered = 0;
+  };
+
+  // Owned by the user, who must keep it in place until it has ended or been cancelled.
+  class Call {
+   public:
+    // Takes a reply, or rejects it, which counts as a refusal. Neither method may call the HedgedCaller.
+    virtual Status Accept(Frame reply, PeerId peer) = 0;
+    virtual void OnEnd(const Status& outcome) = 0;
+
+    std::span<const PeerId> candidates;  // best first
+    size_t last_resorts = 0;  // so many at the end are used only if all the others are out of reach
+    Payload payload;
+    Time wanted_by;  // hedges leave early enough for this
+    Time deadline;
+    Siblings* siblings = nullptr;  // optional
+
+   protected:
+    ~Call() = default;
+
+   private:
+    friend class HedgedCaller;
+    static constexpr size_t kIdle = ~size_t{0};
+
+    size_t position_ = kIdle;  // in active_
+    uint64_t waiting_on_ = 0;  // a bit for each candidate
+    uint64_t refused_by_ = 0;  // in this round
+    uint64_t ever_refused_by_ = 0;
+    Time last_sent_;
+    Time lonely_until_;  // before this, it is hedged only if its siblings have been answered
+    Time act_at_;
+    Time give_up_at_;  // if it has nowhere to go
+    Status last_refusal_;
+  };
+
+  struct Counters {
+    Counter calls;
+    Counter hedges;  // every duplicate of a call that is still unanswered, and each retry after overload
+  };
+
+  // Without `defences`, a call moves on only after a refusal or a lost connection.
+  HedgedCaller(Transport& transport, bool defences, Counters& counters)
+      : transport_(transport), defences_(defences), counters_(counters) {}
+
+  // The call never ends inside Start().
+  void Start(Call& call, Time now);
+  // Does nothing if the call is not active.
+  void Cancel(Call& call);
+
+  void OnConnected(PeerId peer, PeerKind kind, Time now);
+  void OnDisconnected(PeerId peer, const Status& why, Time now);
+  void OnReply(PeerId peer, Frame frame, Time now);
+  // Call at next_tick(), after passing on every reply that arrived before `now`.
+  void Tick(Time now);
+  Time next_tick() const { return active_.empty() ? kNever : next_tick_; }
+
+  // Whether the peer is connected and not broken. If it is broken, this also keeps it under watch.
+  bool IsUsable(PeerId peer, Time now);
+
+ private:
+  // From best to worst.
+  enum class Standing : uint8_t { kTrusted, kDoubted, kSaysBroken, kSilent, kOutOfReach };
+
+  struct Attempt {
+    uint64_t id;
+    Call* call;  // null for a probe, or once the call is over
+    uint32_t candidate;
+    bool probe;
+    Time sent;
+  };
+  struct Peer {
+    bool connected = false;
+    PeerKind kind = PeerKind::kNode;
+    PeerHealth health;
+    size_t abandoned = 0;           // attempts with no call
+    std::vector<Attempt> attempts;  // oldest first
+  };
+
+  Peer& PeerAt(PeerId peer);
+  LatencyEstimate& LatencyOf(const Peer& peer) { return latencies_[static_cast<size_t>(peer.kind)]; }
+  Duration LateAfter(const Peer& peer);
+  Standing StandingOf(PeerId id, Time now);
+  int Choose(const Call& call, Time now);
+  void LookAfter(PeerId id, Time now);
+  void Probe(PeerId id, Time now);
+  bool AllHaveRefused(const Call& call);
+  void SendTo(Call& call, int candidate, Time now);
+  void Advance(Call& call, Time now);
+  void Hedge(Call& call, Time now);
+  void OnRefusal(Call& call, uint32_t candidate, const Status& why, Time now);
+  void Schedule(Call& call, Time when);
+  void End(Call& call, const Status& outcome);
+  Status WhyUnanswered(const Call& call);
+
+  Transport& transport_;
+  const bool defences_;
+  Counters& counters_;
+  std::vector<Peer> peers_;
+  std::vector<Call*> active_;
+  Time next_tick_ = kNever;
+  uint64_t attempts_made_ = 0;
+  std::array<LatencyEstimate, 2> latencies_;  // by PeerKind
+  HedgeBudget budget_;
+};
+
+}  // namespace sheaf

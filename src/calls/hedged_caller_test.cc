@@ -1,0 +1,389 @@
+#include "calls/hedged_caller.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+#include <optional>
+
+namespace sheaf {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::Ge;
+using ::testing::IsEmpty;
+using ::testing::Le;
+
+struct TestCall final : HedgedCaller::Call {
+  Status Accept(Frame /*reply*/, PeerId /*peer*/) override { return {}; }
+  void OnEnd(const Status& status) override {
+    EXPECT_FALSE(outcome.has_value());
+    outcome = status.code();
+  }
+
+  std::optional<Code> outcome;
+};
+
+// Three connected peers, preferred in the order 0, 1, 2, and a clock that moves only when told.
+class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
+ protected:
+  struct Sent {
+    PeerId peer;
+    uint64_t attempt;
+    bool probe;
+    Time at;
+  };
+
+  explicit HedgedCallerTest(bool defences = true) : caller_(*this, defences, counters_) {
+    for (const PeerId peer : peers_) caller_.OnConnected(peer, PeerKind::kNode, now_);
+  }
+
+  void Send(PeerId peer, uint64_t attempt, const Payload& payload) override {
+    sent_.push_back({peer, attempt, payload.bytes.empty(), now_});
+  }
+  void Reconnect(PeerId peer) override { reconnected_.push_back(peer); }
+
+  TestCall& Start(Duration deadline = 12ms, HedgedCaller::Siblings* siblings = nullptr) {
+    TestCall& call = calls_.emplace_back();
+    call.candidates = peers_;
+    call.last_resorts = last_resorts_;
+    call.siblings = siblings;
+    call.payload = Bytes::Copy(AsBytes("call"));
+    call.wanted_by = call.deadline = now_ + deadline;
+    caller_.Start(call, now_);
+    return call;
+  }
+  void Wait(Duration time) {
+    const Time until = now_ + time;
+    while (caller_.next_tick() <= until) caller_.Tick(now_ = std::max(now_, caller_.next_tick()));
+    now_ = until;
+  }
+  void Reply(Sent to, Code code = Code::kOk, Health health = Health::kServing) {
+    caller_.OnReply(to.peer, {.header = {.code = code, .call = to.attempt}, .health = health}, now_);
+  }
+  PeerId Served(Duration latency, Duration deadline = 12ms) {
+    Start(deadline);
+    Wait(latency);
+    Reply(sent_.back());
+    return sent_.back().peer;
+  }
+  // Waits, while these peers answer each probe.
+  void WaitAnsweringProbes(Duration time, const std::vector<PeerId>& alive,
+                           Health health = Health::kServing) {
+    for (const Time until = now_ + time; now_ < until; Wait(1ms)) {
+      for (const Sent sent : std::vector(sent_)) {
+        if (sent.probe && std::ranges::count(alive, sent.peer) > 0) Reply(sent, Code::kOk, health);
+      }
+    }
+  }
+  void UseUpTheBudget() {
+    for (int i = 0; i < 210; ++i) Start(100ms);
+    Wait(60ms);
+    for (size_t next = 0; next < sent_.size();) Reply(sent_[next++]);  // a reply may prompt a probe
+    sent_.clear();
+  }
+  std::vector<PeerId> Destinations() const {
+    std::vector<PeerId> peers;
+    for (const Sent& sent : sent_) {
+      if (!sent.probe) peers.push_back(sent.peer);
+    }
+    return peers;
+  }
+
+  Time now_ = Time() + 1h;
+  std::vector<PeerId> peers_ = {0, 1, 2};
+  size_t last_resorts_ = 0;
+  std::vector<Sent> sent_;
+  std::vector<PeerId> reconnected_;
+  std::list<TestCall> calls_;
+  HedgedCaller::Counters counters_;
+  HedgedCaller caller_;
+};
+
+TEST_F(HedgedCallerTest, APromptReplyNeedsNoHedge) {
+  const TestCall& call = Start();
+  Wait(1ms);
+  Reply(sent_[0]);
+  Wait(1s);
+  EXPECT_EQ(call.outcome, Code::kOk);
+  EXPECT_THAT(Destinations(), ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, TriesAllThreeWithinTheDeadlineAndIgnoresTheLosers) {
+  const TestCall& call = Start();
+  Wait(8ms);
+  ASSERT_THAT(Destinations(), ElementsAre(0, 1, 2));
+  for (const int attempt : {2, 0, 1}) Reply(sent_[attempt]);
+  EXPECT_EQ(call.outcome, Code::kOk);
+}
+
+TEST_F(HedgedCallerTest, SilenceEndsAtTheDeadline) {
+  const TestCall& call = Start();
+  Wait(12ms - 1ns);
+  EXPECT_FALSE(call.outcome);
+  Wait(1ns);
+  EXPECT_EQ(call.outcome, Code::kDeadlineExceeded);
+}
+
+TEST_F(HedgedCallerTest, AvoidsALatePeerUntilItAnswersAProbePromptly) {
+  Start();
+  Wait(4ms);
+  Reply(sent_[1]);
+  Reply(sent_[0]);
+  Wait(50ms);
+  Start();
+  ASSERT_THAT(Destinations(), ElementsAre(0, 1, 1));
+  const Sent probe = sent_[2];
+  ASSERT_TRUE(probe.probe);
+  Reply(probe);
+  Start();
+  EXPECT_THAT(Destinations(), ElementsAre(0, 1, 1, 0));
+}
+
+// As a router does that is cut off from the shard nodes.
+TEST_F(HedgedCallerTest, APeerThatAnswersOnlyProbesIsTriedLessAndLess) {
+  for (int i = 0; i < 1000; ++i) {
+    const size_t first = sent_.size();
+    const TestCall& call = Start();
+    for (size_t next = first; !call.outcome; Wait(1ms)) {
+      for (; next < sent_.size(); ++next) {
+        if (sent_[next].probe || sent_[next].peer != 0) Reply(sent_[next]);
+      }
+    }
+    ASSERT_EQ(call.outcome, Code::kOk);
+    for (size_t next = first; next < sent_.size(); ++next) Reply(sent_[next], Code::kDeadlineExceeded);
+    Wait(9ms);
+  }
+  EXPECT_LT(counters_.hedges.value(), 20);
+}
+
+TEST_F(HedgedCallerTest, HedgesStayWithinBudgetWhenEveryPeerIsSlow) {
+  for (int i = 0; i < 20'000; ++i) {
+    sent_.clear();
+    Start(100ms);
+    Wait(60ms);
+    for (const Sent sent : std::vector(sent_)) Reply(sent);
+  }
+  EXPECT_LE(counters_.hedges.value(), 200 + (20'000 * 3 / 100));
+  EXPECT_GT(counters_.hedges.value(), 0);
+}
+
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStillLeavesASilentPeer) {
+  UseUpTheBudget();
+  Start(3s);
+  Wait(100ms);
+  EXPECT_EQ(Destinations().size(), 1);
+  Wait(200ms);
+  EXPECT_EQ(Destinations().size(), 2);
+}
+
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallLeavesAPeerThatAnswersOnlyProbes) {
+  UseUpTheBudget();
+  Start(3s);
+  WaitAnsweringProbes(300ms, peers_);
+  EXPECT_EQ(Destinations().size(), 2);
+}
+
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallFindsTheOnlyPeerThatIsNotSilent) {
+  UseUpTheBudget();
+  Start(3s);
+  ASSERT_THAT(Destinations(), ElementsAre(0));
+  WaitAnsweringProbes(400ms, {2});
+  EXPECT_THAT(Destinations(), ElementsAre(0, 2));
+}
+
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStaysInTheQueueOfAPeerThatSaysItIsOverloaded) {
+  UseUpTheBudget();
+  Start(3s);
+  WaitAnsweringProbes(2900ms, peers_, Health::kOverloaded);
+  EXPECT_THAT(Destinations(), ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, APeerThatSaysItIsBrokenIsAvoidedUntilItSaysOtherwise) {
+  Start();
+  Reply(sent_[0], Code::kOk, Health::kCutOff);
+  EXPECT_EQ(Served(300us), 1);
+  WaitAnsweringProbes(1ms, {0}, Health{200});
+  EXPECT_FALSE(caller_.IsUsable(0, now_)) << "a word from a later release counts as unhealthy";
+  Wait(50ms);
+  EXPECT_EQ(Served(300us), 1);
+  WaitAnsweringProbes(1ms, {0});
+  EXPECT_EQ(Served(300us), 0);
+  EXPECT_EQ(counters_.hedges.value(), 0);
+}
+
+TEST_F(HedgedCallerTest, AStragglerIsHedgedBeforeCallsThatAreAllLate) {
+  HedgedCaller::Siblings all_late;
+  for (int i = 0; i < 4; ++i) Start(12ms, &all_late);
+  HedgedCaller::Siblings one_late;
+  for (int i = 0; i < 4; ++i) Start(12ms, &one_late);
+  for (const int i : {4, 5, 6}) Reply(sent_[i]);
+  Wait(4ms);
+  EXPECT_EQ(counters_.hedges.value(), 1);
+  Wait(2100us);
+  EXPECT_GE(counters_.hedges.value(), 5);
+}
+
+TEST_F(HedgedCallerTest, ALastResortIsUsedOnlyWhenTheOthersAreOutOfReach) {
+  last_resorts_ = 1;
+  Start();
+  Wait(12ms);
+  EXPECT_THAT(Destinations(), ElementsAre(0, 1));
+  Wait(HedgedCaller::kSilence);
+  Start();
+  EXPECT_THAT(Destinations(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(HedgedCallerTest, ASilentPeerIsSentOneProbe) {
+  UseUpTheBudget();
+  Start(3s);
+  Wait(900ms);
+  EXPECT_EQ(std::ranges::count_if(sent_, [](const Sent& sent) { return sent.probe && sent.peer == 0; }), 1);
+}
+
+TEST_F(HedgedCallerTest, AHedgeThatWonIsNotGivenBack) {
+  for (int i = 0; i < 1000; ++i) {
+    sent_.clear();
+    Start(100ms);
+    Wait(60ms);
+    for (const Sent sent : std::vector(sent_.rbegin(), sent_.rend()))
+      Reply(sent, sent.attempt == sent_.back().attempt ? Code::kOk : Code::kDeadlineExceeded);
+    Wait(50ms);
+  }
+  EXPECT_LE(counters_.hedges.value(), 64 + 30);
+}
+
+TEST_F(HedgedCallerTest, ARefusalOrALostConnectionMovesOnAtOnceAndCostsNoBudget) {
+  const TestCall& call = Start();
+  Reply(sent_[0], Code::kVersionUnavailable);
+  caller_.OnDisconnected(1, {Code::kUnavailable, "reset"}, now_);
+  ASSERT_THAT(Destinations(), ElementsAre(0, 1, 2));
+  Reply(sent_[2]);
+  EXPECT_EQ(call.outcome, Code::kOk);
+  EXPECT_EQ(counters_.hedges.value(), 0);
+}
+
+TEST_F(HedgedCallerTest, TheCallersOwnMistakeIsNotRetried) {
+  const TestCall& call = Start();
+  Reply(sent_[0], Code::kUnknownTable);
+  EXPECT_EQ(call.outcome, Code::kUnknownTable);
+  EXPECT_THAT(Destinations(), ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, WithNowhereToGoACallWaitsForAPeerButNotForEver) {
+  for (const PeerId peer : peers_) caller_.OnDisconnected(peer, {Code::kUnavailable, "reset"}, now_);
+  const TestCall& hopeless = Start(1h);
+  Wait(2s);
+  EXPECT_EQ(hopeless.outcome, Code::kUnavailable);
+  Start(1h);
+  Wait(100ms);
+  EXPECT_THAT(Destinations(), IsEmpty());
+  caller_.OnConnected(2, PeerKind::kNode, now_);
+  EXPECT_THAT(Destinations(), ElementsAre(2));
+}
+
+TEST_F(HedgedCallerTest, ALongSilentConnectionIsReplaced) {
+  Start();
+  Wait(4ms);
+  Reply(sent_[1]);
+  Wait(2s);
+  Start();
+  EXPECT_THAT(reconnected_, ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, ANewCallerSoonLearnsThatItsNetworkIsSlow) {
+  for (int i = 0; i < 100; ++i) {
+    sent_.clear();
+    Start(100ms);
+    Wait(15ms);
+    for (const Sent sent : std::vector(sent_)) Reply(sent);
+  }
+  EXPECT_LT(counters_.hedges.value(), 15);
+}
+
+// A client's budget for hedges among routers.
+class SavingsTest : public HedgedCallerTest {
+ protected:
+  uint64_t HedgesOf(int calls, Duration latency, Duration pause) {
+    const uint64_t before = counters_.hedges.value();
+    for (int i = 0; i < calls; ++i) {
+      sent_.clear();
+      Start(1s);
+      Wait(latency);
+      for (size_t next = 0; next < sent_.size();) Reply(sent_[next++]);
+      Wait(pause);
+    }
+    return counters_.hedges.value() - before;
+  }
+
+  // A minute of calls, while router 0 answers probes, and gives calls only `refusal`, if anything, at the
+  // end.
+  ptrdiff_t FailuresWithABrokenRouter(Duration gap, std::optional<Code> refusal) {
+    calls_.clear();
+    for (Duration time = 0ms; time < 62s; time += 1ms) {
+      if (time < 60s && time % gap == 0ms) Start(1s);
+      Wait(1ms);
+      for (const PeerId peer : std::exchange(reconnected_, {}))
+        caller_.OnConnected(peer, PeerKind::kNode, now_);
+      for (const Sent sent : std::exchange(sent_, {})) {
+        if (sent.probe || sent.peer != 0) {
+          Reply(sent);
+        } else if (refusal) {
+          now_ < sent.at + 875ms ? sent_.push_back(sent) : Reply(sent, *refusal);
+        }
+      }
+    }
+    return std::ranges::count_if(calls_, [](const TestCall& call) { return call.outcome != Code::kOk; });
+  }
+};
+
+TEST_F(SavingsTest, AQuietClientSavesOnlyAFewHedges) {
+  ASSERT_EQ(HedgesOf(5000, 1ms, 500ms), 0);
+  EXPECT_THAT(HedgesOf(30, 100ms, 400ms), AllOf(Ge(4), Le(6)));
+}
+
+TEST_F(SavingsTest, AfterSlownessHasSpentTheBudgetABrokenRouterStillCostsNoCall) {
+  for (const std::optional<Code> refusal : {std::optional(Code::kDeadlineExceeded), std::optional<Code>()}) {
+    HedgesOf(1000, 1ms, 500ms);
+    HedgesOf(10, 100ms, 400ms);
+    ASSERT_EQ(HedgesOf(1, 200ms, 300ms), 0);
+    EXPECT_EQ(FailuresWithABrokenRouter(500ms, refusal), 0);
+  }
+}
+
+TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatIsCutOffFromTheShards) {
+  for (const Duration gap : {1000ms, 500ms, 100ms})
+    EXPECT_EQ(FailuresWithABrokenRouter(gap, Code::kDeadlineExceeded), 0);
+}
+
+TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatAnswersOnlyProbes) {
+  for (const Duration gap : {1000ms, 500ms, 100ms})
+    EXPECT_EQ(FailuresWithABrokenRouter(gap, std::nullopt), 0);
+}
+
+TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatRefusesLateForOverload) {
+  EXPECT_EQ(FailuresWithABrokenRouter(1s, Code::kOverloaded), 0);
+}
+
+TEST_F(SavingsTest, AClientThatSpentAllWhenBusyCanSoonHedgeWhenQuiet) {
+  UseUpTheBudget();
+  ASSERT_EQ(HedgesOf(1, 200ms, 0ms), 0);
+  HedgesOf(40, 1ms, 500ms);
+  EXPECT_EQ(HedgesOf(1, 200ms, 0ms), 1);
+}
+
+class UndefendedCallerTest : public HedgedCallerTest {
+ protected:
+  UndefendedCallerTest() : HedgedCallerTest(/*defences=*/false) {}
+};
+
+TEST_F(UndefendedCallerTest, KeepsToASilentPeer) {
+  Start();
+  Wait(50ms);
+  Start();
+  EXPECT_THAT(Destinations(), ElementsAre(0, 0));
+}
+
+}  // namespace
+}  // namespace sheaf

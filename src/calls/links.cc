@@ -1,0 +1,127 @@
+#include "calls/links.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "model/read_messages.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kDialTimeout = 5s;
+
+}  // namespace
+
+Links::Links(EventLoop& loop, Owner& owner, Security security, bool defences,
+             HedgedCaller::Counters& counters)
+    : loop_(loop), owner_(owner), security_(std::move(security)), caller_(*this, defences, counters) {}
+
+Links::~Links() {
+  for (Link& link : links_) Hang(link);
+}
+
+void Links::Keep(const std::vector<Peer>& peers, Wanted wanted) {
+  links_.resize(peers.size());
+  std::vector<bool> kept(peers.size());
+  for (const PeerId peer : wanted.all) kept[peer] = true;
+  for (const PeerId peer : wanted.some) kept[peer] = true;
+  for (PeerId peer = 0; peer < peers.size(); ++peer) {
+    Link& link = links_[peer];
+    if (kept[peer] ? link.peer.info.address == peers[peer].info.address : link.peer.info.address.empty())
+      continue;
+    Hang(link);
+    link = {.peer = kept[peer] ? peers[peer] : Peer(), .backoff = Backoff()};
+    caller_.OnDisconnected(peer, Error(Code::kUnavailable, peers[peer].info.name, " has moved"), Now());
+  }
+  wanted_ = std::move(wanted);
+  for (const PeerId peer : wanted_.all) Dial(peer);
+  DialAsNeeded();
+}
+
+bool Links::any_connected() const { return std::ranges::any_of(links_, &Link::ready); }
+
+bool Links::settled() const {
+  return std::ranges::none_of(
+      links_, [](const Link& link) { return link.connection && !link.ready && !link.backoff.failing(); });
+}
+
+void Links::DialAsNeeded() {
+  size_t promising = 0;
+  for (const PeerId peer : wanted_.some) {
+    if (promising >= wanted_.enough) return;
+    Dial(peer);
+    const Link& link = links_[peer];
+    if (link.ready ? caller_.IsUsable(peer, Now()) : link.connection && !link.slow && !link.backoff.failing())
+      ++promising;
+  }
+}
+
+// Unless it is connected, on its way, or being left alone.
+void Links::Dial(PeerId peer) {
+  Link& link = links_[peer];
+  if (link.connection || link.waiting) return;
+  Connection::Handlers handlers;
+  handlers.on_frame = [this, peer](Connection&, Frame frame) {
+    pacer_.NoteWork(loop_.turn_began());
+    const bool is_broken = frame.health != Health::kServing && frame.health != Health::kOverloaded;
+    caller_.OnReply(peer, std::move(frame), Now());
+    if (is_broken) DialAsNeeded();
+    owner_.OnCallerNews();
+  };
+  handlers.on_close = [this, peer](const Status& why) { OnFailure(peer, why); };
+  handlers.on_open = [this, peer](Connection&) { OnOpen(peer); };
+  handlers.pacer = &pacer_;
+  const Role role = link.peer.kind == PeerKind::kRouter ? Role::kRouter : Role::kShard;
+  auto dialled = Connection::Dial(loop_, link.peer.info.address, security_, std::move(handlers),
+                                  {.expected = AnyOf(role), .purpose = kShardCall});
+  if (!dialled.ok()) {
+    last_error_ = dialled.status().Within(link.peer.info.name);
+    return Reconnect(peer);
+  }
+  link.connection = *std::move(dialled);
+  link.timer = loop_.After(HedgedCaller::kSilence, [this, peer] {
+    links_[peer].slow = true;
+    links_[peer].timer =
+        loop_.After(kDialTimeout, [this, peer] { OnFailure(peer, Error(Code::kUnavailable, "no answer")); });
+    DialAsNeeded();
+  });
+}
+
+void Links::OnOpen(PeerId peer) {
+  Link& link = links_[peer];
+  loop_.Cancel(link.timer);
+  link.ready = true;
+  link.backoff.Reset();
+  caller_.OnConnected(peer, link.peer.kind, Now());
+  owner_.OnCallerNews();
+}
+
+void Links::OnFailure(PeerId peer, const Status& why) {
+  last_error_ = why.Within(links_[peer].peer.info.name);
+  Reconnect(peer);
+  caller_.OnDisconnected(peer, last_error_, Now());
+  DialAsNeeded();
+  owner_.OnCallerNews();
+}
+
+void Links::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
+  links_[peer].connection->Send(kShardCall, attempt, payload);
+}
+
+void Links::Reconnect(PeerId peer) {
+  Link& link = links_[peer];
+  Hang(link);
+  link.waiting = true;
+  link.timer = loop_.After(link.backoff.Next(random_), [this, peer] {
+    links_[peer].waiting = false;
+    std::ranges::count(wanted_.all, peer) > 0 ? Dial(peer) : DialAsNeeded();
+  });
+}
+
+void Links::Hang(Link& link) {
+  loop_.Cancel(link.timer);
+  if (link.connection) std::exchange(link.connection, nullptr)->Close();
+  link.ready = link.slow = false;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,82 @@
+// One thread's connections to its peers, kept open ahead of need, under a HedgedCaller.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/random.h"
+#include "calls/hedged_caller.h"
+#include "net/backoff.h"
+#include "net/connection.h"
+#include "net/handshake_pacer.h"
+
+namespace sheaf {
+
+// A link counts as connected only once the peer has said hello, since the kernel accepts connections for a
+// paused process too. Used on its loop only.
+class Links final : private HedgedCaller::Transport {
+ public:
+  class Owner {
+   public:
+    // The caller has been told something, so calls may have ended and its next tick moved.
+    virtual void OnCallerNews() = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  // Whom to be connected to.
+  struct Wanted {
+    std::vector<PeerId> all;
+    std::vector<PeerId> some;  // in order, until `enough` of them are usable
+    size_t enough = 0;
+  };
+
+  Links(EventLoop& loop, Owner& owner, Security security, bool defences, HedgedCaller::Counters& counters);
+  Links(const Links&) = delete;
+  Links& operator=(const Links&) = delete;
+  ~Links();
+
+  // Drops the others.
+  void Keep(const std::vector<Peer>& peers, Wanted wanted);
+  // Looks for more of Wanted::some, in place of those that have turned out to be broken.
+  void DialAsNeeded();
+
+  HedgedCaller& caller() { return caller_; }
+
+  bool any_connected() const;
+  // Whether every link has had its first try.
+  bool settled() const;
+  const Status& last_error() const { return last_error_; }
+
+ private:
+  struct Link {
+    Peer peer;  // with no address if it is not wanted
+    std::shared_ptr<Connection> connection;
+    bool ready = false;
+    bool slow = false;     // it has been dialling for so long that another should be tried too
+    bool waiting = false;  // to dial again
+    Backoff backoff;
+    EventLoop::Timer timer;
+  };
+
+  void Send(PeerId peer, uint64_t attempt, const Payload& payload) override;
+  void Reconnect(PeerId peer) override;
+
+  void Dial(PeerId peer);
+  void OnOpen(PeerId peer);
+  void OnFailure(PeerId peer, const Status& why);
+  void Hang(Link& link);
+
+  EventLoop& loop_;
+  Owner& owner_;
+  const Security security_;
+  HedgedCaller caller_;
+  HandshakePacer pacer_{loop_};
+  std::vector<Link> links_;  // by PeerId
+  Wanted wanted_;
+  Status last_error_;
+  Random random_{RandomSeed()};
+};
+
+}  // namespace sheaf

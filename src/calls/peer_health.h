@@ -1,0 +1,60 @@
+// What a caller believes about one connected peer.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/clock.h"
+#include "model/identity.h"
+
+namespace sheaf {
+
+// A peer is trusted while it says that it is serving and answers promptly. Otherwise it is probed until it
+// does both again. Probes grow rarer until a real call succeeds, since a peer may answer them and still fail.
+class PeerHealth {
+ public:
+  void OnWord(Health word, Time now) {
+    said_ = word;
+    heard_at_ = now;
+  }
+  // It was late with a call, or failed one.
+  void OnLapse(Time now) {
+    if (!std::exchange(suspect_, true)) PutOffProbe(now);
+  }
+  void OnPromptCall() {
+    suspect_ = false;
+    if (said_ == Health::kServing) doublings_ = 0;
+  }
+  void OnPromptProbe() { suspect_ = false; }
+
+  // Whether to send one now.
+  bool TakeProbe(Time now) {
+    if (now < probe_at_) return false;
+    PutOffProbe(now);
+    return true;
+  }
+
+  bool trusted() const { return !suspect_ && said_ == Health::kServing; }
+  bool says_broken() const { return said_ != Health::kServing && said_ != Health::kOverloaded; }
+  // Then its silence is a queue, and leaving it would only lengthen the others'.
+  bool SaysOverloaded(Time now) const { return said_ == Health::kOverloaded && now - heard_at_ < kWordLasts; }
+  Time heard_at() const { return heard_at_; }
+
+ private:
+  static constexpr Duration kFirstProbeInterval = 10ms;
+  static constexpr int kMostDoublings = 9;
+  static constexpr Duration kWordLasts = 1s;
+
+  void PutOffProbe(Time now) {
+    probe_at_ = now + (kFirstProbeInterval * (1 << doublings_));
+    doublings_ = std::min(doublings_ + 1, kMostDoublings);
+  }
+
+  Health said_ = Health::kServing;
+  bool suspect_ = false;
+  int doublings_ = 0;
+  Time heard_at_;
+  Time probe_at_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,1 @@
+sheaf_library(engine DEPS sheaf_batch sheaf_config)

@@ -1,0 +1,188 @@
+#include "engine/batch_runner.h"
+
+#include <algorithm>
+#include <new>
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kAskForViewInterval = 20ms;
+constexpr Duration kLongestWaitForVersion = 1s;
+constexpr size_t kMaxParkedIds = size_t{8} << 20;
+constexpr size_t kParkedOverheadIds = 100;
+
+Time StopWaitingAt(const PendingLookup& lookup) {
+  return std::min(lookup.deadline, lookup.arrived + kLongestWaitForVersion);
+}
+
+uint16_t FlagsOf(const PendingLookup& lookup) {
+  return (lookup.if_current ? ShardCallHeader::kIfCurrent : 0) |
+         (lookup.request.allow_partial ? ShardCallHeader::kAllowPartial : 0);
+}
+
+}  // namespace
+
+BatchRunner::~BatchRunner() {
+  for (PendingBatch& batch : batches_) StartAgain(batch, 0);
+  for (const PendingLookup& lookup : again_) lookup.Cancel();
+  for (const PendingLookup& lookup : parked_) lookup.Cancel();
+  for (const PendingBatch::Answered& answered : answered_) answered.lookup.Cancel();
+}
+
+void BatchRunner::SetRoutes(std::shared_ptr<const Routes> routes, Time now) {
+  routes_ = std::move(routes);
+  paths_.SetRoutes(routes_);
+  batches_.remove_if([&](PendingBatch& batch) {
+    const bool retired = !routes_->outage.ok() || !routes_->Find(batch.version().manifest().id());
+    if (retired) StartAgain(batch, 0);
+    return retired;
+  });
+  parked_ids_ = 0;
+  Start(std::exchange(parked_, {}), now);
+}
+
+void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
+  Batches fresh;
+  for (PendingLookup& lookup : lookups) {
+    const VersionPtr version =
+        lookup.exact.number != 0 ? routes_->Find(lookup.exact) : routes_->Pin(lookup.request.min_version);
+    if (!routes_->outage.ok()) {
+      Answer(std::move(lookup), FailedAnswer(routes_->outage));
+    } else if (lookup.cancelled()) {
+      AnswerPtr answer = CancelledAnswer(lookup);
+      Answer(std::move(lookup), std::move(answer));
+    } else if (!version) {
+      Park(std::move(lookup), now);
+    } else if (now >= lookup.deadline) {
+      Answer(std::move(lookup),
+             FailedAnswer({Code::kDeadlineExceeded, "the deadline passed before the lookup could start"}));
+    } else {
+      const uint16_t flags = FlagsOf(lookup);
+      auto batch = std::ranges::find_if(fresh, [&](const PendingBatch& open) {
+        return &open.version() == version.get() && open.flags() == flags;
+      });
+      const bool is_first = batch == fresh.end();
+      if (is_first) {
+        const bool cached = version->manifest().id() == routes_->warm && !lookup.fills_cache;
+        batch = fresh.emplace(fresh.end(), caller_, version, cached ? routes_->cache : nullptr, flags);
+      }
+      if (batch->Add(std::move(lookup)) && is_first) host_.Sample(batch->last_added(), *version, now);
+    }
+  }
+  for (PendingBatch& batch : fresh) Launch(batch, now);
+  fresh.remove_if([](const PendingBatch& batch) { return batch.empty(); });
+  batches_.splice(batches_.end(), fresh);
+}
+
+void BatchRunner::Launch(PendingBatch& batch, Time now) {
+  try {
+    batch.Plan(paths_, batches_made_++, now);
+    batch.StartCalls(now, 0ns);
+  } catch (const std::bad_alloc&) {
+    for (PendingLookup& lookup : batch.TakeLookups())
+      Answer(std::move(lookup), FailedAnswer({Code::kNoSpace, "out of memory"}));
+  }
+}
+
+void BatchRunner::ReviewAll(Time now) {
+  for (PendingBatch& batch : batches_) Review(batch, now);
+  review_parked_at_ = now;
+}
+
+void BatchRunner::Advance(Time now) {
+  do {
+    if (!again_.empty()) Start(std::exchange(again_, {}), now);
+    for (auto batch = batches_.begin(); batch != batches_.end();) {
+      if (!batch->empty() && (batch->has_news() || now >= batch->review_at())) Review(*batch, now);
+      batch = batch->empty() ? batches_.erase(batch) : std::next(batch);
+    }
+  } while (!again_.empty());
+  if (!parked_.empty() && now >= review_parked_at_) ReviewParked(now);
+  HandOver(now);
+}
+
+void BatchRunner::Review(PendingBatch& batch, Time now) {
+  const PendingBatch::Newer& newer = batch.newer();
+  if (newer.number > routes_->versions.back()->number())
+    host_.OnNewer((*routes_->peers)[newer.teller].info.address, newer.required);
+  if (newer.required) return StartAgain(batch, newer.number);
+  if (batch.lacks_a_shard()) paths_.LeaveLane(batch.lane());
+  // Perhaps the replicas have moved, or the version has retired.
+  if (now - batch.started() >= kAskForViewInterval || batch.lacks_a_shard()) host_.OnSlowCalls();
+  batch.Settle(now, answered_);
+  if (batch.empty()) return;
+  if (batch.awaits_a_router() && paths_.ShouldLeaveRouters(now)) return StartAgain(batch, 0);
+  batch.StartCalls(now, 0ns);
+}
+
+void BatchRunner::StartAgain(PendingBatch& batch, uint64_t min_version) {
+  for (PendingLookup& lookup : batch.TakeLookups()) {
+    lookup.request.min_version = std::max(lookup.request.min_version, min_version);
+    again_.push_back(std::move(lookup));
+  }
+}
+
+void BatchRunner::HandOver(Time now) {
+  size_t late_bytes = 0;
+  for (auto& [lookup, answer] : answered_) {
+    released_bytes_ += lookup.admitted_bytes;
+    if (lookup.IsNearlyOutOfTime(now)) late_bytes += lookup.admitted_bytes;
+    lookup.done(std::move(answer));
+  }
+  answered_.clear();
+  // Only now, so that a slow callback counts as load.
+  if (released_bytes_ > 0) host_.Release(std::exchange(released_bytes_, 0), late_bytes);
+}
+
+Time BatchRunner::next_tick() const {
+  Time next = parked_.empty() ? kNever : review_parked_at_;
+  for (const PendingBatch& batch : batches_) next = std::min(next, batch.review_at());
+  return next;
+}
+
+// Parking
+
+void BatchRunner::Park(PendingLookup lookup, Time now) {
+  released_bytes_ += std::exchange(lookup.admitted_bytes, 0);
+  const VersionPtr newest = routes_->Newest();
+  const bool hopeless =
+      newest && std::max(lookup.exact.number, lookup.request.min_version) <= newest->number();
+  if (hopeless || parked_ids_ > kMaxParkedIds) {
+    AnswerPtr answer = FailedAnswer(NoSuchVersion(lookup));
+    return Answer(std::move(lookup), std::move(answer));
+  }
+  review_parked_at_ = parked_.empty() ? now : std::min(review_parked_at_, StopWaitingAt(lookup));
+  parked_ids_ += lookup.request.ids.size() + kParkedOverheadIds;
+  parked_.push_back(std::move(lookup));
+}
+
+void BatchRunner::ReviewParked(Time now) {
+  host_.SeekVersion();
+  review_parked_at_ = now + kAskForViewInterval;
+  for (PendingLookup& lookup : std::exchange(parked_, {})) {
+    if (now < StopWaitingAt(lookup) && !lookup.cancelled()) {
+      review_parked_at_ = std::min(review_parked_at_, StopWaitingAt(lookup));
+      parked_.push_back(std::move(lookup));
+      continue;
+    }
+    parked_ids_ -= lookup.request.ids.size() + kParkedOverheadIds;
+    AnswerPtr answer = lookup.cancelled() ? CancelledAnswer(lookup) : FailedAnswer(NoSuchVersion(lookup));
+    Answer(std::move(lookup), std::move(answer));
+  }
+}
+
+Status BatchRunner::NoSuchVersion(const PendingLookup& lookup) const {
+  if (routes_->versions.empty()) return {Code::kVersionUnavailable, "no version has been published"};
+  const uint64_t newest = routes_->versions.back()->number();
+  const uint64_t wanted =
+      lookup.exact.number != 0 ? lookup.exact.number : std::max(lookup.request.min_version, newest);
+  if (std::ranges::count(routes_->reused, wanted) > 0) {
+    return Error(Code::kVersionUnavailable, "the number ", wanted,
+                 " has been given to two different versions, as happens when a cluster is restored; see "
+                 "sheaf recover --next-version");
+  }
+  return Error(Code::kVersionUnavailable, "version ", wanted,
+               wanted <= newest ? " is retired" : " is not published", "; the newest is ", newest);
+}
+
+}  // namespace sheaf

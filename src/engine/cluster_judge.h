@@ -1,0 +1,52 @@
+// Which cluster a reader belongs to, and whether that still exists. It owns no socket, thread or clock.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "model/view.h"
+
+namespace sheaf {
+
+// What kind of server an address was given as.
+enum class Source : uint8_t { kNode, kRouter, kController };
+
+// Gathers the first views of a reader that is not yet bound to a cluster.
+class FirstViews {
+ public:
+  void Add(const std::string& address, Source source, View view);
+  bool empty() const { return offers_.empty(); }
+  // Empties it, and gives the newest. Routers may have outlived their cluster, so they count only if nobody
+  // else has answered. It is an error if those that count disagree.
+  Result<View> Decide();
+
+ private:
+  struct Offer {
+    Source source;
+    View view;
+  };
+
+  std::map<std::string, Offer> offers_;
+};
+
+// The answers to one round of asking every address that a bound reader knows.
+class RollCall {
+ public:
+  void OnOwn() { any_own_ = true; }
+  void OnStranger(Source source, const ClusterId& cluster);
+
+  // Not ok if no server of the reader's cluster answered, and servers of another did.
+  Status Outage(const ClusterId& own) const;
+  // The cluster that was made anew in place of `own`, if that is gone, and shard nodes and controllers agree.
+  std::optional<ClusterId> Successor(const ClusterId& own, bool has_controllers) const;
+
+ private:
+  bool any_own_ = false;
+  std::optional<ClusterId> stranger_;
+  bool strangers_disagree_ = false;
+  bool stranger_has_node_ = false;
+  bool stranger_has_controller_ = false;
+};
+
+}  // namespace sheaf

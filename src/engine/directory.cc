@@ -1,0 +1,327 @@
+#include "engine/directory.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kPanelSize = 5;
+constexpr size_t kRouterPanelSize = 2;
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kRouterPollInterval = 250ms;
+constexpr Duration kClientPollInterval = 2s;  // replies tell a client of new versions
+constexpr Duration kSearchInterval = 50ms;
+constexpr Duration kRefreshInterval = 10ms;
+constexpr Duration kClientRefreshInterval = 250ms;  // thousands may meet the same slow shard
+constexpr Duration kLongestFetchDelay = 100ms;
+constexpr Duration kWaitForStragglers = 200ms;
+constexpr Duration kCutOffAfter = 1s;
+constexpr Duration kRollCallTime = 500ms;
+constexpr Duration kRollCallInterval = 1s;
+constexpr int kPollsPerFavourite = 8;  // one that is cut off from the rest would never have news
+// Going through the nodes costs a connection to each, and at a cut-over the news is usually on its way.
+constexpr size_t kSeeksBeforeSweeping = 5;
+constexpr size_t kSeeksPerSweep = 40;  // in a large cluster
+
+bool Has(const std::vector<std::string>& addresses, const std::string& address) {
+  return std::ranges::find(addresses, address) != addresses.end();
+}
+
+}  // namespace
+
+Directory::Directory(Listener& listener, std::unique_ptr<EventLoop> loop, ClusterConfig config,
+                     Security security, bool in_router)
+    : listener_(listener),
+      config_(std::move(config)),
+      security_(std::move(security)),
+      in_router_(in_router),
+      usual_source_(config_.path == LookupPath::kDirect ? Source::kNode : Source::kRouter),
+      loop_(std::move(loop)),
+      rpc_(*loop_, security_, {.on_refusal = [this](const std::string& address, const Refusal& refusal) {
+        if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer.cluster);
+      }}) {
+  security_.identity().BindToFirstAnswer(false);
+}
+
+void Directory::Start() {
+  loop_->Post([this] { Poll(); });
+}
+
+std::shared_ptr<const View> Directory::view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+Status Directory::outage() const {
+  const std::lock_guard lock(mutex_);
+  return outage_;
+}
+
+bool Directory::IsCutOff(Time now) const { return now - node_answered_at_.load() > kCutOffAfter; }
+
+Status Directory::Sync(Duration timeout) {
+  if (config_.seeds.empty() && config_.routers.empty()) {
+    return Error(Code::kInvalidArgument, "the configuration names no seeds and no routers");
+  }
+  const Time deadline = Now() + timeout;
+  uint64_t answers_before = 0;
+  loop_->Call([&] {
+    answers_before = answers_;
+    AskSeveral();
+  });
+  std::unique_lock lock(mutex_);
+  const auto denied = [&] { return asking_.empty() && last_error_.code() == Code::kPermissionDenied; };
+  const bool had_view = view_ != nullptr;
+  changed_.wait_until(lock, deadline, [&] { return answers_ > answers_before || denied() || !outage_.ok(); });
+  if (had_view)
+    changed_.wait_until(lock, std::min(deadline, Now() + kWaitForStragglers),
+                        [&] { return asking_.empty(); });
+  if (view_) return outage_;
+  if (denied()) return last_error_;
+  return Error(Code::kUnavailable, "cannot reach the cluster", last_error_.ok() ? "" : ": ",
+               last_error_.message());
+}
+
+void Directory::Refresh() {
+  if (refresh_wanted_.exchange(true)) return;
+  loop_->Post([this] {
+    AskSeveral();
+    loop_->After(in_router_ ? kRefreshInterval : kClientRefreshInterval, [this] { refresh_wanted_ = false; });
+  });
+}
+
+void Directory::OnNewer(const std::string& address, bool awaited) {
+  if (awaited) {
+    loop_->Post([this, address] { Ask(address); });
+    return;
+  }
+  if (fetch_wanted_.exchange(true)) return;
+  loop_->Post([this, address] {
+    // The favourite is connected already, and is nearly always as new.
+    const Duration delay = in_router_ ? 0ns : Duration(random_.Below(kLongestFetchDelay.count()));
+    loop_->After(delay, [this, address, known = view_] {
+      if (view_ == known) Ask(in_router_ || favourite_.empty() ? address : favourite_);
+      loop_->After(in_router_ ? kRefreshInterval : kLongestFetchDelay, [this, address, known] {
+        if (view_ == known) Ask(address);
+        fetch_wanted_ = false;
+      });
+    });
+  });
+}
+
+void Directory::Seek() {
+  if (seek_wanted_.exchange(true)) return;
+  loop_->Post([this] {
+    AskSeveral();
+    if (++seeks_without_news_ > kSeeksBeforeSweeping && is_bound()) AskNextNodes();
+    loop_->After(kRefreshInterval, [this] { seek_wanted_ = false; });
+  });
+}
+
+void Directory::TellARouter(uint16_t type, Bytes message) {
+  loop_->Post([this, type, message = std::move(message)] {
+    if (!view_) return;
+    const bool has_one = !favourite_.empty() && SourceAt(favourite_) == Source::kRouter;
+    if (!has_one && view_->routers.empty()) return;
+    const std::string& address =
+        has_one ? favourite_ : view_->routers[next_node_ % view_->routers.size()].address;
+    rpc_.Call(address, type, message, kCallTimeout, [](const Result<Bytes>&) {});
+  });
+}
+
+// Asking
+
+Source Directory::SourceAt(const std::string& address) const {
+  if (Has(config_.controllers, address)) return Source::kController;
+  const bool listed = view_ && std::ranges::count(view_->routers, address, &NodeInfo::address) > 0;
+  return listed || Has(config_.routers, address) ? Source::kRouter : Source::kNode;
+}
+
+// Where a view may be had. Only when asking `widely` do sources of other kinds count.
+std::vector<std::string> Directory::Candidates(bool widely) const {
+  std::vector<std::string> addresses;
+  const auto add = [&](const std::vector<std::string>& configured, std::vector<NodeInfo> View::* listed) {
+    if (!is_bound() || widely) addresses.insert(addresses.end(), configured.begin(), configured.end());
+    if (!view_) return;
+    for (const NodeInfo& node : (*view_).*listed) addresses.push_back(node.address);
+  };
+  if (widely || usual_source_ == Source::kNode) add(config_.seeds, &View::nodes);
+  if (widely || usual_source_ == Source::kRouter) add(config_.routers, &View::routers);
+  return addresses;
+}
+
+void Directory::Poll() {
+  if (favourite_.empty() || !is_bound() || asking_.contains(favourite_)) {
+    favourite_.clear();
+    AskSeveral();
+  } else {
+    Ask(favourite_);
+  }
+  if (++polls_ % kPollsPerFavourite == 0 && is_bound()) {
+    if (const std::vector<std::string> others = Candidates(false); !others.empty())
+      Ask(favourite_ = others[random_.Below(others.size())]);
+  }
+  const Duration usual = in_router_ ? kRouterPollInterval : kClientPollInterval;
+  loop_->After(view_ ? usual : kSearchInterval, [this] { Poll(); });
+}
+
+void Directory::AskSeveral() {
+  const auto ask_some = [&](std::vector<std::string> candidates, size_t count) {
+    while (count > 0 && !candidates.empty()) {
+      std::swap(candidates[random_.Below(candidates.size())], candidates.back());
+      count -= asking_.contains(candidates.back()) ? 0 : 1;
+      Ask(candidates.back());
+      candidates.pop_back();
+    }
+  };
+  const bool in_trouble = favourite_.empty() && polls_ > 0;
+  const size_t size = usual_source_ == Source::kRouter ? kRouterPanelSize : kPanelSize;
+  const std::vector<std::string> panel = std::exchange(panel_, {});
+  for (const std::string& address : panel) Ask(address);
+  ask_some(Candidates(false), size - std::min(size, panel.size()));
+  // Only shard nodes can be trusted to say which cluster this is.
+  if (!is_bound() && usual_source_ == Source::kRouter) ask_some(config_.seeds, kRouterPanelSize);
+  if (in_trouble || asking_.empty()) ask_some(Candidates(true), kPanelSize);
+  if (in_trouble && in_router_ && IsCutOff(Now())) ask_some(config_.controllers, kPanelSize);
+}
+
+void Directory::AskNextNodes() {
+  const std::shared_ptr<const View> view = view_;
+  const size_t nodes = view->nodes.size();
+  const size_t count = std::min(nodes, std::max(kPanelSize, nodes / kSeeksPerSweep));
+  for (size_t i = 0; i < count; ++i) Ask(view->nodes[next_node_++ % nodes].address);
+}
+
+void Directory::Ask(const std::string& address) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!asking_.insert(address).second) return;
+  }
+  std::erase(panel_, address);  // it regains its place by answering
+  rpc_.CallMessage<GetViewReply>(
+      address, kGetView, is_bound() ? GetViewRequest::Knowing(*view_) : GetViewRequest(), kCallTimeout,
+      [this, address](Result<GetViewReply> reply) { OnReply(address, std::move(reply)); });
+}
+
+// Answers
+
+void Directory::OnReply(const std::string& address, Result<GetViewReply> reply) {
+  Status status = reply.status();
+  if (status.ok() && reply->view)
+    status = Consider(address, std::move(reply->view).value_or(View())).Within(address);
+  if (status.ok() && !view_ && first_views_.empty())
+    status = Error(Code::kUnavailable, address, " has not joined a cluster yet");
+  Remember(address, status.ok());
+  {
+    const std::lock_guard lock(mutex_);
+    asking_.erase(address);
+    if (status.ok() && first_views_.empty()) ++answers_;
+    if (!status.ok()) last_error_ = status;
+    changed_.notify_all();
+  }
+  if (asking_.empty() && !first_views_.empty()) DecideFirstViews();
+}
+
+void Directory::Remember(const std::string& address, bool answered) {
+  const Source source = SourceAt(address);
+  // Another router is no witness: it may have outlived the cluster too, or be this very process.
+  if (answered && source != Source::kRouter) {
+    if (roll_call_) roll_call_->OnOwn();
+    SetOutage({});
+  }
+  if (answered && (source != Source::kRouter || !in_router_)) own_answered_at_ = Now();
+  if (answered && source == Source::kNode) node_answered_at_ = Now();
+
+  const bool has_no_routers = view_ && view_->routers.empty() && config_.routers.empty();
+  if (answered && (source == usual_source_ || (source == Source::kNode && has_no_routers))) {
+    if (favourite_.empty()) favourite_ = address;
+    panel_.push_back(address);
+    if (panel_.size() > (source == Source::kRouter ? kRouterPanelSize : kPanelSize))
+      panel_.erase(panel_.begin());
+  } else if (favourite_ == address) {
+    favourite_.clear();
+  }
+}
+
+Status Directory::Consider(const std::string& address, View view) {
+  SHEAF_TRY(view.Validate());
+  if (is_bound()) {
+    if (view.cluster.empty()) return {};
+    if (view.cluster != view_->cluster) return Error(Code::kUnavailable, "it belongs to another cluster");
+    if (GetViewRequest::Knowing(*view_).IsOlderThan(view)) Adopt(std::move(view));
+  } else if (!view.versions.empty()) {
+    if (first_views_.empty())
+      first_views_timer_ = loop_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
+    first_views_.Add(address, SourceAt(address), std::move(view));
+  } else if (!view_ || view != *view_) {
+    Adopt(std::move(view));
+  }
+  return {};
+}
+
+void Directory::DecideFirstViews() {
+  loop_->Cancel(first_views_timer_);
+  Result<View> view = first_views_.Decide();
+  if (view.ok()) {
+    security_.identity().SetFounding(view->cluster);
+    Adopt(*std::move(view));
+  }
+  const std::lock_guard lock(mutex_);
+  if (view.ok()) ++answers_;
+  if (!view.ok()) last_error_ = view.status();
+  changed_.notify_all();
+}
+
+void Directory::Adopt(View view) {
+  seeks_without_news_ = 0;
+  listener_.OnView(view);
+  const std::lock_guard lock(mutex_);
+  view_ = std::make_shared<const View>(std::move(view));
+}
+
+// Another cluster
+
+void Directory::OnStranger(const std::string& address, const ClusterId& cluster) {
+  const Time now = Now();
+  // One stranger among sound servers is not worth thousands of clients' calling everyone.
+  const bool worried = in_router_ || now - own_answered_at_ > kCutOffAfter;
+  if (!roll_call_ && is_bound() && worried && now >= next_roll_call_) {
+    roll_call_.emplace();
+    loop_->Post([this] {
+      for (const std::string& known : Candidates(true)) Ask(known);
+      if (in_router_) {
+        for (const std::string& controller : config_.controllers) Ask(controller);
+      }
+      loop_->After(kRollCallTime, [this] { FinishRollCall(); });
+    });
+  }
+  if (roll_call_) roll_call_->OnStranger(SourceAt(address), cluster);
+}
+
+void Directory::FinishRollCall() {
+  const RollCall roll_call = std::exchange(roll_call_, std::nullopt).value_or(RollCall());
+  const ClusterId own = security_.identity().cluster();
+  const Status outage = roll_call.Outage(own);
+  // While its own cluster answers, a stranger may stay for long.
+  next_roll_call_ = Now() + (outage.ok() ? 10 * kRollCallInterval : kRollCallInterval);
+  SetOutage(outage);
+  const std::optional<ClusterId> successor = roll_call.Successor(own, !config_.controllers.empty());
+  if (!in_router_ || !successor) return;
+  LogWarning(outage.message(), "; joining it");
+  Adopt({.cluster = successor->founding});
+  security_.identity().SetFounding(successor->founding);
+  SetOutage({});
+  AskSeveral();
+}
+
+void Directory::SetOutage(const Status& outage) {
+  if (outage.ok() && outage_.ok()) return;
+  listener_.OnOutage(outage);
+  const std::lock_guard lock(mutex_);
+  outage_ = outage;
+  changed_.notify_all();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,123 @@
+// Keeps a reader's view of the cluster up to date.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "config/cluster_config.h"
+#include "engine/cluster_judge.h"
+#include "model/read_messages.h"
+#include "net/rpc_client.h"
+
+namespace sheaf {
+
+// It polls one source: a router if it is a client's that may use routers, and otherwise a shard node. It asks
+// several at the start, after a failure and when told to, since any one of them may be behind. A router that
+// reaches no node asks the controllers too.
+//
+// The first views with a version bind it to their cluster, and from then on it takes only newer views of that
+// one. If that cluster is gone, a client says so, and a router joins the one made in its place. All methods
+// may be called from any thread.
+class Directory {
+ public:
+  // Runs on the directory's own thread, before view() or outage() shows the change.
+  class Listener {
+   public:
+    virtual void OnView(const View& view) = 0;
+    // Ok if it has ended.
+    virtual void OnOutage(const Status& outage) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  Directory(Listener& listener, std::unique_ptr<EventLoop> loop, ClusterConfig config, Security security,
+            bool in_router);
+  Directory(const Directory&) = delete;
+  Directory& operator=(const Directory&) = delete;
+  ~Directory() { Stop(); }
+
+  void Start();
+  // No listener call runs afterwards.
+  void Stop() { loop_->Stop(); }
+
+  // Asks several sources, and waits for them: for all of them, or briefly once one has given a view. Fails if
+  // there is still no view at the timeout.
+  Status Sync(Duration timeout);
+  // Asks several sources, unless it just has.
+  void Refresh();
+  // The server at `address` has a newer view. Unless that is `awaited`, thousands of clients may have heard
+  // so at once, and each fetches it after a random delay.
+  void OnNewer(const std::string& address, bool awaited);
+  // For a version that the view lacks; repeat it meanwhile. Like Refresh(), but if that keeps bringing no
+  // news it goes through all the shard nodes, since a leader that stalls may have told only a few.
+  void Seek();
+  // Sends a message that may be lost.
+  void TellARouter(uint16_t type, Bytes message);
+
+  // Null at first.
+  std::shared_ptr<const View> view() const;
+  // Not ok if the cluster is gone.
+  Status outage() const;
+  // Whether no shard node has answered lately.
+  bool IsCutOff(Time now) const;
+
+ private:
+  bool is_bound() const { return view_ && !view_->versions.empty(); }
+  Source SourceAt(const std::string& address) const;
+  std::vector<std::string> Candidates(bool widely) const;
+  void Poll();
+  void AskSeveral();
+  void AskNextNodes();
+  void Ask(const std::string& address);
+  void OnReply(const std::string& address, Result<GetViewReply> reply);
+  void Remember(const std::string& address, bool answered);
+  Status Consider(const std::string& address, View view);
+  void DecideFirstViews();
+  void Adopt(View view);
+  void OnStranger(const std::string& address, const ClusterId& cluster);
+  void FinishRollCall();
+  void SetOutage(const Status& outage);
+
+  Listener& listener_;
+  const ClusterConfig config_;
+  const Security security_;
+  const bool in_router_;
+  const Source usual_source_;
+  std::atomic<bool> refresh_wanted_ = false;
+  std::atomic<bool> seek_wanted_ = false;
+  std::atomic<bool> fetch_wanted_ = false;
+  std::atomic<Time> node_answered_at_{};
+
+  // The loop's thread only.
+  Random random_{RandomSeed()};
+  std::string favourite_;           // empty after it failed
+  std::vector<std::string> panel_;  // asked together; kept while they answer, to keep their connections
+  int polls_ = 0;
+  size_t seeks_without_news_ = 0;
+  size_t next_node_ = random_.Next();
+  FirstViews first_views_;
+  EventLoop::Timer first_views_timer_;
+  std::optional<RollCall> roll_call_;
+  Time next_roll_call_;
+  Time own_answered_at_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::shared_ptr<const View> view_;  // guarded by mutex_; written by the loop's thread
+  Status outage_;                     // the same
+  std::set<std::string> asking_;      // the same
+  uint64_t answers_ = 0;              // the same
+  Status last_error_;                 // the same
+
+  std::unique_ptr<EventLoop> loop_;
+  RpcClient rpc_;
+};
+
+}  // namespace sheaf

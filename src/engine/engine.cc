@@ -1,0 +1,257 @@
+#include "engine/engine.h"
+
+#include <algorithm>
+#include <system_error>
+#include <thread>
+
+#include "base/log.h"
+#include "base/thread.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kOverloadMemory = 100ms;
+
+size_t MeanRowBytes(const Manifest& manifest) {
+  size_t total = 0;
+  for (const TableEntry& table : manifest.tables) total += table.shape.row_bytes();
+  return total / std::max<size_t>(manifest.tables.size(), 1);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Engine>> Engine::Start(EngineOptions options, const Security& security) {
+  if (!options.router_name.empty()) options.cluster.path = LookupPath::kDirect;
+  try {
+    std::unique_ptr<Engine> engine(new Engine(std::move(options)));
+    SHEAF_TRY(engine->StartThreads(security));
+    return engine;
+  } catch (const std::system_error& error) {
+    return Error(Code::kNoSpace, "cannot start a thread: ", error.what());
+  } catch (const std::bad_alloc&) {
+    return Error(Code::kNoSpace, "out of memory");
+  }
+}
+
+Engine::Engine(EngineOptions options)
+    : options_(std::move(options)),
+      call_counters_{
+          .calls = Counter(&GetCounter("sheaf_engine_calls_total", "Calls made, not counting hedges.")),
+          .hedges = Counter(&GetCounter("sheaf_engine_hedges_total", "Hedges of those calls."))},
+      route_maker_(options_.router_name, options_.cluster.routers, RandomSeed()),
+      queue_(options_.threads) {}
+
+Status Engine::StartThreads(const Security& security) {
+  for (size_t thread = 0; std::cmp_less(thread, options_.threads); ++thread) {
+    SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start(Cat("sheaf-engine-", thread)));
+    if (!options_.cpus.empty()) {
+      loop->Call([&] {
+        const Status pinned = PinThread(std::span(options_.cpus).subspan(thread % options_.cpus.size(), 1));
+        if (!pinned.ok()) LogWarning(pinned);
+      });
+    }
+    const Worker::Options options{.paths = {.path = options_.cluster.path,
+                                            .zone = options_.cluster.zone,
+                                            .thread = thread,
+                                            .all_lanes = is_router() || options_.threads > 1},
+                                  .security = security,
+                                  .defences = options_.defences,
+                                  .counters = call_counters_};
+    workers_.push_back(std::make_unique<Worker>(static_cast<Worker::Host&>(*this), std::move(loop), options));
+  }
+  keeper_ = std::make_unique<CacheKeeper>(
+      static_cast<CacheKeeper::Host&>(*this),
+      CacheKeeper::Options{.in_router = is_router(), .cache_bytes = options_.cluster.cache_bytes});
+  SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("sheaf-view"));
+  directory_ = std::make_unique<Directory>(static_cast<Directory::Listener&>(*this), std::move(loop),
+                                           options_.cluster, security, is_router());
+  directory_->Start();
+  return {};
+}
+
+Engine::~Engine() {
+  std::vector<PendingLookup> queued;
+  {
+    const std::lock_guard lock(queue_mutex_);
+    stopping_ = true;
+    queued = queue_.TakeAll();
+  }
+  for (const PendingLookup& lookup : queued) lookup.Cancel();
+  if (directory_) directory_->Stop();
+  for (const auto& worker : workers_) worker->Stop();
+  if (keeper_) keeper_->Stop();
+}
+
+Status Engine::WaitUntilReady(Duration timeout) {
+  const Time deadline = Now() + timeout;
+  SHEAF_TRY(directory_->Sync(timeout));
+  // A paused peer never settles.
+  constexpr Duration kWaitPerNode = 4ms;
+  const bool only_routers = options_.cluster.path == LookupPath::kRouters;
+  const ptrdiff_t nodes =
+      options_.cluster.path == LookupPath::kDirect ? std::ssize(directory_->view()->nodes) : 0;
+  const Time patient_until = std::min(deadline, Now() + 200ms + (kWaitPerNode * nodes));
+  for (const auto& worker : workers_) {
+    for (;; std::this_thread::sleep_for(1ms)) {
+      const auto [settled, any_connected, why] = worker->progress();
+      const Time now = Now();
+      if (!settled && now < patient_until) continue;
+      if (!any_connected && why.code() == Code::kPermissionDenied) return why;
+      if (any_connected || !only_routers) break;
+      if (now >= deadline)
+        return Error(Code::kUnavailable, "no router can be reached", why.ok() ? "" : ": ", why.message());
+    }
+  }
+  return {};
+}
+
+std::vector<EventLoop*> Engine::loops() const {
+  std::vector<EventLoop*> loops;
+  loops.reserve(workers_.size());
+  for (const auto& worker : workers_) loops.push_back(&worker->loop());
+  return loops;
+}
+
+ClientCounters Engine::counters() const {
+  return {.calls = call_counters_.calls.value(),
+          .hedges = call_counters_.hedges.value(),
+          .refused = refused_.value(),
+          .cache_fetched_bytes = keeper_->fetched_bytes()};
+}
+
+// Routes
+
+void Engine::OnView(const View& view) {
+  VersionPtr newest;
+  {
+    const std::lock_guard lock(routes_mutex_);
+    route_maker_.Update(view, routes_);
+    ShareRoutes();
+    newest = routes_.Newest();
+  }
+  if (!newest) return;
+  keeper_->SetNewest(newest);
+  const std::lock_guard lock(queue_mutex_);
+  queue_.SetRowBytes(MeanRowBytes(newest->manifest()));
+}
+
+void Engine::OnOutage(const Status& outage) {
+  const std::lock_guard lock(routes_mutex_);
+  routes_.outage = outage;
+  ShareRoutes();
+}
+
+void Engine::OnWarm(const VersionId& version, std::shared_ptr<const HotCache> cache) {
+  const std::lock_guard lock(routes_mutex_);
+  routes_.warm = version;
+  routes_.cache = std::move(cache);
+  ShareRoutes();
+}
+
+void Engine::ReportTraffic(const Traffic& traffic) {
+  directory_->TellARouter(kReportTraffic, Encode(traffic));
+}
+
+// Each worker gets the routes before any lookup that is submitted after warm_version_ has changed.
+void Engine::ShareRoutes() {
+  const auto shared = std::make_shared<const Routes>(routes_);
+  for (const auto& worker : workers_) worker->SetRoutes(shared);
+  const VersionPtr pinned = shared->Pin(0);
+  warm_version_ = pinned ? pinned->number() : 0;
+}
+
+// Lookups
+
+void Engine::Submit(PendingLookup lookup) {
+  if (lookup.sections.empty()) {
+    if (const Status valid = ValidateRequest(lookup.request); !valid.ok()) return lookup.Fail(valid);
+  }
+  if (lookup.request.cancel.stop_possible()) MakeCancellable(lookup);
+  std::unique_lock lock(queue_mutex_);
+  if (stopping_ || lookup.cancelled()) {
+    lock.unlock();
+    return lookup.Cancel();
+  }
+  if (lookup.fills_cache) {
+    // The keeper has little in flight, and overload is when its cache is needed most.
+    Worker& worker = *workers_[fills_++ % workers_.size()];
+    lock.unlock();
+    return worker.Start({std::move(lookup)});
+  }
+  queue_.Add(std::move(lookup));
+  const std::optional<size_t> own = OwnThread();
+  if (!own) return Decide(std::move(lock));
+  // The rest of this turn of the loop may bring more.
+  if (std::exchange(decision_posted_, true)) return;
+  workers_[*own]->loop().Post([this] {
+    std::unique_lock deciding(queue_mutex_);
+    decision_posted_ = false;
+    Decide(std::move(deciding));
+  });
+}
+
+void Engine::MakeCancellable(PendingLookup& lookup) {
+  // It only posts, so the callback's destructor, which waits for it, waits for no lock that a lookup holds.
+  const auto review = [this] {
+    for (const auto& worker : workers_) worker->ReviewAll();
+    workers_.front()->loop().Post([this] {
+      std::unique_lock lock(queue_mutex_);
+      queue_.ReviewAll();
+      Decide(std::move(lock));
+    });
+  };
+  auto watch = std::make_shared<std::stop_callback<decltype(review)>>(lookup.request.cancel, review);
+  lookup.done = [watch = std::move(watch), done = std::move(lookup.done)](AnswerPtr answer) {
+    done(std::move(answer));
+  };
+}
+
+void Engine::Release(size_t thread, size_t bytes, size_t late_bytes) {
+  std::unique_lock lock(queue_mutex_);
+  queue_.Release(thread, bytes, late_bytes);
+  if (!queue_.empty()) Decide(std::move(lock));
+}
+
+std::optional<size_t> Engine::OwnThread() const {
+  const EventLoop* current = EventLoop::Current();
+  for (size_t thread = 0; current != nullptr && thread < workers_.size(); ++thread) {
+    if (&workers_[thread]->loop() == current) return thread;
+  }
+  return std::nullopt;
+}
+
+void Engine::Decide(std::unique_lock<std::mutex> lock) {
+  const std::optional<size_t> own = OwnThread();
+  const Time now = Now();
+  LookupQueue::Decisions decisions = queue_.Decide(now, own);
+  // An alarm that is overdue is on a thread that has stalled.
+  const bool sets_alarm =
+      decisions.decide_again_at != kNever && (decisions.decide_again_at < alarm_at_ || alarm_at_ < now);
+  if (sets_alarm) alarm_at_ = decisions.decide_again_at;
+  const size_t alarm_thread = own.value_or(queue_.least_loaded_thread());
+  lock.unlock();  // a thread that is woken may take this one's processor
+
+  for (LookupQueue::Dispatch& dispatch : decisions.dispatches)
+    workers_[dispatch.thread]->Start(std::move(dispatch.lookups));
+  EventLoop& loop = workers_[alarm_thread]->loop();
+  if (!decisions.refused.empty()) {
+    refused_.Add(decisions.refused.size());
+    overloaded_until_.store(now + kOverloadMemory, std::memory_order_relaxed);
+    const auto refuse = [refused = std::move(decisions.refused)] {
+      const AnswerPtr overloaded = FailedAnswer({Code::kOverloaded, "too much work is in flight"});
+      for (const PendingLookup& lookup : refused)
+        lookup.cancelled() ? lookup.Cancel() : lookup.done(overloaded);
+    };
+    if (!loop.Post(refuse)) refuse();
+  }
+  if (!sets_alarm) return;
+  loop.Post([this, &loop, when = decisions.decide_again_at] {
+    loop.At(when, [this, when] {
+      std::unique_lock ringing(queue_mutex_);
+      if (alarm_at_ == when) alarm_at_ = kNever;
+      Decide(std::move(ringing));
+    });
+  });
+}
+
+}  // namespace sheaf

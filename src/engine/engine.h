@@ -1,0 +1,103 @@
+// The routing engine. There is one in each client, and one in each router.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "engine/cache_keeper.h"
+#include "engine/directory.h"
+#include "engine/lookup_queue.h"
+#include "engine/route_maker.h"
+#include "engine/worker.h"
+#include "sheaf/client.h"
+
+namespace sheaf {
+
+inline constexpr int kMaxEngineThreads = 256;
+
+struct EngineOptions {
+  ClusterConfig cluster;    // a router's path is ignored
+  std::string router_name;  // if the engine is a router's
+  int threads = 1;
+  std::vector<int> cpus;  // if not empty, thread i runs on cpus[i % size]
+  bool defences = true;
+};
+
+//   Submit() -> LookupQueue -> Worker: BatchRunner -> PendingBatch -> HedgedCaller -> Links -> nodes, routers
+//                               ^ Routes <- Directory (views), CacheKeeper (cache, cut-over)
+//
+// A lookup is answered from the warm version if that meets its min_version, and otherwise from the newest,
+// uncached. The engine keeps no floor: ordering answers is the client's job. All methods may be called from
+// any thread. Destroying it cancels its lookups.
+class Engine final : private Worker::Host, private Directory::Listener, private CacheKeeper::Host {
+ public:
+  // A shortage of threads, descriptors or memory is kNoSpace.
+  static Result<std::unique_ptr<Engine>> Start(EngineOptions options, const Security& security);
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+  ~Engine();
+
+  // Waits for a view, then until each thread has tried each of its peers or `timeout` is nearly over.
+  Status WaitUntilReady(Duration timeout);
+
+  void Submit(PendingLookup lookup) override;
+
+  ClientCounters counters() const;
+  Directory& directory() { return *directory_; }
+  CacheKeeper& cache_keeper() { return *keeper_; }
+  // The version that a lookup with no floor would now get, or 0.
+  uint64_t warm_version() const { return warm_version_; }
+  // Whether a lookup has lately been refused for overload.
+  bool IsOverloaded(Time now) const { return now < overloaded_until_.load(std::memory_order_relaxed); }
+  std::vector<EventLoop*> loops() const;
+
+ private:
+  explicit Engine(EngineOptions options);
+  Status StartThreads(const Security& security);
+  bool is_router() const { return !options_.router_name.empty(); }
+
+  void OnView(const View& view) override;
+  void OnOutage(const Status& outage) override;
+  void OnWarm(const VersionId& version, std::shared_ptr<const HotCache> cache) override;
+  void ReportTraffic(const Traffic& traffic) override;
+  void ShareRoutes();
+
+  void OnNewer(const std::string& address, bool awaited) override { directory_->OnNewer(address, awaited); }
+  void SeekVersion() override { directory_->Seek(); }
+  void RefreshView() override { directory_->Refresh(); }
+  void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) override {
+    keeper_->Sample(lookup, version, now);
+  }
+  void Release(size_t thread, size_t bytes, size_t late_bytes) override;
+
+  void MakeCancellable(PendingLookup& lookup);
+  std::optional<size_t> OwnThread() const;
+  // Acts on the queue's decisions. Takes over a lock on queue_mutex_.
+  void Decide(std::unique_lock<std::mutex> lock);
+
+  const EngineOptions options_;
+  HedgedCaller::Counters call_counters_;
+  Counter refused_;
+  std::atomic<uint64_t> warm_version_ = 0;
+  std::atomic<Time> overloaded_until_{};
+
+  std::mutex routes_mutex_;
+  RouteMaker route_maker_;  // guarded by routes_mutex_
+  Routes routes_;           // guarded by routes_mutex_
+
+  std::mutex queue_mutex_;
+  LookupQueue queue_;             // guarded by queue_mutex_
+  Time alarm_at_ = kNever;        // guarded by queue_mutex_
+  bool decision_posted_ = false;  // guarded by queue_mutex_
+  size_t fills_ = 0;              // guarded by queue_mutex_
+  bool stopping_ = false;         // guarded by queue_mutex_
+
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::unique_ptr<CacheKeeper> keeper_;
+  std::unique_ptr<Directory> directory_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,137 @@
+#include "engine/lookup_queue.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kFullBatchBytes = size_t{4} << 20;
+constexpr Duration kLongestWindow = 1ms;
+constexpr int kDeadlinePerWindow = 12;
+constexpr int kDeadlinePerWait = 3;
+// The limit on bytes in flight, for each thread, and how a lookup's bytes move it.
+constexpr size_t kLeastThreadBytes = size_t{4} << 20;
+constexpr size_t kMostThreadBytes = size_t{12} << 20;
+constexpr size_t kBytesPerShrink = 3;
+constexpr size_t kBytesPerGrowth = 10;
+constexpr size_t kNearlyIdleBytes = size_t{1} << 20;
+// What a lookup counts for. A large one has only some of its calls out at a time.
+constexpr size_t kBytesPerLookup = size_t{4} << 10;
+constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
+constexpr size_t kMostLookupBytes = size_t{8} << 20;
+constexpr size_t kMostWaitingBytes = size_t{1} << 30;  // of answers; what waits is only the IDs
+constexpr Duration kLeastShedInterval = 500us;         // each pass reads the whole queue
+
+Time ShedAt(const PendingLookup& lookup) {
+  return lookup.arrived + ((lookup.deadline - lookup.arrived) / kDeadlinePerWait);
+}
+
+}  // namespace
+
+LookupQueue::LookupQueue(size_t threads) : thread_bytes_(threads), limit_(kMostThreadBytes * threads) {}
+
+void LookupQueue::Add(PendingLookup lookup) {
+  lookup.admitted_bytes = std::min(
+      kMostLookupBytes, kBytesPerLookup + (lookup.request.ids.size() * std::max(row_bytes_, kLeastRowBytes)));
+  const Duration window = std::min(kLongestWindow, (lookup.deadline - lookup.arrived) / kDeadlinePerWindow);
+  window_ = std::min(window_, window);
+  patience_ = std::min({patience_, window, lookup.patience});
+  shed_at_ = std::min(shed_at_, ShedAt(lookup));
+  waiting_bytes_ += lookup.admitted_bytes;
+  uint64_t& turn = last_turns_[lookup.caller];
+  turn = std::max(turn, turn_) + lookup.admitted_bytes;
+  waiting_.push_back({.lookup = std::move(lookup), .turn = turn});
+  std::ranges::push_heap(waiting_, std::greater(), &Waiting::turn);
+}
+
+void LookupQueue::Release(size_t thread, size_t bytes, size_t late_bytes) {
+  thread_bytes_[thread] -= bytes;
+  bytes_in_flight_ -= bytes;
+  limit_ += (bytes - late_bytes) / kBytesPerGrowth;
+  limit_ -= std::min(limit_, late_bytes / kBytesPerShrink);
+  limit_ =
+      std::clamp(limit_, kLeastThreadBytes * thread_bytes_.size(), kMostThreadBytes * thread_bytes_.size());
+}
+
+LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_thread) {
+  Decisions decisions;
+  while (!waiting_.empty()) {
+    const std::optional<size_t> thread = ChooseThread(own_thread);
+    if (!thread) {
+      if (now >= shed_at_ || waiting_bytes_ > kMostWaitingBytes) Shed(now, decisions.refused);
+      decisions.decide_again_at = shed_at_;
+      break;
+    }
+    const Time leave_by = last_departure_ + (bytes_in_flight_ > 0 ? window_ : patience_);
+    if (waiting_bytes_ < kFullBatchBytes && now < leave_by) {
+      decisions.decide_again_at = leave_by;
+      break;
+    }
+    decisions.dispatches.push_back(TakeBatch(*thread));
+    last_departure_ = now;
+  }
+  return decisions;
+}
+
+std::optional<size_t> LookupQueue::ChooseThread(std::optional<size_t> own_thread) const {
+  if (own_thread && thread_bytes_[*own_thread] < kNearlyIdleBytes) return own_thread;
+  const auto least = std::ranges::min_element(thread_bytes_);
+  if (*least >= limit_ / thread_bytes_.size()) return std::nullopt;
+  return least - thread_bytes_.begin();
+}
+
+LookupQueue::Dispatch LookupQueue::TakeBatch(size_t thread) {
+  Dispatch dispatch{.thread = thread};
+  size_t bytes = 0;
+  for (; !waiting_.empty() && bytes < kFullBatchBytes; waiting_.pop_back()) {
+    const size_t next_bytes = waiting_.front().lookup.admitted_bytes;
+    if (bytes > 0 && next_bytes >= kFullBatchBytes) break;  // so that the others need not wait for it
+    std::ranges::pop_heap(waiting_, std::greater(), &Waiting::turn);
+    turn_ = std::max(turn_, waiting_.back().turn - next_bytes);
+    bytes += next_bytes;
+    dispatch.lookups.push_back(std::move(waiting_.back().lookup));
+  }
+  waiting_bytes_ -= bytes;
+  thread_bytes_[thread] += bytes;
+  bytes_in_flight_ += bytes;
+  ForgetIfEmpty();
+  return dispatch;
+}
+
+void LookupQueue::Shed(Time now, std::vector<PendingLookup>& refused) {
+  std::vector<Waiting> all = std::exchange(waiting_, {});
+  std::ranges::sort(all, {}, &Waiting::turn);  // which is also a heap
+  const size_t room = waiting_bytes_ > kMostWaitingBytes ? kMostWaitingBytes / 2 : kMostWaitingBytes;
+  waiting_bytes_ = 0;
+  shed_at_ = kNever;
+  last_turns_.clear();
+  for (Waiting& waiting : all) {
+    PendingLookup& lookup = waiting.lookup;
+    if (now >= ShedAt(lookup) || lookup.cancelled() || waiting_bytes_ > room) {
+      refused.push_back(std::move(lookup));
+      continue;
+    }
+    waiting_bytes_ += lookup.admitted_bytes;
+    shed_at_ = std::min(shed_at_, std::max(ShedAt(lookup), now + kLeastShedInterval));
+    last_turns_[lookup.caller] = waiting.turn;
+    waiting_.push_back(std::move(waiting));
+  }
+  ForgetIfEmpty();
+}
+
+void LookupQueue::ForgetIfEmpty() {
+  if (!waiting_.empty()) return;
+  last_turns_.clear();
+  window_ = patience_ = Duration::max();
+  shed_at_ = kNever;
+}
+
+std::vector<PendingLookup> LookupQueue::TakeAll() {
+  std::vector<PendingLookup> all;
+  for (Waiting& waiting : std::exchange(waiting_, {})) all.push_back(std::move(waiting.lookup));
+  waiting_bytes_ = 0;
+  ForgetIfEmpty();
+  return all;
+}
+
+}  // namespace sheaf

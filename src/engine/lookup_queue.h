@@ -1,0 +1,76 @@
+// The one queue in front of an engine's threads. It decides when a batch leaves, which thread takes it, and
+// what is refused. It owns no thread or clock.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "batch/lookup.h"
+
+namespace sheaf {
+
+// 1. A batch leaves when it is full, or a short window after the last one left. With nothing in flight, it
+//    waits only as long as its lookups say that they gladly would. With one queue for all threads, a batch
+//    fills as many times faster as there are threads.
+// 2. It goes to the least loaded thread, if that is under the limit on bytes in flight. The limit shrinks
+//    with each lookup that uses nearly all its time, and grows with each that does not.
+// 3. At the limit, callers take turns by bytes, and a lookup that has waited a third of its time is refused.
+class LookupQueue {
+ public:
+  struct Dispatch {
+    size_t thread = 0;
+    std::vector<PendingLookup> lookups;
+  };
+  struct Decisions {
+    std::vector<Dispatch> dispatches;
+    std::vector<PendingLookup> refused;  // or cancelled
+    Time decide_again_at = kNever;
+  };
+
+  explicit LookupQueue(size_t threads);
+
+  // What an ID is likely to cost.
+  void SetRowBytes(size_t row_bytes) { row_bytes_ = row_bytes; }
+  void Add(PendingLookup lookup);
+  // See BatchRunner::Host.
+  void Release(size_t thread, size_t bytes, size_t late_bytes);
+  // Some lookup has been cancelled.
+  void ReviewAll() { shed_at_ = Time(); }
+  // After any of the above, and at decide_again_at. `own_thread` needs no waking, so it wins while it is
+  // nearly idle.
+  Decisions Decide(Time now, std::optional<size_t> own_thread = std::nullopt);
+  std::vector<PendingLookup> TakeAll();
+
+  bool empty() const { return waiting_.empty(); }
+  size_t least_loaded_thread() const {
+    return std::ranges::min_element(thread_bytes_) - thread_bytes_.begin();
+  }
+
+ private:
+  struct Waiting {
+    PendingLookup lookup;
+    uint64_t turn;  // the bytes that its caller will have been served by then
+  };
+
+  std::optional<size_t> ChooseThread(std::optional<size_t> own_thread) const;
+  Dispatch TakeBatch(size_t thread);
+  void Shed(Time now, std::vector<PendingLookup>& refused);
+  void ForgetIfEmpty();
+
+  size_t row_bytes_ = 0;
+  std::vector<Waiting> waiting_;  // a heap, the earliest turn first
+  size_t waiting_bytes_ = 0;
+  uint64_t turn_ = 0;                                  // of the last lookup to leave
+  std::unordered_map<uint64_t, uint64_t> last_turns_;  // by caller
+  Duration window_ = Duration::max();                  // the least of those waiting
+  Duration patience_ = Duration::max();                // likewise
+  Time shed_at_ = kNever;                              // likewise, or earlier
+  Time last_departure_;
+  std::vector<size_t> thread_bytes_;  // in flight
+  size_t bytes_in_flight_ = 0;
+  size_t limit_;  // for all threads
+};
+
+}  // namespace sheaf

@@ -1,0 +1,110 @@
+#include "engine/lookup_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+size_t BytesOf(const LookupQueue::Dispatch& dispatch) {
+  size_t bytes = 0;
+  for (const PendingLookup& lookup : dispatch.lookups) bytes += lookup.admitted_bytes;
+  return bytes;
+}
+
+class LookupQueueTest : public testing::Test {
+ protected:
+  LookupQueueTest() { queue_.SetRowBytes(64); }
+
+  LookupQueue::Decisions Offer(std::chrono::microseconds deadline = 12ms, uint64_t caller = 0) {
+    PendingLookup lookup({.ids = ids_, .deadline = deadline}, now_, nullptr);
+    lookup.caller = caller;
+    lookup.patience = patience_;
+    queue_.Add(std::move(lookup));
+    return queue_.Decide(now_);
+  }
+  void Finish(const LookupQueue::Dispatch& dispatch) {
+    queue_.Release(dispatch.thread, BytesOf(dispatch), 0);
+  }
+
+  Time now_ = Time() + 1h;
+  Duration patience_{};
+  std::vector<uint64_t> ids_ = std::vector<uint64_t>(4000);
+  LookupQueue queue_{2};
+};
+
+TEST_F(LookupQueueTest, ALoneLookupLeavesAtOnceAndTheNextOnesWaitForEachOther) {
+  ASSERT_EQ(Offer().dispatches.size(), 1);
+  const Time leave_by = Offer().decide_again_at;
+  EXPECT_LE(leave_by, now_ + 1ms);
+  EXPECT_TRUE(Offer().dispatches.empty());
+
+  const LookupQueue::Decisions later = queue_.Decide(leave_by);
+  ASSERT_EQ(later.dispatches.size(), 1);
+  EXPECT_EQ(later.dispatches[0].lookups.size(), 2);
+  EXPECT_EQ(later.dispatches[0].thread, 1);
+}
+
+TEST_F(LookupQueueTest, WithNothingInFlightOnlyAPatientLookupWaitsForCompany) {
+  for (int i = 0; i < 3; ++i, now_ += 10us) Finish(Offer().dispatches.at(0));
+  patience_ = 500us;
+  EXPECT_EQ(Offer().decide_again_at, now_ + 490us);
+  patience_ = 0us;
+  EXPECT_EQ(Offer().dispatches.at(0).lookups.size(), 2);
+}
+
+TEST_F(LookupQueueTest, AQuietCallerPassesOneThatFloods) {
+  std::vector<LookupQueue::Dispatch> running;
+  for (int i = 0; i < 1000; ++i) std::ranges::move(Offer(1s, 1).dispatches, std::back_inserter(running));
+  ASSERT_TRUE(Offer(1s, 2).dispatches.empty());
+  Finish(running.back());
+  const std::vector<PendingLookup> next = queue_.Decide(now_).dispatches.at(0).lookups;
+  EXPECT_EQ(std::ranges::count(next, 2, &PendingLookup::caller), 1);
+}
+
+TEST_F(LookupQueueTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadline) {
+  size_t started = 0;
+  size_t refused = 0;
+  for (int i = 0; i < 10'000; ++i, now_ += 20us) {
+    const LookupQueue::Decisions decisions = Offer();
+    for (const LookupQueue::Dispatch& dispatch : decisions.dispatches) started += dispatch.lookups.size();
+    for (const PendingLookup& lookup : decisions.refused) ASSERT_LT(now_ - lookup.arrived, 6ms);
+    refused += decisions.refused.size();
+  }
+  EXPECT_LT(started, 200);
+  EXPECT_EQ(started + refused + queue_.TakeAll().size(), 10'000);
+}
+
+// Each thread shares its time among its batches, and needs 200 us a lookup: 10,000 a second in all.
+TEST_F(LookupQueueTest, AtTwiceTheCapacityMostOfTheCapacityIsOnTime) {
+  struct Running {
+    LookupQueue::Dispatch dispatch;
+    Duration work_left;
+  };
+  constexpr Duration kStep = 50us;
+  std::vector<Running> running;
+  size_t on_time = 0;
+  for (const Time end = now_ + 1s; now_ < end; now_ += kStep) {
+    for (LookupQueue::Dispatch& dispatch : Offer().dispatches) {
+      const Duration work = 200us * std::ssize(dispatch.lookups);
+      running.push_back({std::move(dispatch), work});
+    }
+    const auto thread_of = [](const Running& batch) { return batch.dispatch.thread; };
+    for (Running& batch : running)
+      batch.work_left -= kStep / std::ranges::count(running, thread_of(batch), thread_of);
+    std::erase_if(running, [&](const Running& batch) {
+      if (batch.work_left > 0ns) return false;
+      for (const PendingLookup& lookup : batch.dispatch.lookups) {
+        on_time += now_ <= lookup.deadline ? 1 : 0;
+        queue_.Release(batch.dispatch.thread, lookup.admitted_bytes,
+                       lookup.IsNearlyOutOfTime(now_) ? lookup.admitted_bytes : 0);
+      }
+      return true;
+    });
+  }
+  EXPECT_GT(on_time, 8000);
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,157 @@
+#include "engine/path_chooser.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kConnectedRouters = 3;
+constexpr size_t kMostRouters = 48;
+// One more call costs as much as carrying this many bytes of rows over a second hop.
+constexpr size_t kBytesWorthACall = size_t{6} << 10;
+
+bool IsSparse(const Plan& plan, Group group) { return plan.split() && group == Group::kWide; }
+
+}  // namespace
+
+PathChooser::ShardRange PathChooser::ShardsOf(const Plan& plan, Group group, uint32_t lane) {
+  const Placement placement(plan, {.laned = group == Group::kLaned});
+  return {placement.FirstShard(lane % placement.copies()), placement.width()};
+}
+
+void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
+  const bool same_peers = routes->peers == routes_->peers && routes->turn == routes_->turn;
+  const bool same_versions = routes->versions == routes_->versions;
+  routes_ = std::move(routes);
+  if (same_peers && same_versions) return;
+
+  routers_ = options_.path == LookupPath::kDirect ? std::vector<PeerId>() : routes_->routers;
+  for (size_t thread = 0; thread <= options_.thread; ++thread)  // each takes the next few
+    OrderByPreference(routers_, *routes_->peers, options_.zone, thread == 0 ? 0 : kConnectedRouters);
+  connected_routers_ = AddStandby(routers_, kConnectedRouters, *routes_->peers, options_.zone);
+  routers_.resize(std::min(routers_.size(), kMostRouters));
+
+  const std::map<Uid, Known> before = std::exchange(known_, {});
+  const Known* previous = nullptr;
+  for (const VersionPtr& version : routes_->versions) {
+    Known& known = known_[version->identity()] = {.version = version};
+    const Manifest& manifest = version->manifest();
+    const auto old = before.find(version->identity());
+    for (const Group group : kGroups) {
+      const bool is_used =
+          std::ranges::count(manifest.tables, group == Group::kLaned, &TableEntry::laned) > 0;
+      const bool is_newest = version == routes_->versions.back();
+      const bool inherited = previous != nullptr && previous->version->manifest().plan == manifest.plan &&
+                             previous->called_directly[group] && !IsSparse(manifest.plan, group);
+      known.called_directly[group] = options_.path != LookupPath::kRouters && is_used &&
+                                     (routers_.empty() || (group == Group::kLaned && is_newest) ||
+                                      (old != before.end() ? old->second.called_directly[group] : inherited));
+    }
+    previous = &known;
+  }
+  wanted_changed_ = true;
+}
+
+bool PathChooser::AnyRouterIsUsable(Time now) {
+  return std::ranges::any_of(routers_, [&](PeerId router) { return caller_.IsUsable(router, now); });
+}
+
+bool PathChooser::IsInReach(const VersionRoutes& version, ShardRange shards, Time now) {
+  const std::shared_ptr<const Candidates> candidates = CandidatesOf(version);
+  return std::ranges::all_of(
+      std::span(candidates->by_shard).subspan(shards.first, shards.width),
+      [&](const std::vector<PeerId>& peers) {
+        return std::any_of(peers.begin(), peers.end() - static_cast<ptrdiff_t>(candidates->last_resorts),
+                           [&](PeerId node) { return caller_.IsUsable(node, now); });
+      });
+}
+
+void PathChooser::Want(const VersionRoutes& version, Group group) {
+  wanted_changed_ |= !std::exchange(known_.at(version.identity()).called_directly[group], true);
+}
+
+BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now) {
+  const Plan& plan = version.manifest().plan;
+  if (options_.all_lanes) ++lanes_passed_;
+  BatchPath path{.lane =
+                     static_cast<uint32_t>((routes_->turn + options_.thread + lanes_passed_) % plan.lanes)};
+  const bool routers_serve = options_.path == LookupPath::kRouters || AnyRouterIsUsable(now);
+  for (const Group group : kGroups) {
+    if (demand[group].ids == 0) {
+      path.routed[group] = routers_serve;
+      continue;
+    }
+    const ShardRange shards = ShardsOf(plan, group, path.lane);
+    const size_t more_calls = std::min<size_t>(demand[group].ids, shards.width) - 1;
+    const bool pays = options_.path != LookupPath::kRouters && !IsSparse(plan, group) &&
+                      more_calls * kBytesWorthACall <= demand[group].row_bytes;
+    // A lookup of one ID is no reason to connect to many shards.
+    if (!routers_serve || (pays && more_calls + 1 == shards.width)) Want(version, group);
+    path.routed[group] = routers_serve && !(pays && IsInReach(version, shards, now));
+  }
+  return path;
+}
+
+uint32_t PathChooser::ChooseAny(const VersionRoutes& version, uint32_t lane, Time now) {
+  if (options_.path == LookupPath::kRouters || AnyRouterIsUsable(now)) return kAnyShard;
+  const Manifest& manifest = version.manifest();
+  const bool has_lanes = std::ranges::any_of(manifest.tables, &TableEntry::laned);
+  const Group group = has_lanes ? Group::kLaned : Group::kWide;
+  Want(version, group);
+  const ShardRange shards = ShardsOf(manifest.plan, group, lane);
+  for (uint32_t step = 0; step < shards.width; ++step) {
+    const auto shard = static_cast<uint32_t>(shards.first + ((routes_->turn + step) % shards.width));
+    if (IsInReach(version, {shard, 1}, now)) return shard;
+  }
+  return shards.first;
+}
+
+void PathChooser::LeaveLane(uint32_t lane) {
+  const VersionPtr newest = routes_->Newest();
+  if (options_.all_lanes || !newest) return;
+  const uint32_t lanes = newest->manifest().plan.lanes;
+  if (lanes == 1 || (routes_->turn + options_.thread + lanes_passed_) % lanes != lane) return;
+  ++lanes_passed_;
+  wanted_changed_ = true;
+}
+
+std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes& version) {
+  std::shared_ptr<const Candidates>& known = known_.at(version.identity()).candidates;
+  if (known) return known;
+  Candidates made{.last_resorts = std::min(routers_.size(), connected_routers_)};
+  if (options_.path != LookupPath::kRouters)
+    made.by_shard = version.Preferences(*routes_->peers, options_.zone, routes_->turn, options_.thread);
+  for (std::vector<PeerId>& peers : made.by_shard) {
+    peers.resize(std::min(peers.size(), HedgedCaller::kMaxCandidates - made.last_resorts));
+    std::copy_n(routers_.begin(), made.last_resorts, std::back_inserter(peers));
+  }
+  for (size_t turn = 0; turn < made.routers.size(); ++turn) {
+    made.routers[turn] = routers_;
+    OrderByPreference(std::span(made.routers[turn]).first(std::min(routers_.size(), kConnectedRouters)),
+                      *routes_->peers, options_.zone, turn);
+  }
+  return known = std::make_shared<const Candidates>(std::move(made));
+}
+
+std::optional<Links::Wanted> PathChooser::TakeWanted() {
+  if (!std::exchange(wanted_changed_, false)) return std::nullopt;
+  Links::Wanted wanted{.some = routers_, .enough = connected_routers_};
+  for (const auto& [identity, known] : known_) {
+    const Plan& plan = known.version->manifest().plan;
+    const auto own_lane =
+        static_cast<uint32_t>((routes_->turn + options_.thread + lanes_passed_) % plan.lanes);
+    for (const Group group : kGroups) {
+      if (!known.called_directly[group]) continue;
+      ShardRange shards = ShardsOf(plan, group, options_.all_lanes ? 0 : own_lane);
+      if (options_.all_lanes && group == Group::kLaned) shards.width *= plan.lanes;
+      for (const auto& holders : std::span(known.version->holders()).subspan(shards.first, shards.width))
+        wanted.all.insert(wanted.all.end(), holders.begin(), holders.end());
+    }
+  }
+  // Ready for the first publish.
+  if (known_.empty() && options_.path == LookupPath::kDirect && options_.all_lanes)
+    wanted.all = routes_->nodes;
+  return wanted;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,81 @@
+// Decides where one thread's calls go, and so which peers it needs. It owns no socket, thread or clock.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "batch/batch.h"
+#include "calls/links.h"
+#include "config/cluster_config.h"
+
+namespace sheaf {
+
+// Whom to ask, best first, for one version.
+struct Candidates {
+  static constexpr size_t kRouterOrders = 6;  // even turns for one, two or three routers
+
+  std::vector<std::vector<PeerId>> by_shard;  // the holders, then `last_resorts` routers
+  size_t last_resorts = 0;
+  std::array<std::vector<PeerId>, kRouterOrders> routers;
+};
+
+// On the automatic path, rows cross the network once where that is cheaper, and small calls merge in a router
+// where that is. Each group of tables is called directly if its calls would be large, and the shards are in
+// reach. A split plan's wide tables are sparse by design, and always go to a router. With no usable router
+// everything is called directly.
+//
+// A group's shards are connected to once it is worth calling them, and routers serve it meanwhile.
+class PathChooser {
+ public:
+  struct Options {
+    LookupPath path = LookupPath::kAuto;
+    std::string zone;
+    size_t thread = 0;
+    bool all_lanes = false;  // a busy engine uses them in turn; a quiet one keeps to one
+  };
+
+  PathChooser(HedgedCaller& caller, Options options) : caller_(caller), options_(std::move(options)) {}
+
+  void SetRoutes(std::shared_ptr<const Routes> routes);
+  // The version must be one of the routes'.
+  BatchPath Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now);
+  // Whom to ask for no rows: a shard, or kAnyShard.
+  uint32_t ChooseAny(const VersionRoutes& version, uint32_t lane, Time now);
+  std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
+  // Whether a routed call should be given up for direct ones.
+  bool ShouldLeaveRouters(Time now) { return options_.path == LookupPath::kAuto && !AnyRouterIsUsable(now); }
+  // A shard of the lane cannot be reached.
+  void LeaveLane(uint32_t lane);
+
+  // If that has changed since it was last asked.
+  std::optional<Links::Wanted> TakeWanted();
+
+ private:
+  struct Known {
+    VersionPtr version;
+    ByGroup<bool> called_directly{};
+    std::shared_ptr<const Candidates> candidates;  // made when first needed
+  };
+  struct ShardRange {
+    uint32_t first;
+    uint32_t width;
+  };
+
+  static ShardRange ShardsOf(const Plan& plan, Group group, uint32_t lane);
+  bool AnyRouterIsUsable(Time now);
+  bool IsInReach(const VersionRoutes& version, ShardRange shards, Time now);
+  void Want(const VersionRoutes& version, Group group);
+
+  HedgedCaller& caller_;
+  const Options options_;
+  std::shared_ptr<const Routes> routes_ = std::make_shared<Routes>();
+  std::map<Uid, Known> known_;   // the routes' versions
+  std::vector<PeerId> routers_;  // best first
+  size_t connected_routers_ = 0;
+  uint32_t lanes_passed_ = 0;
+  bool wanted_changed_ = false;
+};
+
+}  // namespace sheaf

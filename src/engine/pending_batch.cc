@@ -1,0 +1,178 @@
+#include "engine/pending_batch.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kFirstReview = 5ms;
+constexpr Duration kLongestReviewInterval = 100ms;
+constexpr size_t kMostBytesAwaited = size_t{8} << 20;
+
+}  // namespace
+
+class PendingBatch::Call final : public HedgedCaller::Call {
+ public:
+  Call(PendingBatch& owner, uint32_t number) : owner_(owner), number_(number) {}
+
+  Status Accept(Frame reply, PeerId peer) override {
+    SHEAF_ASSIGN(const ShardReplyHeader header, owner_.batch_->Accept(number_, std::move(reply.payload)));
+    const bool required = (header.flags & ShardReplyHeader::kSuperseded) != 0;
+    if (header.newest_version > owner_.version().number() && !owner_.newer_.required) {
+      owner_.has_news_ |= required || owner_.newer_.number == 0;
+      owner_.newer_ = {.number = header.newest_version, .teller = peer, .required = required};
+    }
+    // It is kept, in case no other router does better.
+    if ((header.flags & ShardReplyHeader::kPartial) != 0 && reply.health != Health::kServing)
+      return {Code::kUnavailable, "the router cannot reach the shards"};
+    return {};
+  }
+
+  void OnEnd(const Status& ended) override {
+    // The version is in the view, so a replica that lacks it is only behind.
+    const bool behind = ended.code() == Code::kVersionUnavailable || ended.code() == Code::kCorrupt;
+    outcome = behind ? Status(Code::kUnavailable, ended.message()) : ended;
+    owner_.bytes_awaited_ -= owner_.batch_->RowBytesOf(number_);
+    owner_.calls_answered_ += ended.ok() ? 1 : 0;
+    owner_.lacks_a_shard_ |= outcome->code() == Code::kUnavailable && !is_routed();
+    owner_.has_news_ |=
+        ++owner_.calls_ended_ == owner_.calls_.size() || !ended.ok() || !owner_.unstarted_.empty();
+  }
+
+  bool is_routed() const { return owner_.batch_->ShardOf(number_) == kAnyShard; }
+  std::string whom() const {
+    return is_routed() ? "through routers" : Cat("replicas of shard ", owner_.batch_->ShardOf(number_));
+  }
+
+  std::optional<Status> outcome;
+
+ private:
+  PendingBatch& owner_;
+  uint32_t number_;
+};
+
+PendingBatch::PendingBatch(HedgedCaller& caller, VersionPtr version, std::shared_ptr<const HotCache> cache,
+                           uint16_t flags)
+    : caller_(caller),
+      flags_(flags),
+      batch_(std::make_shared<Batch>(std::move(version), std::move(cache), flags)) {}
+
+PendingBatch::~PendingBatch() {
+  for (Call& call : calls_) caller_.Cancel(call);
+}
+
+bool PendingBatch::Add(PendingLookup&& lookup) {
+  Entry& entry = entries_.emplace_back(std::move(lookup), members_);
+  ++waiting_;
+  earliest_deadline_ = std::min(earliest_deadline_, entry.lookup.deadline);
+  latest_deadline_ = std::max(latest_deadline_, entry.lookup.deadline);
+  entry.refusal = batch_->Add(entry.lookup);
+  members_ += entry.refusal.ok() ? 1 : 0;
+  return entry.refusal.ok();
+}
+
+void PendingBatch::Plan(PathChooser& paths, size_t router_turn, Time now) {
+  const BatchPath path = paths.Choose(version(), batch_->demand(), now);
+  lane_ = path.lane;
+  batch_->Plan(path);
+  if (batch_->call_count() == 0 && (flags_ & ShardCallHeader::kIfCurrent) != 0)
+    batch_->AddEmptyCall(paths.ChooseAny(version(), lane_, now));
+
+  candidates_ = paths.CandidatesOf(version());
+  calls_.reserve(batch_->call_count());
+  for (uint32_t number = 0; number < batch_->call_count(); ++number) {
+    Call& call = calls_.emplace_back(*this, number);
+    if (call.is_routed()) {
+      call.candidates = candidates_->routers[(router_turn + number) % Candidates::kRouterOrders];
+    } else {
+      call.candidates = candidates_->by_shard[batch_->ShardOf(number)];
+      call.last_resorts = candidates_->last_resorts;
+    }
+    call.siblings = &siblings_;
+  }
+  unstarted_.reserve(calls_.size());
+  for (const bool routed : {false, true}) {
+    for (uint32_t number = calls_.size(); number-- > 0;) {
+      if (calls_[number].is_routed() == routed) unstarted_.push_back(number);
+    }
+  }
+  started_ = now;
+  review_at_ = std::min(earliest_deadline_, now + kFirstReview);
+  has_news_ = calls_.empty() || members_ < entries_.size();
+}
+
+void PendingBatch::StartCalls(Time now, Duration patience) {
+  for (; !unstarted_.empty() && bytes_awaited_ < kMostBytesAwaited; unstarted_.pop_back()) {
+    const uint32_t number = unstarted_.back();
+    Call& call = calls_[number];
+    const Duration remaining = latest_deadline_ - now;
+    // A router gives up a little early, so that its partial result or its reason arrives in time.
+    call.payload =
+        batch_->Encode(number, call.is_routed() ? remaining - (remaining / 8) : remaining, patience);
+    call.wanted_by = earliest_deadline_;
+    call.deadline = latest_deadline_;
+    bytes_awaited_ += batch_->RowBytesOf(number);
+    caller_.Start(call, now);
+  }
+}
+
+bool PendingBatch::awaits_a_router() const {
+  return std::ranges::any_of(calls_, [](const Call& call) { return call.is_routed() && !call.outcome; });
+}
+
+void PendingBatch::Settle(Time now, std::vector<Answered>& answered) {
+  has_news_ = false;
+  earliest_deadline_ = kNever;
+  for (Entry& entry : entries_) {
+    if (!entry.lookup.done) continue;
+    if (AnswerPtr answer = AnswerOf(entry, now)) {
+      answered.push_back({.lookup = std::move(entry.lookup), .answer = std::move(answer)});
+      entry.lookup.done = nullptr;
+      --waiting_;
+    } else {
+      earliest_deadline_ = std::min(earliest_deadline_, entry.lookup.deadline);
+    }
+  }
+  const Duration interval = std::clamp(now - started_, kFirstReview, kLongestReviewInterval);
+  review_at_ = std::min(earliest_deadline_, now + interval);
+}
+
+// Whether some server has let the version stand, or none will say.
+bool PendingBatch::IsConfirmed() const {
+  return (flags_ & ShardCallHeader::kIfCurrent) == 0 || calls_answered_ > 0 || calls_ended_ == calls_.size();
+}
+
+AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
+  const PendingLookup& lookup = entry.lookup;
+  if (lookup.cancelled()) return CancelledAnswer(lookup);
+  const bool has_time = now < lookup.deadline;
+  if (has_time && !IsConfirmed()) return nullptr;
+  if (!entry.refusal.ok()) return FailedAnswer(entry.refusal);
+  if (calls_answered_ == calls_.size()) return batch_->AnswerOf(entry.member);
+
+  const bool outwaits_failures = lookup.request.allow_partial && has_time;
+  const Call* lacking = nullptr;
+  batch_->AnyCallOf(entry.member, [&](uint32_t number) {
+    const Call& call = calls_[number];
+    if (call.outcome && call.outcome->ok()) return false;
+    lacking = &call;
+    return !call.outcome || !outwaits_failures;
+  });
+  if (lacking == nullptr) return batch_->AnswerOf(entry.member);
+  if (!lacking->outcome && has_time) return nullptr;
+  if (lookup.request.allow_partial) return batch_->AnswerOf(entry.member);
+  return FailedAnswer(
+      lacking->outcome.value_or(Status(Code::kDeadlineExceeded, "no reply before the deadline"))
+          .Within(lacking->whom()));
+}
+
+std::vector<PendingLookup> PendingBatch::TakeLookups() {
+  std::vector<PendingLookup> lookups;
+  for (Entry& entry : std::exchange(entries_, {})) {
+    if (entry.lookup.done) lookups.push_back(std::move(entry.lookup));
+  }
+  waiting_ = 0;
+  return lookups;
+}
+
+}  // namespace sheaf

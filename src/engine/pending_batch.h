@@ -1,0 +1,98 @@
+// A batch on its way: which calls have ended, and which lookups can therefore be answered. It owns no socket,
+// thread or clock.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "batch/batch.h"
+#include "calls/hedged_caller.h"
+#include "engine/path_chooser.h"
+
+namespace sheaf {
+
+//   Add() each lookup -> Plan() -> StartCalls() and Settle(), again whenever has_news() or at review_at()
+//
+// A lookup is answered as soon as its whole batch is; if some call is slow, as soon as its own calls are.
+class PendingBatch {
+ public:
+  struct Answered {
+    PendingLookup lookup;
+    AnswerPtr answer;
+  };
+  // A server has told of a later version than the batch's.
+  struct Newer {
+    uint64_t number = 0;
+    PeerId teller = 0;
+    bool required = false;  // the lookups must start again
+  };
+
+  // `flags` are those of every call. The caller must outlive this.
+  PendingBatch(HedgedCaller& caller, VersionPtr version, std::shared_ptr<const HotCache> cache,
+               uint16_t flags);
+  PendingBatch(const PendingBatch&) = delete;
+  PendingBatch& operator=(const PendingBatch&) = delete;
+  // Cancels its calls. Its lookups must have been taken.
+  ~PendingBatch();
+
+  // Whether the version can answer it. If not, Settle() gives the reason, once the version is known to be
+  // current.
+  bool Add(PendingLookup&& lookup);
+  void Plan(PathChooser& paths, size_t router_turn, Time now);
+  // As many as keep the bytes asked for and not yet received within a bound. The routed call goes first.
+  void StartCalls(Time now, Duration patience);
+  // Moves the lookups that have nothing more to wait for to `answered`.
+  void Settle(Time now, std::vector<Answered>& answered);
+  // Gives away all the lookups that it still has.
+  std::vector<PendingLookup> TakeLookups();
+
+  bool has_news() const { return has_news_; }
+  Time review_at() const { return review_at_; }
+  bool empty() const { return waiting_ == 0; }
+  Time started() const { return started_; }
+  uint16_t flags() const { return flags_; }
+  uint32_t lane() const { return lane_; }
+  const VersionRoutes& version() const { return batch_->version(); }
+  const Newer& newer() const { return newer_; }
+  bool awaits_a_router() const;
+  bool lacks_a_shard() const { return lacks_a_shard_; }
+  const PendingLookup& last_added() const { return entries_.back().lookup; }
+
+ private:
+  class Call;
+  struct Entry {
+    PendingLookup lookup;  // `done` is null once it has been given away
+    size_t member = 0;
+    Status refusal;
+  };
+
+  // Null if it should wait.
+  AnswerPtr AnswerOf(const Entry& entry, Time now);
+  bool IsConfirmed() const;
+
+  HedgedCaller& caller_;
+  const uint16_t flags_;
+  const std::shared_ptr<Batch> batch_;
+  std::vector<Entry> entries_;
+  size_t members_ = 0;
+  size_t waiting_ = 0;
+  Time earliest_deadline_ = kNever;
+  Time latest_deadline_;
+
+  uint32_t lane_ = 0;
+  std::shared_ptr<const Candidates> candidates_;
+  std::vector<Call> calls_;          // as numbered by the batch
+  std::vector<uint32_t> unstarted_;  // the next is last
+  HedgedCaller::Siblings siblings_;
+  size_t bytes_awaited_ = 0;
+  size_t calls_ended_ = 0;
+  size_t calls_answered_ = 0;
+  Time started_;
+  Time review_at_;
+  bool has_news_ = false;
+  bool lacks_a_shard_ = false;
+  Newer newer_;
+};
+
+}  // namespace sheaf

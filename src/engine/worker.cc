@@ -1,0 +1,94 @@
+#include "engine/worker.h"
+
+#include <algorithm>
+
+namespace sheaf {
+
+struct Worker::Parts {
+  Parts(Worker& worker, const Options& options)
+      : links(worker.loop(), worker, options.security, options.defences, options.counters),
+        paths(links.caller(), options.paths),
+        runner(worker, links.caller(), paths) {}
+
+  Links links;
+  PathChooser paths;
+  BatchRunner runner;
+};
+
+Worker::Worker(Host& host, std::unique_ptr<EventLoop> loop, const Options& options)
+    : host_(host),
+      thread_(options.paths.thread),
+      loop_(std::move(loop)),
+      parts_(std::make_unique<Parts>(*this, options)) {}
+
+Worker::~Worker() { Stop(); }
+
+void Worker::SetRoutes(std::shared_ptr<const Routes> routes) {
+  loop_->Post([this, routes = std::move(routes)] {
+    if (!parts_) return;
+    peers_ = routes->peers;
+    parts_->runner.SetRoutes(routes, Now());
+    Advance(Now());
+  });
+}
+
+void Worker::Start(std::vector<PendingLookup> lookups) {
+  const auto waiting = std::make_shared<std::vector<PendingLookup>>(std::move(lookups));
+  const auto cancel = [waiting] {
+    for (const PendingLookup& lookup : *waiting) lookup.Cancel();
+  };
+  const bool posted = loop_->Post([this, waiting, cancel] {
+    if (!parts_) return cancel();
+    const Time now = Now();
+    parts_->runner.Start(std::move(*waiting), now);
+    Advance(now);
+  });
+  if (!posted) cancel();
+}
+
+void Worker::ReviewAll() {
+  loop_->Post([this] {
+    if (!parts_) return;
+    parts_->runner.ReviewAll(Now());
+    Advance(Now());
+  });
+}
+
+void Worker::Advance(Time now) {
+  auto& [links, paths, runner] = *parts_;
+  runner.Advance(now);
+  if (std::optional<Links::Wanted> wanted = paths.TakeWanted()) links.Keep(*peers_, *std::move(wanted));
+
+  const Time when = std::min(links.caller().next_tick(), runner.next_tick());
+  if (std::exchange(tick_at_, when) == when) return;
+  loop_->Cancel(timer_);
+  if (when != kNever) timer_ = loop_->At(when, [this] { Tick(); });
+}
+
+void Worker::Tick() {
+  tick_at_ = kNever;
+  // Replies that came after the loop last looked at its sockets have not been seen, so are not late.
+  const Time now = loop_->turn_began();
+  parts_->links.caller().Tick(now);
+  parts_->links.DialAsNeeded();
+  Advance(now);
+}
+
+Worker::Progress Worker::progress() {
+  Progress progress{};
+  loop_->Call([&] {
+    const Links& links = parts_->links;
+    progress = {links.settled(), links.any_connected(), links.last_error()};
+  });
+  return progress;
+}
+
+void Worker::Stop() {
+  loop_->Call([this] {
+    loop_->Cancel(timer_);
+    const std::unique_ptr<Parts> parts = std::move(parts_);
+  });
+  loop_->Stop();
+}
+
+}  // namespace sheaf

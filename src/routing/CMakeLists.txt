@@ -1,1 +1,0 @@
-sheaf_library(routing DEPS sheaf_config sheaf_model)
