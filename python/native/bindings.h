@@ -14,6 +14,7 @@ namespace sheaf::python {
 
 namespace nb = nanobind;
 
+void BindInput(nb::module_& module);
 void BindLookups(nb::module_& module);
 void BindWriter(nb::module_& module);
 

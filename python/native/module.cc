@@ -60,6 +60,7 @@ NB_MODULE(_native, module) {
   if (_import_array() != 0) throw nanobind::python_error();
   pthread_atfork(nullptr, nullptr, [] { ++sheaf::python::forks_so_far; });
   module.attr("__version__") = SHEAF_VERSION;
+  sheaf::python::BindInput(module);
   sheaf::python::BindLookups(module);
   sheaf::python::BindWriter(module);
 }

@@ -1,4 +1,5 @@
 from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -6,10 +7,10 @@ from numpy.typing import NDArray
 
 __version__: str
 
-# Name, mode, dimension, element type and expected rows.
-TableFields: TypeAlias = tuple[str, int, int, int, int]
-# Key, label, base, and whether a table may shrink.
-OptionFields: TypeAlias = tuple[str, str, int | None, bool]
+# Name, mode, dimension, element type, expected rows, and whether those are an estimate.
+TableFields: TypeAlias = tuple[str, int, int, int, int, bool]
+# Key, label, base, and whether to allow shrinking, reshaping, numbering and similar names.
+OptionFields: TypeAlias = tuple[str, str, int | None, bool, bool, bool, bool]
 # Table, action, shape, rows now, writes and deletes.
 ChangeFields: TypeAlias = tuple[str, str, str, int, int, int]
 
@@ -78,27 +79,30 @@ class Publisher:
     def commit(self, key: str, /) -> int: ...
     def cancel(self, key: str, /) -> None: ...
 
-def dry_run(
-    cluster: str,
-    patience_ms: float,
-    tables: Sequence[TableFields],
-    deletes: Mapping[str, int],
-    options: OptionFields,
-    /,
-) -> list[ChangeFields]: ...
-
-class Files:
-    # In `types` and `dims`, the name "" stands for all tables.
-    def __init__(
+class Input:
+    def __init__(self, delta: bool, drop: Sequence[str], /) -> None: ...
+    # Reads a version folder's headers, in place of any tables added so far. In `types` and `dims`, the name ""
+    # stands for all tables.
+    def scan(
+        self, path: Path, types: Mapping[str, int], dims: Mapping[str, int], only: set[str], skip: set[str], /
+    ) -> None: ...
+    # The source has `chunks()`, which yields a place's name, IDs and the rows' bytes.
+    def add_table(
         self,
-        path: str,
-        delta: bool,
-        types: Mapping[str, int],
-        dims: Mapping[str, int],
-        only: set[str],
-        drop: Sequence[str],
+        name: str,
+        origin: str,
+        dim: int,
+        element_type: int,
+        rows: int,
+        numbered: bool,
+        source: object,
+        deleted: NDArray[np.uint64],
         /,
     ) -> None: ...
+    # Files, folders, and what cannot be data. The folder must then stay as it is, as must a watched file.
+    def list_folder(self, folder: Path, /) -> tuple[list[Path], list[Path], list[Path]]: ...
+    def watch(self, file: Path, /) -> None: ...
+    def pass_over(self, entries: Sequence[Path | str], reason: str, /) -> None: ...
     def dry_run(self, cluster: str, patience_ms: float, options: OptionFields, /) -> list[ChangeFields]: ...
     def publish(
         self,
@@ -108,3 +112,11 @@ class Files:
         on_progress: Callable[[int, int], None],
         /,
     ) -> int: ...
+    def verify(
+        self, cluster: str, version: int | None, on_progress: Callable[[int, int], None], /
+    ) -> int: ...
+
+# Each part's number, and the count of parts that its name gives.
+def check_all_parts_present(folder: Path, numbers: Sequence[tuple[int, int]], /) -> None: ...
+def words_of(name: str, /) -> set[str]: ...
+def speaks_of_scales(name: str, /) -> bool: ...

@@ -1,20 +1,26 @@
-"""Reads and checks one table's Parquet files. The only module that needs pyarrow."""
+"""Reads and checks one table's Parquet files."""
 
 import contextlib
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from sheaf import _native
 from sheaf._arrays import ElementType, as_ids
+from sheaf._parquet_columns import OtherColumns
+from sheaf._parquet_folder import ParquetFolder
+from sheaf._parquet_records import RowGroups, check_checksums, check_complete, row_groups_of
+from sheaf._sources import Chunk
 from sheaf.errors import InvalidArgumentError
 
-Chunk: TypeAlias = tuple[NDArray[np.uint64], NDArray[Any]]
+if TYPE_CHECKING:
+    from sheaf.parquet import ParquetTable
 
 _BATCH_BYTES = 8 << 20
 _ELEMENT_TYPES: dict[Any, ElementType] = {
@@ -25,45 +31,34 @@ _ELEMENT_TYPES: dict[Any, ElementType] = {
 }
 
 
-def list_parts(path: Path) -> list[Path]:
-    """One file, or the parts of a folder that Spark has finished writing."""
-    if path.is_file():
-        return [path]
-    if not path.is_dir():
-        raise InvalidArgumentError(f"{path}: no such file or folder")
-    if not (path / "_SUCCESS").exists():
-        raise InvalidArgumentError(
-            f"{path}: there is no _SUCCESS file, so the job that writes it has not finished"
-        )
-    return list(_visible_files(path))
-
-
-def _visible_files(folder: Path) -> Iterator[Path]:
-    for entry in sorted(folder.iterdir()):
-        # As in Spark, `_day=1` is a partition although `_temporary` is hidden.
-        if entry.name.startswith(".") or (entry.name.startswith("_") and "=" not in entry.name):
-            continue
-        if entry.is_dir():
-            yield from _visible_files(entry)
-        else:
-            yield entry
-
-
 class ParquetFiles:
-    """Checks every part's footer when made, and every row while it is read."""
+    """Checks the folder and every part's footer when made, and every row while it is read."""
 
-    def __init__(self, path: Path, id_column: str, vector_column: str, narrow_float64: bool) -> None:
-        self._id_column = id_column
-        self._vector_column = vector_column
-        self._narrow_float64 = narrow_float64
+    numbered = False
+
+    def __init__(self, name: str, table: "ParquetTable", opened: _native.Input) -> None:
+        self._id_column = table.id_column
+        self._vector_column = table.vector_column
+        self._narrow_float64 = table.narrow_float64
+        self._folder = ParquetFolder(Path(table.path), table._skips, opened)
+        self._others = OtherColumns((table.id_column, table.vector_column), table._skips)
+        self.origin = str(table.path)
         self.parts: list[Path] = []  # those with rows
         self.rows = 0
         self.dim = 0
         self.dtype: ElementType = "float32"
-        for part in list_parts(path):
+        row_groups: dict[Path, RowGroups] = {}
+        for part in self._folder.parts:
             with _opened(part) as file:
+                row_groups[part] = row_groups_of(file.metadata)
                 if file.metadata.num_rows > 0:
                     self._add(part, file)
+        if table.expected_rows not in (None, self.rows):
+            raise InvalidArgumentError(
+                f"{table.path}: has {self.rows} rows, not the {table.expected_rows} expected"
+            )
+        check_complete(self._folder, row_groups, counted=table.expected_rows is not None)
+        opened.pass_over(sorted(self._others.names), f"other columns of table {name!r}")
 
     def chunks(self) -> Iterator[Chunk]:
         """Each is decoded while the caller sends the one before."""
@@ -77,39 +72,58 @@ class ParquetFiles:
         batch_rows = max(1, _BATCH_BYTES // max(1, self.dim * np.dtype(self.dtype).itemsize))
         for part in self.parts:
             with _opened(part) as file:
+                check_checksums(self._folder, part)
+                index = self._range_index(file)
+                columns = [self._id_column] * (index is None) + [self._vector_column]
                 first_row = 0
-                for batch in file.iter_batches(batch_rows, columns=[self._id_column, self._vector_column]):
-                    yield (
-                        _ids(batch[self._id_column], first_row),
-                        self._vectors(_lists(batch[self._vector_column]), first_row),
-                    )
+                for batch in file.iter_batches(batch_rows, columns=columns):
+                    if index is None:
+                        ids = _ids(batch[self._id_column], first_row)
+                    else:
+                        some = index[first_row : first_row + len(batch)]
+                        ids = as_ids(some.start + some.step * np.arange(len(some)))
+                    vectors = self._vectors(_lists(batch[self._vector_column]), first_row)
+                    yield str(part), ids, vectors.view(np.uint8)
                     first_row += len(batch)
 
-    def places_of(self, wanted_id: int) -> Iterator[Path]:
-        for part in self.parts:
-            with _opened(part) as file:
-                batches = file.iter_batches(columns=[self._id_column])
-                if any((_ids(batch[0], 0) == np.uint64(wanted_id)).any() for batch in batches):
-                    yield part
+    def _range_index(self, file: Any) -> range | None:
+        """The IDs, if they are an index that pandas has stored as a range and not as a column."""
+        if self._id_column in file.schema_arrow.names:
+            return None
+        try:
+            indexes = (file.schema_arrow.pandas_metadata or {}).get("index_columns", [])
+            ranges = {
+                index["name"]: range(index["start"], index["stop"], index["step"])
+                for index in indexes
+                if isinstance(index, dict) and index["kind"] == "range"
+            }
+        except (AttributeError, KeyError, TypeError, ValueError):
+            raise InvalidArgumentError("its pandas metadata is damaged") from None
+        ids = ranges.get(self._id_column)
+        # The range survives when pyarrow filters or partitions the rows.
+        if ids is not None and len(ids) != file.metadata.num_rows:
+            raise InvalidArgumentError(
+                f"the index {self._id_column!r} is stored as a range of {len(ids)} IDs, for "
+                f"{file.metadata.num_rows} rows: save it as a column, with index=True"
+            )
+        return ids
 
     def _add(self, part: Path, file: Any) -> None:
         schema = file.schema_arrow
-        for keyword, column in (("id_column", self._id_column), ("vector_column", self._vector_column)):
-            if column not in schema.names:
-                raise InvalidArgumentError(
-                    f"there is no column {column!r}, only {schema.names}: "
-                    f"pass ParquetTable(path, {keyword}=...)"
-                )
-        _check_id_type(schema.field(self._id_column).type)
-        dtype = self._element_type(schema.field(self._vector_column).type)
+        if self._range_index(file) is None:
+            _check_id_type(_type_of(schema, self._id_column, "id_column"))
+        dtype = self._element_type(_type_of(schema, self._vector_column, "vector_column"))
         if not self.parts:
             first = _lists(next(file.iter_batches(1, columns=[self._vector_column]))[0])
             _refuse_nulls(first, "vector", 0)
-            self.dim, self.dtype = len(first[0]), dtype
+            self.origin, self.dim, self.dtype = str(part), len(first[0]), dtype
+            if self.dim == 0:
+                raise InvalidArgumentError("the vector in row 0 is empty")
         if dtype != self.dtype:
             raise InvalidArgumentError(
                 f"the vectors are {dtype}, but those of {self.parts[0]} are {self.dtype}"
             )
+        self._others.check(file, self._folder.partition_of(part), quantised=dtype in ("int8", "uint8"))
         self.parts.append(part)
         self.rows += file.metadata.num_rows
 
@@ -157,6 +171,16 @@ def _opened(part: Path) -> Iterator[Any]:
             yield file
     except (InvalidArgumentError, pa.ArrowException, OSError) as error:
         raise InvalidArgumentError(f"{part}: {error}") from None
+
+
+def _type_of(schema: Any, column: str, keyword: str) -> Any:
+    if (count := schema.names.count(column)) == 1:
+        return schema.field(column).type
+    if count:
+        raise InvalidArgumentError(f"{count} columns are named {column!r}")
+    raise InvalidArgumentError(
+        f"there is no column {column!r}, only {schema.names}: pass ParquetTable(path, {keyword}=...)"
+    )
 
 
 def _lists(column: Any) -> Any:

@@ -1,12 +1,16 @@
-"""Where the rows of one table come from."""
+"""Where the rows of one table come from. The C++ library reads a Source as one of its own row sources."""
 
 from collections.abc import Iterator
-from typing import Protocol
+from typing import Protocol, TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sheaf._arrays import ArrayLike, ElementType, about, as_ids, as_rows, check_matrix
 from sheaf.errors import InvalidArgumentError
+
+# The file or array that it comes from, its IDs, and the bytes of their rows. Both arrays are contiguous.
+Chunk: TypeAlias = tuple[str, NDArray[np.uint64], NDArray[np.uint8]]
 
 # The most that is converted or copied at a time, whatever the size of a table.
 _CHUNK_BYTES = 32 << 20
@@ -15,41 +19,65 @@ _CHUNK_BYTES = 32 << 20
 class Source(Protocol):
     """One table's rows. Its shape is checked when it is made."""
 
-    dim: int
+    origin: str  # for messages
+    dim: int  # 0 if nothing shows it
     dtype: ElementType
     rows: int
+    numbered: bool  # the rows came without IDs
 
-    def chunks(self) -> Iterator[tuple[ArrayLike, ArrayLike]]:
-        """IDs and their vectors."""
+    def chunks(self) -> Iterator[Chunk]:
+        """From the start, in the same order every time."""
 
-    def places_of(self, wanted_id: int) -> Iterator[object]:
-        """For messages: the rows or files that hold the ID."""
+
+class NoRows:
+    """For a table that a delta only deletes from."""
+
+    origin = "deleted="
+    dim = 0
+    dtype: ElementType = "float32"
+    rows = 0
+    numbered = False
+
+    def chunks(self) -> Iterator[Chunk]:
+        return iter(())
 
 
 class Arrays:
     """A table in memory: `(ids, vectors)`, or vectors alone if row i has the ID i."""
 
     def __init__(self, name: str, table: ArrayLike, declared: ElementType | None) -> None:
-        ids, vectors = table if isinstance(table, tuple) and len(table) == 2 else (None, table)
+        ids, vectors = _split(table)
+        self.origin = f"the array of {name!r}"
         with about(f"table {name!r}"):
             check_matrix(vectors)
             self._ids = None if ids is None else as_ids(ids)
             no_rows, self.dim, self.dtype = as_rows(vectors[:0], declared)
+            if self.dim == 0:
+                raise InvalidArgumentError("the vectors have no columns")
         self._vectors = vectors
-        self._chunk_rows = max(1, _CHUNK_BYTES // max(1, no_rows.shape[1]))
+        self._chunk_rows = max(1, _CHUNK_BYTES // no_rows.shape[1])
         self.rows = len(vectors)
+        self.numbered = ids is None
         if self._ids is not None and len(self._ids) != self.rows:
             raise InvalidArgumentError(f"table {name!r} has {len(self._ids)} IDs but {self.rows} vectors")
-
-    def chunks(self) -> Iterator[tuple[ArrayLike, ArrayLike]]:
-        # An empty table still gives one chunk, so that a delta's shape is checked.
-        for start in range(0, max(1, self.rows), self._chunk_rows):
-            stop = min(start + self._chunk_rows, self.rows)
-            yield (
-                np.arange(start, stop) if self._ids is None else self._ids[start:stop],
-                self._vectors[start:stop],
+        is_frame = hasattr(vectors, "iloc")
+        if self.numbered and is_frame and not np.array_equal(vectors.index, np.arange(self.rows)):
+            raise InvalidArgumentError(
+                f"table {name!r} has an index, which could be its IDs: pass (frame.index, frame)"
             )
 
-    def places_of(self, wanted_id: int) -> Iterator[object]:
-        rows = [wanted_id] if self._ids is None else np.flatnonzero(self._ids == np.uint64(wanted_id))
-        return (f"row {row}" for row in rows)
+    @staticmethod
+    def holds_integers(table: ArrayLike) -> bool:
+        return "int" in str(getattr(_split(table)[1], "dtype", ""))
+
+    def chunks(self) -> Iterator[Chunk]:
+        for start in range(0, self.rows, self._chunk_rows):
+            stop = min(start + self._chunk_rows, self.rows)
+            ids = np.arange(start, stop, dtype=np.uint64) if self._ids is None else self._ids[start:stop]
+            with about(self.origin):
+                rows, _, _ = as_rows(self._vectors[start:stop], self.dtype)
+            yield self.origin, ids, rows
+
+
+def _split(table: ArrayLike) -> tuple[ArrayLike | None, ArrayLike]:
+    return table if isinstance(table, tuple) and len(table) == 2 else (None, table)

@@ -65,13 +65,19 @@ class UnknownOutcomeError(SheafError):
 
 _BY_CODE = {kind.code: kind for kind in SheafError.__subclasses__()} | {"too_large": InvalidArgumentError}
 # The C++ library's hints name the command line's flags.
-_FLAG = re.compile(r"(?<= )--(allow-shrink|delta|dim|dtype|table)\b")
-_KEYWORDS = {"allow-shrink": "allow_shrink=True", "delta": "delta=True", "table": "tables="}
+_FLAG = re.compile(r"(?<= )--(allow-[a-z-]+|base|delta|dim|dtype|key|skip|table)\b")
+
+
+def _keyword(flag: re.Match[str]) -> str:
+    name = flag[1].replace("-", "_")
+    if name == "delta" or name.startswith("allow_"):
+        return f"{name}=True"
+    return "tables=" if name == "table" else f"{name}="
 
 
 def error_for(code: str, message: str) -> SheafError:
     """The exception for a failure of the C++ library."""
-    message = _FLAG.sub(lambda flag: _KEYWORDS.get(flag[1], f"{flag[1]}="), message)
+    message = _FLAG.sub(_keyword, message)
     error = _BY_CODE.get(code, SheafError)(message)
     error.code = code
     return error

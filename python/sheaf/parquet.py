@@ -1,38 +1,37 @@
-"""Spark's Parquet folders, as tables to publish. Reading them needs pyarrow."""
+"""Parquet files and folders, as tables to publish. Reading them needs pyarrow."""
 
 import dataclasses
+import fnmatch
 import os
-from pathlib import Path
+from collections.abc import Sequence
 
+from sheaf import _native
 from sheaf._sources import Source
-from sheaf.errors import InvalidArgumentError
 
 
 @dataclasses.dataclass(frozen=True)
 class ParquetTable:
-    """Where one table's rows are: a folder with a `_SUCCESS` file, or a single Parquet file."""
+    """Where one table's rows are: a finished folder of parts, or a single Parquet file."""
 
     path: str | os.PathLike[str]
     id_column: str = "id"
     vector_column: str = "vector"
-    # Spark lists its parts nowhere, so only a count shows that one was lost after the job ended.
+    # Shows that no part is missing, which few writers record. A folder then needs no `_SUCCESS`.
     expected_rows: int | None = None
     # Round float64 vectors to float32, instead of refusing them.
     narrow_float64: bool = False
+    # Shell patterns for the names of files, folders and columns that are not data, though they could be.
+    skip: Sequence[str] = ()
 
-    def _open(self, delta: bool) -> Source:
+    def _open(self, name: str, opened: _native.Input) -> Source:
         try:
             from sheaf._parquet_files import ParquetFiles
         except ModuleNotFoundError as error:
             raise ModuleNotFoundError(
                 "Parquet needs pyarrow: install sheaf[parquet]", name=error.name
             ) from error
+        return ParquetFiles(name, self, opened)
 
-        files = ParquetFiles(Path(self.path), self.id_column, self.vector_column, self.narrow_float64)
-        if self.expected_rows not in (None, files.rows):
-            raise InvalidArgumentError(
-                f"{self.path}: has {files.rows} rows, not the {self.expected_rows} expected"
-            )
-        if files.rows == 0 and not delta:
-            raise InvalidArgumentError(f"{self.path}: has no rows")
-        return files
+    def _skips(self, name: str) -> bool:
+        patterns = [self.skip] if isinstance(self.skip, str) else self.skip
+        return any(fnmatch.fnmatchcase(name, pattern) for pattern in patterns)

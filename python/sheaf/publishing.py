@@ -1,33 +1,20 @@
 """Publishing a whole version in one call: from arrays, from a trainer's files, or from Parquet."""
 
-import itertools
 import os
-import re
 from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
 from typing import TypeAlias, TypeVar, Unpack
 
 from sheaf import _native
 from sheaf._arrays import ArrayLike, ElementType, as_ids, element_type_number
 from sheaf._progress import ProgressMeter
-from sheaf._sources import Arrays, Source
+from sheaf._sources import Arrays, NoRows, Source
 from sheaf.errors import InvalidArgumentError
 from sheaf.parquet import ParquetTable
-from sheaf.writer import (
-    Change,
-    Cluster,
-    Draft,
-    Drop,
-    Patch,
-    PublishOptions,
-    Replace,
-    native_options,
-    native_table,
-)
+from sheaf.writer import Cluster, PublishOptions, native_options
 
 Table: TypeAlias = ArrayLike | tuple[ArrayLike, ArrayLike] | ParquetTable
 T = TypeVar("T")
-
-_MOST_PLACES_NAMED = 5
 
 
 class WholePublishOptions(PublishOptions, total=False):
@@ -44,7 +31,7 @@ def publish(
     tables: Mapping[str, Table] | None = None,
     *,
     deleted: Mapping[str, ArrayLike] | None = None,
-    dtype: ElementType | None = None,
+    dtype: ElementType | Mapping[str, ElementType] | None = None,
     **options: Unpack[WholePublishOptions],
 ) -> int:
     """Publishes whole tables as one version, and returns its number.
@@ -53,29 +40,7 @@ def publish(
     replaces the served table or, with `delta`, patches it. `deleted` needs `delta`. Other tables carry over.
     """
     call = _Call(cluster, options)
-    if deleted and not call.delta:
-        raise InvalidArgumentError("only a delta can delete rows: pass delta=True")
-    sources = open_sources({} if tables is None else tables, dtype, call.delta)
-    deletes = {name: as_ids(ids, name) for name, ids in (deleted or {}).items()}
-    changes: dict[str, Change] = {name: Patch() for name in deletes}
-    for name, source in sources.items():
-        changes[name] = Patch(source.rows) if call.delta else Replace(source.dim, source.dtype, source.rows)
-    for name in call.drop:
-        if name in changes:
-            raise InvalidArgumentError(f"table {name!r} is both written and dropped")
-        changes[name] = Drop()
-
-    if call.dry_run:
-        specs = [native_table(*change) for change in changes.items()]
-        counts = {name: len(ids) for name, ids in deletes.items()}
-        return _show(_native.dry_run(call.cluster, call.patience_ms, specs, counts, call.fields))
-    draft = Draft(cluster, changes, **call.draft_options)
-    if draft.published is None:
-        _write(draft, sources, deletes, call.on_progress)
-    try:
-        return draft.commit()
-    except InvalidArgumentError as error:
-        raise _with_places_of_duplicate(error, sources) from None
+    return call.run(open_input({} if tables is None else tables, deleted, dtype, call.delta, call.drop))
 
 
 def publish_parquet(
@@ -96,29 +61,68 @@ def publish_files(
     path: str | os.PathLike[str],
     *,
     tables: Iterable[str] = (),
+    skip: Iterable[str] = (),
     dtype: ElementType | Mapping[str, ElementType] | None = None,
     dim: int | Mapping[str, int] | None = None,
     **options: Unpack[WholePublishOptions],
 ) -> int:
     """Publishes .npy, safetensors or HugeCTR files as `sheaf publish` does, and returns the version.
 
-    `tables` chooses some, each as "NAME" or "NAME=SOURCE". `dtype` and `dim` declare what files without a
-    type or a header hold, for all tables or by name.
+    `tables` chooses some, each as "NAME" or "NAME=SOURCE". `skip` has patterns for the names of files,
+    folders and tensors that are not data. `dtype` and `dim` declare what files without a type or a header
+    hold, for all tables or by name.
     """
     call = _Call(cluster, options)
     types = {name: element_type_number(each) for name, each in _by_table(dtype).items()}
-    files = _native.Files(os.fspath(path), call.delta, types, _by_table(dim), set(_names(tables)), call.drop)
-    if call.dry_run:
-        return _show(files.dry_run(call.cluster, call.patience_ms, call.fields))
-    return files.publish(call.cluster, call.patience_ms, call.fields, call.on_progress)
+    files = _native.Input(call.delta, call.drop)
+    files.scan(Path(path), types, _by_table(dim), set(_names(tables)), set(_names(skip)))
+    return call.run(files)
 
 
-def open_sources(tables: Mapping[str, Table], dtype: ElementType | None, delta: bool) -> dict[str, Source]:
+def open_input(
+    tables: Mapping[str, Table],
+    deleted: Mapping[str, ArrayLike] | None,
+    dtype: ElementType | Mapping[str, ElementType] | None,
+    delta: bool,
+    drop: list[str],
+) -> _native.Input:
+    """The tables as the C++ library publishes, tries and verifies them. No rows are read yet."""
     _check_mapping(tables)
-    return {
-        name: table._open(delta) if isinstance(table, ParquetTable) else Arrays(name, table, dtype)
-        for name, table in tables.items()
-    }
+    if deleted and not delta:
+        raise InvalidArgumentError("only a delta can delete rows: pass delta=True")
+    opened = _native.Input(delta, drop)
+    types = _declared_types(tables, dtype)
+    sources: dict[str, Source] = {name: NoRows() for name in deleted or {}}
+    for name, table in tables.items():
+        is_parquet = isinstance(table, ParquetTable)
+        sources[name] = table._open(name, opened) if is_parquet else Arrays(name, table, types.get(name))
+    for name, source in sorted(sources.items()):
+        if source.rows == 0 and not delta:
+            raise InvalidArgumentError(f"{source.origin} has no rows")
+        ids = as_ids((deleted or {}).get(name, ()), name)
+        shape = source.dim, element_type_number(source.dtype)
+        opened.add_table(name, source.origin, *shape, source.rows, source.numbered, source, ids)
+    return opened
+
+
+def _declared_types(
+    tables: Mapping[str, Table], dtype: ElementType | Mapping[str, ElementType] | None
+) -> Mapping[str, ElementType]:
+    if dtype is None:
+        return {}
+    arrays = {name: table for name, table in tables.items() if not isinstance(table, ParquetTable)}
+    if isinstance(dtype, Mapping):
+        if unknown := dtype.keys() - arrays.keys():
+            raise InvalidArgumentError(f"dtype names {min(unknown)!r}, which is not among the arrays")
+        return dtype
+    # Whoever holds one table's bfloat16 values as such, or as voids, may mean another's integers as integers.
+    integers = [name for name, table in arrays.items() if Arrays.holds_integers(table)]
+    if 0 < len(integers) < len(arrays) and dtype in ("bfloat16", "float16"):
+        raise InvalidArgumentError(
+            f"table {integers[0]!r} holds integers, unlike the others: "
+            f"name the tables that hold {dtype}, as in dtype={{NAME: {dtype!r}}}"
+        )
+    return dict.fromkeys(arrays, dtype)
 
 
 class _Call:
@@ -130,8 +134,12 @@ class _Call:
         self.drop = _names(options.pop("drop", ()))
         self.dry_run = options.pop("dry_run", False)
         self.on_progress = options.pop("on_progress", ProgressMeter("sent"))
-        self.draft_options: PublishOptions = options
         self.patience_ms, self.fields = native_options(options)
+
+    def run(self, opened: _native.Input) -> int:
+        if self.dry_run:
+            return _show(opened.dry_run(self.cluster, self.patience_ms, self.fields))
+        return opened.publish(self.cluster, self.patience_ms, self.fields, self.on_progress)
 
 
 def _check_mapping(tables: object) -> None:
@@ -157,32 +165,3 @@ def _show(changes: Iterable["_native.ChangeFields"]) -> int:
         print(f"{table}: {action}, {shape}, {rows_now:,} rows now, {writes:,} writes, {deletes:,} deletes")
     print("Other tables carry over. This was a dry run: nothing changed.")
     return 0
-
-
-def _write(
-    draft: Draft,
-    sources: Mapping[str, Source],
-    deletes: Mapping[str, ArrayLike],
-    on_progress: Callable[[int, int], None],
-) -> None:
-    done, total = 0, sum(source.rows for source in sources.values())
-    with draft._sole_part() as writer:
-        for name, source in sources.items():
-            for ids, vectors in source.chunks():
-                writer.write(name, ids, vectors, dtype=source.dtype)
-                done += len(ids)
-                on_progress(done, total)
-        for name, ids in deletes.items():
-            writer.delete(name, ids)
-
-
-def _with_places_of_duplicate(
-    error: InvalidArgumentError, sources: Mapping[str, Source]
-) -> InvalidArgumentError:
-    """The nodes find a conflicting duplicate, but only the publisher can say which rows or files hold it."""
-    duplicate = re.search(r"table '(.+)': ID (\d+) (.*), from writers", str(error))
-    if duplicate is None or duplicate[1] not in sources:
-        return error
-    places = itertools.islice(sources[duplicate[1]].places_of(int(duplicate[2])), _MOST_PLACES_NAMED)
-    problem = duplicate[0].removesuffix(", from writers")
-    return InvalidArgumentError(f"{problem}; it is in {' and '.join(map(str, places))}")

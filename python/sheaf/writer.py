@@ -2,13 +2,14 @@
 
 import contextlib
 import dataclasses
+import functools
 import os
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias, TypedDict, Unpack
 
 from sheaf import _native
 from sheaf._arrays import ArrayLike, ElementType, about, as_ids, as_rows, element_type_number
-from sheaf.errors import InvalidArgumentError, SheafError
+from sheaf.errors import InvalidArgumentError
 
 Cluster: TypeAlias = str | os.PathLike[str]
 
@@ -19,13 +20,15 @@ _DEFAULT_PATIENCE_MS = 30_000
 class Replace:
     """The rows written become the whole table, which need not exist yet.
 
-    Given about how many `rows` all parts will write, a version that does not fit is refused before the
-    upload, and the table can be placed for a lower fan-out.
+    Given how many different IDs all parts will write as `rows`, a version that does not fit is refused before
+    the upload, and the table can be placed for a lower fan-out. A commit with another count fails, unless
+    `rows_are_estimate`.
     """
 
     dim: int
     dtype: ElementType
     rows: int = 0
+    rows_are_estimate: bool = False
 
 
 @dataclasses.dataclass(frozen=True)
@@ -33,6 +36,7 @@ class Patch:
     """The rows written are added or overwritten, and the deleted IDs removed."""
 
     rows: int = 0
+    rows_are_estimate: bool = False
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,6 +54,9 @@ class PublishOptions(TypedDict, total=False):
     label: str
     base: int | None  # publish only if no table that it touches has changed since this version
     allow_shrink: bool  # let it remove most of a table's rows
+    allow_reshape: bool  # let it change a table's dimension or element type
+    allow_numbering: bool  # let rows without IDs replace a table that has IDs
+    allow_similar_names: bool  # let it add "module.user" beside a served "user"
     patience_ms: float  # how long to wait for a leader, or for enough replicas; by default 30 s
 
 
@@ -62,6 +69,9 @@ def native_options(options: Mapping[str, Any]) -> tuple[float, "_native.OptionFi
         options.get("label", ""),
         options.get("base"),
         options.get("allow_shrink", False),
+        options.get("allow_reshape", False),
+        options.get("allow_numbering", False),
+        options.get("allow_similar_names", False),
     )
     return options.get("patience_ms", _DEFAULT_PATIENCE_MS), fields
 
@@ -69,13 +79,13 @@ def native_options(options: Mapping[str, Any]) -> tuple[float, "_native.OptionFi
 def native_table(name: str, change: Change) -> "_native.TableFields":
     """The fields of the C++ TableSpec."""
     match change:
-        case Replace(dim, dtype, rows):
+        case Replace(dim, dtype, rows, estimate):
             with about(f"table {name!r}"):
-                return name, 0, dim, element_type_number(dtype), rows
-        case Patch(rows):
-            return name, 1, 0, 0, rows
+                return name, 0, dim, element_type_number(dtype), rows, estimate
+        case Patch(rows, estimate):
+            return name, 1, 0, 0, rows, estimate
         case Drop():
-            return name, 2, 0, 0, 0
+            return name, 2, 0, 0, 0, False
     raise InvalidArgumentError(f"table {name!r} needs a Replace, a Patch or a Drop, not {change!r}")
 
 
@@ -129,7 +139,8 @@ class Draft:
         **options: Unpack[PublishOptions],
     ) -> None:
         patience_ms, fields = native_options(options)
-        self._publisher = _native.Publisher(os.fspath(cluster), patience_ms)
+        self._connect = functools.partial(_native.Publisher, os.path.abspath(cluster), patience_ms)
+        self._publisher = self._connect()
         key, published = self._publisher.begin(
             [native_table(*table) for table in tables.items()], parts, fields
         )
@@ -153,16 +164,8 @@ class Draft:
         return self.published
 
     def cancel(self) -> None:
-        """Discards the draft for good. Raises ConflictError if it was published first."""
-        self._publisher.cancel(self.key)
+        """Discards the draft for good. Raises ConflictError if it was published first.
 
-    @contextlib.contextmanager
-    def _sole_part(self) -> Iterator[PartWriter]:
-        """The only part, whose failure discards the draft instead of leaving it to time out."""
-        try:
-            with self.part() as writer:
-                yield writer
-        except BaseException:
-            with contextlib.suppress(SheafError):
-                self.cancel()
-            raise
+        Another thread or a signal handler may call it during a write or a commit.
+        """
+        self._connect().cancel(self.key)

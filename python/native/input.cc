@@ -1,0 +1,180 @@
+// An Input that Python fills with arrays, Parquet or a version folder, and then publishes, tries or verifies.
+#include "input/input.h"
+
+#include <nanobind/stl/filesystem.h>
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/pair.h>
+#include <nanobind/stl/set.h>
+#include <nanobind/stl/vector.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <set>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "input/listing.h"
+#include "input/part_names.h"
+#include "input/version_folder.h"
+#include "input/words.h"
+#include "long_calls.h"
+#include "writer/publish.h"
+#include "writer/verify.h"
+
+namespace sheaf::python {
+namespace {
+
+// Names cross as paths, which keep a file name's bytes even if they are not UTF-8.
+using Path = std::filesystem::path;
+using Paths = std::vector<Path>;
+
+// The rows of a Source of _sources.py. An exception of Python's stays pending, and stops the work as Ctrl-C
+// does. It is made and destroyed with the GIL, and visited without.
+class PythonSource final : public RowSource {
+ public:
+  PythonSource(nb::object source, Ids deleted) : source_(std::move(source)), deleted_(std::move(deleted)) {}
+
+  // The chunks keep Python's size: after each visit the GIL is taken, which can mean a wait of 5 ms.
+  Status VisitRows(const RowVisitor& visit, size_t /*chunk_bytes*/) const override {
+    const nb::gil_scoped_acquire held;
+    if (PyErr_Occurred() != nullptr) return Stopped();
+    try {
+      for (const nb::handle chunk : source_.attr("chunks")()) {
+        const auto fields = nb::cast<std::tuple<Path, Ids, Rows>>(chunk);
+        SHEAF_TRY(WithoutGil([&] {
+          const auto& [place, ids, rows] = fields;
+          return visit(place.native(), {ids.data(), ids.size()}, std::as_bytes(std::span(rows.data(), rows.size())));
+        }));
+        if (PyErr_Occurred() != nullptr) return Stopped();
+      }
+      return {};
+    } catch (nb::python_error& error) {
+      error.restore();
+      return Stopped();
+    }
+  }
+
+  Status VisitDeletes(const IdVisitor& visit) const override {
+    return deleted_.size() == 0 ? Status() : visit("deleted=", {deleted_.data(), deleted_.size()});
+  }
+
+ private:
+  static Status Stopped() { return {Code::kCancelled, "interrupted"}; }
+
+  nb::object source_;
+  Ids deleted_;
+};
+
+// The name "" stands for all tables.
+template <class To, class From>
+PerTable<To> PerTableOf(const std::map<std::string, From>& values) {
+  PerTable<To> settings;
+  for (const auto& [table, value] : values) {
+    if (table.empty()) {
+      settings.all = To{value};
+    } else {
+      settings.named[table] = To{value};
+    }
+  }
+  return settings;
+}
+
+void Construct(Input* self, bool delta, std::vector<std::string> drop) {
+  new (self) Input{.delta = delta, .drop = std::move(drop)};
+}
+
+void Scan(Input& self, const Path& path, const std::map<std::string, uint8_t>& types,
+          const std::map<std::string, uint32_t>& dims, std::set<std::string> only, std::set<std::string> skip) {
+  const FolderOptions options{self.delta, PerTableOf<ElementType>(types), PerTableOf<uint32_t>(dims),
+                              std::move(only), std::move(skip)};
+  Input scanned = *RunWithoutGil([&] { return ScanVersionFolder(path, options); });
+  scanned.drop = std::move(self.drop);
+  self = std::move(scanned);
+}
+
+void AddTable(Input& self, std::string name, const Path& origin, uint32_t dim, uint8_t type, uint64_t rows,
+              bool numbered, nb::object source, const Ids& deleted) {
+  self.tables.push_back({.name = std::move(name),
+                         .origin = origin.native(),
+                         .shape = {dim, ElementType{type}},
+                         .rows = rows,
+                         .deletes = deleted.size(),
+                         .numbered = numbered,
+                         .source = std::make_shared<PythonSource>(std::move(source), deleted)});
+}
+
+std::tuple<Paths, Paths, Paths> List(Input& self, const Path& folder) {
+  Listing listing = *RunWithoutGil([&] { return ListFolder(folder, self.watch); });
+  return {std::move(listing.files), std::move(listing.folders), std::move(listing.not_data)};
+}
+
+void Watch(Input& self, const Path& file) {
+  std::ignore = RunWithoutGil([&] { return self.watch.AddFile(file); });
+}
+
+void PassOver(Input& self, const Paths& entries, const std::string& reason) {
+  NotePassedOver(entries, reason, self.passed_over);
+}
+
+// For each table: its name, the action, its shape, its rows now, the writes and the deletes.
+nb::list Try(const Input& self, std::string cluster, double patience_ms, const OptionFields& options) {
+  const PublisherOptions publisher = OptionsFor(std::move(cluster), patience_ms);
+  const DryRun planned = *RunWithoutGil([&] { return DryRunInput(publisher, self, OptionsOf(options)); });
+  nb::list changes;
+  for (const PlannedChange& change : planned.changes) {
+    changes.append(nb::make_tuple(Text(change.table), Text(change.action), ShapeText(change.shape),
+                                  change.rows_now, change.writes, change.deletes));
+  }
+  return changes;
+}
+
+uint64_t Publish(const Input& self, std::string cluster, double patience_ms, const OptionFields& options,
+                 nb::handle on_progress) {
+  PublisherOptions publisher = OptionsFor(std::move(cluster), patience_ms);
+  publisher.on_progress = ReportTo(on_progress);
+  return RunWithoutGil([&] { return PublishInput(publisher, self, OptionsOf(options)); })->version;
+}
+
+uint64_t Verify(const Input& self, std::string cluster, std::optional<uint64_t> version, nb::handle on_progress) {
+  const VerifyTarget target{.cluster = std::move(cluster), .version = version};
+  const VerifyOptions options{.on_progress = ReportTo(on_progress), .interrupted = Interrupted};
+  const Verification result = *RunWithoutGil([&] { return VerifyInput(target, self, options); });
+  RaiseIfFailed(result.Verdict());
+  return result.version;
+}
+
+void CheckParts(const Path& folder, const std::vector<std::pair<uint32_t, uint32_t>>& parts) {
+  std::vector<PartNumber> numbers;
+  numbers.reserve(parts.size());
+  for (const auto& [index, count] : parts) numbers.push_back({index, count});
+  RaiseIfFailed(CheckAllPartsPresent(folder, numbers, /*marked_finished=*/true));
+}
+
+}  // namespace
+
+void BindInput(nb::module_& module) {
+  nb::class_<Input>(module, "Input")
+      .def("__init__", Construct)
+      .def("scan", Scan)
+      .def("add_table", AddTable)
+      .def("list_folder", List)
+      .def("watch", Watch)
+      .def("pass_over", PassOver)
+      .def("dry_run", Try)
+      .def("publish", Publish)
+      .def("verify", Verify, nb::arg(), nb::arg().none(), nb::arg());
+
+  module.def("check_all_parts_present", CheckParts);
+  module.def("words_of", [](const Path& name) {
+    const Words words = WordsOf(name.native());
+    nb::set result;
+    for (const std::string& word : words) result.add(Text(word));
+    return result;
+  });
+  module.def("speaks_of_scales", [](const Path& name) { return SpeaksOfScales(WordsOf(name.native())); });
+}
+
+}  // namespace sheaf::python

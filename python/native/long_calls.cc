@@ -1,0 +1,61 @@
+#include "long_calls.h"
+
+#include "base/clock.h"
+
+namespace sheaf::python {
+namespace {
+
+constexpr Duration kProgressPeriod = 100ms;
+
+void LogNotice(const Progress& progress) {
+  if (progress.stage != Progress::Stage::kNotice) return;
+  const nb::gil_scoped_acquire held;
+  if (PyErr_Occurred() != nullptr) return;
+  try {
+    nb::module_::import_("logging").attr("getLogger")("sheaf").attr("warning")("%s", Text(progress.notice));
+  } catch (nb::python_error& error) {
+    error.restore();
+  }
+}
+
+}  // namespace
+
+bool Interrupted() {
+  const nb::gil_scoped_acquire held;
+  return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
+}
+
+std::function<void(const Progress&)> ReportTo(nb::handle on_progress) {
+  return [on_progress, next = Time()](const Progress& progress) mutable {
+    LogNotice(progress);
+    if (progress.stage != Progress::Stage::kWriting || (Now() < next && progress.done < progress.total)) return;
+    next = Now() + kProgressPeriod;
+    const nb::gil_scoped_acquire held;
+    if (PyErr_Occurred() != nullptr) return;
+    try {
+      on_progress(progress.done, progress.total);
+    } catch (nb::python_error& error) {
+      error.restore();
+    }
+  };
+}
+
+PublisherOptions OptionsFor(std::string cluster, double patience_ms) {
+  return {.cluster = std::move(cluster),
+          .patience = std::chrono::ceil<std::chrono::milliseconds>(FromMilliseconds(patience_ms)),
+          .on_progress = LogNotice,
+          .interrupted = Interrupted};
+}
+
+PublishOptions OptionsOf(const OptionFields& fields) {
+  const auto& [key, label, base, shrink, reshape, numbering, similar_names] = fields;
+  return {.key = key,
+          .label = label,
+          .base = base,
+          .allow_shrink = shrink,
+          .allow_reshape = reshape,
+          .allow_numbering = numbering,
+          .allow_similar_names = similar_names};
+}
+
+}  // namespace sheaf::python

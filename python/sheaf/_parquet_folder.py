@@ -1,0 +1,123 @@
+"""Sorts what lies in a Parquet folder into parts, the writer's records, and what stops the publish."""
+
+import json
+import os
+from collections.abc import Callable
+from pathlib import Path
+from urllib.parse import unquote
+
+from sheaf import _native
+from sheaf.errors import InvalidArgumentError
+
+# With one of these, only the log knows which files, and which of their rows, are in the table.
+_COMMIT_LOGS = {
+    "_delta_log": "a Delta Lake table",
+    ".hoodie": "a Hudi table",
+    "_spark_metadata": "the output of a Spark stream",
+}
+
+
+class ParquetFolder:
+    """A folder with all below it, or a single file. `opened` is told what to watch and what is passed over."""
+
+    def __init__(self, path: Path, skips: Callable[[str], bool], opened: _native.Input) -> None:
+        self.path = path
+        self.parts: list[Path] = []
+        self.records: set[Path] = set()  # markers, checksums and lists of parts
+        self._skips = skips
+        self._opened = opened
+        self._skipped: list[Path] = []
+        self._replaced: list[Path] = []
+        self._not_data: list[Path] = []
+        if not path.exists():
+            raise InvalidArgumentError(f"{path}: no such file or folder")
+        for folder in path.resolve().parents:
+            self._refuse_commit_log(folder)
+        if path.is_dir():
+            self._walk(path)
+            self._add_summaries_above()
+        else:
+            self.parts.append(path)
+            self._add_record(path.with_name(f".{path.name}.crc"))
+        for part in self.parts:
+            opened.watch(part)
+        opened.pass_over(self._not_data, "not data")
+        opened.pass_over(self._replaced, "removed by a later commit")
+        opened.pass_over(self._skipped, "skip=")
+
+    def partition_of(self, part: Path) -> dict[str, str]:
+        """The columns that the names of folders, such as `day=1`, give to all the rows of a part."""
+        names = Path(os.path.abspath(part)).parent.parts
+        below = len(part.relative_to(self.path).parent.parts)
+        first = len(names) - below
+        while first > 0 and "=" in names[first - 1]:
+            first -= 1
+        pairs = (name.split("=", 1) for name in names[first:] if "=" in name)
+        return {unquote(column): unquote(value) for column, value in pairs}
+
+    def _walk(self, folder: Path) -> None:
+        self._refuse_commit_log(folder)
+        files, folders, not_data = self._opened.list_folder(folder)
+        self._not_data += not_data
+        records = [entry for entry in not_data if entry.name.startswith(("_", ".")) and self._add_record(entry)]
+        replaced = self._follow_commits(folder, {record.name: record for record in records}, files)
+        for entry in files + folders:
+            if self._skips(entry.name):
+                self._skipped.append(entry)
+            elif entry.name in replaced:
+                self._replaced.append(entry)
+            # Spark hides these from its readers, so they are no parts. But `_day=1` is a partition.
+            elif entry.name.startswith(".") or (entry.name.startswith("_") and "=" not in entry.name):
+                raise InvalidArgumentError(
+                    f"{entry} is hidden from Parquet's readers, but could hold rows, deletes or a job's "
+                    f"unfinished work; if it does not, pass ParquetTable(path, skip=[{entry.name!r}])"
+                )
+            elif entry.is_dir():
+                self._walk(entry)
+            else:
+                self.parts.append(entry)
+
+    def _add_record(self, file: Path) -> bool:
+        if not file.is_file() or self._skips(file.name):
+            return False
+        self._opened.watch(file)
+        self.records.add(file)
+        return True
+
+    def _add_summaries_above(self) -> None:
+        """One partition's parts are listed at the top of its dataset."""
+        folder = Path(os.path.abspath(self.path))
+        while "=" in folder.name:
+            folder = folder.parent
+            self._add_record(folder / "_metadata")
+
+    def _refuse_commit_log(self, folder: Path) -> None:
+        logs = {name: kind for name, kind in _COMMIT_LOGS.items() if os.path.isdir(folder / name)}
+        if os.path.isdir(folder / "metadata") and any((folder / "metadata").glob("*.metadata.json*")):
+            logs["metadata"] = "an Iceberg table"
+        for name, kind in logs.items():
+            if not self._skips(name):
+                raise InvalidArgumentError(
+                    f"{folder} is {kind}: only {name} says which of its files and rows are current, and "
+                    "Sheaf does not read that. Export the table to a folder of plain Parquet"
+                )
+
+    def _follow_commits(self, folder: Path, markers: dict[str, Path], files: list[Path]) -> set[str]:
+        """Obeys Databricks' `_started_N` and `_committed_N`. Gives the names of the parts that were removed."""
+        added: dict[str, Path] = {}
+        removed: set[str] = set()
+        for name, marker in sorted(markers.items()):
+            if name.startswith("_committed_"):
+                try:
+                    commit = json.loads(marker.read_bytes() or "{}")
+                    added |= dict.fromkeys(commit.get("added", []), marker)
+                    removed.update(commit.get("removed", []))
+                except (AttributeError, TypeError, ValueError):
+                    raise InvalidArgumentError(f"{marker} is damaged") from None
+            elif (job := name.removeprefix("_started_")) != name and f"_committed_{job}" not in markers:
+                for file in files:
+                    if f"-tid-{job}-" in file.name and not self._skips(file.name):
+                        raise InvalidArgumentError(f"{file} is from a job that has not committed: see {name}")
+        if lost := added.keys() - removed - {file.name for file in files}:
+            raise InvalidArgumentError(f"{folder} lacks {min(lost)}, which {added[min(lost)].name} lists")
+        return removed

@@ -1,0 +1,169 @@
+"""Holds a folder's parts to what their writer recorded: lists of parts, counts in names, and checksums."""
+
+import collections
+import itertools
+import json
+import os
+import re
+import struct
+import zlib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from sheaf import _native
+from sheaf._parquet_folder import ParquetFolder
+from sheaf.errors import InvalidArgumentError
+
+# The rows and bytes of each row group that has rows.
+RowGroups: TypeAlias = list[tuple[int, int]]
+
+_COUNTED_NAME = re.compile(r"(?P<stem>.*?)(?<!\d)(?P<number>\d{1,9})[-_]?of[-_]?(?P<count>\d{1,9})(?!\d)")
+# Names that count from 0 with no gap. Spark's task numbers do not: an empty partition leaves no file.
+_DASK_NAME = re.compile(r"(?P<stem>part)\.(?P<number>\d+)\.parquet")
+_GAPLESS_NAMES = (
+    re.compile(r"(?P<stem>[0-9a-f]{32})-(?P<number>\d+)\.parquet"),  # pyarrow's write_to_dataset
+    re.compile(r"(?P<stem>part-\d+-[0-9a-f-]{36}(_\d+)?)[-.]c(?P<number>\d+)\..*"),  # one Spark task's files
+)
+_CRC_HEADER = struct.Struct(">4sI")
+_CRC_READ_BYTES = 1 << 20
+
+
+def row_groups_of(footer: Any) -> RowGroups:
+    groups = map(footer.row_group, range(footer.num_row_groups))
+    return [(group.num_rows, group.total_byte_size) for group in groups if group.num_rows]
+
+
+def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], counted: bool) -> None:
+    """Refuses a folder that has lost or gained a part, or that nothing shows to be finished.
+
+    `counted` says that it has as many rows as the caller expected.
+    """
+    if not folder.path.is_dir():
+        return
+    finished = counted or (folder.path / "_SUCCESS").exists()
+    for record in sorted(folder.records):
+        if record.name == "_metadata":
+            finished |= _check_summary(record, folder.path, row_groups)
+        elif record.name == "_SUCCESS":
+            _check_manifest(record)
+        elif checksummed := re.fullmatch(r"\.([^._].*)\.crc", record.name):
+            if not record.with_name(checksummed[1]).exists():
+                raise InvalidArgumentError(f"{record.parent} lacks {checksummed[1]}, whose .crc file is there")
+    for parent, parts in itertools.groupby(sorted(folder.parts, key=_parent), _parent):
+        names = [part.name for part in parts]
+        finished |= _check_counts(parent, names) and len(names) == len(folder.parts) and parent == folder.path
+        if not counted:
+            # Dask numbers a partitioned dataset's files across all its folders.
+            whole = parent == folder.path and "=" not in parent.name
+            _check_gaps(parent, names, _GAPLESS_NAMES + (_DASK_NAME,) * whole)
+    if not finished:
+        raise InvalidArgumentError(
+            f"{folder.path}: there is no _SUCCESS file, so the job that writes it may not have finished; if "
+            "its writer makes none, pass ParquetTable(path, expected_rows=...)"
+        )
+
+
+def check_checksums(folder: ParquetFolder, part: Path) -> None:
+    """Compares a part with the file that Hadoop keeps beside it: a CRC-32 for each so many bytes."""
+    record = part.with_name(f".{part.name}.crc")
+    if record not in folder.records:
+        return
+    with record.open("rb") as sums, part.open("rb") as data:
+        magic, step = _CRC_HEADER.unpack(sums.read(_CRC_HEADER.size).ljust(_CRC_HEADER.size, b"\0"))
+        if magic != b"crc\0" or step == 0:
+            return  # It records nothing, and Hadoop ignores it too.
+        while block := data.read(step * max(1, _CRC_READ_BYTES // step)):
+            whole = len(block) - len(block) % step
+            found = list(itertools.starmap(zlib.crc32, struct.iter_unpack(f"{step}s", block[:whole])))
+            if whole < len(block):
+                found.append(zlib.crc32(block[whole:]))
+            if np.array(found, ">u4").tobytes() != sums.read(4 * len(found)):
+                break
+        if block or sums.read(1):
+            raise InvalidArgumentError(f"it does not match its checksums in {record.name}")
+
+
+def _parent(part: Path) -> Path:
+    return part.parent
+
+
+def _check_summary(summary: Path, top: Path, row_groups: Mapping[Path, RowGroups]) -> bool:
+    """`_metadata` repeats the footers of all the parts below it. Says whether it covers all of `top`."""
+    if summary.stat().st_size == 0:
+        return False
+    try:
+        footer = pq.read_metadata(summary)
+    except (pa.ArrowException, OSError) as error:
+        raise InvalidArgumentError(f"{summary}: {error}") from None
+    if footer.num_rows == 0:
+        return False  # It has only the schema.
+    base, top = Path(os.path.abspath(summary.parent)), Path(os.path.abspath(top))
+    read = {Path(os.path.abspath(part)): groups for part, groups in row_groups.items()}
+    found = {part: groups for part, groups in read.items() if groups and part.is_relative_to(base)}
+    listed: dict[Path, RowGroups] = collections.defaultdict(list)
+    for group in map(footer.row_group, range(footer.num_row_groups)):
+        if group.num_rows:
+            listed[base / (group.column(0).file_path or "")].append((group.num_rows, group.total_byte_size))
+
+    if not all(part.is_relative_to(base) and part != base for part in listed):
+        # Its writer gave no paths, or those of another place.
+        if base.is_relative_to(top) and sorted(row_groups_of(footer)) != sorted(itertools.chain(*found.values())):
+            raise InvalidArgumentError(f"{summary} lists other row groups than the parts have")
+        return base == top
+    for part in sorted(found.keys() | {part for part in listed if part.is_relative_to(top)}):
+        if part not in listed:
+            raise InvalidArgumentError(f"{part} is not listed in {summary}; is it left from another export?")
+        if not part.exists():
+            raise InvalidArgumentError(f"{part} is missing, though {summary} lists it")
+        if part in read and sorted(read[part]) != sorted(listed[part]):
+            raise InvalidArgumentError(f"{part} differs from what {summary} records; is it of another export?")
+    return top.is_relative_to(base)
+
+
+def _check_manifest(marker: Path) -> None:
+    """The committers for object stores list in `_SUCCESS` the files of the last job, or its first hundred."""
+    try:
+        names = {Path(name).name for name in json.loads(marker.read_bytes())["filenames"]}
+    except (KeyError, TypeError, ValueError):
+        return  # A plain marker.
+    if lost := names - {file.name for file in marker.parent.rglob("*")}:
+        raise InvalidArgumentError(f"{marker.parent} lacks {min(lost)}, which {marker.name} lists")
+
+
+def _check_counts(folder: Path, names: list[str]) -> bool:
+    """Checks names such as `train-00003-of-00008.parquet`, and says whether the parts have such names."""
+    series: dict[str, set[tuple[int, int]]] = collections.defaultdict(set)
+    uncounted = []
+    for name in names:
+        if not (match := _COUNTED_NAME.match(name)) or int(match["count"]) == 0:
+            uncounted.append(name)
+        elif (number := (int(match["number"]), int(match["count"]))) in series[match["stem"]]:
+            raise InvalidArgumentError(f"{folder} has two files for {match[0]}; is one of another export?")
+        else:
+            series[match["stem"]].add(number)
+    for numbers in series.values():
+        _native.check_all_parts_present(folder, sorted(numbers))
+    if series and uncounted:
+        raise InvalidArgumentError(
+            f"{folder / uncounted[0]} is none of the parts that the other names count; is it of another export?"
+        )
+    return bool(series)
+
+
+def _check_gaps(folder: Path, names: list[str], patterns: tuple[re.Pattern[str], ...]) -> None:
+    series: dict[str, dict[int, str]] = collections.defaultdict(dict)
+    for pattern, name in itertools.product(patterns, names):
+        if match := pattern.fullmatch(name):
+            series[match["stem"]][int(match["number"])] = name
+    for parts in series.values():
+        for wanted, number in enumerate(sorted(parts)):
+            if number != wanted:
+                raise InvalidArgumentError(
+                    f"{folder} lacks the part before {parts[number]}, and its writer leaves no gaps; if "
+                    "nothing is lost, pass ParquetTable(path, expected_rows=...)"
+                )
