@@ -46,7 +46,8 @@ class PythonSource final : public RowSource {
         const auto fields = nb::cast<std::tuple<Path, Ids, Rows>>(chunk);
         SHEAF_TRY(WithoutGil([&] {
           const auto& [place, ids, rows] = fields;
-          return visit(place.native(), {ids.data(), ids.size()}, std::as_bytes(std::span(rows.data(), rows.size())));
+          return visit(place.native(), {ids.data(), ids.size()},
+                       std::as_bytes(std::span(rows.data(), rows.size())));
         }));
         if (PyErr_Occurred() != nullptr) return Stopped();
       }
@@ -87,7 +88,8 @@ void Construct(Input* self, bool delta, std::vector<std::string> drop) {
 }
 
 void Scan(Input& self, const Path& path, const std::map<std::string, uint8_t>& types,
-          const std::map<std::string, uint32_t>& dims, std::set<std::string> only, std::set<std::string> skip) {
+          const std::map<std::string, uint32_t>& dims, std::set<std::string> only,
+          std::set<std::string> skip) {
   const FolderOptions options{self.delta, PerTableOf<ElementType>(types), PerTableOf<uint32_t>(dims),
                               std::move(only), std::move(skip)};
   Input scanned = *RunWithoutGil([&] { return ScanVersionFolder(path, options); });
@@ -138,7 +140,8 @@ uint64_t Publish(const Input& self, std::string cluster, double patience_ms, con
   return RunWithoutGil([&] { return PublishInput(publisher, self, OptionsOf(options)); })->version;
 }
 
-uint64_t Verify(const Input& self, std::string cluster, std::optional<uint64_t> version, nb::handle on_progress) {
+uint64_t Verify(const Input& self, std::string cluster, std::optional<uint64_t> version,
+                nb::handle on_progress) {
   const VerifyTarget target{.cluster = std::move(cluster), .version = version};
   const VerifyOptions options{.on_progress = ReportTo(on_progress), .interrupted = Interrupted};
   const Verification result = *RunWithoutGil([&] { return VerifyInput(target, self, options); });

@@ -28,7 +28,8 @@ bool Interrupted() {
 std::function<void(const Progress&)> ReportTo(nb::handle on_progress) {
   return [on_progress, next = Time()](const Progress& progress) mutable {
     LogNotice(progress);
-    if (progress.stage != Progress::Stage::kWriting || (Now() < next && progress.done < progress.total)) return;
+    if (progress.stage != Progress::Stage::kWriting || (Now() < next && progress.done < progress.total))
+      return;
     next = Now() + kProgressPeriod;
     const nb::gil_scoped_acquire held;
     if (PyErr_Occurred() != nullptr) return;

@@ -39,7 +39,8 @@ class Serial {
   auto Run(Work work) {
     guard_.RaiseIfForked();
     if (caller_ == std::this_thread::get_id()) {
-      RaiseIfFailed({Code::kInvalidArgument, "a signal handler cannot use what the call that it interrupted is using"});
+      RaiseIfFailed(
+          {Code::kInvalidArgument, "a signal handler cannot use what the call that it interrupted is using"});
     }
     return RunWithoutGil([&] {
       const std::lock_guard lock(mutex_);
@@ -54,7 +55,7 @@ class Serial {
   ProcessGuard guard_;
   std::mutex mutex_;
   std::atomic<std::thread::id> caller_;  // the thread that holds mutex_
-  std::unique_ptr<Object> object_;  // guarded by mutex_
+  std::unique_ptr<Object> object_;       // guarded by mutex_
 };
 
 using SharedPublisher = Serial<Publisher>;
@@ -98,7 +99,8 @@ void Write(SharedPart& self, const std::string& table, const Ids& ids, const Row
   std::ignore = self.Run([&](PartWriter& part) {
     SHEAF_ASSIGN(const TableShape shape, part.ShapeOf(table));
     if (shape != given) {
-      return Error(Code::kInvalidArgument, "table '", table, "' has rows of ", ShapeText(shape), ", not ", ShapeText(given));
+      return Error(Code::kInvalidArgument, "table '", table, "' has rows of ", ShapeText(shape), ", not ",
+                   ShapeText(given));
     }
     return part.Write(table, {ids.data(), ids.size()}, std::as_bytes(std::span(rows.data(), rows.size())));
   });

@@ -69,6 +69,10 @@ class OtherColumns:
             raise _refusal(f"column {name!r} has the value {value!r}, {problem}", name)
 
 
+def speaks_of_removal(name: str) -> bool:
+    return bool(_native.words_of(name) & _GONE)
+
+
 def _refusal(problem: str, name: str) -> InvalidArgumentError:
     return InvalidArgumentError(f"{problem}. To publish without it, pass ParquetTable(path, skip=[{name!r}])")
 
@@ -111,7 +115,7 @@ def _removal(name: str, kind: Any, batches: Iterator[Any]) -> str | None:
     telling = words - _FILLER
     if (telling and telling <= _OPERATION) or words in ({"change", "type"}, {"change"}, {"row", "kind"}):
         return next((value for value in _values(batches) if value not in _WRITES), None)
-    if words & _GONE:
+    if speaks_of_removal(name):
         return next((value for value in _values(batches) if value not in _NO), None)
     if pa.types.is_boolean(kind) and telling and telling <= _STILL_THERE:
         return next((value for value in _values(batches) if value in _NO), None)

@@ -7,6 +7,7 @@ from pathlib import Path
 from urllib.parse import unquote
 
 from sheaf import _native
+from sheaf._parquet_columns import speaks_of_removal
 from sheaf.errors import InvalidArgumentError
 
 # With one of these, only the log knows which files, and which of their rows, are in the table.
@@ -44,6 +45,7 @@ class ParquetFolder:
         opened.pass_over(self._not_data, "not data")
         opened.pass_over(self._replaced, "removed by a later commit")
         opened.pass_over(self._skipped, "skip=")
+        del self._opened  # It will own this object, in C++, where Python's collector would not see the cycle.
 
     def partition_of(self, part: Path) -> dict[str, str]:
         """The columns that the names of folders, such as `day=1`, give to all the rows of a part."""
@@ -71,6 +73,11 @@ class ParquetFolder:
                 raise InvalidArgumentError(
                     f"{entry} is hidden from Parquet's readers, but could hold rows, deletes or a job's "
                     f"unfinished work; if it does not, pass ParquetTable(path, skip=[{entry.name!r}])"
+                )
+            elif "=" not in entry.name and speaks_of_removal(entry.name):
+                raise InvalidArgumentError(
+                    f"{entry} could hold deleted rows, which would be served; pass their IDs as deleted=, "
+                    f"and ParquetTable(path, skip=[{entry.name!r}])"
                 )
             elif entry.is_dir():
                 self._walk(entry)

@@ -46,6 +46,7 @@ def test_a_spark_folder_with_all_its_quirks(
     tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(np.array([[11, 12]], np.float32))
     write_part(folder / "part-00004.parquet", [4], tensors)
     write_part(folder / "_temporary" / "part-00000.parquet", [1], [[0, 0]])
+    (folder / "_SUCCESS").touch()
     (folder / ".part-00000.snappy.parquet.crc").write_bytes(b"crc")
 
     progress: list[tuple[int, int]] = []
@@ -95,7 +96,7 @@ def test_float64_is_narrowed_only_when_asked(
         ([2], pa.array([[1, 2]], pa.list_(pa.int8())), "are int8, but"),
         ([2], pa.array([[1, 2]]), "hold int64"),
         ([2], pa.array([{"values": [1.0, 2.0]}]), "vector_to_array"),
-        ([1], [[9, 9]], r"part-00000\.snappy\.parquet and"),
+        ([1], [[9, 9]], r"part-00000\.snappy\.parquet and row 0"),
     ],
 )
 def test_a_bad_part_is_refused_by_name(

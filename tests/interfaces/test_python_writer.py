@@ -1,3 +1,4 @@
+import contextlib
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,7 @@ import pytest
 import torch
 
 import sheaf
-from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run
+from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run, wait_until
 
 VECTORS = np.arange(12, dtype=np.float32).reshape(4, 3)
 
@@ -69,8 +70,10 @@ def test_raw_bits_need_their_type_declared(cluster: Cluster, client: sheaf.Clien
         ((["a"] * 4, VECTORS), {}, "integers"),
         (([1, 2, 3, 1], VECTORS), {}, "ID 1"),
         (VECTORS[:1], {}, "shrink"),
-        (VECTORS.view(np.float16)[:, :3], {"delta": True}, "3 x float32, not 3 x float16"),
-        (VECTORS.view(np.float16), {"delta": True}, "3 x float32, not 6 x float16"),
+        (VECTORS[:0], {}, "no rows"),
+        (VECTORS, {"delta": True}, "IDs"),
+        ((range(4), VECTORS.view(np.float16)[:, :3]), {"delta": True}, "3 x float16"),
+        ((range(4), VECTORS.view(np.float16)), {"delta": True, "dry_run": True}, "6 x float16"),
         (VECTORS, {"deleted": {"other": [1]}}, "delta=True"),
     ],
 )
@@ -153,6 +156,92 @@ def test_a_signal_interrupts_a_publish_that_waits(cluster: Cluster, client: shea
     assert table not in client.describe().tables
 
 
+def test_a_signal_handler_can_cancel_a_commit(cluster: Cluster, client: sheaf.Client, table: str) -> None:
+    draft = sheaf.Draft(cluster, {table: sheaf.Replace(3, "float32")})
+    with draft.part() as part:
+        part.write(table, range(400), np.tile(VECTORS, (100, 1)))
+
+    def cancel(*_: object) -> None:
+        with pytest.raises(sheaf.InvalidArgumentError, match="signal handler"):
+            draft.commit()
+        resumed.close()
+        try:
+            draft.cancel()
+        except sheaf.ConflictError:
+            outcomes.append("too late")
+        else:
+            outcomes.append("cancelled")
+
+    def signal_during_the_commit() -> None:
+        wait_until(lambda: "committing" in [each["phase"] for each in cluster.status()["drafts"]])
+        signal.raise_signal(signal.SIGUSR1)
+
+    outcomes: list[str] = []
+    previous = signal.signal(signal.SIGUSR1, cancel)
+    try:
+        with contextlib.ExitStack() as resumed, ThreadPoolExecutor(1) as pool:
+            resumed.enter_context(cluster.shard_paused(0))
+            pool.submit(signal_during_the_commit)
+            with contextlib.suppress(sheaf.SheafError):
+                draft.commit()
+    finally:
+        signal.signal(signal.SIGUSR1, previous)
+    assert outcomes == ["too late" if draft.published else "cancelled"]
+    assert (table in client.describe().tables) == bool(draft.published)
+
+
+def test_a_key_fails_with_other_rows_and_a_slower_twin_gets_the_same_version(cluster: Cluster, table: str) -> None:
+    versions: list[int] = []
+
+    def overtake(*_: int) -> None:
+        versions.append(sheaf.publish(cluster, {table: VECTORS}, key=table))
+
+    assert [sheaf.publish(cluster, {table: VECTORS}, key=table, on_progress=overtake)] == versions
+    with pytest.raises(sheaf.ConflictError):
+        sheaf.publish(cluster, {table: -VECTORS}, key=table)
+
+
+@pytest.mark.parametrize(
+    ("prefix", "source", "keyword"),
+    [
+        ("", (range(4), VECTORS[:, :2]), "allow_reshape"),
+        ("", VECTORS, "allow_numbering"),
+        ("module.", (range(4), VECTORS), "allow_similar_names"),
+    ],
+)
+def test_a_surprising_change_needs_its_keyword(cluster: Cluster, prefix: str, source: Any, keyword: str) -> None:
+    version = sheaf.publish(cluster, {keyword: ([5, 6, 7, 8], VECTORS)})
+    for dry_run in (True, False):
+        with pytest.raises(sheaf.InvalidArgumentError, match=f"{keyword}=True"):
+            sheaf.publish(cluster, {prefix + keyword: source}, dry_run=dry_run)
+    options: Any = {keyword: True}
+    assert sheaf.publish(cluster, {prefix + keyword: source}, **options) == version + 1
+
+
+def test_a_drafts_count_of_rows_is_checked_unless_it_is_an_estimate(cluster: Cluster, table: str) -> None:
+    def write_four(change: sheaf.Replace) -> int:
+        draft = sheaf.Draft(cluster, {table: change})
+        with draft.part() as part:
+            part.write(table, range(4), VECTORS)
+        try:
+            return draft.commit()
+        except sheaf.SheafError:
+            draft.cancel()
+            raise
+
+    with pytest.raises(sheaf.InvalidArgumentError, match="5"):
+        write_four(sheaf.Replace(3, "float32", rows=5))
+    assert write_four(sheaf.Replace(3, "float32", rows=5, rows_are_estimate=True)) == cluster.status()["version"]
+
+
+def test_one_dtype_does_not_retype_integers_beside_real_values(cluster: Cluster, table: str) -> None:
+    tables = {table: torch.ones(1, 2, dtype=torch.bfloat16), f"{table}_2": np.ones((1, 2), np.int16)}
+    with pytest.raises(sheaf.InvalidArgumentError, match="holds integers"):
+        sheaf.publish(cluster, tables, dtype="bfloat16")
+    version = sheaf.publish(cluster, tables, dtype={f"{table}_2": "bfloat16"})
+    assert sheaf.verify(cluster, tables, dtype={f"{table}_2": "bfloat16"}) == version
+
+
 def test_the_pytorch_example_gets_equal_scores(cluster: Cluster) -> None:
     output = run(sys.executable, ROOT / "examples/python/train_and_serve.py", cluster.folder)
     assert output.count("served scores equal the local ones") == 2
@@ -162,7 +251,7 @@ def test_a_dry_run_says_what_would_change_and_is_refused_as_the_publish_would_be
     cluster: Cluster, table: str, capsys: pytest.CaptureFixture[str]
 ) -> None:
     version = sheaf.publish(cluster, {table: VECTORS})
-    assert sheaf.publish(cluster, {table: VECTORS[:2]}, delta=True, deleted={table: [3]}, dry_run=True) == 0
+    assert sheaf.publish(cluster, {table: ([0, 1], VECTORS[:2])}, delta=True, deleted={table: [3]}, dry_run=True) == 0
     assert f"{table}: patch, 3 x float32, 4 rows now, 2 writes, 1 deletes" in capsys.readouterr().out
     with pytest.raises(sheaf.InvalidArgumentError, match="pass allow_shrink=True"):
         sheaf.publish(cluster, {table: VECTORS[:1]}, dry_run=True)
@@ -177,7 +266,7 @@ def test_a_dry_run_says_what_would_change_and_is_refused_as_the_publish_would_be
         (torch.eye(2).to_sparse(), "sparse"),
         (torch.ones(2, 2, dtype=torch.float8_e4m3fn), "not float8_e4m3fn"),
         (torch.ones(2, 2, dtype=torch.bool), "not bool"),
-        (([5, 6, 5], VECTORS[:3]), "ID 5 has two different rows; it is in row 0 and row 2"),
+        (([5, 6, 5], VECTORS[:3]), "ID 5, with different vectors, in row 0 of .* and row 2"),
     ],
 )
 def test_what_is_no_plain_table_is_refused_with_its_cause(

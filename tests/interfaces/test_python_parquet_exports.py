@@ -1,0 +1,295 @@
+"""Parquet folders as Spark, Databricks, pyarrow, pandas, Dask and Ray leave them: whole, and after mishaps."""
+
+import json
+import os
+import shutil
+import zlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import sheaf
+from tests.interfaces.support import DEADLINE_MS, Cluster
+
+ROWS = 60
+IDS = np.arange(500, 500 + ROWS)
+VECTORS = np.arange(ROWS * 4, dtype=np.uint8).reshape(ROWS, 4)
+JOB, OTHER_JOB = "3e9b7f52-0c41-4d6a-b1a7-52c8e0d4f913", "a04d11c7-62fe-4b09-8c35-9d7e1b20c6aa"
+COUNTED = {"expected_rows": ROWS}
+
+# Writes an export into an empty folder.
+Export: TypeAlias = Callable[[Path], object]
+
+
+def frame(element_type: str = "float32", **columns: Any) -> Any:
+    """All the rows. Each further column is a short list that is repeated, or an array."""
+    repeated = {
+        name: values * (ROWS // len(values)) if isinstance(values, list) else values
+        for name, values in columns.items()
+    }
+    return pa.table({"id": IDS, "vector": list(VECTORS.astype(element_type)), **repeated})
+
+
+def write(folder: Path, names: list[str], rows: Any = None, summary: bool = False, **options: Any) -> None:
+    """Splits the rows evenly over the files."""
+    rows = frame() if rows is None else rows
+    footers: list[Any] = []
+    each = len(rows) // len(names)
+    for number, name in enumerate(names):
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(rows.slice(number * each, each), folder / name, metadata_collector=footers, **options)
+        footers[-1].set_file_path(name)
+    if summary:
+        pq.write_metadata(rows.schema, folder / "_common_metadata")
+        pq.write_metadata(rows.schema, folder / "_metadata", footers)
+
+
+def spark_name(task: int, job: str = JOB, file: int = 0) -> str:
+    return f"part-{task:05}-{job}-c{file:03}.snappy.parquet"
+
+
+def spark(folder: Path, names: list[str] | None = None, rows: Any = None) -> None:
+    names = names or [spark_name(task) for task in range(3)]
+    write(folder, names, rows)
+    (folder / "_SUCCESS").touch()
+    for file in (folder / name for name in [*names, "_SUCCESS"]):
+        data = file.read_bytes()
+        sums = [512, *(zlib.crc32(data[start : start + 512]) for start in range(0, len(data), 512))]
+        file.with_name(f".{file.name}.crc").write_bytes(b"crc\0" + np.array(sums, ">u4").tobytes())
+
+
+def with_columns(element_type: str = "float32", **columns: Any) -> Export:
+    return lambda folder: spark(folder, rows=frame(element_type, **columns))
+
+
+def parts(*names: str, summary: bool = False) -> Export:
+    return lambda folder: write(folder, list(names), summary=summary)
+
+
+def steps(*exports: Export) -> Export:
+    return lambda folder: [export(folder) for export in exports]
+
+
+def add(name: str, text: str = "") -> Export:
+    def export(folder: Path) -> None:
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(text)
+
+    return export
+
+
+def lose(*patterns: str) -> Export:
+    return lambda folder: [file.unlink() for pattern in patterns for file in list(folder.glob(pattern))]
+
+
+def finished_at(seconds: int) -> Export:
+    return lambda folder: os.utime(folder / "_SUCCESS", (seconds, seconds))
+
+
+def stale(name: str) -> Export:
+    """A part of some other export."""
+    return lambda folder: write(folder, [name], pa.table({"id": [1], "vector": [np.ones(4, np.float32)]}))
+
+
+def databricks(job: int, committed: bool = True, replaces: int | None = None) -> Export:
+    def names(of: int) -> list[str]:
+        return [f"part-{task:05}-tid-{of}-{JOB}-{task}-1-c000.snappy.parquet" for task in range(2)]
+
+    commit = json.dumps({"added": names(job), "removed": names(replaces) if replaces else []})
+    ending = [add(f"_committed_{job}", commit), add("_SUCCESS")] if committed else []
+    rows = frame() if replaces else frame().set_column(0, "id", pa.array(IDS - ROWS))
+    return steps(add(f"_started_{job}"), lambda folder: write(folder, names(job), rows), *ending)
+
+
+def arrow_dataset(folder: Path) -> None:
+    """As write_to_dataset does with `partition_cols` and `max_rows_per_file`."""
+    names = [f"day={day}/{JOB.replace('-', '')}-{file}.parquet" for day in (1, 2) for file in range(3)]
+    write(folder, names, summary=True, row_group_size=5)
+
+
+def range_index(start: int, stop: int, step: int, rows: Any) -> Export:
+    index = {"kind": "range", "name": "id", "start": start, "stop": stop, "step": step}
+    described = rows.drop(["id"]).replace_schema_metadata({"pandas": json.dumps({"index_columns": [index]})})
+    return lambda folder: write(folder, ["frame.parquet"], described)
+
+
+def flip_a_value(folder: Path) -> None:
+    """Changes one vector in a way that leaves the file readable."""
+    file = folder / spark_name(0)
+    data = bytearray(file.read_bytes())
+    data[data.index(np.float32(77).tobytes()[2:])] ^= 1
+    file.write_bytes(data)
+
+
+def checksummed_pages(folder: Path) -> None:
+    write(folder, [spark_name(0)], compression="none", write_page_checksum=True)
+
+
+DASK = [f"part.{number}.parquet" for number in range(3)]
+RAY = [f"7_{number:06}_000000.parquet" for number in range(3)]
+HUB = [f"train-{number:05}-of-00003-9f2c41d07be3a655.parquet" for number in range(3)]
+DONE = add("_SUCCESS")
+S3_MARKER = add("_SUCCESS", json.dumps({"committer": "magic", "filenames": [f"/out/{name}" for name in RAY]}))
+
+WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
+    "spark": (spark, {}),
+    "spark_empty_partition": (lambda folder: spark(folder, [spark_name(1), spark_name(4)]), {}),
+    "spark_appended": (lambda folder: spark(folder, [spark_name(0), spark_name(0, OTHER_JOB)]), {}),
+    "spark_files_of_one_task": (lambda folder: spark(folder, [spark_name(0), spark_name(0, file=1)]), {}),
+    "spark_partitions": (lambda folder: spark(folder, [f"{day}/{spark_name(0)}" for day in ("_d=1", "_d=2")]), {}),
+    "spark_failed_attempt": (steps(stale("_temporary/0/part-0.parquet"), spark, finished_at(2**32)), {}),
+    "hive_without_extensions": (steps(parts("000000_0", "000001_0"), DONE), {}),
+    "s3_committer": (steps(parts(*RAY), S3_MARKER, add("day=1_$folder$")), {}),
+    "databricks_overwritten": (steps(databricks(11), databricks(12, replaces=11)), {}),
+    "databricks_vacuumed": (steps(databricks(11), databricks(12, replaces=11), lose("*tid-11-*")), {}),
+    "documents_and_settings": (steps(spark, add("README.md"), add("config.json", '{"dim": 4}')), {}),
+    "dask_with_summary": (parts(*DASK, summary=True), {}),
+    "dask_counted": (parts(*DASK), COUNTED),
+    "dask_partitions": (parts("day=1/part.0.parquet", "day=2/part.1.parquet", summary=True), {}),
+    "ray_counted": (parts(*RAY), COUNTED),
+    "pyarrow_dataset": (arrow_dataset, {}),
+    "summary_of_schema_alone": (steps(spark, lambda to: pq.write_metadata(frame().schema, to / "_metadata")), {}),
+    "names_with_a_count": (parts(*HUB), {}),
+    "names_counted_from_one": (parts("emb-1-of-2.parquet", "emb-2-of-2.parquet"), {}),
+    "page_checksums": (checksummed_pages, COUNTED),
+    "pandas_range_index": (range_index(500, 560, 1, frame()), COUNTED),
+    "pandas_falling_index": (range_index(559, 499, -1, frame().sort_by([("id", "descending")])), COUNTED),
+    "plain_columns": (with_columns(title=["x", None], bias=[0.5], grade=["a", "d"], tags=[["delete"]]), {}),
+    "nested_columns": (with_columns(about=[{"year": 1, "by": {"name": "x"}}], nothing=[None]), {}),
+    "words_as_a_column": (with_columns(token=["delete", *map(str, range(ROWS - 1))]), {}),
+    "feed_of_writes_only": (with_columns(_change_type=["insert", "update_postimage"], op=["c", "u"]), {}),
+    "nothing_deleted": (with_columns(is_deleted=[False], deleted_at=pa.nulls(ROWS, pa.date32())), {}),
+    "codes_with_labels": (with_columns("uint8", title=["x"], clicks=[3]), {}),
+    "skipped_by_the_caller": (
+        steps(with_columns(op=["d"]), add("vocab.txt"), stale("_old/a.parquet")),
+        {"skip": ["op", "*.txt", "_old"]},
+    ),
+}
+
+REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
+    "spark_running": (steps(spark, lose("_SUCCESS")), {}, "no _SUCCESS"),
+    "spark_running_again": (steps(spark, finished_at(0), add("_temporary/0/x")), {}, "unfinished"),
+    "spark_running_though_counted": (steps(parts(*RAY), add("_temporary/0/x")), COUNTED, "unfinished"),
+    "spark_staging": (steps(spark, stale(f".spark-staging-{JOB}/a.parquet")), {}, "spark-staging"),
+    "spark_lost_last_part": (steps(spark, lose("part-00002*")), {}, "lacks part-00002"),
+    "spark_lost_first_file": (steps(parts(spark_name(0, file=1)), DONE), {}, "part before"),
+    "spark_flipped_bit": (steps(spark, flip_a_value), {}, "does not match its checksums"),
+    "page_flipped_bit": (steps(checksummed_pages, flip_a_value), COUNTED, "checksum"),
+    "copy_under_way": (steps(spark, add(f"{spark_name(3)}._COPYING_")), {}, "unfinished"),
+    "hidden_part": (steps(spark, stale(".part-3.parquet.Xq7Lp2")), {}, "hidden"),
+    "other_data": (steps(spark, add("ids.csv", "1\n2\n" * 9)), {}, "ids.csv"),
+    "folder_of_deletes": (steps(spark, stale("deletes/a.parquet")), {}, "deleted rows"),
+    "s3_committer_lost_part": (steps(parts(*RAY), S3_MARKER, lose(RAY[1])), {}, "_SUCCESS lists"),
+    "databricks_lost_part": (steps(databricks(11), lose("part-00001*")), {}, "_committed_11 lists"),
+    "databricks_running": (steps(databricks(11), databricks(12, committed=False)), {}, "not committed"),
+    "delta_lake": (steps(spark, add("_delta_log/0.json", "{}")), {}, "Delta Lake"),
+    "hudi": (steps(spark, add(".hoodie/hoodie.properties")), {}, "Hudi"),
+    "iceberg": (steps(parts("data/a.parquet"), add("metadata/v1.metadata.json")), COUNTED, "Iceberg"),
+    "spark_stream": (steps(spark, add("_spark_metadata/0", "v1")), {}, "Spark stream"),
+    "dask_unvouched": (parts(*DASK), {}, "expected_rows"),
+    "dask_gap": (steps(parts(*DASK), DONE, lose(DASK[1])), {}, "part before part.2"),
+    "dask_lost_last_part": (steps(parts(*DASK, summary=True), lose(DASK[2])), {}, "part.2.parquet is missing"),
+    "dask_leftover": (steps(stale("part.3.parquet"), parts(*DASK, summary=True)), {}, "not listed"),
+    "dask_half_overwritten": (steps(parts(*DASK, summary=True), stale(DASK[0])), {}, "differs from"),
+    "damaged_summary": (steps(spark, add("_metadata", "PAR1")), {}, "_metadata"),
+    "pyarrow_lost_partition": (steps(arrow_dataset, lose("day=2/*")), {}, "is missing"),
+    "pyarrow_gap": (steps(arrow_dataset, DONE, lose("_metadata", "day=2/*-1.parquet")), {}, "part before"),
+    "ray_short": (steps(parts(*RAY), lose(RAY[2])), COUNTED, "40 rows, not the 60"),
+    "count_not_reached": (steps(parts(*HUB), DONE, lose(HUB[2])), {}, "lacks part 2 of 3"),
+    "counts_disagree": (steps(parts(*HUB), stale("train-00003-of-00004.parquet")), {}, "disagree"),
+    "one_number_twice": (steps(parts(*HUB), stale("train-00001-of-00003-0.parquet")), {}, "two files"),
+    "part_beyond_the_count": (steps(parts(*HUB), stale("train.parquet")), {}, "none of the parts"),
+    "pandas_index_of_other_rows": (range_index(0, 100, 1, frame()), COUNTED, "range of 100 IDs"),
+    "delta_feed": (with_columns(_change_type=["insert", "update_preimage"]), {}, "update_preimage"),
+    "debezium": (with_columns(**{"__op": ["c", "d"]}), {}, "'__op' has the value 'd'"),
+    "numbered_operations": (with_columns(**{"__$operation": [2, 1]}), {}, "operation"),
+    "feed_under_any_name": (with_columns(what=["I", "U", "D"]), {}, "'what' has the value 'd'"),
+    "state": (with_columns(state=pa.array(["on", "DELETED"] * 30).dictionary_encode()), {}, "'deleted'"),
+    "nested_flag": (with_columns(meta=[{"isDeleted": False}, {"isDeleted": True}]), {}, "meta.isDeleted"),
+    "time_of_deletion": (with_columns(deleted_at=[None, 1_800_000_000]), {}, "deleted_at"),
+    "history": (with_columns(is_current=[True, False]), {}, "is_current"),
+    "feed_in_folders": (steps(parts("op=u/a.parquet", "op=d/a.parquet"), DONE), {}, "'op' has the value 'd'"),
+    "scales": (with_columns("float16", row_scale=[0.5]), {}, "row_scale"),
+    "scales_under_any_name": (with_columns("uint8", alpha=[0.5]), {}, "alpha"),
+    "zero_points": (with_columns("uint8", offset=[128]), {}, "offset"),
+    "scale_in_the_footer": (
+        lambda folder: spark(folder, rows=frame("uint8").replace_schema_metadata({"scale": "0.1"})),
+        {},
+        "metadata 'scale'",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", WHOLE)
+def test_a_whole_export_is_published(
+    cluster: Cluster, client: sheaf.Client, table: str, tmp_path: Path, name: str
+) -> None:
+    export, options = WHOLE[name]
+    export(tmp_path)
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, **options)})
+    assert client.lookup({table: IDS}, deadline_ms=DEADLINE_MS)[table].tolist() == VECTORS.tolist()
+    assert client.describe().tables[table].rows == ROWS
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_doubtful_export_is_refused(
+    cluster: Cluster, table: str, tmp_path_factory: pytest.TempPathFactory, name: str
+) -> None:
+    export, options, cause = REFUSED[name]
+    export(folder := tmp_path_factory.mktemp("export"))
+    version = cluster.status()["version"]
+    with pytest.raises(sheaf.InvalidArgumentError, match=cause):
+        sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(folder, **options)})
+    assert cluster.status()["version"] == version
+
+
+def test_a_piece_of_a_dataset_is_held_to_the_records_above_it(
+    cluster: Cluster, table: str, tmp_path: Path
+) -> None:
+    arrow_dataset(tmp_path)
+    sheaf.publish_parquet(cluster, {table: tmp_path / "day=1"})
+    lose("day=1/*-2.parquet")(tmp_path)
+    with pytest.raises(sheaf.InvalidArgumentError, match="is missing"):
+        sheaf.publish_parquet(cluster, {table: tmp_path / "day=1"})
+    add("_delta_log/0.json")(tmp_path)
+    with pytest.raises(sheaf.InvalidArgumentError, match="Delta Lake"):
+        sheaf.publish_parquet(cluster, {table: next(tmp_path.glob("day=2/*"))})
+
+
+def test_what_is_passed_over_is_named(
+    cluster: Cluster, table: str, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    spark(tmp_path, ["day=1/a.parquet"], frame(title=["x"]))
+    steps(add("README.md"), add("vocab.txt"))(tmp_path)
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, skip=["vocab.*"])}, dry_run=True)
+    assert all(name in caplog.text for name in ("README.md", "vocab.txt", "day, title"))
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        steps(shutil.rmtree, Path.mkdir, spark),
+        stale(spark_name(0)),
+        stale(spark_name(7)),
+        lose("part-00000*"),
+        steps(finished_at(0), add("_temporary/0/x")),
+    ],
+)
+def test_a_folder_that_changes_during_its_publish_makes_no_version(
+    cluster: Cluster, table: str, tmp_path: Path, change: Export
+) -> None:
+    spark(tmp_path)
+    version = sheaf.publish_parquet(cluster, {table: tmp_path})
+
+    def change_at_the_end(sent: int, total: int) -> None:
+        if sent == total:
+            change(tmp_path)
+
+    with pytest.raises(sheaf.InvalidArgumentError, match=r"changed while|unfinished"):
+        sheaf.publish_parquet(cluster, {table: tmp_path}, on_progress=change_at_the_end)
+    assert cluster.status()["version"] == version
