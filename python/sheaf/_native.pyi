@@ -81,8 +81,8 @@ class Publisher:
 
 class Input:
     def __init__(self, delta: bool, drop: Sequence[str], /) -> None: ...
-    # Reads a version folder's headers, in place of any tables added so far. In `types` and `dims`, the name ""
-    # stands for all tables.
+    # Reads a version folder's headers, in place of any tables added so far. In `types` and `dims`, the
+    # name "" stands for all tables.
     def scan(
         self, path: Path, types: Mapping[str, int], dims: Mapping[str, int], only: set[str], skip: set[str], /
     ) -> None: ...

@@ -1,7 +1,7 @@
 """Decides about the columns that the caller did not choose: they are passed over, or they stop the publish.
 
-A title or a timestamp changes nothing about a row. A column that says that a row is gone does, and so does one
-without which the vector's numbers mean something else.
+A title or a timestamp changes nothing about a row. A column that says that a row is gone does, and so does
+one without which the vector's numbers mean something else.
 """
 
 import itertools
@@ -14,12 +14,31 @@ from sheaf import _native
 from sheaf.errors import InvalidArgumentError
 
 # A feed's words, as Delta Lake, Iceberg, Debezium, Flink, Snowflake and DMS write them, in lower case.
-_WRITES = {"c", "r", "i", "u", "+", "+i", "+u", "add", "added", "put", "create", "created", "read", "snapshot"}
+_WRITES = {
+    "c",
+    "r",
+    "i",
+    "u",
+    "+",
+    "+i",
+    "+u",
+    "add",
+    "added",
+    "put",
+    "create",
+    "created",
+    "read",
+    "snapshot",
+}
 _WRITES |= {"insert", "inserted", "update", "updated", "upsert", "update_postimage", "update_after"}
 _WRITES |= {"modify", "modified", "replace", "new", "set", "write"}
 _REMOVALS = {"delete", "deleted", "del", "remove", "removed", "tombstone", "evict", "evicted", "truncate"}
 _REMOVALS |= {"update_preimage", "update_before", "retract", "-d", "-u"}
-_SHORT_REMOVALS = {"d", "-", "drop"}  # These could be grades or sizes, unless the other values are a feed's too.
+_SHORT_REMOVALS = {
+    "d",
+    "-",
+    "drop",
+}  # These could be grades or sizes, unless the other values are a feed's too.
 _NO = {"", "0", "0.0", "false", "f", "n", "no", "[]"}
 
 # Words in names.
@@ -62,7 +81,9 @@ class OtherColumns:
         if self._skips(name) or self._skips(name.partition(".")[0]):
             return
         if _could_decode(name, kind, quantised):
-            problem = "could hold the scales or offsets of the vectors. Apply them, or pack them into the rows"
+            problem = (
+                "could hold the scales or offsets of the vectors. Apply them, or pack them into the rows"
+            )
             raise _refusal(f"column {name!r} {problem}", name)
         if (value := _removal(name, kind, batches)) is not None:
             problem = "so some rows may be deleted or outdated. Export only the live rows, and pass deleted="
@@ -140,4 +161,8 @@ def _values(batches: Iterable[Any]) -> Iterator[str]:
         distinct = batch if pa.types.is_nested(batch.type) or pa.types.is_null(batch.type) else batch.unique()
         for value in distinct.to_pylist():
             if value is not None:
-                yield (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).strip().lower()
+                yield (
+                    (value.decode(errors="replace") if isinstance(value, bytes) else str(value))
+                    .strip()
+                    .lower()
+                )

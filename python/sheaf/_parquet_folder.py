@@ -19,7 +19,7 @@ _COMMIT_LOGS = {
 
 
 class ParquetFolder:
-    """A folder with all below it, or a single file. `opened` is told what to watch and what is passed over."""
+    """A folder with all below it, or one file. `opened` is told what to watch and what is passed over."""
 
     def __init__(self, path: Path, skips: Callable[[str], bool], opened: _native.Input) -> None:
         self.path = path
@@ -61,7 +61,9 @@ class ParquetFolder:
         self._refuse_commit_log(folder)
         files, folders, not_data = self._opened.list_folder(folder)
         self._not_data += not_data
-        records = [entry for entry in not_data if entry.name.startswith(("_", ".")) and self._add_record(entry)]
+        records = [
+            entry for entry in not_data if entry.name.startswith(("_", ".")) and self._add_record(entry)
+        ]
         replaced = self._follow_commits(folder, {record.name: record for record in records}, files)
         for entry in files + folders:
             if self._skips(entry.name):
@@ -110,7 +112,7 @@ class ParquetFolder:
                 )
 
     def _follow_commits(self, folder: Path, markers: dict[str, Path], files: list[Path]) -> set[str]:
-        """Obeys Databricks' `_started_N` and `_committed_N`. Gives the names of the parts that were removed."""
+        """Obeys Databricks' `_started_N` and `_committed_N`. Gives the names of the removed parts."""
         added: dict[str, Path] = {}
         removed: set[str] = set()
         for name, marker in sorted(markers.items()):

@@ -29,6 +29,7 @@ _GAPLESS_NAMES = (
     re.compile(r"(?P<stem>[0-9a-f]{32})-(?P<number>\d+)\.parquet"),  # pyarrow's write_to_dataset
     re.compile(r"(?P<stem>part-\d+-[0-9a-f-]{36}(_\d+)?)[-.]c(?P<number>\d+)\..*"),  # one Spark task's files
 )
+_CRC_NAME = re.compile(r"\.(?P<part>[^._].*)\.crc")
 _CRC_HEADER = struct.Struct(">4sI")
 _CRC_READ_BYTES = 1 << 20
 
@@ -51,9 +52,8 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
             finished |= _check_summary(record, folder.path, row_groups)
         elif record.name == "_SUCCESS":
             _check_manifest(record)
-        elif checksummed := re.fullmatch(r"\.([^._].*)\.crc", record.name):
-            if not record.with_name(checksummed[1]).exists():
-                raise InvalidArgumentError(f"{record.parent} lacks {checksummed[1]}, whose .crc file is there")
+        elif (crc := _CRC_NAME.fullmatch(record.name)) and not record.with_name(crc["part"]).exists():
+            raise InvalidArgumentError(f"{record.parent} lacks {crc['part']}, whose .crc file is there")
     for parent, parts in itertools.groupby(sorted(folder.parts, key=_parent), _parent):
         names = [part.name for part in parts]
         finished |= _check_counts(parent, names) and len(names) == len(folder.parts) and parent == folder.path
@@ -112,7 +112,9 @@ def _check_summary(summary: Path, top: Path, row_groups: Mapping[Path, RowGroups
 
     if not all(part.is_relative_to(base) and part != base for part in listed):
         # Its writer gave no paths, or those of another place.
-        if base.is_relative_to(top) and sorted(row_groups_of(footer)) != sorted(itertools.chain(*found.values())):
+        if base.is_relative_to(top) and sorted(row_groups_of(footer)) != sorted(
+            itertools.chain(*found.values())
+        ):
             raise InvalidArgumentError(f"{summary} lists other row groups than the parts have")
         return base == top
     for part in sorted(found.keys() | {part for part in listed if part.is_relative_to(top)}):
@@ -121,7 +123,9 @@ def _check_summary(summary: Path, top: Path, row_groups: Mapping[Path, RowGroups
         if not part.exists():
             raise InvalidArgumentError(f"{part} is missing, though {summary} lists it")
         if part in read and sorted(read[part]) != sorted(listed[part]):
-            raise InvalidArgumentError(f"{part} differs from what {summary} records; is it of another export?")
+            raise InvalidArgumentError(
+                f"{part} differs from what {summary} records; is it of another export?"
+            )
     return top.is_relative_to(base)
 
 
@@ -150,7 +154,7 @@ def _check_counts(folder: Path, names: list[str]) -> bool:
         _native.check_all_parts_present(folder, sorted(numbers))
     if series and uncounted:
         raise InvalidArgumentError(
-            f"{folder / uncounted[0]} is none of the parts that the other names count; is it of another export?"
+            f"{folder / uncounted[0]} is none of the parts that the others count; is it of another export?"
         )
     return bool(series)
 

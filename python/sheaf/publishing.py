@@ -94,8 +94,10 @@ def open_input(
     types = _declared_types(tables, dtype)
     sources: dict[str, Source] = {name: NoRows() for name in deleted or {}}
     for name, table in tables.items():
-        is_parquet = isinstance(table, ParquetTable)
-        sources[name] = table._open(name, opened) if is_parquet else Arrays(name, table, types.get(name))
+        if isinstance(table, ParquetTable):
+            sources[name] = table._open(name, opened)
+        else:
+            sources[name] = Arrays(name, table, types.get(name))
     for name, source in sorted(sources.items()):
         if source.rows == 0 and not delta:
             raise InvalidArgumentError(f"{source.origin} has no rows")

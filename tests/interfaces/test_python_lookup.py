@@ -207,7 +207,7 @@ def test_a_snapshot_reads_an_older_version_and_leaves_the_floor(
     cluster: Cluster, client: sheaf.Client, table: str
 ) -> None:
     old = sheaf.publish(cluster, {table: np.array([[1]], np.uint8)})
-    new = sheaf.publish(cluster, {table: np.array([[2, 2]], np.int8)})
+    new = sheaf.publish(cluster, {table: np.array([[2, 2]], np.int8)}, allow_reshape=True)
     assert client.lookup({table: [0]}, deadline_ms=DEADLINE_MS)[table].tolist() == [[2, 2]]
     snapshot = client.snapshot(old)
     result = snapshot.lookup({table: [0]}, deadline_ms=DEADLINE_MS)

@@ -1,4 +1,4 @@
-"""Parquet folders as Spark, Databricks, pyarrow, pandas, Dask and Ray leave them: whole, and after mishaps."""
+"""Parquet folders as Spark, Databricks, pyarrow, pandas, Dask and Ray leave them, whole or damaged."""
 
 import json
 import os
@@ -63,7 +63,7 @@ def spark(folder: Path, names: list[str] | None = None, rows: Any = None) -> Non
         file.with_name(f".{file.name}.crc").write_bytes(b"crc\0" + np.array(sums, ">u4").tobytes())
 
 
-def with_columns(element_type: str = "float32", **columns: Any) -> Export:
+def with_columns(element_type: str = "float32", /, **columns: Any) -> Export:
     return lambda folder: spark(folder, rows=frame(element_type, **columns))
 
 
@@ -84,7 +84,11 @@ def add(name: str, text: str = "") -> Export:
 
 
 def lose(*patterns: str) -> Export:
-    return lambda folder: [file.unlink() for pattern in patterns for file in list(folder.glob(pattern))]
+    def export(folder: Path) -> None:
+        for file in [file for pattern in patterns for file in folder.glob(pattern)]:
+            file.unlink()
+
+    return export
 
 
 def finished_at(seconds: int) -> Export:
@@ -141,7 +145,10 @@ WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
     "spark_empty_partition": (lambda folder: spark(folder, [spark_name(1), spark_name(4)]), {}),
     "spark_appended": (lambda folder: spark(folder, [spark_name(0), spark_name(0, OTHER_JOB)]), {}),
     "spark_files_of_one_task": (lambda folder: spark(folder, [spark_name(0), spark_name(0, file=1)]), {}),
-    "spark_partitions": (lambda folder: spark(folder, [f"{day}/{spark_name(0)}" for day in ("_d=1", "_d=2")]), {}),
+    "spark_partitions": (
+        lambda folder: spark(folder, [f"{day}/{spark_name(0)}" for day in ("_d=1", "_d=2")]),
+        {},
+    ),
     "spark_failed_attempt": (steps(stale("_temporary/0/part-0.parquet"), spark, finished_at(2**32)), {}),
     "hive_without_extensions": (steps(parts("000000_0", "000001_0"), DONE), {}),
     "s3_committer": (steps(parts(*RAY), S3_MARKER, add("day=1_$folder$")), {}),
@@ -153,7 +160,10 @@ WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
     "dask_partitions": (parts("day=1/part.0.parquet", "day=2/part.1.parquet", summary=True), {}),
     "ray_counted": (parts(*RAY), COUNTED),
     "pyarrow_dataset": (arrow_dataset, {}),
-    "summary_of_schema_alone": (steps(spark, lambda to: pq.write_metadata(frame().schema, to / "_metadata")), {}),
+    "summary_of_schema_alone": (
+        steps(spark, lambda to: pq.write_metadata(frame().schema, to / "_metadata")),
+        {},
+    ),
     "names_with_a_count": (parts(*HUB), {}),
     "names_counted_from_one": (parts("emb-1-of-2.parquet", "emb-2-of-2.parquet"), {}),
     "page_checksums": (checksummed_pages, COUNTED),
@@ -193,7 +203,11 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
     "spark_stream": (steps(spark, add("_spark_metadata/0", "v1")), {}, "Spark stream"),
     "dask_unvouched": (parts(*DASK), {}, "expected_rows"),
     "dask_gap": (steps(parts(*DASK), DONE, lose(DASK[1])), {}, "part before part.2"),
-    "dask_lost_last_part": (steps(parts(*DASK, summary=True), lose(DASK[2])), {}, "part.2.parquet is missing"),
+    "dask_lost_last_part": (
+        steps(parts(*DASK, summary=True), lose(DASK[2])),
+        {},
+        "part.2.parquet is missing",
+    ),
     "dask_leftover": (steps(stale("part.3.parquet"), parts(*DASK, summary=True)), {}, "not listed"),
     "dask_half_overwritten": (steps(parts(*DASK, summary=True), stale(DASK[0])), {}, "differs from"),
     "damaged_summary": (steps(spark, add("_metadata", "PAR1")), {}, "_metadata"),

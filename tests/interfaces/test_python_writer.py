@@ -190,7 +190,9 @@ def test_a_signal_handler_can_cancel_a_commit(cluster: Cluster, client: sheaf.Cl
     assert (table in client.describe().tables) == bool(draft.published)
 
 
-def test_a_key_fails_with_other_rows_and_a_slower_twin_gets_the_same_version(cluster: Cluster, table: str) -> None:
+def test_a_key_fails_with_other_rows_and_a_slower_twin_gets_the_same_version(
+    cluster: Cluster, table: str
+) -> None:
     versions: list[int] = []
 
     def overtake(*_: int) -> None:
@@ -209,7 +211,9 @@ def test_a_key_fails_with_other_rows_and_a_slower_twin_gets_the_same_version(clu
         ("module.", (range(4), VECTORS), "allow_similar_names"),
     ],
 )
-def test_a_surprising_change_needs_its_keyword(cluster: Cluster, prefix: str, source: Any, keyword: str) -> None:
+def test_a_surprising_change_needs_its_keyword(
+    cluster: Cluster, prefix: str, source: Any, keyword: str
+) -> None:
     version = sheaf.publish(cluster, {keyword: ([5, 6, 7, 8], VECTORS)})
     for dry_run in (True, False):
         with pytest.raises(sheaf.InvalidArgumentError, match=f"{keyword}=True"):
@@ -231,7 +235,9 @@ def test_a_drafts_count_of_rows_is_checked_unless_it_is_an_estimate(cluster: Clu
 
     with pytest.raises(sheaf.InvalidArgumentError, match="5"):
         write_four(sheaf.Replace(3, "float32", rows=5))
-    assert write_four(sheaf.Replace(3, "float32", rows=5, rows_are_estimate=True)) == cluster.status()["version"]
+    assert (
+        write_four(sheaf.Replace(3, "float32", rows=5, rows_are_estimate=True)) == cluster.status()["version"]
+    )
 
 
 def test_one_dtype_does_not_retype_integers_beside_real_values(cluster: Cluster, table: str) -> None:
@@ -251,7 +257,10 @@ def test_a_dry_run_says_what_would_change_and_is_refused_as_the_publish_would_be
     cluster: Cluster, table: str, capsys: pytest.CaptureFixture[str]
 ) -> None:
     version = sheaf.publish(cluster, {table: VECTORS})
-    assert sheaf.publish(cluster, {table: ([0, 1], VECTORS[:2])}, delta=True, deleted={table: [3]}, dry_run=True) == 0
+    assert (
+        sheaf.publish(cluster, {table: ([0, 1], VECTORS[:2])}, delta=True, deleted={table: [3]}, dry_run=True)
+        == 0
+    )
     assert f"{table}: patch, 3 x float32, 4 rows now, 2 writes, 1 deletes" in capsys.readouterr().out
     with pytest.raises(sheaf.InvalidArgumentError, match="pass allow_shrink=True"):
         sheaf.publish(cluster, {table: VECTORS[:1]}, dry_run=True)
