@@ -55,7 +55,7 @@ typedef struct sheaf_error {
 /* Zero is the default of every field but `cluster`. */
 typedef struct sheaf_options {
   const char* cluster;         /* a client configuration file, or the folder of a local cluster */
-  bool direct;                 /* talk to the shard nodes instead of going through routers */
+  bool direct;                 /* only call the shard nodes; false: the configured path */
   uint32_t threads;            /* default 1 */
   uint32_t connect_timeout_ms; /* default 10,000 */
   uint64_t min_version;        /* the first floor */

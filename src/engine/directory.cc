@@ -39,9 +39,11 @@ Directory::Directory(Listener& listener, std::unique_ptr<EventLoop> loop, Cluste
       in_router_(in_router),
       usual_source_(config_.path == LookupPath::kDirect ? Source::kNode : Source::kRouter),
       loop_(std::move(loop)),
-      rpc_(*loop_, security_, {.on_refusal = [this](const std::string& address, const Refusal& refusal) {
-        if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer.cluster);
-      }}) {
+      rpc_(*loop_, security_,
+           {.expected = AnyOf(Role::kShard, Role::kRouter, Role::kController),
+            .on_refusal = [this](const std::string& address, const Refusal& refusal) {
+              if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer.cluster);
+            }}) {
   security_.identity().BindToFirstAnswer(false);
 }
 
