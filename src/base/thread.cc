@@ -44,11 +44,6 @@ sigset_t StopSignals() {
 
 void NameThread(const std::string& name) { pthread_setname_np(pthread_self(), name.substr(0, 15).c_str()); }
 
-void LowerThreadPriority() {
-  const sched_param none{};
-  pthread_setschedparam(pthread_self(), SCHED_IDLE, &none);
-}
-
 void RunInShortTurns(int niceness) {
   const SchedulingAttributes attributes{.policy = SCHED_BATCH,
                                         .niceness = std::max(niceness, getpriority(PRIO_PROCESS, 0)),

@@ -12,10 +12,6 @@ namespace sheaf {
 // Shown by top and perf; cut to 15 bytes.
 void NameThread(const std::string& name);
 
-// For loading, compaction and repair: the thread yields to those that serve reads. This cannot be undone, and
-// threads that it starts inherit it.
-void LowerThreadPriority();
-
 // For bulk work that must go on even when the processors are full. The thread gets the share that `niceness`
 // gives it, in turns too short to hold up a server. Threads that it starts inherit this.
 void RunInShortTurns(int niceness);

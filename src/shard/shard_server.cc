@@ -10,6 +10,9 @@
 namespace sheaf {
 namespace {
 
+// A tenth of a core that another thread wants whole. The idle class gets 0.3% (journal/loading-priority.md).
+constexpr int kLoadingNiceness = 10;
+
 // Rows travel on connections of their own, so that they never delay a heartbeat or a ping.
 bool CarriesRows(uint16_t type) { return type == kWriteRows || type == kFinishUpload || type == kScanCopy; }
 
@@ -54,8 +57,7 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
       upload_client_(bulk_loop_, security),
       server_(std::make_unique<Server>(agent_loop_, security)),
       on_halt_(std::move(on_halt)) {
-  bulk_loop_.Post(LowerThreadPriority);
-  store_loop_.Post(LowerThreadPriority);
+  for (EventLoop* loop : {&bulk_loop_, &store_loop_}) loop->Post([] { RunInShortTurns(kLoadingNiceness); });
   while (serving_loops_.size() < settings.threads)
     serving_loops_.push_back(std::make_unique<EventLoop>("serve"));
   AddRoutes();
