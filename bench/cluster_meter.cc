@@ -33,19 +33,38 @@ double CounterHistory::At(Time time) const {
                    Seconds(time - before.first) / Seconds(after->first - before.first));
 }
 
+double CounterHistory::LastRate() const {
+  if (totals_.size() < 2) return 0;
+  const auto &last = totals_.back(), &before = totals_[totals_.size() - 2];
+  return (last.second - before.second) / Seconds(last.first - before.first);
+}
+
+void ReaderHistory::Add(Time time, const ReaderCounts& counts) {
+  calls_.Add(time, counts.calls);
+  hedges_.Add(time, counts.hedges);
+  cache_fetched_bytes_.Add(time, counts.cache_fetched_bytes);
+}
+
+void ReaderHistory::CountInto(Time start, Tally& tally) const {
+  const Time end = start + FromSeconds(tally.duration_s);
+  tally.costs.calls += static_cast<uint64_t>(calls_.Growth(start, end));
+  tally.costs.hedges += static_cast<uint64_t>(hedges_.Growth(start, end));
+  std::vector<double> fetched;
+  for (Time from = start; from < end; from += 1s)
+    fetched.push_back(cache_fetched_bytes_.Growth(from, from + 1s));
+  AddEach(tally.cache_fetched_bytes, fetched);
+}
+
 Result<std::unique_ptr<ClusterMeter>> ClusterMeter::Open(const ClusterConfig& config,
-                                                         const ClusterStatus& status) {
+                                                         const ClusterState& state,
+                                                         const VersionState& version) {
   SHEAF_ASSIGN(Security security, Security::Load(config.credentials));
   std::unique_ptr<ClusterMeter> meter(new ClusterMeter(std::move(security)));
-  if (status.versions.empty()) return Error(Code::kVersionUnavailable, "the cluster has no version");
-  const Manifest& manifest = status.versions.back().manifest;
-  meter->shards_ = manifest.plan.shards;
-  for (const TableEntry& table : manifest.tables) meter->version_rows_ += static_cast<double>(table.rows);
-  for (const NodeStatus& node : status.nodes) {
-    if (node.seat && node.seat->shard < meter->shards_)
-      meter->nodes_.push_back({node.node.info.address, node.seat->shard});
+  meter->shards_ = version.shards;
+  meter->version_rows_ = static_cast<double>(version.rows);
+  for (const ClusterState::Server& server : state.servers) {
+    if (server.shard < version.shards) meter->nodes_.push_back({server.address, server.shard});
   }
-  for (const RouterStatus& router : status.routers) meter->nodes_.push_back({router.last.router.address});
   // Opens the connections, and sees the version that version_rows_ counts.
   for (Node& node : meter->nodes_) {
     meter->AwaitReplies(kHandshakesAtOnce - 1);
@@ -81,8 +100,8 @@ void ClusterMeter::Note(Node& node, std::string_view metrics, Time asked) {
   if (node.shard) {
     node.rows_served.Add(now, read("sheaf_shard_rows_served_total"));
   } else {
-    node.calls.Add(now, read("sheaf_engine_calls_total"));
-    node.hedges.Add(now, read("sheaf_engine_hedges_total"));
+    node.reader.Add(now, {read("sheaf_engine_calls_total"), read("sheaf_engine_hedges_total"),
+                          read("sheaf_cache_fetched_bytes_total")});
   }
 }
 
@@ -109,14 +128,15 @@ Balance ClusterMeter::ShardBalance(Time start, double duration_s, std::span<cons
   return balance;
 }
 
-CallCounts ClusterMeter::RouterCalls(Time start, double duration_s) const {
+void ClusterMeter::CountRoutersInto(Time start, Tally& tally) const {
   const std::lock_guard lock(mutex_);
-  CallCounts total;
-  for (const Node& node : nodes_) {
-    total.calls += static_cast<uint64_t>(node.calls.Growth(start, start + FromSeconds(duration_s)));
-    total.hedges += static_cast<uint64_t>(node.hedges.Growth(start, start + FromSeconds(duration_s)));
-  }
-  return total;
+  for (const Node& node : nodes_) node.reader.CountInto(start, tally);
+}
+
+double ClusterMeter::RowsPerSecond(const std::string& address) const {
+  const std::lock_guard lock(mutex_);
+  const auto node = std::ranges::find(nodes_, address, &Node::address);
+  return node == nodes_.end() ? 0 : node->rows_served.LastRate();
 }
 
 }  // namespace sheaf::bench

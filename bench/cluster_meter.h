@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "bench/playback.h"
+#include "bench/sheaf_cluster.h"
 #include "bench/tally.h"
 #include "config/cluster_config.h"
 #include "net/rpc_client.h"
-#include "protocol/admin_messages.h"
 
 namespace sheaf::bench {
 
@@ -22,6 +22,8 @@ class CounterHistory {
   // The growth between two times, taken to be even between readings. What grew during a long silence is left
   // out: spread over the silence, it would be added to the work of the replicas that stood in.
   double Growth(Time from, Time until) const { return At(until) - At(from); }
+  // A second's growth between the last two readings.
+  double LastRate() const;
 
  private:
   double At(Time time) const;
@@ -30,10 +32,21 @@ class CounterHistory {
   std::vector<std::pair<Time, double>> totals_;
 };
 
+class ReaderHistory {
+ public:
+  void Add(Time time, const ReaderCounts& counts);
+  // Adds the growth during the run, whose duration the tally has.
+  void CountInto(Time start, Tally& tally) const;
+
+ private:
+  CounterHistory calls_, hedges_, cache_fetched_bytes_;
+};
+
 // Thread-safe.
 class ClusterMeter {
  public:
-  static Result<std::unique_ptr<ClusterMeter>> Open(const ClusterConfig& config, const ClusterStatus& status);
+  static Result<std::unique_ptr<ClusterMeter>> Open(const ClusterConfig& config, const ClusterState& state,
+                                                    const VersionState& version);
 
   // Asks every node, evenly over `time`, and does not wait for the replies.
   void Poll(Duration time = {});
@@ -41,13 +54,16 @@ class ClusterMeter {
   void AwaitReplies(size_t all_but = 0);
 
   Balance ShardBalance(Time start, double duration_s, std::span<const double> jumps_s) const;
-  CallCounts RouterCalls(Time start, double duration_s) const;
+  void CountRoutersInto(Time start, Tally& tally) const;
+  // What a shard node served lately.
+  double RowsPerSecond(const std::string& address) const;
 
  private:
   struct Node {
     std::string address;
     std::optional<uint32_t> shard;  // None for a router.
-    CounterHistory rows_served, calls, hedges;
+    CounterHistory rows_served;
+    ReaderHistory reader;
     double rows_stored = 0;  // At the first reading.
   };
 

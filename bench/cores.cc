@@ -40,21 +40,38 @@ CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count) {
   return {cores.begin() + static_cast<ptrdiff_t>(first), cores.begin() + static_cast<ptrdiff_t>(end)};
 }
 
-void PinThreads(pid_t pid, std::string_view name, const CoreList& cores) {
+// A reader takes the replicas in turn from one shard to the next. Its choices are spread evenly over the
+// cores, and the nodes of one core have their stand-ins on different cores, as on well-planned machines. The
+// steps between a shard's replicas never add up to a full circle.
+int CoreOfReplica(const CoreList& cores, size_t shard, size_t replica, size_t replicas) {
+  SHEAF_CHECK(cores.size() >= replicas);
+  const size_t longest_step = replicas == 1 ? 1 : (cores.size() - 1) / (replicas - 1);
+  const size_t step = 1 + (shard / cores.size() % longest_step);
+  const size_t turn = (replica + replicas - (shard % replicas)) % replicas;
+  return cores[(shard + (turn * step)) % cores.size()];
+}
+
+bool PinThreads(pid_t pid, std::string_view name, const CoreList& cores) {
+  bool found = false;
   std::error_code gone;
   std::filesystem::directory_iterator thread(Cat("/proc/", pid, "/task"), gone);
   for (; !gone && thread != std::filesystem::directory_iterator(); thread.increment(gone)) {
     const auto id = ParseNumber<pid_t>(thread->path().filename().string());
     const Result<std::string> its_name = ReadFile(thread->path() / "comm");
-    if (id && its_name.ok() && *its_name == Cat(name, "\n")) Pin(*id, cores);
+    if (!id || !its_name.ok() || *its_name != Cat(name, "\n")) continue;
+    Pin(*id, cores);
+    found = true;
   }
+  return found;
 }
 
 ScopedCores::ScopedCores(const CoreList& cores) : before_(AllowedCpus()) { Pin(0, cores); }
 ScopedCores::~ScopedCores() { Pin(0, before_); }
 
+void WakeOnTime() { prctl(PR_SET_TIMERSLACK, 1); }
+
 void KeepTimeExactly() {
-  prctl(PR_SET_TIMERSLACK, 1);
+  WakeOnTime();
   const sched_param lowest_real_time{.sched_priority = 1};
   sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest_real_time);
 }

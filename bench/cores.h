@@ -25,8 +25,11 @@ struct CoreSplit {
 // The `index`th of `count` even shares of the cores. Shares overlap only if there are too few cores.
 CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count);
 
-// Confines the process's threads that have this name.
-void PinThreads(pid_t pid, std::string_view name, const CoreList& cores);
+// The core for one replica of a shard. A shard's replicas get different cores, of which there must be enough.
+int CoreOfReplica(const CoreList& cores, size_t shard, size_t replica, size_t replicas);
+
+// Confines the process's threads that have this name. False if there is none.
+bool PinThreads(pid_t pid, std::string_view name, const CoreList& cores);
 
 // Confines the calling thread, and what it starts, until the end of the scope.
 class ScopedCores {
@@ -40,8 +43,12 @@ class ScopedCores {
   CoreList before_;
 };
 
-// For threads that keep the schedule and do little else: lets the caller run ahead of busy threads, where the
-// process may do so. What it starts does not inherit this.
+// For the load generators of every back end, and all that is set for them: the thread's sleeps end when they
+// are due, not up to 50 us later.
+void WakeOnTime();
+
+// For the threads that begin and end faults: the caller also runs ahead of busy threads, where the process
+// may do so. What it starts does not inherit this.
 void KeepTimeExactly();
 
 }  // namespace sheaf::bench

@@ -82,7 +82,7 @@ TEST(GenerateTest, EachStormHitsOneShardWhateverTheShardCount) {
 
 TEST(GenerateTest, RepeatsItselfAndReplacesNothingButItsOwnWork) {
   const TempDir dir;
-  const GenerateOptions options{.name = "flat", .scale = 0.0001, .dim = 4};
+  const Recipe options{.name = "flat", .scale = 0.0001, .dim = 4};
   ASSERT_TRUE(Generate(options, dir.path()).ok());
   const std::string first = *ReadFile(dir.path() + "/v4/t07/vectors.npy");
   ASSERT_TRUE(Generate(options, dir.path()).ok());

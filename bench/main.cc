@@ -1,4 +1,5 @@
 #include "bench/generate.h"
+#include "bench/ranker_processes.h"
 #include "bench/run.h"
 #include "cli/command.h"
 
@@ -13,16 +14,16 @@ void AddOutputFlags(Command& command, OutputOptions& output) {
 }
 
 void AddGenerateCommand(Command& parent) {
-  struct Flags : GenerateOptions {
+  struct Flags : Recipe {
     std::string dir;
   };
   Command& command = parent.Add("generate", "Write a standard workload");
   auto& flags = command.MakeFlags<Flags>();
-  command.Required("NAME", &flags.name, "kestrel, flat or storm")
+  command.Required("NAME", &flags.name, "kestrel, flat, storm, gusty or heavy")
       .Required("OUT_DIR", &flags.dir, "A new folder, or an earlier workload to replace")
       .Option("--scale", &flags.scale, "Multiplies the 20 million rows")
       .Option("--seed", &flags.seed, "The same seed gives the same files")
-      .Option("--dim", &flags.dim, "float16 values in a row")
+      .Option("--dim", &flags.dim, "float16 values in a row; default: 32")
       .OnRun([&flags] { return Generate(flags, flags.dir); });
 }
 
@@ -31,22 +32,25 @@ void AddSystemFlags(Command& command, SystemOptions& system) {
       .Option("--shards", &system.shards, "Default: 60 for Sheaf, one for each server core for a peer")
       .Option("--replicas", &system.replicas, "Default: 3; a peer always has 1")
       .Option("--routers", &system.routers, "Default: one for every seven router cores, and at least 2")
-      .Option("--router-threads", &system.router_threads, "Default: one for each of a router's cores")
+      .Option("--router-threads", &system.router_threads, "Default: the router's own")
       .Option("--rankers", &system.rankers, "Quiet clients: this many, with one thread each, sharing nothing")
+      .Option("--processes", &system.processes, "A process for each ranker, and nothing pinned")
       .Option("--threads", &system.threads, "The busy client's threads; default: one for each client core")
       .Option("--batch-us", &system.batch_us, "How long a peer's busy client gathers requests for one batch")
       .Option("--keys-per-command", &system.keys_per_command, "The most keys in one of a peer's commands")
-      .Option("--direct", &system.direct, "Route inside the clients")
+      .Option("--direct", &system.direct, "Make the clients call the shards for everything")
+      .Option("--routed", &system.routed, "Make them go through routers for everything")
+      .Option("--no-rebalance", &system.no_rebalance, "Measure the plan of the first publish")
       .Option("--no-defences", &system.no_defences, "Turn off hedging and steering")
       .Option("--no-cache", &system.no_cache, "Turn off the hot caches")
+      .Option("--cache-factor", &system.cache_factor, "Multiplies the sizes of the hot caches")
       .Option("--insecure", &system.insecure, "Plain text instead of TLS")
       .Option("--delay-ms", &system.delay_ms, "Delay every packet by this much")
+      .Option("--loss-percent", &system.loss_percent, "Lose this share of all packets")
       .Option("--client-cores", &system.client_cores,
               "Cores for the clients alone; 0 lets everything share all")
       .Option("--router-cores", &system.router_cores, "Cores for the routers alone; the servers get the rest")
       .Option("--no-pin", &system.no_pin, "Let threads move within their share of the cores")
-      .Option("--load-anywhere", &system.load_anywhere,
-              "Let shard nodes load a version in any core's idle time")
       .Option("--logs", &system.logs_dir, "Copy the cluster's logs to this folder before removing it")
       .Option("--cluster", &system.cluster, "Use this cluster, and publish to it: a folder or a client file")
       .Option("--loaded", &system.loaded, "With --cluster: the version that `load` printed; skips loading")
@@ -64,6 +68,7 @@ void AddRunCommand(Command& parent) {
       .Option("--find-max", &flags.find_max, "Search with short probes, then confirm with full runs")
       .Option("--guess", &flags.guess, "With --find-max: the first rate to try")
       .Option("--no-confirm", &flags.no_confirm, "With --find-max: print the best probe instead")
+      .Option("--stop-early", &flags.stop_early, "End a full run once it cannot pass, as --find-max does")
       .Option("--duration", &flags.duration_s, "Seconds; rescales the start times of versions and faults")
       .Option("--probe-duration", &flags.probe_s, "Seconds for each probe")
       .Option("--calm", &flags.calm, "Skip the faults and the later versions")
@@ -114,5 +119,8 @@ int main(int argc, char** argv) {
   sheaf::bench::AddRunCommand(program);
   sheaf::bench::AddLoadCommand(program);
   sheaf::bench::AddMergeCommand(program);
+  program.Add(sheaf::bench::kRankerCommand, "One ranker of `run --processes`")
+      .Hide()
+      .OnRun(sheaf::bench::RunRanker);
   return program.Main(argc, argv);
 }

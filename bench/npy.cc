@@ -57,7 +57,7 @@ std::optional<Header> ParseHeader(std::string_view file) {
 }  // namespace
 
 Result<NpyArray> NpyArray::Open(const std::filesystem::path& path, size_t dimensions, std::string_view kinds,
-                                size_t item_bytes) {
+                                size_t item_bytes, Paging paging) {
   const auto bad = [&](const auto&... why) {
     return Error(Code::kInvalidArgument, path.string(), ": ", why...);
   };
@@ -66,7 +66,8 @@ Result<NpyArray> NpyArray::Open(const std::filesystem::path& path, size_t dimens
   if (end < 0) return ErrnoError(path.string());
   if (end == 0) return bad("the file is empty");
   const auto size = static_cast<size_t>(end);
-  void* memory = mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+  void* memory = mmap(nullptr, size, PROT_READ, MAP_SHARED | (paging == Paging::kAtOnce ? MAP_POPULATE : 0),
+                      file.get(), 0);
   if (memory == MAP_FAILED) return ErrnoError(path.string());
   NpyArray array;
   array.mapping_.reset(memory, [size](void* mapped) { munmap(mapped, size); });

@@ -15,6 +15,9 @@
 
 namespace sheaf::bench {
 
+// When a file's pages are mapped. Those that are left for later cost a fault at first use.
+enum class Paging : uint8_t { kAtOnce, kLater };
+
 // A little-endian, row-major array, mapped from its file. Copies share the mapping.
 class NpyArray {
  public:
@@ -23,7 +26,8 @@ class NpyArray {
   // `kinds` lists the acceptable NumPy kind letters, such as "iu", or is empty for any. `item_bytes` of 0
   // accepts any size.
   static Result<NpyArray> Open(const std::filesystem::path& path, size_t dimensions,
-                               std::string_view kinds = "", size_t item_bytes = 0);
+                               std::string_view kinds = "", size_t item_bytes = 0,
+                               Paging paging = Paging::kAtOnce);
 
   const std::vector<uint64_t>& shape() const { return shape_; }
   size_t item_bytes() const { return item_bytes_; }

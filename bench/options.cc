@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kFewestCoresToSplit = 8;
 constexpr uint32_t kDefaultShards = 60;
 constexpr uint32_t kDefaultReplicas = 3;
-constexpr uint32_t kThreadsPerRouter = 7;
+constexpr uint32_t kCoresPerRouter = 7;
 constexpr uint32_t kFewestRouters = 2;  // One can be paused.
 constexpr uint32_t kMostThreads = 1024;
 constexpr double kLongestDelayMs = 1000;
@@ -21,6 +21,8 @@ constexpr double kLongestDelayMs = 1000;
 // off its core.
 constexpr double kDelayLineShare = 0.2;
 constexpr uint32_t kLongestBatchUs = 1'000'000;
+constexpr double kLargeCacheShare = 0.001;
+constexpr double kQuietCacheShare = 0.00005;
 
 // The fastest settings that journal/peer-clients.md found.
 struct PeerTuning {
@@ -34,13 +36,14 @@ struct CoreShares {
   double routers = 0;
 };
 
-// For the peers, in proportion to the CPU that each side spends on a request.
+// In proportion to the CPU that each side spends on a request.
 CoreShares DefaultShares(const SystemOptions& options) {
   const bool quiet = options.rankers.has_value();
   if (options.backend == "valkey") return {quiet ? 0.22 : 0.16};
   if (options.backend == "memcached") return {quiet ? 0.16 : 0.125};
   if (options.direct) return {0.52};
-  return {0.25, 0.42};
+  if (options.routed) return {0.25, 0.42};
+  return {0.42, 0.085};
 }
 
 Status Validate(const SystemOptions& options) {
@@ -65,7 +68,14 @@ Status Validate(const SystemOptions& options) {
   if (!(options.delay_ms >= 0 && options.delay_ms <= kLongestDelayMs)) {
     return bad("--delay-ms is from 0 to ", kLongestDelayMs);
   }
-  if (options.load_anywhere && options.no_pin) return bad("--load-anywhere has no effect with --no-pin");
+  if (!(options.loss_percent >= 0 && options.loss_percent < 100))
+    return bad("--loss-percent is from 0 to 100");
+  if (!(options.cache_factor > 0 && options.cache_factor * kLargeCacheShare <= 1))
+    return bad("--cache-factor is above 0 and at most ", 1 / kLargeCacheShare);
+  if (options.direct && options.routed) return bad("give --direct or --routed, not both");
+  if (options.processes && !options.rankers) return bad("--processes needs --rankers");
+  if (options.processes && (options.client_cores || options.router_cores))
+    return bad("--processes pins nothing, so leave out --client-cores and --router-cores");
   if (options.follow && !options.loaded) return bad("--follow needs --loaded");
   if (options.cluster.empty()) return options.loaded ? bad("--loaded needs --cluster") : Status();
 
@@ -89,16 +99,19 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
   const auto count = [&](double share) { return static_cast<uint32_t>(std::lround(share * size(usable))); };
 
   Layout layout;
-  if (options.delay_ms > 0 && many_cores && options.client_cores != 0U) {
+  if (options.has_bad_network() && many_cores && options.client_cores != 0U) {
     layout.network_cores.assign(usable.end() - count(kDelayLineShare), usable.end());
     usable.resize(usable.size() - layout.network_cores.size());
   }
   SHEAF_ASSIGN(layout.cores, CoreSplit::Make(usable, options.client_cores.value_or(count(shares.clients)),
                                              options.router_cores.value_or(count(shares.routers))));
+  const uint32_t server_cores = size(layout.cores.servers),
+                 router_cores = layout.cores.routers == layout.cores.servers ? 0 : size(layout.cores.routers);
+  // With nothing pinned, there are still as many servers and routers as the split has room for.
+  if (options.processes) layout.cores = *CoreSplit::Make(usable, 0, 0);
   const CoreSplit& cores = layout.cores;
-  layout.loading_cores = options.load_anywhere ? usable : cores.servers;
   layout.pin = cores.is_split && !options.no_pin;
-  layout.shards = options.shards.value_or(options.is_sheaf() ? kDefaultShards : size(cores.servers));
+  layout.shards = options.shards.value_or(options.is_sheaf() ? kDefaultShards : server_cores);
   layout.replicas = options.is_sheaf() ? options.replicas.value_or(kDefaultReplicas) : 1;
   layout.clients = options.rankers.value_or(1);
   const uint32_t shared_threads = std::max(size(usable) / (options.cluster.empty() ? 4 : 2), 1U);
@@ -111,11 +124,10 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
     return layout;
   }
 
-  const bool own_cores = cores.routers != cores.servers;
-  const uint32_t router_cores = own_cores ? size(cores.routers) : options.direct ? 1 : shared_threads;
-  layout.routers = options.routers.value_or(
-      std::max(router_cores / options.router_threads.value_or(kThreadsPerRouter), kFewestRouters));
-  layout.router_threads = options.router_threads.value_or(std::max(router_cores / layout.routers, 1U));
+  layout.routers = options.routers.value_or(std::max(router_cores / kCoresPerRouter, kFewestRouters));
+  const double cache_factor = options.no_cache ? 0 : options.cache_factor;
+  layout.router_cache_share = cache_factor * kLargeCacheShare;
+  layout.client_cache_share = cache_factor * (options.rankers ? kQuietCacheShare : kLargeCacheShare);
   return layout;
 }
 

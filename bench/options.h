@@ -10,6 +10,8 @@
 
 namespace sheaf::bench {
 
+enum class PathChoice : uint8_t { kDefault, kRouters, kDirect };
+
 // The system under test, and how the machine is divided. Empty values take defaults.
 struct SystemOptions {
   std::string backend = "sheaf";
@@ -18,12 +20,16 @@ struct SystemOptions {
   std::optional<uint32_t> client_cores, router_cores;
   std::optional<uint32_t> batch_us, keys_per_command;  // For a peer.
   bool no_pin = false;
-  bool load_anywhere = false;
+  bool processes = false;
   bool direct = false;
+  bool routed = false;
+  bool no_rebalance = false;
+  double cache_factor = 1;
   bool no_cache = false;
   bool no_defences = false;
   bool insecure = false;
   double delay_ms = 0;
+  double loss_percent = 0;
   std::string logs_dir;
 
   std::string cluster;             // An existing one.
@@ -34,22 +40,27 @@ struct SystemOptions {
   std::filesystem::path work_dir;  // The run's own folder.
 
   bool is_sheaf() const { return backend == "sheaf"; }
+  bool has_bad_network() const { return delay_ms > 0 || loss_percent > 0; }
+  PathChoice path() const {
+    return direct ? PathChoice::kDirect : routed ? PathChoice::kRouters : PathChoice::kDefault;
+  }
 };
 
 // The options with their defaults worked out.
 struct Layout {
   CoreSplit cores;
   CoreList network_cores;  // The delay line's own, if it has any.
-  CoreList loading_cores;  // For the threads of shard nodes that take in a version.
   bool pin = false;
   uint32_t shards = 0;
   uint32_t replicas = 0;
   uint32_t routers = 0;
-  uint32_t router_threads = 0;
   uint32_t clients = 0;
   uint32_t threads_per_client = 0;
   uint32_t batch_us = 0;
   uint32_t keys_per_command = 0;
+  // Of the bytes in a version's rows.
+  double router_cache_share = 0;
+  double client_cache_share = 0;
 };
 
 // Also refuses options that make no sense together.

@@ -2,6 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+#include <set>
+
+#include "bench/replica_names.h"
+
 namespace sheaf::bench {
 namespace {
 
@@ -11,11 +16,10 @@ using testing::IsEmpty;
 CoreList TenCores() { return {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}; }
 
 TEST(Layout, ADelayGetsCoresThatNothingElseUses) {
-  const Layout layout = *MakeLayout({.load_anywhere = true, .delay_ms = 1}, TenCores());
+  const Layout layout = *MakeLayout({.routed = true, .delay_ms = 1}, TenCores());
   EXPECT_THAT(layout.cores.clients, ElementsAre(0, 1));
   EXPECT_THAT(layout.cores.routers, ElementsAre(2, 3, 4));
   EXPECT_THAT(layout.cores.servers, ElementsAre(5, 6, 7));
-  EXPECT_THAT(layout.loading_cores, ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
   EXPECT_THAT(layout.network_cores, ElementsAre(8, 9));
 }
 
@@ -25,9 +29,46 @@ TEST(Layout, NoCoreIsSetAsideWithoutADelayOrWithoutASplit) {
   EXPECT_THAT(MakeLayout({.delay_ms = 1}, {0, 1, 2, 3})->network_cores, IsEmpty());
 }
 
-TEST(Layout, LoadingAnywhereNeedsPinnedThreads) {
-  EXPECT_EQ(MakeLayout({.no_pin = true, .load_anywhere = true}, TenCores()).status().code(),
-            Code::kInvalidArgument);
+TEST(Layout, ProcessesShareEveryCoreAndKeepThePeersServerCount) {
+  const Layout pinned = *MakeLayout({.backend = "valkey", .rankers = 9}, TenCores());
+  const Layout free = *MakeLayout({.backend = "valkey", .rankers = 9, .processes = true}, TenCores());
+  EXPECT_TRUE(pinned.pin);
+  EXPECT_FALSE(free.pin);
+  EXPECT_EQ(free.cores.clients, TenCores());
+  EXPECT_EQ(free.cores.servers, TenCores());
+  EXPECT_EQ(free.shards, pinned.shards);
+}
+
+TEST(Layout, OnlyAQuietRankerHasTheSmallCache) {
+  EXPECT_EQ(MakeLayout({}, TenCores())->client_cache_share, 0.001);
+  EXPECT_EQ(MakeLayout({.rankers = 9}, TenCores())->client_cache_share, 0.00005);
+  EXPECT_EQ(MakeLayout({.rankers = 9}, TenCores())->router_cache_share, 0.001);
+}
+
+TEST(Layout, NoTwoReplicasOfAShardShareACore) {
+  for (size_t replicas = 1; replicas <= 5; ++replicas) {
+    for (CoreList cores(replicas); cores.size() <= 32; cores.push_back(0)) {
+      std::iota(cores.begin(), cores.end(), 100);
+      for (size_t shard = 0; shard < 180; ++shard) {
+        std::set<int> used;
+        for (size_t replica = 0; replica < replicas; ++replica)
+          used.insert(CoreOfReplica(cores, shard, replica, replicas));
+        ASSERT_EQ(used.size(), replicas) << "shard " << shard << " on " << cores.size() << " cores";
+      }
+    }
+  }
+}
+
+TEST(ReplicaNames, FaultsAreAimedAtTheBusiestReplicasAndNeverAtOneTwice) {
+  ReplicaNames names(3);
+  names.Aim(7, 3, std::array{0.0, 5.0, 90.0});
+  EXPECT_EQ(names.Find(7, 0), 2);
+  names.Aim(7, 0, std::array{90.0, 5.0, 0.0});  // The restart must find the one that was killed.
+  EXPECT_EQ(names.Find(7, 0), 2);
+  names.Aim(7, 2, std::array{0.0, 5.0, 90.0});
+  EXPECT_EQ(names.Find(7, 2), 1);
+  EXPECT_EQ(names.Find(7, 1), 0);
+  EXPECT_EQ(names.Find(8, 0), 0);
 }
 
 }  // namespace

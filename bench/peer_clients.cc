@@ -1,7 +1,6 @@
 #include "bench/peer_clients.h"
 
 #include <sys/epoll.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -15,6 +14,7 @@
 
 #include "base/status.h"
 #include "base/thread.h"
+#include "bench/peer_fleet.h"
 #include "bench/tally.h"
 
 namespace sheaf::bench {
@@ -85,16 +85,19 @@ int64_t WindowOf(const Attempt& attempt, Duration window) {
 
 class PeerClients::Worker {
  public:
-  Worker(const PeerFleet& fleet, const Options& options)
-      : protocol_(fleet.protocol()),
-        window_(options.window),
-        keys_per_command_(options.keys_per_command),
+  // `messages_sent` is shared by the workers of a client.
+  Worker(const ClientSpec& spec, uint32_t client, std::shared_ptr<std::atomic<uint64_t>> messages_sent)
+      : protocol_(spec.peer, spec.tables),
+        window_(spec.window),
+        keys_per_command_(spec.keys_per_command),
+        client_(client),
+        messages_sent_(std::move(messages_sent)),
         epoll_(epoll_create1(EPOLL_CLOEXEC)),
-        connections_(fleet.shards()) {}
+        connections_(spec.ports.size()) {}
 
-  Status Connect(const PeerFleet& fleet) {
+  Status Connect(std::span<const uint16_t> ports) {
     for (uint32_t shard = 0; shard < connections_.size(); ++shard) {
-      SHEAF_ASSIGN(connections_[shard].socket, fleet.Connect(shard));
+      SHEAF_ASSIGN(connections_[shard].socket, ConnectToPeer(ports[shard]));
       epoll_event event{EPOLLIN | EPOLLOUT | EPOLLET, {&connections_[shard]}};
       if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, connections_[shard].socket.get(), &event) != 0) {
         return ErrnoError("watch a connection");
@@ -104,10 +107,12 @@ class PeerClients::Worker {
   }
 
   Status Play(Playback& playback, std::span<Attempt* const> attempts) {
-    prctl(PR_SET_TIMERSLACK, 1);
+    WakeOnTime();
     playback_ = &playback;
     rows_by_second_.clear();
+    CountMessages(0);
     while (!attempts.empty() || in_flight_ > 0) {
+      if (!attempts.empty() && playback.IsPastEnd(*attempts[0])) attempts = {};
       SHEAF_TRY(StartDue(attempts));
       const bool can_start = !attempts.empty() && in_flight_ < kMostRequestsInFlight;
       if (!can_start && in_flight_ == 0) break;
@@ -117,7 +122,6 @@ class PeerClients::Worker {
     return {};
   }
 
-  uint64_t messages_sent() const { return messages_sent_; }
   const std::vector<std::vector<double>>& rows_by_second() const { return rows_by_second_; }
 
  private:
@@ -228,12 +232,16 @@ class PeerClients::Worker {
       }
       connection.parts.push_back(&part);
       ++batch.parts_left;
-      ++messages_sent_;
       if (due >= 0s) CountRows(static_cast<size_t>(due / 1s), shard, part.count);
       SHEAF_TRY(Flush(connection));
     }
+    CountMessages(batch.parts_left);
     if (batch.parts_left == 0) Finish(batch);
     return {};
+  }
+
+  void CountMessages(size_t more) {
+    playback_->RecordCounts(client_, {.calls = static_cast<double>(*messages_sent_ += more)});
   }
 
   void CountRows(size_t second, size_t shard, size_t rows) {
@@ -342,16 +350,17 @@ class PeerClients::Worker {
     playback_->Record(*member.attempt, Now(), {kVersion, true, rows_.bytes(), statuses_, stats});
   }
 
-  const PeerProtocol& protocol_;
+  const PeerProtocol protocol_;
   const Duration window_;
   const size_t keys_per_command_;
+  const uint32_t client_;
+  const std::shared_ptr<std::atomic<uint64_t>> messages_sent_;
   Playback* playback_ = nullptr;
   Fd epoll_;
   std::vector<Connection> connections_;
   std::deque<Batch> batches_;
   std::vector<Batch*> idle_;  // The last is the warmest in the processor's cache.
   size_t in_flight_ = 0;
-  uint64_t messages_sent_ = 0;
   std::vector<std::vector<double>> rows_by_second_;
 
   // Scratch space.
@@ -363,30 +372,36 @@ class PeerClients::Worker {
   std::vector<uint32_t> touched_;
 };
 
-PeerClients::PeerClients(Options options) : options_(std::move(options)) {}
+PeerClients::PeerClients(ClientSpec spec) : spec_(std::move(spec)) {}
 PeerClients::~PeerClients() = default;
 
-Result<std::unique_ptr<PeerClients>> PeerClients::Connect(const PeerFleet& fleet, const Options& options) {
-  std::unique_ptr<PeerClients> clients(new PeerClients(options));
-  for (uint32_t i = 0; i < options.threads; ++i) {
-    SHEAF_TRY(clients->workers_.emplace_back(std::make_unique<Worker>(fleet, options))->Connect(fleet));
+Result<std::unique_ptr<Clients>> PeerClients::Connect(const ClientSpec& spec) {
+  auto clients = std::make_unique<PeerClients>(spec);
+  for (uint32_t client = spec.first; client < spec.first + spec.count; ++client) {
+    const auto messages_sent = std::make_shared<std::atomic<uint64_t>>(0);
+    for (uint32_t i = 0; i < spec.threads; ++i) {
+      clients->workers_.push_back(std::make_unique<Worker>(spec, client, messages_sent));
+      SHEAF_TRY(clients->workers_.back()->Connect(spec.ports));
+    }
   }
-  return clients;
+  return std::unique_ptr<Clients>(std::move(clients));
 }
 
 Status PeerClients::Play(Playback& playback) {
   std::vector<std::vector<Attempt*>> shares(workers_.size());
   size_t turn = 0;
-  for (Attempt& attempt : playback.attempts()) {
-    turn = options_.window == 0s ? turn + 1 : static_cast<size_t>(WindowOf(attempt, options_.window));
-    shares[options_.quiet ? attempt.client : turn % shares.size()].push_back(&attempt);
+  for (uint32_t i = 0; i < spec_.count; ++i) {
+    for (Attempt& attempt : playback.attempts(spec_.first + i)) {
+      turn = spec_.window == 0s ? turn + 1 : static_cast<size_t>(WindowOf(attempt, spec_.window));
+      shares[(size_t{i} * spec_.threads) + (turn % spec_.threads)].push_back(&attempt);
+    }
   }
   std::vector<Status> outcomes(workers_.size());
   {
     std::vector<std::jthread> threads;
     for (size_t i = 0; i < workers_.size(); ++i) {
-      const CoreList& cores = options_.cores;
-      const ScopedCores inherited(options_.pin ? CoreList{cores[i % cores.size()]} : cores);
+      const CoreList& cores = spec_.cores;
+      const ScopedCores inherited(spec_.pin ? CoreList{cores[i % cores.size()]} : cores);
       threads.emplace_back([&, i] {
         NameThread("peer-client");
         outcomes[i] = workers_[i]->Play(playback, shares[i]);
@@ -397,19 +412,9 @@ Status PeerClients::Play(Playback& playback) {
   return {};
 }
 
-CallCounts PeerClients::counts() const {
-  CallCounts total;
-  for (const auto& worker : workers_) total.calls += worker->messages_sent();
-  return total;
-}
-
 std::vector<std::vector<double>> PeerClients::RowsBySecond() const {
   std::vector<std::vector<double>> total;
-  for (const auto& worker : workers_) {
-    const auto& part = worker->rows_by_second();
-    total.resize(std::max(total.size(), part.size()));
-    for (size_t second = 0; second < part.size(); ++second) AddEach(total[second], part[second]);
-  }
+  for (const auto& worker : workers_) AddEach(total, worker->rows_by_second());
   return total;
 }
 

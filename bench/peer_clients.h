@@ -8,8 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "bench/cores.h"
-#include "bench/peer_fleet.h"
+#include "bench/client_spec.h"
 #include "bench/playback.h"
 
 namespace sheaf::bench {
@@ -18,34 +17,17 @@ class PeerClients : public Clients {
  public:
   static constexpr uint64_t kVersion = 1;  // What every answer is said to come from.
 
-  struct Options {
-    uint32_t threads = 1;
-    bool quiet = false;  // Each thread is a client of its own; otherwise they make up one.
-    CoreList cores;
-    bool pin = false;  // Each thread keeps to one of the cores.
-    // Unless this is 0, time is cut into windows, which the threads take in turn. The requests of a window
-    // wait for its end, and that counts as latency.
-    Duration window{};
-    // A longer list is sent as several commands in one write. Valkey prefetches only a command's first keys.
-    uint32_t keys_per_command = 1;
-  };
-
-  static Result<std::unique_ptr<PeerClients>> Connect(const PeerFleet& fleet, const Options& options);
+  static Result<std::unique_ptr<Clients>> Connect(const ClientSpec& spec);
+  explicit PeerClients(ClientSpec spec);
   ~PeerClients() override;
 
-  uint32_t size() const override { return options_.quiet ? static_cast<uint32_t>(workers_.size()) : 1; }
   Status Play(Playback& playback) override;
-  CallCounts counts() const override;
-
-  // The rows asked of each server in each whole second of the last Play().
-  std::vector<std::vector<double>> RowsBySecond() const;
+  std::vector<std::vector<double>> RowsBySecond() const override;
 
  private:
   class Worker;
 
-  explicit PeerClients(Options options);
-
-  const Options options_;
+  const ClientSpec spec_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -139,13 +139,13 @@ PeerFleet::~PeerFleet() {
   for (const pid_t pid : pids_) waitpid(pid, nullptr, 0);
 }
 
-Result<Fd> PeerFleet::Connect(uint32_t shard) const {
+Result<Fd> ConnectToPeer(uint16_t port) {
   Fd fd(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in address = Loopback(ports_[shard]);
+  const sockaddr_in address = Loopback(port);
   const int on = 1;
   if (!fd.valid() || setsockopt(fd.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) != 0 ||
       connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    return ErrnoError(Cat("connect to server ", shard));
+    return ErrnoError(Cat("connect to port ", port));
   }
   return fd;
 }
@@ -155,14 +155,14 @@ Status PeerFleet::AwaitServer(uint32_t shard, const std::filesystem::path& log) 
     siginfo_t ended{};
     waitid(P_PID, static_cast<id_t>(pids_[shard]), &ended, WEXITED | WNOHANG | WNOWAIT);
     if (ended.si_pid != 0) break;
-    if (Connect(shard).ok()) return {};
+    if (ConnectToPeer(ports_[shard]).ok()) return {};
   }
   const Result<std::string> said = ReadFile(log);
   return Error(Code::kUnavailable, "server ", shard, " did not start: ", said.ok() ? *said : "");
 }
 
 Status PeerFleet::Load(uint32_t shard, const WorkloadSpec& spec, const RowsByTable& rows) const {
-  SHEAF_ASSIGN(const Fd connection, Connect(shard));
+  SHEAF_ASSIGN(const Fd connection, ConnectToPeer(ports_[shard]));
   std::string commands, expected, reply;
   for (uint32_t t = 0; t < rows.size(); ++t) {
     for (size_t first = 0; first < rows[t].size(); first += kRowsPerWrite) {

@@ -15,6 +15,9 @@
 
 namespace sheaf::bench {
 
+// A new, blocking connection.
+Result<Fd> ConnectToPeer(uint16_t port);
+
 class PeerFleet {
  public:
   // Starts the servers in `dir` and stores the tables in them. They end with this object, or with the calling
@@ -27,14 +30,10 @@ class PeerFleet {
   PeerFleet& operator=(const PeerFleet&) = delete;
   ~PeerFleet();
 
-  const PeerProtocol& protocol() const { return protocol_; }
   const std::vector<pid_t>& pids() const { return pids_; }
-  uint32_t shards() const { return static_cast<uint32_t>(ports_.size()); }
+  const std::vector<uint16_t>& ports() const { return ports_; }
   // The most rows in one server, over the mean.
   double largest_shard_ratio() const { return largest_shard_ratio_; }
-
-  // A new, blocking connection.
-  Result<Fd> Connect(uint32_t shard) const;
 
  private:
   struct Row {

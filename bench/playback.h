@@ -3,10 +3,13 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/clock.h"
+#include "bench/memory_file.h"
 #include "bench/schedule.h"
 #include "bench/workload.h"
 #include "sheaf/lookup.h"
@@ -38,60 +41,102 @@ struct Answered {
   LookupStats stats;
 };
 
-// Records what becomes of each attempt. Any thread may call, but only one for each attempt.
+// What readers have done since they were made. Doubles, so that one which is not known can be not a number.
+struct ReaderCounts {
+  double calls = 0;
+  double hedges = 0;
+  double cache_fetched_bytes = 0;
+};
+
+// Records what becomes of each attempt, in memory that other processes can share. Any thread may call, but
+// only one for each attempt.
 class Playback {
  public:
-  Playback(const Workload& workload, std::vector<Attempt> schedule, const LoadShape& shape);
+  // The schedule is in order of time.
+  static Result<Playback> Create(const Workload& workload, std::span<const Attempt> schedule,
+                                 const LoadShape& shape);
+  // The same playback, in another process.
+  static Result<Playback> Join(const Workload& workload, const std::string& path);
+  const std::string& path() const { return file_.path; }
 
-  const Workload& workload() const { return workload_; }
+  const Workload& workload() const { return *workload_; }
   Duration deadline() const { return deadline_; }
-  std::span<Attempt> attempts() { return attempts_; }
+  // By client, then in order of time.
+  std::span<Attempt> attempts() const { return attempts_; }
+  std::span<Attempt> attempts(uint32_t client) const {
+    return attempts_.subspan(clients_[client].first, clients_[client].count);
+  }
 
   // Requests a second at the busiest time.
-  double peak_rate() const { return peak_rate_; }
+  double peak_rate() const { return header_->peak_rate; }
 
   // The moment from which attempts' times count. Set before any is sent.
-  void set_start(Time start) { start_ = start; }
-  Time start() const { return start_; }
-  Time DueTime(const Attempt& attempt) const { return start_ + attempt.due; }
+  void set_start(Time start) { header_->start = start; }
+  Time start() const { return header_->start; }
+  Time DueTime(const Attempt& attempt) const { return start() + attempt.due; }
 
-  // Attempts that are due after this time need not be sent.
-  void EndAt(Duration time) { end_ = time; }
-  bool IsPastEnd(const Attempt& attempt) const { return attempt.due > end_.load(std::memory_order_relaxed); }
+  // Attempts that are due after this time, or after an earlier such time, need not be sent.
+  void EndAt(Duration time);
+  bool IsPastEnd(const Attempt& attempt) const {
+    return attempt.due > header_->end.load(std::memory_order_relaxed);
+  }
 
   // `done` is when the answer stood assembled in the caller's memory.
   void Record(Attempt& attempt, Time done, const Answered& answer);
-  void RecordFailure(Attempt& attempt, Fate fate) const;
+  void RecordFailure(Attempt& attempt, Fate fate);
+  void RecordCounts(uint32_t client, const ReaderCounts& counts);
 
   // The newest version that every client has been given.
   uint64_t VersionAtAllClients() const;
+  // The sum of what each client recorded last.
+  ReaderCounts counts() const;
+  // Of the attempts so far that were not due before the start. The check has yet to find the wrong ones.
+  uint64_t misses() const { return header_->misses; }
 
  private:
-  const Workload& workload_;
-  const Duration deadline_;
-  const double peak_rate_;
-  std::vector<Attempt> attempts_;
-  std::vector<std::atomic<uint64_t>> newest_;  // For each client.
-  Time start_;
-  std::atomic<Duration> end_ = Duration::max();
+  struct alignas(kCacheLineBytes) Header {
+    uint32_t clients = 0;
+    double peak_rate = 0;
+    Time start;
+    std::atomic<Duration> end = Duration::max();
+    alignas(kCacheLineBytes) std::atomic<uint64_t> misses = 0;
+  };
+  struct alignas(kCacheLineBytes) ClientState {
+    size_t first = 0;
+    size_t count = 0;
+    std::atomic<uint64_t> newest = 0;
+    std::atomic<double> calls = 0, hedges = 0, cache_fetched_bytes = 0;
+  };
+
+  Playback(const Workload& workload, MemoryFile file);
+  Status Map();
+  void Divide();
+  void SetFate(Attempt& attempt, Fate fate);
+
+  const Workload* workload_;
+  Duration deadline_;
+  MemoryFile file_;
+  std::shared_ptr<void> mapping_;
+  size_t size_ = 0;
+  Header* header_ = nullptr;  // These three lie in the mapping, in this order.
+  std::span<ClientState> clients_;
+  std::span<Attempt> attempts_;
 };
 
-// Messages since the clients were made.
-struct CallCounts {
-  uint64_t calls = 0;
-  uint64_t hedges = 0;
-};
-
-// The client objects of one back end, connected to its servers.
+// Client objects of one back end, connected to its servers.
 class Clients {
  public:
   virtual ~Clients() = default;
 
-  virtual uint32_t size() const = 0;
-  // Sends each attempt at its time, whatever became of earlier ones, and returns once all have a fate. After
-  // a failure the object is of no more use.
+  // Does whatever takes time before a playback can start.
+  virtual Status Prepare(const Playback& /*playback*/) { return {}; }
+  // Sends each of its own clients' attempts at its time, whatever became of earlier ones, and returns once
+  // all have a fate. Records their counts now and then. After a failure the object is of no more use.
   virtual Status Play(Playback& playback) = 0;
-  virtual CallCounts counts() const = 0;
+  // For a peer: the rows asked of each server in each whole second of the last Play().
+  virtual std::vector<std::vector<double>> RowsBySecond() const { return {}; }
+  // The processes that the clients live in, other than this one.
+  virtual std::vector<pid_t> processes() const { return {}; }
 };
 
 }  // namespace sheaf::bench

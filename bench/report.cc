@@ -8,8 +8,7 @@
 namespace sheaf::bench {
 namespace {
 
-constexpr double kGate = 0.99;
-constexpr double kCutOverTailS = 2;
+constexpr double kWorstSpanS = 2;
 constexpr double kDeltaLimitS = 8;
 constexpr double kRebuildLimitS = 20;
 constexpr double kSliceS = 0.1;
@@ -83,6 +82,34 @@ double WorstCutOverCacheHits(const Tally& tally) {
   return worst;
 }
 
+struct Span {
+  double from_s = NAN;
+  double on_time_share = NAN;
+};
+
+Span WorstSpan(const Tally& tally) {
+  Span worst;
+  const auto ticks = static_cast<size_t>(FromSeconds(kWorstSpanS) / Tally::kTick);
+  for (size_t tick = 0; tick == 0 || tick + ticks <= tally.ticks.size(); ++tick) {
+    const double from_s = Seconds(tick * Tally::kTick);
+    const double share = tally.Between(from_s, from_s + kWorstSpanS).on_time_share();
+    if (std::isnan(worst.on_time_share) || share < worst.on_time_share) worst = {from_s, share};
+  }
+  return worst;
+}
+
+// Over the whole seconds that the cut-over touches.
+double CacheFetchedBytes(const Tally& tally, const CutOver& cut) {
+  double bytes = 0;
+  for (auto second = static_cast<size_t>(cut.from_s);
+       second < tally.cache_fetched_bytes.size() && static_cast<double>(second) < cut.until_s; ++second) {
+    bytes += tally.cache_fetched_bytes[second];
+  }
+  return bytes;
+}
+
+double StolenCores(const Tally& tally) { return Round(tally.costs.stolen_cpu_s / tally.duration_s, 2); }
+
 double SpikeGoodput(const Tally& tally) {
   const double from_s = tally.duration_s * kSpikeFrom, until_s = tally.duration_s * kSpikeUntil;
   return tally.Between(from_s, until_s).on_time / (until_s - from_s);
@@ -114,7 +141,7 @@ void AddCosts(const Tally& tally, Json& json) {
   json.Set("cpu_us_per_request", per_request(total_s))
       .Set("client_cpu_us_per_request", per_request(costs.client_cpu_s))
       .Set("server_cpu_us_per_request", by_role)
-      .Set("stolen_cores", Round(costs.stolen_cpu_s / tally.duration_s, 2))
+      .Set("stolen_cores", StolenCores(tally))
       .Set("hedge_share", Round(costs.calls == 0 ? 0 : 1.0 * costs.hedges / costs.calls, 6))
       .Set("calls_per_request", Round(costs.calls / offered, 2))
       .Set("wire_bytes_per_request", Round(costs.wire_bytes / offered, 0))
@@ -157,10 +184,12 @@ std::vector<std::string> GateFailures(const Tally& tally) {
     if (const double share = tally.Between(cut.from_s, cut.until_s).on_time_share(); share < kGate) {
       failures.push_back(Cat("only ", Percent(share), " were on time in the cut-over to ", version.name));
     }
-    if (const double limit_s = version.delta ? kDeltaLimitS : kRebuildLimitS; VisibleS(version) > limit_s) {
+    if (const double limit_s = version.delta ? kDeltaLimitS : kRebuildLimitS;
+        VisibleS(version) > limit_s && !tally.stopped_early) {
       failures.push_back(Cat(version.name, " did not reach every client within ", limit_s, " s"));
     }
   }
+  if (tally.stopped_early) failures.emplace_back("it was stopped early, with too many misses to pass");
   return failures;
 }
 
@@ -174,12 +203,14 @@ Json ReportJson(const Tally& tally) {
   Json json = Json::Object({
       {"rate", tally.rate},
       {"passed", failures.empty()},
+      {"void", tally.is_void},
       {"offered", whole.offered},
       {"wrong", Wrong(tally)},
       {"errors", Errors(tally)},
       {"partial", tally.count(Fate::kPartial)},
       {"on_time_share", whole.on_time_share()},
       {"worst_cutover_on_time_share", WorstCutOverOnTime(tally)},
+      {"worst_2s_on_time_share", WorstSpan(tally).on_time_share},
       {"p50_ms", Round(latencies.QuantileMs(0.5, whole.offered), 3)},
       {"p99_ms", Round(latencies.QuantileMs(0.99, whole.offered), 3)},
       {"p999_ms", Round(latencies.QuantileMs(0.999, whole.offered), 3)},
@@ -192,6 +223,11 @@ Json ReportJson(const Tally& tally) {
       {"worst_cutover_cache_hit_share", Round(WorstCutOverCacheHits(tally), 4)},
   });
   AddCosts(tally, json);
+  double most_fetched = NAN;
+  for (const CutOver& cut : CutOvers(tally))
+    most_fetched = std::fmax(most_fetched, CacheFetchedBytes(tally, cut));
+  json.Set("worst_cutover_cache_fetched_bytes", Round(most_fetched, 0))
+      .Set("shortest_repeat_s", Round(tally.shortest_repeat_s, 2));
 
   Json publish_s = Json::Array(), visible_s = Json::Array(), fates = Json::Object(), setup = Json::Object();
   for (const VersionTimes& version : tally.versions) {
@@ -227,12 +263,14 @@ Json TimelineJson(const Tally& tally) {
     faults.Push(Json::Object({{"at_s", Round(fault.at_s, 3)},
                               {"for_ms", Round(fault.for_ms, 2)},
                               {"action", fault.action},
-                              {"process", fault.process}}));
+                              {"process", fault.process},
+                              {"rows_per_s", Round(fault.rows_per_s, 0)}}));
   }
   for (const CutOver& cut : CutOvers(tally)) {
     cut_overs.Push(Json::Object({{"version", cut.version->name},
                                  {"kind", cut.version->delta ? "delta" : "full"},
                                  {"started_s", Round(cut.from_s, 3)},
+                                 {"cache_fetched_bytes", Round(CacheFetchedBytes(tally, cut), 0)},
                                  {"switched_s", Round(cut.version->switched_s, 3)}}));
   }
   return Json::Object({{"format", 1},
@@ -259,6 +297,9 @@ std::string Summary(const Tally& tally) {
           Percent(whole.cache_hit_share()), "\n  CPU a request: client ", cpu(tally.costs.client_cpu_s));
   for (const auto& [role, seconds] : tally.costs.server_cpu_s) text += Cat(", ", role, ' ', cpu(seconds));
   text += "\n" + DescribeMisses(tally);
+  if (const Span worst = WorstSpan(tally); worst.on_time_share < 1)
+    text += Cat("  the worst 2 s, from ", Round(worst.from_s, 2), " s, had ", Percent(worst.on_time_share),
+                " on time\n");
   if (const auto delay = tally.setup.find("delay"); delay != tally.setup.end())
     text += Cat("  each packet was held for ", delay->second, '\n');
   for (const CutOver& cut : CutOvers(tally)) {
@@ -271,6 +312,9 @@ std::string Summary(const Tally& tally) {
                 Round(SpikeRecoveryS(tally), 1), " s\n");
   }
   for (const std::string& failure : failures) text += Cat("  ", failure, '\n');
+  if (tally.is_void)
+    text += Cat("  VOID: the host withheld ", StolenCores(tally), " cores, which is over ", kMostStolenCores,
+                '\n');
   return text;
 }
 

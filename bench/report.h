@@ -9,6 +9,11 @@
 
 namespace sheaf::bench {
 
+inline constexpr double kGate = 0.99;
+inline constexpr double kCutOverTailS = 2;
+// A run from which the host withheld more says nothing, whether it passed or not.
+inline constexpr double kMostStolenCores = 0.3;
+
 // Why the run fails the gate; empty if it passes.
 std::vector<std::string> GateFailures(const Tally& tally);
 

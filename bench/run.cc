@@ -16,6 +16,7 @@
 #include "bench/report.h"
 #include "bench/search.h"
 #include "bench/session.h"
+#include "bench/trace_growth.h"
 #include "bench/work_folder.h"
 #include "faults/private_network.h"
 
@@ -27,11 +28,13 @@ constexpr double kBriefProbeS = 1;
 constexpr double kProbeGapS = 4;  // With --start-at: for checking one probe and leading into the next.
 constexpr double kNearMissShare = 0.9;
 constexpr double kGuessPerCore = 100;
+constexpr int kMostVoidRepeats = 2;  // Of one step of a search.
 constexpr uint32_t kMostDelayThreads = 8;
 
-Status Print(const Tally& tally, const OutputOptions& output) {
+// `void_runs` counts the void runs of the search that led to this one.
+Status Print(const Tally& tally, const OutputOptions& output, std::optional<int> void_runs = {}) {
   (output.json ? std::cerr : std::cout) << Summary(tally) << std::flush;
-  if (output.json) PrintJson(ReportJson(tally));
+  if (output.json) PrintJson(ReportJson(tally).Set("void_runs", void_runs.value_or(tally.is_void ? 1 : 0)));
   std::cout.flush();  // a pipe gets each probe as it ends
   if (!output.timeline.empty()) SHEAF_TRY(WriteFile(output.timeline, TimelineJson(tally).text() + "\n"));
   return output.save.empty() ? Status() : tally.Save(output.save);
@@ -108,10 +111,10 @@ class Benchmark {
                          ? std::filesystem::read_symlink("/proc/self/exe").replace_filename("sheaf")
                          : std::filesystem::absolute(options_.program);
     const bool needs_network =
-        system.delay_ms > 0 || std::ranges::any_of(FullFaults(), &FaultSpec::needs_network);
+        system.has_bad_network() || std::ranges::any_of(FullFaults(), &FaultSpec::needs_network);
     if (system.cluster.empty()) {
       if (const Status entered = EnterPrivateNetwork(); !entered.ok() && needs_network) {
-        return entered.Within("network faults and --delay-ms need a network of their own");
+        return entered.Within("network faults, --delay-ms and --loss-percent need a network of their own");
       }
       const char* temporary = std::getenv("TMPDIR");
       const std::string parent = temporary != nullptr && *temporary != '\0' ? temporary : "/var/tmp";
@@ -131,12 +134,17 @@ class Benchmark {
                                                   std::min(cores, kMostDelayThreads)));
     }
     FlushToDisk(workload_.dir());
+    SHEAF_ASSIGN(growth_, TraceGrowth::For(workload_));
     return {};
   }
 
   Status Run(const std::vector<double>& rates) {
     if (options_.find_max) return FindMax(rates[0]);
     SHEAF_TRY(CheckSize(std::ranges::max(rates), options_.rate ? FullDurationS() : options_.probe_s));
+    // Now, so that nothing is left to do between runs that start at fixed times.
+    SHEAF_TRY(
+        Grow(CalmPlan(std::ranges::max(rates),
+                      options_.rate ? FullDurationS() : options_.duration_s.value_or(options_.probe_s))));
     SHEAF_TRY(OpenSession(rates[0]));
     for (size_t i = 0; i < rates.size(); ++i) {
       RunPlan plan = options_.rate ? FullPlan(rates[i])
@@ -183,6 +191,7 @@ class Benchmark {
     RunPlan plan = CalmPlan(rate, FullDurationS());
     plan.faults = FullFaults();
     plan.later_versions = !is_calm();
+    plan.stop_early = options_.stop_early || options_.find_max;
     return plan;
   }
 
@@ -208,8 +217,13 @@ class Benchmark {
     return {};
   }
 
+  Status Grow(const RunPlan& plan) {
+    return growth_->GrowFor({plan.rate, plan.duration_s, plan.spike_factor, 1, plan.seed});
+  }
+
   Result<Tally> Measure(const RunPlan& plan) {
     SHEAF_TRY(CheckSize(plan.rate, plan.duration_s));
+    SHEAF_TRY(Grow(plan));
     LogInfo("offering ", static_cast<uint64_t>(plan.rate), " requests/s for ", plan.duration_s, " s");
     return session_->Measure(plan);
   }
@@ -218,9 +232,17 @@ class Benchmark {
     if (guess < kLowestRate) return Error(Code::kInvalidArgument, "--guess is at least ", kLowestRate);
     SHEAF_TRY(CheckSize(guess, options_.probe_s));
     std::optional<Tally> outcome;  // The best run that passed, or else the last. A broken one overrides.
+    int void_runs = 0;
+    bool is_spent = false;  // The session's cluster is no longer as it began.
     const auto measure = [&](const RunPlan& plan) -> Result<Verdict> {
-      SHEAF_ASSIGN(Tally tally, Measure(plan));
-      std::cerr << Summary(tally);
+      Tally tally;
+      for (int repeats = 0;; ++repeats) {
+        if (std::exchange(is_spent, plan.later_versions)) SHEAF_TRY(OpenSession(plan.rate));
+        SHEAF_ASSIGN(tally, Measure(plan));
+        std::cerr << Summary(tally);
+        void_runs += tally.is_void ? 1 : 0;
+        if (!tally.is_void || IsBroken(tally) || repeats == kMostVoidRepeats) break;
+      }
       const Verdict verdict = VerdictOf(tally);
       if (!outcome || VerdictOf(*outcome) != Verdict::kPassed || verdict == Verdict::kPassed ||
           IsBroken(tally)) {
@@ -231,11 +253,7 @@ class Benchmark {
     const auto probe = [&](double rate, bool brief) {
       return measure(ProbePlan(rate, brief ? std::min(kBriefProbeS, options_.probe_s) : options_.probe_s));
     };
-    bool is_spent = false;
-    const auto confirm = [&](double rate) -> Result<Verdict> {
-      if (std::exchange(is_spent, !is_calm())) SHEAF_TRY(OpenSession(rate));
-      return measure(FullPlan(rate));
-    };
+    const auto confirm = [&](double rate) { return measure(FullPlan(rate)); };
 
     SHEAF_TRY(OpenSession(guess));
     SHEAF_ASSIGN(const double best, ProbeForMaxRate(guess, probe));
@@ -243,12 +261,13 @@ class Benchmark {
       outcome.reset();
       SHEAF_TRY(ConfirmMaxRate(best, confirm));
     }
-    SHEAF_TRY(Print(*outcome, options_.output));
+    SHEAF_TRY(Print(*outcome, options_.output, void_runs));
     return Judge(*outcome);
   }
 
   RunOptions options_;
-  const Workload workload_;
+  Workload workload_;
+  std::optional<TraceGrowth> growth_;
   Reference reference_;
   std::unique_ptr<WorkFolder> folder_;
   std::unique_ptr<NetworkFaults> network_;

@@ -27,6 +27,7 @@ struct RunOptions {
   bool find_max = false;
   std::optional<double> guess;
   bool no_confirm = false;
+  bool stop_early = false;
 
   std::optional<double> duration_s;
   double probe_s = 3;

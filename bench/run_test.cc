@@ -21,7 +21,8 @@ class RunTest : public testing::Test {
  protected:
   ProgramOutput Bench(std::vector<std::string> flags) {
     SHEAF_CHECK(files_.Open().ok());
-    flags.insert(flags.begin(), {"run", files_.path(), "--rate", "100", "--json", "--client-cores", "0"});
+    flags.insert(flags.begin(), {"run", files_.path(), "--rate", "100", "--json"});
+    if (std::ranges::count(flags, "--processes") == 0) flags.insert(flags.end(), {"--client-cores", "0"});
     flags.insert(flags.end(), {"--work-dir", work_.path()});
     return Program("sheaf-bench", flags);
   }
@@ -55,6 +56,13 @@ TEST_F(RunTest, AppliesEveryKindOfFaultAndPublishesEveryVersion) {
   EXPECT_THAT(run.out, testing::ContainsRegex(R"("visible_s": \[[0-9.]+, [0-9.]+, [0-9.]+\])"));
 }
 
+TEST_F(RunTest, RankersInProcessesOfTheirOwnSeeEveryVersion) {
+  const ProgramOutput run = Bench({"--shards", "2", "--replicas", "2", "--rankers", "3", "--processes"});
+  EXPECT_THAT(run.out, AllOf(HasSubstr(R"("wrong": 0, "errors": 0,)"), HasSubstr(R"("on_time_share": 1,)")))
+      << run.err;
+  EXPECT_THAT(run.out, testing::ContainsRegex(R"("visible_s": \[[0-9.]+, [0-9.]+, [0-9.]+\])"));
+}
+
 TEST_F(RunTest, AGeneratorWhoseFilesDifferFromTheClusterFailsTheMergedRun) {
   ASSERT_EQ(
       Program("sheaf", {"cluster", "up", "--dir", cluster_, "--shards", "1", "--replicas", "1"}).exit_code,
@@ -79,6 +87,9 @@ TEST_F(RunTest, AGeneratorWhoseFilesDifferFromTheClusterFailsTheMergedRun) {
 
 TEST_F(RunTest, ThePeersPassTheSameCheck) {
   for (const std::string peer : {"memcached", "valkey"}) {
+    EXPECT_THAT(
+        Bench({"--backend", peer, "--shards", "2", "--duration", "0.5", "--rankers", "3", "--processes"}).out,
+        HasSubstr(R"("passed": true)"));
     for (const auto& [shape, value] : {std::pair("--rankers", "3"), std::pair("--batch-us", "50000")}) {
       const ProgramOutput run = Bench(
           {"--backend", peer, "--shards", "2", "--duration", "0.5", "--keys-per-command", "2", shape, value});

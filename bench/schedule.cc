@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "base/random.h"
 
@@ -14,28 +15,47 @@ namespace {
 constexpr uint32_t kLongestLagDivisor = 100;
 constexpr double kOvertimeRatePerClient = 20;
 
-// The trace's requests in order of arrival.
+// The requests of a trace with arrival times, in that order.
 std::vector<uint32_t> TraceOrder(const Workload& workload) {
-  std::vector<uint32_t> order(workload.requests());
-  std::iota(order.begin(), order.end(), 0);
   const std::span<const double> at = workload.arrivals();
-  if (!at.empty()) std::ranges::stable_sort(order, {}, [&](uint32_t request) { return at[request]; });
+  std::vector<uint32_t> order(at.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](uint32_t request) { return at[request]; });
   return order;
 }
 
-size_t CountBefore(const Workload& workload, double time_s) {
-  const double fraction = time_s / workload.spec().duration_s;
-  return static_cast<size_t>(
-      std::ranges::count_if(workload.arrivals(), [&](double at) { return at < fraction; }));
+// Times only.
+std::vector<Attempt> MakePoisson(const std::optional<Bursts>& bursts, double rate, double duration_s,
+                                 Random& random) {
+  std::vector<Attempt> schedule;
+  schedule.reserve(static_cast<size_t>(rate * duration_s * 1.02));
+  for (double steady_s = 0;;) {
+    steady_s -= std::log(1 - random.Fraction()) / rate;
+    const double at_s = bursts ? bursts->Warp(steady_s) : steady_s;
+    if (at_s >= duration_s) return schedule;
+    schedule.push_back({.due = FromSeconds(at_s)});
+  }
 }
 
 // Starts at a random place, so that load generators with different seeds do not move in step.
-void AddPoisson(std::span<const uint32_t> requests, double rate, double from_s, double until_s,
-                Random& random, std::vector<Attempt>& schedule) {
-  if (requests.empty()) return;
+void Loop(std::span<const uint32_t> requests, Random& random, std::span<Attempt> schedule) {
   size_t next = random.Below(static_cast<uint32_t>(requests.size()));
-  for (double at = from_s; (at -= std::log(1 - random.Fraction()) / rate) < until_s;) {
-    schedule.push_back({.due = FromSeconds(at), .request = requests[next++ % requests.size()]});
+  for (Attempt& attempt : schedule) attempt.request = requests[next++ % requests.size()];
+}
+
+// A phase that has no requests is a silence.
+void LoopEachPhase(const Workload& workload, double duration_s, Random& random,
+                   std::vector<Attempt>& schedule) {
+  const auto phase_of = [&](const Attempt& attempt) {
+    return workload.spec().PhaseAt(Seconds(attempt.due) / duration_s * workload.spec().duration_s);
+  };
+  for (uint32_t phase = 0; phase < workload.phases().size(); ++phase) {
+    const auto own = std::ranges::equal_range(schedule, phase, {}, phase_of);
+    if (workload.phases()[phase].empty()) {
+      schedule.erase(own.begin(), own.end());
+    } else {
+      Loop(workload.phases()[phase], random, own);
+    }
   }
 }
 
@@ -59,24 +79,9 @@ void AddCopies(const Workload& workload, std::span<const uint32_t> order, double
 }
 
 std::vector<Attempt> MakeArrivals(const Workload& workload, double rate, double duration_s, Random& random) {
-  const WorkloadSpec& spec = workload.spec();
-  const std::vector<uint32_t> order = TraceOrder(workload);
+  if (!workload.phases().empty()) return MakePoisson(workload.spec().bursts, rate, duration_s, random);
   std::vector<Attempt> schedule;
-  schedule.reserve(static_cast<size_t>(rate * duration_s * 1.02));
-  if (!workload.arrivals().empty() && spec.jumps_s.empty()) {
-    AddCopies(workload, order, rate, duration_s, random, schedule);
-    return schedule;
-  }
-  size_t first = 0;
-  double from_s = 0;
-  for (const double jump_s : spec.jumps_s) {
-    const size_t end = CountBefore(workload, jump_s);
-    const double until_s = std::clamp(jump_s / spec.duration_s, 0.0, 1.0) * duration_s;
-    AddPoisson(std::span(order).subspan(first, end - first), rate, from_s, until_s, random, schedule);
-    first = end;
-    from_s = until_s;
-  }
-  AddPoisson(std::span(order).subspan(first), rate, from_s, duration_s, random, schedule);
+  AddCopies(workload, TraceOrder(workload), rate, duration_s, random, schedule);
   return schedule;
 }
 
@@ -105,19 +110,28 @@ std::vector<Attempt> MakeSchedule(const Workload& workload, const LoadShape& sha
     }
     std::ranges::inplace_merge(schedule, schedule.begin() + steady, {}, &Attempt::due);
   }
+  LoopEachPhase(workload, shape.duration_s, random, schedule);
   DealToClients(shape.clients, random, schedule);
   return schedule;
 }
 
+double ShortestRepeatS(const Workload& workload, std::span<const Attempt> schedule) {
+  std::vector<double> last_s(workload.requests(), -INFINITY);
+  double shortest_s = INFINITY;
+  for (const Attempt& attempt : schedule) {
+    const double at_s = Seconds(attempt.due);
+    shortest_s = std::min(shortest_s, at_s - std::exchange(last_s[attempt.request], at_s));
+  }
+  return shortest_s;
+}
+
 std::vector<Attempt> MakeWarmUp(const Workload& workload, const LoadShape& shape) {
-  std::vector<uint32_t> order = TraceOrder(workload);
-  auto count = static_cast<size_t>(workload.requests() * kWarmUpShare);
-  if (!workload.spec().jumps_s.empty())
-    count = std::min(count, CountBefore(workload, workload.spec().jumps_s[0]));
-  order.resize(std::max<size_t>(count, 1));
+  std::vector<uint32_t> order = workload.phases().empty() ? TraceOrder(workload) : workload.phases()[0];
+  const auto tenth = static_cast<size_t>(workload.requests() * kWarmUpShare);
+  order.resize(std::max<size_t>(std::min(order.size(), tenth), 1));
   Random random(shape.seed);
-  std::vector<Attempt> schedule;
-  AddPoisson(order, shape.rate, 0, shape.duration_s, random, schedule);
+  std::vector<Attempt> schedule = MakePoisson(std::nullopt, shape.rate, shape.duration_s, random);
+  Loop(order, random, schedule);
   DealToClients(shape.clients, random, schedule);
   return schedule;
 }

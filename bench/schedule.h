@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/clock.h"
@@ -65,9 +66,12 @@ struct LoadShape {
 
 inline Duration FromSeconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
 
-// In order of time. A trace without arrival times is looped with Poisson arrivals. One with them keeps its
-// shape at any rate, as interleaved copies or thinned.
+// In order of time. A trace without arrival times is looped with Poisson arrivals, as is each phase of one
+// with jumps. Any other keeps its shape at any rate, as interleaved copies or thinned.
 std::vector<Attempt> MakeSchedule(const Workload& workload, const LoadShape& shape);
+
+// The least time between two sends of one request, or infinity. The schedule is in order of time.
+double ShortestRepeatS(const Workload& workload, std::span<const Attempt> schedule);
 
 // Loops over the first tenth of the trace, or as much of it as comes before the first jump.
 std::vector<Attempt> MakeWarmUp(const Workload& workload, const LoadShape& shape);

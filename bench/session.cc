@@ -8,7 +8,10 @@
 #include "base/status.h"
 #include "bench/alarm.h"
 #include "bench/cluster_meter.h"
-#include "bench/sheaf_clients.h"
+#include "bench/early_stop.h"
+#include "bench/peer_clients.h"
+#include "bench/ranker_processes.h"
+#include "bench/report.h"
 #include "bench/trouble.h"
 #include "bench/usage.h"
 #include "faults/private_network.h"
@@ -19,17 +22,14 @@ namespace {
 constexpr const char* kDelayRule = "delay";
 // Asking every node at once would be a fault of the benchmark's own making.
 constexpr Duration kTimeToPoll = 200ms;
-constexpr double kShortestWarmUpS = 2;
-constexpr double kLongestWarmUpS = 5;
-// For showing the planner the traffic.
-constexpr double kSampleRate = 300;
-constexpr double kSampleS = 0.5;
-// In a rebalance every shard connects to every node. Beyond this size, one machine does better to publish
-// again.
-constexpr uint32_t kMostShardsToRebalance = 60;
+constexpr double kWarmUpS = 2;
+// The first plan cannot carry the full rate, and the planner needs only to see the traffic.
+constexpr double kShareOfRateForPlanner = 0.25;
+constexpr double kLeastRateForPlanner = 300;
+constexpr Duration kTimeBetweenVerdicts = 50ms;
 // Uncounted load just before the run, so that it does not begin with a step from idle.
 constexpr double kLeadInS = 0.5;
-constexpr Duration kTimeToStartThreads = 100ms;
+constexpr Duration kTimeToStartThreads = 200ms;
 constexpr double kOvertimePerVersionS = 21;
 
 // From DelayLine::TakeLateness.
@@ -51,7 +51,7 @@ class Session::Run {
       : session_(session),
         spec_(session.workload_.spec()),
         plan_(plan),
-        shape_{plan.rate, plan.duration_s, plan.spike_factor, session.clients_->size(), plan.seed},
+        shape_{plan.rate, plan.duration_s, plan.spike_factor, session.layout_.clients, plan.seed},
         watches_servers_(session.cluster_ && !session.options_.follow),
         tally_{.setup = session.DescribeSetup(),
                .rate = plan.rate,
@@ -65,24 +65,14 @@ class Session::Run {
   }
 
   Result<Tally> Execute() {
-    Playback playback(session_.workload_, MakeWholeSchedule(), shape_);
-    const CallCounts calls_before = session_.clients_->counts();
+    SHEAF_ASSIGN(Playback playback, Playback::Create(session_.workload_, MakeWholeSchedule(), shape_));
+    SHEAF_TRY(session_.clients_->Prepare(playback));
     const double delay_ms = session_.options_.delay_ms;
     if (delay_ms > 0) session_.network_->TakeLateness();
     SHEAF_TRY(PlayWithCompany(playback));
     if (delay_ms > 0) tally_.setup["delay"] = DescribeDelay(delay_ms, session_.network_->TakeLateness());
     SHEAF_TRY(CheckAnswers(session_.workload_, session_.reference_, session_.versions_, playback.attempts()));
     CountAttempts(session_.workload_, session_.versions_, shape_.clients, playback.attempts(), tally_);
-
-    // The clients' own counters also cover the lead-in and the overtime.
-    const double sent = static_cast<double>(std::ranges::count_if(
-        playback.attempts(), [](const Attempt& attempt) { return attempt.fate != Fate::kPending; }));
-    const double in_run = static_cast<double>(tally_.Between(0, INFINITY).offered) / std::max(sent, 1.0);
-    const CallCounts calls = session_.clients_->counts();
-    tally_.costs.calls +=
-        static_cast<uint64_t>(in_run * static_cast<double>(calls.calls - calls_before.calls));
-    tally_.costs.hedges +=
-        static_cast<uint64_t>(in_run * static_cast<double>(calls.hedges - calls_before.hedges));
     return tally_;
   }
 
@@ -90,11 +80,12 @@ class Session::Run {
   double Rescaled(double time_s) const { return time_s * plan_.duration_s / spec_.duration_s; }
   size_t later_versions() const { return tally_.versions.size() - spec_.preloaded(); }
 
-  std::vector<Attempt> MakeWholeSchedule() const {
+  std::vector<Attempt> MakeWholeSchedule() {
     std::vector<Attempt> lead_in =
         MakeWarmUp(session_.workload_, {plan_.rate, kLeadInS, 1, shape_.clients, ~plan_.seed});
     for (Attempt& attempt : lead_in) attempt.due -= FromSeconds(kLeadInS);
     std::vector<Attempt> schedule = MakeSchedule(session_.workload_, shape_);
+    tally_.shortest_repeat_s = ShortestRepeatS(session_.workload_, schedule);
     schedule.insert(schedule.begin(), lead_in.begin(), lead_in.end());
     AddOvertime(shape_, kOvertimePerVersionS * static_cast<double>(later_versions()), schedule);
     return schedule;
@@ -115,45 +106,69 @@ class Session::Run {
   Status PlayWithCompany(Playback& playback) {
     const ScopedCores inherited_by_company(session_.layout_.cores.servers);
     if (watches_servers_) {
-      SHEAF_ASSIGN(const ClusterStatus status, session_.cluster_->GetStatus());
-      SHEAF_ASSIGN(meter_, ClusterMeter::Open(session_.cluster_->config(), status));
-      tally_.setup["shards"] = Cat(status.shards);
-      tally_.setup["replicas"] = Cat(status.replicas);
-      tally_.setup["lanes"] = Cat(status.versions.back().manifest.plan.lanes);
-      tally_.setup["wide_shards"] = Cat(status.versions.back().manifest.plan.wide_shards);
+      SHEAF_ASSIGN(const ClusterState state, session_.cluster_->GetState());
+      SHEAF_ASSIGN(const VersionState version, session_.cluster_->GetVersion());
+      SHEAF_ASSIGN(meter_, ClusterMeter::Open(session_.cluster_->config(), state, version));
+      tally_.setup["shards"] = Cat(version.shards);
+      tally_.setup["replicas"] = Cat(state.replicas);
+      tally_.setup["lanes"] = Cat(version.lanes);
+      tally_.setup["wide_shards"] = Cat(version.wide_shards);
     }
-    UsageMeter usage([this] { return session_.Servers(); });
+    UsageMeter usage([this] { return session_.Processes(); });
     SHEAF_ASSIGN(const Time start, ChooseStart());
     playback.set_start(start);
 
     std::optional<Trouble> trouble;
     if (watches_servers_ && session_.cluster_->local() != nullptr) {
-      trouble.emplace(*session_.cluster_, session_.network_, usage, plan_.faults, start);
+      trouble.emplace(*session_.cluster_, session_.network_, usage, *meter_, plan_.faults, start);
     }
-    std::thread sampler([&] { Sample(start, usage); });
+    std::thread sampler([&] { Sample(playback, usage); });
     std::thread publisher([&] { PublishAndAwait(playback, usage); });
+    std::thread referee([&] {
+      if (plan_.stop_early) StopOnceLost(playback);
+    });
     const Status played = session_.clients_->Play(playback);
     if (!played.ok()) abandoned_.Ring();
     played_.Ring();
     sampler.join();
+    referee.join();
+    if (trouble && stopped_s_) trouble->Abandon();
     publisher.join();
     if (trouble) trouble->Finish(tally_);
     SHEAF_TRY(played);
 
+    tally_.stopped_early = stopped_s_.has_value();
+    tally_.duration_s = stopped_s_.value_or(plan_.duration_s);
     tally_.costs = usage.costs();
-    NoteBalance(start);
+    tally_.is_void = tally_.costs.stolen_cpu_s > kMostStolenCores * tally_.duration_s;
+    NoteCounters(start);
     return {};
   }
 
-  void Sample(Time start, UsageMeter& usage) {
-    const Time end = start + FromSeconds(plan_.duration_s);
-    for (Time next = start; abandoned_.SleepUntil(next); next = std::min(next + 1s, end)) {
-      const bool at_an_end = next == start || next == end;
+  void Sample(const Playback& playback, UsageMeter& usage) {
+    const Time start = playback.start(), end = start + FromSeconds(plan_.duration_s);
+    for (Time next = start;; next = std::min(next + 1s, end)) {
+      const bool is_last = !abandoned_.SleepUntil(next) || next == end;
+      const bool at_an_end = next == start || is_last;
+      clients_history_.Add(Now(), playback.counts());
       if (meter_ && at_an_end) meter_->Poll();
       usage.Sample();
       if (next == start) usage.Reset();
-      if (next == end) return usage.Freeze();
+      if (is_last) return usage.Freeze();
       if (meter_ && !at_an_end) meter_->Poll(std::min(kTimeToPoll, end - next));
+    }
+  }
+
+  void StopOnceLost(Playback& playback) {
+    EarlyStop judge(plan_.rate * plan_.spike_factor, plan_.duration_s);
+    for (Duration time = kTimeBetweenVerdicts; time < FromSeconds(plan_.duration_s);
+         time += kTimeBetweenVerdicts) {
+      if (!played_.SleepUntil(playback.start() + time)) return;
+      if (!judge.IsLost(Seconds(time), playback.misses(), playback.VersionAtAllClients() < awaited_version_))
+        continue;
+      stopped_s_ = Seconds(time);
+      playback.EndAt(time);
+      return abandoned_.Ring();
     }
   }
 
@@ -168,6 +183,7 @@ class Session::Run {
                                  FromSeconds(Rescaled(spec_.versions[v].at_s.value_or(0)))))
         return;
       const Time began = Now();
+      awaited_version_ = session_.version() + 1;
       const Result<Published> published = session_.cluster_->Publish(session_.workload_, v);
       if (!published.ok()) {
         tally_.problems.push_back(
@@ -186,17 +202,16 @@ class Session::Run {
     playback.EndAt(FromSeconds(plan_.duration_s));
   }
 
-  void NoteBalance(Time start) {
+  void NoteCounters(Time start) {
+    clients_history_.CountInto(start, tally_);
     std::vector<double> jumps_s;
     for (const double at_s : spec_.jumps_s) jumps_s.push_back(Rescaled(at_s));
     if (meter_) {
       meter_->AwaitReplies();
-      tally_.balance = meter_->ShardBalance(start, plan_.duration_s, jumps_s);
-      const CallCounts routers = meter_->RouterCalls(start, plan_.duration_s);
-      tally_.costs.calls = routers.calls;
-      tally_.costs.hedges = routers.hedges;
+      tally_.balance = meter_->ShardBalance(start, tally_.duration_s, jumps_s);
+      meter_->CountRoutersInto(start, tally_);
     } else if (session_.fleet_) {
-      tally_.balance = Balance::OfLoad(static_cast<PeerClients&>(*session_.clients_).RowsBySecond(), jumps_s);
+      tally_.balance = Balance::OfLoad(session_.clients_->RowsBySecond(), jumps_s);
       tally_.balance->largest = session_.fleet_->largest_shard_ratio();
     }
   }
@@ -208,6 +223,9 @@ class Session::Run {
   const bool watches_servers_;
   Tally tally_;  // The publisher's alone while it runs.
   std::unique_ptr<ClusterMeter> meter_;
+  ReaderHistory clients_history_;  // The sampler's.
+  std::atomic<uint64_t> awaited_version_ = 0;
+  std::optional<double> stopped_s_;  // The referee's.
   Alarm played_, abandoned_;
 };
 
@@ -229,20 +247,25 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
                                                double rate) {
   std::unique_ptr<Session> session(new Session(workload, reference, options, network));
   SHEAF_ASSIGN(session->layout_, MakeLayout(options, AllowedCpus()));
-  SHEAF_TRY(options.is_sheaf() ? session->OpenSheaf() : session->OpenPeers());
-  if (options.delay_ms > 0) {
+  const Layout& layout = session->layout_;
+  ClientSpec spec{.count = layout.clients,
+                  .threads = layout.threads_per_client,
+                  .cores = layout.cores.clients,
+                  .pin = layout.pin && !options.rankers};
+  SHEAF_TRY(options.is_sheaf() ? session->OpenSheaf(spec) : session->OpenPeers(spec));
+  SHEAF_ASSIGN(session->clients_,
+               options.processes ? StartRankerProcesses(spec, workload) : ConnectClients(spec));
+  if (options.is_sheaf() && !options.loaded && !options.no_rebalance) SHEAF_TRY(session->Rebalance(rate));
+  if (options.has_bad_network()) {
     const auto delay =
         std::chrono::duration_cast<std::chrono::microseconds>(FromSeconds(options.delay_ms / 1000));
-    SHEAF_TRY(network->Add(kDelayRule, {{.delay = delay}}));
+    SHEAF_TRY(network->Add(kDelayRule, {{.drop_share = options.loss_percent / 100, .delay = delay}}));
   }
-  if (rate == 0) return session;
-  const double one_pass_s = workload.requests() * kWarmUpShare / rate;
-  SHEAF_TRY(
-      session->WarmUp(*session->clients_, rate, std::clamp(one_pass_s, kShortestWarmUpS, kLongestWarmUpS)));
+  if (rate > 0) SHEAF_TRY(session->WarmUp(rate, kWarmUpS));
   return session;
 }
 
-Status Session::OpenPeers() {
+Status Session::OpenPeers(ClientSpec& spec) {
   LogInfo("loading ", layout_.shards, " ", options_.backend, " servers");
   const Time began = Now();
   const size_t content = preloaded_.size() - 1;
@@ -252,66 +275,51 @@ Status Session::OpenPeers() {
                                         layout_.pin, options_.work_dir));
   versions_[PeerClients::kVersion] = content;
   preloaded_.back().publish_s = Seconds(Now() - began);
-  const bool quiet = options_.rankers.has_value();
-  SHEAF_ASSIGN(clients_,
-               PeerClients::Connect(*fleet_, {.threads = layout_.clients * layout_.threads_per_client,
-                                              .quiet = quiet,
-                                              .cores = layout_.cores.clients,
-                                              .pin = layout_.pin && !quiet,
-                                              .window = std::chrono::microseconds(layout_.batch_us),
-                                              .keys_per_command = layout_.keys_per_command}));
+  spec.peer = kind;
+  spec.tables = static_cast<uint32_t>(tables.size());
+  spec.ports = fleet_->ports();
+  spec.window = std::chrono::microseconds(layout_.batch_us);
+  spec.keys_per_command = layout_.keys_per_command;
   return {};
 }
 
-Status Session::OpenSheaf() {
-  SHEAF_ASSIGN(cluster_, SheafCluster::Open(options_, layout_));
-  if (options_.loaded) {
-    versions_[*options_.loaded] = preloaded_.size() - 1;
-  } else {
-    SHEAF_TRY(LoadSheaf());
-  }
-  const ClientOptions client{.cluster = cluster_->path(),
-                             .direct = options_.direct,
-                             .threads = static_cast<int>(layout_.threads_per_client),
-                             .cpus = layout_.pin && !options_.rankers ? layout_.cores.clients : CoreList(),
-                             .min_version = version(),
-                             .cache = !options_.no_cache,
-                             .defences = !options_.no_defences};
-  SHEAF_ASSIGN(clients_, SheafClients::Connect(client, layout_.clients, layout_.cores.clients));
-  return {};
-}
-
-Status Session::PublishPreloaded() {
-  for (size_t v = 0; v < preloaded_.size(); ++v) {
+Status Session::OpenSheaf(ClientSpec& spec) {
+  SHEAF_ASSIGN(const uint64_t row_bytes, workload_.RowBytes());
+  const auto bytes = [&](double share) {
+    return static_cast<uint64_t>(share * static_cast<double>(row_bytes));
+  };
+  SHEAF_ASSIGN(cluster_, SheafCluster::Open(options_, layout_, bytes(layout_.router_cache_share)));
+  if (options_.loaded) versions_[*options_.loaded] = preloaded_.size() - 1;
+  for (size_t v = 0; !options_.loaded && v < preloaded_.size(); ++v) {
     LogInfo("publishing ", preloaded_[v].name);
     const Time began = Now();
     SHEAF_ASSIGN(const Published published, cluster_->Publish(workload_, v));
     preloaded_[v].publish_s = Seconds(Now() - began);
     versions_[published.version] = v;
   }
+  spec.cluster = cluster_->path();
+  spec.path = options_.path();
+  spec.cache_bytes = bytes(layout_.client_cache_share);
+  spec.defences = !options_.no_defences;
+  spec.min_version = version();
   return {};
 }
 
-Status Session::LoadSheaf() {
-  SHEAF_TRY(PublishPreloaded());
+Status Session::Rebalance(double rate) {
   if (workload_.spec().lanes == 1U) return {};
-
-  // The planner hears of traffic from the routers, so direct clients would tell it nothing.
   LogInfo("showing the planner the traffic, and applying its plan");
-  SHEAF_ASSIGN(const auto routed,
-               SheafClients::Connect({.cluster = cluster_->path()}, 1, layout_.cores.clients));
-  SHEAF_TRY(WarmUp(*routed, kSampleRate, kSampleS));
-  if (layout_.shards > kMostShardsToRebalance) return PublishPreloaded();
+  SHEAF_TRY(WarmUp(std::max(rate * kShareOfRateForPlanner, kLeastRateForPlanner), kWarmUpS));
   SHEAF_ASSIGN(const Published rebalanced, cluster_->Rebalance(workload_.spec().lanes));
   versions_[rebalanced.version] = preloaded_.size() - 1;
   return {};
 }
 
-Status Session::WarmUp(Clients& clients, double rate, double duration_s) {
-  const LoadShape shape{.rate = rate, .duration_s = duration_s, .clients = clients.size()};
-  Playback playback(workload_, MakeWarmUp(workload_, shape), shape);
+Status Session::WarmUp(double rate, double duration_s) {
+  const LoadShape shape{.rate = rate, .duration_s = duration_s, .clients = layout_.clients};
+  SHEAF_ASSIGN(Playback playback, Playback::Create(workload_, MakeWarmUp(workload_, shape), shape));
+  SHEAF_TRY(clients_->Prepare(playback));
   playback.set_start(Now() + kTimeToStartThreads);
-  SHEAF_TRY(clients.Play(playback));
+  SHEAF_TRY(clients_->Play(playback));
   SHEAF_TRY(CheckAnswers(workload_, reference_, versions_, playback.attempts()));
   for (const Attempt& attempt : playback.attempts()) {
     if (IsWrong(attempt.fate)) wrong_in_warm_up_.push_back(attempt.fate);
@@ -328,21 +336,24 @@ Result<Tally> Session::Measure(const RunPlan& plan) {
   return tally;
 }
 
-std::vector<ServerProcess> Session::Servers() const {
-  if (cluster_) return options_.follow ? std::vector<ServerProcess>() : cluster_->RunningProcesses();
-  std::vector<ServerProcess> servers;
-  for (const pid_t pid : fleet_->pids()) servers.push_back({pid, "shard"});
-  return servers;
+std::vector<ServerProcess> Session::Processes() const {
+  std::vector<ServerProcess> processes;
+  if (cluster_ && !options_.follow) processes = cluster_->RunningProcesses();
+  for (const pid_t pid : fleet_ ? fleet_->pids() : std::vector<pid_t>()) processes.push_back({pid, "shard"});
+  for (const pid_t pid : clients_->processes()) processes.push_back({pid, kClientRole});
+  return processes;
 }
 
 std::map<std::string, std::string> Session::DescribeSetup() const {
   const CoreSplit& cores = layout_.cores;
-  const bool routed = cluster_ && !options_.direct;
   std::map<std::string, std::string> setup = {
       {"workload", workload_.spec().name},
       {"backend", options_.backend},
-      {"mode", routed ? "routed" : "direct"},
-      {"clients", Cat(layout_.clients, " x ", layout_.threads_per_client, " threads")},
+      {"mode", fleet_ || options_.direct ? "direct"
+               : options_.routed         ? "routed"
+                                         : "default"},
+      {"clients", Cat(layout_.clients, " x ", layout_.threads_per_client, " threads",
+                      options_.processes ? ", a process each" : "")},
       {"shards", Cat(layout_.shards)},
       {"replicas", Cat(layout_.replicas)},
       {"security", cluster_ && !cluster_->config().credentials.insecure ? "tls" : "plain"},
@@ -356,8 +367,10 @@ std::map<std::string, std::string> Session::DescribeSetup() const {
     if (!layout_.network_cores.empty()) setup["cores"] += Cat(", ", layout_.network_cores.size(), " network");
   }
   if (fleet_) setup["batching"] = Cat(layout_.batch_us, " us, ", layout_.keys_per_command, " keys a command");
-  if (routed && options_.cluster.empty())
-    setup["routers"] = Cat(layout_.routers, " x ", layout_.router_threads, " threads");
+  if (cluster_ && options_.cluster.empty()) setup["routers"] = Cat(layout_.routers);
+  if (cluster_ && options_.no_rebalance) setup["plan"] = "first";
+  if (cluster_ && options_.cache_factor != 1) setup["cache_factor"] = Cat(options_.cache_factor);
+  if (options_.loss_percent > 0) setup["loss"] = Cat(options_.loss_percent, '%');
   return setup;
 }
 

@@ -5,9 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "bench/client_spec.h"
 #include "bench/options.h"
-#include "bench/peer_clients.h"
 #include "bench/peer_fleet.h"
+#include "bench/playback.h"
 #include "bench/reference.h"
 #include "bench/sheaf_cluster.h"
 #include "bench/tally.h"
@@ -22,13 +23,14 @@ struct RunPlan {
   uint64_t seed = 0;
   std::vector<FaultSpec> faults;  // At this run's own times.
   bool later_versions = false;    // At the workload's times, rescaled to the duration.
+  bool stop_early = false;        // Once it cannot pass.
   std::optional<double> start_unix_s;
 };
 
 class Session {
  public:
-  // Starts or joins the servers, loads them, rebalances, and warms up at `rate` unless it is 0. `network` may
-  // be null if nothing needs it. All must outlive the session, and the calling thread too.
+  // Starts or joins the servers, loads them, warms up, rebalances, and warms up at `rate` unless it is 0.
+  // `network` may be null if nothing needs it. All must outlive the session, and the calling thread too.
   static Result<std::unique_ptr<Session>> Open(const Workload& workload, Reference& reference,
                                                const SystemOptions& options, NetworkFaults* network,
                                                double rate);
@@ -47,12 +49,11 @@ class Session {
   Session(const Workload& workload, Reference& reference, const SystemOptions& options,
           NetworkFaults* network);
 
-  Status OpenPeers();
-  Status OpenSheaf();
-  Status PublishPreloaded();
-  Status LoadSheaf();
-  Status WarmUp(Clients& clients, double rate, double duration_s);
-  std::vector<ServerProcess> Servers() const;
+  Status OpenPeers(ClientSpec& spec);
+  Status OpenSheaf(ClientSpec& spec);
+  Status Rebalance(double rate);
+  Status WarmUp(double rate, double duration_s);
+  std::vector<ServerProcess> Processes() const;
   std::map<std::string, std::string> DescribeSetup() const;
 
   const Workload& workload_;

@@ -7,15 +7,15 @@
 #include "base/status.h"
 #include "base/thread.h"
 #include "bench/parallel.h"
+#include "bench/sheaf_settings.h"
 
 namespace sheaf::bench {
 namespace {
 
 // A pacer wakes at most this often, and then submits all that is due. The wait counts as latency.
 constexpr Duration kPacingStep = 100us;
-// Waking a quiet ranker's thread costs more than adding to a busy one's queue.
-constexpr double kBusyRatePerPacer = 50'000;
-constexpr double kQuietRatePerPacer = 8'000;
+constexpr double kRatePerPacer = 25'000;
+constexpr Duration kTimeBetweenCounts = 100ms;
 constexpr Duration kLongestWaitForCallbacks = 30s;
 
 Fate FateOf(Code code) {
@@ -26,52 +26,57 @@ Fate FateOf(Code code) {
 
 }  // namespace
 
-Result<std::unique_ptr<SheafClients>> SheafClients::Connect(const ClientOptions& options, uint32_t count,
-                                                            const CoreList& cores) {
-  const ScopedCores inherited_by_clients(cores);
-  std::vector<std::unique_ptr<Client>> clients(count);
-  SHEAF_TRY(InParallel(count, [&](size_t i) -> Status {
-    SHEAF_ASSIGN(clients[i], Client::Connect(options));
+Result<std::unique_ptr<Clients>> SheafClients::Connect(const ClientSpec& spec) {
+  const ScopedCores inherited_by_clients(spec.cores);
+  std::vector<std::unique_ptr<Client>> clients(spec.count);
+  SHEAF_TRY(InParallel(spec.count, [&](size_t i) -> Status {
+    SHEAF_ASSIGN(clients[i], Client::Connect(ClientOptionsFor(spec)));
     return {};
   }));
-  return std::make_unique<SheafClients>(std::move(clients), cores);
+  return std::unique_ptr<Clients>(std::make_unique<SheafClients>(std::move(clients), spec));
 }
 
-CallCounts SheafClients::counts() const {
-  CallCounts total;
-  for (const auto& client : clients_) {
-    const ClientCounters counters = client->counters();
-    total.calls += counters.calls;
-    total.hedges += counters.hedges;
-  }
-  return total;
+SheafClients::SheafClients(std::vector<std::unique_ptr<Client>> clients, ClientSpec spec)
+    : spec_(std::move(spec)), rankers_(clients.size()) {
+  for (size_t i = 0; i < clients.size(); ++i) rankers_[i].client = std::move(clients[i]);
 }
 
 Status SheafClients::Play(Playback& playback) {
   playback_ = &playback;
-  for (std::atomic<bool>& explained : fate_explained_) explained = false;
-  const double rate_per_pacer = size() == 1 ? kBusyRatePerPacer : kQuietRatePerPacer;
+  // Hundreds of processes would all say the same.
+  for (std::atomic<bool>& explained : fate_explained_) explained = spec_.first != 0;
   const size_t pacers =
-      std::min(1 + static_cast<size_t>(playback.peak_rate() / rate_per_pacer), cores_.size());
+      std::min<size_t>(1 + static_cast<size_t>(playback.peak_rate() / kRatePerPacer), spec_.threads);
   {
-    const ScopedCores inherited_by_pacers(cores_);
+    const ScopedCores inherited_by_pacers(spec_.cores);
     std::vector<std::jthread> threads;
-    for (size_t i = 0; i < pacers; ++i) threads.emplace_back([this, i, pacers] { Pace(i, pacers); });
+    for (uint32_t i = 0; i < rankers_.size(); ++i) {
+      for (size_t pacer = 0; pacer < pacers; ++pacer)
+        threads.emplace_back([=, this] { Pace(spec_.first + i, pacer, pacers); });
+    }
   }
   const Time give_up = Now() + playback.deadline() + kLongestWaitForCallbacks;
-  while (in_flight_ > 0 && Now() < give_up) std::this_thread::sleep_for(1ms);
-  if (const uint64_t lost = in_flight_; lost > 0) {
-    clients_.clear();
-    return Error(Code::kInternal, lost, " lookups never called back");
+  for (const Ranker& ranker : rankers_) {
+    while (ranker.in_flight > 0 && Now() < give_up) std::this_thread::sleep_for(1ms);
+    if (ranker.in_flight == 0) continue;
+    for (Ranker& each : rankers_) each.client.reset();
+    return Error(Code::kInternal, "some lookups never called back");
   }
   return {};
 }
 
-void SheafClients::Pace(size_t pacer, size_t pacers) {
-  NameThread("pacer");
-  KeepTimeExactly();
-  const std::span<Attempt> attempts = playback_->attempts();
-  Time woke;
+void SheafClients::Pace(uint32_t client, size_t pacer, size_t pacers) {
+  NameThread("ranker");
+  WakeOnTime();
+  const std::span<Attempt> attempts = playback_->attempts(client);
+  Time woke, counted;
+  const auto count = [&] {
+    if (pacer != 0 || woke < counted + kTimeBetweenCounts) return;
+    playback_->RecordCounts(client, CountsOf(*rankers_[client - spec_.first].client));
+    counted = woke;
+  };
+  woke = Now();
+  count();
   for (size_t i = pacer; i < attempts.size() && !playback_->IsPastEnd(attempts[i]); i += pacers) {
     Time now = Now();
     if (const Time due = playback_->DueTime(attempts[i]); due > now) {
@@ -79,6 +84,7 @@ void SheafClients::Pace(size_t pacer, size_t pacers) {
       woke = now = Now();
     }
     Submit(attempts[i], now);
+    count();
   }
 }
 
@@ -87,15 +93,16 @@ void SheafClients::Submit(Attempt& attempt, Time now) {
                                                                           playback_->deadline() - now);
   if (left <= 0us) return playback_->RecordFailure(attempt, Fate::kNotSent);
   const Workload& workload = playback_->workload();
-  ++in_flight_;
-  clients_[attempt.client]->LookupAsync({.tables = workload.table_names(),
-                                         .lengths = workload.lengths(attempt.request),
-                                         .ids = workload.ids(attempt.request),
-                                         .deadline = left},
-                                        [this, &attempt](const Answer& answer) {
-                                          OnAnswer(attempt, answer);
-                                          --in_flight_;
-                                        });
+  Ranker& ranker = rankers_[attempt.client - spec_.first];
+  ++ranker.in_flight;
+  ranker.client->LookupAsync({.tables = workload.table_names(),
+                              .lengths = workload.lengths(attempt.request),
+                              .ids = workload.ids(attempt.request),
+                              .deadline = left},
+                             [this, &attempt](const Answer& answer) {
+                               OnAnswer(attempt, answer);
+                               --rankers_[attempt.client - spec_.first].in_flight;
+                             });
 }
 
 void SheafClients::OnAnswer(Attempt& attempt, const Answer& answer) {

@@ -64,9 +64,9 @@ Tally Play(const std::vector<std::vector<Scripted>>& scripts) {
     clients.push_back(std::make_unique<ScriptedClient>(script));
   }
   const LoadShape shape{.clients = static_cast<uint32_t>(scripts.size())};
-  Playback playback(workload, schedule, shape);
+  Playback playback = *Playback::Create(workload, schedule, shape);
   playback.set_start(Now());
-  SHEAF_CHECK(SheafClients(std::move(clients), AllowedCpus()).Play(playback).ok());
+  SHEAF_CHECK(SheafClients(std::move(clients), {.cores = AllowedCpus()}).Play(playback).ok());
 
   const VersionMap versions = {{11, 0}, {12, 1}, {13, 2}};
   Reference reference(workload);
@@ -128,7 +128,7 @@ TEST(CheckTest, RefusalsAndPartialResultsAreMisses) {
 TEST(CheckTest, LatencyCountsFromTheScheduledTime) {
   const TestWorkload files;
   const Workload workload = *files.Open();
-  Playback playback(workload, {{.due = 1s}, {.due = 1s}}, {});
+  Playback playback = *Playback::Create(workload, std::vector<Attempt>(2, {.due = 1s}), {});
   playback.Record(playback.attempts()[0], playback.start() + 31s, {});
   playback.Record(playback.attempts()[1], playback.start() + 31s + 1ns, {});
   EXPECT_EQ(playback.attempts()[0].fate, Fate::kOnTime);

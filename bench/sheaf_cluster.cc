@@ -1,21 +1,44 @@
 #include "bench/sheaf_cluster.h"
 
 #include <algorithm>
-#include <cstdlib>
+#include <nlohmann/json.hpp>
 
 #include "base/log.h"
 #include "base/status.h"
 #include "base/subprocess.h"
+#include "bench/sheaf_settings.h"
 #include "bench/work_folder.h"
-#include "protocol/control_client.h"
 
 namespace sheaf::bench {
+namespace {
 
-Result<std::unique_ptr<SheafCluster>> SheafCluster::Open(const SystemOptions& options, const Layout& layout) {
+constexpr const char* kServingThread = "serve";
+
+Published ReadPublished(const nlohmann::json& printed, double cpu_s) {
+  return {printed.at("version"), cpu_s};
+}
+
+}  // namespace
+
+template <class T, class Read>
+Result<T> SheafCluster::RunSheaf(std::vector<std::string> arguments, Read read) const {
+  arguments.insert(arguments.begin(), options_.program);
+  arguments.insert(arguments.end(), {"--cluster", path_, "--json"});
+  const ScopedCores inherited(layout_.cores.servers);
+  SHEAF_ASSIGN(const ProgramOutput result, RunProgram(arguments));
+  try {
+    return read(nlohmann::json::parse(result.out), Seconds(result.cpu));
+  } catch (const nlohmann::json::exception& error) {
+    return Error(Code::kInternal, "cannot read what sheaf ", arguments[1], " printed: ", error.what());
+  }
+}
+
+Result<std::unique_ptr<SheafCluster>> SheafCluster::Open(const SystemOptions& options, const Layout& layout,
+                                                         uint64_t router_cache_bytes) {
   std::unique_ptr<SheafCluster> cluster(new SheafCluster(options, layout));
   cluster->path_ = options.cluster;
   if (options.cluster.empty()) {
-    SHEAF_TRY(cluster->StartOwn());
+    SHEAF_TRY(cluster->StartOwn(router_cache_bytes));
   } else if (LocalCluster::Exists(options.cluster)) {
     SHEAF_ASSIGN(cluster->local_, LocalCluster::Open(options.cluster, options.program));
   }
@@ -23,7 +46,7 @@ Result<std::unique_ptr<SheafCluster>> SheafCluster::Open(const SystemOptions& op
   return cluster;
 }
 
-Status SheafCluster::StartOwn() {
+Status SheafCluster::StartOwn(uint64_t router_cache_bytes) {
   LogInfo("starting ", layout_.shards, " shards x ", layout_.replicas, " replicas and ", layout_.routers,
           " routers");
   path_ = ClusterDirIn(options_.work_dir);
@@ -32,9 +55,9 @@ Status SheafCluster::StartOwn() {
                                              .replicas = layout_.replicas,
                                              .routers = layout_.routers,
                                              .insecure = options_.insecure,
-                                             .router_threads = layout_.router_threads,
-                                             .router_cache = !options_.no_cache,
-                                             .router_defences = !options_.no_defences},
+                                             .router_threads = options_.router_threads.value_or(0),
+                                             .router_defences = !options_.no_defences,
+                                             .router_config = RouterConfigFor(router_cache_bytes)},
                                             options_.program));
   for (const LocalProcess& router : local_->WithRole(ProcessRole::kRouter)) {
     const ScopedCores inherited(CoresOf(router));
@@ -42,7 +65,7 @@ Status SheafCluster::StartOwn() {
   }
   const ScopedCores inherited(layout_.cores.servers);
   SHEAF_TRY(local_->Up());
-  for (const LocalProcess& process : local_->processes()) PinNodeThreads(process);
+  for (const LocalProcess& process : local_->processes()) SHEAF_TRY(PinNodeThreads(process));
   return {};
 }
 
@@ -67,22 +90,20 @@ CoreList SheafCluster::CoresOf(const LocalProcess& process) const {
 }
 
 // A node's other threads stay free to load a version on whichever core has time.
-void SheafCluster::PinNodeThreads(const LocalProcess& process) const {
+Status SheafCluster::PinNodeThreads(const LocalProcess& process) const {
   const std::optional<pid_t> pid = local_->Pid(process.name);
-  if (!pid || !layout_.pin || !process.shard) return;
-  for (const char* loader : {"store", "bulk"}) PinThreads(*pid, loader, layout_.loading_cores);
-  // A reader takes the replicas in turn from one shard to the next. Its choices are spread evenly over the
-  // cores, and the nodes of one core have their stand-ins on different cores, as on well-planned machines.
-  const size_t shard = *process.shard, replicas = layout_.replicas, cores = layout_.cores.servers.size();
-  const size_t turn = (process.replica.value_or(0) + replicas - (shard % replicas)) % replicas;
-  PinThreads(*pid, "serve", {layout_.cores.servers[(shard + (turn * (1 + (shard / cores)))) % cores]});
+  const CoreList& cores = layout_.cores.servers;
+  if (!pid || !layout_.pin || !process.shard || cores.size() < layout_.replicas) return {};
+  const int core = CoreOfReplica(cores, *process.shard, process.replica.value_or(0), layout_.replicas);
+  if (PinThreads(*pid, kServingThread, {core})) return {};
+  return Error(Code::kNotFound, process.name, " has no thread called ", kServingThread,
+               " to pin; add --no-pin");
 }
 
 Status SheafCluster::Start(const LocalProcess& process) const {
   const ScopedCores inherited(CoresOf(process));
   SHEAF_TRY(local_->Start({process.name}));
-  PinNodeThreads(process);
-  return {};
+  return PinNodeThreads(process);
 }
 
 std::vector<ServerProcess> SheafCluster::RunningProcesses() const {
@@ -97,9 +118,26 @@ std::vector<ServerProcess> SheafCluster::RunningProcesses() const {
   return running;
 }
 
-Result<ClusterStatus> SheafCluster::GetStatus() const {
-  SHEAF_ASSIGN(const auto control, ControlClient::Connect(config_));
-  return control->GetStatus();
+Result<ClusterState> SheafCluster::GetState() const {
+  return RunSheaf<ClusterState>({"status"}, [](const nlohmann::json& status, double /*cpu_s*/) {
+    ClusterState state{.replicas = status.at("replicas")};
+    if (status.at("leader").is_string()) state.leader = status.at("leader");
+    for (const nlohmann::json& node : status.at("nodes")) {
+      if (!node.at("shard").is_null())
+        state.servers.push_back({node.at("address"), node.at("shard").get<uint32_t>()});
+    }
+    for (const nlohmann::json& router : status.at("routers")) state.servers.push_back({router.at("address")});
+    return state;
+  });
+}
+
+Result<VersionState> SheafCluster::GetVersion() const {
+  return RunSheaf<VersionState>({"versions"}, [](const nlohmann::json& versions, double /*cpu_s*/) {
+    const nlohmann::json& current = versions.at(versions.size() - 1);
+    VersionState state{current.at("shards"), current.at("lanes"), current.at("wide_shards")};
+    for (const nlohmann::json& table : current.at("tables")) state.rows += table.at("rows").get<uint64_t>();
+    return state;
+  });
 }
 
 Result<Published> SheafCluster::Publish(const Workload& workload, size_t version) const {
@@ -115,26 +153,12 @@ Result<Published> SheafCluster::Publish(const Workload& workload, size_t version
     }
   }
   if (version == 0 && spec.lanes) arguments.insert(arguments.end(), {"--lanes", Cat(*spec.lanes)});
-  return RunSheaf(std::move(arguments));
+  return RunSheaf<Published>(std::move(arguments), ReadPublished);
 }
 
 Result<Published> SheafCluster::Rebalance(std::optional<uint32_t> lanes) const {
-  if (lanes) return RunSheaf({"rebalance", "--lanes", Cat(*lanes)});
-  return RunSheaf({"rebalance"});
-}
-
-Result<Published> SheafCluster::RunSheaf(std::vector<std::string> arguments) const {
-  constexpr std::string_view kKey = "\"version\":";
-  arguments.insert(arguments.begin(), options_.program);
-  arguments.insert(arguments.end(), {"--cluster", path_, "--json"});
-  const ScopedCores inherited(layout_.cores.servers);
-  SHEAF_ASSIGN(const ProgramOutput result, RunProgram(arguments));
-  const size_t at = result.out.find(kKey);
-  const uint64_t version =
-      at == std::string::npos ? 0 : std::strtoull(&result.out[at + kKey.size()], nullptr, 10);
-  if (version == 0)
-    return Error(Code::kInternal, "sheaf ", arguments[1], " printed no version: ", result.out);
-  return Published{version, Seconds(result.cpu)};
+  if (lanes) return RunSheaf<Published>({"rebalance", "--lanes", Cat(*lanes)}, ReadPublished);
+  return RunSheaf<Published>({"rebalance"}, ReadPublished);
 }
 
 }  // namespace sheaf::bench

@@ -11,7 +11,6 @@
 #include "bench/workload.h"
 #include "cluster/local_cluster.h"
 #include "config/cluster_config.h"
-#include "protocol/admin_messages.h"
 
 namespace sheaf::bench {
 
@@ -20,10 +19,31 @@ struct Published {
   double cpu_s = 0;  // The publisher's.
 };
 
+// From `sheaf status`.
+struct ClusterState {
+  struct Server {
+    std::string address;
+    std::optional<uint32_t> shard;  // None for a router.
+  };
+
+  uint32_t replicas = 0;
+  std::string leader;
+  std::vector<Server> servers;
+};
+
+// The current version, from `sheaf versions`.
+struct VersionState {
+  uint32_t shards = 0;
+  uint32_t lanes = 0;
+  uint32_t wide_shards = 0;
+  uint64_t rows = 0;
+};
+
 // Thread-safe.
 class SheafCluster {
  public:
-  static Result<std::unique_ptr<SheafCluster>> Open(const SystemOptions& options, const Layout& layout);
+  static Result<std::unique_ptr<SheafCluster>> Open(const SystemOptions& options, const Layout& layout,
+                                                    uint64_t router_cache_bytes);
   SheafCluster(const SheafCluster&) = delete;
   SheafCluster& operator=(const SheafCluster&) = delete;
   ~SheafCluster();
@@ -34,9 +54,10 @@ class SheafCluster {
   // Null if its processes are out of our reach.
   const LocalCluster* local() const { return local_ ? &*local_ : nullptr; }
   std::vector<ServerProcess> RunningProcesses() const;
-  Result<ClusterStatus> GetStatus() const;
 
   // These run the `sheaf` program, as a user would.
+  Result<ClusterState> GetState() const;
+  Result<VersionState> GetVersion() const;
   Result<Published> Publish(const Workload& workload, size_t version) const;
   Result<Published> Rebalance(std::optional<uint32_t> lanes) const;
 
@@ -47,10 +68,12 @@ class SheafCluster {
   SheafCluster(SystemOptions options, Layout layout)
       : options_(std::move(options)), layout_(std::move(layout)) {}
 
-  Status StartOwn();
+  Status StartOwn(uint64_t router_cache_bytes);
   CoreList CoresOf(const LocalProcess& process) const;
-  void PinNodeThreads(const LocalProcess& process) const;
-  Result<Published> RunSheaf(std::vector<std::string> arguments) const;
+  Status PinNodeThreads(const LocalProcess& process) const;
+  // `read` makes the result from the printed JSON and the CPU seconds, and may throw.
+  template <class T, class Read>
+  Result<T> RunSheaf(std::vector<std::string> arguments, Read read) const;
 
   const SystemOptions options_;
   const Layout layout_;

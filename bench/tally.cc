@@ -109,6 +109,10 @@ Status Tally::Merge(const Tally& other) {
   AddEach(fates, other.fates);
   AddEach(ticks, other.ticks);
   AddEach(slices, other.slices);
+  AddEach(cache_fetched_bytes, other.cache_fetched_bytes);
+  shortest_repeat_s = std::min(shortest_repeat_s, other.shortest_repeat_s);
+  is_void = is_void || other.is_void;
+  stopped_early = stopped_early || other.stopped_early;
   for (size_t v = 0; v < versions.size(); ++v) {
     const double switched_s = std::max(versions[v].switched_s, other.versions[v].switched_s);
     if (other.versions[v].started_s) versions[v] = other.versions[v];

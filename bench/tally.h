@@ -19,7 +19,13 @@ namespace sheaf::bench {
 template <class T>
 void AddEach(std::vector<T>& sums, const std::vector<T>& terms) {
   sums.resize(std::max(sums.size(), terms.size()));
-  for (size_t i = 0; i < terms.size(); ++i) sums[i] += terms[i];
+  for (size_t i = 0; i < terms.size(); ++i) {
+    if constexpr (std::ranges::range<T>) {
+      AddEach(sums[i], terms[i]);
+    } else {
+      sums[i] += terms[i];
+    }
+  }
 }
 
 // Latencies in bins that are 1% wide.
@@ -66,7 +72,8 @@ struct FaultEvent {
   double for_ms = 0;  // As measured, like at_s.
   std::string action;
   std::string process;
-  SHEAF_FIELDS(at_s, for_ms, action, process)
+  double rows_per_s = NAN;  // That a shard node served just before.
+  SHEAF_FIELDS(at_s, for_ms, action, process, rows_per_s)
 };
 
 // How evenly the shards were used, each over the mean.
@@ -111,8 +118,12 @@ struct Tally {
   std::vector<std::string> problems;  // Each fails the run.
   Costs costs;
   std::optional<Balance> balance;
+  std::vector<double> cache_fetched_bytes;  // By all routers and clients, in each second.
+  double shortest_repeat_s = INFINITY;
+  bool is_void = false;  // The host withheld too much of some generator's machine.
+  bool stopped_early = false;
   SHEAF_FIELDS(setup, rate, duration_s, deadline_ms, spike_factor, fates, ticks, slices, versions, faults,
-               problems, costs, balance)
+               problems, costs, balance, cache_fetched_bytes, shortest_repeat_s, is_void, stopped_early)
 
   uint64_t count(Fate fate) const { return fates[static_cast<size_t>(fate)]; }
   // Over the ticks that overlap [from_s, until_s).

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <ranges>
+#include <set>
 
 #include "base/status.h"
 #include "base/thread.h"
@@ -11,13 +12,24 @@ namespace sheaf::bench {
 namespace {
 
 constexpr std::chrono::microseconds kSlowDelay = 5ms;
-constexpr Duration kTimeToPrepare = 200ms;
+constexpr Duration kTimeToPrepare = 400ms;
+
+// Changing the packet filter takes long, so network faults that differ only in their victims are made as one.
+bool GoTogether(const FaultSpec& a, const FaultSpec& b) {
+  return a.needs_network() && a.action == b.action && a.at_s == b.at_s && a.for_ms == b.for_ms;
+}
 
 }  // namespace
 
 Trouble::Trouble(const SheafCluster& cluster, NetworkFaults* network, UsageMeter& usage,
-                 std::vector<FaultSpec> faults, Time start)
-    : cluster_(cluster), local_(*cluster.local()), network_(network), usage_(usage), start_(start) {
+                 const ClusterMeter& meter, std::vector<FaultSpec> faults, Time start)
+    : cluster_(cluster),
+      local_(*cluster.local()),
+      network_(network),
+      usage_(usage),
+      meter_(meter),
+      start_(start),
+      names_(local_.options().replicas) {
   for (const LocalProcess& process : local_.processes()) {
     Victim& victim = victims_[process.name];
     victim.process = &process;
@@ -50,14 +62,17 @@ Time Trouble::DispatchTime(const FaultSpec& fault) const {
 }
 
 // Each fault has a thread, so that a slow one, such as a restart, delays no other.
-void Trouble::Dispatch(const std::vector<FaultSpec>& faults) {
+void Trouble::Dispatch(std::span<const FaultSpec> faults) {
   NameThread("trouble");
   KeepTimeExactly();
-  for (const FaultSpec& fault : faults) {
-    std::this_thread::sleep_until(DispatchTime(fault));
+  while (!faults.empty() && abandoned_.SleepUntil(DispatchTime(faults[0]))) {
+    const FaultSpec& fault = faults[0];
+    const auto apart = [&](const FaultSpec& other) { return !GoTogether(fault, other); };
+    const std::vector group(faults.begin(), std::ranges::find_if(faults.subspan(1), apart));
+    faults = faults.subspan(group.size());
     running_.remove_if([](const auto& done) { return done.wait_for(0s) == std::future_status::ready; });
-    running_.push_back(std::async(std::launch::async, [this, fault] {
-      const Status status = fault.needs_network() ? PrepareAndApply(fault) : Apply(fault);
+    running_.push_back(std::async(std::launch::async, [this, fault, group] {
+      const Status status = fault.needs_network() ? Disturb(group) : Apply(fault);
       const std::lock_guard lock(mutex_);
       if (!status.ok()) {
         problems_.push_back(Cat("could not ", FaultActionName(fault.action), " a ", FaultRoleName(fault.role),
@@ -69,63 +84,101 @@ void Trouble::Dispatch(const std::vector<FaultSpec>& faults) {
 
 Result<Trouble::Victim*> Trouble::Choose(const FaultSpec& fault) {
   std::vector<Victim*> candidates;
-  const LocalClusterOptions& size = local_.options();
+  const auto shard = static_cast<uint32_t>(fault.shard % local_.options().shards);
   for (const LocalProcess& process : local_.processes()) {
-    const bool is_the_replica =
-        process.shard == fault.shard % size.shards && process.replica == fault.replica % size.replicas;
-    if ((fault.role == FaultRole::kShard && is_the_replica) ||
+    if ((fault.role == FaultRole::kShard && process.shard == shard) ||
         (fault.role == FaultRole::kRouter && process.role == ProcessRole::kRouter) ||
         (fault.role == FaultRole::kControl && process.role == ProcessRole::kController)) {
       candidates.push_back(&victims_.at(process.name));
     }
   }
   if (candidates.empty()) return Error(Code::kNotFound, "the cluster has none");
-  if (fault.role != FaultRole::kControl) return candidates[fault.replica % candidates.size()];
+  if (fault.role == FaultRole::kRouter) return candidates[fault.replica % candidates.size()];
+  if (fault.role == FaultRole::kShard) {
+    std::vector<double> use;
+    use.reserve(candidates.size());
+    for (const Victim* replica : candidates) use.push_back(RowsPerSecond(*replica));
+    const std::lock_guard lock(mutex_);
+    if (fault.action != FaultAction::kPause) names_.Aim(shard, fault.replica, use);
+    return candidates.at(names_.Find(shard, fault.replica));
+  }
 
   // The leader that was killed is the one to restart, though it leads no more.
   for (Victim* controller : candidates) {
     const std::lock_guard lock(controller->mutex);
     if (fault.action == FaultAction::kRestart && controller->killed) return controller;
   }
-  SHEAF_ASSIGN(const ClusterStatus status, cluster_.GetStatus());
+  SHEAF_ASSIGN(const ClusterState status, cluster_.GetState());
   if (!victims_.contains(status.leader)) return Error(Code::kNotFound, "the leader is not a local process");
   return &victims_.at(status.leader);
 }
 
-// Diverts the victim's packets ahead of time, unharmed, so that the fault begins and ends on time. If the
-// victim cannot be found yet, Apply() does that work or says why not.
-Status Trouble::PrepareAndApply(const FaultSpec& fault) {
-  const std::string name = Cat("preparation ", ++network_faults_);
-  if (const Result<Victim*> victim = Choose(fault); victim.ok()) {
-    if (const std::optional<pid_t> pid = local_.Pid((*victim)->process->name)) {
-      std::ignore = network_->Add(name, {{.from = *pid}});
-    }
+// Diverts the victims' packets ahead of time, unharmed, so that the faults begin and end on time.
+Status Trouble::Disturb(std::span<const FaultSpec> faults) {
+  std::vector<std::pair<Victim*, double>> victims;
+  std::set<pid_t> pids;
+  for (const FaultSpec& fault : faults) {
+    SHEAF_ASSIGN(Victim* const victim, Choose(fault));
+    victims.emplace_back(victim, RowsPerSecond(*victim));
+    if (const std::optional<pid_t> pid = local_.Pid(victim->process->name)) pids.insert(*pid);
   }
+  const std::string name = Cat("fault ", ++network_faults_);
+  std::vector<PacketRule> rules;
+  for (const pid_t pid : pids) rules.push_back({.from = pid});
+  std::ignore = network_->Add(name, rules);  // A victim may be killed meanwhile.
   KeepTimeExactly();
-  std::this_thread::sleep_until(start_ + FromSeconds(fault.at_s));
-  Status applied = Apply(fault);
+  std::this_thread::sleep_until(start_ + FromSeconds(faults[0].at_s));
+
+  const Time began = Now();
+  const Status added = [&]() -> Status {
+    pids.clear();
+    for (Victim* victim : victims | std::views::keys) {
+      const std::lock_guard lock(victim->mutex);
+      if (victim->killed) continue;
+      const std::optional<pid_t> pid = local_.Pid(victim->process->name);
+      if (!pid) return Error(Code::kNotFound, victim->process->name, " is not running");
+      pids.insert(*pid);
+    }
+    rules.clear();
+    for (const pid_t pid : pids) {
+      const std::vector<PacketRule> slow = {{.from = pid, .delay = kSlowDelay}};
+      std::ranges::copy(faults[0].action == FaultAction::kIsolate ? Isolation(pid) : slow,
+                        std::back_inserter(rules));
+    }
+    return network_->Add(name, rules);
+  }();
+  if (added.ok()) finishing_.SleepUntil(Now() + FromSeconds(faults[0].for_ms / 1000));
   SHEAF_TRY(network_->Lift(name));
-  return applied;
+  SHEAF_TRY(added);
+  for (const auto& [victim, rows_per_s] : victims) NoteApplied(faults[0], *victim, began, rows_per_s);
+  return {};
 }
 
 Status Trouble::Apply(const FaultSpec& fault) {
   SHEAF_ASSIGN(Victim* const victim, Choose(fault));
+  const double rows_per_s = RowsPerSecond(*victim);
   const Time began = Now();
   const Duration length = FromSeconds(fault.for_ms / 1000);
   if (fault.action == FaultAction::kPause) {
     SHEAF_TRY(Pause(*victim, length));
-  } else if (fault.needs_network()) {
-    SHEAF_TRY(Disturb(*victim, fault, length));
   } else {
     SHEAF_TRY(Kill(*victim, fault.action == FaultAction::kWipe));
     if (fault.action == FaultAction::kWipe) finishing_.SleepUntil(Now() + length);
     if (fault.action != FaultAction::kKill) SHEAF_TRY(Revive(*victim));
   }
+  NoteApplied(fault, *victim, began, rows_per_s);
+  return {};
+}
+
+double Trouble::RowsPerSecond(const Victim& victim) const {
+  return victim.process->shard ? meter_.RowsPerSecond(victim.process->address()) : NAN;
+}
+
+void Trouble::NoteApplied(const FaultSpec& fault, const Victim& victim, Time began, double rows_per_s) {
   const double took_ms = Seconds(Now() - began) * 1000;
   const std::lock_guard lock(mutex_);
   applied_.push_back({Seconds(began - start_), fault.for_ms > 0 ? took_ms : 0,
-                      std::string(FaultActionName(fault.action)), victim->process->name});
-  return {};
+                      std::string(FaultActionName(fault.action)), victim.process->name, rows_per_s});
 }
 
 Status Trouble::Pause(Victim& victim, Duration length) {
@@ -138,19 +191,6 @@ Status Trouble::Pause(Victim& victim, Duration length) {
   finishing_.SleepUntil(Now() + length);
   lock.lock();
   return --victim.pauses > 0 || victim.killed ? Status() : local_.Signal(victim.process->name, SIGCONT);
-}
-
-Status Trouble::Disturb(Victim& victim, const FaultSpec& fault, Duration length) {
-  std::unique_lock lock(victim.mutex);
-  if (victim.killed) return {};
-  const std::optional<pid_t> pid = local_.Pid(victim.process->name);
-  if (!pid) return Error(Code::kNotFound, victim.process->name, " is not running");
-  const std::string name = Cat("fault ", ++network_faults_);
-  const std::vector<PacketRule> slow = {{.from = *pid, .delay = kSlowDelay}};
-  SHEAF_TRY(network_->Add(name, fault.action == FaultAction::kIsolate ? Isolation(*pid) : slow));
-  lock.unlock();
-  finishing_.SleepUntil(Now() + length);
-  return network_->Lift(name);
 }
 
 Status Trouble::Kill(Victim& victim, bool erase) {

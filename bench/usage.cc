@@ -82,8 +82,9 @@ void UsageMeter::Freeze() {
 void UsageMeter::Sample() {
   std::vector<ServerProcess> processes = servers_();
   uint64_t memory_bytes = 0;
-  for (const ServerProcess& process : processes) memory_bytes += AnonymousBytes(process.pid);
-  if (!processes.empty()) std::ranges::copy(KernelThreads(), std::back_inserter(processes));
+  for (const ServerProcess& process : processes)
+    memory_bytes += process.role == kClientRole ? 0 : AnonymousBytes(process.pid);
+  if (memory_bytes > 0) std::ranges::copy(KernelThreads(), std::back_inserter(processes));
 
   const std::lock_guard lock(mutex_);
   if (frozen_) return;
@@ -91,7 +92,7 @@ void UsageMeter::Sample() {
   for (const ServerProcess& process : processes) {
     const std::optional<double> seconds = CpuSeconds(process.pid);
     if (!seconds) continue;
-    costs_.server_cpu_s[process.role] +=
+    (process.role == kClientRole ? costs_.client_cpu_s : costs_.server_cpu_s[process.role]) +=
         std::max(*seconds - std::exchange(last_cpu_s_[process.pid], *seconds), 0.0);
   }
   const double own_cpu_s = CpuSeconds(0).value_or(0);

@@ -13,6 +13,8 @@
 
 namespace sheaf::bench {
 
+inline constexpr const char* kClientRole = "client";  // Counts with this process.
+
 struct ServerProcess {
   pid_t pid = 0;
   std::string role;
@@ -21,7 +23,7 @@ struct ServerProcess {
 // Counts from Reset() until Freeze(). Thread-safe.
 class UsageMeter {
  public:
-  // `servers` lists those that are running now, and none if they are on other machines.
+  // `servers` lists those that are running now on this machine, and any processes of clients.
   explicit UsageMeter(std::function<std::vector<ServerProcess>()> servers) : servers_(std::move(servers)) {}
 
   // Call this every second or so, and before ending a server: its CPU time goes with it.

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <stdexcept>
 
 #include "base/file.h"
@@ -71,6 +73,19 @@ FaultSpec ReadFault(const Document& fault) {
   return spec;
 }
 
+Bursts ReadBursts(const Document& object) {
+  const Bursts bursts{Amount(object, "every_ms"), Amount(object, "for_ms"), Amount(object, "factor")};
+  Require(bursts.factor >= 1 && bursts.for_ms * bursts.factor < bursts.every_ms,
+          "a burst's factor is at least 1, and below every_ms over for_ms");
+  return bursts;
+}
+
+Recipe ReadRecipe(const Document& object) {
+  Recipe recipe{object.at("name").get<std::string>(), Amount(object, "scale"), Index(object, "seed")};
+  if (Has(object, "dim")) recipe.dim = static_cast<uint32_t>(Index(object, "dim"));
+  return recipe;
+}
+
 Result<WorkloadSpec> ParseSpec(const std::string& text) try {
   const Document document = Document::parse(text);
   WorkloadSpec spec{.name = document.value("name", ""),
@@ -82,6 +97,8 @@ Result<WorkloadSpec> ParseSpec(const std::string& text) try {
   for (const Document& version : document.at("versions")) spec.versions.push_back(ReadVersion(version));
   for (const Document& fault : document.value("faults", Document())) spec.faults.push_back(ReadFault(fault));
   if (Has(document, "jumps_s")) spec.jumps_s = document["jumps_s"].get<std::vector<double>>();
+  if (Has(document, "bursts")) spec.bursts = ReadBursts(document["bursts"]);
+  if (Has(document, "recipe")) spec.recipe = ReadRecipe(document["recipe"]);
 
   Require(spec.duration_s > 0 && spec.deadline_ms > 0, "duration_s and deadline_ms must be positive");
   Require(spec.lanes != 0U, "lanes must be positive");
@@ -101,6 +118,24 @@ Result<WorkloadSpec> ParseSpec(const std::string& text) try {
 std::string_view FaultActionName(FaultAction action) { return kActions.at(static_cast<size_t>(action)); }
 std::string_view FaultRoleName(FaultRole role) { return kRoles.at(static_cast<size_t>(role)); }
 
+double Bursts::Warp(double time_s) const {
+  const double into_ms = std::fmod(time_s * 1000, every_ms), burst_share_ms = for_ms * factor;
+  const double moved_ms =
+      into_ms < burst_share_ms
+          ? into_ms / factor
+          : std::lerp(for_ms, every_ms, (into_ms - burst_share_ms) / (every_ms - burst_share_ms));
+  return time_s + ((moved_ms - into_ms) / 1000);
+}
+
+double Bursts::MostIn(double span_s) const {
+  return std::min(span_s + (for_ms * (factor - 1) / 1000),
+                  std::ceil(span_s * 1000 / every_ms) * every_ms / 1000);
+}
+
+uint32_t WorkloadSpec::PhaseAt(double time_s) const {
+  return static_cast<uint32_t>(std::ranges::upper_bound(jumps_s, time_s) - jumps_s.begin());
+}
+
 size_t WorkloadSpec::preloaded() const {
   const auto timed =
       std::ranges::find_if(versions, [](const auto& version) { return version.at_s.has_value(); });
@@ -113,6 +148,13 @@ Status WriteWorkloadSpec(const std::filesystem::path& dir, const WorkloadSpec& s
   if (spec.generated) document["generated"] = true;
   if (spec.lanes) document["lanes"] = *spec.lanes;
   if (!spec.jumps_s.empty()) document["jumps_s"] = spec.jumps_s;
+  if (const auto& bursts = spec.bursts)
+    document["bursts"] = {
+        {"every_ms", bursts->every_ms}, {"for_ms", bursts->for_ms}, {"factor", bursts->factor}};
+  if (const auto& recipe = spec.recipe) {
+    document["recipe"] = {{"name", recipe->name}, {"scale", recipe->scale}, {"seed", recipe->seed}};
+    if (recipe->dim) document["recipe"]["dim"] = *recipe->dim;
+  }
   for (const TableSpec& table : spec.tables) {
     document["tables"].push_back(
         {{"name", table.name}, {"dim", table.shape.dim}, {"dtype", ElementTypeName(table.shape.type)}});
@@ -134,9 +176,10 @@ Status WriteWorkloadSpec(const std::filesystem::path& dir, const WorkloadSpec& s
   return WriteFile(dir / kSpecFile, document.dump(1) + "\n");
 }
 
-Result<Workload> Workload::Open(const std::filesystem::path& dir) {
+Result<Workload> Workload::Open(const std::filesystem::path& dir, Paging paging) {
   Workload workload;
   workload.dir_ = dir;
+  workload.paging_ = paging;
   SHEAF_ASSIGN(const std::string text, ReadFile(dir / kSpecFile));
   Result<WorkloadSpec> spec = ParseSpec(text);
   if (!spec.ok()) return spec.status().Within((dir / kSpecFile).string());
@@ -152,34 +195,73 @@ Result<Workload> Workload::Open(const std::filesystem::path& dir) {
   return workload;
 }
 
+Result<uint64_t> Workload::RowBytes() const {
+  uint64_t total = 0;
+  for (const TableSpec& table : spec_.tables) {
+    uint64_t rows = 0;
+    for (size_t v = 0; v < spec_.preloaded(); ++v) {
+      const std::filesystem::path file = VersionDir(v) / table.name / "vectors.npy";
+      if (spec_.versions[v].delta || !std::filesystem::exists(file)) continue;
+      SHEAF_ASSIGN(const NpyArray vectors, NpyArray::Open(file, 2, "", 0, Paging::kLater));
+      rows = vectors.shape()[0];
+    }
+    total += rows * table.shape.row_bytes();
+  }
+  return total;
+}
+
+Status Workload::MapRequests(const RequestFiles& files) {
+  const auto bad = [&](const auto&... why) { return Error(Code::kInvalidArgument, files.lengths, why...); };
+  SHEAF_ASSIGN(const NpyArray lengths, NpyArray::Open(files.lengths, 2, "iu", sizeof(uint32_t)));
+  SHEAF_ASSIGN(const NpyArray ids, NpyArray::Open(files.ids, 1, "iu", sizeof(uint64_t), paging_));
+  const uint64_t count = lengths.shape()[0], tables = table_names_.size();
+  if (count == 0 || requests() + count > UINT32_MAX) return bad(" cannot have ", count, " requests");
+  if (lengths.shape()[1] != tables)
+    return bad(" has ", lengths.shape()[1], " columns for ", tables, " tables");
+  const auto sum = [](std::span<const uint32_t> some) {
+    return std::accumulate(some.begin(), some.end(), uint64_t{0});
+  };
+  if (const uint64_t total = sum(lengths.as<uint32_t>()); total != ids.shape()[0]) {
+    return bad(" adds up to ", total, " IDs, but ids.npy has ", ids.shape()[0]);
+  }
+  std::span<const uint64_t> rest = ids.as<uint64_t>();
+  for (uint64_t i = 0; i < count; ++i) {
+    const std::span<const uint32_t> own = lengths.as<uint32_t>().subspan(i * tables, tables);
+    requests_.push_back({own.data(), rest.first(sum(own))});
+    rest = rest.subspan(requests_.back().ids.size());
+  }
+  mapped_.insert(mapped_.end(), {lengths, ids});
+  return {};
+}
+
+Status Workload::AddRequests(const RequestFiles& files, std::span<const uint32_t> phases) {
+  uint32_t request = requests();
+  SHEAF_TRY(MapRequests(files));
+  for (const uint32_t phase : phases) phases_.at(phase).push_back(request++);
+  added_.push_back(files);
+  return {};
+}
+
 Status Workload::OpenRequests() {
   const std::filesystem::path dir = dir_ / "requests";
   const auto bad = [&](const auto&... why) {
     return Error(Code::kInvalidArgument, dir.string(), ": ", why...);
   };
-  SHEAF_ASSIGN(lengths_, NpyArray::Open(dir / "lengths.npy", 2, "iu", sizeof(uint32_t)));
-  SHEAF_ASSIGN(ids_, NpyArray::Open(dir / "ids.npy", 1, "iu", sizeof(uint64_t)));
-  const uint64_t count = lengths_.shape()[0];
-  if (count == 0 || count > UINT32_MAX) return bad("a trace cannot have ", count, " requests");
-  if (lengths_.shape()[1] != table_names_.size()) {
-    return bad("lengths.npy has ", lengths_.shape()[1], " columns for ", table_names_.size(), " tables");
+  SHEAF_TRY(MapRequests({dir / "lengths.npy", dir / "ids.npy"}));
+  if (std::filesystem::exists(dir / "at.npy")) {
+    SHEAF_ASSIGN(arrivals_, NpyArray::Open(dir / "at.npy", 1, "f", sizeof(double)));
+    if (arrivals().size() != requests() ||
+        !std::ranges::all_of(arrivals(), [](double at) { return at >= 0 && at <= 1; })) {
+      return bad("at.npy needs one value from 0 to 1 for each of the ", requests(), " requests");
+    }
+    if (spec_.jumps_s.empty()) return {};
+  } else if (!spec_.jumps_s.empty()) {
+    return bad("jumps need at.npy");
   }
-  offsets_.assign(1, 0);
-  for (uint32_t request = 0; request < count; ++request) {
-    offsets_.push_back(offsets_.back());
-    for (const uint32_t length : lengths(request)) offsets_.back() += length;
-  }
-  if (offsets_.back() != ids_.shape()[0]) {
-    return bad("lengths.npy adds up to ", offsets_.back(), " IDs, but ids.npy has ", ids_.shape()[0]);
-  }
-
-  if (!std::filesystem::exists(dir / "at.npy"))
-    return spec_.jumps_s.empty() ? Status() : bad("jumps need at.npy");
-  SHEAF_ASSIGN(arrivals_, NpyArray::Open(dir / "at.npy", 1, "f", sizeof(double)));
-  if (arrivals().size() != count ||
-      !std::ranges::all_of(arrivals(), [](double at) { return at >= 0 && at <= 1; })) {
-    return bad("at.npy needs one value from 0 to 1 for each of the ", count, " requests");
-  }
+  phases_.resize(spec_.jumps_s.size() + 1);
+  for (uint32_t request = 0; request < requests(); ++request)
+    phases_[arrivals().empty() ? 0 : spec_.PhaseAt(arrivals()[request] * spec_.duration_s)].push_back(
+        request);
   return {};
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "bench/npy.h"
 #include "sheaf/status.h"
 #include "sheaf/table.h"
@@ -42,6 +43,28 @@ struct FaultSpec {
   bool needs_network() const { return action == FaultAction::kIsolate || action == FaultAction::kSlow; }
 };
 
+// At the start of each period, the rate is `factor` times its mean.
+struct Bursts {
+  double every_ms = 0;
+  double for_ms = 0;
+  double factor = 0;
+
+  // Moves a time of steady arrivals to where it falls among bursty ones. Keeps the order, and each period's
+  // count.
+  double Warp(double time_s) const;
+  // The most arrivals in a span of this length, in seconds of the mean rate.
+  double MostIn(double span_s) const;
+};
+
+// What a standard workload is made from.
+struct Recipe {
+  std::string name;
+  // Multiplies the rows and, down to a floor, the distinct requests. Requests keep their size.
+  double scale = 1;
+  uint64_t seed = 1;
+  std::optional<uint32_t> dim;
+};
+
 // workload.json.
 struct WorkloadSpec {
   std::string name;
@@ -54,10 +77,20 @@ struct WorkloadSpec {
   // Times, in order, at which the traffic changes its character. Between two of them the requests of at.npy
   // are interchangeable, so they are looped as a trace without arrival times is.
   std::vector<double> jumps_s;
+  std::optional<Bursts> bursts;  // For a trace that is looped. They keep their pace at any duration.
+  std::optional<Recipe> recipe;
   bool generated = false;  // By `sheaf-bench generate`, which may therefore replace it.
 
   // How many versions, at least one, are loaded before the run.
   size_t preloaded() const;
+  // How many jumps have come by this time.
+  uint32_t PhaseAt(double time_s) const;
+};
+
+// As requests/lengths.npy and requests/ids.npy.
+struct RequestFiles {
+  std::string lengths, ids;
+  SHEAF_FIELDS(lengths, ids)
 };
 
 Status WriteWorkloadSpec(const std::filesystem::path& dir, const WorkloadSpec& spec);
@@ -65,32 +98,51 @@ Status WriteWorkloadSpec(const std::filesystem::path& dir, const WorkloadSpec& s
 class Workload {
  public:
   // Checks workload.json and the requests, and that each version's folder exists.
-  static Result<Workload> Open(const std::filesystem::path& dir);
+  static Result<Workload> Open(const std::filesystem::path& dir, Paging paging = Paging::kAtOnce);
 
   const WorkloadSpec& spec() const { return spec_; }
   const std::filesystem::path& dir() const { return dir_; }
   std::filesystem::path VersionDir(size_t version) const { return dir_ / spec_.versions[version].dir; }
   std::span<const std::string> table_names() const { return table_names_; }
 
-  uint32_t requests() const { return static_cast<uint32_t>(offsets_.size() - 1); }
+  // The bytes in all rows of the last full version of each table that is loaded before the run.
+  Result<uint64_t> RowBytes() const;
+
+  uint32_t requests() const { return static_cast<uint32_t>(requests_.size()); }
   // One for each table.
   std::span<const uint32_t> lengths(uint32_t request) const {
-    return lengths_.as<uint32_t>().subspan(request * table_names_.size(), table_names_.size());
+    return {requests_[request].lengths, table_names_.size()};
   }
-  std::span<const uint64_t> ids(uint32_t request) const {
-    return ids_.as<uint64_t>().subspan(offsets_[request], offsets_[request + 1] - offsets_[request]);
-  }
-  // Each request's arrival as a fraction of the run; empty if the workload does not say.
+  std::span<const uint64_t> ids(uint32_t request) const { return requests_[request].ids; }
+  // For each request in the folder, its arrival as a fraction of the run; empty if the workload does not say.
   std::span<const double> arrivals() const { return arrivals_.as<double>(); }
+  // The requests before the first jump, between each two, and after the last. Empty if the trace has arrival
+  // times and no jumps, and so is not looped.
+  const std::vector<std::vector<uint32_t>>& phases() const { return phases_; }
+
+  // Gives more requests the next numbers. `phases` has one entry for each, or none if nothing will schedule
+  // them here.
+  Status AddRequests(const RequestFiles& files, std::span<const uint32_t> phases = {});
+  const std::vector<RequestFiles>& added() const { return added_; }
 
  private:
+  struct Entry {
+    const uint32_t* lengths;
+    std::span<const uint64_t> ids;
+  };
+
+  Status MapRequests(const RequestFiles& files);
   Status OpenRequests();
 
   std::filesystem::path dir_;
+  Paging paging_ = Paging::kAtOnce;
   WorkloadSpec spec_;
   std::vector<std::string> table_names_;
-  NpyArray lengths_, ids_, arrivals_;
-  std::vector<uint64_t> offsets_;
+  std::vector<NpyArray> mapped_;
+  NpyArray arrivals_;
+  std::vector<Entry> requests_;
+  std::vector<std::vector<uint32_t>> phases_;
+  std::vector<RequestFiles> added_;
 };
 
 }  // namespace sheaf::bench
