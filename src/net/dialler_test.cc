@@ -27,10 +27,13 @@ class DiallerTest : public testing::Test {
     return security;
   }
   static Status Call(const Security& security, const std::string& address = "name.test:1") {
-    return BlockingRpc(security, {.expected = AnyOf(Role::kShard)}).Call(address, kGetMetrics, {}, kPatience).status();
+    return BlockingRpc(security, {.expected = AnyOf(Role::kShard)})
+        .Call(address, kGetMetrics, {}, kPatience)
+        .status();
   }
   Status CallAfter(const SocketAddress& first) const {
-    return Call(Resolving([first, good = good()](const std::string&) { return SocketAddresses{first, good}; }));
+    return Call(
+        Resolving([first, good = good()](const std::string&) { return SocketAddresses{first, good}; }));
   }
   SocketAddress good() const { return *SocketAddress::Parse(server_.address()); }
 
@@ -43,7 +46,8 @@ std::pair<Fd, SocketAddress> Bound() {
   SocketAddress address = *SocketAddress::Parse("127.0.0.1:0");
   Fd bound(socket(AF_INET, SOCK_STREAM, 0));
   auto* generic = reinterpret_cast<sockaddr*>(&address.storage);
-  SHEAF_CHECK(bind(bound.get(), generic, address.size) == 0 && getsockname(bound.get(), generic, &address.size) == 0);
+  SHEAF_CHECK(bind(bound.get(), generic, address.size) == 0 &&
+              getsockname(bound.get(), generic, &address.size) == 0);
   return {std::move(bound), address};
 }
 
@@ -69,10 +73,11 @@ TEST_F(DiallerTest, TheSecondAddressIsTriedIfTheFirstHasTheWrongRole) {
 TEST_F(DiallerTest, ALookUpThatHangsHoldsUpNeitherOtherCallsNorTheClientsEnd) {
   std::promise<void> release;
   {
-    BlockingRpc rpc(Resolving([released = release.get_future().share(), good = good()](const std::string& name) {
-      if (name == "slow.test:1") released.wait();
-      return SocketAddresses{good};
-    }));
+    BlockingRpc rpc(
+        Resolving([released = release.get_future().share(), good = good()](const std::string& name) {
+          if (name == "slow.test:1") released.wait();
+          return SocketAddresses{good};
+        }));
     rpc.async().Call("slow.test:1", kGetMetrics, {}, kPatience, [](const Result<Bytes>&) { ADD_FAILURE(); });
     EXPECT_TRUE(rpc.Call("quick.test:1", kGetMetrics, {}, kPatience).ok());
   }
@@ -81,19 +86,21 @@ TEST_F(DiallerTest, ALookUpThatHangsHoldsUpNeitherOtherCallsNorTheClientsEnd) {
 
 TEST_F(DiallerTest, AKnownNameSurvivesItsResolverFailingOrHanging) {
   std::promise<void> release;
-  const Security security = Resolving([asked = std::make_shared<std::atomic<int>>(), good = good(),
-                                       released = release.get_future().share()](const std::string&) -> Result<SocketAddresses> {
-    const int time = ++*asked;
-    if (time == 1) return SocketAddresses{good};
-    if (time > 2) released.wait();
-    return Status(Code::kUnavailable, "down");
-  });
+  const Security security =
+      Resolving([asked = std::make_shared<std::atomic<int>>(), good = good(),
+                 released = release.get_future().share()](const std::string&) -> Result<SocketAddresses> {
+        const int time = ++*asked;
+        if (time == 1) return SocketAddresses{good};
+        if (time > 2) released.wait();
+        return Status(Code::kUnavailable, "down");
+      });
   for (int call = 0; call < 3; ++call) EXPECT_TRUE(Call(security).ok()) << call;
   release.set_value();
 }
 
 TEST_F(DiallerTest, AnUnknownNameAndAMalformedAddressSayWhy) {
-  const Security security = Resolving([](const std::string&) { return Status(Code::kUnavailable, "no such host"); });
+  const Security security =
+      Resolving([](const std::string&) { return Status(Code::kUnavailable, "no such host"); });
   EXPECT_THAT(Call(security).message(), HasSubstr("no such host"));
   EXPECT_EQ(Call(security, "no-port").code(), Code::kInvalidArgument);
 }

@@ -55,7 +55,8 @@ TEST(EventLoopTest, AShortageWhileDiallingFailsOnlyTheCall) {
     confined.Call([call] { FailCall(call, ENOMEM); });
     RpcClient client(confined, Security::Insecure());
     std::promise<Status> result;
-    client.Call(listener->address(), 1, {}, 60s, [&](const Result<Bytes>& reply) { result.set_value(reply.status()); });
+    client.Call(listener->address(), 1, {}, 60s,
+                [&](const Result<Bytes>& reply) { result.set_value(reply.status()); });
     EXPECT_NE(result.get_future().get().message().find("memory"), std::string::npos) << call;
   }
 }

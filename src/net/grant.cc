@@ -15,8 +15,11 @@
 namespace sheaf {
 namespace {
 
-constexpr std::array<std::pair<Rights, std::string_view>, 5> kRightNames = {
-    {{kReadRight, "read"}, {kPublishRight, "publish"}, {kAdminRight, "admin"}, {kNodeRight, "node"}, {kRouterRight, "router"}}};
+constexpr std::array<std::pair<Rights, std::string_view>, 5> kRightNames = {{{kReadRight, "read"},
+                                                                             {kPublishRight, "publish"},
+                                                                             {kAdminRight, "admin"},
+                                                                             {kNodeRight, "node"},
+                                                                             {kRouterRight, "router"}}};
 constexpr std::string_view kClusterPrefix = "cluster:";
 
 std::vector<std::string_view> SubjectFields(const X509* certificate, int kind) {
@@ -24,7 +27,8 @@ std::vector<std::string_view> SubjectFields(const X509* certificate, int kind) {
   std::vector<std::string_view> fields;
   for (int i = -1; (i = X509_NAME_get_index_by_NID(subject, kind, i)) >= 0;) {
     const ASN1_STRING* field = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, i));
-    fields.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(field)), ASN1_STRING_length(field));
+    fields.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(field)),
+                        ASN1_STRING_length(field));
   }
   return fields;
 }
@@ -68,12 +72,14 @@ Grant Grant::Of(const stack_st_X509* chain) {
 Status Grant::CheckExpiry() const {
   const int64_t now = time(nullptr);
   if (now < expires_unix_s) return {};
-  return Error(Code::kUnavailable, "the certificate of ", holder, ", or its authority's, expired ", now - expires_unix_s, " s ago");
+  return Error(Code::kUnavailable, "the certificate of ", holder, ", or its authority's, expired ",
+               now - expires_unix_s, " s ago");
 }
 
 void CountExpiredCertificate() {
-  static Counter& count = GetCounter("sheaf_expired_certificates_total",
-                                     "Connections and gRPC calls ended or refused for an expired certificate.");
+  static Counter& count =
+      GetCounter("sheaf_expired_certificates_total",
+                 "Connections and gRPC calls ended or refused for an expired certificate.");
   count.Add();
 }
 

@@ -37,7 +37,7 @@ struct Hello {
   uint32_t highest_level = kHighestLevel;
   Role role = Role::kClient;
   std::string name;     // empty for a client
-  DialIntent intent;        // a server's is the default
+  DialIntent intent;    // a server's is the default
   std::string refusal;  // if set, the sender is hanging up, and this is why
   SHEAF_FIELDS(cluster, lowest_level, highest_level, role, name, intent, refusal)
 

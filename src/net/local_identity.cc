@@ -8,7 +8,9 @@ constexpr Duration kRefusalsLast = 300s;
 }  // namespace
 
 LocalIdentity::LocalIdentity(Hello self)
-    : self_(std::move(self)), binds_(self_.role == Role::kClient || self_.role == Role::kRouter), founded_(!self_.cluster.founding.empty()) {}
+    : self_(std::move(self)),
+      binds_(self_.role == Role::kClient || self_.role == Role::kRouter),
+      founded_(!self_.cluster.founding.empty()) {}
 
 Hello LocalIdentity::hello() const {
   const std::lock_guard lock(mutex_);
@@ -64,7 +66,8 @@ void LocalIdentity::Observe(std::weak_ptr<Observer> observer) {
 
 bool LocalIdentity::NoteRefusal(const Refusal& refusal) {
   const std::lock_guard lock(mutex_);
-  const bool known = std::erase_if(refusals_, [&](const auto& kept) { return kept.second.why == refusal.why; }) > 0;
+  const bool known =
+      std::erase_if(refusals_, [&](const auto& kept) { return kept.second.why == refusal.why; }) > 0;
   if (refusals_.size() == kMaxRefusalsKept) refusals_.pop_front();
   refusals_.emplace_back(Now(), refusal);
   return !known;

@@ -22,7 +22,8 @@ Result<std::shared_ptr<const Fd>> Resolver::Refresh(const std::string& address) 
         ++threads_;
       }
     } catch (const std::system_error& error) {
-      if (threads_ == 0) return Error(Code::kUnavailable, "no thread to resolve ", address, ": ", error.what());
+      if (threads_ == 0)
+        return Error(Code::kUnavailable, "no thread to resolve ", address, ": ", error.what());
     }
     queue_.push_back(address);
     name.pending = true;

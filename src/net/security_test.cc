@@ -32,7 +32,8 @@ class SecurityTest : public testing::Test {
   }
 
   // With no rights, an authority.
-  void Sign(const std::string& name, const std::string& issuer, const std::vector<std::string>& rights = {}, int seconds = kDay) {
+  void Sign(const std::string& name, const std::string& issuer, const std::vector<std::string>& rights = {},
+            int seconds = kDay) {
     Holder& made = holders_[name];
     X509* certificate = made.certificate.get();
     const auto add = [&](const char* field, const std::string& value) {
@@ -60,7 +61,8 @@ class SecurityTest : public testing::Test {
   Credentials Of(const std::vector<std::string>& chain, const std::vector<std::string>& trusted = {"ours"}) {
     const std::string key = Cat(dir_.path(), "/", chain[0], ".key");
     const File file(BIO_new_file(key.c_str(), "w"), BIO_free);
-    PEM_write_bio_PrivateKey(file.get(), holders_.at(chain[0]).key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+    PEM_write_bio_PrivateKey(file.get(), holders_.at(chain[0]).key.get(), nullptr, nullptr, 0, nullptr,
+                             nullptr);
     return {.ca = Pem(trusted), .cert = Pem(chain), .key = key};
   }
 
@@ -71,7 +73,9 @@ class SecurityTest : public testing::Test {
     SHEAF_CHECK(server->Listen("127.0.0.1:0").ok());
     return server;
   }
-  static Security AsShard(const Credentials& credentials) { return *Security::LoadForServer(credentials, Role::kShard, "n"); }
+  static Security AsShard(const Credentials& credentials) {
+    return *Security::LoadForServer(credentials, Role::kShard, "n");
+  }
   static Result<Rights> Ask(BlockingRpc& rpc, const Server& server) {
     return rpc.CallMessage<Rights>(server.address(), kAsk, Empty(), kPatience);
   }
@@ -108,7 +112,8 @@ TEST_F(SecurityTest, AnIntermediateAuthorityWorksAndLetsNoSiblingInWithOrWithout
     EXPECT_TRUE(Ask(Of({"reader"}, trusted), *server).ok());
     EXPECT_TRUE(Ask(Of({"reader", "ours"}, trusted), *server).ok());
     EXPECT_TRUE(node.VerifyClient(*ReadFile(Pem({"reader"}))).ok());
-    for (const std::vector<std::string>& chain : {std::vector<std::string>{"stranger", "sibling", "root"}, {"elder"}}) {
+    for (const std::vector<std::string>& chain :
+         {std::vector<std::string>{"stranger", "sibling", "root"}, {"elder"}}) {
       EXPECT_EQ(Ask(Of(chain), *server).status().code(), Code::kPermissionDenied) << chain[0];
       EXPECT_FALSE(node.VerifyClient(*ReadFile(Pem(chain))).ok());
     }
@@ -126,14 +131,16 @@ TEST_F(SecurityTest, TheFirstReleasesServerCertificatesGetOnlyTheirRolesRights) 
 
 TEST_F(SecurityTest, ARoutersCertificateDoesNotPassAsANodes) {
   Sign("front", "ours", {"router"});
-  EXPECT_THAT(Security::LoadForServer(Of({"front"}), Role::kShard, "n").status().message(), HasSubstr("node right"));
+  EXPECT_THAT(Security::LoadForServer(Of({"front"}), Role::kShard, "n").status().message(),
+              HasSubstr("node right"));
   const auto router = Serve(*Security::LoadForServer(Of({"front"}), Role::kRouter, "r"));
   BlockingRpc rpc(AsShard(Of({"node"})), {.expected = AnyOf(Role::kShard, Role::kController)});
   EXPECT_THAT(Ask(rpc, *router).status().message(), HasSubstr("wrong role"));
 }
 
 TEST_F(SecurityTest, AReadersCertificateWithNoLimitOnItsUseDoesNotPassAsAServers) {
-  EXPECT_THAT(Ask(Of({"reader"}), *Serve(*Security::Load(Of({"reader"})))).status().message(), HasSubstr("a client's"));
+  EXPECT_THAT(Ask(Of({"reader"}), *Serve(*Security::Load(Of({"reader"})))).status().message(),
+              HasSubstr("a client's"));
 }
 
 TEST_F(SecurityTest, AnOpenConnectionEndsWhenEitherCertificateExpires) {
@@ -164,7 +171,8 @@ TEST_F(SecurityTest, AServerExpiresWithItsAuthority) {
   Sign("brief", "root", {}, kBriefSeconds);
   Sign("lasting", "brief", {"node"});
   const Security node = AsShard(Of({"lasting"}, {"brief"}));
-  EXPECT_LE(FindMetric(RenderMetrics(), "sheaf_certificate_expiry_timestamp_seconds"), time(nullptr) + kBriefSeconds);
+  EXPECT_LE(FindMetric(RenderMetrics(), "sheaf_certificate_expiry_timestamp_seconds"),
+            time(nullptr) + kBriefSeconds);
   AwaitExpiry(node);
   EXPECT_THAT(node.CheckExpiry().message(), HasSubstr("expired"));
 }

@@ -92,7 +92,8 @@ Result<std::unique_ptr<TlsStream>> TlsStream::Start(SSL_CTX* context, bool is_se
     BIO_meth_set_read_ex(method, ReadInput);
     BIO_meth_set_write_ex(method, WriteOutput);
     // NOLINTNEXTLINE(google-runtime-int): OpenSSL's signature
-    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    BIO_meth_set_ctrl(method,
+                      [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
     return method;
   }();
   std::unique_ptr<TlsStream> stream(new TlsStream());
@@ -114,15 +115,16 @@ Result<bool> TlsStream::Handshake() {
   const int result = SSL_do_handshake(ssl_);
   if (result == 1 || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return result == 1;
   if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER) {
-    return Error(Code::kPermissionDenied, "the peer does not use TLS; is it insecure? (", TakeTlsError(), ")");
+    return Error(Code::kPermissionDenied, "the peer does not use TLS; is it insecure? (", TakeTlsError(),
+                 ")");
   }
   const auto verdict = SSL_get_verify_result(ssl_);
   if (verdict == X509_V_OK) return Error(Code::kPermissionDenied, "TLS: ", TakeTlsError());
   const bool expired = verdict == X509_V_ERR_CERT_HAS_EXPIRED;
   if (expired) CountExpiredCertificate();
   const bool is_server = SSL_is_server(ssl_) == 1;
-  return Error(expired && !is_server ? Code::kUnavailable : Code::kPermissionDenied, "TLS: ", TakeTlsError(), " for the ",
-               is_server ? "caller" : "server", ": ", X509_verify_cert_error_string(verdict));
+  return Error(expired && !is_server ? Code::kUnavailable : Code::kPermissionDenied, "TLS: ", TakeTlsError(),
+               " for the ", is_server ? "caller" : "server", ": ", X509_verify_cert_error_string(verdict));
 }
 
 Grant TlsStream::peer() const { return Grant::Of(SSL_get0_verified_chain(ssl_)); }
@@ -134,8 +136,9 @@ Status TlsStream::Failure() const {
     return {Code::kUnavailable, "TLS: too many records without data"};
   }
   const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
-  const bool refused = (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) || alert == SSL_AD_UNKNOWN_CA ||
-                       alert == SSL_AD_DECRYPT_ERROR || alert == SSL_AD_CERTIFICATE_REQUIRED;
+  const bool refused = (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) ||
+                       alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_DECRYPT_ERROR ||
+                       alert == SSL_AD_CERTIFICATE_REQUIRED;
   return Error(refused ? Code::kPermissionDenied : Code::kUnavailable, "TLS: ", TakeTlsError());
 }
 
@@ -176,7 +179,8 @@ Status TlsStream::Write(std::span<const ByteSpan> pieces) {
         size = std::min(piece.size(), kRecordBytes - filled);
         std::memcpy(joined.data() + filled, piece.data(), size);
         filled += size;
-        if (filled == kRecordBytes || size == total) SHEAF_TRY(WriteRecords({joined.data(), std::exchange(filled, 0)}));
+        if (filled == kRecordBytes || size == total)
+          SHEAF_TRY(WriteRecords({joined.data(), std::exchange(filled, 0)}));
       }
       piece = piece.subspan(size);
       total -= size;

@@ -1,0 +1,117 @@
+"""Clusters whose certificates come from a company's own tools."""
+
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import sheaf
+from tests.interfaces.grpc_caller import Caller, load_messages
+from tests.interfaces.support import SHEAF, run, running_cluster, wait_until
+
+ROWS = np.array([[1, 2, 3]], np.uint8)
+BRIEF_S = 20
+
+
+@pytest.fixture(scope="module")
+def messages(tmp_path_factory: pytest.TempPathFactory) -> Any:
+    return load_messages(tmp_path_factory.mktemp("proto"))
+
+
+def make_authority(folder: Path, parent: Path | None = None) -> Path:
+    """Leaves ca.key, and ca.pem with the parent's certificate after its own."""
+    folder.mkdir(parents=True)
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc"]
+    command += ["-subj", f"/CN={folder.name}", "-keyout", f"{folder}/ca.key", "-out", f"{folder}/ca.pem"]
+    if parent:
+        command += ["-CA", f"{parent}/ca.pem", "-CAkey", f"{parent}/ca.key"]
+    run(*command)
+    if parent:
+        append(folder / "ca.pem", parent / "ca.pem")
+    return folder
+
+
+def append(file: Path, more: Path) -> None:
+    file.write_text(file.read_text() + more.read_text())
+
+
+def shorten(certs: Path, name: str, scratch: Path) -> None:
+    """Signs the same certificate again, to last for BRIEF_S."""
+    scratch.mkdir()
+    (scratch / "issued").touch()
+    (scratch / "settings").write_text(
+        "[signer]\ndatabase = issued\nnew_certs_dir = .\nrand_serial = yes\npolicy = anything\n"
+        "copy_extensions = copy\ndefault_md = sha256\n[anything]\n"
+    )
+    pem = certs / f"{name}.pem"
+    request = ["-x509toreq", "-copy_extensions", "copy", "-ext", "extendedKeyUsage,subjectAltName"]
+    run("openssl", "x509", *request, "-in", pem, "-key", certs / f"{name}.key", "-out", scratch / "request")
+    end = time.strftime("%Y%m%d%H%M%SZ", time.gmtime(time.time() + BRIEF_S))
+    signer = [
+        "-config",
+        "settings",
+        "-name",
+        "signer",
+        "-cert",
+        certs / "ca.pem",
+        "-keyfile",
+        certs / "ca.key",
+    ]
+    options = ["-batch", "-notext", "-preserveDN", "-enddate", end]
+    run("openssl", "ca", *signer, *options, "-in", "request", "-out", pem, cwd=scratch)
+
+
+def readiness(process: dict[str, Any]) -> str:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with direct.open(f"http://{process['http_address']}/ready"):
+            return "ready"
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.read().decode()
+
+
+def test_an_intermediate_authority_admits_no_siblings_reader(tmp_path: Path, messages: Any) -> None:
+    root = make_authority(tmp_path / "root")
+    make_authority(tmp_path / "cluster" / "certs", root)
+    sibling = make_authority(tmp_path / "sibling", root)
+    run(SHEAF, "certs", "--dir", sibling, "--name", "reader", "--right", "read")
+    append(sibling / "reader.pem", sibling / "ca.pem")
+
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
+        sheaf.publish(cluster, {"t": ROWS})
+        ours = Caller(cluster, messages, cluster.certificate("reader"))
+        theirs = Caller(cluster, messages, (sibling / "reader.pem", sibling / "reader.key"))
+        with ours.channel, theirs.channel:
+            assert ours.lookup(("t", [0]), min_version=0).tables[0].rows == ROWS.tobytes()
+            assert theirs.failure(("t", [0]), min_version=0).startswith("PERMISSION_DENIED")
+
+        stranger = cluster.folder / "stranger.toml"
+        stranger.write_text(
+            (cluster.folder / "client.toml").read_text().replace("certs/admin", f"{sibling}/reader")
+        )
+        refused = subprocess.run(
+            [SHEAF, "lookup", "--cluster", stranger, "t=0"], capture_output=True, text=True
+        )
+        assert "permission_denied" in refused.stderr
+
+
+def test_expiry_ends_a_grpc_readers_lookups_and_a_servers_readiness(tmp_path: Path, messages: Any) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 2) as cluster:
+        sheaf.publish(cluster, {"t": ROWS})
+        run(SHEAF, "cluster", "stop", "--dir", cluster.folder, "router-1")
+        shorten(cluster.folder / "certs", "reader", tmp_path / "reader")
+        shorten(cluster.folder / "certs", "router", tmp_path / "router")
+        reader = Caller(cluster, messages, cluster.certificate("reader"))
+        with reader.channel:
+            assert reader.lookup(("t", [0]), min_version=0).complete
+            run(SHEAF, "cluster", "start", "--dir", cluster.folder, "router-1")
+            lasting, brief = cluster.processes("router")
+            wait_until(lambda: "expired" in readiness(brief))
+            assert readiness(lasting) == "ready"
+            assert "expired" in reader.failure(("t", [0]), min_version=0)
