@@ -1,7 +1,7 @@
 // Leader election and the catalog's home in etcd.
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <string>
 
 #include "etcd/kv_store.h"
@@ -11,20 +11,28 @@ namespace sheaf {
 
 inline constexpr std::chrono::seconds kLeaderLease{2};
 
+// What etcd holds, or a write to it.
+struct EtcdRecord {
+  uint64_t epoch = 0;  // the highest that a leader has taken
+  std::shared_ptr<const Catalog> catalog;  // null if etcd has none; in a write, to leave it as it is
+};
+
 // One controller's right to write the catalog. The lease only decides when another may try: what keeps an old
 // leader harmless is that each write demands its own leader key and its own previous write.
 //
 // Every method blocks on the KvStore, which must outlive this. Renew and Resign may run beside Save.
 class CatalogStore {
  public:
-  // Becomes the leader and reads the catalog. kConflict if another controller leads.
-  static Result<CatalogStore> Campaign(KvStore& kv, const std::string& controller);
+  // Becomes the leader and reads the catalog. kConflict if another controller leads. It stays out of the
+  // election if the catalog needs a newer release, or names another cluster.
+  static Result<CatalogStore> Campaign(KvStore& kv, const std::string& controller,
+                                       const std::string& cluster_name = "");
 
   // What etcd held at the election; nothing if it is new or was lost.
-  const std::optional<Catalog>& found() const { return found_; }
+  const EtcdRecord& found() const { return found_; }
 
   // After a failure the write may still take effect, until the next election. The caller must stop leading.
-  Status Save(const Catalog& catalog);
+  Status Save(const EtcdRecord& record);
 
   // Lets etcd forget old catalogs, if enough have piled up. Call it after a Save.
   void Compact();
@@ -39,13 +47,14 @@ class CatalogStore {
   CatalogStore(KvStore& kv, LeaseId lease) : kv_(&kv), lease_(lease) {}
 
   Status Claim(const std::string& controller);
+  Status Read(const std::string& cluster_name);
 
   KvStore* kv_;
   LeaseId lease_;
   int64_t leader_revision_ = 0;
   int64_t catalog_revision_ = 0;
   size_t uncompacted_bytes_ = 0;
-  std::optional<Catalog> found_;
+  EtcdRecord found_;
 };
 
 }  // namespace sheaf

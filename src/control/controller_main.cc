@@ -54,6 +54,7 @@ Status RunController(const ConfigFile& file) {
   SHEAF_TRY(file.Check());
   SHEAF_ASSIGN(const Security security,
                Security::LoadForServer(node.credentials, Role::kController, node.name));
+  options.cluster_name = security.identity().cluster().name;
   SHEAF_ASSIGN(const std::unique_ptr<KvStore> etcd, ConnectToEtcd(etcd_options));
 
   EventLoop loop("control");

@@ -16,7 +16,7 @@ constexpr Duration kSampleTimeout = 500ms;
 constexpr Duration kHurryInterval = 20ms;
 constexpr Duration kRouterTimeout = 2s;
 
-constexpr std::array<std::pair<uint16_t, Rights>, 12> kRoutes = {{
+constexpr std::array<std::pair<uint16_t, Rights>, 14> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
@@ -28,6 +28,8 @@ constexpr std::array<std::pair<uint16_t, Rights>, 12> kRoutes = {{
     {kGetStatus, kAnyRight},
     {kCheckStop, kAnyRight},
     {kChangeNode, kAdminRight},
+    {kGetView, kAnyRight},
+    {kRecover, kAdminRight},
     {kKeepVersions, kAdminRight},
 }};
 
@@ -43,7 +45,7 @@ Counter& Publishes(bool published) {
 
 ControllerService::ControllerService(EventLoop& loop, const Security& security, KvStore& kv,
                                      ControlOptions options)
-    : loop_(loop), kv_(kv), options_(std::move(options)), routers_(loop, security) {
+    : loop_(loop), kv_(kv), options_(std::move(options)), security_(security), routers_(loop, security) {
   server_.emplace(loop, security);
   for (const auto& [type, rights] : kRoutes) {
     server_->Handle(type, rights, [this, type = type](const Bytes& payload, const Responder& responder) {
@@ -51,6 +53,7 @@ ControllerService::ControllerService(EventLoop& loop, const Security& security, 
       SampleTraffic([this, type, payload, responder] { Handle(type, payload, responder); });
     });
   }
+  server_->AllowUnfounded({kHeartbeat, kRouterHeartbeat, kGetView});
 }
 
 ControllerService::~ControllerService() {
@@ -60,7 +63,7 @@ ControllerService::~ControllerService() {
 
 Status ControllerService::Listen(const std::string& address) {
   Leadership::Events events;
-  events.elected = [this](const std::optional<Catalog>& found) {
+  events.elected = [this](const EtcdRecord& found) {
     loop_.Call([&] {
       leader_.emplace(options_, found, RandomSeed(), Now());
       Tick();
@@ -76,13 +79,14 @@ Status ControllerService::Listen(const std::string& address) {
     loop_.Call([&] {
       loop_.Cancel(timer_);
       leader_.reset();
+      SetFounding({});
       UpdateMetrics();
     });
   };
   SHEAF_TRY(server_->Listen(address));
   loop_.Call([&] {
     UpdateMetrics();
-    leadership_.emplace(kv_, options_.name, std::move(events));
+    leadership_.emplace(kv_, options_.name, options_.cluster_name, std::move(events));
   });
   return {};
 }
@@ -102,8 +106,23 @@ Result<ClusterStatus> ControllerService::GetStatus() const {
   return leader_ ? leader_->GetStatus() : NotLeader();
 }
 
+void ControllerService::SetFounding(const Uid& founding) {
+  if (std::exchange(founding_, founding) != founding) security_.identity().SetFounding(founding);
+}
+
+// The leader never hears from these, so it cannot name them by itself.
+void ControllerService::ReportRefusals() {
+  std::vector<ForeignNode> refused;
+  for (const Refusal& refusal : security_.identity().RecentRefusals()) {
+    if (refusal.kind == Refusal::Kind::kAnotherCluster && refusal.peer.role != Role::kClient)
+      refused.push_back({refusal.peer.name, refusal.why});
+  }
+  leader_->OnRefused(std::move(refused));
+}
+
 void ControllerService::Handle(uint16_t type, const Bytes& payload, const Responder& responder) {
   if (!leader_) return responder.Fail(NotLeader());
+  if (type == kGetStatus) ReportRefusals();
   leader_->Handle(type, payload, Now(), [responder](const Result<Bytes>& reply) {
     reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
   });
@@ -118,11 +137,13 @@ void ControllerService::ScheduleTick() {
 
 void ControllerService::Tick() {
   leader_->Tick(Now(), UnixSeconds());
-  if (auto catalog = leader_->TakeWrite()) leadership_->Save(std::move(catalog));
+  if (auto write = leader_->TakeWrite()) leadership_->Save(*std::move(write));
+  SetFounding(leader_->founding());
   last_tick_ = Now();
   if (last_tick_ - last_hurry_ >= kHurryInterval) HurryRouters();
   if (last_tick_ - last_metrics_ >= kMetricsInterval) {
     last_metrics_ = last_tick_;
+    ReportRefusals();
     UpdateMetrics();
   }
   ScheduleTick();
@@ -168,6 +189,8 @@ void ControllerService::UpdateMetrics() {
       status.under_replicated);
   set("sheaf_controller_unavailable_shards", "Shards whose newest version no live node holds.",
       status.unavailable);
+  set("sheaf_controller_awaited_nodes", "Witnesses that the leader awaits. Above 0, nothing can be published.",
+      status.recovery.awaited.size());
   set("sheaf_controller_open_drafts", "Publishes in progress.", status.drafts.size());
   set("sheaf_controller_last_publish_timestamp_seconds", "When the newest version was published.",
       status.versions.empty() ? 0 : status.versions.back().published_unix_s);

@@ -31,6 +31,8 @@ class ControllerService {
  private:
   Status NotLeader() const;
   void Handle(uint16_t type, const Bytes& payload, const Responder& responder);
+  void SetFounding(const Uid& founding);
+  void ReportRefusals();
   void Tick();
   void ScheduleTick();
   void HurryRouters();
@@ -41,9 +43,11 @@ class ControllerService {
   EventLoop& loop_;
   KvStore& kv_;
   const ControlOptions options_;
+  const Security security_;
 
   // The loop's thread only.
   std::optional<Leader> leader_;
+  Uid founding_;
   EventLoop::Timer timer_;
   Time last_tick_;
   Time last_metrics_;

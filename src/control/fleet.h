@@ -54,6 +54,10 @@ class Fleet {
   std::vector<std::string> NameClashes() const;
   void OnAnswered(const std::string& name);
   void Forget(const std::string& name) { nodes_.erase(name); }
+  template <class Predicate>
+  void ForgetIf(Predicate of_report) {
+    std::erase_if(nodes_, [&](const auto& node) { return node.second.report && of_report(*node.second.report); });
+  }
 
   const std::map<std::string, Node>& nodes() const { return nodes_; }
   // The node's report, or null if it is silent.

@@ -5,14 +5,15 @@
 #include <tuple>
 
 #include "control/placement.h"
+#include "control/proof.h"
 #include "control/retention.h"
+#include "control/witnesses.h"
 #include "planner/planner.h"
 
 namespace sheaf {
 namespace {
 
-// Until the leader has saved a catalog, the one that it found is all there is to show.
-const Catalog& Shown(const Term& term) { return term.saved ? *term.saved : term.catalog; }
+const Catalog& Shown(const Term& term) { return term.in_force ? *term.in_force : term.catalog; }
 
 bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard) {
   return term.fleet.IsUp(name) &&
@@ -113,7 +114,7 @@ std::optional<std::string> FindStalePlan(const Manifest& manifest, const Planner
   return std::nullopt;
 }
 
-std::vector<std::string> FindWarnings(const Term& term) {
+std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& recovery) {
   const Catalog& catalog = Shown(term);
   std::set<std::string> all_zones;
   for (const auto& [name, member] : catalog.members) all_zones.insert(member.node.info.zone);
@@ -138,8 +139,12 @@ std::vector<std::string> FindWarnings(const Term& term) {
     sharing_zone += zones.size() < std::min(seated, all_zones.size()) ? 1 : 0;
   }
   std::vector<std::string> warnings = term.fleet.NameClashes();
-  if (!term.saved)
-    warnings.emplace_back("too few nodes have reported to the leader for it to change anything");
+  if (!term.saved || !recovery.awaited.empty()) warnings.push_back(DescribeAwaited(recovery.awaited));
+  for (const OtherHistory& history : recovery.other_histories) {
+    warnings.push_back(Cat("another history, ", history.id, ", reached version ", history.version,
+                           " and is kept on ", JoinNames(history.nodes), ": see sheaf recover"));
+  }
+  for (const ForeignNode& node : recovery.foreign) warnings.push_back(node.why);
   if (vacant > 0) {
     warnings.push_back(
         Cat(vacant, " seats are vacant: start shard nodes, on ", catalog.replica_count, " or more machines"));
@@ -163,11 +168,12 @@ bool LosesRows(const Term& term, const DraftRecord& draft, const std::string& na
 
 }  // namespace
 
-ClusterStatus DescribeCluster(const Term& term, const Publication& publication) {
+ClusterStatus DescribeCluster(const Term& term, const Publication& publication, RecoveryStatus recovery) {
   const Catalog& catalog = Shown(term);
   const VersionRecord* current = catalog.Current();
   ClusterStatus status;
   status.cluster = catalog.stamp.cluster;
+  status.cluster_name = catalog.cluster_name;
   status.leader = term.options.name;
   status.revision = catalog.stamp.revision;
   status.version = catalog.stamp.published;
@@ -175,7 +181,10 @@ ClusterStatus DescribeCluster(const Term& term, const Publication& publication) 
   status.replicas = catalog.replica_count;
   for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
     const auto is_up_to_date = [&](const std::string& name) { return IsUpToDate(term, name, shard); };
-    if (!std::ranges::all_of(catalog.replicas[shard], is_up_to_date)) ++status.under_replicated;
+    // Until seats can change again, a stand-in is as good as a replica.
+    const bool counts_stand_ins = catalog.stamp.noted != Revision() && current != nullptr && shard < status.shards;
+    const auto& names = counts_stand_ins ? current->holders[shard] : catalog.replicas[shard];
+    if (CountNodes(names, is_up_to_date) < catalog.replica_count) ++status.under_replicated;
     if (current != nullptr && shard < status.shards && LiveCopies(term, *current, shard) == 0)
       ++status.unavailable;
   }
@@ -184,7 +193,8 @@ ClusterStatus DescribeCluster(const Term& term, const Publication& publication) 
   status.versions = DescribeVersions(term);
   for (const DraftRecord& draft : catalog.drafts) status.drafts.push_back(publication.Summarize(draft));
   status.history = catalog.history;
-  status.warnings = FindWarnings(term);
+  status.warnings = FindWarnings(term, recovery);
+  status.recovery = std::move(recovery);
   return status;
 }
 
@@ -218,6 +228,16 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request) {
       verdict.reasons.push_back(Cat(name, " holds rows of the open ", DraftKindName(draft.kind), " with key ",
                                     draft.key, ": wait for it to end, or cancel it"));
     }
+  }
+  // Two witnesses could never spare one, and then only publishes wait.
+  const auto stays = [&](const WitnessId& witness) {
+    return !stops(witness.name) && IsLiveWitness(term, catalog, witness);
+  };
+  const std::vector<std::string> stopping =
+      NameWitnesses(catalog, [&](const WitnessId& witness) { return stops(witness.name); });
+  if (catalog.witnesses.size() > 2 && !stopping.empty() && !HasMajority(catalog, stays)) {
+    verdict.reasons.push_back(
+        Cat("without ", JoinNames(stopping), ", too few of the catalog's witnesses would be up to publish"));
   }
   verdict.safe = verdict.reasons.empty();
   return verdict;

@@ -7,7 +7,7 @@
 
 namespace sheaf {
 
-ClusterStatus DescribeCluster(const Term& term, const Publication& publication);
+ClusterStatus DescribeCluster(const Term& term, const Publication& publication, RecoveryStatus recovery);
 Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request);
 
 }  // namespace sheaf

@@ -7,19 +7,19 @@
 #include "control/catalog_pacer.h"
 #include "control/health.h"
 #include "control/membership.h"
+#include "control/proof.h"
 #include "control/publication.h"
-#include "control/reconcile.h"
 #include "control/retention.h"
+#include "control/witnesses.h"
 
 namespace sheaf {
 namespace {
 
 // Every saved change goes to every node, so changes that no caller waits for are gathered for this long.
 constexpr Duration kUpkeepInterval = 200ms;
-
-Status NotReady() {
-  return Error(Code::kUnavailable, "the leading controller is waiting to hear from the shard nodes");
-}
+// Proof takes less, unless witnesses are down.
+constexpr Duration kProofPatience = 5s;
+constexpr uint64_t kHighestNextVersion = uint64_t{1} << 53;  // JSON readers keep numbers exact up to here
 
 Catalog NewCatalog(const ControlOptions& options) {
   Catalog catalog;
@@ -28,25 +28,15 @@ Catalog NewCatalog(const ControlOptions& options) {
   return catalog;
 }
 
-// The catalog less what no node needs to hear of at once: which parts the publishers have finished, and how
-// long a draft has been hopeless.
-Bytes EncodeNews(Catalog catalog) {
-  for (DraftRecord& draft : catalog.drafts) {
-    if (draft.kind == DraftKind::kPublish && draft.state == DraftState::kWriting) draft.parts.clear();
-    draft.hopeless_for = {};
-  }
-  return Encode(catalog);
-}
-
-bool SameBytes(const Bytes& a, const Bytes& b) { return AsText(a) == AsText(b); }
-
 }  // namespace
 
 class Leader::Impl {
  public:
-  Impl(ControlOptions options, std::optional<Catalog> found, uint64_t seed, Time now)
-      : term_{std::move(options), Random(seed), Fleet(Mix(seed), now), {}, nullptr}, upkeep_at_(now) {
-    term_.catalog = found ? *std::move(found) : NewCatalog(term_.options);
+  Impl(ControlOptions options, const EtcdRecord& found, uint64_t seed, Time now)
+      : term_{.options = std::move(options), .random = Random(seed), .fleet = Fleet(Mix(seed), now)},
+        proof_(term_, found, {[this] { OnInForce(); }, [this] { OnStartedOver(); }}),
+        upkeep_at_(now) {
+    term_.catalog = NewCatalog(term_.options);
   }
 
   ~Impl() {
@@ -64,12 +54,12 @@ class Leader::Impl {
     term_.fleet.Advance(now);
     term_.unix_s = unix_s;
     busy_ = false;
-    Reconcile();
-    if (reconciled_) {
+    proof_.Tick();
+    if (MayEdit()) {
       if (now >= upkeep_at_) Upkeep();
-      if (!AwaitsCatalog(term_, true)) publication_->Tick();
+      publication_->Tick();
       if (!term_.catalog.drafts.empty()) MaintainHolders(term_);
-      PrepareWrite();
+      SaveEdits();
     }
     AnswerHeartbeats();
     AnswerCalls();
@@ -77,27 +67,20 @@ class Leader::Impl {
 
   bool busy() const { return busy_; }
 
-  std::shared_ptr<const Catalog> TakeWrite() {
-    return std::exchange(write_taken_, true) ? nullptr : writing_;
-  }
+  std::optional<EtcdRecord> TakeWrite() { return proof_.TakeWrite(); }
 
   void OnSaved(Time now) {
     term_.fleet.Advance(now);
-    std::shared_ptr<const Catalog> written = std::exchange(writing_, nullptr);
     busy_ = true;
-    if (!reconciled_ || written->stamp.term != term_.catalog.stamp.term) return;  // Overtaken by an adoption.
-    term_.saved = std::move(written);
-    saved_bytes_ = written_bytes_;
-    publication_->OnSaved();
-    for (Call& call : calls_) {
-      if (call.stage == Call::kSaving) call.stage = Call::kSaved;
-    }
+    proof_.OnWritten();
     AnswerHeartbeats();
   }
 
+  Uid founding() const { return proof_.SettledFounding(); }
+
   Result<ClusterStatus> GetStatus() const {
-    if (!HasPicture()) return NotReady();
-    return DescribeCluster(term_, *publication_);
+    if (!HasPicture()) return Error(Code::kUnavailable, WhyNotReady());
+    return DescribeCluster(term_, *publication_, proof_.Describe());
   }
 
   std::vector<NodeInfo> LaggingRouters() const {
@@ -109,6 +92,8 @@ class Leader::Impl {
     busy_ = true;
   }
 
+  void OnRefused(std::vector<ForeignNode> servers) { proof_.outsiders().SetRefused(std::move(servers)); }
+
   Fleet& fleet() { return term_.fleet; }
 
  private:
@@ -118,7 +103,7 @@ class Leader::Impl {
   };
   // A request that has been applied to the catalog and waits for its answer.
   struct Call {
-    enum Stage : uint8_t { kUnsaved, kSaving, kSaved };
+    enum Stage : uint8_t { kUnsaved, kSaving, kSaved, kReadOnly };
     // Gives nothing to keep waiting, unless the call is overdue.
     using Answer = std::function<std::optional<Result<Bytes>>(bool overdue)>;
 
@@ -138,7 +123,7 @@ class Leader::Impl {
   // Whether what the leader knows is worth telling. A blank catalog may be about to give way to the nodes'
   // own.
   bool HasPicture() const {
-    if (AwaitsCatalog(term_, reconciled_)) return false;
+    if (proof_.AwaitsCatalog()) return false;
     if (!term_.fleet.InElectionGrace()) return true;
     if (!term_.saved) return false;
     const auto is_up = [&](const std::string& name) { return term_.fleet.IsUp(name); };
@@ -147,13 +132,33 @@ class Leader::Impl {
                                [&](const auto& names) { return std::ranges::all_of(names, is_up); });
   }
 
+  bool MayEdit() const { return proof_.held() && !proof_.AwaitsCatalog(); }
+
+  std::string WhyNotReady() const { return DescribeAwaited(HasPicture() ? proof_.Awaited() : std::vector<std::string>()); }
+
+  // Without proof the leader can tell nobody how a draft stands, so it has them ask again.
+  Status Refuse(uint16_t type, ByteSpan payload, const Reply& reply) {
+    if (type == kGetDraft && term_.saved) {
+      if (const Result<DraftRef> ref = Decode<DraftRef>(payload); ref.ok()) publication_->Touch(*ref);
+    }
+    if (HasPicture() && proof_.LackedFor() > kProofPatience) {
+      if (type == kBeginDraft || type == kBeginRebalance) {
+        reply(Encode(DraftStatus{.phase = DraftPhase::kWaiting, .detail = WhyNotReady()}));
+        return {};
+      }
+      if (type == kChangeNode || type == kKeepVersions || type == kRecover) return {Code::kConflict, WhyNotReady()};
+    }
+    return {Code::kNotLeader, WhyNotReady()};
+  }
+
   // The handlers return ok if they have answered or will answer.
   Status Dispatch(uint16_t type, ByteSpan payload, const Reply& reply) {
     if (type == kHeartbeat) return With(payload, &Impl::OnHeartbeat, reply);
     if (type == kRouterHeartbeat) return With(payload, &Impl::OnRouterHeartbeat, reply);
+    if (type == kGetView) return With(payload, &Impl::OnGetView, reply);
     // Callers take kNotLeader to mean "nothing happened: ask again".
-    if (!HasPicture() || (!term_.saved && type != kGetStatus))
-      return {Code::kNotLeader, NotReady().message()};
+    const bool needs_proof = type != kGetStatus && type != kCheckStop && type != kRecover;
+    if (!HasPicture() || (needs_proof && !MayEdit())) return Refuse(type, payload, reply);
     switch (type) {
       case kBeginDraft:
         return With(payload, &Impl::OnBeginDraft, reply);
@@ -175,6 +180,8 @@ class Leader::Impl {
         return With(payload, &Impl::OnChangeNode, reply);
       case kKeepVersions:
         return With(payload, &Impl::OnKeepVersions, reply);
+      case kRecover:
+        return With(payload, &Impl::OnRecover, reply);
       default:
         return Error(Code::kInvalidArgument, "a controller takes no message of type ", type);
     }
@@ -182,17 +189,16 @@ class Leader::Impl {
 
   Status OnHeartbeat(Heartbeat heartbeat, const Reply& reply) {
     const std::string name = heartbeat.node.info.name;
-    const Uid& cluster = term_.catalog.stamp.cluster;
-    if (AreRivals(heartbeat.known, term_.catalog.stamp)) {
-      return Error(Code::kConflict, name, " has the data of cluster ", heartbeat.known.cluster,
-                   ", and this is ", cluster);
+    HeartbeatReply refusal;
+    if (Status admitted = proof_.Admit(heartbeat, refusal); !admitted.ok()) {
+      if (refusal.refusal.ok()) return admitted;
+      reply(Encode(refusal));
+      return {};
     }
     if (heartbeat.serving) pacer_.OnServing(heartbeat.node.info, term_.now());
-    std::optional<Catalog> offered = std::exchange(heartbeat.catalog, std::nullopt);
-    if (offered) SHEAF_TRY(offered->Validate());
     SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
     const Fleet::Node& node = term_.fleet.nodes().at(name);
-    const HeartbeatReply nothing_new{node.session, false, {}};
+    const HeartbeatReply nothing_new{.session = node.session};
     if (believed || !node.report) {
       if (const auto earlier = heartbeats_.extract(name)) earlier.mapped().reply(Encode(nothing_new));
     }
@@ -200,26 +206,26 @@ class Leader::Impl {
       reply(Encode(nothing_new));
       return {};
     }
-    if (offered && IsAhead(offered->stamp, term_.catalog.stamp, reconciled_)) StartOver(*std::move(offered));
     const HeldHeartbeat held{reply, term_.now() + kHeartbeatHold};
     if (!TryAnswer(name, held)) heartbeats_.emplace(name, held);
-    busy_ = busy_ || !reconciled_ || !calls_.empty() || !term_.catalog.drafts.empty();
+    busy_ = busy_ || !proof_.held() || proof_.saving() || !calls_.empty() || !term_.catalog.drafts.empty();
     return {};
   }
 
   bool TryAnswer(const std::string& name, const HeldHeartbeat& held) {
-    const Fleet::Node& node = term_.fleet.nodes().at(name);
-    HeartbeatReply answer{node.session, false, {}};
-    if (node.report) {
-      const CatalogStamp& known = node.report->known;
-      answer.send_catalog = IsAhead(known, term_.catalog.stamp, reconciled_);
-      if (term_.saved && Supersedes(term_.saved->stamp, known)) {
-        const bool admitted = pacer_.Admit(node.report->node.info, term_.now());
-        if (admitted) answer.catalog = saved_bytes_;
-        busy_ = busy_ || !admitted;
+    HeartbeatReply answer;
+    if (const auto node = term_.fleet.nodes().find(name); node != term_.fleet.nodes().end()) {
+      answer.session = node->second.session;
+      if (const std::optional<Heartbeat>& report = node->second.report) {
+        const bool instructed = proof_.Instruct(*report, answer);
+        if (term_.in_force && MayReplace(*term_.in_force, report->known, name)) {
+          const bool admitted = instructed || pacer_.Admit(report->node.info, term_.now());
+          if (admitted) answer.catalog = proof_.in_force_bytes();
+          busy_ = busy_ || !admitted;
+        }
+        if (!instructed && answer.catalog.empty() && term_.now() < held.until) return false;
       }
     }
-    if (!answer.send_catalog && answer.catalog.empty() && term_.now() < held.until) return false;
     term_.fleet.OnAnswered(name);
     held.reply(Encode(answer));
     return true;
@@ -233,6 +239,14 @@ class Leader::Impl {
     if (heartbeat.router.name.empty()) return Error(Code::kInvalidArgument, "a router needs a name");
     term_.fleet.OnRouterHeartbeat(std::move(heartbeat));
     reply(Encode(Empty()));
+    return {};
+  }
+
+  // For readers whose seeds have all been replaced.
+  Status OnGetView(GetViewRequest request, const Reply& reply) {
+    if (!term_.in_force || !proof_.Vouches()) return {Code::kNotLeader, DescribeAwaited({})};
+    View view = MakeView(*term_.in_force);
+    reply(Encode(request.IsOlderThan(view) ? GetViewReply{std::move(view)} : GetViewReply()));
     return {};
   }
 
@@ -273,7 +287,7 @@ class Leader::Impl {
   }
 
   Status OnGetStatus(Empty, const Reply& reply) {
-    return AfterRollCall([this] { return Encode(DescribeCluster(term_, *publication_)); }, reply);
+    return AfterRollCall([this] { return Encode(DescribeCluster(term_, *publication_, proof_.Describe())); }, reply);
   }
 
   Status OnCheckStop(CheckStop request, const Reply& reply) {
@@ -297,7 +311,7 @@ class Leader::Impl {
       const bool complete = overdue || std::ranges::none_of(term_.fleet.nodes(), is_awaited);
       return complete ? std::optional(answer()) : std::nullopt;
     };
-    calls_.push_back({reply, std::move(when_complete), asked + kSilenceGrace, Call::kSaved});
+    calls_.push_back({reply, std::move(when_complete), asked + kSilenceGrace, Call::kReadOnly});
     busy_ = true;
     return {};
   }
@@ -311,6 +325,25 @@ class Leader::Impl {
   Status OnKeepVersions(KeepVersions request, const Reply& reply) {
     SHEAF_ASSIGN(const KeepVersions kept, ChangeKeepVersions(term_, request));
     return AnswerOnceSaved(Encode(kept), reply);
+  }
+
+  Status OnRecover(Recover request, const Reply& reply) {
+    if (request.next_version > kHighestNextVersion)
+      return Error(Code::kInvalidArgument, "the next version can be at most ", kHighestNextVersion);
+    if (!request.accept_loss.empty()) SHEAF_TRY(proof_.AcceptLoss(request.accept_loss));
+    if (!MayEdit()) return Refuse(kRecover, {}, reply);
+    uint64_t& next_number = term_.catalog.next_number;
+    if (request.next_version.value_or(next_number) < next_number) {
+      return Error(Code::kInvalidArgument, "the next version is already ", next_number, ", and can only rise");
+    }
+    for (const std::string& id : request.discard_histories) SHEAF_TRY(proof_.DiscardHistory(id));
+    if (request.next_version > next_number) {
+      term_.Log("the next version is ", *request.next_version);
+      next_number = *request.next_version;
+      // Readers that outlived a restore hold views of later epochs.
+      epoch_skip_at_ = next_number;
+    }
+    return AnswerOnceSaved(Encode(Empty()), reply);
   }
 
   Status Await(Call::Answer answer, const Reply& reply) {
@@ -337,33 +370,36 @@ class Leader::Impl {
 
   void AnswerCalls() {
     std::erase_if(calls_, [&](const Call& call) {
-      if (call.stage != Call::kSaved) return false;
+      if (call.stage < Call::kSaved) {
+        const bool gives_up = !proof_.held() && term_.now() >= call.until;
+        if (gives_up) call.reply(Status(Code::kNotLeader, WhyNotReady()));
+        return gives_up;
+      }
       const std::optional<Result<Bytes>> answer = call.answer(term_.now() >= call.until);
       if (answer) call.reply(*answer);
       return answer.has_value();
     });
   }
 
-  // Forgets everything that was decided on the old catalog.
-  void StartOver(Catalog catalog) {
-    Adopt(term_, std::move(catalog));
-    reconciled_ = false;
-    term_.saved = nullptr;
-    publication_.emplace(term_);
-    for (const Call& call : std::exchange(calls_, {}))
-      call.reply(Status(Code::kNotLeader, NotReady().message()));
+  void OnInForce() {
+    publication_->OnSaved();
+    for (Call& call : calls_) {
+      if (call.stage == Call::kSaving) call.stage = Call::kSaved;
+    }
+    if (epoch_skip_at_ && term_.saved->next_number >= *epoch_skip_at_) {
+      epoch_skip_at_.reset();
+      proof_.SkipEpochs();
+    }
   }
 
-  void Reconcile() {
-    if (reconciled_) {
-      if (NeedsNewEpoch(term_)) StartEpoch(term_);
-      return;
-    }
-    if (AwaitsCatalog(term_, false) || !(HeardEnough(term_) || GiveUpOnUnheard(term_))) return;
-    term_.catalog.stamp.term = term_.random.Next();
-    StartEpoch(term_);
-    reconciled_ = true;
+  // Forgets everything that was decided under the old ballot.
+  void OnStartedOver() {
+    publication_.emplace(term_);
     upkeep_at_ = term_.now();
+    std::erase_if(calls_, [](const Call& call) {
+      if (call.stage != Call::kReadOnly) call.reply(Status(Code::kNotLeader, DescribeAwaited({})));
+      return call.stage != Call::kReadOnly;
+    });
   }
 
   void Upkeep() {
@@ -378,46 +414,34 @@ class Leader::Impl {
     upkeep_unsaved_ = true;
   }
 
-  void PrepareWrite() {
+  void SaveEdits() {
     const bool calls_unsaved = std::ranges::find(calls_, Call::kUnsaved, &Call::stage) != calls_.end();
-    const bool may_differ = !term_.saved || upkeep_unsaved_ || calls_unsaved || !term_.saved->drafts.empty();
-    if (writing_ || !may_differ) return;
-    upkeep_unsaved_ = false;
-    const bool differs = !term_.saved || !SameBytes(Encode(term_.catalog), saved_bytes_);
+    const bool may_differ = upkeep_unsaved_ || calls_unsaved || !term_.saved->drafts.empty();
+    if (proof_.saving() || !may_differ) return;
+    if (std::exchange(upkeep_unsaved_, false)) MaintainWitnesses(term_);
+    if (!proof_.Save()) return;
     for (Call& call : calls_) {
-      if (call.stage == Call::kUnsaved) call.stage = differs ? Call::kSaving : Call::kSaved;
+      if (call.stage == Call::kUnsaved) call.stage = proof_.saving() ? Call::kSaving : Call::kSaved;
     }
-    if (!differs) return;
-    if (!term_.saved || !SameBytes(EncodeNews(term_.catalog), EncodeNews(*term_.saved))) {
-      ++term_.catalog.stamp.revision.sequence;
-    }
-    SHEAF_CHECK(term_.catalog.Validate().ok());
-    writing_ = std::make_shared<const Catalog>(term_.catalog);
-    written_bytes_ = Encode(*writing_);
-    write_taken_ = false;
   }
 
   Term term_;
   std::optional<Publication> publication_{term_};
+  Proof proof_;
+  std::optional<uint64_t> epoch_skip_at_;  // once this next number is saved
   Retention retention_;
-  bool reconciled_ = false;
   bool busy_ = true;
   Time upkeep_at_;
   bool upkeep_unsaved_ = false;
   std::vector<std::string> logged_clashes_;
-
-  std::shared_ptr<const Catalog> writing_;
-  bool write_taken_ = true;
-  Bytes written_bytes_;  // of `writing_`
-  Bytes saved_bytes_;    // of `term_.saved`
 
   std::map<std::string, HeldHeartbeat> heartbeats_;
   CatalogPacer pacer_;
   std::vector<Call> calls_;
 };
 
-Leader::Leader(ControlOptions options, std::optional<Catalog> found, uint64_t seed, Time now)
-    : impl_(std::make_unique<Impl>(std::move(options), std::move(found), seed, now)) {}
+Leader::Leader(ControlOptions options, const EtcdRecord& found, uint64_t seed, Time now)
+    : impl_(std::make_unique<Impl>(std::move(options), found, seed, now)) {}
 Leader::~Leader() = default;
 
 void Leader::Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply) {
@@ -425,7 +449,8 @@ void Leader::Handle(uint16_t type, ByteSpan payload, Time now, const Reply& repl
 }
 void Leader::Tick(Time now, int64_t unix_s) { impl_->Tick(now, unix_s); }
 bool Leader::busy() const { return impl_->busy(); }
-std::shared_ptr<const Catalog> Leader::TakeWrite() { return impl_->TakeWrite(); }
+std::optional<EtcdRecord> Leader::TakeWrite() { return impl_->TakeWrite(); }
+Uid Leader::founding() const { return impl_->founding(); }
 void Leader::OnSaved(Time now) { impl_->OnSaved(now); }
 Result<ClusterStatus> Leader::GetStatus() const { return impl_->GetStatus(); }
 
@@ -433,6 +458,8 @@ std::vector<NodeInfo> Leader::LaggingRouters() const { return impl_->LaggingRout
 void Leader::OnRouterState(const std::string& router, std::optional<uint64_t> version) {
   impl_->OnRouterState(router, version);
 }
+
+void Leader::OnRefused(std::vector<ForeignNode> servers) { impl_->OnRefused(std::move(servers)); }
 
 std::vector<NodeInfo> Leader::LiveRouters() const {
   std::vector<NodeInfo> routers;

@@ -3,8 +3,7 @@
 //
 //   store = CatalogStore::Campaign(kv, name);  Leader leader(options, store.found(), seed, now);
 //   on a message:  leader.Handle(...)
-//   often:         leader.Tick(...); if (auto catalog = leader.TakeWrite()) store.Save(*catalog), then
-//   OnSaved()
+//   often:         leader.Tick(...); if (auto write = leader.TakeWrite()) store.Save(*write), OnSaved()
 //
 // If a Save fails or the lease ends, destroy the Leader, resign, and campaign again. Nothing that depends on
 // a change leaves before that change is saved.
@@ -17,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "control/catalog_store.h"
 #include "control/options.h"
 #include "protocol/admin_messages.h"
 
@@ -29,7 +29,7 @@ class Leader {
 
   static constexpr Duration kTickInterval = 50ms;
 
-  Leader(ControlOptions options, std::optional<Catalog> found, uint64_t seed, Time now);
+  Leader(ControlOptions options, const EtcdRecord& found, uint64_t seed, Time now);
   // Answers the calls that still wait with kNotLeader.
   ~Leader();
 
@@ -40,9 +40,12 @@ class Leader {
   void Tick(Time now, int64_t unix_s = 0);
   bool busy() const;
 
-  // The catalog to save next, or null. No other is offered until OnSaved.
-  std::shared_ptr<const Catalog> TakeWrite();
+  // What to write to etcd next, if anything. No more is offered until OnSaved.
+  std::optional<EtcdRecord> TakeWrite();
   void OnSaved(Time now);
+
+  // What the controller's connections should demand of peers. Empty while it could still change.
+  Uid founding() const;
 
   // The live routers that a publish is waiting for. Asking them for kGetRouterState hurries them, and is
   // quicker than their next heartbeat. `version` is empty if the router could not be reached.
@@ -52,6 +55,9 @@ class Leader {
   // Ask these for kGetTraffic just before handling a request to begin.
   std::vector<NodeInfo> LiveRouters() const;
   void OnTraffic(const std::string& router, Traffic traffic);
+
+  // The servers that were lately refused before they could send a message.
+  void OnRefused(std::vector<ForeignNode> servers);
 
   // Unlike kGetStatus, this goes by reports that may be two seconds old. kUnavailable just after an election.
   Result<ClusterStatus> GetStatus() const;

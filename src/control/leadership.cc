@@ -13,9 +13,10 @@ constexpr Duration kRenewInterval = 400ms;
 
 }  // namespace
 
-Leadership::Leadership(KvStore& kv, std::string controller, Events events)
+Leadership::Leadership(KvStore& kv, std::string controller, std::string cluster_name, Events events)
     : kv_(kv),
       controller_(std::move(controller)),
+      cluster_name_(std::move(cluster_name)),
       events_(std::move(events)),
       standing_(Code::kUnavailable, "etcd has not answered yet"),
       thread_([this] { Run(); }) {}
@@ -29,9 +30,9 @@ Leadership::~Leadership() {
   thread_.join();
 }
 
-void Leadership::Save(std::shared_ptr<const Catalog> catalog) {
+void Leadership::Save(EtcdRecord record) {
   const std::lock_guard lock(mutex_);
-  unsaved_ = std::move(catalog);
+  unsaved_ = std::move(record);
   changed_.notify_all();
 }
 
@@ -50,11 +51,11 @@ void Leadership::SetStanding(const Status& standing) {
 void Leadership::Run() {
   NameThread("election");
   while (true) {
-    Result<CatalogStore> store = CatalogStore::Campaign(kv_, controller_);
+    Result<CatalogStore> store = CatalogStore::Campaign(kv_, controller_, cluster_name_);
     SetStanding(store.status());
     if (store.ok()) Lead(*store);
     std::unique_lock lock(mutex_);
-    unsaved_ = nullptr;
+    unsaved_.reset();
     if (changed_.wait_for(lock, kCampaignInterval, [&] { return stopping_; })) return;
   }
 }
@@ -88,14 +89,14 @@ void Leadership::RenewUntilDeposed(const CatalogStore& store) {
 
 void Leadership::SaveUntilDeposed(CatalogStore& store) {
   while (true) {
-    std::shared_ptr<const Catalog> catalog;
+    EtcdRecord record;
     {
       std::unique_lock lock(mutex_);
       changed_.wait(lock, [&] { return stopping_ || !standing_.ok() || unsaved_; });
       if (stopping_ || !standing_.ok()) return;
-      catalog = std::exchange(unsaved_, nullptr);
+      record = *std::exchange(unsaved_, std::nullopt);
     }
-    if (const Status saved = store.Save(*catalog); !saved.ok()) return SetStanding(saved);
+    if (const Status saved = store.Save(record); !saved.ok()) return SetStanding(saved);
     events_.saved();
     store.Compact();
   }

@@ -3,7 +3,6 @@
 
 #include <condition_variable>
 #include <functional>
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -19,17 +18,17 @@ class Leadership {
  public:
   // Called from this object's threads, one at a time: `elected`, any number of `saved`, then `deposed`.
   struct Events {
-    std::function<void(const std::optional<Catalog>& found)> elected;
+    std::function<void(const EtcdRecord& found)> elected;
     std::function<void()> saved;
     std::function<void()> deposed;
   };
 
   // `kv` must outlive this.
-  Leadership(KvStore& kv, std::string controller, Events events);
+  Leadership(KvStore& kv, std::string controller, std::string cluster_name, Events events);
   ~Leadership();
 
-  // Between `elected` and the return of `deposed`, one catalog at a time. It ends in `saved` or `deposed`.
-  void Save(std::shared_ptr<const Catalog> catalog);
+  // Between `elected` and the return of `deposed`, one write at a time. It ends in `saved` or `deposed`.
+  void Save(EtcdRecord record);
 
   // Why the last campaign failed; ok while leading. kConflict means that another controller leads.
   Status standing() const;
@@ -43,13 +42,14 @@ class Leadership {
 
   KvStore& kv_;
   const std::string controller_;
+  const std::string cluster_name_;
   const Events events_;
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   bool stopping_ = false;                   // guarded by mutex_
   Status standing_;                         // guarded by mutex_
-  std::shared_ptr<const Catalog> unsaved_;  // guarded by mutex_
+  std::optional<EtcdRecord> unsaved_;  // guarded by mutex_
 
   std::thread thread_;
 };

@@ -17,19 +17,9 @@ NodeFilter UpNodes(const Term& term) {
   return [&term](const std::string& name) { return term.fleet.IsUp(name); };
 }
 
-void RegisterNodes(Term& term) {
-  for (const auto& [name, node] : term.fleet.nodes()) {
-    if (!node.report) continue;
-    NodeDescription& listed = term.catalog.members[name].node;
-    if (listed == node.report->node) continue;
-    listed = node.report->node;
-    term.Log("node ", name, " is at ", listed.info.address);
-  }
-}
-
 // A node may hold a copy by a decision that etcd has lost. Listing it leads to its release in the usual way.
-void RegisterStrayCopies(Term& term) {
-  for (VersionRecord& version : term.catalog.versions) {
+void RegisterStrayCopies(const Term& term, Catalog& catalog) {
+  for (VersionRecord& version : catalog.versions) {
     for (const auto& [name, node] : term.fleet.nodes()) {
       if (!node.report) continue;
       for (const CopyReport& copy : node.report->copies) {
@@ -44,8 +34,8 @@ void RegisterStrayCopies(Term& term) {
   }
 }
 
-void RegisterRouters(Term& term) {
-  std::vector<NodeInfo>& listed = term.catalog.routers;
+void RegisterRouters(Term& term, Catalog& catalog) {
+  std::vector<NodeInfo>& listed = catalog.routers;
   for (const auto& [name, router] : term.fleet.routers()) {
     const auto place = std::ranges::lower_bound(listed, name, {}, &NodeInfo::name);
     if (place != listed.end() && place->name == name) {
@@ -67,15 +57,6 @@ uint32_t ShardsInUse(const Catalog& catalog) {
     shards = std::max(shards, version.manifest.plan.shards);
   for (const DraftRecord& draft : catalog.drafts) shards = std::max(shards, draft.plan.shards);
   return shards;
-}
-
-void DealAllSeats(Term& term) {
-  Catalog& catalog = term.catalog;
-  catalog.shard_count = term.options.shards;
-  catalog.replica_count = term.options.replicas;
-  catalog.replicas.assign(catalog.shard_count, std::vector<std::string>(catalog.replica_count));
-  FillVacancies(catalog,
-                [&](const std::string& name) { return term.fleet.SilentFor(name) < kFormationSilence; });
 }
 
 void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view why) {
@@ -166,6 +147,28 @@ bool HasDuties(const Catalog& catalog, const std::string& name) {
          });
 }
 
+void AddStandIn(const Term& term, Catalog& catalog, uint32_t shard) {
+  const Holders& holders = catalog.Current()->holders;
+  const auto is_present = [&](const std::string& name) {
+    return term.fleet.SilentFor(name) <= term.options.replace_after;
+  };
+  if (CountNodes(holders[shard], is_present) >= catalog.replica_count ||
+      std::ranges::none_of(holders[shard], UpNodes(term))) {
+    return;
+  }
+  const auto is_free = [&](const std::string& name) {
+    return term.fleet.IsUp(name) && (Lists(holders[shard], name) || !HasDuties(catalog, name));
+  };
+  const std::optional<std::string> spare = ChooseStandIn(catalog, holders, shard, is_free);
+  if (!spare) return;
+  term.Log(*spare, " stands in for a silent replica of shard ", shard);
+  for (VersionRecord& version : catalog.versions) {
+    if (shard >= version.holders.size() || Lists(version.holders[shard], *spare)) continue;
+    version.holders[shard].push_back(*spare);
+    std::erase(version.released[shard], *spare);
+  }
+}
+
 Status Drain(Term& term, const std::string& name) {
   const auto seats = SeatsByNode(term.catalog);
   const auto seat = seats.find(name);
@@ -193,12 +196,38 @@ Status Forget(Term& term, const std::string& name) {
 
 }  // namespace
 
+void RegisterNodes(const Term& term, Catalog& catalog) {
+  for (const auto& [name, node] : term.fleet.nodes()) {
+    if (!node.report) continue;
+    NodeDescription& listed = catalog.members[name].node;
+    if (listed == node.report->node) continue;
+    listed = node.report->node;
+    term.Log("node ", name, " is at ", listed.info.address);
+  }
+}
+
+void DealAllSeats(const Term& term, Catalog& catalog) {
+  catalog.shard_count = term.options.shards;
+  catalog.replica_count = term.options.replicas;
+  catalog.replicas.assign(catalog.shard_count, std::vector<std::string>(catalog.replica_count));
+  FillVacancies(catalog,
+                [&](const std::string& name) { return term.fleet.SilentFor(name) < kFormationSilence; });
+}
+
+void AddRepairs(Term& term, Catalog& catalog) {
+  RegisterNodes(term, catalog);
+  RegisterStrayCopies(term, catalog);
+  RegisterRouters(term, catalog);
+  if (catalog.versions.empty()) return;
+  for (uint32_t shard = 0; shard < catalog.Current()->holders.size(); ++shard) AddStandIn(term, catalog, shard);
+}
+
 void MaintainMembers(Term& term) {
   Catalog& catalog = term.catalog;
-  RegisterNodes(term);
-  RegisterStrayCopies(term);
-  RegisterRouters(term);
-  if (catalog.stamp.cluster.empty()) return DealAllSeats(term);
+  RegisterNodes(term, catalog);
+  RegisterStrayCopies(term, catalog);
+  RegisterRouters(term, catalog);
+  if (catalog.stamp.cluster.empty()) return DealAllSeats(term, catalog);
   catalog.replicas.resize(ShardsInUse(catalog), std::vector<std::string>(catalog.replica_count));
   FillVacancies(catalog, UpNodes(term));
   if (catalog.members.size() <= catalog.replicas.size() * catalog.replica_count) return;  // No spares.

@@ -15,6 +15,14 @@ void MaintainMembers(Term& term);
 // safe.
 void MaintainHolders(Term& term);
 
+// All that a leader without proof may do to a catalog: it brings addresses up to date, and adds holders, among
+// them a spare for each replica that stays silent.
+void AddRepairs(Term& term, Catalog& catalog);
+
+void RegisterNodes(const Term& term, Catalog& catalog);
+// For a cluster that is not founded yet.
+void DealAllSeats(const Term& term, Catalog& catalog);
+
 Status ApplyNodeChange(Term& term, const ChangeNode& request);
 
 }  // namespace sheaf

@@ -11,6 +11,7 @@ namespace sheaf {
 
 struct ControlOptions {
   std::string name;  // this controller's
+  std::string cluster_name;  // empty if the configuration gives none
 
   // These shape a new cluster. Afterwards the catalog has them.
   uint32_t shards = 1;

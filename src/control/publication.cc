@@ -6,7 +6,6 @@
 #include "control/admission.h"
 #include "control/candidate.h"
 #include "control/input_rules.h"
-#include "control/reconcile.h"
 #include "control/retry_keys.h"
 
 namespace sheaf {
@@ -19,7 +18,6 @@ constexpr size_t kMostPartsNamed = 10;
 constexpr Duration kReservationGrace = 3s;
 constexpr Duration kSenderlessLimit = 10s;
 constexpr Duration kRebalanceLimit = 1h;
-constexpr Duration kDoubtLimit = 60s;
 
 template <class T>
 void AppendBounded(std::vector<T>& list, T item, size_t limit) {
@@ -50,7 +48,27 @@ std::string NameParts(const DraftRecord& draft, std::string message) {
   return message;
 }
 
+void Close(const Term& term, Catalog& catalog, const DraftRecord& draft, DraftOutcome outcome) {
+  const Uid id = draft.id;
+  outcome.draft = id;
+  outcome.key = draft.key;
+  outcome.label = draft.label;
+  outcome.kind = draft.kind;
+  outcome.attempt = draft.attempt;
+  outcome.unix_s = term.unix_s;
+  AppendBounded(catalog.history, std::move(outcome), kRememberedOutcomes);
+  std::erase_if(catalog.drafts, [&](const DraftRecord& open) { return open.id == id; });
+}
+
 }  // namespace
+
+void AbortDraft(const Term& term, Catalog& catalog, const DraftRecord& draft, const Status& why) {
+  catalog.discarded.Add(SerialOf(draft.id));
+  term.Log("aborted ", DraftKindName(draft.kind), ' ', draft.id, ": ", why);
+  DraftOutcome outcome;
+  outcome.error = Status(why.code(), NameParts(draft, why.message()).substr(0, kMaxErrorBytes));
+  Close(term, catalog, draft, std::move(outcome));
+}
 
 Publication::Progress& Publication::ProgressOf(const DraftRecord& draft) {
   const auto [entry, added] = progress_.try_emplace(draft.id);
@@ -87,7 +105,6 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
     status.traffic = PlanningTraffic(term_, request);
     return std::optional(std::move(status));
   }
-  SettleDoubt(term_);
   SHEAF_ASSIGN(const Uid id, OpenDraft(term_, request, std::move(draft)));
   term_.Log("began ", DraftKindName(request.kind), ' ', id, " with key ", request.key);
   return std::optional<DraftStatus>();
@@ -118,15 +135,14 @@ Status Publication::Commit(const CommitDraft& request) {
 
 void Publication::Cancel(const DraftRef& ref) {
   const DraftRecord* draft = FindOpen(ref);
-  if (draft != nullptr && MayAbort(*draft)) Abort(*draft, Error(Code::kCancelled, "the draft was cancelled"));
+  if (draft != nullptr) AbortDraft(term_, term_.catalog, *draft, Error(Code::kCancelled, "the draft was cancelled"));
 }
 
 void Publication::Tick() {
   std::vector<DraftRecord>& drafts = term_.catalog.drafts;
   for (size_t i = 0; i < drafts.size();) {
     const size_t open = drafts.size();
-    if (const Status status = Advance(drafts[i]); !status.ok() && MayAbort(drafts[i]))
-      Abort(drafts[i], status);
+    if (const Status status = Advance(drafts[i]); !status.ok()) AbortDraft(term_, term_.catalog, drafts[i], status);
     if (drafts.size() == open) ++i;
   }
 }
@@ -199,7 +215,7 @@ Status Publication::StartSealing(DraftRecord& draft) {
   VersionRecord& candidate = composed.version;
   // Never the draft's own: a leader whose etcd was lost may have sealed it already, with other parts or
   // another base.
-  candidate.manifest.identity = {term_.random.Next(), SerialOf(draft.id)};
+  candidate.manifest.identity = catalog.lineage.NewIdentity(SerialOf(draft.id), term_.random);
   candidate.released.resize(draft.plan.shards);
   if (draft.candidate) {
     candidate.holders = draft.candidate->holders;
@@ -271,42 +287,7 @@ void Publication::Publish(DraftRecord& draft) {
   DraftOutcome outcome;
   outcome.number = number;
   outcome.content = version.content;
-  Close(draft, std::move(outcome));
-}
-
-// An earlier leader may have published its proposal in an etcd that has since been lost or restored, and told
-// only a node that is away. So such a proposal only goes forward until every replica has been heard.
-bool Publication::MayAbort(const DraftRecord& draft) {
-  if (draft.proposed_in == 0 || draft.proposed_in == term_.catalog.stamp.revision.epoch) return true;
-  const auto heard = [&](const std::string& name) { return name.empty() || term_.fleet.WasHeard(name); };
-  return term_.now() - ProgressOf(draft).began > kDoubtLimit ||
-         std::ranges::all_of(term_.catalog.replicas,
-                             [&](const auto& names) { return std::ranges::all_of(names, heard); });
-}
-
-void Publication::Abort(const DraftRecord& draft, const Status& why) {
-  Catalog& catalog = term_.catalog;
-  // Only this leader could have published its own proposal, so that number is certainly unused.
-  if (draft.proposed_in == catalog.stamp.revision.epoch)
-    catalog.next_number = draft.candidate->manifest.number;
-  catalog.discarded.Add(SerialOf(draft.id));
-  if (draft.state == DraftState::kWriting && why.code() != Code::kCancelled) refused_.insert(draft.id);
-  term_.Log("aborted ", DraftKindName(draft.kind), ' ', draft.id, ": ", why);
-  DraftOutcome outcome;
-  outcome.error = Status(why.code(), NameParts(draft, why.message()).substr(0, kMaxErrorBytes));
-  Close(draft, std::move(outcome));
-}
-
-void Publication::Close(const DraftRecord& draft, DraftOutcome outcome) {
-  const Uid id = draft.id;
-  outcome.draft = id;
-  outcome.key = draft.key;
-  outcome.label = draft.label;
-  outcome.kind = draft.kind;
-  outcome.attempt = draft.attempt;
-  outcome.unix_s = term_.unix_s;
-  AppendBounded(term_.catalog.history, std::move(outcome), kRememberedOutcomes);
-  std::erase_if(term_.catalog.drafts, [&](const DraftRecord& open) { return open.id == id; });
+  Close(term_, catalog, draft, std::move(outcome));
 }
 
 void Publication::OnSaved() {
@@ -319,14 +300,10 @@ void Publication::OnSaved() {
   std::erase_if(progress_, [&](const auto& entry) {
     return saved.FindDraft(entry.first) == nullptr && term_.catalog.FindDraft(entry.first) == nullptr;
   });
-  std::map<Uid, Decision> decisions;
-  for (const DraftOutcome& outcome : saved.history) {
-    const auto known = decisions_.find(outcome.draft);
-    decisions[outcome.draft] = known != decisions_.end() ? known->second
-                                                         : Decision{saved.stamp.revision, term_.now(),
-                                                                    refused_.erase(outcome.draft) > 0};
-  }
-  decisions_ = std::move(decisions);
+  std::map<Uid, Time> decided_at;
+  for (const DraftOutcome& outcome : saved.history)
+    decided_at[outcome.draft] = decided_at_.try_emplace(outcome.draft, term_.now()).first->second;
+  decided_at_ = std::move(decided_at);
 }
 
 bool Publication::HasStored(const CatalogStamp& stored, Revision revision) const {

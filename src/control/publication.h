@@ -4,7 +4,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +12,9 @@
 #include "protocol/draft_messages.h"
 
 namespace sheaf {
+
+// Ends one of the catalog's drafts. Its number, if it has taken one, is never given again.
+void AbortDraft(const Term& term, Catalog& catalog, const DraftRecord& draft, const Status& why);
 
 class Publication {
  public:
@@ -48,13 +50,6 @@ class Publication {
     std::optional<DurabilityWatch> watch;
     std::optional<Revision> proposal_saved_in;
   };
-  // When this leader first saved an outcome.
-  struct Decision {
-    Revision saved_in;
-    Time at;
-    // It failed before its commit. If the catalog lost that, the draft would only wait for a commit again.
-    bool refused = false;
-  };
 
   Progress& ProgressOf(const DraftRecord& draft);
   DraftRecord* FindOpen(const DraftRef& ref);
@@ -69,19 +64,13 @@ class Publication {
   Status Propose(DraftRecord& draft);
   void Publish(DraftRecord& draft);
 
-  bool MayAbort(const DraftRecord& draft);
-  void Abort(const DraftRecord& draft, const Status& why);
-  void Close(const DraftRecord& draft, DraftOutcome outcome);
-
   bool HasStored(const CatalogStamp& stored, Revision revision) const;
   DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
   std::optional<std::string> AwaitRecord(uint64_t number, Time decided) const;
-  std::optional<std::string> AwaitAbortRecord(const Decision& decision) const;
 
   Term& term_;
   std::map<Uid, Progress> progress_;
-  std::map<Uid, Decision> decisions_;  // for the saved history
-  std::set<Uid> refused_;              // until their Decision is made
+  std::map<Uid, Time> decided_at_;  // when this leader first saved each outcome in the history
 };
 
 }  // namespace sheaf

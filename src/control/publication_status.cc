@@ -1,4 +1,4 @@
-// What callers are told about drafts. An outcome is told only once it would survive the loss of etcd.
+// What callers are told about drafts. A version is confirmed only once two replicas of each shard know it.
 #include <algorithm>
 
 #include "control/publication.h"
@@ -90,10 +90,10 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.key = outcome.key;
   status.label = outcome.label;
   status.kind = outcome.kind;
-  const auto decision = decisions_.find(outcome.draft);
-  const Time decided = decision == decisions_.end() ? term_.now() - kRouterWarmLimit : decision->second.at;
+  const auto decision = decided_at_.find(outcome.draft);
+  const Time decided = decision == decided_at_.end() ? term_.now() - kRouterWarmLimit : decision->second;
   const bool aborted = outcome.number == 0;
-  if (auto detail = aborted ? AwaitAbortRecord(decision->second) : AwaitRecord(outcome.number, decided)) {
+  if (auto detail = aborted ? std::nullopt : AwaitRecord(outcome.number, decided)) {
     status.phase = DraftPhase::kCommitting;
     status.detail = *std::move(detail);
     return status;
@@ -131,32 +131,9 @@ std::optional<std::string> Publication::AwaitRecord(uint64_t number, Time decide
   return std::nullopt;
 }
 
-// A leader that rebuilds the catalog would finish a draft that it found sealing. It hears from enough
-// replicas of every shard that has them, so it learns of the abort if a quorum of each such shard has stored
-// it.
-std::optional<std::string> Publication::AwaitAbortRecord(const Decision& decision) const {
-  if (decision.refused) return std::nullopt;
-  const auto has_record = [&](const std::string& name) {
-    const Heartbeat* report = term_.fleet.LiveReport(name);
-    return report != nullptr && HasStored(report->stored, decision.saved_in);
-  };
-  const auto is_awaited = [&](const std::string& name) {
-    return term_.fleet.IsExpected(name) && !has_record(name);
-  };
-  const bool patient = term_.now() - decision.at < kNodeNewsLimit;
-  bool waiting = false;
-  bool witnessed = false;
-  for (const auto& names : term_.saved->replicas) {
-    waiting = waiting || (patient && std::ranges::any_of(names, is_awaited));
-    witnessed = witnessed || CountNodes(names, has_record) >= Quorum(*term_.saved);
-  }
-  if (witnessed && !waiting) return std::nullopt;
-  return "the nodes have not recorded the outcome yet";
-}
-
 std::vector<NodeInfo> Publication::LaggingRouters() const {
   const bool recent = std::ranges::any_of(
-      decisions_, [&](const auto& decision) { return term_.now() - decision.second.at < kRouterWarmLimit; });
+      decided_at_, [&](const auto& decision) { return term_.now() - decision.second < kRouterWarmLimit; });
   std::vector<NodeInfo> routers;
   for (const NodeInfo& router : term_.catalog.routers) {
     if (recent && term_.fleet.RouterLags(router.name, term_.saved->stamp.published))

@@ -18,8 +18,12 @@ struct Term {
 
   // Every part edits this freely; the leader notices and saves it.
   Catalog catalog;
-  // The last one that this leader saved, and all that nodes and callers may be told. Null before the first.
+  // The last one that this leader saved, and all that callers may be told. Null before the first.
   std::shared_ptr<const Catalog> saved;
+  // What nodes are given: the same, or else the newest in force that the leader has found, if any. Either may
+  // carry a repair note.
+  std::shared_ptr<const Catalog> in_force;
+  Ballot ballot;
 
   int64_t unix_s = 0;
 

@@ -22,17 +22,20 @@ struct FakeNode {
   bool running = true;
   bool stalled = false;         // it answers, but makes no copy
   bool stores_catalog = true;   // otherwise its disk lags
+  bool syncs_witness = true;
   Status refusal;               // of each draft and candidate
   uint64_t checksum_error = 0;  // added to each digest that it reports
 
   Catalog known;
   Catalog stored;
+  WitnessState witness;
+  Catalog witnessed;
   std::set<std::pair<Uid, uint32_t>> copies;
 
   Uid incarnation;
   uint64_t sequence = 0;
   uint64_t session = 0;
-  bool send_catalog = false;
+  HeartbeatReply last_reply;
   bool waiting = false;
   Bytes last_report;
 };
@@ -54,7 +57,7 @@ class TestCluster {
 
   FakeNode& AddNode(const std::string& name, const std::string& zone = "") {
     nodes[name].description = {{name, name + ":1", zone}, name, std::nullopt};
-    Restart(name);
+    Wipe(name);
     return nodes[name];
   }
 
@@ -69,6 +72,7 @@ class TestCluster {
 
   void Wipe(const std::string& name) {
     nodes.at(name).stored = {};
+    nodes.at(name).witness = {.disk = Uid::New(random_)};
     nodes.at(name).copies.clear();
     Restart(name);
   }
@@ -94,9 +98,9 @@ class TestCluster {
       leader_->OnTraffic("router", router_traffic);
     }
     leader_->Tick(now);
-    if (const auto catalog = leader_->TakeWrite()) {
-      ++writes;
-      store_->Save(*catalog).ok() ? leader_->OnSaved(now) : Elect();
+    if (const auto write = leader_->TakeWrite()) {
+      writes += write->catalog ? 1 : 0;
+      store_->Save(*write).ok() ? leader_->OnSaved(now) : Elect();
     }
   }
 
@@ -262,6 +266,8 @@ class TestCluster {
     Heartbeat report;
     report.known = node.known.stamp;
     report.stored = node.stored.stamp;
+    report.cluster_name = node.known.cluster_name;
+    report.witness = {node.witness, node.witness};
     for (const VersionRecord& version : node.known.versions) {
       for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
         if (Lists(version.holders[shard], name))
@@ -273,24 +279,36 @@ class TestCluster {
     if (!node.waiting || AsText(previous) != AsText(node.last_report)) SendHeartbeat(node, std::move(report));
   }
 
+  static void Obey(FakeNode& node, const HeartbeatReply& reply) {
+    const std::string& name = node.description.info.name;
+    node.last_reply = reply;
+    node.session = reply.session;
+    if (const Result<Catalog> offered = ReadCatalog(reply.catalog.span());
+        offered.ok() && MayReplace(*offered, node.known.stamp, name)) {
+      node.known = *offered;
+    }
+    if (!node.syncs_witness) return;
+    if (reply.promise) node.witness.Promise(*reply.promise);
+    if (const Result<Catalog> offered = ReadCatalog(reply.to_witness.span());
+        offered.ok() && node.witness.Store(*offered, name, node.known.stamp)) {
+      node.witnessed = *offered;
+    }
+  }
+
   void SendHeartbeat(FakeNode& node, Heartbeat report) {
     report.node = node.description;
     report.incarnation = node.incarnation;
     report.sequence = ++node.sequence;
     report.session = node.session;
-    if (node.send_catalog) report.catalog = node.known;
+    if (node.last_reply.send_catalog) report.catalog = node.known;
+    if (node.last_reply.send_witnessed) report.witnessed = node.witnessed;
     node.waiting = true;
     leader_->Handle(kHeartbeat, Encode(report), now,
                     [&node, sequence = node.sequence](const Result<Bytes>& bytes) {
                       if (sequence != node.sequence || !node.running) return;
                       node.waiting = false;
                       if (!bytes.ok()) return;
-                      const HeartbeatReply reply = *Decode<HeartbeatReply>(*bytes);
-                      node.session = reply.session;
-                      node.send_catalog = reply.send_catalog;
-                      if (reply.catalog.empty()) return;
-                      Catalog offered = *Decode<Catalog>(reply.catalog);
-                      if (Supersedes(offered.stamp, node.known.stamp)) node.known = std::move(offered);
+                      Obey(node, *Decode<HeartbeatReply>(*bytes));
                     });
   }
 

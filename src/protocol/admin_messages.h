@@ -17,7 +17,8 @@ inline constexpr uint16_t kGetStatus = 120;  // Empty -> ClusterStatus
 inline constexpr uint16_t kCheckStop = 121;  // CheckStop -> StopVerdict
 // This needs the admin right.
 inline constexpr uint16_t kChangeNode = 122;  // ChangeNode -> Empty
-// So does this.
+// So do these.
+inline constexpr uint16_t kRecover = 123;  // Recover -> Empty
 inline constexpr uint16_t kKeepVersions = 129;  // KeepVersions -> KeepVersions
 
 inline constexpr uint32_t kMostKeptContents = 32;
@@ -60,6 +61,41 @@ struct VersionStatus {
   SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, fewest_copies, parked_copies, retiring)
 };
 
+// Nodes of this cluster whose catalog the leader's does not follow. They keep their copies, and sit out.
+struct OtherHistory {
+  std::string id;
+  uint64_t version = 0;  // its newest
+  std::vector<std::string> nodes;
+  SHEAF_FIELDS(id, version, nodes)
+};
+
+// A process that was refused, since it belongs to another cluster or cannot be talked to.
+struct ForeignNode {
+  std::string name;
+  std::string why;
+  SHEAF_FIELDS(name, why)
+};
+
+struct RecoveryStatus {
+  // While the leader has no proof that its catalog is the newest: the witnesses that it has not heard.
+  std::vector<std::string> awaited;
+  std::vector<std::string> witnesses;
+  uint64_t next_version = 0;
+  std::vector<OtherHistory> other_histories;
+  std::vector<ForeignNode> foreign;
+  SHEAF_FIELDS(awaited, witnesses, next_version, other_histories, foreign)
+};
+
+// An administrator's decisions, taken in this order.
+struct Recover {
+  // Goes on without these nodes, and without whatever only they know. It must name every awaited node, and
+  // does nothing if none is awaited.
+  std::vector<std::string> accept_loss;
+  std::optional<uint64_t> next_version;        // kInvalidArgument if it would lower the next number
+  std::vector<std::string> discard_histories;  // their running nodes delete that history's copies, and rejoin
+  SHEAF_FIELDS(accept_loss, next_version, discard_histories)
+};
+
 struct ClusterStatus {
   Uid cluster;
   std::string leader;  // the controller's name
@@ -75,8 +111,10 @@ struct ClusterStatus {
   std::vector<DraftStatus> drafts;
   std::vector<DraftOutcome> history;  // recent publishes and aborts, oldest first
   std::vector<std::string> warnings;
+  std::string cluster_name;
+  RecoveryStatus recovery;
   SHEAF_FIELDS(cluster, leader, revision, version, shards, replicas, under_replicated, unavailable, nodes,
-               routers, versions, drafts, history, warnings)
+               routers, versions, drafts, history, warnings, cluster_name, recovery)
 };
 
 // Asks whether these shard nodes can stop together. kNotFound for an unknown name.
@@ -86,7 +124,7 @@ struct CheckStop {
 };
 
 // Safe means that every shard that they hold keeps two live replicas with all retained versions (one, if the
-// cluster has only two replicas a shard), and that none of them holds rows of an open draft.
+// cluster has only two replicas a shard), that a majority of three or more witnesses stays up, and that none of them holds rows of an open draft.
 struct StopVerdict {
   bool safe = false;
   std::vector<std::string> reasons;  // why not

@@ -4,8 +4,17 @@
 #include <iterator>
 #include <unordered_map>
 
+#include "protocol/format1.h"
+
 namespace sheaf {
 namespace {
+
+// How a catalog of any format begins. Format 1 has no level.
+struct CatalogHead {
+  uint32_t format = 0;
+  uint32_t level = 0;
+  SHEAF_FIELDS(format, level)
+};
 
 Status ValidateHolders(const Catalog& catalog, const Holders& holders, uint32_t shards) {
   if (holders.size() != shards || shards > catalog.replicas.size()) {
@@ -89,17 +98,8 @@ const DraftTable* DraftRecord::FindTable(std::string_view name) const {
   return found != tables.end() && found->entry.name == name ? &*found : nullptr;
 }
 
-bool AreRivals(const CatalogStamp& a, const CatalogStamp& b) {
-  return a.cluster != b.cluster && a.published > 0 && b.published > 0;
-}
-
-bool Supersedes(const CatalogStamp& offered, const CatalogStamp& held) {
-  if (offered.cluster != held.cluster) {
-    if (offered.cluster.empty() || held.published > 0) return false;
-    if (held.cluster.empty() || offered.published > 0) return true;
-  }
-  return offered.revision > held.revision && offered.published >= held.published &&
-         offered.proposed >= held.proposed;
+bool Catalog::HasWitness(const WitnessId& witness) const {
+  return std::ranges::count(witnesses, witness) + std::ranges::count(incoming, witness) > 0;
 }
 
 const VersionRecord* Catalog::FindVersion(const Uid& identity) const {
@@ -116,9 +116,8 @@ const DraftRecord* Catalog::FindDraft(const Uid& id) const {
 }
 
 Status Catalog::Validate() const {
-  if (format != kCatalogFormat) {
-    return Error(Code::kCorrupt, "the catalog has format ", format, "; this release reads format ",
-                 kCatalogFormat);
+  if (format != kCatalogFormat || level > kHighestLevel) {
+    return Error(Code::kCorrupt, "the catalog has format ", format, " and level ", level);
   }
   if (replica_count == 0 || shard_count == 0 || shard_count > replicas.size()) {
     return Error(Code::kCorrupt, "the catalog lacks seats for its shards");
@@ -144,10 +143,31 @@ Status Catalog::Validate() const {
   return {};
 }
 
+Result<Catalog> ReadCatalog(ByteSpan encoded) {
+  SHEAF_ASSIGN(const CatalogHead head, Decode<CatalogHead>(encoded));
+  if (head.format > kCatalogFormat || (head.format == kCatalogFormat && head.level > kHighestLevel)) {
+    return Error(Code::kInvalidArgument, "the catalog has format ", head.format, " and level ", head.level,
+                 "; this release reads up to format ", kCatalogFormat, " and level ", kHighestLevel);
+  }
+  SHEAF_ASSIGN(Catalog catalog, head.format == 1 ? ConvertFormat1(encoded) : Decode<Catalog>(encoded));
+  SHEAF_TRY(catalog.Validate());
+  return catalog;
+}
+
+bool IsOtherHistory(const Catalog& catalog, const CatalogStamp& held, const std::string& node) {
+  if (held.cluster.empty() || held.cluster != catalog.stamp.cluster || catalog.Follows(held)) return false;
+  const auto discarded = catalog.discarded_histories.find(node);
+  return discarded == catalog.discarded_histories.end() || discarded->second != held.ballot();
+}
+
+bool MayReplace(const Catalog& offered, const CatalogStamp& held, const std::string& node) {
+  return Supersedes(offered.stamp, held) && !IsOtherHistory(offered, held, node);
+}
+
 View MakeView(const Catalog& catalog) {
   View view;
   view.cluster = catalog.stamp.cluster;
-  view.revision = catalog.stamp.revision;
+  view.revision = catalog.stamp.view_revision();
   view.routers = catalog.routers;
   std::unordered_map<std::string_view, uint32_t> positions;
   for (const auto& [name, member] : catalog.members) {
@@ -170,6 +190,9 @@ bool MayDropCopy(const Catalog& catalog, std::string_view node, const Uid& ident
   if (const VersionRecord* version = catalog.FindVersion(identity)) {
     return shard < version->released.size() && Lists(version->released[shard], node);
   }
+  if (!catalog.lineage.Made(identity)) {
+    return SerialOf(identity) < catalog.next_serial && catalog.discarded_histories.contains(std::string(node));
+  }
   if (catalog.discarded.Contains(SerialOf(identity))) return true;
   // A candidate that was sealed again on a newer base, and published under another identity.
   return std::ranges::any_of(catalog.versions, [&](const VersionRecord& version) {
@@ -179,6 +202,12 @@ bool MayDropCopy(const Catalog& catalog, std::string_view node, const Uid& ident
 
 bool IsDraftClosed(const Catalog& catalog, const Uid& draft) {
   return SerialOf(draft) < catalog.next_serial && catalog.FindDraft(draft) == nullptr;
+}
+
+std::string JoinNames(const std::vector<std::string>& names) {
+  std::string joined;
+  for (const std::string& name : names) joined += Cat(joined.empty() ? "" : ", ", name);
+  return joined;
 }
 
 bool Lists(const std::vector<std::string>& nodes, std::string_view name) {

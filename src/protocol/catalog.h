@@ -12,12 +12,17 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/identity.h"
 #include "model/read_messages.h"
 #include "model/records.h"
+#include "protocol/lineage.h"
 
 namespace sheaf {
 
-inline constexpr uint32_t kCatalogFormat = 1;
+inline constexpr uint32_t kCatalogFormat = 2;
+// What an accepted loss adds to the epoch, the next number and the next serial: far more than the lost nodes
+// are likely to have used.
+inline constexpr uint64_t kSkippedAtLoss = 1'000'000;
 inline constexpr uint32_t kMaxParts = 4096;
 inline constexpr size_t kMaxKeyBytes = 200;
 inline constexpr size_t kMaxLabelBytes = 200;
@@ -51,10 +56,6 @@ struct Member {
   bool draining = false;
   SHEAF_FIELDS(node, draining)
 };
-
-// Each draft takes the next serial number, which is the low half of its identity and of the identity of any
-// version made from it. So one compact record can name all the data that may be deleted.
-constexpr uint64_t SerialOf(const Uid& identity) { return identity.low; }
 
 // A set of numbers that are mostly consecutive.
 struct NumberSet {
@@ -222,29 +223,19 @@ struct TriedKey {
   SHEAF_FIELDS(key_hash, base)
 };
 
-// Where a catalog stands in history.
-struct CatalogStamp {
-  Uid cluster;             // empty until the first draft begins
-  Revision revision;       // the sequence keeps rising across epochs
-  uint64_t term = 0;       // random; tells apart two leaders who took the same epoch from a restored etcd
-  uint64_t published = 0;  // the newest version's number
-  uint64_t proposed = 0;   // the highest number ever proposed
-  SHEAF_FIELDS(cluster, revision, term, published, proposed)
-
-  bool operator==(const CatalogStamp&) const = default;
-};
-
-// Whether these are two clusters that must be kept apart. One that has published nothing gives way, since it
-// may have been founded by mistake while etcd was lost.
-bool AreRivals(const CatalogStamp& a, const CatalogStamp& b);
-
-// Whether a node that has the catalog `held` takes `offered` in its place, from a controller or from a peer.
-// This is what fences off an old leader, a restored etcd and another cluster.
-bool Supersedes(const CatalogStamp& offered, const CatalogStamp& held);
-
 struct Catalog {
   uint32_t format = kCatalogFormat;
+  uint32_t level = kLowestLevel;  // a release below it must not read the catalog, or it would drop fields
   CatalogStamp stamp;
+  std::string cluster_name;  // from the first leader whose configuration gave one
+
+  // A majority of these, and of any incoming ones, has stored the catalog (control/proof.h). Both are sorted,
+  // and empty until the first draft.
+  std::vector<WitnessId> witnesses;
+  std::vector<WitnessId> incoming;
+  Lineage lineage;
+  // The nodes that an administrator has told to give up another history, and that history's last ballot.
+  std::map<std::string, Ballot> discarded_histories;
 
   uint32_t shard_count = 0;  // for the next publish that replaces every table
   uint32_t replica_count = 0;
@@ -264,17 +255,21 @@ struct Catalog {
   std::vector<UsedKey> used_keys;     // recent, oldest first
   uint32_t fixed_lanes = 0;           // 0 leaves the lane count to the planner
   Traffic traffic;                    // as of the last plan
-  // If a leader had to go on without hearing enough nodes: for each shard, the replicas that it did not hear.
-  Holders unheard;
   // For the check of a draft's base: the version that dropped each of the last few tables to be dropped, and
   // the newest version whose drops are no longer all listed.
   std::map<std::string, uint64_t> dropped_in;
   uint64_t drops_forgotten_in = 0;
   std::vector<TriedKey> tried_keys;  // recent, oldest first
   uint32_t keep_versions = 0;        // leaders only raise it
-  SHEAF_FIELDS(format, stamp, shard_count, replica_count, members, replicas, routers, versions, drafts,
-               next_number, next_serial, discarded, history, used_keys, fixed_lanes, traffic, unheard,
-               dropped_in, drops_forgotten_in, tried_keys, keep_versions)
+  SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
+               shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
+               next_serial, discarded, history, used_keys, fixed_lanes, traffic, dropped_in,
+               drops_forgotten_in, tried_keys, keep_versions)
+
+  ClusterId cluster() const { return {cluster_name, stamp.cluster}; }
+  // Whether it is, or descends from, the catalog with that stamp.
+  bool Follows(const CatalogStamp& earlier) const { return lineage.Includes(stamp, earlier); }
+  bool HasWitness(const WitnessId& witness) const;
 
   // Each gives null if there is none.
   const VersionRecord* Current() const { return versions.empty() ? nullptr : &versions.back(); }
@@ -287,16 +282,29 @@ struct Catalog {
   Status Validate() const;
 };
 
+// Decodes and validates a catalog of this format or of format 1, from etcd, a disk or a socket.
+// kInvalidArgument if it needs a newer release, and kCorrupt if it is damaged.
+Result<Catalog> ReadCatalog(ByteSpan encoded);
+
+// Whether `node`, which has the catalog `held`, is of the same cluster as `catalog` and of a history that
+// `catalog` neither follows nor has discarded.
+bool IsOtherHistory(const Catalog& catalog, const CatalogStamp& held, const std::string& node);
+
+// Whether `node` takes `offered` in place of the catalog `held`, from a controller or from a peer.
+bool MayReplace(const Catalog& offered, const CatalogStamp& held, const std::string& node);
+
 // What readers are told.
 View MakeView(const Catalog& catalog);
 
 // Whether the catalog explicitly lets `node` delete its copy of `shard` of the version or candidate
-// `identity`. Nothing else does. The node must have the catalog on disk before it deletes.
+// `identity`. Nothing else does, and a copy from another history stays until that is discarded. The node must have the catalog on disk before it deletes.
 bool MayDropCopy(const Catalog& catalog, std::string_view node, const Uid& identity, uint32_t shard);
 
 // Whether the draft has ended, so that a node may free those of its rows that no copy needs.
 bool IsDraftClosed(const Catalog& catalog, const Uid& draft);
 
 bool Lists(const std::vector<std::string>& nodes, std::string_view name);
+// "a, b, c"
+std::string JoinNames(const std::vector<std::string>& names);
 
 }  // namespace sheaf

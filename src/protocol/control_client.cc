@@ -55,7 +55,7 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
       leader_ = (leader_ + 1) % controllers_;
       if (reply.status().code() == Code::kDeadlineExceeded && Now() >= give_up) break;
     }
-    if (Now() >= give_up) return Error(Code::kUnavailable, "no controller is leading: ", reasons);
+    if (Now() >= give_up) return Error(Code::kUnavailable, "no controller is leading, or able to act: ", reasons);
     std::this_thread::sleep_for(kRetryPause);
   }
 }
@@ -144,8 +144,9 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
 }
 
 Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft) {
-  SHEAF_ASSIGN(const DraftStatus found, Get(draft));
-  const DraftRef pinned{found.id, found.key};
+  const Result<DraftStatus> found = Get(draft);
+  if (!found.ok()) return IsUnanswered(found.status()) ? UnknownOutcome(draft, found.status()) : found.status();
+  const DraftRef pinned{found->id, found->key};
   Result<DraftStatus> ended = AwaitPhase(kCancelDraft, pinned, DraftPhase::kWarming);
   if (!ended.ok()) return UnknownOutcome(pinned, ended.status());
   if (ended->phase == DraftPhase::kWarming) ended->phase = DraftPhase::kPublished;
@@ -166,6 +167,8 @@ Result<StopVerdict> ControlClient::CanStop(std::vector<std::string> nodes) {
 Result<KeepVersions> ControlClient::Keep(const KeepVersions& request) {
   return Call<KeepVersions>(kKeepVersions, request);
 }
+
+Status ControlClient::Decide(const Recover& request) { return Call<Empty>(kRecover, request).status(); }
 
 Status ControlClient::Change(const ChangeNode& request) {
   // The roll call behind a status shows the leader that a node has just stopped.

@@ -57,6 +57,7 @@ class ControlClient {
   Result<ClusterStatus> GetStatus();
   Result<StopVerdict> CanStop(std::vector<std::string> nodes);
   Status Change(const ChangeNode& request);
+  Status Decide(const Recover& request);
   Result<KeepVersions> Keep(const KeepVersions& request);
 
  private:

@@ -63,6 +63,27 @@ struct NodeUsage {
   SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes)
 };
 
+// What a node's witness record holds (shard/witness.h).
+struct WitnessState {
+  Uid disk;  // random; a new one whenever the record is lost
+  Ballot promised;
+  CatalogStamp stored;
+  SHEAF_FIELDS(disk, promised, stored)
+
+  // Each returns whether it was taken. `in_force` is the stamp of the node's own catalog.
+  bool Promise(Ballot ballot);
+  bool Store(const Catalog& catalog, const std::string& node, const CatalogStamp& in_force);
+
+  bool operator==(const WitnessState&) const = default;
+};
+
+struct WitnessReport {
+  WitnessState synced;   // all that a leader may count on
+  WitnessState taken;    // on its way to the disk, so the leader need not ask again
+  bool failing = false;  // the last write failed
+  SHEAF_FIELDS(synced, taken, failing)
+};
+
 struct Heartbeat {
   NodeDescription node;
   Uid incarnation;        // new at each start of the process
@@ -83,15 +104,30 @@ struct Heartbeat {
   NodeUsage usage;
   std::optional<Catalog> catalog;  // the known one, if the newest reply asked for it
   bool serving = false;            // it has answered a lookup lately
-  SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog, serving)
+  std::string cluster_name;        // in the known catalog
+  WitnessReport witness;
+  std::optional<Catalog> witnessed;  // the synced record's, if the newest reply asked for it
+  SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog, serving,
+               cluster_name, witness, witnessed)
 };
+
+// Why a leader will not use a node. The node keeps all that it has.
+inline constexpr Code kOtherCluster = Code::kPermissionDenied;
+inline constexpr Code kOtherHistory = Code::kConflict;
 
 struct HeartbeatReply {
   uint64_t session = 0;
-  bool send_catalog = false;  // the node knows more than etcd does
-  // An encoded Catalog, or nothing. The node takes it only if it is valid and supersedes the known one.
+  bool send_catalog = false;  // the node's known catalog is news to the leader
+  // An encoded Catalog that is in force, or nothing. The node takes it only if MayReplace allows.
   Bytes catalog;
-  SHEAF_FIELDS(session, send_catalog, catalog)
+
+  std::optional<Ballot> promise;  // to refuse lower ballots from now on
+  Bytes to_witness;               // an encoded Catalog for the witness record; it is not in force
+  bool send_witnessed = false;
+
+  bool vouches = false;  // etcd or the witnesses stand behind the leader's catalog
+  Status refusal;        // kOtherCluster or kOtherHistory
+  SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal)
 };
 
 }  // namespace sheaf

@@ -10,18 +10,6 @@ namespace {
 constexpr Duration kLazyWriteDelay = 3s;
 constexpr Duration kWriteRetryDelay = 500ms;
 
-// The first field of a catalog of any format.
-struct CatalogFormat {
-  uint32_t format = 0;
-  SHEAF_FIELDS(format)
-};
-
-Result<Catalog> DecodeCatalog(const Bytes& encoded) {
-  SHEAF_ASSIGN(Catalog catalog, Decode<Catalog>(encoded));
-  SHEAF_TRY(catalog.Validate());
-  return catalog;
-}
-
 Uid LastOutcome(const Catalog& catalog) {
   return catalog.history.empty() ? Uid() : catalog.history.back().draft;
 }
@@ -39,32 +27,37 @@ Status CatalogKeeper::Load() {
   if (!content.ok() && content.status().code() != Code::kCorrupt) return content.status();
 
   const Bytes encoded = content.ok() ? Bytes::Copy(AsBytes(*content)) : Bytes();
-  Result<Catalog> catalog = content.ok() ? DecodeCatalog(encoded) : content.status();
+  Result<Catalog> catalog = content.ok() ? ReadCatalog(encoded.span()) : content.status();
   if (catalog.ok()) {
     Adopt(*std::move(catalog), encoded);
     shown_ = stored_ = known_;
     return {};
   }
-  if (const auto head = Decode<CatalogFormat>(encoded); head.ok() && head->format > kCatalogFormat) {
-    return catalog.status();
-  }
+  if (catalog.status().code() != Code::kCorrupt) return catalog.status();
   ShardMetrics::Get().corruptions.Add();
   context_.host.Warn(Cat("the stored catalog is damaged, and will be fetched again: ", catalog.status()));
   return {};
 }
 
 bool CatalogKeeper::Offer(const Bytes& encoded) {
-  Result<Catalog> offered = DecodeCatalog(encoded);
+  Result<Catalog> offered = ReadCatalog(encoded.span());
   if (!offered.ok()) {
     WarnOnce(Cat("ignoring a catalog: ", offered.status()));
     return false;
   }
   const CatalogStamp& held = known_->stamp;
-  if (!Supersedes(offered->stamp, held)) {
-    if (!offered->stamp.cluster.empty() && offered->stamp.cluster != held.cluster) {
-      WarnOnce(Cat("ignoring the catalog of cluster ", offered->stamp.cluster,
-                   ": this node's data belongs to cluster ", held.cluster));
+  const bool other_name = foreign() || IsForeign(*offered);
+  if (other_name || !Supersedes(offered->stamp, held)) {
+    if (other_name || (!offered->stamp.cluster.empty() && offered->stamp.cluster != held.cluster)) {
+      WarnOnce(Cat("ignoring the catalog of cluster ", offered->cluster().ToString(),
+                   ": this node's data belongs to cluster ", known_->cluster().ToString()));
     }
+    return false;
+  }
+  diverged_ = IsOtherHistory(*offered, held, context_.name());
+  if (diverged_) {
+    WarnOnce(Cat("the cluster has gone on without this node's history, which reached version ", held.published,
+                 "; it keeps its copies: see sheaf recover"));
     return false;
   }
   Adopt(*std::move(offered), encoded);
@@ -93,7 +86,7 @@ bool CatalogKeeper::IsAwaited() const {
   const CatalogStamp& known = known_->stamp;
   const CatalogStamp& stored = stored_->stamp;
   const auto is_proposed = [](const DraftRecord& draft) { return draft.state == DraftState::kProposed; };
-  return known.cluster != stored.cluster || known.revision.epoch != stored.revision.epoch ||
+  return known.cluster != stored.cluster || known.revision.epoch != stored.revision.epoch || known.noted != stored.noted ||
          LastOutcome(*known_) != LastOutcome(*stored_) || known.published != stored.published ||
          known.proposed != stored.proposed || std::ranges::any_of(known_->drafts, is_proposed);
 }
@@ -166,7 +159,7 @@ void CatalogKeeper::Show(uint64_t newest_version) {
 void CatalogKeeper::ShowView(const GetViewRequest& request, const ReplyTask& reply) {
   if (shown_ != known_) {
     waiting_readers_.emplace_back(request, reply);
-  } else if (!request.IsOlderThan(shown_->stamp.revision, shown_->stamp.published)) {
+  } else if (!request.IsOlderThan(shown_->stamp.view_revision(), shown_->stamp.published)) {
     reply(Encode(GetViewReply()));
   } else {
     if (view_reply_.empty()) view_reply_ = Encode(GetViewReply{MakeView(*shown_)});

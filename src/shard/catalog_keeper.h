@@ -15,8 +15,7 @@
 
 namespace sheaf {
 
-// The stored catalog is the node's durable memory of the leader's epoch, the highest proposed number and what
-// is published. A catalog that a commit may be waiting for is written at once, and any other after a while,
+// Only catalogs that are in force come here, and each must follow the last. A catalog that a commit may be waiting for is written at once, and any other after a while,
 // so that a publish costs few syncs.
 class CatalogKeeper {
  public:
@@ -29,7 +28,7 @@ class CatalogKeeper {
   // comes from a newer release.
   Status Load();
 
-  // Takes an encoded catalog from a controller or a peer, if it is valid and supersedes the known one.
+  // Takes an encoded catalog from a controller or a peer, if it is valid and may replace the known one.
   bool Offer(const Bytes& encoded);
 
   // Writes the known catalog without the usual delay.
@@ -43,6 +42,11 @@ class CatalogKeeper {
   const Catalog& stored() const { return *stored_; }
   const Bytes& encoded() const { return encoded_; }
   bool empty() const { return encoded_.empty(); }
+
+  // Whether the stored catalog names another cluster than the configuration does. It is then never replaced.
+  bool foreign() const { return IsForeign(*known_); }
+  // Whether it has been offered a newer catalog of this cluster that does not follow its own.
+  bool diverged() const { return diverged_; }
 
   // Whether the last write failed for lack of space.
   bool disk_full() const { return last_write_.code() == Code::kNoSpace; }
@@ -63,6 +67,9 @@ class CatalogKeeper {
   void StoreAfter(Duration delay);
   void Write();
   void OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status);
+  bool IsForeign(const Catalog& catalog) const {
+    return catalog.cluster().Contradicts({context_.options.cluster_name, {}});
+  }
   bool IsAwaited() const;
   bool IsDirty() const { return known_ != stored_ || damaged_; }
   void WarnOnce(const std::string& text);
@@ -80,6 +87,7 @@ class CatalogKeeper {
   std::map<CopyKey, Revision> released_at_;  // the last catalog that said so, until a later one is stored
 
   Time write_at_ = kNever;
+  bool diverged_ = false;
   bool writing_ = false;
   bool damaged_ = false;  // the file
   bool hurried_ = false;  // StoreNow was called since the last write began

@@ -15,17 +15,19 @@ uint64_t NewsIn(const Heartbeat& heartbeat) {
   Heartbeat news{.known = heartbeat.known,
                  .stored = heartbeat.stored,
                  .copies = heartbeat.copies,
-                 .drafts = heartbeat.drafts};
+                 .drafts = heartbeat.drafts,
+ .witness = {.synced = heartbeat.witness.synced, .failing = heartbeat.witness.failing}};
   for (DraftReport& draft : news.drafts) draft.received_rows = 0;
   return Checksum(AsText(Encode(news)));
 }
 
 }  // namespace
 
-ControllerLink::ControllerLink(NodeContext& context, CatalogKeeper& catalogs,
+ControllerLink::ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Witness& witness,
                                std::function<void(Heartbeat&)> describe)
     : context_(context),
       catalogs_(catalogs),
+      witness_(witness),
       describe_(std::move(describe)),
       incarnation_(Uid::New(context.random)) {
   SHEAF_CHECK(!context.options.controllers.empty());
@@ -35,6 +37,20 @@ void ControllerLink::Start() { Send(); }
 
 bool ControllerLink::in_contact() const {
   return heard_at_ && context_.host.Now() - *heard_at_ < kContactTimeout;
+}
+
+bool ControllerLink::vouched() const {
+  return vouched_at_ && context_.host.Now() - *vouched_at_ < kContactTimeout;
+}
+
+void ControllerLink::OnOtherCluster(const std::string& address, const std::string& why) {
+  if (Lists(context_.options.controllers, address)) SetRefusal({kOtherCluster, why});
+}
+
+void ControllerLink::SetRefusal(const Status& refusal) {
+  if (!refusal.ok() && refusal.code() != refusal_.code())
+    context_.host.Warn(Cat("the leading controller will not use this node: ", refusal.message()));
+  refusal_ = refusal;
 }
 
 void ControllerLink::Nudge() {
@@ -50,7 +66,9 @@ Heartbeat ControllerLink::Compose() const {
                       .incarnation = incarnation_,
                       .session = session_,
                       .known = catalogs_.known().stamp,
-                      .stored = catalogs_.stored().stamp};
+                      .stored = catalogs_.stored().stamp,
+.cluster_name = catalogs_.known().cluster_name,
+.witness = witness_.report()};
   describe_(heartbeat);
   return heartbeat;
 }
@@ -61,6 +79,10 @@ void ControllerLink::Send() {
   news_sent_ = NewsIn(heartbeat);
   backing_off_ = false;
   if (std::exchange(send_catalog_, false)) heartbeat.catalog = catalogs_.known();
+  if (std::exchange(send_witnessed_, false)) {
+    if (Result<Catalog> witnessed = ReadCatalog(witness_.synced_catalog().span()); witnessed.ok())
+      heartbeat.witnessed = *std::move(witnessed);
+  }
   context_.host.CallMessage<HeartbeatReply>(leader(), kHeartbeat, heartbeat, kHeartbeatTimeout,
                                             [this, sequence = sequence_, target = target_,
                                              sent_at = context_.host.Now()](Result<HeartbeatReply> reply) {
@@ -80,12 +102,19 @@ void ControllerLink::SendAfter(Duration delay) {
 
 void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply) {
   const Time now = context_.host.Now();
-  heard_at_ = now;
   failures_ = 0;
-  bool fruitful = !reply.catalog.empty() && catalogs_.Offer(reply.catalog);
+  if (reply.refusal.ok()) heard_at_ = now;
+  if (reply.vouches) vouched_at_ = now;
+  bool fruitful = Obey(reply);
   if (sequence <= answered_) return;
   answered_ = sequence;
+  SetRefusal(reply.refusal);
+  if (!refusal_.ok()) {
+    vouched_at_.reset();
+    return SendAfter(kHeartbeatHold);
+  }
   send_catalog_ = reply.send_catalog;
+  send_witnessed_ = reply.send_witnessed;
   fruitful = std::exchange(session_, reply.session) != reply.session || fruitful;
 
   const Duration took = now - sent_at;
@@ -94,6 +123,15 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
   } else if (sequence == sequence_) {
     SendAfter(kFruitlessInterval - took);
   }
+}
+
+// Returns whether anything came of it.
+bool ControllerLink::Obey(const HeartbeatReply& reply) {
+  if (catalogs_.foreign()) return false;
+  const bool adopted = !reply.catalog.empty() && catalogs_.Offer(reply.catalog);
+  const bool promised = reply.promise && witness_.Promise(*reply.promise);
+  const bool stored = !reply.to_witness.empty() && witness_.Store(reply.to_witness, catalogs_.known().stamp);
+  return adopted || promised || stored;
 }
 
 void ControllerLink::OnFailure(const Status& error) {

@@ -7,14 +7,15 @@
 
 #include "protocol/node_messages.h"
 #include "shard/catalog_keeper.h"
+#include "shard/witness.h"
 
 namespace sheaf {
 
-// Keeps one heartbeat outstanding with the leading controller, and passes the catalogs in its replies on.
+// Keeps one heartbeat outstanding with the leading controller, and passes on what its replies ask.
 class ControllerLink {
  public:
   // `describe` fills in a heartbeat's copies, drafts and usage.
-  ControllerLink(NodeContext& context, CatalogKeeper& catalogs, std::function<void(Heartbeat&)> describe);
+  ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Witness& witness, std::function<void(Heartbeat&)> describe);
 
   void Start();
 
@@ -25,6 +26,13 @@ class ControllerLink {
   bool has_heard() const { return heard_at_.has_value(); }
   bool in_contact() const;
 
+  // Whether one has lately said that etcd or the witnesses stand behind its catalog.
+  bool vouched() const;
+  // Why the last leader would not use this node: kOtherCluster or kOtherHistory. Otherwise ok.
+  const Status& refusal() const { return refusal_; }
+  // The process at this address would not connect, since it is of another cluster.
+  void OnOtherCluster(const std::string& address, const std::string& why);
+
   // The address of the controller that is believed to lead.
   const std::string& leader() const { return context_.options.controllers[target_]; }
 
@@ -33,10 +41,13 @@ class ControllerLink {
   void Send();
   void SendAfter(Duration delay);
   void OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply);
+  bool Obey(const HeartbeatReply& reply);
+  void SetRefusal(const Status& refusal);
   void OnFailure(const Status& error);
 
   NodeContext& context_;
   CatalogKeeper& catalogs_;
+  Witness& witness_;
   std::function<void(Heartbeat&)> describe_;
   Uid incarnation_;
 
@@ -47,9 +58,12 @@ class ControllerLink {
   uint64_t session_ = 0;
   uint64_t news_sent_ = 0;  // NewsIn the last heartbeat
   bool send_catalog_ = false;
+  bool send_witnessed_ = false;
   bool nudged_ = false;
   bool backing_off_ = false;
   std::optional<Time> heard_at_;
+  std::optional<Time> vouched_at_;
+  Status refusal_;
 };
 
 }  // namespace sheaf

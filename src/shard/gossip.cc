@@ -39,7 +39,8 @@ void Gossip::Learn(const CatalogNews& news) {
 }
 
 void Gossip::BeginRound() {
-  if (link_.in_contact() && !catalogs_.empty()) {
+  if (link_.vouched() && !catalogs_.empty()) {
+    lonely_rounds_ = 0;
     strangers_at_ = {};
     strangers_interval_ = {};
     context_.host.After(kRoundInterval, [this] { BeginRound(); });
@@ -49,11 +50,14 @@ void Gossip::BeginRound() {
   const std::set<std::string> neighbours = ChooseNeighbours();
   for (const std::string& address : neighbours) Ask(address, false, round);
   if (context_.host.Now() >= strangers_at_) {
+    round->asked_strangers = true;
     for (const std::string& address : ChooseStrangers()) {
       if (!neighbours.contains(address)) Ask(address, true, round);
     }
   }
-  if (round->pending == 0) EndRound({.anyone_answered = true});
+  if (round->pending > 0) return;
+  if (catalogs_.known().members.size() == 1) lonely_rounds_ = 0;
+  EndRound({.anyone_answered = true});
 }
 
 void Gossip::Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round) {
@@ -66,6 +70,7 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
         context_.host.Call(address, kCompareCatalogs, Encode(ours), kCompareTimeout,
                            [](const Result<Bytes>&) {});
       }
+      NoteAnswer(address, theirs->stamp);
     }
     if (const auto kept = strangers_.find(address); kept != strangers_.end()) {
       const bool slow = theirs.status().code() == Code::kDeadlineExceeded;
@@ -78,7 +83,15 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
       address, kCompareCatalogs, CatalogNews{.stamp = catalogs_.known().stamp}, kCompareTimeout, on_reply);
 }
 
+void Gossip::NoteAnswer(const std::string& address, const CatalogStamp& theirs) {
+  if (theirs.cluster.empty() || theirs.cluster != catalogs_.known().stamp.cluster) return;
+  lonely_rounds_ = 0;
+  if (Lists(context_.options.seeds, address))
+    seed_agrees_until_ = context_.host.Now() + 2 * kLongestStrangersInterval;
+}
+
 void Gossip::EndRound(const Round& round) {
+  if (round.asked_strangers && lonely_rounds_ < kMostLonelyRounds) ++lonely_rounds_;
   compared_ = compared_ || round.anyone_answered || ++rounds_ >= kRoundsBeforeGoingAlone;
   if (round.stranger_answered && !catalogs_.empty()) {
     strangers_at_ = context_.host.Now() + strangers_interval_;

@@ -12,7 +12,7 @@
 
 namespace sheaf {
 
-// A node that has a leader sends nothing. One that has none compares catalogs each second with its
+// A node that has a leader to vouch for its catalog sends nothing. One that has none compares catalogs each second with its
 // neighbours, the other holders of its shards, and less and less often with a few strangers: other members,
 // and the seeds. Whichever side is behind takes the other's catalog.
 //
@@ -31,16 +31,25 @@ class Gossip {
   // and found nobody. Until then it may be on an old disk, and must not tell readers what is current.
   bool has_compared() const { return compared_ || link_.has_heard(); }
 
+  // Whether a leader, or a peer of its own cluster, has lately had the chance to correct its catalog.
+  bool corroborated() const { return link_.vouched() || lonely_rounds_ < kMostLonelyRounds; }
+  // Whether one of the seeds, which the configuration names, has lately shown itself to be of its cluster.
+  bool seed_agrees() const { return context_.host.Now() < seed_agrees_until_; }
+
  private:
+  static constexpr uint32_t kMostLonelyRounds = 3;
+
   struct Round {
     size_t pending = 0;
     bool anyone_answered = false;
     bool stranger_answered = false;
+    bool asked_strangers = false;
   };
 
   void BeginRound();
   void Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round);
   void EndRound(const Round& round);
+  void NoteAnswer(const std::string& address, const CatalogStamp& theirs);
   void Learn(const CatalogNews& news);
   std::set<std::string> ChooseNeighbours();
   std::set<std::string> ChooseStrangers();
@@ -53,6 +62,8 @@ class Gossip {
 
   bool compared_ = false;
   uint32_t rounds_ = 0;
+  uint32_t lonely_rounds_ = kMostLonelyRounds;  // in a row, in which no peer of its cluster answered
+  Time seed_agrees_until_;
   Time strangers_at_;
   Duration strangers_interval_{};
   std::map<std::string, uint32_t> strangers_;  // those in use, and their timeouts in a row

@@ -9,6 +9,8 @@
 namespace sheaf {
 namespace {
 
+constexpr Duration kDeclareInterval = 500ms;
+
 struct LoadedStore {
   std::unique_ptr<ShardStore> store;
   std::vector<CopyKey> copies;
@@ -66,18 +68,63 @@ struct NodeAgent::Holdings {
 NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t seed)
     : context_{host, std::move(options), Random(seed)},
       env_(env),
-      catalogs_(context_, env, [this] { Reconcile(); }),
-      link_(context_, catalogs_, [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
+      catalogs_(context_, env, [this] { OnCatalogChanged(); }),
+      witness_(context_, env, [this] { link_.Nudge(); }),
+      link_(context_, catalogs_, witness_, [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
       gossip_(context_, catalogs_, link_) {}
 
 NodeAgent::~NodeAgent() = default;
 
 Status NodeAgent::Start() {
   SHEAF_TRY(catalogs_.Load());
-  Load();
+  SHEAF_TRY(witness_.Load());
+  joined_ = catalogs_.known().stamp;
   link_.Start();
+  KeepDeclaring();
+  // Another cluster's disk is left exactly as it is. The heartbeats only let `status` name the node.
+  if (catalogs_.foreign()) {
+    context_.host.Warn(Belongs().message());
+    return {};
+  }
+  Load();
   gossip_.Start();
   return {};
+}
+
+// Whether the node's catalog is one that readers may be told of.
+Status NodeAgent::Belongs() const {
+  if (catalogs_.foreign()) {
+    return Error(Code::kUnavailable, context_.name(), " is configured for cluster ", context_.options.cluster_name,
+                 ", but has the disk of cluster ", catalogs_.known().cluster().ToString());
+  }
+  const Status& refusal = link_.refusal();
+  // If the seeds side with the node, it is the controllers that are wrong, and reads must not depend on them.
+  if (refusal.code() == kOtherHistory || (!refusal.ok() && !gossip_.seed_agrees()))
+    return {Code::kUnavailable, refusal.message()};
+  if (catalogs_.diverged())
+    return Error(Code::kUnavailable, context_.name(), " is of a history that the cluster has left");
+  return {};
+}
+
+void NodeAgent::Declare() {
+  const CatalogStamp& shown = catalogs_.shown().stamp;
+  const bool belongs = Belongs().ok();
+  read_path_.Announce(belongs ? shown.published : 0);
+  const Health health = !belongs || !gossip_.corroborated() ? Health::kCutOff
+                        : Ready().ok()                       ? Health::kServing
+                                                             : Health::kBehind;
+  context_.host.Declare(shown.published > 0 && !catalogs_.foreign() ? shown.cluster : Uid(), health);
+}
+
+void NodeAgent::KeepDeclaring() {
+  Declare();
+  context_.host.After(kDeclareInterval, [this] { KeepDeclaring(); });
+}
+
+void NodeAgent::OnCatalogChanged() {
+  const CatalogStamp& known = catalogs_.known().stamp;
+  if (std::exchange(joined_, known) != known) witness_.Join(known.cluster);
+  Reconcile();
 }
 
 void NodeAgent::Load() {
@@ -108,9 +155,8 @@ void NodeAgent::OnDamage(const Damage& damage) {
 }
 
 void NodeAgent::Reconcile() {
-  read_path_.Announce(catalogs_.shown().stamp.published);
   link_.Nudge();
-  if (holdings_ == nullptr) return;
+  if (holdings_ == nullptr) return Declare();
   Holdings& holdings = *holdings_;
   // Deletions go first, so that a new draft finds their memory free.
   holdings.copies.Reconcile();
@@ -122,6 +168,7 @@ void NodeAgent::Reconcile() {
   const uint64_t store_changes = holdings.copies.store_changes();
   if (std::exchange(holdings.store_changes_seen, store_changes) != store_changes) holdings.upkeep.Poke();
   UpdateMetrics();
+  Declare();
 }
 
 void NodeAgent::UpdateMetrics() const {
@@ -155,9 +202,14 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
 }
 
 Status NodeAgent::Ready() const {
+  SHEAF_TRY(Belongs());
   if (holdings_ == nullptr) return Error(Code::kUnavailable, "loading the data folder");
   if (catalogs_.empty() || !gossip_.has_compared()) {
     return Error(Code::kUnavailable, "waiting for the catalog from a controller or a peer");
+  }
+  if (!gossip_.corroborated()) {
+    return Error(Code::kUnavailable, "no controller or peer can say whether version ",
+                 catalogs_.known().stamp.published, " is still the newest");
   }
   if (!holdings_->copies.Summarize().holds_current) {
     return Error(Code::kUnavailable, "fetching version ", catalogs_.known().stamp.published,
@@ -171,8 +223,10 @@ void NodeAgent::Handle(uint16_t type, const Bytes& request, const ReplyTask& rep
 }
 
 Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask& reply) {
+  if (catalogs_.foreign()) return Belongs();
   switch (type) {
     case kGetView: {
+      SHEAF_TRY(Belongs());
       SHEAF_ASSIGN(const auto message, DecodeRequest<GetViewRequest>(request));
       if (catalogs_.empty() || !gossip_.has_compared()) {
         return Error(Code::kUnavailable, context_.name(), " has not yet learned what is current");

@@ -9,6 +9,7 @@
 #include "shard/draft_inlets.h"
 #include "shard/gossip.h"
 #include "shard/read_path.h"
+#include "shard/witness.h"
 
 namespace sheaf {
 
@@ -34,8 +35,12 @@ class NodeAgent {
   // For Lane::kStore. The host may offer it a kWriteRows first, which saves two changes of thread.
   DraftInlets& inlets() { return inlets_; }
 
-  // Ok once the node has compared its catalog and holds all that the current version asks of it.
+  // Ok while a leader or a peer bears out the node's catalog, and it holds all that the current version asks
+  // of it. A node that is alone still serves, since it may be the last, but says that it is cut off.
   Status Ready() const;
+
+  // The process at this address would not connect, since it is of another cluster.
+  void OnOtherCluster(const std::string& address, const std::string& why) { link_.OnOtherCluster(address, why); }
 
   // The one that readers are shown.
   const Catalog& catalog() const { return catalogs_.shown(); }
@@ -46,7 +51,11 @@ class NodeAgent {
   void Load();
   void OnScrubbed(const ScrubProgress& step);
   void OnDamage(const Damage& damage);
+  void OnCatalogChanged();
   void Reconcile();
+  Status Belongs() const;
+  void Declare();
+  void KeepDeclaring();
   void UpdateMetrics() const;
   void Describe(Heartbeat& heartbeat) const;
   Status Dispatch(uint16_t type, const Bytes& request, const ReplyTask& reply);
@@ -55,6 +64,8 @@ class NodeAgent {
   NodeContext context_;
   Env& env_;
   CatalogKeeper catalogs_;
+  Witness witness_;
+  CatalogStamp joined_;  // the last catalog that the witness was told of
   ControllerLink link_;
   Gossip gossip_;
   ReadPath read_path_;

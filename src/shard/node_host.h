@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/codec.h"
+#include "model/identity.h"
 
 namespace sheaf {
 
@@ -48,6 +49,9 @@ class NodeHost {
 
   // A burst of heavy work is over, so its buffers should go back to the system.
   virtual void ReleaseSpareMemory() = 0;
+
+  // What the node's connections say of it from now on. `founding` is empty until it has a version.
+  virtual void Declare(const Uid& founding, Health health) = 0;
 
   virtual void Note(const std::string& text) = 0;
   virtual void Warn(const std::string& text) = 0;

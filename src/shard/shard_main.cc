@@ -52,7 +52,7 @@ NodeOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
 
 Status RunShard(const ConfigFile& file) {
   const NodeConfig node = NodeConfig::Read(file);
-  const ShardSettings settings{.node = ReadOptions(file, node),
+  ShardSettings settings{.node = ReadOptions(file, node),
                                .listen = node.listen,
                                .http_listen = node.http_listen,
                                .data_dir = node.data_dir,
@@ -61,6 +61,7 @@ Status RunShard(const ConfigFile& file) {
   if (node.controllers.empty()) file.Reject("controllers", "is required");
   SHEAF_TRY(file.Check());
   SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kShard, node.name));
+  settings.node.cluster_name = security.identity().cluster().name;
 
   PrepareServerProcess();
   SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, [] { kill(getpid(), SIGTERM); }));

@@ -51,8 +51,12 @@ Result<std::unique_ptr<ShardServer>> ShardServer::Start(const ShardSettings& set
 ShardServer::ShardServer(const ShardSettings& settings, const Security& security, std::unique_ptr<Env> env,
                          std::function<void()> on_halt)
     : env_(std::move(env)),
+      security_(security),
       agent_(*this, *env_, settings.node, RandomSeed()),
-      control_client_(agent_loop_, security),
+      control_client_(agent_loop_, security,
+          {.on_refusal = [this](const std::string& address, const Refusal& refusal) {
+            if (refusal.kind == Refusal::Kind::kAnotherCluster) agent_.OnOtherCluster(address, refusal.why);
+          }}),
       repair_client_(bulk_loop_, security),
       upload_client_(bulk_loop_, security),
       server_(std::make_unique<Server>(agent_loop_, security)),
@@ -111,6 +115,8 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kCompareCatalogs, kNodeRight, {});
   RouteToAgent(kFindCopy, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
+  // A writer may have connected before the first version, and names its draft anyway.
+  server_->AllowUnfounded({kGetView, kCompareCatalogs, kWriteRows, kFinishUpload, kWriterPing});
 }
 
 void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {
@@ -161,6 +167,11 @@ void ShardServer::ReleaseSpareMemory() {
     malloc_trim(0);
   };
   Run(Lane::kMemory, Bytes::EmptyPool, [this, trim] { Run(Lane::kStore, Bytes::EmptyPool, trim); });
+}
+
+void ShardServer::Declare(const Uid& founding, Health health) {
+  if (std::exchange(founding_, founding) != founding) security_.identity().SetFounding(founding);
+  security_.identity().SetHealth(health);
 }
 
 void ShardServer::Note(const std::string& text) { LogInfo(text); }

@@ -54,11 +54,14 @@ class ShardServer final : private NodeHost {
   void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
             ReplyTask done) override;
   void ReleaseSpareMemory() override;
+  void Declare(const Uid& founding, Health health) override;
   void Note(const std::string& text) override;
   void Warn(const std::string& text) override;
   void Halt(const Status& cause) override;
 
   std::unique_ptr<Env> env_;
+  const Security security_;
+  Uid founding_;  // the agent's thread only
   NodeAgent agent_;
 
   EventLoop agent_loop_{"agent"};

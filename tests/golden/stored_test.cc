@@ -16,8 +16,8 @@ using testing::IsEmpty;
 
 // The one place that names how a catalog of format 1 is read.
 Catalog ReadFormat1(std::string_view stored) {
-  Result<Catalog> catalog = Decode<Catalog>(AsBytes(stored));
-  SHEAF_CHECK(catalog.ok() && catalog->Validate().ok());
+  Result<Catalog> catalog = ReadCatalog(AsBytes(stored));
+  SHEAF_CHECK(catalog.ok());
   return *std::move(catalog);
 }
 

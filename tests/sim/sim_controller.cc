@@ -47,7 +47,7 @@ void SimController::TendLease() {
     return;
   }
   if (!ReachesEtcd()) return;
-  Result<CatalogStore> store = CatalogStore::Campaign(etcd_, name());
+  Result<CatalogStore> store = CatalogStore::Campaign(etcd_, name(), options_.cluster_name);
   if (!store.ok()) return;
   simulator_.Count("elections");
   options_.log("is elected");
@@ -68,18 +68,18 @@ void SimController::TickAfter(Duration delay) {
     tick_at_ = kNever;
     leader_->Tick(simulator_.now());
     TickAfter(leader_->busy() ? kBusyTickInterval : Leader::kTickInterval);
-    const std::shared_ptr<const Catalog> catalog = leader_->TakeWrite();
-    if (catalog == nullptr) return;
+    const std::optional<EtcdRecord> write = leader_->TakeWrite();
+    if (!write) return;
     const Duration most = simulator_.Chance(kSlowSaveChance) ? kSlowSaveTime : kUsualSaveTime;
-    simulator_.After(life_, simulator_.Between(0ms, most), [this, catalog, term = terms_] {
-      if (leader_ != nullptr && term == terms_) Save(*catalog);
+    simulator_.After(life_, simulator_.Between(0ms, most), [this, write, term = terms_] {
+      if (leader_ != nullptr && term == terms_) Save(*write);
     });
   });
 }
 
-void SimController::Save(const Catalog& catalog) {
+void SimController::Save(const EtcdRecord& record) {
   const Status status =
-      ReachesEtcd() ? store_->Save(catalog) : Status(Code::kUnavailable, "cut off from etcd");
+      ReachesEtcd() ? store_->Save(record) : Status(Code::kUnavailable, "cut off from etcd");
   if (!status.ok()) return StepDown(status);
   simulator_.After(life_, simulator_.Between(0ms, kUsualSaveTime), [this, term = terms_] {
     if (leader_ == nullptr || term != terms_) return;

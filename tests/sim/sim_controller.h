@@ -33,7 +33,7 @@ class SimController {
   bool ReachesEtcd() const;
   void TendLease();
   void TickAfter(Duration delay);
-  void Save(const Catalog& catalog);
+  void Save(const EtcdRecord& record);
   void StepDown(const Status& why);
   void Handle(uint16_t type, const Bytes& request, const ReplyTask& reply);
 

@@ -26,6 +26,7 @@ class SimNode final : private NodeHost {
 
   bool running() const { return agent_ != nullptr; }
   const NodeAgent& agent() const { return *agent_; }
+  Health health() const { return health_; }
   Life& life() { return *life_; }
   MemoryEnv& disk() { return disk_; }
 
@@ -54,6 +55,7 @@ class SimNode final : private NodeHost {
   void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
             ReplyTask done) override;
   void ReleaseSpareMemory() override {}
+  void Declare(const Uid&, Health health) override { health_ = health; }
   void Note(const std::string& text) override;
   void Warn(const std::string& text) override;
   void Halt(const Status& cause) override;
@@ -68,6 +70,7 @@ class SimNode final : private NodeHost {
   std::unique_ptr<NodeAgent> agent_;
   std::array<Time, 3> lane_free_at_{};
   CatalogStamp shown_;
+  Health health_ = Health::kCutOff;
   std::optional<bool> doom_;  // whether with a power cut
 };
 

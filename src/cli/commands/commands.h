@@ -14,6 +14,7 @@ void AddLookupCommand(Command& parent);
 void AddNodeCommands(Command& parent);
 void AddPlanCommand(Command& parent);
 void AddPublishCommand(Command& parent);
+void AddRecoverCommand(Command& parent);
 void AddRepublishCommands(Command& parent);
 void AddRoleCommands(Command& parent);
 void AddStatusCommands(Command& parent);

@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
   AddStatusCommands(root);
   AddExplainCommand(root);
   AddNodeCommands(root);
+  AddRecoverCommand(root);
   AddCertsCommand(root);
   AddRoleCommands(root);
   root.Version("sheaf " SHEAF_RELEASE);

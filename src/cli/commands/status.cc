@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
+#include "cli/commands/recover.h"
 #include "cli/commands/survey.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
@@ -107,17 +108,20 @@ Json Each(const std::vector<Item>& items, Json (*convert)(const Item&)) {
 Json StatusJson(const ClusterStatus& status) {
   std::vector<uint64_t> retained;
   for (const VersionStatus& version : status.versions) retained.push_back(version.manifest.number);
-  return Json::Object({{"version", status.version},
+  Json json = Json::Object({{"version", status.version},
                        {"under_replicated", status.under_replicated},
                        {"unavailable", status.unavailable},
                        {"shards", status.shards},
                        {"replicas", status.replicas},
                        {"leader", status.leader.empty() ? Json() : Json(status.leader)},
-                       {"retained", retained},
+{"cluster", ClusterId{status.cluster_name, status.cluster}.ToString()},
+{"retained", retained},
                        {"warnings", status.warnings},
                        {"drafts", Each(status.drafts, DraftJson)},
                        {"routers", Each(status.routers, RouterJson)},
                        {"nodes", Each(status.nodes, NodeJson)}});
+  AddRecoveryJson(status.recovery, json);
+  return json;
 }
 
 void PrintUnlessEmpty(const TextTable& table) {

@@ -13,7 +13,7 @@ TEST(CatalogStore, OnlyOneControllerLeadsAndADeposedOneCannotWrite) {
   EXPECT_THAT(CatalogStore::Campaign(etcd, "second"), FailsWith(Code::kConflict, "first leads"));
   etcd.AdvanceTime(kLeaderLease + 1s);
   ASSERT_TRUE(CatalogStore::Campaign(etcd, "second").ok());
-  EXPECT_EQ(first.Save(Catalog()).code(), Code::kConflict);
+  EXPECT_EQ(first.Save({}).code(), Code::kConflict);
   EXPECT_EQ(first.Renew().code(), Code::kNotLeader);
 }
 
@@ -27,7 +27,7 @@ TEST(CatalogStore, AStandbyEndsAnOverdueLeaseThatEtcdHasKept) {
   EXPECT_THAT(CatalogStore::Campaign(etcd, "second"), FailsWith(Code::kConflict, "first leads"));
   etcd.AdvanceTime(1s);
   ASSERT_TRUE(CatalogStore::Campaign(etcd, "second").ok());
-  EXPECT_EQ(first.Save(Catalog()).code(), Code::kConflict);
+  EXPECT_EQ(first.Save({}).code(), Code::kConflict);
 }
 
 TEST(Failover, ANewLeaderAtAnyStepFinishesTheCommitUnderTheSameNumber) {

@@ -1,0 +1,425 @@
+#include "control/proof.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "control/membership.h"
+#include "control/publication.h"
+#include "control/witnesses.h"
+
+namespace sheaf {
+namespace {
+
+// How long a live witness gets to sync, before it counts as awaited.
+constexpr Duration kSyncGrace = 2s;
+// Proof usually comes sooner, and makes a repair note needless.
+constexpr Duration kFirstNoteDelay = 1s;
+constexpr Duration kNoteInterval = 200ms;
+
+// The catalog less what no node needs to hear of at once: which parts the publishers have finished, and how
+// long a draft has been hopeless.
+Bytes EncodeNews(Catalog catalog) {
+  for (DraftRecord& draft : catalog.drafts) {
+    if (draft.kind == DraftKind::kPublish && draft.state == DraftState::kWriting) draft.parts.clear();
+    draft.hopeless_for = {};
+  }
+  return Encode(catalog);
+}
+
+bool SameBytes(const Bytes& a, const Bytes& b) { return AsText(a) == AsText(b); }
+
+// The stamp that says which cluster the node's disk belongs to.
+const CatalogStamp& Allegiance(const Heartbeat& heartbeat) {
+  const CatalogStamp& witnessed = heartbeat.witness.synced.stored;
+  return Supersedes(witnessed, heartbeat.known) ? witnessed : heartbeat.known;
+}
+
+Ballot HighestBallot(const Heartbeat& heartbeat) {
+  return std::max({heartbeat.witness.taken.promised, heartbeat.known.ballot(),
+                   Ballot{heartbeat.known.noted.epoch, 0}});
+}
+
+std::vector<std::string> SeatedNodes(const Catalog& catalog) {
+  std::vector<std::string> names;
+  for (const auto& seats : catalog.replicas) names.insert(names.end(), seats.begin(), seats.end());
+  std::erase(names, "");
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace
+
+Proof::Proof(Term& term, const EtcdRecord& found, Events events)
+    : term_(term), events_(std::move(events)), newest_(found.catalog), lacked_since_(term.now()) {
+  if (newest_) {
+    own_cluster_ = newest_->stamp.cluster;
+    PutInForce(newest_, Encode(*newest_));
+  }
+  StartOver(std::max(found.epoch, newest_ ? newest_->stamp.revision.epoch : 0));
+}
+
+void Proof::StartOver(uint64_t above_epoch) {
+  term_.ballot = {std::max(above_epoch, term_.ballot.epoch) + 1, term_.random.Next()};
+  ballot_at_ = term_.now();
+  pending_ = nullptr;
+  const bool had_saved = std::exchange(term_.saved, nullptr) != nullptr;
+  UpdateHeld();
+  if (had_saved) events_.started_over();
+}
+
+void Proof::SkipEpochs() { StartOver(term_.ballot.epoch + kSkippedAtLoss); }
+
+// With etcd lost, the nodes' disks may be of several clusters. Until one is proven, the leader tries the one
+// that most nodes have.
+bool Proof::Outranks(const CatalogStamp& other) const {
+  if (other.cluster.empty()) return false;
+  if (!newest_ || newest_->stamp.cluster.empty()) return true;
+  if (!SettledFounding().empty()) return false;
+  const auto rank = [&](const CatalogStamp& stamp) {
+    bool published = stamp.published > 0;
+    size_t nodes = 0;
+    const auto count = [&](const CatalogStamp& theirs) {
+      if (theirs.cluster != stamp.cluster) return;
+      published = published || theirs.published > 0;
+      ++nodes;
+    };
+    for (const auto& [name, node] : term_.fleet.nodes()) {
+      if (term_.fleet.IsUp(name)) count(Allegiance(*node.report));
+    }
+    for (const auto& [name, node] : outsiders_.nodes()) {
+      if (node.may_be_right) count(node.stamp);
+    }
+    return std::tuple(published, stamp.cluster == own_cluster_, nodes);
+  };
+  return rank(other) > rank(newest_->stamp);
+}
+
+Uid Proof::SettledFounding() const {
+  const CatalogHandle& shown = term_.in_force;
+  return shown && shown->stamp.cluster == own_cluster_ && shown->stamp.published > 0 ? own_cluster_ : Uid();
+}
+
+bool Proof::IsAhead(const CatalogStamp& stamp) const {
+  if (stamp.cluster.empty()) return false;
+  return newest_ && stamp.cluster == newest_->stamp.cluster ? IsNewer(stamp, newest_->stamp) : Outranks(stamp);
+}
+
+// Whether a node's catalog in force is a better one to hand out, while the leader has made none.
+bool Proof::HasNews(const CatalogStamp& known) const {
+  if (term_.saved || !newest_ || known.cluster.empty() || !newest_->Follows(known)) return false;
+  return !term_.in_force || Supersedes(known, term_.in_force->stamp);
+}
+
+bool Proof::AwaitsCatalog() const {
+  return std::ranges::any_of(term_.fleet.nodes(), [&](const auto& node) {
+    const Heartbeat* report = term_.fleet.LiveReport(node.first);
+    return report != nullptr && (IsAhead(report->known) || IsAhead(report->witness.synced.stored));
+  });
+}
+
+void Proof::Offer(Catalog catalog, bool in_force) {
+  const auto offered = std::make_shared<const Catalog>(std::move(catalog));
+  const CatalogStamp& stamp = offered->stamp;
+  if (IsAhead(stamp)) {
+    term_.Log("a shard node has a newer catalog, at version ", stamp.published);
+    // Promises to this ballot still hold, unless it has been used for a save.
+    if (term_.saved || pending_ || stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
+    newest_ = offered;
+    if (term_.in_force && !newest_->Follows(term_.in_force->stamp)) PutInForce(nullptr, {});
+    term_.fleet.ForgetIf([this](const Heartbeat& report) { return !Judge(report).ok(); });
+  }
+  if (in_force && HasNews(stamp)) PutInForce(offered, Encode(*offered));
+}
+
+void Proof::PutInForce(CatalogHandle catalog, Bytes encoded) {
+  term_.in_force = std::move(catalog);
+  in_force_bytes_ = std::move(encoded);
+}
+
+Status Proof::Judge(const Heartbeat& heartbeat) const {
+  if (!newest_) return {};
+  const std::string& name = heartbeat.node.info.name;
+  const CatalogStamp& theirs = Allegiance(heartbeat);
+  if (theirs.cluster != newest_->stamp.cluster) {
+    if (theirs.published == 0 || Outranks(theirs)) return {};
+    return Error(kOtherCluster, name, " has the disk of cluster ",
+                 ClusterId{heartbeat.cluster_name, theirs.cluster}.ToString(), ", and this is ",
+                 newest_->cluster().ToString());
+  }
+  if (IsNewer(theirs, newest_->stamp) || !IsOtherHistory(*newest_, heartbeat.known, name)) return {};
+  return Error(kOtherHistory, name, " is at version ", heartbeat.known.published, " of another history, ",
+               HistoryId(heartbeat.known.ballot()));
+}
+
+Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
+  const std::string& name = heartbeat.node.info.name;
+  const ClusterId theirs{heartbeat.cluster_name, Allegiance(heartbeat).cluster};
+  const ClusterId configured{term_.options.cluster_name, {}};
+  const bool may_be_right = !theirs.Contradicts(configured);
+  Status refusal;
+  if (may_be_right) {
+    for (const auto& [catalog, in_force] :
+         {std::pair(&heartbeat.witnessed, false), std::pair(&heartbeat.catalog, true)}) {
+      if (!catalog->has_value()) continue;
+      SHEAF_TRY((*catalog)->Validate());
+      Offer(*std::exchange(*catalog, std::nullopt), in_force);
+    }
+    refusal = Judge(heartbeat);
+  } else {
+    refusal = Error(kOtherCluster, name, " has the disk of cluster ", theirs.ToString(), ", and this is ",
+                    configured.ToString());
+  }
+  if (refusal.ok()) {
+    outsiders_.Remove(name);
+    if (HighestBallot(heartbeat) > term_.ballot) StartOver(HighestBallot(heartbeat).epoch);
+    return {};
+  }
+  const auto is_same_process = [&](const Heartbeat& report) { return report.incarnation == heartbeat.incarnation; };
+  term_.fleet.ForgetIf(is_same_process);
+  const CatalogStamp& stamp = refusal.code() == kOtherHistory ? heartbeat.known : Allegiance(heartbeat);
+  if (outsiders_.Note(name, {stamp, refusal, may_be_right, term_.now()})) term_.Log(refusal.message());
+  // While the leader is only trying a cluster, its word should not take a node out of service.
+  if (!may_be_right || refusal.code() == kOtherHistory || !SettledFounding().empty()) reply.refusal = refusal;
+  return refusal;
+}
+
+bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
+  const WitnessReport& witness = report.witness;
+  reply.send_catalog = IsAhead(report.known) || HasNews(report.known);
+  reply.send_witnessed = IsAhead(witness.synced.stored);
+  reply.vouches = Vouches();
+  if (epoch_in_etcd_ == term_.ballot.epoch && witness.taken.promised < term_.ballot) reply.promise = term_.ballot;
+  if (pending_ && witness.taken.stored != pending_->stamp &&
+      pending_->HasWitness({report.node.info.name, witness.taken.disk})) {
+    reply.to_witness = pending_bytes_;
+  }
+  return reply.send_catalog || reply.send_witnessed || reply.promise || !reply.to_witness.empty();
+}
+
+bool Proof::HasPromised(const WitnessId& witness) const {
+  if (!IsLiveWitness(term_, *newest_, witness)) return false;
+  const Heartbeat& report = *term_.fleet.LiveReport(witness.name);
+  return report.witness.synced.promised == term_.ballot && Judge(report).ok();
+}
+
+bool Proof::HasStored(const WitnessId& witness) const {
+  if (!term_.fleet.WasHeard(witness.name)) return false;
+  const WitnessState& record = term_.fleet.nodes().at(witness.name).report->witness.synced;
+  return record.disk == witness.disk && record.stored == pending_->stamp;
+}
+
+bool Proof::HaveLiveNodesPromised() const {
+  return std::ranges::all_of(term_.fleet.nodes(), [&](const auto& node) {
+    const Heartbeat* report = term_.fleet.LiveReport(node.first);
+    return report == nullptr || report->witness.failing || report->witness.synced.promised == term_.ballot;
+  });
+}
+
+std::vector<std::string> Proof::Awaited() const {
+  if (held_ || !newest_) return {};
+  if (newest_->stamp.unwitnessed && !newest_->stamp.cluster.empty()) {
+    std::vector<std::string> names = SeatedNodes(*newest_);
+    std::erase_if(names, [&](const std::string& name) {
+      const WitnessState* record = LiveWitness(term_, *newest_, name);
+      return record != nullptr && HasPromised({name, record->disk});
+    });
+    return names;
+  }
+  return NameWitnesses(*newest_, [&](const WitnessId& witness) {
+    return pending_ ? !HasStored(witness) : !HasPromised(witness);
+  });
+}
+
+void Proof::Tick() {
+  outsiders_.Advance(term_.now());
+  if (!term_.saved && !pending_) SeekProof();
+  UpdateHeld();
+  if (LackedFor() >= kFirstNoteDelay && term_.now() >= next_note_at_) NoteRepairs();
+}
+
+void Proof::UpdateHeld() {
+  const auto is_live = [&](const WitnessId& witness) { return IsLiveWitness(term_, *term_.saved, witness); };
+  const bool is_stuck = pending_ && term_.now() - pending_since_ > kSyncGrace &&
+                        !HasMajority(*pending_, std::bind_front(&Proof::HasStored, this));
+  const bool held = term_.saved && !is_stuck && HasMajority(*term_.saved, is_live);
+  if (std::exchange(held_, held) && !held) lacked_since_ = term_.now();
+}
+
+void Proof::SeekProof() {
+  if (epoch_in_etcd_ != term_.ballot.epoch || AwaitsCatalog()) return;
+  const bool upgrades = newest_ && newest_->stamp.unwitnessed && !newest_->stamp.cluster.empty();
+  const bool proven = upgrades ? Awaited().empty()
+                               : !newest_ || HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this));
+  if (!proven) {
+    const auto is_lost = [&](const std::string& name) { return Lists(*accepted_loss_, name); };
+    if (!accepted_loss_ || !std::ranges::all_of(Awaited(), is_lost)) return;
+    if (!HaveLiveNodesPromised() && term_.now() - ballot_at_ < kSyncGrace) return;
+  }
+
+  // The found catalog may be a save that never came into force, so it is saved as it is before any edit. A
+  // repair note on it only added addresses and holders, and stays.
+  const bool is_noted = newest_ && term_.in_force && !IsNewer(newest_->stamp, term_.in_force->stamp);
+  Catalog catalog = is_noted ? *term_.in_force : newest_ ? *newest_ : Catalog();
+  const CatalogStamp found = catalog.stamp;
+  catalog.lineage.Succeed(found);
+  catalog.stamp.revision = {term_.ballot.epoch, found.revision.sequence};
+  catalog.stamp.term = term_.ballot.term;
+  catalog.stamp.noted = {};
+  catalog.stamp.unwitnessed = false;
+  if (catalog.cluster_name.empty()) catalog.cluster_name = term_.options.cluster_name;
+  if (!proven) {
+    GoOnAfterLoss(catalog, found);
+    if (catalog.witnesses.empty()) return;
+  } else if (upgrades) {
+    Upgrade(catalog, found);
+  }
+  accepted_loss_.reset();
+  term_.Log("leading in epoch ", term_.ballot.epoch, ", at version ", catalog.stamp.published);
+  if (catalog.stamp.cluster.empty()) DealAllSeats(term_, catalog);
+  AdvanceSequence(catalog);
+  Send(std::move(catalog));
+}
+
+void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
+  RegisterNodes(term_, catalog);
+  catalog.witnesses.clear();
+  catalog.incoming.clear();
+  catalog.witnesses = ChooseWitnesses(term_, catalog);
+  if (catalog.witnesses.empty()) return;
+  const Status doubt(Code::kUnknownOutcome,
+                     "an administrator accepted the loss of nodes that may have published this draft, and the "
+                     "cluster goes on without it");
+  while (!catalog.drafts.empty()) AbortDraft(term_, catalog, catalog.drafts.front(), doubt);
+  catalog.lineage.branches.push_back(
+      {found, term_.ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
+  catalog.next_number += kSkippedAtLoss;
+  catalog.next_serial += kSkippedAtLoss;
+  term_.Log("going on without ", JoinNames(Awaited()), "; the next version is ", catalog.next_number);
+}
+
+void Proof::Upgrade(Catalog& catalog, const CatalogStamp& found) {
+  // All of them at first, so that two leaders that both upgrade cannot choose separate majorities.
+  for (const std::string& name : SeatedNodes(catalog))
+    catalog.witnesses.push_back({name, LiveWitness(term_, catalog, name)->disk});
+  for (const DraftRecord& draft : std::vector(catalog.drafts)) {
+    if (draft.proposed_in != 0) continue;
+    AbortDraft(term_, catalog, draft, {Code::kCancelled, "the cluster was upgraded while the draft was open"});
+  }
+  catalog.lineage.branches.push_back({found, term_.ballot, catalog.next_serial, catalog.next_serial});
+  term_.Log("converting the catalog to format ", kCatalogFormat);
+}
+
+// Past any repair note too, so that readers take the next view.
+void Proof::AdvanceSequence(Catalog& catalog) const {
+  uint64_t& sequence = catalog.stamp.revision.sequence;
+  sequence = std::max({sequence, noted_sequence_, term_.in_force ? term_.in_force->stamp.noted.sequence : 0}) + 1;
+}
+
+bool Proof::Save() {
+  Catalog& catalog = term_.catalog;
+  if (!catalog.stamp.cluster.empty() && catalog.witnesses.empty()) {
+    if (HaveLiveNodesPromised() || term_.now() - ballot_at_ > kSyncGrace)
+      catalog.witnesses = ChooseWitnesses(term_, catalog);
+    if (catalog.witnesses.empty()) return false;
+    catalog.lineage.branches = {{.parent = term_.saved->stamp, .ballot = term_.ballot}};
+  }
+  // Only a newer catalog takes a repair note's place.
+  const bool is_noted = noted_sequence_ >= catalog.stamp.revision.sequence;
+  if (!is_noted && SameBytes(Encode(catalog), saved_bytes_)) return true;
+  if (is_noted || !SameBytes(EncodeNews(catalog), EncodeNews(*term_.saved))) AdvanceSequence(catalog);
+  Send(catalog);
+  return true;
+}
+
+void Proof::Send(Catalog catalog) {
+  SHEAF_CHECK(catalog.Validate().ok());
+  newest_ = pending_ = std::make_shared<const Catalog>(std::move(catalog));
+  pending_bytes_ = Encode(*pending_);
+  pending_since_ = term_.now();
+}
+
+std::optional<EtcdRecord> Proof::TakeWrite() {
+  if (writing_) return std::nullopt;
+  if (epoch_in_etcd_ != term_.ballot.epoch) {
+    writing_ = {term_.ballot.epoch, nullptr};
+  } else if (pending_ && HasMajority(*pending_, std::bind_front(&Proof::HasStored, this))) {
+    writing_ = {term_.ballot.epoch, pending_};
+  }
+  return writing_;
+}
+
+void Proof::OnWritten() {
+  const EtcdRecord written = *std::exchange(writing_, std::nullopt);
+  epoch_in_etcd_ = written.epoch;
+  if (written.catalog == nullptr || written.catalog != pending_) return;
+  if (!term_.saved) term_.catalog = *pending_;
+  term_.saved = std::exchange(pending_, nullptr);
+  saved_bytes_ = pending_bytes_;
+  own_cluster_ = term_.saved->stamp.cluster;
+  PutInForce(term_.saved, saved_bytes_);
+  UpdateHeld();
+  events_.saved();
+}
+
+// The note leaves the catalog's place in history as it was, so a stale catalog cannot come to look newest.
+void Proof::NoteRepairs() {
+  next_note_at_ = term_.now() + kNoteInterval;
+  if (!term_.in_force || term_.in_force->stamp.cluster.empty() || epoch_in_etcd_ != term_.ballot.epoch) return;
+  Catalog noted = *term_.in_force;
+  AddRepairs(term_, noted);
+  if (SameBytes(Encode(noted), in_force_bytes_)) return;
+  noted_sequence_ = std::max({noted_sequence_, noted.stamp.noted.sequence, newest_->stamp.revision.sequence}) + 1;
+  noted.stamp.noted = {term_.ballot.epoch, noted_sequence_};
+  SHEAF_CHECK(noted.Validate().ok());
+  Bytes encoded = Encode(noted);
+  PutInForce(std::make_shared<const Catalog>(std::move(noted)), std::move(encoded));
+}
+
+Status Proof::AcceptLoss(const std::vector<std::string>& lost) {
+  if (held_) return {};
+  const Status in_progress(Code::kNotLeader, "the leader is asking the live shard nodes what they know");
+  if (LackedFor() < kSyncGrace || term_.now() - ballot_at_ < kSyncGrace) return in_progress;
+  std::vector<std::string> unnamed = Awaited();
+  if (unnamed.empty()) return in_progress;
+  std::erase_if(unnamed, [&](const std::string& name) { return Lists(lost, name); });
+  if (!unnamed.empty()) {
+    return Error(Code::kInvalidArgument, "the cluster also awaits ", JoinNames(unnamed),
+                 ": name every node whose loss you accept");
+  }
+  if (!accepted_loss_) SkipEpochs();
+  accepted_loss_ = lost;
+  return in_progress;
+}
+
+Status Proof::DiscardHistory(const std::string& id) {
+  std::map<std::string, Ballot>& discarded = term_.catalog.discarded_histories;
+  for (const auto& [name, node] : outsiders_.nodes()) {
+    if (node.refusal.code() == kOtherHistory && HistoryId(node.stamp.ballot()) == id)
+      discarded[name] = node.stamp.ballot();
+  }
+  if (std::ranges::any_of(discarded, [&](const auto& node) { return HistoryId(node.second) == id; })) return {};
+  return Error(Code::kNotFound, "no running node has another history named ", id);
+}
+
+RecoveryStatus Proof::Describe() const {
+  RecoveryStatus status{.awaited = Awaited()};
+  if (newest_) {
+    status.witnesses = NameWitnesses(*newest_, [](const WitnessId&) { return true; });
+    status.next_version = newest_->next_number;
+  }
+  outsiders_.Describe(status);
+  // It has been given a sound disk since, or is a namesake of a sound one.
+  std::erase_if(status.foreign, [&](const ForeignNode& node) {
+    return !outsiders_.nodes().contains(node.name) && (term_.fleet.IsUp(node.name) || term_.fleet.IsRouterUp(node.name));
+  });
+  return status;
+}
+
+std::string DescribeAwaited(const std::vector<std::string>& awaited) {
+  if (awaited.empty()) return "the leading controller is waiting to hear from the shard nodes";
+  return Cat("nothing can change until more of these witnesses return with their disks: ", JoinNames(awaited),
+             " (if they are gone for good, see sheaf recover)");
+}
+
+}  // namespace sheaf

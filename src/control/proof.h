@@ -1,0 +1,127 @@
+// How a leader comes to know that its catalog is the newest, and keeps it so, whatever has happened to etcd.
+// It is Paxos on the whole catalog, with some shard nodes, the witnesses, as acceptors.
+//
+//   ballot to etcd ──► promises ──► save what was found ──► save edits, one at a time
+//         ▲                │                 │                        │
+//         └────────────────┴─────────────────┴────────────────────────┘  on meeting a higher ballot
+//
+// A save goes to a majority of its witnesses and then to etcd. Only then is it in force. So a majority that
+// has promised, and knows of nothing newer, proves that nothing newer is in force or ever will be.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/catalog_store.h"
+#include "control/outsiders.h"
+#include "control/term.h"
+
+namespace sheaf {
+
+// It keeps term.ballot, term.saved and term.in_force.
+class Proof {
+ public:
+  struct Events {
+    std::function<void()> saved;        // term.saved has changed
+    std::function<void()> started_over;  // term.saved is null again, and edits of term.catalog are lost
+  };
+
+  Proof(Term& term, const EtcdRecord& found, Events events);
+
+  // Takes any catalogs out of the heartbeat. Fails with kOtherCluster or kOtherHistory if the node must stay
+  // out of the fleet; `reply` may then still ask for its catalog.
+  Status Admit(Heartbeat& heartbeat, HeartbeatReply& reply);
+  // What a node of the fleet must do, given its newest report. Returns whether it must do anything.
+  bool Instruct(const Heartbeat& report, HeartbeatReply& reply) const;
+
+  void Tick();
+
+  // Whether term.catalog may be edited: term.saved is proven, and its witnesses are answering.
+  bool held() const { return held_; }
+  // How long it has not been.
+  Duration LackedFor() const { return held_ ? Duration() : term_.now() - lacked_since_; }
+  // Whether a node is about to send a catalog that is newer than the leader's.
+  bool AwaitsCatalog() const;
+  // Whether etcd or the witnesses stand behind term.in_force, which otherwise has only some node's word.
+  bool Vouches() const { return term_.saved || (newest_ && newest_->stamp.cluster == own_cluster_); }
+  // The founding of the cluster, once no node's word can change it.
+  Uid SettledFounding() const;
+
+  // Begins to save term.catalog, unless it is as saved. Only while held() and not saving(). Returns false,
+  // for the moment, if it founds the cluster and the first witnesses are not ready.
+  bool Save();
+  bool saving() const { return pending_ != nullptr; }
+
+  // As in Leader.
+  std::optional<EtcdRecord> TakeWrite();
+  void OnWritten();
+
+  // term.in_force, encoded.
+  const Bytes& in_force_bytes() const { return in_force_bytes_; }
+
+  // Goes on from the newest catalog that live nodes have. kNotLeader means to ask again.
+  Status AcceptLoss(const std::vector<std::string>& lost);
+  // Starts over with an epoch above any that a lost history can have reached.
+  void SkipEpochs();
+  // Edits term.catalog, so that the nodes of that history give it up.
+  Status DiscardHistory(const std::string& id);
+
+  // The nodes whose absence keeps it from being held.
+  std::vector<std::string> Awaited() const;
+  RecoveryStatus Describe() const;
+  Outsiders& outsiders() { return outsiders_; }
+
+ private:
+  using CatalogHandle = std::shared_ptr<const Catalog>;
+
+  void StartOver(uint64_t above_epoch);
+  void Offer(Catalog catalog, bool in_force);
+  void PutInForce(CatalogHandle catalog, Bytes encoded);
+  bool IsAhead(const CatalogStamp& stamp) const;
+  bool HasNews(const CatalogStamp& known) const;
+  bool Outranks(const CatalogStamp& other) const;
+  Status Judge(const Heartbeat& heartbeat) const;
+
+  bool HasPromised(const WitnessId& witness) const;
+  bool HasStored(const WitnessId& witness) const;
+  bool HaveLiveNodesPromised() const;
+  void SeekProof();
+  void GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found);
+  void Upgrade(Catalog& catalog, const CatalogStamp& found);
+  void AdvanceSequence(Catalog& catalog) const;
+  void Send(Catalog catalog);
+  void UpdateHeld();
+  void NoteRepairs();
+
+  Term& term_;
+  const Events events_;
+  Outsiders outsiders_;
+
+  // The newest catalog found or made, in force or not. Null if there is none.
+  CatalogHandle newest_;
+  Uid own_cluster_;  // the one that etcd names, or that has been proven
+
+  uint64_t epoch_in_etcd_ = 0;
+  Time ballot_at_;
+  std::optional<std::vector<std::string>> accepted_loss_;  // until the next save
+
+  CatalogHandle pending_;  // on its way to the witnesses, or to etcd
+  Bytes pending_bytes_;
+  Time pending_since_;
+  std::optional<EtcdRecord> writing_;  // taken, and not yet written
+  Bytes saved_bytes_;
+  Bytes in_force_bytes_;
+
+  bool held_ = false;
+  Time lacked_since_;
+  Time next_note_at_;
+  uint64_t noted_sequence_ = 0;  // of the last repair note
+};
+
+// In words, for refusals and warnings.
+std::string DescribeAwaited(const std::vector<std::string>& awaited);
+
+}  // namespace sheaf

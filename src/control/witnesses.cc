@@ -1,0 +1,154 @@
+#include "control/witnesses.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostWitnesses = 9;
+constexpr size_t kFewestZonesToOutlastOne = 3;
+
+struct Candidate {
+  WitnessId id;
+  std::string zone;
+  bool spare = false;
+};
+
+bool IsMajority(const std::vector<WitnessId>& group, const WitnessFilter& passes) {
+  return group.empty() || 2 * std::ranges::count_if(group, passes) > std::ssize(group);
+}
+
+bool MayStay(const Catalog& catalog, const std::string& name) {
+  const auto member = catalog.members.find(name);
+  return member != catalog.members.end() && !member->second.draining;
+}
+
+// A node that has promised this leader, or a witness that has not been silent for long.
+std::optional<WitnessId> Usable(const Term& term, const Catalog& catalog, const std::string& name) {
+  if (!MayStay(catalog, name)) return std::nullopt;
+  const auto present = std::ranges::find(catalog.witnesses, name, &WitnessId::name);
+  const bool is_witness = present != catalog.witnesses.end();
+  if (const WitnessState* record = LiveWitness(term, catalog, name)) {
+    if (record->promised == term.ballot || (is_witness && present->disk == record->disk))
+      return WitnessId{name, record->disk};
+  } else if (is_witness && !term.fleet.IsUp(name) &&
+             term.fleet.SilentFor(name) <= term.options.replace_after) {
+    return *present;
+  }
+  return std::nullopt;
+}
+
+// Best first: whole shards, other replicas, spares.
+std::vector<Candidate> ListCandidates(const Term& term, const Catalog& catalog) {
+  const auto add = [&](const std::string& name, bool spare, std::vector<Candidate>& list) {
+    if (auto id = Usable(term, catalog, name))
+      list.push_back({*std::move(id), catalog.members.at(name).node.info.zone, spare});
+  };
+  std::vector<Candidate> best;
+  std::vector<Candidate> rest;
+  std::set<std::string_view> seated;
+  for (const auto& names : catalog.replicas) {
+    std::vector<Candidate> shard;
+    for (const std::string& name : names) add(name, false, shard);
+    seated.insert(names.begin(), names.end());
+    std::ranges::move(shard, std::back_inserter(shard.size() == names.size() ? best : rest));
+  }
+  for (const auto& [name, member] : catalog.members) {
+    if (!seated.contains(name)) add(name, true, rest);
+  }
+  std::ranges::move(rest, std::back_inserter(best));
+  return best;
+}
+
+// Up to `count` of them.
+std::vector<WitnessId> Pick(const std::vector<Candidate>& candidates, size_t count, size_t most_in_zone,
+                            size_t most_spares) {
+  std::vector<WitnessId> picked;
+  std::map<std::string_view, size_t> in_zone;
+  size_t spares = 0;
+  for (const Candidate& candidate : candidates) {
+    if (picked.size() == count) break;
+    if (in_zone[candidate.zone] == most_in_zone || (candidate.spare && spares == most_spares)) continue;
+    ++in_zone[candidate.zone];
+    spares += candidate.spare ? 1 : 0;
+    picked.push_back(candidate.id);
+  }
+  return picked;
+}
+
+std::vector<WitnessId> PickBest(const Catalog& catalog, const std::vector<Candidate>& candidates) {
+  size_t fewest = std::ranges::count_if(catalog.witnesses,
+                                        [&](const WitnessId& id) { return MayStay(catalog, id.name); });
+  fewest = std::min(fewest > 2 && fewest % 2 == 0 ? fewest - 1 : fewest, kMostWitnesses);
+
+  std::set<std::string_view> zones;
+  for (const auto& [name, member] : catalog.members) zones.insert(member.node.info.zone);
+  for (const bool by_zone : {zones.size() >= kFewestZonesToOutlastOne, false}) {
+    for (size_t count = kMostWitnesses; count >= std::max<size_t>(fewest, 3); count -= 2) {
+      std::vector<WitnessId> picked = Pick(candidates, count, by_zone ? count / 2 : count, count / 2);
+      if (picked.size() == count) return picked;
+    }
+  }
+  const auto seated = static_cast<size_t>(std::ranges::count(candidates, false, &Candidate::spare));
+  const size_t count = std::max(fewest, std::clamp<size_t>(seated, 1, 2));
+  std::vector<WitnessId> picked = Pick(candidates, count, count, count);
+  for (const WitnessId& silent : catalog.witnesses) {
+    const bool is_picked = std::ranges::find(picked, silent.name, &WitnessId::name) != picked.end();
+    if (picked.size() < count && !is_picked && MayStay(catalog, silent.name)) picked.push_back(silent);
+  }
+  return picked;
+}
+
+}  // namespace
+
+bool HasMajority(const Catalog& catalog, const WitnessFilter& passes) {
+  return IsMajority(catalog.witnesses, passes) && IsMajority(catalog.incoming, passes);
+}
+
+std::vector<std::string> NameWitnesses(const Catalog& catalog, const WitnessFilter& passes) {
+  std::set<std::string> names;
+  for (const auto* group : {&catalog.witnesses, &catalog.incoming}) {
+    for (const WitnessId& witness : *group) {
+      if (passes(witness)) names.insert(witness.name);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+const WitnessState* LiveWitness(const Term& term, const Catalog& catalog, const std::string& name) {
+  const Heartbeat* report = term.fleet.LiveReport(name);
+  if (report == nullptr || report->witness.failing) return nullptr;
+  const WitnessState& record = report->witness.synced;
+  const bool is_ours = record.stored.cluster.empty() || record.stored.cluster == catalog.stamp.cluster;
+  return is_ours && !record.disk.empty() ? &record : nullptr;
+}
+
+bool IsLiveWitness(const Term& term, const Catalog& catalog, const WitnessId& witness) {
+  const WitnessState* record = LiveWitness(term, catalog, witness.name);
+  return record != nullptr && record->disk == witness.disk;
+}
+
+std::vector<WitnessId> ChooseWitnesses(const Term& term, const Catalog& catalog) {
+  std::vector<WitnessId> chosen = PickBest(catalog, ListCandidates(term, catalog));
+  std::ranges::sort(chosen);
+  return chosen;
+}
+
+// Two saves, so that no majority of the old witnesses can act without one of the new.
+void MaintainWitnesses(Term& term) {
+  Catalog& catalog = term.catalog;
+  if (catalog.witnesses.empty()) return;
+  if (!catalog.incoming.empty()) {
+    catalog.witnesses = std::exchange(catalog.incoming, {});
+    term.Log("the witnesses are ", JoinNames(NameWitnesses(catalog, [](const WitnessId&) { return true; })));
+    return;
+  }
+  std::vector<WitnessId> chosen = ChooseWitnesses(term, catalog);
+  const auto is_live = [&](const WitnessId& witness) { return IsLiveWitness(term, catalog, witness); };
+  if (chosen != catalog.witnesses && IsMajority(chosen, is_live)) catalog.incoming = std::move(chosen);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,75 @@
+#include "protocol/lineage.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace sheaf {
+namespace {
+
+// The mark is in these bits of an identity's high half. The other 40 are random.
+constexpr uint64_t kMarkMask = (uint64_t{1} << 24) - 1;
+
+auto PlaceOf(const CatalogStamp& stamp) {
+  // Format 1 could give a later leader a lower epoch, so its catalogs go by their versions first.
+  const auto versions = stamp.unwitnessed ? std::pair(stamp.published, stamp.proposed) : std::pair(0UL, 0UL);
+  return std::tuple(!stamp.unwitnessed, versions, stamp.ballot(), stamp.revision.sequence);
+}
+
+Uid Marked(const std::vector<Lineage::Branch>& branches, Uid identity) {
+  const auto made_it = [&](const Lineage::Branch& branch) { return branch.first_serial <= SerialOf(identity); };
+  const auto branch = std::find_if(branches.rbegin(), branches.rend(), made_it);
+  if (branch == branches.rend()) return identity;
+  const uint64_t chance = identity.high & ~kMarkMask;
+  identity.high = chance | (Mix(chance ^ branch->ballot.term) & kMarkMask);
+  return identity;
+}
+
+}  // namespace
+
+bool IsNewer(const CatalogStamp& a, const CatalogStamp& b) { return PlaceOf(a) > PlaceOf(b); }
+
+bool AreRivals(const CatalogStamp& a, const CatalogStamp& b) {
+  return a.cluster != b.cluster && a.published > 0 && b.published > 0;
+}
+
+bool Supersedes(const CatalogStamp& offered, const CatalogStamp& held) {
+  if (offered.cluster != held.cluster) {
+    if (offered.cluster.empty() || held.published > 0) return false;
+    if (held.cluster.empty() || offered.published > 0) return true;
+  }
+  return std::pair(PlaceOf(offered), offered.noted) > std::pair(PlaceOf(held), held.noted);
+}
+
+void Lineage::Succeed(const CatalogStamp& last) {
+  if (last.cluster.empty() || last.unwitnessed) return;
+  if (leaders.size() == kMostLeaders) leaders.erase(leaders.begin());
+  leaders.push_back(last);
+}
+
+bool Lineage::Includes(const CatalogStamp& own, const CatalogStamp& earlier) const {
+  if (earlier.cluster != own.cluster || IsNewer(earlier, own)) return false;
+  if (earlier.unwitnessed) {
+    // Format 1 kept no lineage. The versions are all that can be compared.
+    return earlier.published <= (branches.empty() ? own : branches.front().parent).published;
+  }
+  if (earlier.ballot() == own.ballot()) return true;
+  for (const Branch& branch : branches) {
+    if (IsNewer(earlier, branch.parent) && earlier.ballot() < branch.ballot) return false;
+  }
+  const auto leader = std::ranges::find(leaders, earlier.ballot(), &CatalogStamp::ballot);
+  if (leader != leaders.end()) return !IsNewer(earlier, *leader);
+  return leaders.empty() || IsNewer(leaders.front(), earlier);
+}
+
+Uid Lineage::NewIdentity(uint64_t serial, Random& random) const {
+  return Marked(branches, {random.Next(), serial});
+}
+
+bool Lineage::Made(const Uid& identity) const {
+  const auto skips_it = [serial = SerialOf(identity)](const Branch& branch) {
+    return branch.first_skipped <= serial && serial < branch.first_serial;
+  };
+  return Marked(branches, identity) == identity && std::ranges::none_of(branches, skips_it);
+}
+
+}  // namespace sheaf

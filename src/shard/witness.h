@@ -1,0 +1,61 @@
+// A node's part in proving that a catalog is the newest (control/proof.h).
+#pragma once
+
+#include <functional>
+
+#include "protocol/node_messages.h"
+#include "shard/node_context.h"
+#include "store/env.h"
+
+namespace sheaf {
+
+// Keeps the witness record: the disk's identity, the highest ballot promised, and the last catalog stored for
+// a leader. That catalog may never come into force, so the node does not act on it.
+//
+// The leader counts only what is synced. A record that is missing or damaged is begun again under a new disk
+// identity, so that a node which has forgotten cannot speak for one that knew.
+class Witness {
+ public:
+  static constexpr const char* kFileName = "witness";
+  // Given up when the disk is full, so that the record can take the save that frees the disk.
+  static constexpr const char* kRoomFileName = "witness-room";
+
+  struct Record {
+    WitnessState state;
+    Bytes catalog;  // of state.stored, encoded
+    SHEAF_FIELDS(state, catalog)
+  };
+
+  // `on_change` is called after report() has changed by itself.
+  Witness(NodeContext& context, Env& env, std::function<void()> on_change);
+
+  // Reads the file, on the calling thread. Fails if it cannot be read.
+  Status Load();
+
+  // As in WitnessState.
+  bool Promise(Ballot ballot);
+  bool Store(const Bytes& encoded, const CatalogStamp& in_force);
+
+  // The node has taken a catalog of this cluster. A record for any other is forgotten.
+  void Join(const Uid& cluster);
+
+  WitnessReport report() const { return {synced_.state, taken_.state, failing_}; }
+  const Bytes& synced_catalog() const { return synced_.catalog; }
+
+ private:
+  void BeginAgain();
+  void Write();
+  void OnWritten(const Record& record, const Status& status);
+
+  NodeContext& context_;
+  Env& env_;
+  std::function<void()> on_change_;
+
+  Record taken_;
+  Record synced_;
+  bool writing_ = false;
+  bool failing_ = false;
+  uint64_t room_bytes_ = 0;  // the catalog lane's own
+};
+
+}  // namespace sheaf
