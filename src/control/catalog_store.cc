@@ -18,7 +18,8 @@ Status StatusOfCommit(const KvCommit& commit, std::string_view conflict) {
 
 }  // namespace
 
-Result<CatalogStore> CatalogStore::Campaign(KvStore& kv, const std::string& controller, const std::string& cluster_name) {
+Result<CatalogStore> CatalogStore::Campaign(KvStore& kv, const std::string& controller,
+                                            const std::string& cluster_name) {
   SHEAF_ASSIGN(const std::optional<KvEntry> leader, kv.Get(kLeaderKey));
   if (leader) {
     SHEAF_ASSIGN(const bool overdue, kv.IsLeaseOverdue(leader->lease));

@@ -13,7 +13,7 @@ inline constexpr std::chrono::seconds kLeaderLease{2};
 
 // What etcd holds, or a write to it.
 struct EtcdRecord {
-  uint64_t epoch = 0;  // the highest that a leader has taken
+  uint64_t epoch = 0;                      // the highest that a leader has taken
   std::shared_ptr<const Catalog> catalog;  // null if etcd has none; in a write, to leave it as it is
 };
 

@@ -189,8 +189,8 @@ void ControllerService::UpdateMetrics() {
       status.under_replicated);
   set("sheaf_controller_unavailable_shards", "Shards whose newest version no live node holds.",
       status.unavailable);
-  set("sheaf_controller_awaited_nodes", "Witnesses that the leader awaits. Above 0, nothing can be published.",
-      status.recovery.awaited.size());
+  set("sheaf_controller_awaited_nodes",
+      "Witnesses that the leader awaits. Above 0, nothing can be published.", status.recovery.awaited.size());
   set("sheaf_controller_open_drafts", "Publishes in progress.", status.drafts.size());
   set("sheaf_controller_last_publish_timestamp_seconds", "When the newest version was published.",
       status.versions.empty() ? 0 : status.versions.back().published_unix_s);

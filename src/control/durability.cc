@@ -29,16 +29,15 @@ struct DurabilityWatch::Tally {
   Status error;  // one holder's
 };
 
-Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(
-    const Term& term, const VersionRecord& candidate, uint32_t shard,
-    const std::function<bool(const CatalogStamp&)>& stored) const {
+Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, const VersionRecord& candidate,
+                                                            uint32_t shard) const {
   Tally tally;
   for (const std::string& name : candidate.holders[shard]) {
     if (!term.fleet.IsExpected(name)) continue;
     const bool own = Lists(term.catalog.replicas[shard], name);
     const CopyReport* copy = term.fleet.FindCopy(name, candidate.manifest.identity, shard);
     const CopyState state = copy == nullptr ? CopyState::kWorking : copy->state;
-    if (state == CopyState::kHeld && stored(term.fleet.LiveReport(name)->stored)) {
+    if (state == CopyState::kHeld) {
       ++(own ? tally.own_held : tally.others_held);
       continue;
     }
@@ -48,7 +47,7 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(
       if (!own) continue;
     }
     ++(own ? tally.own_pending : tally.others_pending);
-    if (own && (state == CopyState::kWorking || state == CopyState::kHeld)) ++tally.own_working;
+    if (own && state == CopyState::kWorking) ++tally.own_working;
     if (own && copy == nullptr) ++tally.own_unheard;
   }
   return tally;
@@ -106,12 +105,11 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   return !parking && awaited_replicas == 0;
 }
 
-Result<bool> DurabilityWatch::Check(const Term& term, DraftRecord& draft,
-                                    const std::function<bool(const CatalogStamp&)>& stored) {
+Result<bool> DurabilityWatch::Check(const Term& term, DraftRecord& draft) {
   VersionRecord& candidate = *draft.candidate;
   std::vector<Tally> tallies;
   for (uint32_t shard = 0; shard < candidate.holders.size(); ++shard) {
-    SHEAF_ASSIGN(tallies.emplace_back(), CountCopies(term, candidate, shard, stored));
+    SHEAF_ASSIGN(tallies.emplace_back(), CountCopies(term, candidate, shard));
   }
   const auto sealed = std::ranges::count_if(
       tallies, [&](const Tally& tally) { return tally.own_held >= Quorum(term.catalog); });

@@ -1,7 +1,6 @@
 // The durability rule: when a candidate has enough copies to be published, and when it never will.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,9 +20,8 @@ class DurabilityWatch {
   explicit DurabilityWatch(Time now) : started_(now) {}
 
   // Whether the draft's candidate is durable now, or why the draft must be aborted. Adds stand-ins to its
-  // holders, and keeps `hopeless_for`. A copy counts only if its node's stored catalog passes `stored`.
-  Result<bool> Check(const Term& term, DraftRecord& draft,
-                     const std::function<bool(const CatalogStamp&)>& stored);
+  // holders, and keeps `hopeless_for`.
+  Result<bool> Check(const Term& term, DraftRecord& draft);
 
   // What the last Check was waiting for.
   const std::string& detail() const { return detail_; }
@@ -31,8 +29,7 @@ class DurabilityWatch {
  private:
   struct Tally;
 
-  Result<Tally> CountCopies(const Term& term, const VersionRecord& candidate, uint32_t shard,
-                            const std::function<bool(const CatalogStamp&)>& stored) const;
+  Result<Tally> CountCopies(const Term& term, const VersionRecord& candidate, uint32_t shard) const;
   Status CheckHope(const Term& term, const std::vector<Tally>& tallies, Duration& hopeless_for);
   // Returns whether the shard has nothing more to wait for.
   bool SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard, const Tally& tally);

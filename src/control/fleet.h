@@ -56,7 +56,8 @@ class Fleet {
   void Forget(const std::string& name) { nodes_.erase(name); }
   template <class Predicate>
   void ForgetIf(Predicate of_report) {
-    std::erase_if(nodes_, [&](const auto& node) { return node.second.report && of_report(*node.second.report); });
+    std::erase_if(nodes_,
+                  [&](const auto& node) { return node.second.report && of_report(*node.second.report); });
   }
 
   const std::map<std::string, Node>& nodes() const { return nodes_; }

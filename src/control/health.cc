@@ -182,7 +182,8 @@ ClusterStatus DescribeCluster(const Term& term, const Publication& publication, 
   for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
     const auto is_up_to_date = [&](const std::string& name) { return IsUpToDate(term, name, shard); };
     // Until seats can change again, a stand-in is as good as a replica.
-    const bool counts_stand_ins = catalog.stamp.noted != Revision() && current != nullptr && shard < status.shards;
+    const bool counts_stand_ins =
+        catalog.stamp.noted != Revision() && current != nullptr && shard < status.shards;
     const auto& names = counts_stand_ins ? current->holders[shard] : catalog.replicas[shard];
     if (CountNodes(names, is_up_to_date) < catalog.replica_count) ++status.under_replicated;
     if (current != nullptr && shard < status.shards && LiveCopies(term, *current, shard) == 0)

@@ -134,7 +134,9 @@ class Leader::Impl {
 
   bool MayEdit() const { return proof_.held() && !proof_.AwaitsCatalog(); }
 
-  std::string WhyNotReady() const { return DescribeAwaited(HasPicture() ? proof_.Awaited() : std::vector<std::string>()); }
+  std::string WhyNotReady() const {
+    return DescribeAwaited(HasPicture() ? proof_.Awaited() : std::vector<std::string>());
+  }
 
   // Without proof the leader can tell nobody how a draft stands, so it has them ask again.
   Status Refuse(uint16_t type, ByteSpan payload, const Reply& reply) {
@@ -146,7 +148,8 @@ class Leader::Impl {
         reply(Encode(DraftStatus{.phase = DraftPhase::kWaiting, .detail = WhyNotReady()}));
         return {};
       }
-      if (type == kChangeNode || type == kKeepVersions || type == kRecover) return {Code::kConflict, WhyNotReady()};
+      if (type == kChangeNode || type == kKeepVersions || type == kRecover)
+        return {Code::kConflict, WhyNotReady()};
     }
     return {Code::kNotLeader, WhyNotReady()};
   }
@@ -287,7 +290,8 @@ class Leader::Impl {
   }
 
   Status OnGetStatus(Empty, const Reply& reply) {
-    return AfterRollCall([this] { return Encode(DescribeCluster(term_, *publication_, proof_.Describe())); }, reply);
+    return AfterRollCall([this] { return Encode(DescribeCluster(term_, *publication_, proof_.Describe())); },
+                         reply);
   }
 
   Status OnCheckStop(CheckStop request, const Reply& reply) {
@@ -334,7 +338,8 @@ class Leader::Impl {
     if (!MayEdit()) return Refuse(kRecover, {}, reply);
     uint64_t& next_number = term_.catalog.next_number;
     if (request.next_version.value_or(next_number) < next_number) {
-      return Error(Code::kInvalidArgument, "the next version is already ", next_number, ", and can only rise");
+      return Error(Code::kInvalidArgument, "the next version is already ", next_number,
+                   ", and can only rise");
     }
     for (const std::string& id : request.discard_histories) SHEAF_TRY(proof_.DiscardHistory(id));
     if (request.next_version > next_number) {

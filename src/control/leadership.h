@@ -47,8 +47,8 @@ class Leadership {
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
-  bool stopping_ = false;                   // guarded by mutex_
-  Status standing_;                         // guarded by mutex_
+  bool stopping_ = false;              // guarded by mutex_
+  Status standing_;                    // guarded by mutex_
   std::optional<EtcdRecord> unsaved_;  // guarded by mutex_
 
   std::thread thread_;

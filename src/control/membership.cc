@@ -219,7 +219,8 @@ void AddRepairs(Term& term, Catalog& catalog) {
   RegisterStrayCopies(term, catalog);
   RegisterRouters(term, catalog);
   if (catalog.versions.empty()) return;
-  for (uint32_t shard = 0; shard < catalog.Current()->holders.size(); ++shard) AddStandIn(term, catalog, shard);
+  for (uint32_t shard = 0; shard < catalog.Current()->holders.size(); ++shard)
+    AddStandIn(term, catalog, shard);
 }
 
 void MaintainMembers(Term& term) {

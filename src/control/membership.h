@@ -15,8 +15,8 @@ void MaintainMembers(Term& term);
 // safe.
 void MaintainHolders(Term& term);
 
-// All that a leader without proof may do to a catalog: it brings addresses up to date, and adds holders, among
-// them a spare for each replica that stays silent.
+// All that a leader without proof may do to a catalog: it brings addresses up to date, and adds holders,
+// among them a spare for each replica that stays silent.
 void AddRepairs(Term& term, Catalog& catalog);
 
 void RegisterNodes(const Term& term, Catalog& catalog);

@@ -10,7 +10,7 @@
 namespace sheaf {
 
 struct ControlOptions {
-  std::string name;  // this controller's
+  std::string name;          // this controller's
   std::string cluster_name;  // empty if the configuration gives none
 
   // These shape a new cluster. Afterwards the catalog has them.

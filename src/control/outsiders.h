@@ -12,7 +12,7 @@ class Outsiders {
  public:
   struct Node {
     CatalogStamp stamp;
-    Status refusal;  // kOtherCluster or kOtherHistory, and why
+    Status refusal;             // kOtherCluster or kOtherHistory, and why
     bool may_be_right = false;  // its cluster's name does not rule out that it is the leader's own
     Time heard;
   };

@@ -36,8 +36,8 @@ const CatalogStamp& Allegiance(const Heartbeat& heartbeat) {
 }
 
 Ballot HighestBallot(const Heartbeat& heartbeat) {
-  return std::max({heartbeat.witness.taken.promised, heartbeat.known.ballot(),
-                   Ballot{heartbeat.known.noted.epoch, 0}});
+  return std::max(
+      {heartbeat.witness.taken.promised, heartbeat.known.ballot(), Ballot{heartbeat.known.noted.epoch, 0}});
 }
 
 std::vector<std::string> SeatedNodes(const Catalog& catalog) {
@@ -102,7 +102,8 @@ Uid Proof::SettledFounding() const {
 
 bool Proof::IsAhead(const CatalogStamp& stamp) const {
   if (stamp.cluster.empty()) return false;
-  return newest_ && stamp.cluster == newest_->stamp.cluster ? IsNewer(stamp, newest_->stamp) : Outranks(stamp);
+  return newest_ && stamp.cluster == newest_->stamp.cluster ? IsNewer(stamp, newest_->stamp)
+                                                            : Outranks(stamp);
 }
 
 // Whether a node's catalog in force is a better one to hand out, while the leader has made none.
@@ -175,7 +176,9 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
     if (HighestBallot(heartbeat) > term_.ballot) StartOver(HighestBallot(heartbeat).epoch);
     return {};
   }
-  const auto is_same_process = [&](const Heartbeat& report) { return report.incarnation == heartbeat.incarnation; };
+  const auto is_same_process = [&](const Heartbeat& report) {
+    return report.incarnation == heartbeat.incarnation;
+  };
   term_.fleet.ForgetIf(is_same_process);
   const CatalogStamp& stamp = refusal.code() == kOtherHistory ? heartbeat.known : Allegiance(heartbeat);
   if (outsiders_.Note(name, {stamp, refusal, may_be_right, term_.now()})) term_.Log(refusal.message());
@@ -189,7 +192,8 @@ bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
   reply.send_catalog = IsAhead(report.known) || HasNews(report.known);
   reply.send_witnessed = IsAhead(witness.synced.stored);
   reply.vouches = Vouches();
-  if (epoch_in_etcd_ == term_.ballot.epoch && witness.taken.promised < term_.ballot) reply.promise = term_.ballot;
+  if (epoch_in_etcd_ == term_.ballot.epoch && witness.taken.promised < term_.ballot)
+    reply.promise = term_.ballot;
   if (pending_ && witness.taken.stored != pending_->stamp &&
       pending_->HasWitness({report.node.info.name, witness.taken.disk})) {
     reply.to_witness = pending_bytes_;
@@ -249,8 +253,9 @@ void Proof::UpdateHeld() {
 void Proof::SeekProof() {
   if (epoch_in_etcd_ != term_.ballot.epoch || AwaitsCatalog()) return;
   const bool upgrades = newest_ && newest_->stamp.unwitnessed && !newest_->stamp.cluster.empty();
-  const bool proven = upgrades ? Awaited().empty()
-                               : !newest_ || HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this));
+  const bool proven = upgrades
+                          ? Awaited().empty()
+                          : !newest_ || HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this));
   if (!proven) {
     const auto is_lost = [&](const std::string& name) { return Lists(*accepted_loss_, name); };
     if (!accepted_loss_ || !std::ranges::all_of(Awaited(), is_lost)) return;
@@ -287,9 +292,10 @@ void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
   catalog.incoming.clear();
   catalog.witnesses = ChooseWitnesses(term_, catalog);
   if (catalog.witnesses.empty()) return;
-  const Status doubt(Code::kUnknownOutcome,
-                     "an administrator accepted the loss of nodes that may have published this draft, and the "
-                     "cluster goes on without it");
+  const Status doubt(
+      Code::kUnknownOutcome,
+      "an administrator accepted the loss of nodes that may have published this draft, and the "
+      "cluster goes on without it");
   while (!catalog.drafts.empty()) AbortDraft(term_, catalog, catalog.drafts.front(), doubt);
   catalog.lineage.branches.push_back(
       {found, term_.ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
@@ -304,7 +310,8 @@ void Proof::Upgrade(Catalog& catalog, const CatalogStamp& found) {
     catalog.witnesses.push_back({name, LiveWitness(term_, catalog, name)->disk});
   for (const DraftRecord& draft : std::vector(catalog.drafts)) {
     if (draft.proposed_in != 0) continue;
-    AbortDraft(term_, catalog, draft, {Code::kCancelled, "the cluster was upgraded while the draft was open"});
+    AbortDraft(term_, catalog, draft,
+               {Code::kCancelled, "the cluster was upgraded while the draft was open"});
   }
   catalog.lineage.branches.push_back({found, term_.ballot, catalog.next_serial, catalog.next_serial});
   term_.Log("converting the catalog to format ", kCatalogFormat);
@@ -313,7 +320,8 @@ void Proof::Upgrade(Catalog& catalog, const CatalogStamp& found) {
 // Past any repair note too, so that readers take the next view.
 void Proof::AdvanceSequence(Catalog& catalog) const {
   uint64_t& sequence = catalog.stamp.revision.sequence;
-  sequence = std::max({sequence, noted_sequence_, term_.in_force ? term_.in_force->stamp.noted.sequence : 0}) + 1;
+  sequence =
+      std::max({sequence, noted_sequence_, term_.in_force ? term_.in_force->stamp.noted.sequence : 0}) + 1;
 }
 
 bool Proof::Save() {
@@ -365,11 +373,13 @@ void Proof::OnWritten() {
 // The note leaves the catalog's place in history as it was, so a stale catalog cannot come to look newest.
 void Proof::NoteRepairs() {
   next_note_at_ = term_.now() + kNoteInterval;
-  if (!term_.in_force || term_.in_force->stamp.cluster.empty() || epoch_in_etcd_ != term_.ballot.epoch) return;
+  if (!term_.in_force || term_.in_force->stamp.cluster.empty() || epoch_in_etcd_ != term_.ballot.epoch)
+    return;
   Catalog noted = *term_.in_force;
   AddRepairs(term_, noted);
   if (SameBytes(Encode(noted), in_force_bytes_)) return;
-  noted_sequence_ = std::max({noted_sequence_, noted.stamp.noted.sequence, newest_->stamp.revision.sequence}) + 1;
+  noted_sequence_ =
+      std::max({noted_sequence_, noted.stamp.noted.sequence, newest_->stamp.revision.sequence}) + 1;
   noted.stamp.noted = {term_.ballot.epoch, noted_sequence_};
   SHEAF_CHECK(noted.Validate().ok());
   Bytes encoded = Encode(noted);
@@ -398,7 +408,8 @@ Status Proof::DiscardHistory(const std::string& id) {
     if (node.refusal.code() == kOtherHistory && HistoryId(node.stamp.ballot()) == id)
       discarded[name] = node.stamp.ballot();
   }
-  if (std::ranges::any_of(discarded, [&](const auto& node) { return HistoryId(node.second) == id; })) return {};
+  if (std::ranges::any_of(discarded, [&](const auto& node) { return HistoryId(node.second) == id; }))
+    return {};
   return Error(Code::kNotFound, "no running node has another history named ", id);
 }
 
@@ -411,7 +422,8 @@ RecoveryStatus Proof::Describe() const {
   outsiders_.Describe(status);
   // It has been given a sound disk since, or is a namesake of a sound one.
   std::erase_if(status.foreign, [&](const ForeignNode& node) {
-    return !outsiders_.nodes().contains(node.name) && (term_.fleet.IsUp(node.name) || term_.fleet.IsRouterUp(node.name));
+    return !outsiders_.nodes().contains(node.name) &&
+           (term_.fleet.IsUp(node.name) || term_.fleet.IsRouterUp(node.name));
   });
   return status;
 }

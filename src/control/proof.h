@@ -25,7 +25,7 @@ namespace sheaf {
 class Proof {
  public:
   struct Events {
-    std::function<void()> saved;        // term.saved has changed
+    std::function<void()> saved;         // term.saved has changed
     std::function<void()> started_over;  // term.saved is null again, and edits of term.catalog are lost
   };
 

@@ -4,6 +4,8 @@ namespace sheaf {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
 
 BeginDraft Replace(const std::string& key) { return TestCluster::Replace(key); }
 
@@ -56,17 +58,16 @@ TEST(Failover, AWriteWhoseOutcomeIsUnknownPublishesOnce) {
   }
 }
 
-TEST(Failover, AnInheritedProposalIsNotAbortedWhileANodeThatMayKnowBetterIsAway) {
-  TestCluster cluster;
+TEST(Failover, AnInheritedProposalIsNotAbortedWhileNodesThatMayKnowBetterAreAway) {
+  TestCluster cluster(1);
   const DraftRef draft = *cluster.Write(Replace("one"));
   cluster.RunUntilProposed(draft);
   cluster.nodes["s0r0"].running = cluster.nodes["s0r1"].running = false;
   cluster.Elect();
-  EXPECT_EQ(cluster.Call<DraftStatus>(kCancelDraft, draft)->phase, DraftPhase::kCommitting);
-  EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kUnavailable, "durable replicas")) << "after a minute";
+  EXPECT_THAT(cluster.Call<DraftStatus>(kCancelDraft, draft), FailsWith(Code::kNotLeader, ""));
+  EXPECT_THAT(cluster.Saved().drafts, SizeIs(1));
   cluster.Restart("s0r0");
-  cluster.Run(1s);
-  EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2)) << "number 1 was in doubt";
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
 }
 
 TEST(Rebuild, ALostCatalogComesBackFromTheNodesWithItsKeys) {
@@ -93,7 +94,9 @@ TEST(Rebuild, BlankNodesThatArriveFirstDoNotStartANewCluster) {
   cluster.Restart("s0r2");
   cluster.Restart("s1r2");
   cluster.Run(1s);
-  EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  EXPECT_THAT(cluster.Publish(Replace("two")), FailsWith(Code::kUnavailable, "s0r0, s0r1, s1r0, s1r1"));
+  EXPECT_EQ(cluster.GetStatus().version, 1U);
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 0U) << "the blank nodes have been refilled";
 }
 
 TEST(Rebuild, APublishAtAnyMomentAfterEtcdIsLostJoinsTheOldCluster) {
@@ -151,18 +154,27 @@ TEST(Rebuild, ALeaderWaitsWhileOnlyNodesThatMissedThePublishAreUp) {
   EXPECT_EQ(cluster.GetStatus().version, 2U);
 }
 
-TEST(Rebuild, NumbersAreSkippedOnlyIfTheNodesThatMayKnowBetterStayAway) {
+TEST(Rebuild, NoTimeoutStandsInForProofAndOnlyAnAcceptedLossSkipsNumbers) {
   for (const bool they_return : {false, true}) {
     TestCluster cluster(1);
     ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
     cluster.nodes["s0r0"].running = cluster.nodes["s0r1"].running = false;
     cluster.AddNode("spare");
     cluster.Elect();
+    const int writes = cluster.writes;
     cluster.Run(65s);
     ASSERT_TRUE(cluster.Holds("spare", 1, 0));
-    cluster.Elect();
-    if (they_return) cluster.Restart("s0r1");
+    EXPECT_EQ(cluster.writes, writes);
+    EXPECT_THAT(cluster.GetStatus().recovery.awaited, ElementsAre("s0r0", "s0r1"));
+    if (they_return) {
+      cluster.Restart("s0r1");
+    } else {
+      EXPECT_THAT(cluster.Call<Empty>(kRecover, Recover{.accept_loss = {"s0r0"}}),
+                  FailsWith(Code::kInvalidArgument, "also awaits s0r1"));
+      ASSERT_TRUE(cluster.Call<Empty>(kRecover, Recover{.accept_loss = {"s0r0", "s0r1"}}).ok());
+    }
     cluster.Run(5s);
+    EXPECT_THAT(cluster.GetStatus().recovery.awaited, IsEmpty());
     EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(they_return ? 2 : 1'000'002));
   }
 }

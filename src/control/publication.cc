@@ -135,14 +135,16 @@ Status Publication::Commit(const CommitDraft& request) {
 
 void Publication::Cancel(const DraftRef& ref) {
   const DraftRecord* draft = FindOpen(ref);
-  if (draft != nullptr) AbortDraft(term_, term_.catalog, *draft, Error(Code::kCancelled, "the draft was cancelled"));
+  if (draft != nullptr)
+    AbortDraft(term_, term_.catalog, *draft, Error(Code::kCancelled, "the draft was cancelled"));
 }
 
 void Publication::Tick() {
   std::vector<DraftRecord>& drafts = term_.catalog.drafts;
   for (size_t i = 0; i < drafts.size();) {
     const size_t open = drafts.size();
-    if (const Status status = Advance(drafts[i]); !status.ok()) AbortDraft(term_, term_.catalog, drafts[i], status);
+    if (const Status status = Advance(drafts[i]); !status.ok())
+      AbortDraft(term_, term_.catalog, drafts[i], status);
     if (drafts.size() == open) ++i;
   }
 }
@@ -236,14 +238,13 @@ Status Publication::AdvanceCandidate(DraftRecord& draft) {
   Progress& progress = ProgressOf(draft);
   VersionRecord& candidate = *draft.candidate;
   if (!progress.watch) progress.watch.emplace(term_.now());
-  // The last round: the nodes have their copies, and must now have the number on disk too.
-  const bool settled = !candidate.shard_checksums.empty();
-  const auto stored = [&](const CatalogStamp& stamp) {
-    return !settled || (progress.proposal_saved_in && HasStored(stamp, *progress.proposal_saved_in));
-  };
-  SHEAF_ASSIGN(const bool durable, progress.watch->Check(term_, draft, stored));
+  SHEAF_ASSIGN(const bool durable, progress.watch->Check(term_, draft));
   if (!durable) return {};
-  if (!settled) return Propose(draft);
+  if (candidate.shard_checksums.empty()) return Propose(draft);
+  // The number is taken in an earlier save than it is published in. Otherwise a publish that was half saved
+  // could come back after an accepted loss, with a number that a lost history had given to other rows.
+  const DraftRecord* saved = term_.saved->FindDraft(draft.id);
+  if (saved == nullptr || saved->proposed_in == 0) return {};
 
   SHEAF_ASSIGN(const auto digests, AgreedDigests(term_, candidate));
   if (!std::ranges::equal(digests, candidate.shard_checksums, {}, ShardChecksum)) {
@@ -292,11 +293,7 @@ void Publication::Publish(DraftRecord& draft) {
 
 void Publication::OnSaved() {
   const Catalog& saved = *term_.saved;
-  for (const DraftRecord& draft : saved.drafts) {
-    Progress& progress = ProgressOf(draft);
-    if (draft.proposed_in != 0 && !progress.proposal_saved_in)
-      progress.proposal_saved_in = saved.stamp.revision;
-  }
+  for (const DraftRecord& draft : saved.drafts) ProgressOf(draft);
   std::erase_if(progress_, [&](const auto& entry) {
     return saved.FindDraft(entry.first) == nullptr && term_.catalog.FindDraft(entry.first) == nullptr;
   });
@@ -304,10 +301,6 @@ void Publication::OnSaved() {
   for (const DraftOutcome& outcome : saved.history)
     decided_at[outcome.draft] = decided_at_.try_emplace(outcome.draft, term_.now()).first->second;
   decided_at_ = std::move(decided_at);
-}
-
-bool Publication::HasStored(const CatalogStamp& stored, Revision revision) const {
-  return stored.term == term_.catalog.stamp.term && stored.revision >= revision;
 }
 
 }  // namespace sheaf

@@ -48,7 +48,6 @@ class Publication {
     bool commit_requested = false;
     std::optional<Time> senderless_since;
     std::optional<DurabilityWatch> watch;
-    std::optional<Revision> proposal_saved_in;
   };
 
   Progress& ProgressOf(const DraftRecord& draft);
@@ -64,7 +63,6 @@ class Publication {
   Status Propose(DraftRecord& draft);
   void Publish(DraftRecord& draft);
 
-  bool HasStored(const CatalogStamp& stored, Revision revision) const;
   DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
   std::optional<std::string> AwaitRecord(uint64_t number, Time decided) const;
 

@@ -112,8 +112,6 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
 
 std::optional<std::string> Publication::AwaitRecord(uint64_t number, Time decided) const {
   const Catalog& saved = *term_.saved;
-  // The nodes stored a later proposal, and this version's record with it.
-  if (number < saved.stamp.published) return std::nullopt;
   const auto has_record = [&](const std::string& name) {
     return term_.fleet.WasHeard(name) && term_.fleet.nodes().at(name).report->stored.published >= number;
   };

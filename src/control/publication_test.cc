@@ -27,14 +27,16 @@ TEST(Publication, SucceedsOnlyOnceEveryLiveReplicaHasTheVersionAndItsRecord) {
   EXPECT_EQ(cluster.Saved().Current()->manifest.tables[0].rows, 100U);
 }
 
-TEST(Publication, IsNotCommittedUntilTwoReplicasHaveStoredTheNumber) {
-  TestCluster cluster;
+TEST(Publication, IsNotCommittedUntilMostWitnessesHaveStoredIt) {
+  TestCluster cluster(1);
   const DraftRef draft = *cluster.Write(Replace("one"));
-  cluster.nodes["s1r0"].stores_catalog = cluster.nodes["s1r1"].stores_catalog = false;
   cluster.RunUntilProposed(draft);
-  cluster.Run(20s);
+  cluster.nodes["s0r0"].syncs_witness = cluster.nodes["s0r1"].syncs_witness = false;
+  cluster.Run(5s);
   EXPECT_THAT(cluster.Retained(), IsEmpty());
-  cluster.nodes["s1r1"].stores_catalog = true;
+  EXPECT_EQ(cluster.nodes["s0r2"].known.stamp.published, 0U);
+  EXPECT_THAT(cluster.GetStatus().recovery.awaited, ElementsAre("s0r0", "s0r1"));
+  cluster.nodes["s0r1"].syncs_witness = true;
   EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
 }
 
@@ -114,7 +116,6 @@ TEST(Publication, SettlesForTwoCopiesWhenThereIsNowhereToPark) {
 TEST(Publication, FailsWithOneReplicaOfAShardAndLeavesNoGapInTheNumbers) {
   TestCluster cluster;
   const DraftRef draft = *cluster.Write(Replace("one"));
-  cluster.RunUntilProposed(draft);
   cluster.nodes["s0r1"].running = cluster.nodes["s0r2"].running = false;
   EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kUnavailable, "shard 0 has 1 durable replicas"));
   EXPECT_THAT(cluster.Publish(Replace("two")), FailsWith(Code::kUnavailable, "shard 0 has 1 live replicas"));
@@ -122,6 +123,14 @@ TEST(Publication, FailsWithOneReplicaOfAShardAndLeavesNoGapInTheNumbers) {
   cluster.Run(1s);
   EXPECT_THAT(cluster.nodes["s0r1"].copies, IsEmpty());
   EXPECT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+}
+
+TEST(Publication, ANumberThatWasTakenIsNeverGivenAgain) {
+  TestCluster cluster;
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.RunUntilProposed(draft);
+  ASSERT_EQ(cluster.Call<DraftStatus>(kCancelDraft, draft)->phase, DraftPhase::kAborted);
+  EXPECT_THAT(cluster.Publish(Replace("one")), IsVersion(2));
 }
 
 TEST(Publication, AHopelessCommitFailsThoughNoLeaderLastsForLong) {
@@ -323,9 +332,9 @@ TEST(Publication, ACancelledDraftStaysCancelledIfEtcdIsLost) {
   BeginDraft request = Replace("one");
   request.parts = 0;
   const DraftRef draft = *cluster.Write(request);
-  for (auto& [name, node] : cluster.nodes) node.stores_catalog = false;
-  EXPECT_NE(cluster.Call<DraftStatus>(kCancelDraft, draft)->phase, DraftPhase::kAborted);
-  for (auto& [name, node] : cluster.nodes) node.stores_catalog = true;
+  for (auto& [name, node] : cluster.nodes) node.syncs_witness = false;
+  EXPECT_FALSE(cluster.Call<DraftStatus>(kCancelDraft, draft).ok());
+  for (auto& [name, node] : cluster.nodes) node.syncs_witness = true;
   ASSERT_EQ(cluster.Call<DraftStatus>(kCancelDraft, draft)->phase, DraftPhase::kAborted);
   cluster.etcd.Restore({});
   cluster.Elect();

@@ -20,8 +20,8 @@ namespace sheaf {
 struct FakeNode {
   NodeDescription description;
   bool running = true;
-  bool stalled = false;         // it answers, but makes no copy
-  bool stores_catalog = true;   // otherwise its disk lags
+  bool stalled = false;        // it answers, but makes no copy
+  bool stores_catalog = true;  // otherwise its disk lags
   bool syncs_witness = true;
   Status refusal;               // of each draft and candidate
   uint64_t checksum_error = 0;  // added to each digest that it reports

@@ -18,7 +18,7 @@ inline constexpr uint16_t kCheckStop = 121;  // CheckStop -> StopVerdict
 // This needs the admin right.
 inline constexpr uint16_t kChangeNode = 122;  // ChangeNode -> Empty
 // So do these.
-inline constexpr uint16_t kRecover = 123;  // Recover -> Empty
+inline constexpr uint16_t kRecover = 123;       // Recover -> Empty
 inline constexpr uint16_t kKeepVersions = 129;  // KeepVersions -> KeepVersions
 
 inline constexpr uint32_t kMostKeptContents = 32;
@@ -124,7 +124,8 @@ struct CheckStop {
 };
 
 // Safe means that every shard that they hold keeps two live replicas with all retained versions (one, if the
-// cluster has only two replicas a shard), that a majority of three or more witnesses stays up, and that none of them holds rows of an open draft.
+// cluster has only two replicas a shard), that a majority of three or more witnesses stays up, and that none
+// of them holds rows of an open draft.
 struct StopVerdict {
   bool safe = false;
   std::vector<std::string> reasons;  // why not

@@ -191,7 +191,8 @@ bool MayDropCopy(const Catalog& catalog, std::string_view node, const Uid& ident
     return shard < version->released.size() && Lists(version->released[shard], node);
   }
   if (!catalog.lineage.Made(identity)) {
-    return SerialOf(identity) < catalog.next_serial && catalog.discarded_histories.contains(std::string(node));
+    return SerialOf(identity) < catalog.next_serial &&
+           catalog.discarded_histories.contains(std::string(node));
   }
   if (catalog.discarded.Contains(SerialOf(identity))) return true;
   // A candidate that was sealed again on a newer base, and published under another identity.

@@ -297,7 +297,8 @@ bool MayReplace(const Catalog& offered, const CatalogStamp& held, const std::str
 View MakeView(const Catalog& catalog);
 
 // Whether the catalog explicitly lets `node` delete its copy of `shard` of the version or candidate
-// `identity`. Nothing else does, and a copy from another history stays until that is discarded. The node must have the catalog on disk before it deletes.
+// `identity`. Nothing else does, and a copy from another history stays until that is discarded. The node must
+// have the catalog on disk before it deletes.
 bool MayDropCopy(const Catalog& catalog, std::string_view node, const Uid& identity, uint32_t shard);
 
 // Whether the draft has ended, so that a node may free those of its rows that no copy needs.

@@ -37,17 +37,64 @@ TEST(NumberSet, MatchesAPlainSetAndMergesItsRuns) {
   EXPECT_EQ(numbers.runs.size(), 1U);
 }
 
-TEST(Supersedes, RefusesOldLeadersRestoredCatalogsAndOtherClusters) {
+TEST(Supersedes, RefusesOldLeadersAndOtherClusters) {
   const CatalogStamp held{kCluster, {2, 10}, 0, 5, 6};
   EXPECT_TRUE(Supersedes({kCluster, {2, 11}, 0, 5, 6}, held));
   EXPECT_FALSE(Supersedes(held, held));
   EXPECT_FALSE(Supersedes({kCluster, {1, 99}, 0, 5, 6}, held));
-  EXPECT_FALSE(Supersedes({kCluster, {3, 99}, 0, 4, 6}, held));
-  EXPECT_FALSE(Supersedes({kCluster, {3, 99}, 0, 5, 5}, held));
   EXPECT_FALSE(Supersedes({{2, 2}, {3, 99}, 0, 9, 9}, held));
   EXPECT_FALSE(Supersedes({{}, {3, 99}, 0, 9, 9}, held));
   EXPECT_TRUE(Supersedes(held, {{}, {3, 99}, 0, 0, 0}));
   EXPECT_TRUE(Supersedes(held, {{2, 2}, {3, 99}, 0, 0, 1})) << "that cluster has published nothing";
+}
+
+TEST(MayReplace, RefusesANewerCatalogThatDoesNotFollowUntilItsHistoryIsDiscarded) {
+  const CatalogStamp restored{kCluster, {2, 7}, 0, 4, 4};
+  const CatalogStamp held{kCluster, {2, 10}, 0, 5, 6};
+  Catalog offered;
+  offered.stamp = {kCluster, {3, 99}, 0, 4, 4};
+  offered.lineage.Succeed(restored);
+  EXPECT_TRUE(MayReplace(offered, restored, "node"));
+  EXPECT_FALSE(MayReplace(offered, held, "node"));
+  offered.discarded_histories["node"] = held.ballot();
+  EXPECT_TRUE(MayReplace(offered, held, "node"));
+  EXPECT_FALSE(MayReplace(offered, held, "another node"));
+}
+
+TEST(Lineage, RemembersAnAcceptedLossAfterItHasForgottenTheLeaders) {
+  const CatalogStamp ancient{kCluster, {1, 3}};
+  const CatalogStamp found{kCluster, {2, 7}};
+  const CatalogStamp lost{kCluster, {4, 20}};
+  Lineage lineage;
+  lineage.Succeed(ancient);
+  lineage.Succeed(found);
+  lineage.branches.push_back({.parent = found, .ballot = {kSkippedAtLoss, 0}});
+  CatalogStamp own{kCluster, {kSkippedAtLoss, 8}};
+  for (size_t i = 0; i < 2 * Lineage::kMostLeaders; ++i, ++own.revision.epoch) lineage.Succeed(own);
+  EXPECT_TRUE(lineage.Includes(own, ancient));
+  EXPECT_TRUE(lineage.Includes(own, found));
+  EXPECT_FALSE(lineage.Includes(own, lost));
+}
+
+TEST(MayDropCopy, SparesAnotherHistorysCopyOfADiscardedSerial) {
+  Random random(1);
+  Catalog catalog = OneVersion();
+  catalog.next_serial = 100;
+  catalog.discarded.Add(6);
+  catalog.lineage.branches = {{.ballot = {1, 11}}};
+  const Lineage other{.branches = {{.ballot = {1, 22}}}};
+  const Uid theirs = other.NewIdentity(6, random);
+  EXPECT_TRUE(MayDropCopy(catalog, "new", catalog.lineage.NewIdentity(6, random), 0));
+  EXPECT_FALSE(MayDropCopy(catalog, "new", theirs, 0));
+  catalog.discarded_histories["new"] = {};
+  EXPECT_TRUE(MayDropCopy(catalog, "new", theirs, 0));
+}
+
+TEST(ReadCatalog, TellsANewerLevelFromDamage) {
+  Catalog catalog = OneVersion();
+  EXPECT_EQ(ReadCatalog(Encode(catalog).span().subspan(1)).status().code(), Code::kCorrupt);
+  catalog.level = kHighestLevel + 1;
+  EXPECT_EQ(ReadCatalog(Encode(catalog).span()).status().code(), Code::kInvalidArgument);
 }
 
 TEST(MayDropCopy, NeedsAnExplicitRecord) {

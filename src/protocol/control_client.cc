@@ -55,7 +55,8 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
       leader_ = (leader_ + 1) % controllers_;
       if (reply.status().code() == Code::kDeadlineExceeded && Now() >= give_up) break;
     }
-    if (Now() >= give_up) return Error(Code::kUnavailable, "no controller is leading, or able to act: ", reasons);
+    if (Now() >= give_up)
+      return Error(Code::kUnavailable, "no controller is leading, or able to act: ", reasons);
     std::this_thread::sleep_for(kRetryPause);
   }
 }
@@ -145,7 +146,8 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
 
 Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft) {
   const Result<DraftStatus> found = Get(draft);
-  if (!found.ok()) return IsUnanswered(found.status()) ? UnknownOutcome(draft, found.status()) : found.status();
+  if (!found.ok())
+    return IsUnanswered(found.status()) ? UnknownOutcome(draft, found.status()) : found.status();
   const DraftRef pinned{found->id, found->key};
   Result<DraftStatus> ended = AwaitPhase(kCancelDraft, pinned, DraftPhase::kWarming);
   if (!ended.ok()) return UnknownOutcome(pinned, ended.status());

@@ -16,7 +16,9 @@ auto PlaceOf(const CatalogStamp& stamp) {
 }
 
 Uid Marked(const std::vector<Lineage::Branch>& branches, Uid identity) {
-  const auto made_it = [&](const Lineage::Branch& branch) { return branch.first_serial <= SerialOf(identity); };
+  const auto made_it = [&](const Lineage::Branch& branch) {
+    return branch.first_serial <= SerialOf(identity);
+  };
   const auto branch = std::find_if(branches.rbegin(), branches.rend(), made_it);
   if (branch == branches.rend()) return identity;
   const uint64_t chance = identity.high & ~kMarkMask;

@@ -95,8 +95,8 @@ struct Heartbeat {
   // The catalog that the node acts on. The reports below follow it: a copy that it lets the node delete is
   // not reported, and one that is reported as held will not be deleted on the word of an older catalog.
   CatalogStamp known;
-  // The newest catalog that is synced to the node's disk. Commits wait for this, so a node stores its newest
-  // catalog as soon as it can, skipping any in between, and then reports at once.
+  // The newest catalog that is synced to the node's disk. Commits wait for this, so a node stores a new
+  // version's catalog as soon as it can, and then reports at once.
   CatalogStamp stored;
 
   std::vector<CopyReport> copies;

@@ -10,10 +10,6 @@ namespace {
 constexpr Duration kLazyWriteDelay = 3s;
 constexpr Duration kWriteRetryDelay = 500ms;
 
-Uid LastOutcome(const Catalog& catalog) {
-  return catalog.history.empty() ? Uid() : catalog.history.back().draft;
-}
-
 }  // namespace
 
 CatalogKeeper::CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change)
@@ -56,8 +52,8 @@ bool CatalogKeeper::Offer(const Bytes& encoded) {
   }
   diverged_ = IsOtherHistory(*offered, held, context_.name());
   if (diverged_) {
-    WarnOnce(Cat("the cluster has gone on without this node's history, which reached version ", held.published,
-                 "; it keeps its copies: see sheaf recover"));
+    WarnOnce(Cat("the cluster has gone on without this node's history, which reached version ",
+                 held.published, "; it keeps its copies: see sheaf recover"));
     return false;
   }
   Adopt(*std::move(offered), encoded);
@@ -85,10 +81,8 @@ void CatalogKeeper::Adopt(Catalog catalog, const Bytes& encoded) {
 bool CatalogKeeper::IsAwaited() const {
   const CatalogStamp& known = known_->stamp;
   const CatalogStamp& stored = stored_->stamp;
-  const auto is_proposed = [](const DraftRecord& draft) { return draft.state == DraftState::kProposed; };
-  return known.cluster != stored.cluster || known.revision.epoch != stored.revision.epoch || known.noted != stored.noted ||
-         LastOutcome(*known_) != LastOutcome(*stored_) || known.published != stored.published ||
-         known.proposed != stored.proposed || std::ranges::any_of(known_->drafts, is_proposed);
+  return known.cluster != stored.cluster || known.revision.epoch != stored.revision.epoch ||
+         known.noted != stored.noted || known.published != stored.published;
 }
 
 void CatalogKeeper::StoreNow() {

@@ -15,8 +15,8 @@
 
 namespace sheaf {
 
-// Only catalogs that are in force come here, and each must follow the last. A catalog that a commit may be waiting for is written at once, and any other after a while,
-// so that a publish costs few syncs.
+// Only catalogs that are in force come here, and each must follow the last. A catalog that a commit may be
+// waiting for is written at once, and any other after a while, so that a publish costs few syncs.
 class CatalogKeeper {
  public:
   static constexpr const char* kFileName = "catalog";

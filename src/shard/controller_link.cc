@@ -16,7 +16,7 @@ uint64_t NewsIn(const Heartbeat& heartbeat) {
                  .stored = heartbeat.stored,
                  .copies = heartbeat.copies,
                  .drafts = heartbeat.drafts,
- .witness = {.synced = heartbeat.witness.synced, .failing = heartbeat.witness.failing}};
+                 .witness = {.synced = heartbeat.witness.synced, .failing = heartbeat.witness.failing}};
   for (DraftReport& draft : news.drafts) draft.received_rows = 0;
   return Checksum(AsText(Encode(news)));
 }
@@ -67,8 +67,8 @@ Heartbeat ControllerLink::Compose() const {
                       .session = session_,
                       .known = catalogs_.known().stamp,
                       .stored = catalogs_.stored().stamp,
-.cluster_name = catalogs_.known().cluster_name,
-.witness = witness_.report()};
+                      .cluster_name = catalogs_.known().cluster_name,
+                      .witness = witness_.report()};
   describe_(heartbeat);
   return heartbeat;
 }

@@ -15,7 +15,8 @@ namespace sheaf {
 class ControllerLink {
  public:
   // `describe` fills in a heartbeat's copies, drafts and usage.
-  ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Witness& witness, std::function<void(Heartbeat&)> describe);
+  ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Witness& witness,
+                 std::function<void(Heartbeat&)> describe);
 
   void Start();
 

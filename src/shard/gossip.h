@@ -12,9 +12,9 @@
 
 namespace sheaf {
 
-// A node that has a leader to vouch for its catalog sends nothing. One that has none compares catalogs each second with its
-// neighbours, the other holders of its shards, and less and less often with a few strangers: other members,
-// and the seeds. Whichever side is behind takes the other's catalog.
+// A node that has a leader to vouch for its catalog sends nothing. One that has none compares catalogs each
+// second with its neighbours, the other holders of its shards, and less and less often with a few strangers:
+// other members, and the seeds. Whichever side is behind takes the other's catalog.
 //
 // It keeps to the same strangers for a while. Each new one costs both sides a TLS handshake, and on busy
 // machines that many handshakes starve the controllers, so that no leader returns to end the gossip.

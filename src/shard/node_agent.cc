@@ -94,8 +94,9 @@ Status NodeAgent::Start() {
 // Whether the node's catalog is one that readers may be told of.
 Status NodeAgent::Belongs() const {
   if (catalogs_.foreign()) {
-    return Error(Code::kUnavailable, context_.name(), " is configured for cluster ", context_.options.cluster_name,
-                 ", but has the disk of cluster ", catalogs_.known().cluster().ToString());
+    return Error(Code::kUnavailable, context_.name(), " is configured for cluster ",
+                 context_.options.cluster_name, ", but has the disk of cluster ",
+                 catalogs_.known().cluster().ToString());
   }
   const Status& refusal = link_.refusal();
   // If the seeds side with the node, it is the controllers that are wrong, and reads must not depend on them.
@@ -111,8 +112,8 @@ void NodeAgent::Declare() {
   const bool belongs = Belongs().ok();
   read_path_.Announce(belongs ? shown.published : 0);
   const Health health = !belongs || !gossip_.corroborated() ? Health::kCutOff
-                        : Ready().ok()                       ? Health::kServing
-                                                             : Health::kBehind;
+                        : Ready().ok()                      ? Health::kServing
+                                                            : Health::kBehind;
   context_.host.Declare(shown.published > 0 && !catalogs_.foreign() ? shown.cluster : Uid(), health);
 }
 

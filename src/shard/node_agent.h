@@ -40,7 +40,9 @@ class NodeAgent {
   Status Ready() const;
 
   // The process at this address would not connect, since it is of another cluster.
-  void OnOtherCluster(const std::string& address, const std::string& why) { link_.OnOtherCluster(address, why); }
+  void OnOtherCluster(const std::string& address, const std::string& why) {
+    link_.OnOtherCluster(address, why);
+  }
 
   // The one that readers are shown.
   const Catalog& catalog() const { return catalogs_.shown(); }

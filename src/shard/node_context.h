@@ -13,7 +13,7 @@ namespace sheaf {
 
 struct NodeOptions {
   NodeDescription self;
-  std::string cluster_name;  // empty if the configuration gives none
+  std::string cluster_name;              // empty if the configuration gives none
   std::vector<std::string> controllers;  // addresses
   std::vector<std::string> seeds;  // addresses of shard nodes, for a node with no catalog and no controller
 

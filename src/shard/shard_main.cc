@@ -53,10 +53,10 @@ NodeOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
 Status RunShard(const ConfigFile& file) {
   const NodeConfig node = NodeConfig::Read(file);
   ShardSettings settings{.node = ReadOptions(file, node),
-                               .listen = node.listen,
-                               .http_listen = node.http_listen,
-                               .data_dir = node.data_dir,
-                               .threads = static_cast<size_t>(file.Integer("threads", 1, 1, kMaxThreads))};
+                         .listen = node.listen,
+                         .http_listen = node.http_listen,
+                         .data_dir = node.data_dir,
+                         .threads = static_cast<size_t>(file.Integer("threads", 1, 1, kMaxThreads))};
   if (node.data_dir.empty()) file.Reject("data_dir", "is required");
   if (node.controllers.empty()) file.Reject("controllers", "is required");
   SHEAF_TRY(file.Check());

@@ -54,9 +54,11 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
       security_(security),
       agent_(*this, *env_, settings.node, RandomSeed()),
       control_client_(agent_loop_, security,
-          {.on_refusal = [this](const std::string& address, const Refusal& refusal) {
-            if (refusal.kind == Refusal::Kind::kAnotherCluster) agent_.OnOtherCluster(address, refusal.why);
-          }}),
+                      {.on_refusal =
+                           [this](const std::string& address, const Refusal& refusal) {
+                             if (refusal.kind == Refusal::Kind::kAnotherCluster)
+                               agent_.OnOtherCluster(address, refusal.why);
+                           }}),
       repair_client_(bulk_loop_, security),
       upload_client_(bulk_loop_, security),
       server_(std::make_unique<Server>(agent_loop_, security)),
@@ -115,8 +117,8 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kCompareCatalogs, kNodeRight, {});
   RouteToAgent(kFindCopy, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
-  // A writer may have connected before the first version, and names its draft anyway.
-  server_->AllowUnfounded({kGetView, kCompareCatalogs, kWriteRows, kFinishUpload, kWriterPing});
+  // Readers and writers may have connected before the first version, and name its identity anyway.
+  server_->AllowUnfounded({kGetView, kShardCall, kCompareCatalogs, kWriteRows, kFinishUpload, kWriterPing});
 }
 
 void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {

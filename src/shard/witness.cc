@@ -75,7 +75,9 @@ void Witness::Write() {
   if (std::exchange(writing_, true)) return;
   context_.host.Compute(
       Lane::kCatalog,
-      [&env = env_, &room = room_bytes_, record = Encode(taken_)] { return WriteUsingRoom(env, record, room); },
+      [&env = env_, &room = room_bytes_, record = Encode(taken_)] {
+        return WriteUsingRoom(env, record, room);
+      },
       [this, record = taken_](const Status& status) { OnWritten(record, status); });
 }
 

@@ -173,6 +173,7 @@ void Checker::OnToldAborted(const std::string& key, const Status& why) {
   if (blames_input || why.code() == Code::kCorrupt || why.code() == Code::kInternal) {
     simulator_.Fail(key, " failed for no good reason: ", why);
   }
+  if (why.code() == Code::kUnknownOutcome) return;
   aborted_keys_.insert(key);
   if (published_keys_.contains(key)) simulator_.Fail(key, " was told that it failed, but it is published");
 }
@@ -254,6 +255,7 @@ bool Checker::MayDestroy(const SimNode& node) const {
 }
 
 void Checker::OnDestroying(SimNode& node) {
+  ever_destroyed_.insert(node.name());
   destroyed_[node.name()].merge(node.CopiesOnDisk());
   uint64_t& forgotten = forgotten_[node.name()];
   forgotten = std::max(forgotten, node.CatalogOnDisk().stamp.published);

@@ -54,6 +54,8 @@ class Checker {
   // Call it before destroying a disk.
   void OnDestroying(SimNode& node);
 
+  bool WasDestroyed(const std::string& node) const { return ever_destroyed_.contains(node); }
+
   // Whether a record has retired the version or aborted the draft.
   bool IsDiscarded(const Uid& identity) const { return discarded_.contains(identity); }
 
@@ -87,6 +89,7 @@ class Checker {
 
   std::set<CopyKey> keys_;  // of every version and candidate seen
   std::set<Uid> discarded_;
+  std::set<std::string> ever_destroyed_;
   std::map<std::string, std::set<CopyKey>> released_;   // by node
   std::map<std::string, std::set<CopyKey>> served_;     // by node, at the last audit
   std::map<std::string, std::set<CopyKey>> destroyed_;  // by node

@@ -213,13 +213,18 @@ TEST_F(NodeTest, ANodeThatWasAwayShowsNoViewUntilItHasAskedItsPeers) {
   EXPECT_EQ(Decode<GetViewReply>(*Call(2, kGetView, request))->view->Newest()->manifest.number, 2);
 }
 
-TEST_F(NodeTest, TheLastSurvivorComesUpAlone) {
+TEST_F(NodeTest, TheLastSurvivorServesButIsNotReadyUntilAPeerBearsItOut) {
   StartNodes();
   const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
   for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
   Restart(2);
-  EXPECT_TRUE(nodes_[2]->agent().Ready().ok());
+  EXPECT_THAT(nodes_[2]->agent().Ready().message(), HasSubstr("still the newest"));
+  EXPECT_EQ(nodes_[2]->health(), Health::kCutOff);
+  EXPECT_TRUE(Call(2, kGetView, Encode(GetViewRequest())).ok());
   EXPECT_EQ(Read(2, version), "101");
+  Restart(1);
+  EXPECT_TRUE(nodes_[2]->agent().Ready().ok());
+  EXPECT_EQ(nodes_[2]->health(), Health::kServing);
 }
 
 TEST_F(NodeTest, FetchesOnlyTheRowsThatAMissedDeltaChanged) {
@@ -353,7 +358,7 @@ TEST_F(NodeTest, TheScrubMendsRottenFilesWithNoPeer) {
   for (const std::string& file : files) nodes_[0]->disk().Corrupt(file, 5000);
   simulator_.RunFor(kAmpleTime);
   Restart(0);
-  EXPECT_TRUE(nodes_[0]->agent().Ready().ok());
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp.published, 1);
   EXPECT_EQ(Read(0, version), "101");
 }
 
@@ -364,7 +369,7 @@ TEST_F(NodeTest, DoesNotStartOnTheCatalogOfANewerRelease) {
   ASSERT_TRUE(
       WriteCheckedFile(nodes_[0]->disk(), CatalogKeeper::kFileName, AsText(Encode(control_.catalog))).ok());
   nodes_[0]->Start();
-  EXPECT_THAT(simulator_.failure(), HasSubstr("this release reads format"));
+  EXPECT_THAT(simulator_.failure(), HasSubstr("this release reads up to format"));
 }
 
 }  // namespace

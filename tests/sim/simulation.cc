@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "shard/duty.h"
+#include "sim/administrator.h"
 #include "sim/nemesis.h"
 #include "sim/publisher.h"
 #include "sim/reader.h"
@@ -16,7 +17,7 @@ constexpr Duration kAuditInterval = 2s;
 constexpr double kBlackoutChance = 0.5;
 constexpr double kBystanderChance = 0.3;
 constexpr Duration kRecoveryLimit = 90s;
-constexpr size_t kMostFilesBesideSegments = 4;
+constexpr size_t kMostFilesBesideSegments = 6;
 
 class Run {
  public:
@@ -132,6 +133,7 @@ class Run {
     simulator_.Trace("everything restarts");
     for (const auto& controller : world_.controllers) controller->Start();
     for (const auto& node : world_.nodes) node->Start();
+    administrator_.Start();
     Await("after the faults", [&] { return FindUnfinishedWork(); });
     publishers_.front().PublishOnce();
     Await("after a last publish", [&] { return FindUnfinishedWork(); });
@@ -146,6 +148,8 @@ class Run {
     if (!status.ok()) return status.status().ToString();
     if (status->cluster != world_.checker.newest().stamp.cluster)
       return "the leader and the nodes are of different clusters";
+    if (!status->recovery.awaited.empty())
+      return Cat("the leader awaits ", JoinNames(status->recovery.awaited));
     if (!std::ranges::all_of(publishers_, &Publisher::idle)) return "a publisher has had no outcome";
     if (!status->drafts.empty()) return Cat("a draft is open: ", status->drafts.front().detail);
     for (const NodeStatus& node : status->nodes) {
@@ -183,6 +187,7 @@ class Run {
   Nemesis nemesis_{world_};
   std::array<Publisher, 2> publishers_ = {Publisher(world_, "alpha"), Publisher(world_, "beta")};
   Reader reader_{world_};
+  Administrator administrator_{world_};
   bool may_wipe_ = true;
 };
 

@@ -20,7 +20,8 @@ void PrintText(const RecoveryStatus& recovery) {
   table.Add({"witnesses", recovery.witnesses.empty() ? "none yet" : JoinNames(recovery.witnesses)});
   table.Add({"next version", Cat(recovery.next_version)});
   for (const OtherHistory& history : recovery.other_histories) {
-    table.Add({"other history", Cat(history.id, ", at version ", history.version, ", on ", JoinNames(history.nodes))});
+    table.Add({"other history",
+               Cat(history.id, ", at version ", history.version, ", on ", JoinNames(history.nodes))});
   }
   for (const ForeignNode& node : recovery.foreign) table.Add({"refused", node.why});
   std::cout << table.ToString();
@@ -50,7 +51,8 @@ Status RunRecover(const RecoverFlags& flags) {
 void AddRecoveryJson(const RecoveryStatus& recovery, Json& json) {
   Json histories = Json::Array();
   for (const OtherHistory& history : recovery.other_histories)
-    histories.Push(Json::Object({{"id", history.id}, {"version", history.version}, {"nodes", history.nodes}}));
+    histories.Push(
+        Json::Object({{"id", history.id}, {"version", history.version}, {"nodes", history.nodes}}));
   Json foreign = Json::Array();
   for (const ForeignNode& node : recovery.foreign)
     foreign.Push(Json::Object({{"name", node.name}, {"why", node.why}}));
@@ -65,7 +67,8 @@ void AddRecoverCommand(Command& parent) {
   AddClusterCommand(parent, "recover", "Show which nodes publishes wait for, or go on after a loss", flags)
       .Option("--accept-loss", &flags.request.accept_loss,
               "Go on without every awaited node, and without any version that only they know")
-      .Option("--next-version", &flags.request.next_version, "Raise the next version's number, after a restore")
+      .Option("--next-version", &flags.request.next_version,
+              "Raise the next version's number, after a restore")
       .Option("--discard-history", &flags.request.discard_histories,
               "Have the nodes of another history delete its copies, and rejoin")
       .Option("NODE", &flags.more_lost, "More names for --accept-loss")

@@ -109,17 +109,17 @@ Json StatusJson(const ClusterStatus& status) {
   std::vector<uint64_t> retained;
   for (const VersionStatus& version : status.versions) retained.push_back(version.manifest.number);
   Json json = Json::Object({{"version", status.version},
-                       {"under_replicated", status.under_replicated},
-                       {"unavailable", status.unavailable},
-                       {"shards", status.shards},
-                       {"replicas", status.replicas},
-                       {"leader", status.leader.empty() ? Json() : Json(status.leader)},
-{"cluster", ClusterId{status.cluster_name, status.cluster}.ToString()},
-{"retained", retained},
-                       {"warnings", status.warnings},
-                       {"drafts", Each(status.drafts, DraftJson)},
-                       {"routers", Each(status.routers, RouterJson)},
-                       {"nodes", Each(status.nodes, NodeJson)}});
+                            {"under_replicated", status.under_replicated},
+                            {"unavailable", status.unavailable},
+                            {"shards", status.shards},
+                            {"replicas", status.replicas},
+                            {"leader", status.leader.empty() ? Json() : Json(status.leader)},
+                            {"cluster", ClusterId{status.cluster_name, status.cluster}.ToString()},
+                            {"retained", retained},
+                            {"warnings", status.warnings},
+                            {"drafts", Each(status.drafts, DraftJson)},
+                            {"routers", Each(status.routers, RouterJson)},
+                            {"nodes", Each(status.nodes, NodeJson)}});
   AddRecoveryJson(status.recovery, json);
   return json;
 }
