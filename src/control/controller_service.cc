@@ -45,7 +45,11 @@ Counter& Publishes(bool published) {
 
 ControllerService::ControllerService(EventLoop& loop, const Security& security, KvStore& kv,
                                      ControlOptions options)
-    : loop_(loop), kv_(kv), options_(std::move(options)), security_(security), routers_(loop, security) {
+    : loop_(loop),
+      kv_(kv),
+      options_(std::move(options)),
+      security_(security),
+      routers_(loop, security, {.expected = AnyOf(Role::kRouter)}) {
   server_.emplace(loop, security);
   for (const auto& [type, rights] : kRoutes) {
     server_->Handle(type, rights, [this, type = type](const Bytes& payload, const Responder& responder) {

@@ -54,13 +54,14 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
       security_(security),
       agent_(*this, *env_, settings.node, RandomSeed()),
       control_client_(agent_loop_, security,
-                      {.on_refusal =
+                      {.expected = AnyOf(Role::kShard, Role::kController),
+                       .on_refusal =
                            [this](const std::string& address, const Refusal& refusal) {
                              if (refusal.kind == Refusal::Kind::kAnotherCluster)
                                agent_.OnOtherCluster(address, refusal.why);
                            }}),
-      repair_client_(bulk_loop_, security),
-      upload_client_(bulk_loop_, security),
+      repair_client_(bulk_loop_, security, {.expected = AnyOf(Role::kShard)}),
+      upload_client_(bulk_loop_, security, {.expected = AnyOf(Role::kShard)}),
       server_(std::make_unique<Server>(agent_loop_, security)),
       on_halt_(std::move(on_halt)) {
   for (EventLoop* loop : {&bulk_loop_, &store_loop_}) loop->Post([] { RunInShortTurns(kLoadingNiceness); });

@@ -33,7 +33,7 @@ class ShardServerTest : public testing::Test {
          .listen = "127.0.0.1:0",
          .data_dir = folder_ / name,
          .threads = 2},
-        Security::Insecure(), [] { ADD_FAILURE() << "the node halted"; });
+        Security::Insecure({.role = Role::kShard}), [] { ADD_FAILURE() << "the node halted"; });
   }
   void Start(size_t node) { nodes_.at(node) = *TryStart(node); }
 
@@ -82,7 +82,7 @@ class ShardServerTest : public testing::Test {
 
   std::filesystem::path folder_ = std::filesystem::path(testing::TempDir()) / Cat("shard-", Uid::New());
   EventLoop loop_{"controller"};
-  Server controller_{loop_, Security::Insecure()};
+  Server controller_{loop_, Security::Insecure({.role = Role::kController})};
   BlockingRpc peer_{Security::Insecure()};
   BlockingRpc writer_{Security::Insecure()};
   BlockingRpc reader_{Security::Insecure()};
