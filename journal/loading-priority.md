@@ -107,3 +107,22 @@ at the disk's 2.4 GB/s, with the publisher's sorting thread a third busy and und
 
 `vmsplice` could save the publisher's three copies into sockets, about 1.7 core-seconds, but only in plain text. It was
 not built.
+
+## A guaranteed share after all
+
+2027-01-07
+
+The idle class has a weight of 3 against a normal thread's 1,024, and that cost proved too high: with any busy neighbour, a node
+did not come back. Three replicas of 400,000 rows of 64 B on two cores, with and without a spinning process on each core. One run
+each, on a machine that was also compiling; the first row is the release, built with more optimisation.
+
+| Loaders | Restart, calm | Restart, busy | Publish, calm | Publish, busy |
+|---|---|---|---|---|
+| Idle | 0.15 s | 54 s | 0.23 s | 64 s |
+| Nice 10, turns of 0.4 ms | 0.18 s | 2.9 s | 0.45 s | 2.4 s |
+
+Using the idle class until a loader starves is not possible: without privileges, a thread cannot leave it. So the weight is the
+guarantee, and the short turns are the pacing.
+
+The serving thread also stopped sharing the agent's queue with the loaders for views. It answers from a snapshot that the agent
+publishes, and hands over only a request that has to wait or be refused.

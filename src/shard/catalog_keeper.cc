@@ -26,7 +26,8 @@ Status CatalogKeeper::Load() {
   Result<Catalog> catalog = content.ok() ? ReadCatalog(encoded.span()) : content.status();
   if (catalog.ok()) {
     Adopt(*std::move(catalog), encoded);
-    shown_ = stored_ = known_;
+    stored_ = known_;
+    Show(known_->stamp.published);
     return {};
   }
   if (catalog.status().code() != Code::kCorrupt) return catalog.status();
@@ -146,18 +147,15 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
 void CatalogKeeper::Show(uint64_t newest_version) {
   if (known_->stamp.published > newest_version || shown_ == known_) return;
   shown_ = known_;
-  view_reply_ = {};
+  view_ = std::make_shared<ShownView>(shown_);
   for (const auto& [request, reply] : std::exchange(waiting_readers_, {})) ShowView(request, reply);
 }
 
 void CatalogKeeper::ShowView(const GetViewRequest& request, const ReplyTask& reply) {
   if (shown_ != known_) {
     waiting_readers_.emplace_back(request, reply);
-  } else if (!request.IsOlderThan(shown_->stamp.view_revision(), shown_->stamp.published)) {
-    reply(Encode(GetViewReply()));
   } else {
-    if (view_reply_.empty()) view_reply_ = Encode(GetViewReply{MakeView(*shown_)});
-    reply(view_reply_);
+    reply(view_->Answer(request));
   }
 }
 

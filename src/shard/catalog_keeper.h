@@ -10,6 +10,7 @@
 
 #include "model/read_messages.h"
 #include "shard/node_context.h"
+#include "shard/shown_view.h"
 #include "store/copy.h"
 #include "store/env.h"
 
@@ -58,6 +59,9 @@ class CatalogKeeper {
   // Otherwise a power cut and the loss of etcd could take back a version that a reader has seen.
   const Catalog& shown() const { return *shown_; }
 
+  // The view of shown(), or null while that lags.
+  std::shared_ptr<const ShownView> view() const { return shown_ == known_ ? view_ : nullptr; }
+
   // Answers kGetView, once shown() has caught up.
   void ShowView(const GetViewRequest& request, const ReplyTask& reply);
 
@@ -82,7 +86,7 @@ class CatalogKeeper {
   std::shared_ptr<const Catalog> stored_ = known_;
   std::shared_ptr<const Catalog> shown_ = known_;
   Bytes encoded_;
-  Bytes view_reply_;  // made on demand
+  std::shared_ptr<const ShownView> view_ = std::make_shared<ShownView>(shown_);
   std::vector<std::pair<GetViewRequest, ReplyTask>> waiting_readers_;
   std::map<CopyKey, Revision> released_at_;  // the last catalog that said so, until a later one is stored
 

@@ -107,7 +107,23 @@ Status NodeAgent::Belongs() const {
   return {};
 }
 
+Status NodeAgent::MayShowView() const {
+  SHEAF_TRY(Belongs());
+  if (!catalogs_.empty() && gossip_.has_compared()) return {};
+  return Error(Code::kUnavailable, context_.name(), " has not yet learned what is current");
+}
+
+std::optional<Bytes> NodeAgent::TryView(const Bytes& request) const {
+  const auto view = view_.Read([](const std::shared_ptr<const ShownView>& shown) { return shown; });
+  const Result<GetViewRequest> message = Decode<GetViewRequest>(request);
+  return view != nullptr && message.ok() ? std::optional(view->Answer(*message)) : std::nullopt;
+}
+
 void NodeAgent::Declare() {
+  // Before the news of a version, which sends readers for its view.
+  if (auto view = MayShowView().ok() ? catalogs_.view() : nullptr; view != view_.current()) {
+    view_.Publish(std::move(view));
+  }
   const CatalogStamp& shown = catalogs_.shown().stamp;
   const bool belongs = Belongs().ok();
   read_path_.Announce(belongs ? shown.published : 0);
@@ -227,11 +243,8 @@ Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask&
   if (catalogs_.foreign()) return Belongs();
   switch (type) {
     case kGetView: {
-      SHEAF_TRY(Belongs());
+      SHEAF_TRY(MayShowView());
       SHEAF_ASSIGN(const auto message, DecodeRequest<GetViewRequest>(request));
-      if (catalogs_.empty() || !gossip_.has_compared()) {
-        return Error(Code::kUnavailable, context_.name(), " has not yet learned what is current");
-      }
       catalogs_.ShowView(message, reply);
       return {};
     }

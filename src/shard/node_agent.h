@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
+#include "base/read_mostly.h"
 #include "shard/catalog_keeper.h"
 #include "shard/controller_link.h"
 #include "shard/draft_inlets.h"
@@ -32,6 +34,9 @@ class NodeAgent {
 
   const ReadPath& read_path() const { return read_path_; }
 
+  // For any thread: the reply to a kGetView, unless it has to wait or be refused. Then it is for Handle.
+  std::optional<Bytes> TryView(const Bytes& request) const;
+
   // For Lane::kStore. The host may offer it a kWriteRows first, which saves two changes of thread.
   DraftInlets& inlets() { return inlets_; }
 
@@ -56,6 +61,7 @@ class NodeAgent {
   void OnCatalogChanged();
   void Reconcile();
   Status Belongs() const;
+  Status MayShowView() const;
   void Declare();
   void KeepDeclaring();
   void UpdateMetrics() const;
@@ -71,6 +77,7 @@ class NodeAgent {
   ControllerLink link_;
   Gossip gossip_;
   ReadPath read_path_;
+  ReadMostly<std::shared_ptr<const ShownView>> view_;
   DraftInlets inlets_;
   std::unique_ptr<Holdings> holdings_;  // null until the store is loaded
 };

@@ -127,6 +127,10 @@ void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLo
     if (type == kWriteRows && EventLoop::Current() == &store_loop_ && agent_.inlets().TryWrite(request)) {
       return responder.Send(Encode(Empty()));
     }
+    // Loading threads take the lock of the agent's queue, so a serving thread keeps away from it.
+    if (const std::optional<Bytes> view = type == kGetView ? agent_.TryView(request) : std::nullopt) {
+      return responder.Send(*view);
+    }
     ReplyTask reply = CarriesRows(type) ? ReplyOnThisThread(request, std::move(responder))
                                         : std::bind_front(Respond, std::move(responder));
     agent_loop_.Post([this, type, request = std::move(request), reply = std::move(reply)] {

@@ -109,6 +109,19 @@ TEST_F(NodeTest, RefusesWhatItCannotAnswerExactly) {
   EXPECT_TRUE(Call(0, kShardCall, {})->empty());
 }
 
+TEST_F(NodeTest, AServingThreadCanGiveTheViewWithoutTheAgent) {
+  StartNodes();
+  const Bytes request = Encode(GetViewRequest());
+  EXPECT_FALSE(nodes_[0]->agent().TryView(request).has_value());
+  for (uint64_t number = 1; number <= 2; ++number) {
+    Publish(ChangeKind::kReplace, CountingRows(10, number));
+    const Result<GetViewReply> reply =
+        Decode<GetViewReply>(nodes_[0]->agent().TryView(request).value_or(Bytes()));
+    ASSERT_TRUE(reply.ok());
+    EXPECT_EQ(reply->view.value_or(View()).newest_number(), number);
+  }
+}
+
 TEST_F(NodeTest, TellsWritersWhyItTakesNoRows) {
   StartNodes();
   control_.Open(ChangeKind::kReplace, CountingRows(10, 100));

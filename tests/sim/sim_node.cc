@@ -70,6 +70,7 @@ bool SimNode::Serves(const CopyKey& key) const {
 
 void SimNode::Handle(uint16_t type, const Bytes& request, const ReplyTask& reply) {
   if (type == kShardCall) return reply(agent_->read_path().Answer(request));
+  if (const auto view = type == kGetView ? agent_->TryView(request) : std::nullopt) return reply(*view);
   if (type == kWriteRows && simulator_.Chance(kInletChance)) {
     return Compute(
         Lane::kStore, [this, request] { return agent_->inlets().TryWrite(request); },
