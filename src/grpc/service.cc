@@ -72,7 +72,7 @@ class Gate {
     if (security_.context() == nullptr) return {};
     SHEAF_ASSIGN(const Grant grant, GrantOf(*context.auth_context()));
     if (const Status valid = grant.CheckExpiry(); !valid.ok()) {
-      CountExpiredCertificate();
+      ExpiredCertificates().Add();
       return {Code::kPermissionDenied, valid.message()};
     }
     SHEAF_TRY(security_.CheckExpiry());

@@ -23,7 +23,7 @@ constexpr size_t kPageBytes = 8 << 20;  // More than a socket takes in one write
 class HttpEndpointTest : public ::testing::Test {
  protected:
   Fd Connect() const {
-    const SocketAddress address = *SocketAddress::Resolve(endpoint_->address());
+    const SocketAddress address = *SocketAddress::Parse(endpoint_->address());
     Fd socket(::socket(AF_INET, SOCK_STREAM, 0));
     SHEAF_CHECK(connect(socket.get(), reinterpret_cast<const sockaddr*>(&address.storage), address.size) ==
                 0);

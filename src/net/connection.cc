@@ -226,7 +226,7 @@ Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
 Status Connection::CheckExpiry() const {
   Status valid = security_.CheckExpiry();
   if (valid.ok()) valid = peer_grant_.CheckExpiry();
-  if (!valid.ok()) CountExpiredCertificate();
+  if (!valid.ok()) ExpiredCertificates().Add();
   return valid;
 }
 

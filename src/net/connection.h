@@ -58,11 +58,6 @@ class Connection final : public EventLoop::Watcher,
   static Result<std::shared_ptr<Connection>> Dial(EventLoop& loop, const std::string& address,
                                                   const Security& security, Handlers handlers,
                                                   DialIntent intent = {});
-  static Result<std::shared_ptr<Connection>> Dial(EventLoop& loop, const SocketAddress& address,
-                                                  const Security& security, Handlers handlers,
-                                                  DialIntent intent = {}) {
-    return Dial(loop, address.ToString(), security, std::move(handlers), intent);
-  }
   static Result<std::shared_ptr<Connection>> Accept(EventLoop& loop, Fd socket, const Security& security,
                                                     Handlers handlers);
   ~Connection() override;

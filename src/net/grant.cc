@@ -76,11 +76,9 @@ Status Grant::CheckExpiry() const {
                now - expires_unix_s, " s ago");
 }
 
-void CountExpiredCertificate() {
-  static Counter& count =
-      GetCounter("sheaf_expired_certificates_total",
-                 "Connections and gRPC calls ended or refused for an expired certificate.");
-  count.Add();
+Counter& ExpiredCertificates() {
+  return GetCounter("sheaf_expired_certificates_total",
+                    "Connections and gRPC calls ended or refused for an expired certificate.");
 }
 
 }  // namespace sheaf

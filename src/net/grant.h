@@ -5,6 +5,7 @@
 #include <limits>
 #include <string>
 
+#include "base/metrics.h"
 #include "sheaf/status.h"
 
 struct stack_st_X509;
@@ -37,7 +38,6 @@ struct Grant {
   Status CheckExpiry() const;
 };
 
-// For the metric.
-void CountExpiredCertificate();
+Counter& ExpiredCertificates();
 
 }  // namespace sheaf

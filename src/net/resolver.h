@@ -19,7 +19,7 @@ class Resolver : public std::enable_shared_from_this<Resolver> {
  public:
   using LookUp = std::function<Result<SocketAddresses>(const std::string& address)>;
 
-  explicit Resolver(LookUp look_up = SocketAddress::ResolveAll) : look_up_(std::move(look_up)) {}
+  explicit Resolver(LookUp look_up = SocketAddress::Resolve) : look_up_(std::move(look_up)) {}
 
   // Starts a look-up of "host:port", unless one is under way. The descriptor is readable once it has ended.
   Result<std::shared_ptr<const Fd>> Refresh(const std::string& address);

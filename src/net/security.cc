@@ -133,6 +133,7 @@ Result<Security> Security::LoadForServer(const Credentials& credentials, Role ro
     }
     security.own_ = *verified;
   }
+  ExpiredCertificates().Add(0);
   GetGauge("sheaf_certificate_expiry_timestamp_seconds",
            "When this server's certificate, or its authority's, expires.")
       .Set(static_cast<double>(security.own_.expires_unix_s));

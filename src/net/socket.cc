@@ -69,12 +69,7 @@ Result<SocketAddress> SocketAddress::Parse(const std::string& text) {
   return addresses.front();
 }
 
-Result<SocketAddresses> SocketAddress::ResolveAll(const std::string& text) { return LookUp(text, 0); }
-
-Result<SocketAddress> SocketAddress::Resolve(const std::string& text) {
-  SHEAF_ASSIGN(const SocketAddresses addresses, ResolveAll(text));
-  return addresses.front();
-}
+Result<SocketAddresses> SocketAddress::Resolve(const std::string& text) { return LookUp(text, 0); }
 
 Status SocketError() { return {Code::kUnavailable, ErrnoError("connection failed").message()}; }
 
@@ -145,7 +140,8 @@ class Listener::Acceptor : public EventLoop::Watcher {
 
 Result<std::unique_ptr<Listener>> Listener::Open(EventLoop& loop, const std::string& address,
                                                  AcceptHandler on_accept) {
-  SHEAF_ASSIGN(SocketAddress local, SocketAddress::Resolve(address));
+  SHEAF_ASSIGN(const SocketAddresses addresses, SocketAddress::Resolve(address));
+  SocketAddress local = addresses.front();
   SHEAF_ASSIGN(Fd socket, NewSocket(local));
   SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   SetOption(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);

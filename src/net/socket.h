@@ -26,9 +26,7 @@ struct SocketAddress {
   // For a host in numbers only. It never blocks.
   static Result<SocketAddress> Parse(const std::string& text);
   // All of a host's addresses, at least one. It can block for many seconds, so loops use a Resolver.
-  static Result<SocketAddresses> ResolveAll(const std::string& text);
-  // The first of those.
-  static Result<SocketAddress> Resolve(const std::string& text);
+  static Result<SocketAddresses> Resolve(const std::string& text);
   std::string ToString() const;
   bool operator==(const SocketAddress& other) const;
 };

@@ -121,7 +121,7 @@ Result<bool> TlsStream::Handshake() {
   const auto verdict = SSL_get_verify_result(ssl_);
   if (verdict == X509_V_OK) return Error(Code::kPermissionDenied, "TLS: ", TakeTlsError());
   const bool expired = verdict == X509_V_ERR_CERT_HAS_EXPIRED;
-  if (expired) CountExpiredCertificate();
+  if (expired) ExpiredCertificates().Add();
   const bool is_server = SSL_is_server(ssl_) == 1;
   return Error(expired && !is_server ? Code::kUnavailable : Code::kPermissionDenied, "TLS: ", TakeTlsError(),
                " for the ", is_server ? "caller" : "server", ": ", X509_verify_cert_error_string(verdict));
