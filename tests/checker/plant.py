@@ -2,7 +2,7 @@
 
 Each patch in planted/ is applied to a scratch copy of the source, which is built and put under the checker.
 The patch's first line names the rule that the checker must then find broken. Its second is a pattern for the
-finding, since an overloaded machine can also stall a reader.
+finding, since an overloaded machine can also stall a reader. A line `Run with:` gives the checker options.
 """
 
 import argparse
@@ -35,13 +35,13 @@ def _copy_source(scratch: Path) -> None:
     subprocess.run(["cmake", "--preset", "dev"], cwd=scratch, check=True, stdout=subprocess.DEVNULL)
 
 
-def _hunt(rule: str, symptom: str, scratch: Path, network: bool) -> str | None:
+def _hunt(rule: str, symptom: str, scratch: Path, options: list[str]) -> str | None:
     """Returns the checker's first finding under the rule that has the symptom."""
     record = scratch / "record"
     for seed in range(1, RUNS + 1):
         shutil.rmtree(record, ignore_errors=True)
         command = [sys.executable, "-m", "tests.checker", "run", str(record), f"--seed={seed}"]
-        command += [f"--duration-s={RUN_S}", f"--stall-s={STALL_S}", *([] if network else ["--no-network"])]
+        command += [f"--duration-s={RUN_S}", f"--stall-s={STALL_S}", *options]
         environment = os.environ | {"SHEAF_PROGRAMS": str(scratch / "build" / "dev")}
         subprocess.run(command, cwd=ROOT, env=environment, check=False, stdout=subprocess.DEVNULL)
         verdict = check([record], Limits(STALL_S, strict=False))
@@ -68,7 +68,8 @@ def main() -> int:
         apply(patch, scratch)
         build = ["cmake", "--build", "--preset", "dev", f"-j{arguments.jobs}", "--target", *TARGETS]
         subprocess.run(build, cwd=scratch, check=True, stdout=subprocess.DEVNULL)
-        finding = _hunt(rule, symptom, scratch, arguments.network)
+        options = re.findall(r"^Run with: (\S+)", patch.read_text(), re.MULTILINE)
+        finding = _hunt(rule, symptom, scratch, options + ["--no-network"] * (not arguments.network))
         print(f"{patch.stem}: {f'caught as {rule} {finding}' if finding else 'MISSED'}", flush=True)
         missed += not finding
         for path, original in originals.items():

@@ -1,9 +1,11 @@
 """A short run of the checker, and proof that its checks can fail."""
 
+import dataclasses
 import json
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +14,8 @@ import pytest
 from tests.checker import plant
 from tests.checker.availability import Limits
 from tests.checker.check import check
-from tests.checker.publishers import ALREADY_MADE
+from tests.checker.disasters import FOREIGN_VERSION
+from tests.checker.publishers import ALREADY_MADE, Operation
 from tests.checker.record import Code, EventLog, ReaderRecord, Record, Style
 from tests.checker.service import PROGRAMS, ROOT
 
@@ -62,6 +65,13 @@ def test_the_short_run_has_network_faults(record: Path) -> None:
         pytest.skip("NEEDS ROOT, so the checker ran without cuts, losses and delays")
     kinds = {fault["kind"].split(":")[0] for fault in Record([record]).events["fault"]}
     assert kinds & {"isolate", "cut one way", "split", "drop", "delay"}
+
+
+def test_disasters_break_no_promise(tmp_path: Path) -> None:
+    verdict = check([run_checker(tmp_path, "--disasters=1")], LIMITS)
+
+    assert sum(name.startswith("disasters: ") for name in verdict.figures) == 4
+    assert verdict.figures["new clients answered beside a foreign disk"] > 0
 
 
 def test_live_operations_keep_every_promise_and_excuse_no_lookup(tmp_path: Path) -> None:
@@ -125,6 +135,32 @@ def test_a_published_version_that_was_reported_as_failed_is_caught(forgery: Path
     path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
 
     assert check([forgery], LIMITS).broken["truthful"]
+
+
+def test_a_number_that_two_publishers_were_told_is_caught(forgery: Path) -> None:
+    log = EventLog(forgery, "forged")
+    log.add("operation", operation=dataclasses.asdict(Operation("twin", "rebalance")))
+    log.add("attempt", key="twin", start=time.time(), code="ok", version=1, message="")
+
+    assert check([forgery], LIMITS).broken["numbered"]
+
+
+def test_an_answer_from_another_cluster_is_caught(forgery: Path) -> None:
+    EventLog(forgery, "forged").add("foreign", version=FOREIGN_VERSION)
+    path = forgery / "local-reader1-direct.reads"
+    reader = ReaderRecord.load(path)
+    reader.reads["version"][np.flatnonzero(reader.succeeded)[-1]] = FOREIGN_VERSION
+    reader.reads.tofile(path)
+
+    assert check([forgery], LIMITS).broken["foreign"]
+
+
+def test_a_publish_that_is_refused_in_full_health_is_caught(forgery: Path) -> None:
+    EventLog(forgery, "forged").add(
+        "attempt", key="late", start=time.time(), code="unavailable", version=None, message="refused late"
+    )
+
+    assert "refused late" in check([forgery], Limits(stall_s=60, strict=True)).examples["writable"][-1]
 
 
 @pytest.mark.parametrize(
