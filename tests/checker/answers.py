@@ -32,9 +32,7 @@ def check_answers(record: Record, history: History, verdict: Verdict) -> None:
         verdict.figures["lookups"] += int((~reader.of_style(Style.CONNECT)).sum())
         verdict.figures["lookups answered"] += len(reads)
         verdict.figures["clients made"] += int(reader.of_style(Style.CONNECT).sum())
-        verdict.figures[f"IDs from a cache, {'direct' if reader.direct else 'routed'}"] += int(
-            reads["cached_ids"].sum()
-        )
+        verdict.figures[f"IDs from a cache, {reader.path}"] += int(reads["cached_ids"].sum())
     for number, answers in sorted(by_version.items()):
         if number not in history.versions:
             reader, read, _ = answers[0]

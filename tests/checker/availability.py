@@ -1,8 +1,8 @@
 """Promise 3: lookups must succeed whenever a node that holds each shard can be reached.
 
 A server is *sound* from a status that shows it up and complete until the next fault that touches it. A lookup
-is *owed* if, all through it, every shard has a sound replica and, unless it is direct, some router is sound.
-So is every lookup made during a live operation.
+is *owed* if, all through it, every shard has a sound replica and, if it may only use routers, some
+router is sound. So is every lookup made during a live operation.
 """
 
 import itertools
@@ -121,7 +121,7 @@ class Obligations:
         owed = _inside(self._watched, starts, ends) & self.undisturbed([reader.name], starts, ends)
         for shard, spans in self._needed.items():
             owed &= any_sound(self._holders[shard]) | ~_overlaps(spans, starts, ends)
-        if not reader.direct:
+        if reader.path == "routers":
             owed &= any_sound(self._routers)
         return owed | _overlaps(self._operations, starts, ends)
 
@@ -231,7 +231,7 @@ def _check_freshness(record: Record, obligations: Obligations, limits: Limits, v
     returned = np.concatenate(([0], ends[calm] + limits.skew_s))
     newest = np.maximum.accumulate([0, *(attempt["version"] for attempt in itertools.compress(done, calm))])
     for reader in record.readers:
-        if not reader.direct:
+        if reader.path != "direct":
             starts, ends = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
             stale = reader.reads["version"] < newest[np.searchsorted(returned, starts) - 1]
             stale &= reader.succeeded & reader.of_style(Style.PATIENT, Style.HASTY, Style.ASYNC)

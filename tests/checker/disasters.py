@@ -19,7 +19,7 @@ from tests.checker.workload import TABLES, Change
 # Far ahead of any number in a run, so that whatever goes by numbers alone prefers the other cluster.
 FOREIGN_VERSION = 500_000
 ROUTER_RESTARTS = 5
-NEW_CLIENTS = 15  # each way, after each restart
+NEW_CLIENTS = 10  # on each path, after each restart
 REPLACEMENT_S = 30  # the longest wait for spares to take seats, since a rebalance may be using them
 
 
@@ -75,7 +75,7 @@ class Disasters:
         return self._nemesis.heal()
 
     def _status(self) -> dict[str, Any]:
-        return self._nemesis.observer.status() or {"version": 0, "nodes": [], "warnings": []}
+        return self._nemesis.observer.status() or {"version": 0, "nodes": [], "foreign": []}
 
     def _await_publish(self) -> bool:
         """Waits for three new versions, since the first two may have been under way already."""
@@ -153,15 +153,17 @@ class Disasters:
         for _ in range(ROUTER_RESTARTS):
             nemesis.crash("restart", router)
             nemesis.start(router)
-            for way in ([], ["--direct"]) * NEW_CLIENTS:
+            for way in ([], ["--routed"], ["--direct"]) * NEW_CLIENTS:
                 reply = self._cluster.ask("lookup", *way, "tiny=0")
                 self._log.add("glance", version=reply.json()["version"] if reply.code == "ok" else None)
 
         def shown() -> bool:
-            return any(node["name"] == name and node["state"] != "up" for node in self._status()["nodes"])
+            status = self._status()
+            is_up = any(node["name"] == name and node["state"] == "up" for node in status["nodes"])
+            return not is_up and any(node["name"] == name for node in status["foreign"])
 
         if not eventually(shown):
-            self._trouble("foreign", f"status shows {name} as up, though it was given another cluster's disk")
+            self._trouble("foreign", f"status does not show that {name} has another cluster's disk")
         self._cluster.kill(name)
         if not _segments(source).items() <= _segments(self._cluster.data(name)).items():
             self._trouble("foreign", f"{name} deleted or changed another cluster's rows")

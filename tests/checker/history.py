@@ -181,6 +181,10 @@ class History:
                 self._verdict.violation(
                     "durable", f"at {when} status says version {status['version']}, after {confirmed[-1]}"
                 )
+            if others := status["other_histories"]:
+                self._verdict.violation(
+                    "numbered", f"at {when}, with no loss accepted, history forked: {others}"
+                )
             for number in set(status["retained"]) - set(self.versions) - set(retired):
                 retired[number] = 0
                 self.report_unknown(number, f"at {when} version {number} exists", event["time"])

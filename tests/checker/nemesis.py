@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.checker.readers import Observer, Readers
-from tests.checker.record import EventLog
+from tests.checker.record import PATHS, EventLog
 from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, eventually, is_healthy, seats_of
 
 FAULTS_A_ROUND = (2, 6)
@@ -301,7 +301,7 @@ class Nemesis:
         self._leave_one_replica()
         self._stop_control_plane()
         for version in self._status["retained"]:
-            self._readers.audit(version, direct=self._random.random() < 0.5, last_replicas=True)
+            self._readers.audit(version, self._random.choice(PATHS), last_replicas=True)
 
     def _crash_everything(self) -> None:
         if not self._spared:

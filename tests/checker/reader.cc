@@ -38,7 +38,7 @@ struct Flags {
   std::string log;
   std::string scoreboard;
   uint32_t slot = 0;
-  bool direct = false;
+  std::string path = "auto";
   uint32_t threads = 1;
   uint32_t life_ms = 0;
   uint32_t pause_us = 20'000;
@@ -83,6 +83,12 @@ void Raise(std::atomic<uint32_t>& value, uint32_t to) {
 uint32_t Below(uint32_t limit) {
   thread_local std::mt19937 random(std::random_device{}());
   return random() % limit;
+}
+
+LookupPath PathNamed(std::string_view name) {
+  if (name == "routers") return LookupPath::kRouters;
+  SHEAF_CHECK(name == "direct" || name == "auto");
+  return name == "direct" ? LookupPath::kDirect : LookupPath::kAuto;
 }
 
 bool IsAnswered(Code code) { return code == Code::kOk || code == Code::kUnknownTable; }
@@ -158,9 +164,9 @@ class Ranker {
   std::unique_ptr<Client> Connect(uint64_t floor) {
     Read read{.start_ns = UnixNs(), .style = Style::kConnect};
     auto client = Client::Connect({.cluster = flags_.cluster,
-                                   .direct = flags_.direct,
                                    .threads = static_cast<int>(flags_.threads),
-                                   .min_version = floor});
+                                   .min_version = floor,
+                                   .path = PathNamed(flags_.path)});
     read.code = static_cast<uint16_t>(client.status().code());
     log_.Add(read, client.status().message());
     if (client.ok()) return *std::move(client);
@@ -332,7 +338,7 @@ int main(int argc, char** argv) {
       .Required("--log", &flags.log, "The record's files begin with this")
       .Required("--scoreboard", &flags.scoreboard, "A file shared with the other readers")
       .Option("--slot", &flags.slot, "This reader's place on the scoreboard; even ones take others' floors")
-      .Option("--direct", &flags.direct, "Do without routers")
+      .Option("--path", &flags.path, "auto, routers or direct")
       .Option("--threads", &flags.threads, "The client's threads")
       .Option("--life-ms", &flags.life_ms, "Make a new client this often; 0 for never")
       .Option("--pause-us", &flags.pause_us, "The mean pause between a thread's lookups")

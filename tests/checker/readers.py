@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from tests.checker import workload
-from tests.checker.record import EventLog
+from tests.checker.record import PATHS, EventLog
 from tests.checker.service import PATIENCE_S, PROGRAMS, Service
 
 SCOREBOARD_WORDS = 64
@@ -41,7 +41,7 @@ class Observer:
 
 
 class Readers:
-    """Of each six readers, three are direct, three take others' floors, and two keep making new clients."""
+    """Of each six readers, two take each path, three take others' floors, and three keep making new clients."""
 
     def __init__(self, service: Service, folder: Path, name: str, log: EventLog) -> None:
         self._service = service
@@ -54,28 +54,28 @@ class Readers:
         self._scoreboard = np.memmap(folder / f"{name}.scoreboard", np.uint32, "w+", shape=SCOREBOARD_WORDS)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
-    def _command(self, name: str, direct: bool, *words: object) -> tuple[str, list[str]]:
-        name = f"{self._name}-{name}-{'direct' if direct else 'routed'}"
+    def _command(self, name: str, path: str, *words: object) -> tuple[str, list[str]]:
+        name = f"{self._name}-{name}-{path}"
         command = [PROGRAMS / "sheaf-checker-reader", "--cluster", self._service.path]
         command += ["--requests", self._requests, "--scoreboard", self._scoreboard.filename]
-        command += ["--log", self._folder / name, *words, *["--direct"] * direct]
+        command += ["--log", self._folder / name, "--path", path, *words]
         return name, [str(word) for word in command]
 
     def start(self, count: int, pause_us: int) -> None:
         for slot in range(count):
             options: list[object] = ["--slot", slot, "--pause-us", pause_us]
             options += ["--threads", 3 if slot % 6 in (2, 3, 4) else 1]
-            options += ["--life-ms", SHORT_LIFE_MS if slot % 6 in (2, 3) else 0]
-            name, command = self._command(f"reader{slot}", slot % 6 in (1, 2, 4), *options)
+            options += ["--life-ms", SHORT_LIFE_MS if slot % 6 in (2, 3, 4) else 0]
+            name, command = self._command(f"reader{slot}", PATHS[slot % len(PATHS)], *options)
             self.processes[name] = subprocess.Popen(command, stdin=subprocess.PIPE)
 
     def answered(self) -> list[int]:
         """How many patient lookups each reader has had answered."""
         return [int(count) for count in self._scoreboard[1 : 1 + len(self.processes)]]
 
-    def audit(self, version: int, direct: bool, last_replicas: bool = False) -> None:
+    def audit(self, version: int, path: str, last_replicas: bool = False) -> None:
         """Reads all of a version. `last_replicas` only marks the record."""
-        _, command = self._command(f"audit{next(self._audits)}", direct, "--sweep", version)
+        _, command = self._command(f"audit{next(self._audits)}", path, "--sweep", version)
         start = time.time()
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         error = f"exit code {done.returncode}, {done.stderr.strip()}" if done.returncode != 0 else None

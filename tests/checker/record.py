@@ -19,7 +19,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-FORMAT = 2
+FORMAT = 3
+PATHS = ("routers", "direct", "auto")  # a reader's name ends with its own
 Event = dict[str, Any]
 
 READ = np.dtype(
@@ -91,8 +92,8 @@ class ReaderRecord:
         return ReaderRecord(path.stem, reads, memoryview(path.with_suffix(".details").read_bytes()))
 
     @property
-    def direct(self) -> bool:
-        return self.name.endswith("-direct")
+    def path(self) -> str:
+        return self.name.rpartition("-")[2]
 
     def of_style(self, *styles: Style) -> NDArray[np.bool_]:
         return np.isin(self.reads["style"], styles)
@@ -137,4 +138,4 @@ class Record:
     def statuses(self) -> list[Event]:
         """Replies of a leader that knows its catalog to be the newest. Others say that they may be stale."""
         events = self.events["status"]
-        return [event for event in events if event["status"]["leader"] and not event["status"].get("awaited")]
+        return [event for event in events if event["status"]["leader"] and not event["status"]["awaited"]]

@@ -17,7 +17,7 @@ from tests.checker.nemesis import GaveUpError, Nemesis, Network
 from tests.checker.operations import Operator
 from tests.checker.publishers import Publisher
 from tests.checker.readers import Observer, Readers
-from tests.checker.record import EventLog
+from tests.checker.record import PATHS, EventLog
 from tests.checker.service import LocalCluster, Service, eventually, is_healthy
 from tests.checker.workload import TABLES
 
@@ -101,10 +101,10 @@ class Clients:
             self.log.add("trouble", rule="heals", text="a healthy cluster refused three publishes in a row")
             raise GaveUpError
 
-    def audit(self, status: dict[str, Any], direct: bool = True) -> None:
+    def audit(self, status: dict[str, Any], path: str = "direct") -> None:
         """Routers would sample it as traffic, and for minutes the planner would choose no split plan."""
         for version in status["retained"]:
-            self.readers.audit(version, direct)
+            self.readers.audit(version, path)
         self.observer.status()  # shows which of them were retained throughout
 
     def conclude(self) -> None:
@@ -118,8 +118,8 @@ class Clients:
         if not eventually(settled):
             self.log.add("trouble", rule="heals", text=f"the cluster did not settle at the end: {status}")
             raise GaveUpError
-        self.audit(status)
-        self.audit(status, direct=False)
+        for path in PATHS:
+            self.audit(status, path)
         self.publish_in_calm()
         self.observer.status()
 

@@ -91,7 +91,7 @@ class Service:
 def is_healthy(status: dict[str, Any]) -> bool:
     return bool(
         status["leader"]
-        and not status.get("awaited")
+        and not status["awaited"]
         and status["under_replicated"] == 0
         and status["unavailable"] == 0
         and all(node["state"] not in ("down", "behind", "draining") for node in status["nodes"])

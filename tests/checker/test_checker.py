@@ -16,7 +16,7 @@ from tests.checker.availability import Limits
 from tests.checker.check import check
 from tests.checker.disasters import FOREIGN_VERSION
 from tests.checker.publishers import ALREADY_MADE, Operation
-from tests.checker.record import Code, EventLog, ReaderRecord, Record, Style
+from tests.checker.record import PATHS, Code, EventLog, ReaderRecord, Record, Style
 from tests.checker.service import PROGRAMS, ROOT
 
 FAULTS = 40
@@ -53,8 +53,7 @@ def test_a_short_run_keeps_every_promise(record: Path) -> None:
     assert verdict.figures["faults"] >= FAULTS
     for exercised in (
         "lookups owed",
-        "IDs from a cache, direct",
-        "IDs from a cache, routed",
+        *(f"IDs from a cache, {path}" for path in PATHS),
         "versions read in full",
     ):
         assert verdict.figures[exercised] > 0, verdict.report()
@@ -81,7 +80,7 @@ def test_live_operations_keep_every_promise_and_excuse_no_lookup(tmp_path: Path)
 
     # A rolling restart touches every server, which in a run of faults would excuse any failure.
     restart = operations["rolling restart"]
-    path = folder / "local-reader0-routed.reads"
+    path = folder / "local-reader0-routers.reads"
     reader = ReaderRecord.load(path)
     starts = reader.reads["start_ns"] / 1e9
     during = (starts > restart["start"] + 1) & (starts < restart["start"] + 5)
@@ -98,7 +97,7 @@ def forgery(record: Path, tmp_path: Path) -> Path:
 
 
 def test_answers_moved_to_the_version_before_are_caught(forgery: Path) -> None:
-    path = forgery / "local-reader0-routed.reads"
+    path = forgery / "local-reader0-routers.reads"
     reader = ReaderRecord.load(path)
     reader.reads["version"][
         reader.succeeded & reader.of_style(Style.PATIENT) & (reader.reads["version"] > 1)

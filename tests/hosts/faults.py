@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from tests.checker.nemesis import GaveUpError
+from tests.checker.record import PATHS
 from tests.checker.run import Clients
 from tests.checker.service import eventually, is_healthy
 from tests.hosts.deployment import Deployment
@@ -81,7 +82,7 @@ class Faults:
         with self._noted("power cut of all", self._hosts):
             self._cut_power(self._hosts)
             self._boot(self._hosts)
-        self._clients.audit(self.heal(), direct=self._random.random() < 0.5)
+        self._clients.audit(self.heal(), self._random.choice(PATHS))
 
     def destroy_a_node(self) -> None:
         """A spare must take over unaided. Only then is the node taken off the list."""
