@@ -68,13 +68,16 @@ struct MailboxHandle {
 
 class Connection {
  public:
-  Connection(std::string cluster, bool direct, int threads, uint64_t min_version, double connect_timeout_ms) {
-    const ClientOptions options{.cluster = std::move(cluster),
-                                .direct = direct,
-                                .threads = threads,
-                                .min_version = min_version,
-                                .connect_timeout = std::chrono::ceil<std::chrono::milliseconds>(
-                                    FromMilliseconds(connect_timeout_ms))};
+  Connection(std::string cluster, bool direct, int threads, uint64_t min_version, double connect_timeout_ms,
+             std::optional<uint8_t> path, std::optional<uint64_t> cache_bytes) {
+    const ClientOptions options{
+        .cluster = std::move(cluster),
+        .direct = direct,
+        .threads = threads,
+        .min_version = min_version,
+        .connect_timeout = std::chrono::ceil<std::chrono::milliseconds>(FromMilliseconds(connect_timeout_ms)),
+        .path = path ? std::optional(LookupPath{*path}) : std::nullopt,
+        .cache_bytes = cache_bytes};
     client_ = ValueOrRaise(WithoutGil([&] { return Client::Connect(options); }));
   }
   Connection(const Connection&) = delete;
@@ -161,7 +164,8 @@ void BindLookups(nb::module_& module) {
       .def("drain", [](const MailboxHandle& handle) { return handle.mailbox->Drain(); });
 
   nb::class_<Connection>(module, "Connection")
-      .def(nb::init<std::string, bool, int, uint64_t, double>())
+      .def(nb::init<std::string, bool, int, uint64_t, double, std::optional<uint8_t>,
+                    std::optional<uint64_t>>())
       .def("close", &Connection::Close)
       .def("floor", &Connection::Floor)
       .def("describe", &Connection::Describe, "version"_a.none())

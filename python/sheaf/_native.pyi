@@ -36,7 +36,15 @@ class Mailbox:
 
 class Connection:
     def __init__(
-        self, cluster: str, direct: bool, threads: int, min_version: int, connect_timeout_ms: float, /
+        self,
+        cluster: str,
+        direct: bool,
+        threads: int,
+        min_version: int,
+        connect_timeout_ms: float,
+        path: int | None,
+        cache_bytes: int | None,
+        /,
     ) -> None: ...
     def close(self) -> None: ...
     def floor(self) -> int: ...

@@ -3,12 +3,17 @@
 import dataclasses
 import os
 from collections.abc import Mapping, Sequence
-from typing import TypeAlias, TypedDict
+from typing import Literal, TypeAlias, TypedDict, get_args
 
 from sheaf import _native
 from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType
 from sheaf._inbox import current_inbox
+from sheaf.errors import InvalidArgumentError
 from sheaf.result import LookupResult
+
+# In the order of the C++ LookupPath.
+LookupPath: TypeAlias = Literal["auto", "routers", "direct"]
+_PATHS: tuple[LookupPath, ...] = get_args(LookupPath)
 
 DEFAULT_DEADLINE_MS = 100.0
 
@@ -106,8 +111,8 @@ class Reader:
 class Client(Reader):
     """Reads the newest version, and never goes back to an older one.
 
-    `cluster` is a client configuration file, or the folder of a local cluster. With `direct` the client
-    talks to the shard nodes instead of going through routers. `min_version` is the first floor.
+    `cluster` is a client configuration file, or the folder of a local cluster. `path` and `cache_bytes`
+    override the file's, and `direct` is short for `path="direct"`. `min_version` is the first floor.
     A client does not survive fork(): make one in each process.
     """
 
@@ -115,12 +120,21 @@ class Client(Reader):
         self,
         cluster: str | os.PathLike[str],
         *,
+        path: LookupPath | None = None,
+        cache_bytes: int | None = None,
         direct: bool = False,
         threads: int = 1,
         min_version: int = 0,
         connect_timeout_ms: float = 10_000,
     ) -> None:
-        connection = _native.Connection(os.fspath(cluster), direct, threads, min_version, connect_timeout_ms)
+        if path not in (None, *_PATHS):
+            raise InvalidArgumentError(f"path must be one of {_PATHS}, not {path!r}")
+        if cache_bytes is not None and not 0 <= cache_bytes < 2**64:
+            raise InvalidArgumentError(f"cache_bytes must be a size in bytes, not {cache_bytes}")
+        way = None if path is None else _PATHS.index(path)
+        connection = _native.Connection(
+            os.fspath(cluster), direct, threads, min_version, connect_timeout_ms, way, cache_bytes
+        )
         super().__init__(connection, None)
 
     @property

@@ -42,6 +42,18 @@ def has_stopped(pid: int) -> bool:
     return "\nState:\tT" in Path(f"/proc/{pid}/status").read_text()
 
 
+@contextlib.contextmanager
+def paused(pids: list[int]) -> Iterator[None]:
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: all(map(has_stopped, pids)))
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
 class Cluster:
     """A running cluster. It can be passed wherever a path to one is taken."""
 
@@ -70,14 +82,8 @@ class Cluster:
             for node in self.processes("shard")
             if node["shard"] == shard and replica in (None, node["replica"])
         ]
-        try:
-            for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
-            wait_until(lambda: all(map(has_stopped, pids)))
+        with paused(pids):
             yield
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
 
 
 @contextlib.contextmanager

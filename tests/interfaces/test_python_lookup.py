@@ -13,7 +13,7 @@ import torch
 
 import sheaf
 from sheaf import RowStatus
-from tests.interfaces.support import DEADLINE_MS, Cluster
+from tests.interfaces.support import DEADLINE_MS, Cluster, paused
 
 ROWS = 1000
 DTYPES = {"f32": np.float32, "f16": np.float16, "bf16": ml_dtypes.bfloat16, "i8": np.int8, "u8": np.uint8}
@@ -32,10 +32,10 @@ def tables(cluster: Cluster) -> Tables:
     return made
 
 
-@pytest.mark.parametrize("direct", [False, True])
-def test_rows_come_back_bit_for_bit_in_request_order(cluster: Cluster, tables: Tables, direct: bool) -> None:
+@pytest.mark.parametrize("path", ["auto", "routers", "direct"])
+def test_rows_come_back_bit_for_bit_in_request_order(cluster: Cluster, tables: Tables, path: Any) -> None:
     ids = np.array([90, 7, 90, ROWS, 12])
-    with sheaf.Client(cluster, direct=direct) as client:
+    with sheaf.Client(cluster, path=path) as client:
         result = client.lookup(dict.fromkeys(reversed(tables), ids), deadline_ms=DEADLINE_MS)
         assert result.version == client.floor > 0
     assert result.complete
@@ -155,9 +155,9 @@ def test_tensors_share_the_results_memory_and_outlive_it(client: sheaf.Client, t
     assert tensor.view(torch.uint8).numpy().tobytes() == tables["bf16"][2].tobytes()
 
 
-@pytest.mark.parametrize("direct", [False, True])
+@pytest.mark.parametrize("path", ["auto", "routers", "direct"])
 def test_large_results_are_the_callers_to_keep_and_change(
-    cluster: Cluster, tables: Tables, direct: bool
+    cluster: Cluster, tables: Tables, path: Any
 ) -> None:
     """Those from a router are views of the bytes as received."""
     requests: list[Tables] = [
@@ -169,7 +169,7 @@ def test_large_results_are_the_callers_to_keep_and_change(
             *(client.lookup_async(each, deadline_ms=DEADLINE_MS) for each in requests)
         )
 
-    with sheaf.Client(cluster, direct=direct) as client:
+    with sheaf.Client(cluster, path=path) as client:
         kept = asyncio.run(look_up_all(client))
         for changed in asyncio.run(look_up_all(client)):
             changed["f32"].fill(7)
@@ -309,3 +309,18 @@ def test_after_fork_the_old_client_says_so_and_a_new_one_works(
             os._exit(code)
     assert os.waitpid(child, 0)[1] == 0
     assert client.lookup({"u8": [1]}, deadline_ms=DEADLINE_MS).found("u8").all()
+
+
+def test_the_path_decides_whether_lookups_need_the_routers(cluster: Cluster, table: str) -> None:
+    sheaf.publish(cluster, {table: np.ones((1, 1), np.uint8)})
+    routers = [router["pid"] for router in cluster.processes("router")]
+    with (
+        sheaf.Client(cluster, path="direct", cache_bytes=0) as direct,
+        sheaf.Client(cluster, path="routers", cache_bytes=0) as routed,
+        paused(routers),
+    ):
+        assert direct.lookup({table: [0]}, deadline_ms=DEADLINE_MS)[table].tolist() == [[1]]
+        with pytest.raises((sheaf.DeadlineExceededError, sheaf.UnavailableError)):
+            routed.lookup({table: [0]}, deadline_ms=200)
+    with pytest.raises(sheaf.InvalidArgumentError, match="path must be"):
+        sheaf.Client(cluster, path="shards")  # type: ignore[arg-type]
