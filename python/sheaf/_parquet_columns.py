@@ -44,7 +44,7 @@ _NO = {"", "0", "0.0", "false", "f", "n", "no", "[]"}
 # Words in names.
 _OPERATION = {"op", "operation", "optype", "opcode", "rowkind", "changetype", "cdc"}
 _FILLER = {"type", "code", "kind", "row", "hoodie", "flag", "is"}
-_GONE = {"delete", "deleted", "isdeleted", "deletion", "del", "remove", "removed", "tombstone", "tombstoned"}
+_GONE = {"delete", "deleted", "isdeleted", "deletion", "remove", "removed", "tombstone", "tombstoned"}
 _GONE |= {"evict", "evicted", "expired"}
 _STILL_THERE = {"current", "valid", "alive", "exist"}
 _DECODES = {"bia", "biase", "offset", "zero", "min", "max", "shift", "exponent", "codebook", "quantization"}
@@ -91,7 +91,8 @@ class OtherColumns:
 
 
 def speaks_of_removal(name: str) -> bool:
-    return bool(_native.words_of(name) & _GONE)
+    words = _native.words_of(name)
+    return bool(words & _GONE) or words - _FILLER == {"del"}
 
 
 def _refusal(problem: str, name: str) -> InvalidArgumentError:
