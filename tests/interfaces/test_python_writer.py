@@ -10,7 +10,7 @@ import pytest
 import torch
 
 import sheaf
-from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run, wait_until
+from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run
 
 VECTORS = np.arange(12, dtype=np.float32).reshape(4, 3)
 
@@ -157,6 +157,7 @@ def test_a_signal_interrupts_a_publish_that_waits(cluster: Cluster, client: shea
 
 
 def test_a_signal_handler_can_cancel_a_commit(cluster: Cluster, client: sheaf.Client, table: str) -> None:
+    sheaf.publish(cluster, {f"{table}_before": VECTORS})
     draft = sheaf.Draft(cluster, {table: sheaf.Replace(3, "float32")})
     with draft.part() as part:
         part.write(table, range(400), np.tile(VECTORS, (100, 1)))
@@ -172,20 +173,17 @@ def test_a_signal_handler_can_cancel_a_commit(cluster: Cluster, client: sheaf.Cl
         else:
             outcomes.append("cancelled")
 
-    def signal_during_the_commit() -> None:
-        wait_until(lambda: "committing" in [each["phase"] for each in cluster.status()["drafts"]])
-        signal.raise_signal(signal.SIGUSR1)
-
     outcomes: list[str] = []
-    previous = signal.signal(signal.SIGUSR1, cancel)
+    previous = signal.signal(signal.SIGALRM, cancel)
     try:
-        with contextlib.ExitStack() as resumed, ThreadPoolExecutor(1) as pool:
+        with contextlib.ExitStack() as resumed:
             resumed.enter_context(cluster.shard_paused(0))
-            pool.submit(signal_during_the_commit)
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
             with contextlib.suppress(sheaf.SheafError):
                 draft.commit()
     finally:
-        signal.signal(signal.SIGUSR1, previous)
+        signal.alarm(0)
+        signal.signal(signal.SIGALRM, previous)
     assert outcomes == ["too late" if draft.published else "cancelled"]
     assert (table in client.describe().tables) == bool(draft.published)
 
