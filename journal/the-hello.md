@@ -16,7 +16,7 @@ These were settled by reasoning. No rival was built or timed.
   connection. But a server of the first release would refuse the hello as an unknown message and then act on the calls.
 - **A refusal is a failure to connect,** with the code `unavailable`. A final error would let one stray process fail a
   lookup that two sound replicas could answer. The price: a client with the wrong cluster's name reports that only after
-  it has tried every server.
+  it has tried every server. The publishing commands give up as soon as every controller has refused.
 - **A hello can be repeated.** A node learns its founding over connections that it already has. Closing them all at that
   moment would have every process in a new cluster shake hands again during the first publish. So a counter of changes is
   compared before each frame, one atomic load, and a new hello goes first when it differs.

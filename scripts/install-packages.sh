@@ -13,6 +13,7 @@ declare -A groups=(
   [python]="git python3-dev python3-venv"
   [package]="dpkg-dev file python3-numpy systemd"
 )
+[[ $(uname -m) != x86_64 ]] || groups[build]+=" libipsec-mb-dev"
 
 missing=()
 for group in "$@"; do

@@ -7,7 +7,6 @@
 #include <latch>
 
 #include "base/status.h"
-#include "net/rpc_client.h"
 #include "net/server.h"
 #include "pki/certificates.h"
 
@@ -40,31 +39,37 @@ class Pair {
     SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
   }
 
-  // A call is a sixteenth of its reply, as IDs are of 128-byte rows.
-  double TimeCalls(RpcClient& client, size_t reply_bytes, int count) {
-    Buffer buffer(std::max(sizeof reply_bytes, reply_bytes / 16));
+  // A call is an eighth of its reply, as IDs are of 64-byte rows.
+  double TimeCalls(Connection& client, size_t reply_bytes, int count) {
+    Buffer buffer(std::max(sizeof reply_bytes, reply_bytes / 8));
     Store(buffer.data(), reply_bytes);
     const Bytes call = std::move(buffer).Freeze();
     std::latch done(1);
     int left = count;
-    std::function<void()> next = [&] {
-      if (left-- == 0) return done.count_down();
-      client.Call(server_.address(), kFetch, call, 60s, [&](const Result<Bytes>& reply) {
-        SHEAF_CHECK(reply.ok() && reply->size() == reply_bytes);
-        next();
-      });
+    on_reply_ = [&](const Frame& reply) {
+      SHEAF_CHECK(reply.payload.size() == reply_bytes);
+      --left == 0 ? done.count_down() : client.Send(kFetch, left, call);
     };
     const double start = CpuMicroseconds();
-    next();
+    client.Send(kFetch, left, call);
     done.wait();
     loop_.Call([] {});
     return (CpuMicroseconds() - start) / count;
   }
 
-  std::unique_ptr<RpcClient> NewClient() { return std::make_unique<RpcClient>(loop_, reader_); }
+  std::shared_ptr<Connection> NewClient() {
+    std::shared_ptr<Connection> client;
+    loop_.Call([&] {
+      client = *Connection::Dial(loop_, server_.address(), reader_,
+                                 {.on_frame = [this](Connection&, const Frame& reply) { on_reply_(reply); }},
+                                 {.purpose = kFetch});
+    });
+    return client;
+  }
 
  private:
   Security reader_;
+  std::function<void(const Frame&)> on_reply_;
   EventLoop loop_{"both"};
   Server server_;
 };
@@ -79,12 +84,12 @@ void Run(bool only_handshakes) {
   Pair plain(Security::Insecure(), Security::Insecure());
   Pair tls(as("node"), as("reader"));
 
-  for (const size_t size : {500, 5'000, 50'000, 300'000}) {
+  for (const size_t size : {500, 26'000, 100'000}) {
     if (only_handshakes) break;
     const auto plain_client = plain.NewClient();
     const auto tls_client = tls.NewClient();
     std::vector<double> without, with;
-    const int count = 100'000'000 / (size + 20'000);
+    const int count = 50'000'000 / (size + 20'000);
     for (int round = 0; round < kRounds; ++round) {
       without.push_back(plain.TimeCalls(*plain_client, size, count));
       with.push_back(tls.TimeCalls(*tls_client, size, count));
@@ -95,11 +100,13 @@ void Run(bool only_handshakes) {
 
   for (Pair* pair : {&plain, &tls}) {
     constexpr int kConnections = 400;
-    std::vector<std::unique_ptr<RpcClient>> clients;
+    std::vector<std::shared_ptr<Connection>> clients;
     std::vector<double> times;
     const size_t before = mallinfo2().uordblks;
     for (int i = 0; i < kConnections; ++i) {
-      times.push_back(pair->TimeCalls(*clients.emplace_back(pair->NewClient()), 8, 1));
+      const double start = CpuMicroseconds();
+      pair->TimeCalls(*clients.emplace_back(pair->NewClient()), 8, 1);
+      times.push_back(CpuMicroseconds() - start);
     }
     std::printf("%s connection: %.0f us to open, %zu bytes of heap when idle\n",
                 pair == &tls ? "TLS" : "plain", Median(times),

@@ -103,6 +103,7 @@ Status LocalCluster::CheckRunning(const std::string& name) const {
 }
 
 Status LocalCluster::Launch(const std::vector<std::string>& names) const {
+  if (name_.empty()) SHEAF_TRY(NameIfUnnamed());
   std::vector<LocalProcess> starting;
   for (const std::string& name : names) {
     SHEAF_ASSIGN(LocalProcess process, Find(name));

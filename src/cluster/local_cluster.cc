@@ -167,6 +167,12 @@ Status LocalCluster::NameIfUnnamed() const {
   SHEAF_ASSIGN(const Fd lock, LockFolder(dir_));
   SHEAF_ASSIGN(LocalCluster current, Open(dir_, program_));
   if (current.name_.empty()) {
+    for (const LocalProcess& process : current.processes_) {
+      if (process.role == ProcessRole::kEtcd || !Pid(process.name)) continue;
+      return Error(Code::kConflict, process.name,
+                   " was started by an older release, which cannot run beside this one: run "
+                   "'sheaf cluster down', then 'sheaf cluster up'");
+    }
     current.name_ = NewName();
     SHEAF_TRY(current.SaveLayout());
   }

@@ -82,6 +82,10 @@ class LocalCluster {
   static Result<LocalCluster> Open(const std::filesystem::path& dir, const std::filesystem::path& program);
   static bool Exists(const std::filesystem::path& dir);
 
+  // Gives a folder of the first release its name; whatever starts a process does so first. It fails, and
+  // changes nothing, while that release's processes run.
+  Status NameIfUnnamed() const;
+
   // Starts whatever is not running, and returns once the cluster can take a publish and serve lookups.
   Status Up() const;
 
@@ -114,7 +118,7 @@ class LocalCluster {
   const std::vector<LocalProcess>& processes() const { return processes_; }
   Result<LocalProcess> Find(std::string_view name) const;
   std::vector<LocalProcess> WithRole(ProcessRole role) const;
-  // Random. A folder of an older release gains it at its next Up().
+  // Random.
   const std::string& name() const { return name_; }
   const LocalClusterOptions& options() const { return options_; }
 
@@ -134,7 +138,6 @@ class LocalCluster {
   // Writes the configuration files, or updates the addresses in those that exist, then the layout.
   Status Save() const;
   Status SaveLayout() const;
-  Status NameIfUnnamed() const;
 
   std::filesystem::path dir_;
   std::filesystem::path program_;

@@ -70,6 +70,7 @@ std::vector<std::string> Running(const LocalCluster& cluster, ProcessRole role) 
 
 Status RollingRestart(const LocalCluster& cluster,
                       const std::function<void(const std::vector<std::string>&)>& progress) {
+  SHEAF_TRY(cluster.NameIfUnnamed());
   if (cluster.options().replicas == 1 || Running(cluster, ProcessRole::kRouter).size() == 1) {
     return Error(Code::kConflict,
                  "lookups would fail with only one replica or router: use 'down' and 'up' instead");

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/status.h"
+#include "net/wide_cipher.h"
 
 namespace sheaf {
 namespace {
@@ -42,7 +43,8 @@ std::string TakeTlsError() {
 }
 
 Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
-  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(WideCipherContext(), kPreferWideCipher, TLS_method()),
+                                       SSL_CTX_free);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {

@@ -1,5 +1,8 @@
 #include "protocol/control_client.h"
 
+#include <algorithm>
+#include <mutex>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -24,6 +27,35 @@ Status UnknownOutcome(const DraftRef& draft, const Status& why) {
                draft.key, " is safe");
 }
 
+class Controllers {
+ public:
+  Controllers(Security security, std::vector<std::string> addresses)
+      : addresses_(std::move(addresses)),
+        rpc_(std::move(security), {.expected = AnyOf(Role::kController),
+                                   .on_refusal = [this](const std::string& address, const Refusal&) {
+                                     const std::lock_guard lock(mutex_);
+                                     refusing_.insert(address);
+                                   }}) {}
+
+  // Once every controller has refused the hello, no election will help.
+  Result<Bytes> Call(size_t controller, uint16_t type, Bytes payload, Duration timeout) {
+    const std::string& address = addresses_[controller];
+    Result<Bytes> reply = rpc_.Call(address, type, std::move(payload), timeout);
+    const std::lock_guard lock(mutex_);
+    if (reply.status().code() != Code::kUnavailable) refusing_.erase(address);
+    if (!std::ranges::all_of(addresses_, [&](const std::string& each) { return refusing_.contains(each); }))
+      return reply;
+    refusing_.clear();
+    return Error(Code::kPermissionDenied, reply.status().message());
+  }
+
+ private:
+  const std::vector<std::string> addresses_;
+  std::mutex mutex_;
+  std::set<std::string> refusing_;  // guarded by mutex_
+  BlockingRpc rpc_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfig& cluster,
@@ -31,11 +63,8 @@ Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfi
   if (cluster.controllers.empty())
     return Error(Code::kInvalidArgument, "the configuration lists no controllers");
   SHEAF_ASSIGN(Security security, Security::Load(cluster.credentials));
-  Transport transport = [rpc = std::make_shared<BlockingRpc>(std::move(security)),
-                         addresses = cluster.controllers](size_t controller, uint16_t type, Bytes payload,
-                                                          Duration timeout) {
-    return rpc->Call(addresses[controller], type, std::move(payload), timeout);
-  };
+  Transport transport = std::bind_front(
+      &Controllers::Call, std::make_shared<Controllers>(std::move(security), cluster.controllers));
   return std::make_unique<ControlClient>(std::move(transport), cluster.controllers.size(),
                                          std::move(options));
 }

@@ -8,6 +8,42 @@
 namespace sheaf {
 namespace {
 
+struct FirstLayout {
+  uint32_t format = 1;
+  LocalClusterOptions options;
+  std::vector<LocalProcess> processes;
+  SHEAF_FIELDS(format, options, processes)
+};
+
+TEST(ClusterCommandsTest, AFolderOfTheFirstReleaseIsNamedOnlyOnceItIsDown) {
+  TestCluster cluster({.shards = 1, .routers = 2, .insecure = true});
+  ASSERT_OK(cluster->Start({"shard-0-0"}));
+  ASSERT_OK(WriteFile(cluster->dir() / "layout",
+                      AsText(Encode(FirstLayout{1, cluster->options(), cluster->processes()}))));
+  std::string client = *ReadFile(cluster->ClientConfigPath());
+  ASSERT_OK(WriteFile(cluster->ClientConfigPath(), client.erase(0, client.find("controllers"))));
+
+  EXPECT_THAT(cluster.Control("up"), FailsWith("older release"));
+  EXPECT_THAT(cluster.Control("restart"), FailsWith("older release"));
+  EXPECT_THAT(cluster.Control("start", {"router-0"}), FailsWith("older release"));
+  EXPECT_EQ(*ReadFile(cluster->ClientConfigPath()), client);
+
+  ASSERT_THAT(cluster.Control("down"), Succeeds());
+  ASSERT_THAT(cluster.Control("start", {"shard-0-0"}), Succeeds());
+  EXPECT_TRUE(ReadFile(cluster->ClientConfigPath())->starts_with("cluster = "));
+}
+
+TEST(ClusterCommandsTest, APublisherForAnotherClusterIsRefusedForGood) {
+  TestCluster cluster({.shards = 1, .routers = 1, .insecure = true});
+  ASSERT_OK(cluster->Up());
+  std::string client = *ReadFile(cluster->ClientConfigPath());
+  ASSERT_OK(
+      WriteFile(cluster->ClientConfigPath(), client.replace(0, client.find('\n'), "cluster = 'elsewhere'")));
+  const ProgramOutput refused = cluster.Run("publish", {cluster.WriteVersion(0xa1)});
+  EXPECT_THAT(refused, FailsWith("permission_denied"));
+  EXPECT_THAT(refused, FailsWith("elsewhere"));
+}
+
 TEST(ClusterCommandsTest, UpStartsOnlyWhatIsNotRunningAndDownStopsEvenPausedProcesses) {
   TestCluster cluster({.shards = 1, .routers = 1});
   EXPECT_THAT(
