@@ -32,6 +32,17 @@ TEST(CatalogStore, AStandbyEndsAnOverdueLeaseThatEtcdHasKept) {
   EXPECT_EQ(first.Save({}).code(), Code::kConflict);
 }
 
+TEST(CatalogStore, AControllerOfAnotherClusterStaysOutOfTheElection) {
+  TestCluster cluster;
+  cluster.options.cluster_name = "ours";
+  cluster.Elect();
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.etcd.AdvanceTime(kLeaderLease + 1s);
+  EXPECT_THAT(CatalogStore::Campaign(cluster.etcd, "lost", "theirs"),
+              FailsWith(Code::kInvalidArgument, "ours"));
+  EXPECT_TRUE(CatalogStore::Campaign(cluster.etcd, "second", "ours").ok());
+}
+
 TEST(Failover, ANewLeaderAtAnyStepFinishesTheCommitUnderTheSameNumber) {
   for (int steps = 0; steps < 12; ++steps) {
     TestCluster cluster;

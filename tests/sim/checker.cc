@@ -157,12 +157,10 @@ void Checker::OnToldPublished(const std::string& key, uint64_t number) {
   const auto has_record = [&](const std::unique_ptr<SimNode>& node) {
     return std::max(node->CatalogOnDisk().stamp.published, forgotten_[node->name()]) >= number;
   };
-  // The record also travels with each later proposal, which may have fewer shards.
-  uint32_t shards = versions_.at(number).manifest.plan.shards;
-  for (const VersionRecord* later : RecordsOf(newest_)) {
-    if (later->manifest.number > number && !later->shard_checksums.empty())
-      shards = std::min(shards, later->manifest.plan.shards);
-  }
+  // The record also travels with each later version, which may have fewer shards.
+  uint32_t shards = kMaxShards;
+  for (auto later = versions_.find(number); later != versions_.end(); ++later)
+    shards = std::min(shards, later->second.manifest.plan.shards);
   if (std::ranges::count_if(nodes_, has_record) < QuorumOf(newest_) * shards) {
     simulator_.Fail(key, " was told of version ", number, " before enough nodes had recorded it");
   }
@@ -238,6 +236,7 @@ void Checker::Audit() {
 }
 
 bool Checker::MayDestroy(const SimNode& node) const {
+  if (foreign_.contains(node.name())) return false;
   std::map<std::string, std::set<CopyKey>> on_disk;
   for (const auto& other : nodes_) on_disk[other->name()] = other->CopiesOnDisk();
   for (const CopyKey& key : on_disk[node.name()]) {
@@ -252,6 +251,24 @@ bool Checker::MayDestroy(const SimNode& node) const {
     if (std::ranges::none_of(RecordsOf(newest_), survives)) return false;
   }
   return true;
+}
+
+void Checker::SetForeign(const std::string& node, bool foreign) {
+  foreign ? void(foreign_.insert(node)) : void(foreign_.erase(node));
+}
+
+void Checker::GiveUpVersionsAfter(uint64_t number) {
+  while (last_number() > number) {
+    const Uid identity = versions_.extract(last_number()).mapped().manifest.identity;
+    given_up_.insert(identity);
+    discarded_.insert(identity);
+  }
+  newest_ = {};
+}
+
+bool Checker::Counts(const std::string& node, const Catalog& catalog) const {
+  return !foreign_.contains(node) &&
+         (catalog.versions.empty() || !given_up_.contains(catalog.Current()->manifest.identity));
 }
 
 void Checker::OnDestroying(SimNode& node) {

@@ -54,6 +54,12 @@ class Checker {
   // Call it before destroying a disk.
   void OnDestroying(SimNode& node);
 
+  // The node's disk is another cluster's, so its catalog and copies are not judged.
+  void SetForeign(const std::string& node, bool foreign);
+  // An administrator has gone back to this version. Catalogs that have later ones are no longer judged.
+  void GiveUpVersionsAfter(uint64_t number);
+  bool Counts(const std::string& node, const Catalog& catalog) const;
+
   bool WasDestroyed(const std::string& node) const { return ever_destroyed_.contains(node); }
 
   // Whether a record has retired the version or aborted the draft.
@@ -89,6 +95,8 @@ class Checker {
 
   std::set<CopyKey> keys_;  // of every version and candidate seen
   std::set<Uid> discarded_;
+  std::set<Uid> given_up_;
+  std::set<std::string> foreign_;
   std::set<std::string> ever_destroyed_;
   std::map<std::string, std::set<CopyKey>> released_;   // by node
   std::map<std::string, std::set<CopyKey>> served_;     // by node, at the last audit

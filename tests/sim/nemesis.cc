@@ -15,6 +15,7 @@ constexpr Duration kLongOutage = 15s;
 constexpr Duration kLeastGapBetweenDestructions = 5s;
 constexpr std::array<double, 4> kAmbushChances = {0, 0.05, 0.15, 0.4};
 constexpr Duration kAmbushDelay = 10ms;
+constexpr double kStaleShare = 0.4;
 constexpr uint32_t kMostFreeBytes = 3000;
 constexpr std::array<double, 4> kMessageFaultRates = {0, 0, 0.005, 0.04};
 
@@ -38,10 +39,14 @@ Nemesis::Nemesis(World& world)
              {"etcd stalled", &Nemesis::StallEtcd},
              {"etcd commit misplaced", &Nemesis::MisplaceCommit},
              {"disk wiped", &Nemesis::WipeDisk},
+             {"foreign disk", &Nemesis::PlantStrangeDisk},
              {"disk rot", &Nemesis::RotDisk}};
   if (simulator_.Chance(kEtcdLossRunChance)) {
-    faults_.insert(faults_.end(),
-                   {{"etcd lost", &Nemesis::LoseEtcd}, {"etcd restored", &Nemesis::RestoreEtcd}});
+    faults_.insert(faults_.end(), {{"etcd lost", &Nemesis::LoseEtcd},
+                                   {"etcd restored", &Nemesis::RestoreEtcd},
+                                   {"leader and etcd lost", &Nemesis::LoseLeaderAndEtcd},
+                                   {"two etcds", &Nemesis::ForkEtcd},
+                                   {"only stale nodes left", &Nemesis::StrandTheStale}});
   } else {
     faults_.push_back({"old disk", &Nemesis::RestoreOldDisk});
   }
@@ -68,6 +73,13 @@ void Nemesis::Stop() {
   world_.network.MendAll();
   world_.etcd.SetAvailable(true);
   world_.etcd.DeliverDelayed();
+  if (etcd_forked_) {
+    for (const auto& controller : world_.controllers) {
+      controller->Kill();
+      controller->UseEtcd(world_.etcd);
+    }
+  }
+  RemoveStrangeDisk();
   for (const auto& node : world_.nodes) {
     node->Reprieve();
     node->disk().FailSyncs(false);
@@ -236,6 +248,74 @@ void Nemesis::RestoreEtcd() {
   if (!etcd_backup_ || simulator_.Chance(0.5)) Later([this] { etcd_backup_ = world_.etcd.Backup(); });
 }
 
+void Nemesis::LoseLeaderAndEtcd() {
+  KillController();
+  simulator_.Chance(0.5) ? LoseEtcd() : RestoreEtcd();
+}
+
+// One controller leads from an etcd of its own, beside whichever the others elect.
+void Nemesis::ForkEtcd() {
+  if (std::exchange(etcd_forked_, true)) return;
+  SimController& controller = *simulator_.Pick(world_.controllers);
+  const auto move_to = [&controller](KvStore& etcd) {
+    controller.Kill();
+    controller.UseEtcd(etcd);
+    controller.Start();
+  };
+  world_.other_etcd.Restore(etcd_backup_.value_or(KvRange()));
+  move_to(world_.other_etcd);
+  simulator_.After(life_, kShortOutage + Outage(), [this, move_to] {
+    move_to(world_.etcd);
+    etcd_forked_ = false;
+  });
+}
+
+// Some nodes are away for long enough to lose their seats. Then they are the only ones that a new leader
+// hears, and etcd knows no better.
+void Nemesis::StrandTheStale() {
+  std::vector<SimNode*> stale;
+  std::vector<SimNode*> others;
+  for (const auto& node : world_.nodes)
+    (simulator_.Chance(kStaleShare) ? stale : others).push_back(node.get());
+  for (SimNode* node : stale) node->Kill(false);
+  const KvRange etcd = simulator_.Chance(0.5) ? world_.etcd.Backup() : KvRange();
+  simulator_.After(life_, simulator_.Between(0ms, kLongOutage), [=, this] {
+    for (SimNode* node : others) {
+      node->Kill(simulator_.Chance(0.5));
+      simulator_.After(life_, kShortOutage + Outage(), [node] { node->Start(); });
+    }
+    KillController();
+    world_.etcd.DeliverDelayed();
+    world_.etcd.Restore(etcd);
+    for (SimNode* node : stale) node->Start();
+  });
+}
+
+void Nemesis::PlantStrangeDisk() {
+  if (stranger_ != nullptr) return;
+  stranger_ = StopVictim();
+  if (stranger_ == nullptr) return;
+  if (!strange_disk_) strange_disk_.emplace(simulator_.random().Next(), "strange");
+  stranger_->disk().CopyFrom(strange_disk_->disk());
+  world_.checker.SetForeign(stranger_->name(), true);
+  simulator_.After(life_, kShortOutage + Outage(), [this] {
+    SimNode* node = stranger_;
+    RemoveStrangeDisk();
+    node->Start();
+  });
+}
+
+void Nemesis::RemoveStrangeDisk() {
+  SimNode* node = std::exchange(stranger_, nullptr);
+  if (node == nullptr) return;
+  if (node->running() && node->agent().Ready().ok())
+    simulator_.Fail(node->name(), " is ready on a foreign disk");
+  node->Kill(false);
+  if (!strange_disk_->Matches(node->disk())) simulator_.Fail(node->name(), " changed another cluster's disk");
+  node->disk().Wipe();
+  world_.checker.SetForeign(node->name(), false);
+}
+
 SimNode* Nemesis::StopVictim() {
   SimNode& node = AnyNode();
   if (simulator_.now() - destroyed_at_ < kLeastGapBetweenDestructions || !world_.checker.MayDestroy(node))
@@ -254,7 +334,8 @@ void Nemesis::WipeDisk() {
 
 void Nemesis::RestoreOldDisk() {
   for (const auto& node : world_.nodes) {
-    if (!disk_backups_.contains(node->name())) disk_backups_[node->name()].CopyFrom(node->disk());
+    if (node.get() != stranger_ && !disk_backups_.contains(node->name()))
+      disk_backups_[node->name()].CopyFrom(node->disk());
   }
   if (SimNode* node = StopVictim()) {
     node->disk().CopyFrom(disk_backups_[node->name()]);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/strange_disk.h"
 #include "sim/world.h"
 
 namespace sheaf::sim {
@@ -14,8 +15,8 @@ namespace sheaf::sim {
 // Some faults come at random times, and some just as news of a step is spreading, when there is least slack.
 // It keeps within what the promises cover:
 // - a disk is destroyed only while another listed holder has each of its copies;
-// - a run that loses etcd puts no node back on an old disk, since the catalog is rebuilt from the nodes'
-// word.
+// - a run that loses etcd puts no node back on an old disk, since witnesses that have forgotten
+// are then believed.
 class Nemesis {
  public:
   explicit Nemesis(World& world);
@@ -59,6 +60,11 @@ class Nemesis {
   void MisplaceCommit();
   void LoseEtcd();
   void RestoreEtcd();
+  void LoseLeaderAndEtcd();
+  void ForkEtcd();
+  void StrandTheStale();
+  void PlantStrangeDisk();
+  void RemoveStrangeDisk();
   void WipeDisk();
   void RestoreOldDisk();
   void RotDisk();
@@ -73,6 +79,9 @@ class Nemesis {
   Time destroyed_at_;
   std::map<std::string, MemoryEnv> disk_backups_;
   std::optional<KvRange> etcd_backup_;
+  bool etcd_forked_ = false;
+  std::optional<StrangeDisk> strange_disk_;
+  SimNode* stranger_ = nullptr;  // the node that has it
 };
 
 }  // namespace sheaf::sim

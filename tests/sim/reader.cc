@@ -24,6 +24,8 @@ void Reader::Refresh() {
                         const std::optional<View> view = Decode<GetViewReply>(*reply)->view;
                         if (!view || !Known().IsOlderThan(view->revision, VersionOf(*view))) return;
                         if (const Status valid = view->Validate(); !valid.ok()) world_.simulator.Fail(valid);
+                        if (!view->versions.empty() && view->cluster != world_.checker.newest().stamp.cluster)
+                          world_.simulator.Fail("a reader was given another cluster's view");
                         view_ = *view;
                       });
 }

@@ -12,7 +12,7 @@ constexpr double kSlowSaveChance = 0.02;
 }  // namespace
 
 SimController::SimController(Simulator& simulator, Network& network, KvStore& etcd, ControlOptions options)
-    : simulator_(simulator), network_(network), etcd_(etcd), options_(std::move(options)) {
+    : simulator_(simulator), network_(network), etcd_(&etcd), options_(std::move(options)) {
   options_.log = [this](const std::string& line) { simulator_.Trace(name(), ": ", line); };
 }
 
@@ -47,7 +47,7 @@ void SimController::TendLease() {
     return;
   }
   if (!ReachesEtcd()) return;
-  Result<CatalogStore> store = CatalogStore::Campaign(etcd_, name(), options_.cluster_name);
+  Result<CatalogStore> store = CatalogStore::Campaign(*etcd_, name(), options_.cluster_name);
   if (!store.ok()) return;
   simulator_.Count("elections");
   options_.log("is elected");
@@ -81,6 +81,7 @@ void SimController::Save(const EtcdRecord& record) {
   const Status status =
       ReachesEtcd() ? store_->Save(record) : Status(Code::kUnavailable, "cut off from etcd");
   if (!status.ok()) return StepDown(status);
+  if (record.catalog) on_written(*record.catalog);
   simulator_.After(life_, simulator_.Between(0ms, kUsualSaveTime), [this, term = terms_] {
     if (leader_ == nullptr || term != terms_) return;
     leader_->OnSaved(simulator_.now());

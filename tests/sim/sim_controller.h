@@ -1,6 +1,7 @@
 // A controller: the real Leader and CatalogStore, on a fake etcd.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,6 +27,12 @@ class SimController {
   void Start();
   void Kill();
 
+  // Takes effect from its next election.
+  void UseEtcd(KvStore& etcd) { etcd_ = &etcd; }
+
+  // Called when a catalog has reached etcd.
+  std::function<void(const Catalog&)> on_written;
+
   // Null unless it believes that it leads.
   const Leader* leader() const { return leader_.get(); }
 
@@ -39,7 +46,7 @@ class SimController {
 
   Simulator& simulator_;
   Network& network_;
-  KvStore& etcd_;
+  KvStore* etcd_;
   ControlOptions options_;
 
   LifeHandle life_;

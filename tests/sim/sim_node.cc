@@ -32,6 +32,7 @@ void SimNode::Start() {
       std::make_unique<NodeAgent>(static_cast<NodeHost&>(*this), disk_, options_, simulator_.random().Next());
   if (const Status status = agent_->Start(); !status.ok()) return Halt(status);
   ShowCatalog();
+  ShowWitnessRecord();
   network_.Listen(address(), life_, [this](uint16_t type, const Bytes& request, const ReplyTask& reply) {
     Handle(type, request, reply);
   });
@@ -87,10 +88,19 @@ void SimNode::ShowCatalog() {
   if (std::exchange(shown_, catalog.stamp) != catalog.stamp) on_catalog_(catalog);
 }
 
+void SimNode::ShowWitnessRecord() {
+  if (!on_witnessed) return;
+  const Result<std::string> content = ReadCheckedFile(disk_, Witness::kFileName);
+  if (!content.ok()) return;
+  const WitnessState state = Decode<Witness::Record>(AsBytes(*content))->state;
+  if (std::exchange(witnessed_, state.stored) != state.stored) on_witnessed(state);
+}
+
 void SimNode::After(Duration delay, Task task) { simulator_.After(life_, delay, std::move(task)); }
 
 void SimNode::Run(Lane lane, Task work, Task done) {
-  done = [this, done = std::move(done)] {
+  done = [this, lane, done = std::move(done)] {
+    if (lane == Lane::kCatalog) ShowWitnessRecord();
     done();
     ShowCatalog();
   };

@@ -22,6 +22,7 @@ class SimNode final : private NodeHost {
 
   const std::string& name() const { return options_.self.info.name; }
   const std::string& address() const { return options_.self.info.address; }
+  const std::string& zone() const { return options_.self.info.zone; }
   void set_address(std::string address) { options_.self.info.address = std::move(address); }
 
   bool running() const { return agent_ != nullptr; }
@@ -44,10 +45,14 @@ class SimNode final : private NodeHost {
   // Whether the running node answers for the copy.
   bool Serves(const CopyKey& key) const;
 
+  // Called with the witness record on the disk, whenever its catalog changes.
+  std::function<void(const WitnessState&)> on_witnessed;
+
  private:
   void Handle(uint16_t type, const Bytes& request, const ReplyTask& reply);
   void RunJob(const Task& work, const Task& done);
   void ShowCatalog();
+  void ShowWitnessRecord();
 
   Time Now() const override { return simulator_.now(); }
   void After(Duration delay, Task task) override;
@@ -70,6 +75,7 @@ class SimNode final : private NodeHost {
   std::unique_ptr<NodeAgent> agent_;
   std::array<Time, 3> lane_free_at_{};
   CatalogStamp shown_;
+  CatalogStamp witnessed_;
   Health health_ = Health::kCutOff;
   std::optional<bool> doom_;  // whether with a power cut
 };

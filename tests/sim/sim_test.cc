@@ -8,14 +8,14 @@ namespace {
 
 TEST(Simulation, KeepsEveryPromise) {
   std::map<std::string, uint64_t> counts;
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
     const RunResult result = Simulate(seed);
     EXPECT_EQ(result.failure, "") << "sheaf-sim --replay " << seed;
     for (const auto& [what, count] : result.counts) counts[what] += count;
   }
-  for (const char* what :
-       {"versions: publish", "versions: rollback", "versions: rebalance", "versions with parked copies",
-        "versions with lanes", "split plans: publish", "reads checked", "blackouts"}) {
+  for (const char* what : {"versions: publish", "versions: rollback", "versions: rebalance",
+                           "versions with parked copies", "versions with lanes", "split plans: publish",
+                           "reads checked", "blackouts", "changes of witnesses", "repair notes taken"}) {
     EXPECT_GT(counts[what], 0) << what;
   }
 }

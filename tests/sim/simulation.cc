@@ -77,7 +77,7 @@ class Run {
       }
       node->Start();
     }
-    Await("with no controller", [&] { return FindUnservedDuty(best.stamp.published, &best); });
+    Await("with no controller", [&] { return FindUnservedDuty(best.stamp.published); });
   }
 
   void StartOneHolderOfEachShard(const VersionRecord& version) {
@@ -96,30 +96,15 @@ class Run {
     }
   }
 
-  // A commit that etcd lost may have reached only some nodes, while others went on to a later epoch in which
-  // the version is still proposed. They must refuse the older catalog, so only a leader can settle it.
-  // Returns that proposal, if nobody has been told that it is published.
-  const VersionRecord* FindFencedProposal(const Catalog& known, const Catalog& best) const {
-    if (best.stamp.published <= world_.checker.last_confirmed() || Supersedes(best.stamp, known.stamp))
-      return nullptr;
-    for (const DraftRecord& draft : known.drafts) {
-      if (draft.candidate && draft.candidate->manifest == best.Current()->manifest) return &*draft.candidate;
-    }
-    return nullptr;
-  }
-
-  // Reads all that each running node should hold. With no controller, `best` is the newest catalog on any
-  // disk.
-  std::string FindUnservedDuty(uint64_t published, const Catalog* best = nullptr) {
+  // Reads all that each running node should hold.
+  std::string FindUnservedDuty(uint64_t published) {
     for (const auto& node : world_.nodes) {
       if (!node->running()) continue;
       const NodeAgent& agent = node->agent();
-      const VersionRecord* fenced = best == nullptr ? nullptr : FindFencedProposal(agent.catalog(), *best);
-      if (agent.catalog().stamp.published < published && fenced == nullptr)
+      if (agent.catalog().stamp.published < published)
         return Cat(node->name(), " has not heard of version ", published);
       for (const Duty& duty : ListDuties(agent.catalog(), node->name())) {
-        const bool owed = duty.draft == nullptr || duty.record == fenced;
-        if (!owed || world_.checker.IsDiscarded(duty.key.version)) continue;
+        if (duty.draft != nullptr || world_.checker.IsDiscarded(duty.key.version)) continue;
         const Probe probe = Probe::For(duty.record->manifest, duty.key.shard);
         const Result<Bytes> reply = agent.read_path().Answer(probe.call);
         if (!reply.ok()) return Cat(node->name(), " gives ", reply.status());
@@ -148,6 +133,7 @@ class Run {
     if (!status.ok()) return status.status().ToString();
     if (status->cluster != world_.checker.newest().stamp.cluster)
       return "the leader and the nodes are of different clusters";
+    if (!status->recovery.other_histories.empty()) return "there is another history";
     if (!status->recovery.awaited.empty())
       return Cat("the leader awaits ", JoinNames(status->recovery.awaited));
     if (!std::ranges::all_of(publishers_, &Publisher::idle)) return "a publisher has had no outcome";

@@ -16,38 +16,54 @@ constexpr PlannerOptions kEagerPlanner{
 constexpr uint32_t kMostSpares = 3;
 constexpr double kTwoReplicasChance = 0.1;
 constexpr std::array<uint32_t, 3> kScanBytes = {64, 500, 1 << 20};
+// A save has several witnesses, and should draw no more ambushes than its coming into force does.
+constexpr double kWitnessNewsChance = 0.2;
 constexpr Duration kEtcdTick = 200ms;
 constexpr Duration kCallTimeout = kControlHold + 1s;
 constexpr Duration kRetryPause = 100ms;
 
 }  // namespace
 
-World::World(uint64_t seed, bool print)
-    : splits_plans(seed % kSeedsPerSplittingWorld == 0), simulator(seed, print) {
+Shape World::DrawShape() {
   Random& random = simulator.random();
-  ControlOptions control{.shards = 1 + random.Below(kMostShards),
-                         .replicas = simulator.Chance(kTwoReplicasChance) ? 2U : 3U,
+  return {.shards = 1 + random.Below(kMostShards) + (splits_plans ? kExtraShardsToSplit : 0),
+          .replicas = simulator.Chance(kTwoReplicasChance) ? 2U : 3U,
+          .spares = random.Below(kMostSpares + 1),
+          .replace_after = simulator.Between(3s, 30s)};
+}
+
+World::World(uint64_t seed, bool print, const std::optional<Shape>& given)
+    : splits_plans(!given && seed % kSeedsPerSplittingWorld == 0), simulator(seed, print) {
+  Random& random = simulator.random();
+  const Shape shape = given ? *given : DrawShape();
+  ControlOptions control{.cluster_name = shape.cluster_name,
+                         .shards = shape.shards,
+                         .replicas = shape.replicas,
                          .retire_after = simulator.Between(1s, 6s),
-                         .replace_after = simulator.Between(3s, 30s)};
-  if (splits_plans) {
-    control.shards += kExtraShardsToSplit;
-    control.planner = kEagerPlanner;
-  }
-  NodeOptions options{.repair_bytes_per_s = 1024 + random.Below(1 << 15),
+                         .replace_after = shape.replace_after};
+  if (splits_plans) control.planner = kEagerPlanner;
+  NodeOptions options{.cluster_name = shape.cluster_name,
+                      .repair_bytes_per_s = 1024 + random.Below(1 << 15),
                       .scan_bytes = simulator.Pick(kScanBytes),
                       .scrub_interval = simulator.Between(10s, 60s)};
   for (uint32_t i = 0; i < kControllers; ++i) {
     control.name = Cat("controller", i);
     options.controllers.push_back(control.name);
     controllers.push_back(std::make_unique<SimController>(simulator, network, etcd, control));
+    controllers.back()->on_written = [this](const Catalog& catalog) { history.OnWritten(catalog); };
   }
-  const uint32_t node_count = control.shards * control.replicas + random.Below(kMostSpares + 1);
+  const uint32_t node_count = control.shards * control.replicas + shape.spares;
   for (uint32_t i = 0; i < node_count; ++i) options.seeds.push_back(Cat("host", i));
   for (uint32_t i = 0; i < node_count; ++i) {
     const std::string name = Cat("node", i);
-    options.self = {.info = {.name = name, .address = options.seeds[i]}, .machine = name};
-    nodes.push_back(std::make_unique<SimNode>(simulator, network, options,
-                                              [this](const Catalog& catalog) { OnCatalog(catalog); }));
+    options.self = {.info = {.name = name, .address = options.seeds[i], .zone = Cat("zone", i % shape.zones)},
+                    .machine = name};
+    nodes.push_back(std::make_unique<SimNode>(
+        simulator, network, options, [this, name](const Catalog& catalog) { OnCatalog(name, catalog); }));
+    nodes.back()->on_witnessed = [this, name](const WitnessState& durable) {
+      history.OnWitnessed(name, durable);
+      if (on_news && simulator.Chance(kWitnessNewsChance)) on_news();
+    };
   }
   simulator.Trace(control.shards, " shards x ", control.replicas, " replicas on ", node_count, " nodes");
   for (const auto& controller : controllers) controller->Start();
@@ -60,13 +76,16 @@ World::~World() {
   simulator.DropEvents();
 }
 
-void World::OnCatalog(const Catalog& catalog) {
+void World::OnCatalog(const std::string& node, const Catalog& catalog) {
+  if (!checker.Counts(node, catalog)) return;
+  history.OnInForce(catalog);
   if (on_news && Supersedes(catalog.stamp, checker.newest().stamp)) on_news();
   checker.OnCatalog(catalog);
 }
 
 void World::TickEtcd() {
   etcd.AdvanceTime(kEtcdTick);
+  other_etcd.AdvanceTime(kEtcdTick);
   simulator.After(outside, kEtcdTick, [this] { TickEtcd(); });
 }
 

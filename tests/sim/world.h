@@ -7,14 +7,24 @@
 
 #include "etcd/fake_kv_store.h"
 #include "sim/checker.h"
+#include "sim/history_checker.h"
 #include "sim/sim_controller.h"
 #include "sim/sim_node.h"
 
 namespace sheaf::sim {
 
+struct Shape {
+  uint32_t shards = 1;
+  uint32_t replicas = 3;
+  uint32_t spares = 0;
+  uint32_t zones = 1;
+  std::string cluster_name = "simulated";
+  Duration replace_after = 5s;
+};
+
 struct World {
-  // Draws the cluster's size and settings from the seed, and starts everything.
-  World(uint64_t seed, bool print);
+  // Draws the cluster's settings from the seed, and its shape unless given one, and starts everything.
+  World(uint64_t seed, bool print, const std::optional<Shape>& given = std::nullopt);
   World(const World&) = delete;
   World& operator=(const World&) = delete;
   ~World();
@@ -29,16 +39,19 @@ struct World {
   Simulator simulator;
   Network network{simulator};
   FakeKvStore etcd;
+  FakeKvStore other_etcd;  // for a controller that has been pointed at a restored copy
   std::vector<std::unique_ptr<SimController>> controllers;
   Checker::Nodes nodes;
   Checker checker{simulator, nodes};
+  HistoryChecker history{simulator};
   LifeHandle outside = NewLife("outside");  // never paused or killed
 
-  // Called when a change to the catalog has reached its first node.
+  // Called when a change to the catalog has reached its first node, and when a witness has stored one.
   std::function<void()> on_news;
 
  private:
-  void OnCatalog(const Catalog& catalog);
+  Shape DrawShape();
+  void OnCatalog(const std::string& node, const Catalog& catalog);
   void TickEtcd();
 
   size_t leader_guess_ = 0;

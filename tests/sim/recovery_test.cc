@@ -1,0 +1,301 @@
+// Scripted disasters for whole simulated clusters. The random runs cover the timing; these hold the outcomes.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/publisher.h"
+#include "sim/strange_disk.h"
+
+namespace sheaf::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Duration kAmpleTime = 30s;
+
+using Names = std::vector<std::string>;
+
+class RecoveryTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void TearDown() override {
+    world_->checker.Audit();
+    EXPECT_EQ(world_->simulator.failure(), "");
+  }
+
+  void Found(const Shape& shape) {
+    world_.emplace(GetParam(), /*print=*/false, shape);
+    publisher_.emplace(*world_, "publisher");
+    publisher_->Retire();
+    Wait();
+    ASSERT_EQ(Publish(), 1);
+    Wait();
+  }
+
+  void Wait() { world_->simulator.RunFor(kAmpleTime); }
+
+  // The number, or 0 while the publish is still waiting. A later call goes on waiting for the same one.
+  uint64_t Publish() {
+    if (publisher_->idle() && !std::exchange(waiting_, true)) publisher_->PublishOnce();
+    if (!world_->simulator.RunUntil(kAmpleTime, [&] { return publisher_->idle(); })) return 0;
+    waiting_ = false;
+    EXPECT_EQ(publisher_->outcome().ToString(), "ok");
+    return world_->checker.last_confirmed();
+  }
+
+  SimNode& Node(const std::string& name) { return **std::ranges::find(world_->nodes, name, &SimNode::name); }
+  Names Seated(uint32_t shard) { return world_->checker.newest().replicas[shard]; }
+
+  Names AllBut(const Names& names) {
+    Names others;
+    for (const auto& node : world_->nodes) {
+      if (!Lists(names, node->name())) others.push_back(node->name());
+    }
+    return others;
+  }
+
+  void Kill(const Names& names) {
+    for (const std::string& name : names) Node(name).Kill(/*power_cut=*/true);
+  }
+
+  void Start(const Names& names) {
+    for (const std::string& name : names) Node(name).Start();
+  }
+
+  void Destroy(const std::string& name) {
+    world_->checker.OnDestroying(Node(name));
+    Node(name).Kill(/*power_cut=*/true);
+    Node(name).disk().Wipe();
+  }
+
+  void ReplaceEtcd(const KvRange& content = {}) {
+    for (const auto& controller : world_->controllers) controller->Kill();
+    world_->etcd.Restore(content);
+    for (const auto& controller : world_->controllers) controller->Start();
+  }
+
+  ClusterStatus GetStatus() { return *world_->GetStatus(); }
+
+  Status Decide(const Recover& request) {
+    std::optional<Status> outcome;
+    world_->CallLeader(world_->outside, kRecover, Encode(request),
+                       [&](const Result<Bytes>& reply) { outcome = reply.status(); });
+    world_->simulator.RunUntil(kAmpleTime, [&] { return outcome.has_value(); });
+    return outcome.value_or(Status(Code::kDeadlineExceeded, "no answer"));
+  }
+
+  bool Keeps(const std::string& name, const Uid& version) {
+    return Node(name).CopiesOnDisk().contains({version, 0});
+  }
+
+  // Version 2 is published without `stale`, and then only they are left, with `etcd`.
+  void StrandWith(const Names& stale, const KvRange& etcd) {
+    Kill(stale);
+    Wait();
+    ASSERT_EQ(Publish(), 2);
+    Kill(AllBut(stale));
+    ReplaceEtcd(etcd);
+    Start(stale);
+  }
+
+  std::optional<World> world_;
+  std::optional<Publisher> publisher_;
+  bool waiting_ = false;
+};
+
+TEST_P(RecoveryTest, ReplicasWhoseSeatsWereTakenProveNothingOnceEtcdIsLost) {
+  Found({.shards = 1, .replicas = 3, .spares = 2});
+  const Names stale = {Seated(0)[0], Seated(0)[1]};
+  StrandWith(stale, {});
+  EXPECT_EQ(Publish(), 0);
+  EXPECT_EQ(GetStatus().recovery.awaited, AllBut(stale));
+  Start(AllBut(stale));
+  EXPECT_EQ(Publish(), 3);
+}
+
+TEST_P(RecoveryTest, OneOfTwoReplicasAndARestoredEtcdProveNothing) {
+  Found({.shards = 1, .replicas = 2, .spares = 1});
+  const Names stale = {Seated(0)[0]};
+  StrandWith(stale, world_->etcd.Backup());
+  EXPECT_EQ(Publish(), 0);
+  Start(AllBut(stale));
+  EXPECT_EQ(Publish(), 3);
+}
+
+TEST_P(RecoveryTest, AWipedNodeDoesNotVouchForAStaleOne) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  StrandWith({seated[0]}, {});
+  Destroy(seated[1]);
+  Start({seated[1]});
+  EXPECT_EQ(Publish(), 0);
+  EXPECT_THAT(Node(seated[0]).agent().catalog().versions, SizeIs(1));
+  Start({seated[2]});
+  EXPECT_EQ(Publish(), 3);
+}
+
+TEST_P(RecoveryTest, ALeaderThatDiesWithItsZoneIsFollowedByOneWithProofWithinFiveSeconds) {
+  Found({.shards = 4, .replicas = 3, .spares = 2, .zones = 3});
+  for (const auto& node : world_->nodes) {
+    if (node->zone() == "zone0") node->Kill(/*power_cut=*/true);
+  }
+  const ClusterStatus before = GetStatus();
+  (*std::ranges::find(world_->controllers, before.leader, &SimController::name))->Kill();
+  const auto is_leading = [](const auto& controller) { return controller->leader() != nullptr; };
+  ASSERT_TRUE(world_->simulator.RunUntil(kAmpleTime, [&] { return std::ranges::any_of(world_->controllers, is_leading); }));
+  EXPECT_TRUE(world_->simulator.RunUntil(
+      5s, [&] { return world_->checker.newest().stamp.revision.epoch > before.revision.epoch; }));
+  EXPECT_EQ(Publish(), 2);
+}
+
+TEST_P(RecoveryTest, WithMostWitnessesGoneReplicationHealsAndPublishesAwaitAnAdministrator) {
+  Found({.shards = 1, .replicas = 3, .spares = 1});
+  const Names seated = Seated(0);
+  const Uid first = world_->checker.newest().Current()->manifest.identity;
+  Destroy(seated[0]);
+  Destroy(seated[1]);
+  Start({seated[1]});
+  EXPECT_EQ(Publish(), 0);
+  for (const std::string& name : AllBut({seated[0]})) EXPECT_TRUE(Keeps(name, first)) << name;
+  EXPECT_EQ(GetStatus().under_replicated, 0);
+
+  const Names awaited = GetStatus().recovery.awaited;
+  ASSERT_THAT(awaited, testing::UnorderedElementsAre(seated[0], seated[1]));
+  ASSERT_EQ(Decide({.accept_loss = awaited}).ToString(), "ok");
+  EXPECT_EQ(Publish(), kSkippedAtLoss + 2);
+}
+
+TEST_P(RecoveryTest, NodesThatReturnAfterTheirLossWasAcceptedKeepTheirRowsUntilTheirHistoryIsDiscarded) {
+  Found({.shards = 1, .replicas = 3, .spares = 2});
+  const Names stale = {Seated(0)[0], Seated(0)[1]};
+  StrandWith(stale, {});
+  const Uid second = world_->checker.newest().Current()->manifest.identity;
+  Wait();
+  world_->checker.GiveUpVersionsAfter(1);
+  ASSERT_EQ(Decide({.accept_loss = AllBut(stale)}).ToString(), "ok");
+  ASSERT_EQ(Publish(), kSkippedAtLoss + 2);
+
+  Start(AllBut(stale));
+  Wait();
+  const std::vector<OtherHistory> histories = GetStatus().recovery.other_histories;
+  ASSERT_THAT(histories, SizeIs(1));
+  EXPECT_EQ(histories[0].version, 2);
+  EXPECT_EQ(histories[0].nodes, AllBut(stale));
+  EXPECT_EQ(Publish(), kSkippedAtLoss + 3);
+  Wait();
+  for (const std::string& name : AllBut(stale)) {
+    EXPECT_TRUE(Keeps(name, second)) << name;
+    EXPECT_THAT(Node(name).agent().Ready().message(), HasSubstr("another history"));
+  }
+
+  EXPECT_EQ(Decide({.discard_histories = {"0"}}).code(), Code::kNotFound);
+  ASSERT_EQ(Decide({.discard_histories = {histories[0].id}}).ToString(), "ok");
+  Wait();
+  EXPECT_THAT(GetStatus().recovery.other_histories, IsEmpty());
+  for (const std::string& name : AllBut(stale)) {
+    EXPECT_FALSE(Keeps(name, second)) << name;
+    EXPECT_EQ(Node(name).agent().Ready().ToString(), "ok");
+  }
+}
+
+TEST_P(RecoveryTest, ADraftThatTheLostNodesMayHavePublishedIsNotPublishedAgain) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  publisher_->PublishOnce();
+  world_->on_news = [&] {
+    if (world_->checker.newest().drafts.empty()) return;
+    world_->simulator.After(world_->outside, 0ms, [&] { Kill({seated[0], seated[1]}); });
+  };
+  Wait();
+  world_->on_news = nullptr;
+  ASSERT_EQ(Decide({.accept_loss = {seated[0], seated[1]}}).ToString(), "ok");
+  world_->simulator.RunFor(5s);
+  EXPECT_EQ(publisher_->outcome().code(), Code::kUnknownOutcome);
+}
+
+TEST_P(RecoveryTest, OldDisksDoNoHarmWhileEtcdIsSound) {
+  Found({.shards = 1, .replicas = 3});
+  const Names old = {Seated(0)[0], Seated(0)[1]};
+  std::map<std::string, MemoryEnv> backups;
+  for (const std::string& name : old) backups[name].CopyFrom(Node(name).disk());
+  ASSERT_EQ(Publish(), 2);
+  Kill(AllBut(old));
+  for (const std::string& name : old) {
+    Destroy(name);
+    Node(name).disk().CopyFrom(backups[name]);
+  }
+  ReplaceEtcd(world_->etcd.Backup());
+  Start(old);
+  Wait();
+  EXPECT_EQ(GetStatus().version, 2);
+  Start(AllBut(old));
+  EXPECT_EQ(Publish(), 3);
+}
+
+TEST_P(RecoveryTest, PublishesGoOnWhileEveryDiskIsWipedInTurn) {
+  Found({.shards = 1, .replicas = 3});
+  uint64_t number = 1;
+  for (const std::string& name : Seated(0)) {
+    Destroy(name);
+    Start({name});
+    Wait();
+    EXPECT_EQ(Publish(), ++number);
+  }
+}
+
+TEST_P(RecoveryTest, FullDisksStillWitness) {
+  Found({.shards = 1, .replicas = 3});
+  for (const auto& node : world_->nodes) node->disk().SetCapacity(node->disk().TotalBytes());
+  EXPECT_EQ(Decide({.next_version = 50}).ToString(), "ok");
+}
+
+TEST_P(RecoveryTest, AClusterRestoredFromASnapshotGoesOnFromTheNumberThatItIsTold) {
+  Found({.shards = 1, .replicas = 3});
+  const KvRange etcd = world_->etcd.Backup();
+  std::map<std::string, MemoryEnv> backups;
+  for (const auto& node : world_->nodes) backups[node->name()].CopyFrom(node->disk());
+  ReplaceEtcd(etcd);
+  ASSERT_EQ(Publish(), 2);
+  const Revision seen_by_readers = GetStatus().revision;
+
+  world_->checker.GiveUpVersionsAfter(1);
+  world_->history.Forget();
+  for (const auto& node : world_->nodes) {
+    Destroy(node->name());
+    node->disk().CopyFrom(backups[node->name()]);
+  }
+  ReplaceEtcd(etcd);
+  Start(AllBut({}));
+  EXPECT_THAT(Decide({.next_version = 1}).message(), HasSubstr("can only rise"));
+  ASSERT_EQ(Decide({.next_version = 100}).ToString(), "ok");
+  EXPECT_EQ(Publish(), 100);
+  EXPECT_GT(GetStatus().revision.epoch, seen_by_readers.epoch);
+}
+
+TEST_P(RecoveryTest, AnotherClustersDiskIsNamedAndLeftAloneWithOrWithoutNamesAndEtcd) {
+  const bool named = GetParam() % 2 == 0;
+  Found({.shards = 1, .replicas = 3, .cluster_name = named ? "ours" : ""});
+  const std::string name = Seated(0)[0];
+  Destroy(name);
+  const StrangeDisk strange(GetParam(), named ? "theirs" : "");
+  Node(name).disk().CopyFrom(strange.disk());
+  const std::set<CopyKey> copies = Node(name).CopiesOnDisk();
+  ASSERT_THAT(copies, testing::Not(IsEmpty()));
+  world_->checker.SetForeign(name, true);
+  Start({name});
+  for (const uint64_t number : {2, 3, 4}) {
+    EXPECT_EQ(Publish(), number);
+    if (number == 2) ReplaceEtcd();
+  }
+  Wait();
+  EXPECT_THAT(GetStatus().recovery.foreign, ElementsAre(testing::Field(&ForeignNode::name, name)));
+  EXPECT_THAT(Node(name).agent().Ready().message(), HasSubstr("the disk of cluster"));
+  EXPECT_EQ(Node(name).health(), Health::kCutOff);
+  EXPECT_EQ(Node(name).CopiesOnDisk(), copies);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryTest, testing::Range<uint64_t>(1, 7));
+
+}  // namespace
+}  // namespace sheaf::sim
