@@ -1,7 +1,7 @@
-"""Plants one bug at a time, and reports how many simulation seeds catch it.
+"""Plants one bug at a time, and reports how many simulation seeds and scripted scenarios catch it.
 
-Run it from the repository's root, on a clean tree, after `cmake --preset dev`. It edits the sources in
-place and restores them.
+Run it from the repository's root, on a clean tree, with a configured build folder and any words that
+select bugs by name: plant_bugs.py build/release witness. It edits the sources in place and restores them.
 """
 
 import subprocess
@@ -64,12 +64,6 @@ MUTANTS = [
         "if (catalog.drafts.empty()) return true;",
     ),
     Mutant(
-        "a new leader does not wait for the nodes",
-        "src/control/reconcile.cc",
-        "if (catalog.stamp.cluster.empty()) return true;",
-        "if (catalog.shard_count > 0) return true;",
-    ),
-    Mutant(
         "nodes do not gossip",
         "src/shard/gossip.cc",
         "if (!catalogs_.Offer(news.catalog)) return;",
@@ -87,29 +81,170 @@ MUTANTS = [
         "run_->placement.FirstShard(copy) + offset",
         "copy * run_->placement.width() + offset",
     ),
+    Mutant(
+        "a leader takes no new ballot on meeting a higher one",
+        "src/control/proof.cc",
+        "if (HighestBallot(heartbeat) > term_.ballot)",
+        "if (HighestBallot(heartbeat).epoch + 1 == 0)",
+    ),
+    Mutant(
+        "a leader ignores the epoch in etcd",
+        "src/control/proof.cc",
+        "StartOver(std::max(found.epoch, newest_",
+        "StartOver(std::max(0UL, newest_",
+    ),
+    Mutant(
+        "a witness stores under a lower ballot than it promised",
+        "src/protocol/node_messages.cc",
+        " || stamp.ballot() < promised",
+        "",
+    ),
+    Mutant(
+        "a witness reports its record before it is synced",
+        "src/shard/witness.h",
+        "{synced_.state, taken_.state, failing_}",
+        "{taken_.state, taken_.state, failing_}",
+    ),
+    Mutant(
+        "a late save overwrites a newer one",
+        "src/protocol/node_messages.cc",
+        " || !IsNewer(stamp, stored)",
+        "",
+    ),
+    Mutant(
+        "a wiped disk keeps its identity",
+        "src/shard/witness.cc",
+        "Uid::New(context_.random)",
+        "Uid{1, Checksum(context_.name())}",
+    ),
+    Mutant(
+        "a leader needs no proof",
+        "src/control/proof.cc",
+        "bool Proof::HasPromised(const WitnessId& witness) const {",
+        "bool Proof::HasPromised(const WitnessId& witness) const { if (newest_) return true;",
+    ),
+    Mutant(
+        "one witness is a majority",
+        "src/control/witnesses.cc",
+        "2 * std::ranges::count_if(group, passes) > std::ssize(group)",
+        "std::ranges::any_of(group, passes)",
+    ),
+    Mutant(
+        "only all witnesses are a majority",
+        "src/control/witnesses.cc",
+        "2 * std::ranges::count_if(group, passes) > std::ssize(group)",
+        "std::ranges::all_of(group, passes)",
+    ),
+    Mutant(
+        "proof does not wait for a newer catalog that a node reports",
+        "src/control/proof.cc",
+        "(IsAhead(report->known) || IsAhead(report->witness.synced.stored))",
+        "false",
+    ),
+    Mutant(
+        "catalogs are ordered by sequence alone",
+        "src/protocol/lineage.cc",
+        "versions, stamp.ballot(), stamp.revision.sequence",
+        "versions, stamp.revision.sequence",
+    ),
+    Mutant(
+        "a save goes to etcd before its witnesses",
+        "src/control/proof.cc",
+        "pending_ && HasMajority(*pending_,",
+        "pending_ || HasMajority(Catalog{.witnesses = {{}}},",
+    ),
+    Mutant(
+        "a witnessed catalog is taken to be in force",
+        "src/control/proof.cc",
+        "std::pair(&heartbeat.witnessed, false)",
+        "std::pair(&heartbeat.witnessed, true)",
+    ),
+    Mutant(
+        "witnesses change in one save",
+        "src/control/witnesses.cc",
+        "catalog.incoming = std::move(chosen);",
+        "catalog.witnesses = std::move(chosen);",
+    ),
+    Mutant(
+        "only the old witnesses count during a change",
+        "src/control/witnesses.cc",
+        " && IsMajority(catalog.incoming, passes)",
+        "",
+    ),
+    Mutant(
+        "only the new witnesses count during a change",
+        "src/control/witnesses.cc",
+        "return IsMajority(catalog.witnesses, passes) &&",
+        "return (!catalog.incoming.empty() || IsMajority(catalog.witnesses, passes)) &&",
+    ),
+    Mutant(
+        "a number is taken and published in one save",
+        "src/control/publication.cc",
+        "  draft.proposed_in = catalog.stamp.revision.epoch;",
+        "  Publish(draft);",
+    ),
+    Mutant(
+        "a node takes a catalog of another history",
+        "src/protocol/catalog.cc",
+        " || catalog.Follows(held)) return false;",
+        " || held.term != 0) return false;",
+    ),
+    Mutant(
+        "a repair note makes a newer catalog",
+        "src/control/proof.cc",
+        "noted.stamp.noted = {term_.ballot.epoch, noted_sequence_};",
+        "noted.stamp.revision = {term_.ballot.epoch, noted_sequence_};",
+    ),
+    Mutant(
+        "an accepted loss keeps the open drafts",
+        "src/control/proof.cc",
+        "while (!catalog.drafts.empty()) AbortDraft(",
+        "while (doubt.ok()) AbortDraft(",
+    ),
+    Mutant(
+        "an accepted loss skips no numbers",
+        "src/control/proof.cc",
+        "catalog.next_number += kSkippedAtLoss;",
+        "",
+    ),
+    Mutant(
+        "a node uses another cluster's disk",
+        "src/shard/catalog_keeper.h",
+        "return IsForeign(*known_);",
+        "return false;",
+    ),
 ]
 
 
-def simulate() -> str:
-    build = ["cmake", "--build", "--preset", "dev", "-j", JOBS, "--target", "sheaf-sim"]
-    subprocess.run(build, check=True, stdout=subprocess.DEVNULL)
-    command = ["build/dev/sheaf-sim", "--seeds", str(SEEDS), "--threads", JOBS]
-    result = subprocess.run(command, check=False, capture_output=True, text=True)
-    if result.returncode < 0:
-        return f"stopped by a check: {result.stderr.strip()}"
-    failures = [line for line in result.stdout.splitlines() if line.startswith("seed ")]
-    return f"{len(failures)} of {SEEDS} seeds" + (f", such as {failures[0]}" if failures else "")
+def run(*command: str | Path) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(command, check=False, capture_output=True, text=True)
+
+
+def simulate(build: Path) -> str:
+    built = run("cmake", "--build", build, "-j", JOBS, "--target", "sheaf-sim", "sim_test")
+    if built.returncode != 0:
+        sys.exit(built.stdout)
+    seeds = run(build / "sheaf-sim", "--seeds", str(SEEDS), "--threads", JOBS)
+    failures = [line for line in seeds.stdout.splitlines() if line.startswith("seed ")]
+    random = f"{len(failures)} of {SEEDS} seeds" + (f", such as {failures[0]}" if failures else "")
+    if seeds.returncode < 0:
+        random = f"stopped by a check: {seeds.stderr.strip()}"
+    scripted = run(build / "tests/sim/sim_test", "--gtest_filter=-Simulation.*")
+    return f"scenarios {'fail' if scripted.returncode else 'pass'}; {random}"
 
 
 def main() -> None:
+    build, words = Path(sys.argv[1]), sys.argv[2:]
     for mutant in MUTANTS:
+        if words and not any(word in mutant.name for word in words):
+            continue
         path = Path(mutant.path)
         original = path.read_text()
         if mutant.right not in original:
             sys.exit(f"{mutant.path} no longer has: {mutant.right}")
         try:
             path.write_text(original.replace(mutant.right, mutant.wrong, 1))
-            print(f"{mutant.name}: {simulate()}", flush=True)
+            print(f"{mutant.name}: {simulate(build)}", flush=True)
         finally:
             path.write_text(original)
 

@@ -90,6 +90,7 @@ TEST(Witnesses, ACatalogOfFormatOneNeedsEverySeatedNode) {
   cluster.Run(2 * cluster.options.replace_after);
   EXPECT_THAT(cluster.GetStatus().recovery.awaited, ElementsAre("s1r2"));
   cluster.Restart("s1r2");
+  cluster.Run(1s);
   EXPECT_THAT(cluster.Publish(TestCluster::Replace("one")), IsVersion(1)) << "the retry key survives";
   cluster.Run(1s);
   EXPECT_THAT(Witnesses(cluster), SizeIs(5));
