@@ -82,6 +82,8 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
       if (reply.ok() || !IsUnanswered(reply.status())) return reply;
       reasons += Cat(tried == 0 ? "" : "; ", reply.status().message());
       leader_ = (leader_ + 1) % controllers_;
+      if (options_.interrupted && options_.interrupted())
+        return Error(Code::kCancelled, "interrupted while waiting for a leader");
       if (reply.status().code() == Code::kDeadlineExceeded && Now() >= give_up) break;
     }
     if (Now() >= give_up)

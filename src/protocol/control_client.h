@@ -19,6 +19,8 @@ struct ControlClientOptions {
   // Told each status that is not the last, about once a second. Returning false ends the wait with
   // kCancelled; the draft is left as it is.
   std::function<bool(const DraftStatus&)> progress;
+  // Polled while no leader answers. Returning true ends the wait in the same way.
+  std::function<bool()> interrupted;
 };
 
 // Finds the leader, and repeats a call across timeouts and changes of leader. One thread may call at a time.

@@ -32,11 +32,12 @@ class ControlClientTest : public ::testing::Test {
       replies_.pop_front();
       return reply;
     };
-    return {transport, 3, {patience, nullptr}};
+    return {transport, 3, {.patience = patience, .interrupted = [this] { return interrupted_; }}};
   }
 
   const CommitDraft commit_{{kDraft, "key"}, true};
   const Status missing_part_{Code::kInvalidArgument, "missing part 3"};
+  bool interrupted_ = false;
   std::deque<Result<Bytes>> replies_;
   std::vector<std::pair<size_t, uint16_t>> sent_;
 };
@@ -55,6 +56,12 @@ TEST_F(ControlClientTest, LosingTheControlPlaneDuringACommitIsAnUnknownOutcome) 
   const Status status = Client({InPhase(DraftPhase::kOpen)}).Commit(commit_).status();
   EXPECT_EQ(status.code(), Code::kUnknownOutcome);
   EXPECT_THAT(status.message(), ::testing::HasSubstr("key key"));
+}
+
+TEST_F(ControlClientTest, AnInterruptEndsTheSearchForALeader) {
+  interrupted_ = true;
+  EXPECT_EQ(Client({}, 1h).Get(commit_.draft).status().code(), Code::kCancelled);
+  EXPECT_EQ(Client({InPhase(DraftPhase::kOpen)}, 1h).Commit(commit_).status().code(), Code::kUnknownOutcome);
 }
 
 TEST_F(ControlClientTest, ARefusalIsFinalOnlyIfNoEarlierAttemptWentUnanswered) {

@@ -6,8 +6,10 @@ Result<std::unique_ptr<ControlLink>> ControlLink::Connect(const ClusterConfig& c
                                                           PublisherOptions options) {
   std::unique_ptr<ControlLink> link(new ControlLink(cluster, std::move(options)));
   const auto on_wait = [link = link.get()](const DraftStatus& status) { return link->OnWait(status); };
-  SHEAF_ASSIGN(link->control_,
-               ControlClient::Connect(cluster, {.patience = link->options_.patience, .progress = on_wait}));
+  const auto interrupted = [link = link.get()] { return !link->CheckInterrupt().ok(); };
+  SHEAF_ASSIGN(link->control_, ControlClient::Connect(cluster, {.patience = link->options_.patience,
+                                                                .progress = on_wait,
+                                                                .interrupted = interrupted}));
   return link;
 }
 
