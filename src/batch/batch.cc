@@ -13,7 +13,6 @@ constexpr size_t kMostPartIds = 16384;
 constexpr std::array<std::byte, kMaxRowBytes> kZeros{};
 
 static_assert(kMostPartIds <= kMaxCallIds && Batch::kCallRowBytes <= kMaxCallRowBytes);
-static_assert(HotCache::kMaxIdsPerTable * 1.04 < (size_t{1} << kRowIndexBits));
 
 void CountInMetrics(size_t ids, LookupStats stats) {
   static Counter& requests = GetCounter("sheaf_engine_requests_total", "Lookups answered.");
@@ -177,7 +176,11 @@ void Batch::Plan(const BatchPath& path) {
     first_shard_[part.group] = placement.FirstShard(path.lane % placement.copies());
     part.width = width_[part.group] = path.routed[part.group] ? 1 : placement.width();
     part.first_ref = std::exchange(ids, ids + part.id_count);
-    part.first_cell = std::exchange(cells, cells + part.width + 1);
+    part.first_cell = std::exchange(cells, cells + part.width);
+    if (!cache_) continue;
+    const HotCache::Table& cached = cache_->table(part.table);
+    cells += SourceCount(cached.large) + SourceCount(cached.small);
+    PrefetchProbe(cached.large);
   }
   refs_ = Buffer(ids * sizeof(RowRef));
   lists_ = Buffer(ids * sizeof(uint64_t));
@@ -229,9 +232,14 @@ void Batch::PlanPart(uint32_t number, std::span<uint32_t> open_calls) {
   }
   finder.WriteLists(ids, refs, starts.data(), lists_.as<uint64_t>());
 
-  if (cached != nullptr) rows_of_cell_[cells_.size()] = cached->rows;
-  cells_.push_back(
-      {.part = number, .call = kNone, .statuses = cached != nullptr ? cached->statuses : nullptr});
+  if (cached == nullptr) return;
+  for (const CachedRows::Index* index : {&cached->large, &cached->small}) {
+    for (uint32_t source = 0; source < SourceCount(*index); ++source) {
+      const size_t slot = MakeRowRef(source, 0);
+      rows_of_cell_[cells_.size()] = index->rows + (slot * part.row_bytes);
+      cells_.push_back({.part = number, .call = kNone, .statuses = index->statuses + slot});
+    }
+  }
 }
 
 void Batch::AddToCall(uint32_t cell, uint32_t shard, uint32_t& open_call) {
@@ -354,7 +362,7 @@ LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses)
   const Buffer blanks((asker.id_count + 1) * sizeof(uint32_t));
   auto* blank = blanks.as<uint32_t>();
   thread_local ByGroup<std::vector<uint8_t>> used;
-  for (const Group group : kGroups) used[group].assign(width_[group] + 1, 0);
+  for (const Group group : kGroups) used[group].assign(width_[group] + kMaxCacheSources, 0);
   size_t cached_ids = 0;
   size_t routed_ids = 0;
 

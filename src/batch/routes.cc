@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cache/hot_cache.h"
+
 namespace sheaf {
 namespace {
 
@@ -22,6 +24,10 @@ std::vector<std::vector<PeerId>> HoldersOf(const VersionView& version,
 VersionRoutes::VersionRoutes(const VersionView& version, const std::vector<PeerId>& peer_of_node)
     : manifest_(version.manifest), replicas_(version.replicas), holders_(HoldersOf(version, peer_of_node)) {
   for (const TableEntry& table : manifest_.tables) {
+    const uint64_t rows = version.contents.size() == manifest_.tables.size()
+                              ? version.contents[placements_.size()]
+                              : Checksum(Encode(manifest_.identity));
+    contents_.push_back(Checksum(Encode(std::pair(table.name, table.shape)), rows));
     tables_[table.name] = placements_.size();
     placements_.emplace_back(manifest_.plan, table);
   }
@@ -55,6 +61,11 @@ VersionPtr Routes::Find(const VersionId& id) const {
   const bool is_it =
       id.identity.empty() ? std::ranges::count(reused, id.number) == 0 : id.identity == (*found)->identity();
   return is_it ? *found : nullptr;
+}
+
+std::shared_ptr<const HotCache> Routes::CacheOf(const VersionRoutes& version) const {
+  const auto found = std::ranges::find(caches, version.identity(), &HotCache::version);
+  return found != caches.end() ? *found : nullptr;
 }
 
 VersionPtr Routes::Pin(uint64_t min_version) const {

@@ -24,6 +24,8 @@ class VersionRoutes {
   uint64_t number() const { return manifest_.number; }
   const Uid& identity() const { return manifest_.identity; }
   const Placement& placement(uint32_t table) const { return placements_[table]; }
+  // The same in two versions only if the table's name, shape and rows are.
+  uint64_t content(uint32_t table) const { return contents_[table]; }
   const std::vector<std::vector<PeerId>>& holders() const { return holders_; }
   // Each shard's holders, best first. Parked copies come last, since their nodes have shards of their own.
   std::vector<std::vector<PeerId>> Preferences(const std::vector<Peer>& peers, const std::string& zone,
@@ -37,6 +39,7 @@ class VersionRoutes {
   Manifest manifest_;
   uint32_t replicas_;
   std::vector<Placement> placements_;
+  std::vector<uint64_t> contents_;
   std::vector<std::vector<PeerId>> holders_;
   std::unordered_map<std::string_view, uint32_t> tables_;
 };
@@ -50,6 +53,8 @@ struct Routes {
   // The version for a lookup that needs at least `min_version`: the warm one if it will do, or else the
   // newest.
   VersionPtr Pin(uint64_t min_version) const;
+  // Null if there is none.
+  std::shared_ptr<const HotCache> CacheOf(const VersionRoutes& version) const;
 
   std::shared_ptr<const std::vector<Peer>> peers = std::make_shared<std::vector<Peer>>();
   std::vector<PeerId> nodes;
@@ -62,7 +67,7 @@ struct Routes {
   // otherwise random.
   uint64_t turn = 0;
   VersionId warm;
-  std::shared_ptr<const HotCache> cache;  // of the warm version, or null
+  std::vector<std::shared_ptr<const HotCache>> caches;
 };
 
 }  // namespace sheaf

@@ -18,15 +18,14 @@ SHEAF_VECTORISED void HashIds(std::span<const uint64_t> ids, uint64_t salt, uint
 }
 
 // In three passes, so that the arithmetic in the middle one is vectorised.
-SHEAF_VECTORISED void ProbeCache(const HotCache::Table& cache, RowRef first_cached,
+SHEAF_VECTORISED void ProbeCache(const CachedRows::Index cache, RowRef first_cached,
                                  std::span<const uint64_t> keys, RowRef* __restrict refs,
                                  uint8_t* __restrict missed) {
   const PerfectHash::Function hash = cache.hash;
-  const uint64_t* __restrict cached_keys = cache.keys;
   for (size_t i = 0; i < keys.size(); ++i) refs[i] = hash.pilots[hash.Bucket(keys[i])];
-  for (size_t i = 0; i < keys.size(); ++i) refs[i] = first_cached | hash.Slot(keys[i], refs[i]);
+  for (size_t i = 0; i < keys.size(); ++i) refs[i] = first_cached + hash.Slot(keys[i], refs[i]);
   for (size_t i = 0; i < keys.size(); ++i)
-    missed[i] = static_cast<uint8_t>(cached_keys[IndexOf(refs[i])] != keys[i]);
+    missed[i] = static_cast<uint8_t>(!cache.Holds(refs[i] - first_cached, keys[i]));
 }
 
 }  // namespace
@@ -44,18 +43,30 @@ void RowFinder::Find(const Target& target, std::span<const uint64_t> ids, RowRef
 
 size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __restrict refs) {
   uint32_t* __restrict misses = misses_.data();
-  if (target.cache == nullptr || target.cache->keys == nullptr) {
-    std::iota(misses, misses + count, 0);
-    return count;
-  }
-  uint8_t* __restrict missed = missed_.data();
-  ProbeCache(*target.cache, MakeRowRef(target.width, 0), {keys_.data(), count}, refs, missed);
+  const auto [large, small] = target.cache != nullptr ? *target.cache : HotCache::Table();
   size_t miss_count = 0;
-  for (size_t i = 0; i < count; ++i) {
-    misses[miss_count] = i;
-    miss_count += missed[i];
+  if (large.keys == nullptr) {
+    std::iota(misses, misses + count, 0);
+    miss_count = count;
+  } else {
+    uint8_t* __restrict missed = missed_.data();
+    ProbeCache(large, MakeRowRef(target.width, 0), {keys_.data(), count}, refs, missed);
+    for (size_t i = 0; i < count; ++i) {
+      misses[miss_count] = i;
+      miss_count += missed[i];
+    }
   }
-  return miss_count;
+  if (small.keys == nullptr) return miss_count;
+
+  const RowRef first_small = MakeRowRef(target.width + SourceCount(large), 0);
+  size_t left = 0;
+  for (const uint32_t position : std::span(misses, miss_count)) {
+    const uint32_t slot = small.hash.Slot(keys_[position]);
+    refs[position] = first_small + slot;
+    misses[left] = position;
+    left += small.Holds(slot, keys_[position]) ? 0 : 1;
+  }
+  return left;
 }
 
 void RowFinder::AssignToSources(const Target& target, RowRef* __restrict refs) {

@@ -5,13 +5,15 @@
 #include <span>
 #include <vector>
 
+#include "base/cpu.h"
 #include "cache/hot_cache.h"
 #include "model/manifest.h"
 
 namespace sheaf {
 
 // A row's source and its position among that source's rows. Sources below the table's width are its shards,
-// or a router if the width is 1. The cache's are those from the width on.
+// or a router if the width is 1. The cache's are those from the width on: its table's large part takes one
+// for each 2^kRowIndexBits slots, and its small part the next.
 using RowRef = uint32_t;
 inline constexpr int kRowIndexBits = 20;
 
@@ -19,7 +21,21 @@ constexpr RowRef MakeRowRef(uint32_t source, uint32_t index) { return (source <<
 constexpr uint32_t SourceOf(RowRef ref) { return ref >> kRowIndexBits; }
 constexpr uint32_t IndexOf(RowRef ref) { return ref & ((1U << kRowIndexBits) - 1); }
 
-static_assert(kMaxShards < (1U << (32 - kRowIndexBits)));
+inline constexpr uint32_t kMaxCacheSources = 96;
+static_assert(kMaxShards + kMaxCacheSources <= (1U << (32 - kRowIndexBits)));
+static_assert(CachedRows::kMaxIds * 3 / 2 < size_t{kMaxCacheSources - 1} << kRowIndexBits);
+
+constexpr uint32_t SourceCount(const CachedRows::Index& part) {
+  return part.keys == nullptr ? 0 : SourceOf(part.hash.slots - 1) + 1;
+}
+
+// Fetches what probing a small part will read, since a quiet reader finds none of it in the processor's
+// caches.
+[[gnu::always_inline]] inline void PrefetchProbe(const CachedRows::Index& part) {
+  constexpr uint32_t kMostSlots = 256;
+  if (part.keys == nullptr || part.hash.slots > kMostSlots) return;
+  PrefetchBytes(part.hash.pilots, part.hash.buckets + ((part.hash.slots + 1) * sizeof(uint64_t)));
+}
 
 // Working memory for one thread. Taking a table at a time keeps that table's part of the cache, and the
 // record of repeats, in the processor's nearest caches. No step branches on whether an ID is cached, since

@@ -1,52 +1,41 @@
-// The hottest rows of one version, missing IDs included. It never changes once filled, so any number of
-// threads read it without locks, and nothing in it is ever invalidated.
+// The hottest rows of one version.
 #pragma once
 
-#include <cstdint>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/huge_memory.h"
-#include "base/perfect_hash.h"
-#include "model/manifest.h"
+#include "cache/cached_rows.h"
 
 namespace sheaf {
 
+// Each table has a large part, and a small one for IDs that have surged since the large one was made. Parts
+// are shared with the version's earlier caches, and with other versions in which the table is the same. Any
+// number of threads read it without locks, and nothing in it is ever invalidated.
 class HotCache {
  public:
-  static constexpr size_t kMaxIdsPerTable = 1'000'000;
-
-  // An ID is cached if keys[hash.Slot(key)] is its key; its row and status are then at that slot.
+  struct Parts {
+    std::shared_ptr<const CachedRows> large;  // either may be null
+    std::shared_ptr<const CachedRows> small;
+  };
   struct Table {
-    PerfectHash::Function hash;
-    uint64_t* keys = nullptr;  // null if nothing of the table is cached
-    std::byte* rows = nullptr;
-    RowStatus* statuses = nullptr;
-    uint64_t salt = 0;
-    size_t row_bytes = 0;
+    CachedRows::Index large;
+    CachedRows::Index small;
   };
 
-  struct Entry {
-    RowStatus status;
-    ByteSpan row;
-  };
-
-  // Makes room for `ids`: distinct ones, for each of the manifest's tables. None is cached until it is Put().
-  static Result<std::unique_ptr<HotCache>> Reserve(const Manifest& manifest,
-                                                   const std::vector<std::vector<uint64_t>>& ids);
-  // Before the cache is shared. The ID must have been reserved, and be found or missing.
-  void Put(uint32_t table, uint64_t id, Entry entry);
+  // `parts` are in the order of the version's manifest.
+  HotCache(const Uid& version, std::vector<Parts> parts);
 
   const Uid& version() const { return version_; }
   const Table& table(uint32_t table) const { return tables_[table]; }
-  std::optional<Entry> Find(uint32_t table, uint64_t id) const;
+  const Parts& parts(uint32_t table) const { return parts_[table]; }
+  std::optional<CachedRows::Entry> Find(uint32_t table, uint64_t id) const;
+  size_t memory_bytes() const;
 
  private:
   Uid version_;
-  std::vector<Table> tables_;
-  HugeMemory memory_;
+  std::vector<Table> tables_;  // side by side, since a quiet reader finds them out of the processor's caches
+  std::vector<Parts> parts_;
 };
 
 }  // namespace sheaf

@@ -2,22 +2,32 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 namespace sheaf {
 namespace {
 
-// The ID equal to the salt has the key 0, which is what fresh memory holds.
-TEST(HotCache, HoldsOnlyWhatWasPutEvenForTheIdWhoseKeyIsZero) {
-  const Manifest manifest{.tables = {{.name = "t", .shape = {4, ElementType::kUint8}}}};
-  const uint64_t zero_key = TableSalt("t");
-  const std::unique_ptr<HotCache> cache = *HotCache::Reserve(manifest, {{1, 2, 3, zero_key}});
-  cache->Put(0, 1, {RowStatus::kFound, AsBytes("abcd")});
-  cache->Put(0, 2, {RowStatus::kMissing, AsBytes({"\0\0\0\0", 4})});
+const TableEntry kTable{.name = "t", .shape = {4, ElementType::kUint8}};
+constexpr CachedRows::Entry kNone{RowStatus::kUnavailable, {}};
 
-  const HotCache::Entry none{RowStatus::kUnavailable, {}};
-  EXPECT_EQ(AsText(cache->Find(0, 1).value_or(none).row), "abcd");
-  EXPECT_EQ(cache->Find(0, 2).value_or(none).status, RowStatus::kMissing);
-  EXPECT_FALSE(cache->Find(0, zero_key));
-  for (uint64_t id = 3; id < 10'000; ++id) ASSERT_FALSE(cache->Find(0, id));
+// The ID equal to the salt has the key 0, which is what fresh memory holds.
+TEST(CachedRows, HoldsOnlyWhatWasPutEvenForTheIdWhoseKeyIsZero) {
+  const uint64_t zero_key = TableSalt("t");
+  const auto rows = *CachedRows::Reserve(kTable, std::vector<uint64_t>{1, 2, 3, zero_key});
+  rows->Put(1, {RowStatus::kFound, AsBytes("abcd")});
+  rows->Put(2, {RowStatus::kMissing, AsBytes({"\0\0\0\0", 4})});
+
+  EXPECT_EQ(AsText(rows->Find(1).value_or(kNone).row), "abcd");
+  EXPECT_EQ(rows->Find(2).value_or(kNone).status, RowStatus::kMissing);
+  EXPECT_FALSE(rows->Find(zero_key));
+  for (uint64_t id = 3; id < 10'000; ++id) ASSERT_FALSE(rows->Find(id));
+}
+
+TEST(CachedRows, TakesLittleMoreMemoryThanItsRows) {
+  std::vector<uint64_t> ids(50'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  const auto rows = *CachedRows::Reserve({.name = "t", .shape = {256, ElementType::kUint8}}, ids);
+  EXPECT_LT(rows->memory_bytes(), ids.size() * 256 * 108 / 100);
 }
 
 }  // namespace

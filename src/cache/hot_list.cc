@@ -1,106 +1,99 @@
 #include "cache/hot_list.h"
 
 #include <algorithm>
-#include <limits>
+
+#include "cache/cached_rows.h"
 
 namespace sheaf {
 namespace {
 
-constexpr size_t kBucketsPerId = 2;
-constexpr size_t kLeastBuckets = 256;
-constexpr size_t kSamplesPerBucketBetweenHalvings = 100;
-constexpr size_t kPrefetchDistance = 8;
-constexpr size_t kRecentBuckets = 4096;
-constexpr size_t kRecentSamples = 128'000;
-// A surging ID is seen often enough to rule out chance, and this many times more often than its count says.
-constexpr uint32_t kLeastSurgeCount = 16;
-constexpr uint64_t kLeastSurgeFactor = 4;
+constexpr size_t kLeastRowBytes = 16;  // below this, most of a row's memory is its key
+constexpr float kLeastHitShare = 0.03F;
 
-template <class Bucket>
-HotList::Entry* Own(Bucket& bucket, uint32_t table, uint64_t id) {
-  return std::ranges::find_if(
-      bucket, [&](const HotList::Entry& entry) { return entry.id == id && entry.table == table; });
+// For each of the list's tables.
+std::vector<std::optional<uint32_t>> PositionsIn(const Manifest& manifest, const HotList& list) {
+  std::vector<std::optional<uint32_t>> positions;
+  positions.reserve(list.tables.size());
+  for (const HotList::Table& table : list.tables) positions.push_back(manifest.FindTable(table.name));
+  return positions;
+}
+
+// Offers `take` the entries of the manifest's tables while they fit, and charges for those that it takes.
+// Returns how many entries it has passed.
+template <class Take>
+size_t Spend(const Manifest& manifest, const HotList& list, uint64_t& bytes, Take take) {
+  const std::vector<std::optional<uint32_t>> positions = PositionsIn(manifest, list);
+  for (size_t i = 0; i < list.ids.size(); ++i) {
+    const std::optional<uint32_t> table = positions[list.table_of[i]];
+    if (!table) continue;
+    const size_t cost = CacheBytesPerRow(manifest.tables[*table]);
+    if (cost > bytes) return i;
+    if (take(*table, ChosenId{list.ids[i], list.shares[i]})) bytes -= cost;
+  }
+  return list.ids.size();
 }
 
 }  // namespace
 
-HotList::HotList(size_t capacity)
-    : capacity_(capacity),
-      buckets_(std::max(capacity * kBucketsPerId, kLeastBuckets)),
-      recent_(kRecentBuckets) {}
-
-HotList::Bucket& HotList::BucketOf(std::span<Bucket> buckets, uint32_t table, uint64_t id) {
-  return buckets[Reduce(KeyOf(id, Mix(table)), buckets.size())];
+Status HotList::Validate() const {
+  const bool whole = table_of.size() == ids.size() && shares.size() == ids.size() &&
+                     std::ranges::all_of(table_of, [&](uint16_t table) { return table < tables.size(); });
+  return whole ? Status() : Status(Code::kCorrupt, "the hot list is malformed");
 }
 
-size_t HotList::SamplesBetweenHalvings() const { return buckets_.size() * kSamplesPerBucketBetweenHalvings; }
+HotList HotList::Head(const Manifest& manifest, uint64_t cache_bytes) const {
+  const auto count =
+      static_cast<ptrdiff_t>(Spend(manifest, *this, cache_bytes, [](uint32_t, ChosenId) { return true; }));
+  return {.stamp = stamp,
+          .settled = settled,
+          .tables = tables,
+          .ids = {ids.begin(), ids.begin() + count},
+          .table_of = {table_of.begin(), table_of.begin() + count},
+          .shares = {shares.begin(), shares.begin() + count}};
+}
 
-void HotList::Observe(const std::string& table_name, std::span<const uint64_t> ids) {
-  const uint32_t table = tables_.try_emplace(table_name, tables_.size()).first->second;
-  Count(buckets_, table, ids);
-  Count(recent_, table, ids);
-  observed_recently_ += ids.size();
-  if (observed_recently_ >= kRecentSamples) PromoteSurges();
+size_t CacheBytesPerRow(const TableEntry& table) { return std::max(table.shape.row_bytes(), kLeastRowBytes); }
 
-  observed_since_halving_ += ids.size();
-  if (observed_since_halving_ < SamplesBetweenHalvings()) return;
-  observed_since_halving_ = 0;
-  for (Bucket& bucket : buckets_) {
-    for (Entry& entry : bucket) entry.count /= 2;
+size_t RowsThatFit(const Manifest& manifest, uint64_t cache_bytes) {
+  uint64_t rows = 0;
+  uint64_t bytes = 0;
+  for (const TableEntry& table : manifest.tables) {
+    rows += table.rows;
+    bytes += table.rows * CacheBytesPerRow(table);
   }
+  return rows == 0 ? 0 : std::min(rows, cache_bytes / std::max<uint64_t>(bytes / rows, 1));
 }
 
-void HotList::Count(std::span<Bucket> buckets, uint32_t table, std::span<const uint64_t> ids) {
-  for (size_t i = 0; i < ids.size(); ++i) {
-    if (i + kPrefetchDistance < ids.size())
-      __builtin_prefetch(&BucketOf(buckets, table, ids[i + kPrefetchDistance]));
-    Bucket& bucket = BucketOf(buckets, table, ids[i]);
-    if (Entry* own = Own(bucket, table, ids[i]); own != bucket.end()) {
-      ++own->count;
-    } else if (auto* weakest = std::ranges::min_element(bucket, {}, &Entry::count); weakest->count > 1) {
-      --weakest->count;
-    } else {
-      // The newcomer goes last, so that the others that were seen once are replaced before it.
-      std::rotate(weakest, weakest + 1, bucket.end());
-      bucket.back() = {.id = ids[i], .count = 1, .table = table};
+ChosenIds ChooseIds(const Manifest& manifest, std::initializer_list<const HotList*> lists,
+                    uint64_t cache_bytes) {
+  ChosenIds chosen(manifest.tables.size());
+  std::vector<float> traffic(chosen.size());
+  for (const HotList* list : lists) {
+    std::vector<size_t> sorted;
+    for (const auto& ids : chosen) sorted.push_back(ids.size());
+    Spend(manifest, *list, cache_bytes, [&](uint32_t table, ChosenId entry) {
+      std::vector<ChosenId>& ids = chosen[table];
+      const bool taken =
+          ids.size() < CachedRows::kMaxIds &&
+          !std::ranges::binary_search(std::span(ids).first(sorted[table]), entry.id, {}, &ChosenId::id);
+      if (taken) ids.push_back(entry);
+      return taken;
+    });
+    for (std::vector<ChosenId>& ids : chosen) {
+      std::ranges::sort(ids, {}, &ChosenId::id);
+      ids.erase(std::ranges::unique(ids, {}, &ChosenId::id).begin(), ids.end());
+    }
+    for (const HotList::Table& listed : list->tables) {
+      if (const auto table = manifest.FindTable(listed.name))
+        traffic[*table] = std::max(traffic[*table], listed.share);
     }
   }
-}
-
-void HotList::PromoteSurges() {
-  for (Bucket& recent : recent_) {
-    for (const Entry& seen : std::exchange(recent, {})) {
-      if (seen.count < kLeastSurgeCount) continue;
-      const uint64_t in_time = seen.count * SamplesBetweenHalvings() / observed_recently_;
-      Bucket& bucket = BucketOf(buckets_, seen.table, seen.id);
-      Entry* entry = Own(bucket, seen.table, seen.id);
-      if (entry == bucket.end()) entry = std::ranges::min_element(bucket, {}, &Entry::count);
-      if (in_time <= entry->count * kLeastSurgeFactor) continue;
-      *entry = {.id = seen.id, .count = static_cast<uint32_t>(in_time), .table = seen.table};
-      surged_ = true;
-    }
+  for (size_t table = 0; table < chosen.size(); ++table) {
+    double hits = 0;
+    for (const ChosenId& entry : chosen[table]) hits += entry.share;
+    if (hits < traffic[table] * kLeastHitShare) chosen[table] = {};
   }
-  observed_recently_ = 0;
-}
-
-std::vector<HotList::Entry> HotList::Hottest(const Manifest& manifest, size_t most) const {
-  constexpr uint32_t kGone = std::numeric_limits<uint32_t>::max();
-  std::vector<uint32_t> positions(tables_.size());
-  for (const auto& [name, table] : tables_) positions[table] = manifest.FindTable(name).value_or(kGone);
-
-  std::vector<Entry> hottest;
-  for (const Bucket& bucket : buckets_) {
-    for (const Entry& entry : bucket) {
-      if (entry.count < 2 || positions[entry.table] == kGone) continue;
-      hottest.push_back({.id = entry.id, .count = entry.count, .table = positions[entry.table]});
-    }
-  }
-  if (hottest.size() > most) {
-    std::ranges::nth_element(hottest, hottest.begin() + static_cast<ptrdiff_t>(most), std::greater(),
-                             &Entry::count);
-    hottest.resize(most);
-  }
-  return hottest;
+  return chosen;
 }
 
 }  // namespace sheaf

@@ -1,59 +1,57 @@
-// Learns which IDs are asked for most, from a sample of traffic, in fixed memory.
+// Which IDs are asked for most, and which of them a cache of a given size should hold.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <span>
+#include <memory>
 #include <string>
-#include <unordered_map>
-#include <utility>
 #include <vector>
 
+#include "base/codec.h"
 #include "model/manifest.h"
 
 namespace sheaf {
 
-// It has eight counters for each ID that it is to find. An ID with no counter takes over a neighbour's that
-// was seen only once, or else wears the weakest neighbour down by one. Counts halve as traffic passes, so the
-// list follows change. Tables are known by name, so the list carries over from version to version.
-//
-// That takes seconds, so a small second set of counters sees only the latest traffic. An ID that is far more
-// common there than its count says has surged, and at once gets the count that it would reach in time.
-class HotList {
- public:
-  struct Entry {
-    uint64_t id = 0;
-    uint32_t count = 0;
-    uint32_t table = 0;
+// Tables are known by name, so a list carries over from version to version. Shares are of all the IDs asked
+// for.
+struct HotList {
+  struct Table {
+    std::string name;
+    float share = 0;
+    SHEAF_FIELDS(name, share)
   };
 
-  explicit HotList(size_t capacity);
+  uint64_t stamp = 0;    // differs between any two lists; 0 before the first
+  bool settled = false;  // it has seen enough that what it lacks is not hot
+  std::vector<Table> tables;
+  // One of each for each entry, the hottest first.
+  std::vector<uint64_t> ids;
+  std::vector<uint16_t> table_of;
+  std::vector<float> shares;
+  SHEAF_FIELDS(stamp, settled, tables, ids, table_of, shares)
 
-  void Observe(const std::string& table, std::span<const uint64_t> ids);
-
-  // Whether any ID has surged since this was last called.
-  bool TakeSurge() { return std::exchange(surged_, false); }
-
-  // Up to `most` IDs that were seen more than once, in no order. Their `table` is a position in `manifest`.
-  std::vector<Entry> Hottest(const Manifest& manifest, size_t most) const;
-
-  size_t capacity() const { return capacity_; }
-
- private:
-  using Bucket = std::array<Entry, 4>;
-
-  static Bucket& BucketOf(std::span<Bucket> buckets, uint32_t table, uint64_t id);
-  static void Count(std::span<Bucket> buckets, uint32_t table, std::span<const uint64_t> ids);
-  size_t SamplesBetweenHalvings() const;
-  void PromoteSurges();
-
-  size_t capacity_;
-  std::vector<Bucket> buckets_;
-  std::vector<Bucket> recent_;
-  std::unordered_map<std::string, uint32_t> tables_;
-  size_t observed_since_halving_ = 0;
-  size_t observed_recently_ = 0;
-  bool surged_ = false;
+  // Checks everything that the functions below rely on.
+  Status Validate() const;
+  // The first entries, as many as a cache of that size holds.
+  HotList Head(const Manifest& manifest, uint64_t cache_bytes) const;
 };
+
+using HotListPtr = std::shared_ptr<const HotList>;
+
+// What a row counts for in a cache's size.
+size_t CacheBytesPerRow(const TableEntry& table);
+// How many of the version's average rows a cache of that size holds; at most all of them.
+size_t RowsThatFit(const Manifest& manifest, uint64_t cache_bytes);
+
+struct ChosenId {
+  uint64_t id;
+  float share;
+};
+// For each of a manifest's tables. The IDs are distinct, and in ascending order.
+using ChosenIds = std::vector<std::vector<ChosenId>>;
+
+// Fills `cache_bytes` from the lists, one after the other. A table is left out if its chosen IDs are so
+// little of its traffic that looking for them would cost more than it saves.
+ChosenIds ChooseIds(const Manifest& manifest, std::initializer_list<const HotList*> lists,
+                    uint64_t cache_bytes);
 
 }  // namespace sheaf

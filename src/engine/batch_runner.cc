@@ -63,8 +63,8 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
       });
       const bool is_first = batch == fresh.end();
       if (is_first) {
-        const bool cached = version->manifest().id() == routes_->warm && !lookup.fills_cache;
-        batch = fresh.emplace(fresh.end(), caller_, version, cached ? routes_->cache : nullptr, flags);
+        batch = fresh.emplace(fresh.end(), caller_, version,
+                              lookup.fills_cache ? nullptr : routes_->CacheOf(*version), flags);
       }
       if (batch->Add(std::move(lookup)) && is_first) host_.Sample(batch->last_added(), *version, now);
     }

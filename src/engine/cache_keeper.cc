@@ -1,255 +1,242 @@
 #include "engine/cache_keeper.h"
 
 #include <algorithm>
-#include <future>
 
 #include "base/log.h"
-#include "base/thread.h"
 
 namespace sheaf {
 namespace {
 
-constexpr int kNiceness = 5;
-constexpr Duration kReviewInterval = 250ms;
-constexpr int kRestAfterRebuilding = 10;  // times the time that it took, unless some ID surges
-// Sampled IDs a second: this many for each ID that the cache can hold, within bounds.
-constexpr size_t kSamplesPerCachedId = 25;
-constexpr size_t kLeastSampleRate = 50'000;
-constexpr size_t kMostSampleRate = 4'000'000;
-constexpr Duration kSampleBurst = 4s;        // of unused allowance, so that a new engine learns quickly
-constexpr size_t kLeastSampleWeight = 100;   // a tiny request counts as this many IDs
-constexpr uint64_t kTrafficMemory = 10'000;  // requests
-// A cache is replaced if that would raise its hits by this share.
-constexpr double kWorthwhileGain = 0.01;
-constexpr size_t kChunkBytes = size_t{1} << 20;
-constexpr size_t kChunkIds = 16384;
-constexpr std::chrono::microseconds kChunkDeadline = 250ms;
-constexpr Duration kFillTimeAtLeast = 1s;
-constexpr Duration kFillTimePerId = 5us;
-constexpr Duration kCheckInterval = 1h;
-constexpr uint64_t kRowsPerCachedId = 1000;
-constexpr uint64_t kClientCacheBytes = uint64_t{32} << 20;
+constexpr uint64_t kLargeCacheBytes = uint64_t{4} << 20;
+constexpr uint64_t kShareForSurges = 16;  // one part in this many
+constexpr uint64_t kMostBytesForSurges = uint64_t{4} << 20;
+// Parts are handed over in lots of this size, so that few are in memory twice.
+constexpr size_t kLotBytes = size_t{8} << 20;
+constexpr Duration kLongestFill = 10s;
+constexpr Duration kOlderCacheLife = 3s;
+constexpr Duration kSweepInterval = 50ms;
 
-Duration TimePerSampledId(size_t capacity) {
-  return Duration(1s) / std::clamp(capacity * kSamplesPerCachedId, kLeastSampleRate, kMostSampleRate);
+NewPart MakePartOrNone(const TableEntry& table, std::span<const ChosenId> chosen, const CachePart& old,
+                       Duration lifetime, Random& random) {
+  Result<NewPart> made = MakePart(table, chosen, old, Now(), lifetime, random);
+  if (made.ok()) return *std::move(made);
+  LogWarning("serving table ", table.name, " without a hot cache: ", made.status());
+  return {};
 }
 
 }  // namespace
 
-CacheKeeper::CacheKeeper(Host& host, Options options)
+// All that the bulk loop needs to know.
+struct CacheKeeper::Rebuild {
+  uint64_t generation;
+  VersionPtr version;
+  HotListPtr surges;
+  HotListPtr steady;
+  uint64_t cache_bytes;
+  std::vector<CachePart> parts;
+  Random random;
+};
+
+CacheKeeper::CacheKeeper(Host& host, EventLoop& loop, EventLoop& bulk, Options options)
     : host_(host),
+      loop_(loop),
+      bulk_(bulk),
       options_(options),
-      fetched_bytes_(
-          &GetCounter("sheaf_cache_fetched_bytes_total", "Bytes of rows fetched to fill the hot cache.")),
-      time_per_sampled_id_(TimePerSampledId(0)),
-      thread_([this] { Run(); }) {}
+      filler_(loop, options.fills, std::bind_front(&Host::Submit, &host), [this] { Review(); }) {}
 
-size_t CacheKeeper::CapacityFor(const Manifest& manifest) const {
-  uint64_t rows = 0;
-  uint64_t bytes = 0;
-  for (const TableEntry& table : manifest.tables) {
-    rows += table.rows;
-    bytes += table.rows * table.shape.row_bytes();
-  }
-  const uint64_t row_bytes = std::max<uint64_t>(bytes / std::max<uint64_t>(rows, 1), 1);
-  if (options_.cache_bytes) return std::min(rows, *options_.cache_bytes / row_bytes);
-  return std::min(rows / kRowsPerCachedId, options_.in_router ? rows : kClientCacheBytes / row_bytes);
+uint64_t CacheKeeper::BytesForSurges() const {
+  return cache_bytes_ <= kLargeCacheBytes ? 0 : std::min(cache_bytes_ / kShareForSurges, kMostBytesForSurges);
 }
 
-void CacheKeeper::Stop() {
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
+// News
+
+void CacheKeeper::SetNewest(VersionPtr version, uint64_t cache_bytes) {
+  const VersionPtr before = std::exchange(newest_, std::move(version));
+  filler_.SetVersion(newest_);
+  if (before && before->manifest().id() == newest_->manifest().id()) return;
+  ++generation_;
+  cache_bytes_ = cache_bytes;
+  if (before) {
+    CarryOver(*before);
+  } else {
+    large_.resize(newest_->manifest().tables.size());
+    small_ = large_;
   }
-  wake_.notify_one();
-  if (thread_.joinable()) thread_.join();
+  if (!cut_over_timer_) {
+    loop_.Cancel(older_timer_);
+    replaced_.push_back(std::exchange(older_cache_, std::exchange(newest_cache_, nullptr)));
+    cut_over_timer_ = loop_.After(kLongestFill, [this] { CutOver(); });
+  }
+  newest_is_built_ = false;
+  review_wanted_ = true;
+  // With no cache to lose, there is nothing to wait for.
+  if (!older_cache_) CutOver();
+  review_not_before_ =
+      Now() + (older_cache_ ? Duration(random_.Below(options_.longest_start_delay.count())) : 0ns);
+  Share();
+  Review();
 }
 
-void CacheKeeper::SetNewest(std::shared_ptr<const VersionRoutes> version) {
-  {
-    const std::lock_guard lock(mutex_);
-    newest_ = std::move(version);
-  }
-  wake_.notify_one();
-}
-
-void CacheKeeper::Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) {
-  const Request& request = lookup.request;
-  Time due = next_sample_.load(std::memory_order_relaxed);
-  if (now < due || lookup.fills_cache) return;
-  const size_t weight =
-      std::max(request.ids.size() + request.tables.size() + lookup.sections.size(), kLeastSampleWeight);
-  const Time next = std::max(due, now - kSampleBurst) + (time_per_sampled_id_.load() * weight);
-  if (!next_sample_.compare_exchange_strong(due, next)) return;
-  OwnedRequest sample{.tables = {request.tables.begin(), request.tables.end()},
-                      .lengths = {request.lengths.begin(), request.lengths.end()},
-                      .ids = {request.ids.begin(), request.ids.end()},
-                      .whole = lookup.sections.empty()};
-  for (const CallSection& section : lookup.sections) {
-    sample.tables.push_back(version.manifest().tables[section.table].name);
-    sample.lengths.push_back(section.count);
-  }
-  const std::lock_guard lock(mutex_);
-  if (sampled_ids_ > kMostSampleRate) return;  // the keeper is behind
-  sampled_ids_ += weight;
-  samples_.push_back(std::move(sample));
-}
-
-Traffic CacheKeeper::traffic() const {
-  const std::lock_guard lock(mutex_);
-  return traffic_;
-}
-
-void CacheKeeper::Run() {
-  NameThread("sheaf-cache");
-  RunInShortTurns(kNiceness);
-  Time next_rebuild;
-  for (;;) {
-    std::unique_lock lock(mutex_);
-    const auto has_new_version = [&] { return newest_ && newest_->manifest().id() != warm_; };
-    wake_.wait_for(lock, kReviewInterval, [&] { return stopping_ || has_new_version(); });
-    if (stopping_) return;
-    const bool cutting_over = has_new_version();
-    const std::shared_ptr<const VersionRoutes> version = newest_;
-    const std::vector<OwnedRequest> samples = std::exchange(samples_, {});
-    sampled_ids_ = 0;
-    lock.unlock();
-
-    std::erase_if(replaced_, [](const auto& cache) { return cache.use_count() <= 1; });
-    if (!version) continue;
-    Learn(*version, samples);
-    const Time start = Now();
-    const bool urgent = hot_list_.TakeSurge() || cutting_over || (cache_ && start >= check_at_);
-    if (!urgent && (samples.empty() || start < next_rebuild)) continue;
-    Rebuild(*version);
-    next_rebuild = start + ((Now() - start) * kRestAfterRebuilding);
-  }
-}
-
-void CacheKeeper::Learn(const VersionRoutes& version, const std::vector<OwnedRequest>& samples) {
-  const size_t capacity = CapacityFor(version.manifest());
-  if (capacity > 2 * hot_list_.capacity()) {
-    hot_list_ = HotList(capacity);
-    time_per_sampled_id_ = TimePerSampledId(capacity);
-  }
-  Traffic seen;
-  for (const OwnedRequest& sample : samples) {
-    std::span<const uint64_t> ids = sample.ids;
-    for (size_t i = 0; i < sample.tables.size(); ++i) {
-      if (capacity > 0) hot_list_.Observe(sample.tables[i], ids.first(sample.lengths[i]));
-      ids = ids.subspan(sample.lengths[i]);
-      if (sample.whole) seen.ids[sample.tables[i]] += sample.lengths[i];
+void CacheKeeper::CarryOver(const VersionRoutes& before) {
+  const std::vector<TableEntry>& tables = newest_->manifest().tables;
+  for (std::vector<CachePart>* parts : {&large_, &small_}) {
+    const std::vector<CachePart> old = std::exchange(*parts, std::vector<CachePart>(tables.size()));
+    for (uint32_t table = 0; table < tables.size(); ++table) {
+      const Result<uint32_t> was = before.FindTable(tables[table].name);
+      if (!was.ok() || !old[*was].rows) continue;
+      const bool same = before.content(*was) == newest_->content(table);
+      (*parts)[table] = same ? old[*was] : CachePart{.expires = Time()};
     }
-    seen.requests += sample.whole ? 1 : 0;
   }
-  if (seen.requests > 0) options_.in_router ? AddTraffic(seen) : host_.ReportTraffic(seen);
 }
 
-void CacheKeeper::AddTraffic(const Traffic& traffic) {
-  const std::lock_guard lock(mutex_);
-  const uint64_t requests = std::min(traffic.requests, kTrafficMemory);
-  traffic_.requests += requests;
-  for (const auto& [table, ids] : traffic.ids) {
-    if (newest_ && newest_->FindTable(table).ok())
-      traffic_.ids[table] += std::min(ids, requests * kMaxRequestIds);
+void CacheKeeper::SetLists(HotListPtr surges, HotListPtr steady) {
+  // A router that has just started knows less than the last one did.
+  if (steady && steady != steady_ && (steady->settled || !steady_->settled)) {
+    steady_ = std::move(steady);
+    review_wanted_ = true;
   }
-  if (traffic_.requests < kTrafficMemory) return;
-  traffic_.requests /= 2;
-  for (auto& [table, ids] : traffic_.ids) ids /= 2;
-  std::erase_if(traffic_.ids, [](const auto& entry) { return entry.second == 0; });
+  if (surges && surges != surges_) {
+    surges_ = std::move(surges);
+    review_wanted_ |= BytesForSurges() == 0;
+    if (newest_ && BytesForSurges() > 0) ReviewSurges();
+  }
+  Review();
 }
 
-void CacheKeeper::Rebuild(const VersionRoutes& version) {
-  const Manifest& manifest = version.manifest();
-  const bool reusable = manifest.id() == warm_ && Now() < check_at_;
-  IdsByTable ids(manifest.tables.size());
-  double hits = 0;
-  double new_hits = 0;
-  for (const HotList::Entry& entry : hot_list_.Hottest(manifest, CapacityFor(manifest))) {
-    if (ids[entry.table].size() == HotCache::kMaxIdsPerTable) continue;
-    ids[entry.table].push_back(entry.id);
-    hits += entry.count;
-    if (!reusable || !cache_ || !cache_->Find(entry.table, entry.id)) new_hits += entry.count;
-  }
-  if (reusable && new_hits <= hits * kWorthwhileGain) return;
+// Parts
 
-  if (!reusable) {
-    replaced_.push_back(std::exchange(cache_, nullptr));
-    check_at_ = Now() + kCheckInterval;
+void CacheKeeper::Review() {
+  if (!newest_ || rebuilding_) return;
+  loop_.Cancel(review_timer_);
+  if (newest_is_built_) {
+    if (filler_.has_untried()) return;
+    CutOver();
   }
-  std::shared_ptr<const HotCache> filled = hits > 0 ? Fill(manifest, ids) : nullptr;
-  replaced_.push_back(std::exchange(cache_, std::move(filled)));
-  warm_ = manifest.id();
-  host_.OnWarm(warm_, cache_);
+  Time due = review_wanted_ ? Time() : kNever;
+  for (size_t table = 0; table < large_.size(); ++table)
+    due = std::min({due, large_[table].expires, small_[table].expires});
+  if (due = std::max(due, review_not_before_); Now() < due) {
+    if (due != kNever) review_timer_ = loop_.At(due, [this] { Review(); });
+    return;
+  }
+  review_wanted_ = false;
+  rebuilding_ = true;
+  const auto rebuild = std::make_shared<Rebuild>(
+      Rebuild{.generation = generation_,
+              .version = newest_,
+              .surges = BytesForSurges() == 0 ? surges_ : std::make_shared<HotList>(),
+              .steady = steady_,
+              .cache_bytes = cache_bytes_ - BytesForSurges(),
+              .parts = large_,
+              .random = Random(random_.Next())});
+  bulk_.Post([this, rebuild] { RunRebuild(*rebuild); });
 }
 
-std::shared_ptr<const HotCache> CacheKeeper::Fill(const Manifest& manifest, const IdsByTable& ids) {
-  Result<std::unique_ptr<HotCache>> reserved = HotCache::Reserve(manifest, ids);
-  if (!reserved.ok()) {
-    LogWarning("serving without a hot cache: ", reserved.status());
-    return nullptr;
-  }
-  HotCache& cache = **reserved;
-  const HotCache* old = cache_ && cache_->version() == manifest.identity ? cache_.get() : nullptr;
-  const Time give_up = Now() + kFillTimeAtLeast + (kFillTimePerId * CapacityFor(manifest));
-
-  OwnedRequest chunk;
-  size_t chunk_bytes = 0;
-  const auto fetch_chunk = [&] {
-    if (!chunk.ids.empty() && !stopping_ && Now() < give_up) Fetch(manifest, chunk, cache);
-    chunk = {};
-    chunk_bytes = 0;
+void CacheKeeper::RunRebuild(Rebuild& rebuild) {
+  const Manifest& manifest = rebuild.version->manifest();
+  ChosenIds chosen = ChooseIds(manifest, {rebuild.surges.get(), rebuild.steady.get()}, rebuild.cache_bytes);
+  auto lot = std::make_shared<NewParts>();
+  size_t lot_bytes = 0;
+  const auto hand_over = [&](bool last) {
+    loop_.Post([this, last, generation = rebuild.generation,
+                made = std::exchange(lot, std::make_shared<NewParts>())] {
+      if (generation == generation_) {
+        Install(std::move(*made), large_);
+        newest_is_built_ |= last;
+      }
+      if (last) OnRebuilt();
+    });
+    lot_bytes = 0;
   };
-  for (uint32_t table = 0; table < ids.size(); ++table) {
-    const TableEntry& entry = manifest.tables[table];
-    for (const uint64_t id : ids[table]) {
-      if (const auto kept = old != nullptr ? old->Find(table, id) : std::nullopt) {
-        cache.Put(table, id, *kept);
-        continue;
-      }
-      if (chunk.tables.empty() || chunk.tables.back() != entry.name) {
-        chunk.tables.push_back(entry.name);
-        chunk.lengths.push_back(0);
-      }
-      ++chunk.lengths.back();
-      chunk.ids.push_back(id);
-      chunk_bytes += entry.shape.row_bytes();
-      if (chunk_bytes >= kChunkBytes || chunk.ids.size() >= kChunkIds) fetch_chunk();
-    }
+  for (const uint32_t table :
+       PartsToReplace(manifest, rebuild.parts, chosen, rebuild.steady->settled, rebuild.cache_bytes, Now())) {
+    if (rebuild.generation != generation_) break;
+    lot_bytes += chosen[table].size() * CacheBytesPerRow(manifest.tables[table]);
+    lot->emplace_back(table, MakePartOrNone(manifest.tables[table], std::exchange(chosen[table], {}),
+                                            std::exchange(rebuild.parts[table], {}), options_.row_lifetime,
+                                            rebuild.random));
+    if (lot_bytes >= kLotBytes) hand_over(/*last=*/false);
   }
-  fetch_chunk();
-  return *std::move(reserved);
+  rebuild.parts.clear();
+  hand_over(/*last=*/true);
 }
 
-// Whatever cannot be fetched is left out of the cache.
-void CacheKeeper::Fetch(const Manifest& manifest, const OwnedRequest& chunk, HotCache& cache) {
-  std::vector<std::byte> rows(kChunkBytes + kMaxRowBytes);
-  std::vector<RowStatus> statuses(chunk.ids.size());
-  const auto copied = std::make_shared<std::promise<bool>>();
-  const Request request{.tables = chunk.tables,
-                        .lengths = chunk.lengths,
-                        .ids = chunk.ids,
-                        .deadline = kChunkDeadline,
-                        .allow_partial = true};
-  PendingLookup lookup(request, Now(), [&, copied](const AnswerPtr& answer) {
-    fetched_bytes_.Add(answer->row_bytes());
-    copied->set_value(answer->CopyTo(rows, statuses).ok());
-  });
-  lookup.exact = manifest.id();
-  lookup.fills_cache = true;
-  host_.Submit(std::move(lookup));
-  if (!copied->get_future().get()) return;
+void CacheKeeper::OnRebuilt() {
+  rebuilding_ = false;
+  ReviewSurges();
+  Review();
+}
 
-  const std::byte* row = rows.data();
-  size_t next = 0;
-  for (size_t feature = 0; feature < chunk.tables.size(); ++feature) {
-    const uint32_t table = manifest.FindTable(chunk.tables[feature]).value_or(0);
-    const size_t row_bytes = manifest.tables[table].shape.row_bytes();
-    for (const size_t end = next + chunk.lengths[feature]; next < end; ++next, row += row_bytes) {
-      if (statuses[next] != RowStatus::kUnavailable)
-        cache.Put(table, chunk.ids[next], {statuses[next], {row, row_bytes}});
-    }
+void CacheKeeper::ReviewSurges() {
+  const Manifest& manifest = newest_->manifest();
+  ChosenIds chosen = ChooseIds(manifest, {surges_.get()}, BytesForSurges());
+  for (size_t table = 0; table < chosen.size(); ++table) {
+    if (const CachedRows* large = large_[table].rows.get())
+      std::erase_if(chosen[table], [&](const ChosenId& entry) { return large->Find(entry.id).has_value(); });
   }
+  NewParts made;
+  for (const uint32_t table :
+       PartsToReplace(manifest, small_, chosen, /*settled=*/true, BytesForSurges(), Now())) {
+    made.emplace_back(table, MakePartOrNone(manifest.tables[table], chosen[table], small_[table],
+                                            options_.row_lifetime, random_));
+  }
+  Install(std::move(made), small_);
+}
+
+void CacheKeeper::Install(NewParts made, std::vector<CachePart>& parts) {
+  if (made.empty()) return;
+  std::vector<CacheFiller::Job> jobs;
+  for (auto& [table, fresh] : made) {
+    jobs.push_back({.rows = fresh.part.rows,
+                    .table = newest_->manifest().tables[table].name,
+                    .content = newest_->content(table),
+                    .ids = std::move(fresh.lacking)});
+    parts[table] = std::move(fresh.part);
+  }
+  filler_.Add(std::move(jobs), /*urgent=*/&parts == &small_);
+  Share();
+}
+
+// Caches
+
+void CacheKeeper::CutOver() {
+  if (!cut_over_timer_) return;
+  loop_.Cancel(*cut_over_timer_);
+  cut_over_timer_.reset();
+  warm_ = newest_->manifest().id();
+  TellHost();
+  if (!older_cache_) return;
+  older_timer_ = loop_.After(kOlderCacheLife, [this] {
+    replaced_.push_back(std::exchange(older_cache_, nullptr));
+    TellHost();
+  });
+}
+
+void CacheKeeper::Share() {
+  std::vector<HotCache::Parts> parts;
+  bool any = false;
+  for (size_t table = 0; table < large_.size(); ++table) {
+    parts.push_back({.large = large_[table].rows, .small = small_[table].rows});
+    any |= large_[table].rows || small_[table].rows;
+  }
+  replaced_.push_back(
+      std::exchange(newest_cache_,
+                    any ? std::make_shared<const HotCache>(newest_->identity(), std::move(parts)) : nullptr));
+  TellHost();
+}
+
+void CacheKeeper::TellHost() {
+  Caches caches = {newest_cache_, older_cache_};
+  std::erase(caches, nullptr);
+  host_.OnCaches(warm_, std::move(caches));
+  Sweep();
+}
+
+void CacheKeeper::Sweep() {
+  loop_.Cancel(sweep_timer_);
+  std::erase_if(replaced_, [](const auto& cache) { return cache.use_count() <= 1; });
+  if (!replaced_.empty()) sweep_timer_ = loop_.After(kSweepInterval, [this] { Sweep(); });
 }
 
 }  // namespace sheaf

@@ -2,100 +2,98 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
-#include <functional>
 #include <memory>
-#include <mutex>
-#include <thread>
 #include <vector>
 
-#include "base/metrics.h"
-#include "batch/lookup.h"
-#include "batch/routes.h"
+#include "cache/cache_part.h"
 #include "cache/hot_cache.h"
-#include "cache/hot_list.h"
-#include "model/read_messages.h"
+#include "engine/cache_filler.h"
 
 namespace sheaf {
 
-// On a thread of its own, it counts sampled requests and builds a new cache whenever a new version appears or
-// the hot list has moved on. Rows are fetched by ordinary lookups of that exact version, one chunk at a time.
-// A version becomes the warm one only with its cache filled, so a cut-over causes no burst of misses. A fill
-// that takes too long stops short rather than hold the version back. Every row is fetched afresh
-// as often as a node checks its own, so damage on either side does not last.
+// It keeps a cache of the newest version, a table at a time, from the hot lists that it is given. A part is
+// shared as soon as it has room for its rows, so a lookup gets the hits that there are so far.
+//
+// The newest version becomes the warm one once each of its hot rows has been fetched or has failed, so a
+// cut-over causes no burst of misses. Tables that did not change keep their parts. The cache before stays for
+// a few seconds, for readers that have not switched yet.
+//
+// A small cache is cheap to make anew, and takes surging IDs in that way. A large one sets a little of its
+// size aside for them. Large parts are made on the `bulk` loop, which may be the other. Call it on `loop`.
+// Both loops must have stopped before it is destroyed.
 class CacheKeeper {
  public:
-  // The engine. It is called on the keeper's thread.
+  using Caches = std::vector<std::shared_ptr<const HotCache>>;
+
+  // The engine. It is called on the keeper's loop.
   class Host {
    public:
     virtual void Submit(PendingLookup lookup) = 0;
-    virtual void OnWarm(const VersionId& version, std::shared_ptr<const HotCache> cache) = 0;
-    // What a client has sampled since its last report.
-    virtual void ReportTraffic(const Traffic& traffic) = 0;
+    virtual void OnCaches(const VersionId& warm, Caches caches) = 0;
 
    protected:
     ~Host() = default;
   };
 
   struct Options {
-    bool in_router = false;
-    std::optional<uint64_t> cache_bytes;  // with 0 it only follows versions and counts traffic
+    CacheFiller::Options fills;
+    Duration longest_start_delay{};  // of a new version's fill, so that a fleet does not start as one
+    Duration row_lifetime = 1h;      // as long as a node takes to check all its rows
   };
 
-  CacheKeeper(Host& host, Options options);
-  CacheKeeper(const CacheKeeper&) = delete;
-  CacheKeeper& operator=(const CacheKeeper&) = delete;
-  ~CacheKeeper() { Stop(); }
+  CacheKeeper(Host& host, EventLoop& loop, EventLoop& bulk, Options options);
+
+  void SetNewest(VersionPtr version, uint64_t cache_bytes);
+  void SetLists(HotListPtr surges, HotListPtr steady);
 
   // Any thread.
-  void SetNewest(std::shared_ptr<const VersionRoutes> version);
-  // Offers a lookup that the version can answer. Nearly all are declined, at the cost of one atomic read.
-  void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now);
-  // A router's: its own callers' by name, and what clients have reported.
-  Traffic traffic() const;
-  void AddTraffic(const Traffic& traffic);
-  uint64_t fetched_bytes() const { return fetched_bytes_.value(); }
-  // Waits for the lookup that it has in flight, if any.
-  void Stop();
+  uint64_t fetched_bytes() const { return filler_.fetched_bytes(); }
+  // Ends any long work on the bulk loop soon.
+  void Abandon() { ++generation_; }
 
  private:
-  struct OwnedRequest {
-    std::vector<std::string> tables;
-    std::vector<uint32_t> lengths;
-    std::vector<uint64_t> ids;
-    bool whole = true;  // not just the part of a lookup that a client routed
-  };
-  using IdsByTable = std::vector<std::vector<uint64_t>>;
+  struct Rebuild;
+  using NewParts = std::vector<std::pair<uint32_t, NewPart>>;
 
-  size_t CapacityFor(const Manifest& manifest) const;
-  void Run();
-  void Learn(const VersionRoutes& version, const std::vector<OwnedRequest>& samples);
-  void Rebuild(const VersionRoutes& version);
-  std::shared_ptr<const HotCache> Fill(const Manifest& manifest, const IdsByTable& ids);
-  void Fetch(const Manifest& manifest, const OwnedRequest& chunk, HotCache& cache);
+  uint64_t BytesForSurges() const;
+  void CarryOver(const VersionRoutes& before);
+  void Review();
+  void RunRebuild(Rebuild& rebuild);
+  void OnRebuilt();
+  void ReviewSurges();
+  void Install(NewParts made, std::vector<CachePart>& parts);
+  void CutOver();
+  void Share();
+  void TellHost();
+  void Sweep();
 
   Host& host_;
+  EventLoop& loop_;
+  EventLoop& bulk_;
   const Options options_;
-  Counter fetched_bytes_;
-  std::atomic<Time> next_sample_{};
-  std::atomic<Duration> time_per_sampled_id_;
-  std::atomic<bool> stopping_ = false;
+  CacheFiller filler_;
+  Random random_{RandomSeed()};
+  std::atomic<uint64_t> generation_ = 0;  // work that began in an earlier one is void
 
-  // The keeper's thread only.
-  HotList hot_list_{0};
+  HotListPtr surges_ = std::make_shared<HotList>();
+  HotListPtr steady_ = surges_;
+  VersionPtr newest_;
+  uint64_t cache_bytes_ = 0;
+  std::vector<CachePart> large_;  // by position in the newest manifest
+  std::vector<CachePart> small_;
+  bool rebuilding_ = false;
+  bool review_wanted_ = false;
+  bool newest_is_built_ = false;
+  Time review_not_before_;
+  EventLoop::Timer review_timer_;
+
   VersionId warm_;
-  Time check_at_;  // when the rows are next fetched afresh
-  std::shared_ptr<const HotCache> cache_;
-  std::vector<std::shared_ptr<const HotCache>> replaced_;  // freed here, once no serving thread uses them
-
-  mutable std::mutex mutex_;
-  std::condition_variable wake_;
-  std::shared_ptr<const VersionRoutes> newest_;  // guarded by mutex_
-  std::vector<OwnedRequest> samples_;            // guarded by mutex_
-  size_t sampled_ids_ = 0;                       // guarded by mutex_
-  Traffic traffic_;                              // guarded by mutex_
-
-  std::thread thread_;
+  std::optional<EventLoop::Timer> cut_over_timer_;  // while the newest version is not the warm one
+  std::shared_ptr<const HotCache> newest_cache_;    // each is null if it would be empty
+  std::shared_ptr<const HotCache> older_cache_;     // of the warm version, or lately so
+  EventLoop::Timer older_timer_;
+  Caches replaced_;  // freed here, once no serving thread uses them
+  EventLoop::Timer sweep_timer_;
 };
 
 }  // namespace sheaf

@@ -122,17 +122,6 @@ void Directory::Seek() {
   });
 }
 
-void Directory::TellARouter(uint16_t type, Bytes message) {
-  loop_->Post([this, type, message = std::move(message)] {
-    if (!view_) return;
-    const bool has_one = !favourite_.empty() && SourceAt(favourite_) == Source::kRouter;
-    if (!has_one && view_->routers.empty()) return;
-    const std::string& address =
-        has_one ? favourite_ : view_->routers[next_node_ % view_->routers.size()].address;
-    rpc_.Call(address, type, message, kCallTimeout, [](const Result<Bytes>&) {});
-  });
-}
-
 // Asking
 
 Source Directory::SourceAt(const std::string& address) const {

@@ -58,8 +58,6 @@ class Directory {
   // For a version that the view lacks; repeat it meanwhile. Like Refresh(), but if that keeps bringing no
   // news it goes through all the shard nodes, since a leader that stalls may have told only a few.
   void Seek();
-  // Sends a message that may be lost.
-  void TellARouter(uint16_t type, Bytes message);
 
   // Null at first.
   std::shared_ptr<const View> view() const;

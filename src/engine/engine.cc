@@ -59,12 +59,13 @@ Status Engine::StartThreads(const Security& security) {
                                   .counters = call_counters_};
     workers_.push_back(std::make_unique<Worker>(static_cast<Worker::Host&>(*this), std::move(loop), options));
   }
-  keeper_ = std::make_unique<CacheKeeper>(
-      static_cast<CacheKeeper::Host&>(*this),
-      CacheKeeper::Options{.in_router = is_router(), .cache_bytes = options_.cluster.cache_bytes});
   SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("sheaf-view"));
+  EventLoop& shared = *loop;
   directory_ = std::make_unique<Directory>(static_cast<Directory::Listener&>(*this), std::move(loop),
                                            options_.cluster, security, is_router());
+  upkeep_ = std::make_unique<CacheUpkeep>(
+      static_cast<CacheKeeper::Host&>(*this), shared, security,
+      CacheUpkeep::Options{.in_router = is_router(), .cache_bytes = options_.cluster.cache_bytes});
   directory_->Start();
   return {};
 }
@@ -77,9 +78,9 @@ Engine::~Engine() {
     queued = queue_.TakeAll();
   }
   for (const PendingLookup& lookup : queued) lookup.Cancel();
+  if (upkeep_) upkeep_->Stop();
   if (directory_) directory_->Stop();
   for (const auto& worker : workers_) worker->Stop();
-  if (keeper_) keeper_->Stop();
 }
 
 Status Engine::WaitUntilReady(Duration timeout) {
@@ -116,7 +117,7 @@ ClientCounters Engine::counters() const {
   return {.calls = call_counters_.calls.value(),
           .hedges = call_counters_.hedges.value(),
           .refused = refused_.value(),
-          .cache_fetched_bytes = keeper_->fetched_bytes()};
+          .cache_fetched_bytes = upkeep_->fetched_bytes()};
 }
 
 // Routes
@@ -126,11 +127,11 @@ void Engine::OnView(const View& view) {
   {
     const std::lock_guard lock(routes_mutex_);
     route_maker_.Update(view, routes_);
+    upkeep_->SetRoutes(routes_);
     ShareRoutes();
     newest = routes_.Newest();
   }
   if (!newest) return;
-  keeper_->SetNewest(newest);
   const std::lock_guard lock(queue_mutex_);
   queue_.SetRowBytes(MeanRowBytes(newest->manifest()));
 }
@@ -141,15 +142,11 @@ void Engine::OnOutage(const Status& outage) {
   ShareRoutes();
 }
 
-void Engine::OnWarm(const VersionId& version, std::shared_ptr<const HotCache> cache) {
+void Engine::OnCaches(const VersionId& warm, CacheKeeper::Caches caches) {
   const std::lock_guard lock(routes_mutex_);
-  routes_.warm = version;
-  routes_.cache = std::move(cache);
+  routes_.warm = warm;
+  routes_.caches = std::move(caches);
   ShareRoutes();
-}
-
-void Engine::ReportTraffic(const Traffic& traffic) {
-  directory_->TellARouter(kReportTraffic, Encode(traffic));
 }
 
 // Each worker gets the routes before any lookup that is submitted after warm_version_ has changed.

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
-#include "engine/cache_keeper.h"
+#include "engine/cache_upkeep.h"
 #include "engine/directory.h"
 #include "engine/lookup_queue.h"
 #include "engine/route_maker.h"
@@ -27,11 +27,11 @@ struct EngineOptions {
 };
 
 //   Submit() -> LookupQueue -> Worker: BatchRunner -> PendingBatch -> HedgedCaller -> Links -> nodes, routers
-//                               ^ Routes <- Directory (views), CacheKeeper (cache, cut-over)
+//                               ^ Routes <- Directory (views), CacheUpkeep (caches, cut-over)
 //
-// A lookup is answered from the warm version if that meets its min_version, and otherwise from the newest,
-// uncached. The engine keeps no floor: ordering answers is the client's job. All methods may be called from
-// any thread. Destroying it cancels its lookups.
+// A lookup is answered from the warm version if that meets its min_version, and otherwise from the newest.
+// The engine keeps no floor: ordering answers is the client's job. All methods may be called from any thread.
+// Destroying it cancels its lookups.
 class Engine final : private Worker::Host, private Directory::Listener, private CacheKeeper::Host {
  public:
   // A shortage of threads, descriptors or memory is kNoSpace.
@@ -47,7 +47,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
 
   ClientCounters counters() const;
   Directory& directory() { return *directory_; }
-  CacheKeeper& cache_keeper() { return *keeper_; }
+  CacheUpkeep& cache_upkeep() { return *upkeep_; }
   // The version that a lookup with no floor would now get, or 0.
   uint64_t warm_version() const { return warm_version_; }
   // Whether a lookup has lately been refused for overload.
@@ -61,15 +61,14 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
 
   void OnView(const View& view) override;
   void OnOutage(const Status& outage) override;
-  void OnWarm(const VersionId& version, std::shared_ptr<const HotCache> cache) override;
-  void ReportTraffic(const Traffic& traffic) override;
+  void OnCaches(const VersionId& warm, CacheKeeper::Caches caches) override;
   void ShareRoutes();
 
   void OnNewer(const std::string& address, bool awaited) override { directory_->OnNewer(address, awaited); }
   void SeekVersion() override { directory_->Seek(); }
   void RefreshView() override { directory_->Refresh(); }
   void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) override {
-    keeper_->Sample(lookup, version, now);
+    upkeep_->Sample(lookup, version, now);
   }
   void Release(size_t thread, size_t bytes, size_t late_bytes) override;
 
@@ -96,8 +95,8 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   bool stopping_ = false;         // guarded by queue_mutex_
 
   std::vector<std::unique_ptr<Worker>> workers_;
-  std::unique_ptr<CacheKeeper> keeper_;
   std::unique_ptr<Directory> directory_;
+  std::unique_ptr<CacheUpkeep> upkeep_;  // on the directory's loop
 };
 
 }  // namespace sheaf

@@ -19,7 +19,9 @@ inline constexpr uint16_t kGetRouterState = 21;  // Empty -> RouterState
 inline constexpr uint16_t kGetTraffic = 22;      // Empty -> Traffic
 // RouterHeartbeat -> Empty; to each controller, every second.
 inline constexpr uint16_t kRouterHeartbeat = 23;
-inline constexpr uint16_t kReportTraffic = 24;  // client -> router: Traffic -> Empty
+// Client -> router; cache/hot_messages.h.
+inline constexpr uint16_t kReportSample = 24;   // LookupSample -> SampleReceipt
+inline constexpr uint16_t kWatchHotLists = 25;  // WatchHotLists -> HotLists
 
 struct GetViewRequest {
   Revision known;
@@ -47,7 +49,7 @@ struct RouterState {
   SHEAF_FIELDS(version)
 };
 
-// What a router has been asked lately.
+// What a router, and the clients that report to it, have been asked lately.
 struct Traffic {
   uint64_t requests = 0;
   std::map<std::string, uint64_t> ids;  // by table, over those requests

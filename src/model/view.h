@@ -35,7 +35,9 @@ struct VersionView {
   // listed node may lack the version for a while, and then refuses.
   std::vector<std::vector<uint32_t>> holders;
   uint32_t replicas = 0;  // how many of each shard's holders come before the parked copies; 0 for all
-  SHEAF_FIELDS(manifest, holders, replicas)
+  // For each table, or for none: a number that is the same in two versions only if the table's rows are.
+  std::vector<uint64_t> contents;
+  SHEAF_FIELDS(manifest, holders, replicas, contents)
 
   bool operator==(const VersionView&) const = default;
 };

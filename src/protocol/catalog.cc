@@ -178,6 +178,8 @@ View MakeView(const Catalog& catalog) {
     VersionView& shown = view.versions.emplace_back();
     shown.manifest = version.manifest;
     shown.replicas = catalog.replica_count;
+    for (const TableRecord& table : version.tables)
+      shown.contents.push_back(Mix(table.digest.checksum ^ Mix(table.changed_in)));
     for (const auto& names : version.holders) {
       auto& holders = shown.holders.emplace_back();
       for (const std::string& name : names) holders.push_back(positions.at(name));

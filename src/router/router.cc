@@ -28,6 +28,7 @@ Router::Router(std::unique_ptr<Engine> engine, const Security& security)
     : security_(security),
       engine_(*engine),
       owned_engine_(std::move(engine)),
+      hot_lists_(engine_),
       rpc_(loop_, security),
       server_(std::make_unique<Server>(loop_, security)) {
   server_->Handle(
@@ -42,13 +43,9 @@ Router::Router(std::unique_ptr<Engine> engine, const Security& security)
     responder.Reply(RouterState{engine_.warm_version()});
   });
   server_->Handle(kGetTraffic, kAnyRight, [this](const Bytes&, const Responder& responder) {
-    responder.Reply(engine_.cache_keeper().traffic());
+    responder.Reply(engine_.cache_upkeep().tally().traffic());
   });
-  server_->HandleMessage<Traffic>(kReportTraffic, kReadRight,
-                                  [this](const Traffic& traffic, const Responder& responder) {
-                                    engine_.cache_keeper().AddTraffic(traffic);
-                                    responder.Reply(Status());
-                                  });
+  hot_lists_.AddTo(*server_);
   server_->AllowUnfounded({kGetView, kGetRouterState, kGetTraffic});
   loop_.Post([this] { UpdateHealth(); });
 }

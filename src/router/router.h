@@ -7,6 +7,7 @@
 
 #include "engine/engine.h"
 #include "net/server.h"
+#include "router/hot_list_service.h"
 #include "router/router_metrics.h"
 
 namespace sheaf {
@@ -51,6 +52,7 @@ class Router {
   NodeInfo self_;
   std::vector<std::string> controllers_;
   EventLoop loop_{"sheaf-router"};
+  HotListService hot_lists_;
   RpcClient rpc_;
   std::unique_ptr<Server> server_;
 };

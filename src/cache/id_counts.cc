@@ -1,0 +1,113 @@
+#include "cache/id_counts.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/cpu.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kPrefetchDistance = 16;
+
+}  // namespace
+
+size_t IdCounts::Bucket::Find(uint32_t table, uint64_t id) const {
+  size_t way = 0;
+  while (way < kWays && (ids[way] != id || tallies[way] % kOne != table)) ++way;
+  return way;
+}
+
+void IdCounts::Bucket::Count(uint32_t table, uint64_t id) {
+  if (const size_t own = Find(table, id); own < kWays) {
+    if (tallies[own] <= std::numeric_limits<uint32_t>::max() - kOne) tallies[own] += kOne;
+    return;
+  }
+  size_t weakest = 0;
+  for (size_t way = 1; way < kWays; ++way)
+    weakest = tallies[way] / kOne < tallies[weakest] / kOne ? way : weakest;
+  if (tallies[weakest] / kOne > 1) {
+    tallies[weakest] -= kOne;
+    return;
+  }
+  // The newcomer goes last, so that the others that were seen once are replaced before it.
+  for (size_t way = 0; way + 1 < kWays; ++way) {
+    const size_t from = way + (way >= weakest ? 1 : 0);
+    ids[way] = ids[from];
+    tallies[way] = tallies[from];
+  }
+  ids.back() = id;
+  tallies.back() = kOne + table;
+}
+
+IdCounts::IdCounts(size_t capacity, uint64_t seed) : seed_(seed), buckets_((capacity * 2 / 3) + 1) {}
+
+size_t IdCounts::BucketOf(uint32_t table, uint64_t id) const {
+  return Reduce(KeyOf(id, Mix(seed_ + table)), buckets_.size());
+}
+
+void IdCounts::Observe(const std::string& table_name, std::span<const uint64_t> ids) {
+  if (tables_.size() == kMaxTables && !tables_.contains(table_name)) Clear();  // of dropped tables
+  Table& table = tables_.try_emplace(table_name, Table{static_cast<uint32_t>(tables_.size())}).first->second;
+  table.total += ids.size();
+  total_ += ids.size();
+  const uint32_t number = table.number;
+  for (size_t i = 0; i < ids.size() + kPrefetchDistance; ++i) {
+    if (i < ids.size()) Prefetch(&buckets_[BucketOf(number, ids[i])]);
+    if (i < kPrefetchDistance) continue;
+    const uint64_t id = ids[i - kPrefetchDistance];
+    buckets_[BucketOf(number, id)].Count(number, id);
+  }
+}
+
+void IdCounts::Halve() {
+  for (Bucket& bucket : buckets_) {
+    for (uint32_t& tally : bucket.tallies) tally = (tally / kOne / 2 * kOne) + (tally % kOne);
+  }
+  for (auto& [name, table] : tables_) table.total /= 2;
+  total_ /= 2;
+}
+
+void IdCounts::Clear() {
+  std::ranges::fill(buckets_, Bucket());
+  tables_.clear();
+  total_ = 0;
+}
+
+uint32_t IdCounts::CountOf(const std::string& table_name, uint64_t id) const {
+  const auto table = tables_.find(table_name);
+  if (table == tables_.end()) return 0;
+  const Bucket& bucket = buckets_[BucketOf(table->second.number, id)];
+  const size_t way = bucket.Find(table->second.number, id);
+  return way < kWays ? bucket.tallies[way] / kOne : 0;
+}
+
+HotList IdCounts::Rank(uint32_t least_count, size_t most) const {
+  struct Seen {
+    uint32_t tally;
+    uint32_t counter;
+  };
+  std::vector<Seen> seen;
+  for (uint32_t counter = 0; counter < buckets_.size() * kWays; ++counter) {
+    const uint32_t tally = buckets_[counter / kWays].tallies[counter % kWays];
+    if (tally / kOne >= least_count) seen.push_back({tally, counter});
+  }
+  std::ranges::sort(seen, std::greater(), [](Seen entry) { return entry.tally / kOne; });
+  seen.resize(std::min(seen.size(), most));
+
+  const auto share = [&](uint64_t count) { return static_cast<float>(count) / static_cast<float>(total_); };
+  HotList list;
+  list.tables.resize(tables_.size());
+  for (const auto& [name, table] : tables_) list.tables[table.number] = {name, share(table.total)};
+  list.ids.reserve(seen.size());
+  list.table_of.reserve(seen.size());
+  list.shares.reserve(seen.size());
+  for (const auto [tally, counter] : seen) {
+    list.ids.push_back(buckets_[counter / kWays].ids[counter % kWays]);
+    list.table_of.push_back(tally % kOne);
+    list.shares.push_back(share((tally / kOne) - 1));  // being seen once says nothing
+  }
+  return list;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,137 @@
+#include "engine/cache_upkeep.h"
+
+#include <algorithm>
+
+#include "base/thread.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kBulkNiceness = 5;
+constexpr uint64_t kRowsPerCachedRow = 1000;
+constexpr uint64_t kClientCacheBytes = uint64_t{32} << 20;
+// Thousands of clients refill at each cut-over, each at about the rate of its own lookups.
+constexpr CacheKeeper::Options kClientPace{.fills = {.lookups_at_once = 2, .bytes_per_s = 100'000'000},
+                                           .longest_start_delay = 200ms};
+constexpr CacheKeeper::Options kRouterPace{.fills = {.lookups_at_once = 8, .bytes_per_s = 1'000'000'000}};
+// After its first few, a client samples at most one lookup in this many.
+constexpr uint32_t kLookupsPerReport = 16;
+constexpr Duration kSampleBurst = 250ms;  // of a router's unused allowance
+constexpr Duration kGatherSamplesFor = 20ms;
+constexpr Duration kWaitForFirstReport = 200ms;
+
+uint64_t DefaultCacheBytes(const Manifest& manifest, bool in_router) {
+  uint64_t bytes = 0;
+  for (const TableEntry& table : manifest.tables) bytes += table.rows * CacheBytesPerRow(table);
+  return std::min(bytes / kRowsPerCachedRow, in_router ? bytes : kClientCacheBytes);
+}
+
+LookupSample SampleOf(const PendingLookup& lookup, const Manifest& manifest) {
+  const Request& request = lookup.request;
+  std::vector<std::string> tables(request.tables.begin(), request.tables.end());
+  std::vector<uint32_t> lengths(request.lengths.begin(), request.lengths.end());
+  for (const CallSection& section : lookup.sections) {
+    tables.push_back(manifest.tables[section.table].name);
+    lengths.push_back(section.count);
+  }
+  return LookupSample::Of(std::move(tables), std::move(lengths), request.ids);
+}
+
+}  // namespace
+
+CacheUpkeep::CacheUpkeep(CacheKeeper::Host& host, EventLoop& loop, const Security& security, Options options)
+    : loop_(loop),
+      options_(options),
+      bulk_(options.in_router ? std::make_unique<EventLoop>("sheaf-cache") : nullptr),
+      keeper_(host, loop, bulk_ ? *bulk_ : loop, options.in_router ? kRouterPace : kClientPace) {
+  if (options.in_router) {
+    bulk_->Post([] { RunInShortTurns(kBulkNiceness); });
+    Learn({});
+    return;
+  }
+  link_ = std::make_unique<HotListLink>(loop, security, [this](HotLists lists) {
+    const auto share = [](std::optional<HotList>& list) {
+      return list ? std::make_shared<const HotList>(*std::move(list)) : nullptr;
+    };
+    keeper_.SetLists(share(lists.surges), share(lists.steady));
+  });
+}
+
+void CacheUpkeep::Stop() {
+  keeper_.Abandon();
+  if (bulk_) return bulk_->Stop();
+  std::unique_lock lock(mutex_);
+  reported_.wait_for(lock, kWaitForFirstReport,
+                     [&] { return reports_ > 0 || next_sample_.load() != kNever; });
+}
+
+void CacheUpkeep::SetRoutes(const Routes& routes) {
+  std::vector<std::string> routers;
+  routers.reserve(routes.routers.size());
+  for (const PeerId router : routes.routers) routers.push_back((*routes.peers)[router].info.address);
+  loop_.Post([this, newest = routes.Newest(), routers = std::move(routers)] { OnRoutes(newest, routers); });
+}
+
+void CacheUpkeep::OnRoutes(VersionPtr newest, std::vector<std::string> routers) {
+  if (!newest) return;
+  newest_ = std::move(newest);
+  cache_bytes_ = options_.cache_bytes.value_or(DefaultCacheBytes(newest_->manifest(), options_.in_router));
+  keeper_.SetNewest(newest_, cache_bytes_);
+  if (link_) link_->SetRouters(std::move(routers));
+}
+
+void CacheUpkeep::Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) {
+  if (lookup.fills_cache) return;
+  const bool whole = lookup.sections.empty();
+  const uint32_t lookups = whole ? lookups_since_sample_.fetch_add(1, std::memory_order_relaxed) + 1 : 0;
+  Time due = next_sample_.load(std::memory_order_relaxed);
+  if (now < due || (!options_.in_router && lookups < std::min<uint64_t>(reports_ / 2, kLookupsPerReport)))
+    return;
+  if (!next_sample_.compare_exchange_strong(due, kNever)) return;
+  LookupSample sample = SampleOf(lookup, version.manifest());
+  sample.lookups = whole ? lookups_since_sample_.exchange(0) : 0;
+  if (!options_.in_router) {
+    loop_.Post([this, sample = std::move(sample)]() mutable { Report(std::move(sample)); });
+    return;
+  }
+  next_sample_ = std::max(due, now - kSampleBurst) + own_lists_->TimeFor(sample);
+  const std::lock_guard lock(mutex_);
+  if (samples_.empty()) loop_.Post([this] { loop_.After(kGatherSamplesFor, [this] { TakeSamples(); }); });
+  samples_.push_back(std::move(sample));
+}
+
+void CacheUpkeep::TakeSamples() {
+  std::unique_lock lock(mutex_);
+  std::vector<LookupSample> samples = std::exchange(samples_, {});
+  lock.unlock();
+  if (!newest_) return;
+  for (const LookupSample& sample : samples) traffic_.Add(sample, newest_->manifest());
+  if (cache_bytes_ > 0) Learn(std::move(samples));
+}
+
+void CacheUpkeep::Report(LookupSample sample) {
+  const auto done = [this](Duration wait) {
+    const std::lock_guard lock(mutex_);
+    ++reports_;
+    next_sample_ = Now() + wait;
+    reported_.notify_all();
+  };
+  // A client that is never used asks for nothing.
+  link_->Watch(cache_bytes_);
+  if (!link_->is_cut_off() || cache_bytes_ == 0) return link_->Report(sample, done);
+  Learn({sample});
+  done(own_lists_->TimeFor(sample));
+}
+
+void CacheUpkeep::Learn(std::vector<LookupSample> samples) {
+  if (!own_lists_) {
+    own_lists_ = std::make_unique<HotListKeeper>(loop_, bulk_ ? *bulk_ : loop_, [this] {
+      keeper_.SetLists(own_lists_->surges(), own_lists_->steady());
+    });
+  }
+  if (samples.empty()) return;
+  own_lists_->Reserve(RowsThatFit(newest_->manifest(), cache_bytes_));
+  own_lists_->Observe(std::move(samples));
+}
+
+}  // namespace sheaf

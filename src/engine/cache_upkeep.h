@@ -1,0 +1,78 @@
+// All that an engine does for its hot cache and for the planner, away from its lookups.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "cache/traffic_tally.h"
+#include "engine/cache_keeper.h"
+#include "engine/hot_list_keeper.h"
+#include "engine/hot_list_link.h"
+
+namespace sheaf {
+
+//   a client:  Sample() -> HotListLink <-> a router's HotListService
+//                               `-> CacheKeeper -> CacheFiller
+//   a router:  Sample() -> HotListKeeper -> CacheKeeper -> CacheFiller
+//
+// A quiet client sees too little to know what is hot, so it sends a router a lookup now and then, and gets
+// the lists that the router has made of all its clients' samples. With no router in reach it learns alone. A
+// router's own cache follows what is asked of the router, which is what clients neither cache nor fetch
+// directly.
+//
+// It runs on a loop that the engine has anyway. A router's has one more thread, for bulk work. All methods
+// may be called from any thread.
+class CacheUpkeep {
+ public:
+  struct Options {
+    bool in_router = false;
+    std::optional<uint64_t> cache_bytes;  // with 0 it only follows versions and samples traffic
+  };
+
+  // A shortage of threads throws, as it does for an EventLoop.
+  CacheUpkeep(CacheKeeper::Host& host, EventLoop& loop, const Security& security, Options options);
+  CacheUpkeep(const CacheUpkeep&) = delete;
+  CacheUpkeep& operator=(const CacheUpkeep&) = delete;
+  // After Stop(), and after the loop has stopped.
+  ~CacheUpkeep() = default;
+
+  void SetRoutes(const Routes& routes);
+  // Offers a lookup that the version can answer. Nearly all are declined, at the cost of a count.
+  void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now);
+  // Before the loop stops. A client that has made only a lookup or so waits briefly for its sample to arrive.
+  void Stop();
+
+  // A router's: of callers that have no engine, and whatever else is added to it.
+  TrafficTally& tally() { return traffic_; }
+  uint64_t fetched_bytes() const { return keeper_.fetched_bytes(); }
+
+ private:
+  void OnRoutes(VersionPtr newest, std::vector<std::string> routers);
+  void TakeSamples();
+  void Report(LookupSample sample);
+  void Learn(std::vector<LookupSample> samples);
+
+  EventLoop& loop_;
+  const Options options_;
+  const std::unique_ptr<EventLoop> bulk_;  // a router's
+  TrafficTally traffic_;
+  std::atomic<Time> next_sample_{};  // kNever while one is being taken or reported
+  std::atomic<uint32_t> lookups_since_sample_ = 0;
+  std::atomic<uint64_t> reports_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable reported_;
+  std::vector<LookupSample> samples_;  // guarded by mutex_; a router's
+
+  // The loop's thread only.
+  VersionPtr newest_;
+  uint64_t cache_bytes_ = 0;
+  CacheKeeper keeper_;
+  std::unique_ptr<HotListKeeper> own_lists_;  // a client has one only once it has been cut off
+  std::unique_ptr<HotListLink> link_;         // a client's
+};
+
+}  // namespace sheaf

@@ -1,0 +1,44 @@
+// Makes the cluster's hot lists of the samples that clients send, and serves them.
+#pragma once
+
+#include <deque>
+
+#include "engine/engine.h"
+#include "engine/hot_list_keeper.h"
+#include "net/server.h"
+
+namespace sheaf {
+
+// Clients pick their router at random, so each router sees a fair sample of the whole cluster's traffic.
+// Whatever readers send, its memory is bounded: about 30 MB for the longest list.
+class HotListService {
+ public:
+  explicit HotListService(Engine& engine);
+  HotListService(const HotListService&) = delete;
+  HotListService& operator=(const HotListService&) = delete;
+  // After the server's.
+  ~HotListService() { loop_.Stop(); }
+
+  void AddTo(Server& server);
+
+ private:
+  struct Watcher {
+    WatchHotLists request;
+    Responder responder;
+    Time until;
+  };
+
+  void OnSample(LookupSample sample, const Responder& responder);
+  void OnWatch(Watcher watcher);
+  void Answer(const Watcher& watcher) const;
+  void AnswerThoseDue();
+
+  Engine& engine_;
+  EventLoop loop_{"sheaf-hot-list"};
+  HotListKeeper lists_;
+  Time next_turn_;                // to send a sample
+  std::deque<Watcher> watchers_;  // oldest first; they have the same list of surges
+  EventLoop::Timer timer_;
+};
+
+}  // namespace sheaf
