@@ -58,12 +58,9 @@ void TableTally::Add(const RecordBatch& batch) {
 }
 
 uint64_t MemoryForRows(uint64_t rows, uint32_t row_bytes) {
-  constexpr uint64_t kRowsPerSpareSlot = 30;
-  constexpr uint64_t kFixedSlots = 8;
+  constexpr uint64_t kIndexBytesPerRow = 26;  // When every page has just been split. It is usually about 16.
   constexpr uint64_t kFixedBytes = 512;
-  const uint64_t slots = rows + rows / kRowsPerSpareSlot + kFixedSlots;
-  const uint64_t pilot_bytes = rows / 2;
-  return slots * (sizeof(uint64_t) + row_bytes) + pilot_bytes + kFixedBytes;
+  return rows * (sizeof(uint64_t) + row_bytes + kIndexBytesPerRow) + kFixedBytes;
 }
 
 }  // namespace sheaf

@@ -17,7 +17,7 @@ constexpr double kSpareDeviations = 3;
 
 struct Expectation {
   uint64_t memory_bytes = 0;
-  std::vector<ExpectedTable> replaced;
+  std::vector<ExpectedTable> tables;
 };
 
 Expectation Expect(const DraftRecord& draft, uint32_t shard) {
@@ -28,13 +28,15 @@ Expectation Expect(const DraftRecord& draft, uint32_t shard) {
     const uint64_t rows = table.entry.rows / placement.width();
     const auto row_bytes = static_cast<uint32_t>(table.entry.shape.row_bytes());
     expectation.memory_bytes += MemoryForRows(rows, row_bytes);
-    if (table.change == ChangeKind::kPatch || rows == 0) continue;
+    const bool patched = table.change == ChangeKind::kPatch;
+    if (!patched && rows == 0) continue;
     const double deviation = std::sqrt(static_cast<double>(rows) * (1 - 1.0 / placement.width()));
     const auto spare = static_cast<uint64_t>(std::ceil(kSpareDeviations * deviation));
-    expectation.replaced.push_back({.name = table.entry.name,
-                                    .row_bytes = row_bytes,
-                                    .fewest_rows = rows - std::min(rows, 2 * spare),
-                                    .most_rows = rows + spare});
+    expectation.tables.push_back({.name = table.entry.name,
+                                  .row_bytes = row_bytes,
+                                  .fewest_rows = rows - std::min(rows, 2 * spare),
+                                  .most_rows = rows + spare,
+                                  .patched = patched});
   }
   return expectation;
 }
@@ -74,7 +76,7 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
       Lane::kStore,
       [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard)] {
         inlets.Open(key, inlet);
-        return inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.replaced);
+        return inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables);
       },
       [this, key](const Status& status) {
         const auto found = drafts_.find(key);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "store/difference.h"
 
 namespace sheaf {
 namespace {
@@ -151,11 +152,12 @@ Result<bool> Compaction::Step() {
 Status Compaction::WriteChunk() {
   Rewrite& rewrite = plan_[next_];
   const uint32_t row_bytes = rewrite.content->row_bytes();
-  if (position_ == 0) digest_ = rewrite.parent != nullptr ? rewrite.parent->digest() : Digest();
-
-  const Difference difference(*rewrite.content, rewrite.parent.get());
+  if (position_ == 0) {
+    digest_ = rewrite.parent != nullptr ? rewrite.parent->digest() : Digest();
+    ids_ = DifferingIds(*rewrite.content, rewrite.parent.get());
+  }
   RecordBatch batch;
-  position_ = difference.Read(position_, kChunkBytes, batch);
+  position_ += ReadRecords(*rewrite.content, std::span(ids_).subspan(position_), kChunkBytes, batch);
   if (batch.upserts() + batch.deletes() > 0) {
     SHEAF_ASSIGN(const std::vector<Chunk> chunks, segment_.Append(std::span(&batch, 1)));
     SegmentPart& part = index_.parts[Cat(next_)];
@@ -163,7 +165,7 @@ Status Compaction::WriteChunk() {
     part.chunks.push_back(chunks.front());
     AddToDigest(batch, rewrite.parent.get());
   }
-  if (position_ < difference.size()) return {};
+  if (position_ < ids_.size()) return {};
 
   if (digest_ != rewrite.content->digest()) return Error(Code::kCorrupt, "rows in memory fail their digest");
   rewrite.content.reset();

@@ -50,10 +50,11 @@ class Compaction {
   SegmentWriter segment_;
   SegmentIndex index_{.writers = {"compaction"}};
 
-  // How far it has come: the rewrite, the position in it, and the digest of the parent with the changes so
-  // far.
+  // How far it has come: the rewrite, its IDs, the position in them, and the digest of the parent with the
+  // changes so far.
   size_t next_ = 0;
-  uint64_t position_ = 0;
+  std::vector<uint64_t> ids_;
+  size_t position_ = 0;
   Digest digest_;
 
   std::map<Chain, Chain> translations_;

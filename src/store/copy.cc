@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "store/snapshot.h"
+#include "store/difference.h"
 
 namespace sheaf {
 
@@ -29,17 +29,20 @@ bool Copy::HasTable(std::string_view name, uint32_t row_bytes) const {
 }
 
 bool Copy::MostlyShares(const Copy& other, std::string_view name) const {
-  constexpr uint64_t kSamples = 128;
+  constexpr size_t kSamples = 128;
   const auto table = std::ranges::find(tables_, name, &CopyTable::name);
   const Snapshot* theirs = table != tables_.end() ? other.FindSnapshot(name, table->row_bytes) : nullptr;
   if (theirs == nullptr) return false;
-  const Difference rows(*snapshots_[table - tables_.begin()], nullptr);
+  // A page's rows are a random sample.
+  const Snapshot& mine = *snapshots_[table - tables_.begin()];
+  std::vector<std::byte*> slots;
+  for (size_t position = 0; position < mine.end() && slots.size() < kSamples;) {
+    position = mine.ListSlots(position, {}, slots);
+  }
   int64_t balance = 0;
-  for (uint64_t position = 0; position < rows.size(); position += rows.size() / kSamples + 1) {
-    const auto mine = rows.At(position);
-    if (!mine) continue;
-    const std::byte* row = theirs->Find(mine->id);
-    balance += row != nullptr && std::equal(row, row + table->row_bytes, mine->row) ? 1 : -1;
+  for (size_t i = 0; i < slots.size(); i += slots.size() / kSamples + 1) {
+    const std::byte* row = theirs->Find(IdIn(slots[i]));
+    balance += row != nullptr && std::equal(row, row + table->row_bytes, RowIn(slots[i])) ? 1 : -1;
   }
   return balance > 0;
 }
@@ -64,8 +67,11 @@ ScanChunk Copy::Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* bas
     const Snapshot& target = *snapshots_[next.table];
     const Snapshot* old = base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr;
     const uint64_t content = Mix(table.digest.checksum) + (old != nullptr ? old->digest().checksum : 0);
-    const ScanOrders::Ids ids =
-        target.scan_orders().FindOrMake(content, [&] { return DifferingIds(target, old); });
+    const ScanOrders::Ids ids = target.scan_orders().FindOrMake(content, [&] {
+      std::vector<uint64_t> sorted = DifferingIds(target, old);
+      std::ranges::sort(sorted);
+      return sorted;
+    });
     if (next.content != content || next.position > ids->size()) next = {next.table, content, 0};
     RecordBatch batch{.table = table.name};
     next.position += ReadRecords(target, std::span(*ids).subspan(next.position), max_bytes - bytes, batch);

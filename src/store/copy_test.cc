@@ -54,19 +54,17 @@ TEST_F(CopyTest, AScanYieldsEachRowOnce) {
   EXPECT_EQ(ScanAll(Version(2)->Select(std::vector<std::string>{"u"}), nullptr).upserts.rows, 10);
 }
 
-TEST_F(CopyTest, AScanFromABaseYieldsOnlyTheDeltaBeforeAndAfterAFold) {
-  const TableTally before = ScanAll(*Version(2), Version(1).get());
-  EXPECT_EQ(before.upserts.rows, 50);
-  EXPECT_EQ(before.deletes.rows, 1);
-  ASSERT_OK(node_.Settle());
-  EXPECT_EQ(ScanAll(*Version(2), Version(1).get()), before);
+TEST_F(CopyTest, AScanFromABaseYieldsOnlyTheDelta) {
+  const TableTally delta = ScanAll(*Version(2), Version(1).get());
+  EXPECT_EQ(delta.upserts.rows, 50);
+  EXPECT_EQ(delta.deletes.rows, 1);
 }
 
-TEST_F(CopyTest, AScanMissesNothingWhenAFoldMovesTheRows) {
+TEST_F(CopyTest, AScanGoesOnWhereItWasUnderAnotherSeed) {
   ScanChunk chunk = Version(2)->Scan({}, 5000);
-  const std::byte* old_place = Version(2)->Find(0, 1);
-  ASSERT_OK(node_.Settle());
-  ASSERT_NE(Version(2)->Find(0, 1), old_place);
+  ++node_.options.index_seed;
+  node_.Restart();
+  ASSERT_GT(Version(2)->Scan(chunk.next, 5000).next.position, chunk.next.position);
 
   Node peer;
   ASSERT_OK(peer.store->BeginDraft(Key(2), 0));

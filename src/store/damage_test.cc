@@ -196,11 +196,15 @@ TEST_F(DamageTest, AReloadThatFailsForAPassingReasonKeepsTheDiskAndIsRetried) {
   EXPECT_THAT(node_.store->List(), ElementsAre(Key(1), Key(2)));
 }
 
-TEST_F(DamageTest, AScrubChecksTablesThatWereFoldedAfterItsPassBegan) {
+TEST_F(DamageTest, AScrubChecksTablesThatWereMovedAfterItsPassBegan) {
+  ASSERT_OK(node_.Publish(4, 0, {{"t", Fill(TableAction::kReplace, 4, 8, 30'000)}}));
+  ASSERT_OK(node_.Publish(5, 4, {{"t", {TableAction::kPatch, 30'000, {}, {0, 1, 2, 4, 5, 6}}}}));
+  node_.Drop(4);
   ASSERT_FALSE(node_.store->Scrub(1).pass_complete);
-  FlipARowInMemory(1);
-  node_.Drop(3);
-  ASSERT_OK(node_.Settle());
+  FlipARowInMemory(5);
+  const std::byte* place = node_.store->Find(Key(5))->Find(0, 3);
+  ASSERT_OK(node_.store->Maintain());
+  ASSERT_NE(node_.store->Find(Key(5))->Find(0, 3), place);
   EXPECT_THAT(node_.ScrubPass().findings, Contains("table 't' is damaged in memory"));
   EXPECT_TRUE(node_.ServesAll());
 }

@@ -16,8 +16,7 @@ std::string Describe(const TableTally& tally) {
 
 // Without the table's fixed cost, which would otherwise count once for every batch.
 uint64_t MemoryForBatch(const RecordBatch& batch) {
-  return MemoryForRows(batch.upserts(), batch.row_bytes) - MemoryForRows(0, batch.row_bytes) +
-         MemoryForRows(batch.deletes(), 0) - MemoryForRows(0, 0);
+  return MemoryForRows(batch.upserts(), batch.row_bytes) - MemoryForRows(0, batch.row_bytes);
 }
 
 }  // namespace
@@ -32,12 +31,11 @@ Status Draft::Fail(Status failure) {
 }
 
 void Draft::Stage(PageHeap& heap, std::span<const ExpectedTable> tables, uint64_t all_bytes) {
-  heap.EndRun();
   for (const ExpectedTable& table : tables) {
+    if (table.patched) continue;
     Result<StagedTable> staged = StagedTable::Create(heap, table);
     if (staged.ok()) staged_.emplace(table.name, *std::move(staged));
   }
-  heap.EndRun();
   for (const auto& [name, table] : staged_) staged_bytes_ += table.memory_bytes();
   read_soon_ = staged_bytes_ <= all_bytes / 2;
 }

@@ -1,6 +1,7 @@
-// Each read of a lookup misses the caches and depends on the one before: the table's view, a pilot, a slot.
-// So IDs pass through a pipeline, whatever their sections, in which each stage prefetches what the next will
-// read. journal/index-layout.md and journal/gather-limits.md have the measurements behind the constants.
+// Each read of a lookup misses the caches and depends on the one before: a directory, a bucket, a slot. So
+// IDs pass through a pipeline, whatever their sections, in which each stage prefetches what the next will
+// read. The few that are not in the first slot that their bucket suggests wait until the end, and so stall
+// nothing. journal/paged-layout.md has the measurements behind the constants.
 #include "store/gather.h"
 
 #include <algorithm>
@@ -15,10 +16,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kWindowIds = 1024;
-constexpr size_t kPilotsAhead = 64;  // IDs between Hash and Locate.
-constexpr size_t kSlotsAhead = 64;   // IDs between Locate and Deliver.
-constexpr size_t kCopiesAhead = 8;   // IDs between Approach and Deliver.
-constexpr size_t kWideRowBytes = 128;
+constexpr size_t kBucketsAhead = 64;  // IDs between FetchBucket and FetchSlot.
+constexpr size_t kSlotsAhead = 64;    // IDs between FetchSlot and Deliver.
 
 // As a template argument: the tables' rows differ in size, or have an uncommon one.
 constexpr size_t kAnyRowBytes = 0;
@@ -52,159 +51,197 @@ class TableNumbers {
   std::array<uint16_t, kWindowIds + kStride> numbers_;
 };
 
-[[gnu::always_inline]] inline void CopyRow(std::byte* to, const std::byte* row, size_t bytes) {
-  // A copy of a known size is a few instructions. Any other is a call.
-  switch (bytes) {
-    case 16:
-      std::memcpy(to, row, 16);
-      break;
-    case 32:
-      std::memcpy(to, row, 32);
-      break;
-    case 64:
-      std::memcpy(to, row, 64);
-      break;
-    case 128:
-      std::memcpy(to, row, 128);
-      break;
-    case 256:
-      std::memcpy(to, row, 256);
-      break;
-    default:
-      std::memcpy(to, row, bytes);
-  }
-}
+// Up to kWindowIds IDs of a call. All of it is inlined into a function that is compiled for `kLoop`.
+template <GatherLoop kLoop, size_t kRowBytes>
+class Window {
+ public:
+  // Returns the end of the rows that it wrote.
+  [[gnu::always_inline]] std::byte* Gather(const TableView* tables, const uint16_t* numbers,
+                                           std::span<const uint64_t> ids, std::byte* rows,
+                                           RowStatus* statuses) {
+    const size_t count = ids.size();
+    const uint64_t seed = tables[numbers[0]].seed;
+    for (size_t i = 0; i < count; ++i) keys_[i] = IndexKey(ids[i], seed);
+    for (size_t i = 0; i < count; ++i) buckets_[i] = &tables[numbers[i]].BucketOf(keys_[i]);
 
-// The stages of one ID, in order.
-template <size_t kRowBytes, bool kOverlays>
-struct Stages {
-  static size_t RowBytes(const TableView& table) {
-    return kRowBytes == kAnyRowBytes ? table.row_bytes : kRowBytes;
-  }
-  static bool HasOverlay(const TableView& table) { return kOverlays && table.changed.words != nullptr; }
-
-  [[gnu::always_inline]] static uint64_t Hash(const TableView& table, uint64_t id) {
-    const uint64_t key = KeyOf(id);
-    Prefetch(table.flat.hash.pilots + table.flat.hash.Bucket(key));
-    if (HasOverlay(table)) {
-      Prefetch(table.changed.words + table.changed.WordIndex(key));
-      Prefetch(table.upserts.hash.pilots + table.upserts.hash.Bucket(key));
-    }
-    return key;
-  }
-
-  // The slot that most likely has the row. Deliver may need the other, so that is fetched too. So is the
-  // row's place in the reply, which is as cold as the slot, and `out` moves on.
-  [[gnu::always_inline]] static const std::byte* Locate(const TableView& table, uint64_t key,
-                                                        const std::byte*& out) {
-    const std::byte* slot = table.flat.SlotOf(key, RowBytes(table));
-    PrefetchSlot(slot, RowBytes(table));
-    PrefetchRow(std::exchange(out, out + RowBytes(table)), RowBytes(table));
-    if (HasOverlay(table) && table.changed.MayHave(key)) [[unlikely]] {
-      slot = table.upserts.SlotOf(key, RowBytes(table));
-      PrefetchSlot(slot, RowBytes(table));
-      Prefetch(table.deletes.hash.pilots + table.deletes.hash.Bucket(key));
-    }
-    return slot;
-  }
-
-  // Copying a row waits even on the second-level cache, for the slot and, if it is wide, for its place.
-  [[gnu::always_inline]] static void Approach(const TableView& table, const std::byte* slot,
-                                              const std::byte* out) {
-    if (kRowBytes == kAnyRowBytes && RowBytes(table) < kWideRowBytes) return;
-    PrefetchSlot<Cache::kFirst>(slot, RowBytes(table));
-    if (kRowBytes >= kWideRowBytes) PrefetchRow<Cache::kFirst>(out + kCopiesAhead * kRowBytes, kRowBytes);
-  }
-
-  // Writes the row at `out`, and moves that on.
-  [[gnu::always_inline]] static RowStatus Deliver(const TableView& table, uint64_t id, const std::byte* slot,
-                                                  std::byte*& out) {
-    const std::byte* row = RowIn(slot, id);
-    if (row == nullptr && HasOverlay(table)) row = table.Find(id);
-    std::byte* const to = std::exchange(out, out + RowBytes(table));
-    if (row == nullptr) [[unlikely]] {
-      std::memset(to, 0, RowBytes(table));
-      return RowStatus::kMissing;
-    }
-    CopyRow(to, row, RowBytes(table));
-    return RowStatus::kFound;
-  }
-};
-
-template <size_t kRowBytes, bool kOverlays>
-void Gather(const TableView* tables, std::span<const CallSection> sections, std::span<const uint64_t> all_ids,
-            std::byte* rows, RowStatus* statuses) {
-  using Stage = Stages<kRowBytes, kOverlays>;
-  for (const CallSection& section : sections) {
-    Prefetch(&tables[section.table]);
-    if (kOverlays) Prefetch(&tables[section.table].upserts);
-  }
-  TableNumbers table_numbers(sections);
-  const std::byte* located_rows = rows;
-  std::array<uint64_t, kWindowIds> keys;
-  std::array<const std::byte*, kWindowIds> slots;
-  for (size_t start = 0; start < all_ids.size(); start += kWindowIds) {
-    const size_t count = std::min(kWindowIds, all_ids.size() - start);
-    const uint64_t* ids = all_ids.data() + start;
-    const uint16_t* numbers = table_numbers.Next(count);
-    const auto hash = [&](size_t i) __attribute__((always_inline)) {
-      keys[i] = Stage::Hash(tables[numbers[i]], ids[i]);
-    };
-    const auto locate = [&](size_t i) __attribute__((always_inline)) {
-      slots[i] = Stage::Locate(tables[numbers[i]], keys[i], located_rows);
-    };
-    const auto approach = [&](size_t i) __attribute__((always_inline)) {
-      Stage::Approach(tables[numbers[i]], slots[i], rows);
+    size_t doubts = 0;
+    const std::byte* fetched_rows = rows;
+    const auto fetch_slot = [&](size_t i) __attribute__((always_inline)) {
+      const size_t bytes = RowBytes(tables[numbers[i]]);
+      slots_[i] = FetchSlot(*buckets_[i], keys_[i], bytes);
+      // The row's place in the reply is as cold as the slot.
+      PrefetchRow(std::exchange(fetched_rows, fetched_rows + bytes), bytes);
     };
     const auto deliver = [&](size_t i) __attribute__((always_inline)) {
-      statuses[start + i] = Stage::Deliver(tables[numbers[i]], ids[i], slots[i], rows);
+      const TableView& table = tables[numbers[i]];
+      if (slots_[i] != nullptr && IdIn(slots_[i]) == ids[i]) [[likely]] {
+        CopyRow(rows, RowIn(slots_[i]), RowBytes(table));
+      } else {
+        doubts_[doubts++] = {i, rows};
+        Prefetch(&table.BucketOf(keys_[i], buckets_[i]->full() ? 1 : 0));
+      }
+      rows += RowBytes(table);
     };
-    for (size_t i = 0; i < std::min(count, kPilotsAhead); ++i) hash(i);
+    for (size_t i = 0; i < std::min(count, kBucketsAhead); ++i) FetchBucket(i);
     for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) {
-      if (i + kPilotsAhead < count) hash(i + kPilotsAhead);
-      locate(i);
+      if (i + kBucketsAhead < count) FetchBucket(i + kBucketsAhead);
+      fetch_slot(i);
     }
     size_t i = 0;
-    for (; i + kSlotsAhead + kPilotsAhead < count; ++i) {  // The pipeline is full.
-      hash(i + kSlotsAhead + kPilotsAhead);
-      locate(i + kSlotsAhead);
-      approach(i + kCopiesAhead);
+    for (; i + kSlotsAhead + kBucketsAhead < count; ++i) {  // The pipeline is full.
+      FetchBucket(i + kSlotsAhead + kBucketsAhead);
+      fetch_slot(i + kSlotsAhead);
       deliver(i);
     }
     for (; i < count; ++i) {
-      if (i + kSlotsAhead < count) locate(i + kSlotsAhead);
-      if (i + kCopiesAhead < count) approach(i + kCopiesAhead);
+      if (i + kSlotsAhead < count) fetch_slot(i + kSlotsAhead);
       deliver(i);
     }
+    std::fill_n(statuses, count, RowStatus::kFound);
+    Settle({doubts_.data(), doubts}, tables, numbers, ids, statuses);
+    return rows;
+  }
+
+ private:
+  struct Doubt {
+    size_t position;
+    std::byte* row;
+  };
+
+  static size_t RowBytes(const TableView& table) {
+    return kRowBytes == kAnyRowBytes ? table.row_bytes : kRowBytes;
+  }
+
+  [[gnu::always_inline]] void FetchBucket(size_t i) const { Prefetch<Cache::kFirst>(buckets_[i]); }
+
+  [[gnu::always_inline]] static const std::byte* FetchSlot(const Bucket& bucket, uint64_t key,
+                                                           size_t row_bytes) {
+    const uint16_t tag = TagOf(key);
+    const std::byte* slot =
+        bucket.FirstSlot(kLoop == GatherLoop::kPortable ? bucket.PortableMatches(tag) : bucket.Matches(tag));
+    PrefetchSlot(slot != nullptr ? slot : reinterpret_cast<const std::byte*>(&bucket), row_bytes);
+    return slot;
+  }
+
+  template <size_t kBytes>
+  [[gnu::always_inline]] static void Copy(std::byte* to, const std::byte* row) {
+    // memcpy would not use the widest vectors.
+    constexpr size_t kWidest = kLoop == GatherLoop::kAvx512 ? 64 : kLoop == GatherLoop::kAvx2 ? 32 : 16;
+    constexpr size_t kStep = std::min(kBytes, kWidest);
+    using Vector [[gnu::vector_size(kStep)]] = char;
+    for (size_t offset = 0; offset < kBytes; offset += kStep) {
+      Vector piece;
+      std::memcpy(&piece, row + offset, kStep);
+      std::memcpy(to + offset, &piece, kStep);
+    }
+  }
+
+  // A copy of a known size is a few instructions. Any other is a call.
+  [[gnu::always_inline]] static void CopyRow(std::byte* to, const std::byte* row, size_t bytes) {
+    switch (bytes) {
+      case 16:
+        return Copy<16>(to, row);
+      case 32:
+        return Copy<32>(to, row);
+      case 64:
+        return Copy<64>(to, row);
+      case 128:
+        return Copy<128>(to, row);
+      case 256:
+        return Copy<256>(to, row);
+      default:
+        std::memcpy(to, row, bytes);
+    }
+  }
+
+  // The IDs that are missing, have gone on to a later bucket, or share their tag with another.
+  [[gnu::always_inline]] void Settle(std::span<const Doubt> doubts, const TableView* tables,
+                                     const uint16_t* numbers, std::span<const uint64_t> ids,
+                                     RowStatus* statuses) const {
+    for (const auto& [i, row] : doubts) {
+      const TableView& table = tables[numbers[i]];
+      FetchSlot(table.BucketOf(keys_[i], buckets_[i]->full() ? 1 : 0), keys_[i], RowBytes(table));
+    }
+    for (const auto& [i, row] : doubts) {
+      const TableView& table = tables[numbers[i]];
+      if (const std::byte* slot = table.Locate(ids[i], keys_[i]).slot()) {
+        CopyRow(row, RowIn(slot), RowBytes(table));
+      } else {
+        std::memset(row, 0, RowBytes(table));
+        statuses[i] = RowStatus::kMissing;
+      }
+    }
+  }
+
+  std::array<uint64_t, kWindowIds> keys_;
+  std::array<const Bucket*, kWindowIds> buckets_;
+  std::array<const std::byte*, kWindowIds> slots_;
+  std::array<Doubt, kWindowIds> doubts_;
+};
+
+template <GatherLoop kLoop, size_t kRowBytes>
+[[gnu::always_inline]] inline void GatherAll(const TableView* tables, std::span<const CallSection> sections,
+                                             std::span<const uint64_t> ids, std::byte* rows,
+                                             RowStatus* statuses) {
+  for (const CallSection& section : sections) Prefetch<Cache::kFirst>(tables[section.table].directory);
+  TableNumbers numbers(sections);
+  Window<kLoop, kRowBytes> window;
+  for (size_t start = 0; start < ids.size(); start += kWindowIds) {
+    const size_t count = std::min(kWindowIds, ids.size() - start);
+    rows = window.Gather(tables, numbers.Next(count), ids.subspan(start, count), rows, statuses + start);
   }
 }
 
-template <bool kOverlays>
-GatherFunction ForRowBytes(size_t row_bytes) {
-  switch (row_bytes) {
-    case 32:
-      return Gather<32, kOverlays>;
-    case 64:
-      return Gather<64, kOverlays>;
-    case 128:
-      return Gather<128, kOverlays>;
-    case 256:
-      return Gather<256, kOverlays>;
-    default:
-      return Gather<kAnyRowBytes, kOverlays>;
-  }
+template <GatherLoop kLoop, size_t kRowBytes, class... Arguments>
+[[gnu::flatten]] void Baseline(Arguments... arguments) {
+  GatherAll<kLoop, kRowBytes>(arguments...);
+}
+
+#ifdef __x86_64__
+template <size_t kRowBytes, class... Arguments>
+[[gnu::flatten, gnu::target("avx2,bmi,bmi2")]] void WithAvx2(Arguments... arguments) {
+  GatherAll<GatherLoop::kAvx2, kRowBytes>(arguments...);
+}
+
+template <size_t kRowBytes, class... Arguments>
+[[gnu::flatten, gnu::target("avx512f,avx512dq,avx512bw,avx512vl,bmi,bmi2")]] void WithAvx512(
+    Arguments... arguments) {
+  GatherAll<GatherLoop::kAvx512, kRowBytes>(arguments...);
+}
+#endif
+
+template <size_t kRowBytes>
+GatherFunction ForLoop([[maybe_unused]] GatherLoop loop) {
+#ifdef __x86_64__
+  if (loop == GatherLoop::kAvx512) return WithAvx512<kRowBytes>;
+  if (loop == GatherLoop::kAvx2) return WithAvx2<kRowBytes>;
+  if (loop == GatherLoop::kSse2) return Baseline<GatherLoop::kSse2, kRowBytes>;
+#endif
+  return Baseline<GatherLoop::kPortable, kRowBytes>;
 }
 
 }  // namespace
 
-GatherFunction ChooseGather(std::span<const TableView> tables) {
-  size_t row_bytes = tables.empty() ? kAnyRowBytes : tables.front().row_bytes;
-  bool overlays = false;
-  for (const TableView& table : tables) {
-    if (table.row_bytes != row_bytes) row_bytes = kAnyRowBytes;
-    overlays |= table.changed.words != nullptr;
-  }
-  return overlays ? ForRowBytes<true>(row_bytes) : ForRowBytes<false>(row_bytes);
+GatherLoop BestGatherLoop() {
+#ifdef __x86_64__
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) return GatherLoop::kSse2;
+  const bool wide = __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
+                    __builtin_cpu_supports("avx512vl");
+  return wide ? GatherLoop::kAvx512 : GatherLoop::kAvx2;
+#else
+  return GatherLoop::kPortable;
+#endif
+}
+
+GatherFunction ChooseGather(std::span<const TableView> tables, GatherLoop loop) {
+  const auto all_have = [&](size_t row_bytes) {
+    return std::ranges::all_of(tables, [&](const TableView& table) { return table.row_bytes == row_bytes; });
+  };
+  if (all_have(32)) return ForLoop<32>(loop);
+  if (all_have(64)) return ForLoop<64>(loop);
+  if (all_have(128)) return ForLoop<128>(loop);
+  if (all_have(256)) return ForLoop<256>(loop);
+  return ForLoop<kAnyRowBytes>(loop);
 }
 
 }  // namespace sheaf

@@ -96,7 +96,7 @@ class History {
     Change change{patch ? TableAction::kPatch : TableAction::kReplace,
                   patch ? old->row_bytes : kRowSizes[random_.Below(kRowSizes.size())]};
     const uint32_t most = Chance(patch ? 30 : 90) ? kIdRange : 4;
-    const bool keeps_ids = patch && Chance(50);  // Such a delta is folded in place.
+    const bool keeps_ids = patch && Chance(50);
     for (uint32_t count = random_.Below(most); count > 0; --count) {
       const uint64_t id = IdAt(random_.Below(kIdRange));
       if (keeps_ids && !old->rows.contains(id)) continue;

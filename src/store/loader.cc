@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "store/difference.h"
 #include "store/table_builder.h"
 
 namespace sheaf {
@@ -36,7 +37,7 @@ class TableLoader {
   }
 
  private:
-  // As an overlay on a relative, if one is loaded.
+  // As a delta on a relative, if one is loaded.
   Result<Snapshot::Handle> Build(const Chain& chain, uint32_t row_bytes) {
     const Snapshot* parent = nullptr;
     size_t parent_layers = 0;
@@ -45,7 +46,7 @@ class TableLoader {
          entry != loaded_.rend() && parent == nullptr; ++entry) {
       const auto& [other, snapshot] = *entry;
       if (chain.empty() || other.front() != chain.front() || snapshot->row_bytes() != row_bytes) break;
-      if (snapshot->overlay_ids() == 0) sibling = snapshot.get();
+      if (sibling == nullptr) sibling = snapshot.get();
       if (!Extends(chain, other)) continue;
       parent = snapshot.get();
       parent_layers = other.size();
@@ -53,7 +54,7 @@ class TableLoader {
     SHEAF_ASSIGN(Snapshot::Handle built,
                  builder_.Build(row_bytes, parent, std::span(chain).subspan(parent_layers)));
     if (parent != nullptr || sibling == nullptr) return built;
-    return built->Rebase(heap_, sibling->flat(), *sibling);
+    return Transplant(heap_, *built, sibling, sibling);
   }
 
   PageHeap& heap_;

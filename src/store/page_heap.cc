@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <iterator>
 #include <new>
-#include <utility>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -16,110 +16,110 @@ namespace {
 constexpr size_t kOrdinaryHeapBytes = size_t{256} << 10;
 constexpr size_t kRegionBytes = size_t{256} << 20;
 constexpr std::align_val_t kAlignment{kCacheLineBytes};
-// The rest of a run's last page is kept, so that it stays a huge page, unless it exceeds this part of what is
-// used.
-constexpr size_t kUsedPerKeptByte = 16;
+// Gaps are tolerated up to two huge pages and this part of the memory in use.
+constexpr uint64_t kUsedPerGapByte = 8;
 
-struct PageRange {
-  size_t first = 0;
-  size_t count = 0;
-};
-
-PageRange LongestEmptyRange(const std::vector<uint32_t>& page_users) {
-  PageRange longest;
-  size_t first = 0;
-  for (size_t page = 0; page < page_users.size(); ++page) {
-    if (page_users[page] > 0) first = page + 1;
-    if (page + 1 - first > longest.count) longest = {first, page + 1 - first};
-  }
-  return longest;
+std::byte* Down(std::byte* address, size_t unit = kHugePageBytes) {
+  return address - reinterpret_cast<uintptr_t>(address) % unit;
 }
+std::byte* Up(std::byte* address, size_t unit = kHugePageBytes) { return Down(address + unit - 1, unit); }
 
 }  // namespace
 
-PageHeap::~PageHeap() {
-  for (const Region& region : regions_)
-    munmap(region.mapping, (region.page_users.size() + 1) * kHugePageBytes);
-}
-
-void PageHeap::Block::Release::operator()(std::byte* data) const {
-  heap->Free(region, data, bytes);
-  if (region == nullptr && pages.data() == nullptr) operator delete(data, kAlignment);
-}
-
-Result<PageHeap::Block> PageHeap::Allocate(size_t bytes, Use use) {
+Result<PageHeap::Block> PageHeap::Allocate(size_t bytes) {
   bytes = RoundUp(std::max<size_t>(bytes, 1), kCacheLineBytes);
   const std::scoped_lock lock(mutex_);
   SHEAF_TRY(AdmitLocked(bytes));
-  if (use == Use::kOverlay || used_bytes_ + bytes <= kOrdinaryHeapBytes) {
-    SHEAF_ASSIGN(HugeMemory pages, HugeMemory::Allocate(bytes >= kHugePageBytes ? bytes : 0));
-    auto* data = pages.size() > 0 ? pages.data() : static_cast<std::byte*>(operator new(bytes, kAlignment));
-    used_bytes_ += bytes;
-    return Block(data, {shared_from_this(), nullptr, bytes, run_, std::move(pages)});
+  const bool ordinary = regions_.empty() && used_bytes_ + bytes <= kOrdinaryHeapBytes;
+  std::byte* data = nullptr;
+  if (ordinary) {
+    data = static_cast<std::byte*>(operator new(bytes, kAlignment));
+  } else {
+    if (free_by_size_.empty() || free_by_size_.rbegin()->first < bytes) {
+      SHEAF_TRY(MapRegionLocked(std::max(kRegionBytes, RoundUp(bytes, kHugePageBytes))));
+    }
+    data = free_by_size_.lower_bound({bytes, nullptr})->second;
+    AddRangeLocked(data + bytes, RemoveRangeLocked(free_.find(data)) - bytes);
   }
-  if (bytes > end_ - next_) {
-    SHEAF_TRY(FindRoomLocked(bytes));
-  }
-  const size_t offset = std::exchange(next_, next_ + bytes);
-  for (size_t page = offset / kHugePageBytes; page * kHugePageBytes < next_; ++page) {
-    if (region_->page_users[page]++ == 0) gap_bytes_ += kHugePageBytes;
-  }
-  gap_bytes_ -= bytes;
   used_bytes_ += bytes;
-  return Block(region_->start + offset, {shared_from_this(), region_, bytes, run_, {}});
+  return Block(data, {shared_from_this(), bytes, ordinary});
 }
 
-Status PageHeap::FindRoomLocked(size_t bytes) {
-  Region* best = nullptr;
-  PageRange room;
-  for (Region& region : regions_) {
-    const PageRange range = LongestEmptyRange(region.page_users);
-    if (range.count <= room.count) continue;
-    best = &region;
-    room = range;
-  }
-  if (room.count * kHugePageBytes < bytes) {
-    const size_t size = std::max(kRegionBytes, RoundUp(bytes, kHugePageBytes));
-    void* mapping =
-        mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (mapping == MAP_FAILED) return Error(Code::kNoSpace, "the kernel refused ", size, " bytes of memory");
-    const auto address = reinterpret_cast<uintptr_t>(mapping);
-    std::byte* start = static_cast<std::byte*>(mapping) + (RoundUp(address, kHugePageBytes) - address);
-    madvise(start, size, MADV_HUGEPAGE);  // Where huge pages are off, ordinary ones work, only slower.
-    room = {0, size / kHugePageBytes};
-    best = &regions_.emplace_back(Region{mapping, start, std::vector<uint32_t>(room.count)});
-  }
-  region_ = best;
-  next_ = room.first * kHugePageBytes;
-  end_ = next_ + room.count * kHugePageBytes;
+Status PageHeap::MapRegionLocked(size_t bytes) {
+  const size_t mapped = bytes + 2 * kHugePageBytes;
+  void* mapping = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) return Error(Code::kNoSpace, "the kernel refused ", bytes, " bytes of memory");
+  auto* const first = static_cast<std::byte*>(mapping);
+  std::byte* const start = Up(first);
+  // One unused page stays behind the region, to keep it from touching the next.
+  std::byte* const end = start + bytes + kHugePageBytes;
+  if (start != first) munmap(first, start - first);
+  munmap(end, first + mapped - end);
+  madvise(start, bytes, MADV_HUGEPAGE);  // Where huge pages are off, ordinary ones work, only slower.
+  regions_[start] = bytes;
+  AddRangeLocked(start, bytes);
   return {};
 }
 
-uint64_t PageHeap::EndRun() {
-  const std::scoped_lock lock(mutex_);
-  const size_t kept_end = RoundUp(next_, sysconf(_SC_PAGESIZE));
-  const size_t page_end = RoundUp(next_, kHugePageBytes);
-  if (page_end - kept_end > used_bytes_ / kUsedPerKeptByte &&
-      region_->page_users[next_ / kHugePageBytes] > 0) {
-    // Otherwise the kernel would soon make the page whole again.
-    madvise(region_->start + page_end - kHugePageBytes, kHugePageBytes, MADV_NOHUGEPAGE);
-    madvise(region_->start + kept_end, page_end - kept_end, MADV_DONTNEED);
-  }
-  next_ = end_ = 0;
-  return ++run_;
+void PageHeap::AddRangeLocked(std::byte* start, size_t bytes) {
+  if (bytes == 0) return;
+  const size_t gap_bytes = bytes - std::max<ptrdiff_t>(Down(start + bytes) - Up(start), 0);
+  free_[start] = {bytes, gap_bytes};
+  free_by_size_.emplace(bytes, start);
+  gap_bytes_ += gap_bytes;
 }
 
-void PageHeap::Free(Region* region, const std::byte* data, size_t bytes) {
+size_t PageHeap::RemoveRangeLocked(FreeRanges::iterator range) {
+  const size_t bytes = range->second.bytes;
+  gap_bytes_ -= range->second.gap_bytes;
+  free_by_size_.erase({bytes, range->first});
+  free_.erase(range);
+  return bytes;
+}
+
+void PageHeap::Free(std::byte* data, size_t bytes, bool ordinary) {
   const std::scoped_lock lock(mutex_);
   used_bytes_ -= bytes;
-  if (region == nullptr) return;
-  gap_bytes_ += bytes;
-  const size_t offset = data - region->start;
-  for (size_t page = offset / kHugePageBytes; page * kHugePageBytes < offset + bytes; ++page) {
-    if (--region->page_users[page] > 0) continue;
-    madvise(region->start + page * kHugePageBytes, kHugePageBytes, MADV_DONTNEED);
-    madvise(region->start + page * kHugePageBytes, kHugePageBytes, MADV_HUGEPAGE);
-    gap_bytes_ -= kHugePageBytes;
+  if (ordinary) return operator delete(data, kAlignment);
+
+  std::byte* start = data;
+  std::byte* end = data + bytes;
+  if (const auto after = free_.find(end); after != free_.end()) end += RemoveRangeLocked(after);
+  if (const auto next = free_.lower_bound(start); next != free_.begin()) {
+    const auto before = std::prev(next);
+    if (before->first + before->second.bytes == start) start -= RemoveRangeLocked(before);
+  }
+  // A page at a time, so that the kernel never holds a lock for long.
+  for (std::byte* page = std::max(Up(start), Down(data)); page < std::min(Down(end), data + bytes);
+       page += kHugePageBytes) {
+    madvise(page, kHugePageBytes, MADV_DONTNEED);
+    if (broken_pages_.erase(page) > 0) madvise(page, kHugePageBytes, MADV_HUGEPAGE);
+  }
+  if (const auto region = regions_.find(start); region != regions_.end() && start + region->second == end) {
+    munmap(start, region->second + kHugePageBytes);
+    regions_.erase(region);
+  } else {
+    AddRangeLocked(start, end - start);
+  }
+}
+
+void PageHeap::Trim() {
+  const std::scoped_lock lock(mutex_);
+  const size_t small_page = sysconf(_SC_PAGESIZE);
+  for (auto entry = free_by_size_.rbegin(); entry != free_by_size_.rend(); ++entry) {
+    if (gap_bytes_ <= 2 * kHugePageBytes + used_bytes_ / kUsedPerGapByte) return;
+    const auto [bytes, start] = *entry;
+    std::byte* const first = Up(start, small_page);
+    std::byte* const last = Down(start + bytes, small_page);
+    if (first >= last || free_[start].gap_bytes == 0) continue;
+    for (std::byte* edge : {start, start + bytes}) {
+      // Otherwise the kernel would soon make the page whole again.
+      if (edge != Down(edge) && broken_pages_.insert(Down(edge)).second) {
+        madvise(Down(edge), kHugePageBytes, MADV_NOHUGEPAGE);
+      }
+    }
+    madvise(first, last - first, MADV_DONTNEED);
+    gap_bytes_ -= std::exchange(free_[start].gap_bytes, 0);
   }
 }
 

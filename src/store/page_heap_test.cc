@@ -27,14 +27,21 @@ TEST(PageHeap, BlocksSharePagesWhichGoWhenTheyAreEmpty) {
   EXPECT_EQ(heap->gap_bytes(), 0);
 }
 
-TEST(PageHeap, OverlaysOfAnySizeLeaveNoGaps) {
+TEST(PageHeap, GapsAreRefilledOrGivenBack) {
   const auto heap = std::make_shared<PageHeap>(0);
-  for (const size_t size : {kHugePageBytes / 2, kHugePageBytes * 3 / 2}) {
-    const PageHeap::Block block = *heap->Allocate(size, PageHeap::Use::kOverlay);
-    std::fill_n(block.data(), size, std::byte{1});
-    EXPECT_EQ(heap->used_bytes(), size);
-    EXPECT_EQ(heap->gap_bytes(), 0);
+  std::vector<PageHeap::Block> large(20);
+  std::vector<PageHeap::Block> small;
+  for (PageHeap::Block& block : large) {
+    block = *heap->Allocate(kHugePageBytes);
+    small.push_back(*heap->Allocate(100));
   }
+  const std::byte* place = large[3].data();
+  large[3] = {};
+  EXPECT_EQ(heap->Allocate(kHugePageBytes)->data(), place);
+  large.clear();
+  EXPECT_GT(heap->gap_bytes(), 19 * kHugePageBytes);
+  heap->Trim();
+  EXPECT_LT(heap->gap_bytes(), 3 * kHugePageBytes);
 }
 
 TEST(PageHeap, BlocksKeepTheirBytesWhileOthersComeAndGo) {
@@ -53,7 +60,7 @@ TEST(PageHeap, BlocksKeepTheirBytesWhileOthersComeAndGo) {
     filled.block = *heap->Allocate(filled.size);
     filled.value = static_cast<std::byte>(step + 1);
     std::fill_n(filled.block.data(), filled.size, filled.value);
-    if (random.Below(4) == 0) heap->EndRun();
+    if (random.Below(4) == 0) heap->Trim();
   }
   blocks.clear();
   EXPECT_EQ(heap->gap_bytes(), 0);

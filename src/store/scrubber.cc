@@ -33,7 +33,7 @@ Scrubber::Findings Scrubber::Step(uint64_t max_bytes, const HeldCopies& copies) 
     position_ = 0;
   }
   while (segments_.empty() && !snapshots_.empty() && findings.checked_bytes < max_bytes) {
-    // A fold replaces a snapshot, and carries any damage over to the new one.
+    // Repacking replaces a snapshot, and carries any damage over to the new one.
     NamedSnapshot& next = snapshots_.back();
     if (position_ == 0 && next.snapshot.expired()) next.snapshot = NewestSnapshot(copies, next.table);
     if (!CheckSnapshot(max_bytes, findings)) break;
@@ -73,12 +73,18 @@ Result<bool> Scrubber::CheckSegment(uint64_t max_bytes, Findings& findings) {
 bool Scrubber::CheckSnapshot(uint64_t max_bytes, Findings& findings) {
   const Snapshot::Handle snapshot = snapshots_.back().snapshot.lock();
   if (snapshot == nullptr) return true;
-  // Rows are found as a lookup finds them, so this tests the pilots and the filter too.
-  const Difference rows(*snapshot, nullptr);
-  for (; position_ < rows.size(); ++position_) {
+  std::vector<std::byte*> slots;
+  for (; position_ < snapshot->end(); slots.clear()) {
     if (findings.checked_bytes >= max_bytes) return false;
-    if (const auto found = rows.At(position_)) digest_.Add(found->id, found->row, snapshot->row_bytes());
-    findings.checked_bytes += sizeof(uint64_t) + snapshot->row_bytes();
+    position_ = snapshot->ListSlots(position_, {}, slots);
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (i + TableView::kLookAhead < slots.size())
+        PrefetchSlot(slots[i + TableView::kLookAhead], snapshot->row_bytes());
+      // Rows are found as a lookup finds them, so this tests the directory and the tags too.
+      const uint64_t id = IdIn(slots[i]);
+      if (const std::byte* row = snapshot->Find(id)) digest_.Add(id, row, snapshot->row_bytes());
+    }
+    findings.checked_bytes += slots.size() * snapshot->arena().stride();
   }
   if (digest_ != snapshot->digest()) {
     findings.lines.push_back(Cat("table '", snapshots_.back().table, "' is damaged in memory"));

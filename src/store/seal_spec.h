@@ -15,12 +15,14 @@ namespace sheaf {
 // A draft's identity and the shard that it fills.
 using DraftKey = CopyKey;
 
-// A table that a draft replaces, and about how many rows will come for it. A wrong guess only costs time.
+// A table that a draft changes, and about how many rows will come for it. With a wrong guess, the seal takes
+// longer or finds no room.
 struct ExpectedTable {
   std::string name;
   uint32_t row_bytes = 0;
   uint64_t fewest_rows = 0;
   uint64_t most_rows = 0;
+  bool patched = false;  // Otherwise it is replaced.
 };
 
 enum class TableAction : uint8_t {
@@ -47,7 +49,7 @@ struct WriterTally {
 struct SealSpec {
   CopyKey key;
 
-  // The version's number. Of copies that share rows, the one with the highest gets the fastest layout.
+  // The version's number.
   uint64_t number = 0;
 
   // Needed if a table is carried or patched. It may be newer than the draft.

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/status.h"
 #include "store/copy_list.h"
+#include "store/difference.h"
 #include "store/memory_env.h"
 #include "store/store.h"
 #include "store/table_builder.h"
@@ -48,10 +49,7 @@ void BuildEveryPart(Env& env, const SegmentRef& ref) {
     if (!built.ok()) continue;
     last = *built;
     Digest digest;
-    const Difference rows(*last, nullptr);
-    for (uint64_t position = 0; position < rows.size(); ++position) {
-      if (const auto found = rows.At(position)) digest.Add(found->id, found->row, part.row_bytes);
-    }
+    for (const uint64_t id : DifferingIds(*last, nullptr)) digest.Add(id, last->Find(id), part.row_bytes);
     SHEAF_CHECK(digest == last->digest());
   }
 }

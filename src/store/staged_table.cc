@@ -3,11 +3,12 @@
 #include <cstring>
 
 #include "base/status.h"
+#include "store/snapshot_editor.h"
 
 namespace sheaf {
 
 uint64_t StagedTable::MemoryFor(const ExpectedTable& expected) {
-  return RoundUp(FlatTable::BytesFor(expected.most_rows, expected.row_bytes), kCacheLineBytes);
+  return RoundUp(expected.most_rows * (sizeof(uint64_t) + expected.row_bytes), kCacheLineBytes);
 }
 
 Result<StagedTable> StagedTable::Create(PageHeap& heap, const ExpectedTable& expected) {
@@ -31,9 +32,12 @@ bool StagedTable::Add(const RecordBatch& batch) {
   return true;
 }
 
-std::optional<FlatTable> StagedTable::Finish(const FlatTable* like) && {
-  if (rows_ == 0 || rows_ < expected_.fewest_rows) return std::nullopt;
-  return FlatTable::Arrange(std::move(block_), rows_, expected_.row_bytes, like);
+Snapshot::Handle StagedTable::Finish(PageHeap& heap, const Digest& digest) && {
+  if (rows_ == 0 || rows_ < expected_.fewest_rows) return nullptr;
+  Result<SnapshotEditor> editor = SnapshotEditor::Adopt(heap, expected_.row_bytes, std::move(block_), rows_);
+  if (!editor.ok()) return nullptr;
+  editor->digest() = digest;
+  return std::move(*editor).Finish();
 }
 
 }  // namespace sheaf

@@ -3,11 +3,10 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 
 #include "model/records.h"
-#include "store/flat_table.h"
 #include "store/seal_spec.h"
+#include "store/snapshot.h"
 
 namespace sheaf {
 
@@ -24,9 +23,9 @@ class StagedTable {
   // Takes a valid batch. Refuses deletes, rows of another size, and more rows than expected.
   bool Add(const RecordBatch& batch);
 
-  // The table of the rows that were added. Refuses a repeated ID, and fewer rows than expected, which would
-  // waste the rest of the memory. `like` is as in FlatTable::Create.
-  std::optional<FlatTable> Finish(const FlatTable* like) &&;
+  // The table of the rows that were added, whose sum is `digest`, or null. Refuses a repeated ID, and fewer
+  // rows than expected, which would waste the rest of the memory.
+  Snapshot::Handle Finish(PageHeap& heap, const Digest& digest) &&;
 
   size_t rows() const { return rows_; }
   uint64_t memory_bytes() const { return block_.size(); }
@@ -36,7 +35,7 @@ class StagedTable {
       : expected_(std::move(expected)), block_(std::move(block)) {}
 
   ExpectedTable expected_;
-  PageHeap::Block block_;  // Slots as in a FlatTable, in the order of their arrival.
+  PageHeap::Block block_;  // Slots, in the order of their arrival.
   size_t rows_ = 0;
 };
 

@@ -17,8 +17,8 @@
 #include "store/copy_directory.h"
 #include "store/copy_list.h"
 #include "store/draft.h"
-#include "store/fold.h"
 #include "store/loader.h"
+#include "store/repack.h"
 #include "store/scrubber.h"
 #include "store/set_aside.h"
 #include "store/table_builder.h"
@@ -58,6 +58,17 @@ Status CheckOutcome(const SealSpec& spec, const std::vector<CopyTable>& tables) 
   return {};
 }
 
+// A patch of unknown size may touch every page.
+uint64_t IndexBytesToCopy(const HeldCopies& copies, std::span<const ExpectedTable> expected) {
+  uint64_t bytes = 0;
+  for (const ExpectedTable& table : expected) {
+    const Snapshot::Handle base = table.patched ? NewestSnapshot(copies, table.name) : nullptr;
+    if (base != nullptr)
+      bytes += base->IndexBytesToCopy(table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable);
+  }
+  return bytes;
+}
+
 // One table of a copy that is being sealed.
 struct SealedTable {
   Chain chain;
@@ -66,8 +77,8 @@ struct SealedTable {
 
 struct OpenDraft {
   Draft records;
-  uint64_t reserved_bytes = 0;  // Its staged tables have taken their part of this from the heap.
-  std::set<CopyKey> copies{};   // Those that it was sealed as.
+  uint64_t reserved_bytes = 0;    // Its staged tables have taken their part of this from the heap.
+  uint64_t index_copy_bytes = 0;  // The part that is for pages which a delta copies.
 };
 
 class LocalStore final : public ShardStore {
@@ -138,7 +149,6 @@ class LocalStore final : public ShardStore {
   CopyDirectory directory_;  // The handles of `copies_`, for other threads.
   SetAside aside_{env_};     // No key is both here and in `copies_`.
   std::map<DraftKey, OpenDraft> drafts_;
-  FoldScheduler folds_{*heap_};
   std::optional<Compaction> compaction_;
   std::optional<Scrubber> scrubber_;
 
@@ -200,7 +210,6 @@ void LocalStore::Load(const CopyList& list, Damage& damage) {
   if (drafts_.empty()) heap_->set_limit_bytes(0);
   LoadCopies(env_, *heap_, list, copies_, damage);
   heap_->set_limit_bytes(options_.memory_limit_bytes);
-  heap_->EndRun();
   for (const CopyRecord& record : list.copies) {
     if (copies_.contains(record.key)) {
       aside_.Remove(record.key);
@@ -268,6 +277,7 @@ Result<OpenDraft*> LocalStore::FindDraft(const DraftKey& key) {
 Status LocalStore::Reserve(OpenDraft& draft, uint64_t bytes) {
   if (bytes <= draft.reserved_bytes) return {};
   directory_.Reclaim();
+  if (!heap_->Admit(bytes - draft.reserved_bytes).ok()) ReleaseSparePages(copies_);
   SHEAF_TRY(heap_->Admit(bytes - draft.reserved_bytes));
   draft.reserved_bytes = bytes;
   return {};
@@ -279,10 +289,10 @@ void LocalStore::Stage(OpenDraft& draft, std::span<const ExpectedTable> expected
   uint64_t bytes = 0;
   for (const ExpectedTable& table : expected) {
     if (table.most_rows > kMaxRowsPerTable) return;
-    bytes += StagedTable::MemoryFor(table);
+    if (!table.patched) bytes += MemoryForRows(table.most_rows, table.row_bytes);
   }
-  if (bytes == 0 || !heap_->Admit(bytes).ok()) return;
-  draft.reserved_bytes = std::max(draft.reserved_bytes, bytes);
+  if (bytes == 0 || !heap_->Admit(bytes + draft.index_copy_bytes).ok()) return;
+  draft.reserved_bytes = std::max(draft.reserved_bytes, bytes + draft.index_copy_bytes);
   draft.records.Stage(*heap_, expected, draft.reserved_bytes);
 }
 
@@ -292,7 +302,8 @@ Status LocalStore::BeginDraft(const DraftKey& key, uint64_t memory_bytes,
   const bool is_new = draft == drafts_.end();
   if (is_new) draft = drafts_.emplace(key, OpenDraft{Draft(env_, NewSegmentNumber())}).first;
   SHEAF_TRY(draft->second.records.failure());
-  Status reserved = Reserve(draft->second, memory_bytes);
+  if (is_new) draft->second.index_copy_bytes = IndexBytesToCopy(copies_, expected);
+  Status reserved = Reserve(draft->second, memory_bytes + draft->second.index_copy_bytes);
   if (reserved.ok() && is_new) Stage(draft->second, expected);
   if (!reserved.ok() && is_new) drafts_.erase(draft);
   UpdateUsage();
@@ -308,7 +319,7 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
   if (records.finished()) return Error(Code::kConflict, "the draft is sealed and takes no more records");
 
   const uint64_t disk_before = records.disk_bytes();
-  Status status = Reserve(*draft, records.MemoryWith(batches));
+  Status status = Reserve(*draft, records.MemoryWith(batches) + draft->index_copy_bytes);
   status = status.ok() ? records.Append(writer, sequence, batches) : records.Fail(status);
   if (!status.ok()) {
     Tidy();
@@ -339,9 +350,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
   Tidy();
   Result<CopyHandle> copy = SealNew(spec, draft != nullptr ? &draft->records : nullptr, conflict);
   if (draft != nullptr) draft->records.Unstage();
-  heap_->EndRun();
   if (!copy.ok() && draft != nullptr) draft->reserved_bytes = reserved_bytes;
-  if (copy.ok() && draft != nullptr) draft->copies.insert(spec.key);
   Tidy();
   return copy;
 }
@@ -419,14 +428,12 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
       if (snapshot->row_bytes() == table.row_bytes) return SealedTable{std::move(sealed.chain), snapshot};
     }
   }
-  const Snapshot::Handle last = NewestSnapshot(copies_, table.name);
-  const BuildHints hints{draft->UpsertsFor(table.name), last != nullptr ? last->flat().get() : nullptr};
+  const Digest tally = draft->UpsertsFor(table.name);
   if (std::optional<StagedTable> staged = draft->TakeStaged(table.name); staged && patched == nullptr) {
-    if (std::optional<FlatTable> flat = std::move(*staged).Finish(hints.like)) {
-      return SealedTable{std::move(sealed.chain), Snapshot::Flat(*std::move(flat), *hints.tally)};
-    }
+    sealed.snapshot = std::move(*staged).Finish(*heap_, tally);
+    if (sealed.snapshot != nullptr) return sealed;
   }
-  SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, patched, std::span(&*layer, 1), hints));
+  SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, patched, std::span(&*layer, 1), tally));
   return sealed;
 }
 
@@ -470,7 +477,7 @@ void LocalStore::Drop(const CopyKey& key) {
 
 Result<bool> LocalStore::Maintain() {
   directory_.Reclaim();
-  if (heap_->used_bytes() < heap_bytes_) upkeep_due_ = true;  // A fold may fit now.
+  if (heap_->used_bytes() < heap_bytes_) upkeep_due_ = true;  // A reader has let go of a version.
   if (!upkeep_due_ && !list_stale_) return false;
   Result<bool> worked = MaintainStep();
   Tidy();
@@ -479,13 +486,11 @@ Result<bool> LocalStore::Maintain() {
 }
 
 Result<bool> LocalStore::MaintainStep() {
-  std::set<CopyKey> undecided;
-  for (const auto& [key, draft] : drafts_) undecided.insert(draft.copies.begin(), draft.copies.end());
-  SHEAF_ASSIGN(const bool folded, folds_.Step(copies_, undecided));
-  if (folded) {
+  if (RepackOneTable(*heap_, copies_)) {
     Publish();
     return true;
   }
+  heap_->Trim();
   if (list_stale_) {
     SHEAF_TRY(WriteList(CurrentList()));
     return true;

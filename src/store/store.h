@@ -77,8 +77,9 @@ class ShardStore {
 
   // Starts a draft and reserves `memory_bytes` for it (a sum of MemoryForRows, or 0 if unknown), or fails
   // with the shortfall. For a draft that is already open it can only raise the reservation. A draft does not
-  // survive a restart. The rows of `expected` tables, which `memory_bytes` includes, take their memory as
-  // they arrive, which makes the seal much cheaper.
+  // survive a restart. The rows of `expected` tables that are replaced take their memory as they arrive,
+  // which makes the seal much cheaper. For those that are patched, the store also reserves copies of index
+  // pages.
   virtual Status BeginDraft(const DraftKey& draft, uint64_t memory_bytes,
                             std::span<const ExpectedTable> expected) = 0;
   Status BeginDraft(const DraftKey& draft, uint64_t memory_bytes) {
@@ -132,11 +133,11 @@ class ShardStore {
   // Deletes lost lists and their segments. For when the node has every copy that it should.
   virtual void DropUnlisted() = 0;
 
-  // Does one bounded step of upkeep: frees memory that readers have released, folds deltas into one large
-  // table or a few small ones, or writes a few megabytes of a compaction. Never changes a copy's content. A
-  // delta is not folded while its draft is open. Returns whether there is more to do at once: if so, call
-  // again after a pause. Otherwise call it after each Seal, CloseDraft, Drop and Scrub, and every second or
-  // so: it is cheap when idle. After an error, wait some seconds.
+  // Does one bounded step of upkeep: frees memory that readers have released, moves a table that has lost
+  // most of its rows, or writes a few megabytes of a compaction. Never changes a copy's content. Returns
+  // whether there is more to do at once: if so, call again after a pause. Otherwise call it after each Seal,
+  // CloseDraft, Drop and Scrub, and every second or so: it is cheap when idle. After an error, wait some
+  // seconds.
   virtual Result<bool> Maintain() = 0;
 
   // Verifies the next `max_bytes` or so of the disk and of memory. A damaged file is rewritten from memory by

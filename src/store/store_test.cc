@@ -164,7 +164,6 @@ TEST(Store, AnEmptyTableHasNoId) {
   EXPECT_TRUE(Matches(node.store->Find(Key(1)), node.models[1], probes));
 }
 
-// The second version has the IDs of the first, whose perfect hash it can use. The others have only as many.
 TEST(Store, ATableIsReplacedByOneOfTheSameSize) {
   for (const size_t rows : {0, 1, 2, 3, 500}) {
     Node node;
@@ -224,51 +223,54 @@ TEST(Store, AReaderKeepsADroppedCopyAndNeverFreesIt) {
   EXPECT_EQ(node.store->usage().memory_bytes, 0);
 }
 
-// Version 2 changes a tenth of the rows of version 1, and no ID.
-class FoldTest : public testing::Test {
- protected:
-  static constexpr size_t kRows = 4000;
+TEST(Store, ADeltaWithANewIdMovesNoRowAndCopiesOnePage) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 20'000, 64)}}));
+  const std::byte* place = node.store->Find(Key(1))->Find(0, 7);
+  const uint64_t before = node.store->usage().memory_bytes;
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 1, 64, 1'000'000)}}));
+  ASSERT_OK(node.Settle());
+  EXPECT_EQ(node.store->Find(Key(1))->Find(0, 7), place);
+  EXPECT_EQ(node.store->Find(Key(2))->Find(0, 7), place);
+  EXPECT_LT(node.store->usage().memory_bytes - before, 50'000);  // At worst the page splits too.
+  EXPECT_TRUE(node.ServesAll());
+}
 
-  FoldTest() { SHEAF_CHECK(node_.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, 64)}}).ok()); }
-
-  const std::byte* RowOf(uint64_t number, uint64_t id) const {
-    return node_.store->Find(Key(number))->Find(0, id);
+TEST(Store, RowsThatAReaderStillHoldsAreNotReused) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 4000, 64)}}));
+  const CopyHandle held = node.store->Find(Key(1));
+  const Model first = node.models[1];
+  for (uint64_t number = 2; number < 6; ++number) {
+    ASSERT_OK(node.Publish(number, number - 1, {{"t", Fill(kPatch, number, 400, 64)}}));
+    node.Drop(number - 1);
+    ASSERT_OK(node.Settle());
   }
-
-  Node node_;
-  const Changes delta_ = {{"t", Fill(kPatch, 2, kRows / 10, 64)}};
-};
-
-TEST_F(FoldTest, NewRowsTakeTheOldOnesPlacesWithNoRoomForASecondTable) {
-  node_.options.memory_limit_bytes = MemoryForRows(kRows, 64) * 3 / 2;
-  node_.Restart();
-  const std::byte* place = RowOf(1, 7);
-  ASSERT_OK(node_.Publish(2, 1, delta_));
-  ASSERT_OK(node_.Settle());
-  EXPECT_EQ(RowOf(2, 7), place);
-  EXPECT_TRUE(node_.ServesAll());
+  EXPECT_TRUE(Matches(held, first));
+  EXPECT_TRUE(node.ServesAll());
 }
 
-TEST_F(FoldTest, RowsThatAReaderStillHoldsAreLeftAlone) {
-  const CopyHandle held = node_.store->Find(Key(1));
-  ASSERT_OK(node_.Publish(2, 1, delta_));
-  ASSERT_OK(node_.Settle());
-  EXPECT_TRUE(Matches(held, node_.models[1]));
-  EXPECT_NE(RowOf(2, kRows - 1), held->Find(0, kRows - 1));
-  EXPECT_TRUE(node_.ServesAll());
+TEST(Store, ADeltasReservationCoversItsCopiesOfPages) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 20'000, 8)}}));
+  const Changes delta = {{"t", Fill(kPatch, 2, 200, 8)}};
+  ASSERT_OK(node.store->BeginDraft(Key(2), MemoryForRows(200, 8), Announce(delta)));
+  const StoreUsage before = node.store->usage();
+  ASSERT_OK(node.Publish(2, 1, delta));
+  EXPECT_LE(node.store->usage().memory_bytes, before.memory_bytes + before.reserved_bytes);
 }
 
-TEST_F(FoldTest, TheServedVersionStaysPlainUntilTheDraftIsClosed) {
-  const std::byte* place = RowOf(1, 7);
-  const std::vector<RecordBatch> batches = {Batch("t", delta_.at("t"))};
-  ASSERT_OK(node_.store->BeginDraft(Key(2), 0));
-  ASSERT_OK(node_.store->Append(Key(2), "writer", 0, batches));
-  ASSERT_OK(node_.store->Seal({Key(2), 2, Key(1), Key(2), {{"t", 64, kPatch}}, {Tally("writer", batches)}}));
-  ASSERT_OK(node_.Settle());
-  EXPECT_EQ(RowOf(1, 7), place);
-  node_.store->CloseDraft(Key(2));
-  ASSERT_OK(node_.Settle());
-  EXPECT_EQ(RowOf(2, 7), place);
+TEST(Store, ATableThatLosesMostOfItsRowsGivesTheirMemoryBack) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 10'000, 64)}}));
+  Change purge{kPatch, 64};
+  for (uint64_t id = 1000; id < 10'000; ++id) purge.deletes.push_back(id);
+  ASSERT_OK(node.Publish(2, 1, {{"t", purge}}));
+  ASSERT_OK(node.Publish(3, 2, {{"t", Fill(kPatch, 3, 10, 64)}}));
+  node.Drop(1);
+  ASSERT_OK(node.Settle());
+  EXPECT_LT(node.store->usage().memory_bytes, MemoryForRows(1300, 64));
+  EXPECT_TRUE(node.ServesAll());
 }
 
 TEST(Store, WithRoomForOneAndAHalfCopiesTakesADeltaAndRefusesARebuild) {
@@ -321,17 +323,21 @@ TEST(Store, MemoryAndDiskStayLevelOverManyDeltas) {
   Node node;
   ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, 64)}}));
   const StoreUsage fresh = node.store->usage();
-  EXPECT_LT(fresh.memory_bytes, 1.2 * kRowBytes);
+  EXPECT_LT(fresh.memory_bytes, 1.55 * kRowBytes);
+  // Two versions are retained while a third is made. Each has an index, and a twentieth of the rows to
+  // itself.
+  const double slot_bytes = kRows * (8 + 64);
+  const double level_bytes = 1.11 * slot_bytes + 3 * (static_cast<double>(fresh.memory_bytes) - slot_bytes);
   for (uint64_t number = 2; number <= 25; ++number) {
     ASSERT_OK(
         node.Publish(number, number - 1, {{"t", Fill(kPatch, number, kRows / 20, 64, number % 20, 20)}}));
     node.Drop(number - 2);
     ASSERT_OK(node.Settle());
-    EXPECT_LT(node.store->usage().memory_bytes, 1.07 * fresh.memory_bytes);
+    EXPECT_LT(node.store->usage().memory_bytes, level_bytes);
     EXPECT_LT(node.env.TotalBytes(), 1.4 * fresh.disk_bytes);
   }
   node.Restart();
-  EXPECT_LT(node.store->usage().memory_bytes, 1.07 * fresh.memory_bytes);
+  EXPECT_LT(node.store->usage().memory_bytes, level_bytes);
   EXPECT_TRUE(node.ServesAll());
 }
 
@@ -371,25 +377,6 @@ TEST(Store, VersionsComeAndGoDuringACompaction) {
   ASSERT_OK(node.Settle());
   EXPECT_THAT(node.Segments(), ElementsAre("segment-3", "segment-4"));
   node.Crash(0);
-  EXPECT_TRUE(node.ServesAll());
-}
-
-// Replacing every other table leaves the rest among gaps.
-TEST(Store, TablesThatOutliveTheirNeighboursAreMovedTogether) {
-  constexpr size_t kRows = 70;
-  constexpr uint32_t kRowBytes = 8000;
-  Node node;
-  Changes all;
-  Changes half;
-  for (int i = 10; i < 26; ++i) (i % 2 == 0 ? all : half)[Cat("t", i)] = Fill(kReplace, i, kRows, kRowBytes);
-  all.insert(half.begin(), half.end());
-  ASSERT_OK(node.Publish(1, 0, all));
-  ASSERT_OK(node.Publish(2, 1, half));
-  node.Drop(1);
-  ASSERT_OK(node.Settle());
-  std::set<const std::byte*> rows;
-  for (uint32_t table = 0; table < all.size(); ++table) rows.insert(node.store->Find(Key(2))->Find(table, 0));
-  EXPECT_LT(*rows.rbegin() - *rows.begin(), node.store->usage().memory_bytes);
   EXPECT_TRUE(node.ServesAll());
 }
 

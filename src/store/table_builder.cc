@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/status.h"
+#include "store/snapshot_editor.h"
 
 namespace sheaf {
 namespace {
@@ -46,7 +47,6 @@ class Records {
     return {};
   }
 
-  // Until Decide, every record counts as a kUpsert.
   Status ReadIds() {
     if (count_ > 2 * kMaxRowsPerTable) {
       return Error(Code::kTooLarge, "a node takes at most ", 2 * kMaxRowsPerTable, " records of one table");
@@ -56,15 +56,6 @@ class Records {
     for (const Run& run : runs_) SHEAF_TRY(run.reader->ReadIds(*run.chunk, ids_.data() + run.first));
     return {};
   }
-
-  // Whether it is likely that Decide would change nothing, as it is for most full tables.
-  bool LookPlain() const {
-    return count_ <= kMaxRowsPerTable && std::ranges::all_of(runs_, [&](const Run& run) {
-             return run.chunk->deletes == 0 && run.layer == runs_.front().layer;
-           });
-  }
-
-  std::span<const uint64_t> ids() const { return ids_; }
 
   Status Decide() {
     firsts_.assign(count_ + count_ / 2 + 1, kNone);
@@ -77,36 +68,17 @@ class Records {
     return {};
   }
 
-  // After Decide.
-  bool Mentions(uint64_t id) const { return firsts_[PlaceOf(id)] != kNone; }
+  // These two are for after Decide.
+  size_t upserts() const { return std::ranges::count(fates_, Fate::kUpsert); }
 
-  std::vector<uint64_t> IdsWith(Fate fate) const {
-    std::vector<uint64_t> ids;
-    ids.reserve(std::ranges::count(fates_, fate));
-    for (size_t i = 0; i < count_; ++i) {
-      if (fates_[i] == fate) ids.push_back(ids_[i]);
-    }
-    return ids;
-  }
-
-  // Puts the row of every kUpsert in `table`, and adds it to `digest`.
-  Status PutRows(FlatTable& table, Digest& digest) {
-    const uint32_t row_bytes = table.row_bytes();
-    if (tally_) digest += *tally_;
+  Status ApplyTo(SnapshotEditor& editor) {
+    if (tally_) editor.digest() += *tally_;
     for (const Run& run : runs_) {
-      SHEAF_ASSIGN(const std::byte* row, run.reader->ReadRows(*run.chunk, row_bytes));
-      for (size_t i = run.first; i < run.first + run.chunk->upserts; ++i, row += row_bytes) {
-        table.LookAhead(ids_, i);
-        if (fates_[i] == Fate::kUpsert) {
-          table.Put(ids_[i], row);
-          if (!tally_) digest.Add(ids_[i], row, row_bytes);
-          continue;
-        }
-        if (tally_) digest.Remove(ids_[i], row, row_bytes);
-        if (fates_[i] == Fate::kRepeat && table.Differs(ids_[i], row)) {
-          return Refuse(i, "has two different rows");
-        }
+      for (size_t i = run.first + run.chunk->upserts; i < run.first + run.chunk->ids(); ++i) {
+        editor.view().LookAhead(ids_, i);
+        if (fates_[i] == Fate::kDelete) SHEAF_TRY(editor.Erase(ids_[i]));
       }
+      SHEAF_TRY(PutRows(run, editor));
     }
     return {};
   }
@@ -114,9 +86,31 @@ class Records {
  private:
   static constexpr uint32_t kNone = std::numeric_limits<uint32_t>::max();
 
+  Status PutRows(const Run& run, SnapshotEditor& editor) {
+    const uint32_t row_bytes = editor.view().row_bytes;
+    SHEAF_ASSIGN(const std::byte* row, run.reader->ReadRows(*run.chunk, row_bytes));
+    for (size_t i = run.first; i < run.first + run.chunk->upserts; ++i, row += row_bytes) {
+      editor.view().LookAhead(ids_, i);
+      if (fates_[i] == Fate::kUpsert) {
+        SHEAF_TRY(editor.Put(ids_[i], row));
+        if (!tally_) editor.digest().Add(ids_[i], row, row_bytes);
+        continue;
+      }
+      if (tally_) editor.digest().Remove(ids_[i], row, row_bytes);
+      if (fates_[i] == Fate::kRepeat && !std::equal(row, row + row_bytes, editor.view().Find(ids_[i]))) {
+        return Refuse(i, "has two different rows");
+      }
+    }
+    return {};
+  }
+
+  size_t HomeOf(uint64_t id) const {
+    return Reduce(static_cast<uint32_t>(Mix(id ^ seed_)), static_cast<uint32_t>(firsts_.size()));
+  }
+
   // The place in `firsts_` that has, or would have, this ID.
   size_t PlaceOf(uint64_t id) const {
-    size_t place = Reduce(static_cast<uint32_t>(Mix(id ^ seed_)), static_cast<uint32_t>(firsts_.size()));
+    size_t place = HomeOf(id);
     while (firsts_[place] != kNone && ids_[firsts_[place]] != id) {
       if (++place == firsts_.size()) place = 0;
     }
@@ -125,6 +119,7 @@ class Records {
 
   Status DecideRun(const Run& run, size_t layer_start) {
     for (size_t i = run.first; i < run.first + run.chunk->ids(); ++i) {
+      if (i + TableView::kLookAhead < count_) Prefetch(&firsts_[HomeOf(ids_[i + TableView::kLookAhead])]);
       const Fate kind = i - run.first < run.chunk->upserts ? Fate::kUpsert : Fate::kDelete;
       uint32_t& first = firsts_[PlaceOf(ids_[i])];
       if (first == kNone) {
@@ -168,55 +163,6 @@ class Records {
   std::vector<uint32_t> firsts_;  // An open-addressed set of the first record with each ID.
 };
 
-Result<FlatTable> LayOut(PageHeap& heap, Records& records, uint32_t row_bytes, const FlatTable* like) {
-  // Building the perfect hash reveals a repeated ID at no extra cost.
-  if (records.LookPlain()) {
-    Result<FlatTable> flat = FlatTable::Create(heap, PageHeap::Use::kTable, records.ids(), row_bytes, like);
-    if (flat.status().code() != Code::kConflict) return flat;
-  }
-  SHEAF_TRY(records.Decide());
-  return FlatTable::Create(heap, PageHeap::Use::kTable, records.IdsWith(Fate::kUpsert), row_bytes, like);
-}
-
-Result<Snapshot::Handle> BuildFlat(PageHeap& heap, Records& records, uint32_t row_bytes,
-                                   const FlatTable* like) {
-  SHEAF_ASSIGN(FlatTable flat, LayOut(heap, records, row_bytes, like));
-  Digest digest;
-  SHEAF_TRY(records.PutRows(flat, digest));
-  SHEAF_CHECK(digest.rows == flat.rows());
-  return Snapshot::Flat(std::move(flat), digest);
-}
-
-Result<Snapshot::Handle> BuildOverlay(PageHeap& heap, Records& records, const Snapshot& base) {
-  SHEAF_TRY(records.Decide());
-  std::vector<uint64_t> upserts = records.IdsWith(Fate::kUpsert);
-  std::vector<uint64_t> deletes = records.IdsWith(Fate::kDelete);
-  Digest digest = base.digest();
-  for (const auto* ids : {&upserts, &deletes}) {
-    for (size_t i = 0; i < ids->size(); ++i) {
-      base.flat()->LookAhead(*ids, i);
-      const uint64_t id = (*ids)[i];
-      if (const std::byte* row = base.Find(id)) digest.Remove(id, row, base.row_bytes());
-    }
-  }
-  std::erase_if(deletes, [&](uint64_t id) { return base.flat()->Find(id) == nullptr; });
-
-  const size_t new_upserts = upserts.size();
-  if (base.overlay_ids() > 0) {
-    const auto is_kept = [&](uint64_t id) { return !records.Mentions(id); };
-    std::ranges::copy_if(base.upserts()->Ids(), std::back_inserter(upserts), is_kept);
-    std::ranges::copy_if(base.deletes()->Ids(), std::back_inserter(deletes), is_kept);
-  }
-  SHEAF_ASSIGN(FlatTable table, FlatTable::Create(heap, PageHeap::Use::kOverlay, upserts, base.row_bytes()));
-  for (const uint64_t id : std::span(upserts).subspan(new_upserts)) {
-    const std::byte* row = base.upserts()->Find(id);
-    SHEAF_CHECK(row != nullptr);
-    table.Put(id, row);
-  }
-  SHEAF_TRY(records.PutRows(table, digest));
-  return Snapshot::Overlaid(heap, base.flat(), std::move(table), deletes, digest);
-}
-
 }  // namespace
 
 TableBuilder::~TableBuilder() {
@@ -234,15 +180,18 @@ Result<SegmentReader*> TableBuilder::Reader(const SegmentRef& ref) {
 }
 
 Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot* base,
-                                             std::span<const Layer> layers, const BuildHints& hints) {
-  Records records(hints.tally, conflict_, heap_.index_seed());
+                                             std::span<const Layer> layers,
+                                             const std::optional<Digest>& tally) {
+  Records records(tally, conflict_, heap_.index_seed());
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
     SHEAF_ASSIGN(SegmentReader * reader, Reader(layer->segment));
     SHEAF_TRY(records.AddLayer(*layer, *reader, row_bytes));
   }
   SHEAF_TRY(records.ReadIds());
-  return base == nullptr ? BuildFlat(heap_, records, row_bytes, hints.like)
-                         : BuildOverlay(heap_, records, *base);
+  SHEAF_TRY(records.Decide());
+  SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, base, records.upserts()));
+  SHEAF_TRY(records.ApplyTo(editor));
+  return std::move(editor).Finish();
 }
 
 }  // namespace sheaf

@@ -12,12 +12,6 @@
 
 namespace sheaf {
 
-// What a seal knows beforehand. It saves work and changes no content.
-struct BuildHints {
-  std::optional<Digest> tally;      // The sum over every upsert in the layers, repeats included.
-  const FlatTable* like = nullptr;  // A table that may well have the same IDs.
-};
-
 // Keeps the segments that it reads open, and drops them from the page cache when it is destroyed.
 class TableBuilder {
  public:
@@ -27,10 +21,11 @@ class TableBuilder {
   TableBuilder& operator=(const TableBuilder&) = delete;
   ~TableBuilder();
 
-  // Applies `layers`, oldest first, to `base` or to an empty table. The result shares the flat table of
-  // `base`. Fails with kInvalidArgument, and sets conflict(), if one layer disagrees with itself about an ID.
+  // Applies `layers`, oldest first, to `base` or to an empty table. The result shares the arena of `base`.
+  // Fails with kInvalidArgument, and sets conflict(), if one layer disagrees with itself about an ID. It
+  // saves work to pass `tally`, the sum over every upsert in the layers, repeats included.
   Result<Snapshot::Handle> Build(uint32_t row_bytes, const Snapshot* base, std::span<const Layer> layers,
-                                 const BuildHints& hints = {});
+                                 const std::optional<Digest>& tally = {});
 
   const std::optional<Conflict>& conflict() const { return conflict_; }
 

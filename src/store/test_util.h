@@ -91,12 +91,12 @@ inline std::vector<SealTable> SealTables(const Model& outcome, const Changes& ch
   return tables;
 }
 
-// The replaced tables, with their exact sizes.
+// The tables, with their exact sizes.
 inline std::vector<ExpectedTable> Announce(const Changes& changes) {
   std::vector<ExpectedTable> expected;
   for (const auto& [name, change] : changes) {
     const size_t rows = change.upserts.size();
-    if (change.action == TableAction::kReplace) expected.push_back({name, change.row_bytes, rows, rows});
+    expected.push_back({name, change.row_bytes, rows, rows, change.action == TableAction::kPatch});
   }
   return expected;
 }

@@ -1,0 +1,61 @@
+// The memory of one table, from a rebuild through all the deltas that descend from it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "store/page_heap.h"
+#include "store/table_view.h"
+
+namespace sheaf {
+
+inline constexpr size_t kMaxRowsPerTable = size_t{1} << 30;  // On one node.
+inline constexpr uint32_t kPageBuckets = 256;                // Fewer in a table that has only one page.
+inline constexpr size_t kIndexPageBytes = kPageBuckets * sizeof(Bucket);
+
+// Slots and pages that no version needs any more wait here for the next delta, so a steady stream of deltas
+// asks the kernel for nothing. All of it goes back to the heap with the last version.
+//
+// Whoever makes or destroys a version holds mutex(), which guards everything here. Readers never take it.
+class Arena {
+ public:
+  Arena(PageHeap& heap, uint32_t row_bytes) : heap_(heap.shared_from_this()), row_bytes_(row_bytes) {}
+
+  // Makes sure that TakeSlot can be called this often.
+  Status ReserveSlots(size_t count);
+  std::byte* TakeSlot();
+  void GiveSlot(std::byte* slot) { free_slots_.push_back(slot); }
+
+  // Takes over a block of slots, of which the first `taken` are in use.
+  void AddSlots(PageHeap::Block block, size_t taken);
+
+  Result<PageHeap::Block> TakePage(uint32_t buckets);
+  void GivePage(PageHeap::Block block);
+  void ReleaseSparePages() { spare_pages_.clear(); }
+
+  // Whether a copy of the live rows would take less than half the memory, and the gain is worth having.
+  bool IsMostlyFree() const;
+
+  std::mutex& mutex() { return mutex_; }
+  std::vector<const TableView*>& versions() { return versions_; }
+  PageHeap& heap() const { return *heap_; }
+  size_t stride() const { return sizeof(uint64_t) + row_bytes_; }
+
+ private:
+  std::shared_ptr<PageHeap> heap_;
+  uint32_t row_bytes_;
+  std::mutex mutex_;
+  std::vector<const TableView*> versions_;
+
+  std::vector<PageHeap::Block> blocks_;
+  size_t slots_ = 0;
+  std::vector<std::byte*> free_slots_;
+  std::byte* next_fresh_ = nullptr;  // The last block ends with `fresh_slots_` that were never used.
+  size_t fresh_slots_ = 0;
+  std::vector<PageHeap::Block> spare_pages_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,52 @@
+// Makes a snapshot.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "store/snapshot.h"
+
+namespace sheaf {
+
+// Each ID may be put or erased once. Every failure is kNoSpace, or kTooLarge: destroy the editor, which gives
+// back what it took. It holds the arena's mutex, so its thread may not destroy another version of the table.
+class SnapshotEditor {
+ public:
+  // Starts from `base`, of which only the directory is copied, or else from an empty table in a new arena. There
+  // is room for `puts` calls of Put.
+  static Result<SnapshotEditor> Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base, size_t puts);
+
+  // Starts from the first `rows` slots of the block, where they stay. Fails with kConflict if an ID is repeated.
+  static Result<SnapshotEditor> Adopt(PageHeap& heap, uint32_t row_bytes, PageHeap::Block slots, size_t rows);
+
+  // Both take the row that they displace out of digest(). Adding the new row is left to the caller, who may know
+  // the sum already. An absent ID may be erased.
+  Status Put(uint64_t id, const std::byte* row);
+  Status Erase(uint64_t id);
+
+  Digest& digest() { return snapshot_->digest_; }
+  const TableView& view() const { return snapshot_->view_; }
+
+  Snapshot::Handle Finish() &&;
+
+ private:
+  explicit SnapshotEditor(std::shared_ptr<Arena> arena);
+
+  static Result<SnapshotEditor> Empty(PageHeap& heap, uint32_t row_bytes, size_t expected_rows);
+  static Result<SnapshotEditor> Fork(const Snapshot& base);
+
+  Status SetDirectory(std::vector<IndexPage::Handle> pages);
+  void Point(uint64_t key, const IndexPage::Handle& page);
+  Result<IndexPage*> OwnPage(uint64_t key);
+  Result<IndexPage*> PageWithRoom(uint64_t key);
+  Status Rebuild(uint64_t key);
+
+  Arena& arena() const { return snapshot_->arena(); }
+  const IndexPage::Handle& PageOf(uint64_t key) const { return snapshot_->pages_[view().PageNumber(key)]; }
+
+  std::unique_ptr<Snapshot> snapshot_;
+  std::unique_lock<std::mutex> lock_;  // Released before an unfinished snapshot is destroyed.
+};
+
+}  // namespace sheaf

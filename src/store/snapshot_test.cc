@@ -1,0 +1,141 @@
+// Holds snapshots against plain maps, at sizes where pages grow, split and fill with erased entries.
+#include "store/snapshot.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/random.h"
+#include "base/status.h"
+#include "store/difference.h"
+#include "store/gather.h"
+#include "store/snapshot_editor.h"
+
+namespace sheaf {
+namespace {
+
+// A row is its value's low byte, repeated.
+using Values = std::map<uint64_t, uint8_t>;
+
+struct Version {
+  Snapshot::Handle snapshot;
+  Values values;
+};
+
+// A value of 0 deletes. Without memory, the snapshot is null.
+Version Edit(PageHeap& heap, uint32_t row_bytes, const Version& base, const Values& changes) {
+  Version next{.values = base.values};
+  const size_t puts = std::ranges::count_if(changes, [](const auto& change) { return change.second != 0; });
+  Result<SnapshotEditor> editor = SnapshotEditor::Start(heap, row_bytes, base.snapshot.get(), puts);
+  if (!editor.ok()) return {};
+  for (const auto& [id, value] : changes) {
+    const std::vector row(row_bytes, std::byte{value});
+    if (!(value != 0 ? editor->Put(id, row.data()) : editor->Erase(id)).ok()) return {};
+    next.values.erase(id);
+    if (value != 0) next.values[id] = value;
+  }
+  next.snapshot = std::move(*editor).Finish();
+  return next;
+}
+
+Values RandomChanges(Random& random, size_t count, uint32_t id_range, uint32_t delete_percent) {
+  Values changes;
+  while (count-- > 0) changes[random.Below(id_range)] = random.Below(100) < delete_percent ? 0 : 1 + random.Below(255);
+  return changes;
+}
+
+// Gathers the IDs below `id_range` from each version, in one call of short sections.
+void ExpectGather(std::span<const Version> versions, uint32_t id_range, GatherLoop loop) {
+  constexpr uint32_t kSectionIds = 11;
+  std::vector<TableView> views;
+  for (const Version& version : versions) views.push_back(version.snapshot->view());
+  std::vector<CallSection> sections;
+  std::vector<uint64_t> ids;
+  std::vector<std::byte> expected_rows;
+  std::vector<RowStatus> expected_statuses;
+  for (uint64_t first = 0; first < id_range; first += kSectionIds) {
+    for (uint32_t table = 0; table < versions.size(); ++table) {
+      sections.push_back({table, kSectionIds});
+      for (uint64_t id = first; id < first + kSectionIds; ++id) {
+        const auto found = versions[table].values.find(id);
+        const uint8_t value = found != versions[table].values.end() ? found->second : 0;
+        ids.push_back(id);
+        expected_rows.insert(expected_rows.end(), views[table].row_bytes, std::byte{value});
+        expected_statuses.push_back(value != 0 ? RowStatus::kFound : RowStatus::kMissing);
+      }
+    }
+  }
+  std::vector rows(expected_rows.size(), std::byte{1});
+  std::vector statuses(ids.size(), RowStatus::kUnavailable);
+  ChooseGather(views, loop)(views.data(), sections, ids, rows.data(), statuses.data());
+  ASSERT_TRUE(statuses == expected_statuses);
+  ASSERT_TRUE(rows == expected_rows);
+}
+
+void ExpectDifference(const Version& target, const Version& base) {
+  Values differing;
+  std::ranges::set_symmetric_difference(target.values, base.values, std::inserter(differing, differing.end()));
+  std::vector<uint64_t> ids = DifferingIds(*target.snapshot, base.snapshot.get());
+  std::ranges::sort(ids);
+  ASSERT_TRUE(std::ranges::equal(ids, differing, {}, {}, &Values::value_type::first));
+}
+
+TEST(Snapshot, VersionsThatBranchGrowAndShrinkAgreeWithPlainMapsEvenWhenMemoryRunsOut) {
+  constexpr uint32_t kIdRange = 9000;
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    Random random(seed);
+    const auto heap = std::make_shared<PageHeap>(0, seed);
+    std::vector<Version> versions = {Edit(*heap, 4, {}, {})};
+    for (int step = 0; step < 80 && !HasFailure(); ++step) {
+      SCOPED_TRACE(Cat("seed ", seed, ", step ", step));
+      const Version& base = random.Below(4) == 0 ? versions[random.Below(versions.size())] : versions.back();
+      heap->set_limit_bytes(random.Below(4) == 0 ? heap->used_bytes() + random.Below(40'000) : 0);
+      Version next = Edit(*heap, 4, base, RandomChanges(random, random.Below(kIdRange >> random.Below(8)), kIdRange, step % 40 < 25 ? 20 : 80));
+      if (next.snapshot != nullptr) versions.push_back(std::move(next));
+      if (versions.size() > 3) versions.erase(versions.begin() + random.Below(3));
+      ExpectGather(versions, kIdRange, BestGatherLoop());
+      ExpectDifference(versions.back(), versions.front());
+    }
+    versions.clear();
+    EXPECT_EQ(heap->used_bytes(), 0);
+  }
+}
+
+TEST(Snapshot, IdsThatComeAndGoForEverTakeNoMoreMemory) {
+  constexpr uint64_t kRows = 1100;
+  constexpr uint64_t kTurnover = 100;
+  const auto heap = std::make_shared<PageHeap>(0);
+  Version version;
+  uint64_t settled_bytes = 0;
+  for (uint64_t first = 0; first < 300 * kTurnover; first += kTurnover) {
+    Values changes;
+    for (uint64_t id = first; id < first + kTurnover; ++id) {
+      changes[id] = 0;
+      changes[id + kRows] = 1;
+    }
+    version = Edit(*heap, 64, version, changes);
+    if (first == 20 * kTurnover) settled_bytes = heap->used_bytes();
+  }
+  EXPECT_LE(heap->used_bytes(), settled_bytes + kIndexPageBytes);
+  ExpectGather({&version, 1}, 320 * kTurnover, BestGatherLoop());
+}
+
+TEST(Snapshot, EveryLoopThatThisProcessorHasGathersEveryRowSize) {
+  constexpr uint32_t kIdRange = 2500;
+  Random random(1);
+  const auto heap = std::make_shared<PageHeap>(0);
+  std::vector<Version> tables;
+  for (const uint32_t row_bytes : {1, 16, 32, 64, 100, 128, 256, 1500}) {
+    tables.push_back(Edit(*heap, row_bytes, {}, RandomChanges(random, 1800, kIdRange, 0)));
+  }
+  for (const GatherLoop loop : {GatherLoop::kPortable, GatherLoop::kSse2, GatherLoop::kAvx2, GatherLoop::kAvx512}) {
+    if (loop > BestGatherLoop()) break;
+    ExpectGather(tables, kIdRange, loop);
+    for (const Version& table : tables) ExpectGather({&table, 1}, kIdRange, loop);
+  }
+}
+
+}  // namespace
+}  // namespace sheaf
