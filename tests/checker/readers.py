@@ -41,7 +41,7 @@ class Observer:
 
 
 class Readers:
-    """Of each six readers, two take each path, three take others' floors, and three keep making new clients."""
+    """Of six readers, two take each path, three take others' floors, and three keep making new clients."""
 
     def __init__(self, service: Service, folder: Path, name: str, log: EventLog) -> None:
         self._service = service
