@@ -1,8 +1,8 @@
 """A cluster that is erased and made again at the same addresses, while its routers and clients run on."""
 
 import numpy as np
-import sheaf
 
+import sheaf
 from tests.checker.service import eventually
 from tests.scenarios.support import DEADLINE, Cluster, Table, new_rows, rows_of
 
