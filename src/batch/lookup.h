@@ -33,6 +33,7 @@ struct PendingLookup {
   // If it has a number, this version and no other. Without an identity, whichever has that number.
   VersionId exact;
   bool if_current = false;    // it starts again if a server says that a newer version must be read
+  bool superseded = false;    // that has happened, so its min_version exists
   bool fills_cache = false;   // skips the queue, and is left out of samples and metrics
   uint64_t caller = 0;        // callers take turns
   Duration patience{};        // how long it may wait for company while the engine is idle

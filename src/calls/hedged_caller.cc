@@ -59,6 +59,11 @@ void HedgedCaller::End(Call& call, const Status& outcome) {
   call.OnEnd(outcome);
 }
 
+std::optional<PeerId> HedgedCaller::OnlyPeerOf(const Call& call) {
+  if (!std::has_single_bit(call.waiting_on_)) return std::nullopt;
+  return call.candidates[std::countr_zero(call.waiting_on_)];
+}
+
 // Peers
 
 HedgedCaller::Peer& HedgedCaller::PeerAt(PeerId peer) {

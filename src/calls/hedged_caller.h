@@ -98,6 +98,9 @@ class HedgedCaller {
   void Tick(Time now);
   Time next_tick() const { return active_.empty() ? kNever : next_tick_; }
 
+  // The peer that the call waits for, if there is exactly one.
+  static std::optional<PeerId> OnlyPeerOf(const Call& call);
+
   // Whether the peer is connected and not broken. If it is broken, this also keeps it under watch.
   bool IsUsable(PeerId peer, Time now);
 

@@ -44,6 +44,9 @@ class Links final : private HedgedCaller::Transport {
 
   HedgedCaller& caller() { return caller_; }
 
+  // The loop need not wake for the other peers until this one has replied.
+  void AwaitAlone(PeerId peer) const { links_[peer].connection->AwaitAlone(); }
+
   bool any_connected() const;
   // Whether every link has had its first try.
   bool settled() const;

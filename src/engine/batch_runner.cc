@@ -10,6 +10,12 @@ constexpr Duration kAskForViewInterval = 20ms;
 constexpr Duration kLongestWaitForVersion = 1s;
 constexpr size_t kMaxParkedIds = size_t{8} << 20;
 constexpr size_t kParkedOverheadIds = 100;
+// A thread offers a small share of the time between its batches, which slows no caller that waits for one
+// answer before asking for the next.
+constexpr int kGapPerPatience = 6;
+constexpr int kGapMemory = 32;
+constexpr Duration kLongestGap = 20ms;
+constexpr size_t kMostQuietBatches = 2;
 
 Time StopWaitingAt(const PendingLookup& lookup) {
   return std::min(lookup.deadline, lookup.arrived + kLongestWaitForVersion);
@@ -75,9 +81,11 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
 }
 
 void BatchRunner::Launch(PendingBatch& batch, Time now) {
+  const Duration gap = std::min<Duration>(now - std::exchange(last_launch_, now), kLongestGap);
+  mean_launch_gap_ += (gap - mean_launch_gap_) / kGapMemory;
   try {
-    batch.Plan(paths_, batches_made_++, now);
-    batch.StartCalls(now, 0ns);
+    batch.Plan(paths_, batches_made_++, mean_launch_gap_ / kGapPerPatience, now);
+    batch.StartCalls(now);
   } catch (const std::bad_alloc&) {
     for (PendingLookup& lookup : batch.TakeLookups())
       Answer(std::move(lookup), FailedAnswer({Code::kNoSpace, "out of memory"}));
@@ -112,12 +120,13 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   batch.Settle(now, answered_);
   if (batch.empty()) return;
   if (batch.awaits_a_router() && paths_.ShouldLeaveRouters(now)) return StartAgain(batch, 0);
-  batch.StartCalls(now, 0ns);
+  batch.StartCalls(now);
 }
 
 void BatchRunner::StartAgain(PendingBatch& batch, uint64_t min_version) {
   for (PendingLookup& lookup : batch.TakeLookups()) {
     lookup.request.min_version = std::max(lookup.request.min_version, min_version);
+    lookup.superseded |= min_version != 0;
     again_.push_back(std::move(lookup));
   }
 }
@@ -140,6 +149,11 @@ Time BatchRunner::next_tick() const {
   return next;
 }
 
+std::optional<PeerId> BatchRunner::LastAwaited() const {
+  if (batches_.empty() || batches_.size() > kMostQuietBatches) return std::nullopt;
+  return batches_.front().LastAwaited();
+}
+
 // Parking
 
 void BatchRunner::Park(PendingLookup lookup, Time now) {
@@ -157,7 +171,11 @@ void BatchRunner::Park(PendingLookup lookup, Time now) {
 }
 
 void BatchRunner::ReviewParked(Time now) {
-  host_.SeekVersion();
+  // Whoever superseded a lookup has been asked already.
+  const auto needs_search = [&](const PendingLookup& lookup) {
+    return !lookup.superseded || now - lookup.arrived >= kAskForViewInterval;
+  };
+  if (std::ranges::any_of(parked_, needs_search)) host_.SeekVersion();
   review_parked_at_ = now + kAskForViewInterval;
   for (PendingLookup& lookup : std::exchange(parked_, {})) {
     if (now < StopWaitingAt(lookup) && !lookup.cancelled()) {
@@ -176,6 +194,9 @@ Status BatchRunner::NoSuchVersion(const PendingLookup& lookup) const {
   const uint64_t newest = routes_->versions.back()->number();
   const uint64_t wanted =
       lookup.exact.number != 0 ? lookup.exact.number : std::max(lookup.request.min_version, newest);
+  if (lookup.superseded && wanted > newest)
+    return Error(Code::kDeadlineExceeded, "version ", wanted,
+                 " is new, and its tables were not learned in time");
   if (std::ranges::count(routes_->reused, wanted) > 0) {
     return Error(Code::kVersionUnavailable, "the number ", wanted,
                  " has been given to two different versions, as happens when a cluster is restored; see "

@@ -49,6 +49,8 @@ class BatchRunner {
   // next_tick().
   void Advance(Time now);
   Time next_tick() const;
+  // A quiet thread, with a lookup or two in flight, need not wake until this peer has replied.
+  std::optional<PeerId> LastAwaited() const;
 
  private:
   using Batches = std::list<PendingBatch>;
@@ -70,6 +72,8 @@ class BatchRunner {
   std::shared_ptr<const Routes> routes_ = std::make_shared<Routes>();
   Batches batches_;
   size_t batches_made_ = 0;
+  Time last_launch_;
+  Duration mean_launch_gap_{};
   std::vector<PendingLookup> again_;
   std::vector<PendingBatch::Answered> answered_;
   size_t released_bytes_ = 0;

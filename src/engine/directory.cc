@@ -41,6 +41,7 @@ Directory::Directory(Listener& listener, std::unique_ptr<EventLoop> loop, Cluste
       loop_(std::move(loop)),
       rpc_(*loop_, security_,
            {.expected = AnyOf(Role::kShard, Role::kRouter, Role::kController),
+            .idle_timeout = 2 * kClientPollInterval,
             .on_refusal = [this](const std::string& address, const Refusal& refusal) {
               if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer.cluster);
             }}) {
@@ -154,7 +155,8 @@ void Directory::Poll() {
     if (const std::vector<std::string> others = Candidates(false); !others.empty())
       Ask(favourite_ = others[random_.Below(others.size())]);
   }
-  const Duration usual = in_router_ ? kRouterPollInterval : kClientPollInterval;
+  const Duration usual = in_router_ || unanswered_since_ < Now() - kWaitForStragglers ? kRouterPollInterval
+                                                                                      : kClientPollInterval;
   loop_->After(view_ ? usual : kSearchInterval, [this] { Poll(); });
 }
 
@@ -167,15 +169,19 @@ void Directory::AskSeveral() {
       candidates.pop_back();
     }
   };
-  const bool in_trouble = favourite_.empty() && polls_ > 0;
+  // Each further source costs a connection, and thousands of clients meet the same trouble together.
+  const bool in_trouble =
+      unanswered_since_ != kNever && (asking_.empty() || Now() - unanswered_since_ > kWaitForStragglers);
+  const bool is_first_round = asking_.empty();
   const size_t size = usual_source_ == Source::kRouter ? kRouterPanelSize : kPanelSize;
   const std::vector<std::string> panel = std::exchange(panel_, {});
   for (const std::string& address : panel) Ask(address);
-  ask_some(Candidates(false), size - std::min(size, panel.size()));
+  ask_some(Candidates(false), size - std::min(size, asking_.size()));
   // Only shard nodes can be trusted to say which cluster this is.
-  if (!is_bound() && usual_source_ == Source::kRouter) ask_some(config_.seeds, kRouterPanelSize);
+  if (!is_bound() && is_first_round && usual_source_ == Source::kRouter)
+    ask_some(config_.seeds, kRouterPanelSize);
   if (in_trouble || asking_.empty()) ask_some(Candidates(true), kPanelSize);
-  if (in_trouble && in_router_ && IsCutOff(Now())) ask_some(config_.controllers, kPanelSize);
+  if (in_trouble && in_router_) ask_some(config_.controllers, kPanelSize);
 }
 
 void Directory::AskNextNodes() {
@@ -190,6 +196,7 @@ void Directory::Ask(const std::string& address) {
     const std::lock_guard lock(mutex_);
     if (!asking_.insert(address).second) return;
   }
+  unanswered_since_ = std::min(unanswered_since_, Now());
   std::erase(panel_, address);  // it regains its place by answering
   rpc_.CallMessage<GetViewReply>(
       address, kGetView, is_bound() ? GetViewRequest::Knowing(*view_) : GetViewRequest(), kCallTimeout,
@@ -222,7 +229,7 @@ void Directory::Remember(const std::string& address, bool answered) {
     if (roll_call_) roll_call_->OnOwn();
     SetOutage({});
   }
-  if (answered && (source != Source::kRouter || !in_router_)) own_answered_at_ = Now();
+  if (answered && (source != Source::kRouter || !in_router_)) unanswered_since_ = kNever;
   if (answered && source == Source::kNode) node_answered_at_ = Now();
 
   const bool has_no_routers = view_ && view_->routers.empty() && config_.routers.empty();
@@ -277,7 +284,7 @@ void Directory::Adopt(View view) {
 void Directory::OnStranger(const std::string& address, const ClusterId& cluster) {
   const Time now = Now();
   // One stranger among sound servers is not worth thousands of clients' calling everyone.
-  const bool worried = in_router_ || now - own_answered_at_ > kCutOffAfter;
+  const bool worried = in_router_ || (unanswered_since_ != kNever && now - unanswered_since_ > kCutOffAfter);
   if (!roll_call_ && is_bound() && worried && now >= next_roll_call_) {
     roll_call_.emplace();
     loop_->Post([this] {

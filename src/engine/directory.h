@@ -104,7 +104,7 @@ class Directory {
   EventLoop::Timer first_views_timer_;
   std::optional<RollCall> roll_call_;
   Time next_roll_call_;
-  Time own_answered_at_;
+  Time unanswered_since_ = kNever;  // by any server of its own cluster
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;

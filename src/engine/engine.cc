@@ -1,5 +1,7 @@
 #include "engine/engine.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <system_error>
 #include <thread>
@@ -11,6 +13,13 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kOverloadMemory = 100ms;
+constexpr size_t kFilesPerConnection = 4;  // the rest of the host's descriptors are left to it
+
+size_t OpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
 
 size_t MeanRowBytes(const Manifest& manifest) {
   size_t total = 0;
@@ -50,13 +59,16 @@ Status Engine::StartThreads(const Security& security) {
         if (!pinned.ok()) LogWarning(pinned);
       });
     }
-    const Worker::Options options{.paths = {.path = options_.cluster.path,
-                                            .zone = options_.cluster.zone,
-                                            .thread = thread,
-                                            .all_lanes = is_router() || options_.threads > 1},
-                                  .security = security,
-                                  .defences = options_.defences,
-                                  .counters = call_counters_};
+    const Worker::Options options{
+        .paths = {.path = options_.cluster.path,
+                  .zone = options_.cluster.zone,
+                  .thread = thread,
+                  .most_connections = OpenFileLimit() / kFilesPerConnection / options_.threads,
+                  .all_lanes = is_router() || options_.threads > 1},
+        .security = security,
+        .defences = options_.defences,
+        .owns_loop = !is_router(),
+        .counters = call_counters_};
     workers_.push_back(std::make_unique<Worker>(static_cast<Worker::Host&>(*this), std::move(loop), options));
   }
   SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("sheaf-view"));

@@ -9,6 +9,7 @@ constexpr size_t kConnectedRouters = 3;
 constexpr size_t kMostRouters = 48;
 // One more call costs as much as carrying this many bytes of rows over a second hop.
 constexpr size_t kBytesWorthACall = size_t{6} << 10;
+constexpr int kBatchesToDecide = 16;
 
 bool IsSparse(const Plan& plan, Group group) { return plan.split() && group == Group::kWide; }
 
@@ -43,9 +44,10 @@ void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
       const bool is_newest = version == routes_->versions.back();
       const bool inherited = previous != nullptr && previous->version->manifest().plan == manifest.plan &&
                              previous->called_directly[group] && !IsSparse(manifest.plan, group);
-      known.called_directly[group] = options_.path != LookupPath::kRouters && is_used &&
-                                     (routers_.empty() || (group == Group::kLaned && is_newest) ||
-                                      (old != before.end() ? old->second.called_directly[group] : inherited));
+      known.called_directly[group] =
+          options_.path != LookupPath::kRouters && is_used &&
+          (routers_.empty() || (group == Group::kLaned && is_newest && IsAffordable(*version, group)) ||
+           (old != before.end() ? old->second.called_directly[group] : inherited));
     }
     previous = &known;
   }
@@ -64,6 +66,13 @@ bool PathChooser::IsInReach(const VersionRoutes& version, ShardRange shards, Tim
         return std::any_of(peers.begin(), peers.end() - static_cast<ptrdiff_t>(candidates->last_resorts),
                            [&](PeerId node) { return caller_.IsUsable(node, now); });
       });
+}
+
+bool PathChooser::IsAffordable(const VersionRoutes& version, Group group) const {
+  const Plan& plan = version.manifest().plan;
+  const size_t lanes = options_.all_lanes && group == Group::kLaned ? plan.lanes : 1;
+  return lanes * ShardsOf(plan, group, 0).width * version.holders().front().size() <=
+         options_.most_connections;
 }
 
 void PathChooser::Want(const VersionRoutes& version, Group group) {
@@ -86,7 +95,9 @@ BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand
     const bool pays = options_.path != LookupPath::kRouters && !IsSparse(plan, group) &&
                       more_calls * kBytesWorthACall <= demand[group].row_bytes;
     // A lookup of one ID is no reason to connect to many shards.
-    if (!routers_serve || (pays && more_calls + 1 == shards.width)) Want(version, group);
+    int& paid = paid_lately_[group];
+    paid = std::clamp(paid + (pays && more_calls + 1 == shards.width ? 1 : -1), 0, kBatchesToDecide);
+    if (!routers_serve || (paid == kBatchesToDecide && IsAffordable(version, group))) Want(version, group);
     path.routed[group] = routers_serve && !(pays && IsInReach(version, shards, now));
   }
   return path;

@@ -26,14 +26,16 @@ struct Candidates {
 // reach. A split plan's wide tables are sparse by design, and always go to a router. With no usable router
 // everything is called directly.
 //
-// A group's shards are connected to once it is worth calling them, and routers serve it meanwhile.
+// A group's shards are connected to once most batches would gain by calling them, and routers serve it
+// meanwhile.
 class PathChooser {
  public:
   struct Options {
     LookupPath path = LookupPath::kAuto;
     std::string zone;
     size_t thread = 0;
-    bool all_lanes = false;  // a busy engine uses them in turn; a quiet one keeps to one
+    size_t most_connections = SIZE_MAX;  // that it opens only because that is cheaper than routers
+    bool all_lanes = false;              // a busy engine uses them in turn; a quiet one keeps to one
   };
 
   PathChooser(HedgedCaller& caller, Options options) : caller_(caller), options_(std::move(options)) {}
@@ -66,6 +68,7 @@ class PathChooser {
   static ShardRange ShardsOf(const Plan& plan, Group group, uint32_t lane);
   bool AnyRouterIsUsable(Time now);
   bool IsInReach(const VersionRoutes& version, ShardRange shards, Time now);
+  bool IsAffordable(const VersionRoutes& version, Group group) const;
   void Want(const VersionRoutes& version, Group group);
 
   HedgedCaller& caller_;
@@ -74,6 +77,7 @@ class PathChooser {
   std::map<Uid, Known> known_;   // the routes' versions
   std::vector<PeerId> routers_;  // best first
   size_t connected_routers_ = 0;
+  ByGroup<int> paid_lately_{};  // batches for which direct calls would have paid, less those for which not
   uint32_t lanes_passed_ = 0;
   bool wanted_changed_ = false;
 };

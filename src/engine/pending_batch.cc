@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kFirstReview = 5ms;
 constexpr Duration kLongestReviewInterval = 100ms;
+constexpr int kDeadlinePerPatience = 12;
 constexpr size_t kMostBytesAwaited = size_t{8} << 20;
 
 }  // namespace
@@ -71,7 +72,8 @@ bool PendingBatch::Add(PendingLookup&& lookup) {
   return entry.refusal.ok();
 }
 
-void PendingBatch::Plan(PathChooser& paths, size_t router_turn, Time now) {
+void PendingBatch::Plan(PathChooser& paths, size_t router_turn, Duration patience, Time now) {
+  patience_ = std::clamp<Duration>((earliest_deadline_ - now) / kDeadlinePerPatience, 0ns, patience);
   const BatchPath path = paths.Choose(version(), batch_->demand(), now);
   lane_ = path.lane;
   batch_->Plan(path);
@@ -101,14 +103,14 @@ void PendingBatch::Plan(PathChooser& paths, size_t router_turn, Time now) {
   has_news_ = calls_.empty() || members_ < entries_.size();
 }
 
-void PendingBatch::StartCalls(Time now, Duration patience) {
+void PendingBatch::StartCalls(Time now) {
   for (; !unstarted_.empty() && bytes_awaited_ < kMostBytesAwaited; unstarted_.pop_back()) {
     const uint32_t number = unstarted_.back();
     Call& call = calls_[number];
     const Duration remaining = latest_deadline_ - now;
     // A router gives up a little early, so that its partial result or its reason arrives in time.
     call.payload =
-        batch_->Encode(number, call.is_routed() ? remaining - (remaining / 8) : remaining, patience);
+        batch_->Encode(number, call.is_routed() ? remaining - (remaining / 8) : remaining, patience_);
     call.wanted_by = earliest_deadline_;
     call.deadline = latest_deadline_;
     bytes_awaited_ += batch_->RowBytesOf(number);
@@ -118,6 +120,21 @@ void PendingBatch::StartCalls(Time now, Duration patience) {
 
 bool PendingBatch::awaits_a_router() const {
   return std::ranges::any_of(calls_, [](const Call& call) { return call.is_routed() && !call.outcome; });
+}
+
+std::optional<PeerId> PendingBatch::LastAwaited() const {
+  if (!unstarted_.empty()) return std::nullopt;
+  std::optional<PeerId> last;
+  bool last_is_routed = false;
+  for (const Call& call : calls_) {
+    if (call.outcome) continue;
+    const std::optional<PeerId> peer = HedgedCaller::OnlyPeerOf(call);
+    if (!peer) return std::nullopt;
+    if (last_is_routed && !call.is_routed()) continue;
+    last = peer;
+    last_is_routed = call.is_routed();
+  }
+  return last;
 }
 
 void PendingBatch::Settle(Time now, std::vector<Answered>& answered) {

@@ -39,9 +39,10 @@ class PendingBatch {
   // Whether the version can answer it. If not, Settle() gives the reason, once the version is known to be
   // current.
   bool Add(PendingLookup&& lookup);
-  void Plan(PathChooser& paths, size_t router_turn, Time now);
+  // `patience` is what its calls offer, if their deadline allows.
+  void Plan(PathChooser& paths, size_t router_turn, Duration patience, Time now);
   // As many as keep the bytes asked for and not yet received within a bound. The routed call goes first.
-  void StartCalls(Time now, Duration patience);
+  void StartCalls(Time now);
   // Moves the lookups that have nothing more to wait for to `answered`.
   void Settle(Time now, std::vector<Answered>& answered);
   // Gives away all the lookups that it still has.
@@ -56,6 +57,8 @@ class PendingBatch {
   const VersionRoutes& version() const { return batch_->version(); }
   const Newer& newer() const { return newer_; }
   bool awaits_a_router() const;
+  // Whose reply is likely to come last, while nothing can be done before it comes.
+  std::optional<PeerId> LastAwaited() const;
   bool lacks_a_shard() const { return lacks_a_shard_; }
   const PendingLookup& last_added() const { return entries_.back().lookup; }
 
@@ -81,6 +84,7 @@ class PendingBatch {
   Time latest_deadline_;
 
   uint32_t lane_ = 0;
+  Duration patience_{};
   std::shared_ptr<const Candidates> candidates_;
   std::vector<Call> calls_;          // as numbered by the batch
   std::vector<uint32_t> unstarted_;  // the next is last

@@ -18,6 +18,7 @@ struct Worker::Parts {
 Worker::Worker(Host& host, std::unique_ptr<EventLoop> loop, const Options& options)
     : host_(host),
       thread_(options.paths.thread),
+      dozes_(options.owns_loop),
       loop_(std::move(loop)),
       parts_(std::make_unique<Parts>(*this, options)) {}
 
@@ -58,6 +59,8 @@ void Worker::Advance(Time now) {
   auto& [links, paths, runner] = *parts_;
   runner.Advance(now);
   if (std::optional<Links::Wanted> wanted = paths.TakeWanted()) links.Keep(*peers_, *std::move(wanted));
+  if (const std::optional<PeerId> peer = dozes_ ? runner.LastAwaited() : std::nullopt)
+    links.AwaitAlone(*peer);
 
   const Time when = std::min(links.caller().next_tick(), runner.next_tick());
   if (std::exchange(tick_at_, when) == when) return;

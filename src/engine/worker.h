@@ -30,6 +30,7 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
     PathChooser::Options paths;
     Security security;
     bool defences;
+    bool owns_loop;  // nobody else has sockets on it
     HedgedCaller::Counters& counters;
   };
   struct Progress {
@@ -71,6 +72,7 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
 
   Host& host_;
   const size_t thread_;
+  const bool dozes_;
   std::unique_ptr<EventLoop> loop_;
 
   // The loop's thread only.

@@ -96,6 +96,12 @@ struct ShardCall {
   Bytes SupersededReply(uint64_t newest_version) const;
 };
 
+// Of a payload that has not been parsed. None if it is too short to say.
+inline std::chrono::microseconds PatienceOf(ByteSpan call) {
+  return std::chrono::microseconds(
+      call.size() < sizeof(ShardCallHeader) ? 0 : Load<ShardCallHeader>(call.data()).patience_us);
+}
+
 constexpr size_t ShardReplyBytes(size_t row_bytes, size_t id_count) {
   return sizeof(ShardReplyHeader) + row_bytes + id_count;
 }

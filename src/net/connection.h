@@ -73,6 +73,8 @@ class Connection final : public EventLoop::Watcher,
   // The loop's thread only.
   void Close();
   bool open() const { return open_; }
+  // See EventLoop::WakeOnlyFor().
+  void AwaitAlone() const { loop_->WakeOnlyFor(socket_.get()); }
   // All that was written has reached the peer's machine, whether or not its process has read it.
   bool Delivered() const { return socket_.valid() && AllAcknowledged(socket_); }
   Rights peer_rights() const { return peer_grant_.rights; }

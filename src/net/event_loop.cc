@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -29,7 +30,7 @@ Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name) {
 
 EventLoop::EventLoop(const std::string& name)
     : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  // Edge-triggered, so it never needs reading.
+  // Edge-triggered, so it needs reading only before a doze.
   if (!epoll_.valid() || !wake_.valid() || !Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET)) {
     throw std::system_error(errno, std::generic_category(), "no descriptor for an event loop");
   }
@@ -80,9 +81,9 @@ EventLoop::Timer EventLoop::At(Time when, Task task) {
   return timers_.emplace(Timer(when, ++timers_made_), std::move(task)).first->first;
 }
 
-void EventLoop::AfterIdling(Duration time, Task task) {
-  idling_left_ = time;
-  after_idling_ = std::move(task);
+void EventLoop::OfferPatience(Duration patience) {
+  const std::optional<Time> until = moderator_.OnCall(turn_began_, patience);
+  doze_ = until ? std::optional(Doze{.fd = -1, .until = *until}) : std::nullopt;
 }
 
 Status EventLoop::Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher) {
@@ -135,9 +136,18 @@ int EventLoop::Wait(std::span<epoll_event> events, Duration timeout) {
   return count;
 }
 
+void EventLoop::WaitForOne(int fd, Duration timeout) {
+  std::array<pollfd, 2> awaited{{{.fd = wake_.get(), .events = POLLIN}, {.fd = fd, .events = POLLIN}}};
+  const timespec fine{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  ppoll(awaited.data(), awaited.size(), &fine, nullptr);
+  wake_is_set_ |= awaited[0].revents != 0;
+}
+
 void EventLoop::ServeSockets() {
   const Time idle_from = Now();
-  Duration wait = after_idling_ ? std::max<Duration>(idling_left_, 0ns) : 1h;
+  const std::optional<Doze> doze = std::exchange(doze_, std::nullopt);
+  Duration wait = doze ? std::clamp<Duration>(doze->until - idle_from, 0ns, 1h) : 1h;
+  if (eventfd_t count = 0; doze && std::exchange(wake_is_set_, false)) eventfd_read(wake_.get(), &count);
   if (!timers_.empty()) wait = std::clamp<Duration>(timers_.begin()->first.first - idle_from, 0ns, wait);
   {
     const std::lock_guard lock(mutex_);
@@ -145,15 +155,16 @@ void EventLoop::ServeSockets() {
     sleeping_ = wait > 0ns;
   }
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  if (doze && wait > 0ns) WaitForOne(doze->fd, std::exchange(wait, 0ns));
   const int count = Wait(events, wait);
   turn_began_ = Now();
-  idling_left_ -= turn_began_ - idle_from;
   {
     const std::lock_guard lock(mutex_);
     sleeping_ = false;
   }
   if (count < 0) return;  // interrupted, as by SIGCONT: look at the sockets before any timer fires
   for (int i = 0; i < count; ++i) {
+    wake_is_set_ |= events[i].data.fd == wake_.get();
     const auto found = watchers_.find(events[i].data.fd);
     if (found == watchers_.end()) continue;
     const std::shared_ptr<Watcher> watcher = found->second;  // it may unwatch itself
@@ -161,7 +172,6 @@ void EventLoop::ServeSockets() {
   }
   RunPosted();
   RunTimers();
-  if (after_idling_ && idling_left_ <= 0ns) std::exchange(after_idling_, nullptr)();
 }
 
 void EventLoop::RunPosted() {

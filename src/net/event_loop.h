@@ -15,6 +15,7 @@
 
 #include "base/clock.h"
 #include "base/file.h"
+#include "net/wake_moderator.h"
 
 struct epoll_event;
 
@@ -64,14 +65,25 @@ class EventLoop {
   Timer After(Duration delay, Task task) { return At(Now() + delay, std::move(task)); }
   // Does nothing if the timer has fired or is a default one.
   void Cancel(Timer timer) { timers_.erase(timer); }
-  // Runs the task once the loop has had nothing to do for `time` in all. It replaces any such task.
-  void AfterIdling(Duration time, Task task);
+  // Two ways to be woken less often. Each applies to the next sleep only, which posted work and timers still
+  // end.
+  //
+  // From a server's handler: the caller would gladly wait so long. See WakeModerator.
+  void OfferPatience(Duration patience);
+  // Of the sockets, only this one is worth waking for. The others are served along with it.
+  void WakeOnlyFor(int fd) { doze_ = {.fd = fd, .until = kNever}; }
   // The loop keeps the watcher alive until Unwatch(), which must come before the descriptor is closed.
   Status Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher);
   void Unwatch(int fd);
 
  private:
+  struct Doze {
+    int fd;  // or -1
+    Time until;
+  };
+
   void Run();
+  void WaitForOne(int fd, Duration timeout);
   int Wait(std::span<epoll_event> events, Duration timeout);
   void ServeSockets();
   void RunPosted();
@@ -83,8 +95,9 @@ class EventLoop {
   std::unordered_map<int, std::shared_ptr<Watcher>> watchers_;
   std::map<Timer, Task> timers_;
   uint64_t timers_made_ = 0;
-  Task after_idling_;
-  Duration idling_left_{};
+  WakeModerator moderator_;
+  std::optional<Doze> doze_;
+  bool wake_is_set_ = false;
   Time turn_began_;
   bool running_ = true;
   bool has_fine_timeouts_ = true;

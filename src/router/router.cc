@@ -82,6 +82,7 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
   lookup.exact = {.number = header.number, .identity = header.version};
   lookup.caller = reinterpret_cast<uintptr_t>(&responder.peer());  // one for each connection
   lookup.patience = header.patience_us * 1us;
+  EventLoop::Current()->OfferPatience(lookup.patience);
   Submit(std::move(lookup), [this, payload = std::move(payload), responder](const Answer& answer) {
     if (answer.status().code() == Code::kOverloaded) security_.identity().SetHealth(Health::kOverloaded);
     const Result<Bytes> reply =

@@ -106,6 +106,7 @@ void ShardServer::AddRoutes() {
   server_->Handle(
       kShardCall, kReadRight | kNodeRight,
       [&reads = agent_.read_path()](const Bytes& call, const Responder& responder) {
+        EventLoop::Current()->OfferPatience(PatienceOf(call));
         Respond(responder, reads.Answer(call, responder.waited()));
       },
       serving);

@@ -17,7 +17,7 @@ ROW_BYTES = 16
 ABSENT_IDS = range(10**9, 10**9 + 50)  # no test publishes these
 # Long enough for any machine.
 DEADLINE = ("--deadline-ms", 20_000)
-BOTH_WAYS: tuple[list[str], ...] = ([], ["--direct"])
+EVERY_WAY = ((), ("--routed",), ("--direct",))
 
 _seeds = itertools.count()
 
@@ -67,9 +67,9 @@ class Cluster(LocalCluster):
         return self.ask("lookup", *options, *arguments)
 
     def assert_serves(self, version: int, tables: Tables, *options: object, gone: Sequence[int] = ()) -> None:
-        """Every row, and that other IDs are missing, through a router and direct."""
+        """Every row, and that other IDs are missing, on every path."""
         asked = {name: [*table, *gone, *ABSENT_IDS] for name, table in tables.items()}
-        for way in BOTH_WAYS:
+        for way in EVERY_WAY:
             answer = self._answer(asked, *way, *options)
             assert (answer["version"], answer["complete"]) == (version, True)
             for name, table in tables.items():

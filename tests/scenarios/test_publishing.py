@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from tests.checker.service import eventually, finish
-from tests.scenarios.support import BOTH_WAYS, Cluster, Table, assert_refused, new_rows, replicas, save
+from tests.scenarios.support import EVERY_WAY, Cluster, Table, assert_refused, new_rows, replicas, save
 
 CANCEL_TIMINGS = 25
 DELTAS = 200
@@ -52,7 +52,7 @@ def test_a_rebalance_does_not_use_up_the_way_back(cluster: Cluster) -> None:
     assert cluster.ask("rollback", "--to", 2).json()["version"] == 5
 
     cluster.assert_serves(5, good)
-    for way in BOTH_WAYS:
+    for way in EVERY_WAY:
         assert_refused(cluster.lookup({"t": [1]}, *way, "--version", 1), "version_unavailable")
 
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import sheaf
 from tests.checker.service import eventually
-from tests.scenarios.support import BOTH_WAYS, DEADLINE, Cluster, assert_refused, new_rows, replicas, rows_of
+from tests.scenarios.support import EVERY_WAY, DEADLINE, Cluster, assert_refused, new_rows, replicas, rows_of
 
 CACHE_HITS = "sheaf_engine_cache_hits_total"
 FILLER = range(1000, 11_000)  # a cache holds one row in 1,000
@@ -18,7 +18,7 @@ FILLER = range(1000, 11_000)  # a cache holds one row in 1,000
 def make_hot(cluster: Cluster, ids: list[int]) -> None:
     def all_cached() -> bool:
         before = cluster.metric("router-0", CACHE_HITS)
-        cluster.lookup({"t": ids}, *DEADLINE).json()
+        cluster.lookup({"t": ids}, "--routed", *DEADLINE).json()
         return cluster.metric("router-0", CACHE_HITS) - before == len(ids)
 
     assert eventually(all_cached)
@@ -29,7 +29,7 @@ def test_each_position_has_its_own_row_when_one_id_is_cached_and_one_is_missing(
     cluster.publish({"t": table})
     make_hot(cluster, [7])
 
-    answer = cluster.lookup({"t": [90, 7, 90, 41, 12, 7]}, *DEADLINE).json()
+    answer = cluster.lookup({"t": [90, 7, 90, 41, 12, 7]}, "--routed", *DEADLINE).json()
 
     assert rows_of(answer, "t") == [table[90], table[7], table[90], "missing", table[12], table[7]]
 
@@ -54,7 +54,7 @@ def test_a_dead_shard_is_unavailable_not_missing_and_that_is_never_cached(unstar
     cluster.publish({"t": table})
 
     cluster.kill("shard-0-0")
-    for way in BOTH_WAYS:
+    for way in EVERY_WAY:
         assert rows_of(cluster.lookup({"t": [1000, 40]}, *way, *DEADLINE).json(), "t") == [
             table[1000],
             "missing",
@@ -64,7 +64,7 @@ def test_a_dead_shard_is_unavailable_not_missing_and_that_is_never_cached(unstar
     assert cluster.ask("lookup", "--deadline-ms", 500, "t=7,41").code in ("unavailable", "deadline_exceeded")
     partials: list[dict[str, object]] = []
     while len(partials) < 3:  # enough to make both IDs hot
-        reply = cluster.ask("lookup", "--deadline-ms", 1000, "--allow-partial", "t=7,41")
+        reply = cluster.ask("lookup", "--routed", "--deadline-ms", 1000, "--allow-partial", "t=7,41")
         partials += [reply.json()] if reply.code != "deadline_exceeded" else []
     for answer in partials:
         assert (answer["complete"], rows_of(answer, "t")) == (False, ["unavailable", "unavailable"])
@@ -106,9 +106,9 @@ def test_hedges_stay_within_their_budget_while_every_replica_stalls(cluster: Clu
         stalling = pool.submit(stall)
         try:
             for _ in range(150):
-                assert rows_of(cluster.lookup({"t": table}, *DEADLINE).json(), "t") == list(table.values())
+                assert rows_of(cluster.lookup({"t": table}, "--routed", *DEADLINE).json(), "t") == list(table.values())
             # A new process waits for the nodes as it starts, so its lookup can slip between two stalls.
-            with sheaf.Client(cluster.path) as client:
+            with sheaf.Client(cluster.path, path="routers") as client:
                 for _ in range(600):
                     result = client.lookup({"t": list(table)}, deadline_ms=20_000)
                     assert result["t"].tobytes() == b"".join(table.values())
@@ -135,7 +135,7 @@ def test_nodes_on_each_others_ports_never_answer_for_each_other(cluster: Cluster
     # With no controller to tell the router, it still has the old addresses.
     cluster.signal(signal.SIGSTOP, *cluster.names("controller"))
     cluster.start("shard-0-0", "shard-1-0")
-    for way in BOTH_WAYS:
+    for way in EVERY_WAY:
         reply = cluster.lookup({"t": range(500)}, *way, "--allow-partial", "--deadline-ms", 1000)
         if reply.code == "ok":
             rows = rows_of(reply.json(), "t")
@@ -153,6 +153,6 @@ def test_a_dropped_table_is_unknown_and_an_added_one_is_served(cluster: Cluster)
     cluster.publish(added, "--drop", "dropped")
 
     cluster.assert_serves(2, added | {"kept": first["kept"]})
-    for way in BOTH_WAYS:
+    for way in EVERY_WAY:
         assert_refused(cluster.lookup({"added": [1], "dropped": [1000]}, *way), "unknown_table", "dropped")
     cluster.assert_serves(1, first, "--version", 1)
