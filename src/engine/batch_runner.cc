@@ -72,7 +72,7 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
         batch = fresh.emplace(fresh.end(), caller_, version,
                               lookup.fills_cache ? nullptr : routes_->CacheOf(*version), flags);
       }
-      if (batch->Add(std::move(lookup)) && is_first) host_.Sample(batch->last_added(), *version, now);
+      if (batch->Add(std::move(lookup))) host_.Sample(batch->last_added(), *version, now);
     }
   }
   for (PendingBatch& batch : fresh) Launch(batch, now);
