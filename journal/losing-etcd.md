@@ -1,5 +1,7 @@
 # Surviving a lost or restored etcd
 
+[Witnesses](witnesses.md) have since replaced this design.
+
 ## The problem
 
 A version number must never be reused, and nothing may be deleted, even if etcd is erased or restored from a backup. A

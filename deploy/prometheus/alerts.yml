@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: No controller leads, so nothing can be published
 
+      - alert: SheafAwaitingNodes
+        expr: max(sheaf_controller_awaited_nodes and on (instance) sheaf_controller_leader == 1) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Nothing can be published until witnesses return: {{ $value }} awaited"
+
       - alert: SheafRouterStale
         expr: sheaf_router_version < scalar(max(sheaf_controller_version))
         for: 5m

@@ -40,7 +40,14 @@ tests:
       - {series: 'sheaf_controller_under_replicated_shards{instance="b"}', values: 60x30}
       - {series: 'sheaf_controller_unavailable_shards{instance="a"}', values: 0x10 1x19}
       - {series: 'sheaf_controller_unavailable_shards{instance="b"}', values: 60x30}
+      - {series: 'sheaf_controller_awaited_nodes{instance="a"}', values: 0x10 2x19}
     alert_rule_test:
+      - {eval_time: 10m, alertname: SheafAwaitingNodes, exp_alerts: []}
+      - eval_time: 20m
+        alertname: SheafAwaitingNodes
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Nothing can be published until witnesses return: 2 awaited"}
       - {eval_time: 10m, alertname: SheafUnderReplicated, exp_alerts: []}
       - {eval_time: 10m, alertname: SheafShardUnavailable, exp_alerts: []}
       - {eval_time: 10m, alertname: SheafNoLeader, exp_alerts: []}
