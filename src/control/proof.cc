@@ -388,7 +388,7 @@ void Proof::NoteRepairs() {
 
 Status Proof::AcceptLoss(const std::vector<std::string>& lost) {
   if (held_) return {};
-  const Status in_progress(Code::kNotLeader, "the leader is asking the live shard nodes what they know");
+  Status in_progress(Code::kNotLeader, "the leader is asking the live shard nodes what they know");
   if (LackedFor() < kSyncGrace || term_.now() - ballot_at_ < kSyncGrace) return in_progress;
   std::vector<std::string> unnamed = Awaited();
   if (unnamed.empty()) return in_progress;

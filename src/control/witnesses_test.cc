@@ -23,8 +23,8 @@ TEST(Witnesses, AreTheLargestOddNumberUpToNineWithSparesInTheMinority) {
     uint32_t shards, replicas, spares;
     size_t witnesses;
   };
-  for (const Case& shape : {Case{1, 1, 0, 1}, Case{1, 1, 2, 1}, Case{1, 2, 0, 2}, Case{1, 2, 1, 3}, Case{1, 3, 1, 3},
-                            Case{1, 3, 6, 5}, Case{2, 3, 0, 5}, Case{6, 3, 0, 9}}) {
+  for (const Case& shape : {Case{1, 1, 0, 1}, Case{1, 1, 2, 1}, Case{1, 2, 0, 2}, Case{1, 2, 1, 3},
+                            Case{1, 3, 1, 3}, Case{1, 3, 6, 5}, Case{2, 3, 0, 5}, Case{6, 3, 0, 9}}) {
     TestCluster cluster(shape.shards, shape.replicas);
     for (uint32_t i = 0; i < shape.spares; ++i) cluster.AddNode(Cat("spare", i));
     Found(cluster);

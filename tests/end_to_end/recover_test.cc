@@ -8,7 +8,9 @@ namespace {
 
 using testing::Value;
 
-std::string DataDir(TestCluster& cluster, const std::string& name) { return Cat(cluster.dir(), "/data/", name); }
+std::string DataDir(TestCluster& cluster, const std::string& name) {
+  return Cat(cluster.dir(), "/data/", name);
+}
 
 void CopyFolder(const std::string& from, const std::string& to) {
   std::filesystem::remove_all(to);
@@ -34,7 +36,8 @@ TEST(RecoverTest, PublishesAwaitLostWitnessesUntilTheLossIsAccepted) {
   EXPECT_TRUE(cluster.Serves(1, 0xa1));
 
   EXPECT_THAT(cluster.Run("recover", {"--accept-loss", "shard-0-0"}), FailsWith("also awaits shard-0-1"));
-  ASSERT_THAT(cluster.Run("recover", {"--accept-loss", "shard-0-0", "shard-0-1"}), Prints(R"("awaited": [])"));
+  ASSERT_THAT(cluster.Run("recover", {"--accept-loss", "shard-0-0", "shard-0-1"}),
+              Prints(R"("awaited": [])"));
   ASSERT_THAT(cluster.Run("publish", {second}), Prints(R"({"version": 1000002})"));
   EXPECT_TRUE(cluster.Serves(1'000'002, 0xb2));
 }

@@ -36,11 +36,13 @@ void HistoryChecker::OnInForce(const Catalog& catalog) {
   for (const DraftRecord& draft : catalog.drafts) {
     if (draft.proposed_in == 0) continue;
     const Manifest& manifest = draft.candidate->manifest;
-    if (numbers_.try_emplace({stamp.cluster, manifest.number}, manifest.identity).first->second != manifest.identity)
+    if (numbers_.try_emplace({stamp.cluster, manifest.number}, manifest.identity).first->second !=
+        manifest.identity)
       simulator_.Fail("number ", manifest.number, " was taken twice");
   }
   std::vector<Catalog>& line = lines_[stamp.cluster];
-  const auto later = std::ranges::find_if(line, [&](const Catalog& known) { return !IsNewer(stamp, known.stamp); });
+  const auto later =
+      std::ranges::find_if(line, [&](const Catalog& known) { return !IsNewer(stamp, known.stamp); });
   if (later != line.end()) CheckSuccession(catalog, *later);
   if (later != line.end() && !IsNewer(later->stamp, stamp)) return CheckSuccession(*later, catalog);
   if (later != line.begin()) CheckSuccession(*std::prev(later), catalog);

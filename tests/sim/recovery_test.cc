@@ -143,7 +143,8 @@ TEST_P(RecoveryTest, ALeaderThatDiesWithItsZoneIsFollowedByOneWithProofWithinFiv
   const ClusterStatus before = GetStatus();
   (*std::ranges::find(world_->controllers, before.leader, &SimController::name))->Kill();
   const auto is_leading = [](const auto& controller) { return controller->leader() != nullptr; };
-  ASSERT_TRUE(world_->simulator.RunUntil(kAmpleTime, [&] { return std::ranges::any_of(world_->controllers, is_leading); }));
+  ASSERT_TRUE(world_->simulator.RunUntil(
+      kAmpleTime, [&] { return std::ranges::any_of(world_->controllers, is_leading); }));
   EXPECT_TRUE(world_->simulator.RunUntil(
       5s, [&] { return world_->checker.newest().stamp.revision.epoch > before.revision.epoch; }));
   EXPECT_EQ(Publish(), 2);

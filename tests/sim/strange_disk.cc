@@ -29,7 +29,8 @@ StrangeDisk::StrangeDisk(uint64_t seed, const std::string& cluster_name) {
   publisher.Retire();
   publisher.PublishOnce();
   SimNode& node = *world.nodes.front();
-  world.simulator.RunUntil(kAmpleTime, [&] { return publisher.idle() && node.CatalogOnDisk().stamp.published > 0; });
+  world.simulator.RunUntil(kAmpleTime,
+                           [&] { return publisher.idle() && node.CatalogOnDisk().stamp.published > 0; });
   disk_.CopyFrom(node.disk());
   checksum_ = ChecksumFiles(disk_);
 }
