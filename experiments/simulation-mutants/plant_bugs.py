@@ -221,7 +221,7 @@ def run(*command: str | Path) -> subprocess.CompletedProcess[str]:
 
 
 def simulate(build: Path) -> str:
-    built = run("cmake", "--build", build, "-j", JOBS, "--target", "sheaf-sim", "sim_test")
+    built = run("cmake", "--build", build, "-j", JOBS, "--target", "sheaf-sim", "sim_test", "control_test")
     if built.returncode != 0:
         sys.exit(built.stdout)
     seeds = run(build / "sheaf-sim", "--seeds", str(SEEDS), "--threads", JOBS)
@@ -229,8 +229,9 @@ def simulate(build: Path) -> str:
     random = f"{len(failures)} of {SEEDS} seeds" + (f", such as {failures[0]}" if failures else "")
     if seeds.returncode < 0:
         random = f"stopped by a check: {seeds.stderr.strip()}"
-    scripted = run(build / "tests/sim/sim_test", "--gtest_filter=-Simulation.*")
-    return f"scenarios {'fail' if scripted.returncode else 'pass'}; {random}"
+    programs = "tests/sim/sim_test", "src/control/control_test"
+    caught = any(run(build / program, "--gtest_filter=-Simulation.*").returncode for program in programs)
+    return f"scenarios {'fail' if caught else 'pass'}; {random}"
 
 
 def main() -> None:

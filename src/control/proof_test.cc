@@ -165,6 +165,38 @@ TEST(Rebuild, ALeaderWaitsWhileOnlyNodesThatMissedThePublishAreUp) {
   EXPECT_EQ(cluster.GetStatus().version, 2U);
 }
 
+TEST(Rebuild, APromiseProvesNothingUntilItsNodesNewerCatalogHasArrived) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const KvRange backup = cluster.etcd.Backup();
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  for (auto& [name, node] : cluster.nodes) node.sends_catalogs = false;
+  cluster.etcd.Restore(backup);
+  cluster.Elect();
+  cluster.Run(10s);
+  for (auto& [name, node] : cluster.nodes) {
+    EXPECT_EQ(node.witness.stored.published, 2U);
+    node.sends_catalogs = true;
+  }
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.Publish(Replace("three")), IsVersion(3));
+}
+
+TEST(Rebuild, AVersionThatOnlyItsWitnessesHaveIsToldToNobodyUntilItIsSavedAgain) {
+  TestCluster cluster(1);
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  cluster.RunUntilProposed(draft);
+  cluster.nodes["s0r1"].syncs_witness = cluster.nodes["s0r2"].syncs_witness = false;
+  cluster.RunUntil([&] { return cluster.nodes["s0r0"].witness.stored.published == 1; });
+  cluster.Elect();
+  cluster.Run(10s);
+  for (auto& [name, node] : cluster.nodes) {
+    EXPECT_EQ(node.known.stamp.published, 0U);
+    node.syncs_witness = true;
+  }
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
+}
+
 TEST(Rebuild, NoTimeoutStandsInForProofAndOnlyAnAcceptedLossSkipsNumbers) {
   for (const bool they_return : {false, true}) {
     TestCluster cluster(1);

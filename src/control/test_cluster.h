@@ -23,6 +23,7 @@ struct FakeNode {
   bool stalled = false;        // it answers, but makes no copy
   bool stores_catalog = true;  // otherwise its disk lags
   bool syncs_witness = true;
+  bool sends_catalogs = true;
   Status refusal;               // of each draft and candidate
   uint64_t checksum_error = 0;  // added to each digest that it reports
 
@@ -300,8 +301,8 @@ class TestCluster {
     report.incarnation = node.incarnation;
     report.sequence = ++node.sequence;
     report.session = node.session;
-    if (node.last_reply.send_catalog) report.catalog = node.known;
-    if (node.last_reply.send_witnessed) report.witnessed = node.witnessed;
+    if (node.last_reply.send_catalog && node.sends_catalogs) report.catalog = node.known;
+    if (node.last_reply.send_witnessed && node.sends_catalogs) report.witnessed = node.witnessed;
     node.waiting = true;
     leader_->Handle(kHeartbeat, Encode(report), now,
                     [&node, sequence = node.sequence](const Result<Bytes>& bytes) {

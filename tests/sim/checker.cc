@@ -158,9 +158,11 @@ void Checker::OnToldPublished(const std::string& key, uint64_t number) {
     return std::max(node->CatalogOnDisk().stamp.published, forgotten_[node->name()]) >= number;
   };
   // The record also travels with each later version, which may have fewer shards.
-  uint32_t shards = kMaxShards;
-  for (auto later = versions_.find(number); later != versions_.end(); ++later)
-    shards = std::min(shards, later->second.manifest.plan.shards);
+  uint32_t shards = versions_.at(number).manifest.plan.shards;
+  for (const VersionRecord* later : RecordsOf(newest_)) {
+    if (later->manifest.number > number && !later->shard_checksums.empty())
+      shards = std::min(shards, later->manifest.plan.shards);
+  }
   if (std::ranges::count_if(nodes_, has_record) < QuorumOf(newest_) * shards) {
     simulator_.Fail(key, " was told of version ", number, " before enough nodes had recorded it");
   }

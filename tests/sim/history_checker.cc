@@ -25,6 +25,13 @@ void HistoryChecker::OnWritten(const Catalog& catalog) {
     if (!group->empty() && 2 * std::ranges::count_if(*group, had_it) <= std::ssize(*group))
       simulator_.Fail(Describe(catalog.stamp), " came into force before most of its witnesses had it");
   }
+  const VersionRecord* current = catalog.Current();
+  if (current != nullptr && !numbers_.contains({catalog.stamp.cluster, current->manifest.number}))
+    simulator_.Fail("version ", current->manifest.number, " was published in the save that took its number");
+  Catalog& last = last_written_[catalog.stamp.ballot()];
+  if (!last.witnesses.empty() && catalog.witnesses != last.witnesses && catalog.witnesses != last.incoming)
+    simulator_.Fail(Describe(catalog.stamp), " has witnesses that were never incoming");
+  last = catalog;
   if (!catalog.incoming.empty()) simulator_.Count("changes of witnesses");
   OnInForce(catalog);
 }

@@ -14,7 +14,8 @@ class HistoryChecker {
  public:
   explicit HistoryChecker(Simulator& simulator) : simulator_(simulator) {}
 
-  // A leader has put the catalog in etcd: a majority of its witnesses must have had it on disk.
+  // A leader has put the catalog in etcd: a majority of its witnesses must have had it on disk. New
+  // witnesses, and a new version's number, must have been announced in an earlier save.
   void OnWritten(const Catalog& catalog);
 
   // Catalogs in force form one line, along which nothing that was published, discarded or taken is undone.
@@ -33,6 +34,7 @@ class HistoryChecker {
   Simulator& simulator_;
   std::map<Uid, std::vector<Catalog>> lines_;  // by cluster, oldest first
   std::map<std::pair<Uid, uint64_t>, Uid> numbers_;
+  std::map<Ballot, Catalog> last_written_;
   std::map<WitnessId, std::vector<CatalogStamp>> witnessed_;
 };
 

@@ -375,6 +375,35 @@ TEST_F(NodeTest, TheScrubMendsRottenFilesWithNoPeer) {
   EXPECT_EQ(Read(0, version), "101");
 }
 
+TEST_F(NodeTest, AWitnessRefusesLowerBallotsAndOlderSavesAlsoAfterAPowerCut) {
+  HeartbeatReply orders{.session = 1, .promise = Ballot{5, 0}};
+  WitnessState synced;
+  network_.Listen("nobody", life_, [&](uint16_t, const Bytes& request, const ReplyTask& reply) {
+    const Heartbeat heartbeat = *Decode<Heartbeat>(request);
+    if (heartbeat.node.info.name == "a") synced = heartbeat.witness.synced;
+    reply(Encode(orders));
+  });
+  StartNodes();
+  control_.catalog.witnesses = {{"a", synced.disk}};
+  const auto stored_after = [&](Revision offered) {
+    control_.catalog.stamp.revision = offered;
+    orders = {.session = 1, .to_witness = Encode(control_.catalog)};
+    Restart(0);
+    return synced.stored.revision;
+  };
+  EXPECT_EQ(stored_after({4, 9}), Revision());
+  EXPECT_EQ(stored_after({5, 2}), (Revision{5, 2}));
+  EXPECT_EQ(stored_after({5, 1}), (Revision{5, 2}));
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp, CatalogStamp()) << "what it witnesses is not in force";
+
+  const Uid disk = synced.disk;
+  nodes_[0]->disk().Corrupt(Witness::kFileName, 40);
+  orders = {.session = 1, .promise = Ballot{6, 0}};
+  Restart(0);
+  EXPECT_EQ(synced.promised, (Ballot{6, 0}));
+  EXPECT_NE(synced.disk, disk);
+}
+
 TEST_F(NodeTest, DoesNotStartOnTheCatalogOfANewerRelease) {
   StartNodes();
   nodes_[0]->Kill(/*power_cut=*/false);

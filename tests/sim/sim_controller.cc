@@ -78,6 +78,7 @@ void SimController::TickAfter(Duration delay) {
 }
 
 void SimController::Save(const EtcdRecord& record) {
+  if (record.epoch <= store_->found().epoch) simulator_.Fail(name(), " took an earlier leader's epoch");
   const Status status =
       ReachesEtcd() ? store_->Save(record) : Status(Code::kUnavailable, "cut off from etcd");
   if (!status.ok()) return StepDown(status);
