@@ -64,7 +64,7 @@ taken in turn on one core. The call is a sixteenth of its reply.
 | **Our records, intel-ipsec-mb** | **0.7** | **1.7** | **11** | **69** | **9 KB** |
 | Two passes at 10.5 GB/s, by arithmetic | 0.1 | 1.0 | 10 | 61 | |
 
-The provider (`experiments/tls/provider.cc`) is the safer design, since it leaves the protocol to OpenSSL. It matches
+The provider (`experiments/tls/provider.cc` at `d8e12f5`) is the safer design, since it leaves the protocol to OpenSSL. It matches
 OpenSSL 3.6, and both add about twice as much as our records, or three times for 5 KB. We did not build a version that only trims
 copies: the second row, with none, bounds its gain at 27% for 50 KB.
 
@@ -132,3 +132,33 @@ declare. They are now in `experiments/tls/own_records/`.
 What stays: TLS sees buffers, so a frame is still one system call; a record is opened only when a frame needs it; keys change after
 2^23 records; and a run of records without data closes the connection. OpenSSL does neither of the last two by itself. Reading now takes the
 connection's mutex, since one OpenSSL object serves both directions.
+
+### The cipher, and what else a message costs
+
+A quiet ranker makes 11 calls a request, each about 3 KB out and 26 or 100 KB back. This is the CPU time of one call in us, both
+sides together, from `exchange.cc` on one core of a Zen 5. Each variant differs from the chosen one in one thing, and they ran in
+turn, 11 times. The machine was overloaded, so each cell has the least and then the median.
+
+| | Plain, 26 KB | TLS, 26 KB | Plain, 100 KB | TLS, 100 KB | Heap of an idle TLS connection |
+|---|---|---|---|---|---|
+| OpenSSL 3.0's own cipher | 16.6, 18.6 | 35.4, 42.2 | 29.5, 33.3 | 92.3, 104.0 | 43 KB |
+| **intel-ipsec-mb as a provider** | 15.9, 18.4 | **23.6, 29.4** | 27.9, 38.3 | **51.0, 64.8** | 44 KB |
+| No frame checksum | 15.6, 17.8 | 23.4, 27.2 | 26.3, 34.3 | 50.4, 74.4 | 44 KB |
+| No kernel time stamps on arrival | 16.1, 18.8 | 24.1, 28.9 | 30.0, 33.5 | 54.9, 63.2 | 44 KB |
+| OpenSSL keeps its buffers between records | 16.3, 18.2 | 23.6, 26.6 | 28.8, 33.6 | 51.7, 61.8 | 110 KB |
+
+Only the cipher stands out from the noise: about 12 us of a 26 KB call, or 130 us of a request. So the provider went in, as
+`src/net/wide_cipher.cc`, with three changes from the first one.
+
+- It loads the system's shared library when the program runs, and calls only its documented manager. Linking the archive would put
+  the cipher beyond the system's updates again. Linking the shared library would make every ranker's machine need it.
+- It has a library context of its own. In the default one, the host program's own TLS could be given our cipher. A handshake costs
+  the same, 1.1 ms at the least.
+- It refuses what TLS 1.3 would not ask, such as a second record under one nonce. A test holds it to OpenSSL's cipher at every length.
+
+It stands aside from OpenSSL 3.1 on, on the strength of the earlier table, where 3.6 matched it. We did not time 3.1.
+
+We expected to find more in our own code, and did not. In a profile of 20 quiet rankers at 2,000 requests/s with TLS, on the same
+overloaded machine, a shard's serving thread spent 48% in the kernel, 22% in Sheaf, gathering included, 15% in OpenSSL, 11% in libc and 4% in the
+cipher. The checksums were about 1%, so they stay, for the reason given above. The allocation for each reply's `Responder` was
+too small to see. A call is one read and one write on each side already; what is left is waking a thread whose code is cold.
