@@ -35,7 +35,9 @@ IMB_MGR* LoadManager() {
   const auto version = reinterpret_cast<decltype(&imb_get_version)>(dlsym(library, "imb_get_version"));
   const auto allocate = reinterpret_cast<decltype(&alloc_mb_mgr)>(dlsym(library, "alloc_mb_mgr"));
   const auto set_up = reinterpret_cast<decltype(&init_mb_mgr_auto)>(dlsym(library, "init_mb_mgr_auto"));
-  if (version == nullptr || allocate == nullptr || set_up == nullptr || version() >> 8 != IMB_VERSION_NUM >> 8) return nullptr;
+  if (version == nullptr || allocate == nullptr || set_up == nullptr ||
+      version() >> 8 != IMB_VERSION_NUM >> 8)
+    return nullptr;
   IMB_MGR* loaded = allocate(0);
   if (loaded != nullptr) set_up(loaded, nullptr);
   return loaded;
@@ -47,8 +49,8 @@ IMB_MGR* Manager() {
   return kManager;
 }
 
-// It does what TLS 1.3 asks of a cipher, in that order, and refuses the rest: for each record a new nonce, the
-// header, the text, and the tag.
+// It does what TLS 1.3 asks of a cipher, in that order, and refuses the rest: for each record a new nonce,
+// the header, the text, and the tag.
 struct Cipher {
   enum class Expects : uint8_t { kNonce, kHeader, kText };
 
@@ -85,9 +87,11 @@ int Set(void* state, const OSSL_PARAM* parameters) {
 }
 
 template <bool kSealing>
-int Init(void* state, const uint8_t* key, size_t key_bytes, const uint8_t* nonce, size_t nonce_bytes, const OSSL_PARAM* parameters) {
+int Init(void* state, const uint8_t* key, size_t key_bytes, const uint8_t* nonce, size_t nonce_bytes,
+         const OSSL_PARAM* parameters) {
   Cipher& cipher = *static_cast<Cipher*>(state);
-  if ((key != nullptr && key_bytes != kKeyBytes) || (nonce != nullptr && nonce_bytes != kNonceBytes)) return 0;
+  if ((key != nullptr && key_bytes != kKeyBytes) || (nonce != nullptr && nonce_bytes != kNonceBytes))
+    return 0;
   cipher.sealing = kSealing;
   cipher.has_tag = false;
   cipher.expects = nonce != nullptr ? Cipher::Expects::kHeader : Cipher::Expects::kNonce;
@@ -132,11 +136,17 @@ int Final(void* state, uint8_t* /*to*/, size_t* written, size_t /*room*/) {
 }
 
 int Describe(OSSL_PARAM* parameters) {
-  static constexpr std::array<std::pair<const char*, size_t>, 7> kFacts = {{{OSSL_CIPHER_PARAM_IVLEN, kNonceBytes},
-      {OSSL_CIPHER_PARAM_KEYLEN, kKeyBytes}, {OSSL_CIPHER_PARAM_AEAD_TAGLEN, kTagBytes}, {OSSL_CIPHER_PARAM_BLOCK_SIZE, 1},
-      {OSSL_CIPHER_PARAM_MODE, EVP_CIPH_GCM_MODE}, {OSSL_CIPHER_PARAM_AEAD, 1}, {OSSL_CIPHER_PARAM_CUSTOM_IV, 1}}};
+  static constexpr std::array<std::pair<const char*, size_t>, 7> kFacts = {
+      {{OSSL_CIPHER_PARAM_IVLEN, kNonceBytes},
+       {OSSL_CIPHER_PARAM_KEYLEN, kKeyBytes},
+       {OSSL_CIPHER_PARAM_AEAD_TAGLEN, kTagBytes},
+       {OSSL_CIPHER_PARAM_BLOCK_SIZE, 1},
+       {OSSL_CIPHER_PARAM_MODE, EVP_CIPH_GCM_MODE},
+       {OSSL_CIPHER_PARAM_AEAD, 1},
+       {OSSL_CIPHER_PARAM_CUSTOM_IV, 1}}};
   for (OSSL_PARAM* wanted = parameters; wanted->key != nullptr; ++wanted) {
-    const auto* fact = std::ranges::find_if(kFacts, [&](const auto& known) { return std::strcmp(known.first, wanted->key) == 0; });
+    const auto* fact = std::ranges::find_if(
+        kFacts, [&](const auto& known) { return std::strcmp(known.first, wanted->key) == 0; });
     if (fact != kFacts.end() && OSSL_PARAM_set_size_t(wanted, fact->second) != 1) return 0;
   }
   return 1;
@@ -146,7 +156,8 @@ int Get(void* state, OSSL_PARAM* parameters) {
   const Cipher& cipher = *static_cast<Cipher*>(state);
   OSSL_PARAM* tag = OSSL_PARAM_locate(parameters, OSSL_CIPHER_PARAM_AEAD_TAG);
   if (tag == nullptr) return Describe(parameters);
-  return cipher.sealing && cipher.has_tag ? OSSL_PARAM_set_octet_string(tag, cipher.tag.data(), kTagBytes) : 0;
+  return cipher.sealing && cipher.has_tag ? OSSL_PARAM_set_octet_string(tag, cipher.tag.data(), kTagBytes)
+                                          : 0;
 }
 
 template <class Function>
@@ -155,17 +166,25 @@ OSSL_DISPATCH Entry(int number, Function* function) {
 }
 
 const OSSL_ALGORITHM* Query(void* /*provider*/, int operation, int* no_cache) {
-  static const std::array kCipher = {Entry(OSSL_FUNC_CIPHER_NEWCTX, New), Entry(OSSL_FUNC_CIPHER_FREECTX, Free),
-      Entry(OSSL_FUNC_CIPHER_ENCRYPT_INIT, Init<true>), Entry(OSSL_FUNC_CIPHER_DECRYPT_INIT, Init<false>),
-      Entry(OSSL_FUNC_CIPHER_UPDATE, Update), Entry(OSSL_FUNC_CIPHER_FINAL, Final),
-      Entry(OSSL_FUNC_CIPHER_GET_PARAMS, Describe), Entry(OSSL_FUNC_CIPHER_GET_CTX_PARAMS, Get),
-      Entry(OSSL_FUNC_CIPHER_SET_CTX_PARAMS, Set), OSSL_DISPATCH{}};
-  static const std::array kCiphers = {OSSL_ALGORITHM{"AES-128-GCM:id-aes128-GCM", "provider=sheaf-wide", kCipher.data(), nullptr}, OSSL_ALGORITHM{}};
+  static const std::array kCipher = {Entry(OSSL_FUNC_CIPHER_NEWCTX, New),
+                                     Entry(OSSL_FUNC_CIPHER_FREECTX, Free),
+                                     Entry(OSSL_FUNC_CIPHER_ENCRYPT_INIT, Init<true>),
+                                     Entry(OSSL_FUNC_CIPHER_DECRYPT_INIT, Init<false>),
+                                     Entry(OSSL_FUNC_CIPHER_UPDATE, Update),
+                                     Entry(OSSL_FUNC_CIPHER_FINAL, Final),
+                                     Entry(OSSL_FUNC_CIPHER_GET_PARAMS, Describe),
+                                     Entry(OSSL_FUNC_CIPHER_GET_CTX_PARAMS, Get),
+                                     Entry(OSSL_FUNC_CIPHER_SET_CTX_PARAMS, Set),
+                                     OSSL_DISPATCH{}};
+  static const std::array kCiphers = {
+      OSSL_ALGORITHM{"AES-128-GCM:id-aes128-GCM", "provider=sheaf-wide", kCipher.data(), nullptr},
+      OSSL_ALGORITHM{}};
   *no_cache = 0;
   return operation == OSSL_OP_CIPHER ? kCiphers.data() : nullptr;
 }
 
-int StartProvider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*in*/, const OSSL_DISPATCH** out, void** /*provider*/) {
+int StartProvider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*in*/, const OSSL_DISPATCH** out,
+                  void** /*provider*/) {
   static const std::array kProvider = {Entry(OSSL_FUNC_PROVIDER_QUERY_OPERATION, Query), OSSL_DISPATCH{}};
   *out = kProvider.data();
   return 1;
@@ -173,12 +192,17 @@ int StartProvider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*in*/,
 
 OSSL_LIB_CTX* MakeContext() {
   // From 3.1 on, OpenSSL has such code of its own.
-  if (OPENSSL_version_major() != 3 || OPENSSL_version_minor() != 0 || EVP_default_properties_is_fips_enabled(nullptr) == 1) return nullptr;
+  if (OPENSSL_version_major() != 3 || OPENSSL_version_minor() != 0 ||
+      EVP_default_properties_is_fips_enabled(nullptr) == 1)
+    return nullptr;
   constexpr uint64_t kNeeded = IMB_FEATURE_AVX512_SKX | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
-  if (!__builtin_cpu_supports("avx512f") || Manager() == nullptr || (Manager()->features & kNeeded) != kNeeded) return nullptr;
+  if (!__builtin_cpu_supports("avx512f") || Manager() == nullptr ||
+      (Manager()->features & kNeeded) != kNeeded)
+    return nullptr;
   OSSL_LIB_CTX* context = OSSL_LIB_CTX_new();
   if (context != nullptr && OSSL_PROVIDER_add_builtin(context, "sheaf-wide", StartProvider) == 1 &&
-      OSSL_PROVIDER_load(context, "default") != nullptr && OSSL_PROVIDER_load(context, "sheaf-wide") != nullptr) {
+      OSSL_PROVIDER_load(context, "default") != nullptr &&
+      OSSL_PROVIDER_load(context, "sheaf-wide") != nullptr) {
     return context;
   }
   OSSL_LIB_CTX_free(context);

@@ -20,7 +20,10 @@ constexpr int kTagBytes = 16;
 // One direction of a connection, called as TLS calls it. Where there is no wide cipher, both are OpenSSL's.
 class Direction {
  public:
-  Direction(bool wide, bool sealing) : cipher_(EVP_CIPHER_fetch(wide ? WideCipherContext() : nullptr, "AES-128-GCM", kPreferWideCipher), EVP_CIPHER_free), sealing_(sealing ? 1 : 0) {
+  Direction(bool wide, bool sealing)
+      : cipher_(EVP_CIPHER_fetch(wide ? WideCipherContext() : nullptr, "AES-128-GCM", kPreferWideCipher),
+                EVP_CIPHER_free),
+        sealing_(sealing ? 1 : 0) {
     const std::array<uint8_t, 16> key = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16};
     EXPECT_EQ(EVP_CipherInit_ex(state_.get(), cipher_.get(), nullptr, key.data(), nullptr, sealing_), 1);
   }
@@ -49,7 +52,8 @@ class Direction {
 
  private:
   std::unique_ptr<EVP_CIPHER, decltype(&EVP_CIPHER_free)> cipher_;
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> state_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> state_{EVP_CIPHER_CTX_new(),
+                                                                         EVP_CIPHER_CTX_free};
   int sealing_;
 };
 
