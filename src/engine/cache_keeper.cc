@@ -223,6 +223,8 @@ void CacheKeeper::Share() {
   replaced_.push_back(
       std::exchange(newest_cache_,
                     any ? std::make_shared<const HotCache>(newest_->identity(), std::move(parts)) : nullptr));
+  static Gauge& memory = GetGauge("sheaf_cache_memory_bytes", "Memory of the newest version's hot cache.");
+  memory.Set(newest_cache_ ? static_cast<double>(newest_cache_->memory_bytes()) : 0);
   TellHost();
 }
 

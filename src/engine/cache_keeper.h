@@ -44,7 +44,12 @@ class CacheKeeper {
   CacheKeeper(Host& host, EventLoop& loop, EventLoop& bulk, Options options);
 
   void SetNewest(VersionPtr version, uint64_t cache_bytes);
+  // Null leaves a list as it is.
   void SetLists(HotListPtr surges, HotListPtr steady);
+
+  const HotListPtr& steady() const { return steady_; }
+  // Whether it has yet to try some row that its lists call for.
+  bool is_filling() const { return rebuilding_ || review_wanted_ || filler_.has_untried(); }
 
   // Any thread.
   uint64_t fetched_bytes() const { return filler_.fetched_bytes(); }

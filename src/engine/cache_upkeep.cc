@@ -1,6 +1,7 @@
 #include "engine/cache_upkeep.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/thread.h"
 
@@ -15,7 +16,7 @@ constexpr CacheKeeper::Options kClientPace{.fills = {.lookups_at_once = 2, .byte
                                            .longest_start_delay = 200ms};
 constexpr CacheKeeper::Options kRouterPace{.fills = {.lookups_at_once = 8, .bytes_per_s = 1'000'000'000}};
 // After its first few, a client samples at most one lookup in this many.
-constexpr uint32_t kLookupsPerReport = 16;
+constexpr uint32_t kLookupsPerReport = 8;
 constexpr Duration kSampleBurst = 250ms;  // of a router's unused allowance
 constexpr Duration kGatherSamplesFor = 20ms;
 constexpr Duration kWaitForFirstReport = 200ms;
@@ -63,6 +64,21 @@ void CacheUpkeep::Stop() {
   std::unique_lock lock(mutex_);
   reported_.wait_for(lock, kWaitForFirstReport,
                      [&] { return reports_ > 0 || next_sample_.load() != kNever; });
+}
+
+HotListPtr CacheUpkeep::steady_list() {
+  HotListPtr list;
+  loop_.Call([&] { list = keeper_.steady(); });
+  return list;
+}
+
+void CacheUpkeep::FillFrom(HotList steady, Duration timeout) {
+  loop_.Call([&] { keeper_.SetLists(nullptr, std::make_shared<const HotList>(std::move(steady))); });
+  for (const Time give_up = Now() + timeout; Now() < give_up; std::this_thread::sleep_for(5ms)) {
+    bool filling = false;
+    loop_.Call([&] { filling = keeper_.is_filling(); });
+    if (!filling) return;
+  }
 }
 
 void CacheUpkeep::SetRoutes(const Routes& routes) {

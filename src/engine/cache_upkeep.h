@@ -45,6 +45,11 @@ class CacheUpkeep {
   // Before the loop stops. A client that has made only a lookup or so waits briefly for its sample to arrive.
   void Stop();
 
+  // The steady list that the cache follows.
+  HotListPtr steady_list();
+  // Fills the cache from another router's list, and waits for that, for at most `timeout`.
+  void FillFrom(HotList steady, Duration timeout);
+
   // A router's: of callers that have no engine, and whatever else is added to it.
   TrafficTally& tally() { return traffic_; }
   uint64_t fetched_bytes() const { return keeper_.fetched_bytes(); }

@@ -1,5 +1,6 @@
 // Every parser of the read path, on the same input.
 #include "batch/routes.h"
+#include "cache/surge_detector.h"
 #include "model/read_messages.h"
 #include "model/shard_call.h"
 #include "net/frame.h"
@@ -39,6 +40,13 @@ void ReadView(const Bytes& input) {
   }
 }
 
+void ReadSampleAndHotList(const Bytes& input) {
+  if (const Result<LookupSample> sample = Decode<LookupSample>(input); sample.ok() && sample->Validate().ok())
+    SurgeDetector(1).Observe(*sample);
+  if (const Result<HotList> list = Decode<HotList>(input); list.ok() && list->Validate().ok())
+    ChooseIds({.tables = {{.name = "t"}}}, {&*list}, 1000);
+}
+
 }  // namespace
 }  // namespace sheaf
 
@@ -47,6 +55,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   sheaf::ReadFrames(input);
   sheaf::ReadCallAndReply(input);
   sheaf::ReadView(input);
+  sheaf::ReadSampleAndHotList(input);
   (void)sheaf::ShardCall::Parse(input);
   return 0;
 }

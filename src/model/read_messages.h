@@ -22,6 +22,7 @@ inline constexpr uint16_t kRouterHeartbeat = 23;
 // Client -> router; cache/hot_messages.h.
 inline constexpr uint16_t kReportSample = 24;   // LookupSample -> SampleReceipt
 inline constexpr uint16_t kWatchHotLists = 25;  // WatchHotLists -> HotLists
+inline constexpr uint16_t kGetOwnHotList = 26;  // router -> router: Empty -> HotList
 
 struct GetViewRequest {
   Revision known;

@@ -153,6 +153,11 @@ class FakeCluster {
     for (const NodeInfo& listed : view_.routers) AddRouter(listed.name, /*cache=*/false);
   }
 
+  void List(const NodeInfo& router) {
+    view_.routers.push_back(router);
+    Announce();
+  }
+
   Router& AddRouter(const std::string& name = "unlisted", bool cache = true) {
     EngineOptions options{.cluster = config_, .router_name = name, .threads = 2};
     if (!cache) options.cluster.cache_bytes = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/rpc_client.h"
+
 namespace sheaf {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr size_t kMostWatchers = 20'000;
 constexpr Duration kLeastTurn = 1ms;
 constexpr Duration kFarthestTurn = 10s;
 constexpr Duration kTimerSlack = 20ms;
+constexpr size_t kRoutersToAsk = 2;
+constexpr Duration kAskTimeout = 1s;
+constexpr Duration kLongestFirstFill = 5s;
 
 }  // namespace
 
@@ -33,6 +38,27 @@ void HotListService::AddTo(Server& server) {
                                         });
                                       },
                                       {&loop_});
+  server.Handle(kGetOwnHotList, kRouterRight,
+                [this](const Bytes&, const Responder& responder) {
+                  responder.Reply(*engine_.cache_upkeep().steady_list());
+                },
+                {&loop_});
+}
+
+void HotListService::FillCacheLikeAnotherRouter(const std::string& own_name, const Security& security) {
+  const std::shared_ptr<const View> view = engine_.directory().view();
+  if (!view || view->versions.empty()) return;
+  std::vector<NodeInfo> others = view->routers;
+  std::erase_if(others, [&](const NodeInfo& router) { return router.name == own_name; });
+  std::ranges::sort(others, {},
+                    [seed = RandomSeed()](const NodeInfo& router) { return Checksum(router.name, seed); });
+  others.resize(std::min(others.size(), kRoutersToAsk));
+  BlockingRpc rpc(security, {.expected = AnyOf(Role::kRouter)});
+  for (const NodeInfo& router : others) {
+    Result<HotList> list = rpc.CallMessage<HotList>(router.address, kGetOwnHotList, Empty(), kAskTimeout);
+    if (list.ok() && list->Validate().ok() && !list->ids.empty())
+      return engine_.cache_upkeep().FillFrom(*std::move(list), kLongestFirstFill);
+  }
 }
 
 void HotListService::OnSample(LookupSample sample, const Responder& responder) {

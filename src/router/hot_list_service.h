@@ -20,6 +20,9 @@ class HotListService {
   ~HotListService() { loop_.Stop(); }
 
   void AddTo(Server& server);
+  // For a router that has just started, and would take minutes to learn a large cache's worth. It waits for
+  // the fill. With no other router that answers, it does nothing.
+  void FillCacheLikeAnotherRouter(const std::string& own_name, const Security& security);
 
  private:
   struct Watcher {

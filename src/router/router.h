@@ -23,6 +23,8 @@ class Router {
 
   // Until it has tried each replica, for at most `timeout`. It keeps trying afterwards.
   Status WaitUntilConnected(Duration timeout) { return engine_.WaitUntilReady(timeout); }
+  // Before Listen(), so that a restart causes no burst of misses.
+  void FillCache(const std::string& own_name) { hot_lists_.FillCacheLikeAnotherRouter(own_name, security_); }
   Status Listen(const std::string& address) { return server_->Listen(address); }
   const std::string& address() const { return server_->address(); }
   // Tells the controllers every second that this router exists, so that clients come to know of it.

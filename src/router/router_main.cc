@@ -35,6 +35,7 @@ Status RunRouter(const ConfigFile& file) {
   if (const Status connected = router.WaitUntilConnected(kLongestWarmUp); !connected.ok()) {
     LogWarning("listening, but not ready: ", connected);
   }
+  if (engine.cluster.cache_bytes != 0U) router.FillCache(node.name);
   SHEAF_TRY(router.Listen(node.listen));
   router.Announce({.name = node.name, .address = node.advertise, .zone = node.zone}, node.controllers);
   const auto ready = [&] {
