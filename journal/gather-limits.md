@@ -1,5 +1,7 @@
 # What is left in the gather
 
+This describes the layout of d8e12f5. [A paged one](paged-layout.md) replaced it on 2027-01-07.
+
 ## The problem
 
 The gather is a quarter of a shard node's time, and the largest part of it that is ours rather than the kernel's. Earlier

@@ -1,5 +1,7 @@
 # The layout of the versioned index and rows
 
+This describes the layout of d8e12f5. [A paged one](paged-layout.md) replaced it on 2027-01-07.
+
 ## Problem
 
 Once requests share messages, most of a shard node's time goes on cache and TLB misses in the gather. The budget was 12

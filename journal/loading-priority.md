@@ -121,6 +121,17 @@ each, on a machine that was also compiling; the first row is the release, built 
 | Idle | 0.15 s | 54 s | 0.23 s | 64 s |
 | Nice 10, turns of 0.4 ms | 0.18 s | 2.9 s | 0.45 s | 2.4 s |
 
+Nice 10 was the first guess, and too heavy where nodes share a core. `shared_core.cc` again, at a load of 65%, on a 4-core virtual
+machine. Each p99 is the median of three runs, in ms; with no loader it was 1.4.
+
+| Loaders on the core | Idle | Nice 10 | Nice 15 | Nice 19 | Nice 15, turns of 0.1 ms |
+|---|---|---|---|---|---|
+| 1 | 1.5 | 1.7 | | | |
+| 16 | 1.5 | 6.5 | 2.1 | 2.2 | 6.2 |
+
+So loaders have nice 15, a weight of 36, which is twelve times the idle class's. The load at a start keeps normal priority, since the
+node serves nothing until it ends.
+
 Using the idle class until a loader starves is not possible: without privileges, a thread cannot leave it. So the weight is the
 guarantee, and the short turns are the pacing.
 

@@ -1,5 +1,7 @@
 # Keeping a node's memory level
 
+This describes the layout of d8e12f5. [A paged one](paged-layout.md) replaced it on 2027-01-07.
+
 ## Problem
 
 One version should take at most 1.35 times its row bytes at 64 B a row, a retained 5% delta at most 15% more, and both

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Prints the tables of journal/index-layout.md and journal/gather-limits.md. Takes some minutes and 30 GB of memory.
+# It measures the layout of d8e12f5: run it in a checkout of that commit.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 cmake --preset release >/dev/null

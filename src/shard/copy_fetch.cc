@@ -90,7 +90,7 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
   scan_ = {.key = key_, .base = offer.base, .max_bytes = context_.options.scan_bytes};
   spec_ = {.key = key_, .number = request_.manifest.number, .draft = draft_};
 
-  std::vector<ExpectedTable> replaced;
+  std::vector<ExpectedTable> changed;
   for (const CopyTable& table : offer.tables) {
     const CopyTable* held = FindTable(base, table.name);
     TableAction action = TableAction::kReplace;
@@ -99,33 +99,34 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
     } else if (held != nullptr && Lists(offer.similar, table.name)) {
       action = TableAction::kPatch;
       scan_.patched.push_back(table.name);
+      changed.push_back({.name = table.name, .row_bytes = table.row_bytes, .patched = true});
     } else {
-      replaced.push_back({table.name, table.row_bytes, table.digest.rows, table.digest.rows});
+      changed.push_back({table.name, table.row_bytes, table.digest.rows, table.digest.rows});
     }
     if (action != TableAction::kCarry) scan_.tables.push_back(table.name);
     if (action != TableAction::kReplace) spec_.base = base->key();
     spec_.tables.push_back(
         {.name = table.name, .row_bytes = table.row_bytes, .action = action, .expected = table.digest});
   }
-  return replaced;
+  return changed;
 }
 
 void CopyFetch::BeginTransfer(size_t peer, const CopyOffer& offer) {
   if (cancelled_ || !events_.may_transfer()) return Finish(Cancelled());
   transferring_ = true;
   peer_ = peer;
-  std::vector<ExpectedTable> replaced = PlanTransfer(offer);
+  std::vector<ExpectedTable> changed = PlanTransfer(offer);
   if (scan_.tables.empty()) {
     spec_.draft.reset();
     return Seal();
   }
   context_.host.Compute(
       Lane::kStore,
-      [&store = store_, draft = draft_, replaced = std::move(replaced)] {
+      [&store = store_, draft = draft_, changed = std::move(changed)] {
         uint64_t memory_bytes = 0;
-        for (const ExpectedTable& table : replaced)
+        for (const ExpectedTable& table : changed)
           memory_bytes += MemoryForRows(table.most_rows, table.row_bytes);
-        return store.BeginDraft(draft, memory_bytes, replaced);
+        return store.BeginDraft(draft, memory_bytes, changed);
       },
       [self = shared_from_this()](const Status& status) {
         status.ok() ? self->RequestChunk() : self->Finish(status);

@@ -36,7 +36,7 @@ class Arena {
   void GivePage(PageHeap::Block block);
   void ReleaseSparePages() { spare_pages_.clear(); }
 
-  // Whether a copy of the live rows would take less than half the memory, and the gain is worth having.
+  // Whether a copy of the live rows would take much less memory, and the gain is worth having.
   bool IsMostlyFree() const;
 
   std::mutex& mutex() { return mutex_; }

@@ -119,7 +119,8 @@ class Window {
     const uint16_t tag = TagOf(key);
     const std::byte* slot =
         bucket.FirstSlot(kLoop == GatherLoop::kPortable ? bucket.PortableMatches(tag) : bucket.Matches(tag));
-    PrefetchSlot(slot != nullptr ? slot : reinterpret_cast<const std::byte*>(&bucket), row_bytes);
+    PrefetchSlot<Cache::kFirst>(slot != nullptr ? slot : reinterpret_cast<const std::byte*>(&bucket),
+                                row_bytes);
     return slot;
   }
 

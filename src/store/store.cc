@@ -350,6 +350,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
   Tidy();
   Result<CopyHandle> copy = SealNew(spec, draft != nullptr ? &draft->records : nullptr, conflict);
   if (draft != nullptr) draft->records.Unstage();
+  if (copy.status().code() == Code::kNoSpace) ReleaseSparePages(copies_);  // For the next try.
   if (!copy.ok() && draft != nullptr) draft->reserved_bytes = reserved_bytes;
   Tidy();
   return copy;
