@@ -36,7 +36,8 @@ std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base)
     base->view().LookAhead(mine, i);
     const std::byte* row = target.Find(mine[i]);
     const std::byte* old = base->Find(mine[i]);
-    if (row == nullptr || old == nullptr || std::memcmp(row, old, target.row_bytes()) != 0) ids.push_back(mine[i]);
+    if (row == nullptr || old == nullptr || std::memcmp(row, old, target.row_bytes()) != 0)
+      ids.push_back(mine[i]);
   }
   const std::vector<uint64_t> theirs = UnsharedIds(*base, &target);
   for (size_t i = 0; i < theirs.size(); ++i) {
@@ -46,7 +47,8 @@ std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base)
   return ids;
 }
 
-size_t ReadRecords(const Snapshot& table, std::span<const uint64_t> ids, size_t max_bytes, RecordBatch& batch) {
+size_t ReadRecords(const Snapshot& table, std::span<const uint64_t> ids, size_t max_bytes,
+                   RecordBatch& batch) {
   const size_t row_bytes = table.row_bytes();
   ids = ids.first(std::min(ids.size(), max_bytes / (sizeof(uint64_t) + row_bytes) + 1));
   std::vector<uint64_t> upserts;
@@ -65,9 +67,12 @@ size_t ReadRecords(const Snapshot& table, std::span<const uint64_t> ids, size_t 
   return ids.size();
 }
 
-Result<Snapshot::Handle> Transplant(PageHeap& heap, const Snapshot& source, const Snapshot* base, const Snapshot* twin) {
+Result<Snapshot::Handle> Transplant(PageHeap& heap, const Snapshot& source, const Snapshot* base,
+                                    const Snapshot* twin) {
   const std::vector<uint64_t> ids = DifferingIds(source, twin);
-  const size_t puts = twin == nullptr ? ids.size() : std::ranges::count_if(ids, [&](uint64_t id) { return source.Find(id) != nullptr; });
+  const size_t puts =
+      twin == nullptr ? ids.size()
+                      : std::ranges::count_if(ids, [&](uint64_t id) { return source.Find(id) != nullptr; });
   SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap, source.row_bytes(), base, puts));
   for (size_t i = 0; i < ids.size(); ++i) {
     source.view().LookAhead(ids, i);

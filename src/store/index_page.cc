@@ -48,7 +48,9 @@ void IndexPage::ListSlots(std::span<const Bucket* const> kin, std::vector<std::b
   slots.resize(count + rows_ + 1);
   for (uint32_t number = 0; number < buckets(); ++number) {
     const Bucket& bucket = data()[number];
-    const auto is_same = [&](const Bucket* page) { return std::memcmp(page + number, &bucket, sizeof bucket) == 0; };
+    const auto is_same = [&](const Bucket* page) {
+      return std::memcmp(page + number, &bucket, sizeof bucket) == 0;
+    };
     if (std::ranges::any_of(kin, is_same)) continue;
     for (uint32_t entry = 0; entry < Bucket::kEntries && count < slots.size(); ++entry) {
       std::byte* const slot = bucket.Slot(entry);

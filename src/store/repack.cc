@@ -30,7 +30,8 @@ std::vector<Family> FindFamilies(const HeldCopies& copies) {
 
 bool IsWorthMoving(const PageHeap& heap, const Snapshot& newest) {
   const std::scoped_lock lock(newest.arena().mutex());
-  return newest.arena().IsMostlyFree() && heap.Admit(MemoryForRows(newest.digest().rows, newest.row_bytes())).ok();
+  return newest.arena().IsMostlyFree() &&
+         heap.Admit(MemoryForRows(newest.digest().rows, newest.row_bytes())).ok();
 }
 
 Result<Replacements> Move(PageHeap& heap, const Family& family) {

@@ -42,7 +42,8 @@ Version Edit(PageHeap& heap, uint32_t row_bytes, const Version& base, const Valu
 
 Values RandomChanges(Random& random, size_t count, uint32_t id_range, uint32_t delete_percent) {
   Values changes;
-  while (count-- > 0) changes[random.Below(id_range)] = random.Below(100) < delete_percent ? 0 : 1 + random.Below(255);
+  while (count-- > 0)
+    changes[random.Below(id_range)] = random.Below(100) < delete_percent ? 0 : 1 + random.Below(255);
   return changes;
 }
 
@@ -76,7 +77,8 @@ void ExpectGather(std::span<const Version> versions, uint32_t id_range, GatherLo
 
 void ExpectDifference(const Version& target, const Version& base) {
   Values differing;
-  std::ranges::set_symmetric_difference(target.values, base.values, std::inserter(differing, differing.end()));
+  std::ranges::set_symmetric_difference(target.values, base.values,
+                                        std::inserter(differing, differing.end()));
   std::vector<uint64_t> ids = DifferingIds(*target.snapshot, base.snapshot.get());
   std::ranges::sort(ids);
   ASSERT_TRUE(std::ranges::equal(ids, differing, {}, {}, &Values::value_type::first));
@@ -92,7 +94,9 @@ TEST(Snapshot, VersionsThatBranchGrowAndShrinkAgreeWithPlainMapsEvenWhenMemoryRu
       SCOPED_TRACE(Cat("seed ", seed, ", step ", step));
       const Version& base = random.Below(4) == 0 ? versions[random.Below(versions.size())] : versions.back();
       heap->set_limit_bytes(random.Below(4) == 0 ? heap->used_bytes() + random.Below(40'000) : 0);
-      Version next = Edit(*heap, 4, base, RandomChanges(random, random.Below(kIdRange >> random.Below(8)), kIdRange, step % 40 < 25 ? 20 : 80));
+      Version next = Edit(*heap, 4, base,
+                          RandomChanges(random, random.Below(kIdRange >> random.Below(8)), kIdRange,
+                                        step % 40 < 25 ? 20 : 80));
       if (next.snapshot != nullptr) versions.push_back(std::move(next));
       if (versions.size() > 3) versions.erase(versions.begin() + random.Below(3));
       ExpectGather(versions, kIdRange, BestGatherLoop());
@@ -130,7 +134,8 @@ TEST(Snapshot, EveryLoopThatThisProcessorHasGathersEveryRowSize) {
   for (const uint32_t row_bytes : {1, 16, 32, 64, 100, 128, 256, 1500}) {
     tables.push_back(Edit(*heap, row_bytes, {}, RandomChanges(random, 1800, kIdRange, 0)));
   }
-  for (const GatherLoop loop : {GatherLoop::kPortable, GatherLoop::kSse2, GatherLoop::kAvx2, GatherLoop::kAvx512}) {
+  for (const GatherLoop loop :
+       {GatherLoop::kPortable, GatherLoop::kSse2, GatherLoop::kAvx2, GatherLoop::kAvx512}) {
     if (loop > BestGatherLoop()) break;
     ExpectGather(tables, kIdRange, loop);
     for (const Version& table : tables) ExpectGather({&table, 1}, kIdRange, loop);
