@@ -10,8 +10,9 @@
 namespace sheaf {
 namespace {
 
-// A tenth of a core that another thread wants whole. The idle class gets 0.3% (journal/loading-priority.md).
-constexpr int kLoadingNiceness = 10;
+// 3% of a core that another thread wants whole. More holds up reads where many nodes share a core, and the
+// idle class starves (journal/loading-priority.md).
+constexpr int kLoadingNiceness = 15;
 
 // Rows travel on connections of their own, so that they never delay a heartbeat or a ping.
 bool CarriesRows(uint16_t type) { return type == kWriteRows || type == kFinishUpload || type == kScanCopy; }
@@ -64,7 +65,7 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
       upload_client_(bulk_loop_, security, {.expected = AnyOf(Role::kShard)}),
       server_(std::make_unique<Server>(agent_loop_, security)),
       on_halt_(std::move(on_halt)) {
-  for (EventLoop* loop : {&bulk_loop_, &store_loop_}) loop->Post([] { RunInShortTurns(kLoadingNiceness); });
+  store_loop_.Post([] { RunInShortTurns(0); });
   while (serving_loops_.size() < settings.threads)
     serving_loops_.push_back(std::make_unique<EventLoop>("serve"));
   AddRoutes();
@@ -85,6 +86,8 @@ Status ShardServer::Open(const ShardSettings& settings, const Security& security
     if (status.ok()) status = agent_.Start();
   });
   SHEAF_TRY(status);
+  // This waits behind the first load, during which the node serves nothing.
+  for (EventLoop* loop : {&bulk_loop_, &store_loop_}) loop->Post([] { RunInShortTurns(kLoadingNiceness); });
   address_ = server_->address();
   return {};
 }
