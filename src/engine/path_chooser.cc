@@ -130,8 +130,10 @@ std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes&
   std::shared_ptr<const Candidates>& known = known_.at(version.identity()).candidates;
   if (known) return known;
   Candidates made{.last_resorts = std::min(routers_.size(), connected_routers_)};
+  // The remainder has picked the lane. Were it to pick the replica too, a lane's readers could all share one.
+  const uint64_t own_turn = routes_->turn / (options_.all_lanes ? 1 : version.manifest().plan.lanes);
   if (options_.path != LookupPath::kRouters)
-    made.by_shard = version.Preferences(*routes_->peers, options_.zone, routes_->turn, options_.thread);
+    made.by_shard = version.Preferences(*routes_->peers, options_.zone, own_turn, options_.thread);
   for (std::vector<PeerId>& peers : made.by_shard) {
     peers.resize(std::min(peers.size(), HedgedCaller::kMaxCandidates - made.last_resorts));
     std::copy_n(routers_.begin(), made.last_resorts, std::back_inserter(peers));
