@@ -1,6 +1,7 @@
 #include "control/admission.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "control/candidate.h"
@@ -49,8 +50,10 @@ const TableEntry* FindCurrentTable(const Catalog& catalog, const std::string& na
 Result<DraftTable> CheckChange(const Catalog& catalog, const TableChange& change) {
   SHEAF_TRY(ValidateTableName(change.name));
   const TableEntry* old = FindCurrentTable(catalog, change.name);
-  DraftTable table{{change.name, {}, change.upserts.value_or(0), old != nullptr && old->laned},
-                   change.change};
+  const VersionRecord* current = catalog.Current();
+  const bool laned =
+      old != nullptr ? old->laned : current != nullptr && LanesNewTables(current->manifest.plan);
+  DraftTable table{{change.name, {}, change.upserts.value_or(0), laned}, change.change};
   if (change.change == ChangeKind::kReplace) {
     if (!change.shape) return Error(Code::kInvalidArgument, "table ", change.name, " needs a shape");
     SHEAF_TRY(ValidateShape(*change.shape).Within(Cat("table ", change.name)));
@@ -99,12 +102,23 @@ Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, 
     if (table.change == ChangeKind::kDrop) continue;
     placed.push_back(&table.entry);
     entries.push_back(table.entry);
+    const TableEntry* old = FindCurrentTable(term.catalog, table.entry.name);
+    if (old != nullptr && table.entry.rows == 0) entries.back().rows = old->rows;  // the best guess
   }
   PlannerOptions options = term.options.planner;
   options.shards = shards;
   options.lanes = request.lanes.value_or(std::min(term.catalog.fixed_lanes, shards));
-  SHEAF_ASSIGN(const PlannedPlacement planned,
-               PlanPlacement(std::move(entries), PlanningTraffic(term, request), options));
+  const VersionRecord* version = term.catalog.Current();
+  const auto current = version != nullptr ? std::optional(version->manifest.plan) : std::nullopt;
+
+  // Nobody watches the plan of a rebuild, so it stays unless the tables have outgrown it, whatever the
+  // traffic.
+  SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(entries, {}, options, current));
+  const bool is_rebuild = request.kind == DraftKind::kPublish && !request.lanes;
+  if (!is_rebuild || planned.plan != current || planned.tables != entries) {
+    SHEAF_ASSIGN(planned,
+                 PlanPlacement(std::move(entries), PlanningTraffic(term, request), options, current));
+  }
   draft.plan = planned.plan;
   for (size_t i = 0; i < placed.size(); ++i) placed[i]->laned = planned.tables[i].laned;
   return {};
@@ -285,6 +299,33 @@ Traffic PlanningTraffic(const Term& term, const BeginDraft& request) {
   if (request.kind == DraftKind::kRebalance) return seen;
   if (seen.requests < std::min(last.requests, kEstablishedRequests)) return last;
   return last.requests < kEstablishedRequests || Resembles(seen, last, request.tables) ? seen : last;
+}
+
+std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog) {
+  const VersionRecord* current = catalog.Current();
+  if (current == nullptr) return std::nullopt;
+  const Manifest& manifest = current->manifest;
+  const Plan plan = manifest.plan;
+  const Traffic traffic = term.fleet.RouterTraffic();
+  const PlanEstimate now = EstimatePlacement(plan, manifest.tables, traffic);
+  PlannerOptions options = term.options.planner;
+  if (plan.split() && std::ranges::none_of(manifest.tables, &TableEntry::laned))
+    return Cat(plan.shards - plan.wide_shards, " shards hold no table: run sheaf rebalance");
+  if (now.largest_shard_ratio > options.memory_factor)
+    return Cat("some shards store over ", options.memory_factor,
+               " times their even share: run sheaf rebalance");
+  if (traffic.requests < kEstablishedRequests) return std::nullopt;
+
+  options.shards = plan.shards;
+  options.lanes = std::min(catalog.fixed_lanes, plan.shards);
+  const Result<PlannedPlacement> planned = PlanPlacement(manifest.tables, traffic, options, plan);
+  if (!planned.ok() || (planned->plan == plan && planned->tables == manifest.tables)) return std::nullopt;
+  if (now.busiest_shard_ratio > options.busiest_shard_ratio)
+    return Cat("some shards serve over ", options.busiest_shard_ratio,
+               " times the mean: run sheaf rebalance");
+  if (planned->estimate.cost >= now.cost) return std::nullopt;
+  return Cat("a new plan would cut the cost of a request from ", std::lround(now.cost), " calls to ",
+             std::lround(planned->estimate.cost), ": run sheaf rebalance");
 }
 
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {

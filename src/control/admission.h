@@ -14,6 +14,9 @@ namespace sheaf {
 // and resembles it.
 Traffic PlanningTraffic(const Term& term, const BeginDraft& request);
 
+// Why the current version should be rebalanced, if it should: a plan outlives its tables and its traffic.
+std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog);
+
 // Checks the request and chooses its plan. The draft has no id or holders yet.
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request);
 

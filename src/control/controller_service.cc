@@ -12,6 +12,7 @@ namespace {
 // Ticks that are closer than this would each handle a few heartbeats of a burst, and each look at every node.
 constexpr Duration kShortestTick = 2ms;
 constexpr Duration kMetricsInterval = 1s;
+constexpr Duration kSampleInterval = 5s;  // so that `status` can say when a rebalance would pay
 constexpr Duration kSampleTimeout = 500ms;
 constexpr Duration kHurryInterval = 20ms;
 constexpr Duration kRouterTimeout = 2s;
@@ -145,6 +146,10 @@ void ControllerService::Tick() {
   SetFounding(leader_->founding());
   last_tick_ = Now();
   if (last_tick_ - last_hurry_ >= kHurryInterval) HurryRouters();
+  if (last_tick_ - last_sample_ >= kSampleInterval) {
+    last_sample_ = last_tick_;
+    SampleTraffic([] {});
+  }
   if (last_tick_ - last_metrics_ >= kMetricsInterval) {
     last_metrics_ = last_tick_;
     ReportRefusals();

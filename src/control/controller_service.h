@@ -52,6 +52,7 @@ class ControllerService {
   Time last_tick_;
   Time last_metrics_;
   Time last_hurry_;
+  Time last_sample_;
   std::set<std::string> hurried_;  // routers with a kGetRouterState in flight
   std::optional<std::set<Uid>> counted_outcomes_;
   RpcClient routers_;

@@ -4,11 +4,11 @@
 #include <set>
 #include <tuple>
 
+#include "control/admission.h"
 #include "control/placement.h"
 #include "control/proof.h"
 #include "control/retention.h"
 #include "control/witnesses.h"
-#include "planner/planner.h"
 
 namespace sheaf {
 namespace {
@@ -103,17 +103,6 @@ std::vector<RouterStatus> DescribeRouters(const Term& term) {
   return routers;
 }
 
-// A plan outlives the tables that it was made for.
-std::optional<std::string> FindStalePlan(const Manifest& manifest, const PlannerOptions& limits) {
-  const Plan plan = manifest.plan;
-  if (plan.split() && std::ranges::none_of(manifest.tables, &TableEntry::laned))
-    return Cat(plan.shards - plan.wide_shards, " shards hold no table: run sheaf rebalance");
-  if (EstimatePlacement(plan, manifest.tables, {}).largest_shard_ratio > limits.memory_factor)
-    return Cat("some shards store over ", limits.memory_factor,
-               " times their even share: run sheaf rebalance");
-  return std::nullopt;
-}
-
 std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& recovery) {
   const Catalog& catalog = Shown(term);
   std::set<std::string> all_zones;
@@ -152,10 +141,7 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
   if (sharing_machine > 0)
     warnings.push_back(Cat(sharing_machine, " shards have two replicas on one machine"));
   if (sharing_zone > 0) warnings.push_back(Cat(sharing_zone, " shards have two replicas in one zone"));
-  if (const VersionRecord* current = catalog.Current()) {
-    if (auto stale = FindStalePlan(current->manifest, term.options.planner))
-      warnings.push_back(*std::move(stale));
-  }
+  if (auto advice = AdviseOnPlan(term, catalog)) warnings.push_back(*std::move(advice));
   return warnings;
 }
 

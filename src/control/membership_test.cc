@@ -194,5 +194,28 @@ TEST(Rebalance, ChosenLanesLastThroughDeltasAndRebuilds) {
   }
 }
 
+TEST(Rebalance, StatusAsksForOneThatPaysAndARebuildLeavesThePlanAlone) {
+  TestCluster cluster(12);
+  BeginDraft full = TestCluster::Replace("", {"a", "b", "c", "d"});
+  for (TableChange& table : full.tables) table.upserts = cluster.rows_in_next_table = 1'000'000;
+  const auto plan_after = [&](BeginDraft request, const std::string& key) {
+    request.key = key;
+    cluster.router_version = cluster.Saved().next_number;
+    EXPECT_TRUE(cluster.Publish(request).ok());
+    return cluster.Saved().Current()->manifest.plan;
+  };
+  ASSERT_EQ(plan_after(full, "first"), Plan{12});
+  cluster.router_traffic = {2000, {{"a", 40'000'000}, {"b", 2000}}};
+  EXPECT_EQ(plan_after(full, "second"), Plan{12});
+  EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(::testing::HasSubstr("run sheaf rebalance")));
+
+  const Plan dense = plan_after(TestCluster::Rebalance(""), "rebalance");
+  EXPECT_TRUE(dense.split());
+  EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre());
+  cluster.router_traffic = {2000, {{"a", 25'000'000}, {"b", 40'000'000}}};
+  EXPECT_EQ(plan_after(full, "third"), dense);
+  EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(::testing::HasSubstr("run sheaf rebalance")));
+}
+
 }  // namespace
 }  // namespace sheaf

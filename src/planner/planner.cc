@@ -2,44 +2,51 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
-#include <optional>
+#include <tuple>
+#include <utility>
+
+#include "model/call_cost.h"
+#include "sheaf/lookup.h"
 
 namespace sheaf {
 namespace {
 
 // Hashing fills shards unevenly. The budget must hold for one that is this many standard deviations too full.
 constexpr double kUnevenFillDeviations = 4;
-// Lanes that miss the target must still cut the fan-out to this share of a wide plan's to be worth their
-// memory.
-constexpr double kWorthwhileFanoutShare = 2.0 / 3;
-// The share of lookups that a hot cache may answer. They are mostly of the laned tables, which leaves the
-// wide shards with more than their share of the rest.
-constexpr double kCachedShare = 0.3;
-// Plans whose batches call up to this many times the fewest shards count as equally good.
-constexpr double kNearlyFewestCalls = 1.05;
+// A new plan leaves room for its busiest shard's load to grow by this factor.
+constexpr double kRoomForDrift = 1.1;
+// How far over the memory budget a huge table that is added later may take its shards.
+constexpr double kOverrunByNewTable = 1.1;
+// What no plan changes, in calls: gathering the rows, copying them, and waking the caller.
+constexpr double kRestOfARequest = 10;
 
 // The sums over a set of tables.
 struct Weight {
   double rows = 0;
   double bytes = 0;
-  double ids = 0;  // IDs that one request asks for.
+  double ids = 0;         // IDs that one request asks for,
+  double read_bytes = 0;  // and the size of their rows.
 
   Weight operator+(const Weight& other) const {
-    return {rows + other.rows, bytes + other.bytes, ids + other.ids};
+    return {rows + other.rows, bytes + other.bytes, ids + other.ids, read_bytes + other.read_bytes};
   }
   Weight operator-(const Weight& other) const {
-    return {std::max(0.0, rows - other.rows), std::max(0.0, bytes - other.bytes),
-            std::max(0.0, ids - other.ids)};
+    const auto less = [](double whole, double part) { return part < whole * (1 - 1e-12) ? whole - part : 0; };
+    return {less(rows, other.rows), less(bytes, other.bytes), less(ids, other.ids),
+            less(read_bytes, other.read_bytes)};
   }
-  Weight operator*(double factor) const { return {rows * factor, bytes * factor, ids * factor}; }
+  Weight operator*(double factor) const {
+    return {rows * factor, bytes * factor, ids * factor, read_bytes * factor};
+  }
 };
 
-Weight WeightOf(const TableEntry& table, const Traffic& traffic) {
+Weight WeightOf(const TableEntry& table, double ids) {
   const auto rows = static_cast<double>(table.rows);
+  const auto row_bytes = static_cast<double>(table.shape.row_bytes());
   return {.rows = rows,
-          .bytes = rows * static_cast<double>(table.shape.row_bytes() + sizeof(uint64_t)),
-          .ids = IdsPerRequest(traffic, table.name)};
+          .bytes = rows * (row_bytes + sizeof(uint64_t)),
+          .ids = ids,
+          .read_bytes = ids * row_bytes};
 }
 
 // The chance that none of `ids` IDs, hashed over `width` shards, falls on a given one.
@@ -64,19 +71,37 @@ double SizeRatio(const Weight& part, const Weight& all) {
 
 double IdsRatio(const Weight& part, const Weight& all) { return all.ids == 0 ? 1 : part.ids / all.ids; }
 
-// What all the shards together would have, if each had as much of the wide tables as those that hold them.
-Weight AsWideShards(Plan plan, const Weight& wide) {
-  return wide * (static_cast<double>(plan.shards) / plan.wide_width());
+// What all the shards together would have, if each had as much as a lane's shard, or as a wide one.
+std::pair<Weight, Weight> AsEveryShard(Plan plan, const Weight& laned, const Weight& wide) {
+  const Weight on_wide = wide * (static_cast<double>(plan.shards) / plan.wide_width());
+  Weight on_lane = laned * (static_cast<double>(plan.shards) / plan.lane_size());
+  on_lane.ids /= plan.lanes;
+  return {plan.split() ? on_lane : on_lane + on_wide, on_wide};
+}
+
+// Follows the engine: a group of tables is called directly if that pays, and the others share one call to a
+// router, which merges it with other requests'.
+void EstimateCalls(Plan plan, const Weight& laned, const Weight& wide, PlanEstimate& estimate) {
+  const auto take_routed = [&](bool is_laned, const Weight& group, double width) {
+    if (!DirectCallsPay(plan, is_laned, std::min(group.ids, width), group.read_bytes)) return group;
+    estimate.calls += width * (1 - ChanceUntouched(width, group.ids));
+    return Weight();
+  };
+  const Weight routed_laned = take_routed(true, laned, plan.lane_size());
+  const Weight routed_wide = take_routed(false, wide, plan.wide_width());
+  const Weight routed = routed_laned + routed_wide;
+  estimate.calls += std::min(1.0, routed.ids);
+  const double routed_bytes = routed.read_bytes + routed.ids * (sizeof(uint64_t) + sizeof(RowStatus));
+  estimate.cost =
+      estimate.calls + routed_bytes / kBytesWorthACall +
+      Fanout(plan, routed_laned.ids * kBatchRequests, routed_wide.ids * kBatchRequests) / kBatchRequests;
 }
 
 PlanEstimate Estimate(Plan plan, const Weight& laned, const Weight& all) {
   const Weight wide = all - laned;
-  const Weight on_wide = AsWideShards(plan, wide);
-  Weight on_lane = laned * (static_cast<double>(plan.shards) / plan.lane_size());
-  on_lane.ids /= plan.lanes;
-  if (!plan.split()) on_lane = on_lane + on_wide;
+  const auto [on_lane, on_wide] = AsEveryShard(plan, laned, wide);
   const Weight stored = wide + laned * plan.lanes;
-  return {
+  PlanEstimate estimate{
       .fanout = Fanout(plan, laned.ids, wide.ids),
       .busiest_shard_ratio = std::max(IdsRatio(on_lane, all), IdsRatio(on_wide, all)),
       .largest_shard_ratio = std::max(SizeRatio(on_lane, all), SizeRatio(on_wide, all)),
@@ -84,11 +109,12 @@ PlanEstimate Estimate(Plan plan, const Weight& laned, const Weight& all) {
       .batch_fanout = Fanout(plan, laned.ids * kBatchRequests, wide.ids * kBatchRequests),
       .stored_ratio = SizeRatio(stored, all),
   };
+  EstimateCalls(plan, laned, wide, estimate);
+  return estimate;
 }
 
 struct Choice {
   Plan plan;
-  std::vector<size_t> laned;  // Positions of tables.
   PlanEstimate estimate;
 };
 
@@ -97,98 +123,91 @@ class Planner {
   Planner(const std::vector<TableEntry>& tables, const Traffic& traffic, const PlannerOptions& options)
       : options_(options), sampled_(traffic.requests > 0) {
     for (const TableEntry& table : tables) {
-      Weight weight = WeightOf(table, traffic);
-      if (traffic.requests == 0 && options.lanes > 0) weight.ids = 1;
+      const Weight weight =
+          WeightOf(table, !sampled_ && options.lanes > 0 ? 1 : IdsPerRequest(traffic, table.name));
       if (weight.ids > 0 && weight.rows > 0) candidates_.push_back(weights_.size());
       weights_.push_back(weight);
       all_ = all_ + weight;
     }
     std::ranges::stable_sort(candidates_, std::greater<>(), [this](size_t table) {
-      return weights_[table].ids / SizeRatio(weights_[table], all_);
+      return weights_[table].read_bytes / SizeRatio(weights_[table], all_);
     });
-    Weight sum;
-    for (const size_t table : candidates_) sums_.push_back(sum = sum + weights_[table]);
   }
 
   Choice Choose() const {
-    const Choice overlapped = ChooseOverlapped();
-    return sampled_ ? ChooseSplit(overlapped.estimate).value_or(overlapped) : overlapped;
+    const Choice simplest = Overlapped(std::max(options_.lanes, 1U));
+    std::vector<Choice> choices = sampled_ ? Alternatives() : std::vector<Choice>();
+    std::erase_if(choices, [&](const Choice& choice) { return !Pays(choice.estimate, simplest.estimate); });
+    if (choices.empty()) return simplest;
+    const Choice cheapest = std::ranges::min(choices, {}, [](const Choice& c) { return c.estimate.cost; });
+    return std::ranges::min(choices, {}, [&](const Choice& choice) {
+      return std::tuple(Pays(cheapest.estimate, choice.estimate), choice.plan.lanes, choice.estimate.cost);
+    });
+  }
+
+  bool Keeps(Plan current, const std::vector<TableEntry>& tables, const Choice& rival) const {
+    if (current.shards != options_.shards || (options_.lanes > 0 && current.lanes != options_.lanes))
+      return false;
+    const auto laned_count = std::ranges::count(tables, true, &TableEntry::laned);
+    if ((current.lanes > 1 && laned_count == 0) || (current.split() && laned_count == std::ssize(tables)))
+      return false;
+    Weight laned;
+    for (size_t table = 0; table < tables.size(); ++table) {
+      if (tables[table].laned) laned = laned + weights_[table];
+    }
+    const PlanEstimate estimate = Estimate(current, laned, all_);
+    if (estimate.largest_shard_ratio > options_.memory_factor) return false;
+    const double busiest =
+        std::max(options_.busiest_shard_ratio, rival.estimate.busiest_shard_ratio * kRoomForDrift);
+    return !sampled_ || (estimate.busiest_shard_ratio <= busiest && !Pays(rival.estimate, estimate));
+  }
+
+  // Lanes tables in order of merit, skipping those that a lane has no room for, and marks them in `tables`.
+  Weight Fill(Plan plan, std::vector<TableEntry>* tables = nullptr) const {
+    Weight laned;
+    if (plan.lanes == 1) return laned;
+    for (const size_t table : candidates_) {
+      const Weight more = laned + weights_[table];
+      if (plan.split() && more.rows >= all_.rows) continue;
+      if (!Fits(SizeRatio(AsEveryShard(plan, more, all_ - more).first, all_))) continue;
+      laned = more;
+      if (tables != nullptr) (*tables)[table].laned = true;
+    }
+    return laned;
   }
 
  private:
-  // A split plan that lanes the first `tables` candidates.
-  struct Split {
-    Plan plan;
-    size_t tables;
-    PlanEstimate estimate;
-  };
-
-  Choice ChooseOverlapped() const {
-    if (options_.lanes > 0) return Fill(options_.lanes, /*enough_fanout=*/0);
-    Choice wide = Fill(1, 0);
-    Choice best = wide;
-    for (uint32_t lanes = 2; lanes <= options_.shards && best.estimate.fanout > options_.target_fanout;
-         ++lanes) {
-      Choice choice = Fill(lanes, options_.target_fanout);
-      if (choice.estimate.busiest_shard_ratio > options_.busiest_shard_ratio) continue;
-      if (choice.estimate.fanout < best.estimate.fanout) best = std::move(choice);
-    }
-    const double worthwhile = std::max(options_.target_fanout, wide.estimate.fanout * kWorthwhileFanoutShare);
-    if (best.estimate.fanout > worthwhile) return wide;
-    return best;
+  Choice Overlapped(uint32_t lanes) const {
+    const Plan plan{.shards = options_.shards, .lanes = lanes};
+    return {plan, Estimate(plan, Fill(plan), all_)};
   }
 
-  std::optional<Choice> ChooseSplit(const PlanEstimate& rival) const {
-    std::vector<Split> splits = SplitsThatBeat(rival);
-    double fewest_calls = std::numeric_limits<double>::infinity();
-    for (const Split& split : splits) {
-      if (split.estimate.stored_ratio <= options_.stored_factor)
-        fewest_calls = std::min(fewest_calls, split.estimate.batch_fanout);
-    }
-    std::erase_if(splits, [&](const Split& split) {
-      return split.estimate.batch_fanout > fewest_calls * kNearlyFewestCalls;
-    });
-    if (splits.empty()) return std::nullopt;
-    const Split best = std::ranges::min(splits, {}, [](const Split& split) {
-      return std::pair(split.estimate.stored_ratio, split.estimate.batch_fanout);
-    });
-    Choice choice{.plan = best.plan, .laned = candidates_, .estimate = best.estimate};
-    choice.laned.resize(best.tables);
-    return choice;
-  }
-
-  std::vector<Split> SplitsThatBeat(const PlanEstimate& rival) const {
+  // Every plan with lanes that is within the limits.
+  std::vector<Choice> Alternatives() const {
     const uint32_t shards = options_.shards;
-    // A table that is added later is wide, and however large it is, so many shards hold it within the budget.
-    const auto fewest_wide = std::max(1U, static_cast<uint32_t>(std::ceil(shards / options_.memory_factor)));
-    std::vector<Split> splits;
-    for (uint32_t lanes = 2; lanes < shards; ++lanes) {
-      if (options_.lanes > 0 && lanes != options_.lanes) continue;
-      for (uint32_t wide = shards % lanes; wide < shards; wide += lanes) {
-        if (wide < fewest_wide) continue;
-        const std::optional<Split> split = Relieve({.shards = shards, .lanes = lanes, .wide_shards = wide});
-        if (split && Beats(split->estimate, rival)) splits.push_back(*split);
+    std::vector<Choice> choices;
+    for (uint32_t lanes = 2; lanes <= shards && options_.lanes == 0; ++lanes)
+      choices.push_back(Overlapped(lanes));
+    for (uint32_t width = 1; 2 * width < shards; ++width) {
+      // What a split plan's lane holds depends on its width alone.
+      const Weight laned = Fill({.shards = shards, .lanes = 2, .wide_shards = shards - 2 * width});
+      for (uint32_t lanes = 2; lanes * width < shards && laned.rows > 0; ++lanes) {
+        const Plan plan{.shards = shards, .lanes = lanes, .wide_shards = shards - lanes * width};
+        const bool takes_new_tables =
+            std::max(width, plan.wide_shards) * options_.memory_factor * kOverrunByNewTable >= shards;
+        if (takes_new_tables && (options_.lanes == 0 || options_.lanes == lanes))
+          choices.push_back({plan, Estimate(plan, laned, all_)});
       }
     }
-    return splits;
-  }
-
-  // Lanes as few tables as leave the wide shards within their limits, since more would spare a batch no call.
-  std::optional<Split> Relieve(Plan plan) const {
-    const auto laned = std::ranges::partition_point(sums_, [&](const Weight& sum) {
-      const Weight on_wide = AsWideShards(plan, all_ - sum);
-      return IdsRatio(on_wide, all_) > options_.busiest_shard_ratio * (1 - kCachedShare) ||
-             !Fits(SizeRatio(on_wide, all_));
+    std::erase_if(choices, [&](const Choice& choice) {
+      return !Fits(choice.estimate.largest_shard_ratio) ||
+             choice.estimate.busiest_shard_ratio * kRoomForDrift > options_.busiest_shard_ratio;
     });
-    if (laned == sums_.end() || laned->rows >= all_.rows) return std::nullopt;
-    return Split{plan, static_cast<size_t>(laned - sums_.begin()) + 1, Estimate(plan, *laned, all_)};
+    return choices;
   }
 
-  bool Beats(const PlanEstimate& split, const PlanEstimate& rival) const {
-    return Fits(split.largest_shard_ratio) && split.busiest_shard_ratio <= options_.busiest_shard_ratio &&
-           split.batch_fanout <= rival.batch_fanout * options_.worthwhile_batch_share &&
-           split.fanout <= std::max(options_.target_fanout, rival.fanout) &&
-           split.stored_ratio <= std::max(options_.stored_factor, rival.stored_ratio);
+  bool Pays(const PlanEstimate& change, const PlanEstimate& from) const {
+    return change.cost + kRestOfARequest <= (from.cost + kRestOfARequest) * options_.worthwhile_share;
   }
 
   bool Fits(double shard_ratio) const {
@@ -196,47 +215,31 @@ class Planner {
     return shard_ratio + kUnevenFillDeviations * std::sqrt(shard_ratio / even_rows) <= options_.memory_factor;
   }
 
-  // Lanes tables in order of merit, skipping those that do not fit, until the fan-out is low enough.
-  Choice Fill(uint32_t lanes, double enough_fanout) const {
-    Choice choice{.plan = {.shards = options_.shards, .lanes = lanes}};
-    Weight laned;
-    choice.estimate = Estimate(choice.plan, laned, all_);
-    for (const size_t table : candidates_) {
-      if (lanes == 1 || choice.estimate.fanout <= enough_fanout) break;
-      const PlanEstimate estimate = Estimate(choice.plan, laned + weights_[table], all_);
-      if (!Fits(estimate.largest_shard_ratio)) continue;
-      laned = laned + weights_[table];
-      choice.laned.push_back(table);
-      choice.estimate = estimate;
-    }
-    return choice;
-  }
-
   PlannerOptions options_;
   bool sampled_;
   std::vector<Weight> weights_;
-  std::vector<size_t> candidates_;  // Tables that could be laned, the most IDs for their memory first.
-  std::vector<Weight> sums_;        // Of the candidates, up to and including each.
+  std::vector<size_t> candidates_;  // Tables that could be laned, the most read for their memory first.
   Weight all_;
 };
 
 }  // namespace
 
 Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Traffic& traffic,
-                                       const PlannerOptions& options) {
+                                       const PlannerOptions& options, std::optional<Plan> current) {
   SHEAF_TRY(ValidatePlan({.shards = options.shards, .lanes = std::max(options.lanes, 1U)}));
   if (!(options.memory_factor >= 1)) {
     return Error(Code::kInvalidArgument, "the memory factor must be at least 1, not ", options.memory_factor);
   }
-  if (!(options.target_fanout >= 1)) {
-    return Error(Code::kInvalidArgument, "the target fan-out must be at least 1, not ",
-                 options.target_fanout);
+  const Planner planner(tables, traffic, options);
+  const Choice choice = planner.Choose();
+  const bool keeps = current && planner.Keeps(*current, tables, choice);
+  if (!keeps) {
+    for (TableEntry& table : tables) table.laned = false;
+    planner.Fill(choice.plan, &tables);
   }
-  const Choice choice = Planner(tables, traffic, options).Choose();
-  for (TableEntry& table : tables) table.laned = false;
-  for (const size_t table : choice.laned) tables[table].laned = true;
-  const PlanEstimate estimate = EstimatePlacement(choice.plan, tables, traffic);
-  return PlannedPlacement{.plan = choice.plan, .tables = std::move(tables), .estimate = estimate};
+  const Plan plan = keeps ? *current : choice.plan;
+  const PlanEstimate estimate = EstimatePlacement(plan, tables, traffic);
+  return PlannedPlacement{.plan = plan, .tables = std::move(tables), .estimate = estimate};
 }
 
 double IdsPerRequest(const Traffic& traffic, const std::string& table) {
@@ -249,7 +252,7 @@ PlanEstimate EstimatePlacement(Plan plan, const std::vector<TableEntry>& tables,
   Weight laned;
   Weight all;
   for (const TableEntry& table : tables) {
-    const Weight weight = WeightOf(table, traffic);
+    const Weight weight = WeightOf(table, IdsPerRequest(traffic, table.name));
     all = all + weight;
     if (table.laned) laned = laned + weight;
   }

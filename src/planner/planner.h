@@ -1,11 +1,11 @@
-// Chooses which tables to copy into lanes, spending memory so that requests touch fewer shards.
+// Chooses which tables to copy into lanes, spending memory so that requests make fewer calls.
 // Everything here is a pure function.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
-#include "base/codec.h"
 #include "model/manifest.h"
 #include "model/read_messages.h"
 
@@ -20,13 +20,10 @@ struct PlannerOptions {
   uint32_t lanes = 0;
   // No shard may be expected to store more than this many times its even share, of rows or of bytes.
   double memory_factor = 2;
-  double target_fanout = 60;
   // The most IDs that a shard may be expected to serve, over the mean.
-  double busiest_shard_ratio = 1.25;
-  // A split plan must cut the shards that a batch calls to this share.
-  double worthwhile_batch_share = 0.7;
-  // What a split plan may store, over one copy of every table. Each copy lengthens a rebuild.
-  double stored_factor = 1.4;
+  double busiest_shard_ratio = 2.2;
+  // More lanes, or a change of plan, must cut the cost of a whole request to this share.
+  double worthwhile_share = 0.85;
 };
 
 // What a placement is expected to cost, if readers use the lanes evenly and IDs hash evenly.
@@ -37,36 +34,38 @@ struct PlanEstimate {
   uint64_t stored_bytes = 0;       // IDs and rows in all lanes, on one replica of every shard.
   double batch_fanout = 0;         // Shards that a batch of kBatchRequests calls. 0 without traffic.
   double stored_ratio = 1;         // Rows or bytes in all lanes, whichever is worse, over one copy of each.
-  SHEAF_FIELDS(fanout, busiest_shard_ratio, largest_shard_ratio, stored_bytes, batch_fanout, stored_ratio)
+  // For one request that is merged with no other, on the default path. Both are 0 without traffic.
+  double calls = 0;  // That the reader makes, to shards and to a router.
+  double cost = 0;   // In calls: those, and the router's work for it.
 };
 
 struct PlannedPlacement {
   Plan plan;
   std::vector<TableEntry> tables;  // Those given, in the same order, with `laned` decided.
   PlanEstimate estimate;
-  SHEAF_FIELDS(plan, tables, estimate)
 };
 
-// `tables` are all the tables of the version; their `laned` is ignored. A table said to have no rows has an
-// unknown size. Such a table, and any that is left out of `traffic`, could cost any amount or gain nothing,
-// and stays wide.
+// `tables` are all the tables of the version. A table said to have no rows has an unknown size. Such a table,
+// and any that is left out of `traffic`, could cost any amount or gain nothing, and stays wide.
 //
-// With a free lane count, the plan has the fewest lanes, and then the fewest laned tables, that bring the
-// fan-out to the target. If none does within the budget, it is the plan with the lowest fan-out, provided
-// that this saves a third; otherwise every table is wide. With no traffic, every table is wide.
+// With a free lane count, it finds the cheapest plan within the limits, and takes the cheapest of those with
+// the fewest lanes that this does not beat by a worthwhile amount. With no traffic, every table is wide.
 //
 // With a fixed lane count, every table that is read and fits the budget is laned, the most read for its size
-// first. With no traffic, all tables count as read alike.
+// first, unless a split plan is worthwhile. With no traffic, all tables count as read alike.
 //
-// That plan gives way to a split one, with the same lane count if that is fixed, which makes a batch call
-// worthwhile fewer shards and has a fan-out within the target, or no worse. Of those that store at most
-// `stored_factor` and call nearly the fewest shards, it is the one that stores least. It stores more only if
-// the plan that it replaces would too. Its wide shards are enough to stay within the budget whatever wide
-// tables are added later. With no traffic, no plan is split.
+// `current` is the plan in use, to which the tables' `laned` belongs. It stays if it has the shards and lanes
+// asked for, is within the limits, and is not beaten by a worthwhile amount. A new plan keeps clear of the
+// limits, so noise in the sample does not undo it.
 //
 // Fails only for invalid options.
 Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Traffic& traffic,
-                                       const PlannerOptions& options);
+                                       const PlannerOptions& options,
+                                       std::optional<Plan> current = std::nullopt);
+
+// Whether a table that is added between plans is laned. It goes where it is spread over more shards, and
+// every plan has room there for a table of any size, within a tenth over the memory budget.
+inline bool LanesNewTables(Plan plan) { return plan.lane_size() > plan.wide_width(); }
 
 // 0 for a table that the sample does not mention.
 double IdsPerRequest(const Traffic& traffic, const std::string& table);

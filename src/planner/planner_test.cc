@@ -27,8 +27,12 @@ struct Workload {
   }
 };
 
-Workload Kestrel() {
-  return Workload().Add(5, 2'800'000, 4).Add(10, 450'000, 150).Add(15, 97'000, 140).Add(10, 4'500, 38);
+Workload Kestrel(uint32_t dim = 32) {
+  return Workload()
+      .Add(5, 2'800'000, 4, dim)
+      .Add(10, 450'000, 150, dim)
+      .Add(15, 97'000, 140, dim)
+      .Add(10, 4'500, 38, dim);
 }
 Workload Flat() { return Workload().Add(40, 500'000, 100); }
 
@@ -43,7 +47,7 @@ double MaxOverMean(const std::vector<double>& values) {
 
 // Sends batches of random requests through the real hash, lane by lane.
 PlanEstimate Simulate(const PlannedPlacement& planned, const Traffic& traffic) {
-  constexpr uint32_t kBatches = 20;
+  constexpr uint32_t kBatches = 60;
   Random random(1);
   std::vector<double> served(planned.plan.shards);
   PlanEstimate seen;
@@ -68,13 +72,59 @@ PlanEstimate Simulate(const PlannedPlacement& planned, const Traffic& traffic) {
   return seen;
 }
 
-TEST(PlannerTest, KestrelOn180ShardsReachesTheTargetWithFourLanes) {
-  const PlannedPlacement planned = Kestrel().Planned({.shards = 180});
-  EXPECT_EQ(planned.plan, (Plan{180, 4}));
-  EXPECT_EQ(LanedCount(planned), 35);
-  EXPECT_NEAR(planned.estimate.fanout, 59.2, 0.1);
-  EXPECT_NEAR(planned.estimate.largest_shard_ratio, 1.9, 1e-9);
-  EXPECT_EQ(planned.estimate.stored_bytes, uint64_t{38'000'000} * 72);
+TEST(PlannerTest, KestrelsDenseTablesGetThreeLanesOnHalfOfTheShards) {
+  for (const uint32_t shards : {60, 180}) {
+    for (const uint32_t dim : {32, 128}) {
+      const PlannedPlacement planned = Kestrel(dim).Planned({.shards = shards});
+      EXPECT_EQ(planned.plan, (Plan{shards, 3, shards / 2})) << dim;
+      EXPECT_EQ(LanedCount(planned), 35);
+      EXPECT_NEAR(planned.estimate.calls, shards / 6.0 + 1, 1e-6);
+      EXPECT_NEAR(planned.estimate.largest_shard_ratio, 1.8, 1e-9);
+      EXPECT_NEAR(planned.estimate.busiest_shard_ratio, 1.99, 1e-9);
+    }
+  }
+}
+
+TEST(PlannerTest, EqualTablesGetTwoLanesAndSoDoTablesAddedLater) {
+  const PlannedPlacement planned = Flat().Planned({.shards = 60});
+  EXPECT_EQ(planned.plan, (Plan{60, 2, 2}));
+  EXPECT_EQ(LanedCount(planned), 38);
+  EXPECT_TRUE(LanesNewTables(planned.plan));
+}
+
+TEST(PlannerTest, TablesOfManyWidthsLeaveTheirSmallestRowsToARouter) {
+  Workload heavy;
+  for (const uint32_t dim : {8, 16, 32, 64, 96, 128, 192, 256}) heavy.Add(5, 500'000, 100, dim);
+  const PlannedPlacement planned = heavy.Planned({.shards = 60});
+  EXPECT_EQ(planned.plan.lanes, 2);
+  EXPECT_LE(planned.estimate.calls, 31);
+  EXPECT_LT(planned.estimate.cost, 37);
+}
+
+TEST(PlannerTest, APlanSurvivesNoiseInTheSampleButNotOtherTraffic) {
+  Random random(1);
+  for (const Workload& workload : {Kestrel(), Flat()}) {
+    const auto noisy = [&] {
+      Traffic traffic{.requests = 100};
+      for (const auto& [table, ids] : workload.traffic.ids)
+        traffic.ids[table] = ids * (85 + random.Below(31));
+      return traffic;
+    };
+    for (uint32_t shards = 2; shards <= 200; ++shards) {
+      const PlannedPlacement first = *PlanPlacement(workload.tables, noisy(), {.shards = shards});
+      if (first.plan.lanes == 1) continue;  // it may be on the verge of paying
+      const PlannedPlacement second = *PlanPlacement(first.tables, noisy(), {.shards = shards}, first.plan);
+      EXPECT_EQ(second.plan, first.plan);
+      EXPECT_EQ(second.tables, first.tables);
+    }
+  }
+  const PlannedPlacement first = Kestrel().Planned({.shards = 60});
+  const Traffic huge_only{.requests = 1, .ids = {{"t0", 2000}, {"t1", 2000}}};
+  EXPECT_TRUE(PlanPlacement(first.tables, huge_only, {.shards = 60}, first.plan)->tables[0].laned);
+  EXPECT_EQ(PlanPlacement(first.tables, {}, {.shards = 60}, first.plan)->plan, first.plan);
+  std::vector<TableEntry> grown = first.tables;
+  grown.back().rows = 5'000'000;
+  EXPECT_NE(PlanPlacement(grown, {}, {.shards = 60}, first.plan)->plan, first.plan);
 }
 
 TEST(PlannerTest, EstimatesAgreeWithTheRealHash) {
@@ -102,25 +152,15 @@ TEST(PlannerTest, NoShardIsFilledPastTheBudgetByUnevenHashing) {
   EXPECT_LE(std::ranges::max(stored), 2.0 * 40 * 2'000 / 60);
 }
 
-TEST(PlannerTest, KestrelOn60ShardsKeepsItsWideTablesOnHalfOfThem) {
-  const PlannedPlacement planned = Kestrel().Planned({.shards = 60});
-  EXPECT_EQ(planned.plan, (Plan{60, 5, 30}));
-  EXPECT_EQ(LanedCount(planned), 24);
-  EXPECT_NEAR(planned.estimate.batch_fanout, 36, 1e-6);
-  EXPECT_NEAR(planned.estimate.stored_ratio, 1.28, 0.01);
-  EXPECT_NEAR(planned.estimate.largest_shard_ratio, 1.86, 0.01);
-  EXPECT_NEAR(planned.estimate.busiest_shard_ratio, 1.17, 0.01);
-}
-
 TEST(PlannerTest, AFixedLaneCountIsKept) {
   EXPECT_EQ(Kestrel().Planned({.shards = 60, .lanes = 1}).plan, (Plan{60, 1}));
-  EXPECT_EQ(Kestrel().Planned({.shards = 60, .lanes = 2}).plan, (Plan{60, 2}));  // split, it would call 45
-  EXPECT_EQ(Kestrel().Planned({.shards = 60, .lanes = 6}).plan, (Plan{60, 6, 30}));
+  EXPECT_EQ(Kestrel().Planned({.shards = 60, .lanes = 2}).plan, (Plan{60, 2, 30}));
+  EXPECT_EQ(Kestrel().Planned({.shards = 60, .lanes = 6}).plan.lanes, 6);
 }
 
 TEST(PlannerTest, SpendsNoMemoryWhenLanesWouldSpareFewCalls) {
   const Workload small_requests = Workload().Add(1, 10'000'000, 1).Add(1, 100'000, 2);
-  for (const PlannedPlacement& planned : {Flat().Planned({.shards = 60}), Kestrel().Planned({.shards = 4}),
+  for (const PlannedPlacement& planned : {Flat().Planned({.shards = 180}), Kestrel().Planned({.shards = 4}),
                                           small_requests.Planned({.shards = 1000})}) {
     EXPECT_EQ(planned.plan, Plan{planned.plan.shards});
     EXPECT_EQ(LanedCount(planned), 0);
@@ -145,28 +185,26 @@ TEST(PlannerTest, EverySplitPlanKeepsItsLimits) {
     if (!planned.plan.split()) continue;
     ++split_plans;
 
-    options.worthwhile_batch_share = 0;
-    const PlanEstimate rival = workload.Planned(options).estimate;
-    EXPECT_LE(planned.estimate.batch_fanout, 0.7 * rival.batch_fanout);
-    EXPECT_LE(planned.estimate.fanout, std::max(60.0, rival.fanout));
-    EXPECT_LE(planned.estimate.stored_ratio, std::max(1.4, rival.stored_ratio));
-    EXPECT_LE(planned.estimate.busiest_shard_ratio, 1.25);
+    options.worthwhile_share = 0;
+    EXPECT_LT(planned.estimate.cost, 0.85 * workload.Planned(options).estimate.cost);
+    EXPECT_LE(planned.estimate.busiest_shard_ratio, 2);
     EXPECT_LT(planned.estimate.largest_shard_ratio, 2);
     for (uint32_t shard = 0; shard < options.shards; ++shard) {
       EXPECT_TRUE(std::ranges::any_of(planned.tables, [&](const TableEntry& table) {
         return Placement(planned.plan, table).CopyOn(shard).has_value();
       }));
     }
-    planned.tables.push_back({.name = "added later", .shape = {64, ElementType::kUint8}, .rows = 1ULL << 40});
-    EXPECT_LE(EstimatePlacement(planned.plan, planned.tables, {}).largest_shard_ratio, 2);
+    planned.tables.push_back({.name = "added later",
+                              .shape = {64, ElementType::kUint8},
+                              .rows = 1ULL << 40,
+                              .laned = LanesNewTables(planned.plan)});
+    EXPECT_LE(EstimatePlacement(planned.plan, planned.tables, {}).largest_shard_ratio, 2.2);
   }
   EXPECT_GT(split_plans, 100);
 }
 
-TEST(PlannerTest, FlatTrafficStaysWideUntilTheBudgetBuysEnough) {
-  EXPECT_EQ(Flat().Planned({.shards = 180}).plan.lanes, 1);
-  EXPECT_NEAR(Flat().Planned({.shards = 180, .memory_factor = 2.1}).estimate.fanout, 90, 0.1);
-  EXPECT_EQ(Flat().Planned({.shards = 180, .memory_factor = 3.1}).plan.lanes, 3);
+TEST(PlannerTest, ALargerBudgetBuysNarrowerLanes) {
+  EXPECT_EQ(Flat().Planned({.shards = 60, .memory_factor = 4.1}).plan.lane_size(), 15);
 }
 
 TEST(PlannerTest, WithoutTrafficEveryTableIsWideUnlessLanesAreAskedFor) {

@@ -11,8 +11,7 @@ constexpr uint64_t kSeedsPerSplittingWorld = 3;
 // A split plan needs three shards.
 constexpr uint32_t kExtraShardsToSplit = 2;
 // No cluster and no table here is large enough for a split plan to be worthwhile.
-constexpr PlannerOptions kEagerPlanner{
-    .memory_factor = 10, .busiest_shard_ratio = 5, .worthwhile_batch_share = 5, .stored_factor = 5};
+constexpr PlannerOptions kEagerPlanner{.memory_factor = 10, .busiest_shard_ratio = 5, .worthwhile_share = 5};
 constexpr uint32_t kMostSpares = 3;
 constexpr double kTwoReplicasChance = 0.1;
 constexpr std::array<uint32_t, 3> kScanBytes = {64, 500, 1 << 20};

@@ -99,25 +99,26 @@ void PrintProposal(const Proposal& proposal, bool json) {
         {{"name", table.name}, {"rows", table.rows}, {"ids_per_request", ids}, {"laned", table.laned}}));
   }
 
-  TextTable plan_text({"PLAN", "SHARDS", "LANES", "WIDE ON", "FAN-OUT", "CALLS/BATCH", "BUSIEST SHARD",
-                       "LARGEST SHARD", "MB A REPLICA"});
+  TextTable plan_text({"PLAN", "SHARDS", "LANES", "WIDE ON", "FAN-OUT", "CALLS", "COST", "CALLS/BATCH",
+                       "BUSIEST SHARD", "LARGEST SHARD", "MB A REPLICA"});
   const auto describe = [&](const std::string& name, Plan plan, const std::vector<TableEntry>& entries) {
     const PlanEstimate estimate = EstimatePlacement(plan, entries, traffic);
     const auto if_sampled = [&](double value) {
       return traffic.requests > 0 ? std::optional(Rounded(value)) : std::nullopt;
     };
-    const auto fanout = if_sampled(estimate.fanout);
-    const auto calls = if_sampled(estimate.batch_fanout);
+    const auto shown = [&](double value) { return traffic.requests > 0 ? Cat(Rounded(value)) : "unknown"; };
     plan_text.Add({name, Cat(plan.shards), Cat(plan.lanes, " x ", plan.lane_size()), Cat(plan.wide_width()),
-                   fanout ? Cat(*fanout) : "unknown", calls ? Cat(*calls) : "unknown",
-                   Cat(Rounded(estimate.busiest_shard_ratio), " x mean"),
+                   shown(estimate.fanout), shown(estimate.calls), shown(estimate.cost),
+                   shown(estimate.batch_fanout), Cat(Rounded(estimate.busiest_shard_ratio), " x mean"),
                    Cat(Rounded(estimate.largest_shard_ratio), " x even"),
                    Cat(Rounded(static_cast<double>(estimate.stored_bytes) / 1e6))});
     return Json::Object({{"shards", plan.shards},
                          {"lanes", plan.lanes},
                          {"wide_shards", plan.wide_shards},
-                         {"fanout_mean", fanout},
-                         {"calls_per_batch", calls},
+                         {"fanout_mean", if_sampled(estimate.fanout)},
+                         {"calls_per_request", if_sampled(estimate.calls)},
+                         {"cost_in_calls", if_sampled(estimate.cost)},
+                         {"calls_per_batch", if_sampled(estimate.batch_fanout)},
                          {"busiest_shard_ratio", Rounded(estimate.busiest_shard_ratio)},
                          {"largest_shard_ratio", Rounded(estimate.largest_shard_ratio)},
                          {"stored_ratio", Rounded(estimate.stored_ratio)},
@@ -129,7 +130,7 @@ void PrintProposal(const Proposal& proposal, bool json) {
   if (json) return PrintJson(proposed.Set("tables", tables).Set("current", current));
   std::cout << table_text.ToString() << "\n" << plan_text.ToString();
   if (traffic.requests == 0)
-    std::cout << "There is no sample of traffic. Send lookups through a router, or give --traffic.\n";
+    std::cout << "There is no sample of traffic. Send some lookups, or give --traffic.\n";
 }
 
 Status RunPlan(const PlanFlags& flags) {
