@@ -192,14 +192,20 @@ void Batch::Plan(const BatchPath& path) {
   for (uint32_t part = 0; part < parts_.size(); ++part) PlanPart(part, open_calls);
 }
 
+// A quiet reader finds none of this in the processor's caches.
+[[gnu::always_inline]] inline void Batch::PrefetchPart(const Part& part) const {
+  for (uint32_t i = part.first_piece; i != kNone; i = pieces_[i].next)
+    PrefetchBytes(pieces_[i].ids, pieces_[i].count * sizeof(uint64_t));
+  PrefetchBytes(refs_.as<RowRef>() + part.first_ref, part.id_count * sizeof(RowRef));
+  PrefetchBytes(lists_.as<uint64_t>() + part.first_ref, part.id_count * sizeof(uint64_t));
+  PrefetchBytes(cells_.data() + part.first_cell, part.width * sizeof(Cell));
+}
+
 void Batch::PlanPart(uint32_t number, std::span<uint32_t> open_calls) {
   thread_local RowFinder finder;
   thread_local std::vector<uint32_t> starts;
   const Part& part = parts_[number];
-  if (number + 1 < parts_.size()) {
-    for (uint32_t i = parts_[number + 1].first_piece; i != kNone; i = pieces_[i].next)
-      PrefetchBytes(pieces_[i].ids, pieces_[i].count * sizeof(uint64_t));
-  }
+  if (number + 1 < parts_.size()) PrefetchPart(parts_[number + 1]);
   std::span<const uint64_t> ids(pieces_[part.first_piece].ids, part.id_count);
   Buffer gathered;
   if (part.first_piece != part.last_piece) {
@@ -294,6 +300,10 @@ Result<ShardReplyHeader> Batch::Accept(size_t number, Bytes reply) {
   if (reply.size() != size_t{header.header_bytes} + call.row_bytes + call.id_count)
     return Error(Code::kCorrupt, "the reply has the wrong size");
 
+  if (calls_answered_ == 0) {
+    PrefetchBytes(cells_.data(), cells_.size() * sizeof(Cell));
+    PrefetchBytes(rows_of_cell_.data(), rows_of_cell_.size() * sizeof(std::byte*));
+  }
   const std::byte* rows = reply.data() + header.header_bytes;
   const auto* statuses = reinterpret_cast<const RowStatus*>(rows + call.row_bytes);
   for (uint32_t i = call.first_cell; i != kNone; i = cells_[i].next) {

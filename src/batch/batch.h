@@ -124,6 +124,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
   Result<std::shared_ptr<const Schema>> SchemaOf(const Request& request) const;
   void AddIds(uint32_t table, std::span<const uint64_t> ids);
+  void PrefetchPart(const Part& part) const;
   void PlanPart(uint32_t number, std::span<uint32_t> open_calls);
   void AddToCall(uint32_t cell, uint32_t shard, uint32_t& open_call);
   ShardCallHeader HeaderOf(size_t call) const;
