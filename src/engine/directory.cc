@@ -262,13 +262,14 @@ Status Directory::Consider(const std::string& address, View view) {
 void Directory::DecideFirstViews() {
   loop_->Cancel(first_views_timer_);
   Result<View> view = first_views_.Decide();
-  if (view.ok()) {
+  const Status status = view.status();
+  if (status.ok()) {
     security_.identity().SetFounding(view->cluster);
     Adopt(*std::move(view));
   }
   const std::lock_guard lock(mutex_);
-  if (view.ok()) ++answers_;
-  if (!view.ok()) last_error_ = view.status();
+  if (status.ok()) ++answers_;
+  if (!status.ok()) last_error_ = status;
   changed_.notify_all();
 }
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import sheaf
 from tests.checker.service import eventually
-from tests.scenarios.support import EVERY_WAY, DEADLINE, Cluster, assert_refused, new_rows, replicas, rows_of
+from tests.scenarios.support import DEADLINE, EVERY_WAY, Cluster, assert_refused, new_rows, replicas, rows_of
 
 CACHE_HITS = "sheaf_engine_cache_hits_total"
 FILLER = range(1000, 11_000)  # a cache holds one row in 1,000
@@ -106,7 +106,9 @@ def test_hedges_stay_within_their_budget_while_every_replica_stalls(cluster: Clu
         stalling = pool.submit(stall)
         try:
             for _ in range(150):
-                assert rows_of(cluster.lookup({"t": table}, "--routed", *DEADLINE).json(), "t") == list(table.values())
+                assert rows_of(cluster.lookup({"t": table}, "--routed", *DEADLINE).json(), "t") == list(
+                    table.values()
+                )
             # A new process waits for the nodes as it starts, so its lookup can slip between two stalls.
             with sheaf.Client(cluster.path, path="routers") as client:
                 for _ in range(600):
