@@ -94,12 +94,15 @@ def test_nothing_is_published_on_one_disk(unstarted: Cluster) -> None:
     ).json()
     cluster.kill(*replicas(0, (0, 1)))
 
-    commit = cluster.begin("draft commit", "--key", "lonely")
-    assert eventually(lambda: all(draft["key"] != "lonely" for draft in cluster.status()["drafts"]))
-
+    # One witness of three can neither publish nor abort.
+    assert eventually(lambda: cluster.status()["awaited"] == list(replicas(0, (0, 1))))
+    assert finish(cluster.begin("draft commit", "--key", "lonely")).code == "unknown_outcome"
+    assert cluster.status()["version"] == 1
     cluster.assert_serves(1, first)
+
     cluster.up()
-    assert finish(commit).code in ("unavailable", "unknown_outcome")
+    cluster.ask("draft cancel", "--key", "lonely").json()
+    assert cluster.status()["drafts"] == []
     cluster.assert_serves(1, first)
 
 
@@ -125,7 +128,8 @@ def test_a_copy_counts_only_when_whole_even_if_its_source_retires_meanwhile(unst
 
     # Small enough for it to take part in, or to fetch.
     versions = {
-        cluster.publish(tables, "--allow-shrink"): tables for tables in ({"t": new_rows([n])} for n in (1, 2))
+        cluster.publish(tables, "--allow-shrink", "--allow-reshape"): tables
+        for tables in ({"t": new_rows([n])} for n in (1, 2))
     }
     assert eventually(lambda: cluster.status()["retained"] == list(versions))
     cluster.await_health()
