@@ -70,6 +70,9 @@ it. The scripted witness holds that too.
 So 10,000 passing seeds say little about the rules that matter only under two faults. Those need checks of the rule
 itself, not of its harm.
 
-## Not measured
+## Time
 
-The time that witnesses add to a publish. The 5 s for proof with a zone down is held on simulated time only.
+On a local cluster of 12 x 3, the leader and one replica of every shard were killed together, three times. A command that
+needs a save returned 2.9, 2.2 and 2.3 s later, the 2 s lease included. The machine was busy with other work.
+
+The time that witnesses add to a publish was not measured.

@@ -131,6 +131,12 @@ Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
 
 Result<DraftStatus> ControlClient::Get(const DraftRef& draft) { return Call<DraftStatus>(kGetDraft, draft); }
 
+Result<DraftStatus> ControlClient::GetToEnd(const DraftRef& draft) {
+  Result<DraftStatus> found = Get(draft);
+  if (!found.ok() && IsUnanswered(found.status())) return UnknownOutcome(draft, found.status());
+  return found;
+}
+
 Result<DraftStatus> ControlClient::Finish(const FinishPart& request) {
   SHEAF_ASSIGN(DraftStatus status, Call<DraftStatus>(kFinishPart, request));
   if (status.phase == DraftPhase::kAborted) return status.error;
@@ -176,10 +182,8 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
 }
 
 Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft) {
-  const Result<DraftStatus> found = Get(draft);
-  if (!found.ok())
-    return IsUnanswered(found.status()) ? UnknownOutcome(draft, found.status()) : found.status();
-  const DraftRef pinned{found->id, found->key};
+  SHEAF_ASSIGN(const DraftStatus found, GetToEnd(draft));
+  const DraftRef pinned{found.id, found.key};
   Result<DraftStatus> ended = AwaitPhase(kCancelDraft, pinned, DraftPhase::kWarming);
   if (!ended.ok()) return UnknownOutcome(pinned, ended.status());
   if (ended->phase == DraftPhase::kWarming) ended->phase = DraftPhase::kPublished;

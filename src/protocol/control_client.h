@@ -43,6 +43,10 @@ class ControlClient {
   // The draft's status, whatever it is. A writer calls this well within the idle timeout.
   Result<DraftStatus> Get(const DraftRef& draft);
 
+  // The same, before a commit or a cancel: an earlier one may have been accepted, so no answer is
+  // kUnknownOutcome.
+  Result<DraftStatus> GetToEnd(const DraftRef& draft);
+
   // An aborted draft is returned as its error.
   Result<DraftStatus> Finish(const FinishPart& request);
 

@@ -33,7 +33,7 @@ class ClusterPublisher final : public Publisher {
 
   Result<Published> Commit(const std::string& key) override {
     // Fixing the draft's identity first keeps this commit off a later draft that takes the same key.
-    SHEAF_ASSIGN(const DraftStatus draft, link_->control().Get({.key = key}));
+    SHEAF_ASSIGN(const DraftStatus draft, link_->control().GetToEnd({.key = key}));
     SHEAF_ASSIGN(const uint64_t version, AwaitCommit(RefOf(draft)));
     return Published{.version = version, .repeated = IsCommitted(draft.phase)};
   }
