@@ -130,7 +130,8 @@ machine. Each p99 is the median of three runs, in ms; with no loader it was 1.4.
 | 16 | 1.5 | 6.5 | 2.1 | 2.2 | 6.2 |
 
 So loaders have nice 15, a weight of 36, which is twelve times the idle class's. The load at a start keeps normal priority, since the
-node serves nothing until it ends.
+node serves nothing until it ends. With both, and the [paged layout](paged-layout.md), the busy restart above took 0.33 s and the
+busy publish 1.9 s.
 
 Using the idle class until a loader starves is not possible: without privileges, a thread cannot leave it. So the weight is the
 guarantee, and the short turns are the pacing.

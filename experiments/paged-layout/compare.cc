@@ -1,5 +1,5 @@
-// Times the gathers of the released layout and of today's in one process, in shuffled turns. Each turn is divided
-// by that of the released layout's fresh table in the same round.
+// Times the gathers of the released layout and of today's in one process, in shuffled turns. Each turn is
+// divided by that of the released layout's fresh table in the same round.
 //
 //   compare dense|one ROW_BYTES SHARDS CALL_IDS...
 #include <algorithm>

@@ -64,28 +64,31 @@ Contender Gathering(const std::string& name, Shape shape, const Copies& copies, 
     views.emplace_back();
     for (const auto& snapshot : copy->snapshots()) views.back().push_back(snapshot->view());
   }
-  return {name, [=, alive = copies](size_t call_ids) {
-            static std::map<size_t, Trace> traces;
-            const Trace& trace = traces.try_emplace(call_ids, WorkloadOf(shape), shape.shards, call_ids, kTurnIds).first->second;
-            // Replies go round as many buffers as a machine has nodes.
-            constexpr size_t kReplies = 180;
-            const size_t reply_bytes = RoundUp(call_ids * (shape.row_bytes + 1), kCacheLineBytes);
-            static Buffer replies(0);
-            if (replies.size() < kReplies * reply_bytes) replies = Buffer(kReplies * reply_bytes);
-            const double start = ThreadCpuSeconds();
-            for (size_t next = 0; const Call& call : trace.calls()) {
-              std::byte* rows = replies.data() + next++ % kReplies * reply_bytes;
-              gather(views[call.shard].data(), call.sections, call.ids, rows,
-                     reinterpret_cast<RowStatus*>(rows + call_ids * shape.row_bytes));
-            }
-            return (ThreadCpuSeconds() - start) * 1e9 / static_cast<double>(trace.ids());
-          }};
+  return {
+      name, [=, alive = copies](size_t call_ids) {
+        static std::map<size_t, Trace> traces;
+        const Trace& trace =
+            traces.try_emplace(call_ids, WorkloadOf(shape), shape.shards, call_ids, kTurnIds).first->second;
+        // Replies go round as many buffers as a machine has nodes.
+        constexpr size_t kReplies = 180;
+        const size_t reply_bytes = RoundUp(call_ids * (shape.row_bytes + 1), kCacheLineBytes);
+        static Buffer replies(0);
+        if (replies.size() < kReplies * reply_bytes) replies = Buffer(kReplies * reply_bytes);
+        const double start = ThreadCpuSeconds();
+        for (size_t next = 0; const Call& call : trace.calls()) {
+          std::byte* rows = replies.data() + next++ % kReplies * reply_bytes;
+          gather(views[call.shard].data(), call.sections, call.ids, rows,
+                 reinterpret_cast<RowStatus*>(rows + call_ids * shape.row_bytes));
+        }
+        return (ThreadCpuSeconds() - start) * 1e9 / static_cast<double>(trace.ids());
+      }};
 }
 
 std::vector<Contender> Contenders(Shape shape) {
   const Copies fresh = CopiesAfter(shape, 0).first;
   const auto [switched, before] = CopiesAfter(shape, 1);
-  std::vector<std::pair<std::string, Copies>> states = {{"fresh", fresh}, {"new, at the switch", switched}, {"old, after it", before}};
+  std::vector<std::pair<std::string, Copies>> states = {
+      {"fresh", fresh}, {"new, at the switch", switched}, {"old, after it", before}};
 #ifdef PAGED
   const auto [aged, aged_before] = CopiesAfter(shape, kDeltas);
   states.insert(states.end(), {{"new, after 24 deltas", aged}, {"old, after 24 deltas", aged_before}});
@@ -99,7 +102,8 @@ std::vector<Contender> Contenders(Shape shape) {
 #ifdef PAGED
     for (int loop = 0; const char* name : {"portable", "SSE2", "AVX2", "AVX-512"}) {
       if (static_cast<GatherLoop>(loop) > BestGatherLoop()) break;
-      contenders.push_back(Gathering(Cat(name, ": ", state), shape, copies, ChooseGather(views, static_cast<GatherLoop>(loop++))));
+      contenders.push_back(Gathering(Cat(name, ": ", state), shape, copies,
+                                     ChooseGather(views, static_cast<GatherLoop>(loop++))));
     }
 #else
     contenders.push_back(Gathering("released: " + state, shape, copies, ChooseGather(views)));

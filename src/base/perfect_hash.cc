@@ -54,9 +54,6 @@ class Builder {
     return true;
   }
 
-  // After PlaceAll has failed: whether that was because no pilot can part two equal keys.
-  bool met_repeat() const { return met_repeat_; }
-
  private:
   static constexpr uint32_t kNoBucket = std::numeric_limits<uint32_t>::max();
   static constexpr size_t kImpossible = std::numeric_limits<size_t>::max();
@@ -77,8 +74,8 @@ class Builder {
         return true;
       }
     }
-    met_repeat_ = HasRepeat(keys);
-    return !met_repeat_ && evictions_left_-- > 0 && PlaceByForce(bucket);
+    SHEAF_CHECK(!HasRepeat(keys));  // No function could part them.
+    return evictions_left_-- > 0 && PlaceByForce(bucket);
   }
 
   static bool HasRepeat(std::span<const uint64_t> keys) {
@@ -150,37 +147,21 @@ class Builder {
   std::vector<uint32_t> homeless_;
   std::array<uint32_t, 8> recent_{};  // buckets lately placed by force, which must not be evicted in turn
   size_t evictions_left_;
-  bool met_repeat_ = false;
   Random random_{0};
 };
 
 }  // namespace
 
-PerfectHash::PerfectHash(std::span<const uint64_t> keys, uint64_t seed) { SHEAF_CHECK(Build(keys, seed)); }
-
-std::optional<PerfectHash> PerfectHash::IfDistinct(std::span<const uint64_t> keys, uint64_t seed) {
-  std::optional<PerfectHash> hash(std::in_place, std::span<const uint64_t>(), seed);
-  if (!hash->Build(keys, seed)) hash.reset();
-  return hash;
-}
-
-PerfectHash::Function PerfectHash::UsualShape(size_t keys) {
-  const auto count = static_cast<double>(keys);
-  return {.buckets = static_cast<uint32_t>(count / kKeysPerBucket) + 1,
-          .slots = static_cast<uint32_t>(count / kLoad) + kSpareSlots};
-}
-
-bool PerfectHash::Build(std::span<const uint64_t> keys, uint64_t seed) {
+PerfectHash::PerfectHash(std::span<const uint64_t> keys, uint64_t seed) {
   SHEAF_CHECK(keys.size() < (size_t{1} << 31));
-  const Function usual = UsualShape(keys.size());
-  pilots_.resize(usual.buckets);
-  slots_ = usual.slots;
+  const auto count = static_cast<double>(keys.size());
+  pilots_.resize(static_cast<size_t>(count / kKeysPerBucket) + 1);
+  slots_ = static_cast<uint32_t>(count / kLoad) + kSpareSlots;
   // Each attempt is roomier than the last, and a second is rare.
   for (Random random(seed);;) {
     multiplier_ = random.Next() | 1;
     Builder builder(keys, function(), pilots_);
-    if (builder.PlaceAll()) return true;
-    if (builder.met_repeat()) return false;
+    if (builder.PlaceAll()) return;
     slots_ += (slots_ / 16) + 1;
     pilots_.resize(pilots_.size() + (pilots_.size() / 16) + 1);
   }

@@ -3,7 +3,6 @@
 
 #include <bit>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -39,12 +38,6 @@ class PerfectHash {
   // `keys` must be distinct and fewer than 2^31. There is always at least one bucket and one slot.
   explicit PerfectHash(std::span<const uint64_t> keys = {}, uint64_t seed = RandomSeed());
 
-  // The same, or nothing if a key is repeated.
-  static std::optional<PerfectHash> IfDistinct(std::span<const uint64_t> keys, uint64_t seed = RandomSeed());
-
-  // The sizes of the function for this many keys, without its pilots. Rarely, the keys need a larger one.
-  static Function UsualShape(size_t keys);
-
   Function function() const {
     return {pilots_.data(), static_cast<uint32_t>(pilots_.size()), slots_, multiplier_};
   }
@@ -52,8 +45,6 @@ class PerfectHash {
   uint32_t slots() const { return slots_; }
 
  private:
-  bool Build(std::span<const uint64_t> keys, uint64_t seed);
-
   std::vector<uint8_t> pilots_;
   uint32_t slots_ = 0;
   uint64_t multiplier_ = 0;

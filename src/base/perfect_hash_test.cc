@@ -27,18 +27,6 @@ TEST(PerfectHash, GivesEachKeyItsOwnSlotAtEverySmallSize) {
   }
 }
 
-TEST(PerfectHash, NoticesOneRepeatedKeyAtAnySize) {
-  std::vector<uint64_t> keys;
-  for (uint64_t size = 1; size < 20'000; size += 1 + size / 8) {
-    while (keys.size() < size) keys.push_back(Mix(keys.size()));
-    ASSERT_TRUE(PerfectHash::IfDistinct(keys).has_value());
-    keys.push_back(keys[size / 2]);
-    ASSERT_FALSE(PerfectHash::IfDistinct(keys).has_value());
-    keys.pop_back();
-  }
-  EXPECT_FALSE(PerfectHash::IfDistinct(std::vector<uint64_t>(100'000, 7)).has_value());
-}
-
 TEST(PerfectHash, TakesKeysThatAgreeInMostOfTheirBits) {
   for (int shift = 0; shift <= 52; shift += 4) {
     std::vector<uint64_t> keys;
