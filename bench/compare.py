@@ -2,8 +2,9 @@
 """Compares Sheaf with Valkey and memcached in one sitting, and draws the result.
 
 The systems take turns, so that a machine's drift falls on all of them. Sheaf runs with the workload's
-trouble and publishes; the peers run calm. Each run is appended to OUT_DIR/runs.jsonl, and a later call
-adds to those and starts from their rates. Also leaves rate-p99.png and timeline.png there.
+trouble and publishes; the peers run calm. Clients are quiet rankers, except in the case `busy`.
+Each run is appended to OUT_DIR/runs.jsonl, and a later call adds to those and starts from their rates.
+Also leaves rate-p99.png and timeline.png there.
 """
 
 import argparse
@@ -13,40 +14,50 @@ import shlex
 import subprocess
 import sys
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from compare_plots import draw_curves, draw_timelines
-from compare_results import PEERS, Report, Results, Run, passed_rate
+from compare_results import PEERS, Report, Results, Run, is_void, passed_rate
 
 SYSTEMS = {
     "valkey": ["--backend", "valkey"],
     "memcached": ["--backend", "memcached"],
-    "sheaf-routed": [],
+    "sheaf": [],
+    "sheaf-routed": ["--routed"],
     "sheaf-direct": ["--direct"],
-    "sheaf-no-cache": ["--direct", "--no-cache"],
-    "baseline": ["--direct"],
+    "sheaf-no-cache": ["--no-cache"],
+    "sheaf-first-plan": ["--no-rebalance"],
+    "baseline": [],
 }
-HEADLINE_SYSTEMS = ["valkey", "memcached", "sheaf-routed", "sheaf-direct"]
 # The arguments of `generate` for the workloads that lie beside WORKLOAD_DIR.
-WORKLOADS = {"flat": ["flat"], "storm": ["storm"], "wide": ["kestrel", "--dim", "128"]}
+WORKLOADS = {name: [name] for name in ("flat", "storm", "gusty", "heavy")} | {
+    "wide": ["kestrel", "--dim", "128"]
+}
 CASES = {
     "headline": "the max rate of each of --systems, --rounds times",
     "curves": "rate against p99",
     "half": "a full run at half the max rate, drawn over time, and a calm one",
-    "tls": "the max rate in direct mode with TLS",
+    "lossy": "a full run at half the max rate, with 0.1% of packets lost and a round trip of 0.5 ms",
+    "tls": "the max rate with TLS",
     "flat": "the max rate on flat, and Valkey's",
     "storm": "the same on storm",
+    "gusty": "the same on gusty",
+    "heavy": "the same on heavy",
     "wide": "the same on kestrel with rows of 256 bytes",
-    "quiet": "the same with quiet rankers, Sheaf's through routers",
-    "probes": "probes alone: routed, direct, with the cache off, and of --baseline",
+    "processes": "the same with a process for each ranker, and nothing pinned",
+    "busy": "the same with one busy client, Sheaf's direct",
+    "probes": "probes alone: each path, the cache off, before the first rebalance, and of --baseline",
     "overload": "twice the max rate, offered for a while",
     "balance": "the busiest shard on storm, with and without the cache",
     "publishing": "publishing.py",
 }
+CASE_FLAGS = {"processes": ["--processes"], "lossy": ["--loss-percent", "0.1", "--delay-ms", "0.25"]}
 CURVE_SHARES = (0.1, 0.25, 0.4, 0.55, 0.7, 0.85, 1.0, 1.15)
 RATE_PER_RANKER = 100
 FIRST_GUESS = 8000
+RIGHT_SIZE = 1.25  # A search whose result is further from its guess had the wrong number of rankers.
+VOID_REPEATS = 2
 PROBE_S = "2"
 SHORT_RUN_S = "15"
 FULL_OVER_PROBE = 0.93  # Where the first full run is tried.
@@ -76,14 +87,14 @@ class Comparison:
             for _ in range(options.rounds):
                 self.search(case, options.systems)
         elif case == "tls":
-            self.search(case, ["sheaf-direct"])
-        elif case == "quiet":
-            self.search(case, ["valkey", "sheaf-routed"])
-        elif case in WORKLOADS:
+            self.search(case, ["sheaf"])
+        elif case == "busy":
             self.search(case, ["valkey", "sheaf-direct"])
+        elif case == "processes" or case in WORKLOADS:
+            self.search(case, ["valkey", "sheaf"])
         elif case == "probes":
-            systems = ["valkey", "sheaf-direct", "sheaf-no-cache", "sheaf-routed"]
-            self.search(case, systems + (["baseline"] if options.baseline else []))
+            unused = ["memcached"] if options.baseline else ["memcached", "baseline"]
+            self.search(case, [system for system in SYSTEMS if system not in unused])
         elif case == "curves":
             for trial in self.trials(case, options.systems):
                 top = self.top(trial.system)
@@ -94,12 +105,15 @@ class Comparison:
                 path = options.out_dir / f"{trial.system}.timeline.json"
                 self.run_full(trial, self.top(trial.system) / 2, "--timeline", str(path))
                 self.run_calm(trial, self.top(trial.system) / 2)
+        elif case == "lossy":
+            for trial in self.trials(case, ours):
+                self.run_full(trial, self.top(trial.system) / 2)
         elif case == "overload":
             for trial in self.trials(case, ours):
                 self.run_calm(trial, self.top(trial.system), "--overload")
         elif case == "balance":
-            for trial in self.trials(case, ["sheaf-direct", "sheaf-no-cache"]):
-                self.run_calm(trial, self.top("sheaf-direct") / 4)
+            for trial in self.trials(case, ["sheaf", "sheaf-no-cache"]):
+                self.run_calm(trial, self.top("sheaf") / 4)
         else:
             script = Path(__file__).with_name("publishing.py")
             command = [sys.executable, str(script), str(options.workload), "--bin", str(options.bench.parent)]
@@ -128,19 +142,22 @@ class Comparison:
                 self.bracket(trial, guess or self.probe(trial, None) * FULL_OVER_PROBE)
 
     def probe(self, trial: Trial, guess: float | None) -> float:
-        """Without a guess, quiet rankers are probed twice, because their number follows from the rate."""
-        is_quiet = self.is_quiet(trial)
-        rate = guess or (0 if is_quiet else self.results.max_rate("headline", trial.system)) or FIRST_GUESS
-        for is_last in [False, True] if is_quiet and not guess else [True]:
+        rate = guess or self.results.max_rate("headline", trial.system) or FIRST_GUESS
+        for is_last in False, True:
             flags = ["--find-max", "--no-confirm", "--guess", f"{rate:.0f}", "--probe-duration", PROBE_S]
-            rate = self.run(trial, "probe" if is_last else "sizing", rate, *flags)[0].report["rate"]
+            runs = self.execute(trial, "probe", rate, *flags)
+            sized_for, rate = rate, runs[0].report["rate"]
+            if is_last or trial.case == "busy" or 1 / RIGHT_SIZE <= rate / sized_for <= RIGHT_SIZE:
+                break
+            self.results.add(replace(runs[0], kind="sizing"))
+        self.results.add(runs[0])
         return float(rate)
 
     def bracket(self, trial: Trial, rate: float) -> None:
         """Full runs, in growing steps and then halving the gap, until a pass is within 11% of a failure."""
         good, bad, step = 0.0, math.inf, STEP
         while rate >= LOWEST_RATE:
-            if passed_rate(self.run_full(trial, rate)):
+            if passed_rate(self.run_full(trial, rate, "--stop-early")):
                 good = rate
             else:
                 bad = rate
@@ -157,9 +174,6 @@ class Comparison:
         duration = str(self.options.duration or SHORT_RUN_S)
         self.run(trial, "calm", rate, "--rate", f"{rate:.0f}", "--calm", "--duration", duration, *flags)
 
-    def is_quiet(self, trial: Trial) -> bool:
-        return bool(self.options.quiet) or trial.case == "quiet"
-
     def workload(self, case: str) -> Path:
         name = "storm" if case == "balance" else case
         path: Path = self.options.workload
@@ -171,6 +185,16 @@ class Comparison:
         return path
 
     def run(self, trial: Trial, kind: str, rate: float, *flags: str) -> list[Run]:
+        """Records what it runs. A void run is repeated, a few times at most."""
+        for _ in range(1 + VOID_REPEATS):
+            runs = self.execute(trial, kind, rate, *flags)
+            for run in runs:
+                self.results.add(run)
+            if not any(is_void(run) for run in runs):
+                break
+        return runs
+
+    def execute(self, trial: Trial, kind: str, rate: float, *flags: str) -> list[Run]:
         """`rate` is roughly the one that will be offered, which sets the number of quiet rankers."""
         options, system = self.options, trial.system
         program = options.baseline if system == "baseline" else options.bench
@@ -179,7 +203,8 @@ class Comparison:
             command.append("--insecure")
         if system not in PEERS and options.shards:
             command += ["--shards", str(options.shards)]
-        if self.is_quiet(trial):
+        command += CASE_FLAGS.get(trial.case, [])
+        if trial.case != "busy":
             command += ["--rankers", str(max(round(rate / RATE_PER_RANKER), 1))]
         command += options.flags.get(f"{trial.case}/{system}", options.flags.get(system, []))
         print("+", shlex.join(command), file=sys.stderr)
@@ -187,10 +212,8 @@ class Comparison:
         output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
         reports: list[Report] = [json.loads(line) for line in output.splitlines()]
         runs = [Run(trial.case, trial.round, system, kind, shlex.join(command), report) for report in reports]
-        for run in runs:
-            self.results.add(run)
         if not reports or any(report["wrong"] for report in reports):
-            sys.exit(f"{system} could not be measured, or gave a wrong answer")
+            sys.exit(f"{system} could not be measured, or gave a wrong answer: {output}")
         return runs
 
 
@@ -232,7 +255,7 @@ def parse_options() -> argparse.Namespace:
     add("workload", type=Path, metavar="WORKLOAD_DIR")
     add("out_dir", type=Path, metavar="OUT_DIR")
     add("--cases", nargs="+", choices=[*CASES, "all"], default=["headline", "curves", "half"], metavar="CASE")
-    add("--systems", nargs="+", choices=HEADLINE_SYSTEMS, default=HEADLINE_SYSTEMS)
+    add("--systems", nargs="+", choices=SYSTEMS, default=["valkey", "memcached", "sheaf"])
     add("--rounds", type=int, default=3)
     add(
         "--guess", nargs="+", type=guess, default=[], metavar="CASE/SYSTEM=RATE", help="the first rate to try"
@@ -250,13 +273,14 @@ def parse_options() -> argparse.Namespace:
     add("--baseline", type=Path, help="an earlier sheaf-bench, with its sheaf beside it")
     add("--duration", type=float, help="seconds for a full run; default: the workload's")
     add("--shards", type=int, help="Sheaf's; default: 60")
-    add("--quiet", action="store_true", help="rankers at about 100 requests/s each")
     add("--tls", action="store_true", help="Sheaf keeps TLS, though the peers have none")
     add("--redraw", action="store_true", help="measure nothing; use what OUT_DIR holds")
     add("--timeline", type=Path, help="only draw this file from `sheaf-bench run --timeline`")
     options = parser.parse_args()
     if options.rounds < 1:
         parser.error("--rounds must be at least 1")
+    if "baseline" in options.systems and not options.baseline:
+        parser.error("the system `baseline` needs --baseline")
     options.guess, options.flags = dict(options.guess), dict(options.flags)
     return options
 

@@ -5,7 +5,7 @@ from pathlib import Path
 from compare_results import PEERS, Report
 from matplotlib.figure import Figure
 
-COLOURS = {"valkey": "#d55e00", "memcached": "#e69f00", "sheaf-routed": "#0072b2", "sheaf-direct": "#009e73"}
+COLOURS = {"valkey": "#d55e00", "memcached": "#e69f00", "sheaf": "#0072b2"}
 
 
 def draw_curves(curves: dict[str, list[Report]], deadline_ms: float, path: Path) -> None:
@@ -15,9 +15,9 @@ def draw_curves(curves: dict[str, list[Report]], deadline_ms: float, path: Path)
         rates = [run["rate"] for run in runs]
         p99 = [run["p99_ms"] or deadline_ms for run in runs]
         label = f"{system}, {'calm' if system in PEERS else 'with pauses'}"
-        axes.plot(rates, p99, marker=".", color=COLOURS[system], label=label)
+        (line,) = axes.plot(rates, p99, marker=".", color=COLOURS.get(system), label=label)
         missed = [run["rate"] for run in runs if run["p99_ms"] is None]
-        axes.plot(missed, [deadline_ms] * len(missed), "x", color=COLOURS[system], markersize=9)
+        axes.plot(missed, [deadline_ms] * len(missed), "x", color=line.get_color(), markersize=9)
     axes.axhline(deadline_ms, color="grey", linestyle=":", label="deadline (x: over 1% missed it)")
     axes.set(xlabel="offered requests/s", ylabel="p99, ms", ylim=(0, deadline_ms * 1.08), xlim=(0, None))
     figure.legend(loc="outside upper center", ncols=3, frameon=False)

@@ -13,7 +13,16 @@ PEERS = ("valkey", "memcached")
 
 # For each case that is not a search: the figures of its runs that are shown.
 FIGURES = {
-    "half": ("p99_ms", "p999_ms", "hedge_share", "cache_hit_share", "worst_cutover_cache_hit_share"),
+    "half": (
+        "p99_ms",
+        "p999_ms",
+        "hedge_share",
+        "cache_hit_share",
+        "worst_cutover_cache_hit_share",
+        "worst_2s_on_time_share",
+        "worst_cutover_cache_fetched_bytes",
+    ),
+    "lossy": ("passed", "on_time_share", "worst_cutover_on_time_share", "p99_ms", "hedge_share"),
     "overload": ("spike_rate", "spike_goodput", "spike_recovery_s"),
     "balance": ("worst_settled_second_shard_ratio", "worst_second_shard_ratio"),
     "publishing": (
@@ -59,6 +68,7 @@ class Results:
         """Each round's fastest pass, or else its slowest failure. Probes count only without full runs."""
         runs = [run for run in self.runs if (run.case, run.system) == (case, system)]
         runs = [run for run in runs if run.kind == "full"] or [run for run in runs if run.kind == "probe"]
+        runs = [run for run in runs if not is_void(run)]
         runs.sort(key=lambda run: (passed_rate(run), -run.report["rate"]))
         return {run.round: run for run in runs}
 
@@ -67,7 +77,8 @@ class Results:
         return statistics.median([passed_rate(run) for run in self.best_runs(case, system).values()] or [0])
 
     def tables(self) -> str:
-        return "\n".join([*self._rate_table(), "", *self._figure_table()])
+        void = sum(run.report.get("void_runs", 0) for run in self.runs)
+        return "\n".join([*self._rate_table(), "", *self._figure_table(), "", f"Void runs, left out: {void}"])
 
     def _rate_table(self) -> Iterable[str]:
         yield "| Case | System | Shown by | Max requests/s | Times | CPU us a request |"
@@ -94,13 +105,17 @@ class Results:
         return f"{statistics.median(ratios):.2f} x {base} (worst {min(ratios):.2f})" if ratios else ""
 
     def _figure_table(self) -> Iterable[str]:
-        runs = [run for run in self.runs if run.case in FIGURES]
+        runs = [run for run in self.runs if run.case in FIGURES and not is_void(run)]
         if runs:
             yield "| Case | System | Run | Requests/s | Figures |"
             yield "|---|---|---|---|---|"
         for run in runs:
             figures = ", ".join(f"{key} {json.dumps(run.report.get(key))}" for key in FIGURES[run.case])
             yield f"| {run.case} | {run.system} | {run.kind} | {run.report.get('rate', '')} | {figures} |"
+
+
+def is_void(run: Run) -> bool:
+    return bool(run.report.get("void"))
 
 
 def passed_rate(run: Run) -> float:

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <set>
 #include <unordered_map>
@@ -11,6 +12,7 @@
 #include "base/status.h"
 #include "bench/popularity.h"
 #include "bench/reference.h"
+#include "bench/trace_growth.h"
 #include "model/manifest.h"
 
 namespace sheaf::bench {
@@ -78,6 +80,87 @@ TEST(GenerateTest, EachStormHitsOneShardWhateverTheShardCount) {
     EXPECT_THAT(busiest(5, shards), testing::Pair(0, testing::Ge(500)));
     EXPECT_THAT(busiest(40, shards), testing::Pair(shards - 1, testing::Ge(500)));
   }
+}
+
+TEST(GenerateTest, GustyMixesSizesAndComesInBursts) {
+  const TempDir dir;
+  const Workload workload = Generated("gusty", dir);
+  std::map<size_t, double> shares;
+  for (uint32_t request = 0; request < workload.requests(); ++request)
+    shares[workload.ids(request).size()] += 1.0 / workload.requests();
+  using testing::DoubleNear, testing::Pair;
+  EXPECT_THAT(shares,
+              testing::ElementsAre(Pair(100, DoubleNear(0.5, 0.05)), Pair(4000, DoubleNear(0.45, 0.05)),
+                                   Pair(20'000, DoubleNear(0.05, 0.02))));
+  for (const double duration_s : {4.0, 60.0}) {
+    const auto schedule = MakeSchedule(workload, {.rate = 5000, .duration_s = duration_s});
+    const auto in_bursts =
+        std::ranges::count_if(schedule, [](const Attempt& attempt) { return attempt.due % 400ms < 25ms; });
+    EXPECT_NEAR(static_cast<double>(schedule.size()) / duration_s, 5000, 150);
+    EXPECT_NEAR(static_cast<double>(in_bursts) / (duration_s * 25 / 400), 20'000, 1000);
+  }
+}
+
+TEST(GenerateTest, GustysHotRowsDriftAndAreAllNewAtThirtyFiveSeconds) {
+  const StandardTraffic traffic = *StandardTraffic::Make({.name = "gusty"});
+  const WorkloadSpec spec{.jumps_s = traffic.jumps_s()};
+  const auto kept_share = [&](double before_s, double after_s) {
+    double kept = 0, all = 0;
+    for (size_t t = 0; t < traffic.tables().size(); ++t) {
+      const std::vector<uint32_t> before = traffic.HotPositions(t, spec.PhaseAt(before_s));
+      for (const uint32_t position : traffic.HotPositions(t, spec.PhaseAt(after_s))) {
+        kept += static_cast<double>(std::ranges::count(before, position));
+        ++all;
+      }
+    }
+    return kept / all;
+  };
+  EXPECT_NEAR(kept_share(6, 8), 0.9, 0.01);
+  EXPECT_NEAR(kept_share(0, 34), 0.6, 0.01);
+  EXPECT_EQ(kept_share(34.9, 35), 0);
+}
+
+TEST(GenerateTest, HeavyHasAnswersOfEightHundredKilobytesAndNoHotRows) {
+  const TempDir dir;
+  ASSERT_TRUE(Generate({.name = "heavy", .scale = 0.004}, dir.path()).ok());
+  const Workload workload = *Workload::Open(dir.path());
+  double bytes = 0;
+  ForEachId(workload, 0, [&](size_t t, uint64_t) {
+    bytes += static_cast<double>(workload.spec().tables[t].shape.row_bytes());
+  });
+  EXPECT_NEAR(bytes, 800e3, 10e3);
+  EXPECT_EQ(*workload.RowBytes(), bytes * 20);  // 2,000 rows a table, of which a request reads 100.
+  std::map<std::pair<size_t, uint64_t>, int> reads;
+  for (uint32_t request = 0; request < kSampledRequests; ++request)
+    ForEachId(workload, request, [&](size_t t, uint64_t id) { ASSERT_LT(++reads[std::pair(t, id)], 25); });
+}
+
+class GrowthTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(GrowthTest, NoRequestIsSentTwiceInTwoSeconds) {
+  const TempDir dir;
+  Workload workload = Generated(GetParam(), dir);
+  const LoadShape shape{.rate = 700, .duration_s = 30, .spike_factor = 1.5};
+  EXPECT_LT(ShortestRepeatS(workload, MakeSchedule(workload, shape)), 2);
+  TraceGrowth growth = *TraceGrowth::For(workload);
+  ASSERT_TRUE(growth.GrowFor(shape).ok());
+  EXPECT_GE(ShortestRepeatS(workload, MakeSchedule(workload, shape)), 2);
+  std::set<uint64_t> contents;
+  for (uint32_t request = 0; request < workload.requests(); ++request)
+    contents.insert(Checksum(std::as_bytes(workload.ids(request))));
+  EXPECT_EQ(contents.size(), workload.requests());
+}
+
+INSTANTIATE_TEST_SUITE_P(Standard, GrowthTest, testing::Values("kestrel", "storm", "gusty"));
+
+TEST(GenerateTest, ATraceThatWasReplacedDoesNotGrow) {
+  const TempDir dir;
+  std::vector<uint64_t> ids(size_t{Generated("flat", dir).requests()} * 4000, 7);
+  ASSERT_TRUE(
+      WriteNpy(dir.path() + "/requests/ids.npy", "<u8", {ids.size()}, std::as_bytes(std::span(ids))).ok());
+  Workload workload = *Workload::Open(dir.path());
+  ASSERT_TRUE(TraceGrowth::For(workload)->GrowFor({.rate = 2000, .duration_s = 60}).ok());
+  EXPECT_EQ(workload.requests(), ids.size() / 4000);
 }
 
 TEST(GenerateTest, RepeatsItselfAndReplacesNothingButItsOwnWork) {

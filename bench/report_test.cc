@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "bench/cluster_meter.h"
+#include "bench/early_stop.h"
 
 namespace sheaf::bench {
 namespace {
@@ -61,6 +62,44 @@ TEST(ReportTest, MissesCountAsInfinitelyLate) {
   EXPECT_NEAR(latencies.QuantileMs(0.5, 1000), 5, 0.05);
   EXPECT_NEAR(latencies.QuantileMs(0.99, 1000), 9.9, 0.1);
   EXPECT_EQ(latencies.QuantileMs(0.999, 1000), INFINITY);
+}
+
+TEST(ReportTest, TheWorstTwoSecondsNeedNotBeginOnASecond) {
+  Tally tally = Flawless();
+  LoseAll(tally, 155, 165);
+  LoseAll(tally, 345, 355);
+  EXPECT_THAT(ReportJson(tally).text(), HasSubstr(R"("worst_2s_on_time_share": 0.9,)"));
+}
+
+TEST(ReportTest, CountsWhatCachesFetchedInTheWorstCutOverOnly) {
+  Tally tally = Flawless();
+  tally.versions = {{.name = "v2", .started_s = 1, .switched_s = 1.5},
+                    {.name = "v3", .started_s = 6, .switched_s = 7}};
+  tally.cache_fetched_bytes = {900, 1, 2, 4, 900, 900, 10, 20, 40, 900};
+  EXPECT_THAT(ReportJson(tally).text(), HasSubstr(R"("worst_cutover_cache_fetched_bytes": 70,)"));
+}
+
+TEST(ReportTest, OneVoidPartMakesTheWholeVoidThoughItPassed) {
+  Tally whole = Flawless(), part = Flawless();
+  part.is_void = true;
+  ASSERT_TRUE(whole.Merge(part).ok());
+  EXPECT_THAT(ReportJson(whole).text(), HasSubstr(R"("passed": true, "void": true)"));
+  EXPECT_THAT(Summary(whole), HasSubstr("VOID"));
+}
+
+TEST(EarlyStopTest, GivesUpOnlyOnceTheRunOrAFinishedCutOverHasClearlyFailed) {
+  EXPECT_FALSE(EarlyStop(1000, 60).IsLost(1, 600, false));
+  EXPECT_TRUE(EarlyStop(1000, 60).IsLost(1, 800, false));
+  for (const uint64_t in_cut_over : {30U, 50U}) {
+    EarlyStop judge(1000, 60);
+    EXPECT_FALSE(judge.IsLost(10, 100, true));
+    EXPECT_FALSE(judge.IsLost(11, 100 + in_cut_over, true));
+    EXPECT_FALSE(judge.IsLost(12, 100 + in_cut_over, false));
+    EXPECT_EQ(judge.IsLost(13, 100 + in_cut_over, false), in_cut_over == 50);
+  }
+  Tally stopped = Flawless();
+  stopped.stopped_early = true;
+  EXPECT_THAT(GateFailures(stopped), ElementsAre(HasSubstr("stopped early")));
 }
 
 TEST(ReportTest, GivesGoodputInASpikeAndTheTimeToRecover) {

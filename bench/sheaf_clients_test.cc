@@ -125,6 +125,31 @@ TEST(CheckTest, RefusalsAndPartialResultsAreMisses) {
   EXPECT_THAT(GateFailures(tally), testing::ElementsAre("only 50% of requests were on time"));
 }
 
+// Answers nothing until it has been asked three times.
+class WithholdingClient : public ScriptedClient {
+ public:
+  WithholdingClient() : ScriptedClient({}) {}
+  void LookupAsync(const Request&, AnswerCallback done) override {
+    held_.push_back(std::move(done));
+    for (size_t i = 0; held_.size() == 3 && i < held_.size(); ++i) held_[i](RightV1());
+  }
+
+ private:
+  std::vector<AnswerCallback> held_;
+};
+
+TEST(CheckTest, ARankerSendsWithoutWaitingForEarlierAnswers) {
+  const TestWorkload files;
+  const Workload workload = *files.Open();
+  Playback playback =
+      *Playback::Create(workload, std::vector<Attempt>{{.due = 0ms}, {.due = 1ms}, {.due = 2ms}}, {});
+  playback.set_start(Now());
+  std::vector<std::unique_ptr<Client>> clients;
+  clients.push_back(std::make_unique<WithholdingClient>());
+  ASSERT_TRUE(SheafClients(std::move(clients), {.cores = AllowedCpus()}).Play(playback).ok());
+  EXPECT_EQ(std::ranges::count(playback.attempts(), Fate::kOnTime, &Attempt::fate), 3);
+}
+
 TEST(CheckTest, LatencyCountsFromTheScheduledTime) {
   const TestWorkload files;
   const Workload workload = *files.Open();
