@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from tests.checker.nemesis import LONG_HOLD_S, Nemesis
+from tests.checker.nemesis import LONG_HOLD_S, GaveUpError, Nemesis
 from tests.checker.record import EventLog
 from tests.checker.service import PATIENCE_S, LocalCluster, eventually, seats_of
 from tests.checker.workload import TABLES, Change
@@ -60,6 +60,7 @@ class Disasters:
         }
         self._turns = itertools.cycle(self._kinds)
         self._count = 0
+        self._troubled = False
 
     def rounds(self) -> int:
         """How often every kind has struck."""
@@ -70,6 +71,8 @@ class Disasters:
         kind = next(self._turns)
         self._kinds[kind](self._nemesis.heal())
         self._nemesis.lift()
+        if self._troubled:
+            raise GaveUpError
         self._count += 1
         self._log.add("disaster", kind=kind)
         return self._nemesis.heal()
@@ -128,14 +131,15 @@ class Disasters:
         return self._check_awaited(set(others))
 
     def _check_awaited(self, lost: set[str]) -> None:
-        awaited: list[str] = []
+        recovery: dict[str, list[str]] = {"awaited": [], "witnesses": []}
 
-        def named() -> bool:
+        def has_a_catalog() -> bool:
             reply = self._cluster.ask("recover")
-            awaited[:] = reply.json()["awaited"] if reply.code == "ok" else []
-            return bool(awaited)
+            recovery.update(reply.json() if reply.code == "ok" else {})
+            return bool(recovery["witnesses"])
 
-        if not eventually(named):
+        eventually(has_a_catalog)
+        if not (awaited := recovery["awaited"]):
             self._trouble("writable", "with every newer node away, `sheaf recover` awaits nobody")
         elif present := set(awaited) - lost:
             self._trouble("writable", f"`sheaf recover` awaits {sorted(present)}, which are up and intact")
@@ -171,3 +175,4 @@ class Disasters:
 
     def _trouble(self, rule: str, text: str) -> None:
         self._log.add("trouble", rule=rule, text=text)
+        self._troubled = True

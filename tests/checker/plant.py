@@ -68,7 +68,7 @@ def main() -> int:
         apply(patch, scratch)
         build = ["cmake", "--build", "--preset", "dev", f"-j{arguments.jobs}", "--target", *TARGETS]
         subprocess.run(build, cwd=scratch, check=True, stdout=subprocess.DEVNULL)
-        options = re.findall(r"^Run with: (\S+)", patch.read_text(), re.MULTILINE)
+        options = " ".join(re.findall(r"^Run with: (.*)", patch.read_text(), re.MULTILINE)).split()
         finding = _hunt(rule, symptom, scratch, options + ["--no-network"] * (not arguments.network))
         print(f"{patch.stem}: {f'caught as {rule} {finding}' if finding else 'MISSED'}", flush=True)
         missed += not finding
