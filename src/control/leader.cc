@@ -219,6 +219,7 @@ class Leader::Impl {
     HeartbeatReply answer;
     if (const auto node = term_.fleet.nodes().find(name); node != term_.fleet.nodes().end()) {
       answer.session = node->second.session;
+      answer.overdue = publication_->overdue();
       if (const std::optional<Heartbeat>& report = node->second.report) {
         const bool instructed = proof_.Instruct(*report, answer);
         if (term_.in_force && MayReplace(*term_.in_force, report->known, name)) {

@@ -140,6 +140,7 @@ void Publication::Cancel(const DraftRef& ref) {
 }
 
 void Publication::Tick() {
+  NoteOverdue();
   std::vector<DraftRecord>& drafts = term_.catalog.drafts;
   for (size_t i = 0; i < drafts.size();) {
     const size_t open = drafts.size();
@@ -297,6 +298,7 @@ void Publication::OnSaved() {
   std::erase_if(progress_, [&](const auto& entry) {
     return saved.FindDraft(entry.first) == nullptr && term_.catalog.FindDraft(entry.first) == nullptr;
   });
+  if (newest_.first != saved.stamp.published) newest_ = {saved.stamp.published, term_.now()};
   std::map<Uid, Time> decided_at;
   for (const DraftOutcome& outcome : saved.history)
     decided_at[outcome.draft] = decided_at_.try_emplace(outcome.draft, term_.now()).first->second;

@@ -38,6 +38,8 @@ class Publication {
   DraftStatus Summarize(const DraftRecord& draft) const;
   // The routers that some publish still waits for.
   std::vector<NodeInfo> LaggingRouters() const;
+  // For HeartbeatReply. 0 if there is none yet.
+  uint64_t overdue() const { return overdue_; }
 
  private:
   // What this leader knows of an open draft beyond the catalog.
@@ -64,11 +66,15 @@ class Publication {
   void Publish(DraftRecord& draft);
 
   DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
-  std::optional<std::string> AwaitRecord(uint64_t number, Time decided) const;
+  std::optional<std::string> AwaitRecord(uint64_t number, bool patient) const;
+  std::optional<std::string> AwaitRequirement(uint64_t number) const;
+  void NoteOverdue();
 
   Term& term_;
   std::map<Uid, Progress> progress_;
-  std::map<Uid, Time> decided_at_;  // when this leader first saved each outcome in the history
+  std::map<Uid, Time> decided_at_;    // when this leader first saved each outcome in the history
+  std::pair<uint64_t, Time> newest_;  // the saved version, and since when
+  uint64_t overdue_ = 0;
 };
 
 }  // namespace sheaf

@@ -6,7 +6,8 @@
 namespace sheaf {
 namespace {
 
-// Both count from the decision.
+// All count from the decision.
+constexpr Duration kOverdueAfter = 1500ms;
 constexpr Duration kNodeNewsLimit = 3s;
 constexpr Duration kRouterWarmLimit = 15s;
 
@@ -93,7 +94,8 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   const auto decision = decided_at_.find(outcome.draft);
   const Time decided = decision == decided_at_.end() ? term_.now() - kRouterWarmLimit : decision->second;
   const bool aborted = outcome.number == 0;
-  if (auto detail = aborted ? std::nullopt : AwaitRecord(outcome.number, decided)) {
+  if (auto detail =
+          aborted ? std::nullopt : AwaitRecord(outcome.number, term_.now() - decided < kNodeNewsLimit)) {
     status.phase = DraftPhase::kCommitting;
     status.detail = *std::move(detail);
     return status;
@@ -102,15 +104,35 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.number = outcome.number;
   status.error = outcome.error;
   if (aborted || term_.now() - decided >= kRouterWarmLimit) return status;
-  for (const NodeInfo& router : term_.catalog.routers) {
-    if (!term_.fleet.RouterLags(router.name, outcome.number)) continue;
+  if (auto detail = AwaitRequirement(outcome.number)) {
     status.phase = DraftPhase::kWarming;
-    status.detail = Cat("router ", router.name, " is filling its cache");
+    status.detail = *std::move(detail);
   }
   return status;
 }
 
-std::optional<std::string> Publication::AwaitRecord(uint64_t number, Time decided) const {
+// Until every live server requires the version, some client's next lookup could still be of an older one.
+std::optional<std::string> Publication::AwaitRequirement(uint64_t number) const {
+  for (const NodeInfo& router : term_.catalog.routers) {
+    if (term_.fleet.RouterLags(router.name, number))
+      return Cat("router ", router.name, " is filling its cache");
+  }
+  for (const auto& [name, member] : term_.saved->members) {
+    if (!term_.fleet.IsExpected(name)) continue;
+    const Heartbeat* report = term_.fleet.LiveReport(name);
+    if (report == nullptr || report->required < number)
+      return Cat("node ", name, " is moving its clients over");
+  }
+  return std::nullopt;
+}
+
+void Publication::NoteOverdue() {
+  const auto [number, since] = newest_;
+  if (overdue_ < number && term_.now() - since >= kOverdueAfter && !AwaitRecord(number, /*patient=*/false))
+    overdue_ = number;
+}
+
+std::optional<std::string> Publication::AwaitRecord(uint64_t number, bool patient) const {
   const Catalog& saved = *term_.saved;
   const auto has_record = [&](const std::string& name) {
     return term_.fleet.WasHeard(name) && term_.fleet.nodes().at(name).report->stored.published >= number;
@@ -119,7 +141,6 @@ std::optional<std::string> Publication::AwaitRecord(uint64_t number, Time decide
     return term_.fleet.IsExpected(name) && !has_record(name);
   };
   const Holders& holders = saved.Current()->holders;
-  const bool patient = term_.now() - decided < kNodeNewsLimit;
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {
     if (CountNodes(saved.replicas[shard], has_record) < Quorum(saved) ||
         (patient && std::ranges::any_of(holders[shard], is_awaited))) {

@@ -365,6 +365,20 @@ TEST(Publication, WaitsForALiveRouterForABoundedTime) {
   EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
 }
 
+TEST(Publication, WaitsUntilEveryLiveNodeRequiresTheVersion) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  FakeNode& node = cluster.nodes.at("s1r2");
+  node.is_in_grace = true;
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  EXPECT_EQ(node.last_reply.overdue, 2);
+
+  node.is_in_grace = false;
+  node.stores_catalog = false;
+  ASSERT_THAT(cluster.Publish(Replace("three")), IsVersion(3));
+  EXPECT_EQ(node.last_reply.overdue, 3);
+}
+
 TEST(Retention, ARebalanceDoesNotUseUpTheWayBack) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("good")), IsVersion(1));

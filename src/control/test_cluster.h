@@ -20,6 +20,7 @@ namespace sheaf {
 struct FakeNode {
   NodeDescription description;
   bool running = true;
+  bool is_in_grace = false;    // it requires a version only when told to
   bool stalled = false;        // it answers, but makes no copy
   bool stores_catalog = true;  // otherwise its disk lags
   bool syncs_witness = true;
@@ -267,6 +268,8 @@ class TestCluster {
     Heartbeat report;
     report.known = node.known.stamp;
     report.stored = node.stored.stamp;
+    const uint64_t required = node.is_in_grace ? 0 : node.stored.stamp.published;
+    report.required = std::max(required, node.last_reply.overdue);
     report.cluster_name = node.known.cluster_name;
     report.witness = {node.witness, node.witness};
     for (const VersionRecord& version : node.known.versions) {

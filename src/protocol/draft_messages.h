@@ -120,7 +120,7 @@ enum class DraftPhase : uint8_t {
   kWaiting = 0,     // for what `detail` says: other drafts, nodes to come up, or nodes to reserve memory
   kOpen = 1,        // rows may be sent
   kCommitting = 2,  // not decided, or the nodes have not recorded the decision yet
-  kWarming = 3,     // published for good; some live router does not serve it yet
+  kWarming = 3,     // published for good; some live router or node does not require it yet
   kPublished = 4,   // final; at least two replicas of every shard have recorded it
   kAborted = 5,     // final; it was never served and never will be
   kPlanned = 6,     // the answer to a dry run

@@ -107,8 +107,9 @@ struct Heartbeat {
   std::string cluster_name;        // in the known catalog
   WitnessReport witness;
   std::optional<Catalog> witnessed;  // the synced record's, if the newest reply asked for it
+  uint64_t required = 0;             // the version below which it turns clients away (model/version_news.h)
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog, serving,
-               cluster_name, witness, witnessed)
+               cluster_name, witness, witnessed, required)
 };
 
 // Why a leader will not use a node. The node keeps all that it has.
@@ -127,7 +128,9 @@ struct HeartbeatReply {
 
   bool vouches = false;  // etcd or the witnesses stand behind the leader's catalog
   Status refusal;        // kOtherCluster or kOtherHistory
-  SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal)
+  // A version that is safely recorded and should be required by now, even by a node that cannot store it.
+  uint64_t overdue = 0;
+  SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue)
 };
 
 }  // namespace sheaf

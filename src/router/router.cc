@@ -40,7 +40,7 @@ Router::Router(std::unique_ptr<Engine> engine, const Security& security)
       [this](const GetViewRequest& request, const Responder& responder) { OnGetView(request, responder); });
   server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes&, const Responder& responder) {
     engine_.directory().Refresh();
-    responder.Reply(RouterState{engine_.warm_version()});
+    responder.Reply(RouterState{UpdateNews()});
   });
   server_->Handle(kGetTraffic, kAnyRight, [this](const Bytes&, const Responder& responder) {
     responder.Reply(engine_.cache_upkeep().tally().traffic());
@@ -70,8 +70,7 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
   const ShardCallHeader& header = call->header;
   if (header.number == 0 || header.version.empty())
     return responder.Fail({Code::kInvalidArgument, "the call names no version"});
-  if (const uint64_t warm = engine_.warm_version(); call->IsSuperseded(warm))
-    return responder.Send(call->SupersededReply(warm));
+  if (news_.Supersedes(*call)) return responder.Send(call->SupersededReply(news_.newest()));
 
   const std::chrono::microseconds remaining = header.remaining_us != 0 ? header.remaining_us * 1us : 1h;
   PendingLookup lookup({.ids = call->ids,
@@ -105,7 +104,13 @@ void Router::Submit(PendingLookup lookup, AnswerCallback done) {
   engine_.Submit(std::move(lookup));
 }
 
+uint64_t Router::UpdateNews() {
+  news_.Update(engine_.warm_version(), Now());
+  return news_.required();
+}
+
 void Router::UpdateHealth() {
+  UpdateNews();
   const Time now = Now();
   const Directory& directory = engine_.directory();
   Health health = engine_.IsOverloaded(now) ? Health::kOverloaded : Health::kServing;
@@ -132,7 +137,7 @@ void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {
 }
 
 void Router::Beat() {
-  RouterHeartbeat heartbeat = metrics_.Summarise(engine_.warm_version(), Now());
+  RouterHeartbeat heartbeat = metrics_.Summarise(UpdateNews(), Now());
   heartbeat.router = self_;
   const Payload payload = Encode(heartbeat);
   for (const std::string& controller : controllers_) {

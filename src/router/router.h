@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/engine.h"
+#include "model/version_news.h"
 #include "net/server.h"
 #include "router/hot_list_service.h"
 #include "router/router_metrics.h"
@@ -43,10 +44,12 @@ class Router {
   void OnCall(Bytes payload, const Responder& responder);
   void OnGetView(const GetViewRequest& request, const Responder& responder);
   void Submit(PendingLookup lookup, AnswerCallback done);
+  uint64_t UpdateNews();  // returns the version that is required
   void UpdateHealth();
   void Beat();
 
   RouterMetrics metrics_;
+  VersionNews news_;
   const Security security_;
   Engine& engine_;  // callbacks may still use it while it is being destroyed
   std::unique_ptr<Engine> owned_engine_;

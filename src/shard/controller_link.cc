@@ -16,7 +16,8 @@ uint64_t NewsIn(const Heartbeat& heartbeat) {
                  .stored = heartbeat.stored,
                  .copies = heartbeat.copies,
                  .drafts = heartbeat.drafts,
-                 .witness = {.synced = heartbeat.witness.synced, .failing = heartbeat.witness.failing}};
+                 .witness = {.synced = heartbeat.witness.synced, .failing = heartbeat.witness.failing},
+                 .required = heartbeat.required};
   for (DraftReport& draft : news.drafts) draft.received_rows = 0;
   return Checksum(AsText(Encode(news)));
 }
@@ -128,6 +129,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
 // Returns whether anything came of it.
 bool ControllerLink::Obey(const HeartbeatReply& reply) {
   if (catalogs_.foreign()) return false;
+  if (reply.overdue != 0) overdue_ = reply.overdue;
   const bool adopted = !reply.catalog.empty() && catalogs_.Offer(reply.catalog);
   const bool promised = reply.promise && witness_.Promise(*reply.promise);
   const bool stored = !reply.to_witness.empty() && witness_.Store(reply.to_witness, catalogs_.known().stamp);

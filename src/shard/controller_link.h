@@ -29,6 +29,8 @@ class ControllerLink {
 
   // Whether one has lately said that etcd or the witnesses stand behind its catalog.
   bool vouched() const;
+  // The last that a leader has named (HeartbeatReply).
+  uint64_t overdue() const { return overdue_; }
   // Why the last leader would not use this node: kOtherCluster or kOtherHistory. Otherwise ok.
   const Status& refusal() const { return refusal_; }
   // The process at this address would not connect, since it is of another cluster.
@@ -57,6 +59,7 @@ class ControllerLink {
   uint64_t sequence_ = 0;  // of the last heartbeat sent; only its answer leads to the next
   uint64_t answered_ = 0;  // the highest sequence that was answered
   uint64_t session_ = 0;
+  uint64_t overdue_ = 0;
   uint64_t news_sent_ = 0;  // NewsIn the last heartbeat
   bool send_catalog_ = false;
   bool send_witnessed_ = false;

@@ -126,11 +126,20 @@ void NodeAgent::Declare() {
   }
   const CatalogStamp& shown = catalogs_.shown().stamp;
   const bool belongs = Belongs().ok();
-  read_path_.Announce(belongs ? shown.published : 0);
+  belongs ? Tell(shown.published, std::min(link_.overdue(), catalogs_.known().stamp.published)) : Tell(0, 0);
   const Health health = !belongs || !gossip_.corroborated() ? Health::kCutOff
                         : Ready().ok()                      ? Health::kServing
                                                             : Health::kBehind;
   context_.host.Declare(shown.published > 0 && !catalogs_.foreign() ? shown.cluster : Uid(), health);
+}
+
+void NodeAgent::Tell(uint64_t newest, uint64_t overdue) {
+  VersionNews& news = read_path_.news();
+  const auto [required, due] = std::pair(news.required(), news.due());
+  const Time now = context_.host.Now();
+  news.Update(newest, now, overdue);
+  if (news.required() != required) link_.Nudge();
+  if (news.due() != due && news.due() != kNever) context_.host.After(news.due() - now, [this] { Declare(); });
 }
 
 void NodeAgent::KeepDeclaring() {
@@ -203,6 +212,7 @@ void NodeAgent::UpdateMetrics() const {
 
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.serving = read_path_.TakeServed();
+  heartbeat.required = read_path_.news().required();
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
   if (holdings_ == nullptr) {
     for (const Duty& duty : ListDuties(catalogs_.known(), context_.name())) {

@@ -63,6 +63,7 @@ class NodeAgent {
   Status Belongs() const;
   Status MayShowView() const;
   void Declare();
+  void Tell(uint64_t newest, uint64_t overdue);
   void KeepDeclaring();
   void UpdateMetrics() const;
   void Describe(Heartbeat& heartbeat) const;

@@ -35,8 +35,7 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
   const ShardCallHeader& asked = call.header;
   if (asked.remaining_us != 0 && waited > std::chrono::microseconds(asked.remaining_us))
     return Error(Code::kDeadlineExceeded, "the deadline passed before the node read the call");
-  const uint64_t newest_version = newest_version_.load(std::memory_order_relaxed);
-  if (call.IsSuperseded(newest_version)) return call.SupersededReply(newest_version);
+  if (news_.Supersedes(call)) return call.SupersededReply(news_.newest());
   const ShardStore* store = store_.load(std::memory_order_acquire);
   const CopyHandle copy = store == nullptr ? nullptr : store->Find({asked.version, asked.shard});
   if (copy == nullptr) {
@@ -46,7 +45,7 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
   SHEAF_ASSIGN(const size_t row_bytes, RowBytesOf(call, *copy));
 
   Buffer reply(ShardReplyBytes(row_bytes, asked.id_count));
-  *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, newest_version);
+  *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, news_.newest());
   auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes);
   copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses);
   SHEAF_TRY(misses_.Check(*copy, call.sections, call.ids, statuses));

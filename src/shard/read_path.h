@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "model/version_news.h"
 #include "shard/miss_check.h"
 #include "shard/shard_metrics.h"
 #include "store/store.h"
@@ -25,8 +26,9 @@ class ReadPath {
 
   MissCheck& misses() { return misses_; }
 
-  // The news that rides on every reply.
-  void Announce(uint64_t newest_version) { newest_version_.store(newest_version, std::memory_order_relaxed); }
+  // It rides on every reply.
+  VersionNews& news() { return news_; }
+  const VersionNews& news() const { return news_; }
 
   // Whether a call has been answered since this was last asked.
   bool TakeServed() const { return served_.exchange(false, std::memory_order_relaxed); }
@@ -35,7 +37,7 @@ class ReadPath {
   Result<Bytes> Gather(ByteSpan payload, Duration waited) const;
 
   std::atomic<const ShardStore*> store_ = nullptr;
-  std::atomic<uint64_t> newest_version_ = 0;
+  VersionNews news_;
   mutable std::atomic<bool> served_ = false;
   MissCheck misses_;
   ShardMetrics metrics_ = ShardMetrics::Get();

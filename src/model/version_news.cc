@@ -1,0 +1,43 @@
+#include "model/version_news.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+// Fewer calls than this in the counting time make no herd, and are not worth slowing a publish for.
+constexpr uint32_t kFewCalls = 10;
+constexpr Duration kCountingTime = 500ms;
+constexpr Duration kBusyMemory = 1500ms;
+
+}  // namespace
+
+bool VersionNews::Supersedes(const ShardCall& call) const {
+  const bool from_client = (call.header.flags & ShardCallHeader::kIfCurrent) != 0;
+  if (from_client && calls_.load(std::memory_order_relaxed) < kFewCalls)
+    calls_.fetch_add(1, std::memory_order_relaxed);
+  return call.IsSuperseded(required());
+}
+
+void VersionNews::Update(uint64_t newest, Time now, uint64_t overdue) {
+  if (calls_ >= kFewCalls) busy_until_ = now + kBusyMemory;
+  if (now - counting_since_ >= kCountingTime) {
+    counting_since_ = now;
+    calls_ = 0;
+  }
+  newest = std::max(newest, overdue);
+  const uint64_t before = newest_;
+  if (newest > before) graces_[newest] = now + kGrace;
+  graces_.erase(graces_.upper_bound(newest), graces_.end());
+
+  const bool has_grace = now < busy_until_ && before != 0;
+  uint64_t required = has_grace ? std::clamp(required_.load(), overdue, newest) : newest;
+  while (!graces_.empty() && (now >= due() || graces_.begin()->first <= required))
+    required = std::max(required, graces_.extract(graces_.begin()).key());
+  // In this order, a reply that requires a version also tells of it.
+  if (newest > before) newest_ = newest;
+  required_ = required;
+  newest_ = newest;
+}
+
+}  // namespace sheaf

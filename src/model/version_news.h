@@ -1,0 +1,40 @@
+// What a node or a router says of new versions in its replies.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+
+#include "base/clock.h"
+#include "model/shard_call.h"
+
+namespace sheaf {
+
+// A server tells of a new version at once. If clients have been reading from it, it requires the version only
+// after a grace, in which they fetch the view and fill their caches one by one. Otherwise they would all have
+// to repeat a lookup at the same moment. A publish returns once its version is required everywhere.
+class VersionNews {
+ public:
+  static constexpr Duration kGrace = 600ms;
+
+  // For one thread, which calls it at least twice a second, and at due(). `newest` may fall. Versions up to
+  // `overdue` get no grace.
+  void Update(uint64_t newest, Time now, uint64_t overdue = 0);
+  Time due() const { return graces_.empty() ? kNever : graces_.begin()->second; }
+
+  // For any thread.
+  uint64_t newest() const { return newest_.load(); }
+  uint64_t required() const { return required_.load(); }
+  // Whether to tell the caller to read newest() instead of answering.
+  bool Supersedes(const ShardCall& call) const;
+
+ private:
+  std::atomic<uint64_t> newest_ = 0;
+  std::atomic<uint64_t> required_ = 0;
+  mutable std::atomic<uint32_t> calls_ = 0;  // from clients, since `counting_since_`; it stops at a few
+  Time counting_since_;
+  Time busy_until_;
+  std::map<uint64_t, Time> graces_;  // when each ends, by version
+};
+
+}  // namespace sheaf
