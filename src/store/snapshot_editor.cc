@@ -101,7 +101,7 @@ Status SnapshotEditor::Put(uint64_t id, const std::byte* row) {
   }
   std::byte* slot = arena().TakeSlot();
   Store(slot, id);
-  std::memcpy(slot + sizeof id, row, view().row_bytes);
+  std::copy_n(row, view().row_bytes, slot + sizeof id);
   if (old.bucket == nullptr) {
     page->Insert(key, slot);
   } else {
