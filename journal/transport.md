@@ -162,3 +162,8 @@ We expected to find more in our own code, and did not. In a profile of 20 quiet 
 overloaded machine, a shard's serving thread spent 48% in the kernel, 22% in Sheaf, gathering included, 15% in OpenSSL, 11% in libc and 4% in the
 cipher. The checksums were about 1%, so they stay, for the reason given above. The allocation for each reply's `Responder` was
 too small to see. A call is one read and one write on each side already; what is left is waking a thread whose code is cold.
+
+One thing did show in later profiles: the loop found each ready connection through a hash table, and copied a shared pointer, all of it
+cold. Events now point at their watcher, and the next one is prefetched; the two changes were measured together. With 40 quiet rankers at
+4,000 requests/s in plain text, the loop and the connections fell from 5.1, 5.5 and 5.6% of the serving and engine threads' samples to 3.8, 3.9 and
+4.0%, in three pairs of runs. The machine was too busy for their CPU times to mean anything. Two thirds of the samples were the kernel's.

@@ -48,7 +48,7 @@ class HttpEndpoint::Exchange : public EventLoop::Watcher, public std::enable_sha
     response_ = RespondTo(request_, endpoint_.handlers_);
     if (response_) {
       unsent_ = *response_;
-      endpoint_.loop_.ChangeEvents(socket_.get(), EPOLLOUT);
+      endpoint_.loop_.ChangeEvents(socket_.get(), EPOLLOUT, *this);
     }
     return received;
   }
@@ -59,7 +59,7 @@ class HttpEndpoint::Exchange : public EventLoop::Watcher, public std::enable_sha
     unsent_.remove_prefix(sent);
     if (unsent_.empty()) {
       shutdown(socket_.get(), SHUT_WR);
-      endpoint_.loop_.ChangeEvents(socket_.get(), EPOLLIN);
+      endpoint_.loop_.ChangeEvents(socket_.get(), EPOLLIN, *this);
     }
     return sent;
   }

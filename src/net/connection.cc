@@ -352,7 +352,7 @@ void Connection::ResumeIfRelieved() {
 
 void Connection::UpdateEvents() {
   const uint32_t wanted = (paused_ ? 0U : EPOLLIN) | (!unsent_.empty() ? EPOLLOUT : 0U);
-  if (watched_ && std::exchange(events_, wanted) != wanted) loop_->ChangeEvents(socket_.get(), wanted);
+  if (watched_ && std::exchange(events_, wanted) != wanted) loop_->ChangeEvents(socket_.get(), wanted, *this);
 }
 
 // Sending

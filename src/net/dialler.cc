@@ -68,7 +68,7 @@ void Dialler::TryNext() {
   }
 }
 
-// An event may have been meant for a closed descriptor with the same number, so this asks each one.
+// An event does not say which descriptor it is for, so this asks each one.
 void Dialler::OnEvents(uint32_t /*events*/) {
   if (eventfd_t count = 0; resolving_) {
     if (eventfd_read(resolving_->get(), &count) == 0) UseLatestAddresses();

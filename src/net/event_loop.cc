@@ -10,6 +10,7 @@
 #include <future>
 #include <system_error>
 
+#include "base/bytes.h"
 #include "base/status.h"
 #include "base/thread.h"
 
@@ -17,6 +18,15 @@ namespace sheaf {
 namespace {
 
 thread_local EventLoop* current_loop = nullptr;
+
+// One of thousands of quiet connections is cold, and its lines would otherwise be missed one after another.
+void PrefetchWatcher(const epoll_event& event) {
+  constexpr size_t kConnectionBytes = 1024;
+  const auto start = reinterpret_cast<uintptr_t>(event.data.ptr);
+  for (size_t at = 0; at < kConnectionBytes; at += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const void*>(start + at));  // NOLINT(performance-no-int-to-ptr)
+  }
+}
 
 }  // namespace
 
@@ -31,7 +41,7 @@ Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name) {
 EventLoop::EventLoop(const std::string& name)
     : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Edge-triggered, so it needs reading only before a doze.
-  if (!epoll_.valid() || !wake_.valid() || !Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET)) {
+  if (!epoll_.valid() || !wake_.valid() || !Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET, &wake_)) {
     throw std::system_error(errno, std::generic_category(), "no descriptor for an event loop");
   }
   thread_ = std::thread([this, name] {
@@ -87,8 +97,8 @@ void EventLoop::OfferPatience(Duration patience) {
 }
 
 Status EventLoop::Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher) {
-  watchers_[fd] = std::move(watcher);
-  if (Control(EPOLL_CTL_ADD, fd, events)) return {};
+  Watcher* target = (watchers_[fd] = std::move(watcher)).get();
+  if (Control(EPOLL_CTL_ADD, fd, events, target)) return {};
   const Status failure = ErrnoError("cannot watch a socket");
   watchers_.erase(fd);
   return {Code::kUnavailable, failure.message()};
@@ -96,13 +106,21 @@ Status EventLoop::Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watche
 
 void EventLoop::Unwatch(int fd) {
   const auto watcher = watchers_.extract(fd);
-  if (watcher) SHEAF_CHECK(Control(EPOLL_CTL_DEL, fd, 0));
+  if (!watcher) return;
+  SHEAF_CHECK(Control(EPOLL_CTL_DEL, fd, 0, nullptr));
+  if (serving_.empty()) return;
+  for (epoll_event& event : serving_) {
+    if (event.data.ptr == watcher.mapped().get()) event.data.ptr = nullptr;
+  }
+  unwatched_.push_back(std::move(watcher.mapped()));
 }
 
-void EventLoop::ChangeEvents(int fd, uint32_t events) { SHEAF_CHECK(Control(EPOLL_CTL_MOD, fd, events)); }
+void EventLoop::ChangeEvents(int fd, uint32_t events, Watcher& watcher) {
+  SHEAF_CHECK(Control(EPOLL_CTL_MOD, fd, events, &watcher));
+}
 
-bool EventLoop::Control(int operation, int fd, uint32_t events) {
-  epoll_event event{.events = events, .data = {.fd = fd}};
+bool EventLoop::Control(int operation, int fd, uint32_t events, void* target) {
+  epoll_event event{.events = events, .data = {.ptr = target}};
   return epoll_ctl(epoll_.get(), operation, fd, &event) == 0;
 }
 
@@ -163,15 +181,25 @@ void EventLoop::ServeSockets() {
     sleeping_ = false;
   }
   if (count < 0) return;  // interrupted, as by SIGCONT: look at the sockets before any timer fires
-  for (int i = 0; i < count; ++i) {
-    wake_is_set_ |= events[i].data.fd == wake_.get();
-    const auto found = watchers_.find(events[i].data.fd);
-    if (found == watchers_.end()) continue;
-    const std::shared_ptr<Watcher> watcher = found->second;  // it may unwatch itself
-    watcher->OnEvents(events[i].events);
-  }
+  Dispatch(std::span(events).first(count));
   RunPosted();
   RunTimers();
+}
+
+void EventLoop::Dispatch(std::span<epoll_event> events) {
+  serving_ = events;
+  if (!events.empty()) PrefetchWatcher(events[0]);
+  for (size_t i = 0; i < events.size(); ++i) {
+    if (i + 1 < events.size()) PrefetchWatcher(events[i + 1]);
+    void* target = events[i].data.ptr;
+    if (target == &wake_) {
+      wake_is_set_ = true;
+    } else if (target != nullptr) {
+      static_cast<Watcher*>(target)->OnEvents(events[i].events);
+    }
+  }
+  serving_ = {};
+  unwatched_.clear();
 }
 
 void EventLoop::RunPosted() {

@@ -1,6 +1,8 @@
 // One thread that waits for sockets, timers and posted work.
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -16,8 +18,6 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "net/wake_moderator.h"
-
-struct epoll_event;
 
 namespace sheaf {
 
@@ -54,7 +54,7 @@ class EventLoop {
   void Call(const Task& task);
   // Runs what was posted, then ends the thread. Not from the loop's thread, nor from two threads at once.
   void Stop();
-  void ChangeEvents(int fd, uint32_t events);
+  void ChangeEvents(int fd, uint32_t events, Watcher& watcher);
 
   // The loop that the calling thread runs, or null.
   static EventLoop* Current();
@@ -88,11 +88,16 @@ class EventLoop {
   void ServeSockets();
   void RunPosted();
   void RunTimers();
-  bool Control(int operation, int fd, uint32_t events);
+  void Dispatch(std::span<epoll_event> events);
+  bool Control(int operation, int fd, uint32_t events, void* target);
 
   Fd epoll_;
   Fd wake_;
   std::unordered_map<int, std::shared_ptr<Watcher>> watchers_;
+  // Each event points at its watcher. So one that is unwatched loses its events of this turn, and lives until
+  // they have all been served.
+  std::span<epoll_event> serving_;
+  std::vector<std::shared_ptr<Watcher>> unwatched_;
   std::map<Timer, Task> timers_;
   uint64_t timers_made_ = 0;
   WakeModerator moderator_;

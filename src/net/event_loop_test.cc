@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -34,6 +35,30 @@ TEST(EventLoopTest, TimersFireWhereTheNewerWaitIsRefused) {
     loop.Post([&] { loop.After(300us, [&] { fired.set_value(); }); });
     EXPECT_EQ(fired.get_future().wait_for(60s), std::future_status::ready);
   });
+}
+
+// Both are ready in one turn, and whichever is served first unwatches both.
+TEST(EventLoopTest, AWatcherThatIsUnwatchedGetsNoMoreOfThatTurnsEvents) {
+  struct Ready : EventLoop::Watcher {
+    void OnEvents(uint32_t /*events*/) override { action(); }
+    Fd fd{eventfd(1, 0)};
+    std::function<void()> action;
+  };
+  EventLoop loop("test");
+  int served = 0;
+  std::promise<void> turn_over;
+  loop.Call([&] {
+    const std::array both = {std::make_shared<Ready>(), std::make_shared<Ready>()};
+    for (const auto& ready : both) {
+      ready->action = [&, fds = std::array{both[0]->fd.get(), both[1]->fd.get()}] {
+        for (const int fd : fds) loop.Unwatch(fd);
+        if (++served == 1) loop.Post([&] { turn_over.set_value(); });
+      };
+      ASSERT_TRUE(loop.Watch(ready->fd.get(), EPOLLIN, ready).ok());
+    }
+  });
+  turn_over.get_future().wait();
+  EXPECT_EQ(served, 1);
 }
 
 TEST(EventLoopTest, AShortageOfDescriptorsOrThreadsIsAnError) {

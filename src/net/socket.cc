@@ -127,8 +127,8 @@ class Listener::Acceptor : public EventLoop::Watcher {
     if (accepted.valid()) return on_accept_(std::move(accepted));
     if (errno != EMFILE && errno != ENFILE && errno != ENOBUFS && errno != ENOMEM) return;
     LogWarning(ErrnoError("cannot accept a connection"));
-    loop_.ChangeEvents(fd(), 0);  // rather than spin until a descriptor is free
-    resume_ = loop_.After(1s, [this] { loop_.ChangeEvents(fd(), EPOLLIN); });
+    loop_.ChangeEvents(fd(), 0, *this);  // rather than spin until a descriptor is free
+    resume_ = loop_.After(1s, [this] { loop_.ChangeEvents(fd(), EPOLLIN, *this); });
   }
 
  private:
