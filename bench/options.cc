@@ -24,12 +24,12 @@ constexpr uint32_t kLongestBatchUs = 1'000'000;
 constexpr double kLargeCacheShare = 0.001;
 constexpr double kQuietCacheShare = 0.00005;
 
-// The fastest settings that journal/peer-clients.md found.
+// The fastest settings that journal/peer-clients.md and journal/a-fair-benchmark.md found.
 struct PeerTuning {
   uint32_t batch_us;
   uint32_t keys_per_command;
 };
-constexpr PeerTuning kValkeyTuning{700, 64}, kMemcachedTuning{1500, 128};
+constexpr PeerTuning kBusyValkey{700, 64}, kBusyMemcached{1500, 128}, kQuietPeer{0, 128};
 
 struct CoreShares {
   double clients = 0;
@@ -118,8 +118,10 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
   layout.threads_per_client =
       options.rankers ? 1 : options.threads.value_or(cores.is_split ? size(cores.clients) : shared_threads);
   if (!options.is_sheaf()) {
-    const PeerTuning tuning = options.backend == "valkey" ? kValkeyTuning : kMemcachedTuning;
-    layout.batch_us = options.batch_us.value_or(options.rankers ? 0 : tuning.batch_us);
+    const PeerTuning tuning = options.rankers               ? kQuietPeer
+                              : options.backend == "valkey" ? kBusyValkey
+                                                            : kBusyMemcached;
+    layout.batch_us = options.batch_us.value_or(tuning.batch_us);
     layout.keys_per_command = options.keys_per_command.value_or(tuning.keys_per_command);
     return layout;
   }

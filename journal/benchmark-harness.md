@@ -1,5 +1,7 @@
 # A harness that neither slows nor flatters
 
+[A benchmark that takes no side](a-fair-benchmark.md) later changed the pacing, the warm-up and the length of the trace.
+
 **The problem.** At 100,000 requests/s, answers arrive at 25 GB/s, and each must be checked. Whatever the harness
 spends comes out of the clients' cores. Meanwhile a trace of 25,200 requests is looped 240 times, which can
 flatter a system in ways that no real traffic would.
