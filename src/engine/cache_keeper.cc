@@ -1,5 +1,7 @@
 #include "engine/cache_keeper.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -12,6 +14,8 @@ constexpr uint64_t kShareForSurges = 16;  // one part in this many
 constexpr uint64_t kMostBytesForSurges = uint64_t{4} << 20;
 // Parts are handed over in lots of this size, so that few are in memory twice.
 constexpr size_t kLotBytes = size_t{8} << 20;
+// Making a cache this large leaves the heap with tens of megabytes to spare.
+constexpr uint64_t kTrimsHeapFromBytes = uint64_t{128} << 20;
 constexpr Duration kLongestFill = 10s;
 constexpr Duration kOlderCacheLife = 3s;
 constexpr Duration kSweepInterval = 50ms;
@@ -112,6 +116,7 @@ void CacheKeeper::Review() {
   if (newest_is_built_) {
     if (filler_.has_untried()) return;
     CutOver();
+    if (cache_bytes_ >= kTrimsHeapFromBytes && std::exchange(has_rebuilt_, false)) malloc_trim(0);
   }
   Time due = review_wanted_ ? Time() : kNever;
   for (size_t table = 0; table < large_.size(); ++table)
@@ -164,6 +169,7 @@ void CacheKeeper::RunRebuild(Rebuild& rebuild) {
 
 void CacheKeeper::OnRebuilt() {
   rebuilding_ = false;
+  has_rebuilt_ = true;
   ReviewSurges();
   Review();
 }

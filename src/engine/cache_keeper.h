@@ -87,6 +87,7 @@ class CacheKeeper {
   std::vector<CachePart> large_;  // by position in the newest manifest
   std::vector<CachePart> small_;
   bool rebuilding_ = false;
+  bool has_rebuilt_ = false;  // since the heap was trimmed
   bool review_wanted_ = false;
   bool newest_is_built_ = false;
   Time review_not_before_;

@@ -13,7 +13,7 @@ constexpr size_t kMostSampleRate = 4'000'000;
 constexpr size_t kOverheadIds = 100;  // what handling any sample costs
 // Counts halve when their total reaches this.
 constexpr size_t kMemoryPerListedId = 200;
-constexpr size_t kLeastMemory = 4'000'000;
+constexpr size_t kLeastMemory = 2'000'000;
 constexpr Duration kLeastRankInterval = 250ms;
 constexpr int kRestAfterRanking = 20;  // times the time that it took
 
