@@ -9,6 +9,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kSpareBuckets = 512;
 
 }  // namespace
 
@@ -40,7 +41,7 @@ void IdCounts::Bucket::Count(uint32_t table, uint64_t id) {
   tallies.back() = kOne + table;
 }
 
-IdCounts::IdCounts(size_t capacity, uint64_t seed) : seed_(seed), buckets_((capacity * 2 / 3) + 1) {}
+IdCounts::IdCounts(size_t capacity, uint64_t seed) : seed_(seed), buckets_((capacity * 11 / 20) + kSpareBuckets) {}
 
 size_t IdCounts::BucketOf(uint32_t table, uint64_t id) const {
   return Reduce(KeyOf(id, Mix(seed_ + table)), buckets_.size());

@@ -17,7 +17,7 @@ namespace sheaf {
 // down by one. So a count is never too high. Neighbours are chosen by a seeded hash.
 class IdCounts {
  public:
-  // It can find about `capacity` hot IDs among any number of others, and takes 43 bytes for each.
+  // It can find about `capacity` hot IDs among any number of others, and takes 35 bytes for each.
   IdCounts(size_t capacity, uint64_t seed);
 
   void Observe(const std::string& table, std::span<const uint64_t> ids);

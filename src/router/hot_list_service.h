@@ -10,7 +10,7 @@
 namespace sheaf {
 
 // Clients pick their router at random, so each router sees a fair sample of the whole cluster's traffic.
-// Whatever readers send, its memory is bounded: about 30 MB for the longest list.
+// Whatever readers send, its memory is bounded: about 25 MB for the longest list.
 class HotListService {
  public:
   explicit HotListService(Engine& engine);
