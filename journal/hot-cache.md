@@ -1,5 +1,7 @@
 # The hot cache: immutable, and learned by each engine
 
+The design here has been replaced by [one cache for all readers](one-cache-for-all-readers.md).
+
 ## The problem
 
 0.1% of rows draw 30% of lookups, every one of them may change in every version, and 500 cold IDs may turn hot at any

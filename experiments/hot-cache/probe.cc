@@ -1,4 +1,5 @@
-// What a quiet ranker's cache adds to planning a lookup of 4,000 IDs over 40 tables, from cold processor caches.
+// What a quiet ranker's cache adds to planning a lookup of 4,000 IDs over 40 tables, from cold processor
+// caches.
 #include <algorithm>
 #include <cstdio>
 #include <numeric>
@@ -46,7 +47,8 @@ void Run() {
       const size_t cached = round % 2;
       const Time start = Now();
       Batch batch(version, cached == 1 ? caches[round / 2 % kRankers] : nullptr, 0);
-      std::ignore = batch.Add(PendingLookup({.tables = tables, .lengths = lengths, .ids = ids}, start, nullptr));
+      std::ignore =
+          batch.Add(PendingLookup({.tables = tables, .lengths = lengths, .ids = ids}, start, nullptr));
       batch.Plan({});
       times[cached].push_back(Now() - start);
     }

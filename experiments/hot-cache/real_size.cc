@@ -48,7 +48,8 @@ void Run() {
   IdCounts counts(kRows, 1);
   const HotListPtr steady = Learn(counts);
   FakeCacheHost host(256, {.fills = {.lookups_at_once = 8, .bytes_per_s = 1'000'000'000}});
-  const auto step = [&](const char* name, const std::function<void()>& begin, const std::function<bool()>& done) {
+  const auto step = [&](const char* name, const std::function<void()>& begin,
+                        const std::function<bool()>& done) {
     std::ofstream("/proc/self/clear_refs") << "5";
     size_t fetched = 0;
     host.loop.Call([&] { fetched = host.ids_fetched; });
@@ -58,8 +59,8 @@ void Run() {
     const double seconds = Seconds(Now() - start);
     host.Await([&] { return !host.keeper.is_filling() && host.caches.size() == 1; });
     std::this_thread::sleep_for(200ms);
-    std::printf("%s: %.3f s, %zu rows fetched; memory %.2f x the rows at the peak, then %.2f x\n", name, seconds,
-                host.ids_fetched - fetched, MemoryOverRows("VmHWM:"), MemoryOverRows("VmRSS:"));
+    std::printf("%s: %.3f s, %zu rows fetched; memory %.2f x the rows at the peak, then %.2f x\n", name,
+                seconds, host.ids_fetched - fetched, MemoryOverRows("VmHWM:"), MemoryOverRows("VmRSS:"));
   };
   const auto set_lists = [&](const HotListPtr& surges, const HotListPtr& list) {
     host.loop.Call([&] { host.keeper.SetLists(surges, list); });
@@ -68,14 +69,17 @@ void Run() {
   std::vector<uint64_t> contents(kTables);
   host.Publish(contents, kCacheBytes);
   step("first fill", [&] { set_lists(nullptr, steady); }, [&] { return !host.keeper.is_filling(); });
-  step("a surge of 520 IDs", [&] { set_lists(FakeCacheHost::List(kTables, 1'000'000, 13, 0.125F), nullptr); },
-       [&] { return host.Cached(1, kTables - 1, 1'000'012).has_value(); });
+  step(
+      "a surge of 520 IDs", [&] { set_lists(FakeCacheHost::List(kTables, 1'000'000, 13, 0.125F), nullptr); },
+      [&] { return host.Cached(1, kTables - 1, 1'000'012).has_value(); });
   contents[0] = 1;
   step("one table changed", [&] { host.Publish(contents, kCacheBytes); }, [&] { return host.warm == 2; });
   std::ranges::fill(contents, 2);
   step("all tables changed", [&] { host.Publish(contents, kCacheBytes); }, [&] { return host.warm == 3; });
   const HotListPtr moved = FakeCacheHost::List(kTables, kHotPerTable / 10, kHotPerTable, 0.3F);
-  step("a tenth of the list moved", [&] { set_lists(nullptr, moved); }, [&] { return !host.keeper.is_filling(); });
+  step(
+      "a tenth of the list moved", [&] { set_lists(nullptr, moved); },
+      [&] { return !host.keeper.is_filling(); });
 }
 
 }  // namespace

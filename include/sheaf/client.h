@@ -43,6 +43,8 @@ struct ClientOptions {
   // If set, these override the configuration file's.
   std::optional<LookupPath> path;
   std::optional<uint64_t> cache_bytes;
+  // False for a scan, whose lookups should sway neither the plan nor other clients' caches. It gets no cache.
+  bool reports_traffic = true;
 };
 
 // Caller-owned memory for an answer; see Answer::CopyTo. It is written only if the lookup succeeds, and never

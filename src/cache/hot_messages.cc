@@ -20,7 +20,7 @@ LookupSample LookupSample::Of(std::vector<std::string> tables, std::vector<uint3
 }
 
 Status LookupSample::Validate() const {
-  const Status malformed(Code::kInvalidArgument, "the sample is not of a lookup");
+  Status malformed(Code::kInvalidArgument, "the sample is not of a lookup");
   if (stride == 0 || tables.size() != lengths.size() || tables.size() > kMaxRequestFeatures) return malformed;
   size_t asked = 0;
   size_t kept = 0;

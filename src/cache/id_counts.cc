@@ -41,7 +41,8 @@ void IdCounts::Bucket::Count(uint32_t table, uint64_t id) {
   tallies.back() = kOne + table;
 }
 
-IdCounts::IdCounts(size_t capacity, uint64_t seed) : seed_(seed), buckets_((capacity * 11 / 20) + kSpareBuckets) {}
+IdCounts::IdCounts(size_t capacity, uint64_t seed)
+    : seed_(seed), buckets_((capacity * 11 / 20) + kSpareBuckets) {}
 
 size_t IdCounts::BucketOf(uint32_t table, uint64_t id) const {
   return Reduce(KeyOf(id, Mix(seed_ + table)), buckets_.size());

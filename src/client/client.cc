@@ -107,7 +107,8 @@ Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
   SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start({.cluster = std::move(cluster),
                                                               .threads = options.threads,
                                                               .cpus = options.cpus,
-                                                              .defences = options.defences},
+                                                              .defences = options.defences,
+                                                              .reports_traffic = options.reports_traffic},
                                                              security));
   SHEAF_TRY(engine->WaitUntilReady(options.connect_timeout));
   return std::unique_ptr<Client>(std::make_unique<OrderedClient>(std::move(engine), options.min_version));

@@ -24,6 +24,7 @@ struct EngineOptions {
   int threads = 1;
   std::vector<int> cpus;  // if not empty, thread i runs on cpus[i % size]
   bool defences = true;
+  bool reports_traffic = true;
 };
 
 //   Submit() -> LookupQueue -> Worker: BatchRunner -> PendingBatch -> HedgedCaller -> Links -> nodes, routers
@@ -68,7 +69,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   void SeekVersion() override { directory_->Seek(); }
   void RefreshView() override { directory_->Refresh(); }
   void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) override {
-    upkeep_->Sample(lookup, version, now);
+    if (options_.reports_traffic) upkeep_->Sample(lookup, version, now);
   }
   void Release(size_t thread, size_t bytes, size_t late_bytes) override;
 

@@ -75,6 +75,12 @@ TEST_F(HotListServiceTest, ThePlannerSeesClientsThatMakeOneDirectLookup) {
   EXPECT_EQ(traffic.ids["b"], traffic.requests * 100);
 }
 
+TEST_F(HotListServiceTest, ThePlannerDoesNotSeeAScan) {
+  for (int i = 0; i < 3; ++i)
+    Ids(0).CachedIn(*cluster_.Connect({.path = LookupPath::kDirect, .reports_traffic = false}));
+  EXPECT_EQ(TrafficSeen().requests, 0);
+}
+
 TEST_F(HotListServiceTest, AClientLearnsAloneOnceItsRoutersAreGone) {
   const std::unique_ptr<Client> client = ConnectDirectly(uint64_t{200} * 64);
   ASSERT_TRUE(Eventually([&] { return Ids(0).CachedIn(*client) == 100; }));

@@ -168,10 +168,10 @@ Status Verification::Verdict() const {
 
 Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
                                  const VerifyOptions& options) {
-  SHEAF_ASSIGN(const auto client, Client::Connect({.cluster = target.cluster,
-                                                   .cache = false,
-                                                   .path = target.through_routers ? LookupPath::kRouters
-                                                                                  : LookupPath::kDirect}));
+  SHEAF_ASSIGN(const auto client,
+               Client::Connect({.cluster = target.cluster,
+                                .path = target.through_routers ? LookupPath::kRouters : LookupPath::kDirect,
+                                .reports_traffic = false}));
   Verification result{.version = target.version.value_or(0)};
   if (!target.version) {
     SHEAF_ASSIGN(const VersionInfo newest, client->Describe());
