@@ -50,7 +50,7 @@ would be carried along for ever.
 | 3% | 21.0 us | 30.3 us |
 | 15% | 22.3 us | 27.9 us |
 
-So a probe is about 3 ns. If a fetched row costs 60 to 125 ns in all, which we took from [earlier work](cost-of-a-row.md) and did not measure again,
+So a probe is about 3 ns. A whole request [has cost about 500 us](hot-cache.md#result), or 125 ns a row. If a hit saves half to all of that, which is a guess,
 the cache pays from 2 to 5% of hits. Tables under 3% are left out.
 
 **Clusters** of 12 x 2 with two routers, the standard workloads at a quarter of their size, and 1,000 rows for each ranker.
