@@ -73,6 +73,17 @@ Status CheckRoom(size_t row_bytes, size_t id_count, std::span<std::byte> rows,
                " statuses, but there is room for ", rows.size(), " and ", statuses.size());
 }
 
+Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version) {
+  SHEAF_TRY(answer.status());
+  Buffer reply(ShardReplyBytes(answer.row_bytes(), call.id_count));
+  ShardReplyHeader& header = *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, newest_version);
+  header.flags = answer.complete() ? 0 : ShardReplyHeader::kPartial;
+  SHEAF_ASSIGN(header.stats,
+               answer.CopyTo(reply.span().subspan(sizeof header, answer.row_bytes()),
+                             {reply.as<RowStatus>(sizeof header + answer.row_bytes()), call.id_count}));
+  return std::move(reply).Freeze();
+}
+
 AnswerPtr FailedAnswer(Status failure) {
   SHEAF_CHECK(!failure.ok());
   return std::make_shared<Failure>(std::move(failure));

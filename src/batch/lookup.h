@@ -46,6 +46,9 @@ Status ValidateRequest(const Request& request);
 // kInvalidArgument unless the caller's spans can hold the answer.
 Status CheckRoom(size_t row_bytes, size_t id_count, std::span<std::byte> rows, std::span<RowStatus> statuses);
 
+// A router's reply to the call, or the answer's failure.
+Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version);
+
 AnswerPtr FailedAnswer(Status failure);
 AnswerPtr CancelledAnswer(const PendingLookup& lookup);
 

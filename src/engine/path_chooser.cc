@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "model/call_cost.h"
+
 namespace sheaf {
 namespace {
 
 constexpr size_t kConnectedRouters = 3;
 constexpr size_t kMostRouters = 48;
-// One more call costs as much as carrying this many bytes of rows over a second hop.
-constexpr size_t kBytesWorthACall = size_t{6} << 10;
 constexpr int kBatchesToDecide = 16;
 
 bool IsSparse(const Plan& plan, Group group) { return plan.split() && group == Group::kWide; }
@@ -92,8 +92,9 @@ BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand
     }
     const ShardRange shards = ShardsOf(plan, group, path.lane);
     const size_t more_calls = std::min<size_t>(demand[group].ids, shards.width) - 1;
-    const bool pays = options_.path != LookupPath::kRouters && !IsSparse(plan, group) &&
-                      more_calls * kBytesWorthACall <= demand[group].row_bytes;
+    const bool pays = options_.path != LookupPath::kRouters &&
+                      DirectCallsPay(plan, group == Group::kLaned, static_cast<double>(more_calls + 1),
+                                     options_.row_weight * static_cast<double>(demand[group].row_bytes));
     // A lookup of one ID is no reason to connect to many shards.
     int& paid = paid_lately_[group];
     paid = std::clamp(paid + (pays && more_calls + 1 == shards.width ? 1 : -1), 0, kBatchesToDecide);

@@ -36,6 +36,7 @@ class PathChooser {
     size_t thread = 0;
     size_t most_connections = SIZE_MAX;  // that it opens only because that is cheaper than routers
     bool all_lanes = false;              // a busy engine uses them in turn; a quiet one keeps to one
+    double row_weight = 1;               // above 1 where small rows stand for larger ones, as in a simulation
   };
 
   PathChooser(HedgedCaller& caller, Options options) : caller_(caller), options_(std::move(options)) {}

@@ -6,17 +6,6 @@ namespace {
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kHealthInterval = 50ms;
 
-Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version) {
-  SHEAF_TRY(answer.status());
-  Buffer reply(ShardReplyBytes(answer.row_bytes(), call.id_count));
-  ShardReplyHeader& header = *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, newest_version);
-  header.flags = answer.complete() ? 0 : ShardReplyHeader::kPartial;
-  SHEAF_ASSIGN(header.stats,
-               answer.CopyTo(reply.span().subspan(sizeof header, answer.row_bytes()),
-                             {reply.as<RowStatus>(sizeof header + answer.row_bytes()), call.id_count}));
-  return std::move(reply).Freeze();
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Router>> Router::Start(const EngineOptions& options, const Security& security) {
