@@ -7,15 +7,15 @@
 namespace sheaf {
 
 // A token bucket that each call adds a little to. Thousands of callers may empty theirs at once, so it holds
-// only enough to repeat one batch's calls, and a few more.
+// only enough to repeat one burst of calls, and a few more.
 class HedgeBudget {
  public:
   static constexpr double kPerCall = 0.03;
   static constexpr double kLeastDepth = 5;
 
-  // For a call that is one of `siblings` made together.
-  void Earn(size_t siblings) {
-    const double depth = std::max(depth_, kLeastDepth + static_cast<double>(siblings));
+  // For a call that is one of `burst` made together.
+  void Earn(size_t burst) {
+    const double depth = std::max(depth_, kLeastDepth + static_cast<double>(burst));
     tokens_ = std::min(depth, tokens_ + kPerCall + (depth - depth_));
     depth_ = depth;
   }

@@ -19,6 +19,8 @@ constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kPatience = 1500ms;
 // Bounds what can pile up behind a peer that does not read.
 constexpr size_t kMaxAbandoned = 256;
+// So many calls that are in flight together can all be hedged, even if they are not siblings.
+constexpr size_t kLargestBurst = 64;
 
 // Whether another peer would say the same.
 bool IsFinal(Code code) {
@@ -34,17 +36,26 @@ void HedgedCaller::Start(Call& call, Time now) {
   if (active_.empty()) next_tick_ = kNever;
   call.position_ = active_.size();
   active_.push_back(&call);
+  call.started_ = now;
   call.give_up_at_ = now + std::min(kPatience, (call.deadline - now) / 2);
   counters_.calls.Add();
-  budget_.Earn(call.siblings != nullptr ? ++call.siblings->calls - call.siblings->answered : 1);
+  const size_t siblings = call.siblings != nullptr ? ++call.siblings->calls - call.siblings->answered : 1;
+  budget_.Earn(std::max(siblings, std::min(active_.size(), kLargestBurst)));
   Advance(call, now);
 }
 
+// Unless it was answered, a late reply may yet show that it was queued.
 void HedgedCaller::Cancel(Call& call) {
   if (call.position_ == Call::kIdle) return;
+  Release(call, /*watch=*/call.waiting_on_ != 0 && TakeReport(call));
+}
+
+void HedgedCaller::Release(Call& call, bool watch) {
   for (; call.waiting_on_ != 0; call.waiting_on_ &= call.waiting_on_ - 1) {
     Peer& peer = peers_[call.candidates[std::countr_zero(call.waiting_on_)]];
-    std::ranges::find(peer.attempts, &call, &Attempt::call)->call = nullptr;
+    Attempt& attempt = *std::ranges::find(peer.attempts, &call, &Attempt::call);
+    attempt.call = nullptr;
+    if (std::exchange(watch, false)) attempt.due = call.deadline;
     ++peer.abandoned;
   }
   active_[call.position_] = active_.back();
@@ -53,15 +64,28 @@ void HedgedCaller::Cancel(Call& call) {
   call.position_ = Call::kIdle;
 }
 
-void HedgedCaller::End(Call& call, const Status& outcome) {
-  Cancel(call);
-  if (call.siblings != nullptr) ++call.siblings->answered;
+bool HedgedCaller::TakeReport(Call& call) {
+  return call.siblings == nullptr || !std::exchange(call.siblings->reported, true);
+}
+
+void HedgedCaller::End(Call& call, const Status& outcome, Time now) {
+  const bool is_last = call.siblings == nullptr || ++call.siblings->answered == call.siblings->calls;
+  const Duration allowed = call.deadline - call.started_;
+  if (outcome.ok() && is_last && TakeReport(call)) throttle_.OnAnswered(now - call.started_, allowed, now);
+  if (outcome.code() == Code::kOverloaded && TakeReport(call)) throttle_.OnRefused(allowed, now);
+  outcome.ok() ? Release(call, /*watch=*/false) : Cancel(call);
   call.OnEnd(outcome);
 }
 
 std::optional<PeerId> HedgedCaller::OnlyPeerOf(const Call& call) {
   if (!std::has_single_bit(call.waiting_on_)) return std::nullopt;
   return call.candidates[std::countr_zero(call.waiting_on_)];
+}
+
+bool HedgedCaller::Admits(bool relayed, Time now) {
+  if (!defences_ || throttle_.Admits(relayed, now)) return true;
+  counters_.throttled.Add();
+  return false;
 }
 
 // Peers
@@ -103,8 +127,7 @@ HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
     return Standing::kTrusted;
   LookAfter(id, now);
   if (clogged || !peer.connected) return Standing::kOutOfReach;
-  if (std::min(wait, now - peer.health.heard_at()) >= kSilence && !peer.health.SaysOverloaded(now))
-    return Standing::kSilent;
+  if (peer.health.IsSilentAfter(std::min(wait, now - peer.health.heard_at()), now)) return Standing::kSilent;
   return peer.health.says_broken() ? Standing::kSaysBroken : Standing::kDoubted;
 }
 
@@ -160,6 +183,13 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   if (attempt.call == nullptr) {
     --peer.abandoned;
     if (attempt.probe && latency <= late_after) peer.health.OnPromptProbe();
+    // A node gives this refusal only for a call that waited in its queue. A router may have waited for a
+    // shard.
+    const Code code = frame.header.code;
+    const bool was_queued = code == Code::kOk || code == Code::kOverloaded ||
+                            (code == Code::kDeadlineExceeded && peer.kind == PeerKind::kNode);
+    if (was_queued && !attempt.probe) peer.health.OnServed(latency, now);
+    if (was_queued && now > attempt.due) throttle_.OnTooLate(latency, attempt.due - attempt.sent, now);
     return;
   }
 
@@ -170,7 +200,8 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   if (!status.ok()) return OnRefusal(call, attempt.candidate, status, now);
   if (latency <= late_after) peer.health.OnPromptCall();
   LatencyOf(peer).Add(std::min(latency, 2 * late_after));
-  End(call, status);
+  peer.health.OnServed(latency, now);
+  End(call, status, now);
 }
 
 void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, Time now) {
@@ -179,12 +210,12 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   call.last_refusal_ = why;
   PeerHealth& health = peers_[call.candidates[candidate]].health;
   if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded) health.OnLapse(now);
-  if (IsFinal(why.code()) || (now >= call.give_up_at_ && AllHaveRefused(call))) return End(call, why);
+  if (IsFinal(why.code()) || (now >= call.give_up_at_ && AllHaveRefused(call))) return End(call, why, now);
   if (call.waiting_on_ != 0) return;
   const bool busy = why.code() == Code::kOverloaded || why.code() == Code::kDeadlineExceeded;
   if (!busy || health.says_broken()) return Advance(call, now);
   const int next = defences_ ? Choose(call, now) : -1;
-  if (next < 0 || !budget_.Spend()) return End(call, why);
+  if (next < 0 || !budget_.Spend()) return End(call, why, now);
   counters_.hedges.Add();
   SendTo(call, next, now);
 }
@@ -202,7 +233,7 @@ void HedgedCaller::Tick(Time now) {
   for (size_t i = active_.size(); i-- > 0;) {
     Call& call = *active_[i];
     if (now >= call.deadline || (call.waiting_on_ == 0 && now >= call.give_up_at_))
-      End(call, WhyUnanswered(call));
+      End(call, WhyUnanswered(call), now);
   }
   next_tick_ = kNever;
   for (Call* call : active_) {
@@ -259,7 +290,7 @@ void HedgedCaller::Hedge(Call& call, Time now) {
     const PeerId id = call.candidates[std::countr_zero(late)];
     Peer& peer = peers_[id];
     peer.health.OnLapse(now);
-    all_broken &= peer.health.says_broken() || (waited >= kSilence && !peer.health.SaysOverloaded(now));
+    all_broken &= peer.health.says_broken() || peer.health.IsSilentAfter(waited, now);
     // It gets the chance to say that it is only busy.
     if (now - std::max(call.last_sent_, peer.health.heard_at()) >= kSilence / 2 &&
         std::ranges::none_of(peer.attempts, &Attempt::probe)) {
@@ -276,7 +307,8 @@ void HedgedCaller::Hedge(Call& call, Time now) {
   }
   // Meanwhile a peer may connect, the budget refill, or one that refused catch up.
   call.refused_by_ = 0;
-  Schedule(call, now + kRetryInterval);
+  // On a grid, so that one Tick() serves all the calls that are stuck in a queue.
+  Schedule(call, now + kRetryInterval - (now.time_since_epoch() % kRetryInterval));
 }
 
 void HedgedCaller::Schedule(Call& call, Time when) {

@@ -13,6 +13,7 @@
 #include "calls/latency_estimate.h"
 #include "calls/peer_health.h"
 #include "calls/peers.h"
+#include "calls/throttle.h"
 #include "net/frame.h"
 
 namespace sheaf {
@@ -21,11 +22,12 @@ namespace sheaf {
 // 2. A straggler, a call that is late while its siblings have been answered, also goes to the next, within a
 //    budget. So does a call that was refused for overload. The late peer is no longer trusted.
 // 3. Leaving a broken peer is free: one that hangs up, refuses, says that it is broken, or leaves a call
-//    unanswered for kSilence without saying that it is overloaded.
+//    unanswered for kSilence with no sign that it is only busy.
+// 4. While replies keep coming too late, only a share of lookups should be made (see Throttle).
 class HedgedCaller {
  public:
   static constexpr size_t kMaxCandidates = 64;
-  static constexpr Duration kSilence = 250ms;
+  static constexpr Duration kSilence = PeerHealth::kSilence;
 
   // Neither method may call back into the HedgedCaller.
   class Transport {
@@ -43,6 +45,7 @@ class HedgedCaller {
   struct Siblings {
     size_t calls = 0;
     size_t answered = 0;
+    bool reported = false;  // the throttle hears of them only once
   };
 
   // Owned by the user, who must keep it in place until it has ended or been cancelled.
@@ -70,6 +73,7 @@ class HedgedCaller {
     uint64_t waiting_on_ = 0;  // a bit for each candidate
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
+    Time started_;
     Time last_sent_;
     Time lonely_until_;  // before this, it is hedged only if its siblings have been answered
     Time act_at_;
@@ -79,7 +83,8 @@ class HedgedCaller {
 
   struct Counters {
     Counter calls;
-    Counter hedges;  // every duplicate of a call that is still unanswered, and each retry after overload
+    Counter hedges;     // every duplicate of a call that is still unanswered, and each retry after overload
+    Counter throttled;  // lookups that were not admitted
   };
 
   // Without `defences`, a call moves on only after a refusal or a lost connection.
@@ -88,7 +93,7 @@ class HedgedCaller {
 
   // The call never ends inside Start().
   void Start(Call& call, Time now);
-  // Does nothing if the call is not active.
+  // Does nothing if the call is not active. Its siblings must still exist.
   void Cancel(Call& call);
 
   void OnConnected(PeerId peer, PeerKind kind, Time now);
@@ -101,6 +106,8 @@ class HedgedCaller {
   // The peer that the call waits for, if there is exactly one.
   static std::optional<PeerId> OnlyPeerOf(const Call& call);
 
+  // Whether to make the calls of one more lookup. See Throttle.
+  bool Admits(bool relayed, Time now);
   // Whether the peer is connected and not broken. If it is broken, this also keeps it under watch.
   bool IsUsable(PeerId peer, Time now);
 
@@ -114,6 +121,7 @@ class HedgedCaller {
     uint32_t candidate;
     bool probe;
     Time sent;
+    Time due = kNever;  // if its call got no answer: the throttle hears of a reply after this
   };
   struct Peer {
     bool connected = false;
@@ -136,7 +144,9 @@ class HedgedCaller {
   void Hedge(Call& call, Time now);
   void OnRefusal(Call& call, uint32_t candidate, const Status& why, Time now);
   void Schedule(Call& call, Time when);
-  void End(Call& call, const Status& outcome);
+  void Release(Call& call, bool watch);
+  static bool TakeReport(Call& call);
+  void End(Call& call, const Status& outcome, Time now);
   Status WhyUnanswered(const Call& call);
 
   Transport& transport_;
@@ -148,6 +158,7 @@ class HedgedCaller {
   uint64_t attempts_made_ = 0;
   std::array<LatencyEstimate, 2> latencies_;  // by PeerKind
   HedgeBudget budget_;
+  Throttle throttle_;
 };
 
 }  // namespace sheaf

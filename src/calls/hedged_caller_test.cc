@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <list>
+#include <map>
 #include <optional>
 
 namespace sheaf {
@@ -180,9 +182,22 @@ TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStillLeavesASilentPeer) {
 
 TEST_F(HedgedCallerTest, WithNoBudgetLeftACallLeavesAPeerThatAnswersOnlyProbes) {
   UseUpTheBudget();
+  const TestCall& call = Start(3s);
+  WaitAnsweringProbes(100ms, peers_);
+  EXPECT_EQ(Destinations().size(), 1);
+  WaitAnsweringProbes(200ms, peers_);
+  ASSERT_EQ(Destinations().size(), 2);
+  Reply(*std::ranges::find(sent_.rbegin(), sent_.rend(), false, &Sent::probe));
+  EXPECT_EQ(call.outcome, Code::kOk);
+}
+
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStaysWhenEveryPeerIsFarBehind) {
+  for (int i = 0; i < 210; ++i) Start(3s);
+  Wait(700ms);
+  for (const Sent sent : std::exchange(sent_, {})) Reply(sent);
   Start(3s);
-  WaitAnsweringProbes(300ms, peers_);
-  EXPECT_EQ(Destinations().size(), 2);
+  Wait(500ms);
+  EXPECT_EQ(Destinations().size(), 1);
 }
 
 TEST_F(HedgedCallerTest, WithNoBudgetLeftACallFindsTheOnlyPeerThatIsNotSilent) {
@@ -302,6 +317,70 @@ TEST_F(HedgedCallerTest, ANewCallerSoonLearnsThatItsNetworkIsSlow) {
   EXPECT_LT(counters_.hedges.value(), 15);
 }
 
+// A lookup every 10 ms, with 12 ms to spare.
+class ThrottledCallerTest : public HedgedCallerTest {
+ protected:
+  // Every peer answers each message after `latency()`. Returns how many lookups were held back.
+  int HeldBackOf(int lookups, const std::function<Duration()>& latency, Code code = Code::kOk) {
+    int held_back = 0;
+    for (int ms = 0; ms < lookups * 10; ++ms, Wait(1ms)) {
+      if (ms % 10 == 0) {
+        latency_ = latency();
+        caller_.Admits(/*relayed=*/false, now_) ? void(Start()) : void(++held_back);
+      }
+      for (const PeerId peer : std::exchange(reconnected_, {})) caller_.OnConnected(peer, kind_, now_);
+      for (const Sent sent : std::exchange(sent_, {})) replies_.emplace(sent.at + latency_, sent);
+      while (!replies_.empty() && replies_.begin()->first <= now_)
+        Reply(replies_.extract(replies_.begin()).mapped(), code);
+    }
+    return held_back;
+  }
+  int HeldBackOf(int lookups, Duration latency, Code code = Code::kOk) {
+    return HeldBackOf(lookups, [&] { return latency; }, code);
+  }
+
+  PeerKind kind_ = PeerKind::kNode;
+  Duration latency_{};
+  std::multimap<Time, Sent> replies_;
+};
+
+TEST_F(ThrottledCallerTest, LateRepliesHoldLookupsBackUntilTheQueuesHaveGone) {
+  EXPECT_GT(HeldBackOf(200, 40ms), 100);
+  HeldBackOf(100, 1ms);
+  EXPECT_EQ(HeldBackOf(200, 1ms), 0);
+}
+
+TEST_F(ThrottledCallerTest, SoDoNodesThatReadCallsTooLate) {
+  EXPECT_GT(HeldBackOf(200, 14ms, Code::kDeadlineExceeded), 100);
+}
+
+TEST_F(ThrottledCallerTest, SoDoRefusalsForOverload) {
+  EXPECT_GT(HeldBackOf(200, 1ms, Code::kOverloaded), 100);
+}
+
+TEST_F(ThrottledCallerTest, SilenceHoldsNothingBackNorDoesItsEnd) {
+  const Time wakes = now_ + 900ms;
+  EXPECT_EQ(HeldBackOf(300, [&] { return std::max<Duration>(wakes - now_, 1ms); }), 0);
+  EXPECT_EQ(HeldBackOf(1000, 1h), 0);
+}
+
+TEST_F(ThrottledCallerTest, ARouterThatWaitedForASilentShardHoldsNothingBack) {
+  kind_ = PeerKind::kRouter;
+  for (const PeerId peer : peers_) caller_.OnConnected(peer, kind_, now_);
+  EXPECT_EQ(HeldBackOf(500, 13ms, Code::kDeadlineExceeded), 0);
+}
+
+TEST_F(ThrottledCallerTest, OneMissInTenHoldsNothingBack) {
+  Random random(1);
+  EXPECT_EQ(HeldBackOf(20'000, [&] { return random.Below(10) == 0 ? 30ms : 6ms; }), 0);
+}
+
+TEST_F(ThrottledCallerTest, LookupsThatAreSlowButTimelyAreNotHeldBackForEver) {
+  ASSERT_GT(HeldBackOf(200, 40ms), 0);
+  HeldBackOf(3100, 10ms);
+  EXPECT_EQ(HeldBackOf(200, 10ms), 0);
+}
+
 // A client's budget for hedges among routers.
 class SavingsTest : public HedgedCallerTest {
  protected:
@@ -364,6 +443,14 @@ TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatAnswersOnlyProbes) {
 
 TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatRefusesLateForOverload) {
   EXPECT_EQ(FailuresWithABrokenRouter(1s, Code::kOverloaded), 0);
+}
+
+TEST_F(SavingsTest, RoutersThatAreAllSlowAreNotLeftForFree) { EXPECT_LE(HedgesOf(30, 900ms, 0ms), 9); }
+
+TEST_F(SavingsTest, EvenANewClientCanHedgeAllOfABurst) {
+  for (int i = 0; i < 50; ++i) Start(1s);
+  Wait(3ms);
+  EXPECT_EQ(counters_.hedges.value(), 50);
 }
 
 TEST_F(SavingsTest, AClientThatSpentAllWhenBusyCanSoonHedgeWhenQuiet) {

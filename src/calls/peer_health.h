@@ -13,6 +13,8 @@ namespace sheaf {
 // does both again. Probes grow rarer until a real call succeeds, since a peer may answer them and still fail.
 class PeerHealth {
  public:
+  static constexpr Duration kSilence = 250ms;
+
   void OnWord(Health word, Time now) {
     said_ = word;
     heard_at_ = now;
@@ -26,6 +28,8 @@ class PeerHealth {
     if (said_ == Health::kServing) doublings_ = 0;
   }
   void OnPromptProbe() { suspect_ = false; }
+  // A call has come through its queue, in time or not.
+  void OnServed(Duration latency, Time now) { busy_until_ = now + (2 * latency); }
 
   // Whether to send one now.
   bool TakeProbe(Time now) {
@@ -36,8 +40,11 @@ class PeerHealth {
 
   bool trusted() const { return !suspect_ && said_ == Health::kServing; }
   bool says_broken() const { return said_ != Health::kServing && said_ != Health::kOverloaded; }
-  // Then its silence is a queue, and leaving it would only lengthen the others'.
-  bool SaysOverloaded(Time now) const { return said_ == Health::kOverloaded && now - heard_at_ < kWordLasts; }
+  // Not if its word or its last call shows that the wait is a queue: leaving would only lengthen the others'.
+  bool IsSilentAfter(Duration wait, Time now) const {
+    const bool says_overloaded = said_ == Health::kOverloaded && now - heard_at_ < kWordLasts;
+    return wait >= kSilence && now >= busy_until_ && !says_overloaded;
+  }
   Time heard_at() const { return heard_at_; }
 
  private:
@@ -53,6 +60,7 @@ class PeerHealth {
   Health said_ = Health::kServing;
   bool suspect_ = false;
   int doublings_ = 0;
+  Time busy_until_;
   Time heard_at_;
   Time probe_at_;
 };

@@ -62,6 +62,10 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
     } else if (now >= lookup.deadline) {
       Answer(std::move(lookup),
              FailedAnswer({Code::kDeadlineExceeded, "the deadline passed before the lookup could start"}));
+    } else if (!lookup.fills_cache && !caller_.Admits(/*relayed=*/!lookup.sections.empty(), now)) {
+      Answer(std::move(lookup),
+             FailedAnswer(
+                 {Code::kOverloaded, "held back, since the servers have lately been answering too late"}));
     } else {
       const uint16_t flags = FlagsOf(lookup);
       auto batch = std::ranges::find_if(fresh, [&](const PendingBatch& open) {

@@ -128,7 +128,7 @@ std::vector<EventLoop*> Engine::loops() const {
 ClientCounters Engine::counters() const {
   return {.calls = call_counters_.calls.value(),
           .hedges = call_counters_.hedges.value(),
-          .refused = refused_.value(),
+          .refused = refused_.value() + call_counters_.throttled.value(),
           .cache_fetched_bytes = upkeep_->fetched_bytes()};
 }
 

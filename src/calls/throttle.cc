@@ -1,0 +1,70 @@
+#include "calls/throttle.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace sheaf {
+namespace {
+
+// The figures behind these are in journal/read-policy.md.
+constexpr int kStrikesToEngage = 3;
+constexpr int kMostStrikes = 8;
+constexpr Duration kLeastStrikeTime = 100ms;  // a peer that wakes gives all its late answers at once
+// A quiet reader acts on an answer only at its next lookup. Unpadded, a fleet of them would swing together.
+constexpr Duration kPadding = 30ms;
+// A longer queue gains nothing, and the news of it would come too late to steer by.
+constexpr Duration kLongestQueue = 100ms;
+constexpr double kLeastShare = 0.1;
+// Latencies, as shares of the time allowed.
+constexpr double kTarget = 0.6;
+constexpr double kRelayTarget = 0.8;
+constexpr double kNoQueue = 0.3;
+// How the window follows the latency's distance from the target, in one period.
+constexpr double kGain = 0.3;
+constexpr double kMostError = 0.25;
+constexpr Duration kRecoveryTime = 700ms;
+// Lookups that are slow by nature look like a queue, so without late answers it ends in any case.
+constexpr Duration kLongestHold = 30s;
+
+}  // namespace
+
+void Throttle::OnTooLate(Duration latency, Duration allowed, Time now) {
+  if (!engaged_) {
+    if (strikes_ == 0) first_strike_ = now;
+    strikes_ = std::min(strikes_ + 1, kMostStrikes);
+    if (strikes_ < kStrikesToEngage || now - first_strike_ < kLeastStrikeTime) return;
+    engaged_ = true;
+    strikes_ = 0;
+    window_s_ = Seconds(kPadding + std::min(allowed, kLongestQueue)) / 2;
+    steered_at_ = now;
+  }
+  ends_at_ = now + allowed + kLongestHold;
+  Steer(std::max(latency, std::min(allowed, kLongestQueue)), allowed, now);
+}
+
+void Throttle::Steer(Duration latency, Duration allowed, Time now) {
+  allowed = std::min(allowed, kLongestQueue);
+  latency_ = latency;
+  const double period_s = Seconds(kPadding + latency);
+  if (Seconds(latency) > kNoQueue * Seconds(allowed)) queued_at_ = now;
+  const double error =
+      (((relays_ ? kRelayTarget : kTarget) * Seconds(allowed)) - Seconds(latency)) / period_s;
+  const double periods = std::min(1.0, Seconds(now - std::exchange(steered_at_, now)) / period_s);
+  window_s_ *= 1 + (kGain * periods * std::clamp(error, -kMostError, kMostError));
+  window_s_ = std::clamp(window_s_, kLeastShare * Seconds(kPadding), 2 * Seconds(kPadding + allowed));
+}
+
+bool Throttle::TakeTurn(bool relayed, Time now) {
+  relays_ = relayed;
+  // Slight at first, since queues also empty for a moment while the fleet finds its share.
+  const double recovered = std::pow(Seconds(now - queued_at_) / Seconds(kRecoveryTime), 4);
+  const double share = (window_s_ + (recovered * Seconds(kPadding))) / Seconds(kPadding + latency_);
+  engaged_ = now < ends_at_ && now - queued_at_ < 3 * kRecoveryTime;
+  credit_ += engaged_ ? std::clamp(share, kLeastShare, 1.0) : 1;
+  if (credit_ < 1) return false;
+  credit_ -= 1;
+  return true;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,48 @@
+// Whether a reader should hold back some of its own lookups. It owns no clock.
+#pragma once
+
+#include "base/clock.h"
+
+namespace sheaf {
+
+// Shard nodes cannot shed whole lookups: each would drop calls of different ones, and nearly all would fail.
+// Nor do they see a queue that is in the network. So under overload each reader sends only a share.
+//
+// It begins when most lookups are answered, but too late. Silence is no such sign, so a dead shard never
+// starts it. The share is then a window over the latency, as TCP's rate is: it falls at once when queues
+// grow, while the window moves slowly until they leave time to spare. It ends once they have gone.
+class Throttle {
+ public:
+  // A `relayed` lookup is another reader's call. That reader should be first to hold back, since it may have
+  // made other calls for the same lookup.
+  bool Admits(bool relayed, Time now) { return !engaged_ || TakeTurn(relayed, now); }
+
+  // One of these for each batch that was answered. It had the time `allowed`.
+  void OnAnswered(Duration latency, Duration allowed, Time now) {
+    if (engaged_) {
+      Steer(latency, allowed, now);
+    } else if (strikes_ > 0) {
+      --strikes_;
+    }
+  }
+  void OnTooLate(Duration latency, Duration allowed, Time now);
+  // For overload. That comes quickly, so it says nothing new of the latency.
+  void OnRefused(Duration allowed, Time now) { OnTooLate(engaged_ ? latency_ : 0ns, allowed, now); }
+
+ private:
+  bool TakeTurn(bool relayed, Time now);
+  void Steer(Duration latency, Duration allowed, Time now);
+
+  bool engaged_ = false;
+  bool relays_ = false;
+  int strikes_ = 0;  // late answers, less timely ones
+  Time first_strike_;
+  double window_s_ = 0;
+  Duration latency_{};  // the last
+  double credit_ = 0;
+  Time ends_at_;
+  Time steered_at_;
+  Time queued_at_;  // when an answer last showed a queue
+};
+
+}  // namespace sheaf
