@@ -1,0 +1,60 @@
+// The modelled hardware: processors that do one thing at a time, and TCP over links that may be capped.
+#pragma once
+
+#include <deque>
+
+#include "read_sim/scenario.h"
+#include "sim/simulator.h"
+
+namespace sheaf::read_sim {
+
+using Task = sim::Simulator::Task;
+
+// One core and one link. Tasks run in the order that they became ready.
+class Machine {
+ public:
+  Machine(sim::Simulator& simulator, double link_bytes_per_s)
+      : simulator_(simulator), link_bytes_per_s_(link_bytes_per_s) {}
+
+  void Run(const sim::LifeHandle& life, Task task);
+  // From a task.
+  void Spend(Duration work) { busy_until_ += work; }
+  Time now() const { return busy_until_; }
+  // When the last of the bytes has left. Socket buffers take whatever the link cannot.
+  Time Transmit(size_t bytes);
+
+ private:
+  void RunNext();
+
+  sim::Simulator& simulator_;
+  const double link_bytes_per_s_;
+  const sim::LifeHandle life_ = sim::NewLife("machine");
+  std::deque<std::pair<sim::LifeHandle, Task>> ready_;
+  Time busy_until_;
+  Time link_busy_until_;
+};
+
+struct Process {
+  Machine* machine = nullptr;
+  sim::LifeHandle life = sim::NewLife("process");
+  Time cut_until;  // its packets vanish
+  Duration lag{};  // added to all that it sends
+};
+
+class Network {
+ public:
+  Network(sim::Simulator& simulator, const Scenario& scenario) : simulator_(simulator), scenario_(scenario) {}
+
+  // From a task of `from`. Messages of one `stream`, which is when its last one arrives, stay in order.
+  // `task` is told when the message reached the machine.
+  void Send(const Process& from, const Process& to, Time& stream, size_t bytes,
+            std::function<void(Time)> task);
+
+ private:
+  Duration RecoveryFromLosses(size_t bytes);
+
+  sim::Simulator& simulator_;
+  const Scenario& scenario_;
+};
+
+}  // namespace sheaf::read_sim

@@ -1,0 +1,78 @@
+// sheaf-read-sim --trouble plain --load 0.5                  a run at half the capacity
+// sheaf-read-sim --trouble surge --load 0.5 --rankers 2500   twice the capacity, for a while
+#include <cstdio>
+#include <map>
+
+#include "base/status.h"
+#include "cli/command.h"
+#include "read_sim/scenario.h"
+
+namespace sheaf::read_sim {
+namespace {
+
+struct Flags {
+  Scenario scenario;
+  std::string path = "auto";
+  std::string trouble = "none";
+  uint32_t deadline_ms = 12;
+  uint32_t length_ms = 4000;
+  uint32_t round_trip_us = 100;
+  double link_gbit = 0;
+  double capacity = 0;
+  double load = 0.5;
+};
+
+Status Run(const Flags& flags) {
+  const std::map<std::string, LookupPath> paths = {
+      {"auto", LookupPath::kAuto}, {"routers", LookupPath::kRouters}, {"direct", LookupPath::kDirect}};
+  const std::map<std::string, Trouble> troubles = {{"none", Trouble::kNone},
+                                                   {"plain", Trouble::kPlain},
+                                                   {"gusty", Trouble::kGusty},
+                                                   {"silent-shard", Trouble::kSilentShard},
+                                                   {"surge", Trouble::kSurge}};
+  if (!paths.contains(flags.path) || !troubles.contains(flags.trouble))
+    return Error(Code::kInvalidArgument, "no such path or trouble; see --help");
+  Scenario scenario = flags.scenario;
+  scenario.path = paths.at(flags.path);
+  scenario.trouble = troubles.at(flags.trouble);
+  scenario.deadline = flags.deadline_ms * 1ms;
+  scenario.length = flags.length_ms * 1ms;
+  scenario.round_trip = flags.round_trip_us * 1us;
+  scenario.link_bytes_per_s = flags.link_gbit * 1e9 / 8;
+  const double capacity = flags.capacity > 0 ? flags.capacity : FindCapacity(scenario);
+  scenario.rate = capacity * flags.load;
+
+  const Outcome outcome = Simulate(scenario);
+  std::printf(
+      "capacity %.0f  on time %.3f%%  refused %.2f%%  hedges %.2f%%  p50 %.2f  p99 %.2f  p99.9 %.2f ms  ",
+      capacity, 100 * outcome.on_time_share,
+      100 * static_cast<double>(outcome.refused) / static_cast<double>(outcome.offered),
+      100 * outcome.hedge_share, outcome.p50_ms, outcome.p99_ms, outcome.p999_ms);
+  std::printf("third quarter %.0f%% of capacity  last %.1f%%\n",
+              100 * outcome.settled_on_time_rate / capacity, 100 * outcome.last_on_time_share);
+  return outcome.failure.empty() ? Status() : Error(Code::kInternal, outcome.failure);
+}
+
+}  // namespace
+}  // namespace sheaf::read_sim
+
+int main(int argc, char** argv) {
+  sheaf::Command command("sheaf-read-sim", "Run the read policy for many simulated rankers");
+  auto& flags = command.MakeFlags<sheaf::read_sim::Flags>();
+  command.Option("--seed", &flags.scenario.seed, "The same seed gives the same run")
+      .Option("--rankers", &flags.scenario.rankers, "How many share the load")
+      .Option("--routers", &flags.scenario.routers, "How many, each of one core")
+      .Option("--shard-machines", &flags.scenario.shard_machines, "How many, each of one core")
+      .Option("--path", &flags.path, "auto, routers or direct")
+      .Option("--trouble", &flags.trouble, "none, plain, gusty, silent-shard or surge")
+      .Option("--surge", &flags.scenario.surge, "How many times the load a surge is")
+      .Option("--deadline-ms", &flags.deadline_ms, "Of each lookup")
+      .Option("--length-ms", &flags.length_ms, "Of the run, in simulated time")
+      .Option("--round-trip-us", &flags.round_trip_us, "Between any two machines")
+      .Option("--loss", &flags.scenario.packet_loss, "The share of packets lost")
+      .Option("--link-gbit", &flags.link_gbit, "What each server's machine can send; 0 for any amount")
+      .Option("--capacity", &flags.capacity, "In lookups a second; 0 to search for it")
+      .Option("--load", &flags.load, "As a share of the capacity")
+      .OnRun([&flags] { return sheaf::read_sim::Run(flags); });
+  return command.Main(argc, argv);
+}

@@ -1,0 +1,184 @@
+#include "read_sim/scenario.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "read_sim/trouble.h"
+
+namespace sheaf::read_sim {
+namespace {
+
+constexpr Duration kWarmUp = 200ms;
+constexpr uint32_t kDenseIds = 40;
+constexpr uint32_t kSparseIds = 4;
+constexpr Duration kGustPeriod = 400ms;
+constexpr Duration kGustLength = 25ms;
+constexpr double kGustFactor = 4;
+constexpr double kNeverMs = std::numeric_limits<double>::infinity();
+
+class Run {
+ public:
+  explicit Run(const Scenario& scenario) : world_(scenario), start_(world_.simulator.now() + kWarmUp) {
+    for (uint32_t rank = 0; rank < scenario.routers; ++rank) {
+      world_.servers.push_back(&routers_.emplace_back(world_, rank));
+      readers_.push_back(&routers_.back().reader());
+    }
+    for (uint32_t i = 0; i < scenario.rankers; ++i) readers_.push_back(&rankers_.emplace_back(world_).reader);
+  }
+
+  Outcome Finish() && {
+    sim::Simulator& simulator = world_.simulator;
+    simulator.After(life_, 10ms, [this] { Arrive(); });
+    simulator.RunFor(kWarmUp);
+    ScheduleTrouble(world_, readers_);
+    simulator.RunFor(scenario().length + scenario().deadline + 100ms);
+    if (unanswered_ > 0) simulator.Fail(unanswered_, " lookups were never answered");
+    simulator.DropEvents();
+    return Summarise();
+  }
+
+ private:
+  struct Ranker {
+    explicit Ranker(World& world) : process{.machine = &world.AddMachine(0)}, reader(world, process, {}) {}
+
+    Process process;
+    uint64_t floor = 0;
+    Reader reader;
+  };
+  struct Asked {
+    std::array<uint32_t, 2> lengths;
+    std::vector<uint64_t> ids;
+    Time at;
+    uint64_t floor;
+  };
+
+  const Scenario& scenario() const { return world_.scenario; }
+  // From 0 to 3 while lookups count.
+  int QuarterOf(Time time) const { return static_cast<int>((time - start_) * 4 / scenario().length); }
+  bool IsInMiddle(Time time) const { return QuarterOf(time) == 1 || QuarterOf(time) == 2; }
+
+  double RateAt(Time time) const {
+    if (scenario().trouble == Trouble::kSurge && IsInMiddle(time)) return scenario().rate * scenario().surge;
+    if (scenario().trouble != Trouble::kGusty) return scenario().rate;
+    const double share = Seconds(kGustLength) / Seconds(kGustPeriod);
+    const bool gusts = time >= start_ && (time - start_) % kGustPeriod < kGustLength;
+    return scenario().rate * (gusts ? kGustFactor : (1 - (kGustFactor * share)) / (1 - share));
+  }
+
+  uint32_t DrawDenseIds() {
+    if (scenario().trouble != Trouble::kGusty) return kDenseIds;
+    const uint32_t draw = world_.simulator.random().Below(20);
+    if (draw == 0) return 5 * kDenseIds;
+    return draw <= 10 ? 1 : kDenseIds;
+  }
+
+  void Arrive() {
+    sim::Simulator& simulator = world_.simulator;
+    Random& random = simulator.random();
+    const Time now = simulator.now();
+    if (now >= start_ + scenario().length) return;
+    const double gap_s = -std::log1p(-random.Fraction()) / RateAt(now);
+    simulator.After(life_, Duration(static_cast<int64_t>(gap_s * 1e9)), [this] { Arrive(); });
+
+    Ranker& ranker = simulator.Pick(rankers_);
+    const auto asked = std::make_shared<Asked>(Asked{{DrawDenseIds(), kSparseIds}, {}, now, ranker.floor});
+    asked->ids.resize(asked->lengths[kDenseTable] + kSparseIds);
+    for (uint64_t& id : asked->ids) id = random.Below(20) == 0 ? random.Below(kHotIds) : random.Next();
+    asked->ids.back() = random.Next();
+    PendingLookup lookup({.tables = tables_,
+                          .lengths = asked->lengths,
+                          .ids = asked->ids,
+                          .deadline = std::chrono::floor<std::chrono::microseconds>(scenario().deadline),
+                          .min_version = ranker.floor},
+                         now,
+                         [this, &ranker, asked](const AnswerPtr& answer) { Judge(ranker, *asked, *answer); });
+    lookup.if_current = true;
+    ++unanswered_;
+    ranker.process.machine->Run(ranker.process.life, [&ranker, lookup] { ranker.reader.Submit(lookup); });
+  }
+
+  void Judge(Ranker& ranker, const Asked& asked, const Answer& answer) {
+    if (answer.status().code() == Code::kCancelled) return;  // the run is over
+    --unanswered_;
+    if (answer.status().ok()) Check(asked, answer);
+    ranker.floor = std::max(ranker.floor, answer.version());
+    if (asked.at < start_) return;
+    const Duration latency = ranker.process.machine->now() - asked.at;
+    const bool on_time = answer.status().ok() && latency <= scenario().deadline;
+    latencies_ms_.push_back(on_time ? Seconds(latency) * 1e3 : kNeverMs);
+    refused_ += answer.status().code() == Code::kOverloaded ? 1 : 0;
+    offered_.at(QuarterOf(asked.at)) += 1;
+    on_time_.at(QuarterOf(asked.at)) += on_time ? 1 : 0;
+  }
+
+  void Check(const Asked& asked, const Answer& answer) {
+    sim::Simulator& simulator = world_.simulator;
+    std::vector<uint64_t> rows(asked.ids.size());
+    std::vector<RowStatus> statuses(asked.ids.size());
+    if (!answer.CopyTo(std::as_writable_bytes(std::span(rows)), statuses).ok())
+      return simulator.Fail("an answer has the wrong size");
+    if (answer.version() < asked.floor)
+      simulator.Fail("version ", answer.version(), " came after a newer one");
+    for (size_t i = 0; i < rows.size(); ++i) {
+      const uint32_t table = i < asked.lengths[kDenseTable] ? kDenseTable : kSparseTable;
+      const uint64_t row = RowOf(answer.version(), table, asked.ids[i]);
+      if (rows[i] != row || statuses[i] != (row != 0 ? RowStatus::kFound : RowStatus::kMissing))
+        simulator.Fail("a wrong row for ID ", asked.ids[i], " in version ", answer.version());
+    }
+  }
+
+  Outcome Summarise() {
+    Outcome outcome{.failure = world_.simulator.failure(),
+                    .fingerprint = world_.simulator.fingerprint(),
+                    .offered = latencies_ms_.size(),
+                    .refused = refused_};
+    if (latencies_ms_.empty()) return outcome;
+    std::ranges::sort(latencies_ms_);
+    const auto offered = static_cast<double>(outcome.offered);
+    const auto quantile = [&](double share) { return latencies_ms_[static_cast<size_t>(share * offered)]; };
+    outcome.on_time_share = (on_time_[0] + on_time_[1] + on_time_[2] + on_time_[3]) / offered;
+    outcome.hedge_share = static_cast<double>(world_.counters.hedges.value()) /
+                          static_cast<double>(world_.counters.calls.value());
+    outcome.p50_ms = quantile(0.5);
+    outcome.p99_ms = quantile(0.99);
+    outcome.p999_ms = quantile(0.999);
+    outcome.settled_on_time_rate = on_time_[2] / Seconds(scenario().length / 4);
+    outcome.last_on_time_share = on_time_[3] / offered_[3];
+    return outcome;
+  }
+
+  World world_;
+  const Time start_;
+  const sim::LifeHandle life_ = sim::NewLife("load");
+  const std::vector<std::string> tables_ = {"dense", "sparse"};
+  std::deque<Router> routers_;
+  std::deque<Ranker> rankers_;
+  std::vector<Reader*> readers_;
+  uint64_t unanswered_ = 0;
+  uint64_t refused_ = 0;
+  std::vector<double> latencies_ms_;
+  std::array<double, 4> offered_{};  // by quarter
+  std::array<double, 4> on_time_{};
+};
+
+}  // namespace
+
+Outcome Simulate(const Scenario& scenario) { return Run(scenario).Finish(); }
+
+double FindCapacity(Scenario scenario) {
+  scenario.deadline = 12ms;
+  scenario.length = 400ms;
+  const bool gusty = scenario.trouble == Trouble::kGusty;
+  if (!gusty) scenario.trouble = Trouble::kNone;
+  double passed = 1000;
+  for (double factor = 2; factor > 1.02;) {
+    scenario.rate = passed * factor;
+    const bool passes = Simulate(scenario).on_time_share >= 0.99;
+    if (passes) passed = scenario.rate;
+    if (!passes || factor < 2) factor = std::sqrt(factor);
+  }
+  return passed;
+}
+
+}  // namespace sheaf::read_sim

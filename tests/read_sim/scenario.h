@@ -1,0 +1,63 @@
+// A seeded simulation of the read path: the production engine in every ranker and router, over modelled
+// processors, links and shard nodes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/clock.h"
+#include "config/cluster_config.h"
+
+namespace sheaf::read_sim {
+
+enum class Trouble : uint8_t {
+  kNone,
+  // Replicas and a router pause, one replica is killed and restarted, one is cut off, and versions cut over.
+  kPlain,
+  // The same, with slow replicas, replicas that pause together, and one that is cut off again and again. The
+  // load comes in gusts, and lookups differ in size.
+  kGusty,
+  // For the middle half of the run, all replicas of one sparse shard are cut off.
+  kSilentShard,
+  // For the middle half of the run, the load is `surge` times as high.
+  kSurge,
+};
+
+// 60 shards of three replicas. A lookup stands for 4,000 rows of 64 bytes from one of three lanes of ten
+// shards, and 20 from the other 30.
+struct Scenario {
+  uint64_t seed = 1;
+  uint32_t rankers = 300;
+  double rate = 15'000;  // lookups a second, in all
+  Duration deadline = 12ms;
+  Duration length = 4s;
+  LookupPath path = LookupPath::kAuto;
+  uint32_t routers = 4;         // of one thread, each with a core and a link
+  uint32_t shard_machines = 8;  // likewise; the shard nodes share them
+  double link_bytes_per_s = 0;  // what a server's machine can send; 0 for any amount
+  Duration round_trip = 100us;
+  double packet_loss = 0;
+  Trouble trouble = Trouble::kNone;
+  double surge = 4;
+};
+
+struct Outcome {
+  std::string failure;  // a broken promise, if any
+  uint64_t fingerprint = 0;
+  uint64_t offered = 0;
+  uint64_t refused = 0;  // as overloaded
+  double on_time_share = 0;
+  double hedge_share = 0;
+  double p50_ms = 0;  // a miss is infinitely late
+  double p99_ms = 0;
+  double p999_ms = 0;
+  double settled_on_time_rate = 0;  // a second, of the lookups made in the third quarter of the run
+  double last_on_time_share = 0;    // of those made in its last quarter
+};
+
+Outcome Simulate(const Scenario& scenario);
+
+// The highest steady rate at which 99% are on time at 12 ms with no trouble, to within 3%.
+double FindCapacity(Scenario scenario);
+
+}  // namespace sheaf::read_sim

@@ -1,0 +1,61 @@
+// What docs/read-policy.md promises. These runs are too long for the sanitizers.
+#include <gtest/gtest.h>
+
+#include "base/text.h"
+#include "read_sim/scenario.h"
+
+namespace sheaf::read_sim {
+namespace {
+
+
+Scenario Cluster(LookupPath path) {
+  return {.rankers = 100, .path = path, .routers = 3, .shard_machines = 2};
+}
+
+class TargetsTest : public testing::TestWithParam<LookupPath> {};
+
+TEST_P(TargetsTest, AtHalfTheCapacityTroubleCostsUnderOneLookupInAThousand) {
+  for (const Trouble trouble : {Trouble::kPlain, Trouble::kGusty}) {
+    Scenario scenario = Cluster(GetParam());
+    scenario.trouble = trouble;
+    scenario.rate = FindCapacity(scenario) / 2;
+    scenario.rankers = static_cast<uint32_t>(scenario.rate / 100);
+    for (const bool lossy : {false, true}) {
+      SCOPED_TRACE(Cat(trouble == Trouble::kGusty ? "gusty" : "plain", lossy ? ", lossy" : ""));
+      scenario.packet_loss = lossy ? 0.001 : 0;
+      scenario.round_trip = lossy ? 500us : 100us;
+      const Outcome outcome = Simulate(scenario);
+      EXPECT_EQ(outcome.failure, "");
+      EXPECT_LE(outcome.p999_ms, 12);
+      EXPECT_LE(outcome.hedge_share, 0.03);
+      EXPECT_EQ(outcome.refused, 0);
+    }
+  }
+}
+
+TEST_P(TargetsTest, AtTwiceTheCapacityMostOfTheCapacityStaysOnTime) {
+  for (const double link_bytes_per_s : {0.0, 4e8}) {
+    Scenario scenario = Cluster(GetParam());
+    scenario.shard_machines = 1;
+    scenario.link_bytes_per_s = link_bytes_per_s;
+    const double capacity = FindCapacity(scenario);
+    scenario.trouble = Trouble::kSurge;
+    scenario.rate = capacity / 2;
+    scenario.rankers = static_cast<uint32_t>(capacity / 25);
+    for (const Duration deadline : {12ms, 100ms, 1000ms}) {
+      SCOPED_TRACE(Cat("link ", link_bytes_per_s, ", deadline ", deadline / 1ms, " ms"));
+      scenario.deadline = deadline;
+      scenario.length = 8s + (8 * deadline);
+      const Outcome outcome = Simulate(scenario);
+      EXPECT_EQ(outcome.failure, "");
+      EXPECT_GE(outcome.settled_on_time_rate, 0.8 * capacity);
+      EXPECT_GE(outcome.last_on_time_share, 0.9);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, TargetsTest,
+                         testing::Values(LookupPath::kAuto, LookupPath::kRouters, LookupPath::kDirect));
+
+}  // namespace
+}  // namespace sheaf::read_sim

@@ -1,0 +1,73 @@
+#include "read_sim/trouble.h"
+
+namespace sheaf::read_sim {
+namespace {
+
+constexpr Duration kPause = 50ms;
+constexpr uint32_t kDenseShards = World::kPlan.shards - World::kPlan.wide_shards;
+
+class Schedule {
+ public:
+  explicit Schedule(World& world) : world_(world) {}
+
+  void At(Duration time, Task task) { world_.simulator.After(life_, time, std::move(task)); }
+  Duration Percent(int share) const { return world_.scenario.length * share / 100; }
+  Process& ProcessOf(PeerId server) { return world_.servers[server]->process; }
+  PeerId AnyReplicaOf(uint32_t shard) { return (shard * World::kReplicas) + Below(World::kReplicas); }
+  uint32_t Below(uint32_t size) { return world_.simulator.random().Below(size); }
+
+  void Pause(Duration time, PeerId server) {
+    At(time, [&world = world_, &process = ProcessOf(server)] {
+      process.life->paused_until = world.simulator.now() + kPause;
+    });
+  }
+  void Cut(Duration time, PeerId server, Duration length) {
+    At(time, [&world = world_, &process = ProcessOf(server), length] {
+      process.cut_until = world.simulator.now() + length;
+    });
+  }
+
+ private:
+  World& world_;
+  const sim::LifeHandle life_ = sim::NewLife("trouble");
+};
+
+void AddPlain(Schedule& plan, World& world, const std::vector<Reader*>& readers) {
+  for (Duration time = 100ms; time < world.scenario.length; time += 250ms)
+    plan.Pause(time, plan.Below(World::kNodes));
+  plan.Pause(plan.Percent(10), world.simulator.Pick(world.routes.routers));
+  const PeerId victim = plan.AnyReplicaOf(0);
+  Process& process = plan.ProcessOf(victim);
+  plan.At(plan.Percent(25), [&readers, &process, victim] {
+    process.life->alive = false;
+    for (Reader* reader : readers) reader->OnReset(victim);
+  });
+  plan.At(plan.Percent(75), [&process] { process.life = sim::NewLife("restarted"); });
+  plan.Cut(plan.Percent(42), plan.AnyReplicaOf(kDenseShards - 1), plan.Percent(35));
+  for (const int share : {17, 33, 50, 83}) plan.At(plan.Percent(share), [&world] { world.Publish(); });
+}
+
+void AddGray(Schedule& plan, const World& world) {
+  for (uint32_t shard = 1; shard < World::kPlan.shards; shard += 3) {
+    Process& process = plan.ProcessOf(plan.AnyReplicaOf(shard));
+    plan.At(plan.Percent(55), [&process] { process.lag = 5ms; });
+    plan.At(plan.Percent(90), [&process] { process.lag = 0ms; });
+  }
+  for (int i = 0; i < 8; ++i) plan.Pause(plan.Percent(20), plan.Below(World::kNodes));
+  const PeerId flapping = plan.AnyReplicaOf(kDenseShards / 2);
+  for (Duration time = 300ms; time < world.scenario.length; time += 1s) plan.Cut(time, flapping, 500ms);
+}
+
+}  // namespace
+
+void ScheduleTrouble(World& world, const std::vector<Reader*>& readers) {
+  Schedule plan(world);
+  const Trouble trouble = world.scenario.trouble;
+  if (trouble == Trouble::kPlain || trouble == Trouble::kGusty) AddPlain(plan, world, readers);
+  if (trouble == Trouble::kGusty) AddGray(plan, world);
+  if (trouble != Trouble::kSilentShard) return;
+  for (PeerId node = World::kNodes - World::kReplicas; node < World::kNodes; ++node)
+    plan.Cut(plan.Percent(25), node, plan.Percent(50));
+}
+
+}  // namespace sheaf::read_sim

@@ -1,0 +1,11 @@
+// The faults of a run.
+#pragma once
+
+#include "read_sim/reader.h"
+
+namespace sheaf::read_sim {
+
+// Schedules the scenario's, spread over its length from now. `readers` learn of deaths, and must last.
+void ScheduleTrouble(World& world, const std::vector<Reader*>& readers);
+
+}  // namespace sheaf::read_sim
