@@ -4,7 +4,6 @@
 #include <map>
 #include <utility>
 
-#include "control/catalog_pacer.h"
 #include "control/health.h"
 #include "control/membership.h"
 #include "control/proof.h"
@@ -20,6 +19,12 @@ constexpr Duration kUpkeepInterval = 200ms;
 // Proof takes less, unless witnesses are down.
 constexpr Duration kProofPatience = 5s;
 constexpr uint64_t kHighestNextVersion = uint64_t{1} << 53;  // JSON readers keep numbers exact up to here
+
+// Each node has its own moment in every kHeartbeatHold, or a catalog would leave them all beating in step.
+Time NextTurn(const std::string& node, Time now) {
+  const Duration offset(Checksum(node) % kHeartbeatHold.count());
+  return now + kHeartbeatHold - ((now.time_since_epoch() + offset) % kHeartbeatHold);
+}
 
 Catalog NewCatalog(const ControlOptions& options) {
   Catalog catalog;
@@ -73,7 +78,10 @@ class Leader::Impl {
     term_.fleet.Advance(now);
     busy_ = true;
     proof_.OnWritten();
-    AnswerHeartbeats();
+    // A proposal is usually published in the next tick, and nodes need only hear of that.
+    const std::vector<DraftRecord>& drafts = term_.catalog.drafts;
+    if (std::ranges::find(drafts, DraftState::kProposed, &DraftRecord::state) == drafts.end())
+      AnswerHeartbeats();
   }
 
   Uid founding() const { return proof_.SettledFounding(); }
@@ -198,7 +206,6 @@ class Leader::Impl {
       reply(Encode(refusal));
       return {};
     }
-    if (heartbeat.serving) pacer_.OnServing(heartbeat.node.info, term_.now());
     SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
     const Fleet::Node& node = term_.fleet.nodes().at(name);
     const HeartbeatReply nothing_new{.session = node.session};
@@ -209,7 +216,7 @@ class Leader::Impl {
       reply(Encode(nothing_new));
       return {};
     }
-    const HeldHeartbeat held{reply, term_.now() + kHeartbeatHold};
+    const HeldHeartbeat held{reply, NextTurn(name, term_.now())};
     if (!TryAnswer(name, held)) heartbeats_.emplace(name, held);
     busy_ = busy_ || !proof_.held() || proof_.saving() || !calls_.empty() || !term_.catalog.drafts.empty();
     return {};
@@ -222,17 +229,23 @@ class Leader::Impl {
       answer.overdue = publication_->overdue();
       if (const std::optional<Heartbeat>& report = node->second.report) {
         const bool instructed = proof_.Instruct(*report, answer);
-        if (term_.in_force && MayReplace(*term_.in_force, report->known, name)) {
-          const bool admitted = instructed || pacer_.Admit(report->node.info, term_.now());
-          if (admitted) answer.catalog = proof_.in_force_bytes();
-          busy_ = busy_ || !admitted;
-        }
-        if (!instructed && answer.catalog.empty() && term_.now() < held.until) return false;
+        const bool is_behind = term_.in_force && MayReplace(*term_.in_force, report->known, name);
+        if (!instructed && term_.now() < held.until && (!is_behind || CanWait(report->known))) return false;
+        if (is_behind) answer.catalog = proof_.in_force_bytes();
       }
     }
     term_.fleet.OnAnswered(name);
     held.reply(Encode(answer));
     return true;
+  }
+
+  // Whether a node that knows an older catalog can do without this one until its heartbeat is due: the one
+  // that publishes a version is about to follow, or nobody waits for it.
+  bool CanWait(const CatalogStamp& known) const {
+    const bool is_publishing =
+        proof_.saving() && term_.catalog.stamp.published > term_.in_force->stamp.published;
+    return known.published == term_.in_force->stamp.published &&
+           (is_publishing || (term_.in_force == last_saved_ && known == before_retirement_));
   }
 
   void AnswerHeartbeats() {
@@ -389,6 +402,10 @@ class Leader::Impl {
 
   void OnInForce() {
     publication_->OnSaved();
+    const std::shared_ptr<const Catalog> before = std::exchange(last_saved_, term_.saved);
+    const bool retired = before && before->drafts.empty() && last_saved_->drafts.empty() &&
+                         last_saved_->versions.size() < before->versions.size();
+    before_retirement_ = retired ? std::optional(before->stamp) : std::nullopt;
     for (Call& call : calls_) {
       if (call.stage == Call::kSaving) call.stage = Call::kSaved;
     }
@@ -442,7 +459,8 @@ class Leader::Impl {
   std::vector<std::string> logged_clashes_;
 
   std::map<std::string, HeldHeartbeat> heartbeats_;
-  CatalogPacer pacer_;
+  std::shared_ptr<const Catalog> last_saved_;
+  std::optional<CatalogStamp> before_retirement_;  // if the last save retired a version, with no draft open
   std::vector<Call> calls_;
 };
 

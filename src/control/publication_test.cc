@@ -379,6 +379,24 @@ TEST(Publication, WaitsUntilEveryLiveNodeRequiresTheVersion) {
   EXPECT_EQ(node.last_reply.overdue, 3);
 }
 
+TEST(Publication, NodesAreSparedTheProposalAndHearOfARetirementInTurn) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  cluster.RunUntilProposed(*cluster.Write(Replace("three")));
+  const auto count_nodes = [&](auto of_catalog) {
+    return std::ranges::count_if(cluster.nodes,
+                                 [&](const auto& node) { return of_catalog(node.second.known); });
+  };
+  EXPECT_LT(count_nodes([](const Catalog& known) { return known.stamp.proposed == 3; }), 6);
+
+  cluster.RunUntil([&] { return cluster.Saved().FindVersion(1) == nullptr; });
+  const auto has_retired = [](const Catalog& known) { return known.FindVersion(1) == nullptr; };
+  EXPECT_LT(count_nodes(has_retired), 6);
+  cluster.Run(kHeartbeatHold + 100ms);
+  EXPECT_EQ(count_nodes(has_retired), 6);
+}
+
 TEST(Retention, ARebalanceDoesNotUseUpTheWayBack) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("good")), IsVersion(1));

@@ -20,7 +20,9 @@ Status ValidateHolders(const Catalog& catalog, const Holders& holders, uint32_t 
   if (holders.size() != shards || shards > catalog.replicas.size()) {
     return Error(Code::kCorrupt, "holders do not match the plan");
   }
-  for (const auto& names : holders) {
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    const std::vector<std::string>& names = holders[shard];
+    if (names == catalog.replicas[shard] && !Lists(names, "")) continue;  // the seats have been checked
     for (const std::string& name : names) {
       if (!catalog.members.contains(name)) return Error(Code::kCorrupt, "holder ", name, " is not a member");
     }

@@ -1,6 +1,6 @@
 // The one exchange between a shard node and the leading controller.
 //
-// A node always has a heartbeat outstanding. The leader answers when it has a newer catalog, or after
+// A node always has a heartbeat outstanding. The leader answers when it has a pressing catalog, or within
 // kHeartbeatHold; the node then sends the next at once, without waiting for its disk. A node that takes more
 // than about a second to do so is silent, and publishes go on without it. When its report changes, the node
 // sends another heartbeat straight away, and the leader answers the earlier one with nothing new. On
@@ -103,12 +103,11 @@ struct Heartbeat {
   std::vector<DraftReport> drafts;
   NodeUsage usage;
   std::optional<Catalog> catalog;  // the known one, if the newest reply asked for it
-  bool serving = false;            // it has answered a lookup lately
   std::string cluster_name;        // in the known catalog
   WitnessReport witness;
   std::optional<Catalog> witnessed;  // the synced record's, if the newest reply asked for it
   uint64_t required = 0;             // the version below which it turns clients away (model/version_news.h)
-  SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog, serving,
+  SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required)
 };
 

@@ -211,7 +211,6 @@ void NodeAgent::UpdateMetrics() const {
 }
 
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
-  heartbeat.serving = read_path_.TakeServed();
   heartbeat.required = read_path_.news().required();
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
   if (holdings_ == nullptr) {

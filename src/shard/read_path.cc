@@ -50,7 +50,6 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
   copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses);
   SHEAF_TRY(misses_.Check(*copy, call.sections, call.ids, statuses));
   metrics_.rows_served.Add(asked.id_count);
-  served_.store(true, std::memory_order_relaxed);
   return std::move(reply).Freeze();
 }
 

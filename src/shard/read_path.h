@@ -30,15 +30,11 @@ class ReadPath {
   VersionNews& news() { return news_; }
   const VersionNews& news() const { return news_; }
 
-  // Whether a call has been answered since this was last asked.
-  bool TakeServed() const { return served_.exchange(false, std::memory_order_relaxed); }
-
  private:
   Result<Bytes> Gather(ByteSpan payload, Duration waited) const;
 
   std::atomic<const ShardStore*> store_ = nullptr;
   VersionNews news_;
-  mutable std::atomic<bool> served_ = false;
   MissCheck misses_;
   ShardMetrics metrics_ = ShardMetrics::Get();
 };
