@@ -22,7 +22,7 @@ def test_a_split_plan_serves_every_row_through_every_change(unstarted: Cluster) 
     cluster.publish(tables)
 
     def planner_has_seen_traffic() -> bool:
-        cluster.lookup({"hot": range(60), "huge": range(40)}, *DEADLINE)
+        cluster.lookup({"hot": range(2500), "huge": range(40)}, *DEADLINE)
         return bool(cluster.ask("plan").json()["wide_shards"])
 
     assert eventually(planner_has_seen_traffic)
