@@ -160,8 +160,11 @@ int HedgedCaller::Choose(const Call& call, Time now) {
   bool any_in_reach = false;
   for (uint32_t i = 0; i < call.candidates.size() && best_standing != Standing::kTrusted; ++i) {
     if (i + call.last_resorts == call.candidates.size() && any_in_reach) break;
-    const Standing standing = StandingOf(call.candidates[i], now);
+    Standing standing = StandingOf(call.candidates[i], now);
     any_in_reach |= standing < Standing::kSilent;
+    // However healthy it is, it would most likely refuse again.
+    if ((call.ever_refused_by_ & Bit(i)) != 0 && standing != Standing::kOutOfReach)
+      standing = Standing::kRefused;
     if (standing >= best_standing || ((call.waiting_on_ | call.refused_by_) & Bit(i)) != 0) continue;
     best = static_cast<int>(i);
     best_standing = standing;
@@ -262,7 +265,6 @@ void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
                            .probe = false,
                            .sent = now});
   call.waiting_on_ |= Bit(candidate);
-  call.last_sent_ = now;
   transport_.Send(id, attempts_made_, call.payload);
 
   // Hedge while there is still time for the hedge to be answered, but not so early that an ordinary call is.
@@ -284,15 +286,15 @@ void HedgedCaller::Hedge(Call& call, Time now) {
       call.siblings == nullptr || (2 * call.siblings->answered) + 1 >= call.siblings->calls;
   if (!straggles && now < call.lonely_until_) return Schedule(call, call.lonely_until_);
 
-  const Duration waited = now - call.last_sent_;
   bool all_broken = true;
   for (uint64_t late = call.waiting_on_; late != 0; late &= late - 1) {
     const PeerId id = call.candidates[std::countr_zero(late)];
     Peer& peer = peers_[id];
     peer.health.OnLapse(now);
-    all_broken &= peer.health.says_broken() || peer.health.IsSilentAfter(waited, now);
+    const Time sent = std::ranges::find(peer.attempts, &call, &Attempt::call)->sent;
+    all_broken &= peer.health.says_broken() || peer.health.IsSilentAfter(now - sent, now);
     // It gets the chance to say that it is only busy.
-    if (now - std::max(call.last_sent_, peer.health.heard_at()) >= kSilence / 2 &&
+    if (now - std::max(sent, peer.health.heard_at()) >= kSilence / 2 &&
         std::ranges::none_of(peer.attempts, &Attempt::probe)) {
       Probe(id, now);
     }

@@ -74,7 +74,6 @@ class HedgedCaller {
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
     Time started_;
-    Time last_sent_;
     Time lonely_until_;  // before this, it is hedged only if its siblings have been answered
     Time act_at_;
     Time give_up_at_;  // if it has nowhere to go
@@ -113,7 +112,7 @@ class HedgedCaller {
 
  private:
   // From best to worst.
-  enum class Standing : uint8_t { kTrusted, kDoubted, kSaysBroken, kSilent, kOutOfReach };
+  enum class Standing : uint8_t { kTrusted, kDoubted, kSaysBroken, kSilent, kRefused, kOutOfReach };
 
   struct Attempt {
     uint64_t id;

@@ -208,6 +208,17 @@ TEST_F(HedgedCallerTest, WithNoBudgetLeftACallFindsTheOnlyPeerThatIsNotSilent) {
   EXPECT_THAT(Destinations(), ElementsAre(0, 2));
 }
 
+TEST_F(HedgedCallerTest, WithNoBudgetLeftACallPassesASilentPeerAndOneThatRefuses) {
+  UseUpTheBudget();
+  Start(3s);
+  for (int ms = 0; ms < 400; ++ms, Wait(1ms)) {
+    for (const Sent sent : std::vector(sent_)) {
+      if (sent.peer == 1) Reply(sent, sent.probe ? Code::kOk : Code::kVersionUnavailable);
+    }
+  }
+  EXPECT_THAT(Destinations(), ElementsAre(0, 1, 2));
+}
+
 TEST_F(HedgedCallerTest, WithNoBudgetLeftACallStaysInTheQueueOfAPeerThatSaysItIsOverloaded) {
   UseUpTheBudget();
   Start(3s);

@@ -10,7 +10,7 @@ constexpr Duration kLongestWindow = 1ms;
 constexpr int kDeadlinePerWindow = 12;
 constexpr int kDeadlinePerWait = 3;
 // The limit on bytes in flight, for each thread, and how a lookup's bytes move it.
-constexpr size_t kLeastThreadBytes = size_t{4} << 20;
+constexpr size_t kLeastThreadBytes = size_t{6} << 20;
 constexpr size_t kMostThreadBytes = size_t{12} << 20;
 constexpr size_t kBytesPerShrink = 3;
 constexpr size_t kBytesPerGrowth = 10;
