@@ -2,9 +2,10 @@
 
 import threading
 from contextlib import ExitStack
+from typing import get_args
 
 import sheaf
-
+from sheaf.client import LookupPath
 from tests.scenarios.support import Cluster, new_rows
 
 IDS = {"t": [7]}
@@ -23,8 +24,7 @@ def test_an_idle_client_reads_the_version_that_a_command_has_returned(cluster: C
 
         def connect() -> list[sheaf.Client]:
             return [
-                stack.enter_context(sheaf.Client(cluster.path, path=path))
-                for path in ("auto", "direct", "routers")
+                stack.enter_context(sheaf.Client(cluster.path, path=path)) for path in get_args(LookupPath)
             ]
 
         idle = connect()

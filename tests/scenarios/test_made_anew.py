@@ -1,8 +1,11 @@
 """A cluster that is erased and made again at the same addresses, while its routers and clients run on."""
 
+from typing import get_args
+
 import numpy as np
 
 import sheaf
+from sheaf.client import LookupPath
 from tests.checker.service import eventually
 from tests.scenarios.support import DEADLINE, Cluster, Table, new_rows, rows_of
 
@@ -18,7 +21,7 @@ def read(client: sheaf.Client) -> Table:
 def test_two_clusters_first_versions_are_never_taken_for_each_other(cluster: Cluster) -> None:
     old, new = new_rows(IDS), new_rows(IDS)
     cluster.publish({"t": old})
-    clients = [sheaf.Client(cluster.path, path=path) for path in ("auto", "routers", "direct")]
+    clients = [sheaf.Client(cluster.path, path=path) for path in get_args(LookupPath)]
     for client in clients * WARMING_LOOKUPS:
         assert read(client) == old
 
