@@ -9,15 +9,18 @@
 
 namespace sheaf {
 
-// The IDs whose rows differ between the two, each once; with no base, all those of `target`. For versions that
-// share an arena, the time is in proportion to the pages that they do not share.
+// The IDs whose rows differ between the two, each once; with no base, all those of `target`. For versions
+// that share an arena, the time is in proportion to the pages that they do not share.
 std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base);
 
-// Fills `batch` with the first of `ids`, as upserts or deletes, until they take `max_bytes`. Returns how many.
-size_t ReadRecords(const Snapshot& table, std::span<const uint64_t> ids, size_t max_bytes, RecordBatch& batch);
+// Fills `batch` with the first of `ids`, as upserts or deletes, until they take `max_bytes`. Returns how
+// many.
+size_t ReadRecords(const Snapshot& table, std::span<const uint64_t> ids, size_t max_bytes,
+                   RecordBatch& batch);
 
 // The content of `source`, made anew as a delta on `base`, or in a new arena if that is null. `twin` has the
 // content of `base`, and is what `source` is compared with.
-Result<Snapshot::Handle> Transplant(PageHeap& heap, const Snapshot& source, const Snapshot* base, const Snapshot* twin);
+Result<Snapshot::Handle> Transplant(PageHeap& heap, const Snapshot& source, const Snapshot* base,
+                                    const Snapshot* twin);
 
 }  // namespace sheaf

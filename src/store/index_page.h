@@ -30,8 +30,8 @@ class IndexPage {
   void Insert(uint64_t key, const std::byte* slot);
   void Erase(TableView::Entry entry);
 
-  // Adds the page's slots to `slots`, but for those that a page of `kin` has in the same entry. A page and its
-  // clones agree in most entries.
+  // Adds the page's slots to `slots`, but for those that a page of `kin` has in the same entry. A page and
+  // its clones agree in most entries.
   void ListSlots(std::span<const Bucket* const> kin, std::vector<std::byte*>& slots) const;
 
   Bucket* data() const { return reinterpret_cast<Bucket*>(block_.data()); }

@@ -13,15 +13,16 @@ namespace sheaf {
 // back what it took. It holds the arena's mutex, so its thread may not destroy another version of the table.
 class SnapshotEditor {
  public:
-  // Starts from `base`, of which only the directory is copied, or else from an empty table in a new arena. There
-  // is room for `puts` calls of Put.
+  // Starts from `base`, of which only the directory is copied, or else from an empty table in a new arena.
+  // There is room for `puts` calls of Put.
   static Result<SnapshotEditor> Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base, size_t puts);
 
-  // Starts from the first `rows` slots of the block, where they stay. Fails with kConflict if an ID is repeated.
+  // Starts from the first `rows` slots of the block, where they stay. Fails with kConflict if an ID is
+  // repeated.
   static Result<SnapshotEditor> Adopt(PageHeap& heap, uint32_t row_bytes, PageHeap::Block slots, size_t rows);
 
-  // Both take the row that they displace out of digest(). Adding the new row is left to the caller, who may know
-  // the sum already. An absent ID may be erased.
+  // Both take the row that they displace out of digest(). Adding the new row is left to the caller, who may
+  // know the sum already. An absent ID may be erased.
   Status Put(uint64_t id, const std::byte* row);
   Status Erase(uint64_t id);
 

@@ -7,7 +7,8 @@ namespace {
 
 // Rankers of 100 lookups a second at the capacity.
 Scenario Small(LookupPath path) {
-  return {.rankers = 50, .path = path, .routers = path == LookupPath::kRouters ? 2U : 1U, .shard_machines = 1};
+  return {
+      .rankers = 50, .path = path, .routers = path == LookupPath::kRouters ? 2U : 1U, .shard_machines = 1};
 }
 
 TEST(ReadSimTest, ASeedReplays) {

@@ -7,7 +7,6 @@
 namespace sheaf::read_sim {
 namespace {
 
-
 Scenario Cluster(LookupPath path) {
   return {.rankers = 100, .path = path, .routers = 3, .shard_machines = 2};
 }
