@@ -1,5 +1,7 @@
 # Stalls at every catalog change
 
+The pacer chosen here was later deleted: see [cut-over-grace.md](cut-over-grace.md).
+
 ## The problem
 
 At 40,000 requests/s, most seconds of a full run had no late request at all, and yet it failed: 98.1% on time, and

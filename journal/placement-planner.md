@@ -1,5 +1,7 @@
 # When the planner spends memory on lanes
 
+Its objective was later replaced: see [plans-for-quiet-rankers.md](plans-for-quiet-rankers.md).
+
 ## Problem
 
 Hashing 4,000 IDs over 180 shards touches all 180. Lanes cut that, but each laned row is stored, uploaded and synced once
