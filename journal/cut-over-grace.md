@@ -23,7 +23,7 @@ every shard have stored the version.
 
 ## What a delta costs
 
-[`measure.py`](../experiments/catalog-cost/measure.py) publishes four tiny deltas of 40 tables to an idle 60 x 3 cluster,
+[`delta_cpu.py`](../experiments/catalog-cost/delta_cpu.py) publishes four tiny deltas of 40 tables to an idle 60 x 3 cluster,
 waits for the retirements, and sums each thread's CPU time, less its idle rate. The catalog had 33 KB. It was an `-O1`
 build on an overloaded machine, so only large differences count. Milliseconds for each delta, over all 180 nodes:
 

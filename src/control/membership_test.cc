@@ -194,6 +194,21 @@ TEST(Rebalance, ChosenLanesLastThroughDeltasAndRebuilds) {
   }
 }
 
+TEST(Rebalance, ATableAddedLaterJoinsLanesThatAreWiderThanTheWideShards) {
+  TestCluster cluster(13);
+  BeginDraft rebalance = TestCluster::Rebalance("lanes");
+  rebalance.traffic.requests = 1;
+  std::vector<std::string> names;
+  while (names.size() < 20) rebalance.traffic.ids[names.emplace_back(Cat("t", names.size()))] = 200;
+  cluster.rows_in_next_table = 1'000'000;
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("one", names)), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(rebalance), IsVersion(2));
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("more", {"added"})), IsVersion(3));
+  const Manifest manifest = cluster.Saved().Current()->manifest;
+  EXPECT_EQ(manifest.plan, (Plan{13, 2, 1}));
+  EXPECT_TRUE(manifest.tables[*manifest.FindTable("added")].laned);
+}
+
 TEST(Rebalance, StatusAsksForOneThatPaysAndARebuildLeavesThePlanAlone) {
   TestCluster cluster(12);
   BeginDraft full = TestCluster::Replace("", {"a", "b", "c", "d"});

@@ -1,6 +1,6 @@
 """What a small delta, and the retirement that follows, cost an idle cluster's threads in CPU time.
 
-Usage: measure.py SHEAF CLUSTER_DIR SCRATCH_DIR
+Usage: delta_cpu.py SHEAF CLUSTER_DIR SCRATCH_DIR
 """
 
 import collections
@@ -42,7 +42,9 @@ def cpu_us(processes: list[dict[str, str]]) -> collections.Counter[str]:
 
 
 def main() -> None:
-    processes = [p for p in json.loads(sheaf("cluster", "ps", "--dir", CLUSTER, "--json")) if p["role"] != "etcd"]
+    processes = [
+        p for p in json.loads(sheaf("cluster", "ps", "--dir", CLUSTER, "--json")) if p["role"] != "etcd"
+    ]
     publish()
     time.sleep(11)  # for what was to retire already
     marks = [(time.monotonic(), cpu_us(processes))]
