@@ -53,10 +53,10 @@ class Disasters:
         self._log = log
         self._random = random.Random(f"disasters {seed}")
         self._kinds: dict[str, Callable[[dict[str, Any]], None]] = {
+            "zone down": self._lose_zone,
             "foreign disk": lambda _: self._insert_foreign_disk(),
             "stale nodes, etcd lost": lambda status: self._return_stale_nodes(status, restore=False),
             "stale nodes, etcd restored": lambda status: self._return_stale_nodes(status, restore=True),
-            "zone down": self._lose_zone,
         }
         self._turns = itertools.cycle(self._kinds)
         self._count = 0
@@ -153,13 +153,7 @@ class Disasters:
         self._cluster.wipe(name)
         shutil.copytree(source, self._cluster.data(name))
         self._cluster.manage("start", name)  # It may refuse.
-        router = self._random.choice(self._cluster.names("router"))
-        for _ in range(ROUTER_RESTARTS):
-            nemesis.crash("restart", router)
-            nemesis.start(router)
-            for way in ([], ["--routed"], ["--direct"]) * NEW_CLIENTS:
-                reply = self._cluster.ask("lookup", *way, "tiny=0")
-                self._log.add("glance", version=reply.json()["version"] if reply.code == "ok" else None)
+        self._bring_newcomers()
 
         def shown() -> bool:
             status = self._status()
@@ -172,6 +166,19 @@ class Disasters:
         if not _segments(source).items() <= _segments(self._cluster.data(name)).items():
             self._trouble("foreign", f"{name} deleted or changed another cluster's rows")
         self._cluster.wipe(name)
+
+    def _bring_newcomers(self) -> None:
+        """Each is owed an answer, since two replicas and two routers are sound."""
+        router = self._random.choice(self._cluster.names("router"))
+        for _ in range(ROUTER_RESTARTS):
+            self._nemesis.crash("restart", router)
+            self._nemesis.start(router)
+            for way in ([], ["--routed"], ["--direct"]) * NEW_CLIENTS:
+                reply = self._cluster.ask("lookup", *way, "--deadline-ms", 1000 * PATIENCE_S // 4, "tiny=0")
+                if reply.code != "ok":
+                    self._trouble("foreign", f"beside another cluster's disk, a new client got: {reply.err}")
+                    return
+                self._log.add("glance", version=reply.json()["version"])
 
     def _trouble(self, rule: str, text: str) -> None:
         self._log.add("trouble", rule=rule, text=text)

@@ -195,8 +195,8 @@ class History:
     def _check_glances(self, glances: list[Event]) -> None:
         """Single lookups by new clients with no floor, which are the easiest to mislead."""
         for glance in glances:
-            self._verdict.figures["new clients answered beside a foreign disk"] += bool(glance["version"])
-            if (number := glance["version"]) and number not in self.versions:
+            self._verdict.figures["new clients answered beside a foreign disk"] += 1
+            if (number := glance["version"]) not in self.versions:
                 sighting = f"at {clock_text(glance['time'])} a new client got version {number}"
                 self.report_unknown(number, sighting, glance["time"])
 
