@@ -32,6 +32,20 @@ The first run missed the foreign disk. It restarted one router once, and relied 
 knew their cluster. Only a newcomer that asks that node first is misled. The disaster now restarts a router five times, and
 makes 150 new clients.
 
+## Planted bugs
+
+| Bug | Outcome |
+|---|---|
+| One witness is taken for proof | Two publishers were told version 16, in the first run. |
+| A wiped disk keeps its identity | Two were told version 17, in the first run. |
+| Every witness is awaited | Nothing was published with a zone down. It first showed as "does not heal", after the foreign disk, so the zone now goes first. |
+| No two clusters are told apart | Caught at the third try, below. |
+
+With only `ClusterId::Contradicts` disabled, three runs showed nothing foreign. Nodes also obey the leader's refusal, and
+readers also compare their seeds, so the patch now removes all three checks. Then 126 of 150 new clients failed, and no rule
+counted that: they had learned the other cluster's version number, and were refused, while the rule looked only at answers.
+A new client that fails beside a foreign disk now breaks it too.
+
 ## The model had to learn what a content is
 
 A publish that changes no row no longer uses up a retained version. The model took every publish for a new content, so it
@@ -43,7 +57,7 @@ skip those replies. One that awaits nobody is held to every confirmed version.
 
 ## Runs with witnesses
 
-On 32 shared cores, at load averages of 20 to 105, with TLS. None broke a rule, and no owed lookup failed.
+On 32 shared cores, at load averages of 15 to 105, with TLS. None broke a rule, and no owed lookup failed.
 
 | Run | Shards | Faults | Disasters | Versions | Lookups | Owed |
 |---|---|---|---|---|---|---|
@@ -51,6 +65,7 @@ On 32 shared cores, at load averages of 20 to 105, with TLS. None broke a rule, 
 | Faults, 150 s | 3 | 118 | 0 | 60 | 200,857 | 38,439 |
 | Both, 5 minutes | 10 | 140 | 4 | 106 | 372,960 | 63,688 |
 | Both, 6 minutes | 2 | 158 | 8 | 163 | 457,398 | 77,899 |
+| Both, 4 minutes | 3 | 133 | 4 | 78 | 338,683 | 58,598 |
 | Nine live operations | 3 | 4 | 0 | 64 | 114,942 | 33,112 |
 | Emulated hosts, one round | 3 | 8 | 0 | 27 | 20,712 | 4,829 |
 
