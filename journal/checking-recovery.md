@@ -39,12 +39,12 @@ makes 150 new clients.
 | One witness is taken for proof | Two publishers were told version 16, in the first run. |
 | A wiped disk keeps its identity | Two were told version 17, in the first run. |
 | Every witness is awaited | Nothing was published with a zone down. It first showed as "does not heal", after the foreign disk, so the zone now goes first. |
-| No two clusters are told apart | Caught at the third try, below. |
+| No two clusters are told apart | Missed at first, below. |
 
 With only `ClusterId::Contradicts` disabled, three runs showed nothing foreign. Nodes also obey the leader's refusal, and
-readers also compare their seeds, so the patch now removes all three checks. Then 126 of 150 new clients failed, and no rule
-counted that: they had learned the other cluster's version number, and were refused, while the rule looked only at answers.
-A new client that fails beside a foreign disk now breaks it too.
+readers also compare their seeds, so the patch now removes all three checks. The rule then had 576
+findings. But 126 of that run's 150 new clients had simply failed, which no rule counted, since this one looked only at
+answers. A new client that fails beside a foreign disk now breaks it too.
 
 ## The model had to learn what a content is
 
