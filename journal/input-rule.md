@@ -26,8 +26,13 @@ never does. The hole that remains: under 64 IDs in such a file, under a key that
 
 **`--table` excuses only what cannot belong to a chosen table.** For a float table with its own IDs, outside a delta, that
 is all but its scales. For one without IDs, it is only what a header shows to be no list of IDs, or what is named after
-another table. The price is `--skip` for a tokenizer's files, even where token numbers are the row numbers. A file
-published by itself is held to the same test against its neighbours, since `embeddings.npy` often lies beside its map.
+another table. A file published by itself is held to the same test against its neighbours, since `embeddings.npy` often
+lies beside its map.
+
+**A tokenizer of text is not data.** At first its files needed `--skip`, which stopped an ordinary Transformers folder that
+used to publish. Names alone would not do, since recommenders also save item IDs as a tokenizer's tokens. So the files
+pass only beside a checkpoint and `tokenizer_config.json`, and only if under a quarter of the tokens contain a digit. That
+share is a guess. The holes that remain: string IDs without digits saved as tokens, and SentencePiece models, which are not read.
 
 **Equal pieces without IDs are refused.** Two files with a [100, 8] tensor of one name are 200 rows, or 16 columns, or two
 copies. Split into k groups of columns, a tensor has each row count in a multiple of k pieces, so other counts prove a

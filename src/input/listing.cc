@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "input/not_data.h"
+#include "input/tokenizer.h"
 
 namespace sheaf {
 namespace {
@@ -53,6 +54,13 @@ void SetAsideOtherFormats(Listing& listing) {
   std::erase_if(listing.files, IsAnotherFormatOfModel);
 }
 
+void SetAsideTokenizer(const fs::path& folder, Listing& listing) {
+  const auto is_checkpoint = [](const fs::path& file) { return file.extension() == ".safetensors"; };
+  if (std::ranges::none_of(listing.files, is_checkpoint) || !HasTokenizerOfText(folder)) return;
+  std::ranges::copy_if(listing.files, std::back_inserter(listing.not_data), IsTokenizersFile);
+  std::erase_if(listing.files, IsTokenizersFile);
+}
+
 }  // namespace
 
 Result<Listing> ListAsItIs(const fs::path& folder) {
@@ -69,6 +77,7 @@ Result<Listing> ListAsItIs(const fs::path& folder) {
   }
   if (error) return Error(Code::kIoError, "cannot list ", folder, ": ", error.message());
   SetAsideOtherFormats(listing);
+  SetAsideTokenizer(folder, listing);
   for (auto* entries : {&listing.files, &listing.folders, &listing.not_data}) std::ranges::sort(*entries);
   return listing;
 }

@@ -212,6 +212,34 @@ TEST(VersionFolderTest, ATablesOwnFolderOrArrayIsPublishedUnderAGivenName) {
   EXPECT_THAT(Contents(array, {.only = {"t"}}), HasSubstr("may hold the IDs"));
 }
 
+TEST(VersionFolderTest, ATokenizerBesideACheckpointIsPassedOverUnlessItsTokensCouldBeIds) {
+  const auto with = [](const char* name, const char* vocabulary,
+                       const char* config = "tokenizer_config.json") {
+    Folder folder;
+    folder.Put("model.safetensors", Safetensors({{"wte.weight", "U8", "2,2", "abcd"}}))
+        .Put(config, R"({"added_tokens_decoder": {"0": {"content": "[PAD]"}}})")
+        .Put("special_tokens_map.json", R"({"additional_special_tokens": ["<a>"]})")
+        .Put("merges.txt", "t h")
+        .Put(name, vocabulary);
+    const std::string chosen = Contents(folder.path(), {.only = {"wte"}});
+    EXPECT_EQ(Contents(folder.path() + "/model.safetensors").starts_with("wte:"), chosen.starts_with("wte:"));
+    return chosen;
+  };
+  const std::string rows = "wte: 0=ab 1=cd";
+  EXPECT_EQ(with("vocab.txt", "the\n##ing\n"), rows);
+  EXPECT_EQ(with("vocab.json", R"({"the": 0, "ing": 1})"), rows);
+  EXPECT_EQ(with("tokenizer.json", R"({"model": {"vocab": {"the": 0, "ing": 1}}})"), rows);
+  EXPECT_EQ(with("tokenizer.json", R"({"model": {"vocab": [["the", -1.5], ["ing", -2.5]]}})"), rows);
+
+  const auto refused = HasSubstr("may hold the IDs");
+  EXPECT_THAT(with("vocab.txt", "[PAD]\n4711\n"), refused);
+  EXPECT_THAT(with("vocab.json", R"({"item_90": 0, "item_7": 1})"), refused);
+  EXPECT_THAT(with("tokenizer.json", R"({"model": {"vocab": {"90": 0, "7": 1}}})"), refused);
+  EXPECT_THAT(with("tokenizer.json", R"({"model": [90, 7]})"), refused);
+  EXPECT_THAT(with("vocab.json", R"({"ann": 0, "bo": 1})", "config.json"), refused);
+  EXPECT_THAT(with("user2idx.json", R"({"ann": 0, "bo": 1})"), refused);
+}
+
 TEST(VersionFolderTest, ShardedSafetensorsMustAllBeThere) {
   Folder folder;
   folder.Put("model-00001-of-00002.safetensors",
