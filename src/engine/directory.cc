@@ -42,9 +42,7 @@ Directory::Directory(Listener& listener, std::unique_ptr<EventLoop> loop, Cluste
       rpc_(*loop_, security_,
            {.expected = AnyOf(Role::kShard, Role::kRouter, Role::kController),
             .idle_timeout = 2 * kClientPollInterval,
-            .on_refusal = [this](const std::string& address, const Refusal& refusal) {
-              if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer.cluster);
-            }}) {
+            .on_refusal = std::bind_front(&Directory::OnRefusal, this)}) {
   security_.identity().BindToFirstAnswer(false);
 }
 
@@ -77,14 +75,25 @@ Status Directory::Sync(Duration timeout) {
   std::unique_lock lock(mutex_);
   const auto denied = [&] { return asking_.empty() && last_error_.code() == Code::kPermissionDenied; };
   const bool had_view = view_ != nullptr;
-  changed_.wait_until(lock, deadline, [&] { return answers_ > answers_before || denied() || !outage_.ok(); });
+  changed_.wait_until(lock, deadline, [&] {
+    return answers_ > answers_before || denied() || !outage_.ok() || (!view_ && AllHaveRefused());
+  });
   if (had_view)
     changed_.wait_until(lock, std::min(deadline, Now() + kWaitForStragglers),
                         [&] { return asking_.empty(); });
   if (view_) return outage_;
   if (denied()) return last_error_;
+  if (AllHaveRefused()) {
+    const auto& [address, why] = *refusals_.begin();
+    return Error(Code::kUnavailable, "cannot reach the cluster: ", address, ": ", why);
+  }
   return Error(Code::kUnavailable, "cannot reach the cluster", last_error_.ok() ? "" : ": ",
                last_error_.message());
+}
+
+bool Directory::AllHaveRefused() const {
+  const auto refused = [&](const std::string& address) { return refusals_.contains(address); };
+  return std::ranges::all_of(config_.seeds, refused) && std::ranges::all_of(config_.routers, refused);
 }
 
 void Directory::Refresh() {
@@ -281,6 +290,14 @@ void Directory::Adopt(View view) {
 }
 
 // Another cluster
+
+void Directory::OnRefusal(const std::string& address, const Refusal& refusal) {
+  if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer.cluster);
+  if (view_) return;
+  const std::lock_guard lock(mutex_);
+  refusals_[address] = refusal.why;
+  changed_.notify_all();
+}
 
 void Directory::OnStranger(const std::string& address, const ClusterId& cluster) {
   const Time now = Now();

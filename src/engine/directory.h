@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -48,7 +49,7 @@ class Directory {
   void Stop() { loop_->Stop(); }
 
   // Asks several sources, and waits for them: for all of them, or briefly once one has given a view. Fails if
-  // there is still no view at the timeout.
+  // there is still no view at the timeout, or once every configured address has refused its hello.
   Status Sync(Duration timeout);
   // Asks several sources, unless it just has.
   void Refresh();
@@ -68,6 +69,7 @@ class Directory {
 
  private:
   bool is_bound() const { return view_ && !view_->versions.empty(); }
+  bool AllHaveRefused() const;  // needs mutex_
   Source SourceAt(const std::string& address) const;
   std::vector<std::string> Candidates(bool widely) const;
   void Poll();
@@ -79,6 +81,7 @@ class Directory {
   Status Consider(const std::string& address, View view);
   void DecideFirstViews();
   void Adopt(View view);
+  void OnRefusal(const std::string& address, const Refusal& refusal);
   void OnStranger(const std::string& address, const ClusterId& cluster);
   void FinishRollCall();
   void SetOutage(const Status& outage);
@@ -113,6 +116,8 @@ class Directory {
   std::set<std::string> asking_;      // the same
   uint64_t answers_ = 0;              // the same
   Status last_error_;                 // the same
+  // The same. Why each address refused its hello, before the first view.
+  std::map<std::string, std::string> refusals_;
 
   std::unique_ptr<EventLoop> loop_;
   RpcClient rpc_;
