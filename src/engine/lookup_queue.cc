@@ -20,7 +20,9 @@ constexpr size_t kBytesPerLookup = size_t{4} << 10;
 constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
 constexpr size_t kMostLookupBytes = size_t{8} << 20;
 constexpr size_t kMostWaitingBytes = size_t{1} << 30;  // of answers; what waits is only the IDs
-constexpr Duration kLeastShedInterval = 500us;         // each pass reads the whole queue
+// Each pass sorts the whole queue, and the longer that lookups wait, the longer it is.
+constexpr Duration kLeastShedInterval = 500us;
+constexpr int kWaitPerShedInterval = 64;
 
 Time ShedAt(const PendingLookup& lookup) {
   return lookup.arrived + ((lookup.deadline - lookup.arrived) / kDeadlinePerWait);
@@ -112,7 +114,9 @@ void LookupQueue::Shed(Time now, std::vector<PendingLookup>& refused) {
       continue;
     }
     waiting_bytes_ += lookup.admitted_bytes;
-    shed_at_ = std::min(shed_at_, std::max(ShedAt(lookup), now + kLeastShedInterval));
+    const Duration interval =
+        std::max(kLeastShedInterval, (ShedAt(lookup) - lookup.arrived) / kWaitPerShedInterval);
+    shed_at_ = std::min(shed_at_, std::max(ShedAt(lookup), now + interval));
     last_turns_[lookup.caller] = waiting.turn;
     waiting_.push_back(std::move(waiting));
   }

@@ -76,6 +76,31 @@ TEST_F(LookupQueueTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadl
   EXPECT_EQ(started + refused + queue_.TakeAll().size(), 10'000);
 }
 
+TEST_F(LookupQueueTest, PatientLookupsAreRefusedManyAtATimeAndHardlyLater) {
+  size_t passes = 0;
+  for (int i = 0; i < 10'000; ++i, now_ += 100us) {
+    const LookupQueue::Decisions decisions = Offer(1s);
+    for (const PendingLookup& lookup : decisions.refused) ASSERT_LT(now_ - lookup.arrived, 340ms);
+    passes += decisions.refused.empty() ? 0 : 1;
+  }
+  EXPECT_GT(passes, 0);
+  EXPECT_LT(passes, 200);
+}
+
+TEST_F(LookupQueueTest, AFewLookupsBehindBusyThreadsAreNotRefused) {
+  for (int i = 0; i < 10; ++i, now_ += 2ms) EXPECT_TRUE(Offer().refused.empty());
+  EXPECT_TRUE(queue_.empty());
+}
+
+TEST_F(LookupQueueTest, ABacklogGoesToTheFirstThreadThatHasRoom) {
+  std::vector<LookupQueue::Dispatch> running;
+  for (int i = 0; i < 1000; ++i) std::ranges::move(Offer(1s).dispatches, std::back_inserter(running));
+  Finish(*std::ranges::find(running.rbegin(), running.rend(), 1, &LookupQueue::Dispatch::thread));
+  const LookupQueue::Decisions decisions = queue_.Decide(now_);
+  ASSERT_EQ(decisions.dispatches.size(), 1);
+  EXPECT_EQ(decisions.dispatches[0].thread, 1);
+}
+
 // Each thread shares its time among its batches, and needs 200 us a lookup: 10,000 a second in all.
 TEST_F(LookupQueueTest, AtTwiceTheCapacityMostOfTheCapacityIsOnTime) {
   struct Running {
