@@ -113,6 +113,12 @@ TEST_P(TransportTest, PipelinedPayloadsOfAnySizeComeBackIntactAndInOrder) {
   EXPECT_EQ(order, sizes);
 }
 
+TEST_P(TransportTest, AnAdministratorsPayloadMayBeLongerThanAReaders) {
+  const Bytes sent = RandomBytes(Connection::kMaxReaderPayloadBytes + (4 << 20));
+  const Result<Bytes> reply = BlockingRpc(As("admin")).Call(server_.address(), kAdminOnly, sent, kPatience);
+  EXPECT_TRUE(reply.ok() && AsText(*reply) == AsText(sent)) << reply.status().ToString();
+}
+
 TEST_P(TransportTest, TimeInTheSocketCountsAsWaiting) {
   constexpr Duration kStall = 50ms;
   EventLoop loop("stalling");
