@@ -5,6 +5,7 @@
 
 #include "base/cpu.h"
 #include "base/metrics.h"
+#include "base/out_of_memory.h"
 
 namespace sheaf {
 namespace {
@@ -48,9 +49,11 @@ class Batch::Member final : public Answer {
 
   Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
     SHEAF_TRY(CheckRoom(total_row_bytes, id_count, rows, statuses));
-    const LookupStats stats = batch_.Assemble(index_, rows.data(), statuses.data());
-    if (counts_in_metrics_) CountInMetrics(id_count, stats);
-    return stats;
+    return UnlessOutOfMemory([&]() -> Result<LookupStats> {
+      const LookupStats stats = batch_.Assemble(index_, rows.data(), statuses.data());
+      if (counts_in_metrics_) CountInMetrics(id_count, stats);
+      return stats;
+    });
   }
 
   bool Lacks(uint32_t call) const { return call < lacking.size() && lacking[call]; }

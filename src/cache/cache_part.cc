@@ -1,7 +1,8 @@
 #include "cache/cache_part.h"
 
 #include <algorithm>
-#include <new>
+
+#include "base/out_of_memory.h"
 
 namespace sheaf {
 namespace {
@@ -60,7 +61,7 @@ std::vector<uint32_t> PartsToReplace(const Manifest& manifest, const std::vector
 Result<NewPart> MakePart(const TableEntry& table, std::span<const ChosenId> chosen, const CachePart& old,
                          Time now, Duration lifetime, Random& random) {
   if (chosen.empty()) return NewPart();
-  try {
+  return UnlessOutOfMemory([&]() -> Result<NewPart> {
     std::vector<uint64_t> ids(chosen.size());
     std::ranges::transform(chosen, ids.begin(), &ChosenId::id);
     SHEAF_ASSIGN(std::shared_ptr<CachedRows> rows, CachedRows::Reserve(table, ids));
@@ -70,9 +71,7 @@ Result<NewPart> MakePart(const TableEntry& table, std::span<const ChosenId> chos
     const auto jittered = std::chrono::duration_cast<Duration>(lifetime * (1 - (random.Fraction() / 4)));
     made.part.expires = copies ? old.expires : now + jittered;
     return made;
-  } catch (const std::bad_alloc&) {
-    return Error(Code::kNoSpace, "out of memory");
-  }
+  });
 }
 
 }  // namespace sheaf

@@ -1,7 +1,8 @@
 #include "engine/batch_runner.h"
 
 #include <algorithm>
-#include <new>
+
+#include "base/out_of_memory.h"
 
 namespace sheaf {
 namespace {
@@ -84,16 +85,23 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
   batches_.splice(batches_.end(), fresh);
 }
 
+template <class Work>
+void BatchRunner::FailIfOutOfMemory(PendingBatch& batch, const Work& work) {
+  const Status status = UnlessOutOfMemory([&] {
+    work();
+    return Status();
+  });
+  if (status.ok()) return;
+  for (PendingLookup& lookup : batch.TakeLookups()) Answer(std::move(lookup), FailedAnswer(status));
+}
+
 void BatchRunner::Launch(PendingBatch& batch, Time now) {
   const Duration gap = std::min<Duration>(now - std::exchange(last_launch_, now), kLongestGap);
   mean_launch_gap_ += (gap - mean_launch_gap_) / kGapMemory;
-  try {
+  FailIfOutOfMemory(batch, [&] {
     batch.Plan(paths_, batches_made_++, mean_launch_gap_ / kGapPerPatience, now);
     batch.StartCalls(now);
-  } catch (const std::bad_alloc&) {
-    for (PendingLookup& lookup : batch.TakeLookups())
-      Answer(std::move(lookup), FailedAnswer({Code::kNoSpace, "out of memory"}));
-  }
+  });
 }
 
 void BatchRunner::ReviewAll(Time now) {
@@ -124,7 +132,7 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   batch.Settle(now, answered_);
   if (batch.empty()) return;
   if (batch.awaits_a_router() && paths_.ShouldLeaveRouters(now)) return StartAgain(batch, 0);
-  batch.StartCalls(now);
+  FailIfOutOfMemory(batch, [&] { batch.StartCalls(now); });
 }
 
 void BatchRunner::StartAgain(PendingBatch& batch, uint64_t min_version) {

@@ -55,6 +55,8 @@ class BatchRunner {
  private:
   using Batches = std::list<PendingBatch>;
 
+  template <class Work>
+  void FailIfOutOfMemory(PendingBatch& batch, const Work& work);
   void Launch(PendingBatch& batch, Time now);
   void Review(PendingBatch& batch, Time now);
   void StartAgain(PendingBatch& batch, uint64_t min_version);

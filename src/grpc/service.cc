@@ -17,6 +17,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/file.h"
+#include "base/out_of_memory.h"
 #include "base/status.h"
 #include "health.pb.h"
 #include "lookup.grpc.pb.h"
@@ -184,7 +185,7 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
 
   grpc::Status Lookup(grpc::ServerContext* context, const v1::LookupRequest* request,
                       v1::LookupResponse* response) override {
-    const Status status = Serve(*context, *request, *response);
+    const Status status = UnlessOutOfMemory([&] { return Serve(*context, *request, *response); });
     return {GrpcCode(status.code()), status.message()};
   }
 
@@ -220,7 +221,7 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
     const auto promise = std::make_shared<std::promise<Result<CopiedAnswer>>>();
     auto future = promise->get_future();
     lookup_(request, asked.exact_version(), [promise, id_count = ids.size()](const Answer& answer) {
-      promise->set_value(Copy(answer, id_count));
+      promise->set_value(UnlessOutOfMemory([&] { return Copy(answer, id_count); }));
     });
     SHEAF_ASSIGN(const CopiedAnswer answer, future.get());
     Fill(request, answer, response);

@@ -1,5 +1,7 @@
 #include "router/router.h"
 
+#include "base/out_of_memory.h"
+
 namespace sheaf {
 namespace {
 
@@ -73,8 +75,8 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
   EventLoop::Current()->OfferPatience(lookup.patience);
   Submit(std::move(lookup), [this, payload = std::move(payload), responder](const Answer& answer) {
     if (answer.status().code() == Code::kOverloaded) security_.identity().SetHealth(Health::kOverloaded);
-    const Result<Bytes> reply =
-        EncodeReply(Load<ShardCallHeader>(payload.data()), answer, engine_.warm_version());
+    const Result<Bytes> reply = UnlessOutOfMemory(
+        [&] { return EncodeReply(Load<ShardCallHeader>(payload.data()), answer, engine_.warm_version()); });
     reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
   });
 }

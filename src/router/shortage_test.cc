@@ -1,0 +1,88 @@
+// Lookups while memory runs out. This file replaces the allocator of message buffers for the whole program.
+#include <gtest/gtest.h>
+#include <pthread.h>
+
+#include <cstdlib>
+#include <new>
+#include <numeric>
+
+#include "router/fake_cluster.h"
+
+namespace {
+
+// The large buffer that brings this to zero, on an engine's thread, is refused.
+std::atomic<int> buffers_until_failure = 0;
+
+bool ShouldFail(size_t size) {
+  if (size < 50'000 || buffers_until_failure <= 0) return false;
+  std::array<char, 16> name{};
+  pthread_getname_np(pthread_self(), name.data(), name.size());
+  return std::string_view(name.data()).starts_with("sheaf-engine") && --buffers_until_failure == 0;
+}
+
+}  // namespace
+
+// Weak, because a sanitizer may bring its own.
+[[gnu::weak]] void* operator new(size_t size, std::align_val_t alignment) {
+  const auto step = static_cast<size_t>(alignment);
+  void* memory = ShouldFail(size) ? nullptr : std::aligned_alloc(step, (size / step + 1) * step);
+  if (memory == nullptr) throw std::bad_alloc();
+  return memory;
+}
+[[gnu::weak]] void operator delete(void* memory, std::align_val_t /*alignment*/) noexcept { std::free(memory); }
+[[gnu::weak]] void operator delete(void* memory, size_t /*size*/, std::align_val_t /*alignment*/) noexcept {
+  std::free(memory);
+}
+
+namespace sheaf {
+namespace {
+
+class ShortageTest : public testing::TestWithParam<LookupPath> {};
+INSTANTIATE_TEST_SUITE_P(BothPaths, ShortageTest, testing::Values(LookupPath::kDirect, LookupPath::kRouters));
+
+// The lookup is large enough for some of its calls to wait for others.
+TEST_P(ShortageTest, WhicheverBufferIsRefusedALookupEndsOnceAndTheNextIsAnswered) {
+  const std::vector<std::string> tables = {"b"};
+  const std::vector<uint32_t> lengths = {170'000};
+  std::vector<uint64_t> ids(lengths[0]);
+  std::iota(ids.begin(), ids.end(), 0);
+  std::string expected;
+  for (const uint64_t id : ids) expected += FakeRow(1, "b", id);
+  std::vector<RowStatus> statuses(ids.size());
+
+  FakeCluster cluster;
+  int failures = 0;
+  for (bool failed = true; failed; failures += failed ? 1 : 0) {
+    // New threads have no buffers to reuse.
+    cluster.routers.clear();
+    while (GetParam() == LookupPath::kRouters && cluster.routers.size() < 2)
+      cluster.AddRouter("unlisted", /*cache=*/false);
+    const std::unique_ptr<Client> client = cluster.Connect({.cache = false, .path = GetParam()});
+    Bytes::EmptyPool();
+    const auto look_up = [&] {
+      std::vector<std::byte> rows(expected.size());
+      Status status;
+      int callbacks = 0;
+      client->Lookup({.tables = tables, .lengths = lengths, .ids = ids, .deadline = 60s},
+                     [&](const Answer& answer) {
+                       ++callbacks;
+                       Bytes::EmptyPool();
+                       status = answer.CopyTo(rows, statuses).status();
+                     });
+      EXPECT_EQ(callbacks, 1);
+      EXPECT_TRUE(!status.ok() || AsText(rows) == expected);
+      return status;
+    };
+    buffers_until_failure = failures + 1;
+    const Status status = look_up();
+    failed = buffers_until_failure.exchange(0) <= 0;
+    if (status.ok()) continue;
+    ASSERT_TRUE(failed) << status.ToString();
+    EXPECT_EQ(status.code(), Code::kNoSpace) << status.ToString();
+    EXPECT_TRUE(look_up().ok());
+  }
+  if (failures == 0) GTEST_SKIP() << "this build has an allocator of its own";
+}
+
+}  // namespace
+}  // namespace sheaf
