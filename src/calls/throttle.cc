@@ -18,7 +18,6 @@ constexpr Duration kLongestQueue = 100ms;
 constexpr double kLeastShare = 0.1;
 // Latencies, as shares of the time allowed.
 constexpr double kTarget = 0.6;
-constexpr double kRelayTarget = 0.8;
 constexpr double kNoQueue = 0.3;
 // How the window follows the latency's distance from the target, in one period.
 constexpr double kGain = 0.3;
@@ -39,7 +38,8 @@ void Throttle::OnTooLate(Duration latency, Duration allowed, Time now) {
     window_s_ = Seconds(kPadding + std::min(allowed, kLongestQueue)) / 2;
     steered_at_ = now;
   }
-  ends_at_ = now + allowed + kLongestHold;
+  late_at_ = now;
+  allowed_ = allowed;
   Steer(std::max(latency, std::min(allowed, kLongestQueue)), allowed, now);
 }
 
@@ -48,19 +48,24 @@ void Throttle::Steer(Duration latency, Duration allowed, Time now) {
   latency_ = latency;
   const double period_s = Seconds(kPadding + latency);
   if (Seconds(latency) > kNoQueue * Seconds(allowed)) queued_at_ = now;
-  const double error =
-      (((relays_ ? kRelayTarget : kTarget) * Seconds(allowed)) - Seconds(latency)) / period_s;
+  const double error = ((kTarget * Seconds(allowed)) - Seconds(latency)) / period_s;
   const double periods = std::min(1.0, Seconds(now - std::exchange(steered_at_, now)) / period_s);
   window_s_ *= 1 + (kGain * periods * std::clamp(error, -kMostError, kMostError));
   window_s_ = std::clamp(window_s_, kLeastShare * Seconds(kPadding), 2 * Seconds(kPadding + allowed));
+  EndIfDue(now);
 }
 
-bool Throttle::TakeTurn(bool relayed, Time now) {
-  relays_ = relayed;
+void Throttle::EndIfDue(Time now) {
+  engaged_ = now - late_at_ < allowed_ + kLongestHold && now - queued_at_ < 3 * kRecoveryTime;
+}
+
+bool Throttle::SeesOverload(Time now) const { return engaged_ && now - late_at_ < kLongestQueue; }
+
+bool Throttle::TakeTurn(Time now) {
   // Slight at first, since queues also empty for a moment while the fleet finds its share.
   const double recovered = std::pow(Seconds(now - queued_at_) / Seconds(kRecoveryTime), 4);
   const double share = (window_s_ + (recovered * Seconds(kPadding))) / Seconds(kPadding + latency_);
-  engaged_ = now < ends_at_ && now - queued_at_ < 3 * kRecoveryTime;
+  EndIfDue(now);
   credit_ += engaged_ ? std::clamp(share, kLeastShare, 1.0) : 1;
   if (credit_ < 1) return false;
   credit_ -= 1;

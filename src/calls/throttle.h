@@ -13,9 +13,9 @@ namespace sheaf {
 // grow, while the window moves slowly until they leave time to spare. It ends once they have gone.
 class Throttle {
  public:
-  // A `relayed` lookup is another reader's call. That reader should be first to hold back, since it may have
-  // made other calls for the same lookup.
-  bool Admits(bool relayed, Time now) { return !engaged_ || TakeTurn(relayed, now); }
+  bool Admits(Time now) { return !engaged_ || TakeTurn(now); }
+  // Whether it has begun, and answers are still coming too late.
+  bool SeesOverload(Time now) const;
 
   // One of these for each batch that was answered. It had the time `allowed`.
   void OnAnswered(Duration latency, Duration allowed, Time now) {
@@ -30,17 +30,18 @@ class Throttle {
   void OnRefused(Duration allowed, Time now) { OnTooLate(engaged_ ? latency_ : 0ns, allowed, now); }
 
  private:
-  bool TakeTurn(bool relayed, Time now);
+  bool TakeTurn(Time now);
+  void EndIfDue(Time now);
   void Steer(Duration latency, Duration allowed, Time now);
 
   bool engaged_ = false;
-  bool relays_ = false;
   int strikes_ = 0;  // late answers, less timely ones
   Time first_strike_;
   double window_s_ = 0;
   Duration latency_{};  // the last
   double credit_ = 0;
-  Time ends_at_;
+  Time late_at_;
+  Duration allowed_{};  // then
   Time steered_at_;
   Time queued_at_;  // when an answer last showed a queue
 };

@@ -53,6 +53,17 @@ TEST_P(TargetsTest, AtTwiceTheCapacityMostOfTheCapacityStaysOnTime) {
   }
 }
 
+TEST(ManyRoutersTest, ClientsLearnFromRoutersThatTheShardsAreOverloaded) {
+  Scenario scenario{.rankers = 100, .path = LookupPath::kRouters, .routers = 12, .shard_machines = 1};
+  const double capacity = FindCapacity(scenario);
+  scenario.trouble = Trouble::kSurge;
+  scenario.rate = capacity / 2;
+  scenario.length = 8s;
+  const Outcome outcome = Simulate(scenario);
+  EXPECT_EQ(outcome.failure, "");
+  EXPECT_GE(outcome.settled_on_time_rate, 0.8 * capacity);
+}
+
 INSTANTIATE_TEST_SUITE_P(Paths, TargetsTest,
                          testing::Values(LookupPath::kAuto, LookupPath::kRouters, LookupPath::kDirect));
 
