@@ -88,7 +88,9 @@ class Connection {
   void Close() {
     // After a fork the client's threads are gone, and its destructor would wait for them for ever.
     if (guard_.forked()) new std::shared_ptr<Client>(std::move(client_));
-    client_.reset();
+    std::shared_ptr<Client> closing = std::move(client_);
+    // It may wait a moment for a router to take its sample.
+    if (closing) WithoutGil([&] { closing.reset(); });
   }
 
   uint64_t Floor() const { return Open()->floor(); }
