@@ -17,4 +17,14 @@ auto UnlessOutOfMemory(const Work& work) -> decltype(work()) {
   }
 }
 
+// For work that returns nothing, and can be done without or tried again.
+template <class Work>
+bool RunsWithinMemory(const Work& work) {
+  return UnlessOutOfMemory([&] {
+           work();
+           return Status();
+         })
+      .ok();
+}
+
 }  // namespace sheaf

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/out_of_memory.h"
+
 namespace sheaf {
 namespace {
 
@@ -98,8 +100,11 @@ std::shared_ptr<CacheFiller::Chunk> CacheFiller::TakeChunk(std::deque<Job>& jobs
 void CacheFiller::Fetch(const std::shared_ptr<Chunk>& chunk) {
   ++in_flight_;
   first_tries_in_flight_ += chunk->first_try ? 1 : 0;
-  chunk->rows = Buffer(chunk->bytes);
   chunk->statuses.assign(chunk->ids.size(), RowStatus::kUnavailable);
+  if (!RunsWithinMemory([&] { chunk->rows = Buffer(chunk->bytes); })) {
+    loop_.Post([this, chunk] { OnFetched(*chunk); });
+    return;
+  }
   const Request request{.tables = chunk->tables,
                         .lengths = chunk->lengths,
                         .ids = chunk->ids,
@@ -118,17 +123,17 @@ void CacheFiller::Fetch(const std::shared_ptr<Chunk>& chunk) {
 void CacheFiller::OnFetched(Chunk& chunk) {
   --in_flight_;
   first_tries_in_flight_ -= chunk.first_try ? 1 : 0;
-  const std::byte* row = chunk.rows.data();
+  size_t offset = 0;
   size_t next = 0;
   for (size_t feature = 0; feature < chunk.jobs.size(); ++feature) {
     Job& job = chunk.jobs[feature];
     const std::shared_ptr<CachedRows> rows = job.rows.lock();
     const size_t row_bytes = chunk.row_sizes[feature];
-    for (const size_t end = next + chunk.lengths[feature]; next < end; ++next, row += row_bytes) {
+    for (const size_t end = next + chunk.lengths[feature]; next < end; ++next, offset += row_bytes) {
       if (chunk.statuses[next] == RowStatus::kUnavailable) {
         job.ids.push_back(chunk.ids[next]);
       } else if (rows) {
-        rows->Put(chunk.ids[next], {chunk.statuses[next], {row, row_bytes}});
+        rows->Put(chunk.ids[next], {chunk.statuses[next], chunk.rows.span().subspan(offset, row_bytes)});
       }
     }
     if (!job.ids.empty()) failed_.push_back(std::move(job));

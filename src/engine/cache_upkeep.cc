@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/out_of_memory.h"
 #include "base/thread.h"
 
 namespace sheaf {
 namespace {
 
+constexpr Duration kRestAfterShortage = 1s;
 constexpr int kBulkNiceness = 5;
 constexpr uint64_t kRowsPerCachedRow = 1000;
 constexpr uint64_t kClientCacheBytes = uint64_t{32} << 20;
@@ -135,8 +137,7 @@ void CacheUpkeep::Report(LookupSample sample) {
   // A client that is never used asks for nothing.
   link_->Watch(cache_bytes_);
   if (!link_->is_cut_off() || cache_bytes_ == 0) return link_->Report(sample, done);
-  Learn({sample});
-  done(own_lists_->TimeFor(sample));
+  done(RunsWithinMemory([&] { Learn({sample}); }) ? own_lists_->TimeFor(sample) : kRestAfterShortage);
 }
 
 void CacheUpkeep::Learn(std::vector<LookupSample> samples) {

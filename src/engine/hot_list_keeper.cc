@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/out_of_memory.h"
+
 namespace sheaf {
 namespace {
 
@@ -47,7 +49,7 @@ void HotListKeeper::Observe(std::vector<LookupSample> samples) {
   if (uncounted_ids_ > kMostSampleRate) return;  // the bulk loop is busy
   uncounted_ids_ += ids;
   bulk_.Post([this, ids, samples = std::move(samples)] {
-    Count(samples);
+    RunsWithinMemory([&] { Count(samples); });
     uncounted_ids_ -= ids;
   });
 }
@@ -66,7 +68,8 @@ void HotListKeeper::Count(const std::vector<LookupSample>& samples) {
     counts_.Halve();
     settled_ = true;
   }
-  if (!std::exchange(rank_is_due_, true)) bulk_.At(next_rank_, [this] { Rank(); });
+  if (!std::exchange(rank_is_due_, true))
+    bulk_.At(next_rank_, [this] { RunsWithinMemory([this] { Rank(); }); });
 }
 
 void HotListKeeper::Rank() {

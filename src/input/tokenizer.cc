@@ -16,9 +16,9 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
 constexpr std::array kVocabularies = {"vocab.txt", "vocab.json", "tokenizer.json"};
-constexpr std::array kOtherFiles = {"tokenizer_config.json", "special_tokens_map.json", "added_tokens.json",
-                                    "merges.txt",            "tokenizer.model",         "spiece.model",
-                                    "sentencepiece.bpe.model", "chat_template.jinja"};
+constexpr std::array kOtherFiles = {
+    "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json",  "merges.txt", "tokenizer.model",
+    "spiece.model",          "sentencepiece.bpe.model", "chat_template.jinja"};
 constexpr uint64_t kMaxVocabularyBytes = 64 << 20;
 
 // None if the file is not a vocabulary.
@@ -52,8 +52,9 @@ std::vector<std::string> TokensIn(const fs::path& file) {
 
 bool IsVocabularyOfText(const fs::path& file) {
   const std::vector<std::string> tokens = TokensIn(file);
-  const auto numbered = std::ranges::count_if(
-      tokens, [](const std::string& token) { return token.find_first_of("0123456789") != std::string::npos; });
+  const auto numbered = std::ranges::count_if(tokens, [](const std::string& token) {
+    return token.find_first_of("0123456789") != std::string::npos;
+  });
   return 4 * numbered < std::ssize(tokens);
 }
 

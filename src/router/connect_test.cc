@@ -35,8 +35,8 @@ TEST_F(ConnectTest, ItFailsWithoutWaitingOnceEveryServerHasRefused) {
   EXPECT_EQ(status.code(), Code::kUnavailable);
   EXPECT_THAT(status.message(), HasSubstr("west"));
 
-  const std::string newer =
-      Listening({.lowest_level = kHighestLevel + 1, .highest_level = kHighestLevel + 1, .role = Role::kShard});
+  const std::string newer = Listening(
+      {.lowest_level = kHighestLevel + 1, .highest_level = kHighestLevel + 1, .role = Role::kShard});
   EXPECT_THAT(Connect(Cat("seeds = ['", newer, "']\n")).message(), HasSubstr("upgrade the older one"));
 }
 

@@ -5,19 +5,22 @@
 #include <cstdlib>
 #include <new>
 #include <numeric>
+#include <thread>
 
+#include "base/sanitizers.h"
 #include "router/fake_cluster.h"
 
 namespace {
 
-// The large buffer that brings this to zero, on an engine's thread, is refused.
+// The large buffer that brings this to zero, on a thread whose name begins so, is refused.
 std::atomic<int> buffers_until_failure = 0;
+std::atomic<const char*> short_threads = "";
 
 bool ShouldFail(size_t size) {
   if (size < 50'000 || buffers_until_failure <= 0) return false;
   std::array<char, 16> name{};
   pthread_getname_np(pthread_self(), name.data(), name.size());
-  return std::string_view(name.data()).starts_with("sheaf-engine") && --buffers_until_failure == 0;
+  return std::string_view(name.data()).starts_with(short_threads.load()) && --buffers_until_failure == 0;
 }
 
 }  // namespace
@@ -29,13 +32,22 @@ bool ShouldFail(size_t size) {
   if (memory == nullptr) throw std::bad_alloc();
   return memory;
 }
-[[gnu::weak]] void operator delete(void* memory, std::align_val_t /*alignment*/) noexcept { std::free(memory); }
+[[gnu::weak]] void operator delete(void* memory, std::align_val_t /*alignment*/) noexcept {
+  std::free(memory);
+}
 [[gnu::weak]] void operator delete(void* memory, size_t /*size*/, std::align_val_t /*alignment*/) noexcept {
   std::free(memory);
 }
 
 namespace sheaf {
 namespace {
+
+// A sanitizer's allocator wins, and refuses nothing.
+#ifdef SHEAF_TSAN
+constexpr bool kCanRefuse = false;
+#else
+constexpr bool kCanRefuse = !kAddressSanitizer;
+#endif
 
 class ShortageTest : public testing::TestWithParam<LookupPath> {};
 INSTANTIATE_TEST_SUITE_P(BothPaths, ShortageTest, testing::Values(LookupPath::kDirect, LookupPath::kRouters));
@@ -51,6 +63,7 @@ TEST_P(ShortageTest, WhicheverBufferIsRefusedALookupEndsOnceAndTheNextIsAnswered
   std::vector<RowStatus> statuses(ids.size());
 
   FakeCluster cluster;
+  short_threads = "sheaf-engine";
   int failures = 0;
   for (bool failed = true; failed; failures += failed ? 1 : 0) {
     // New threads have no buffers to reuse.
@@ -81,7 +94,35 @@ TEST_P(ShortageTest, WhicheverBufferIsRefusedALookupEndsOnceAndTheNextIsAnswered
     EXPECT_EQ(status.code(), Code::kNoSpace) << status.ToString();
     EXPECT_TRUE(look_up().ok());
   }
-  if (failures == 0) GTEST_SKIP() << "this build has an allocator of its own";
+  EXPECT_TRUE(failures > 0 || !kCanRefuse);
+}
+
+TEST(Shortage, ACacheFillsWhicheverOfItsBuffersIsRefused) {
+  const std::vector<std::string> tables = {"b"};
+  const std::vector<uint32_t> lengths = {2000};
+  std::vector<uint64_t> ids(lengths[0]);
+  std::iota(ids.begin(), ids.end(), 0);
+  std::vector<std::byte> rows(ids.size() * FakeRowBytes("b"));
+  std::vector<RowStatus> statuses(ids.size());
+
+  FakeCluster cluster;
+  short_threads = "sheaf-view";
+  int failures = 0;
+  for (bool failed = true; failed; failures += failed ? 1 : 0) {
+    const std::unique_ptr<Client> client =
+        cluster.Connect({.path = LookupPath::kDirect, .cache_bytes = 1 << 20});
+    buffers_until_failure = failures + 1;
+    for (const Time give_up = Now() + 60s;; std::this_thread::sleep_for(1ms)) {
+      Bytes::EmptyPool();
+      const Result<Outcome> outcome = client->Lookup(
+          {.tables = tables, .lengths = lengths, .ids = ids, .deadline = 60s}, {rows, statuses});
+      ASSERT_TRUE(outcome.ok() && Now() < give_up);
+      if (outcome->stats.cached_ids > ids.size() / 2) break;
+    }
+    failed = buffers_until_failure.exchange(0) <= 0;
+    for (const uint64_t id : ids) ASSERT_EQ(AsText(rows).substr(id * 64, 64), FakeRow(1, "b", id));
+  }
+  EXPECT_TRUE(failures > 0 || !kCanRefuse);
 }
 
 }  // namespace
