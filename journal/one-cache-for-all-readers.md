@@ -3,7 +3,7 @@
 2027-01-07. Code: `src/cache`, `src/engine/cache_*`, `src/engine/hot_list_*`, `src/router/hot_list_service.h`.
 Experiments: `experiments/hot-cache/run.sh`.
 
-All figures are single runs on a shared machine of 32 cores, with a load average of 40 to 70. The experiments were built with `-O3`,
+All figures are single runs on a shared machine of 32 cores, with a load average of 10 to 70. The experiments were built with `-O3`,
 over libraries and clusters built with `-O1`. They show sizes and shapes, and no rates.
 
 ## The problem
@@ -63,6 +63,10 @@ the cache pays from 2 to 5% of hits. Tables under 3% are left out.
 
 In each, hits fell to between a sixth and two thirds of steady for about 0.2 s of each cut-over. Servers then refused the old version at once,
 so clients switched before their spread-out fills had begun.
+Once servers went on answering it for a grace, the `kestrel` run stayed between 17.8 and 18.2% in every 100 ms of four cut-overs.
+
+**A cost that we missed.** A client that closes right after its first lookup waits up to 200 ms for a router to take the sample. Python closed
+clients while holding the GIL, so with six of nine routers silent, 24 of 60 short-lived clients in one process were late. It now lets go of the GIL, and none is.
 
 **2.4 million rows of 256 B**, over nodes that answer at once, so without the network. Memory is the whole process's, over the cache's size.
 
