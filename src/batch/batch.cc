@@ -302,6 +302,7 @@ Result<ShardReplyHeader> Batch::Accept(size_t number, Bytes reply) {
   if ((header.flags & ShardReplyHeader::kSuperseded) != 0) return header;
   if (reply.size() != size_t{header.header_bytes} + call.row_bytes + call.id_count)
     return Error(Code::kCorrupt, "the reply has the wrong size");
+  if (any_answer_given_ && !call.reply.empty()) return header;
 
   if (calls_answered_ == 0) {
     PrefetchBytes(cells_.data(), cells_.size() * sizeof(Cell));
@@ -325,6 +326,7 @@ Result<ShardReplyHeader> Batch::Accept(size_t number, Bytes reply) {
 
 AnswerPtr Batch::AnswerOf(size_t member) {
   Member& asker = *members_[member];
+  any_answer_given_ = true;
   if (calls_answered_ < calls_.size() || any_partial_reply_) {
     for (const Call& call : calls_) asker.lacking.push_back(call.reply.empty());
     for (const Piece& piece : PiecesOf(member)) {

@@ -60,7 +60,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   size_t RowBytesOf(size_t call) const { return calls_[call].row_bytes; }
   Bytes Encode(size_t call, Duration remaining, Duration patience) const;
   // Checks that it is the whole reply to that call. Unless it says "superseded", keeps it, in place of any
-  // earlier one.
+  // earlier one.  An answer never changes, so once one has been given the earlier reply stays.
   Result<ShardReplyHeader> Accept(size_t call, Bytes reply);
 
   // Calls `visit` with each call that the member needs, perhaps repeatedly, until it returns true.
@@ -160,6 +160,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   std::vector<Call> calls_;
   size_t calls_answered_ = 0;
   bool any_partial_reply_ = false;
+  bool any_answer_given_ = false;
 };
 
 template <class Visit>

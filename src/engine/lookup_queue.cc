@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kFullBatchBytes = size_t{4} << 20;
 constexpr Duration kLongestWindow = 1ms;
 constexpr int kDeadlinePerWindow = 12;
+constexpr size_t kLookupsWorthWaitingFor = 4;
 constexpr int kDeadlinePerWait = 3;
 // The limit on bytes in flight, for each thread, and how a lookup's bytes move it.
 constexpr size_t kLeastThreadBytes = size_t{6} << 20;
@@ -64,13 +65,16 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
       decisions.decide_again_at = shed_at_;
       break;
     }
-    const Time leave_by = last_departure_ + (bytes_in_flight_ > 0 ? window_ : patience_);
+    Time leave_by = last_departure_ + (bytes_in_flight_ > 0 ? window_ : patience_);
+    if (last_batch_size_ >= kLookupsWorthWaitingFor)
+      leave_by = std::max(leave_by, last_departure_ + (2 * patience_));
     if (waiting_bytes_ < kFullBatchBytes && now < leave_by) {
       decisions.decide_again_at = leave_by;
       break;
     }
     decisions.dispatches.push_back(TakeBatch(*thread));
     last_departure_ = now;
+    last_batch_size_ = decisions.dispatches.back().lookups.size();
   }
   return decisions;
 }

@@ -12,8 +12,9 @@
 namespace sheaf {
 
 // 1. A batch leaves when it is full, or a short window after the last one left. With nothing in flight, it
-//    waits only as long as its lookups say that they gladly would. With one queue for all threads, a batch
-//    fills as many times faster as there are threads.
+//    waits only as long as its lookups say that they gladly would. While batches do gather several, the next
+//    may leave twice that long after the last, so that a lookup waits that long on average. With one queue
+//    for all threads, a batch fills as many times faster as there are threads.
 // 2. It goes to the least loaded thread, if that is under the limit on bytes in flight. The limit shrinks
 //    with each lookup that uses nearly all its time, and grows with each that does not.
 // 3. At the limit, callers take turns by bytes, and a lookup that has waited a third of its time is refused.
@@ -68,6 +69,7 @@ class LookupQueue {
   Duration patience_ = Duration::max();                // likewise
   Time shed_at_ = kNever;                              // likewise, or earlier
   Time last_departure_;
+  size_t last_batch_size_ = 0;
   std::vector<size_t> thread_bytes_;  // in flight
   size_t bytes_in_flight_ = 0;
   size_t limit_;  // for all threads

@@ -54,6 +54,16 @@ TEST_F(LookupQueueTest, WithNothingInFlightOnlyAPatientLookupWaitsForCompany) {
   EXPECT_EQ(Offer().dispatches.at(0).lookups.size(), 2);
 }
 
+TEST_F(LookupQueueTest, PatientLookupsWaitLongerOnlyWhileBatchesGatherSeveral) {
+  patience_ = 500us;
+  Finish(Offer().dispatches.at(0));
+  for (int i = 0; i < 4; ++i) EXPECT_EQ(Offer().decide_again_at, now_ + 500us);
+  Finish(queue_.Decide(now_ += 500us).dispatches.at(0));
+  EXPECT_EQ(Offer().decide_again_at, now_ + 1ms);
+  Finish(queue_.Decide(now_ += 1ms).dispatches.at(0));
+  EXPECT_EQ(Offer().decide_again_at, now_ + 500us);
+}
+
 TEST_F(LookupQueueTest, AQuietCallerPassesOneThatFloods) {
   std::vector<LookupQueue::Dispatch> running;
   for (int i = 0; i < 1000; ++i) std::ranges::move(Offer(1s, 1).dispatches, std::back_inserter(running));
