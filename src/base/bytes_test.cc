@@ -1,19 +1,23 @@
 #include "base/bytes.h"
 
 #include <gtest/gtest.h>
+#include <sanitizer/asan_interface.h>
 
 #include "base/sanitizers.h"
 
 namespace sheaf {
 namespace {
 
-void Touch(std::byte* address) { *static_cast<volatile std::byte*>(address) = {}; }
-
-TEST(BytesDeathTest, AddressSanitizerSeesWritesPastTheEndAndAfterRelease) {
-  if (!kAddressSanitizer) GTEST_SKIP() << "runs under make test-asan";
-  EXPECT_DEATH(Touch(Buffer(100).data() + 100), "heap-buffer-overflow");
-  std::byte* released = Buffer(100).data();
-  EXPECT_DEATH(Touch(released), "heap-use-after-free");
+TEST(BytesTest, IsPooledUnlessThatWouldHideOverrunsAndLateUsesFromAddressSanitizer) {
+  const std::byte* released = Buffer(100).data();
+  Buffer held(100);
+  if constexpr (kAddressSanitizer) {
+    EXPECT_FALSE(__asan_address_is_poisoned(held.data() + 99));
+    EXPECT_TRUE(__asan_address_is_poisoned(held.data() + 100));
+    EXPECT_TRUE(__asan_address_is_poisoned(released));
+  } else {
+    EXPECT_EQ(held.data(), released);
+  }
 }
 
 }  // namespace
