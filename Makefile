@@ -43,7 +43,7 @@ python: env
 
 test-python: python
 	@$(INSTALL) test
-	$(IN_ENV) pytest
+	$(IN_ENV) pytest --numprocesses $(TEST_JOBS) --dist loadfile
 
 time-interfaces: python
 	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.timing.compare_interfaces

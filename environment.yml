@@ -15,6 +15,7 @@ dependencies:
   - ml_dtypes=0.5.4
   - pytorch-cpu=2.10.0
   - pytest=9.1.1
+  - pytest-xdist=3.8.0
   - ruff=0.16.9
   - mypy=1.20.0
   - grpcio=1.78.1
