@@ -82,8 +82,8 @@ std::optional<PeerId> HedgedCaller::OnlyPeerOf(const Call& call) {
   return call.candidates[std::countr_zero(call.waiting_on_)];
 }
 
-bool HedgedCaller::Admits(Time now) {
-  if (!defences_ || throttle_.Admits(now)) return true;
+bool HedgedCaller::Admits(Duration allowed, Time now) {
+  if (!defences_ || throttle_.Admits(allowed, now)) return true;
   counters_.throttled.Add();
   return false;
 }

@@ -106,7 +106,7 @@ class HedgedCaller {
   static std::optional<PeerId> OnlyPeerOf(const Call& call);
 
   // Whether to make the calls of one more lookup. See Throttle.
-  bool Admits(Time now);
+  bool Admits(Duration allowed, Time now);
   bool SeesOverload(Time now) const { return throttle_.SeesOverload(now); }
   // Whether the peer is connected and not broken. If it is broken, this also keeps it under watch.
   bool IsUsable(PeerId peer, Time now);

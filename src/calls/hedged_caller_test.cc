@@ -337,7 +337,7 @@ class ThrottledCallerTest : public HedgedCallerTest {
     for (int ms = 0; ms < lookups * 10; ++ms, Wait(1ms)) {
       if (ms % 10 == 0) {
         latency_ = latency();
-        caller_.Admits(now_) ? void(Start()) : void(++held_back);
+        caller_.Admits(12ms, now_) ? void(Start()) : void(++held_back);
       }
       for (const PeerId peer : std::exchange(reconnected_, {})) caller_.OnConnected(peer, kind_, now_);
       for (const Sent sent : std::exchange(sent_, {})) replies_.emplace(sent.at + latency_, sent);

@@ -1,6 +1,8 @@
 // Whether a reader should hold back some of its own lookups. It owns no clock.
 #pragma once
 
+#include <algorithm>
+
 #include "base/clock.h"
 
 namespace sheaf {
@@ -13,7 +15,10 @@ namespace sheaf {
 // grow, while the window moves slowly until they leave time to spare. It ends once they have gone.
 class Throttle {
  public:
-  bool Admits(Time now) { return !engaged_ || TakeTurn(now); }
+  // A lookup with far more time than the late ones had, or took, would be answered, and is never held back.
+  bool Admits(Duration allowed, Time now) {
+    return !engaged_ || allowed > kAmpleTime * std::max(allowed_, latency_) || TakeTurn(now);
+  }
   // Whether it has begun, and answers are still coming too late.
   bool SeesOverload(Time now) const;
 
@@ -30,6 +35,8 @@ class Throttle {
   void OnRefused(Duration allowed, Time now) { OnTooLate(engaged_ ? latency_ : 0ns, allowed, now); }
 
  private:
+  static constexpr int kAmpleTime = 4;
+
   bool TakeTurn(Time now);
   void EndIfDue(Time now);
   void Steer(Duration latency, Duration allowed, Time now);

@@ -66,7 +66,7 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
     } else if (now >= lookup.deadline) {
       Answer(std::move(lookup),
              FailedAnswer({Code::kDeadlineExceeded, "the deadline passed before the lookup could start"}));
-    } else if (!lookup.fills_cache && !IsRelayed(lookup) && !caller_.Admits(now)) {
+    } else if (!lookup.fills_cache && !IsRelayed(lookup) && !caller_.Admits(lookup.deadline - now, now)) {
       Answer(std::move(lookup),
              FailedAnswer(
                  {Code::kOverloaded, "held back, since the servers have lately been answering too late"}));
