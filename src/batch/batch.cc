@@ -205,7 +205,7 @@ void Batch::Plan(const BatchPath& path) {
 }
 
 void Batch::PlanPart(uint32_t number, std::span<uint32_t> open_calls) {
-  thread_local RowFinder finder;
+  RowFinder& finder = RowFinder::OfThisThread();
   thread_local std::vector<uint32_t> starts;
   const Part& part = parts_[number];
   if (number + 1 < parts_.size()) PrefetchPart(parts_[number + 1]);

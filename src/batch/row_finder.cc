@@ -30,6 +30,11 @@ SHEAF_VECTORISED void ProbeCache(const CachedRows::Index cache, RowRef first_cac
 
 }  // namespace
 
+RowFinder& RowFinder::OfThisThread() {
+  thread_local RowFinder finder;
+  return finder;
+}
+
 void RowFinder::Find(const Target& target, std::span<const uint64_t> ids, RowRef* refs) {
   if (keys_.size() < ids.size()) {
     keys_.resize(ids.size());

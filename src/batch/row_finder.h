@@ -52,6 +52,10 @@ class RowFinder {
     const HotCache::Table* cache;  // may be null
   };
 
+  static RowFinder& OfThisThread();
+  // Which repeats slip through is random. A simulation fixes it, so that its runs replay.
+  void Reseed(uint64_t seed) { runs_ = seed; }
+
   // Finds a place for each of `ids`, at most 2^kRowIndexBits. Afterwards counts()[i] is the number that
   // source i must be asked for.
   void Find(const Target& target, std::span<const uint64_t> ids, RowRef* refs);

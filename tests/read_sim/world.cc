@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/status.h"
+#include "batch/row_finder.h"
 #include "cache/hot_cache.h"
 
 namespace sheaf::read_sim {
@@ -72,6 +73,7 @@ size_t RealRowsOf(const ShardCall& call) {
 
 World::World(const Scenario& asked)
     : scenario(asked), simulator(scenario.seed, /*print=*/false), network(simulator, scenario) {
+  RowFinder::OfThisThread().Reseed(scenario.seed);
   for (uint32_t i = 0; i < scenario.shard_machines; ++i) AddMachine(scenario.link_bytes_per_s);
   std::vector<Peer> peers;
   for (PeerId node = 0; node < kNodes; ++node) {
