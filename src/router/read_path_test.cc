@@ -95,7 +95,7 @@ void Await(Condition condition) {
 
 class ReadPathTest : public testing::TestWithParam<LookupPath> {
  protected:
-  // Until several answers in a row, and so every router, say so.
+  // Until several answers in a row say so.
   void AwaitCached(Query& query, uint64_t version, size_t ids) {
     int streak = 0;
     Await([&] {
@@ -119,10 +119,17 @@ INSTANTIATE_TEST_SUITE_P(EveryPath, ReadPathTest,
 
 TEST_P(ReadPathTest, EachPositionGetsItsOwnRowWhenSomeAreCachedRepeatedOrMissing) {
   Query hot{{"a", {7}}};
-  AwaitCached(hot, 1, 1);
-  Query query{{"a", {90, 7, 90, 41, 12, 7}}};
-  EXPECT_EQ(query.Ask(*client_)->stats.cached_ids, 2);
-  EXPECT_THAT(query.statuses, ElementsAre(kFound, kFound, kFound, kMissing, kFound, kFound));
+  // A hedge can take any lookup to a router that has not cached the ID. The other IDs are new each time.
+  uint64_t cold = 0;
+  Await([&] {
+    AwaitCached(hot, 1, 1);
+    cold += 100;
+    Query query{{"a", {cold + 90, 7, cold + 90, cold + 41, cold + 12, 7}}};
+    const uint32_t cached_ids = query.Ask(*client_)->stats.cached_ids;
+    EXPECT_THAT(query.statuses, ElementsAre(kFound, kFound, kFound, kMissing, kFound, kFound));
+    EXPECT_THAT(cached_ids, testing::AnyOf(0, 2));
+    return cached_ids == 2;
+  });
 }
 
 TEST_P(ReadPathTest, ARepeatedIdIsFetchedOnce) {
