@@ -19,6 +19,11 @@ constexpr double kLeastShare = 0.1;
 // Latencies, as shares of the time allowed.
 constexpr double kTarget = 0.6;
 constexpr double kNoQueue = 0.3;
+constexpr double kHighestTarget = 0.9;
+// The same, over the usual latency. They count where the network is slow.
+constexpr double kTargetOverUsual = 1.5;
+constexpr double kNoQueueOverUsual = 1.3;
+constexpr int kRecentMemory = 8;  // answers
 // How the window follows the latency's distance from the target, in one period.
 constexpr double kGain = 0.3;
 constexpr double kMostError = 0.25;
@@ -36,7 +41,8 @@ void Throttle::OnTooLate(Duration latency, Duration allowed, Time now) {
     engaged_ = true;
     strikes_ = 0;
     window_s_ = Seconds(kPadding + std::min(allowed, kLongestQueue)) / 2;
-    steered_at_ = now;
+    steered_at_ = queued_at_ = now;
+    recent_ = std::max(latency, std::min(allowed, kLongestQueue));
   }
   late_at_ = now;
   allowed_ = allowed;
@@ -47,8 +53,12 @@ void Throttle::Steer(Duration latency, Duration allowed, Time now) {
   allowed = std::min(allowed, kLongestQueue);
   latency_ = latency;
   const double period_s = Seconds(kPadding + latency);
-  if (Seconds(latency) > kNoQueue * Seconds(allowed)) queued_at_ = now;
-  const double error = ((kTarget * Seconds(allowed)) - Seconds(latency)) / period_s;
+  recent_ += (latency - recent_) / kRecentMemory;
+  const double queued_above_s = std::max(kNoQueue * Seconds(allowed), kNoQueueOverUsual * Seconds(usual_));
+  if (Seconds(std::min(latency, recent_)) > queued_above_s) queued_at_ = now;
+  const double target_s = std::clamp(kTargetOverUsual * Seconds(usual_), kTarget * Seconds(allowed),
+                                     kHighestTarget * Seconds(allowed));
+  const double error = (target_s - Seconds(latency)) / period_s;
   const double periods = std::min(1.0, Seconds(now - std::exchange(steered_at_, now)) / period_s);
   window_s_ *= 1 + (kGain * periods * std::clamp(error, -kMostError, kMostError));
   window_s_ = std::clamp(window_s_, kLeastShare * Seconds(kPadding), 2 * Seconds(kPadding + allowed));

@@ -28,6 +28,8 @@ class Throttle {
       Steer(latency, allowed, now);
     } else if (strikes_ > 0) {
       --strikes_;
+    } else {
+      usual_ += (latency - usual_) / kUsualMemory;
     }
   }
   void OnTooLate(Duration latency, Duration allowed, Time now);
@@ -36,6 +38,7 @@ class Throttle {
 
  private:
   static constexpr int kAmpleTime = 4;
+  static constexpr int kUsualMemory = 128;  // answers
 
   bool TakeTurn(Time now);
   void EndIfDue(Time now);
@@ -46,6 +49,8 @@ class Throttle {
   Time first_strike_;
   double window_s_ = 0;
   Duration latency_{};  // the last
+  Duration recent_{};   // a mean of the last few
+  Duration usual_{};    // a mean from before it began, which holding back cannot lower
   double credit_ = 0;
   Time late_at_;
   Duration allowed_{};  // then

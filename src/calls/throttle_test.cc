@@ -20,5 +20,21 @@ TEST(Throttle, HurriedLookupsThatAreLateDoNotHoldBackPatientOnes) {
   EXPECT_EQ(patient, 1000);
 }
 
+// Lookups take 6 to 9 ms of their 12 on this network, and one stall makes them all late for 200 ms.
+TEST(Throttle, ItEndsSoonAfterAStallAlthoughTheNetworkIsSlow) {
+  Throttle throttle;
+  Time now = Time() + 1h;
+  const auto held_back_of = [&](int lookups) {
+    int held_back = 0;
+    for (int i = 0; i < lookups; ++i, now += 10ms)
+      throttle.Admits(12ms, now) ? throttle.OnAnswered(6ms + (i % 4 * 1ms), 12ms, now) : void(++held_back);
+    return held_back;
+  };
+  ASSERT_EQ(held_back_of(1000), 0);
+  for (int i = 0; i < 20; ++i, now += 10ms) throttle.OnTooLate(20ms, 12ms, now);
+  EXPECT_GT(held_back_of(100), 0);
+  EXPECT_EQ(held_back_of(1000), 0);
+}
+
 }  // namespace
 }  // namespace sheaf
