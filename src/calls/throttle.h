@@ -29,7 +29,8 @@ class Throttle {
     } else if (strikes_ > 0) {
       --strikes_;
     } else {
-      usual_ += (latency - usual_) / kUsualMemory;
+      // It rises slowly, so that a growing queue does not pass for the usual.
+      usual_ += (std::min<Duration>(latency, (2 * usual_) + 1ms) - usual_) / kUsualMemory;
     }
   }
   void OnTooLate(Duration latency, Duration allowed, Time now);
