@@ -66,13 +66,15 @@ void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view wh
 }
 
 // Whether every replica of the shard is up and has the version, by a report that follows the newest saved
-// catalog. An older report could be of a copy that its node has since been told to delete.
+// catalog. An older report could be of a copy that its node has since been told to delete. The seats must be
+// the saved ones too, since a save that is under way may release a node that has just been seated again.
 bool ReplicasHold(const Term& term, const Uid& identity, uint32_t shard) {
   const VersionRecord* saved = term.saved ? term.saved->FindVersion(identity) : nullptr;
-  return saved != nullptr && std::ranges::all_of(term.catalog.replicas[shard], [&](const std::string& name) {
-           return Lists(saved->holders[shard], name) && term.fleet.Holds(name, identity, shard) &&
-                  term.fleet.LiveReport(name)->known == term.saved->stamp;
-         });
+  if (saved == nullptr || term.saved->replicas[shard] != term.catalog.replicas[shard]) return false;
+  return std::ranges::all_of(term.catalog.replicas[shard], [&](const std::string& name) {
+    return Lists(saved->holders[shard], name) && term.fleet.Holds(name, identity, shard) &&
+           term.fleet.LiveReport(name)->known == term.saved->stamp;
+  });
 }
 
 bool IsSettled(const Term& term, uint32_t shard) {

@@ -20,6 +20,9 @@ TEST(Simulation, KeepsEveryPromise) {
   }
 }
 
+// A drain seats a node again while the save that releases its copy is under way.
+TEST(Simulation, NoCopyIsReleasedOnTheWordOfOneThatIsBeingReleased) { EXPECT_EQ(Simulate(8056).failure, ""); }
+
 TEST(Simulation, ReplaysFromItsSeed) {
   EXPECT_EQ(Simulate(7).fingerprint, Simulate(7).fingerprint);
   EXPECT_NE(Simulate(7).fingerprint, Simulate(8).fingerprint);
