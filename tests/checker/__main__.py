@@ -12,7 +12,7 @@ from pathlib import Path
 from tests.checker.availability import Limits
 from tests.checker.check import check
 from tests.checker.record import EventLog
-from tests.checker.run import WIND_UP, Options, run_local, run_remote
+from tests.checker.run import SPLIT_SHARDS, WIND_UP, Options, run_local, run_remote
 from tests.checker.service import PROGRAMS, Service
 
 # Set for the second start of this program, inside a private network.
@@ -43,6 +43,11 @@ def _parser() -> argparse.ArgumentParser:
         "--operations", type=int, default=0, help="instead of faults, do each live operation this often"
     )
     run.add_argument("--shards", type=int, default=Options.shards)
+    run.add_argument(
+        "--split",
+        action="store_true",
+        help=f"keep to a split plan, on {SPLIT_SHARDS} shards, for mixed lookups",
+    )
     run.add_argument("--no-network", dest="network", action="store_false", help="network faults need root")
     record.add_argument("--cluster", type=Path, required=True, help="a client file with every right")
     record.add_argument("--name", required=True, help="this machine's, unique in the record")
@@ -84,6 +89,8 @@ def main() -> int:
 
     given = {field.name for field in dataclasses.fields(Options)} & vars(arguments).keys()
     options = Options(**{name: getattr(arguments, name) for name in given})
+    if options.split:
+        options.shards = SPLIT_SHARDS
     if options.operations:
         if options.duration_s or options.faults or options.publishes or options.disasters:
             parser.error("--operations sets the length of the run, and applies no faults")

@@ -1,8 +1,8 @@
 """Promise 3: lookups must succeed whenever a node that holds each shard can be reached.
 
 A server is *sound* from a status that shows it up and complete until the next fault that touches it. A lookup
-is *owed* if, all through it, every shard has a sound replica and, if it may only use routers, some
-router is sound. So is every lookup made during a live operation.
+is *owed* if, all through it, every shard has a sound replica and, if it may only use or can only reach
+routers, some router is sound. So is every lookup made during a live operation.
 """
 
 import itertools
@@ -13,7 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from tests.checker.record import Code, ReaderRecord, Record, Style, clock_text
+from tests.checker.record import Code, ReaderRecord, Record, Style, clock_text, way_of
 from tests.checker.verdict import Verdict
 
 Times = NDArray[np.float64]
@@ -108,6 +108,9 @@ class Obligations:
     def routers(self) -> list[str]:
         return list(self._routers)
 
+    def nodes(self) -> list[str]:
+        return list(self._nodes)
+
     def routers_and_control_plane(self) -> list[str]:
         return [name for name in self._disturbed if name not in self._nodes and "-reader" not in name]
 
@@ -121,8 +124,8 @@ class Obligations:
         owed = _inside(self._watched, starts, ends) & self.undisturbed([reader.name], starts, ends)
         for shard, spans in self._needed.items():
             owed &= any_sound(self._holders[shard]) | ~_overlaps(spans, starts, ends)
-        if reader.path == "routers":
-            owed &= any_sound(self._routers)
+        reaches_nodes = self.undisturbed([way_of(reader.name, "nodes")], starts, ends)
+        owed &= any_sound(self._routers) | (reaches_nodes & (reader.path != "routers"))
         return owed | _overlaps(self._operations, starts, ends)
 
     def faults_at(self, start: float, end: float) -> str:
@@ -223,7 +226,9 @@ def _check_refusals(record: Record, verdict: Verdict) -> None:
 
 
 def _check_freshness(record: Record, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:
-    """The wait for routers is bounded, so this needs them and the control plane undisturbed."""
+    """A publish waits only for the servers that its leader hears, so this needs the routers and the control
+    plane undisturbed. For a reader that uses or reaches no router, it needs the nodes undisturbed too.
+    """
     done = [attempt for attempt in record.events["attempt"] if attempt["code"] == "ok"]
     starts, ends = (np.array([attempt[edge] for attempt in done], np.float64) for edge in ("start", "time"))
     calm = obligations.undisturbed(obligations.routers_and_control_plane(), starts - 2 * SETTLE_S, ends)
@@ -231,9 +236,14 @@ def _check_freshness(record: Record, obligations: Obligations, limits: Limits, v
     returned = np.concatenate(([0], ends[calm] + limits.skew_s))
     newest = np.maximum.accumulate([0, *(attempt["version"] for attempt in itertools.compress(done, calm))])
     for reader in record.readers:
-        if reader.path != "direct":
-            starts, ends = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
-            stale = reader.reads["version"] < newest[np.searchsorted(returned, starts) - 1]
-            stale &= reader.succeeded & reader.of_style(Style.PATIENT, Style.HASTY, Style.ASYNC)
-            stale &= obligations.undisturbed(obligations.routers(), starts - SETTLE_S, ends)
-            verdict.forbid("fresh", reader, stale, "older than a publish that had returned")
+        starts, ends = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
+        stale = reader.reads["version"] < newest[np.searchsorted(returned, starts) - 1]
+        stale &= reader.succeeded & reader.of_style(Style.PATIENT, Style.HASTY, Style.ASYNC)
+        since = starts - SETTLE_S
+        has_routers = obligations.undisturbed([way_of(reader.name, "routers")], since, ends)
+        stale &= np.where(
+            has_routers & (reader.path != "direct"),
+            obligations.undisturbed(obligations.routers(), since, ends),
+            obligations.undisturbed(obligations.nodes(), since, ends),
+        )
+        verdict.forbid("fresh", reader, stale, "older than a publish that had returned")

@@ -93,8 +93,9 @@ class History:
         self._check_order()
         self._check_cancels(record.events["cancel"])
         self._check_statuses(record.statuses())
+        self._check_origins([event for event in record.events["status"] if event["status"]["leader"]])
         self._check_glances(record.events["glance"])
-        self._count_split_plans(record.events["plans"])
+        self._count_split_plans(record)
 
     def _successes(self, key: str) -> list[Event]:
         return [attempt for attempt in self._attempts[key] if attempt["code"] == "ok"]
@@ -171,7 +172,6 @@ class History:
         return left_a_draft and not had_begun and ALREADY_MADE not in attempt["message"]
 
     def _check_statuses(self, statuses: list[Event]) -> None:
-        retired: dict[int, float] = {}
         for event in statuses:
             status, when = event["status"], clock_text(event["start"])
             confirmed = [
@@ -181,16 +181,22 @@ class History:
                 self._verdict.violation(
                     "durable", f"at {when} status says version {status['version']}, after {confirmed[-1]}"
                 )
+            held = {self.versions[number].content for number in status["retained"] if number in self.versions}
+            if not held.issuperset(self._owed_contents(status["version"])):
+                self._verdict.violation("durable", f"at {when} only {status['retained']} are retained")
+
+    def _check_origins(self, statuses: list[Event]) -> None:
+        """A status that awaits nodes may be stale, but even so it shows only what was published here."""
+        known = set(self.versions)
+        for event in statuses:
+            status, when = event["status"], clock_text(event["start"])
             if others := status["other_histories"]:
                 self._verdict.violation(
                     "numbered", f"at {when}, with no loss accepted, history forked: {others}"
                 )
-            for number in set(status["retained"]) - set(self.versions) - set(retired):
-                retired[number] = 0
+            for number in set(status["retained"]) - known:
+                known.add(number)
                 self.report_unknown(number, f"at {when} version {number} exists", event["time"])
-            held = {self.versions[number].content for number in status["retained"] if number in self.versions}
-            if not held.issuperset(self._owed_contents(status["version"])):
-                self._verdict.violation("durable", f"at {when} only {status['retained']} are retained")
 
     def _check_glances(self, glances: list[Event]) -> None:
         """Single lookups by new clients with no floor, which are the easiest to mislead."""
@@ -200,9 +206,13 @@ class History:
                 sighting = f"at {clock_text(glance['time'])} a new client got version {number}"
                 self.report_unknown(number, sighting, glance["time"])
 
-    def _count_split_plans(self, listings: list[Event]) -> None:
+    def _count_split_plans(self, record: Record) -> None:
         """Leaves out the versions that retired before any publisher listed them."""
+        listings = record.events["plans"]
         split = {number: number in listing["split"] for listing in listings for number in listing["listed"]}
+        for reader in record.readers:
+            under = np.isin(reader.reads["version"], [number for number in split if split[number]])
+            self._verdict.figures[f"lookups answered under a split plan, {reader.path}"] += int(under.sum())
         for older, newer in itertools.pairwise(self.versions.values()):
             before, after = split.get(older.number), split.get(newer.number)
             if None not in (before, after) and (before or after):

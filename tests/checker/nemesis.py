@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.checker.readers import Observer, Readers
-from tests.checker.record import PATHS, EventLog
+from tests.checker.record import PATHS, EventLog, way_of
 from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, eventually, is_healthy, seats_of
 
 FAULTS_A_ROUND = (2, 6)
@@ -160,7 +160,7 @@ class Nemesis:
         }
         if self._network:
             menu |= {self._isolate: 6, self._cut_one_way: 8, self._degrade: 4, self._split: 2}
-            menu |= {self._slow_every_node: 1}
+            menu |= {self._slow_every_node: 1, self._leave_one_way: 4}
         return menu
 
     def _give_up(self, rule: str, text: str) -> None:
@@ -407,6 +407,15 @@ class Nemesis:
         name = self._victim()
         verb, amount = self._random.choice((("drop", 10), ("drop", 40), ("delay", 30), ("delay", 700)))
         self._cut(f"{verb}: {amount}", [name], [(verb, name, "any", amount)])
+
+    def _leave_one_way(self) -> None:
+        """A reader on `auto` loses all nodes or all routers. It excuses none: the other way must do."""
+        readers = [name for name in self._readers.processes if name.endswith("-auto")]
+        to, servers = self._random.choice((("nodes", self._nodes), ("routers", self._routers)))
+        if readers and not any(way_of(name, "") in touched for name in readers for touched in self._touched):
+            name = self._random.choice(readers)
+            rules = [("drop", name, server, 100) for server in servers]
+            self._cut(f"cut a reader off from all {to}", [way_of(name, to)], rules)
 
     def _slow_every_node(self) -> None:
         """It excuses no node, so lookups stay owed while hedges cannot help."""

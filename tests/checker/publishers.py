@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
@@ -76,14 +77,21 @@ class Publisher:
         """Likewise."""
         return self._perform(Operation(self._next_key(), "rebalance", options=list(options)), calm=True)
 
-    def run(self, stop: threading.Event, own_tables: list[str], pause_s: float, shards: range) -> None:
-        """It mostly keeps to its own tables. A rebalance chooses from `shards`."""
+    def run(
+        self,
+        stop: threading.Event,
+        own_tables: list[str],
+        pause_s: float,
+        shards: range,
+        lanes: Sequence[int],
+    ) -> None:
+        """It mostly keeps to its own tables. A new plan chooses from `shards` and `lanes`."""
         while not stop.wait(self._random.uniform(0, 2 * pause_s)):
             listing = self._service.ask("versions")
             if listing.code == "ok" and (versions := listing.json()):
                 split = [version["version"] for version in versions if version["wide_shards"]]
                 self._log.add("plans", listed=[version["version"] for version in versions], split=split)
-                self._perform(self._choose(versions, own_tables, shards), calm=False)
+                self._perform(self._choose(versions, own_tables, shards, lanes), calm=False)
 
     def _next_key(self) -> str:
         self._count += 1
@@ -99,7 +107,9 @@ class Publisher:
             return Change(table, "delete", shape, salt)
         return Change(table, "patch", shape, salt, keeps_ids=draw.random() < 0.5)
 
-    def _choose(self, versions: list[dict[str, Any]], own_tables: list[str], shards: range) -> Operation:
+    def _choose(
+        self, versions: list[dict[str, Any]], own_tables: list[str], shards: range, lane_counts: Sequence[int]
+    ) -> Operation:
         draw = self._random
         served: dict[str, Shape] = {
             name: (table["dim"], table["dtype"]) for name, table in versions[-1]["tables"].items()
@@ -110,7 +120,7 @@ class Publisher:
         weights = {"delta": 12, "replace": 3, "everything": 2, "season": 2, "rollback": 2, "rebalance": 3}
         weights |= {"again": 2 if self._last_changes else 0}
         (choice,) = draw.choices(list(weights), list(weights.values()))
-        lanes = f"--lanes={draw.choice((0, 0, 1, 2))}"  # only a free count gives a split plan
+        lanes = f"--lanes={draw.choice(lane_counts)}"
         if choice == "rollback":
             return Operation(operation.key, "rollback", to=draw.choice(versions)["version"])
         if choice == "rebalance":

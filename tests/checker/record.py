@@ -63,6 +63,11 @@ class Code(enum.IntEnum):
     VERSION_UNAVAILABLE = 23
 
 
+def way_of(reader: str, to: str) -> str:
+    """What a fault touches if it only cuts a reader off from all "nodes", or all "routers"."""
+    return f"{reader}/{to}"
+
+
 def clock_text(unix_s: float) -> str:
     return time.strftime("%H:%M:%S", time.gmtime(unix_s)) + f"{unix_s % 1:.3f}"[1:]
 

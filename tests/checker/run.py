@@ -25,6 +25,9 @@ from tests.checker.workload import TABLES
 SETTINGS = {"controller": "retire_after_s = 2\nreplace_after_s = 6", "shard": "scrub_interval_s = 20"}
 SPARES = 4  # enough for one more shard, and one over
 ROUTERS = 3
+# Three lanes of one shard each, which it always pays to call directly, and three wide shards.
+SPLIT_SHARDS = 6
+SPLITTING_LOOKUP = (f"users={','.join(map(str, range(2500)))}", "items=0", "tiny=0")
 AUDIT_SHARE = 0.15  # of the moments of full health
 DISASTER_SHARE = 0.1  # of the rounds, until there were enough
 PROGRESS_PERIOD_S = 30
@@ -48,6 +51,7 @@ class Options:
     read_pause_us: int = 20_000
     publish_pause_s: float = 2.0
     shards: int = 3
+    split: bool = False
     network: bool = True
     stall_s: float = 20.0
 
@@ -84,11 +88,14 @@ class Clients:
     @contextlib.contextmanager
     def publishing(self, shards: range) -> Iterator[None]:
         stop = threading.Event()
+        lanes = (0,) if self._options.split else (0, 0, 1, 2)  # 0 leaves it to the planner
         with ThreadPoolExecutor(1 + len(self._publishers)) as pool:
             tasks = [pool.submit(self.observer.watch, stop)]
             for index, publisher in enumerate(self._publishers):
                 own = list(TABLES)[index % len(TABLES) :: len(self._publishers)]
-                tasks.append(pool.submit(publisher.run, stop, own, self._options.publish_pause_s, shards))
+                tasks.append(
+                    pool.submit(publisher.run, stop, own, self._options.publish_pause_s, shards, lanes)
+                )
             try:
                 yield
             finally:
@@ -101,8 +108,18 @@ class Clients:
             self.log.add("trouble", rule="heals", text="a healthy cluster refused three publishes in a row")
             raise GaveUpError
 
+    def split_the_plan(self) -> None:
+        """The readers' requests are too small for the planner to split, but it keeps a split that it has."""
+
+        def planned() -> bool:
+            self._service.ask("lookup", *SPLITTING_LOOKUP)
+            return bool(self._service.ask("plan").json()["wide_shards"])
+
+        if not (eventually(planned) and self._publishers[0].rebalance()):
+            self.log.add("trouble", rule="operates", text="dense traffic got no split plan")
+            raise GaveUpError
+
     def audit(self, status: dict[str, Any], path: str = "direct") -> None:
-        """Routers would sample it as traffic, and for minutes the planner would choose no split plan."""
         for version in status["retained"]:
             self.readers.audit(version, path)
         self.observer.status()  # shows which of them were retained throughout
@@ -134,12 +151,15 @@ def run_local(options: Options) -> None:
         network = stack.enter_context(contextlib.closing(Network())) if options.network else None
         clients = Clients(cluster, options)
         clients.publish_in_calm()
+        if options.split:
+            clients.split_the_plan()
         stack.enter_context(clients.reading())
         if options.operations:
             with clients.publishing(range(0)):
                 _operate(cluster, clients, options)
         else:
-            with clients.publishing(range(max(options.shards - 1, 2), options.shards + 2)):
+            shards = range(0) if options.split else range(max(options.shards - 1, 2), options.shards + 2)
+            with clients.publishing(shards):
                 _torment(cluster, network, clients, options)
         clients.conclude()
 

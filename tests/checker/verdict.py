@@ -19,7 +19,7 @@ RULES = {
     "numbered": "Numbers rise, and none is used twice",
     "foreign": "Nothing of another cluster is served, counted or deleted",
     "writable": "Publishing stops only for nodes that are away, and `sheaf recover` names them",
-    "fresh": "Routers serve a version once its publish returns",
+    "fresh": "Once a publish returns, the next lookup reads it",
     "operates": "Live operations succeed",
     "heals": "The cluster heals",
     "alive": "No process dies by itself",

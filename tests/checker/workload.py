@@ -32,8 +32,7 @@ class Table:
 
 
 # A cache holds one row in 1,000, so `items` makes room for all the hot IDs. In its widest shape, a shard's
-# segment is large enough to skip the page cache. It has most rows but 40% of the traffic: on 10 or 12 shards,
-# a split plan needs between 38% and 43%.
+# segment is large enough to skip the page cache.
 TABLES = {
     "items": Table(280_000, ((8, "float16"), (5, "float32"), (32, "float32"))),
     "users": Table(20_000, ((4, "float32"), (16, "bfloat16"), (64, "uint8"))),
