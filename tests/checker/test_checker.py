@@ -66,6 +66,13 @@ def test_the_short_run_has_network_faults(record: Path) -> None:
     assert kinds & {"isolate", "cut one way", "split", "drop", "delay"}
 
 
+def test_mixed_lookups_under_a_split_plan_keep_every_promise(tmp_path: Path) -> None:
+    network = [] if can_cut_the_network() else ["--no-network"]
+    verdict = check([run_checker(tmp_path, "--split", "--faults=15", "--publishes=5", *network)], LIMITS)
+
+    assert verdict.figures["lookups answered under a split plan, auto"] > 0
+
+
 def test_disasters_break_no_promise(tmp_path: Path) -> None:
     verdict = check([run_checker(tmp_path, "--disasters=1")], LIMITS)
 
@@ -152,6 +159,14 @@ def test_an_answer_from_another_cluster_is_caught(forgery: Path) -> None:
     reader.reads.tofile(path)
 
     assert check([forgery], LIMITS).broken["foreign"]
+
+
+def test_a_status_that_awaits_nodes_may_show_no_unpublished_version(forgery: Path) -> None:
+    event = Record([forgery]).statuses()[-1]
+    status = event["status"] | {"awaited": ["shard-0-0"], "retained": [FOREIGN_VERSION]}
+    EventLog(forgery, "forged").add("status", start=event["start"], status=status)
+
+    assert check([forgery], LIMITS).broken["truthful"]
 
 
 def test_a_publish_that_is_refused_in_full_health_is_caught(forgery: Path) -> None:

@@ -146,7 +146,7 @@ def requests() -> list[Request]:
     def mixed(index: int) -> Request:
         if index % 16 == 0:  # can be answered by a cache alone
             return [("items", np.array([int(draw() * HOT_IDS) for _ in range(3)], np.intp))]
-        if index % 96 == 2:  # as large as a ranker's, so that an engine's threads share the work
+        if index % 96 == 2:  # as large as a ranker's, so that direct calls pay
             return [feature(table, 100) for table in ("items", "users", "tiny", "users") * 10]
         request = [feature("items", int(draw() * 54)), feature("tiny", int(draw() * 4))]
         request += [feature("users", int(draw() * 56)), feature("items", 1 + int(draw() * 10))]
