@@ -7,7 +7,8 @@
 // A request is 4,000 IDs of 8 bytes, and its reply 65 bytes an ID. Whoever fans out splits both evenly over
 // FANOUT of its addresses (host:port). As with lanes, the addresses form equal runs, the longest that FANOUT
 // holds, and a request goes to one run and to others at random. IDS and FETCHED in the environment set the
-// IDs of a request, and those of them that a router must fetch.
+// IDs of a request, and those of them that a router must fetch. With ROUTER (host:port) there, a ranker takes
+// the mixed path: it first sends that router 20 more IDs, and waits for its reply too.
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -34,6 +35,7 @@ using Seconds = std::chrono::duration<double>;
 constexpr size_t kAskedBytesPerId = 8;
 constexpr size_t kAnsweredBytesPerId = 65;
 constexpr uint32_t kMostIds = 4000;
+constexpr uint32_t kSparseIds = 20;
 constexpr size_t kBufferWords = kMostIds * kAnsweredBytesPerId / sizeof(uint32_t);
 constexpr std::chrono::milliseconds kConnecting(2000), kWarmUp(1000), kGrace(500);
 
@@ -78,12 +80,14 @@ class Scatterer {
   Scatterer(const Scatterer&) = delete;
   ~Scatterer() { std::ranges::for_each(sockets_, close); }
 
-  void Fetch(uint32_t ids) {
-    const uint32_t each = std::max<uint32_t>(ids / fanout_, 1);
-    const std::vector<int> chosen = Choose();
-    buffer_[0] = each;
-    for (const int fd : chosen) Require(Send(fd, buffer_.data(), each * kAskedBytesPerId), "send");
-    for (const int fd : chosen) Require(Receive(fd, buffer_.data(), each * kAnsweredBytesPerId), "receive");
+  void Start(uint32_t ids) {
+    buffer_[0] = each_ = std::max<uint32_t>(ids / fanout_, 1);
+    chosen_ = Choose();
+    for (const int fd : chosen_) Require(Send(fd, buffer_.data(), each_ * kAskedBytesPerId), "send");
+  }
+
+  void Finish() {
+    for (const int fd : chosen_) Require(Receive(fd, buffer_.data(), each_ * kAnsweredBytesPerId), "receive");
   }
 
  private:
@@ -98,7 +102,8 @@ class Scatterer {
   }
 
   size_t fanout_;
-  std::vector<int> sockets_;
+  std::vector<int> sockets_, chosen_;
+  uint32_t each_ = 0;  // IDs
   std::vector<uint32_t> buffer_ = std::vector<uint32_t>(kBufferWords);
   std::mt19937 random_{std::random_device()()};
 };
@@ -111,7 +116,10 @@ void Answer(int fd, size_t fanout, const std::vector<std::string>& addresses) {
   uint32_t ids = 0;
   while (Receive(fd, &ids, sizeof ids) && ids > 0 && ids <= kMostIds &&
          Receive(fd, buffer.data(), (ids * kAskedBytesPerId) - sizeof ids)) {
-    if (shards) shards->Fetch(std::min(ids, fetched));
+    if (shards) {
+      shards->Start(std::min(ids, fetched));
+      shards->Finish();
+    }
     if (!Send(fd, buffer.data(), ids * kAnsweredBytesPerId)) break;
   }
   close(fd);
@@ -153,10 +161,18 @@ void Ask(size_t threads, double rate, Seconds length, size_t fanout,
   Arrivals arrivals(rate, start - kWarmUp);
   const auto rank = [&] {
     Scatterer scatterer(fanout, addresses);
-    for (size_t i = 0; i < 4 * addresses.size() / fanout; ++i) scatterer.Fetch(ids);
+    std::optional<Scatterer> router;
+    if (const char* address = std::getenv("ROUTER")) router.emplace(1, std::vector<std::string>{address});
+    const auto fetch = [&] {
+      if (router) router->Start(kSparseIds);
+      scatterer.Start(ids);
+      scatterer.Finish();
+      if (router) router->Finish();
+    };
+    for (size_t i = 0; i < 4 * addresses.size() / fanout; ++i) fetch();
     for (Clock::time_point due; (due = arrivals.Next()) < start + length;) {
       std::this_thread::sleep_until(due);
-      if (Clock::now() < start + length + kGrace) scatterer.Fetch(ids);
+      if (Clock::now() < start + length + kGrace) fetch();
       if (due >= start) std::printf("%.2f\n", Seconds(Clock::now() - due).count() * 1000);
     }
   };

@@ -36,7 +36,7 @@ TIME_TO_FORM_S = 90
 WATCH_INTERVAL_S = 0.5
 BARE_PORT_OFFSET = 1000
 BARE_THREADS = 8
-BARE_FETCHED_IDS = 2800  # the hot cache answers the rest
+BARE_WIDE_FANOUT = 15  # what 20 IDs touch of 30 shards
 
 Job = Callable[[], object]
 
@@ -94,7 +94,7 @@ class Run:
 
     def execute(self) -> None:
         self._out.mkdir(parents=True)
-        jobs = [self._meter, *(self._bare_jobs() if self._step.bare_fanout else self._sheaf_jobs())]
+        jobs = [self._meter, *(self._bare_jobs() if self._step.bare else self._sheaf_jobs())]
         self._sleep_until(0)
         with ThreadPoolExecutor(len(jobs)) as pool:
             futures = [pool.submit(job) for job in jobs]
@@ -111,10 +111,8 @@ class Run:
     def _save(self, name: str, content: object) -> None:
         (self._out / f"{name}.json").write_text(json.dumps(content))
 
-    def _spawn(self, role: str, *words: object, log: str) -> None:
-        environment = os.environ | {"FETCHED": str(BARE_FETCHED_IDS)}
-        if self._step.direct:
-            environment["IDS"] = str(BARE_FETCHED_IDS)
+    def _spawn(self, role: str, *words: object, log: str, **variables: str) -> None:
+        environment = os.environ | variables
         with (self._out / log).open("a") as file:
             child = subprocess.Popen(list(map(str, words)), stdout=file, stderr=file, env=environment)
         self._children.append((role, child))
@@ -187,9 +185,9 @@ class Run:
         words = [self._folders.programs / "sheaf-bench", "run", self._workload, "--no-faults", *flags]
         words += ["--cluster", self._client, "--start-at", self._start + self._step.spans()[0][0]]
         words += ["--loaded", ask(self._folders, self._client, "status")["version"]]
-        words += ["--direct"] * self._step.direct
+        words += [f"--{self._step.path}"] * (self._step.path != "mixed")
         if self._step.full_run:
-            words += ["--rate", rates[0], "--save", self._out / "part.0"]
+            words += ["--rate", rates[0], "--save", self._out / "part.0", "--timeline", self._out / "timeline"]
         else:
             words += ["--rates", ",".join(map(str, rates)), "--duration", self._step.probe_s]
             words += ["--save", self._out / "part"]
@@ -215,24 +213,24 @@ class Run:
         for server in self._servers.mine:
             words = [self._folders.programs / "bare", "serve", server.port + BARE_PORT_OFFSET]
             if server.role == "router":
-                words += [self._step.bare_fanout, *self._bare_addresses("shard", server.zone)]
+                wide = self._bare_addresses("shard", server.zone)[-self._step.bare_wide_shards :]
+                words += [BARE_WIDE_FANOUT, *wide]
             if server.role in ("shard", "router"):
                 yield functools.partial(self._spawn, server.role, *words, log="bare.log")
         if self._zone is not None:
             yield functools.partial(self._ask_bare, self._zone)
 
     def _ask_bare(self, zone: int) -> None:
-        if self._step.direct:
-            targets: list[object] = [self._step.bare_fanout, *self._bare_addresses("shard", zone)]
-        else:
-            routers = self._bare_addresses("router", zone)
-            targets = [1, routers[self._deployment.zones[zone].ranker.index(self._me) % len(routers)]]
+        laned = self._bare_addresses("shard", zone)[: -self._step.bare_wide_shards]
+        targets = [len(laned) // self._step.bare_lanes, *laned]
+        routers = self._bare_addresses("router", zone)
+        router = routers[self._deployment.zones[zone].ranker.index(self._me) % len(routers)]
         for probe, ((begin, end), rate) in enumerate(
             zip(self._step.spans(), self._rates_here(), strict=True)
         ):
             self._sleep_until(begin - BARE_LEAD_S)
             words = [self._folders.programs / "bare", "ask", BARE_THREADS, rate, end - begin, *targets]
-            self._spawn("ranker", *words, log=f"latencies.{probe}")
+            self._spawn("ranker", *words, log=f"latencies.{probe}", IDS=str(self._step.bare_ids), ROUTER=router)
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -6,6 +6,7 @@ FOLDER has each machine's --out folder. CPU is in ms a request, for the role's o
 whole machines. Busy and stolen are the mean and the most among a role's machines.
 """
 
+import functools
 import json
 import statistics
 import subprocess
@@ -14,7 +15,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-KEYS = "passed offered wrong on_time_share p50_ms p99_ms fanout_mean calls_per_request hedge_share"
+KEYS = "passed offered wrong on_time_share p50_ms p99_ms fates fanout_mean calls_per_request hedge_share"
 BALANCE_KEYS = "busiest_shard_ratio largest_shard_ratio cache_hit_share"
 FULL_RUN_KEYS = "worst_cutover_on_time_share publish_s visible_s failures"
 
@@ -82,11 +83,12 @@ def report(programs: Path, machines: list[Path]) -> None:
     publishers = [folder for folder in machines if folder not in rankers and (folder / "bench.log").exists()]
     meters = [read(folder / "meters.json") for folder in machines]
     for probe, rate in enumerate(step["rates"]):
-        if step["bare_fanout"]:
-            result = merge_bare([folder / f"latencies.{probe}" for folder in rankers], step)
-        else:
-            result = merge_sheaf(programs, [f / f"part.{probe}" for f in publishers + rankers], step)
+        merge = merge_bare if step["bare"] else functools.partial(merge_sheaf, programs)
+        part = f"{'latencies' if step['bare'] else 'part'}.{probe}"
+        result = merge([folder / part for folder in publishers + rankers], step)
         print(f"  {rate}/s", *(f"{key}={rounded(value)}" for key, value in result.items()))
+        shares = [merge([folder / part], step).get("on_time_share", 0) for folder in rankers]
+        print("    on time, by rankers' machine:", *rounded(sorted(shares)))
         for role in ("router", "shard", "ranker", "controller", "etcd"):
             if used := [spans[probe] for spans in meters if role in spans[probe]["roles"]]:
                 print("   ", describe_load(role, used, rate))

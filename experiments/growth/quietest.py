@@ -1,25 +1,33 @@
-"""Ranks machines by the time that their hosts withheld, so that a deployment can leave out the worst.
+"""Prints the share of this machine's time that its host withholds, so that the worst can be left out.
 
-Usage: quietest.py FOLDER STEP...
-
-FOLDER has each machine's --out folder, under the machine's name. Prints each machine's stolen time over its
-busy time in those steps, as JSON with the best first.
+Run it on every machine at once. Each gets the same load, whatever its role: every core works and sleeps in
+turns of a millisecond.
 """
 
-import json
-import sys
-from pathlib import Path
+import os
+import time
+from multiprocessing import Pool
+
+from experiments.growth.machine import read_machine_meters
+
+LENGTH_S = 10
+TURN_S = 0.001
 
 
-def stolen_over_busy(machine: Path, steps: list[str]) -> float:
-    spans = [span for step in steps for span in json.loads((machine / step / "meters.json").read_text())]
-    return float(sum(span["stolen_s"] for span in spans) / sum(span["busy_s"] for span in spans))
+def work_and_sleep(until: float) -> None:
+    while (now := time.monotonic()) < until:
+        while time.monotonic() < now + TURN_S:
+            pass
+        time.sleep(TURN_S)
 
 
 def main() -> None:
-    folder, *steps = sys.argv[1:]
-    scores = sorted((stolen_over_busy(machine, steps), machine.name) for machine in Path(folder).iterdir())
-    print(json.dumps({name: round(score, 3) for score, name in scores}))
+    cores = len(os.sched_getaffinity(0))
+    before = read_machine_meters()
+    with Pool(cores) as pool:
+        pool.map(work_and_sleep, [time.monotonic() + LENGTH_S] * cores)
+    after = read_machine_meters()
+    print(round((after["stolen_s"] - before["stolen_s"]) / (after["all_s"] - before["all_s"]), 4))
 
 
 if __name__ == "__main__":

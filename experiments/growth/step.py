@@ -25,14 +25,17 @@ class Step:
     lanes: int = 0  # for that publish; 0 for the planner's choice
     rebalance: bool = False  # instead of that publish
     rankers: int = 1  # on each of their machines
-    direct: bool = False
+    path: str = "mixed"  # the clients' own choice; or "direct" or "routed"
     warm_up_s: int = 9  # for them to connect, too
     watch_replication: bool = False
-    bare_fanout: int = 0  # if set, experiments/bare-network runs instead of Sheaf
+    bare: bool = False  # experiments/bare-network runs instead of Sheaf, on the mixed path of this plan:
+    bare_lanes: int = 3
+    bare_wide_shards: int = 30
+    bare_ids: int = 3820  # asked of a lane; the ranker's cache answers the rest
 
     def spans(self) -> list[tuple[int, int]]:
         """When each measurement begins and ends, in seconds from the beginning of the step."""
-        first = self.load_s + (BARE_LEAD_S + 2 if self.bare_fanout else self.warm_up_s)
+        first = self.load_s + (BARE_LEAD_S + 2 if self.bare else self.warm_up_s)
         length = FULL_RUN_S if self.full_run else self.probe_s
         starts = (first + index * (length + PROBE_GAP_S) for index in range(len(self.rates)))
         return [(start, start + length) for start in starts]
