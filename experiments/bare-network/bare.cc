@@ -152,8 +152,8 @@ class Arrivals {
   Clock::time_point due_;
 };
 
-// Prints every latency, so that those of several machines can be put together: in ms, from the scheduled
-// time. What is still unsent at the end counts with its wait so far.
+// Prints each request's scheduled Unix time, and its latency from then in ms, so that those of several
+// machines can be put together. What is still unsent at the end counts with its wait so far.
 void Ask(size_t threads, double rate, Seconds length, size_t fanout,
          const std::vector<std::string>& addresses) {
   const uint32_t ids = IdsFromEnvironment("IDS");
@@ -173,7 +173,9 @@ void Ask(size_t threads, double rate, Seconds length, size_t fanout,
     for (Clock::time_point due; (due = arrivals.Next()) < start + length;) {
       std::this_thread::sleep_until(due);
       if (Clock::now() < start + length + kGrace) fetch();
-      if (due >= start) std::printf("%.2f\n", Seconds(Clock::now() - due).count() * 1000);
+      const Seconds latency = Clock::now() - due;
+      const Seconds sent = std::chrono::system_clock::now().time_since_epoch() - latency;
+      if (due >= start) std::printf("%.3f %.2f\n", sent.count(), latency.count() * 1000);
     }
   };
   std::vector<std::jthread> rankers;

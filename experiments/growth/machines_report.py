@@ -44,7 +44,7 @@ def merge_bare(parts: list[Path], step: dict[str, Any]) -> dict[str, Any]:
     each = [part.read_text().split() if part.exists() else [] for part in parts]
     if not all(words and words[-1][-1].isdigit() for words in each):
         return {"error": "a ranker did not finish"}
-    latencies = [float(word) for words in each for word in words]
+    latencies = [float(word) for words in each for word in words[1::2]]
     percentiles = statistics.quantiles(latencies, n=100)
     on_time = sum(ms <= step["deadline_ms"] for ms in latencies) / len(latencies)
     return {"on_time_share": on_time, "p50_ms": percentiles[49], "p99_ms": percentiles[98]}
