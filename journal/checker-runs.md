@@ -7,7 +7,7 @@ All were of format 1, before the checker had its [disasters](checking-recovery.m
 **No run broke a promise or any other rule.** The first two columns are the commands of `make check`, with 12 minutes of
 faults in place of its hour. The third is `make check-hosts`. Those three shared 24 cores of an AMD EPYC virtual machine.
 
-| | Faults | Live operations | [Emulated hosts](../docs/scaling.md#faults-on-emulated-hosts) | [11 machines](../docs/scaling.md#the-promises-on-separate-machines) |
+| | Faults | Live operations | [Emulated hosts](../docs/scaling.md#faults-on-emulated-hosts) | [11 machines](scaling-at-d8e12f5.md#the-promises-on-separate-machines) |
 |---|---|---|---|---|
 | Commit | `5bcb459` | `5bcb459` | `5bcb459` | `0aefe36` |
 | Length | 12 minutes | All 27 operations | 3 minutes | 21 minutes |
@@ -47,5 +47,5 @@ The max rate is the highest probe of 6 s that passed. It rose once [a slow ranke
 was replaced. The probes have the workload's pauses, but no publishes.
 
 The runs used [`machine.py`](../docs/scaling.md#repeat-these-measurements), `kestrel` at `--scale 0.1`, 45 x 3 shards and TLS, on 31
-[virtual machines](../docs/scaling.md#separate-machines) of uneven speed, joined by tunnels. Each zone had three shard machines of 4 cores,
+[virtual machines](scaling-at-d8e12f5.md#separate-machines) of uneven speed, joined by tunnels. Each zone had three shard machines of 4 cores,
 four routers of 3, a control machine of 2, and two machines of 4 with 8 rankers each. One more ran the publisher's ranker.

@@ -7,7 +7,7 @@ requests into one call a shard, so it was possible that merging alone would make
 
 ## What was run
 
-Both placements ran as 180 x 3 with TLS and about 100 quiet rankers, four times. `docs/scaling.md` has the latest on one machine
+Both placements ran as 180 x 3 with TLS and about 100 quiet rankers, four times. `scaling-at-d8e12f5.md` has the latest on one machine
 and on many.
 
 | | Plain | 4 lanes |

@@ -146,7 +146,7 @@ almost nothing merged. Ten times that window raised the highest passing probe fr
 machines, and from 1,000 to 1,800 on 60. It even lowered the median at 3,600 requests/s, from 30 to 16 ms. The window now
 follows the time that batches take. On another set of 12 machines that passed at 4,800.
 
-**The repeat grew 4.0 times** on the small machines, at `ade52a0`; `docs/scaling.md` has the figures. Four things had changed, and
+**The repeat grew 4.0 times** on the small machines, at `ade52a0`; `scaling-at-d8e12f5.md` has the figures. Four things had changed, and
 we did not separate them: that window, a machine's shards being of one lane, twice the routers with fewer cores each, and leaving
 out the busiest hosts. The smallest cluster also got slower, 1,100 requests/s against 1,300, which helps the ratio.
 

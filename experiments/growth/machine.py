@@ -187,7 +187,14 @@ class Run:
         words += ["--loaded", ask(self._folders, self._client, "status")["version"]]
         words += [f"--{self._step.path}"] * (self._step.path != "mixed")
         if self._step.full_run:
-            words += ["--rate", rates[0], "--save", self._out / "part.0", "--timeline", self._out / "timeline"]
+            words += [
+                "--rate",
+                rates[0],
+                "--save",
+                self._out / "part.0",
+                "--timeline",
+                self._out / "timeline",
+            ]
         else:
             words += ["--rates", ",".join(map(str, rates)), "--duration", self._step.probe_s]
             words += ["--save", self._out / "part"]
@@ -230,7 +237,9 @@ class Run:
         ):
             self._sleep_until(begin - BARE_LEAD_S)
             words = [self._folders.programs / "bare", "ask", BARE_THREADS, rate, end - begin, *targets]
-            self._spawn("ranker", *words, log=f"latencies.{probe}", IDS=str(self._step.bare_ids), ROUTER=router)
+            self._spawn(
+                "ranker", *words, log=f"latencies.{probe}", IDS=str(self._step.bare_ids), ROUTER=router
+            )
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -18,6 +18,7 @@ from typing import Any
 KEYS = "passed offered wrong on_time_share p50_ms p99_ms fates fanout_mean calls_per_request hedge_share"
 BALANCE_KEYS = "busiest_shard_ratio largest_shard_ratio cache_hit_share"
 FULL_RUN_KEYS = "worst_cutover_on_time_share publish_s visible_s failures"
+PERIOD_TENTHS = 20  # of a second
 
 
 def read(path: Path) -> Any:
@@ -50,6 +51,20 @@ def merge_bare(parts: list[Path], step: dict[str, Any]) -> dict[str, Any]:
     return {"on_time_share": on_time, "p50_ms": percentiles[49], "p99_ms": percentiles[98]}
 
 
+def misses_by_phase(rankers: list[Path], probe: int, step: dict[str, Any]) -> list[int]:
+    """Folds time over a period, to show stalls that recur. Sheaf's probes keep no timeline."""
+    misses: Counter[int] = Counter()
+    for folder in rankers:
+        if step["bare"]:
+            words = [float(word) for word in (folder / f"latencies.{probe}").read_text().split()]
+            late = [at for at, ms in zip(words[::2], words[1::2], strict=True) if ms > step["deadline_ms"]]
+            misses.update(int(at * 10) % PERIOD_TENTHS for at in late)
+        else:
+            for tenth, span in enumerate(read(folder / "timeline")["slices"]):
+                misses[tenth % PERIOD_TENTHS] += round(span["offered"] * (span["late_share"] or 0))
+    return [misses[tenth] for tenth in range(PERIOD_TENTHS)]
+
+
 def describe_load(role: str, machines: list[dict[str, Any]], rate: float) -> str:
     own = sum(machine["roles"][role] / machine["wall_s"] for machine in machines)
     whole = sum(machine["busy_s"] / machine["wall_s"] for machine in machines)
@@ -80,6 +95,7 @@ def report(programs: Path, machines: list[Path]) -> None:
     notes = {folder: read(folder / "step.json") for folder in machines}
     step = notes[machines[0]]["step"]
     rankers = [folder for folder in machines if notes[folder]["ranks"]]
+    print(f"  {len(rankers)} rankers' machines:", json.dumps(step))
     publishers = [folder for folder in machines if folder not in rankers and (folder / "bench.log").exists()]
     meters = [read(folder / "meters.json") for folder in machines]
     for probe, rate in enumerate(step["rates"]):
@@ -89,6 +105,8 @@ def report(programs: Path, machines: list[Path]) -> None:
         print(f"  {rate}/s", *(f"{key}={rounded(value)}" for key, value in result.items()))
         shares = [merge([folder / part], step).get("on_time_share", 0) for folder in rankers]
         print("    on time, by rankers' machine:", *rounded(sorted(shares)))
+        if (step["bare"] or step["full_run"]) and "error" not in result:
+            print("    misses, by tenth of every 2 s:", *misses_by_phase(rankers, probe, step))
         for role in ("router", "shard", "ranker", "controller", "etcd"):
             if used := [spans[probe] for spans in meters if role in spans[probe]["roles"]]:
                 print("   ", describe_load(role, used, rate))

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# The one-machine figures of docs/scaling.md. It needs root, jq, NumPy, 24 cores, 100 GB of memory, and 40 GB of disk.
+# The one-machine figures of journal/scaling-at-d8e12f5.md.
+# It needs root, jq, NumPy, 24 cores, 100 GB of memory, and 40 GB of disk.
 # Usage, from the top of a built checkout: run.sh SCRATCH_FOLDER PART...
 set -uo pipefail
 scratch=$(realpath -m "$1")
