@@ -9,8 +9,8 @@ At `d8e12f5`, default clients had 10 to 22% on time across machines at 12 ms and
 where the bare network cannot, to miss at most 1.5 times as often as that does. We measured five commits in 32 minutes on the same 109 virtual
 machines, while the read path was still changing.
 
-**The target was missed.** Six full runs had 95.2 to 98.7% on time, and 0.7 to 3.0 times the bare network's misses. The bare network itself passed in six of its
-ten probes at that rate, and its share moved from 99.3 to 96.8% within two minutes. So a ratio from one pair is weak; running both at once would have been better.
+**The target was missed.** Six full runs had 95.2 to 98.7% on time, and 0.7 to 3.0 times the bare network's misses. The bare network itself passed in five of its
+nine probes at that rate, and its share moved from 99.3 to 96.8% within two minutes. So a ratio from one pair is weak; running both at once would have been better.
 
 ## What changed in the method
 
