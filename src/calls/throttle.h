@@ -15,9 +15,9 @@ namespace sheaf {
 // grow, while the window moves slowly until they leave time to spare. It ends once they have gone.
 class Throttle {
  public:
-  // A lookup with far more time than the late ones had, or took, would be answered, and is never held back.
+  // A lookup with far more time than the last late one had is not held back.
   bool Admits(Duration allowed, Time now) {
-    return !engaged_ || allowed > kAmpleTime * std::max(allowed_, latency_) || TakeTurn(now);
+    return !engaged_ || allowed > kAmpleTime * allowed_ || TakeTurn(now);
   }
   // Whether it has begun, and answers are still coming too late.
   bool SeesOverload(Time now) const;
