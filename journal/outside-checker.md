@@ -233,3 +233,63 @@ the 25 s of the last cut they had 99.10%, and in the third run zone A's rankers 
 
 Not covered: 180 shards, where the earlier runs missed the gate; a publish during the cut; a client that starts during it; and
 the old client on these machines. The publisher's ranker, at 2 requests/s, is counted in every zone's figures.
+
+## The new read path (2027-01-07)
+
+The engine was rebuilt, and a lookup can now be *mixed*: partly direct, and partly through a router.
+
+### What the checker had stopped seeing
+
+| Gap | Closed by |
+|---|---|
+| The planner now weighs calls against bytes, and the readers' requests became too small for a split plan: none in the 34 versions of a run. Nothing failed, since no rule asked for one. | `--split` steers the planner first, and a test requires answers under that plan. Larger requests for all readers were not tried: on paper the plan then hangs on the shapes that the publishers draw. |
+| No fault cut a reader off from all nodes, or from all routers. | A fault that does, and excuses no server. |
+| Freshness was not checked on `direct`. | It is, while no node is disturbed. |
+| A status that awaits nodes was not read at all. | It may be stale, but may show no fork and no unpublished version. |
+
+Tables with equal rows count as one content in the model. That merges only a repeated change or a delete of nothing, so the checks of rows are as before.
+
+No client can see whether a lookup was mixed. The evidence is a planted bug that ends a lookup without its routed part once a direct call is answered.
+
+### Every run
+
+All shared 32 cores with builds and other tests, at a load of up to 108. No run of the checker broke one of the five promises, or any rule but the one on owed lookups.
+
+| Commit | Run | Faults | Lookups | Owed lookups that failed |
+|---|---|---|---|---|
+| `0fc0507` | 10 shards, seed 11 | 95 | 136,200 | 61 of 25,053 |
+| `0fc0507` | Split, seed 12 | 76 | 123,885 | 52 of 20,252 |
+| `629a789` | Split, disasters, seed 13 | | | 2 |
+| `629a789` | Live operations, seed 14 | | | 13 |
+| `2e636ee` | 10 shards, seed 11 | 66 | 137,532 | 0 of 22,627 |
+| `2d7f279` | 10 shards, disasters, seed 11 | 89 | 243,812 | 5 of 40,090 |
+| `2d7f279` | Split, disasters, seed 12 | 75 | 250,513 | 0 of 47,992 |
+| `2d7f279` | Live operations, seed 14 | 4 | 161,377 | 0 of 42,102 |
+| `9ced1bf` | 10 shards, disasters, seed 11 | 83 | 263,570 | 0 of 47,188 |
+| `9ced1bf` | Split, disasters, seed 12 | 118 | 256,799 | 0 of 50,515 |
+| `9ced1bf` | Live operations, seed 14 | 4 | 132,069 | 0 of 37,686 |
+
+The last three took about 9 minutes together. The hour of `make check` has not been run on this engine.
+
+**Every failure was a lookup with 3 s that its own client held back.** With every node 20 ms slow, or on a starved machine, the same client's
+lookups of a few milliseconds came late, and the throttle then refused all kinds alike. `3a73ed2` spared a lookup with four times as long as
+the late ones had, or took. That left five, on a new client that was cut off from the routers: they came just after one lookup had succeeded in
+1,043 ms, and four times that is over 3 s. Since `9ced1bf` only the late ones' deadline counts. That burst came once in five runs, so the clean
+runs after it are weak evidence, and the throttle's own test is the better.
+
+**The simulation lost a shard,** in seed 8056 of the first 10,000, at `629a789`, with two replicas. The leader released a node's copy, and while
+that save was under way a drain seated the same node again. The saved catalog still listed it as a holder, so the node that it replaced was released too.
+Both copies went, and a fault took the third. The first release has the same code. Since `2d7f279` nothing is released until the seats are the saved ones.
+With that change alone the seed ran the same up to the second release, which did not happen. All 10,000 passed at `2d7f279`.
+
+**Planted bugs.** At `2d7f279` nine were run: the three new ones, the three refitted to the engine, the cache's two, and the dropped floor. Each was
+caught in its first run. Before that, the third replica's took two. The other nine were not run on this engine.
+
+**`kestrel` at 1,000 requests/s,** with TLS and all its trouble, on 60 x 3 shards. No answer was wrong.
+
+| Commit | Machine | On time | Worst cut-over | p99 | Gate |
+|---|---|---|---|---|---|
+| `2e636ee` | Shared with other work; the load rose from 20 to 43 | 99.71% | 97.94% | 8.7 ms | Missed |
+| `9ced1bf` | Other work paused | 99.95% | 99.60% | 6.1 ms | Passed |
+
+The miss is put down to the other work, but that is one run of each, on different commits.
