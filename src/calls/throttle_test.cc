@@ -13,7 +13,7 @@ TEST(Throttle, HurriedLookupsThatAreLateDoNotHoldBackPatientOnes) {
   Time now = Time() + 1h;
   for (int i = 0; i < 1000; ++i, now += 10ms) {
     throttle.OnTooLate(40ms, 12ms, now);
-    throttle.OnAnswered(1100ms, 3s, now);
+    if (i % 10 == 9) throttle.OnAnswered(1100ms, 3s, now);
     hurried += throttle.Admits(12ms, now) ? 1 : 0;
     patient += throttle.Admits(3s, now) ? 1 : 0;
   }
