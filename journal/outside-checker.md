@@ -259,8 +259,8 @@ All shared 32 cores with builds and other tests, at a load of up to 108. No run 
 |---|---|---|---|---|
 | `0fc0507` | 10 shards, seed 11 | 95 | 136,200 | 61 of 25,053 |
 | `0fc0507` | Split, seed 12 | 76 | 123,885 | 52 of 20,252 |
-| `629a789` | Split, disasters, seed 13 | | | 2 |
-| `629a789` | Live operations, seed 14 | | | 13 |
+| `629a789` | Split, disasters, seed 13 | | | 2 of 25,132 |
+| `629a789` | Live operations, seed 14 | | | 13 of 40,426 |
 | `2e636ee` | 10 shards, seed 11 | 66 | 137,532 | 0 of 22,627 |
 | `2d7f279` | 10 shards, disasters, seed 11 | 89 | 243,812 | 5 of 40,090 |
 | `2d7f279` | Split, disasters, seed 12 | 75 | 250,513 | 0 of 47,992 |
@@ -274,7 +274,7 @@ The last three took about 9 minutes together. The hour of `make check` has not b
 **Every failure was a lookup with 3 s that its own client held back.** With every node 20 ms slow, or on a starved machine, the same client's
 lookups of a few milliseconds came late, and the throttle then refused all kinds alike. `3a73ed2` spared a lookup with four times as long as
 the late ones had, or took. That left five, on a new client that was cut off from the routers: they came just after one lookup had succeeded in
-1,043 ms, and four times that is over 3 s. Since `9ced1bf` only the late ones' deadline counts. That burst came once in five runs, so the clean
+1,043 ms, and four times that is over 3 s. Since `9ced1bf` only the late ones' deadline counts. That burst came once in four runs, so the clean
 runs after it are weak evidence, and the throttle's own test is the better.
 
 **The simulation lost a shard,** in seed 8056 of the first 10,000, at `629a789`, with two replicas. The leader released a node's copy, and while
