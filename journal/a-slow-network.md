@@ -92,7 +92,7 @@ A light load waits up to half a millisecond longer, for about a tenth less CPU. 
 
 ## Results
 
-Full runs with the delay, in series fixed beforehand; each cell has `stolen_cores` for every run. [The manual](../docs/performance.md#at-1000-requestss) has the last series in full.
+Full runs with the delay, in series fixed beforehand; each cell has `stolen_cores` for every run. [The first release's figures](figures-of-the-first-release.md#at-1000-requestss) have the last series in full.
 
 | Commit | Machine | Routers: passed | Failed | Direct: passed | Failed |
 |---|---|---|---|---|---|

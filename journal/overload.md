@@ -20,7 +20,7 @@ No fixed cap is right for every machine, row size and deadline.
 The limit is too slow for a sudden overload of the engine's own threads, so [a batch now waits for a free one](a-paused-router.md).
 
 A model of the threads as shared processors is in `src/routing/intake_test.cc`; the measured goodput is in
-[performance](../docs/performance.md).
+[the first release's figures](figures-of-the-first-release.md#tail-cache-and-overload).
 
 ## What failed
 
