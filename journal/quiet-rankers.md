@@ -88,5 +88,6 @@ sections in a call, by placing small tables whole; or datagrams, which need cong
   steered towards a latency that it could never reach, for 30 s. It now judges a queue against its usual latency. The first version of
   that let a growing queue become "usual", and `read_targets` caught it (81% on time after a surge, where 90% is required).
 - **It also held back patient lookups** when the same client's hurried ones were late. The outside checker caught that: 61 of 25,053 owed lookups.
-  The first remedy also compared a lookup's time with the last latency, and one answer that took a second then cost 5 of 40,090.
+  The first remedy also compared a lookup's time with the last latency, and one answer that took a second then cost 5 of 40,090. Leaving the
+  latency out failed `read_targets` (65% of capacity on time, where 80% is required), probably since a late hedge has had little time. It now uses the mean of the last few.
 - Prefetching a batch's cold buffers was added on the strength of a profile, and not measured by itself.

@@ -15,9 +15,10 @@ namespace sheaf {
 // grow, while the window moves slowly until they leave time to spare. It ends once they have gone.
 class Throttle {
  public:
-  // A lookup with far more time than the last late one had is not held back.
+  // A lookup with far more time than the last late one had, and than answers have lately taken, is not held
+  // back.
   bool Admits(Duration allowed, Time now) {
-    return !engaged_ || allowed > kAmpleTime * allowed_ || TakeTurn(now);
+    return !engaged_ || allowed > kAmpleTime * std::max(allowed_, recent_) || TakeTurn(now);
   }
   // Whether it has begun, and answers are still coming too late.
   bool SeesOverload(Time now) const;
