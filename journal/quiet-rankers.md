@@ -7,13 +7,14 @@ switches are in `experiments/wake-ups`.
 
 On the mixed path a `kestrel` lookup makes 11 calls. The first profile had a quarter of the client's time in waking shard threads, and
 the rest spread flat. A ranker that works for 0.5 ms in every 10 finds its sockets, buffers and tables out of every cache. The aim was
-4 times Valkey's rate. **Probes reached about 2.2 times.** [The manual](../docs/performance.md) has the full runs.
+4 times Valkey's rate. **[Full runs](../docs/performance.md) reached 1.1 times, as `d8e12f5` does.** The probes below pass at about 13,000.
 
 ## Method
 
 `kestrel`, 60 x 3, plain text, 24 cores of a Zen 3 virtual machine, about 150 rankers, probes of 1.5 s with the replica pauses. Each
 variant is **one run**, in one sitting, so a difference under about 7% is no finding: the base's own client cost was 546 to 590 us
-across variants that did not touch it. Valkey passed 5,500 and failed 6,325 in that sitting, at 3,000 us a lookup.
+across variants that did not touch it. Valkey passed 5,500 in that sitting, with 0.38 cores stolen, and failed 6,325. We took that for
+2.2 times Valkey, wrongly: a proper search on the same kind of machine gave it over 8,000.
 
 ## Each change by itself
 
@@ -90,4 +91,6 @@ sections in a call, by placing small tables whole; or datagrams, which need cong
 - **It also held back patient lookups** when the same client's hurried ones were late. The outside checker caught that: 61 of 25,053 owed lookups.
   The first remedy also compared a lookup's time with the last latency, and one answer that took a second then cost 5 of 40,090. Leaving the
   latency out failed `read_targets` (65% of capacity on time, where 80% is required), probably since a late hedge has had little time. It now uses the mean of the last few.
+- **We tuned on probes, and compared with `d8e12f5` only at the end.** Full runs fail a quarter lower, in the first delta's cut-over, and that was
+  not traced. Nor was the busy client's loss: its shard nodes cost 40% more, and the plan, the layout and the harness's longer trace all changed together.
 - Prefetching a batch's cold buffers was added on the strength of a profile, and not measured by itself.
