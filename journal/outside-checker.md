@@ -268,13 +268,15 @@ All shared 32 cores with builds and other tests, at a load of up to 108. No run 
 | `9ced1bf` | 10 shards, disasters, seed 11 | 83 | 263,570 | 0 of 47,188 |
 | `9ced1bf` | Split, disasters, seed 12 | 118 | 256,799 | 0 of 50,515 |
 | `9ced1bf` | Live operations, seed 14 | 4 | 132,069 | 0 of 37,686 |
+| `455e04d` | 10 shards, disasters, seed 11 | 80 | 306,917 | 0 of 53,607 |
+| `455e04d` | Split, disasters | 81 | 211,999 | 0 of 40,863 |
 
-The last three took about 9 minutes together. The hour of `make check` has not been run on this engine.
+The three at `9ced1bf` took about 9 minutes together. The hour of `make check` has not been run on this engine.
 
 **Every failure was a lookup with 3 s that its own client held back.** With every node 20 ms slow, or on a starved machine, the same client's
 lookups of a few milliseconds came late, and the throttle then refused all kinds alike. `3a73ed2` spared a lookup with four times as long as
 the late ones had, or took. That left five, on a new client that was cut off from the routers: they came just after one lookup had succeeded in
-1,043 ms, and four times that is over 3 s. Since `9ced1bf` only the late ones' deadline counts. That burst came once in four runs, so the clean
+1,043 ms, and four times that is over 3 s. At `9ced1bf` only the late ones' deadline counted, and since `455e04d` the mean of the last few latencies does too. That burst came once in four runs, so the clean
 runs after it are weak evidence, and the throttle's own test is the better.
 
 **The simulation lost a shard,** in seed 8056 of the first 10,000, at `629a789`, with two replicas. The leader released a node's copy, and while
