@@ -11,6 +11,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostPartIds = 16384;
+// Looking for an ID in the cache costs about as much as routing this many bytes (journal/lean-routing.md).
+constexpr uint32_t kBytesWorthAProbe = 16;
 constexpr std::array<std::byte, kMaxRowBytes> kZeros{};
 
 static_assert(kMostPartIds <= kMaxCallIds && Batch::kCallRowBytes <= kMaxCallRowBytes);
@@ -124,11 +126,10 @@ Status Batch::Add(const PendingLookup& lookup) {
 }
 
 Result<std::shared_ptr<const Batch::Schema>> Batch::SchemaOf(const Request& request) const {
-  if (!members_.empty() && members_.back()->schema &&
-      std::ranges::equal(request.tables, members_.back()->schema->names)) {
-    return members_.back()->schema;
-  }
-  Schema schema{.names = request.tables};
+  thread_local std::shared_ptr<const Schema> last;
+  if (last && last->version == version_->identity() && std::ranges::equal(request.tables, last->names))
+    return last;
+  Schema schema{.version = version_->identity(), .names = {request.tables.begin(), request.tables.end()}};
   schema.tables.reserve(request.tables.size());
   schema.shapes.reserve(request.tables.size());
   for (const std::string& name : request.tables) {
@@ -136,7 +137,7 @@ Result<std::shared_ptr<const Batch::Schema>> Batch::SchemaOf(const Request& requ
     schema.tables.push_back(table);
     schema.shapes.push_back(version_->manifest().tables[table].shape);
   }
-  return std::make_shared<const Schema>(std::move(schema));
+  return last = std::make_shared<const Schema>(std::move(schema));
 }
 
 void Batch::AddIds(uint32_t table, std::span<const uint64_t> ids) {
@@ -180,7 +181,8 @@ void Batch::Plan(const BatchPath& path) {
     part.width = width_[part.group] = path.routed[part.group] ? 1 : placement.width();
     part.first_ref = std::exchange(ids, ids + part.id_count);
     part.first_cell = std::exchange(cells, cells + part.width);
-    if (!cache_) continue;
+    part.verbatim = path.routed[part.group] && !CacheSavesRouting(part);
+    if (!cache_ || part.verbatim) continue;
     const HotCache::Table& cached = cache_->table(part.table);
     cells += SourceCount(cached.large) + SourceCount(cached.small);
     PrefetchProbe(cached.large);
@@ -192,7 +194,30 @@ void Batch::Plan(const BatchPath& path) {
   calls_.reserve(width_[Group::kWide] + width_[Group::kLaned]);
   std::vector<uint32_t> open_calls(version_->manifest().plan.shards + 1,
                                    kNone);  // by shard; last, the router's
-  for (uint32_t part = 0; part < parts_.size(); ++part) PlanPart(part, open_calls);
+  for (uint32_t part = 0; part < parts_.size(); ++part)
+    parts_[part].verbatim ? PlanVerbatimPart(part, open_calls.back()) : PlanPart(part, open_calls);
+}
+
+// A router has a larger cache, so this one saves only the rows' second hop. Against that, each ID must be
+// looked for, and each row copied by itself.
+bool Batch::CacheSavesRouting(const Part& part) const {
+  if (!cache_) return false;
+  const HotCache::Table& cached = cache_->table(part.table);
+  return (cached.large.keys != nullptr || cached.small.keys != nullptr) &&
+         cache_->hit_share() * static_cast<float>(part.row_bytes + kBytesWorthAProbe) >= kBytesWorthAProbe;
+}
+
+void Batch::GatherIds(const Part& part, uint64_t* ids) const {
+  for (uint32_t i = part.first_piece; i != kNone; i = pieces_[i].next)
+    std::copy_n(pieces_[i].ids, pieces_[i].count, ids + pieces_[i].first);
+}
+
+void Batch::PlanVerbatimPart(uint32_t number, uint32_t& open_call) {
+  const Part& part = parts_[number];
+  GatherIds(part, lists_.as<uint64_t>() + part.first_ref);
+  cells_.push_back(
+      {.part = number, .first = part.first_ref, .count = part.id_count, .call = kNone, .next = kNone});
+  AddToCall(cells_.size() - 1, kAnyShard, open_call);
 }
 
 // A quiet reader finds none of this in the processor's caches.
@@ -213,8 +238,7 @@ void Batch::PlanPart(uint32_t number, std::span<uint32_t> open_calls) {
   Buffer gathered;
   if (part.first_piece != part.last_piece) {
     gathered = Buffer(part.id_count * sizeof(uint64_t));
-    for (uint32_t i = part.first_piece; i != kNone; i = pieces_[i].next)
-      std::copy_n(pieces_[i].ids, pieces_[i].count, gathered.as<uint64_t>() + pieces_[i].first);
+    GatherIds(part, gathered.as<uint64_t>());
     ids = {gathered.as<uint64_t>(), part.id_count};
   }
 
@@ -330,8 +354,8 @@ AnswerPtr Batch::AnswerOf(size_t member) {
   if (calls_answered_ < calls_.size() || any_partial_reply_) {
     for (const Call& call : calls_) asker.lacking.push_back(call.reply.empty());
     for (const Piece& piece : PiecesOf(member)) {
-      for (const RowRef ref : RefsOf(piece))
-        asker.whole &= StatusOf(asker, piece, ref) != RowStatus::kUnavailable;
+      for (uint32_t i = 0; i < piece.count; ++i)
+        asker.whole &= StatusOf(asker, piece, RefAt(piece, i)) != RowStatus::kUnavailable;
     }
     if (asker.whole) asker.lacking.clear();
   }
@@ -366,41 +390,66 @@ size_t Batch::Locate(const Member& asker, const Piece& piece, const std::byte** 
   return cached;
 }
 
+void Batch::CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows,
+                         RowStatus* statuses) const {
+  const Part& part = parts_[piece.part];
+  const Cell& cell = cells_[part.first_cell];
+  const size_t row_bytes = part.row_bytes;
+  if (asker.Lacks(cell.call)) {
+    std::fill_n(rows, piece.count * row_bytes, std::byte{0});
+    std::fill_n(statuses, piece.count, RowStatus::kUnavailable);
+    return;
+  }
+  std::copy_n(rows_of_cell_[part.first_cell] + (piece.first * row_bytes), piece.count * row_bytes, rows);
+  std::copy_n(cell.statuses + piece.first, piece.count, statuses);
+}
+
 LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses) const {
   const Member& asker = *members_[member];
   const std::span<const Piece> pieces = PiecesOf(member);
-  for (const Piece& piece : pieces)
+  size_t scattered_ids = 0;
+  for (const Piece& piece : pieces) {
+    if (parts_[piece.part].verbatim) continue;
     PrefetchBytes<Cache::kFirst>(RefsOf(piece).data(), RefsOf(piece).size_bytes());
-  const Buffer places((asker.id_count + kRowsAhead) * sizeof(std::byte*));
+    scattered_ids += piece.count;
+  }
+  const Buffer places((scattered_ids + kRowsAhead) * sizeof(std::byte*));
   auto* const place = places.as<const std::byte*>();
-  std::fill_n(place + asker.id_count, kRowsAhead, kZeros.data());
-  const Buffer blanks((asker.id_count + 1) * sizeof(uint32_t));
+  std::fill_n(place + scattered_ids, kRowsAhead, kZeros.data());
+  const Buffer blanks((scattered_ids + 1) * sizeof(uint32_t));
   auto* blank = blanks.as<uint32_t>();
   thread_local ByGroup<std::vector<uint8_t>> used;
   for (const Group group : kGroups) used[group].assign(width_[group] + kMaxCacheSources, 0);
   size_t cached_ids = 0;
-  size_t routed_ids = 0;
+  size_t routed_ids = asker.id_count - scattered_ids;
+  std::fill_n(statuses, asker.id_count, RowStatus::kFound);
 
   // Later rows are located while earlier ones are on their way from memory.
   auto unlocated = pieces.begin();
   size_t located = 0;
+  size_t copied = 0;
   uint32_t first = 0;
   for (const Piece& piece : pieces) {
-    for (; unlocated != pieces.end() && located < first + piece.count + kRowsAhead; ++unlocated) {
-      const Group group = parts_[unlocated->part].group;
-      const size_t cached = Locate(asker, *unlocated, place + located, used[group].data());
-      cached_ids += cached;
-      routed_ids += path_.routed[group] ? unlocated->count - cached : 0;
-      located += unlocated->count;
-    }
     const size_t row_bytes = parts_[piece.part].row_bytes;
-    blank = CopyRows({place + first, piece.count}, row_bytes, rows, first, blank);
+    if (parts_[piece.part].verbatim) {
+      CopyVerbatim(asker, piece, rows, statuses + first);
+    } else {
+      for (; unlocated != pieces.end() && located < copied + piece.count + kRowsAhead; ++unlocated) {
+        const Part& part = parts_[unlocated->part];
+        if (part.verbatim) continue;
+        const size_t cached = Locate(asker, *unlocated, place + located, used[part.group].data());
+        cached_ids += cached;
+        routed_ids += path_.routed[part.group] ? unlocated->count - cached : 0;
+        located += unlocated->count;
+      }
+      blank = CopyRows({place + copied, piece.count}, row_bytes, rows, first, blank);
+      copied += piece.count;
+    }
     rows += piece.count * row_bytes;
     first += piece.count;
   }
   *blank = kNone;
 
-  std::fill_n(statuses, asker.id_count, RowStatus::kFound);
   blank = blanks.as<uint32_t>();
   first = 0;
   for (const Piece& piece : pieces) {

@@ -75,9 +75,10 @@ class Batch : public std::enable_shared_from_this<Batch> {
  private:
   static constexpr uint32_t kNone = ~uint32_t{0};
 
-  // What a list of table names means in this version. Lookups that follow each other usually share one.
+  // What a list of table names means in one version. A thread's lookups usually share one.
   struct Schema {
-    std::span<const std::string> names;
+    Uid version;
+    std::vector<std::string> names;
     std::vector<uint32_t> tables;  // positions in the manifest
     std::vector<TableShape> shapes;
   };
@@ -100,6 +101,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
     uint32_t first_ref = 0;
     uint32_t first_cell = 0;
     uint32_t width = 0;  // its sources but the cache
+    // Its IDs go to a router just as they are, so its rows come back in their order, and it needs no refs.
+    bool verbatim = false;
   };
   // What one source has of one part: a section of a call, or the cache's rows of the table.
   struct Cell {
@@ -124,7 +127,10 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
   Result<std::shared_ptr<const Schema>> SchemaOf(const Request& request) const;
   void AddIds(uint32_t table, std::span<const uint64_t> ids);
+  bool CacheSavesRouting(const Part& part) const;
   void PrefetchPart(const Part& part) const;
+  void GatherIds(const Part& part, uint64_t* ids) const;
+  void PlanVerbatimPart(uint32_t number, uint32_t& open_call);
   void PlanPart(uint32_t number, std::span<uint32_t> open_calls);
   void AddToCall(uint32_t cell, uint32_t shard, uint32_t& open_call);
   ShardCallHeader HeaderOf(size_t call) const;
@@ -133,11 +139,15 @@ class Batch : public std::enable_shared_from_this<Batch> {
   std::span<const RowRef> RefsOf(const Piece& piece) const {
     return {refs_.as<RowRef>() + parts_[piece.part].first_ref + piece.first, piece.count};
   }
+  RowRef RefAt(const Piece& piece, uint32_t index) const {
+    return parts_[piece.part].verbatim ? MakeRowRef(0, piece.first + index) : RefsOf(piece)[index];
+  }
   const Cell& CellOf(const Piece& piece, RowRef ref) const {
     return cells_[parts_[piece.part].first_cell + SourceOf(ref)];
   }
   RowStatus StatusOf(const Member& asker, const Piece& piece, RowRef ref) const;
   size_t Locate(const Member& asker, const Piece& piece, const std::byte** rows, uint8_t* used) const;
+  void CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows, RowStatus* statuses) const;
   LookupStats Assemble(size_t member, std::byte* rows, RowStatus* statuses) const;
   LookupStats Tally(const ByGroup<std::vector<uint8_t>>& used, size_t cached_ids, size_t routed_ids) const;
 
@@ -153,7 +163,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   BatchPath path_;
   ByGroup<uint32_t> first_shard_{};
   ByGroup<uint32_t> width_{};
-  Buffer refs_;                                 // a RowRef for each ID, by part, then by piece
+  Buffer refs_;                                 // room for a RowRef for each ID, by part, then by piece
   Buffer lists_;                                // the IDs to fetch, by part, then by source
   std::vector<Cell> cells_;                     // by part, then by source
   std::vector<const std::byte*> rows_of_cell_;  // set as replies arrive
@@ -166,8 +176,9 @@ class Batch : public std::enable_shared_from_this<Batch> {
 template <class Visit>
 bool Batch::AnyCallOf(size_t member, Visit visit) const {
   for (const Piece& piece : PiecesOf(member)) {
-    for (const RowRef ref : RefsOf(piece)) {
-      if (const uint32_t call = CellOf(piece, ref).call; call != kNone && visit(call)) return true;
+    for (uint32_t i = 0; i < piece.count; ++i) {
+      if (const uint32_t call = CellOf(piece, RefAt(piece, i)).call; call != kNone && visit(call))
+        return true;
     }
   }
   return false;

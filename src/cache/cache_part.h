@@ -15,6 +15,7 @@ struct CachePart {
   // Its rows may not be kept beyond this, so that damage to one, here or on the node that sent it, does not
   // last. A part with no rows expires if its table has changed.
   Time expires = kNever;
+  float hit_share = 0;  // of all IDs asked for
 };
 
 // The tables whose parts should be replaced by `chosen`: those that have expired, and all that differ if that

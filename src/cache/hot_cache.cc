@@ -2,8 +2,8 @@
 
 namespace sheaf {
 
-HotCache::HotCache(const Uid& version, std::vector<Parts> parts)
-    : version_(version), parts_(std::move(parts)) {
+HotCache::HotCache(const Uid& version, std::vector<Parts> parts, float hit_share)
+    : version_(version), hit_share_(hit_share), parts_(std::move(parts)) {
   tables_.reserve(parts_.size());
   for (const auto& [large, small] : parts_) {
     tables_.push_back({.large = large ? large->index() : CachedRows::Index(),

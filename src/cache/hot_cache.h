@@ -24,9 +24,11 @@ class HotCache {
   };
 
   // `parts` are in the order of the version's manifest.
-  HotCache(const Uid& version, std::vector<Parts> parts);
+  HotCache(const Uid& version, std::vector<Parts> parts, float hit_share = 1);
 
   const Uid& version() const { return version_; }
+  // Of all the IDs asked for, by the lists that it was made from.
+  float hit_share() const { return hit_share_; }
   const Table& table(uint32_t table) const { return tables_[table]; }
   const Parts& parts(uint32_t table) const { return parts_[table]; }
   std::optional<CachedRows::Entry> Find(uint32_t table, uint64_t id) const;
@@ -34,6 +36,7 @@ class HotCache {
 
  private:
   Uid version_;
+  float hit_share_;
   std::vector<Table> tables_;  // side by side, since a quiet reader finds them out of the processor's caches
   std::vector<Parts> parts_;
 };

@@ -222,13 +222,15 @@ void CacheKeeper::CutOver() {
 void CacheKeeper::Share() {
   std::vector<HotCache::Parts> parts;
   bool any = false;
+  float hit_share = 0;
   for (size_t table = 0; table < large_.size(); ++table) {
     parts.push_back({.large = large_[table].rows, .small = small_[table].rows});
+    hit_share += large_[table].hit_share + small_[table].hit_share;
     any |= large_[table].rows || small_[table].rows;
   }
-  replaced_.push_back(
-      std::exchange(newest_cache_,
-                    any ? std::make_shared<const HotCache>(newest_->identity(), std::move(parts)) : nullptr));
+  replaced_.push_back(std::exchange(
+      newest_cache_,
+      any ? std::make_shared<const HotCache>(newest_->identity(), std::move(parts), hit_share) : nullptr));
   static Gauge& memory = GetGauge("sheaf_cache_memory_bytes", "Memory of the newest version's hot cache.");
   memory.Set(newest_cache_ ? static_cast<double>(newest_cache_->memory_bytes()) : 0);
   TellHost();
