@@ -6,6 +6,8 @@
 #include <ctime>
 #include <string>
 
+#include "base/log_queue.h"
+
 namespace sheaf {
 
 void WriteLogLine(std::string_view level, std::string_view text) {
@@ -18,7 +20,11 @@ void WriteLogLine(std::string_view level, std::string_view text) {
 
   std::string line = Cat(level, " ", text);
   std::ranges::replace_if(line, [](unsigned char c) { return c < ' '; }, '?');
-  (void)std::fprintf(stderr, "%s.%03ldZ %s\n", seconds.data(), now.tv_nsec / 1'000'000, line.c_str());
+  line = Cat(seconds.data(), ".", Cat(1000 + (now.tv_nsec / 1'000'000)).substr(1), "Z ", line, "\n");
+  LogQueue* queue = StandardLogQueue();
+  if (queue == nullptr) return (void)std::fputs(line.c_str(), stderr);
+  queue->Add(line);
+  if (level == "error") queue->Drain(1s);  // the process may be about to abort
 }
 
 }  // namespace sheaf

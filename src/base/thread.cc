@@ -11,6 +11,7 @@
 #include <cstdint>
 
 #include "base/cgroup.h"
+#include "base/log_queue.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -77,6 +78,7 @@ void PrepareServerProcess() {
   const sigset_t signals = StopSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   (void)std::signal(SIGPIPE, SIG_IGN);
+  QueueLog();
   RaiseOpenFileLimit();
 }
 

@@ -25,7 +25,7 @@ std::vector<int> AllowedCpus();
 int AllowedCpuCount();
 
 // For a role's main function, before it starts any thread: holds back SIGTERM and SIGINT for
-// WaitForStopSignal(), ignores SIGPIPE, and raises the limit on open files.
+// WaitForStopSignal(), ignores SIGPIPE, queues the log, and raises the limit on open files.
 void PrepareServerProcess();
 void WaitForStopSignal();
 

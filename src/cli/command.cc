@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <csignal>
 #include <cstdio>
 #include <iostream>
 #include <limits>
@@ -15,6 +16,13 @@ namespace {
 
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
+constexpr int kOutputLostExitCode = 3;
+
+// A closed pipe must not end a command between its work and its exit code. Unlike ignoring the signal, a
+// handler does not pass to child programs.
+void OutliveClosedPipes() {
+  (void)std::signal(SIGPIPE, [](int) {});
+}
 
 // CLI11's own conversion reads "010" as octal and lets "-1" wrap round, so numbers are parsed here.
 template <typename T>
@@ -87,11 +95,13 @@ class CommandParser {
       std::cerr << app.help();
       return kUsageExitCode;
     }
+    OutliveClosedPipes();
     const Status status = RunAction();
     const bool written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
     if (status.ok() && written) return 0;
-    std::cerr << Cat(root.name_, ": ", status.ok() ? "cannot write the output" : status.ToString(), "\n");
-    return kFailureExitCode;
+    std::cerr << Cat(root.name_, ": ",
+                     status.ok() ? "done, but the output could not be written" : status.ToString(), "\n");
+    return status.ok() ? kOutputLostExitCode : kFailureExitCode;
   }
 
  private:

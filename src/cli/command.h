@@ -56,7 +56,8 @@ class Command {
   Command& Hide();
 
   // Parses the arguments and runs the chosen action. Returns the exit code: 0 on success, 1 if the action
-  // failed, 2 for bad usage. Failures are printed to standard error.
+  // failed, 2 for bad usage, 3 if the action succeeded and its output was lost. Failures are printed to
+  // standard error.
   int Main(int argc, const char* const* argv) const;
 
  private:

@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
 
 namespace sheaf {
 namespace {
@@ -65,6 +69,19 @@ TEST_F(CommandTest, ExitCodeTellsFailureFromBadUsage) {
   EXPECT_EQ(Main({"group"}), 2);
   EXPECT_EQ(Main({"nonsense"}), 2);
   EXPECT_EQ(Main({"group", "run", "--help"}), 0);
+}
+
+TEST_F(CommandTest, WorkThatIsDoneIsNoFailureThoughItsOutputIsLost) {
+  root_.Add("print", "").OnRun([] {
+    std::puts("version 7");
+    return Status();
+  });
+  const auto print_to_closed_pipe = [&] {
+    std::array<int, 2> ends{};
+    if (pipe(ends.data()) == 0 && close(ends[0]) == 0) dup2(ends[1], STDOUT_FILENO);
+    _exit(Main({"print"}));
+  };
+  EXPECT_EXIT(print_to_closed_pipe(), ::testing::ExitedWithCode(3), "done, but");
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "control/candidate.h"
 #include "control/input_rules.h"
 #include "control/placement.h"
+#include "control/retention.h"
 #include "control/retry_keys.h"
 #include "planner/planner.h"
 
@@ -18,6 +19,7 @@ constexpr uint64_t kFewestSampledRequests = 20;
 constexpr uint64_t kEstablishedRequests = 1000;
 constexpr double kLeastResemblance = 0.5;
 constexpr size_t kMaxOpenDrafts = 64;
+constexpr size_t kDraftsKeptForWaysOut = 8;
 constexpr Duration kShortestIdleTimeout = 1s;
 constexpr Duration kLongestIdleTimeout = 168h;
 // etcd takes 1.5 MB in a write. The rest is room for new nodes, parked copies and outcomes.
@@ -213,6 +215,13 @@ bool MustWaitFor(const Catalog& catalog, const DraftRecord& draft, const DraftRe
          std::ranges::any_of(draft.tables, shared);
 }
 
+// A rollback or a drop, for which the limits keep room.
+bool IsWayOut(const DraftRecord& draft) {
+  return draft.kind != DraftKind::kRebalance &&
+         std::ranges::all_of(draft.tables,
+                             [](const DraftTable& table) { return table.change == ChangeKind::kDrop; });
+}
+
 std::optional<std::string> FindMissingReplicas(const Term& term, uint32_t shards) {
   const Catalog& catalog = term.catalog;
   // While nodes are still finding this leader, one of them may be about to bring a catalog that etcd has
@@ -277,16 +286,39 @@ Status KeepFirstBase(const Catalog& catalog, DraftRecord& draft) {
                " was first tried: to publish over that, use a new key");
 }
 
-// The catalog's size once every open draft has its parts and its candidate.
-size_t ProjectedBytes(const Catalog& catalog) {
+// The catalog's size once every open draft has its parts and its candidate, and optionally with one more of
+// the largest version, as a rollback would add.
+size_t ProjectedBytes(const Catalog& catalog, bool with_rollback) {
   size_t bytes = Encode(catalog).size();
+  size_t largest = 0;
+  for (const VersionRecord& version : catalog.versions) largest = std::max(largest, Encode(version).size());
   for (const DraftRecord& draft : catalog.drafts) {
     const Result<Composition> composed = Compose(catalog, draft);
-    if (draft.candidate || !composed.ok()) continue;
-    bytes += (draft.part_count - draft.parts.size()) * PartBytes(draft) + Encode(composed->version).size() +
-             Encode(catalog.replicas).size();
+    if (!composed.ok()) continue;
+    const size_t version_bytes = Encode(composed->version).size() + Encode(catalog.replicas).size();
+    largest = std::max(largest, version_bytes);
+    if (!draft.candidate) bytes += (draft.part_count - draft.parts.size()) * PartBytes(draft) + version_bytes;
   }
-  return bytes;
+  return with_rollback ? bytes + largest : bytes;
+}
+
+// Whether the newest draft fits. A way out may use the room that others must leave, and retire versions
+// early.
+Status FitInCatalog(const Term& term, Catalog& catalog) {
+  const bool is_way_out = IsWayOut(catalog.drafts.back());
+  std::vector<uint64_t> retired;
+  for (size_t bytes = 0; (bytes = ProjectedBytes(catalog, !is_way_out)) > kMaxCatalogBytes;) {
+    const std::optional<uint64_t> number = is_way_out ? RetireLeastNeeded(catalog) : std::nullopt;
+    if (!number) {
+      return Error(Code::kTooLarge, "the catalog would take ", bytes,
+                   " bytes, with room for a rollback, above its limit of ", kMaxCatalogBytes,
+                   ": wait for versions to retire, or use fewer tables or shorter names");
+    }
+    retired.push_back(*number);
+  }
+  for (const uint64_t number : retired)
+    term.Log("retired version ", number, " early, since the catalog is full");
+  return {};
 }
 
 }  // namespace
@@ -353,17 +385,19 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {
   return draft;
 }
 
-std::optional<std::string> FindObstacle(const Term& term, const DraftRecord& draft) {
+std::optional<Obstacle> FindObstacle(const Term& term, const DraftRecord& draft) {
   const Catalog& catalog = term.catalog;
-  if (catalog.drafts.size() >= kMaxOpenDrafts)
-    return Cat(kMaxOpenDrafts, " drafts are open, the most there can be");
+  if (catalog.drafts.size() >= kMaxOpenDrafts + (IsWayOut(draft) ? kDraftsKeptForWaysOut : 0))
+    return Obstacle{Cat(catalog.drafts.size(), " drafts are open, the most there can be")};
   for (const DraftRecord& other : catalog.drafts) {
     if (MustWaitFor(catalog, draft, other)) {
-      return Cat("the ", DraftKindName(other.kind), " with key ", other.key,
-                 " must end or be cancelled first");
+      return Obstacle{
+          Cat("the ", DraftKindName(other.kind), " with key ", other.key, " must end or be cancelled first"),
+          other.kind == DraftKind::kRebalance || other.state != DraftState::kWriting};
     }
   }
-  return FindMissingReplicas(term, draft.plan.shards);
+  std::optional<std::string> missing = FindMissingReplicas(term, draft.plan.shards);
+  return missing ? std::optional(Obstacle{*std::move(missing)}) : std::nullopt;
 }
 
 Status AdviseOnRoom(const DraftRecord& draft, const Status& refusal) {
@@ -388,10 +422,7 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
   }
   RememberTry(next, draft);
   next.drafts.push_back(std::move(draft));
-  if (const size_t bytes = ProjectedBytes(next); bytes > kMaxCatalogBytes) {
-    return Error(Code::kTooLarge, "the catalog would take ", bytes, " bytes, above its limit of ",
-                 kMaxCatalogBytes, ": wait for versions to retire, or use fewer tables or shorter names");
-  }
+  SHEAF_TRY(FitInCatalog(term, next));
   term.catalog = std::move(next);
   return id;
 }

@@ -20,8 +20,13 @@ std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog
 // Checks the request and chooses its plan. The draft has no id or holders yet.
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request);
 
+struct Obstacle {
+  std::string detail;
+  bool ends_by_itself = false;
+};
+
 // What the draft has to wait for, if anything: another draft, or replicas that are down.
-std::optional<std::string> FindObstacle(const Term& term, const DraftRecord& draft);
+std::optional<Obstacle> FindObstacle(const Term& term, const DraftRecord& draft);
 
 // Adds to a node's refusal for want of room that the draft's plan fills some shards more than others, if it
 // does.

@@ -96,11 +96,12 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
     return std::optional<DraftStatus>();
   }
   SHEAF_ASSIGN(DraftRecord draft, PlanDraft(term_, request));
-  const std::optional<std::string> obstacle = FindObstacle(term_, draft);
+  const std::optional<Obstacle> obstacle = FindObstacle(term_, draft);
   if (request.dry_run || obstacle) {
     DraftStatus status = Summarize(draft);
     status.phase = request.dry_run ? DraftPhase::kPlanned : DraftPhase::kWaiting;
-    status.detail = obstacle.value_or("");
+    status.detail = obstacle ? obstacle->detail : "";
+    status.queued = obstacle && obstacle->ends_by_itself;
     if (const VersionRecord* current = term_.catalog.Current()) status.current = current->manifest;
     status.traffic = PlanningTraffic(term_, request);
     return std::optional(std::move(status));

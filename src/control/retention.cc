@@ -10,10 +10,7 @@ namespace {
 constexpr size_t kMostInGrace = 8;
 constexpr Duration kShortestGrace = 1s;
 
-}  // namespace
-
-std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured) {
-  const uint32_t contents = std::max(catalog.keep_versions, configured);
+std::set<uint64_t> KeepContents(const Catalog& catalog, uint32_t contents) {
   std::set<uint64_t> kept;
   std::set<uint64_t> seen;
   for (size_t i = catalog.versions.size(); i-- > 0 && seen.size() < contents;) {
@@ -26,6 +23,27 @@ std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured) {
     }
   }
   return kept;
+}
+
+}  // namespace
+
+std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured) {
+  return KeepContents(catalog, std::max(catalog.keep_versions, configured));
+}
+
+std::optional<uint64_t> RetireLeastNeeded(Catalog& catalog) {
+  for (const uint32_t contents : {std::max(catalog.keep_versions, 1U), 1U}) {
+    const std::set<uint64_t> kept = KeepContents(catalog, contents);
+    const auto oldest = std::ranges::find_if(catalog.versions, [&](const VersionRecord& version) {
+      return !kept.contains(version.manifest.number);
+    });
+    if (oldest == catalog.versions.end()) continue;
+    const uint64_t number = oldest->manifest.number;
+    catalog.discarded.Add(SerialOf(oldest->manifest.identity));
+    catalog.versions.erase(oldest);
+    return number;
+  }
+  return std::nullopt;
 }
 
 Result<KeepVersions> ChangeKeepVersions(Term& term, const KeepVersions& request) {

@@ -14,6 +14,10 @@ namespace sheaf {
 // keeps the catalog's `keep_versions` contents, or the leader's `configured` count if that is higher.
 std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured);
 
+// For a full catalog: retires the oldest version in its grace period, or else the oldest that is neither
+// current nor needed by a draft. Returns its number, if there is one.
+std::optional<uint64_t> RetireLeastNeeded(Catalog& catalog);
+
 // An administrator's request, which is the only way to lower the count. Returns the count in force.
 Result<KeepVersions> ChangeKeepVersions(Term& term, const KeepVersions& request);
 

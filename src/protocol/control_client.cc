@@ -76,16 +76,23 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
   const Time give_up = Now() + options_.patience;
   while (true) {
     std::string reasons;
+    Status denial;
+    bool accepted =
+        false;  // by a standby, so a denial is the other controller's fault, such as a wrong clock
     for (size_t tried = 0; tried < controllers_; ++tried) {
       ++attempts_;
       Result<Bytes> reply = transport_(leader_, type, payload, kCallTimeout);
-      if (reply.ok() || !IsUnanswered(reply.status())) return reply;
+      const Code code = reply.status().code();
+      if (code != Code::kPermissionDenied && !IsUnanswered(reply.status())) return reply;
+      if (code == Code::kPermissionDenied) denial = reply.status();
+      accepted = accepted || code == Code::kNotLeader;
       reasons += Cat(tried == 0 ? "" : "; ", reply.status().message());
       leader_ = (leader_ + 1) % controllers_;
       if (options_.interrupted && options_.interrupted())
         return Error(Code::kCancelled, "interrupted while waiting for a leader");
-      if (reply.status().code() == Code::kDeadlineExceeded && Now() >= give_up) break;
+      if (code == Code::kDeadlineExceeded && Now() >= give_up) break;
     }
+    if (!denial.ok() && !accepted) return denial;
     if (Now() >= give_up)
       return Error(Code::kUnavailable, "no controller is leading, or able to act: ", reasons);
     std::this_thread::sleep_for(kRetryPause);
@@ -107,7 +114,7 @@ Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
   if (request.key.empty()) request.key = Uid::New().ToString();
   request.attempt = Uid::New();
   const bool needs_admin = request.kind == DraftKind::kRebalance && !request.dry_run;
-  const Time give_up = Now() + options_.patience;
+  Time give_up = Now() + options_.patience;
   Time report_at = Now() + kControlHold;
   DraftRef begun;
   while (true) {
@@ -118,7 +125,9 @@ Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
     if (status.phase == DraftPhase::kAborted) return status.error;
     if (status.phase != DraftPhase::kWaiting) return status;
     begun = {status.id, status.key};
-    if (Now() >= give_up) {
+    if (status.queued) {
+      give_up = Now() + options_.patience;
+    } else if (Now() >= give_up) {
       return Error(Code::kUnavailable, "the ", DraftKindName(request.kind), " cannot begin: ", status.detail);
     }
     if (Now() >= report_at) {

@@ -14,7 +14,7 @@ namespace sheaf {
 struct ClusterConfig;
 
 struct ControlClientOptions {
-  // How long a call keeps looking for a leader, and how long Begin waits for the draft to open.
+  // How long a call keeps looking for a leader, and how long Begin waits for a draft that is not queued.
   Duration patience = 20s;
   // Told each status that is not the last, about once a second. Returning false ends the wait with
   // kCancelled; the draft is left as it is.

@@ -80,5 +80,20 @@ TEST_F(ControlClientTest, BeginReportsARefusalThatComesWhileItWaits) {
   EXPECT_EQ(sent_.back().second, kGetDraft);
 }
 
+TEST_F(ControlClientTest, ADenialIsFinalOnlyIfNoControllerAcceptsTheCaller) {
+  const Status denied(Code::kPermissionDenied, "certificate is not yet valid");
+  const Status standby(Code::kNotLeader, "");
+  EXPECT_TRUE(Client({denied, InPhase(DraftPhase::kOpen)}).Get(commit_.draft).ok());
+  EXPECT_TRUE(
+      Client({denied, standby, standby, denied, InPhase(DraftPhase::kOpen)}, 1h).Get(commit_.draft).ok());
+  EXPECT_EQ(Client({denied, denied}, 1h).Get(commit_.draft).status().code(), Code::kPermissionDenied);
+}
+
+TEST_F(ControlClientTest, WaitingInTheQueueCostsNoPatience) {
+  const Bytes queued = Encode(DraftStatus{.queued = true});
+  EXPECT_TRUE(Client({queued, queued, InPhase(DraftPhase::kOpen)}).Begin({}).ok());
+  EXPECT_EQ(Client({queued, Encode(DraftStatus()), queued}).Begin({}).status().code(), Code::kUnavailable);
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -154,8 +154,11 @@ struct DraftStatus {
   std::vector<std::vector<DraftTarget>> targets;  // for each shard
   std::optional<Manifest> current;                // what it would change
   Traffic traffic;                                // what plans are made from
+
+  // kWaiting: behind a rebalance or a commit. The leader bounds their lives, so a caller need not give up.
+  bool queued = false;
   SHEAF_FIELDS(id, key, label, kind, phase, detail, number, error, plan, tables, part_count, missing_parts,
-               received_rows, idle_timeout, targets, current, traffic)
+               received_rows, idle_timeout, targets, current, traffic, queued)
 };
 
 // "publish", "rollback" or "rebalance"; "waiting", "open" and so on.

@@ -1,0 +1,53 @@
+// What must still work when something is full or sick.
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+BeginDraft Drop(const std::string& key, const std::string& table) {
+  return {.key = key, .tables = {{.name = table, .change = ChangeKind::kDrop}}, .parts = 0};
+}
+
+TEST(WaysOut, ARollbackAndADropPassAFullListOfDrafts) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1", {"a", "b"})), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("2")), IsVersion(2));
+  int abandoned = 0;
+  while (cluster.Write(TestCluster::Replace(Cat("try ", abandoned), {"other"})).ok()) ++abandoned;
+  EXPECT_EQ(abandoned, 64);
+  EXPECT_THAT(cluster.Publish(TestCluster::Rollback("back", 1)), IsVersion(3));
+  EXPECT_THAT(cluster.Publish(Drop("drop", "b")), IsVersion(4));
+}
+
+TEST(WaysOut, RollbacksAndDropsPassAFullCatalog) {
+  TestCluster cluster(1);
+  cluster.options.keep_contents = kMostKeptContents;
+  cluster.Elect();
+  std::vector<std::string> names;
+  while (names.size() < 600) names.push_back(Cat(std::string(190, 'x'), names.size()));
+  Result<uint64_t> version = cluster.Publish(TestCluster::Replace("all", names));
+  uint64_t newest = 0;
+  for (; version.ok() && *version < kMostKeptContents;
+       version = cluster.Publish(TestCluster::Replace(Cat(newest))))
+    newest = *version;
+  ASSERT_THAT(version, FailsWith(Code::kTooLarge, "catalog"));
+
+  ASSERT_THAT(cluster.Publish(TestCluster::Rollback("back", 1)), IsVersion(newest + 1));
+  EXPECT_EQ(cluster.Retained().size(), newest + 1);
+  for (uint64_t i = 0; i < 3; ++i)
+    EXPECT_THAT(cluster.Publish(Drop(names[i], names[i])), IsVersion(newest + 2 + i));
+  EXPECT_THAT(cluster.Publish(TestCluster::Rollback("again", newest)), IsVersion(newest + 5));
+}
+
+TEST(WaysOut, APublishIsQueuedBehindARebalanceButNotARebalanceBehindAWriter) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  const DraftRef writer = *cluster.Write(TestCluster::Replace("2"));
+  EXPECT_FALSE(cluster.Call<DraftStatus>(kBeginRebalance, TestCluster::Rebalance("move"))->queued);
+  ASSERT_THAT(cluster.Commit(writer), IsVersion(2));
+  ASSERT_TRUE(cluster.Write(TestCluster::Rebalance("move")).ok());
+  EXPECT_TRUE(cluster.Call<DraftStatus>(kBeginDraft, TestCluster::Replace("3"))->queued);
+}
+
+}  // namespace
+}  // namespace sheaf
