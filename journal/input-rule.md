@@ -22,7 +22,10 @@ Only the checksum below was measured. The options that lost were reasoned about,
 **Settings are judged by content as well as by name.** Refusing all JSON would stop every Transformers folder at
 `config.json`. Passing it would pass `vocab.json`. Content alone cannot tell `{"layers": [512, 256]}` from
 `{"gone": [7, 8]}`. So a short list passes only in a file named like settings, and a list of 64 or a map from integers
-never does. The hole that remains: under 64 IDs in such a file, under a key that does not speak of IDs or deletes.
+never does. That left a hole, reproduced in JSON, YAML and TOML: `{"users": [7, 90, 4]}` beside three rows. Refusing every
+short list would stop most `config.json` files. But a list can only be a table's IDs if it is about as long as the table or
+one of its parts, so it is now held against them (`short_lists.cc`). Deletes can have any length, so a delta refuses every
+list of integers whose key does not say that it is sizes. That rule is not applied to a Parquet folder's settings.
 
 **`--table` excuses only what cannot belong to a chosen table.** For a float table with its own IDs, outside a delta, that
 is all but its scales. For one without IDs, it is only what a header shows to be no list of IDs, or what is named after
@@ -56,4 +59,7 @@ I first looked for words such as "scale" and "id" in a tensor's whole name. A te
 its name was refused for its optimizer's state, and every table called `user_id` would have been too. The table's own
 words are now taken out first.
 
-Checksums in separate files, such as `SHA256SUMS`, are printed as passed over and not checked.
+Checksums in separate files were at first passed over, so a damaged file was published beside the proof of its damage, and a
+table that had lost `ids.npy` was numbered from 0. They are now checked in a pass of their own (`recorded_sums.cc`): a digest
+needs the bytes in file order, which parts, tensors and Parquet's columns are not read in. Only input that has checksums pays,
+and the cost was not measured. A list need not name every file, since `sha256sum vectors.npy` is a fair thing to run.

@@ -36,7 +36,11 @@ Python's collector cannot see such a cycle. nanobind reported it at exit.
 | A gap in the numbers | Proof of loss only where the writer leaves none: Dask, pyarrow, and the files of one Spark task | Any gap. Spark writes no file for an empty partition. |
 | Two jobs' IDs in Spark's names | Publish: append mode does that | Taking the older for leftovers |
 
-Two holes remain. An integer or boolean column with an unknown name can mark deletes, and is only named. A folder of Spark's
+A flag under an unknown name, such as `zapped` or `sign`, was at first only named, and its deleted rows were served. No list of
+names ends that, so a column that divides the rows by yes and no, or by 0 and 1, is refused whatever it is called. The price is
+that `is_adult` needs `skip=`. Numbers named for a place, such as `shard`, pass, or two partitions would stop a publish.
+
+Two holes remain. A column of an unknown name can still mark deletes by one constant, by other codes or by a date. A folder of Spark's
 that lost a part together with its `.crc` file shows nothing, so only `expected_rows` catches it. In the other direction,
 int8 vectors beside an innocent `score` now need `skip=`.
 

@@ -18,6 +18,7 @@
 
 #include "input/listing.h"
 #include "input/part_names.h"
+#include "input/recorded_sums.h"
 #include "input/version_folder.h"
 #include "input/words.h"
 #include "long_calls.h"
@@ -117,6 +118,10 @@ void Watch(Input& self, const Path& file) {
   std::ignore = RunWithoutGil([&] { return self.watch.AddFile(file); });
 }
 
+Paths CheckSums(const Paths& files, const Paths& folders, const std::vector<std::string>& skip) {
+  return *RunWithoutGil([&] { return CheckRecordedSums(files, folders, {skip.begin(), skip.end()}); });
+}
+
 void PassOver(Input& self, const Paths& entries, const std::string& reason) {
   NotePassedOver(entries, reason, self.passed_over);
 }
@@ -159,6 +164,7 @@ void CheckParts(const Path& folder, const std::vector<std::pair<uint32_t, uint32
 }  // namespace
 
 void BindInput(nb::module_& module) {
+  module.def("check_sums", CheckSums);
   nb::class_<Input>(module, "Input")
       .def("__init__", Construct)
       .def("scan", Scan)

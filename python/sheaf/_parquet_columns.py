@@ -4,6 +4,8 @@ A title or a timestamp changes nothing about a row. A column that says that a ro
 one without which the vector's numbers mean something else.
 """
 
+import collections
+import functools
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
@@ -45,9 +47,16 @@ _NO = {"", "0", "0.0", "false", "f", "n", "no", "[]"}
 _OPERATION = {"op", "operation", "optype", "opcode", "rowkind", "changetype", "cdc"}
 _FILLER = {"type", "code", "kind", "row", "hoodie", "flag", "is"}
 _GONE = {"delete", "deleted", "isdeleted", "deletion", "remove", "removed", "tombstone", "tombstoned"}
-_GONE |= {"evict", "evicted", "expired"}
-_STILL_THERE = {"current", "valid", "alive", "exist"}
+_GONE |= {"evict", "evicted", "expired", "gone", "dead"}
+_STILL_THERE = {"current", "valid", "alive", "exist", "live", "active", "keep"}
 _DECODES = {"bia", "biase", "offset", "zero", "min", "max", "shift", "exponent", "codebook", "quantization"}
+
+# A column that divides the rows in two may be a flag of deletes under any name, unless it is named for a place.
+_FLAG_VALUES = {"true", "false", "t", "f", "yes", "no", "y", "n"}
+_FLAG_NUMBERS = {"0", "1", "-1", "0.0", "1.0", "-1.0"}
+_PLACES = {"day", "hour", "part", "partition", "shard", "rank", "bucket", "batch", "split", "fold", "index"}
+_PLACES |= {"id", "group", "cluster", "category", "class", "label", "count", "version", "epoch"}
+_NULL = "null"
 
 # Text with more different values than this in its first rows is no column of states, and is not read further.
 _SAMPLE_ROWS = 1024
@@ -59,24 +68,40 @@ class OtherColumns:
         self._chosen = chosen
         self._skips = skips
         self.names: set[str] = set()  # of those that were passed over
+        self._states: dict[str, set[str]] = collections.defaultdict(set)  # of each column, in all parts
 
     def check(self, file: Any, partition: Mapping[str, str], quantised: bool) -> None:
         """Looks at one part's columns, and at those that its folders' names give it."""
         for field in file.schema_arrow:
             if field.name not in self._chosen:
                 for name, kind in _leaves(field.name, field.type):
-                    self._check(name, kind, _batches(file, name), quantised)
+                    self._check(name, kind, functools.partial(_batches, file, name), quantised)
         for name, text in partition.items():
-            values = [] if text == "__HIVE_DEFAULT_PARTITION__" else [pa.array([text])]
+            values = [pa.array([None if text == "__HIVE_DEFAULT_PARTITION__" else text], pa.string())]
             kind = pa.bool_() if text.lower() in ("true", "false") else pa.string()
-            self._check(name, kind, iter(values), quantised)
+            self._check(name, kind, values.__iter__, quantised)
         keys = [*(file.metadata.metadata or ())]
         keys += (key for field in file.schema_arrow for key in field.metadata or ())
         for key in (key.decode(errors="replace") for key in keys):
             if quantised and _native.speaks_of_scales(key) and not self._skips(key):
                 raise _refusal(f"the metadata {key!r} could be the scale of these quantised vectors", key)
 
-    def _check(self, name: str, kind: Any, batches: Iterator[Any], quantised: bool) -> None:
+    def check_flags(self) -> None:
+        """Once every part has been checked. No name says which side of a flag is to be served."""
+        for name, states in sorted(self._states.items()):
+            if len(states) > 1 and _could_be_flag(name, states):
+                problem = f"has only the values {', '.join(sorted(states))}, so it could mark deleted rows"
+                raise _refusal(f"column {name!r} {problem}. Export only the live rows", name)
+
+    def _add_states(self, name: str, batches: Iterator[Any]) -> None:
+        """Reads no further than it takes to see that the column is no flag."""
+        states = self._states[name]
+        while _could_be_flag(name, states) and (batch := next(batches, None)) is not None:
+            states.update(
+                itertools.islice(_values([batch]), _MOST_STATES + 1), [_NULL] * (batch.null_count > 0)
+            )
+
+    def _check(self, name: str, kind: Any, batches: Callable[[], Iterator[Any]], quantised: bool) -> None:
         self.names.add(name)
         if self._skips(name) or self._skips(name.partition(".")[0]):
             return
@@ -85,9 +110,11 @@ class OtherColumns:
                 "could hold the scales or offsets of the vectors. Apply them, or pack them into the rows"
             )
             raise _refusal(f"column {name!r} {problem}", name)
-        if (value := _removal(name, kind, batches)) is not None:
+        if (value := _removal(name, kind, batches())) is not None:
             problem = "so some rows may be deleted or outdated. Export only the live rows, and pass deleted="
             raise _refusal(f"column {name!r} has the value {value!r}, {problem}", name)
+        if not pa.types.is_nested(kind) and not _is_understood(name, kind):
+            self._add_states(name, batches())
 
 
 def speaks_of_removal(name: str) -> bool:
@@ -131,15 +158,40 @@ def _could_decode(name: str, kind: Any, quantised: bool) -> bool:
     return quantised and (is_fraction or bool(_native.words_of(name) & _DECODES))
 
 
-def _removal(name: str, kind: Any, batches: Iterator[Any]) -> str | None:
-    """A value of the column that could mean that its row is not to be served."""
+def _could_be_flag(name: str, states: set[str]) -> bool:
+    words = _native.words_of(name.rpartition(".")[2])
+    if words & _native.words_of("status"):
+        return len(states) <= _MOST_STATES
+    return states - {_NULL} <= (_FLAG_VALUES if words & _PLACES else _FLAG_VALUES | _FLAG_NUMBERS)
+
+
+def _is_understood(name: str, kind: Any) -> bool:
+    """Whether its name says which of its values mean that a row is there."""
+    return _names_operation(name) or speaks_of_removal(name) or _names_presence(name, kind)
+
+
+def _names_operation(name: str) -> bool:
     words = _native.words_of(name.rpartition(".")[2])
     telling = words - _FILLER
-    if (telling and telling <= _OPERATION) or words in ({"change", "type"}, {"change"}, {"row", "kind"}):
+    return bool(telling and telling <= _OPERATION) or words in (
+        {"change", "type"},
+        {"change"},
+        {"row", "kind"},
+    )
+
+
+def _names_presence(name: str, kind: Any) -> bool:
+    telling = _native.words_of(name.rpartition(".")[2]) - _FILLER
+    return bool(pa.types.is_boolean(kind) and telling and telling <= _STILL_THERE)
+
+
+def _removal(name: str, kind: Any, batches: Iterator[Any]) -> str | None:
+    """A value of the column that could mean that its row is not to be served."""
+    if _names_operation(name):
         return next((value for value in _values(batches) if value not in _WRITES), None)
     if speaks_of_removal(name):
         return next((value for value in _values(batches) if value not in _NO), None)
-    if pa.types.is_boolean(kind) and telling and telling <= _STILL_THERE:
+    if _names_presence(name, kind):
         return next((value for value in _values(batches) if value in _NO), None)
     if not _is_text(kind):
         return None

@@ -1,6 +1,7 @@
 """Reads and checks one table's Parquet files."""
 
 import contextlib
+import os
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,7 +16,7 @@ from sheaf import _native
 from sheaf._arrays import ElementType, as_ids
 from sheaf._parquet_columns import OtherColumns
 from sheaf._parquet_folder import ParquetFolder
-from sheaf._parquet_records import RowGroups, check_checksums, check_complete, row_groups_of
+from sheaf._parquet_records import RowGroups, check_complete, row_groups_of
 from sheaf._sources import Chunk
 from sheaf.errors import InvalidArgumentError
 
@@ -58,6 +59,10 @@ class ParquetFiles:
                 f"{table.path}: has {self.rows} rows, not the {table.expected_rows} expected"
             )
         check_complete(self._folder, row_groups, counted=table.expected_rows is not None)
+        self._others.check_flags()
+        used = {*_native.check_sums(self._folder.parts, self._folder.folders, table._patterns())}
+        unused = [entry for entry in self._folder.not_data if Path(os.path.abspath(entry)) not in used]
+        opened.pass_over(unused, "not data")
         opened.pass_over(sorted(self._others.names), f"other columns of table {name!r}")
 
     def chunks(self) -> Iterator[Chunk]:
@@ -72,7 +77,6 @@ class ParquetFiles:
         batch_rows = max(1, _BATCH_BYTES // max(1, self.dim * np.dtype(self.dtype).itemsize))
         for part in self.parts:
             with _opened(part) as file:
-                check_checksums(self._folder, part)
                 index = self._range_index(file)
                 columns = [self._id_column] * (index is None) + [self._vector_column]
                 first_row = 0

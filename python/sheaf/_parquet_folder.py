@@ -24,12 +24,13 @@ class ParquetFolder:
     def __init__(self, path: Path, skips: Callable[[str], bool], opened: _native.Input) -> None:
         self.path = path
         self.parts: list[Path] = []
+        self.folders: list[Path] = []
         self.records: set[Path] = set()  # markers, checksums and lists of parts
         self._skips = skips
         self._opened = opened
         self._skipped: list[Path] = []
         self._replaced: list[Path] = []
-        self._not_data: list[Path] = []
+        self.not_data: list[Path] = []
         if not path.exists():
             raise InvalidArgumentError(f"{path}: no such file or folder")
         for folder in path.resolve().parents:
@@ -42,7 +43,6 @@ class ParquetFolder:
             self._add_record(path.with_name(f".{path.name}.crc"))
         for part in self.parts:
             opened.watch(part)
-        opened.pass_over(self._not_data, "not data")
         opened.pass_over(self._replaced, "removed by a later commit")
         opened.pass_over(self._skipped, "skip=")
         del self._opened  # It will own this object, in C++, where Python's collector would not see the cycle.
@@ -60,7 +60,8 @@ class ParquetFolder:
     def _walk(self, folder: Path) -> None:
         self._refuse_commit_log(folder)
         files, folders, not_data = self._opened.list_folder(folder)
-        self._not_data += not_data
+        self.folders.append(folder)
+        self.not_data += not_data
         records = [
             entry for entry in not_data if entry.name.startswith(("_", ".")) and self._add_record(entry)
         ]

@@ -1,17 +1,14 @@
-"""Holds a folder's parts to what their writer recorded: lists of parts, counts in names, and checksums."""
+"""Holds a folder's parts to what their writer recorded: lists of parts, and counts in names."""
 
 import collections
 import itertools
 import json
 import os
 import re
-import struct
-import zlib
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -30,8 +27,6 @@ _GAPLESS_NAMES = (
     re.compile(r"(?P<stem>part-\d+-[0-9a-f-]{36}(_\d+)?)[-.]c(?P<number>\d+)\..*"),  # one Spark task's files
 )
 _CRC_NAME = re.compile(r"\.(?P<part>[^._].*)\.crc")
-_CRC_HEADER = struct.Struct(">4sI")
-_CRC_READ_BYTES = 1 << 20
 
 
 def row_groups_of(footer: Any) -> RowGroups:
@@ -66,26 +61,6 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
             f"{folder.path}: there is no _SUCCESS file, so the job that writes it may not have finished; if "
             "its writer makes none, pass ParquetTable(path, expected_rows=...)"
         )
-
-
-def check_checksums(folder: ParquetFolder, part: Path) -> None:
-    """Compares a part with the file that Hadoop keeps beside it: a CRC-32 for each so many bytes."""
-    record = part.with_name(f".{part.name}.crc")
-    if record not in folder.records:
-        return
-    with record.open("rb") as sums, part.open("rb") as data:
-        magic, step = _CRC_HEADER.unpack(sums.read(_CRC_HEADER.size).ljust(_CRC_HEADER.size, b"\0"))
-        if magic != b"crc\0" or step == 0:
-            return  # It records nothing, and Hadoop ignores it too.
-        while block := data.read(step * max(1, _CRC_READ_BYTES // step)):
-            whole = len(block) - len(block) % step
-            found = list(itertools.starmap(zlib.crc32, struct.iter_unpack(f"{step}s", block[:whole])))
-            if whole < len(block):
-                found.append(zlib.crc32(block[whole:]))
-            if np.array(found, ">u4").tobytes() != sums.read(4 * len(found)):
-                break
-        if block or sums.read(1):
-            raise InvalidArgumentError(f"it does not match its checksums in {record.name}")
 
 
 def _parent(part: Path) -> Path:

@@ -32,6 +32,8 @@ class ParquetTable:
             ) from error
         return ParquetFiles(name, self, opened)
 
+    def _patterns(self) -> list[str]:
+        return [self.skip] if isinstance(self.skip, str) else list(self.skip)
+
     def _skips(self, name: str) -> bool:
-        patterns = [self.skip] if isinstance(self.skip, str) else self.skip
-        return any(fnmatch.fnmatchcase(name, pattern) for pattern in patterns)
+        return any(fnmatch.fnmatchcase(name, pattern) for pattern in self._patterns())

@@ -1,12 +1,12 @@
 #include "input/bystanders.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 
 #include "input/checkpoint.h"
 #include "input/listing.h"
+#include "input/not_data.h"
 #include "input/part_names.h"
+#include "input/recorded_sums.h"
 #include "input/tensor_tables.h"
 
 namespace sheaf {
@@ -55,21 +55,25 @@ bool IsTablesOwn(const fs::path& file) {
 
 void Bystanders::AddNotData(const std::vector<fs::path>& entries) {
   not_data_.insert(not_data_.end(), entries.begin(), entries.end());
+  LookIntoSettings(entries);
 }
 
-bool Bystanders::MatchesSkip(const std::string& name) const {
-  return std::ranges::any_of(
-      skip_, [&](const std::string& pattern) { return fnmatch(pattern.c_str(), name.c_str(), 0) == 0; });
+void Bystanders::LookIntoSettings(const std::vector<fs::path>& entries) {
+  for (const fs::path& file : entries) {
+    if (!IsSettings(file) || MatchesAny(skip_, file.filename().string())) continue;
+    if (const Result<std::string> text = ReadFile(file.string()); text.ok())
+      settings_[file] = ShortListsIn(*text);
+  }
 }
 
 bool Bystanders::Skips(const fs::path& entry) {
-  if (!MatchesSkip(entry.filename().string())) return false;
+  if (!MatchesAny(skip_, entry.filename().string())) return false;
   skipped_.push_back(entry);
   return true;
 }
 
 bool Bystanders::Skips(const ArrayFile& tensor) {
-  if (!MatchesSkip(tensor.tensor)) return false;
+  if (!MatchesAny(skip_, tensor.tensor)) return false;
   skipped_.emplace_back(tensor.tensor);
   return true;
 }
@@ -105,6 +109,7 @@ void Bystanders::AddFolder(const fs::path& folder) {
 
 Status Bystanders::AddNeighbours(const fs::path& file) {
   SHEAF_ASSIGN(const Listing listing, ListAsItIs(file.has_parent_path() ? file.parent_path() : "."));
+  LookIntoSettings(listing.not_data);
   for (const fs::path& other : listing.files) {
     if (other.filename() != file.filename() && !Skips(other)) LookInto(other, "");
   }
@@ -140,6 +145,7 @@ void Bystanders::LookIntoFolder(const fs::path& folder, const std::string& conte
     if (is_table) AddTable(top);
     return bystanders_.push_back({folder.string(), top, WordsOf(top), std::nullopt, is_table});
   }
+  LookIntoSettings(listing->not_data);
   for (const fs::path& file : listing->files) {
     if (!Skips(file)) LookInto(file, context);
   }
@@ -199,6 +205,34 @@ Status Bystanders::CheckNoneBelongsTo(const InputTable& table, const std::string
     return Error(Code::kInvalidArgument, other.place, " may hold ", role, " of table '", table.name, "'; ",
                  advice, ". To publish without it, give --skip ", other.name);
   }
+  return {};
+}
+
+Status Bystanders::CheckSettings(const std::string& table, const std::vector<uint64_t>& numbered, bool delta,
+                                 const std::set<fs::path>& other_folders) const {
+  for (const auto& [file, lists] : settings_) {
+    if (other_folders.contains(file.parent_path())) continue;
+    for (const ShortList& list : lists) {
+      const bool could_be_ids =
+          std::ranges::any_of(numbered, [&](uint64_t rows) { return list.CouldName(rows); });
+      if (!could_be_ids && !(delta && list.of_integers)) continue;
+      return Error(Code::kInvalidArgument, file, " has a list of ", list.length,
+                   list.key.empty() ? "" : Cat(" under '", list.key, "'"), ", which may hold ",
+                   could_be_ids ? kIds : kDeletes, " of table '", table, "'; save them as ",
+                   could_be_ids ? "ids" : "deleted",
+                   ".npy in the table's folder. To publish without it, give --skip ", file.filename());
+    }
+  }
+  return {};
+}
+
+Status Bystanders::CheckSums(const FileWatch& watch) {
+  SHEAF_ASSIGN(const std::vector<fs::path> used, CheckRecordedSums(watch.files(), watch.folders(), skip_));
+  std::erase_if(not_data_, [&](const fs::path& entry) {
+    std::error_code error;
+    return IsChecksumFile(entry) &&
+           std::ranges::binary_search(used, fs::absolute(entry, error).lexically_normal());
+  });
   return {};
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -11,6 +12,7 @@
 #include "base/status.h"
 #include "input/array_file.h"
 #include "input/input.h"
+#include "input/short_lists.h"
 #include "input/words.h"
 
 namespace sheaf {
@@ -40,6 +42,13 @@ class Bystanders {
   // files call `source`.
   Status CheckNoneBelongsTo(const InputTable& table, const std::string& source, bool delta) const;
 
+  // The same for the lists in files of settings, but for those in `other_folders`. `numbered` has the row
+  // counts of the table and of its parts, if they have no IDs.
+  Status CheckSettings(const std::string& table, const std::vector<uint64_t>& numbered, bool delta,
+                       const std::set<std::filesystem::path>& other_folders) const;
+  // Holds the watched files to the checksums beside them, which then no longer count as passed over.
+  Status CheckSums(const FileWatch& watch);
+
   std::vector<std::string> Notices() const;
 
  private:
@@ -51,7 +60,7 @@ class Bystanders {
     bool is_table = false;              // Another table's folder, vectors, IDs or deletes.
   };
 
-  bool MatchesSkip(const std::string& name) const;
+  void LookIntoSettings(const std::vector<std::filesystem::path>& entries);
   void LookInto(const std::filesystem::path& file, const std::string& context);
   void LookIntoFolder(const std::filesystem::path& folder, const std::string& context, int depth);
   // Whether the name fits some table that was not chosen better than the one with these words.
@@ -62,6 +71,7 @@ class Bystanders {
 
   std::set<std::string> skip_;
   std::vector<Bystander> bystanders_;
+  std::map<std::filesystem::path, std::vector<ShortList>> settings_;
   std::vector<Words> other_tables_;
   std::vector<std::filesystem::path> not_data_;
   std::vector<std::filesystem::path> skipped_;

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <csignal>
 #include <iterator>
+#include <ranges>
 
 #include "input/listing.h"
 
@@ -61,6 +62,16 @@ Status FileWatch::AddFile(const fs::path& path, const FileStamp& stamp) {
 void FileWatch::AddFolder(const fs::path& path, std::vector<fs::path> entries) {
   std::ranges::sort(entries);
   folders_.emplace(path, std::move(entries));
+}
+
+std::vector<fs::path> FileWatch::files() const {
+  const auto paths = std::views::keys(files_);
+  return {paths.begin(), paths.end()};
+}
+
+std::vector<fs::path> FileWatch::folders() const {
+  const auto paths = std::views::keys(folders_);
+  return {paths.begin(), paths.end()};
 }
 
 Status FileWatch::Check() const {

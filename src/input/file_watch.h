@@ -43,6 +43,9 @@ class FileWatch {
   // open or mapped for writing.
   Status Check() const;
 
+  std::vector<std::filesystem::path> files() const;
+  std::vector<std::filesystem::path> folders() const;
+
  private:
   std::map<std::filesystem::path, FileStamp> files_;
   std::map<std::filesystem::path, std::vector<std::filesystem::path>> folders_;

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/file.h"
+#include "input/recorded_sums.h"
 #include "input/words.h"
 
 namespace sheaf {
@@ -22,61 +23,48 @@ constexpr int kMaxSettingsDepth = 32;
 // Settings have lists too, such as the sizes of layers or of all the tables, but none as long as this.
 constexpr size_t kLongList = 64;
 
-bool Matches(const fs::path& entry, std::initializer_list<const char*> patterns) {
-  const std::string name = entry.filename().string();
-  return std::ranges::any_of(
-      patterns, [&](const char* pattern) { return fnmatch(pattern, name.c_str(), FNM_CASEFOLD) == 0; });
-}
-
-bool IsMarkerOrChecksum(const fs::path& file) {
-  return Matches(
-      file,
-      {"_SUCCESS",  "SUCCESS",          "_DONE",      "DONE",      "*.done", "_started_*", "_committed_*",
-       "_metadata", "_common_metadata", "*_$folder$", "*.crc",     "*.md5",  "*.sha256",   "MD5SUMS",
-       "SHA*SUMS",  ".DS_Store",        "._*",        "Thumbs.db", ".git*",  ".keep"});
+bool IsMarker(const fs::path& file) {
+  return NameMatches(
+      file, {"_SUCCESS", "SUCCESS", "_DONE", "DONE", "*.done", "_started_*", "_committed_*", "_metadata",
+             "_common_metadata", "*_$folder$", ".DS_Store", "._*", "Thumbs.db", ".git*", ".keep"});
 }
 
 bool IsForPeople(const fs::path& file) {
   if (file.extension() == ".log" && SpeaksOfIds(WordsOf(file.stem().string()))) return false;
-  return Matches(file, {"README",
-                        "README.*",
-                        "LICENSE",
-                        "LICENSE.*",
-                        "NOTICE",
-                        "NOTES.txt",
-                        "VERSION",
-                        "VERSION.txt",
-                        "requirements.txt",
-                        "*.md",
-                        "*.rst",
-                        "*.pdf",
-                        "*.html",
-                        "*.png",
-                        "*.jpg",
-                        "*.svg",
-                        "*.py",
-                        "*.ipynb",
-                        "*.sh",
-                        "*.pem",
-                        "*.log",
-                        "log.txt",
-                        "nohup.out",
-                        "slurm-*.out",
-                        "events.out.tfevents.*",
-                        "metrics.csv",
-                        "history.csv"});
+  return NameMatches(file, {"README",
+                            "README.*",
+                            "LICENSE",
+                            "LICENSE.*",
+                            "NOTICE",
+                            "NOTES.txt",
+                            "VERSION",
+                            "VERSION.txt",
+                            "requirements.txt",
+                            "*.md",
+                            "*.rst",
+                            "*.pdf",
+                            "*.html",
+                            "*.png",
+                            "*.jpg",
+                            "*.svg",
+                            "*.py",
+                            "*.ipynb",
+                            "*.sh",
+                            "*.pem",
+                            "*.log",
+                            "log.txt",
+                            "nohup.out",
+                            "slurm-*.out",
+                            "events.out.tfevents.*",
+                            "metrics.csv",
+                            "history.csv"});
 }
 
 // As Transformers, Accelerate and HugeCTR name it.
 bool IsTrainersState(const fs::path& file) {
-  return Matches(file, {"optimizer.*", "optimizer_state*", "optim.*", "scheduler.*", "scaler.pt",
-                        "rng_state*.pth", "random_states_*.pkl", "training_args.bin", "trainer_state.json",
-                        "*_opt_sparse_*.model", "*_dense_*.model", "slot_id"});
-}
-
-bool IsInteger(std::string_view text) {
-  if (text.starts_with('-')) text.remove_prefix(1);
-  return !text.empty() && std::ranges::all_of(text, [](unsigned char c) { return std::isdigit(c) != 0; });
+  return NameMatches(file, {"optimizer.*", "optimizer_state*", "optim.*", "scheduler.*", "scaler.pt",
+                            "rng_state*.pth", "random_states_*.pkl", "training_args.bin",
+                            "trainer_state.json", "*_opt_sparse_*.model", "*_dense_*.model", "slot_id"});
 }
 
 // Whether it maps integers to IDs or rows, or numbers at least `fewest` keys from 0 or from 1.
@@ -114,8 +102,10 @@ bool SaysSomethingOfRows(const Json& value, const std::string& key, bool named_a
   return false;
 }
 
+}  // namespace
+
 bool IsSettings(const fs::path& file) {
-  if (!Matches(file, {"*.json", "*.yaml", "*.yml", "*.toml", "*.ini", "*.cfg"})) return false;
+  if (!NameMatches(file, {"*.json", "*.yaml", "*.yml", "*.toml", "*.ini", "*.cfg"})) return false;
   const Words words = WordsOf(file.stem().string());
   if (SpeaksOfIds(words) || SpeaksOfScales(words) || words.contains("index")) return false;
   std::error_code error;
@@ -123,7 +113,7 @@ bool IsSettings(const fs::path& file) {
   const Result<std::string> text = ReadFile(file.string());
   if (!text.ok()) return false;
 
-  const bool named = Matches(file, {"*.toml", "*.ini", "*.cfg"}) ||
+  const bool named = NameMatches(file, {"*.toml", "*.ini", "*.cfg"}) ||
                      HasAnyOf(words, {"config", "configuration", "setting", "hparam", "hyperparameter",
                                       "param", "arg", "meta", "metadata", "info", "manifest", "metric",
                                       "result", "stat", "summary", "schema", "environment", "conda"});
@@ -133,19 +123,29 @@ bool IsSettings(const fs::path& file) {
   return (json.is_object() || named) && !SaysSomethingOfRows(json, "", named, 0);
 }
 
-}  // namespace
+bool NameMatches(const fs::path& entry, std::initializer_list<const char*> patterns) {
+  const std::string name = entry.filename().string();
+  return std::ranges::any_of(
+      patterns, [&](const char* pattern) { return fnmatch(pattern, name.c_str(), FNM_CASEFOLD) == 0; });
+}
+
+bool MatchesAny(const std::set<std::string>& patterns, const std::string& name) {
+  return std::ranges::any_of(
+      patterns, [&](const std::string& pattern) { return fnmatch(pattern.c_str(), name.c_str(), 0) == 0; });
+}
 
 bool CannotBeData(const fs::path& entry, bool is_folder) {
   if (is_folder) {
-    return Matches(entry, {".git", ".dvc", ".cache", ".hydra", ".ipynb_checkpoints", "__pycache__",
-                           "__MACOSX", "lost+found", "_logs"});
+    return NameMatches(entry, {".git", ".dvc", ".cache", ".hydra", ".ipynb_checkpoints", "__pycache__",
+                               "__MACOSX", "lost+found", "_logs"});
   }
-  return IsMarkerOrChecksum(entry) || IsForPeople(entry) || IsTrainersState(entry) || IsSettings(entry);
+  return IsMarker(entry) || IsChecksumFile(entry) || IsForPeople(entry) || IsTrainersState(entry) ||
+         IsSettings(entry);
 }
 
 bool IsAnotherFormatOfModel(const fs::path& file) {
-  return Matches(file, {"model.pt", "model.pth", "model.ckpt", "model.onnx", "pytorch_model*.bin",
-                        "pytorch_model.bin.index.json", "tf_model.h5", "flax_model.msgpack"});
+  return NameMatches(file, {"model.pt", "model.pth", "model.ckpt", "model.onnx", "pytorch_model*.bin",
+                            "pytorch_model.bin.index.json", "tf_model.h5", "flax_model.msgpack"});
 }
 
 bool ListsIntegers(std::string_view text) {

@@ -1,6 +1,7 @@
 #include "input/version_folder.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "input/bystanders.h"
 #include "input/checkpoint.h"
@@ -264,6 +265,24 @@ Status CheckScalesHaveIds(const std::vector<InputTable>& tables) {
   return {};
 }
 
+Status CheckSettings(const fs::path& path, const PartsByTable& found, bool delta,
+                     const Bystanders& bystanders) {
+  for (const auto& [name, table] : found) {
+    std::vector<uint64_t> numbered;
+    for (const PartFiles& part : table.parts) {
+      if (part.vectors && !part.ids && !part.vectors->layout.shape.empty())
+        numbered.push_back(part.vectors->layout.shape[0]);
+    }
+    if (numbered.size() > 1) numbered.push_back(std::reduce(numbered.begin(), numbered.end()));
+    std::set<fs::path> other_folders;
+    for (const auto& [other_name, other] : found) {
+      if (other_name != name) other_folders.insert(path / other.source);
+    }
+    SHEAF_TRY(bystanders.CheckSettings(name, numbered, delta, other_folders));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& options) {
@@ -272,6 +291,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   SHEAF_ASSIGN(PartsByTable found, TableFinder(path, options, input.watch, bystanders).Find());
   SHEAF_TRY(CheckNamedTablesExist(path, found, options));
   SHEAF_TRY(CheckNoneIsRetyped(found, options));
+  SHEAF_TRY(CheckSettings(path, found, options.delta, bystanders));
   for (auto& [name, table] : found) {
     SHEAF_TRY(ValidateTableName(name).Within(path.string()));
     SHEAF_TRY(CheckAndWatch(table.parts, input));
@@ -281,6 +301,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   }
   SHEAF_TRY(CheckDeclarations(input.tables, options));
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
+  SHEAF_TRY(bystanders.CheckSums(input.watch));
   input.passed_over = bystanders.Notices();
   return input;
 }

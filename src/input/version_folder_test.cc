@@ -59,6 +59,22 @@ TEST(VersionFolderTest, ReadsTablesWithAndWithoutIdsAmongStrayFiles) {
   EXPECT_EQ(Contents(folder), "a: 7=ab 18446744073709551615=cd; b: 0=ef 1=gh");
 }
 
+TEST(VersionFolderTest, SettingsThatCannotNameTheRowsArePassedOver) {
+  Folder folder;
+  folder.Put("a/vectors.npy", PairsNpy("abcd"))
+      .Put("b/vectors.npy", PairsNpy("efgh"))
+      .Put("b/ids.npy", IdsNpy({7, 9}))
+      .Put("b/meta.json", R"({"users": [7, 9]})")
+      .Put("config.json", R"({"shape": [2, 2], "betas": [0.9, 0.99], "at": "2027-01-07 12:30:00"})")
+      .Put("hparams.yaml", "seed: 7\nlayers:\n- 512\n- 256\n");
+  EXPECT_EQ(Contents(folder), "a: 0=ab 1=cd; b: 7=ef 9=gh");
+  FolderOptions options{.delta = true};
+  options.only = {"b"};
+  EXPECT_THAT(Contents(folder, options), HasSubstr("may hold deletes"));
+  options.skip = {"meta.json"};
+  EXPECT_EQ(Contents(folder, options), "b: 7=ef 9=gh");
+}
+
 TEST(VersionFolderTest, ATablesNameMayStartWithAnUnderscore) {
   EXPECT_EQ(Contents(Folder().Put("_t/vectors.npy", PairsNpy("ab")).Put("_logs/history", "")), "_t: 0=ab");
 }

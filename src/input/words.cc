@@ -30,6 +30,11 @@ bool HasAnyOf(const Words& words, std::initializer_list<std::string_view> wanted
   return std::ranges::any_of(wanted, [&](std::string_view word) { return words.contains(word); });
 }
 
+bool IsInteger(std::string_view text) {
+  if (text.starts_with('-')) text.remove_prefix(1);
+  return !text.empty() && std::ranges::all_of(text, [](unsigned char c) { return std::isdigit(c) != 0; });
+}
+
 bool SpeaksOfIds(const Words& words) {
   return HasAnyOf(words, {"id", "uid", "idx", "key", "vocab", "vocabulary", "mapping", "delete", "deleted",
                           "deletion", "remove", "removed", "evicted", "tombstone"});

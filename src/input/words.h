@@ -15,6 +15,9 @@ Words WordsOf(std::string_view name);
 
 bool HasAnyOf(const Words& words, std::initializer_list<std::string_view> wanted);
 
+// In decimal, with or without a minus sign.
+bool IsInteger(std::string_view text);
+
 // These only ever add a refusal. Nothing is passed over for the lack of such a word alone.
 bool SpeaksOfIds(const Words& words);
 bool SpeaksOfOffsets(const Words& words);

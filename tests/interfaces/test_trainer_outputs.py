@@ -3,6 +3,8 @@
 "TABLE" in a name stands for the table of the test.
 """
 
+import hashlib
+import io
 import json
 import os
 import pickle
@@ -34,6 +36,8 @@ NUMBERED = {"TABLE/vectors.npy": VECTORS}
 DENSE = {"top.weight": VECTORS[:2], "top.bias": VECTORS[0], "norm.num_batches_tracked": np.array(9)}
 MODEL = {"model.safetensors": {"TABLE.weight": VECTORS} | DENSE}
 CONFIG = {"architectures": ["TwoTower"], "layers": [512, 256], "id2label": {"0": "no"}, "pad_token_id": 0}
+FEW = {"TABLE/vectors.npy": VECTORS[:3]}
+ARRAY = {"a.npy": VECTORS}
 CHOOSE = "--table TABLE"
 FIRST, SECOND = "model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"
 INDEX = "model.safetensors.index.json"
@@ -84,7 +88,23 @@ def sharding(row: int, column: int) -> dict[str, str]:
     return {"DCP_SHARDING_INFO": json.dumps({"TABLE.weight": {"saved_offsets": [row, column]}})}
 
 
+def digest(array: Any, algorithm: str = "sha256") -> bytes:
+    np.save(saved := io.BytesIO(), array)
+    return hashlib.new(algorithm, saved.getvalue()).hexdigest().encode()
+
+
 PUBLISHED = {
+    "right checksums in every form": Output(
+        ARRAY
+        | {"SHA256SUMS": b"# made today\n%s *out/a.npy\r\n%s  README.md\n" % (digest(VECTORS), digest(IDS))}
+        | {
+            "a.npy.md5": digest(VECTORS, "md5"),
+            "SHA512SUMS": b"SHA512 (a.npy) = " + digest(VECTORS, "sha512"),
+        },
+        CHOOSE,
+        path="a.npy",
+    ),
+    "a skipped checksum": Output(NUMBERED | {"TABLE/vectors.npy.sha256": digest(IDS)}, "--skip *.sha256"),
     "a Transformers checkpoint": Output(
         MODEL
         | {"config.json": CONFIG, "README.md": b"#", ".gitattributes": b"*", "pytorch_model.bin": b"PK"}
@@ -195,6 +215,30 @@ PUBLISHED = {
 }
 
 REFUSED = {
+    "a few IDs among settings": Output(FEW | {"meta.json": {"users": [7, 90, 4]}}, says="under 'users'"),
+    "a few IDs in YAML": Output(FEW | {"meta.yaml": b"dim: 4\nusers:\n- 7\n- 90\n- 4\n"}, says="meta.yaml"),
+    "a few names in TOML": Output(FEW | {"a.toml": b'users = ["ann", "bo", "cy"]'}, says="a.toml"),
+    "a few IDs in a string": Output(FEW | {"meta.json": {"users": "7,90,4"}}, says="meta.json"),
+    "a small map among settings": Output(
+        FEW | {"TABLE/config.json": {"u": {"a": 2, "b": 0, "c": 1}}}, says="config.json"
+    ),
+    "a few IDs beside one array": Output(
+        {"a.npy": VECTORS[:6], "info.json": {"u": [5, 6, 7, 8, 9]}}, CHOOSE, "info.json", "a.npy"
+    ),
+    "deletes among settings": Output(KEYED | {"meta.json": {"gone": [7]}}, "--delta", "may hold deletes"),
+    "a wrong checksum": Output(
+        ARRAY | {"SHA256SUMS": digest(IDS) + b"  a.npy"}, CHOOSE, "not match", "a.npy"
+    ),
+    "a wrong checksum of one file": Output(
+        KEYED | {"TABLE/ids.npy.md5": digest(CODES, "md5")}, says="not match"
+    ),
+    "a wrong CRC": Output(KEYED | {"TABLE/.ids.npy.crc": b"crc\0\0\1\0\0abcd"}, says="not match"),
+    "lost IDs that have a checksum": Output(
+        NUMBERED | {"TABLE/SHA256SUMS": digest(IDS) + b"  ids.npy"}, says="ids.npy is missing"
+    ),
+    "a checksum of an unknown form": Output(
+        KEYED | {"SHA256SUMS": b"ids.npy: " + digest(IDS)}, says="cannot check"
+    ),
     "IDs under any name": Output(NUMBERED | {"TABLE/members.dat": IDS.tobytes()}, says="members.dat"),
     "the projector's labels": Output(NUMBERED | {"TABLE/metadata.tsv": IDS}, says="metadata.tsv"),
     "IDs among settings": Output(

@@ -1,0 +1,229 @@
+#include "input/recorded_sums.h"
+
+#include <openssl/evp.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <fstream>
+#include <memory>
+#include <optional>
+
+#include "base/file.h"
+#include "input/not_data.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kBlockBytes = size_t{256} << 10;
+constexpr const char* kHexDigits = "0123456789abcdefABCDEF";
+constexpr size_t kShortestDigest = 32;
+constexpr std::string_view kCrcMagic("crc\0", 4);
+
+// One line of a list. The name is empty if the line has only a digest.
+struct Entry {
+  std::string digest;
+  fs::path name;
+};
+
+// By its length, since SHA*SUMS may be any of them.
+const EVP_MD* AlgorithmOf(std::string_view digest) {
+  if (digest.find_first_not_of(kHexDigits) != std::string_view::npos) return nullptr;
+  for (const EVP_MD* each : {EVP_md5(), EVP_sha1(), EVP_sha224(), EVP_sha256(), EVP_sha384(), EVP_sha512()}) {
+    if (2 * static_cast<size_t>(EVP_MD_get_size(each)) == digest.size()) return each;
+  }
+  return nullptr;
+}
+
+// "DIGEST  NAME", "DIGEST *NAME", "DIGEST", or "SHA256 (NAME) = DIGEST".
+std::optional<Entry> ParseLine(std::string line) {
+  line.erase(line.find_last_not_of(" \r") + 1);
+  const size_t end = std::min(line.find_first_of(" \t"), line.size());
+  if (AlgorithmOf(line.substr(0, end)) != nullptr) {
+    const std::string name = line.substr(std::min(line.find_first_not_of(" \t*", end), line.size()));
+    return Entry{line.substr(0, end), name == "-" ? "" : name};
+  }
+  const size_t open = line.find('(');
+  const size_t close = line.rfind(')');
+  const std::string digest = line.substr(line.rfind(' ') + 1);
+  if (open >= close || close == std::string::npos || AlgorithmOf(digest) == nullptr) return std::nullopt;
+  return Entry{digest, line.substr(open + 1, close - open - 1)};
+}
+
+bool HasDigest(std::string_view line) {
+  return !std::ranges::search_n(line, kShortestDigest, true, {}, [](unsigned char c) {
+            return std::isxdigit(c) != 0;
+          }).empty();
+}
+
+// Up to `bytes` more of the stream.
+std::string Take(std::istream& stream, size_t bytes) {
+  std::string block(bytes, '\0');
+  stream.read(block.data(), static_cast<std::streamsize>(bytes));
+  block.resize(static_cast<size_t>(stream.gcount()));
+  return block;
+}
+
+uint32_t BigEndian(std::string_view bytes) {
+  uint32_t value = 0;
+  for (const unsigned char byte : bytes) value = value << 8 | byte;
+  return value;
+}
+
+bool HasThisDigest(std::istream& data, const std::string& digest) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  if (!hash || EVP_DigestInit(hash.get(), AlgorithmOf(digest)) != 1) return false;
+  while (data) {
+    const std::string block = Take(data, kBlockBytes);
+    EVP_DigestUpdate(hash.get(), block.data(), block.size());
+  }
+  std::array<unsigned char, EVP_MAX_MD_SIZE> found{};
+  EVP_DigestFinal(hash.get(), found.data(), nullptr);
+  for (size_t i = 0; i < digest.size() / 2; ++i) {
+    if (std::stoi(digest.substr(2 * i, 2), nullptr, 16) != found[i]) return false;
+  }
+  return true;
+}
+
+// `sums` has a CRC-32 for each `step` bytes.
+bool HasTheseCrcs(std::istream& data, std::istream& sums, size_t step) {
+  while (true) {
+    uLong crc = 0;
+    size_t taken = 0;
+    while (taken < step && data) {
+      const std::string block = Take(data, std::min(step - taken, kBlockBytes));
+      crc = crc32_z(crc, reinterpret_cast<const Bytef*>(block.data()), block.size());
+      taken += block.size();
+    }
+    const std::string recorded = Take(sums, sizeof(uint32_t));
+    if (taken == 0) return recorded.empty();
+    if (recorded.size() != sizeof(uint32_t) || BigEndian(recorded) != crc) return false;
+  }
+}
+
+fs::path Normal(const fs::path& path) {
+  std::error_code error;
+  const fs::path normal = fs::absolute(path, error).lexically_normal();
+  return normal.has_filename() ? normal : normal.parent_path();
+}
+
+bool IsFile(const fs::path& path) {
+  std::error_code error;
+  return fs::is_regular_file(path, error);
+}
+
+class SumChecker {
+ public:
+  SumChecker(const std::vector<fs::path>& files, const std::vector<fs::path>& folders) {
+    for (const fs::path& file : files) files_.insert(Normal(file));
+    for (const fs::path& folder : folders) folders_.insert(Normal(folder));
+  }
+
+  std::set<fs::path> FindRecords() const {
+    std::set<fs::path> places = folders_;
+    for (const auto* paths : {&files_, &folders_}) {
+      for (const fs::path& path : *paths) places.insert(path.parent_path());
+    }
+    std::set<fs::path> records;
+    for (const fs::path& place : places) {
+      std::error_code error;  // The input's own folders have been listed already.
+      for (fs::directory_iterator entry(place, error), end; !error && entry != end; entry.increment(error)) {
+        if (IsChecksumFile(entry->path()) && IsFile(entry->path())) records.insert(entry->path());
+      }
+    }
+    return records;
+  }
+
+  // Says whether the record covers any file that is read.
+  Result<bool> Check(const fs::path& record) const {
+    std::ifstream stream(record, std::ios::binary);
+    if (!stream && Concerns(record)) return Error(Code::kIoError, "cannot read ", record);
+    return record.extension() == ".crc" ? CheckCrcs(record, stream) : CheckList(record, stream);
+  }
+
+ private:
+  // Whether it is certain to be about the input, and not just beside it.
+  bool Concerns(const fs::path& record) const {
+    return folders_.contains(record.parent_path()) || files_.contains(fs::path(record).replace_extension());
+  }
+
+  Result<bool> CheckCrcs(const fs::path& record, std::istream& sums) const {
+    const bool has_magic = Take(sums, kCrcMagic.size()) == kCrcMagic;
+    const uint32_t step = BigEndian(Take(sums, sizeof(uint32_t)));
+    const std::string name = record.stem().string();
+    if (!has_magic || step == 0 || !name.starts_with('.')) return false;  // Hadoop ignores it too.
+    return CheckFile(record, record.parent_path() / name.substr(1),
+                     [&](std::istream& data) { return HasTheseCrcs(data, sums, step); });
+  }
+
+  Result<bool> CheckList(const fs::path& record, std::istream& lines) const {
+    bool used = false;
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with('#') || !HasDigest(line)) continue;
+      const std::optional<Entry> entry = ParseLine(line);
+      if (!entry && Concerns(record))
+        return Error(Code::kInvalidArgument, record, " has a checksum in a form that Sheaf cannot check");
+      if (!entry) continue;
+      SHEAF_ASSIGN(const bool checked, CheckFile(record, Find(record, entry->name), [&](std::istream& data) {
+                     return HasThisDigest(data, entry->digest);
+                   }));
+      used = used || checked;
+    }
+    return used;
+  }
+
+  // The list may have been made in a folder further up, or before its own was moved.
+  fs::path Find(const fs::path& record, const fs::path& name) const {
+    if (name.empty()) return fs::path(record).replace_extension();
+    const fs::path relative = name.relative_path();
+    for (auto first = relative.begin(); first != relative.end(); ++first) {
+      fs::path file = record.parent_path();
+      for (auto step = first; step != relative.end(); ++step) file /= *step;
+      if (IsFile(file)) return Normal(file);
+    }
+    if (files_.contains(fs::path(record).replace_extension())) return fs::path(record).replace_extension();
+    return Normal(record.parent_path() / name);
+  }
+
+  Result<bool> CheckFile(const fs::path& record, const fs::path& file, const auto& matches) const {
+    if (files_.contains(file)) {
+      std::ifstream data(file, std::ios::binary);
+      if (matches(data)) return true;
+      if (!data.is_open() || data.bad()) return Error(Code::kIoError, "cannot read ", file);
+      return Error(Code::kInvalidArgument, file, " does not match its checksums in ", record);
+    }
+    const bool belongs = folders_.contains(record.parent_path()) || folders_.contains(file.parent_path());
+    if (!belongs || PathExists(file) || CannotBeData(file, false) || IsAnotherFormatOfModel(file))
+      return false;
+    return Error(Code::kInvalidArgument, file, " is missing, though ", record, " has its checksum");
+  }
+
+  std::set<fs::path> files_;
+  std::set<fs::path> folders_;
+};
+
+}  // namespace
+
+bool IsChecksumFile(const fs::path& file) {
+  return NameMatches(file,
+                     {"*.crc", "*.md5", "*.md5sum", "*.sha1", "*.sha256", "*.sha512", "*.sha*sum", "MD5SUMS",
+                      "MD5SUMS.txt", "SHA*SUMS", "SHA*SUMS.txt", "CHECKSUMS", "CHECKSUMS.txt"});
+}
+
+Result<std::vector<fs::path>> CheckRecordedSums(const std::vector<fs::path>& files,
+                                                const std::vector<fs::path>& folders,
+                                                const std::set<std::string>& skip) {
+  const SumChecker checker(files, folders);
+  std::vector<fs::path> used;
+  for (const fs::path& record : checker.FindRecords()) {
+    if (MatchesAny(skip, record.filename().string())) continue;
+    SHEAF_ASSIGN(const bool covers, checker.Check(record));
+    if (covers) used.push_back(record);
+  }
+  return used;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,25 @@
+// Holds files to the checksums that lie beside them: SHA256SUMS and its kin, NAME.md5 and its kin, and
+// Hadoop's .NAME.crc.
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace sheaf {
+
+bool IsChecksumFile(const std::filesystem::path& file);
+
+// `files` are those that will be read, and `folders` those that are part of the input. Checksums are looked
+// for in the folders and beside both, except in files whose names match a pattern in `skip`.
+//
+// Reads each of `files` that has a checksum, and fails if it differs. Also fails if a file in `folders` has
+// a checksum, could be data, and is missing. Returns the checksum files that were used.
+Result<std::vector<std::filesystem::path>> CheckRecordedSums(
+    const std::vector<std::filesystem::path>& files, const std::vector<std::filesystem::path>& folders,
+    const std::set<std::string>& skip);
+
+}  // namespace sheaf
