@@ -1,4 +1,4 @@
-sheaf_library(bench EXCLUDE main.cc DEPS sheaf_cli sheaf_client sheaf_cluster sheaf_faults sheaf_protocol)
+sheaf_library(bench EXCLUDE main.cc DEPS sheaf_cli sheaf_client sheaf_cluster sheaf_faults sheaf_protocol sheaf_writer)
 target_include_directories(sheaf_bench PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(sheaf-bench main.cc)

@@ -17,8 +17,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from compare_plots import draw_curves, draw_timelines
-from compare_results import PEERS, Report, Results, Run, is_void, passed_rate
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+
+from bench.compare_plots import draw_curves, draw_timelines
+from bench.compare_results import PEERS, Report, Results, Run, is_void, passed_rate
 
 SYSTEMS = {
     "valkey": ["--backend", "valkey"],

@@ -2,8 +2,9 @@
 
 from pathlib import Path
 
-from compare_results import PEERS, Report
 from matplotlib.figure import Figure
+
+from bench.compare_results import PEERS, Report
 
 COLOURS = {"valkey": "#d55e00", "memcached": "#e69f00", "sheaf": "#0072b2"}
 

@@ -13,9 +13,6 @@ namespace sheaf::bench {
 namespace {
 
 constexpr double kDeadlineMs = 12;
-constexpr double kRequests = 25'200;
-constexpr uint32_t kFewestRequests = 1200;
-constexpr double kDeltaShare = 0.05;
 constexpr Bursts kGusts{.every_ms = 400, .for_ms = 25, .factor = 4};
 
 constexpr double kPauseMs = 50;
@@ -73,6 +70,7 @@ WorkloadSpec MakeSpec(const Recipe& recipe, const StandardTraffic& traffic) {
     spec.tables.push_back({table.name, {table.dim, ElementType::kFloat16}});
   Random random = Seeded(recipe.seed, Stream::kFaults);
   AddCommonTrouble(random, spec.faults);
+  if (recipe.seeded) spec.versions[3] = {"v4", true, 30, 1};
   if (recipe.name == "storm") spec.lanes = 1;
   if (recipe.name == "gusty") {
     spec.bursts = kGusts;
@@ -88,6 +86,7 @@ class Generator {
       : recipe_(recipe), traffic_(traffic), spec_(MakeSpec(recipe, traffic)), dir_(std::move(dir)) {}
 
   Status Run() const {
+    if (recipe_.seeded) return WriteWorkloadSpec(dir_, spec_);
     SHEAF_TRY(InParallel(spec_.versions.size() * spec_.tables.size(), [&](size_t job) {
       return WriteTable(job % spec_.versions.size(), job / spec_.versions.size());
     }));
@@ -142,7 +141,7 @@ class Generator {
 
   Status WriteRequests() const {
     const auto count =
-        std::max(static_cast<uint32_t>(kRequests * std::min(recipe_.scale, 1.0)), kFewestRequests);
+        std::max(static_cast<uint32_t>(kStandardRequests * std::min(recipe_.scale, 1.0)), kFewestRequests);
     const std::filesystem::path dir = dir_ / "requests";
     std::vector<uint32_t> phases(count);
     if (!spec_.jumps_s.empty()) {

@@ -1,6 +1,7 @@
 #include "bench/generate.h"
 #include "bench/ranker_processes.h"
 #include "bench/run.h"
+#include "bench/seeded_draft.h"
 #include "cli/command.h"
 
 namespace sheaf::bench {
@@ -24,7 +25,24 @@ void AddGenerateCommand(Command& parent) {
       .Option("--scale", &flags.scale, "Multiplies the 20 million rows")
       .Option("--seed", &flags.seed, "The same seed gives the same files")
       .Option("--dim", &flags.dim, "float16 values in a row; default: 32")
+      .Option("--seeded", &flags.seeded, "Write no rows or requests: whoever needs them works them out")
       .OnRun([&flags] { return Generate(flags, flags.dir); });
+}
+
+void AddWriterFlags(Command& command, SystemOptions& system) {
+  command.Option("--writers", &system.writers, "This many `write` commands upload a seeded workload's rows")
+      .Option("--drafts", &system.drafts, "With --writers: a new name, which they are given too");
+}
+
+void AddWriteCommand(Command& parent) {
+  Command& command = parent.Add("write", "Make and upload one part of a seeded workload's versions");
+  auto& flags = command.MakeFlags<WriterOptions>();
+  command.Required("WORKLOAD_DIR", &flags.workload, "The workload's folder")
+      .Required("VERSIONS", &flags.versions, "In order, as in v2 v3; each waits for its draft")
+      .Required("--cluster", &flags.cluster, "A cluster's folder or client file")
+      .Required("--drafts", &flags.drafts, "As given to `load` or `run`")
+      .Required("--part", &flags.part, "From 0, and below their --writers")
+      .OnRun([&flags] { return WriteParts(flags); });
 }
 
 void AddSystemFlags(Command& command, SystemOptions& system) {
@@ -82,6 +100,7 @@ void AddRunCommand(Command& parent) {
               "Where the cluster keeps its data; default: $TMPDIR or /var/tmp")
       .OnRun([&flags] { return RunBenchmark(flags); });
   AddSystemFlags(command, flags.system);
+  AddWriterFlags(command, flags.system);
   AddOutputFlags(command, flags.output);
 }
 
@@ -92,8 +111,10 @@ void AddLoadCommand(Command& parent) {
   command.Required("WORKLOAD_DIR", &flags.workload, "The workload's folder")
       .Required("--cluster", &flags.system.cluster, "A cluster's folder or client file")
       .Option("--sheaf", &flags.program, "The sheaf program; default: the one beside this one")
+      .Option("--no-rebalance", &flags.system.no_rebalance, "Keep the plan of the first publish")
       .Option("--json", &flags.output.json, "Print JSON, as is done anyway")
       .OnRun([&flags] { return LoadCluster(flags); });
+  AddWriterFlags(command, flags.system);
 }
 
 void AddMergeCommand(Command& parent) {
@@ -118,6 +139,7 @@ int main(int argc, char** argv) {
   sheaf::bench::AddGenerateCommand(program);
   sheaf::bench::AddRunCommand(program);
   sheaf::bench::AddLoadCommand(program);
+  sheaf::bench::AddWriteCommand(program);
   sheaf::bench::AddMergeCommand(program);
   program.Add(sheaf::bench::kRankerCommand, "One ranker of `run --processes`")
       .Hide()

@@ -77,6 +77,8 @@ Status Validate(const SystemOptions& options) {
   if (options.processes && (options.client_cores || options.router_cores))
     return bad("--processes pins nothing, so leave out --client-cores and --router-cores");
   if (options.follow && !options.loaded) return bad("--follow needs --loaded");
+  if (options.writers.has_value() == options.drafts.empty() || (options.writers && options.cluster.empty()))
+    return bad("--writers and --drafts need each other, and --cluster");
   if (options.cluster.empty()) return options.loaded ? bad("--loaded needs --cluster") : Status();
 
   if (!options.is_sheaf()) return bad("--cluster is for Sheaf; the benchmark starts its peers itself");

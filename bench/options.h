@@ -35,6 +35,9 @@ struct SystemOptions {
   std::string cluster;             // An existing one.
   std::optional<uint64_t> loaded;  // The version in which it already holds the workload.
   bool follow = false;             // Another load generator publishes and watches the servers.
+  // Other machines' `sheaf-bench write` upload a seeded workload, into drafts of this name.
+  std::optional<uint32_t> writers;
+  std::string drafts;
 
   std::filesystem::path program;   // `sheaf`
   std::filesystem::path work_dir;  // The run's own folder.

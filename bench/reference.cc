@@ -88,6 +88,7 @@ Status ReferenceTable::Apply(const std::filesystem::path& dir, bool delta, size_
 
 Result<std::span<const ReferenceTable>> Reference::TablesAt(size_t version) {
   const WorkloadSpec& spec = workload_.spec();
+  if (spec.seeded()) return Error(Code::kInvalidArgument, "a peer cannot load a seeded workload");
   const size_t first = applied_ > version + 1 ? 0 : applied_;
   if (first == 0) tables_.assign(spec.tables.size(), {});
   applied_ = 0;  // Until all has gone well.
@@ -127,6 +128,24 @@ uint64_t Reference::Digest(uint32_t request) const {
   return AnswerDigest(rows, statuses);
 }
 
+uint64_t Reference::SeededDigest(size_t version, uint32_t request) const {
+  thread_local std::vector<std::byte> rows;
+  thread_local std::vector<RowStatus> statuses;
+  rows.clear();
+  statuses.clear();
+  for (size_t t = 0; t < seeded_.size(); ++t) {
+    const auto ids = workload_.ids(request).subspan(statuses.size(), workload_.lengths(request)[t]);
+    const size_t row_bytes = workload_.spec().tables[t].shape.row_bytes();
+    size_t at = rows.size();
+    rows.resize(at + (ids.size() * row_bytes));
+    for (const uint64_t id : ids) {
+      statuses.push_back(seeded_[t].Read(version, id, &rows[at]) ? RowStatus::kFound : RowStatus::kMissing);
+      at += row_bytes;
+    }
+  }
+  return AnswerDigest(rows, statuses);
+}
+
 Result<std::span<const std::optional<uint64_t>>> Reference::Digests(size_t version,
                                                                     const std::vector<bool>& wanted) {
   std::vector<std::optional<uint64_t>>& digests = digests_[version];
@@ -135,10 +154,14 @@ Result<std::span<const std::optional<uint64_t>>> Reference::Digests(size_t versi
   for (uint32_t request = 0; request < digests.size(); ++request) {
     if (wanted[request] && !digests[request]) unknown.push_back(request);
   }
-  if (!unknown.empty()) SHEAF_TRY(TablesAt(version));
+  const bool seeded = workload_.spec().seeded();
+  if (seeded && seeded_.empty()) {
+    SHEAF_ASSIGN(seeded_, SeededTable::AllOf(workload_.spec()));
+  }
+  if (!seeded && !unknown.empty()) SHEAF_TRY(TablesAt(version));
   SHEAF_TRY(InParallel((unknown.size() + kRequestsPerJob - 1) / kRequestsPerJob, [&](size_t job) {
     for (size_t i = job * kRequestsPerJob; i < std::min((job + 1) * kRequestsPerJob, unknown.size()); ++i) {
-      digests[unknown[i]] = Digest(unknown[i]);
+      digests[unknown[i]] = seeded ? SeededDigest(version, unknown[i]) : Digest(unknown[i]);
     }
     return Status();
   }));

@@ -1,4 +1,5 @@
-// What the workload's files say that each answer must be. Shares no code with the store or the publisher.
+// What the workload's files, or its seed, say that each answer must be. Shares no code with the store or the
+// publisher.
 #pragma once
 
 #include <cstddef>
@@ -12,6 +13,7 @@
 
 #include "base/hash.h"
 #include "bench/npy.h"
+#include "bench/seeded_rows.h"
 #include "bench/workload.h"
 #include "sheaf/table.h"
 
@@ -63,10 +65,12 @@ class Reference {
 
  private:
   uint64_t Digest(uint32_t request) const;
+  uint64_t SeededDigest(size_t version, uint32_t request) const;
 
   const Workload& workload_;
   std::vector<ReferenceTable> tables_;
-  size_t applied_ = 0;  // How many versions tables_ holds.
+  std::vector<SeededTable> seeded_;  // Instead, for a seeded workload.
+  size_t applied_ = 0;               // How many versions tables_ holds.
   std::map<size_t, std::vector<std::optional<uint64_t>>> digests_;
 };
 

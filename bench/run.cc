@@ -134,7 +134,7 @@ class Benchmark {
                                                   std::min(cores, kMostDelayThreads)));
     }
     FlushToDisk(workload_.dir());
-    SHEAF_ASSIGN(growth_, TraceGrowth::For(workload_));
+    SHEAF_ASSIGN(growth_, TraceGrowth::For(workload_, options_.seed.value_or(RandomSeed())));
     return {};
   }
 

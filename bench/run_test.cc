@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/subprocess.h"
 #include "bench/test_workload.h"
 
@@ -83,6 +85,48 @@ TEST_F(RunTest, AGeneratorWhoseFilesDifferFromTheClusterFailsTheMergedRun) {
   const ProgramOutput merged = Program("sheaf-bench", {"merge", right, wrong, "--json"});
   EXPECT_EQ(merged.exit_code, 1);
   EXPECT_THAT(merged.out, AllOf(HasSubstr(R"("passed": false)"), HasSubstr("wrong_bytes")));
+}
+
+TEST_F(RunTest, SeveralWritersPublishASeededWorkloadThroughDeltasAndARollback) {
+  ASSERT_EQ(
+      Program("sheaf", {"cluster", "up", "--dir", cluster_, "--shards", "2", "--replicas", "1"}).exit_code,
+      0);
+  const std::string dir = files_.path() / "seeded";
+  ASSERT_EQ(Program("sheaf-bench",
+                    {
+                        "generate",
+                        "kestrel",
+                        dir,
+                        "--seeded",
+                        "--scale",
+                        "0.005",
+                        "--dim",
+                        "5",
+                    })
+                .exit_code,
+            0);
+  WorkloadSpec spec = Workload::Open(dir)->spec();
+  spec.deadline_ms = files_.spec.deadline_ms;
+  ASSERT_TRUE(WriteWorkloadSpec(dir, spec).ok());
+  const auto run = [&](std::vector<std::string> flags) {
+    flags.insert(flags.begin(), {"run", dir, "--cluster", cluster_, "--rate", "20", "--duration", "2",
+                                 "--no-faults", "--no-rebalance", "--json"});
+    return Program("sheaf-bench", flags);
+  };
+  std::vector<std::jthread> writers;
+  for (const char* part : {"0", "1", "2"}) {
+    writers.emplace_back([&, part] {
+      const ProgramOutput written =
+          Program("sheaf-bench", {"write", dir, "v1", "v2", "v3", "v4", "v5", "--cluster", cluster_,
+                                  "--drafts", "d", "--part", part});
+      EXPECT_EQ(written.exit_code, 0) << written.err;
+    });
+  }
+  const ProgramOutput right = run({"--writers", "3", "--drafts", "d"});
+  EXPECT_THAT(right.out, AllOf(HasSubstr(R"("wrong": 0, "errors": 0,)"),
+                               testing::ContainsRegex(R"("visible_s": \[([0-9.]+, ){4}[0-9.]+\])")))
+      << right.err;
+  EXPECT_THAT(run({"--loaded", "5", "--calm"}).out, HasSubstr("wrong_bytes"));  // That is v5, and not v1.
 }
 
 TEST_F(RunTest, ThePeersPassTheSameCheck) {

@@ -184,7 +184,8 @@ class Session::Run {
         return;
       const Time began = Now();
       awaited_version_ = session_.version() + 1;
-      const Result<Published> published = session_.cluster_->Publish(session_.workload_, v);
+      const Result<Published> published =
+          session_.cluster_->Publish(session_.workload_, v, session_.versions_);
       if (!published.ok()) {
         tally_.problems.push_back(
             Cat("could not publish ", spec_.versions[v].dir, ": ", published.status().message()));
@@ -293,7 +294,7 @@ Status Session::OpenSheaf(ClientSpec& spec) {
   for (size_t v = 0; !options_.loaded && v < preloaded_.size(); ++v) {
     LogInfo("publishing ", preloaded_[v].name);
     const Time began = Now();
-    SHEAF_ASSIGN(const Published published, cluster_->Publish(workload_, v));
+    SHEAF_ASSIGN(const Published published, cluster_->Publish(workload_, v, versions_));
     preloaded_[v].publish_s = Seconds(Now() - began);
     versions_[published.version] = v;
   }

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/log.h"
 #include "base/status.h"
 #include "base/subprocess.h"
+#include "bench/seeded_draft.h"
 #include "bench/sheaf_settings.h"
 #include "bench/work_folder.h"
 
@@ -140,8 +142,40 @@ Result<VersionState> SheafCluster::GetVersion() const {
   });
 }
 
-Result<Published> SheafCluster::Publish(const Workload& workload, size_t version) const {
+Result<Published> SheafCluster::PublishSeeded(const Workload& workload, size_t version,
+                                              const VersionMap& earlier) const {
+  const VersionSpec& spec = workload.spec().versions[version];
+  if (spec.back_to) {
+    for (const auto& [number, content] : earlier | std::views::reverse) {
+      if (content == spec.back_to)
+        return RunSheaf<Published>({"rollback", "--to", Cat(number)}, ReadPublished);
+    }
+    return Error(Code::kNotFound, "this run has not seen the version to go back to");
+  }
+  const std::string name = options_.writers ? options_.drafts : Uid::New().ToString();
+  const std::optional<uint64_t> base =
+      earlier.empty() ? std::nullopt : std::optional(earlier.rbegin()->first);
+  SHEAF_ASSIGN(SeededDraft draft, SeededDraft::Begin(path_, workload.spec(), version, DraftKey(name, spec),
+                                                     options_.writers.value_or(1), base));
+  double cpu_s = 0;
+  if (!options_.writers) {
+    const ScopedCores inherited(layout_.cores.servers);
+    const Result<ProgramOutput> written = RunProgram({OwnProgramPath(), "write", workload.dir(), spec.dir,
+                                                      "--cluster", path_, "--drafts", name, "--part", "0"});
+    if (!written.ok()) {
+      draft.Cancel();
+      return written.status();
+    }
+    cpu_s = Seconds(written->cpu);
+  }
+  SHEAF_ASSIGN(const uint64_t number, draft.Commit());
+  return Published{number, cpu_s};
+}
+
+Result<Published> SheafCluster::Publish(const Workload& workload, size_t version,
+                                        const VersionMap& earlier) const {
   const WorkloadSpec& spec = workload.spec();
+  if (spec.seeded()) return PublishSeeded(workload, version, earlier);
   const std::filesystem::path dir = std::filesystem::absolute(workload.VersionDir(version));
   std::vector<std::string> arguments = {"publish", dir, "--allow-shrink"};
   if (spec.versions[version].delta) arguments.emplace_back("--delta");

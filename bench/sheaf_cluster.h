@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/options.h"
+#include "bench/tally.h"
 #include "bench/usage.h"
 #include "bench/workload.h"
 #include "cluster/local_cluster.h"
@@ -58,7 +59,8 @@ class SheafCluster {
   // These run the `sheaf` program, as a user would.
   Result<ClusterState> GetState() const;
   Result<VersionState> GetVersion() const;
-  Result<Published> Publish(const Workload& workload, size_t version) const;
+  // `earlier` has the versions that are published so far.
+  Result<Published> Publish(const Workload& workload, size_t version, const VersionMap& earlier) const;
   Result<Published> Rebalance(std::optional<uint32_t> lanes) const;
 
   // Starts a local process again, on the cores that it had.
@@ -69,6 +71,7 @@ class SheafCluster {
       : options_(std::move(options)), layout_(std::move(layout)) {}
 
   Status StartOwn(uint64_t router_cache_bytes);
+  Result<Published> PublishSeeded(const Workload& workload, size_t version, const VersionMap& earlier) const;
   CoreList CoresOf(const LocalProcess& process) const;
   Status PinNodeThreads(const LocalProcess& process) const;
   // `read` makes the result from the printed JSON and the CPU seconds, and may throw.

@@ -16,10 +16,11 @@ inline constexpr double kShortestRepeatS = 2;
 class TraceGrowth {
  public:
   // The workload must outlive this object. One that has no recipe, or whose requests were replaced, never
-  // grows.
-  static Result<TraceGrowth> For(Workload& workload);
+  // grows. A seeded one gets its first requests here, drawn from `seed`.
+  static Result<TraceGrowth> For(Workload& workload, uint64_t seed = 0);
 
-  // Adds requests, in memory, until a run of this shape sends none twice within kShortestRepeatS.
+  // Adds requests, in memory, until a run of this shape sends none twice within kShortestRepeatS. A seeded
+  // workload gets one for every send, up to the standard count.
   Status GrowFor(const LoadShape& shape);
 
  private:

@@ -58,6 +58,8 @@ Result<StandardTraffic> StandardTraffic::Make(const Recipe& recipe) {
   if (!(recipe.scale > 0 && recipe.scale <= kLargestScale))
     return bad("--scale must be above 0 and at most ", kLargestScale);
   if (kind == Kind::kHeavy && recipe.dim) return bad("heavy has dimensions of its own, so leave out --dim");
+  if (recipe.seeded && (kind == Kind::kStorm || kind == Kind::kGusty))
+    return bad("--seeded is for kestrel, flat and heavy");
   SHEAF_TRY(ValidateShape({recipe.dim.value_or(kUsualDim), ElementType::kFloat16}).Within("--dim"));
   StandardTraffic traffic(kind, recipe);
   if (kind == Kind::kStorm) SHEAF_TRY(traffic.ChooseStormRows());

@@ -15,6 +15,9 @@
 namespace sheaf::bench {
 
 inline constexpr double kStandardDurationS = 60;
+inline constexpr double kStandardRequests = 25'200;
+inline constexpr uint32_t kFewestRequests = 1200;
+inline constexpr double kDeltaShare = 0.05;
 
 // A row's position is its place in the files; positions from rows() on name IDs that have no row. Neither a
 // position nor an ID says anything about popularity.

@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "bench/seeded_rows.h"
 
 namespace sheaf::bench {
 namespace {
@@ -18,7 +19,7 @@ using Document = nlohmann::ordered_json;
 constexpr const char* kSpecFile = "workload.json";
 constexpr std::array<std::string_view, 6> kActions = {"pause", "kill", "restart", "wipe", "isolate", "slow"};
 constexpr std::array<std::string_view, 3> kRoles = {"shard", "router", "control"};
-constexpr std::array<std::string_view, 2> kKinds = {"full", "delta"};
+constexpr std::array<std::string_view, 3> kKinds = {"full", "delta", "rollback"};
 constexpr double kMaxSeconds = 1e6;
 
 // The readers below throw, as the JSON library does; ParseSpec turns both into a Status.
@@ -56,10 +57,18 @@ TableSpec ReadTable(const Document& table) {
   return {table.at("name").get<std::string>(), {static_cast<uint32_t>(dim), *type}};
 }
 
-VersionSpec ReadVersion(const Document& version) {
+VersionSpec ReadVersion(const Document& version, std::span<const VersionSpec> earlier) {
+  const std::string_view kind = kKinds.at(Choice(version, "kind", kKinds));
+  std::optional<size_t> back_to;
+  if (kind == "rollback") {
+    const auto found = std::ranges::find(earlier, version.at("to").get<std::string>(), &VersionSpec::dir);
+    Require(found != earlier.end(), "a rollback goes to an earlier version");
+    back_to = found - earlier.begin();
+  }
   return {.dir = version.at("dir").get<std::string>(),
-          .delta = Choice(version, "kind", kKinds) == 1,
-          .at_s = Has(version, "at_s") ? std::optional(Amount(version, "at_s")) : std::nullopt};
+          .delta = kind != "full",
+          .at_s = Has(version, "at_s") ? std::optional(Amount(version, "at_s")) : std::nullopt,
+          .back_to = back_to};
 }
 
 FaultSpec ReadFault(const Document& fault) {
@@ -83,6 +92,7 @@ Bursts ReadBursts(const Document& object) {
 Recipe ReadRecipe(const Document& object) {
   Recipe recipe{object.at("name").get<std::string>(), Amount(object, "scale"), Index(object, "seed")};
   if (Has(object, "dim")) recipe.dim = static_cast<uint32_t>(Index(object, "dim"));
+  recipe.seeded = object.value("seeded", false);
   return recipe;
 }
 
@@ -94,7 +104,8 @@ Result<WorkloadSpec> ParseSpec(const std::string& text) try {
   spec.generated = document.value("generated", false);
   if (Has(document, "lanes")) spec.lanes = static_cast<uint32_t>(Index(document, "lanes"));
   for (const Document& table : document.at("tables")) spec.tables.push_back(ReadTable(table));
-  for (const Document& version : document.at("versions")) spec.versions.push_back(ReadVersion(version));
+  for (const Document& version : document.at("versions"))
+    spec.versions.push_back(ReadVersion(version, spec.versions));
   for (const Document& fault : document.value("faults", Document())) spec.faults.push_back(ReadFault(fault));
   if (Has(document, "jumps_s")) spec.jumps_s = document["jumps_s"].get<std::vector<double>>();
   if (Has(document, "bursts")) spec.bursts = ReadBursts(document["bursts"]);
@@ -107,6 +118,10 @@ Result<WorkloadSpec> ParseSpec(const std::string& text) try {
   Require(
       std::ranges::is_partitioned(spec.versions, [](const VersionSpec& version) { return !version.at_s; }),
       "versions with at_s null must come first");
+  Require(spec.seeded() ||
+              std::ranges::none_of(spec.versions,
+                                   [](const VersionSpec& version) { return version.back_to.has_value(); }),
+          "only a seeded workload can have a rollback");
   Require(std::ranges::is_sorted(spec.jumps_s), "jumps_s must be in order");
   return spec;
 } catch (const std::exception& error) {
@@ -154,6 +169,7 @@ Status WriteWorkloadSpec(const std::filesystem::path& dir, const WorkloadSpec& s
   if (const auto& recipe = spec.recipe) {
     document["recipe"] = {{"name", recipe->name}, {"scale", recipe->scale}, {"seed", recipe->seed}};
     if (recipe->dim) document["recipe"]["dim"] = *recipe->dim;
+    if (recipe->seeded) document["recipe"]["seeded"] = true;
   }
   for (const TableSpec& table : spec.tables) {
     document["tables"].push_back(
@@ -161,8 +177,11 @@ Status WriteWorkloadSpec(const std::filesystem::path& dir, const WorkloadSpec& s
   }
   for (const VersionSpec& version : spec.versions) {
     document["versions"].push_back({{"dir", version.dir},
-                                    {"kind", kKinds[version.delta ? 1 : 0]},
+                                    {"kind", kKinds[version.back_to ? 2
+                                                    : version.delta ? 1
+                                                                    : 0]},
                                     {"at_s", version.at_s ? Document(*version.at_s) : Document()}});
+    if (version.back_to) document["versions"].back()["to"] = spec.versions[*version.back_to].dir;
   }
   document["faults"] = Document::array();
   for (const FaultSpec& fault : spec.faults) {
@@ -185,6 +204,10 @@ Result<Workload> Workload::Open(const std::filesystem::path& dir, Paging paging)
   if (!spec.ok()) return spec.status().Within((dir / kSpecFile).string());
   workload.spec_ = *std::move(spec);
   for (const TableSpec& table : workload.spec_.tables) workload.table_names_.push_back(table.name);
+  if (workload.spec_.seeded()) {
+    workload.phases_.resize(workload.spec_.jumps_s.size() + 1);
+    return workload;
+  }
   for (size_t i = 0; i < workload.spec_.versions.size(); ++i) {
     std::error_code unreadable;
     if (!std::filesystem::is_directory(workload.VersionDir(i), unreadable)) {
@@ -197,6 +220,12 @@ Result<Workload> Workload::Open(const std::filesystem::path& dir, Paging paging)
 
 Result<uint64_t> Workload::RowBytes() const {
   uint64_t total = 0;
+  if (spec_.seeded()) {
+    SHEAF_ASSIGN(const std::vector<SeededTable> tables, SeededTable::AllOf(spec_));
+    for (size_t t = 0; t < tables.size(); ++t)
+      total += tables[t].RowsWritten(0) * spec_.tables[t].shape.row_bytes();
+    return total;
+  }
   for (const TableSpec& table : spec_.tables) {
     uint64_t rows = 0;
     for (size_t v = 0; v < spec_.preloaded(); ++v) {

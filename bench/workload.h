@@ -23,7 +23,8 @@ struct TableSpec {
 struct VersionSpec {
   std::string dir;
   bool delta = false;
-  std::optional<double> at_s;  // None for those that are loaded before the run.
+  std::optional<double> at_s;     // None for those that are loaded before the run.
+  std::optional<size_t> back_to;  // Makes it a rollback to that earlier version. Only in a seeded workload.
 };
 
 enum class FaultAction : uint8_t { kPause, kKill, kRestart, kWipe, kIsolate, kSlow };
@@ -63,6 +64,7 @@ struct Recipe {
   double scale = 1;
   uint64_t seed = 1;
   std::optional<uint32_t> dim;
+  bool seeded = false;  // Rows and requests are worked out when they are needed, and have no files.
 };
 
 // workload.json.
@@ -81,6 +83,7 @@ struct WorkloadSpec {
   std::optional<Recipe> recipe;
   bool generated = false;  // By `sheaf-bench generate`, which may therefore replace it.
 
+  bool seeded() const { return recipe && recipe->seeded; }
   // How many versions, at least one, are loaded before the run.
   size_t preloaded() const;
   // How many jumps have come by this time.
@@ -97,7 +100,8 @@ Status WriteWorkloadSpec(const std::filesystem::path& dir, const WorkloadSpec& s
 
 class Workload {
  public:
-  // Checks workload.json and the requests, and that each version's folder exists.
+  // Checks workload.json and the requests, and that each version's folder exists. A seeded workload has no
+  // requests until some are added.
   static Result<Workload> Open(const std::filesystem::path& dir, Paging paging = Paging::kAtOnce);
 
   const WorkloadSpec& spec() const { return spec_; }

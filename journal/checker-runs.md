@@ -46,6 +46,6 @@ rankers went on. **All four runs passed the gate at a deadline of 100 ms, and no
 The max rate is the highest probe of 6 s that passed. It rose once [a slow rankers' machine](outside-checker.md#the-loss-of-a-zone)
 was replaced. The probes have the workload's pauses, but no publishes.
 
-The runs used [`machine.py`](../docs/scaling.md#repeat-these-measurements), `kestrel` at `--scale 0.1`, 45 x 3 shards and TLS, on 31
+The runs used [`machine.py`](../docs/benchmark.md#separate-machines), `kestrel` at `--scale 0.1`, 45 x 3 shards and TLS, on 31
 [virtual machines](scaling-at-d8e12f5.md#separate-machines) of uneven speed, joined by tunnels. Each zone had three shard machines of 4 cores,
 four routers of 3, a control machine of 2, and two machines of 4 with 8 rankers each. One more ran the publisher's ranker.

@@ -8,7 +8,6 @@ clients.
 
 import itertools
 import json
-import os
 import shutil
 import subprocess
 import sys
@@ -18,7 +17,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from experiments.growth.variant import make_variant
+from bench.machines.meters import cpu_ms
+from bench.machines.variant import make_variant
 
 DEADLINE_MS = 1000  # so that a late request still counts its work
 RATE = 200
@@ -66,11 +66,6 @@ class Cluster:
         for process in self.sheaf("cluster", "ps"):
             totals[process["role"]] += measure(Path(f"/proc/{process['pid']}"))
         return totals
-
-
-def cpu_ms(process: Path) -> int:
-    fields = (process / "stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) * 1000 // os.sysconf("SC_CLK_TCK")
 
 
 def open_files(process: Path) -> int:

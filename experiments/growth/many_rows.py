@@ -10,7 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
-from experiments.growth.costs import Cluster, cpu_ms, show
+from bench.machines.meters import cpu_ms
+from experiments.growth.costs import Cluster, show
 
 TABLE_ROWS = 5_000_000
 DIM = 32

@@ -14,8 +14,8 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bench.machines.variant import make_variant
 from experiments.growth.costs import GENERATORS, Cluster, show, start_time
-from experiments.growth.variant import make_variant
 
 ROUTERS = 3  # with a core each
 SHARDS = 30

@@ -17,7 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from experiments.growth.variant import make_variant
+from bench.machines.variant import make_variant
 from tests.checker.service import PROGRAMS, eventually, is_healthy
 from tests.hosts.deployment import Deployment
 from tests.hosts.host import BRIDGE, Host, enter_namespaces, loss_rules, make_switch, run

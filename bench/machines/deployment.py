@@ -43,6 +43,10 @@ class Deployment:
     shards: int
     publisher: str  # It also reads every server's counters, which would slow a ranker's machine.
     zones: list[Zone]
+    # Each makes and uploads a part of a seeded workload's versions. A host may be named more than once.
+    writers: list[str] = field(default_factory=list)
+    # Further keys for the configuration of "shard", "router" or "controller".
+    settings: dict[str, dict[str, object]] = field(default_factory=dict)
 
     @staticmethod
     def read(path: Path) -> "Deployment":

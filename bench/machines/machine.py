@@ -7,7 +7,7 @@ Every machine runs the same commands, apart from --me. They agree by the clock a
   down         kills the servers and erases their data
 
 DEPLOYMENT is a JSON file with the fields of `Deployment` in deployment.py. Afterwards, put the machines'
---out folders side by side and give them to machines_report.
+--out folders side by side and give them to report.
 """
 
 import argparse
@@ -21,15 +21,15 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
-from experiments.growth.costs import cpu_ms
-from experiments.growth.deployment import REPLICAS, Deployment, Server
-from experiments.growth.servers import Folders, Servers
-from experiments.growth.step import BARE_LEAD_S, Step
-from experiments.growth.variant import make_variant
+from bench.machines.deployment import REPLICAS, Deployment, Server
+from bench.machines.meters import cpu_ms, memory_bytes, read_machine_meters
+from bench.machines.servers import Folders, Servers
+from bench.machines.step import BARE_LEAD_S, Step
+from bench.machines.variant import make_variant
 
 PUBLISHER_RATE = 2.0  # requests/s from its machine, on top of the rankers'
 TIME_TO_FORM_S = 90
@@ -39,17 +39,6 @@ BARE_THREADS = 8
 BARE_WIDE_FANOUT = 15  # what 20 IDs touch of 30 shards
 
 Job = Callable[[], object]
-
-
-def read_machine_meters() -> dict[str, float]:
-    _, *ticks = Path("/proc/stat").read_text().partition("\n")[0].split()[:9]
-    *_, idle, waiting, _, _, stolen = seconds = [int(tick) / os.sysconf("SC_CLK_TCK") for tick in ticks]
-    return {
-        "wall_s": time.monotonic(),
-        "all_s": sum(seconds),
-        "busy_s": sum(seconds) - idle - waiting - stolen,
-        "stolen_s": stolen,
-    }
 
 
 def ask(folders: Folders, client: Path, *words: object) -> Any:
@@ -89,6 +78,14 @@ class Run:
         self._zone = deployment.rankers().get(me)
         self._client = self._servers.client_file(self._zone)
         self._workload = folders.scratch / "workload"
+        self._spec = json.loads((folders.workloads / step.workload / "workload.json").read_text())
+        self._seeded = self._spec.get("recipe", {}).get("seeded", False)
+        self._drafts = ["--drafts", f"{step.name}-{round(start)}"]
+        self._writers = (
+            ["--writers", len(deployment.writers), *self._drafts]
+            if self._seeded and deployment.writers
+            else []
+        )
         self._out = folders.out / step.name
         self._children: list[tuple[str, subprocess.Popen[bytes]]] = []  # by role
 
@@ -98,11 +95,18 @@ class Run:
         self._sleep_until(0)
         with ThreadPoolExecutor(len(jobs)) as pool:
             futures = [pool.submit(job) for job in jobs]
-            self._sleep_until(self._step.length_s() - 0.5)
+            end = self._start + self._step.length_s() - 0.5
+            wait(futures, end - time.time())
             for _, child in self._children:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    child.wait(end - time.time())
                 child.kill()
                 child.wait()
+        self._save_memory()
         problems = [repr(future.exception()) for future in futures if future.exception()]
+        problems += [
+            f"a writer ended with {c.returncode}" for r, c in self._children if r == "writer" and c.returncode
+        ]
         self._save("step", {"step": vars(self._step), "problems": problems, "ranks": self._zone is not None})
 
     def _sleep_until(self, at_s: float) -> None:
@@ -111,11 +115,12 @@ class Run:
     def _save(self, name: str, content: object) -> None:
         (self._out / f"{name}.json").write_text(json.dumps(content))
 
-    def _spawn(self, role: str, *words: object, log: str, **variables: str) -> None:
+    def _spawn(self, role: str, *words: object, log: str, **variables: str) -> "subprocess.Popen[bytes]":
         environment = os.environ | variables
         with (self._out / log).open("a") as file:
             child = subprocess.Popen(list(map(str, words)), stdout=file, stderr=file, env=environment)
         self._children.append((role, child))
+        return child
 
     def _cpu_s(self) -> dict[tuple[str, int], float]:
         """By role and process."""
@@ -126,6 +131,10 @@ class Run:
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                     used[role, pid] = cpu_ms(Path(f"/proc/{pid}")) / 1000
         return used
+
+    def _save_memory(self) -> None:
+        running = [(server, pid) for server in self._servers.mine if (pid := self._servers.pid(server))]
+        self._save("memory", [(server.role, memory_bytes(Path(f"/proc/{pid}"))) for server, pid in running])
 
     def _meter(self) -> None:
         spans = []
@@ -144,8 +153,19 @@ class Run:
 
     def _sheaf_jobs(self) -> Iterator[Job]:
         source = self._folders.workloads / self._step.workload
+        step, spec = self._step, self._spec
         if self._me == self._deployment.publisher or self._zone is not None:
-            make_variant(source, self._workload, self._step.deadline_ms, self._step.ids)
+            make_variant(
+                source,
+                self._workload,
+                step.deadline_ms,
+                step.ids,
+                holds=step.holds,
+                lanes=step.lanes * self._seeded,
+            )
+        for part, host in enumerate(self._deployment.writers):
+            if host == self._me and self._seeded:
+                yield functools.partial(self._write, source, part)
         if self._me == self._deployment.publisher:
             yield self._lead
             if self._step.watch_replication:
@@ -153,8 +173,7 @@ class Run:
         elif self._zone is not None:
             flags = ["--follow", "--rankers", self._step.rankers]
             yield lambda: self._generate("ranker", self._rates_here(), *flags)
-        spec = json.loads((source / "workload.json").read_text())
-        faults = [f for f in spec["faults"] if self._step.full_run or f["action"] == "pause"]
+        faults = [f for f in spec["faults"] if step.faults and (step.full_run or f["action"] == "pause")]
         mine = [(f, target) for f in faults if (target := self._deployment.target_of(f)).host == self._me]
         for (begin, end), (fault, target) in itertools.product(self._step.spans(), mine):
             for lap in range(begin, end, round(spec["duration_s"])):
@@ -167,16 +186,39 @@ class Run:
         with (self._out / "faults.log").open("a") as log:
             print(at_s, fault["action"], target.name, file=log)
 
+    def _write(self, workload: Path, part: int) -> None:
+        step, names = self._step, [version["dir"] for version in self._spec["versions"]]
+        held = names.index(step.holds) + 1
+        versions = names[:held] * (step.load_s > 0 and not step.rebalance) + names[held:] * step.full_run
+        if versions:
+            words = [self._folders.programs / "sheaf-bench", "write", workload, *versions, *self._drafts]
+            self._spawn("writer", *words, "--part", part, "--cluster", self._client, log="writer.log")
+
+    def _load(self) -> None:
+        if self._step.rebalance:
+            ask(self._folders, self._client, "rebalance", "--lanes", self._step.lanes)
+        elif self._seeded:
+            words = [
+                self._folders.programs / "sheaf-bench",
+                "load",
+                self._workload,
+                "--no-rebalance",
+                *self._writers,
+            ]
+            if self._spawn("loader", *words, "--cluster", self._client, log="load.log").wait() != 0:
+                raise RuntimeError("the load failed, or outlasted the step: see load.log")
+        else:
+            words = ["publish", self._workload / "v1", "--allow-shrink", "--lanes", self._step.lanes]
+            ask(self._folders, self._client, *words)
+
     def _lead(self) -> None:
         if self._step.load_s:
-            first = ["publish", self._workload / "v1", "--allow-shrink"]
-            words = ["rebalance"] if self._step.rebalance else first
-            ask(self._folders, self._client, *words, "--lanes", self._step.lanes)
+            self._load()
             took_s = time.time() - self._start
             self._save("load", {"took_s": took_s, "versions": ask(self._folders, self._client, "versions")})
             if took_s > self._step.load_s:
                 raise RuntimeError("the rankers began before the version was there: raise load_s")
-        self._generate("publisher", [PUBLISHER_RATE] * len(self._step.rates), "--rankers", 1)
+        self._generate("publisher", [PUBLISHER_RATE] * len(self._step.rates), "--rankers", 1, *self._writers)
 
     def _generate(self, role: str, rates: list[float], *flags: object) -> None:
         if not rates:
@@ -190,6 +232,8 @@ class Run:
             words += [
                 "--rate",
                 rates[0],
+                "--duration",
+                self._step.run_s,
                 "--save",
                 self._out / "part.0",
                 "--timeline",

@@ -1,6 +1,6 @@
 """Adds up what `machine.py` left on every machine, and prints the figures of each step.
 
-Usage: machines_report.py PROGRAMS_FOLDER FOLDER STEP...
+Usage: report.py PROGRAMS_FOLDER FOLDER STEP...
 
 FOLDER has each machine's --out folder. CPU is in ms a request, for the role's own processes and then for its
 whole machines. Busy and stolen are the mean and the most among a role's machines.
@@ -90,8 +90,17 @@ def report_events(machines: list[Path]) -> None:
         print("  faults applied:", dict(faults))
 
 
+def report_memory(machines: list[Path]) -> None:
+    processes = [process for folder in machines for process in read(folder / "memory.json")]
+    for role in sorted({role for role, _ in processes}):
+        now, peak = ([used[key] / 1e9 for own, used in processes if own == role] for key in ("now", "peak"))
+        fullest = f"{max(now):.2f} in the fullest, and {max(peak):.2f} at the highest peak"
+        print(f"  {role} memory, GB: {sum(now):.2f} in all, {fullest}")
+
+
 def report(programs: Path, machines: list[Path]) -> None:
     report_events(machines)
+    report_memory(machines)
     notes = {folder: read(folder / "step.json") for folder in machines}
     step = notes[machines[0]]["step"]
     rankers = [folder for folder in machines if notes[folder]["ranks"]]

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from experiments.growth.deployment import ETCD_PEER_PORT, Deployment, Server
+from bench.machines.deployment import ETCD_PEER_PORT, Deployment, Server
 
 FIRST_GROUP = 40_000  # Each server runs in a group of its own, by which a packet filter knows its sockets.
 
@@ -129,6 +129,7 @@ class Servers:
                 "etcd_cert": certs / "controller.pem",
                 "etcd_key": certs / "controller.key",
             }
+        settings |= self._deployment.settings.get(role, {})
         path = self._configure(server.name, "router" if role == "router" else "node", settings)
         return [str(self._folders.programs / "sheaf"), role, "--config", str(path)]
 

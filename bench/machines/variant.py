@@ -33,12 +33,24 @@ def shorten_requests(source: Path, folder: Path, tables: int, kept_tables: int) 
 
 
 def make_variant(
-    source: Path, folder: Path, deadline_ms: float, ids: int = 0, versions: int | None = None
+    source: Path,
+    folder: Path,
+    deadline_ms: float,
+    ids: int = 0,
+    versions: int | None = None,
+    holds: str | None = None,
+    lanes: int = 0,
 ) -> None:
+    """The version `holds`, and those before it, count as loaded before the run."""
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir()
     spec = json.loads((source / "workload.json").read_text()) | {"deadline_ms": deadline_ms}
     spec["versions"] = spec["versions"][:versions]
+    if holds:
+        for version in spec["versions"][: [version["dir"] for version in spec["versions"]].index(holds) + 1]:
+            version["at_s"] = None
+    if lanes:
+        spec["lanes"] = lanes
     (folder / "workload.json").write_text(json.dumps(spec))
     for part in filter(Path.is_dir, source.iterdir()):
         if ids and part.name == "requests":

@@ -8,7 +8,7 @@ import os
 import time
 from multiprocessing import Pool
 
-from experiments.growth.machine import read_machine_meters
+from bench.machines.meters import read_machine_meters
 
 LENGTH_S = 10
 TURN_S = 0.001
