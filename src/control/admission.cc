@@ -23,7 +23,7 @@ constexpr size_t kDraftsKeptForWaysOut = 8;
 constexpr Duration kShortestIdleTimeout = 1s;
 constexpr Duration kLongestIdleTimeout = 168h;
 // etcd takes 1.5 MB in a write. The rest is room for new nodes, parked copies and outcomes.
-constexpr size_t kMaxCatalogBytes = size_t{1100} * 1024;
+constexpr size_t kMaxCatalogBytes = size_t{16} << 20;
 
 Status CheckLimits(const Catalog& catalog, const BeginDraft& request) {
   if (request.key.empty() || request.key.size() > kMaxKeyBytes) {

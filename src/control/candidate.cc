@@ -186,6 +186,20 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
   return {};
 }
 
+Status ConfirmDigests(const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate) {
+  const Status changed(Code::kCorrupt, "the nodes' rows changed after they were sealed");
+  for (size_t i = 0; i < candidate.tables.size(); ++i) {
+    const Result<Digest> digest = WholeTable(candidate.manifest, i, shards);
+    if (!digest.ok() || *digest != candidate.tables[i].digest) return changed;
+  }
+  for (uint32_t shard = 0; shard < shards.size(); ++shard) {
+    const uint64_t checksum = ShardChecksum(shards[shard]);
+    if (candidate.ChecksumOf(shard).value_or(checksum) != checksum) return changed;
+    candidate.shard_checksums[shard] = checksum;
+  }
+  return {};
+}
+
 void RecordDrops(Catalog& catalog, const Manifest& next) {
   for (const TableEntry& table : next.tables) catalog.dropped_in.erase(table.name);
   for (const auto& [name, table] : TablesOf(catalog.Current())) {

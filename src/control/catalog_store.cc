@@ -1,6 +1,9 @@
 #include "control/catalog_store.h"
 
+#include <charconv>
 #include <utility>
+
+#include "base/record_tree.h"
 
 namespace sheaf {
 namespace {
@@ -10,6 +13,37 @@ const char kCatalogKey[] = "/sheaf/catalog";
 const char kEpochKey[] = "/sheaf/epoch";
 // etcd keeps every old value until it is told otherwise.
 constexpr size_t kCompactAfterBytes = size_t{1} << 20;
+constexpr size_t kBytesPerOperation = 64;  // more than any key
+// Well within etcd's limit, so that a renewal of the lease never waits long behind a write.
+constexpr size_t kBytesPerTransaction = size_t{512} << 10;
+// Before this format, the head's key held the whole catalog.
+constexpr uint32_t kFirstFormatWithRecords = 3;
+
+// It begins as a catalog does, so that an older release can tell why it cannot read it.
+struct Head {
+  uint32_t format = 0;
+  uint32_t level = 0;
+  uint64_t checksum = 0;
+  TreeRecord root;
+  SHEAF_FIELDS(format, level, checksum, root)
+};
+
+std::string KeyOfRecord(uint64_t name) { return Cat(kCatalogKey, '/', name); }
+
+std::optional<uint64_t> NameInKey(std::string_view key) {
+  const std::string_view digits = key.substr(key.rfind('/') + 1);
+  uint64_t name = 0;
+  std::from_chars(digits.begin(), digits.end(), name);
+  return key == KeyOfRecord(name) ? std::optional(name) : std::nullopt;
+}
+
+Result<Catalog> ReadRecords(const std::string& head_value, const std::map<uint64_t, std::string>& records) {
+  SHEAF_ASSIGN(const uint32_t format, ReadCatalogFormat(AsBytes(head_value)));
+  if (format < kFirstFormatWithRecords) return ReadCatalog(AsBytes(head_value));
+  SHEAF_ASSIGN(Head head, Decode<Head>(AsBytes(head_value)));
+  const Result<Bytes> whole = JoinRecords({head.checksum, std::move(head.root), records});
+  return whole.ok() ? ReadCatalog(whole->span()) : whole.status().Within("the catalog in etcd");
+}
 
 Status StatusOfCommit(const KvCommit& commit, std::string_view conflict) {
   if (commit.outcome == KvOutcome::kCommitted) return {};
@@ -54,10 +88,15 @@ Status CatalogStore::Read(const std::string& cluster_name) {
   if (epoch) {
     SHEAF_ASSIGN(found_.epoch, Decode<uint64_t>(AsBytes(epoch->value)));
   }
-  SHEAF_ASSIGN(const std::optional<KvEntry> stored, kv_->Get(kCatalogKey));
-  if (!stored) return {};
-  catalog_revision_ = stored->mod_revision;
-  SHEAF_ASSIGN(Catalog catalog, ReadCatalog(AsBytes(stored->value)));
+  SHEAF_ASSIGN(KvRange stored, kv_->List(kCatalogKey));
+  const KvEntry* head = nullptr;
+  for (KvEntry& entry : stored.entries) {
+    if (entry.key == kCatalogKey) head = &entry;
+    if (const std::optional<uint64_t> name = NameInKey(entry.key)) records_[*name] = std::move(entry.value);
+  }
+  if (head == nullptr) return {};
+  catalog_revision_ = head->mod_revision;
+  SHEAF_ASSIGN(Catalog catalog, ReadRecords(head->value, records_));
   if (catalog.cluster().Contradicts({cluster_name, {}})) {
     return Error(Code::kInvalidArgument, "etcd holds the catalog of cluster ", catalog.cluster_name,
                  ", and this controller is configured for ", cluster_name);
@@ -66,21 +105,64 @@ Status CatalogStore::Read(const std::string& cluster_name) {
   return {};
 }
 
+Result<std::shared_ptr<const Catalog>> CatalogStore::Peek(KvStore& kv) {
+  CatalogStore store(kv, kNoLease);
+  SHEAF_TRY(store.Read(""));
+  return store.found_.catalog;
+}
+
 Status CatalogStore::Save(const EtcdRecord& record) {
+  KvTransaction::Put epoch{kEpochKey, std::string(AsText(Encode(record.epoch)))};
+  return record.catalog ? SaveCatalog(*record.catalog, std::move(epoch)) : Commit({.puts = {std::move(epoch)}});
+}
+
+Status CatalogStore::SaveCatalog(const Catalog& catalog, KvTransaction::Put epoch) {
+  RecordTree tree = SplitIntoRecords(EncodeOutlined(catalog));
   KvTransaction write;
+  size_t bytes = 0;
+  // Commits what has been gathered, unless this much more fits beside it.
+  const auto make_room = [&](size_t operations, size_t size) -> Status {
+    bytes += size + (operations * kBytesPerOperation);
+    if (write.puts.size() + write.deletes.size() + operations <= kv_->max_writes() &&
+        bytes <= kBytesPerTransaction) {
+      return {};
+    }
+    bytes = size + (operations * kBytesPerOperation);
+    return Commit(std::exchange(write, {}));
+  };
+
+  for (const auto& [name, value] : tree.records) {
+    if (const auto old = records_.find(name); old != records_.end() && old->second == value) continue;
+    SHEAF_TRY(make_room(1, value.size()));
+    write.puts.push_back({KeyOfRecord(name), value});
+  }
+  const Bytes head = Encode(Head{catalog.format, catalog.level, tree.checksum, std::move(tree.root)});
+  SHEAF_TRY(make_room(2, head.size()));
+  write.puts.push_back(std::move(epoch));
+  write.puts.push_back({kCatalogKey, std::string(AsText(head))});
+  for (const auto& [name, value] : records_) {
+    if (tree.records.contains(name)) continue;
+    SHEAF_TRY(make_room(1, 0));
+    write.deletes.push_back(KeyOfRecord(name));
+  }
+  records_ = std::move(tree.records);
+  return Commit(std::move(write));
+}
+
+Status CatalogStore::Commit(KvTransaction write) {
   write.conditions = {{kLeaderKey, leader_revision_}, {kCatalogKey, catalog_revision_}};
-  write.puts = {{kEpochKey, std::string(AsText(Encode(record.epoch)))}};
-  if (record.catalog) write.puts.push_back({kCatalogKey, std::string(AsText(Encode(*record.catalog)))});
   const KvCommit commit = kv_->Commit(write);
   SHEAF_TRY(StatusOfCommit(commit, "the lease has ended, or etcd was restored"));
-  if (record.catalog) catalog_revision_ = commit.revision;
-  uncompacted_bytes_ += write.puts.back().value.size();
+  last_revision_ = commit.revision;
+  for (const KvTransaction::Put& put : write.puts) {
+    if (put.key == kCatalogKey) catalog_revision_ = commit.revision;
+    uncompacted_bytes_ += put.value.size() + kBytesPerOperation;
+  }
   return {};
 }
 
 void CatalogStore::Compact() {
-  if (uncompacted_bytes_ >= kCompactAfterBytes && kv_->Compact(catalog_revision_).ok())
-    uncompacted_bytes_ = 0;
+  if (uncompacted_bytes_ >= kCompactAfterBytes && kv_->Compact(last_revision_).ok()) uncompacted_bytes_ = 0;
 }
 
 Status CatalogStore::Renew() const {

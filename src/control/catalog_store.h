@@ -1,6 +1,12 @@
 // Leader election and the catalog's home in etcd.
+//
+// The catalog is a tree of small records (base/record_tree.h): the head, at /sheaf/catalog, and the others at
+// /sheaf/catalog/NAME. A save writes the head and the records that are new, and deletes those that it has left,
+// in one transaction. If that is too much for etcd, the new records go first and the deletions last. The head
+// alone decides which catalog etcd holds, and the next save clears away what an interrupted one has left.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -28,6 +34,9 @@ class CatalogStore {
   static Result<CatalogStore> Campaign(KvStore& kv, const std::string& controller,
                                        const std::string& cluster_name = "");
 
+  // The catalog that `kv` holds now, or null.
+  static Result<std::shared_ptr<const Catalog>> Peek(KvStore& kv);
+
   // What etcd held at the election; nothing if it is new or was lost.
   const EtcdRecord& found() const { return found_; }
 
@@ -48,11 +57,15 @@ class CatalogStore {
 
   Status Claim(const std::string& controller);
   Status Read(const std::string& cluster_name);
+  Status SaveCatalog(const Catalog& catalog, KvTransaction::Put epoch);
+  Status Commit(KvTransaction write);
 
   KvStore* kv_;
   LeaseId lease_;
   int64_t leader_revision_ = 0;
   int64_t catalog_revision_ = 0;
+  int64_t last_revision_ = 0;
+  std::map<uint64_t, std::string> records_;  // all that etcd has
   size_t uncompacted_bytes_ = 0;
   EtcdRecord found_;
 };

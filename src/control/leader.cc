@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "control/catalog_feed.h"
 #include "control/health.h"
 #include "control/membership.h"
 #include "control/proof.h"
@@ -42,6 +43,7 @@ class Leader::Impl {
         proof_(term_, found, {[this] { OnInForce(); }, [this] { OnStartedOver(); }}),
         upkeep_at_(now) {
     term_.catalog = NewCatalog(term_.options);
+    feed_.Follow(term_.in_force);
   }
 
   ~Impl() {
@@ -232,6 +234,8 @@ class Leader::Impl {
         const bool is_behind = term_.in_force && MayReplace(*term_.in_force, report->known, name);
         if (!instructed && term_.now() < held.until && (!is_behind || CanWait(report->known))) return false;
         if (is_behind) answer.catalog = proof_.in_force_bytes();
+        feed_.Follow(term_.in_force);
+        feed_.Shorten(*report, proof_.pending(), answer);
       }
     }
     term_.fleet.OnAnswered(name);
@@ -427,6 +431,7 @@ class Leader::Impl {
 
   void Upkeep() {
     upkeep_at_ = term_.now() + kUpkeepInterval;
+    CollectChecksums(term_);
     MaintainMembers(term_);
     MaintainHolders(term_);
     retention_.Tick(term_);
@@ -451,6 +456,7 @@ class Leader::Impl {
   Term term_;
   std::optional<Publication> publication_{term_};
   Proof proof_;
+  CatalogFeed feed_;
   std::optional<uint64_t> epoch_skip_at_;  // once this next number is saved
   Retention retention_;
   bool busy_ = true;

@@ -17,16 +17,6 @@ constexpr Duration kSyncGrace = 2s;
 constexpr Duration kFirstNoteDelay = 1s;
 constexpr Duration kNoteInterval = 200ms;
 
-// The catalog less what no node needs to hear of at once: which parts the publishers have finished, and how
-// long a draft has been hopeless.
-Bytes EncodeNews(Catalog catalog) {
-  for (DraftRecord& draft : catalog.drafts) {
-    if (draft.kind == DraftKind::kPublish && draft.state == DraftState::kWriting) draft.parts.clear();
-    draft.hopeless_for = {};
-  }
-  return Encode(catalog);
-}
-
 bool SameBytes(const Bytes& a, const Bytes& b) { return AsText(a) == AsText(b); }
 
 // The stamp that says which cluster the node's disk belongs to.
@@ -335,7 +325,7 @@ bool Proof::Save() {
   // Only a newer catalog takes a repair note's place.
   const bool is_noted = noted_sequence_ >= catalog.stamp.revision.sequence;
   if (!is_noted && SameBytes(Encode(catalog), saved_bytes_)) return true;
-  if (is_noted || !SameBytes(EncodeNews(catalog), EncodeNews(*term_.saved))) AdvanceSequence(catalog);
+  if (is_noted || !SameBytes(Encode(NewsPart(catalog)), Encode(NewsPart(*term_.saved)))) AdvanceSequence(catalog);
   Send(catalog);
   return true;
 }

@@ -54,6 +54,7 @@ class Proof {
   // for the moment, if it founds the cluster and the first witnesses are not ready.
   bool Save();
   bool saving() const { return pending_ != nullptr; }
+  const std::shared_ptr<const Catalog>& pending() const { return pending_; }
 
   // As in Leader.
   std::optional<EtcdRecord> TakeWrite();

@@ -249,9 +249,7 @@ Status Publication::AdvanceCandidate(DraftRecord& draft) {
   if (saved == nullptr || saved->proposed_in == 0) return {};
 
   SHEAF_ASSIGN(const auto digests, AgreedDigests(term_, candidate));
-  if (!std::ranges::equal(digests, candidate.shard_checksums, {}, ShardChecksum)) {
-    return Error(Code::kCorrupt, "the nodes' rows changed after they were sealed");
-  }
+  SHEAF_TRY(ConfirmDigests(digests, candidate));
   Publish(draft);
   return {};
 }

@@ -308,11 +308,15 @@ TEST(Publication, ADeltaMustMatchItsTable) {
   EXPECT_THAT(cluster.Publish(Patch("two", "b")), FailsWith(Code::kUnknownTable, "table b"));
 }
 
-TEST(Publication, ADraftThatWouldOutgrowEtcdIsRefusedAtItsBeginning) {
+TEST(Publication, ADraftThatWouldOutgrowTheCatalogIsRefusedAtItsBeginning) {
   TestCluster cluster(1);
   std::vector<std::string> names;
   while (names.size() < 3000) names.push_back(Cat(std::string(190, 'x'), names.size()));
-  EXPECT_THAT(cluster.Write(Replace("long", names)), FailsWith(Code::kTooLarge, "catalog"));
+  const auto begin = [&](int i) { return cluster.Call<DraftStatus>(kBeginDraft, Replace(Cat(i), names)); };
+  int open = 0;
+  while (open < 20 && begin(open).ok()) ++open;
+  EXPECT_GT(open, 8);
+  EXPECT_THAT(begin(open), FailsWith(Code::kTooLarge, "catalog"));
 }
 
 TEST(Publication, ARepeatedBeginDoesNotUndoACancelButANewAttemptMayUseTheKey) {

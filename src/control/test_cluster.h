@@ -193,7 +193,7 @@ class TestCluster {
     RunUntil([&] { return Saved().FindDraft(ref.id)->proposed_in != 0; });
   }
 
-  Catalog Saved() { return *Decode<Catalog>(AsBytes((*etcd.Get("/sheaf/catalog"))->value)); }
+  Catalog Saved() { return **CatalogStore::Peek(etcd); }
   ClusterStatus GetStatus() { return *Call<ClusterStatus>(kGetStatus, Empty()); }
 
   std::vector<uint64_t> Retained() {

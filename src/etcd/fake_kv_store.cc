@@ -34,8 +34,9 @@ KvCommit FakeKvStore::Commit(const KvTransaction& transaction) {
   if (!available_) return {KvOutcome::kFailed, 0, Down()};
   if (faults_.empty()) return ApplyLocked(transaction);
 
-  const CommitFault fault = faults_.front();
+  const std::optional<CommitFault> fault = faults_.front();
   faults_.pop_front();
+  if (!fault) return ApplyLocked(transaction);
   if (fault == CommitFault::kRefuse) return {KvOutcome::kFailed, 0, Down()};
   if (fault == CommitFault::kLoseReply) ApplyLocked(transaction);
   if (fault == CommitFault::kDelay) delayed_.push_back(transaction);
@@ -58,6 +59,7 @@ KvCommit FakeKvStore::ApplyLocked(const KvTransaction& transaction) {
   if (changes > 0) ++revision_;
   for (const KvTransaction::Put& put : transaction.puts) {
     entries_[put.key] = {put.key, put.value, revision_, put.lease};
+    written_bytes_ += put.key.size() + put.value.size();
   }
   return {KvOutcome::kCommitted, revision_};
 }
@@ -125,9 +127,15 @@ void FakeKvStore::SetAvailable(bool available) {
   available_ = available;
 }
 
-void FakeKvStore::InjectCommitFault(CommitFault fault) {
+size_t FakeKvStore::written_bytes() {
   const std::lock_guard lock(mutex_);
-  faults_.push_back(fault);
+  return written_bytes_;
+}
+
+void FakeKvStore::InjectCommitFault(CommitFault fault, size_t spared) {
+  const std::lock_guard lock(mutex_);
+  faults_.resize(faults_.size() + spared);
+  faults_.emplace_back(fault);
 }
 
 void FakeKvStore::DeliverDelayed() {

@@ -26,6 +26,7 @@ class FakeKvStore final : public KvStore {
 
   Result<std::optional<KvEntry>> Get(const std::string& key) override;
   Result<KvRange> List(const std::string& prefix) override;
+  size_t max_writes() const override { return max_writes_; }
   KvCommit Commit(const KvTransaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds ttl) override;
   Result<bool> RenewLease(LeaseId lease) override;
@@ -42,8 +43,13 @@ class FakeKvStore final : public KvStore {
   // While unavailable, every call fails and has no effect.
   void SetAvailable(bool available);
 
-  // Queues a fault; each later Commit takes one from the queue.
-  void InjectCommitFault(CommitFault fault);
+  // Makes small catalogs need several transactions. Call it before any other thread uses the store.
+  void set_max_writes(size_t writes) { max_writes_ = writes; }
+  // The bytes of keys and values in all committed puts.
+  size_t written_bytes();
+
+  // Queues a fault, behind `spared` commits that succeed; each later Commit takes one from the queue.
+  void InjectCommitFault(CommitFault fault, size_t spared = 0);
   void DeliverDelayed();
 
   // A backup, and restoring one. Restoring moves the revision back and ends all leases; restoring an
@@ -60,14 +66,16 @@ class FakeKvStore final : public KvStore {
   KvCommit ApplyLocked(const KvTransaction& transaction);
   void EndLeaseLocked(LeaseId lease);
 
-  std::mutex mutex_;  // Guards every field.
+  size_t max_writes_ = kMaxTransactionOperations;
+  std::mutex mutex_;  // Guards every field below.
   std::map<std::string, KvEntry> entries_;
   std::map<LeaseId, Lease> leases_;
-  std::deque<CommitFault> faults_;
+  std::deque<std::optional<CommitFault>> faults_;
   std::vector<KvTransaction> delayed_;
   std::chrono::nanoseconds now_{0};
   std::chrono::nanoseconds wall_clock_lag_{0};
   int64_t revision_ = 1;
+  size_t written_bytes_ = 0;
   LeaseId last_lease_ = kNoLease;
   bool available_ = true;
 };

@@ -82,6 +82,9 @@ class KvStore {
   // Every entry whose key starts with `prefix`, all at one revision. `prefix` must not be empty.
   virtual Result<KvRange> List(const std::string& prefix) = 0;
 
+  // How many writes a transaction should have at most.
+  virtual size_t max_writes() const { return kMaxTransactionOperations; }
+
   // Sends the transaction at most once.
   virtual KvCommit Commit(const KvTransaction& transaction) = 0;
 

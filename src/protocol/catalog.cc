@@ -93,6 +93,12 @@ uint64_t ShardChecksum(std::span<const Digest> tables) {
   return checksum;
 }
 
+std::optional<uint64_t> VersionRecord::ChecksumOf(uint32_t shard) const {
+  if (shard >= shard_checksums.size()) return std::nullopt;
+  if (tables.empty()) return ShardChecksum({});
+  return shard_checksums[shard] == kUnknownChecksum ? std::nullopt : std::optional(shard_checksums[shard]);
+}
+
 const DraftTable* DraftRecord::FindTable(std::string_view name) const {
   const auto found =
       std::ranges::lower_bound(tables, name, std::less<>(),
@@ -145,13 +151,19 @@ Status Catalog::Validate() const {
   return {};
 }
 
-Result<Catalog> ReadCatalog(ByteSpan encoded) {
+Result<uint32_t> ReadCatalogFormat(ByteSpan encoded) {
   SHEAF_ASSIGN(const CatalogHead head, Decode<CatalogHead>(encoded));
-  if (head.format > kCatalogFormat || (head.format == kCatalogFormat && head.level > kHighestLevel)) {
+  if (head.format > kCatalogFormat || (head.format > 1 && head.level > kHighestLevel)) {
     return Error(Code::kInvalidArgument, "the catalog has format ", head.format, " and level ", head.level,
                  "; this release reads up to format ", kCatalogFormat, " and level ", kHighestLevel);
   }
-  SHEAF_ASSIGN(Catalog catalog, head.format == 1 ? ConvertFormat1(encoded) : Decode<Catalog>(encoded));
+  return head.format;
+}
+
+Result<Catalog> ReadCatalog(ByteSpan encoded) {
+  SHEAF_ASSIGN(const uint32_t format, ReadCatalogFormat(encoded));
+  SHEAF_ASSIGN(Catalog catalog, format == 1 ? ConvertFormat1(encoded) : Decode<Catalog>(encoded));
+  if (format == 2) catalog.format = kCatalogFormat;
   SHEAF_TRY(catalog.Validate());
   return catalog;
 }

@@ -1,5 +1,5 @@
 // The catalog: one document that says what should exist. The leading controller changes it in etcd and hands
-// it to every shard node, which stores it whole and may pass it to its peers. Nodes report what they hold
+// it to every shard node, which stores it and may pass it to its peers. Nodes report what they hold
 // (node_messages.h), and each side works towards the other, so any message may be lost, late or repeated.
 #pragma once
 
@@ -19,7 +19,9 @@
 
 namespace sheaf {
 
-inline constexpr uint32_t kCatalogFormat = 2;
+// Format 2 has the same fields, but etcd held it as one value, and every node knew every shard checksum.
+inline constexpr uint32_t kCatalogFormat = 3;
+inline constexpr uint64_t kUnknownChecksum = 0;
 // What an accepted loss adds to the epoch, the next number and the next serial: far more than the lost nodes
 // are likely to have used.
 inline constexpr uint64_t kSkippedAtLoss = 1'000'000;
@@ -92,7 +94,8 @@ struct VersionRecord {
   std::vector<TableRecord> tables;  // in the manifest's order
 
   // For each shard, ShardChecksum of its tables. A node serves, reports and hands on a copy of a published
-  // version only if the copy matches. Empty in a candidate that is not yet proposed.
+  // version only if the copy matches. Empty in a candidate that is not yet proposed. A node is told only
+  // its own (catalog_changes.h), so read them with ChecksumOf.
   std::vector<uint64_t> shard_checksums;
 
   // Who must have each shard: its replicas, then any parked copies and outgoing replicas. A holder that lacks
@@ -101,6 +104,9 @@ struct VersionRecord {
   // Former holders, who may delete their copy: the shard's replicas all have theirs.
   Holders released;
   SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, shard_checksums, holders, released)
+
+  // Nothing if there is none yet, or this copy of the catalog lacks it.
+  std::optional<uint64_t> ChecksumOf(uint32_t shard) const;
 };
 
 // One number for the content of one shard of a version. `tables` is in the manifest's order.
@@ -282,9 +288,11 @@ struct Catalog {
   Status Validate() const;
 };
 
-// Decodes and validates a catalog of this format or of format 1, from etcd, a disk or a socket.
+// Decodes and validates a catalog of this format or an earlier one, from etcd, a disk or a socket.
 // kInvalidArgument if it needs a newer release, and kCorrupt if it is damaged.
 Result<Catalog> ReadCatalog(ByteSpan encoded);
+// The same checks, of just the format and the level with which `encoded` begins.
+Result<uint32_t> ReadCatalogFormat(ByteSpan encoded);
 
 // Whether `node`, which has the catalog `held`, is of the same cluster as `catalog` and of a history that
 // `catalog` neither follows nor has discarded.

@@ -12,7 +12,8 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/catalog.h"
+#include "base/patch.h"
+#include "protocol/catalog_changes.h"
 
 namespace sheaf {
 
@@ -107,8 +108,11 @@ struct Heartbeat {
   WitnessReport witness;
   std::optional<Catalog> witnessed;  // the synced record's, if the newest reply asked for it
   uint64_t required = 0;             // the version below which it turns clients away (model/version_news.h)
+  // The checksum of the known catalog's common part, or 0 to be sent whole catalogs.
+  uint64_t patch_base = 0;
+  std::vector<CopyChecksum> checksums;  // of its duties, for a leader that has lost them
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
-               cluster_name, witness, witnessed, required)
+               cluster_name, witness, witnessed, required, patch_base, checksums)
 };
 
 // Why a leader will not use a node. The node keeps all that it has.
@@ -129,7 +133,12 @@ struct HeartbeatReply {
   Status refusal;        // kOtherCluster or kOtherHistory
   // A version that is safely recorded and should be required by now, even by a node that cannot store it.
   uint64_t overdue = 0;
-  SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue)
+
+  // In place of `catalog` and `to_witness`. Both apply to the heartbeat's `patch_base`.
+  std::optional<BytePatch> catalog_patch;
+  std::optional<BytePatch> to_witness_patch;
+  std::vector<CopyChecksum> checksums;  // of the node's copies; `catalog_patch` has none
+  SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue, catalog_patch, to_witness_patch, checksums)
 };
 
 }  // namespace sheaf

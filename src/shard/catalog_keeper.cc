@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "shard/shard_metrics.h"
 
 namespace sheaf {
@@ -18,14 +19,11 @@ CatalogKeeper::CatalogKeeper(NodeContext& context, Env& env, std::function<void(
 Status CatalogKeeper::Load() {
   // A process that was killed may have renamed the file into place without making that durable.
   SHEAF_TRY(env_.SyncFolder());
-  const Result<std::string> content = ReadCheckedFile(env_, kFileName);
-  if (content.status().code() == Code::kNotFound) return {};
-  if (!content.ok() && content.status().code() != Code::kCorrupt) return content.status();
-
-  const Bytes encoded = content.ok() ? Bytes::Copy(AsBytes(*content)) : Bytes();
-  Result<Catalog> catalog = content.ok() ? ReadCatalog(encoded.span()) : content.status();
+  Result<Catalog> catalog = ReadStoredCatalog(env_);
+  if (catalog.status().code() == Code::kNotFound) return {};
   if (catalog.ok()) {
-    Adopt(*std::move(catalog), encoded);
+    Bytes common = Encode(CommonPart(*catalog));
+    Adopt(*std::move(catalog), std::move(common));
     stored_ = known_;
     Show(known_->stamp.published);
     return {};
@@ -38,6 +36,45 @@ Status CatalogKeeper::Load() {
 
 bool CatalogKeeper::Offer(const Bytes& encoded) {
   Result<Catalog> offered = ReadCatalog(encoded.span());
+  if (!MayAdopt(offered)) return false;
+  Bytes common = Encode(CommonPart(*offered));
+  patches_.reset();
+  Adopt(*std::move(offered), std::move(common));
+  Announce();
+  return true;
+}
+
+bool CatalogKeeper::Offer(const BytePatch& patch, std::span<const CopyChecksum> checksums) {
+  Bytes common = Patched(patch);
+  if (common.empty()) return false;
+  Result<Catalog> offered = ReadCatalog(common.span());
+  if (!MayAdopt(offered)) return false;
+  AddChecksums(checksums, *offered);
+  if (patches_) patches_->push_back(patch);
+  Adopt(*std::move(offered), std::move(common));
+  Announce();
+  return true;
+}
+
+Bytes CatalogKeeper::Patched(const BytePatch& patch) {
+  Result<Bytes> patched = ApplyPatch(common_.span(), patch);
+  if (patched.status().code() == Code::kCorrupt) {
+    WarnOnce(Cat("asking for the whole catalog: ", patched.status()));
+    patch_base_ = 0;
+  }
+  return patched.ok() ? *std::move(patched) : Bytes();
+}
+
+void CatalogKeeper::Learn(std::span<const CopyChecksum> checksums) {
+  if (foreign() || !LacksChecksums(checksums, *known_)) return;
+  Catalog catalog = *known_;
+  AddChecksums(checksums, catalog);
+  if (patches_ && patches_->empty()) patches_.reset();
+  Adopt(std::move(catalog), common_);
+  Announce();
+}
+
+bool CatalogKeeper::MayAdopt(const Result<Catalog>& offered) {
   if (!offered.ok()) {
     WarnOnce(Cat("ignoring a catalog: ", offered.status()));
     return false;
@@ -57,7 +94,10 @@ bool CatalogKeeper::Offer(const Bytes& encoded) {
                  held.published, "; it keeps its copies: see sheaf recover"));
     return false;
   }
-  Adopt(*std::move(offered), encoded);
+  return true;
+}
+
+void CatalogKeeper::Announce() {
   Show(shown_->stamp.published);
   if (IsAwaited()) {
     StoreNow();
@@ -65,12 +105,14 @@ bool CatalogKeeper::Offer(const Bytes& encoded) {
     StoreAfter(kLazyWriteDelay);
   }
   on_change_();
-  return true;
 }
 
-void CatalogKeeper::Adopt(Catalog catalog, const Bytes& encoded) {
+void CatalogKeeper::Adopt(Catalog catalog, Bytes common) {
+  AddChecksums(KnownChecksums(*known_), catalog);
   known_ = std::make_shared<Catalog>(std::move(catalog));
-  encoded_ = encoded;
+  common_ = std::move(common);
+  patch_base_ = Checksum(common_.span());
+  checksums_ = ChecksumsFor(*known_, context_.name());
   for (const VersionRecord& version : known_->versions) {
     for (uint32_t shard = 0; shard < version.released.size(); ++shard) {
       if (!Lists(version.released[shard], context_.name())) continue;
@@ -95,12 +137,17 @@ void CatalogKeeper::StoreNow() {
 void CatalogKeeper::Scrub() {
   if (empty() || IsDirty()) return;
   context_.host.Compute(
-      Lane::kCatalog, [&env = env_] { return ReadCheckedFile(env, kFileName).status(); },
+      Lane::kCatalog,
+      [&env = env_, stamp = stored_->stamp]() -> Status {
+        SHEAF_ASSIGN(const Catalog found, ReadStoredCatalog(env));
+        return found.stamp == stamp ? Status() : Error(Code::kCorrupt, kCatalogLogFile, " is gone");
+      },
       [this](const Status& status) {
         if (status.ok()) return;
         ShardMetrics::Get().corruptions.Add();
         context_.host.Warn(Cat("damage: the stored catalog will be written again: ", status));
         damaged_ = true;
+        patches_.reset();
         StoreNow();
       });
 }
@@ -122,9 +169,21 @@ void CatalogKeeper::Write() {
   hurried_ = false;
   write_at_ = kNever;
   context_.host.Compute(
-      Lane::kCatalog,
-      [&env = env_, encoded = encoded_] { return WriteCheckedFile(env, kFileName, AsText(encoded)); },
+      Lane::kCatalog, PrepareWrite(),
       [this, catalog = known_](const Status& status) { OnWritten(catalog, status); });
+}
+
+// The log is written whole each time. So the fewest bytes go to the disk if a snapshot follows once the logs
+// have cost as much as one.
+std::function<Status()> CatalogKeeper::PrepareWrite() {
+  if (patches_) {
+    const Bytes log = Encode(CatalogLog{*patches_, checksums_});
+    logged_bytes_ += log.size();
+    if (logged_bytes_ < common_.size()) return [&env = env_, log] { return WriteCatalogLog(env, log.span()); };
+  }
+  patches_.emplace();
+  logged_bytes_ = 0;
+  return [&env = env_, catalog = known_] { return WriteCatalogSnapshot(env, *catalog); };
 }
 
 void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status) {
@@ -133,10 +192,11 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
   Show(catalog->stamp.published);
   if (!status.ok()) {
     WarnOnce(Cat("cannot store the catalog: ", status));
+    patches_.reset();
     StoreAfter(kWriteRetryDelay);
   } else {
     stored_ = std::move(catalog);
-    damaged_ = false;
+    damaged_ = damaged_ && !patches_;
     std::erase_if(released_at_, [&](const auto& entry) { return entry.second < stored_->stamp.revision; });
     if (hurried_) Write();
     if (!writing_ && known_ != stored_) StoreAfter(kLazyWriteDelay);

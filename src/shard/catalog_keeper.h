@@ -4,11 +4,14 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "model/read_messages.h"
+#include "shard/catalog_files.h"
 #include "shard/node_context.h"
 #include "shard/shown_view.h"
 #include "store/copy.h"
@@ -20,29 +23,37 @@ namespace sheaf {
 // waiting for is written at once, and any other after a while, so that a publish costs few syncs.
 class CatalogKeeper {
  public:
-  static constexpr const char* kFileName = "catalog";
-
   // `on_change` is called after known(), stored() or disk_full() has changed.
   CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change);
 
-  // Reads the file, on the calling thread. A damaged one counts as absent. Fails if it cannot be read or
-  // comes from a newer release.
+  // Reads the files, on the calling thread. If one is damaged, there is no catalog. Fails if they cannot be
+  // read or come from a newer release.
   Status Load();
 
   // Takes an encoded catalog from a controller or a peer, if it is valid and may replace the known one.
   bool Offer(const Bytes& encoded);
+  // The same for a patch, with the checksums that it leaves out.
+  bool Offer(const BytePatch& patch, std::span<const CopyChecksum> checksums);
+  // Takes those that the known catalog lacks.
+  void Learn(std::span<const CopyChecksum> checksums);
+
+  // What the leader's patches should apply to, or 0 after one has given the wrong bytes.
+  uint64_t patch_base() const { return patch_base_; }
+  // What a patch gives. Empty if it does not apply.
+  Bytes Patched(const BytePatch& patch);
+  // Those of this node's duties.
+  const std::vector<CopyChecksum>& checksums() const { return checksums_; }
 
   // Writes the known catalog without the usual delay.
   void StoreNow();
 
-  // Reads the file back, and writes it again if it is damaged or gone.
+  // Reads the files back, and writes them again if one is damaged or gone.
   void Scrub();
 
   // Both are empty catalogs at first. References last until the next change.
   const Catalog& known() const { return *known_; }
   const Catalog& stored() const { return *stored_; }
-  const Bytes& encoded() const { return encoded_; }
-  bool empty() const { return encoded_.empty(); }
+  bool empty() const { return common_.empty(); }
 
   // Whether the stored catalog names another cluster than the configuration does. It is then never replaced.
   bool foreign() const { return IsForeign(*known_); }
@@ -66,7 +77,10 @@ class CatalogKeeper {
   void ShowView(const GetViewRequest& request, const ReplyTask& reply);
 
  private:
-  void Adopt(Catalog catalog, const Bytes& encoded);
+  bool MayAdopt(const Result<Catalog>& offered);
+  void Adopt(Catalog catalog, Bytes common);
+  void Announce();
+  std::function<Status()> PrepareWrite();
   void Show(uint64_t newest_version);
   void StoreAfter(Duration delay);
   void Write();
@@ -85,7 +99,12 @@ class CatalogKeeper {
   std::shared_ptr<const Catalog> known_ = std::make_shared<Catalog>();
   std::shared_ptr<const Catalog> stored_ = known_;
   std::shared_ptr<const Catalog> shown_ = known_;
-  Bytes encoded_;
+  Bytes common_;  // known_'s CommonPart, encoded
+  uint64_t patch_base_ = 0;
+  std::vector<CopyChecksum> checksums_;
+  // What leads from the last snapshot to common_. Nothing if the next write must be a snapshot.
+  std::optional<std::vector<BytePatch>> patches_;
+  size_t logged_bytes_ = 0;  // by all writes since that snapshot
   std::shared_ptr<const ShownView> view_ = std::make_shared<ShownView>(shown_);
   std::vector<std::pair<GetViewRequest, ReplyTask>> waiting_readers_;
   std::map<CopyKey, Revision> released_at_;  // the last catalog that said so, until a later one is stored
@@ -93,7 +112,7 @@ class CatalogKeeper {
   Time write_at_ = kNever;
   bool diverged_ = false;
   bool writing_ = false;
-  bool damaged_ = false;  // the file
+  bool damaged_ = false;  // a file
   bool hurried_ = false;  // StoreNow was called since the last write began
   Status last_write_;
   std::string last_warning_;

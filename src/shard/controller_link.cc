@@ -70,6 +70,8 @@ Heartbeat ControllerLink::Compose() const {
                       .stored = catalogs_.stored().stamp,
                       .cluster_name = catalogs_.known().cluster_name,
                       .witness = witness_.report()};
+  heartbeat.patch_base = catalogs_.patch_base();
+  heartbeat.checksums = catalogs_.checksums();
   describe_(heartbeat);
   return heartbeat;
 }
@@ -130,9 +132,12 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
 bool ControllerLink::Obey(const HeartbeatReply& reply) {
   if (catalogs_.foreign()) return false;
   if (reply.overdue != 0) overdue_ = reply.overdue;
-  const bool adopted = !reply.catalog.empty() && catalogs_.Offer(reply.catalog);
+  const Bytes to_witness = reply.to_witness_patch ? catalogs_.Patched(*reply.to_witness_patch) : reply.to_witness;
+  const bool adopted = reply.catalog_patch ? catalogs_.Offer(*reply.catalog_patch, reply.checksums)
+                                           : !reply.catalog.empty() && catalogs_.Offer(reply.catalog);
+  catalogs_.Learn(reply.checksums);
   const bool promised = reply.promise && witness_.Promise(*reply.promise);
-  const bool stored = !reply.to_witness.empty() && witness_.Store(reply.to_witness, catalogs_.known().stamp);
+  const bool stored = !to_witness.empty() && witness_.Store(to_witness, catalogs_.known().stamp);
   return adopted || promised || stored;
 }
 

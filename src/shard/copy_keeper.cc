@@ -309,11 +309,13 @@ std::vector<CopyReport> CopyKeeper::Reports() const {
   for (const auto& [key, tables] : held_) {
     const VersionRecord* version = catalogs_.known().FindVersion(key.version);
     if (version == nullptr || key.shard >= version->holders.size() || !IsHeld(key) ||
-        Lists(version->holders[key.shard], context_.name()) ||
-        version->shard_checksums[key.shard] != ShardChecksum(tables)) {
+        Lists(version->holders[key.shard], context_.name())) {
       continue;
     }
-    reports.push_back({.identity = key.version, .shard = key.shard, .state = CopyState::kHeld});
+    // Reporting a copy brings its checksum.
+    const std::optional<uint64_t> expected = version->ChecksumOf(key.shard);
+    if (expected && *expected != ShardChecksum(tables)) continue;
+    reports.push_back({key.version, key.shard, expected ? CopyState::kHeld : CopyState::kWorking});
   }
   return reports;
 }

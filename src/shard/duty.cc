@@ -5,10 +5,7 @@
 
 namespace sheaf {
 
-std::optional<uint64_t> Duty::checksum() const {
-  if (record->shard_checksums.empty()) return std::nullopt;
-  return record->shard_checksums[key.shard];
-}
+std::optional<uint64_t> Duty::checksum() const { return record->ChecksumOf(key.shard); }
 
 std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node) {
   std::vector<Duty> duties;

@@ -26,8 +26,9 @@ void Gossip::Start() {
 
 CatalogNews Gossip::Compare(const CatalogNews& news) {
   Learn(news);
+  catalogs_.Learn(news.checksums);
   const CatalogStamp& stamp = catalogs_.known().stamp;
-  return {.stamp = stamp, .catalog = Supersedes(stamp, news.stamp) ? catalogs_.encoded() : Bytes()};
+  return {.stamp = stamp, .catalog = Supersedes(stamp, news.stamp) ? Encode(catalogs_.known()) : Bytes(), .checksums = catalogs_.checksums()};
 }
 
 void Gossip::Learn(const CatalogNews& news) {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/catalog.h"
+#include "protocol/catalog_changes.h"
 #include "store/copy.h"
 
 namespace sheaf {
@@ -17,7 +17,8 @@ inline constexpr uint16_t kScanCopy = 902;         // ScanCopy -> ScanChunk, or 
 struct CatalogNews {
   CatalogStamp stamp;  // of the sender's catalog
   Bytes catalog;       // that catalog, encoded, if the other side is known to lack it
-  SHEAF_FIELDS(stamp, catalog)
+  std::vector<CopyChecksum> checksums;  // of the sender's duties
+  SHEAF_FIELDS(stamp, catalog, checksums)
 };
 
 struct FindCopy {

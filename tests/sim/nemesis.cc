@@ -230,8 +230,11 @@ void Nemesis::StallEtcd() {
 
 void Nemesis::MisplaceCommit() {
   using enum FakeKvStore::CommitFault;
+  constexpr uint32_t kMostSparedCommits = 4;
   constexpr std::array kFaults = {kRefuse, kLoseRequest, kLoseReply, kDelay};
-  world_.etcd.InjectCommitFault(simulator_.Pick(kFaults));
+  // The leader then stops in the middle of a save.
+  const size_t spared = world_.stages_saves ? simulator_.random().Below(kMostSparedCommits + 1) : 0;
+  world_.etcd.InjectCommitFault(simulator_.Pick(kFaults), spared);
   Later([this] { world_.etcd.DeliverDelayed(); });
 }
 

@@ -409,7 +409,7 @@ TEST_F(NodeTest, DoesNotStartOnTheCatalogOfANewerRelease) {
   nodes_[0]->Kill(/*power_cut=*/false);
   control_.catalog.format = kCatalogFormat + 1;
   ASSERT_TRUE(
-      WriteCheckedFile(nodes_[0]->disk(), CatalogKeeper::kFileName, AsText(Encode(control_.catalog))).ok());
+      WriteCheckedFile(nodes_[0]->disk(), kCatalogSnapshotFile, AsText(Encode(control_.catalog))).ok());
   nodes_[0]->Start();
   EXPECT_THAT(simulator_.failure(), HasSubstr("this release reads up to format"));
 }

@@ -60,8 +60,8 @@ std::set<CopyKey> SimNode::CopiesOnDisk() const {
 }
 
 Catalog SimNode::CatalogOnDisk() {
-  const Result<std::string> content = ReadCheckedFile(disk_, CatalogKeeper::kFileName);
-  return content.ok() ? *Decode<Catalog>(AsBytes(*content)) : Catalog();
+  Result<Catalog> catalog = ReadStoredCatalog(disk_);
+  return catalog.ok() ? *std::move(catalog) : Catalog();
 }
 
 bool SimNode::Serves(const CopyKey& key) const {

@@ -8,6 +8,7 @@ namespace {
 constexpr uint32_t kControllers = 3;
 constexpr uint32_t kMostShards = 3;
 constexpr uint64_t kSeedsPerSplittingWorld = 3;
+constexpr size_t kWritesWhenStaging = 2;
 // A split plan needs three shards.
 constexpr uint32_t kExtraShardsToSplit = 2;
 // No cluster and no table here is large enough for a split plan to be worthwhile.
@@ -32,7 +33,8 @@ Shape World::DrawShape() {
 }
 
 World::World(uint64_t seed, bool print, const std::optional<Shape>& given)
-    : splits_plans(!given && seed % kSeedsPerSplittingWorld == 0), simulator(seed, print) {
+    : splits_plans(!given && seed % kSeedsPerSplittingWorld == 0), stages_saves(!given && seed % 2 == 1), simulator(seed, print) {
+  if (stages_saves) etcd.set_max_writes(kWritesWhenStaging);
   Random& random = simulator.random();
   const Shape shape = given ? *given : DrawShape();
   ControlOptions control{.cluster_name = shape.cluster_name,

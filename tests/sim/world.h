@@ -36,6 +36,7 @@ struct World {
   Result<ClusterStatus> GetStatus() const;
 
   const bool splits_plans;  // whether the planner takes any chance to split a plan
+  const bool stages_saves;  // whether etcd takes so few writes at once that most saves need several
   Simulator simulator;
   Network network{simulator};
   FakeKvStore etcd;

@@ -1,0 +1,40 @@
+#include "shard/catalog_files.h"
+
+#include "base/hash.h"
+
+namespace sheaf {
+
+Status WriteCatalogSnapshot(Env& env, const Catalog& catalog) {
+  SHEAF_TRY(WriteCheckedFile(env, kCatalogSnapshotFile, AsText(Encode(catalog))));
+  if (env.Open(kCatalogLogFile).status().code() == Code::kNotFound) return {};
+  SHEAF_TRY(env.Remove(kCatalogLogFile));
+  return env.SyncFolder();
+}
+
+Status WriteCatalogLog(Env& env, ByteSpan encoded_log) {
+  return WriteCheckedFile(env, kCatalogLogFile, AsText(encoded_log));
+}
+
+Result<Catalog> ReadStoredCatalog(Env& env) {
+  SHEAF_ASSIGN(const std::string snapshot_file, ReadCheckedFile(env, kCatalogSnapshotFile));
+  SHEAF_ASSIGN(Catalog snapshot, ReadCatalog(AsBytes(snapshot_file)));
+  const Result<std::string> log_file = ReadCheckedFile(env, kCatalogLogFile);
+  if (log_file.status().code() == Code::kNotFound) return snapshot;
+  SHEAF_TRY(log_file.status());
+  SHEAF_ASSIGN(const CatalogLog log, Decode<CatalogLog>(AsBytes(*log_file)));
+
+  Bytes encoded = Encode(CommonPart(snapshot));
+  // A crash can leave the log of the snapshot before.
+  if (log.patches.empty() || log.patches.front().base != Checksum(encoded.span())) return snapshot;
+  for (const BytePatch& patch : log.patches) {
+    Result<Bytes> next = ApplyPatch(encoded.span(), patch);
+    if (!next.ok()) return Error(Code::kCorrupt, kCatalogLogFile, ": ", next.status().message());
+    encoded = *std::move(next);
+  }
+  SHEAF_ASSIGN(Catalog catalog, ReadCatalog(encoded.span()));
+  AddChecksums(log.checksums, catalog);
+  AddChecksums(KnownChecksums(snapshot), catalog);
+  return catalog;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,30 @@
+// A node's catalog on its disk: a snapshot, and a log of the patches that have come since. Each is a checked
+// file (store/env.h), so after a crash the pair holds one of the catalogs that were written, and damage to
+// either is never taken for an older catalog.
+#pragma once
+
+#include <vector>
+
+#include "base/patch.h"
+#include "protocol/catalog_changes.h"
+#include "store/env.h"
+
+namespace sheaf {
+
+inline constexpr const char* kCatalogSnapshotFile = "catalog";
+inline constexpr const char* kCatalogLogFile = "catalog-log";
+
+struct CatalogLog {
+  std::vector<BytePatch> patches;         // of the common encoding, starting from the snapshot's
+  std::vector<CopyChecksum> checksums;  // of the node's duties
+  SHEAF_FIELDS(patches, checksums)
+};
+
+// Also removes the log.
+Status WriteCatalogSnapshot(Env& env, const Catalog& catalog);
+Status WriteCatalogLog(Env& env, ByteSpan encoded_log);
+
+// Fails as ReadCheckedFile and ReadCatalog do.
+Result<Catalog> ReadStoredCatalog(Env& env);
+
+}  // namespace sheaf
