@@ -42,7 +42,8 @@ namespace codec {
 void Outliner::PassArray(size_t bytes) {
   const size_t list = at_;
   at_ += sizeof(uint32_t);
-  for (; bytes > kLargestPageBytes; bytes -= kLargestPageBytes) Mark(std::exchange(at_, at_ + kLargestPageBytes));
+  for (; bytes > kLargestPageBytes; bytes -= kLargestPageBytes)
+    Mark(std::exchange(at_, at_ + kLargestPageBytes));
   at_ += bytes;
   Mark(list);
 }

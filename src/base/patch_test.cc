@@ -24,7 +24,8 @@ struct Room {
 };
 
 Room RoomOf(uint32_t rows) {
-  Room room{.shelves = {{.note = Status(Code::kConflict, "note"), .numbers = std::vector<uint64_t>(rows, 7)}}};
+  Room room{
+      .shelves = {{.note = Status(Code::kConflict, "note"), .numbers = std::vector<uint64_t>(rows, 7)}}};
   for (uint32_t row = 0; row < rows; ++row) {
     const std::string name = Cat(std::string(50, 'x'), row);
     room.names[name].dim = row;
@@ -66,7 +67,8 @@ TEST(Outline, SmallEditsOfALargeValueGiveSmallPatchesAndFewNewRecords) {
     const BytePatch patch = MakePatch(before.outline, after);
     EXPECT_LT(Encode(patch).size(), 20'000);
     ASSERT_EQ(AsText(*ApplyPatch(before.bytes, patch)), AsText(Encode(room)));
-    ASSERT_EQ(AsText(*ApplyPatch(before.bytes, MakePatch(before.outline.Coarse(3), after))), AsText(after.bytes));
+    ASSERT_EQ(AsText(*ApplyPatch(before.bytes, MakePatch(before.outline.Coarse(3), after))),
+              AsText(after.bytes));
 
     RecordTree tree = SplitIntoRecords(after);
     ASSERT_EQ(AsText(*JoinRecords(tree)), AsText(after.bytes));

@@ -26,7 +26,8 @@ Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft);
 Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
                      const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate);
 
-// Checks the shards' digests against a proposed candidate, and fills in any checksums that were lost with etcd.
+// Checks the shards' digests against a proposed candidate, and fills in any checksums that were lost with
+// etcd.
 Status ConfirmDigests(const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate);
 
 // Notes the tables of the current version that `next` lacks, just before `next` is published.

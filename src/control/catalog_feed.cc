@@ -37,7 +37,8 @@ std::vector<CopyChecksum> CatalogFeed::ChecksumsOf(const Heartbeat& report) cons
   if (duties != checksums_.end()) checksums = duties->second;
   for (const CopyReport& copy : report.copies) {
     const VersionRecord* version = in_force_ ? in_force_->FindVersion(copy.identity) : nullptr;
-    if (version != nullptr && copy.shard < version->holders.size() && !Lists(version->holders[copy.shard], name))
+    if (version != nullptr && copy.shard < version->holders.size() &&
+        !Lists(version->holders[copy.shard], name))
       checksums.push_back({copy.identity, copy.shard, version->shard_checksums[copy.shard]});
   }
   return checksums;

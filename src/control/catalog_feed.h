@@ -36,9 +36,9 @@ class CatalogFeed {
   std::vector<CopyChecksum> ChecksumsOf(const Heartbeat& report) const;
 
   std::shared_ptr<const Catalog> in_force_;
-  Target common_;                                                // of in_force_
+  Target common_;                                               // of in_force_
   std::map<std::string, std::vector<CopyChecksum>> checksums_;  // in in_force_, by holder
-  std::deque<Outline> bases_;                                    // newest first
+  std::deque<Outline> bases_;                                   // newest first
   std::shared_ptr<const Catalog> pending_;
   Target witnessed_;  // all of pending_
 };

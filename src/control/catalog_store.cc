@@ -113,7 +113,8 @@ Result<std::shared_ptr<const Catalog>> CatalogStore::Peek(KvStore& kv) {
 
 Status CatalogStore::Save(const EtcdRecord& record) {
   KvTransaction::Put epoch{kEpochKey, std::string(AsText(Encode(record.epoch)))};
-  return record.catalog ? SaveCatalog(*record.catalog, std::move(epoch)) : Commit({.puts = {std::move(epoch)}});
+  return record.catalog ? SaveCatalog(*record.catalog, std::move(epoch))
+                        : Commit({.puts = {std::move(epoch)}});
 }
 
 Status CatalogStore::SaveCatalog(const Catalog& catalog, KvTransaction::Put epoch) {

@@ -1,9 +1,10 @@
 // Leader election and the catalog's home in etcd.
 //
 // The catalog is a tree of small records (base/record_tree.h): the head, at /sheaf/catalog, and the others at
-// /sheaf/catalog/NAME. A save writes the head and the records that are new, and deletes those that it has left,
-// in one transaction. If that is too much for etcd, the new records go first and the deletions last. The head
-// alone decides which catalog etcd holds, and the next save clears away what an interrupted one has left.
+// /sheaf/catalog/NAME. A save writes the head and the records that are new, and deletes those that it has
+// left, in one transaction. If that is too much for etcd, the new records go first and the deletions last.
+// The head alone decides which catalog etcd holds, and the next save clears away what an interrupted one has
+// left.
 #pragma once
 
 #include <map>

@@ -325,7 +325,8 @@ bool Proof::Save() {
   // Only a newer catalog takes a repair note's place.
   const bool is_noted = noted_sequence_ >= catalog.stamp.revision.sequence;
   if (!is_noted && SameBytes(Encode(catalog), saved_bytes_)) return true;
-  if (is_noted || !SameBytes(Encode(NewsPart(catalog)), Encode(NewsPart(*term_.saved)))) AdvanceSequence(catalog);
+  if (is_noted || !SameBytes(Encode(NewsPart(catalog)), Encode(NewsPart(*term_.saved))))
+    AdvanceSequence(catalog);
   Send(catalog);
   return true;
 }

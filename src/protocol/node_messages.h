@@ -138,7 +138,8 @@ struct HeartbeatReply {
   std::optional<BytePatch> catalog_patch;
   std::optional<BytePatch> to_witness_patch;
   std::vector<CopyChecksum> checksums;  // of the node's copies; `catalog_patch` has none
-  SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue, catalog_patch, to_witness_patch, checksums)
+  SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
+               catalog_patch, to_witness_patch, checksums)
 };
 
 }  // namespace sheaf

@@ -15,7 +15,7 @@ inline constexpr const char* kCatalogSnapshotFile = "catalog";
 inline constexpr const char* kCatalogLogFile = "catalog-log";
 
 struct CatalogLog {
-  std::vector<BytePatch> patches;         // of the common encoding, starting from the snapshot's
+  std::vector<BytePatch> patches;       // of the common encoding, starting from the snapshot's
   std::vector<CopyChecksum> checksums;  // of the node's duties
   SHEAF_FIELDS(patches, checksums)
 };

@@ -168,9 +168,8 @@ void CatalogKeeper::Write() {
   writing_ = true;
   hurried_ = false;
   write_at_ = kNever;
-  context_.host.Compute(
-      Lane::kCatalog, PrepareWrite(),
-      [this, catalog = known_](const Status& status) { OnWritten(catalog, status); });
+  context_.host.Compute(Lane::kCatalog, PrepareWrite(),
+                        [this, catalog = known_](const Status& status) { OnWritten(catalog, status); });
 }
 
 // The log is written whole each time. So the fewest bytes go to the disk if a snapshot follows once the logs
@@ -179,7 +178,8 @@ std::function<Status()> CatalogKeeper::PrepareWrite() {
   if (patches_) {
     const Bytes log = Encode(CatalogLog{*patches_, checksums_});
     logged_bytes_ += log.size();
-    if (logged_bytes_ < common_.size()) return [&env = env_, log] { return WriteCatalogLog(env, log.span()); };
+    if (logged_bytes_ < common_.size())
+      return [&env = env_, log] { return WriteCatalogLog(env, log.span()); };
   }
   patches_.emplace();
   logged_bytes_ = 0;

@@ -132,7 +132,8 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
 bool ControllerLink::Obey(const HeartbeatReply& reply) {
   if (catalogs_.foreign()) return false;
   if (reply.overdue != 0) overdue_ = reply.overdue;
-  const Bytes to_witness = reply.to_witness_patch ? catalogs_.Patched(*reply.to_witness_patch) : reply.to_witness;
+  const Bytes to_witness =
+      reply.to_witness_patch ? catalogs_.Patched(*reply.to_witness_patch) : reply.to_witness;
   const bool adopted = reply.catalog_patch ? catalogs_.Offer(*reply.catalog_patch, reply.checksums)
                                            : !reply.catalog.empty() && catalogs_.Offer(reply.catalog);
   catalogs_.Learn(reply.checksums);

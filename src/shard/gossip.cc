@@ -28,7 +28,9 @@ CatalogNews Gossip::Compare(const CatalogNews& news) {
   Learn(news);
   catalogs_.Learn(news.checksums);
   const CatalogStamp& stamp = catalogs_.known().stamp;
-  return {.stamp = stamp, .catalog = Supersedes(stamp, news.stamp) ? Encode(catalogs_.known()) : Bytes(), .checksums = catalogs_.checksums()};
+  return {.stamp = stamp,
+          .catalog = Supersedes(stamp, news.stamp) ? Encode(catalogs_.known()) : Bytes(),
+          .checksums = catalogs_.checksums()};
 }
 
 void Gossip::Learn(const CatalogNews& news) {

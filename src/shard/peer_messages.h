@@ -15,8 +15,8 @@ inline constexpr uint16_t kFindCopy = 901;         // FindCopy -> CopyOffer, or 
 inline constexpr uint16_t kScanCopy = 902;         // ScanCopy -> ScanChunk, or kNotFound
 
 struct CatalogNews {
-  CatalogStamp stamp;  // of the sender's catalog
-  Bytes catalog;       // that catalog, encoded, if the other side is known to lack it
+  CatalogStamp stamp;                   // of the sender's catalog
+  Bytes catalog;                        // that catalog, encoded, if the other side is known to lack it
   std::vector<CopyChecksum> checksums;  // of the sender's duties
   SHEAF_FIELDS(stamp, catalog, checksums)
 };

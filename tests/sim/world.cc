@@ -33,7 +33,9 @@ Shape World::DrawShape() {
 }
 
 World::World(uint64_t seed, bool print, const std::optional<Shape>& given)
-    : splits_plans(!given && seed % kSeedsPerSplittingWorld == 0), stages_saves(!given && seed % 2 == 1), simulator(seed, print) {
+    : splits_plans(!given && seed % kSeedsPerSplittingWorld == 0),
+      stages_saves(!given && seed % 2 == 1),
+      simulator(seed, print) {
   if (stages_saves) etcd.set_max_writes(kWritesWhenStaging);
   Random& random = simulator.random();
   const Shape shape = given ? *given : DrawShape();
