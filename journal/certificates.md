@@ -23,8 +23,9 @@ server, and that an expired reader went on reading. Nothing here had a rival bui
   finishes a part of a rebalance. Both rules are applied where a certificate is read, so the first release's `node.pem` and
   `router.pem` lose those powers without being signed again. Its clients' certificates cannot be mended so: they say
   `serverAuth`, and it is the gRPC client's library that believes them.
-- **Controllers still share `node.pem`.** A key taken from a shard node can therefore pose as a controller. A third kind
-  would end that, but needs new certificates on every existing cluster.
+- **Controllers have a right of their own,** so their machines need no key that reads or writes rows. `node` still includes it.
+  Taking that away would need new certificates on every cluster, and would protect nothing: nodes take catalogs from each other,
+  so that they can do without controllers, and a node's key can give any order that way. Only signed catalogs would end that.
 - **Only the lowest authorities in `tls_ca` are trusted.** OpenSSL's partial chains alone would make an intermediate work. But
   gRPC needs the root in the same file, and the root lets in every sibling. gRPC callers are verified a second time, by the same
   function, once for each certificate.

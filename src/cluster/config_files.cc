@@ -1,5 +1,6 @@
 #include "cluster/config_files.h"
 
+#include "base/file.h"
 #include "base/text.h"
 
 namespace sheaf {
@@ -53,6 +54,13 @@ std::string Access(const LocalCluster& cluster, const LocalProcess& user, std::s
          (cluster.options().insecure ? Plain("insecure", true) : TlsFiles("tls", certs_dir, certificate));
 }
 
+// A folder from an earlier release has no certificate for controllers.
+std::string_view CertificateName(const LocalCluster& cluster, ProcessRole role) {
+  if (role == ProcessRole::kRouter) return "router";
+  const bool has_own = PathExists(Cat(cluster.CertsDir(), "/controller.pem"));
+  return role == ProcessRole::kController && has_own ? "controller" : "node";
+}
+
 std::string RoleKeys(const LocalCluster& cluster, const LocalProcess& process) {
   const LocalClusterOptions& options = cluster.options();
   std::string text;
@@ -85,7 +93,7 @@ std::string ProcessConfigText(const LocalCluster& cluster, const LocalProcess& p
   return Text("name", process.name) + Text("machine", process.name) + Text("listen", process.address()) +
          Text("http_listen", LoopbackAddress(process.http_port)) +
          Text("data_dir", Cat("../data/", process.name)) +
-         Access(cluster, process, "../certs", process.role == ProcessRole::kRouter ? "router" : "node") +
+         Access(cluster, process, "../certs", CertificateName(cluster, process.role)) +
          RoleKeys(cluster, process) + "\n";
 }
 

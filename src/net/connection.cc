@@ -241,7 +241,7 @@ Status Connection::AdvanceHandshake() {
     if ((peer_rights() & kBulkRights) == 0) share_.Join(handlers_.budget);
   }
   if (accepted_) return {};
-  if ((peer_rights() & kRouterRight) == 0)
+  if ((peer_rights() & (kRouterRight | kControllerRight)) == 0)
     return Error(Code::kPermissionDenied, "the server's certificate is a client's");
   Greet();
   return {};

@@ -15,11 +15,11 @@
 namespace sheaf {
 namespace {
 
-constexpr std::array<std::pair<Rights, std::string_view>, 5> kRightNames = {{{kReadRight, "read"},
+constexpr std::array<std::pair<Rights, std::string_view>, 6> kRightNames = {{{kReadRight, "read"},
                                                                              {kPublishRight, "publish"},
                                                                              {kAdminRight, "admin"},
                                                                              {kNodeRight, "node"},
-                                                                             {kRouterRight, "router"}}};
+                                                                             {kRouterRight, "router"}, {kControllerRight, "controller"}}};
 constexpr std::string_view kClusterPrefix = "cluster:";
 
 std::vector<std::string_view> SubjectFields(const X509* certificate, int kind) {
@@ -36,9 +36,9 @@ std::vector<std::string_view> SubjectFields(const X509* certificate, int kind) {
 Rights Implied(Rights named, std::string_view holder) {
   // The first release had no router right, and gave its router.pem these two.
   if (holder == "router" && named == (kNodeRight | kReadRight)) named = kRouterRight;
-  if ((named & kNodeRight) != 0) return kNodeRight | kRouterRight | kReadRight;
+  if ((named & kNodeRight) != 0) return kNodeRight | kControllerRight | kRouterRight | kReadRight;
   if ((named & kRouterRight) != 0) return kRouterRight | kReadRight;
-  return named;
+  return (named & kControllerRight) != 0 ? kControllerRight : named;
 }
 
 }  // namespace

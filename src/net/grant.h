@@ -17,9 +17,10 @@ using Rights = uint8_t;
 inline constexpr Rights kReadRight = 1;
 inline constexpr Rights kPublishRight = 2;
 inline constexpr Rights kAdminRight = 4;
-inline constexpr Rights kNodeRight = 8;     // a shard node or controller; it includes the next
+inline constexpr Rights kNodeRight = 8;     // a shard node; it includes the next two
 inline constexpr Rights kRouterRight = 16;  // it includes the first
-inline constexpr Rights kAnyRight = kReadRight | kPublishRight | kAdminRight | kNodeRight | kRouterRight;
+inline constexpr Rights kControllerRight = 32;
+inline constexpr Rights kAnyRight = kReadRight | kPublishRight | kAdminRight | kNodeRight | kRouterRight | kControllerRight;
 
 // "read or admin"
 std::string DescribeRights(Rights rights);

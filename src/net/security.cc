@@ -69,6 +69,7 @@ Result<Grant> Verify(SSL_CTX* context, const Certificates& chain, const char* pu
 
 Rights RightsFor(Role role) {
   if (role == Role::kClient) return kAnyRight;
+  if (role == Role::kController) return kControllerRight;
   return role == Role::kRouter ? kRouterRight : kNodeRight;
 }
 

@@ -124,9 +124,18 @@ TEST_F(SecurityTest, TheFirstReleasesServerCertificatesGetOnlyTheirRolesRights) 
   Sign("old", "ours", {"node", "read", "publish"});
   Sign("router", "ours", {"node", "read"});
   const auto server = Serve(AsShard(Of({"old"})));
-  EXPECT_EQ(*Ask(Of({"old"}), *server), kNodeRight | kRouterRight | kReadRight);
+  EXPECT_EQ(*Ask(Of({"old"}), *server), kNodeRight | kControllerRight | kRouterRight | kReadRight);
   EXPECT_EQ(*Ask(Of({"router"}), *server), kRouterRight | kReadRight);
   EXPECT_TRUE(Security::LoadForServer(Of({"router"}), Role::kRouter, "r").ok());
+}
+
+TEST_F(SecurityTest, AControllersCertificateIsGoodForNothingElse) {
+  Sign("lead", "ours", {"controller", "read", "publish"});
+  for (const Role role : {Role::kShard, Role::kRouter})
+    EXPECT_THAT(Security::LoadForServer(Of({"lead"}), role, "n").status().message(), HasSubstr("lacks"));
+  EXPECT_TRUE(Security::LoadForServer(Of({"lead"}), Role::kController, "c").ok());
+  EXPECT_TRUE(Security::LoadForServer(Of({"node"}), Role::kController, "c").ok());
+  EXPECT_EQ(*Ask(Of({"lead"}), *Serve(AsShard(Of({"node"})))), kControllerRight);
 }
 
 TEST_F(SecurityTest, ARoutersCertificateDoesNotPassAsANodes) {

@@ -20,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kAuthorityName = "ca";
-constexpr std::array<std::string_view, 5> kRights = {"read", "publish", "admin", "node", "router"};
+constexpr std::array<std::string_view, 6> kRights = {"read", "publish", "admin", "node", "router", "controller"};
 constexpr uint32_t kAuthorityDays = 20 * 365;
 constexpr int kSerialBits = 127;
 constexpr size_t kMaxNameBytes = 64;  // X.509's limit on a common name.
@@ -59,7 +59,7 @@ bool Names(const CertificateRequest& request, std::string_view right) {
 }
 
 bool IsForServer(const CertificateRequest& request) {
-  return request.for_server || Names(request, "node") || Names(request, "router");
+  return request.for_server || Names(request, "node") || Names(request, "router") || Names(request, "controller");
 }
 
 Status Validate(const CertificateRequest& request) {
@@ -71,14 +71,14 @@ Status Validate(const CertificateRequest& request) {
   for (const std::string& right : request.rights) {
     if (std::ranges::find(kRights, right) == kRights.end()) {
       return Error(Code::kInvalidArgument, "'", right,
-                   "' is not a right: use read, publish, admin, node or router");
+                   "' is not a right: use read, publish, admin, node, router or controller");
     }
   }
   if (IsForServer(request) && (Names(request, "publish") || Names(request, "admin"))) {
     return Error(Code::kInvalidArgument, "a server's certificate cannot have the publish or admin right");
   }
   if (!IsForServer(request) && !request.hosts.empty()) {
-    return Error(Code::kInvalidArgument, "only a certificate with the node or router right can name hosts");
+    return Error(Code::kInvalidArgument, "only a server's certificate can name hosts");
   }
   for (const std::string& host : request.hosts) {
     const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
@@ -255,7 +255,7 @@ Result<CertificateFiles> IssueCertificate(const fs::path& dir, const Certificate
 
 Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts,
                                const std::string& cluster) {
-  std::vector<CertificateRequest> requests = {{"node", {"node"}},
+  std::vector<CertificateRequest> requests = {{"node", {"node"}}, {"controller", {"controller"}},
                                               {"router", {"router"}, hosts},
                                               {"reader", {"read"}},
                                               {"publisher", {"read", "publish"}},

@@ -20,7 +20,8 @@ struct CertificateFiles {
 // Makes `dir` hold a cluster's certificates. Whatever is already there is kept, so it is safe to run again.
 //
 //   ca.{pem,key}                the cluster's authority
-//   node.{pem,key}              shard nodes and controllers: right node
+//   node.{pem,key}              shard nodes: right node
+//   controller.{pem,key}        right controller
 //   router.{pem,key}            right router; valid for loopback and `hosts`
 //   reader.{pem,key}            right read
 //   publisher.{pem,key}         rights read, publish
@@ -29,7 +30,7 @@ struct CertificateFiles {
 //   etcd/member.{pem,key}       etcd members; valid for loopback and `hosts`
 //   etcd/controller.{pem,key}   controllers, as etcd's clients
 //
-// Each of the first five names `cluster`, if that is given. Keys are ECDSA P-256, in files of mode 0600.
+// Each of the first six names `cluster`, if that is given. Keys are ECDSA P-256, in files of mode 0600.
 Status MakeClusterCertificates(const std::filesystem::path& dir, const std::vector<std::string>& hosts = {},
                                const std::string& cluster = "");
 
@@ -43,12 +44,12 @@ struct CertificateRequest {
   static constexpr uint32_t kDefaultDays = 3650;
 
   std::string name;                 // The common name, and the stem of the two files.
-  std::vector<std::string> rights;  // One OU field each: "read", "publish", "admin", "node" or "router".
+  std::vector<std::string> rights;  // One OU field each, such as "read".
   std::vector<std::string> hosts;   // DNS names and IP addresses, for peers that check them.
   uint32_t days = kDefaultDays;
   std::string cluster;  // If given, one more OU field: "cluster:NAME".
   // Only a server's certificate has hosts, loopback among them, or passes as a server's with any TLS library.
-  bool for_server = false;  // The rights node and router imply it.
+  bool for_server = false;  // The rights node, router and controller imply it.
 };
 
 // Signs one more certificate with the authority in `dir`. Refuses to replace an existing one.

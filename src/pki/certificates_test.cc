@@ -81,7 +81,7 @@ TEST_F(CertificatesTest, OnlyTheOwnerCanReadKeys) {
     ++keys;
     EXPECT_EQ(entry.status().permissions(), fs::perms::owner_read | fs::perms::owner_write) << entry.path();
   }
-  EXPECT_EQ(keys, 9);
+  EXPECT_EQ(keys, 10);
 }
 
 TEST_F(CertificatesTest, RunningAgainRemakesOnlyWhatIsMissing) {

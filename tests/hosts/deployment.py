@@ -41,7 +41,7 @@ class Deployment:
                 "etcd_cert": self._certs / "etcd/controller.pem",
                 "etcd_key": self._certs / "etcd/controller.key",
             }
-            self._add(host, "controller", CONTROLLER_PORT, settings | self._client("node"))
+            self._add(host, "controller", CONTROLLER_PORT, settings | self._client("controller"))
         for host in self.routers:
             self._add(host, "router", PORT, {"threads": router_threads} | self._client("router"))
         for host, port in itertools.product(self.nodes, range(PORT, PORT + nodes_per_host)):
