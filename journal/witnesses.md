@@ -50,6 +50,16 @@ leader that is wrongly stuck still fails the run. About 3% of seeds need it.
 **One seed in 10,000 reported a fork.** The new checker counted a catalog as in force when its write to etcd was tried.
 That write had failed, and nobody had been told. The checker now waits for the write.
 
+**A leader vouched for whatever etcd held.** So a restored etcd made a lone stale node ready, and stopped its gossip. Only a
+leader that has had proof vouches now. Asking that it still hold proof would take the last survivor out of service for no gain.
+Stale nodes can still bear each other out: requiring a majority would make readiness need what reads must not need.
+
+**A blank node joined the first peer that answered,** for good, even a seed on another cluster's disk. Waiting for a controller
+would end refills while the control plane is down, and a majority of the seeds may be wiped or dead. So it waits for one round
+of the seeds, and joins only if none disagrees. Without a cluster name, the catalog must also know it at its address, since
+clusters share node names. Two ways remain, both in a cluster with no name: the only seed that answers has the disk of an earlier
+cluster at the same addresses, or a leader that has lost etcd hands out a foreign catalog while it is trying that cluster.
+
 ## Planted bugs
 
 Twenty-two weakenings were planted one at a time (`experiments/simulation-mutants`), with 1,000 seeds each. Random faults

@@ -181,7 +181,8 @@ bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
   const WitnessReport& witness = report.witness;
   reply.send_catalog = IsAhead(report.known) || HasNews(report.known);
   reply.send_witnessed = IsAhead(witness.synced.stored);
-  reply.vouches = Vouches();
+  // etcd's word is not enough, since it may have been restored.
+  reply.vouches = term_.saved && !IsAhead(report.known);
   if (epoch_in_etcd_ == term_.ballot.epoch && witness.taken.promised < term_.ballot)
     reply.promise = term_.ballot;
   if (pending_ && witness.taken.stored != pending_->stamp &&

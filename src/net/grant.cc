@@ -15,11 +15,13 @@
 namespace sheaf {
 namespace {
 
-constexpr std::array<std::pair<Rights, std::string_view>, 6> kRightNames = {{{kReadRight, "read"},
-                                                                             {kPublishRight, "publish"},
-                                                                             {kAdminRight, "admin"},
-                                                                             {kNodeRight, "node"},
-                                                                             {kRouterRight, "router"}, {kControllerRight, "controller"}}};
+constexpr std::array<std::pair<Rights, std::string_view>, 6> kRightNames = {
+    {{kReadRight, "read"},
+     {kPublishRight, "publish"},
+     {kAdminRight, "admin"},
+     {kNodeRight, "node"},
+     {kRouterRight, "router"},
+     {kControllerRight, "controller"}}};
 constexpr std::string_view kClusterPrefix = "cluster:";
 
 std::vector<std::string_view> SubjectFields(const X509* certificate, int kind) {

@@ -20,7 +20,8 @@ inline constexpr Rights kAdminRight = 4;
 inline constexpr Rights kNodeRight = 8;     // a shard node; it includes the next two
 inline constexpr Rights kRouterRight = 16;  // it includes the first
 inline constexpr Rights kControllerRight = 32;
-inline constexpr Rights kAnyRight = kReadRight | kPublishRight | kAdminRight | kNodeRight | kRouterRight | kControllerRight;
+inline constexpr Rights kAnyRight =
+    kReadRight | kPublishRight | kAdminRight | kNodeRight | kRouterRight | kControllerRight;
 
 // "read or admin"
 std::string DescribeRights(Rights rights);

@@ -20,7 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kAuthorityName = "ca";
-constexpr std::array<std::string_view, 6> kRights = {"read", "publish", "admin", "node", "router", "controller"};
+constexpr std::array<std::string_view, 6> kRights = {"read", "publish", "admin",
+                                                     "node", "router",  "controller"};
 constexpr uint32_t kAuthorityDays = 20 * 365;
 constexpr int kSerialBits = 127;
 constexpr size_t kMaxNameBytes = 64;  // X.509's limit on a common name.
@@ -59,7 +60,8 @@ bool Names(const CertificateRequest& request, std::string_view right) {
 }
 
 bool IsForServer(const CertificateRequest& request) {
-  return request.for_server || Names(request, "node") || Names(request, "router") || Names(request, "controller");
+  return request.for_server || Names(request, "node") || Names(request, "router") ||
+         Names(request, "controller");
 }
 
 Status Validate(const CertificateRequest& request) {
@@ -255,11 +257,9 @@ Result<CertificateFiles> IssueCertificate(const fs::path& dir, const Certificate
 
 Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts,
                                const std::string& cluster) {
-  std::vector<CertificateRequest> requests = {{"node", {"node"}}, {"controller", {"controller"}},
-                                              {"router", {"router"}, hosts},
-                                              {"reader", {"read"}},
-                                              {"publisher", {"read", "publish"}},
-                                              {"admin", {"read", "publish", "admin"}}};
+  std::vector<CertificateRequest> requests = {
+      {"node", {"node"}},   {"controller", {"controller"}},     {"router", {"router"}, hosts},
+      {"reader", {"read"}}, {"publisher", {"read", "publish"}}, {"admin", {"read", "publish", "admin"}}};
   for (CertificateRequest& request : requests) request.cluster = cluster;
   SHEAF_TRY(Complete(dir, requests));
   return Complete(dir / "etcd", {{.name = "member", .hosts = hosts, .for_server = true}, {"controller"}});

@@ -129,7 +129,7 @@ struct HeartbeatReply {
   Bytes to_witness;               // an encoded Catalog for the witness record; it is not in force
   bool send_witnessed = false;
 
-  bool vouches = false;  // etcd or the witnesses stand behind the leader's catalog
+  bool vouches = false;  // the witnesses have proved the leader's catalog
   Status refusal;        // kOtherCluster or kOtherHistory
   // A version that is safely recorded and should be required by now, even by a node that cannot store it.
   uint64_t overdue = 0;

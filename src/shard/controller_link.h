@@ -23,11 +23,10 @@ class ControllerLink {
   // Sends a heartbeat early if the node has anything new to say.
   void Nudge();
 
-  // Whether a leader has answered since the process started, and whether one has lately.
-  bool has_heard() const { return heard_at_.has_value(); }
+  // Whether a leader has answered lately.
   bool in_contact() const;
 
-  // Whether one has lately said that etcd or the witnesses stand behind its catalog.
+  // Whether one has lately said that the witnesses have proved its catalog.
   bool vouched() const;
   // The last that a leader has named (HeartbeatReply).
   uint64_t overdue() const { return overdue_; }

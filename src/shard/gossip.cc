@@ -1,6 +1,7 @@
 #include "shard/gossip.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sheaf {
 namespace {
@@ -21,6 +22,7 @@ Gossip::Gossip(NodeContext& context, CatalogKeeper& catalogs, const ControllerLi
     : context_(context), catalogs_(catalogs), link_(link) {}
 
 void Gossip::Start() {
+  asked_seeds_ = context_.options.seeds.empty();
   context_.host.After(kHeadStartForControllers, [this] { BeginRound(); });
 }
 
@@ -35,14 +37,40 @@ CatalogNews Gossip::Compare(const CatalogNews& news) {
 
 void Gossip::Learn(const CatalogNews& news) {
   if (news.catalog.empty() || !Supersedes(news.stamp, catalogs_.known().stamp)) return;
+  if (news.stamp.cluster != catalogs_.known().stamp.cluster) {
+    if (!asked_seeds_) {
+      early_news_[news.stamp.cluster] = news;
+      return;
+    }
+    if (!MayJoin(news)) return;
+  }
   if (!catalogs_.Offer(news.catalog)) return;
   // Others may be behind too.
   strangers_at_ = {};
   strangers_interval_ = {};
 }
 
+// The first catalog with a version binds the disk for good, so one peer's word is not enough.
+bool Gossip::MayJoin(const CatalogNews& news) {
+  if (link_.vouched()) return false;
+  for (const auto& [address, cluster] : seeds_clusters_) {
+    if (cluster == news.stamp.cluster) continue;
+    if (!std::exchange(warned_of_seeds_, true))
+      context_.host.Warn(
+          Cat("the seed ", address, " and another peer are of different clusters; waiting for a controller"));
+    return false;
+  }
+  if (!context_.options.cluster_name.empty()) return true;
+  const Result<Catalog> catalog = ReadCatalog(news.catalog.span());
+  if (!catalog.ok()) return false;
+  const auto self = catalog->members.find(context_.name());
+  return self != catalog->members.end() &&
+         self->second.node.info.address == context_.options.self.info.address;
+}
+
 void Gossip::BeginRound() {
   if (link_.vouched() && !catalogs_.empty()) {
+    compared_ = true;
     lonely_rounds_ = 0;
     strangers_at_ = {};
     strangers_interval_ = {};
@@ -66,7 +94,10 @@ void Gossip::BeginRound() {
 void Gossip::Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round) {
   ++round->pending;
   const auto on_reply = [this, address, stranger, round](const Result<CatalogNews>& theirs) {
+    seeds_clusters_.erase(address);
     if (theirs.ok()) {
+      if (theirs->stamp.published > 0 && Lists(context_.options.seeds, address))
+        seeds_clusters_[address] = theirs->stamp.cluster;
       round->anyone_answered = true;
       round->stranger_answered = round->stranger_answered || stranger;
       if (const CatalogNews ours = Compare(*theirs); !ours.catalog.empty()) {
@@ -94,6 +125,8 @@ void Gossip::NoteAnswer(const std::string& address, const CatalogStamp& theirs) 
 }
 
 void Gossip::EndRound(const Round& round) {
+  asked_seeds_ = true;
+  for (const auto& [cluster, news] : std::exchange(early_news_, {})) Learn(news);
   if (round.asked_strangers && lonely_rounds_ < kMostLonelyRounds) ++lonely_rounds_;
   compared_ = compared_ || round.anyone_answered || ++rounds_ >= kRoundsBeforeGoingAlone;
   if (round.stranger_answered && !catalogs_.empty()) {

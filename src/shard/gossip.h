@@ -16,6 +16,9 @@ namespace sheaf {
 // second with its neighbours, the other holders of its shards, and less and less often with a few strangers:
 // other members, and the seeds. Whichever side is behind takes the other's catalog.
 //
+// A node that has no version yet takes a peer's cluster for its own only if no seed is of another, and,
+// unless the configuration names the cluster, that catalog has the node at its address.
+//
 // It keeps to the same strangers for a while. Each new one costs both sides a TLS handshake, and on busy
 // machines that many handshakes starve the controllers, so that no leader returns to end the gossip.
 class Gossip {
@@ -27,11 +30,12 @@ class Gossip {
   // Answers kCompareCatalogs.
   CatalogNews Compare(const CatalogNews& news);
 
-  // Whether, since it started, the node has compared its catalog with a leader's or a peer's, or has tried
-  // and found nobody. Until then it may be on an old disk, and must not tell readers what is current.
-  bool has_compared() const { return compared_ || link_.has_heard(); }
+  // Whether, since it started, the node has compared its catalog with a proven leader's or a peer's, or has
+  // tried and found nobody. Until then it may be on an old disk, and must not tell readers what is current.
+  bool has_compared() const { return compared_ || link_.vouched(); }
 
-  // Whether a leader, or a peer of its own cluster, has lately had the chance to correct its catalog.
+  // Whether a leader with proof, or a peer of its own cluster, has lately had the chance to correct its
+  // catalog.
   bool corroborated() const { return link_.vouched() || lonely_rounds_ < kMostLonelyRounds; }
   // Whether one of the seeds, which the configuration names, has lately shown itself to be of its cluster.
   bool seed_agrees() const { return context_.host.Now() < seed_agrees_until_; }
@@ -51,6 +55,7 @@ class Gossip {
   void EndRound(const Round& round);
   void NoteAnswer(const std::string& address, const CatalogStamp& theirs);
   void Learn(const CatalogNews& news);
+  bool MayJoin(const CatalogNews& news);
   std::set<std::string> ChooseNeighbours();
   std::set<std::string> ChooseStrangers();
   std::set<std::string> KeepSome(std::set<std::string> addresses, size_t count);
@@ -68,6 +73,11 @@ class Gossip {
   Duration strangers_interval_{};
   std::map<std::string, uint32_t> strangers_;  // those in use, and their timeouts in a row
   Time new_strangers_at_;
+
+  bool asked_seeds_ = false;
+  bool warned_of_seeds_ = false;
+  std::map<std::string, Uid> seeds_clusters_;  // by each seed's last answer, if it has a version
+  std::map<Uid, CatalogNews> early_news_;  // of other clusters than its own, until the seeds have answered
 };
 
 }  // namespace sheaf

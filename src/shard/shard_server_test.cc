@@ -28,11 +28,11 @@ class ShardServerTest : public testing::Test {
 
   Result<std::unique_ptr<ShardServer>> TryStart(size_t node) {
     const std::string name = Cat("node", node);
+    NodeOptions options{.self = {.info = {.name = name}}, .controllers = {controller_.address()}};
+    // The node advertises no address, so only the name lets it take a peer's catalog.
+    options.cluster_name = "test";
     return ShardServer::Start(
-        {.node = {.self = {.info = {.name = name}}, .controllers = {controller_.address()}},
-         .listen = "127.0.0.1:0",
-         .data_dir = folder_ / name,
-         .threads = 2},
+        {.node = options, .listen = "127.0.0.1:0", .data_dir = folder_ / name, .threads = 2},
         Security::Insecure({.role = Role::kShard}), [] { ADD_FAILURE() << "the node halted"; });
   }
   void Start(size_t node) { nodes_.at(node) = *TryStart(node); }

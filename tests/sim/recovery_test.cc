@@ -296,6 +296,44 @@ TEST_P(RecoveryTest, AnotherClustersDiskIsNamedAndLeftAloneWithOrWithoutNamesAnd
   EXPECT_EQ(Node(name).CopiesOnDisk(), copies);
 }
 
+TEST_P(RecoveryTest, ABlankNodeTakesNoForeignSeedsCatalog) {
+  Found({.shards = 1, .replicas = 3, .cluster_name = ""});
+  const Names seated = Seated(0);
+  const Uid ours = world_->checker.newest().stamp.cluster;
+  for (const auto& controller : world_->controllers) controller->Kill();
+  Destroy(seated[0]);
+  Destroy(seated[1]);
+  const StrangeDisk strange(GetParam(), "");
+  Node(seated[0]).disk().CopyFrom(strange.disk());
+  world_->checker.SetForeign(seated[0], true);
+  // Either another seed disagrees, or the foreign one is alone and does not know the node at its address.
+  const bool alone = GetParam() % 2 == 0;
+  if (alone) {
+    Kill({seated[2]});
+    Node(seated[1]).set_address("elsewhere");
+  }
+  Start({seated[0], seated[1]});
+  Wait();
+  EXPECT_THAT(Node(seated[1]).agent().catalog().stamp.cluster, testing::AnyOf(Uid(), ours));
+  if (alone) Start({seated[2]});
+  for (const auto& controller : world_->controllers) controller->Start();
+  Wait();
+  EXPECT_EQ(Node(seated[1]).agent().catalog().stamp.cluster, ours);
+  EXPECT_EQ(Node(seated[1]).agent().Ready().ToString(), "ok");
+}
+
+TEST_P(RecoveryTest, ALeaderOnARestoredEtcdDoesNotMakeAStaleNodeReady) {
+  Found({.shards = 1, .replicas = 3});
+  const Names stale = {Seated(0)[0]};
+  StrandWith(stale, world_->etcd.Backup());
+  EXPECT_FALSE(world_->simulator.RunUntil(kAmpleTime, [&] { return Node(stale[0]).agent().Ready().ok(); }));
+  EXPECT_EQ(Node(stale[0]).health(), Health::kCutOff);
+  Start(AllBut(stale));
+  Wait();
+  EXPECT_EQ(Node(stale[0]).agent().Ready().ToString(), "ok");
+  EXPECT_EQ(Node(stale[0]).agent().catalog().stamp.published, 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace

@@ -55,7 +55,8 @@ void AddCertsCommand(Command& parent) {
       .Option("--cluster-name", &flags.cluster,
               "Make the certificates valid for the cluster of this name only")
       .Option("--name", &flags.name, "Sign one more certificate, as NAME.pem and NAME.key")
-      .Option("--right", &flags.rights, "With --name: read, publish, admin, node, router or controller; repeatable")
+      .Option("--right", &flags.rights,
+              "With --name: read, publish, admin, node, router or controller; repeatable")
       .Option("--days", &flags.days, Cat("With --name: how long it is valid (default ", kDefaultDays, ")"))
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunCerts(flags); });
