@@ -51,7 +51,7 @@ _GONE |= {"evict", "evicted", "expired", "gone", "dead"}
 _STILL_THERE = {"current", "valid", "alive", "exist", "live", "active", "keep"}
 _DECODES = {"bia", "biase", "offset", "zero", "min", "max", "shift", "exponent", "codebook", "quantization"}
 
-# A column that divides the rows in two may be a flag of deletes under any name, unless it is named for a place.
+# A column that divides the rows in two may be a flag of deletes, unless it is named for a place.
 _FLAG_VALUES = {"true", "false", "t", "f", "yes", "no", "y", "n"}
 _FLAG_NUMBERS = {"0", "1", "-1", "0.0", "1.0", "-1.0"}
 _PLACES = {"day", "hour", "part", "partition", "shard", "rank", "bucket", "batch", "split", "fold", "index"}

@@ -225,7 +225,7 @@ REFUSED = {
     "a few IDs beside one array": Output(
         {"a.npy": VECTORS[:6], "info.json": {"u": [5, 6, 7, 8, 9]}}, CHOOSE, "info.json", "a.npy"
     ),
-    "deletes among settings": Output(KEYED | {"meta.json": {"gone": [7]}}, "--delta", "may hold deletes"),
+    "deletes under any key": Output(KEYED | {"meta.json": {"gone": [7]}}, "--delta", "may hold deletes"),
     "a wrong checksum": Output(
         ARRAY | {"SHA256SUMS": digest(IDS) + b"  a.npy"}, CHOOSE, "not match", "a.npy"
     ),
