@@ -80,7 +80,7 @@ fuzz:
 
 package: env
 	@$(INSTALL) build python package
-	$(call build,release,sheaf sheaf-bench sheaf_shared)
+	$(call build,release,sheaf sheaf-bench sheaf_shared sheaf_bundled)
 	rm -rf dist
 	cd build/release && cpack
 	mkdir dist && mv build/release/*.deb dist/

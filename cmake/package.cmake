@@ -3,7 +3,9 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 install(TARGETS sheaf sheaf-bench)
-install(TARGETS sheaf_shared EXPORT sheaf-config)
+install(TARGETS sheaf_shared sheaf_bundled EXPORT sheaf-config)
+install(FILES ${PROJECT_BINARY_DIR}/sheaf.pc ${PROJECT_BINARY_DIR}/sheaf-bundled.pc
+        DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 install(DIRECTORY include/sheaf TYPE INCLUDE)
 
 set(cmake_dir ${CMAKE_INSTALL_LIBDIR}/cmake/sheaf)
@@ -19,7 +21,7 @@ install(FILES README.md CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 include(cmake/notices.cmake)
 sheaf_install_notices(DESTINATION ${CMAKE_INSTALL_DOCDIR}/third-party PACKAGES ${SHEAF_CLIENT_LIBRARIES} libabsl-dev
-                      libc-ares-dev libcli11-dev libgrpc++-dev libprotobuf-dev libre2-dev)
+                      libc-ares-dev libcli11-dev libgrpc++-dev libprotobuf-dev libre2-dev libssl-dev)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Sheaf maintainers")

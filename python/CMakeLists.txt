@@ -5,9 +5,10 @@ execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir OUTPUT_VARI
                 OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
 find_package(nanobind CONFIG REQUIRED)
 
-nanobind_add_module(_native NB_SUPPRESS_WARNINGS NOMINSIZE native/input.cc native/long_calls.cc native/lookups.cc
+nanobind_add_module(_native NB_SUPPRESS_WARNINGS NOMINSIZE native/destinations.cc native/gil.cc native/input.cc
+                    native/log_queue.cc native/long_calls.cc native/lookups.cc
                     native/module.cc native/query.cc native/reply.cc native/writer.cc)
-target_link_libraries(_native PRIVATE sheaf_client sheaf_writer)
+target_link_libraries(_native PRIVATE sheaf_guest sheaf_client sheaf_writer)
 # Debian puts its own NumPy's headers among Python's, so those of the NumPy that is in use must come first.
 target_include_directories(_native SYSTEM BEFORE PRIVATE ${Python_NumPy_INCLUDE_DIRS})
 # Without NDEBUG, nanobind checks for the GIL at every change of a reference count.

@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "sheaf/lookup.h"
@@ -24,7 +25,10 @@ enum class LookupPath : uint8_t {
   kDirect,   // only to the shard nodes
 };
 
-struct ClientOptions {
+enum class LogLevel : uint8_t { kInfo = 0, kWarning = 1 };
+
+// The tag changes with the layout of this header's types, so that a program built for another fails to link.
+struct [[gnu::abi_tag("v2")]] ClientOptions {
   // A client configuration file, or the folder of a local cluster.
   std::string cluster;
   // The same as path = kDirect. False leaves the path as it is.
@@ -45,6 +49,12 @@ struct ClientOptions {
   std::optional<uint64_t> cache_bytes;
   // False for a scan, whose lookups should sway neither the plan nor other clients' caches. It gets no cache.
   bool reports_traffic = true;
+  // Gets the client's log, such as each peer that is lost or comes back; without it, nothing is written. It
+  // is called on the client's threads, perhaps several at once, and must not block or throw.
+  std::function<void(LogLevel, std::string_view)> log;
+  // Polled several times a second by Connect(), on its thread. If it returns true, that fails with
+  // kCancelled.
+  std::function<bool()> interrupted;
 };
 
 // Caller-owned memory for an answer; see Answer::CopyTo. It is written only if the lookup succeeds, and never
@@ -52,6 +62,8 @@ struct ClientOptions {
 struct Output {
   std::span<std::byte> rows;
   std::span<RowStatus> statuses;
+  // If not empty, each feature's rows go to its own destination, and `rows` is unused.
+  std::span<const Destination> features = {};
 };
 
 struct Outcome {
@@ -104,6 +116,9 @@ class Reader {
 
 // Reads the newest version, and never goes back: once a callback has begun with some version, no callback of
 // this client is running with an older one, and none will.
+//
+// In the child of a fork(), the parent's client fails every call at once with kInvalidArgument, and may be
+// destroyed. The child can connect its own.
 class Client : public Reader {
  public:
   // Returns once lookups can be sent. It needs no controller, and works before the first publish.

@@ -42,6 +42,15 @@ struct LookupStats {
   uint32_t shards = 0;      // shards that the other IDs were read from
 };
 
+// Where one feature's rows go: row i starts at rows[i * stride]. The bytes between rows are left alone, so
+// features can be interleaved as columns of one matrix.
+struct Destination {
+  std::span<std::byte> rows;
+  // What the caller expects. A new version can change a table's shape, and the lookup then fails.
+  TableShape shape;
+  size_t stride = 0;  // in bytes; 0 means no padding
+};
+
 // A finished lookup whose rows are still in the library's buffers. It is valid only during the callback that
 // receives it. Unless status() is ok, nothing else may be called.
 class Answer {
@@ -59,6 +68,12 @@ class Answer {
   // ID that is not kFound is zeroed. If either span is too small, writes nothing and returns
   // kInvalidArgument.
   virtual Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const = 0;
+  // The same, with a destination for each feature. If any is too small or has another shape, writes nothing
+  // and returns kInvalidArgument.
+  virtual Result<LookupStats> ScatterTo(std::span<const Destination> /*features*/,
+                                        std::span<RowStatus> /*statuses*/) const {
+    return status().ok() ? Status(Code::kInvalidArgument, "this answer has only CopyTo()") : status();
+  }
 
  protected:
   ~Answer() = default;

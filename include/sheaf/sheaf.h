@@ -1,6 +1,10 @@
 /* The C interface to Sheaf's client. It makes the same promises as sheaf/client.h.
  *
- * Any thread may use a client, and many at once. No pointer may be null unless its comment says so. */
+ * Any thread may use a client, and many at once. No pointer may be null unless its comment says so.
+ *
+ * sheaf_options, sheaf_request, sheaf_output and sheaf_outcome grow at the end, and zero is each new field's
+ * default, so start them from zeros. The inline functions tell the library their sizes. It refuses a field
+ * that it does not know unless that is zero, and writes only what fits. The other structures never change. */
 #ifndef SHEAF_SHEAF_H_
 #define SHEAF_SHEAF_H_
 
@@ -27,6 +31,7 @@ typedef enum sheaf_code {
   SHEAF_UNAVAILABLE = 21,
   SHEAF_OVERLOADED = 22,
   SHEAF_VERSION_UNAVAILABLE = 23,
+  SHEAF_NO_SPACE = 25, /* the process is short of memory, threads or descriptors */
   /* Something is broken. */
   SHEAF_CORRUPT = 40,
   SHEAF_IO_ERROR = 41,
@@ -52,6 +57,23 @@ typedef struct sheaf_error {
   char message[SHEAF_MESSAGE_BYTES]; /* ends in a zero byte */
 } sheaf_error;
 
+/* Ends the calls that name it with SHEAF_CANCELLED, soon after sheaf_cancel, unless they have their answers.
+ * It stays cancelled. It may be freed while asynchronous lookups that name it are in flight. */
+typedef struct sheaf_canceller sheaf_canceller;
+
+/* Null if there is no memory. */
+sheaf_canceller* sheaf_canceller_new(void);
+/* From any thread, but not from a signal handler. */
+void sheaf_cancel(sheaf_canceller* canceller);
+/* Accepts null. */
+void sheaf_canceller_free(sheaf_canceller* canceller);
+
+typedef enum sheaf_log_level { SHEAF_LOG_INFO = 0, SHEAF_LOG_WARNING = 1 } sheaf_log_level;
+
+/* Called on the client's threads, perhaps several at once, and must not block. `text` lives until it returns.
+ */
+typedef void (*sheaf_log_hook)(void* context, sheaf_log_level level, const char* text);
+
 /* Zero is the default of every field but `cluster`. */
 typedef struct sheaf_options {
   const char* cluster;         /* a client configuration file, or the folder of a local cluster */
@@ -59,6 +81,9 @@ typedef struct sheaf_options {
   uint32_t threads;            /* default 1 */
   uint32_t connect_timeout_ms; /* default 10,000 */
   uint64_t min_version;        /* the first floor */
+  sheaf_canceller* canceller;  /* for sheaf_connect itself */
+  sheaf_log_hook log;          /* told of lost peers and the like; null: nothing is written */
+  void* log_context;
 } sheaf_options;
 
 typedef struct sheaf_shape {
@@ -73,11 +98,22 @@ typedef struct sheaf_request {
   const char* const* tables; /* one for each feature; may repeat */
   const uint32_t* lengths;   /* one for each feature: how many of `ids` are its own */
   size_t id_count;
-  const uint64_t* ids;  /* flat, by feature */
-  uint64_t deadline_us; /* counted from the call; 0 means 100 ms */
-  uint64_t min_version; /* applies on top of the client's floor */
-  bool allow_partial;   /* at the deadline, mark unanswered IDs unavailable rather than fail */
+  const uint64_t* ids;        /* flat, by feature */
+  uint64_t deadline_us;       /* counted from the call; 0 means 100 ms */
+  uint64_t min_version;       /* applies on top of the client's floor */
+  bool allow_partial;         /* at the deadline, mark unanswered IDs unavailable rather than fail */
+  sheaf_canceller* canceller; /* or null */
 } sheaf_request;
+
+/* Where one feature's rows go: row i starts `i * stride` bytes into `rows`, and the bytes between rows are
+ * left alone. If the table's rows are not `dim` x `type`, the lookup fails with SHEAF_INVALID_ARGUMENT. */
+typedef struct sheaf_destination {
+  void* rows;
+  size_t capacity; /* in bytes */
+  size_t stride;   /* in bytes; 0 means no padding */
+  uint32_t dim;
+  sheaf_element_type type;
+} sheaf_destination;
 
 /* The caller's memory for an answer. It is written only if the lookup succeeds, and never after it has
  * finished. If it is too small, the lookup fails with SHEAF_INVALID_ARGUMENT. */
@@ -86,18 +122,37 @@ typedef struct sheaf_output {
   size_t rows_capacity; /* in bytes */
   uint8_t* statuses;    /* id_count of them */
   sheaf_shape* shapes;  /* feature_count of them, or null. A new version can change a table's shape. */
+  const sheaf_destination* destinations; /* feature_count of them, in place of `rows`; or null */
 } sheaf_output;
 
 typedef struct sheaf_outcome {
   uint64_t version; /* the one version that every row comes from */
   bool complete;    /* false if some ID is unavailable */
-  size_t row_bytes; /* how much of sheaf_output.rows was written */
+  size_t row_bytes; /* of all rows together */
 } sheaf_outcome;
 
 typedef struct sheaf_client sheaf_client;
 
-/* Returns once lookups can be sent. Release `*client` with sheaf_close. */
-sheaf_code sheaf_connect(const sheaf_options* options, sheaf_client** client, sheaf_error* error);
+/* Exactly one of `outcome` and `error` is not null, and it lives until the callback returns. The callback
+ * must not block: it runs on one of the library's threads, or on the caller's for a refused request. */
+typedef void (*sheaf_callback)(void* context, const sheaf_outcome* outcome, const sheaf_error* error);
+
+/* What the inline functions call, and what a binding from another language should. */
+sheaf_code sheaf_connect_sized(const sheaf_options* options, size_t options_size, sheaf_client** client,
+                               sheaf_error* error);
+sheaf_code sheaf_lookup_sized(sheaf_client* client, const sheaf_request* request, size_t request_size,
+                              const sheaf_output* output, size_t output_size, sheaf_outcome* outcome,
+                              size_t outcome_size, sheaf_error* error);
+void sheaf_lookup_async_sized(sheaf_client* client, const sheaf_request* request, size_t request_size,
+                              const sheaf_output* output, size_t output_size, sheaf_callback done,
+                              size_t outcome_size, void* context);
+
+/* Returns once lookups can be sent. Release `*client` with sheaf_close. In the child of a fork(), the
+ * parent's client fails every call at once and may be closed, and the child can connect its own. */
+static inline sheaf_code sheaf_connect(const sheaf_options* options, sheaf_client** client,
+                                       sheaf_error* error) {
+  return sheaf_connect_sized(options, sizeof *options, client, error);
+}
 
 /* A handle that reads exactly `version` while it is retained, and leaves the floor alone. It shares the
  * client's connections. Release it with sheaf_close, before or after the client. */
@@ -115,17 +170,20 @@ sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_s
                                 sheaf_error* error);
 
 /* Blocks until the lookup has finished. Not for use in a callback. */
-sheaf_code sheaf_lookup(sheaf_client* client, const sheaf_request* request, const sheaf_output* output,
-                        sheaf_outcome* outcome, sheaf_error* error);
+static inline sheaf_code sheaf_lookup(sheaf_client* client, const sheaf_request* request,
+                                      const sheaf_output* output, sheaf_outcome* outcome,
+                                      sheaf_error* error) {
+  return sheaf_lookup_sized(client, request, sizeof *request, output, sizeof *output, outcome,
+                            sizeof *outcome, error);
+}
 
-/* Exactly one of `outcome` and `error` is not null, and it lives until the callback returns. The callback
- * must not block: it runs on one of the library's threads, or on the caller's for a refused request. */
-typedef void (*sheaf_callback)(void* context, const sheaf_outcome* outcome, const sheaf_error* error);
-
-/* Calls `done` exactly once. The request's `lengths` and `ids`, and the output's arrays, are borrowed until
- * then. The two structures and the table names are copied. */
-void sheaf_lookup_async(sheaf_client* client, const sheaf_request* request, const sheaf_output* output,
-                        sheaf_callback done, void* context);
+/* Calls `done` exactly once. The request's `lengths` and `ids`, and the memory to be written, are borrowed
+ * until then. The structures and the table names are copied. */
+static inline void sheaf_lookup_async(sheaf_client* client, const sheaf_request* request,
+                                      const sheaf_output* output, sheaf_callback done, void* context) {
+  sheaf_lookup_async_sized(client, request, sizeof *request, output, sizeof *output, done,
+                           sizeof(sheaf_outcome), context);
+}
 
 #ifdef __cplusplus
 }

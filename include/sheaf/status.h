@@ -7,6 +7,12 @@
 #include <string_view>
 #include <utility>
 
+// The C++ interface passes standard strings and containers, so their layout must be the library's.
+#if !defined(__GLIBCXX__) || !_GLIBCXX_USE_CXX11_ABI || defined(_GLIBCXX_DEBUG)
+#error \
+    "Sheaf's C++ interface needs libstdc++ with _GLIBCXX_USE_CXX11_ABI=1 and no _GLIBCXX_DEBUG; use sheaf/sheaf.h"
+#endif
+
 namespace sheaf {
 
 // The numbers travel on the wire and never change.

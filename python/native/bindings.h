@@ -8,7 +8,9 @@
 #include <string_view>
 #include <utility>
 
-#include "sheaf/status.h"
+#include "base/fork_gate.h"
+#include "base/status.h"
+#include "gil.h"
 
 namespace sheaf::python {
 
@@ -34,22 +36,13 @@ T ValueOrRaise(Result<T> result) {
   return *std::move(result);
 }
 
+// Returns what `work` does, or raises its failure, or the exception that Interrupted() left pending.
 template <class Work>
-auto WithoutGil(Work work) {
-  const nb::gil_scoped_release released;
-  return work();
+auto RunWithoutGil(Work work) {
+  auto result = WithoutGil(work);
+  if (PyErr_Occurred() != nullptr) throw nb::python_error();
+  RaiseIfFailed(StatusOf(result));
+  return result;
 }
-
-// A child of fork() inherits an object's memory but not its threads, so using it there would hang.
-class ProcessGuard {
- public:
-  ProcessGuard();
-
-  bool forked() const;
-  void RaiseIfForked() const;
-
- private:
-  uint64_t forks_;
-};
 
 }  // namespace sheaf::python

@@ -40,7 +40,7 @@ class PythonSource final : public RowSource {
 
   // The chunks keep Python's size: after each visit the GIL is taken, which can mean a wait of 5 ms.
   Status VisitRows(const RowVisitor& visit, size_t /*chunk_bytes*/) const override {
-    const nb::gil_scoped_acquire held;
+    const WithGil held;
     if (PyErr_Occurred() != nullptr) return Stopped();
     try {
       for (const nb::handle chunk : source_.attr("chunks")()) {

@@ -9,7 +9,7 @@ constexpr Duration kProgressPeriod = 100ms;
 
 void LogNotice(const Progress& progress) {
   if (progress.stage != Progress::Stage::kNotice) return;
-  const nb::gil_scoped_acquire held;
+  const WithGil held;
   if (PyErr_Occurred() != nullptr) return;
   try {
     nb::module_::import_("logging").attr("getLogger")("sheaf").attr("warning")("%s", Text(progress.notice));
@@ -20,18 +20,13 @@ void LogNotice(const Progress& progress) {
 
 }  // namespace
 
-bool Interrupted() {
-  const nb::gil_scoped_acquire held;
-  return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
-}
-
 std::function<void(const Progress&)> ReportTo(nb::handle on_progress) {
   return [on_progress, next = Time()](const Progress& progress) mutable {
     LogNotice(progress);
     if (progress.stage != Progress::Stage::kWriting || (Now() < next && progress.done < progress.total))
       return;
     next = Now() + kProgressPeriod;
-    const nb::gil_scoped_acquire held;
+    const WithGil held;
     if (PyErr_Occurred() != nullptr) return;
     try {
       on_progress(progress.done, progress.total);

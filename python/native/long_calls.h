@@ -24,23 +24,11 @@ using Rows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::c
 // Key, label, base, and whether to allow shrinking, reshaping, numbering and similar names.
 using OptionFields = std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool>;
 
-// Runs Python's signal handlers. An exception of theirs stays pending on this thread, for RunWithoutGil.
-bool Interrupted();
-
 // Logs notices, and calls `on_progress` with the counts a few times a second. If that raises, the exception
 // stays pending, and stops the work as Ctrl-C does.
 std::function<void(const Progress&)> ReportTo(nb::handle on_progress);
 
 PublisherOptions OptionsFor(std::string cluster, double patience_ms);
 PublishOptions OptionsOf(const OptionFields& fields);
-
-// Returns what `work` does, or raises its failure.
-template <class Work>
-auto RunWithoutGil(Work work) {
-  auto result = WithoutGil(work);
-  if (PyErr_Occurred() != nullptr) throw nb::python_error();
-  RaiseIfFailed(StatusOf(result));
-  return result;
-}
 
 }  // namespace sheaf::python

@@ -2,23 +2,33 @@
 // memory that the request keeps alive, and leave the answer in a pooled buffer that NumPy then views.
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/one_shot.h"
+#include "base/reserve.h"
 #include "base/status.h"
 #include "bindings.h"
+#include "destinations.h"
+#include "log_queue.h"
+#include "long_calls.h"
 #include "query.h"
 #include "reply.h"
 #include "sheaf/client.h"
+#include "sheaf/testing.h"
 
 namespace sheaf::python {
 namespace {
+
+constexpr Duration kSignalPollInterval = 50ms;
 
 // Carries finished lookups to an asyncio loop, which watches the descriptor.
 class Mailbox {
@@ -33,6 +43,7 @@ class Mailbox {
   int descriptor() const { return descriptor_; }
 
   void Post(uint64_t ticket, Reply reply) {
+    const UseReserve reserve;
     const std::lock_guard lock(mutex_);
     if (replies_.empty()) eventfd_write(descriptor_, 1);
     replies_.emplace_back(ticket, std::move(reply));
@@ -66,6 +77,41 @@ struct MailboxHandle {
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>();
 };
 
+// An asynchronous lookup, shared by Python's handle and the client's thread.
+struct Flight {
+  Query query;
+  std::vector<Destination> out;
+  std::unique_ptr<Reader> snapshot;
+  std::stop_source stop;
+  std::mutex mutex;
+  bool wanted = true;  // guarded by mutex; until the answer has been copied, or the lookup abandoned
+};
+
+// Keeps the arrays of `out` for as long as they may be written.
+class FlightHandle {
+ public:
+  FlightHandle(std::shared_ptr<Flight> flight, nb::object arrays)
+      : flight_(std::move(flight)), arrays_(std::move(arrays)) {}
+  FlightHandle(const FlightHandle&) = delete;
+  FlightHandle& operator=(const FlightHandle&) = delete;
+  ~FlightHandle() { Abandon(); }
+
+  // Cancels the lookup, unless it has ended. Nothing is written once this has returned.
+  void Abandon() {
+    if (guard_.forked()) return;
+    std::unique_lock lock(flight_->mutex);
+    if (!std::exchange(flight_->wanted, false)) return;
+    lock.unlock();
+    flight_->stop.request_stop();
+  }
+  const nb::object& arrays() const { return arrays_; }
+
+ private:
+  ProcessGuard guard_;
+  std::shared_ptr<Flight> flight_;
+  nb::object arrays_;
+};
+
 class Connection {
  public:
   Connection(std::string cluster, bool direct, int threads, uint64_t min_version, double connect_timeout_ms,
@@ -77,20 +123,38 @@ class Connection {
         .min_version = min_version,
         .connect_timeout = std::chrono::ceil<std::chrono::milliseconds>(FromMilliseconds(connect_timeout_ms)),
         .path = path ? std::optional(LookupPath{*path}) : std::nullopt,
-        .cache_bytes = cache_bytes};
-    client_ = ValueOrRaise(WithoutGil([&] { return Client::Connect(options); }));
+        .cache_bytes = cache_bytes,
+        .log = [log = log_](LogLevel level, std::string_view text) { log->Add(level, text); },
+        .interrupted = Interrupted};
+    client_ = *RunWithoutGil([&] { return Client::Connect(options); });
+    log_->Deliver();
   }
+  // To no cluster, but to the versions that Publish() gives it.
+  Connection() : client_(InMemoryClient::Make()) {}
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
-  ~Connection() { Close(); }
+  ~Connection() { Release(); }
 
-  // A blocking lookup in another thread keeps the client until it has finished.
   void Close() {
-    // After a fork the client's threads are gone, and its destructor would wait for them for ever.
-    if (guard_.forked()) new std::shared_ptr<Client>(std::move(client_));
-    std::shared_ptr<Client> closing = std::move(client_);
-    // It may wait a moment for a router to take its sample.
-    if (closing) WithoutGil([&] { closing.reset(); });
+    Release();
+    if (!guard_.forked()) log_->Deliver();
+  }
+
+  // Each table has a name, IDs, rows, a dimension and an element type.
+  uint64_t Publish(const std::vector<std::tuple<std::string, Ids, Rows, uint32_t, uint8_t>>& tables) const {
+    std::vector<InMemoryTable> converted;
+    converted.reserve(tables.size());
+    for (const auto& [name, ids, rows, dim, type] : tables) {
+      converted.push_back({name,
+                           {dim, ElementType{type}},
+                           {ids.data(), ids.size()},
+                           std::as_bytes(std::span(rows.data(), rows.size()))});
+    }
+    return ValueOrRaise(dynamic_cast<InMemoryClient&>(*Open()).Publish(converted));
+  }
+
+  void SetUnavailable(const std::string& table, bool unavailable) const {
+    dynamic_cast<InMemoryClient&>(*Open()).SetUnavailable(table, unavailable);
   }
 
   uint64_t Floor() const { return Open()->floor(); }
@@ -107,49 +171,78 @@ class Connection {
     return nb::make_tuple(info.version, tables);
   }
 
-  // The tables' names, and the reply.
+  // The tables' names, the reply, and the arrays of `out`.
   nb::tuple Lookup(nb::handle request, nb::handle deadline_ms, nb::handle min_version,
-                   nb::handle allow_partial, std::optional<uint64_t> version) {
+                   nb::handle allow_partial, nb::handle out, std::optional<uint64_t> version) {
     const ParsedQuery parsed = parser_.Parse(request, deadline_ms, min_version, allow_partial);
-    const Request asked = parsed.query.request();
+    const Destinations to = ParseDestinations(out, parsed);
+    std::stop_source stop;
+    Request asked = parsed.query.request();
+    asked.cancel = stop.get_token();
     const auto client = Open();
     Reply reply;
     WithoutGil([&] {
       const auto snapshot = version ? client->Snapshot(*version) : nullptr;
-      Reader& reader = snapshot ? *snapshot : *client;
-      reader.Lookup(asked, [&](const Answer& answer) { reply.Fill(asked, answer); });
+      OneShot finished;
+      const auto finish = [&](const Answer& answer) { reply.Fill(asked, answer, to.features); };
+      (snapshot ? *snapshot : *client).LookupAsync(asked, [&](const Answer& answer) {
+        finish(answer);
+        finished.Fire();
+      });
+      while (!finished.WaitFor(kSignalPollInterval)) {
+        if (Interrupted()) stop.request_stop();
+      }
     });
+    if (PyErr_Occurred() != nullptr) throw nb::python_error();
+    log_->Deliver();
     RaiseIfFailed(reply.status());
-    return nb::make_tuple(parsed.names, std::move(reply));
+    return nb::make_tuple(parsed.names, std::move(reply), to.arrays);
   }
 
-  // Returns the tables' names.
+  // Returns the tables' names, and a FlightHandle.
   nb::tuple Submit(nb::handle request, nb::handle deadline_ms, nb::handle min_version,
-                   nb::handle allow_partial, std::optional<uint64_t> version, const MailboxHandle& to,
-                   uint64_t ticket) {
+                   nb::handle allow_partial, nb::handle out, std::optional<uint64_t> version,
+                   const MailboxHandle& to, uint64_t ticket) {
     ParsedQuery parsed = parser_.Parse(request, deadline_ms, min_version, allow_partial);
+    Destinations destinations = ParseDestinations(out, parsed);
     const auto client = Open();
-    const auto owned = std::make_shared<Query>(parsed.Detach());
-    const std::shared_ptr<Reader> snapshot = version ? client->Snapshot(*version) : nullptr;
-    Reader& reader = snapshot ? *snapshot : *client;
-    reader.LookupAsync(owned->request(),
-                       [owned, snapshot, mailbox = to.mailbox, ticket](const Answer& answer) {
-                         Reply reply;
-                         reply.Fill(owned->request(), answer);
-                         mailbox->Post(ticket, std::move(reply));
-                       });
-    return parsed.names;
+    log_->Deliver();
+    const auto flight = std::make_shared<Flight>();
+    flight->query = parsed.Detach();
+    flight->out = std::move(destinations.features);
+    if (version) flight->snapshot = client->Snapshot(*version);
+    const nb::object handle =
+        nb::cast(new FlightHandle(flight, destinations.arrays), nb::rv_policy::take_ownership);
+    Request asked = flight->query.request();
+    asked.cancel = flight->stop.get_token();
+    (version ? *flight->snapshot : *client)
+        .LookupAsync(asked, [flight, mailbox = to.mailbox, ticket](const Answer& answer) {
+          const std::lock_guard lock(flight->mutex);
+          if (!std::exchange(flight->wanted, false)) return;
+          Reply reply;
+          reply.Fill(flight->query.request(), answer, flight->out);
+          mailbox->Post(ticket, std::move(reply));
+        });
+    return nb::make_tuple(parsed.names, handle);
   }
 
  private:
+  // A blocking lookup in another thread keeps the client until it has finished.
+  void Release() {
+    std::shared_ptr<Client> closing = std::move(client_);
+    // It may wait a moment for a router to take its sample.
+    if (closing) WithoutGil([&] { closing.reset(); });
+  }
+
   std::shared_ptr<Client> Open() const {
-    guard_.RaiseIfForked();
+    RaiseIfFailed(guard_.Check());
     if (!client_) RaiseIfFailed({Code::kCancelled, "the client is closed"});
     return client_;
   }
 
   ProcessGuard guard_;
   QueryParser parser_;
+  std::shared_ptr<LogQueue> log_ = std::make_shared<LogQueue>();
   std::shared_ptr<Client> client_;  // guarded by the GIL
 };
 
@@ -165,16 +258,23 @@ void BindLookups(nb::module_& module) {
       .def("fileno", [](const MailboxHandle& handle) { return handle.mailbox->descriptor(); })
       .def("drain", [](const MailboxHandle& handle) { return handle.mailbox->Drain(); });
 
+  nb::class_<FlightHandle>(module, "Flight")
+      .def("abandon", &FlightHandle::Abandon)
+      .def_prop_ro("arrays", &FlightHandle::arrays);
+
   nb::class_<Connection>(module, "Connection")
+      .def(nb::init<>())
+      .def("publish", &Connection::Publish)
+      .def("set_unavailable", &Connection::SetUnavailable)
       .def(nb::init<std::string, bool, int, uint64_t, double, std::optional<uint8_t>,
                     std::optional<uint64_t>>())
       .def("close", &Connection::Close)
       .def("floor", &Connection::Floor)
       .def("describe", &Connection::Describe, "version"_a.none())
       .def("lookup", &Connection::Lookup, nb::arg().none(), nb::arg().none(), nb::arg().none(),
-           nb::arg().none(), nb::arg().none())
+           nb::arg().none(), nb::arg().none(), nb::arg().none())
       .def("submit", &Connection::Submit, nb::arg().none(), nb::arg().none(), nb::arg().none(),
-           nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg());
+           nb::arg().none(), nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg());
 }
 
 }  // namespace sheaf::python

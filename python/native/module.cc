@@ -1,6 +1,3 @@
-#include <pthread.h>
-
-#include <atomic>
 #include <string_view>
 
 #include "base/status.h"
@@ -10,9 +7,6 @@
 
 namespace sheaf::python {
 namespace {
-
-// How many fork() calls lie between this process and the one that loaded the module.
-std::atomic<uint64_t> forks_so_far = 0;
 
 constexpr double kLongestWaitMs = 24 * 3600 * 1000.0;
 
@@ -43,22 +37,11 @@ void RaiseIfFailed(const Status& status) {
   throw nb::python_error();
 }
 
-ProcessGuard::ProcessGuard() : forks_(forks_so_far) {}
-
-bool ProcessGuard::forked() const { return forks_ != forks_so_far; }
-
-void ProcessGuard::RaiseIfForked() const {
-  if (forked()) {
-    RaiseIfFailed(
-        {Code::kInvalidArgument, "this object was made before fork(); make a new one in this process"});
-  }
-}
-
 }  // namespace sheaf::python
 
 NB_MODULE(_native, module) {
   if (_import_array() != 0) throw nanobind::python_error();
-  pthread_atfork(nullptr, nullptr, [] { ++sheaf::python::forks_so_far; });
+  nanobind::set_leak_warnings(false);  // a daemon thread may hold objects at exit
   module.attr("__version__") = SHEAF_VERSION;
   sheaf::python::BindInput(module);
   sheaf::python::BindLookups(module);

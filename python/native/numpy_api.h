@@ -11,3 +11,12 @@
 
 static_assert(NPY_ABI_VERSION >= 0x02000000,
               "a module built with NumPy 1's headers does not load in NumPy 2");
+
+#include <array>
+
+namespace sheaf::python {
+
+// In the order of ElementType. NumPy has no bfloat16, so int16 stands for it.
+inline constexpr std::array<int, 5> kNumpyTypes = {NPY_FLOAT32, NPY_FLOAT16, NPY_INT16, NPY_INT8, NPY_UINT8};
+
+}  // namespace sheaf::python

@@ -4,13 +4,11 @@
 #include <span>
 #include <utility>
 
+#include "base/out_of_memory.h"
 #include "numpy_api.h"
 
 namespace sheaf::python {
 namespace {
-
-// In the order of ElementType.
-constexpr std::array kNumpyTypes = {NPY_FLOAT32, NPY_FLOAT16, NPY_INT16, NPY_INT8, NPY_UINT8};
 
 nb::object Checked(PyObject* made) {
   if (made == nullptr) throw nb::python_error();
@@ -48,22 +46,15 @@ nb::object MakeRowsByTable() {
 
 }  // namespace
 
-void Reply::Fill(const Request& request, const Answer& answer) {
-  status_ = answer.status();
-  if (!status_.ok()) return;
+void Reply::Fill(const Request& request, const Answer& answer, std::span<const Destination> out) {
+  status_ = UnlessOutOfMemory([&] { return Copy(request, answer, out); });
+}
+
+Status Reply::Copy(const Request& request, const Answer& answer, std::span<const Destination> out) {
+  SHEAF_TRY(answer.status());
   version_ = answer.version();
   complete_ = answer.complete();
-  const size_t row_bytes = answer.row_bytes();
-  try {
-    Buffer copy(row_bytes + request.ids.size());
-    status_ = answer.CopyTo(copy.span().first(row_bytes), {copy.as<RowStatus>(row_bytes), request.ids.size()})
-                  .status();
-    data_ = std::move(copy).Freeze();
-  } catch (const std::bad_alloc&) {
-    status_ = {Code::kNoSpace, "out of memory for the answer"};
-    return;
-  }
-
+  const size_t row_bytes = out.empty() ? answer.row_bytes() : 0;
   features_.reserve(request.lengths.size());
   size_t rows_at = 0;
   size_t statuses_at = row_bytes;
@@ -73,6 +64,13 @@ void Reply::Fill(const Request& request, const Answer& answer) {
     rows_at += ids * shape.row_bytes();
     statuses_at += ids;
   }
+
+  Buffer copy(row_bytes + request.ids.size());
+  const std::span statuses(copy.as<RowStatus>(row_bytes), request.ids.size());
+  SHEAF_TRY(out.empty() ? answer.CopyTo(copy.span().first(row_bytes), statuses)
+                        : answer.ScatterTo(out, statuses));
+  data_ = std::move(copy).Freeze();
+  return {};
 }
 
 nb::object Reply::Rows(nb::handle_t<Reply> self, size_t feature) {

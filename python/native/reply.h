@@ -14,7 +14,8 @@ namespace sheaf::python {
 // All rows, then one status for each ID. Any thread may fill or destroy one, without the GIL.
 class Reply {
  public:
-  void Fill(const Request& request, const Answer& answer);
+  // With `out`, the rows go there, and the reply holds only the statuses.
+  void Fill(const Request& request, const Answer& answer, std::span<const Destination> out);
   const Status& status() const { return status_; }
 
   // Adds the class, and the base of LookupResult, to the module.
@@ -27,6 +28,8 @@ class Reply {
     size_t rows_at;
     size_t statuses_at;
   };
+
+  Status Copy(const Request& request, const Answer& answer, std::span<const Destination> out);
 
   // These make views that keep `self` alive. NumPy has no bfloat16, so those rows are given as int16.
   static nb::object Rows(nb::handle_t<Reply> self, size_t feature);

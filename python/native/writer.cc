@@ -37,7 +37,7 @@ class Serial {
 
   template <class Work>
   auto Run(Work work) {
-    guard_.RaiseIfForked();
+    RaiseIfFailed(guard_.Check());
     if (caller_ == std::this_thread::get_id()) {
       RaiseIfFailed(
           {Code::kInvalidArgument, "a signal handler cannot use what the call that it interrupted is using"});

@@ -78,6 +78,22 @@ def check_matrix(vectors: ArrayLike) -> None:
         raise InvalidArgumentError("the tensor is sparse, quantized or has no data: make a plain one first")
 
 
+def as_destination(matrix: ArrayLike) -> tuple[NDArray[Any], int]:
+    """A NumPy view of the same memory, with int16 standing for bfloat16, and the element type's number."""
+    with about("out"):
+        check_matrix(matrix)
+        tensor = _is_tensor(matrix)
+        if not (matrix.is_cpu and not matrix.requires_grad if tensor else isinstance(matrix, np.ndarray)):
+            raise InvalidArgumentError("give NumPy arrays, or tensors in main memory that need no gradient")
+        name = str(matrix.dtype).removeprefix("torch.")
+        number = element_type_number(name)
+    if not tensor:
+        return np.asarray(matrix).view(np.int16 if name == "bfloat16" else matrix.dtype), number
+    import torch
+
+    return (matrix.view(torch.int16) if name == "bfloat16" else matrix).numpy(), number
+
+
 def _as_id(value: Any) -> int:
     try:
         number = operator.index(value)

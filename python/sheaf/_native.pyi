@@ -1,6 +1,6 @@
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, overload
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,7 +34,17 @@ class Mailbox:
     def fileno(self) -> int: ...
     def drain(self) -> list[tuple[int, Reply | Exception]]: ...
 
+class Flight:
+    @property
+    def arrays(self) -> list[NDArray[Any]] | None: ...
+    # Cancels the lookup, unless it has ended. Nothing is written afterwards.
+    def abandon(self) -> None: ...
+
 class Connection:
+    # In memory.
+    @overload
+    def __init__(self) -> None: ...
+    @overload
     def __init__(
         self,
         cluster: str,
@@ -46,6 +56,8 @@ class Connection:
         cache_bytes: int | None,
         /,
     ) -> None: ...
+    def publish(self, tables: Sequence[tuple[str, NDArray[np.uint64], NDArray[np.uint8], int, int]], /) -> int: ...
+    def set_unavailable(self, table: str, unavailable: bool, /) -> None: ...
     def close(self) -> None: ...
     def floor(self) -> int: ...
     def describe(self, version: int | None) -> tuple[int, list[tuple[str, int, int, int]]]: ...
@@ -56,20 +68,22 @@ class Connection:
         deadline_ms: float,
         min_version: int,
         allow_partial: bool,
+        out: object,
         version: int | None,
         /,
-    ) -> tuple[tuple[str, ...], Reply]: ...
+    ) -> tuple[tuple[str, ...], Reply, list[NDArray[Any]] | None]: ...
     def submit(
         self,
         request: object,
         deadline_ms: float,
         min_version: int,
         allow_partial: bool,
+        out: object,
         version: int | None,
         mailbox: Mailbox,
         ticket: int,
         /,
-    ) -> tuple[str, ...]: ...
+    ) -> tuple[tuple[str, ...], Flight]: ...
 
 class Part:
     def write(

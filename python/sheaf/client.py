@@ -1,6 +1,7 @@
 """Lookups."""
 
 import dataclasses
+import logging
 import os
 from collections.abc import Mapping, Sequence
 from typing import Literal, TypeAlias, TypedDict, get_args
@@ -16,6 +17,9 @@ LookupPath: TypeAlias = Literal["auto", "routers", "direct"]
 _PATHS: tuple[LookupPath, ...] = get_args(LookupPath)
 
 DEFAULT_DEADLINE_MS = 100.0
+
+# Without a handler, `logging` would write warnings to standard error.
+logging.getLogger("sheaf.client").addHandler(logging.NullHandler())
 
 
 @dataclasses.dataclass(frozen=True)
@@ -49,6 +53,8 @@ class VersionInfo:
 
 
 Request: TypeAlias = Mapping[str, ArrayLike] | Jagged
+# Matrices of the shape [ids, dim]: one for each table or feature, or one for all IDs.
+Out: TypeAlias = Mapping[str, ArrayLike] | Sequence[ArrayLike] | ArrayLike
 
 
 class LookupOptions(TypedDict, total=False):
@@ -57,6 +63,7 @@ class LookupOptions(TypedDict, total=False):
     deadline_ms: float
     min_version: int
     allow_partial: bool
+    out: Out | None
 
 
 class Reader:
@@ -73,16 +80,18 @@ class Reader:
         deadline_ms: float = DEFAULT_DEADLINE_MS,
         min_version: int = 0,
         allow_partial: bool = False,
+        out: Out | None = None,
     ) -> LookupResult:
         """Fetches the rows of each table's IDs, all from one version. Other threads run meanwhile.
 
         That version is `min_version` or a newer one. A lookup that cannot be answered in full by its deadline
-        raises a SheafError, or with `allow_partial` marks the late IDs UNAVAILABLE.
+        raises a SheafError, or with `allow_partial` marks the late IDs UNAVAILABLE. With `out`, the rows are
+        written straight into those arrays or tensors, only on success, and never after the call has ended.
         """
-        tables, reply = self._connection.lookup(
-            request, deadline_ms, min_version, allow_partial, self._version
+        tables, reply, arrays = self._connection.lookup(
+            request, deadline_ms, min_version, allow_partial, out, self._version
         )
-        return LookupResult(tables, reply)
+        return LookupResult(tables, reply, arrays)
 
     async def lookup_async(
         self,
@@ -91,14 +100,18 @@ class Reader:
         deadline_ms: float = DEFAULT_DEADLINE_MS,
         min_version: int = 0,
         allow_partial: bool = False,
+        out: Out | None = None,
     ) -> LookupResult:
-        """As `lookup`, for asyncio. It takes no thread, so many can be in flight."""
+        """As `lookup`, for asyncio. It takes no thread, so many can be in flight, and it can be cancelled."""
         inbox = current_inbox()
         ticket = inbox.new_ticket()
-        tables = self._connection.submit(
-            request, deadline_ms, min_version, allow_partial, self._version, inbox.mailbox, ticket
+        tables, flight = self._connection.submit(
+            request, deadline_ms, min_version, allow_partial, out, self._version, inbox.mailbox, ticket
         )
-        return LookupResult(tables, await inbox.expect(ticket))
+        try:
+            return LookupResult(tables, await inbox.expect(ticket), flight.arrays)
+        finally:
+            flight.abandon()
 
     def describe(self) -> VersionInfo:
         """The version that a lookup would read now, and its tables."""

@@ -26,18 +26,19 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
     """The rows of one version, as a mapping from table to `[ids, dim]` array.
 
     Rows are in request order, and zero unless found. The arrays are views of one buffer, which is the
-    caller's to keep or change. Wherever a table's name is taken, so is its position in the request.
-    The rows of a bfloat16 table need the package ml_dtypes.
+    caller's to keep or change, or of the lookup's `out`. Wherever a table's name is taken, so is its
+    position in the request. The rows of a bfloat16 table need the package ml_dtypes.
     """
 
     __slots__ = ("_by_name", "_by_position", "_positions", "_reply", "_tables")
 
-    def __init__(self, tables: tuple[str, ...], reply: _native.Reply) -> None:
+    def __init__(self, tables: tuple[str, ...], reply: _native.Reply, out: list[NDArray[Any]] | None = None) -> None:
         self._tables = tables
         self._reply = reply
-        self._by_name = reply.rows_by_name(tables)  # In the usual case, all that a ranker takes.
+        # In the usual case, all that a ranker takes.
+        self._by_name = {} if out else reply.rows_by_name(tables)
         # These are filled when first needed. A name that repeats has the position None.
-        self._by_position: dict[int, NDArray[Any]] = {}
+        self._by_position: dict[int, NDArray[Any]] = dict(enumerate(out)) if out else {}
         self._positions: dict[str, int | None] = {}
 
     @property

@@ -6,11 +6,13 @@
 #include <ctime>
 #include <string>
 
+#include "base/log_hook.h"
 #include "base/log_queue.h"
 
 namespace sheaf {
 
 void WriteLogLine(std::string_view level, std::string_view text) {
+  if (thread_log_hook != nullptr) return (*thread_log_hook)(level, text);
   timespec now{};
   clock_gettime(CLOCK_REALTIME, &now);
   tm calendar{};

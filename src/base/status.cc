@@ -1,10 +1,12 @@
 #include "base/status.h"
 
+#include <array>
 #include <cerrno>
 #include <cstdlib>
-#include <system_error>
+#include <cstring>
 
 #include "base/log.h"
+#include "base/log_hook.h"
 
 namespace sheaf {
 
@@ -61,10 +63,12 @@ Status ErrnoError(std::string_view what) {
   Code code = Code::kIoError;
   if (number == ENOSPC || number == EDQUOT || number == ENOMEM) code = Code::kNoSpace;
   if (number == ENOENT) code = Code::kNotFound;
-  return Error(code, what, ": ", std::generic_category().message(number));
+  std::array<char, 128> text{};
+  return Error(code, what, ": ", strerror_r(number, text.data(), text.size()));
 }
 
 void CheckFailed(const char* file, int line, const char* condition) {
+  thread_log_hook = nullptr;
   LogError(file, ":", line, ": broken invariant: ", condition);
   std::abort();
 }

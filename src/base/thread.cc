@@ -43,6 +43,17 @@ sigset_t StopSignals() {
 
 }  // namespace
 
+BlockSignals::BlockSignals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  // SIGPROF is how profilers sample a thread.
+  for (const int own : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS, SIGABRT, SIGPROF})
+    sigdelset(&signals, own);
+  pthread_sigmask(SIG_BLOCK, &signals, &before_);
+}
+
+BlockSignals::~BlockSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
 void NameThread(const std::string& name) { pthread_setname_np(pthread_self(), name.substr(0, 15).c_str()); }
 
 void RunInShortTurns(int niceness) {

@@ -1,6 +1,7 @@
 // The calling thread's place in the scheduler, and the process's life.
 #pragma once
 
+#include <csignal>
 #include <span>
 #include <string>
 #include <vector>
@@ -8,6 +9,19 @@
 #include "sheaf/status.h"
 
 namespace sheaf {
+
+// While one lives, the calling thread takes only the signals that its own faults raise, and a thread that it
+// starts keeps that for good. So the host's signals go to the host's threads.
+class BlockSignals {
+ public:
+  BlockSignals();
+  BlockSignals(const BlockSignals&) = delete;
+  BlockSignals& operator=(const BlockSignals&) = delete;
+  ~BlockSignals();
+
+ private:
+  sigset_t before_{};
+};
 
 // Shown by top and perf; cut to 15 bytes.
 void NameThread(const std::string& name);

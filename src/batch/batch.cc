@@ -51,16 +51,19 @@ class Batch::Member final : public Answer {
 
   Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
     SHEAF_TRY(CheckRoom(total_row_bytes, id_count, rows, statuses));
-    return UnlessOutOfMemory([&]() -> Result<LookupStats> {
-      const LookupStats stats = batch_.Assemble(index_, rows.data(), statuses.data());
-      if (counts_in_metrics_) CountInMetrics(id_count, stats);
-      return stats;
-    });
+    return Assemble(rows.data(), {}, statuses);
+  }
+
+  Result<LookupStats> ScatterTo(std::span<const Destination> features,
+                                std::span<RowStatus> statuses) const override {
+    SHEAF_TRY(CheckRoom(asked, shapes(), features, statuses));
+    return Assemble(nullptr, features, statuses);
   }
 
   bool Lacks(uint32_t call) const { return call < lacking.size() && lacking[call]; }
 
   std::shared_ptr<const Schema> schema;  // null for a call to a router
+  Request asked;                         // only its spans
   size_t first_piece;
   size_t piece_count = 0;
   size_t total_row_bytes = 0;
@@ -69,6 +72,15 @@ class Batch::Member final : public Answer {
   bool whole = true;
 
  private:
+  Result<LookupStats> Assemble(std::byte* rows, std::span<const Destination> features,
+                               std::span<RowStatus> statuses) const {
+    return UnlessOutOfMemory([&]() -> Result<LookupStats> {
+      const LookupStats stats = batch_.Assemble(index_, rows, features, statuses.data());
+      if (counts_in_metrics_) CountInMetrics(id_count, stats);
+      return stats;
+    });
+  }
+
   const Batch& batch_;
   size_t index_;
   bool counts_in_metrics_;
@@ -94,6 +106,7 @@ Status Batch::Add(const PendingLookup& lookup) {
   const bool named = lookup.sections.empty();
   if (named) {
     SHEAF_ASSIGN(member->schema, SchemaOf(request));
+    member->asked = {.tables = request.tables, .lengths = request.lengths, .ids = request.ids};
   }
   const size_t features = named ? request.tables.size() : lookup.sections.size();
   const auto feature = [&](size_t i) {
@@ -390,21 +403,28 @@ size_t Batch::Locate(const Member& asker, const Piece& piece, const std::byte** 
   return cached;
 }
 
-void Batch::CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows,
+void Batch::CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows, size_t stride,
                          RowStatus* statuses) const {
   const Part& part = parts_[piece.part];
   const Cell& cell = cells_[part.first_cell];
   const size_t row_bytes = part.row_bytes;
   if (asker.Lacks(cell.call)) {
-    std::fill_n(rows, piece.count * row_bytes, std::byte{0});
+    for (size_t i = 0; i < piece.count; ++i) std::fill_n(rows + (i * stride), row_bytes, std::byte{0});
     std::fill_n(statuses, piece.count, RowStatus::kUnavailable);
     return;
   }
-  std::copy_n(rows_of_cell_[part.first_cell] + (piece.first * row_bytes), piece.count * row_bytes, rows);
+  const std::byte* from = rows_of_cell_[part.first_cell] + (piece.first * row_bytes);
+  if (stride == row_bytes) {
+    std::copy_n(from, piece.count * row_bytes, rows);
+  } else {
+    for (size_t i = 0; i < piece.count; ++i)
+      std::copy_n(from + (i * row_bytes), row_bytes, rows + (i * stride));
+  }
   std::copy_n(cell.statuses + piece.first, piece.count, statuses);
 }
 
-LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses) const {
+LookupStats Batch::Assemble(size_t member, std::byte* rows, std::span<const Destination> features,
+                            RowStatus* statuses) const {
   const Member& asker = *members_[member];
   const std::span<const Piece> pieces = PiecesOf(member);
   size_t scattered_ids = 0;
@@ -429,10 +449,22 @@ LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses)
   size_t located = 0;
   size_t copied = 0;
   uint32_t first = 0;
+  size_t feature = 0;
+  size_t feature_first = 0;
   for (const Piece& piece : pieces) {
     const size_t row_bytes = parts_[piece.part].row_bytes;
+    size_t stride = row_bytes;
+    std::byte* to = rows;
+    if (features.empty()) {
+      rows += piece.count * row_bytes;
+    } else {
+      while (first == feature_first + asker.asked.lengths[feature])
+        feature_first += asker.asked.lengths[feature++];
+      stride = StrideOf(features[feature]);
+      to = &features[feature].rows[(first - feature_first) * stride];
+    }
     if (parts_[piece.part].verbatim) {
-      CopyVerbatim(asker, piece, rows, statuses + first);
+      CopyVerbatim(asker, piece, to, stride, statuses + first);
     } else {
       for (; unlocated != pieces.end() && located < copied + piece.count + kRowsAhead; ++unlocated) {
         const Part& part = parts_[unlocated->part];
@@ -442,10 +474,9 @@ LookupStats Batch::Assemble(size_t member, std::byte* rows, RowStatus* statuses)
         routed_ids += path_.routed[part.group] ? unlocated->count - cached : 0;
         located += unlocated->count;
       }
-      blank = CopyRows({place + copied, piece.count}, row_bytes, rows, first, blank);
+      blank = CopyRows({place + copied, piece.count}, row_bytes, stride, to, first, blank);
       copied += piece.count;
     }
-    rows += piece.count * row_bytes;
     first += piece.count;
   }
   *blank = kNone;

@@ -147,8 +147,11 @@ class Batch : public std::enable_shared_from_this<Batch> {
   }
   RowStatus StatusOf(const Member& asker, const Piece& piece, RowRef ref) const;
   size_t Locate(const Member& asker, const Piece& piece, const std::byte** rows, uint8_t* used) const;
-  void CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows, RowStatus* statuses) const;
-  LookupStats Assemble(size_t member, std::byte* rows, RowStatus* statuses) const;
+  void CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows, size_t stride,
+                    RowStatus* statuses) const;
+  // To `features` if there are any, and otherwise to `rows`.
+  LookupStats Assemble(size_t member, std::byte* rows, std::span<const Destination> features,
+                       RowStatus* statuses) const;
   LookupStats Tally(const ByGroup<std::vector<uint8_t>>& used, size_t cached_ids, size_t routed_ids) const;
 
   const VersionPtr version_;

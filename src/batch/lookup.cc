@@ -73,6 +73,32 @@ Status CheckRoom(size_t row_bytes, size_t id_count, std::span<std::byte> rows,
                " statuses, but there is room for ", rows.size(), " and ", statuses.size());
 }
 
+Status CheckRoom(const Request& request, std::span<const TableShape> shapes,
+                 std::span<const Destination> features, std::span<RowStatus> statuses) {
+  if (features.size() != shapes.size()) {
+    return Error(Code::kInvalidArgument, "the request has ", shapes.size(), " features, but there are ",
+                 features.size(), " destinations");
+  }
+  for (size_t i = 0; i < features.size(); ++i) {
+    const Destination& to = features[i];
+    const size_t row_bytes = shapes[i].row_bytes();
+    const size_t count = request.lengths[i];
+    const auto wrong = [&](const auto&... why) {
+      return Error(Code::kInvalidArgument, "the destination of feature ", i, ", table '", request.tables[i],
+                   "', ", why...);
+    };
+    if (to.shape != shapes[i]) {
+      return wrong("is for rows of ", to.shape.dim, " x ", ElementTypeName(to.shape.type), ", not ",
+                   shapes[i].dim, " x ", ElementTypeName(shapes[i].type));
+    }
+    if (StrideOf(to) < row_bytes)
+      return wrong("has a stride of ", to.stride, " for rows of ", row_bytes, " bytes");
+    if (count > 0 && (to.rows.size() < row_bytes || (to.rows.size() - row_bytes) / StrideOf(to) < count - 1))
+      return wrong("has no room for ", count, " rows");
+  }
+  return CheckRoom(0, request.ids.size(), {}, statuses);
+}
+
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version) {
   SHEAF_TRY(answer.status());
   Buffer reply(ShardReplyBytes(answer.row_bytes(), call.id_count));

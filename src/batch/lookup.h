@@ -46,6 +46,12 @@ Status ValidateRequest(const Request& request);
 // kInvalidArgument unless the caller's spans can hold the answer.
 Status CheckRoom(size_t row_bytes, size_t id_count, std::span<std::byte> rows, std::span<RowStatus> statuses);
 
+// The same for Answer::ScatterTo(), where the request's features have these shapes.
+Status CheckRoom(const Request& request, std::span<const TableShape> shapes,
+                 std::span<const Destination> features, std::span<RowStatus> statuses);
+
+inline size_t StrideOf(const Destination& to) { return to.stride != 0 ? to.stride : to.shape.row_bytes(); }
+
 // A router's reply to the call, or the answer's failure.
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version);
 

@@ -12,7 +12,7 @@ constexpr size_t kMostBytesPrefetched = 512;  // the processor follows a longer 
 
 // With a constant `row_bytes`, a copy is a few vector moves.
 [[gnu::always_inline]] inline uint32_t* Copy(std::span<const std::byte* const> rows, size_t row_bytes,
-                                             std::byte* __restrict out, uint32_t position,
+                                             size_t stride, std::byte* __restrict out, uint32_t position,
                                              uint32_t* __restrict blanks) {
   const size_t ahead =
       std::max<size_t>(kRowsAhead * kCacheLineBytes / std::max(row_bytes, kCacheLineBytes), 2);
@@ -20,7 +20,7 @@ constexpr size_t kMostBytesPrefetched = 512;  // the processor follows a longer 
     PrefetchBytes((&row)[ahead], std::min(row_bytes, kMostBytesPrefetched));
     PrefetchBytes<Cache::kFirst>((&row)[ahead / 2], std::min(row_bytes, kMostBytesPrefetched));
     std::memcpy(out, row, row_bytes);
-    out += row_bytes;
+    out += stride;
     *blanks = position++;
     blanks += (row_bytes >= sizeof(uint64_t) ? Load<uint64_t>(row) : Load<uint8_t>(row)) == 0 ? 1 : 0;
   }
@@ -40,21 +40,21 @@ size_t LocateRows(std::span<const RowRef> refs, const std::byte* const* __restri
   return counted;
 }
 
-SHEAF_VECTORISED uint32_t* CopyRows(std::span<const std::byte* const> rows, size_t row_bytes, std::byte* out,
-                                    uint32_t first, uint32_t* blanks) {
+SHEAF_VECTORISED uint32_t* CopyRows(std::span<const std::byte* const> rows, size_t row_bytes, size_t stride,
+                                    std::byte* out, uint32_t first, uint32_t* blanks) {
   switch (row_bytes) {
     case 16:
-      return Copy(rows, 16, out, first, blanks);
+      return Copy(rows, 16, stride, out, first, blanks);
     case 32:
-      return Copy(rows, 32, out, first, blanks);
+      return Copy(rows, 32, stride, out, first, blanks);
     case 64:
-      return Copy(rows, 64, out, first, blanks);
+      return Copy(rows, 64, stride, out, first, blanks);
     case 128:
-      return Copy(rows, 128, out, first, blanks);
+      return Copy(rows, 128, stride, out, first, blanks);
     case 256:
-      return Copy(rows, 256, out, first, blanks);
+      return Copy(rows, 256, stride, out, first, blanks);
     default:
-      return Copy(rows, row_bytes, out, first, blanks);
+      return Copy(rows, row_bytes, stride, out, first, blanks);
   }
 }
 

@@ -19,9 +19,11 @@ inline constexpr size_t kRowsAhead = 128;
 // By the time a batch is whole its replies have left the nearest caches, and the processor overlaps too few
 // misses by itself, so rows are fetched well ahead, and half-way there into the first-level cache.
 //
+// Rows start `stride` bytes apart in `out`.
+//
 // A missing ID's row is zeros, so only the statuses of rows that begin with zeros need be fetched. Lists
 // those rows' positions, counted from `first`, in `blanks`, and returns the end of that list.
-uint32_t* CopyRows(std::span<const std::byte* const> rows, size_t row_bytes, std::byte* out, uint32_t first,
-                   uint32_t* blanks);
+uint32_t* CopyRows(std::span<const std::byte* const> rows, size_t row_bytes, size_t stride, std::byte* out,
+                   uint32_t first, uint32_t* blanks);
 
 }  // namespace sheaf

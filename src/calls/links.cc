@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/status.h"
 #include "model/read_messages.h"
 
@@ -76,6 +77,7 @@ void Links::Dial(PeerId peer) {
                                   {.expected = AnyOf(role), .purpose = kShardCall});
   if (!dialled.ok()) {
     last_error_ = dialled.status().Within(link.peer.info.name);
+    ReportLoss(link, dialled.status());
     return Reconnect(peer);
   }
   link.connection = *std::move(dialled);
@@ -91,6 +93,8 @@ void Links::OnOpen(PeerId peer) {
   Link& link = links_[peer];
   loop_.Cancel(link.timer);
   link.ready = true;
+  if (std::exchange(link.reported, false))
+    LogInfo(link.peer.info.name, " at ", link.peer.info.address, " is back");
   link.backoff.Reset();
   caller_.OnConnected(peer, link.peer.kind, Now());
   owner_.OnCallerNews();
@@ -98,6 +102,7 @@ void Links::OnOpen(PeerId peer) {
 
 void Links::OnFailure(PeerId peer, const Status& why) {
   last_error_ = why.Within(links_[peer].peer.info.name);
+  ReportLoss(links_[peer], why);
   Reconnect(peer);
   caller_.OnDisconnected(peer, last_error_, Now());
   DialAsNeeded();
@@ -108,8 +113,15 @@ void Links::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
   links_[peer].connection->Send(kShardCall, attempt, payload);
 }
 
+void Links::ReportLoss(Link& link, const Status& why) {
+  if (std::exchange(link.reported, true)) return;
+  LogWarning(link.ready ? "lost " : "cannot reach ", link.peer.info.name, " at ", link.peer.info.address,
+             ": ", why.message());
+}
+
 void Links::Reconnect(PeerId peer) {
   Link& link = links_[peer];
+  ReportLoss(link, {Code::kUnavailable, "no answer"});
   Hang(link);
   link.waiting = true;
   link.timer = loop_.After(link.backoff.Next(random_), [this, peer] {

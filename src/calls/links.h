@@ -57,8 +57,9 @@ class Links final : private HedgedCaller::Transport {
     Peer peer;  // with no address if it is not wanted
     std::shared_ptr<Connection> connection;
     bool ready = false;
-    bool slow = false;     // it has been dialling for so long that another should be tried too
-    bool waiting = false;  // to dial again
+    bool slow = false;      // it has been dialling for so long that another should be tried too
+    bool waiting = false;   // to dial again
+    bool reported = false;  // its loss is in the log
     Backoff backoff;
     EventLoop::Timer timer;
   };
@@ -69,6 +70,7 @@ class Links final : private HedgedCaller::Transport {
   void Dial(PeerId peer);
   void OnOpen(PeerId peer);
   void OnFailure(PeerId peer, const Status& why);
+  static void ReportLoss(Link& link, const Status& why);
   void Hang(Link& link);
 
   EventLoop& loop_;

@@ -1,19 +1,33 @@
 sheaf_library(capi DEPS sheaf_client)
 
-# libsheaf.so: all that the headers in include/sheaf declare, for programs outside this tree.
-add_library(sheaf_shared SHARED $<TARGET_OBJECTS:sheaf_capi> $<TARGET_OBJECTS:sheaf_client>
-                                $<TARGET_OBJECTS:sheaf_writer>)
-target_link_libraries(sheaf_shared PRIVATE sheaf_client sheaf_writer)
-target_link_options(sheaf_shared PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-target_include_directories(sheaf_shared INTERFACE $<INSTALL_INTERFACE:include>)
-set_target_properties(sheaf_shared PROPERTIES
-  OUTPUT_NAME sheaf
-  EXPORT_NAME sheaf
-  VERSION ${PROJECT_VERSION}
-  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
-  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map
-  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
-  EXCLUDE_FROM_ALL ON)
+# All that the headers in include/sheaf declare, for programs outside this tree. `name` is also that of its
+# pkg-config file. The other arguments are linked first.
+function(sheaf_shared_library target name)
+  add_library(${target} SHARED $<TARGET_OBJECTS:sheaf_capi> $<TARGET_OBJECTS:sheaf_client> $<TARGET_OBJECTS:sheaf_writer>)
+  target_link_libraries(${target} PRIVATE ${ARGN} sheaf_guest sheaf_client sheaf_writer)
+  target_link_options(${target} PRIVATE LINKER:--as-needed LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+  target_include_directories(${target} INTERFACE $<INSTALL_INTERFACE:include>)
+  set_target_properties(${target} PROPERTIES
+    OUTPUT_NAME ${name}
+    EXPORT_NAME ${name}
+    VERSION ${PROJECT_VERSION}
+    SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+    LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+    LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+  configure_file(sheaf.pc.in ${PROJECT_BINARY_DIR}/${name}.pc @ONLY)
+endfunction()
+
+include(GNUInstallDirs)
+file(RELATIVE_PATH pkgconfig_to_include /${CMAKE_INSTALL_LIBDIR}/pkgconfig /${CMAKE_INSTALL_INCLUDEDIR})
+sheaf_shared_library(sheaf_shared sheaf)
+# With an OpenSSL of its own, which no other code in the process can see or replace.
+find_library(SHEAF_STATIC_SSL libssl.a REQUIRED)
+find_library(SHEAF_STATIC_CRYPTO libcrypto.a REQUIRED)
+sheaf_shared_library(sheaf_bundled sheaf-bundled $<LINK_LIBRARY:WHOLE_ARCHIVE,${SHEAF_STATIC_SSL},${SHEAF_STATIC_CRYPTO}>)
+# Only the tests in Python load them.
+if(NOT SHEAF_PYTHON)
+  set_target_properties(sheaf_shared sheaf_bundled PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()
 
 if(SHEAF_TESTS)
   add_executable(capi_test capi_test.c)

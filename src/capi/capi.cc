@@ -1,10 +1,15 @@
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/status.h"
+#include "client/host_code.h"
 #include "sheaf/client.h"
 #include "sheaf/sheaf.h"
 
@@ -13,6 +18,10 @@ struct sheaf_client {
   std::unique_ptr<sheaf::Reader> snapshot;  // Null for the client itself. Declared last: it borrows `client`.
 
   sheaf::Reader& reader() const { return snapshot ? *snapshot : *client; }
+};
+
+struct sheaf_canceller {
+  std::stop_source source;
 };
 
 namespace sheaf {
@@ -29,13 +38,18 @@ static_assert(Same(SHEAF_OK, Code::kOk) && Same(SHEAF_INVALID_ARGUMENT, Code::kI
               Same(SHEAF_DEADLINE_EXCEEDED, Code::kDeadlineExceeded) &&
               Same(SHEAF_UNAVAILABLE, Code::kUnavailable) && Same(SHEAF_OVERLOADED, Code::kOverloaded) &&
               Same(SHEAF_VERSION_UNAVAILABLE, Code::kVersionUnavailable) &&
-              Same(SHEAF_CORRUPT, Code::kCorrupt) && Same(SHEAF_IO_ERROR, Code::kIoError) &&
-              Same(SHEAF_INTERNAL, Code::kInternal));
+              Same(SHEAF_NO_SPACE, Code::kNoSpace) && Same(SHEAF_CORRUPT, Code::kCorrupt) &&
+              Same(SHEAF_IO_ERROR, Code::kIoError) && Same(SHEAF_INTERNAL, Code::kInternal));
 static_assert(Same(SHEAF_FLOAT32, ElementType::kFloat32) && Same(SHEAF_FLOAT16, ElementType::kFloat16) &&
               Same(SHEAF_BFLOAT16, ElementType::kBfloat16) && Same(SHEAF_INT8, ElementType::kInt8) &&
               Same(SHEAF_UINT8, ElementType::kUint8));
 static_assert(Same(SHEAF_ROW_FOUND, RowStatus::kFound) && Same(SHEAF_ROW_MISSING, RowStatus::kMissing) &&
               Same(SHEAF_ROW_UNAVAILABLE, RowStatus::kUnavailable));
+
+static_assert(Same(SHEAF_LOG_INFO, LogLevel::kInfo) && Same(SHEAF_LOG_WARNING, LogLevel::kWarning));
+
+// A later header's sheaf_outcome may be this large.
+constexpr size_t kMostOutcomeBytes = 512;
 
 sheaf_code Report(const Status& status, sheaf_error* error) {
   const auto code = static_cast<sheaf_code>(status.code());
@@ -50,11 +64,35 @@ sheaf_shape ToC(TableShape shape) {
   return {shape.dim, static_cast<sheaf_element_type>(shape.type), static_cast<uint32_t>(shape.row_bytes())};
 }
 
+// The caller's structure, of any release's size, as this release's.
+template <class Struct>
+Result<Struct> Read(const char* name, const Struct* theirs, size_t size) {
+  const std::span bytes(reinterpret_cast<const std::byte*>(theirs), size);
+  const size_t known = std::min(size, sizeof(Struct));
+  if (std::ranges::any_of(bytes.subspan(known), [](std::byte byte) { return byte != std::byte{0}; }))
+    return Error(Code::kInvalidArgument, name, " sets a field that this older library does not know");
+  Struct ours{};
+  std::memcpy(&ours, theirs, known);
+  return ours;
+}
+
+void Write(const sheaf_outcome& ours, void* theirs, size_t size) {
+  std::memset(theirs, 0, size);
+  std::memcpy(theirs, &ours, std::min(size, sizeof ours));
+}
+
 // One lookup, with the copies that must live as long as it does.
 class Call {
  public:
-  Call(const sheaf_request& request, const sheaf_output& output)
-      : tables_(request.tables, request.tables + request.feature_count), output_(output) {
+  Call() = default;
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+
+  Status Prepare(const sheaf_request* their_request, size_t request_size, const sheaf_output* output,
+                 size_t output_size) {
+    SHEAF_ASSIGN(const sheaf_request request, Read("sheaf_request", their_request, request_size));
+    SHEAF_ASSIGN(output_, Read("sheaf_output", output, output_size));
+    tables_.assign(request.tables, request.tables + request.feature_count);
     request_.tables = tables_;
     request_.lengths = {request.lengths, request.feature_count};
     request_.ids = {request.ids, request.id_count};
@@ -64,50 +102,128 @@ class Call {
     }
     request_.min_version = request.min_version;
     request_.allow_partial = request.allow_partial;
+    if (request.canceller != nullptr) request_.cancel = request.canceller->source.get_token();
+    if (output_.destinations == nullptr) return {};
+    destinations_.reserve(request.feature_count);
+    for (const sheaf_destination& to : std::span(output_.destinations, request.feature_count)) {
+      const auto type = Load<uint32_t>(reinterpret_cast<const std::byte*>(&to.type));  // C allows any number
+      if (type > SHEAF_UINT8) return Error(Code::kInvalidArgument, "no element type has the number ", type);
+      destinations_.push_back({.rows = {static_cast<std::byte*>(to.rows), to.capacity},
+                               .shape = {to.dim, static_cast<ElementType>(type)},
+                               .stride = to.stride});
+    }
+    return {};
   }
-  Call(const Call&) = delete;
-  Call& operator=(const Call&) = delete;
 
   const Request& request() const { return request_; }
 
-  Status Finish(const Answer& answer, sheaf_outcome& outcome) const {
-    SHEAF_TRY(answer.status());
-    SHEAF_TRY(answer.CopyTo({static_cast<std::byte*>(output_.rows), output_.rows_capacity},
-                            {reinterpret_cast<RowStatus*>(output_.statuses), request_.ids.size()}));
+  sheaf_code Finish(const Answer& answer, void* outcome, size_t outcome_size, sheaf_error* error) const {
+    if (!answer.status().ok()) return Report(answer.status(), error);
+    const std::span statuses(reinterpret_cast<RowStatus*>(output_.statuses), request_.ids.size());
+    const UseReserve reserve;
+    const Result<LookupStats> copied =
+        output_.destinations != nullptr
+            ? answer.ScatterTo(destinations_, statuses)
+            : answer.CopyTo({static_cast<std::byte*>(output_.rows), output_.rows_capacity}, statuses);
+    if (!copied.ok()) return Report(copied.status(), error);
     if (output_.shapes != nullptr) std::ranges::transform(answer.shapes(), output_.shapes, ToC);
-    outcome = {answer.version(), answer.complete(), answer.row_bytes()};
-    return {};
+    Write({answer.version(), answer.complete(), answer.row_bytes()}, outcome, outcome_size);
+    return SHEAF_OK;
   }
 
  private:
   std::vector<std::string> tables_;
-  sheaf_output output_;
+  std::vector<Destination> destinations_;
+  sheaf_output output_{};
   Request request_;
 };
+
+struct AsyncCall {
+  void operator()(const Answer& answer) const {
+    alignas(sheaf_outcome) std::array<std::byte, kMostOutcomeBytes> outcome{};
+    sheaf_error error;
+    const bool ok = call.Finish(answer, outcome.data(), sizeof(sheaf_outcome), &error) == SHEAF_OK;
+    done(context, ok ? reinterpret_cast<const sheaf_outcome*>(outcome.data()) : nullptr,
+         ok ? nullptr : &error);
+  }
+
+  Call call;
+  sheaf_callback done = nullptr;
+  void* context = nullptr;
+};
+
+// Runs `work`, and reports its Status. It may use the reserve, unless that is needed for work in flight.
+template <class Work>
+sheaf_code Try(sheaf_error* error, const Work& work) {
+  if (IsReserveLow()) return Report({Code::kNoSpace, "out of memory"}, error);
+  const UseReserve reserve;
+  return Report(UnlessOutOfMemory(work), error);
+}
+
+ClientOptions Convert(const sheaf_options& options) {
+  ClientOptions converted{
+      .cluster = options.cluster, .direct = options.direct, .min_version = options.min_version};
+  if (options.threads != 0) converted.threads = static_cast<int>(options.threads);
+  if (options.connect_timeout_ms != 0)
+    converted.connect_timeout = std::chrono::milliseconds(options.connect_timeout_ms);
+  if (options.canceller != nullptr)
+    converted.interrupted = [token = options.canceller->source.get_token()] {
+      return token.stop_requested();
+    };
+  if (options.log != nullptr) {
+    converted.log = [log = options.log, context = options.log_context](LogLevel level,
+                                                                       std::string_view text) {
+      std::array<char, SHEAF_MESSAGE_BYTES> line{};
+      text.copy(line.data(), line.size() - 1);
+      log(context, static_cast<sheaf_log_level>(level), line.data());
+    };
+  }
+  return converted;
+}
+
+Status Connect(const sheaf_options* their_options, size_t size, sheaf_client*& client) {
+  SHEAF_ASSIGN(const sheaf_options options, Read("sheaf_options", their_options, size));
+  if (options.cluster == nullptr) return {Code::kInvalidArgument, "sheaf_options.cluster is not set"};
+  SHEAF_ASSIGN(std::shared_ptr<Client> connected, Client::Connect(Convert(options)));
+  client = new sheaf_client{std::move(connected), nullptr};
+  return {};
+}
+
+Status Describe(Reader& reader, const char* table, sheaf_shape* shape, uint64_t* rows) {
+  SHEAF_ASSIGN(const VersionInfo version, reader.Describe());
+  for (const TableInfo& info : version.tables) {
+    if (info.name != table) continue;
+    *shape = ToC(info.shape);
+    if (rows != nullptr) *rows = info.rows;
+    return {};
+  }
+  return Error(Code::kUnknownTable, "version ", version.version, " has no table '", table, "'");
+}
 
 }  // namespace
 }  // namespace sheaf
 
 using sheaf::Report;
+using sheaf::UnlessOutOfMemory;
 
-sheaf_code sheaf_connect(const sheaf_options* options, sheaf_client** client, sheaf_error* error) {
+sheaf_canceller* sheaf_canceller_new() {
+  sheaf_canceller* canceller = nullptr;
+  sheaf::RunsWithinMemory([&] { canceller = new sheaf_canceller; });
+  return canceller;
+}
+
+void sheaf_cancel(sheaf_canceller* canceller) { canceller->source.request_stop(); }
+
+void sheaf_canceller_free(sheaf_canceller* canceller) { delete canceller; }
+
+sheaf_code sheaf_connect_sized(const sheaf_options* options, size_t options_size, sheaf_client** client,
+                               sheaf_error* error) {
   *client = nullptr;
-  if (options->cluster == nullptr) {
-    return Report({sheaf::Code::kInvalidArgument, "sheaf_options.cluster is not set"}, error);
-  }
-  sheaf::ClientOptions converted{
-      .cluster = options->cluster, .direct = options->direct, .min_version = options->min_version};
-  if (options->threads != 0) converted.threads = static_cast<int>(options->threads);
-  if (options->connect_timeout_ms != 0) {
-    converted.connect_timeout = std::chrono::milliseconds(options->connect_timeout_ms);
-  }
-  auto connected = sheaf::Client::Connect(converted);
-  if (!connected.ok()) return Report(connected.status(), error);
-  *client = new sheaf_client{*std::move(connected), nullptr};
-  return SHEAF_OK;
+  return Report(UnlessOutOfMemory([&] { return sheaf::Connect(options, options_size, *client); }), error);
 }
 
 sheaf_client* sheaf_snapshot(sheaf_client* client, uint64_t version) {
+  const sheaf::UseReserve reserve;
   return new sheaf_client{client->client, client->client->Snapshot(version)};
 }
 
@@ -117,35 +233,43 @@ uint64_t sheaf_floor(const sheaf_client* client) { return client->client->floor(
 
 sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,
                                 sheaf_error* error) {
-  const auto version = client->reader().Describe();
-  if (!version.ok()) return Report(version.status(), error);
-  for (const sheaf::TableInfo& info : version->tables) {
-    if (info.name != table) continue;
-    *shape = sheaf::ToC(info.shape);
-    if (rows != nullptr) *rows = info.rows;
-    return SHEAF_OK;
-  }
-  return Report(
-      sheaf::Error(sheaf::Code::kUnknownTable, "version ", version->version, " has no table '", table, "'"),
-      error);
+  return Report(UnlessOutOfMemory([&] { return sheaf::Describe(client->reader(), table, shape, rows); }),
+                error);
 }
 
-sheaf_code sheaf_lookup(sheaf_client* client, const sheaf_request* request, const sheaf_output* output,
-                        sheaf_outcome* outcome, sheaf_error* error) {
-  const sheaf::Call call(*request, *output);
-  sheaf::Status status;
-  client->reader().Lookup(call.request(),
-                          [&](const sheaf::Answer& answer) { status = call.Finish(answer, *outcome); });
-  return Report(status, error);
+sheaf_code sheaf_lookup_sized(sheaf_client* client, const sheaf_request* request, size_t request_size,
+                              const sheaf_output* output, size_t output_size, sheaf_outcome* outcome,
+                              size_t outcome_size, sheaf_error* error) {
+  sheaf::Call call;
+  sheaf_code code =
+      sheaf::Try(error, [&] { return call.Prepare(request, request_size, output, output_size); });
+  if (code != SHEAF_OK) return code;
+  const auto finish = [&](const sheaf::Answer& answer) {
+    code = call.Finish(answer, outcome, outcome_size, error);
+  };
+  client->reader().Lookup(call.request(), std::cref(finish));
+  return code;
 }
 
-void sheaf_lookup_async(sheaf_client* client, const sheaf_request* request, const sheaf_output* output,
-                        sheaf_callback done, void* context) {
-  const auto call = std::make_shared<sheaf::Call>(*request, *output);
-  client->reader().LookupAsync(call->request(), [call, done, context](const sheaf::Answer& answer) {
-    sheaf_outcome outcome;
-    sheaf_error error;
-    const bool ok = Report(call->Finish(answer, outcome), &error) == SHEAF_OK;
-    done(context, ok ? &outcome : nullptr, ok ? nullptr : &error);
+void sheaf_lookup_async_sized(sheaf_client* client, const sheaf_request* request, size_t request_size,
+                              const sheaf_output* output, size_t output_size, sheaf_callback done,
+                              size_t outcome_size, void* context) {
+  std::unique_ptr<sheaf::AsyncCall> owner;
+  sheaf_error error;
+  const sheaf_code code = sheaf::Try(&error, [&] {
+    if (outcome_size > sheaf::kMostOutcomeBytes)
+      return sheaf::Error(sheaf::Code::kInvalidArgument, "sheaf_outcome cannot have ", outcome_size,
+                          " bytes");
+    owner = std::make_unique<sheaf::AsyncCall>();
+    owner->done = done;
+    owner->context = context;
+    return owner->call.Prepare(request, request_size, output, output_size);
+  });
+  if (code != SHEAF_OK) return done(context, nullptr, &error);
+  // A plain pointer fits in the callback without an allocation, and it is called exactly once.
+  const sheaf::AsyncCall* call = owner.release();
+  client->reader().LookupAsync(call->call.request(), [call](const sheaf::Answer& answer) {
+    (*call)(answer);
+    delete call;
   });
 }

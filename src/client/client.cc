@@ -1,8 +1,7 @@
 #include "sheaf/client.h"
 
-#include <future>
-
-#include "base/thread.h"
+#include "base/one_shot.h"
+#include "client/host_code.h"
 #include "client/ordered_lookup.h"
 #include "engine/engine.h"
 
@@ -13,7 +12,7 @@ constexpr Duration kDescribeTimeout = 2s;
 
 // `version` 0 is the newest, which must be at least `floor`.
 Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint64_t floor) {
-  SHEAF_TRY(directory.Sync(kDescribeTimeout));
+  SHEAF_TRY(WithReserve([&] { return directory.Sync(kDescribeTimeout); }));
   const std::shared_ptr<const View> view = directory.view();
   const VersionView* found = version == 0 ? view->Newest() : view->Find(version);
   if (found == nullptr || found->manifest.number < floor) {
@@ -27,21 +26,42 @@ Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint
   return info;
 }
 
+// Whether a lookup may start. If not, it has been answered. Needs the reserve.
+bool Admit(const ProcessGuard& process, const AnswerCallback& done) {
+  Status refusal = process.Check();
+  if (refusal.ok() && IsReserveLow()) refusal = {Code::kNoSpace, "out of memory"};
+  if (refusal.ok()) return true;
+  const AnswerPtr answer = FailedAnswer(std::move(refusal));
+  const InHostCode host;
+  done(*answer);
+  return false;
+}
+
 class SnapshotReader final : public Reader {
  public:
-  SnapshotReader(Engine& engine, uint64_t version) : engine_(engine), version_(version) {}
+  SnapshotReader(Engine& engine, ProcessGuard process, uint64_t version)
+      : engine_(engine), process_(process), version_(version) {}
 
   void LookupAsync(const Request& request, AnswerCallback done) override {
+    const UseReserve reserve;
+    if (!Admit(process_, done)) return;
+    // Shared, since the host's code for copying it cannot use the reserve.
     PendingLookup lookup(request, Now(),
-                         [done = std::move(done)](const AnswerPtr& answer) { done(*answer); });
+                         [done = std::make_shared<AnswerCallback>(std::move(done))](const AnswerPtr& answer) {
+                           const InHostCode host;
+                           (*done)(*answer);
+                         });
     if (const Status valid = Check(request.min_version); !valid.ok()) return lookup.Fail(valid);
     lookup.exact.number = version_;
     engine_.Submit(std::move(lookup));
   }
 
   Result<VersionInfo> Describe() override {
-    SHEAF_TRY(Check(0));
-    return DescribeVersion(engine_.directory(), version_, 0);
+    return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
+      SHEAF_TRY(process_.Check());
+      SHEAF_TRY(Check(0));
+      return DescribeVersion(engine_.directory(), version_, 0);
+    });
   }
 
  private:
@@ -53,45 +73,76 @@ class SnapshotReader final : public Reader {
   }
 
   Engine& engine_;
+  const ProcessGuard process_;
   uint64_t version_;
 };
 
 class OrderedClient final : public Client {
  public:
-  OrderedClient(std::unique_ptr<Engine> engine, uint64_t floor)
-      : gate_(floor), engine_(*engine), owned_engine_(std::move(engine)) {}
+  explicit OrderedClient(uint64_t floor) : gate_(floor) {}
+  OrderedClient(const OrderedClient&) = delete;
+  OrderedClient& operator=(const OrderedClient&) = delete;
+
+  ~OrderedClient() override {
+    if (process_.forked()) return;  // It would wait for ever for the parent's threads.
+    const HoldForks hold;
+    const UseReserve reserve;
+    delete engine_;
+  }
+
+  Status Start(EngineOptions options, const Security& security) {
+    const HoldForks hold;
+    SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start(std::move(options), security));
+    engine_ = engine.release();
+    return {};
+  }
+  Engine& engine() const { return *engine_; }
 
   void LookupAsync(const Request& request, AnswerCallback done) override {
-    LookupInOrder(engine_, gate_, request, std::move(done));
+    const UseReserve reserve;
+    if (Admit(process_, done)) LookupInOrder(*engine_, gate_, request, std::move(done));
   }
   Result<VersionInfo> Describe() override {
-    SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_.directory(), 0, floor()));
-    gate_.AskFor(info.version);
-    return info;
+    return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
+      SHEAF_TRY(process_.Check());
+      SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor()));
+      gate_.AskFor(info.version);
+      return info;
+    });
   }
   uint64_t floor() const override { return gate_.floor(); }
   std::unique_ptr<Reader> Snapshot(uint64_t version) override {
-    return std::make_unique<SnapshotReader>(engine_, version);
+    const UseReserve reserve;  // Its virtual destructor brings it back to the library.
+    return std::make_unique<SnapshotReader>(*engine_, process_, version);
   }
-  ClientCounters counters() const override { return engine_.counters(); }
+  ClientCounters counters() const override { return engine_->counters(); }
 
  private:
+  const ProcessGuard process_;
   VersionGate gate_;
-  Engine& engine_;  // callbacks may still use it while it is being destroyed
-  std::unique_ptr<Engine> owned_engine_;
+  Engine* engine_ = nullptr;  // Owned. Callbacks may still use it while it is being destroyed.
 };
 
-Result<Outcome> CopyOut(const Answer& answer, Output output) {
-  SHEAF_ASSIGN(const LookupStats stats, answer.CopyTo(output.rows, output.statuses));
-  return Outcome{.version = answer.version(),
-                 .complete = answer.complete(),
-                 .shapes = {answer.shapes().begin(), answer.shapes().end()},
-                 .stats = stats};
+Result<Outcome> CopyOut(const Answer& answer, const Output& output) {
+  return UnlessOutOfMemory([&]() -> Result<Outcome> {
+    SHEAF_TRY(answer.status());
+    Outcome outcome{.version = answer.version(),
+                    .complete = answer.complete(),
+                    .shapes = {answer.shapes().begin(), answer.shapes().end()}};
+    SHEAF_ASSIGN(outcome.stats, output.features.empty() ? answer.CopyTo(output.rows, output.statuses)
+                                                        : answer.ScatterTo(output.features, output.statuses));
+    return outcome;
+  });
 }
 
-}  // namespace
+ThreadLogHook HookFor(const ClientOptions& options) {
+  return [log = options.log](std::string_view level, std::string_view text) {
+    const InHostCode host;
+    if (log) log(level == "info" ? LogLevel::kInfo : LogLevel::kWarning, text);
+  };
+}
 
-Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
+Result<std::unique_ptr<Client>> ConnectClient(const ClientOptions& options) {
   if (options.threads < 1 || options.threads > kMaxEngineThreads) {
     return Error(Code::kInvalidArgument, "a client has 1 to ", kMaxEngineThreads, " threads, not ",
                  options.threads);
@@ -102,30 +153,47 @@ Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
   cluster.path = options.direct ? LookupPath::kDirect : options.path.value_or(cluster.path);
   if (options.cache_bytes) cluster.cache_bytes = options.cache_bytes;
   if (!options.cache) cluster.cache_bytes = 0;
-  if (cluster.path == LookupPath::kDirect) RaiseOpenFileLimit();  // each thread may connect to every node
   SHEAF_ASSIGN(const Security security, Security::Load(cluster.credentials));
-  SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start({.cluster = std::move(cluster),
-                                                              .threads = options.threads,
-                                                              .cpus = options.cpus,
-                                                              .defences = options.defences,
-                                                              .reports_traffic = options.reports_traffic},
-                                                             security));
-  SHEAF_TRY(engine->WaitUntilReady(options.connect_timeout));
-  return std::unique_ptr<Client>(std::make_unique<OrderedClient>(std::move(engine), options.min_version));
+  auto client = std::make_unique<OrderedClient>(options.min_version);
+  EngineOptions engine{.cluster = std::move(cluster),
+                       .threads = options.threads,
+                       .cpus = options.cpus,
+                       .defences = options.defences,
+                       .reports_traffic = options.reports_traffic,
+                       .log = HookFor(options)};
+  SHEAF_TRY(WithReserve([&] {
+    SHEAF_TRY(client->Start(std::move(engine), security));
+    return client->engine().WaitUntilReady(options.connect_timeout, [&] {
+      const InHostCode host;
+      return options.interrupted && options.interrupted();
+    });
+  }));
+  return std::unique_ptr<Client>(std::move(client));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
+  // OpenSSL never recovers from a failure to set itself up.
+  if (IsHeapFull()) return Status(Code::kNoSpace, "out of memory");
+  return UnlessOutOfMemory([&] { return ConnectClient(options); });
 }
 
 void Reader::LookupAsync(const Request& request, Output output, std::function<void(Result<Outcome>)> done) {
-  LookupAsync(request,
-              [output, done = std::move(done)](const Answer& answer) { done(CopyOut(answer, output)); });
+  const auto copying = [&]() -> AnswerCallback {
+    const UseReserve reserve;
+    return [output, done = std::move(done)](const Answer& answer) { done(CopyOut(answer, output)); };
+  };
+  LookupAsync(request, copying());
 }
 
 void Reader::Lookup(const Request& request, const AnswerCallback& done) {
-  const auto finished = std::make_shared<std::promise<void>>();
-  LookupAsync(request, [&done, finished](const Answer& answer) {
+  OneShot finished;
+  LookupAsync(request, [&done, &finished](const Answer& answer) {
     done(answer);
-    finished->set_value();
+    finished.Fire();
   });
-  finished->get_future().wait();
+  finished.Wait();
 }
 
 Result<Outcome> Reader::Lookup(const Request& request, Output output) {

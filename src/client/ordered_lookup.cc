@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/host_code.h"
 #include "net/event_loop.h"
 
 namespace sheaf {
@@ -65,7 +66,10 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
   }
 
   void Finish(const Answer& answer) {
-    done_(answer);
+    {
+      const InHostCode host;
+      done_(answer);
+    }
     gate_.Leave(place_);
   }
 

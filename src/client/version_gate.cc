@@ -32,7 +32,8 @@ VersionGate::Verdict VersionGate::Arrive(Place& place, uint64_t version, bool in
     held_.emplace(version, &place);
     return Verdict::kHold;
   }
-  floor_ = oldest_allowed_ = version;
+  oldest_allowed_ = version;
+  floor_.store(version, std::memory_order_release);
   place.handing_over_ = true;
   ++places_[version].handing_over;
   WakeThoseFree();
@@ -48,11 +49,6 @@ void VersionGate::Leave(Place& place) {
 void VersionGate::AskFor(uint64_t version) {
   const std::lock_guard lock(mutex_);
   newest_seen_ = std::max(newest_seen_, version);
-}
-
-uint64_t VersionGate::floor() const {
-  const std::lock_guard lock(mutex_);
-  return floor_;
 }
 
 void VersionGate::Unhold(Place& place) {

@@ -1,6 +1,7 @@
 // Promise 4: a client hands answers over in non-decreasing version order.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -45,7 +46,8 @@ class VersionGate {
 
   // Lookups that enter from now on ask for this version or a newer one.
   void AskFor(uint64_t version);
-  uint64_t floor() const;
+  // It takes no lock, so the child of a fork() may call it.
+  uint64_t floor() const { return floor_; }
 
  private:
   struct Places {
@@ -58,8 +60,8 @@ class VersionGate {
   bool MustWait(uint64_t version) const;
   void WakeThoseFree();
 
-  mutable std::mutex mutex_;
-  uint64_t floor_;
+  std::mutex mutex_;
+  std::atomic<uint64_t> floor_;
   uint64_t oldest_allowed_;  // above the floor while an insisting answer waits for hand-overs to end
   uint64_t newest_seen_;     // new lookups ask for this, so that the old version drains
   std::map<uint64_t, Places> places_;           // by mark

@@ -62,7 +62,7 @@ Status Directory::outage() const {
 
 bool Directory::IsCutOff(Time now) const { return now - node_answered_at_.load() > kCutOffAfter; }
 
-Status Directory::Sync(Duration timeout) {
+Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupted) {
   if (config_.seeds.empty() && config_.routers.empty()) {
     return Error(Code::kInvalidArgument, "the configuration names no seeds and no routers");
   }
@@ -75,9 +75,16 @@ Status Directory::Sync(Duration timeout) {
   std::unique_lock lock(mutex_);
   const auto denied = [&] { return asking_.empty() && last_error_.code() == Code::kPermissionDenied; };
   const bool had_view = view_ != nullptr;
-  changed_.wait_until(lock, deadline, [&] {
+  const auto has_news = [&] {
     return answers_ > answers_before || denied() || !outage_.ok() || (!view_ && AllHaveRefused());
-  });
+  };
+  constexpr Duration kPollInterval = 50ms;
+  while (!changed_.wait_until(lock, std::min(deadline, Now() + kPollInterval), has_news) &&
+         Now() < deadline) {
+    lock.unlock();
+    if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
+    lock.lock();
+  }
   if (had_view)
     changed_.wait_until(lock, std::min(deadline, Now() + kWaitForStragglers),
                         [&] { return asking_.empty(); });

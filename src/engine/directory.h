@@ -50,7 +50,8 @@ class Directory {
 
   // Asks several sources, and waits for them: for all of them, or briefly once one has given a view. Fails if
   // there is still no view at the timeout, or once every configured address has refused its hello.
-  Status Sync(Duration timeout);
+  // `interrupted`, if set, is polled under no lock, and ends the wait with kCancelled.
+  Status Sync(Duration timeout, const std::function<bool()>& interrupted = {});
   // Asks several sources, unless it just has.
   void Refresh();
   // The server at `address` has a newer view. Unless that is `awaited`, thousands of clients may have heard

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/reserve.h"
 #include "base/thread.h"
 
 namespace sheaf {
@@ -50,9 +51,15 @@ Engine::Engine(EngineOptions options)
       route_maker_(options_.router_name, options_.cluster.routers, RandomSeed()),
       queue_(options_.threads) {}
 
+Result<std::unique_ptr<EventLoop>> Engine::StartLoop(const std::string& name) const {
+  SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start(name));
+  if (options_.log) loop->Post([this] { thread_log_hook = &options_.log; });
+  return loop;
+}
+
 Status Engine::StartThreads(const Security& security) {
   for (size_t thread = 0; std::cmp_less(thread, options_.threads); ++thread) {
-    SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start(Cat("sheaf-engine-", thread)));
+    SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, StartLoop(Cat("sheaf-engine-", thread)));
     if (!options_.cpus.empty()) {
       loop->Call([&] {
         const Status pinned = PinThread(std::span(options_.cpus).subspan(thread % options_.cpus.size(), 1));
@@ -71,7 +78,7 @@ Status Engine::StartThreads(const Security& security) {
         .counters = call_counters_};
     workers_.push_back(std::make_unique<Worker>(static_cast<Worker::Host&>(*this), std::move(loop), options));
   }
-  SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("sheaf-view"));
+  SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, StartLoop("sheaf-view"));
   EventLoop& shared = *loop;
   directory_ = std::make_unique<Directory>(static_cast<Directory::Listener&>(*this), std::move(loop),
                                            options_.cluster, security, is_router());
@@ -95,9 +102,9 @@ Engine::~Engine() {
   for (const auto& worker : workers_) worker->Stop();
 }
 
-Status Engine::WaitUntilReady(Duration timeout) {
+Status Engine::WaitUntilReady(Duration timeout, const std::function<bool()>& interrupted) {
   const Time deadline = Now() + timeout;
-  SHEAF_TRY(directory_->Sync(timeout));
+  SHEAF_TRY(directory_->Sync(timeout, interrupted));
   // A paused peer never settles.
   constexpr Duration kWaitPerNode = 4ms;
   const bool only_routers = options_.cluster.path == LookupPath::kRouters;
@@ -106,6 +113,7 @@ Status Engine::WaitUntilReady(Duration timeout) {
   const Time patient_until = std::min(deadline, Now() + 200ms + (kWaitPerNode * nodes));
   for (const auto& worker : workers_) {
     for (;; std::this_thread::sleep_for(1ms)) {
+      if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
       const auto [settled, any_connected, why] = worker->progress();
       const Time now = Now();
       if (!settled && now < patient_until) continue;
@@ -202,6 +210,7 @@ void Engine::Submit(PendingLookup lookup) {
 void Engine::MakeCancellable(PendingLookup& lookup) {
   // It only posts, so the callback's destructor, which waits for it, waits for no lock that a lookup holds.
   const auto review = [this] {
+    const UseReserve reserve;
     for (const auto& worker : workers_) worker->ReviewAll();
     workers_.front()->loop().Post([this] {
       std::unique_lock lock(queue_mutex_);

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/log_hook.h"
 #include "config/cluster_config.h"
 #include "engine/cache_upkeep.h"
 #include "engine/directory.h"
@@ -25,6 +26,7 @@ struct EngineOptions {
   std::vector<int> cpus;  // if not empty, thread i runs on cpus[i % size]
   bool defences = true;
   bool reports_traffic = true;
+  ThreadLogHook log;  // if set, takes the log lines of the engine's threads
 };
 
 //   Submit() -> LookupQueue -> Worker: BatchRunner -> PendingBatch -> HedgedCaller -> Links -> nodes, routers
@@ -42,7 +44,8 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   ~Engine();
 
   // Waits for a view, then until each thread has tried each of its peers or `timeout` is nearly over.
-  Status WaitUntilReady(Duration timeout);
+  // `interrupted` is as for Directory::Sync().
+  Status WaitUntilReady(Duration timeout, const std::function<bool()>& interrupted = {});
 
   void Submit(PendingLookup lookup) override;
 
@@ -58,6 +61,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
  private:
   explicit Engine(EngineOptions options);
   Status StartThreads(const Security& security);
+  Result<std::unique_ptr<EventLoop>> StartLoop(const std::string& name) const;
   bool is_router() const { return !options_.router_name.empty(); }
 
   void OnView(const View& view) override;

@@ -11,6 +11,8 @@
 #include <system_error>
 
 #include "base/bytes.h"
+#include "base/fork_gate.h"
+#include "base/reserve.h"
 #include "base/status.h"
 #include "base/thread.h"
 
@@ -44,13 +46,17 @@ EventLoop::EventLoop(const std::string& name)
   if (!epoll_.valid() || !wake_.valid() || !Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET, &wake_)) {
     throw std::system_error(errno, std::generic_category(), "no descriptor for an event loop");
   }
+  const BlockSignals blocked;
   thread_ = std::thread([this, name] {
+    const HoldForks hold(HoldForks::By::kLoop);
+    const UseReserve reserve;
     NameThread(name);
     Run();
   });
 }
 
 EventLoop::~EventLoop() {
+  const HoldForks hold;  // OpenSSL takes locks as a thread or a connection ends
   Stop();
   for (const auto& [fd, watcher] : std::exchange(watchers_, {})) watcher->OnLoopGone();
 }
@@ -83,6 +89,8 @@ void EventLoop::Call(const Task& task) {
 void EventLoop::Stop() {
   if (!thread_.joinable()) return;
   SHEAF_CHECK(current_loop != this);
+  const HoldForks hold;
+  const UseReserve reserve;
   Post([this] { running_ = false; });
   thread_.join();
 }
@@ -173,8 +181,12 @@ void EventLoop::ServeSockets() {
     sleeping_ = wait > 0ns;
   }
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  if (doze && wait > 0ns) WaitForOne(doze->fd, std::exchange(wait, 0ns));
-  const int count = Wait(events, wait);
+  int count = 0;
+  {
+    const AllowForks asleep;
+    if (doze && wait > 0ns) WaitForOne(doze->fd, std::exchange(wait, 0ns));
+    count = Wait(events, wait);
+  }
   turn_began_ = Now();
   {
     const std::lock_guard lock(mutex_);

@@ -2,9 +2,10 @@
 
 #include <sys/eventfd.h>
 
-#include <system_error>
+#include <exception>
 #include <thread>
 
+#include "base/reserve.h"
 #include "base/status.h"
 #include "base/thread.h"
 
@@ -18,10 +19,11 @@ Result<std::shared_ptr<const Fd>> Resolver::Refresh(const std::string& address) 
   if (!name.pending) {
     try {
       if (threads_ < kMaxThreads) {
+        const BlockSignals blocked;
         std::thread([self = shared_from_this()] { self->Work(); }).detach();
         ++threads_;
       }
-    } catch (const std::system_error& error) {
+    } catch (const std::exception& error) {
       if (threads_ == 0)
         return Error(Code::kUnavailable, "no thread to resolve ", address, ": ", error.what());
     }
@@ -41,6 +43,7 @@ Result<SocketAddresses> Resolver::Latest(const std::string& address) const {
 
 void Resolver::Work() {
   NameThread("sheaf-resolve");
+  const UseReserve reserve;
   std::unique_lock lock(mutex_);
   while (!queue_.empty()) {
     const std::string address = std::move(queue_.front());

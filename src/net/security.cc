@@ -6,6 +6,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/file.h"
+#include "base/fork_gate.h"
 #include "base/metrics.h"
 #include "base/status.h"
 #include "net/resolver.h"
@@ -79,6 +80,8 @@ Security::Security(Hello self)
 Result<Security> Security::Load(const Credentials& credentials) { return LoadAs(credentials, {}); }
 
 Result<Security> Security::LoadAs(const Credentials& credentials, Hello self) {
+  SHEAF_TRY(ProcessGuard().Check());
+  const HoldForks hold;
   self.cluster.name = credentials.cluster;
   Security security(std::move(self));
   if (credentials.insecure) return security;

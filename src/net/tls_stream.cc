@@ -7,7 +7,9 @@
 #include <array>
 #include <system_error>
 
+#include "base/fork_gate.h"
 #include "base/status.h"
+#include "net/openssl_host.h"
 #include "net/wide_cipher.h"
 
 namespace sheaf {
@@ -32,6 +34,11 @@ void PreferQuickKeyExchange(SSL_CTX* context) {
   ERR_clear_error();
 }
 
+void FreeContext(SSL_CTX* context) {
+  const HoldForks hold;
+  if (!IsOpenSslGone()) SSL_CTX_free(context);
+}
+
 }  // namespace
 
 std::string TakeTlsError() {
@@ -43,8 +50,9 @@ std::string TakeTlsError() {
 }
 
 Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
+  SHEAF_TRY(PrepareOpenSsl());
   const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(WideCipherContext(), kPreferWideCipher, TLS_method()),
-                                       SSL_CTX_free);
+                                       FreeContext);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
@@ -88,6 +96,7 @@ int TlsStream::WriteOutput(BIO* bio, const char* from, size_t size, size_t* writ
 }
 
 Result<std::unique_ptr<TlsStream>> TlsStream::Start(SSL_CTX* context, bool is_server) {
+  if (IsOpenSslGone()) return OpenSslGoneError();
   static const BIO_METHOD* const kMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "sheaf");
     if (method == nullptr) throw std::bad_alloc();
@@ -109,9 +118,12 @@ Result<std::unique_ptr<TlsStream>> TlsStream::Start(SSL_CTX* context, bool is_se
   return stream;
 }
 
-TlsStream::~TlsStream() { SSL_free(ssl_); }
+TlsStream::~TlsStream() {
+  if (!IsOpenSslGone()) SSL_free(ssl_);
+}
 
 Result<bool> TlsStream::Handshake() {
+  if (IsOpenSslGone()) return OpenSslGoneError();
   ERR_clear_error();
   reads_without_data_ = 0;
   const int result = SSL_do_handshake(ssl_);
@@ -147,6 +159,7 @@ Status TlsStream::Failure() const {
 bool TlsStream::readable() const { return has_input() || SSL_pending(ssl_) > 0; }
 
 Result<size_t> TlsStream::Read(std::span<std::byte> space) {
+  if (IsOpenSslGone()) return OpenSslGoneError();
   size_t size = 0;
   if (SSL_read_ex(ssl_, space.data(), space.size(), &size) == 1) {
     reads_without_data_ = 0;
@@ -159,6 +172,7 @@ Result<size_t> TlsStream::Read(std::span<std::byte> space) {
 
 // A record costs as much as copying many kilobytes, so short pieces are joined to their neighbours.
 Status TlsStream::Write(std::span<const ByteSpan> pieces) {
+  if (IsOpenSslGone()) return OpenSslGoneError();
   size_t total = 0;
   for (const ByteSpan piece : pieces) total += piece.size();
   const size_t records = (total / kRecordBytes) + 1;

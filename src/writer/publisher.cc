@@ -2,6 +2,7 @@
 #include "input/version_folder.h"
 #include "writer/begin_request.h"
 #include "writer/control_link.h"
+#include "writer/guarded_publisher.h"
 #include "writer/part_upload.h"
 #include "writer/publish.h"
 
@@ -150,8 +151,10 @@ class ClusterPublisher final : public Publisher {
 }  // namespace
 
 Result<std::unique_ptr<Publisher>> Publisher::Connect(const PublisherOptions& options) {
-  SHEAF_ASSIGN(std::shared_ptr<ControlLink> link, ControlLink::Connect(options));
-  return std::unique_ptr<Publisher>(std::make_unique<ClusterPublisher>(std::move(link)));
+  return Guarded([&]() -> Result<std::unique_ptr<Publisher>> {
+    SHEAF_ASSIGN(std::shared_ptr<ControlLink> link, ControlLink::Connect(options));
+    return std::unique_ptr<Publisher>(std::make_unique<ClusterPublisher>(std::move(link)));
+  });
 }
 
 Result<Published> PublishInput(const PublisherOptions& publisher, const Input& input,

@@ -1,0 +1,59 @@
+// Makes fork() safe in a host whose other threads are inside the library.
+//
+// A child inherits locks but not the threads that hold them, and OpenSSL and the C++ runtime have locks for
+// the whole process. So fork() first waits until no thread holds the gate. If it gives up, after 2 s, the
+// child's library refuses all work.
+#pragma once
+
+#include <cstdint>
+
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// While one lives, its thread may take process-wide locks. It must not wait for the network.
+class HoldForks {
+ public:
+  // A caller may wait for a loop, so fork() lets the loops run until the callers are out. On a loop's thread,
+  // a caller's hold adds nothing.
+  enum class By : uint8_t { kCaller, kLoop };
+
+  explicit HoldForks(By by = By::kCaller);
+  HoldForks(const HoldForks&) = delete;
+  HoldForks& operator=(const HoldForks&) = delete;
+  ~HoldForks();
+
+ private:
+  By by_;
+  bool outermost_;
+};
+
+// Suspends a loop's hold, while it sleeps or runs the host's code. On other threads it does nothing.
+class AllowForks {
+ public:
+  AllowForks();
+  AllowForks(const AllowForks&) = delete;
+  AllowForks& operator=(const AllowForks&) = delete;
+  ~AllowForks();
+
+ private:
+  bool held_;
+};
+
+// Waits, for at most 2 s, until every other loop has ended the turn that it is in.
+void AwaitLoopTurns();
+
+// Tells an object with threads that it is a child's copy, which can be neither used nor destroyed.
+class ProcessGuard {
+ public:
+  ProcessGuard();
+
+  bool forked() const;
+  // kInvalidArgument if forked(), or if this process is the child of a fork() that gave up waiting.
+  Status Check() const;
+
+ private:
+  uint64_t forks_;
+};
+
+}  // namespace sheaf

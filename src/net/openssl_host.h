@@ -1,0 +1,17 @@
+// OpenSSL belongs to the process, whose host may have put another library in its place or shut it down.
+#pragma once
+
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// Call it before any use of OpenSSL. It fails if some of OpenSSL's names lead into another library, such as
+// BoringSSL, whose objects have other layouts, or if IsOpenSslGone().
+Status PrepareOpenSsl();
+
+// True once exit() has begun to free OpenSSL's tables. No OpenSSL object may then be used, or even freed. On
+// a loop, a false answer holds to the end of the turn.
+bool IsOpenSslGone();
+Status OpenSslGoneError();
+
+}  // namespace sheaf
