@@ -22,7 +22,7 @@ template <class Take>
 }  // namespace
 
 WithGil::WithGil() {
-  if (PyGILState_GetThisThreadState() == nullptr) SleepForEver();  // the interpreter has finished
+  if (Py_IsInitialized() == 0 && PyGILState_GetThisThreadState() == nullptr) SleepForEver();
   TakeGil([this] { state_ = PyGILState_Ensure(); });
 }
 

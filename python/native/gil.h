@@ -7,7 +7,7 @@
 
 namespace sheaf::python {
 
-// Takes the GIL while it lives, on a thread of Python's.
+// Takes the GIL while it lives.
 class WithGil {
  public:
   WithGil();

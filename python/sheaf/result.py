@@ -32,7 +32,9 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
 
     __slots__ = ("_by_name", "_by_position", "_positions", "_reply", "_tables")
 
-    def __init__(self, tables: tuple[str, ...], reply: _native.Reply, out: list[NDArray[Any]] | None = None) -> None:
+    def __init__(
+        self, tables: tuple[str, ...], reply: _native.Reply, out: list[NDArray[Any]] | None = None
+    ) -> None:
         self._tables = tables
         self._reply = reply
         # In the usual case, all that a ranker takes.

@@ -32,5 +32,7 @@ endif()
 if(SHEAF_TESTS)
   add_executable(capi_test capi_test.c)
   target_link_libraries(capi_test PRIVATE sheaf_capi)
+  # The header's inline function has taken the old symbol's name.
+  target_link_options(capi_test PRIVATE LINKER:--undefined=sheaf_lookup LINKER:--defsym=FirstLookup=sheaf_lookup)
   add_test(NAME capi_test COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/capi_test.sh $<TARGET_FILE:sheaf> $<TARGET_FILE:capi_test>)
 endif()

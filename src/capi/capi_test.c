@@ -112,6 +112,72 @@ static void FailuresSayWhyAndWriteNothing(sheaf_client* client) {
   CHECK(error.code == SHEAF_UNKNOWN_TABLE && strlen(error.message) == SHEAF_MESSAGE_BYTES - 1);
 }
 
+static void FeaturesLandInColumns(sheaf_client* client) {
+  const uint32_t lengths[] = {2, 2};
+  const uint64_t ids[] = {1, 2, 3, 4};
+  float matrix[2][2 * DIM + 1] = {{0}};
+  uint8_t statuses[4];
+  const size_t capacity = sizeof matrix[0] + DIM * sizeof(float);
+  sheaf_destination columns[] = {{&matrix[0][0], capacity, sizeof matrix[0], DIM, SHEAF_FLOAT32},
+                                 {&matrix[0][DIM + 1], capacity - 1, sizeof matrix[0], DIM, SHEAF_FLOAT32}};
+  const sheaf_request request = {2, kTables, lengths, 4, ids, .deadline_us = DEADLINE_US};
+  const sheaf_output output = {.statuses = statuses, .destinations = columns};
+  sheaf_outcome outcome;
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_INVALID_ARGUMENT &&
+        matrix[0][0] == 0);
+  columns[1].capacity = capacity;
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_OK);
+  CHECK(IsRowOf(matrix[0], 2, 1) && IsRowOf(matrix[1], 2, 2) && matrix[0][DIM] == 0 && matrix[1][DIM] == 0);
+  CHECK(IsRowOf(&matrix[0][DIM + 1], 2, 3) && IsRowOf(&matrix[1][DIM + 1], 2, 4));
+}
+
+/* The symbol that programs built against the first header call. */
+sheaf_code FirstLookup(sheaf_client* client, const void* request, const void* output, void* outcome,
+                       sheaf_error* error);
+
+static void StructuresOfOtherReleasesWork(sheaf_client* client) {
+  const uint32_t length = 1;
+  const uint64_t id = 7;
+  float row[DIM];
+  uint8_t status;
+  struct {
+    sheaf_request known;
+    uint64_t later;
+  } request = {{1, kTables, &length, 1, &id, .deadline_us = DEADLINE_US}, 0};
+  sheaf_output output = {row, sizeof row, &status, NULL};
+  struct {
+    sheaf_outcome known;
+    uint64_t later;
+  } outcome = {.later = 9};
+  for (; request.later < 2; ++request.later) {
+    CHECK(sheaf_lookup_sized(client, &request.known, sizeof request, &output, sizeof output, &outcome.known,
+                             sizeof outcome,
+                             NULL) == (request.later == 0 ? SHEAF_OK : SHEAF_INVALID_ARGUMENT));
+  }
+  CHECK(outcome.known.version == 2 && outcome.later == 0);
+
+  /* An older program has anything at all where the new fields are. */
+  request.known.canceller = (sheaf_canceller*)&request;
+  output.destinations = (const sheaf_destination*)&request;
+  row[0] = 0;
+  outcome.later = 9;
+  CHECK(FirstLookup(client, &request, &output, &outcome, NULL) == SHEAF_OK && IsRowOf(row, 2, 7) &&
+        outcome.later == 9);
+}
+
+static void ALookupCanBeCancelled(sheaf_client* client, sem_t* finished) {
+  sheaf_canceller* canceller = sheaf_canceller_new();
+  Single single = {.length = 1, .finished = finished};
+  const sheaf_request waits_for_a_version = {
+      1, kTables, &single.length, 1, &single.id, DEADLINE_US, .min_version = 99, .canceller = canceller};
+  const sheaf_output output = {single.row, sizeof single.row, &single.status, NULL};
+  sheaf_lookup_async(client, &waits_for_a_version, &output, OnFinished, &single);
+  sheaf_cancel(canceller);
+  sheaf_canceller_free(canceller);
+  sem_wait(finished);
+  CHECK(single.code == SHEAF_CANCELLED);
+}
+
 static void ManyLookupsCanBeInFlight(sheaf_client* client, sem_t* finished) {
   Single singles[IN_FLIGHT];
   for (int i = 0; i < IN_FLIGHT; ++i) Submit(client, i == 0 ? "no_such" : "user", i, &singles[i], finished);
@@ -153,6 +219,9 @@ int main(int argc, char** argv) {
     CHECK(sheaf_connect(&(sheaf_options){.cluster = argv[2], .direct = direct}, &client, &error) == SHEAF_OK);
     RowsLandInRequestOrder(client);
     FailuresSayWhyAndWriteNothing(client);
+    FeaturesLandInColumns(client);
+    StructuresOfOtherReleasesWork(client);
+    ALookupCanBeCancelled(client, &finished);
     ManyLookupsCanBeInFlight(client, &finished);
     ASnapshotOutlivesItsClient(client, &finished);
   }

@@ -76,6 +76,14 @@ def test_c_and_cpp_programs_build_against_the_deb(usr: Path, cluster: Cluster, t
     )
 
 
+@pytest.mark.parametrize("library", ["sheaf", "sheaf-bundled"])
+def test_pkg_config_finds_each_library(usr: Path, tmp_path: Path, library: str) -> None:
+    (description,) = usr.glob(f"lib/**/pkgconfig/{library}.pc")
+    flags = run("pkg-config", "--cflags", "--libs", description, env=BARE).split()
+    run("cc", usr / "share/doc/sheaf/examples/c/lookup.c", *flags, "-o", tmp_path / "lookup", env=BARE)
+    assert f"lib{library}.so" in run("objdump", "--private-headers", tmp_path / "lookup")
+
+
 @pytest.mark.parametrize("source", ["wheel", "git"])
 def test_pip_installs_a_working_package(cluster: Cluster, tmp_path: Path, source: str) -> None:
     (wheel,) = ROOT.glob("dist/*.whl")
