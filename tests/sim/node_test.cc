@@ -404,6 +404,89 @@ TEST_F(NodeTest, AWitnessRefusesLowerBallotsAndOlderSavesAlsoAfterAPowerCut) {
   EXPECT_NE(synced.disk, disk);
 }
 
+// A leader that sends patches to whichever node has one of its catalogs, and whole catalogs to the others.
+class PatchedNodeTest : public NodeTest {
+ protected:
+  PatchedNodeTest() {
+    for (int i = 0; i < 500; ++i) control_.catalog.members[Cat("spare", i)].node.info.address = "nowhere";
+    network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
+      const Heartbeat heartbeat = *Decode<Heartbeat>(request);
+      HeartbeatReply answer{.session = 1, .vouches = true};
+      if (heartbeat.known != control_.catalog.stamp) {
+        const Outlined common = EncodeOutlined(CommonPart(control_.catalog));
+        bases_[common.outline.checksum] = common.outline;
+        if (const auto base = bases_.find(heartbeat.patch_base); base != bases_.end()) {
+          answer.catalog_patch = MakePatch(base->second, common);
+          answer.catalog_patch->result += garbles_ ? 1 : 0;
+        } else {
+          answer.catalog = common.bytes;
+        }
+      }
+      answer.checksums = ChecksumsFor(control_.catalog, heartbeat.node.info.name);
+      reply(Encode(answer));
+    });
+    StartNodes();
+  }
+
+  void Change() {
+    ++control_.catalog.stamp.revision.sequence;
+    simulator_.RunFor(5s);
+  }
+
+  CatalogStamp SnapshotStamp() {
+    return ReadCatalog(AsBytes(*ReadCheckedFile(nodes_[0]->disk(), kCatalogSnapshotFile)))->stamp;
+  }
+
+  std::map<uint64_t, Outline> bases_;
+  bool garbles_ = false;
+};
+
+TEST_F(PatchedNodeTest, StoresMostChangesWithoutASnapshotAndKeepsThemThroughAPowerCut) {
+  int snapshots = 0;
+  for (int change = 0; change < 40; ++change) {
+    Change();
+    snapshots += SnapshotStamp() == control_.catalog.stamp ? 1 : 0;
+    nodes_[0]->disk().Crash(change);
+    ASSERT_EQ(nodes_[0]->CatalogOnDisk().stamp, control_.catalog.stamp);
+  }
+  EXPECT_GT(snapshots, 0);
+  EXPECT_LT(snapshots, 10);
+}
+
+TEST_F(PatchedNodeTest, DoesNotTakeADamagedLogForAnOlderCatalog) {
+  Change();
+  ASSERT_NE(SnapshotStamp(), control_.catalog.stamp);
+  nodes_[0]->Kill(/*power_cut=*/false);
+  nodes_[0]->disk().Corrupt(kCatalogLogFile, 40);
+  nodes_[0]->Start();
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp, CatalogStamp());
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(nodes_[0]->CatalogOnDisk().stamp, control_.catalog.stamp);
+}
+
+TEST_F(PatchedNodeTest, AsksForTheWholeCatalogIfAPatchFailsItsChecksum) {
+  garbles_ = true;
+  Change();
+  EXPECT_EQ(SnapshotStamp(), control_.catalog.stamp);
+}
+
+TEST_F(NodeTest, ChecksItsCopyOnceAPeerTellsItTheChecksumThatItsCatalogLacked) {
+  StartNodes();
+  const Uid version = Seal(ChangeKind::kReplace, CountingRows(10, 100));
+  control_.Publish();
+  CatalogNews news = control_.News();
+  news.catalog = Encode(CommonPart(control_.catalog));
+  std::ignore = Call(0, kCompareCatalogs, Encode(news));
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(0, version), "101");
+
+  news.checksums = {{version, 0, control_.catalog.Current()->shard_checksums[0] + 1}};
+  std::ignore = Call(0, kCompareCatalogs, Encode(news));
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(0, version), kRefused);
+  EXPECT_EQ(nodes_[0]->CatalogOnDisk().Current()->ChecksumOf(0), news.checksums[0].checksum);
+}
+
 TEST_F(NodeTest, DoesNotStartOnTheCatalogOfANewerRelease) {
   StartNodes();
   nodes_[0]->Kill(/*power_cut=*/false);

@@ -104,6 +104,26 @@ class RecoveryTest : public testing::TestWithParam<uint64_t> {
   bool waiting_ = false;
 };
 
+TEST_P(RecoveryTest, ALeaderWithoutEtcdOrWitnessesCollectsTheShardChecksumsFromTheNodes) {
+  Found({.shards = 6, .replicas = 3, .zones = 3});
+  const Catalog before = **CatalogStore::Peek(world_->etcd);
+  Kill(AllBut({}));
+  for (const auto& node : world_->nodes) {
+    Catalog own = CommonPart(node->CatalogOnDisk());
+    AddChecksums(ChecksumsFor(node->CatalogOnDisk(), node->name()), own);
+    ASSERT_EQ(KnownChecksums(own).size(), 1);
+    ASSERT_TRUE(WriteCatalogSnapshot(node->disk(), own).ok());
+    ASSERT_TRUE(node->disk().Remove(Witness::kFileName).ok());
+  }
+  ReplaceEtcd();
+  Start(AllBut({}));
+  Wait();
+  const Recover accept{.accept_loss = GetStatus().recovery.awaited};
+  ASSERT_EQ(Decide(accept).ToString(), "ok");
+  Wait();
+  EXPECT_EQ((*CatalogStore::Peek(world_->etcd))->Current()->shard_checksums, before.Current()->shard_checksums);
+}
+
 TEST_P(RecoveryTest, ReplicasWhoseSeatsWereTakenProveNothingOnceEtcdIsLost) {
   Found({.shards = 1, .replicas = 3, .spares = 2});
   const Names stale = {Seated(0)[0], Seated(0)[1]};
