@@ -20,7 +20,9 @@ PARTS = 256
 
 
 def sheaf(*words: object) -> str:
-    return subprocess.run([SHEAF, *map(str, words)], check=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True).stdout
+    return subprocess.run(
+        [SHEAF, *map(str, words)], check=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+    ).stdout
 
 
 def write(folder: Path, tables: list[str], first_id: int) -> Path:
@@ -50,13 +52,18 @@ def publish_in_parts(turn: int) -> None:
 
 
 def report(turn: int, began: float) -> None:
-    member = next(p for p in json.loads(sheaf("cluster", "ps", "--dir", CLUSTER, "--json")) if p["role"] == "etcd")
+    member = next(
+        p for p in json.loads(sheaf("cluster", "ps", "--dir", CLUSTER, "--json")) if p["role"] == "etcd"
+    )
     status = Path(f"/proc/{member['pid']}/status").read_text()
     memory = int(re.findall(r"VmRSS:\s*(\d+)", status)[0]) / 1000
     folder = next(path for path in CLUSTER.rglob(member["name"]) if (path / "member").is_dir())
     disk = sum(path.stat().st_size for path in folder.rglob("*") if path.is_file()) / 1e6
     database = (folder / "member/snap/db").stat().st_size / 1e6
-    print(f"{turn:6} {time.monotonic() - began:5.0f} s: memory {memory:.0f} MB, disk {disk:.0f} MB, of it the database {database:.1f} MB", flush=True)
+    print(
+        f"{turn:6} {time.monotonic() - began:5.0f} s: memory {memory:.0f} MB, disk {disk:.0f} MB, of it the database {database:.1f} MB",
+        flush=True,
+    )
 
 
 def main() -> None:

@@ -40,7 +40,7 @@ Arguments CommandLine(const LocalCluster& cluster, const LocalProcess& member, c
                          "--initial-advertise-peer-urls=" + Url(cluster, member.extra_port),
                          "--pre-vote=true",
                          "--snapshot-count=1000",  // It keeps this many writes in memory, and 5,000 more.
-                         "--max-wals=2",          // of 64 MB each
+                         "--max-wals=2",           // of 64 MB each
                          "--strict-reconfig-check=false",  // It refuses for 5 s after any member starts.
                          "--enable-grpc-gateway=false",
                          "--logger=zap"};

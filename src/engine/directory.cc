@@ -215,8 +215,10 @@ void Directory::Ask(const std::string& address) {
   unanswered_since_ = std::min(unanswered_since_, Now());
   std::erase(panel_, address);  // it regains its place by answering
   rpc_.CallMessage<GetViewReply>(
-      address, kGetView, is_bound() ? GetViewRequest::Knowing(*view_) : GetViewRequest(), kCallTimeout,
-      [this, address](Result<GetViewReply> reply) { OnReply(address, std::move(reply)); });
+      address, kGetView, encoded_view_ ? encoded_view_->request() : GetViewRequest(), kCallTimeout,
+      [this, address, base = encoded_view_](Result<GetViewReply> reply) {
+        OnReply(address, base && reply.ok() ? base->Complete(*std::move(reply)) : std::move(reply));
+      });
 }
 
 // Answers
@@ -292,6 +294,7 @@ void Directory::DecideFirstViews() {
 void Directory::Adopt(View view) {
   seeks_without_news_ = 0;
   listener_.OnView(view);
+  encoded_view_ = view.versions.empty() ? nullptr : std::make_shared<const EncodedView>(view);
   const std::lock_guard lock(mutex_);
   view_ = std::make_shared<const View>(std::move(view));
 }

@@ -13,6 +13,7 @@
 #include "base/random.h"
 #include "config/cluster_config.h"
 #include "engine/cluster_judge.h"
+#include "model/encoded_view.h"
 #include "model/read_messages.h"
 #include "net/rpc_client.h"
 
@@ -105,6 +106,7 @@ class Directory {
   size_t seeks_without_news_ = 0;
   size_t next_node_ = random_.Next();
   FirstViews first_views_;
+  std::shared_ptr<const EncodedView> encoded_view_;  // view_, once it is bound
   EventLoop::Timer first_views_timer_;
   std::optional<RollCall> roll_call_;
   Time next_roll_call_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/patch.h"
 #include "model/view.h"
 
 namespace sheaf {
@@ -26,8 +27,9 @@ inline constexpr uint16_t kGetOwnHotList = 26;  // router -> router: Empty -> Ho
 
 struct GetViewRequest {
   Revision known;
-  uint64_t known_version = 0;  // the newest in the known view
-  SHEAF_FIELDS(known, known_version)
+  uint64_t known_version = 0;   // the newest in the known view
+  std::optional<Outline> base;  // of the known view, to be sent a patch (model/encoded_view.h)
+  SHEAF_FIELDS(known, known_version, base)
 
   static GetViewRequest Knowing(const View& view) { return {view.revision, view.newest_number()}; }
 
@@ -40,8 +42,9 @@ struct GetViewRequest {
 };
 
 struct GetViewReply {
-  std::optional<View> view;  // only if it is newer than the known one
-  SHEAF_FIELDS(view)
+  std::optional<View> view;        // only if it is newer than the known one
+  std::optional<BytePatch> patch;  // in its place, if the request gave a base
+  SHEAF_FIELDS(view, patch)
 };
 
 // Asking also makes the router look for a newer view at once.

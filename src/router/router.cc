@@ -50,8 +50,8 @@ void Router::OnGetView(const GetViewRequest& request, const Responder& responder
   if (const Status outage = engine_.directory().outage(); !outage.ok()) return responder.Fail(outage);
   const std::shared_ptr<const View> view = engine_.directory().view();
   if (!view || !request.IsOlderThan(*view)) return responder.Reply(GetViewReply());
-  if (encoded_view_.first != view) encoded_view_ = {view, Encode(GetViewReply{*view})};
-  responder.Send(encoded_view_.second);
+  if (encoded_view_.first != view) encoded_view_ = {view, EncodedView(*view)};
+  responder.Send(encoded_view_.second->Answer(request));
 }
 
 void Router::OnCall(Bytes payload, const Responder& responder) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/engine.h"
+#include "model/encoded_view.h"
 #include "model/version_news.h"
 #include "net/server.h"
 #include "router/hot_list_service.h"
@@ -53,7 +54,7 @@ class Router {
   const Security security_;
   Engine& engine_;  // callbacks may still use it while it is being destroyed
   std::unique_ptr<Engine> owned_engine_;
-  std::pair<std::shared_ptr<const View>, Payload> encoded_view_;  // loop_ only
+  std::pair<std::shared_ptr<const View>, std::optional<EncodedView>> encoded_view_;  // loop_ only
   NodeInfo self_;
   std::vector<std::string> controllers_;
   EventLoop loop_{"sheaf-router"};

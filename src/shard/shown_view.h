@@ -3,9 +3,10 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <utility>
 
-#include "model/read_messages.h"
+#include "model/encoded_view.h"
 #include "protocol/catalog.h"
 
 namespace sheaf {
@@ -19,14 +20,14 @@ class ShownView {
   Bytes Answer(const GetViewRequest& request) const {
     const CatalogStamp& stamp = catalog_->stamp;
     if (!request.IsOlderThan(stamp.view_revision(), stamp.published)) return Encode(GetViewReply());
-    std::call_once(made_, [this] { reply_ = Encode(GetViewReply{MakeView(*catalog_)}); });
-    return reply_;
+    std::call_once(made_, [this] { view_.emplace(MakeView(*catalog_)); });
+    return view_->Answer(request);
   }
 
  private:
   std::shared_ptr<const Catalog> catalog_;
   mutable std::once_flag made_;
-  mutable Bytes reply_;
+  mutable std::optional<EncodedView> view_;
 };
 
 }  // namespace sheaf

@@ -1,4 +1,4 @@
-sheaf_library(sim DEPS sheaf_control sheaf_shard EXCLUDE main.cc)
+sheaf_library(sim DEPS sheaf_control sheaf_shard EXCLUDE main.cc scale_check.cc)
 target_include_directories(sheaf_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(sheaf-sim main.cc)
@@ -7,5 +7,8 @@ set_target_properties(sheaf-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BI
 
 if(SHEAF_TESTS)
   add_test(NAME simulation COMMAND sheaf-sim --seeds 400)
-  set_tests_properties(simulation PROPERTIES LABELS release_only)
+  add_executable(scale_check scale_check.cc)
+  target_link_libraries(scale_check PRIVATE sheaf_control GTest::gmock GTest::gtest_main)
+  add_test(NAME scale COMMAND scale_check)
+  set_tests_properties(simulation scale PROPERTIES LABELS release_only)
 endif()

@@ -1,5 +1,7 @@
 #include "sim/reader.h"
 
+#include "model/encoded_view.h"
+
 namespace sheaf::sim {
 namespace {
 
@@ -18,10 +20,11 @@ void Reader::Start() {
 
 void Reader::Refresh() {
   const std::string& address = world_.simulator.Pick(world_.nodes)->address();
-  world_.network.Call(life_, address, kGetView, Encode(Known()), kTimeout,
-                      [this](const Result<Bytes>& reply) {
+  const EncodedView known(view_);
+  world_.network.Call(life_, address, kGetView, Encode(known.request()), kTimeout,
+                      [this, known](const Result<Bytes>& reply) {
                         if (!reply.ok()) return;
-                        const std::optional<View> view = Decode<GetViewReply>(*reply)->view;
+                        const std::optional<View> view = known.Complete(*Decode<GetViewReply>(*reply))->view;
                         if (!view || !Known().IsOlderThan(view->revision, VersionOf(*view))) return;
                         if (const Status valid = view->Validate(); !valid.ok()) world_.simulator.Fail(valid);
                         if (!view->versions.empty() && view->cluster != world_.checker.newest().stamp.cluster)

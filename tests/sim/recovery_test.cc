@@ -121,7 +121,8 @@ TEST_P(RecoveryTest, ALeaderWithoutEtcdOrWitnessesCollectsTheShardChecksumsFromT
   const Recover accept{.accept_loss = GetStatus().recovery.awaited};
   ASSERT_EQ(Decide(accept).ToString(), "ok");
   Wait();
-  EXPECT_EQ((*CatalogStore::Peek(world_->etcd))->Current()->shard_checksums, before.Current()->shard_checksums);
+  EXPECT_EQ((*CatalogStore::Peek(world_->etcd))->Current()->shard_checksums,
+            before.Current()->shard_checksums);
 }
 
 TEST_P(RecoveryTest, ReplicasWhoseSeatsWereTakenProveNothingOnceEtcdIsLost) {

@@ -1,7 +1,5 @@
-// What publishes cost at large sizes. The Leader, the CatalogStore and the patches are real. The nodes hold no
-// rows, and share the catalogs that they decode, so that thousands fit in one process.
-#include "control/catalog_feed.h"
-
+// What publishes cost at large sizes. The Leader, the CatalogStore and the patches are real. The nodes hold
+// no rows, and share the catalogs that they decode, so that thousands fit in one process.
 #include <iostream>
 
 #include "control/test_cluster.h"
@@ -38,7 +36,8 @@ struct Known {
         const Placement placement(manifest.plan, manifest.tables[i]);
         const Digest rows =
             draft->FindTable(manifest.tables[i].name) ? Digest{9, draft->id.high} : version.tables[i].digest;
-        copy.tables.push_back(shard == placement.FirstShard(placement.CopyOn(shard).value_or(0)) ? rows : Digest());
+        copy.tables.push_back(shard == placement.FirstShard(placement.CopyOn(shard).value_or(0)) ? rows
+                                                                                                 : Digest());
       }
       for (const std::string& name : version.holders[shard]) duties[name].copies.push_back(copy);
     }
@@ -54,8 +53,11 @@ class LargeCluster {
  public:
   explicit LargeCluster(uint32_t shards) : nodes_(size_t{shards} * kReplicas) {
     for (uint32_t i = 0; i < nodes_.size(); ++i) {
-      const std::string name = Cat("sheaf-shard-", i, ".embedding-serving.ads-ranking-production.svc.cluster.local");
-      nodes_[i].last = {.node = {{name, name + ":7100", Cat("zone-", i % kReplicas)}, name, Seat{i / kReplicas, i % kReplicas}},
+      const std::string name =
+          Cat("sheaf-shard-", i, ".embedding-serving.ads-ranking-production.svc.cluster.local");
+      nodes_[i].last = {.node = {{name, name + ":7100", Cat("zone-", i % kReplicas)},
+                                 name,
+                                 Seat{i / kReplicas, i % kReplicas}},
                         .incarnation = Uid::New(random_)};
       nodes_[i].witness.disk = Uid::New(random_);
     }
@@ -166,12 +168,14 @@ class LargeCluster {
     if (!reply.checksums.empty()) node.checksums = reply.checksums;
     if (reply.promise) node.witness.Promise(*reply.promise);
     if (!reply.to_witness.empty() || reply.to_witness_patch)
-      node.witness.Store(read(reply.to_witness, reply.to_witness_patch), node.last.node.info.name, node.last.known);
+      node.witness.Store(read(reply.to_witness, reply.to_witness_patch), node.last.node.info.name,
+                         node.last.known);
     if (reply.catalog.empty() && !reply.catalog_patch) return;
     whole_catalogs += reply.catalog.empty() ? 0 : 1;
     std::weak_ptr<Known>& shared =
         decoded_[reply.catalog_patch ? reply.catalog_patch->result : Checksum(reply.catalog.span())];
-    shared = node.known = shared.expired() ? std::make_shared<Known>(read(reply.catalog, reply.catalog_patch)) : shared.lock();
+    shared = node.known =
+        shared.expired() ? std::make_shared<Known>(read(reply.catalog, reply.catalog_patch)) : shared.lock();
   }
 
   ControlOptions options_;
@@ -223,7 +227,7 @@ Cost CostOfADelta(uint32_t shards, uint32_t parts = 1) {
   return cost;
 }
 
-TEST(CatalogFeed, ANodesShareOfAPublishDoesNotGrowWithTheCluster) {
+TEST(Scale, ANodesShareOfAPublishDoesNotGrowWithTheCluster) {
   const Cost small = CostOfADelta(180);
   const Cost large = CostOfADelta(720);
   EXPECT_LT(large.to_each_node, small.to_each_node * 11 / 10);
@@ -232,9 +236,9 @@ TEST(CatalogFeed, ANodesShareOfAPublishDoesNotGrowWithTheCluster) {
   EXPECT_LT(large.to_etcd, 60'000);
 }
 
-TEST(CatalogFeed, AFinishedPartCostsEtcdAFewKilobytes) { EXPECT_LT(CostOfADelta(20, 256).to_etcd, 256 * 5000); }
+TEST(Scale, AFinishedPartCostsEtcdAFewKilobytes) { EXPECT_LT(CostOfADelta(20, 256).to_etcd, 256 * 5000); }
 
-TEST(CatalogFeed, EightDraftsOn2160NodesOutliveTheirLeaderAndNoNodeNeedsAWholeCatalog) {
+TEST(Scale, EightDraftsOn2160NodesOutliveTheirLeaderAndNoNodeNeedsAWholeCatalog) {
   LargeCluster cluster(720);
   PublishAllTables(cluster);
   cluster.whole_catalogs = 0;
