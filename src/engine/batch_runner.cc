@@ -129,10 +129,19 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   if (newer.number > routes_->versions.back()->number())
     host_.OnNewer((*routes_->peers)[newer.teller].info.address, newer.required);
   if (newer.required) return StartAgain(batch, newer.number);
-  if (batch.lacks_a_shard()) paths_.LeaveLane(batch.lane());
+  if (batch.lacks_a_shard()) paths_.LeaveLane(batch.path().lane);
   // Perhaps the replicas have moved, or the version has retired.
   if (now - batch.started() >= kAskForViewInterval || batch.lacks_a_shard()) host_.OnSlowCalls();
+  const size_t answered_before = answered_.size();
   batch.Settle(now, answered_);
+  for (const auto& [lookup, answer] : std::span(answered_).subspan(answered_before)) {
+    const Code code = answer->status().code();
+    const bool is_late = code == Code::kOverloaded || code == Code::kDeadlineExceeded;
+    if (lookup.fills_cache || (code != Code::kOk && !is_late)) continue;
+    const Duration allowed = lookup.deadline - lookup.arrived;
+    paths_.OnOutcome(batch.path(), {allowed, is_late ? allowed : now - lookup.arrived, batch.node_wait()},
+                     now);
+  }
   if (batch.empty()) return;
   if (batch.awaits_a_router() && paths_.ShouldLeaveRouters(now)) return StartAgain(batch, 0);
   FailIfOutOfMemory(batch, [&] { batch.StartCalls(now); });

@@ -71,6 +71,7 @@ Status Engine::StartThreads(const Security& security) {
                   .zone = options_.cluster.zone,
                   .thread = thread,
                   .most_connections = OpenFileLimit() / kFilesPerConnection / options_.threads,
+                  .most_in_process = OpenFileLimit() - (OpenFileLimit() / kFilesPerConnection),
                   .all_lanes = is_router() || options_.threads > 1},
         .security = security,
         .defences = options_.defences,

@@ -1,6 +1,7 @@
 #include "engine/path_chooser.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "model/call_cost.h"
 
@@ -11,9 +12,19 @@ constexpr size_t kConnectedRouters = 3;
 constexpr size_t kMostRouters = 48;
 constexpr int kBatchesToDecide = 16;
 
-bool IsSparse(const Plan& plan, Group group) { return plan.split() && group == Group::kWide; }
+std::atomic<size_t> connections_wanted_in_process = 0;
+
+bool HasTables(const Manifest& manifest, Group group) {
+  return std::ranges::count(manifest.tables, group == Group::kLaned, &TableEntry::laned) > 0;
+}
 
 }  // namespace
+
+PathChooser::~PathChooser() { connections_wanted_in_process -= connections_wanted_; }
+
+uint32_t PathChooser::OwnLane(const Plan& plan) const {
+  return static_cast<uint32_t>((routes_->turn + options_.thread + lanes_passed_) % plan.lanes);
+}
 
 PathChooser::ShardRange PathChooser::ShardsOf(const Plan& plan, Group group, uint32_t lane) {
   const Placement placement(plan, {.laned = group == Group::kLaned});
@@ -23,8 +34,15 @@ PathChooser::ShardRange PathChooser::ShardsOf(const Plan& plan, Group group, uin
 void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
   const bool same_peers = routes->peers == routes_->peers && routes->turn == routes_->turn;
   const bool same_versions = routes->versions == routes_->versions;
+  const VersionPtr was_newest = routes_->Newest();
   routes_ = std::move(routes);
   if (same_peers && same_versions) return;
+
+  const VersionPtr newest = routes_->Newest();
+  if (options_.path == LookupPath::kAuto && newest &&
+      (!was_newest || was_newest->manifest().plan != newest->manifest().plan)) {
+    detour_.emplace(Mix(routes_->turn) + options_.thread);
+  }
 
   routers_ = options_.path == LookupPath::kDirect ? std::vector<PeerId>() : routes_->routers;
   for (size_t thread = 0; thread <= options_.thread; ++thread)  // each takes the next few
@@ -39,14 +57,13 @@ void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
     const Manifest& manifest = version->manifest();
     const auto old = before.find(version->identity());
     for (const Group group : kGroups) {
-      const bool is_used =
-          std::ranges::count(manifest.tables, group == Group::kLaned, &TableEntry::laned) > 0;
-      const bool is_newest = version == routes_->versions.back();
       const bool inherited = previous != nullptr && previous->version->manifest().plan == manifest.plan &&
-                             previous->called_directly[group] && !IsSparse(manifest.plan, group);
+                             previous->called_directly[group] &&
+                             !IsSparse(manifest.plan, group == Group::kLaned);
       known.called_directly[group] =
-          options_.path != LookupPath::kRouters && is_used &&
-          (routers_.empty() || (group == Group::kLaned && is_newest && IsAffordable(*version, group)) ||
+          options_.path != LookupPath::kRouters && HasTables(manifest, group) &&
+          (routers_.empty() ||
+           (group == Group::kLaned && version == newest && IsAffordable(*version, group)) ||
            (old != before.end() ? old->second.called_directly[group] : inherited));
     }
     previous = &known;
@@ -68,11 +85,33 @@ bool PathChooser::IsInReach(const VersionRoutes& version, ShardRange shards, Tim
       });
 }
 
-bool PathChooser::IsAffordable(const VersionRoutes& version, Group group) const {
+size_t PathChooser::ConnectionsFor(const VersionRoutes& version, Group group) const {
   const Plan& plan = version.manifest().plan;
   const size_t lanes = options_.all_lanes && group == Group::kLaned ? plan.lanes : 1;
-  return lanes * ShardsOf(plan, group, 0).width * version.holders().front().size() <=
-         options_.most_connections;
+  return lanes * ShardsOf(plan, group, 0).width * version.holders().front().size();
+}
+
+bool PathChooser::IsAffordable(const VersionRoutes& version, Group group) const {
+  return ConnectionsFor(version, group) <= options_.most_connections;
+}
+
+void PathChooser::FollowDetour(const VersionRoutes& version, Time now) {
+  if (!detour_ || detour_->NeedsShards(now) == wants_all_groups_) return;
+  const size_t more = ConnectionsFor(version, Group::kWide);
+  const bool affordable =
+      IsAffordable(version, Group::kWide) && connections_wanted_in_process + more <= options_.most_in_process;
+  if (!wants_all_groups_ && !affordable) return;
+  wants_all_groups_ = !wants_all_groups_;
+  wanted_changed_ = true;
+}
+
+void PathChooser::OnOutcome(const BatchPath& path, const Detour::Outcome& outcome, Time now) {
+  if (!detour_) return;
+  if (path.calls_a_router) {
+    detour_->OnRouted(outcome, now);
+  } else if (path.is_detour) {
+    detour_->OnDetoured(outcome, now);
+  }
 }
 
 void PathChooser::Want(const VersionRoutes& version, Group group) {
@@ -82,8 +121,8 @@ void PathChooser::Want(const VersionRoutes& version, Group group) {
 BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now) {
   const Plan& plan = version.manifest().plan;
   if (options_.all_lanes) ++lanes_passed_;
-  BatchPath path{.lane =
-                     static_cast<uint32_t>((routes_->turn + options_.thread + lanes_passed_) % plan.lanes)};
+  FollowDetour(version, now);
+  BatchPath path{.lane = OwnLane(plan), .is_detour = wants_all_groups_ && detour_->IsTaken(now)};
   const bool routers_serve = options_.path == LookupPath::kRouters || AnyRouterIsUsable(now);
   for (const Group group : kGroups) {
     if (demand[group].ids == 0) {
@@ -99,7 +138,8 @@ BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand
     int& paid = paid_lately_[group];
     paid = std::clamp(paid + (pays && more_calls + 1 == shards.width ? 1 : -1), 0, kBatchesToDecide);
     if (!routers_serve || (paid == kBatchesToDecide && IsAffordable(version, group))) Want(version, group);
-    path.routed[group] = routers_serve && !(pays && IsInReach(version, shards, now));
+    path.routed[group] = routers_serve && !((pays || path.is_detour) && IsInReach(version, shards, now));
+    path.calls_a_router |= path.routed[group];
   }
   return path;
 }
@@ -107,8 +147,7 @@ BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand
 uint32_t PathChooser::ChooseAny(const VersionRoutes& version, uint32_t lane, Time now) {
   if (options_.path == LookupPath::kRouters || AnyRouterIsUsable(now)) return kAnyShard;
   const Manifest& manifest = version.manifest();
-  const bool has_lanes = std::ranges::any_of(manifest.tables, &TableEntry::laned);
-  const Group group = has_lanes ? Group::kLaned : Group::kWide;
+  const Group group = HasTables(manifest, Group::kLaned) ? Group::kLaned : Group::kWide;
   Want(version, group);
   const ShardRange shards = ShardsOf(manifest.plan, group, lane);
   for (uint32_t step = 0; step < shards.width; ++step) {
@@ -121,8 +160,8 @@ uint32_t PathChooser::ChooseAny(const VersionRoutes& version, uint32_t lane, Tim
 void PathChooser::LeaveLane(uint32_t lane) {
   const VersionPtr newest = routes_->Newest();
   if (options_.all_lanes || !newest) return;
-  const uint32_t lanes = newest->manifest().plan.lanes;
-  if (lanes == 1 || (routes_->turn + options_.thread + lanes_passed_) % lanes != lane) return;
+  const Plan& plan = newest->manifest().plan;
+  if (plan.lanes == 1 || OwnLane(plan) != lane) return;
   ++lanes_passed_;
   wanted_changed_ = true;
 }
@@ -152,11 +191,10 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
   Links::Wanted wanted{.some = routers_, .enough = connected_routers_};
   for (const auto& [identity, known] : known_) {
     const Plan& plan = known.version->manifest().plan;
-    const auto own_lane =
-        static_cast<uint32_t>((routes_->turn + options_.thread + lanes_passed_) % plan.lanes);
     for (const Group group : kGroups) {
-      if (!known.called_directly[group]) continue;
-      ShardRange shards = ShardsOf(plan, group, options_.all_lanes ? 0 : own_lane);
+      const bool for_detour = wants_all_groups_ && HasTables(known.version->manifest(), group);
+      if (!known.called_directly[group] && !for_detour) continue;
+      ShardRange shards = ShardsOf(plan, group, options_.all_lanes ? 0 : OwnLane(plan));
       if (options_.all_lanes && group == Group::kLaned) shards.width *= plan.lanes;
       for (const auto& holders : std::span(known.version->holders()).subspan(shards.first, shards.width))
         wanted.all.insert(wanted.all.end(), holders.begin(), holders.end());
@@ -165,6 +203,9 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
   // Ready for the first publish.
   if (known_.empty() && options_.path == LookupPath::kDirect && options_.all_lanes)
     wanted.all = routes_->nodes;
+  std::ranges::sort(wanted.all);
+  wanted.all.erase(std::ranges::unique(wanted.all).begin(), wanted.all.end());
+  connections_wanted_in_process += wanted.all.size() - std::exchange(connections_wanted_, wanted.all.size());
   return wanted;
 }
 

@@ -9,6 +9,7 @@
 #include "batch/batch.h"
 #include "calls/links.h"
 #include "config/cluster_config.h"
+#include "engine/detour.h"
 
 namespace sheaf {
 
@@ -23,8 +24,8 @@ struct Candidates {
 
 // On the automatic path, rows cross the network once where that is cheaper, and small calls merge in a router
 // where that is. Each group of tables is called directly if its calls would be large, and the shards are in
-// reach. A split plan's wide tables are sparse by design, and always go to a router. With no usable router
-// everything is called directly.
+// reach. A split plan's wide tables are sparse by design, and go to a router. With no usable router, or
+// while routers are slow (see Detour), everything is called directly.
 //
 // A group's shards are connected to once most batches would gain by calling them, and routers serve it
 // meanwhile.
@@ -35,15 +36,21 @@ class PathChooser {
     std::string zone;
     size_t thread = 0;
     size_t most_connections = SIZE_MAX;  // that it opens only because that is cheaper than routers
+    size_t most_in_process = SIZE_MAX;   // that all of the process's choosers may want, for a detour to begin
     bool all_lanes = false;              // a busy engine uses them in turn; a quiet one keeps to one
     double row_weight = 1;               // above 1 where small rows stand for larger ones, as in a simulation
   };
 
   PathChooser(HedgedCaller& caller, Options options) : caller_(caller), options_(std::move(options)) {}
+  PathChooser(const PathChooser&) = delete;
+  PathChooser& operator=(const PathChooser&) = delete;
+  ~PathChooser();
 
   void SetRoutes(std::shared_ptr<const Routes> routes);
   // The version must be one of the routes'.
   BatchPath Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now);
+  // How a lookup fared on the path that Choose() gave.
+  void OnOutcome(const BatchPath& path, const Detour::Outcome& outcome, Time now);
   // Whom to ask for no rows: a shard, or kAnyShard.
   uint32_t ChooseAny(const VersionRoutes& version, uint32_t lane, Time now);
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
@@ -67,6 +74,9 @@ class PathChooser {
   };
 
   static ShardRange ShardsOf(const Plan& plan, Group group, uint32_t lane);
+  uint32_t OwnLane(const Plan& plan) const;
+  size_t ConnectionsFor(const VersionRoutes& version, Group group) const;
+  void FollowDetour(const VersionRoutes& version, Time now);
   bool AnyRouterIsUsable(Time now);
   bool IsInReach(const VersionRoutes& version, ShardRange shards, Time now);
   bool IsAffordable(const VersionRoutes& version, Group group) const;
@@ -80,6 +90,9 @@ class PathChooser {
   size_t connected_routers_ = 0;
   ByGroup<int> paid_lately_{};  // batches for which direct calls would have paid, less those for which not
   uint32_t lanes_passed_ = 0;
+  std::optional<Detour> detour_;  // for the newest plan, on the automatic path
+  bool wants_all_groups_ = false;
+  size_t connections_wanted_ = 0;
   bool wanted_changed_ = false;
 };
 

@@ -18,6 +18,7 @@ class PendingBatch::Call final : public HedgedCaller::Call {
 
   Status Accept(Frame reply, PeerId peer) override {
     SHEAF_ASSIGN(const ShardReplyHeader header, owner_.batch_->Accept(number_, std::move(reply.payload)));
+    owner_.node_wait_ = std::max<Duration>(owner_.node_wait_, header.waited_us * 1us);
     const bool required = (header.flags & ShardReplyHeader::kSuperseded) != 0;
     if (header.newest_version > owner_.version().number() && !owner_.newer_.required) {
       owner_.has_news_ |= required || owner_.newer_.number == 0;
@@ -74,11 +75,10 @@ bool PendingBatch::Add(PendingLookup&& lookup) {
 
 void PendingBatch::Plan(PathChooser& paths, size_t router_turn, Duration patience, Time now) {
   patience_ = std::clamp<Duration>((earliest_deadline_ - now) / kDeadlinePerPatience, 0ns, patience);
-  const BatchPath path = paths.Choose(version(), batch_->demand(), now);
-  lane_ = path.lane;
-  batch_->Plan(path);
+  path_ = paths.Choose(version(), batch_->demand(), now);
+  batch_->Plan(path_);
   if (batch_->call_count() == 0 && (flags_ & ShardCallHeader::kIfCurrent) != 0)
-    batch_->AddEmptyCall(paths.ChooseAny(version(), lane_, now));
+    batch_->AddEmptyCall(paths.ChooseAny(version(), path_.lane, now));
 
   candidates_ = paths.CandidatesOf(version());
   calls_.reserve(batch_->call_count());

@@ -53,7 +53,9 @@ class PendingBatch {
   bool empty() const { return waiting_ == 0; }
   Time started() const { return started_; }
   uint16_t flags() const { return flags_; }
-  uint32_t lane() const { return lane_; }
+  const BatchPath& path() const { return path_; }
+  // The longest that a shard node has kept one of its calls waiting.
+  Duration node_wait() const { return node_wait_; }
   const VersionRoutes& version() const { return batch_->version(); }
   const Newer& newer() const { return newer_; }
   bool awaits_a_router() const;
@@ -83,7 +85,8 @@ class PendingBatch {
   Time earliest_deadline_ = kNever;
   Time latest_deadline_;
 
-  uint32_t lane_ = 0;
+  BatchPath path_;
+  Duration node_wait_{};
   Duration patience_{};
   std::shared_ptr<const Candidates> candidates_;
   std::vector<Call> calls_;          // as numbered by the batch

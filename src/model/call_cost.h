@@ -8,10 +8,12 @@ namespace sheaf {
 // One more call costs as much as carrying this many bytes of rows over a second hop.
 inline constexpr double kBytesWorthACall = 6 << 10;
 
-// Whether a reader that has a router should call a group of tables' shards itself. A split plan's wide tables
-// are sparse by design, and never are.
+// A split plan's wide tables are sparse by design.
+inline bool IsSparse(Plan plan, bool laned) { return plan.split() && !laned; }
+
+// Whether it is cheaper for a reader to call a group of tables' shards itself than to ask a router.
 inline bool DirectCallsPay(Plan plan, bool laned, double calls, double row_bytes) {
-  return (laned || !plan.split()) && (calls - 1) * kBytesWorthACall <= row_bytes;
+  return !IsSparse(plan, laned) && (calls - 1) * kBytesWorthACall <= row_bytes;
 }
 
 }  // namespace sheaf

@@ -71,7 +71,8 @@ struct ShardReplyHeader {
   uint32_t id_count = 0;
   uint64_t newest_version = 0;  // news: the newest that the server can describe and serve
   LookupStats stats;            // a router's
-  std::array<uint64_t, 6> unused{};
+  uint32_t waited_us = 0;       // a shard node's: how long the call was in its queue
+  std::array<uint32_t, 11> unused{};
 
   // One that repeats what the call asked.
   static ShardReplyHeader For(const ShardCallHeader& call, uint64_t newest_version);

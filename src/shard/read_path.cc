@@ -46,6 +46,7 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
 
   Buffer reply(ShardReplyBytes(row_bytes, asked.id_count));
   *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, news_.newest());
+  reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
   auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes);
   copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses);
   SHEAF_TRY(misses_.Check(*copy, call.sections, call.ids, statuses));

@@ -17,6 +17,7 @@ struct Flags {
   uint32_t deadline_ms = 12;
   uint32_t length_ms = 4000;
   uint32_t round_trip_us = 100;
+  uint32_t router_lag_us = 0;
   double link_gbit = 0;
   double capacity = 0;
   double load = 0.5;
@@ -38,6 +39,7 @@ Status Run(const Flags& flags) {
   scenario.deadline = flags.deadline_ms * 1ms;
   scenario.length = flags.length_ms * 1ms;
   scenario.round_trip = flags.round_trip_us * 1us;
+  scenario.router_lag = flags.router_lag_us * 1us;
   scenario.link_bytes_per_s = flags.link_gbit * 1e9 / 8;
   const double capacity = flags.capacity > 0 ? flags.capacity : FindCapacity(scenario);
   scenario.rate = capacity * flags.load;
@@ -64,6 +66,8 @@ int main(int argc, char** argv) {
       .Option("--routers", &flags.scenario.routers, "How many, each of one core")
       .Option("--shard-machines", &flags.scenario.shard_machines, "How many, each of one core")
       .Option("--path", &flags.path, "auto, routers or direct")
+      .Option("--plain-plan", &flags.scenario.plain_plan, "Hash every table over all the shards")
+      .Option("--router-lag-us", &flags.router_lag_us, "Added to all that a router sends")
       .Option("--trouble", &flags.trouble, "none, plain, gusty, silent-shard or surge")
       .Option("--surge", &flags.scenario.surge, "How many times the load a surge is")
       .Option("--deadline-ms", &flags.deadline_ms, "Of each lookup")

@@ -12,6 +12,11 @@ constexpr Duration kRoutingPerRow = 15ns;
 constexpr Duration kRedialInterval = 100ms;
 constexpr Duration kOverloadMemory = 100ms;
 
+// On a plain plan, the real lookup's 60 calls are too small to pay, though a simulated one's 40 would.
+double RowWeight(const Scenario& scenario) {
+  return scenario.plain_plan ? 1 : 1.0 * kRealRowsPerId[kDenseTable] * kRealRowBytes / sizeof(uint64_t);
+}
+
 }  // namespace
 
 Reader::Reader(World& world, const Process& process, std::optional<uint32_t> router_rank)
@@ -22,11 +27,12 @@ Reader::Reader(World& world, const Process& process, std::optional<uint32_t> rou
       caller_(*this, /*defences=*/true, world.counters),
       paths_(caller_, {.path = router_rank ? LookupPath::kDirect : world.scenario.path,
                        .all_lanes = router_rank.has_value(),
-                       .row_weight = 1.0 * kRealRowsPerId[kDenseTable] * kRealRowBytes / sizeof(uint64_t)}),
+                       .row_weight = RowWeight(world.scenario)}),
       runner_(*this, caller_, paths_) {
   if (!router_rank) routers_ = world.routes.routers;
   std::ranges::sort(routers_, {}, [&](PeerId router) { return Mix((turn_ << 20) + router); });
-  const bool only_sparse = router_rank && world.scenario.path == LookupPath::kAuto;
+  const bool only_sparse =
+      router_rank && world.scenario.path == LookupPath::kAuto && !world.scenario.plain_plan;
   queue_.SetRowBytes(kRealRowBytes * kRealRowsPerId[only_sparse ? kSparseTable : kDenseTable]);
   Later(0ns, [this] { TakeRoutes(); });
 }

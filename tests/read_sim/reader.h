@@ -67,6 +67,7 @@ class Router final : public Server {
  public:
   Router(World& world, uint32_t rank) : reader_(world, process, rank) {
     process.machine = &world.AddMachine(world.scenario.link_bytes_per_s);
+    process.lag = world.scenario.router_lag;
   }
 
   void OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond respond) override;

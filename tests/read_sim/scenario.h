@@ -32,6 +32,8 @@ struct Scenario {
   Duration deadline = 12ms;
   Duration length = 4s;
   LookupPath path = LookupPath::kAuto;
+  bool plain_plan = false;      // every table is hashed over all 60 shards instead
+  Duration router_lag{};        // added to all that a router sends
   uint32_t routers = 4;         // of one thread, each with a core and a link
   uint32_t shard_machines = 8;  // likewise; the shard nodes share them
   double link_bytes_per_s = 0;  // what a server's machine can send; 0 for any amount

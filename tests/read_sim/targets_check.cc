@@ -64,6 +64,45 @@ TEST(ManyRoutersTest, ClientsLearnFromRoutersThatTheShardsAreOverloaded) {
   EXPECT_GE(outcome.settled_on_time_rate, 0.8 * capacity);
 }
 
+TEST(SlowRoutersTest, ThousandsOfRankersLeaveAnOverloadedRouter) {
+  const Outcome outcome = Simulate({.rankers = 2000,
+                                    .rate = 20'000,
+                                    .length = 8s,
+                                    .plain_plan = true,
+                                    .routers = 1,
+                                    .shard_machines = 16});
+  EXPECT_EQ(outcome.failure, "");
+  EXPECT_GE(outcome.last_on_time_share, 0.99);
+}
+
+TEST(SlowRoutersTest, RankersLeaveRoutersThatAreIdleButFarAway) {
+  for (const bool plain_plan : {false, true}) {
+    const Outcome outcome =
+        Simulate({.rankers = 12, .rate = 1200, .length = 8s, .plain_plan = plain_plan, .router_lag = 6ms});
+    EXPECT_EQ(outcome.failure, "");
+    EXPECT_GE(outcome.last_on_time_share, 0.99);
+  }
+}
+
+TEST(SlowRoutersTest, UnderOverloadTheDefaultKeepsUpWithTheBetterPath) {
+  for (const uint32_t routers : {1, 12}) {
+    const auto on_time = [&](LookupPath path) {
+      const Outcome outcome = Simulate({.rankers = 100,
+                                        .rate = 8000,
+                                        .length = 6s,
+                                        .path = path,
+                                        .plain_plan = true,
+                                        .routers = routers,
+                                        .shard_machines = routers == 1 ? 2U : 1U});
+      EXPECT_EQ(outcome.failure, "");
+      return outcome.settled_on_time_rate;
+    };
+    EXPECT_GE(on_time(LookupPath::kAuto),
+              0.85 * std::max(on_time(LookupPath::kDirect), on_time(LookupPath::kRouters)))
+        << routers;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Paths, TargetsTest,
                          testing::Values(LookupPath::kAuto, LookupPath::kRouters, LookupPath::kDirect));
 

@@ -17,7 +17,8 @@ class Node final : public Server {
 
   void OnCall(const Bytes& payload, Time arrived, uint64_t /*caller*/, Respond respond) override {
     const ShardCall call = *ShardCall::Parse(payload);
-    if (process.machine->now() - arrived > call.header.remaining_us * 1us)
+    const Duration waited = process.machine->now() - arrived;
+    if (waited > call.header.remaining_us * 1us)
       return respond(Status(Code::kDeadlineExceeded, "it was read too late"), 0);
     const uint64_t newest = world_.routes.Newest()->number();
     if (call.IsSuperseded(newest)) return respond(call.SupersededReply(newest), 0);
@@ -26,14 +27,15 @@ class Node final : public Server {
     if (!version || call.header.shard != shard_)
       return respond(Status(Code::kVersionUnavailable, "not held"), 0);
     process.machine->Spend(kGatherPerRow * RealRowsOf(call));
-    respond(Gather(call, *version, newest), RealRowsOf(call));
+    respond(Gather(call, *version, newest, waited), RealRowsOf(call));
   }
 
  private:
   // An ID of another shard comes out missing, which the ranker's check finds.
-  Bytes Gather(const ShardCall& call, const VersionRoutes& version, uint64_t newest) const {
+  Bytes Gather(const ShardCall& call, const VersionRoutes& version, uint64_t newest, Duration waited) const {
     Buffer reply(ShardReplyBytes(call.ids.size_bytes(), call.ids.size()));
     *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call.header, newest);
+    reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
     auto* const rows = reply.as<uint64_t>(sizeof(ShardReplyHeader));
     auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + call.ids.size_bytes());
     size_t i = 0;
@@ -92,11 +94,12 @@ World::World(const Scenario& asked)
 
 void World::Publish() {
   constexpr TableShape kShape{sizeof(uint64_t), ElementType::kUint8};
-  VersionView version{.manifest = {.number = routes.warm.number + 1,
-                                   .identity = Uid::New(simulator.random()),
-                                   .plan = kPlan,
-                                   .tables = {{.name = "dense", .shape = kShape, .laned = true},
-                                              {.name = "sparse", .shape = kShape}}}};
+  VersionView version{
+      .manifest = {.number = routes.warm.number + 1,
+                   .identity = Uid::New(simulator.random()),
+                   .plan = scenario.plain_plan ? Plan{kPlan.shards} : kPlan,
+                   .tables = {{.name = "dense", .shape = kShape, .laned = !scenario.plain_plan},
+                              {.name = "sparse", .shape = kShape}}}};
   for (uint32_t first = 0; first < kNodes; first += kReplicas)
     version.holders.push_back({first, first + 1, first + 2});
   if (routes.versions.size() > 1) routes.versions.erase(routes.versions.begin());

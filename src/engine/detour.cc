@@ -1,0 +1,84 @@
+#include "engine/detour.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace sheaf {
+namespace {
+
+// A lookup with a longer deadline is judged as if it had this one.
+constexpr Duration kLongestAllowed = 75ms;
+// Shares of lookups that may be slow for ever.
+constexpr double kToleratedThroughRouters = 0.1;
+constexpr double kToleratedOnDetour = 0.5;
+// A queue in a node harms other readers too, so it counts for this many slow lookups.
+constexpr double kWeightOfQueue = 2;
+// So that one lookup after a quiet spell decides nothing. Between two slow ones, the rest may have been held
+// back.
+constexpr Duration kMostTimePerRoutedLookup = 100ms;
+constexpr Duration kMostTimeBetweenSlowLookups = 1s;
+constexpr Duration kMostTimePerDetouredLookup = 20ms;
+// The least is beyond what a stall or a cut-over causes.
+constexpr Duration kLeastDebtToLeave = 200ms;
+constexpr Duration kMostDebtToLeave = 1200ms;
+constexpr Duration kLeastDebtToReturn = 100ms;
+constexpr Duration kMostDebtToReturn = 400ms;
+constexpr Duration kDebtToResume = 30ms;
+constexpr Duration kQueueMemory = 100ms;
+constexpr Duration kShortestDetour = 30s;
+constexpr Duration kTrial = 5s;
+constexpr Duration kMemory = 60s;
+constexpr int kMostDoublings = 3;
+
+Duration Between(Duration least, Duration most, double factor) {
+  return least + std::chrono::duration_cast<Duration>((most - least) * factor);
+}
+
+bool IsSlow(const Detour::Outcome& outcome) {
+  return outcome.latency > std::min(outcome.allowed, kLongestAllowed) * 2 / 3;
+}
+
+bool HasQueued(const Detour::Outcome& outcome) {
+  return outcome.node_wait > std::min(outcome.allowed, kLongestAllowed) / 4;
+}
+
+}  // namespace
+
+bool Detour::NeedsShards(Time now) const { return now < until_ + kMemory; }
+
+void Detour::Owe(double weight, Duration most, Time now) {
+  const Duration time = std::min(now - std::exchange(last_outcome_, now), most);
+  debt_ = std::max(debt_ + std::chrono::duration_cast<Duration>(time * weight), Duration::zero());
+}
+
+void Detour::OnRouted(const Outcome& outcome, Time now) {
+  if (IsTaken(now)) return;
+  if (HasQueued(outcome)) nodes_queued_at_ = now;
+  if (!NeedsShards(now)) failures_ = 0;
+  const bool blames_routers = IsSlow(outcome) && now > nodes_queued_at_ + kQueueMemory;
+  const bool again = std::exchange(blamed_routers_, blames_routers) && blames_routers;
+  Owe((blames_routers ? 1 : 0) - kToleratedThroughRouters,
+      again ? kMostTimeBetweenSlowLookups : kMostTimePerRoutedLookup, now);
+
+  const bool on_trial = failures_ == 0 && now < until_ + kTrial;
+  const Duration limit = Between(kLeastDebtToLeave, kMostDebtToLeave, limit_factor_) * (1 << failures_);
+  if (debt_ < (on_trial ? kDebtToResume : limit)) return;
+  resumptions_ = on_trial ? std::min(resumptions_ + 1, kMostDoublings) : 0;
+  until_ = now + (Between(kShortestDetour, 2 * kShortestDetour, random_.Fraction()) * (1 << resumptions_));
+  debt_ = {};
+  DrawLimit();
+}
+
+void Detour::OnDetoured(const Outcome& outcome, Time now) {
+  if (!IsTaken(now)) return;
+  const double slowness = IsSlow(outcome) ? 1 : 0;
+  Owe((HasQueued(outcome) ? kWeightOfQueue : slowness) - kToleratedOnDetour, kMostTimePerDetouredLookup, now);
+  if (now + kTrial > until_) failures_ = 0;  // it has lasted
+  if (debt_ < Between(kLeastDebtToReturn, kMostDebtToReturn, limit_factor_)) return;
+  failures_ = std::min(failures_ + 1, kMostDoublings);
+  until_ = now;
+  debt_ = {};
+  DrawLimit();
+}
+
+}  // namespace sheaf
