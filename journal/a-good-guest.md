@@ -21,6 +21,11 @@ allocation and a range check for each release.
 The host cannot free that memory. So the reserve is off while the host's code runs, and in whatever is returned to it.
 It does not cover allocations inside libstdc++, OpenSSL or the C library, and a loop that exhausts it still aborts.
 
+A host that refused every allocation from the Nth on was run for 181 values of N, over the 39,600 allocations of a first
+connect and lookup. In 161 the host got an error or its rows, and then recovered. In the others, OpenSSL 3.0
+crashed as it set itself up (3), or gave errors on the next connect too (17). So the first connect now needs 4 MiB to be free. That stops a host that
+is already short, but not one whose memory vanishes during those milliseconds.
+
 ## `fork()`
 
 Refusing the parent's objects is easy. The hard part is a new client in the child, which may inherit a lock of OpenSSL's

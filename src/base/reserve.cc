@@ -64,10 +64,9 @@ bool GiveBackToReserve(void* memory) {
   return true;
 }
 
-bool IsHeapFull() {
-  constexpr size_t kProbeBytes = size_t{64} << 10;
+bool IsHeapFull(size_t bytes) {
   const UseReserve only_the_heap(false);
-  void* probe = ::operator new(kProbeBytes, std::nothrow);
+  void* probe = ::operator new(bytes, std::nothrow);
   const bool full = probe == nullptr;
   ::operator delete(probe);
   return full;

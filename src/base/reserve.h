@@ -26,8 +26,8 @@ void* TakeFromReserve(size_t size);
 // False, and does nothing, if the memory is not the reserve's.
 bool GiveBackToReserve(void* memory);
 
-// Whether the heap refuses a modest allocation now.
-bool IsHeapFull();
+// Whether the heap refuses so many bytes now.
+bool IsHeapFull(size_t bytes = size_t{64} << 10);
 // Whether new work should be refused, so that what has begun can finish.
 bool IsReserveLow();
 

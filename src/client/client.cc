@@ -174,7 +174,6 @@ Result<std::unique_ptr<Client>> ConnectClient(const ClientOptions& options) {
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
-  // OpenSSL never recovers from a failure to set itself up.
   if (IsHeapFull()) return Status(Code::kNoSpace, "out of memory");
   return UnlessOutOfMemory([&] { return ConnectClient(options); });
 }

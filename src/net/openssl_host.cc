@@ -7,10 +7,14 @@
 #include <atomic>
 
 #include "base/fork_gate.h"
+#include "base/reserve.h"
 #include "base/status.h"
 
 namespace sheaf {
 namespace {
+
+// OpenSSL crashes, or fails for good, if memory runs out as it first sets itself up.
+constexpr size_t kRoomToSetUp = size_t{4} << 20;
 
 constinit std::atomic<bool> gone = false;
 
@@ -44,6 +48,7 @@ Status PrepareOpenSsl() {
   if (IsOpenSslGone()) return OpenSslGoneError();
   SHEAF_TRY(CheckNames());
   static constinit std::atomic<bool> registered = false;
+  if (!registered && IsHeapFull(kRoomToSetUp)) return Error(Code::kNoSpace, "out of memory");
   if (!registered.exchange(true) && OPENSSL_atexit(OnCleanup) != 1) {
     registered = false;
     return Error(Code::kNoSpace, "out of memory");

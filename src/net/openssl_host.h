@@ -6,7 +6,7 @@
 namespace sheaf {
 
 // Call it before any use of OpenSSL. It fails if some of OpenSSL's names lead into another library, such as
-// BoringSSL, whose objects have other layouts, or if IsOpenSslGone().
+// BoringSSL, whose objects have other layouts, if memory is short, or if IsOpenSslGone().
 Status PrepareOpenSsl();
 
 // True once exit() has begun to free OpenSSL's tables. No OpenSSL object may then be used, or even freed. On

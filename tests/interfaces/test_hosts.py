@@ -5,6 +5,7 @@ import logging
 import signal
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -75,6 +76,11 @@ def output_of(*command: object) -> str:
     return done.stdout + done.stderr
 
 
+def interrupt(wait: Callable[[], object]) -> None:
+    signal.setitimer(signal.ITIMER_REAL, 0.05)
+    wait()
+
+
 @pytest.mark.parametrize("scenario", ["fork", "memory", "exit", "signal", "limit"])
 def test_a_c_host_survives(cluster: Cluster, table: str, tmp_path: Path, scenario: str) -> None:
     sheaf.publish(cluster, {table: ROWS})
@@ -131,8 +137,7 @@ def test_a_signal_ends_a_connect_and_a_lookup(cluster: Cluster, table: str, clie
                 lambda: client.lookup({table: [1]}, deadline_ms=HOUR_MS),
             ):
                 with pytest.raises(KeyboardInterrupt):
-                    signal.setitimer(signal.ITIMER_REAL, 0.05)
-                    wait()
+                    interrupt(wait)
     finally:
         signal.signal(signal.SIGALRM, before)
     assert client.lookup({table: [1]}, deadline_ms=DEADLINE_MS)[table].tolist() == [[1]]
