@@ -2,12 +2,13 @@
 #include <algorithm>
 
 #include "control/publication.h"
+#include "model/version_news.h"
 
 namespace sheaf {
 namespace {
 
 // All count from the decision.
-constexpr Duration kOverdueAfter = 1500ms;
+constexpr Duration kOverdueAfter = VersionNews::kLongestGrace + 500ms;
 constexpr Duration kNodeNewsLimit = 3s;
 constexpr Duration kRouterWarmLimit = 15s;
 

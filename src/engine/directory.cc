@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "model/version_news.h"
 
 namespace sheaf {
 namespace {
@@ -15,7 +16,9 @@ constexpr Duration kClientPollInterval = 2s;  // replies tell a client of new ve
 constexpr Duration kSearchInterval = 50ms;
 constexpr Duration kRefreshInterval = 10ms;
 constexpr Duration kClientRefreshInterval = 250ms;  // thousands may meet the same slow shard
-constexpr Duration kLongestFetchDelay = 100ms;
+constexpr Duration kWaitForFavourite = 100ms;
+// A client that hears this often of a version is a busy one. Those are few, and need not hold a publish up.
+constexpr int kMostNotices = 500;
 constexpr Duration kWaitForStragglers = 200ms;
 constexpr Duration kCutOffAfter = 1s;
 constexpr Duration kRollCallTime = 500ms;
@@ -116,17 +119,40 @@ void Directory::OnNewer(const std::string& address, bool awaited) {
     loop_->Post([this, address] { Ask(address); });
     return;
   }
-  if (fetch_wanted_.exchange(true)) return;
-  loop_->Post([this, address] {
-    // The favourite is connected already, and is nearly always as new.
-    const Duration delay = in_router_ ? 0ns : Duration(random_.Below(kLongestFetchDelay.count()));
-    loop_->After(delay, [this, address, known = view_] {
-      if (view_ == known) Ask(in_router_ || favourite_.empty() ? address : favourite_);
-      loop_->After(in_router_ ? kRefreshInterval : kLongestFetchDelay, [this, address, known] {
-        if (view_ == known) Ask(address);
-        fetch_wanted_ = false;
-      });
+  if (!fetch_wanted_.exchange(true)) {
+    loop_->Post([this, address] { PlanFetch(address); });
+  } else if (notices_left_.fetch_sub(1) == 1) {
+    loop_->Post([this] {
+      switch_at_ = {};
+      Fetch();
     });
+  }
+}
+
+// Preparing for a version costs as much as several lookups, so each client takes its own moment in the grace.
+void Directory::PlanFetch(const std::string& teller) {
+  const double moment = in_router_ ? 0 : random_.Fraction();
+  const auto delay = std::chrono::duration_cast<Duration>(moment * VersionNews::kLongestFetchDelay);
+  planned_fetch_ = {.teller = teller, .known = view_, .timer = loop_->After(delay, [this] { Fetch(); })};
+  notices_left_ = 1 + static_cast<int64_t>(moment * kMostNotices);
+  if (!in_router_) switch_at_ = Now() + VersionNews::kSwitchAfter;
+}
+
+void Directory::AtSwitch(EventLoop::Task task) {
+  if (Now() >= switch_at_) return task();
+  loop_->At(switch_at_, std::move(task));
+}
+
+void Directory::Fetch() {
+  if (!planned_fetch_) return;
+  const PlannedFetch fetch = *planned_fetch_;
+  planned_fetch_.reset();
+  loop_->Cancel(fetch.timer);
+  // The favourite is connected already, and is nearly always as new.
+  if (view_ == fetch.known) Ask(in_router_ || favourite_.empty() ? fetch.teller : favourite_);
+  loop_->After(in_router_ ? kRefreshInterval : kWaitForFavourite, [this, fetch] {
+    if (view_ == fetch.known) Ask(fetch.teller);
+    fetch_wanted_ = false;
   });
 }
 

@@ -58,6 +58,8 @@ class Directory {
   // The server at `address` has a newer view. Unless that is `awaited`, thousands of clients may have heard
   // so at once, and each fetches it after a random delay.
   void OnNewer(const std::string& address, bool awaited);
+  // Runs `task` when those clients all switch to the version, which may be at once. The loop's thread only.
+  void AtSwitch(EventLoop::Task task);
   // For a version that the view lacks; repeat it meanwhile. Like Refresh(), but if that keeps bringing no
   // news it goes through all the shard nodes, since a leader that stalls may have told only a few.
   void Seek();
@@ -70,6 +72,14 @@ class Directory {
   bool IsCutOff(Time now) const;
 
  private:
+  struct PlannedFetch {
+    std::string teller;
+    std::shared_ptr<const View> known;
+    EventLoop::Timer timer;
+  };
+
+  void PlanFetch(const std::string& teller);
+  void Fetch();
   bool is_bound() const { return view_ && !view_->versions.empty(); }
   bool AllHaveRefused() const;  // needs mutex_
   Source SourceAt(const std::string& address) const;
@@ -96,12 +106,15 @@ class Directory {
   std::atomic<bool> refresh_wanted_ = false;
   std::atomic<bool> seek_wanted_ = false;
   std::atomic<bool> fetch_wanted_ = false;
+  std::atomic<int64_t> notices_left_ = 0;  // until the planned fetch is made early
   std::atomic<Time> node_answered_at_{};
 
   // The loop's thread only.
   Random random_{RandomSeed()};
   std::string favourite_;           // empty after it failed
   std::vector<std::string> panel_;  // asked together; kept while they answer, to keep their connections
+  std::optional<PlannedFetch> planned_fetch_;
+  Time switch_at_;
   int polls_ = 0;
   size_t seeks_without_news_ = 0;
   size_t next_node_ = random_.Next();

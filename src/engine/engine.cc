@@ -164,10 +164,17 @@ void Engine::OnOutage(const Status& outage) {
 }
 
 void Engine::OnCaches(const VersionId& warm, CacheKeeper::Caches caches) {
-  const std::lock_guard lock(routes_mutex_);
-  routes_.warm = warm;
-  routes_.caches = std::move(caches);
-  ShareRoutes();
+  {
+    const std::lock_guard lock(routes_mutex_);
+    routes_.caches = std::move(caches);
+    ShareRoutes();
+  }
+  if (std::exchange(prepared_, warm) == warm) return;
+  directory_->AtSwitch([this] {
+    const std::lock_guard lock(routes_mutex_);
+    routes_.warm = prepared_;
+    ShareRoutes();
+  });
 }
 
 // Each worker gets the routes before any lookup that is submitted after warm_version_ has changed.

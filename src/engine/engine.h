@@ -87,6 +87,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   Counter refused_;
   std::atomic<uint64_t> warm_version_ = 0;
   std::atomic<Time> overloaded_until_{};
+  VersionId prepared_;  // Its cache is filled. The directory's thread only.
 
   std::mutex routes_mutex_;
   RouteMaker route_maker_;  // guarded by routes_mutex_

@@ -16,6 +16,8 @@ bool VersionNews::Supersedes(const ShardCall& call) const {
   const bool from_client = (call.header.flags & ShardCallHeader::kIfCurrent) != 0;
   if (from_client && calls_.load(std::memory_order_relaxed) < kFewCalls)
     calls_.fetch_add(1, std::memory_order_relaxed);
+  if (call.IsSuperseded(newest()) && !saw_older_call_.load(std::memory_order_relaxed))
+    saw_older_call_.store(true, std::memory_order_relaxed);
   return call.IsSuperseded(required());
 }
 
@@ -27,12 +29,16 @@ void VersionNews::Update(uint64_t newest, Time now, uint64_t overdue) {
   }
   newest = std::max(newest, overdue);
   const uint64_t before = newest_;
-  if (newest > before) graces_[newest] = now + kGrace;
+  if (newest > before) graces_[newest] = now + kLongestGrace;
   graces_.erase(graces_.upper_bound(newest), graces_.end());
 
-  const bool has_grace = now < busy_until_ && before != 0;
+  bool has_grace = now < busy_until_ && before != 0;
+  if (newest > before || now >= watch_until_) {
+    has_grace &= saw_older_call_.exchange(false) || newest > before;
+    watch_until_ = now + kWatch;
+  }
   uint64_t required = has_grace ? std::clamp(required_.load(), overdue, newest) : newest;
-  while (!graces_.empty() && (now >= due() || graces_.begin()->first <= required))
+  while (!graces_.empty() && (now >= graces_.begin()->second || graces_.begin()->first <= required))
     required = std::max(required, graces_.extract(graces_.begin()).key());
   // In this order, a reply that requires a version also tells of it.
   if (newest > before) newest_ = newest;

@@ -18,6 +18,16 @@ class VersionNewsTest : public testing::Test {
     for (int call = 0; call < calls; ++call) ASSERT_FALSE(news_.Supersedes(CallFor(1, flags)));
   }
 
+  // Returns the time since kStart.
+  Duration CallUntilRequired(uint64_t version, const ShardCall& call) {
+    Time now = kStart;
+    while (news_.required() < version) {
+      for (int i = 0; i < 10; ++i) EXPECT_FALSE(news_.Supersedes(call));
+      news_.Update(news_.newest(), now = news_.due());
+    }
+    return now - kStart;
+  }
+
   VersionNews news_;
 };
 
@@ -35,12 +45,24 @@ TEST_F(VersionNewsTest, ABusyServerTellsAtOnceAndRequiresEachVersionAfterItsOwnG
   news_.Update(2, kStart);
   news_.Update(3, kStart + 100ms);
   EXPECT_EQ(news_.newest(), 3);
-  EXPECT_FALSE(news_.Supersedes(CallFor(1)));
-  ASSERT_EQ(news_.due(), kStart + VersionNews::kGrace);
-  news_.Update(3, news_.due());
+  EXPECT_EQ(CallUntilRequired(2, CallFor(1)), VersionNews::kLongestGrace);
   EXPECT_EQ(news_.required(), 2);
-  news_.Update(3, news_.due());
+  EXPECT_EQ(CallUntilRequired(3, CallFor(2)), VersionNews::kLongestGrace + 100ms);
   EXPECT_TRUE(news_.Supersedes(CallFor(2)));
+}
+
+TEST_F(VersionNewsTest, AGraceEndsOnceClientsHaveMoved) {
+  Serve(100);
+  news_.Update(2, kStart);
+  EXPECT_FALSE(news_.Supersedes(CallFor(1)));
+  EXPECT_EQ(CallUntilRequired(2, CallFor(2)), 2 * VersionNews::kWatch);
+  EXPECT_EQ(news_.due(), kNever);
+}
+
+TEST_F(VersionNewsTest, APinnedReaderDoesNotProlongAGrace) {
+  Serve(100);
+  news_.Update(2, kStart);
+  EXPECT_EQ(CallUntilRequired(2, CallFor(1, /*flags=*/0)), VersionNews::kWatch);
 }
 
 TEST_F(VersionNewsTest, AnOverdueVersionGetsNoGrace) {
