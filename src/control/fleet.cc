@@ -144,6 +144,17 @@ bool Fleet::RouterLags(const std::string& name, uint64_t version) const {
   return IsRouterUp(name) && found->second.last.version < version;
 }
 
+bool Fleet::IsBeingRead() const {
+  constexpr uint64_t kFewRequestsPerS = 20;
+  const auto has_clients = [&](const auto& node) {
+    return IsUp(node.first) && node.second.report->usage.has_clients;
+  };
+  const auto is_busy = [&](const auto& router) {
+    return IsRouterUp(router.first) && router.second.last.requests_per_s >= kFewRequestsPerS;
+  };
+  return std::ranges::any_of(nodes_, has_clients) || std::ranges::any_of(routers_, is_busy);
+}
+
 Traffic Fleet::RouterTraffic() const {
   Traffic sum;
   for (const auto& [name, router] : routers_) {

@@ -88,6 +88,8 @@ class Fleet {
   bool RouterLags(const std::string& name, uint64_t version) const;
   // The sum over live routers.
   Traffic RouterTraffic() const;
+  // Whether some live node or router is serving more than an occasional lookup.
+  bool IsBeingRead() const;
 
  private:
   struct Clash {

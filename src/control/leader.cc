@@ -20,6 +20,10 @@ constexpr Duration kUpkeepInterval = 200ms;
 // Proof takes less, unless witnesses are down.
 constexpr Duration kProofPatience = 5s;
 constexpr uint64_t kHighestNextVersion = uint64_t{1} << 53;  // JSON readers keep numbers exact up to here
+// A lookup waits for the slowest of its nodes, and nodes may share machines, disks and links. So while the
+// cluster is being read, they take a catalog in turns (journal/tracing-a-cut-over.md).
+constexpr Duration kCatalogTurn = 3ms;
+constexpr Duration kLongestCatalogRound = 600ms;
 
 // Each node has its own moment in every kHeartbeatHold, or a catalog would leave them all beating in step.
 Time NextTurn(const std::string& node, Time now) {
@@ -233,6 +237,10 @@ class Leader::Impl {
         const bool instructed = proof_.Instruct(*report, answer);
         const bool is_behind = term_.in_force && MayReplace(*term_.in_force, report->known, name);
         if (!instructed && term_.now() < held.until && (!is_behind || CanWait(report->known))) return false;
+        if (!instructed && term_.now() < std::min(held.until, TurnInRound(name))) {
+          busy_ = true;
+          return false;
+        }
         if (is_behind) answer.catalog = proof_.in_force_bytes();
         feed_.Follow(term_.in_force);
         feed_.Shorten(*report, proof_.pending(), answer);
@@ -250,6 +258,10 @@ class Leader::Impl {
         proof_.saving() && term_.catalog.stamp.published > term_.in_force->stamp.published;
     return known.published == term_.in_force->stamp.published &&
            (is_publishing || (term_.in_force == last_saved_ && known == before_retirement_));
+  }
+
+  Time TurnInRound(const std::string& node) const {
+    return round_began_ + Duration(Checksum(node) % (round_.count() + 1));
   }
 
   void AnswerHeartbeats() {
@@ -406,6 +418,9 @@ class Leader::Impl {
 
   void OnInForce() {
     publication_->OnSaved();
+    round_began_ = term_.now();
+    round_ = std::min(kLongestCatalogRound,
+                      kCatalogTurn * (term_.fleet.IsBeingRead() ? std::ssize(term_.fleet.nodes()) : 0));
     const std::shared_ptr<const Catalog> before = std::exchange(last_saved_, term_.saved);
     const bool retired = before && before->drafts.empty() && last_saved_->drafts.empty() &&
                          last_saved_->versions.size() < before->versions.size();
@@ -465,6 +480,8 @@ class Leader::Impl {
   std::vector<std::string> logged_clashes_;
 
   std::map<std::string, HeldHeartbeat> heartbeats_;
+  Time round_began_;  // of turns to take the catalog in force
+  Duration round_{};
   std::shared_ptr<const Catalog> last_saved_;
   std::optional<CatalogStamp> before_retirement_;  // if the last save retired a version, with no draft open
   std::vector<Call> calls_;

@@ -8,7 +8,7 @@ namespace sheaf {
 namespace {
 
 // All count from the decision.
-constexpr Duration kOverdueAfter = VersionNews::kLongestGrace + 500ms;
+constexpr Duration kOverdueAfter = VersionNews::kLongestGrace + 1s;
 constexpr Duration kNodeNewsLimit = 3s;
 constexpr Duration kRouterWarmLimit = 15s;
 

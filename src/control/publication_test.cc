@@ -383,6 +383,30 @@ TEST(Publication, WaitsUntilEveryLiveNodeRequiresTheVersion) {
   EXPECT_EQ(node.last_reply.overdue, 3);
 }
 
+TEST(Publication, NodesTakeACatalogInTurnsOnlyWhileTheClusterIsBeingRead) {
+  TestCluster cluster(/*shards=*/20);
+  const auto most_told_at_once = [&](const std::string& key) {
+    const uint64_t number = cluster.Saved().next_number;
+    const auto told = [&] {
+      return std::ranges::count_if(
+          cluster.nodes, [&](const auto& node) { return node.second.known.stamp.published == number; });
+    };
+    cluster.RunUntilProposed(*cluster.Write(Replace(key)));
+    int64_t before = told();
+    int64_t most = before;
+    cluster.RunUntil([&] {
+      const int64_t now = told();
+      most = std::max(most, now - std::exchange(before, now));
+      return now == 60;
+    });
+    EXPECT_EQ(told(), 60);
+    return most;
+  };
+  EXPECT_GT(most_told_at_once("one"), 45);
+  cluster.nodes.at("s3r1").has_clients = true;
+  EXPECT_LT(most_told_at_once("two"), 15);
+}
+
 TEST(Publication, NodesAreSparedTheProposalAndHearOfARetirementInTurn) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));

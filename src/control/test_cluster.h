@@ -25,6 +25,7 @@ struct FakeNode {
   bool stores_catalog = true;  // otherwise its disk lags
   bool syncs_witness = true;
   bool sends_catalogs = true;
+  bool has_clients = false;
   Status refusal;               // of each draft and candidate
   uint64_t checksum_error = 0;  // added to each digest that it reports
 
@@ -270,6 +271,7 @@ class TestCluster {
     report.stored = node.stored.stamp;
     const uint64_t required = node.is_in_grace ? 0 : node.stored.stamp.published;
     report.required = std::max(required, node.last_reply.overdue);
+    report.usage.has_clients = node.has_clients;
     report.cluster_name = node.known.cluster_name;
     report.witness = {node.witness, node.witness};
     for (const VersionRecord& version : node.known.versions) {

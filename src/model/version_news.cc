@@ -32,7 +32,7 @@ void VersionNews::Update(uint64_t newest, Time now, uint64_t overdue) {
   if (newest > before) graces_[newest] = now + kLongestGrace;
   graces_.erase(graces_.upper_bound(newest), graces_.end());
 
-  bool has_grace = now < busy_until_ && before != 0;
+  bool has_grace = HasClients(now) && before != 0;
   if (newest > before || now >= watch_until_) {
     has_grace &= saw_older_call_.exchange(false) || newest > before;
     watch_until_ = now + kWatch;

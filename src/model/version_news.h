@@ -30,6 +30,7 @@ class VersionNews {
   // `overdue` get no grace.
   void Update(uint64_t newest, Time now, uint64_t overdue = 0);
   Time due() const { return graces_.empty() ? kNever : std::min(graces_.begin()->second, watch_until_); }
+  bool HasClients(Time now) const { return now < busy_until_; }
 
   // For any thread.
   uint64_t newest() const { return newest_.load(); }

@@ -61,7 +61,8 @@ struct NodeUsage {
   uint64_t memory_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_bytes = 0;
-  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes)
+  bool has_clients = false;  // that call it directly, and often
+  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes, has_clients)
 };
 
 // What a node's witness record holds (shard/witness.h).

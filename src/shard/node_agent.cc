@@ -213,6 +213,7 @@ void NodeAgent::UpdateMetrics() const {
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.required = read_path_.news().required();
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
+  heartbeat.usage.has_clients = read_path_.news().HasClients(context_.host.Now());
   if (holdings_ == nullptr) {
     for (const Duty& duty : ListDuties(catalogs_.known(), context_.name())) {
       heartbeat.copies.push_back(
