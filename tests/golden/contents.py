@@ -1,4 +1,4 @@
-"""What was published to the stored cluster of format1.tar.xz. Like that file, this never changes."""
+"""What was published to the stored clusters of format*.tar.xz. Like those files, this never changes."""
 
 import hashlib
 from collections.abc import Iterable
@@ -9,7 +9,7 @@ import numpy as np
 
 from tests.scenarios.support import Table, Tables, save
 
-ARCHIVE = Path(__file__).with_name("format1.tar.xz")
+ARCHIVES = {number: Path(__file__).with_name(f"format{number}.tar.xz") for number in (1, 2)}
 # In the archive, beside the cluster's folder.
 ETCD_CATALOG = "etcd-catalog"
 CATALOG_KEY = "/sheaf/catalog"

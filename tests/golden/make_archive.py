@@ -1,6 +1,6 @@
-"""How format1.tar.xz was made: with SHEAF_PROGRAMS naming a build of commit d8e12f5,
+"""How the archives were made: with SHEAF_PROGRAMS naming a build of d8e12f5 (format 1) or b5e447b (2),
 
-    python -m tests.golden.make_archive
+    python -m tests.golden.make_archive FORMAT
 
 Each run draws other identities and ports, so a new archive would need new facts in stored_test.cc.
 """
@@ -9,6 +9,7 @@ import base64
 import json
 import os
 import subprocess
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
@@ -41,10 +42,12 @@ def fill(cluster: Cluster, scratch: Path) -> None:
     assert eventually(lambda: cluster.status()["retained"] == list(contents.RETAINED))
     for version, tables in contents.RETAINED.items():
         cluster.assert_serves(version, tables, "--version", version)
-    assert [version["wide_shards"] for version in cluster.ask("versions").json()] == [0, 3, 3, 3]
+    if sys.argv[1] == "1":
+        assert [version["wide_shards"] for version in cluster.ask("versions").json()] == [0, 3, 3, 3]
 
     draft = ("--key", contents.OPEN_DRAFT_KEY)
-    cluster.ask("draft begin", *draft, "--parts", 2, "--delta", "user").json()
+    base = () if sys.argv[1] == "1" else ("--base", 6)
+    cluster.ask("draft begin", *draft, "--parts", 2, "--delta", *base, "user").json()
     cluster.ask("draft write", *draft, "--part", 0, contents.OPEN_PART.write(scratch / "part")).json()
     cluster.await_health()
 
@@ -61,7 +64,7 @@ def stop_and_pack(cluster: Cluster, scratch: Path) -> None:
         cluster.wipe(name)
 
     os.chdir(scratch)
-    with tarfile.open(contents.ARCHIVE, "w:xz") as archive:
+    with tarfile.open(contents.ARCHIVES[int(sys.argv[1])], "w:xz") as archive:
         archive.add(contents.ETCD_CATALOG)
         for name in ("layout", "client.toml", "config", "data"):
             archive.add(f"cluster/{name}")

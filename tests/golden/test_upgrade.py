@@ -1,4 +1,4 @@
-"""Today's programs, started on the folder of a cluster that the first release stored.
+"""Today's programs, started on the folder of a cluster that an earlier release stored.
 
 Its files name fixed ports, so each test has a network of its own.
 """
@@ -60,9 +60,9 @@ def publish_a_delta_and_roll_back(cluster: Cluster, scratch: Path) -> dict[int, 
     return {patched: delta.applied_to(RETAINED[6]), restored: RETAINED[3]}
 
 
-def upgrade(scratch: Path, etcd: str) -> None:
+def upgrade(scratch: Path, stored_format: int, etcd: str) -> None:
     set_up_namespaces()
-    with tarfile.open(contents.ARCHIVE) as archive:
+    with tarfile.open(contents.ARCHIVES[stored_format]) as archive:
         archive.extractall(scratch, filter="data")
     cluster = Cluster(scratch)
     if etcd == "intact":
@@ -86,9 +86,10 @@ def upgrade(scratch: Path, etcd: str) -> None:
 
 
 @pytest.mark.parametrize("etcd", ["intact", "lost"])
-def test_a_cluster_of_the_first_release_opens_whole(tmp_path: Path, etcd: str) -> None:
-    run_in_namespaces("tests.golden.test_upgrade", tmp_path, etcd)
+@pytest.mark.parametrize("stored_format", contents.ARCHIVES)
+def test_a_cluster_of_an_earlier_release_opens_whole(tmp_path: Path, stored_format: int, etcd: str) -> None:
+    run_in_namespaces("tests.golden.test_upgrade", tmp_path, str(stored_format), etcd)
 
 
 if __name__ == "__main__":
-    upgrade(Path(sys.argv[1]), sys.argv[2])
+    upgrade(Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3])
