@@ -40,8 +40,8 @@ needs no code: the new leader reads the catalog and runs the same loop.
 [docs/control-plane.md](../docs/control-plane.md#cost) has the figures. From 180 to 540 nodes, the leader's CPU for a
 publish rose from 0.10 s to 0.41 s. In a profile of six deltas at 540 nodes, 44% of its time was in the kernel and 21%
 in OpenSSL, against 19% in our own code: the cost is sending the catalog, and not deciding. The catalog grew from
-72 KB to 137 KB while those versions waited to retire. This is what will break first in a larger cluster. The next
-step would be to leave out the member list when the node already has it.
+72 KB to 137 KB while those versions waited to retire. This is what will break first in a larger cluster. Nodes now get
+[only the changes](catalog-changes.md).
 
 ## What was wrong at first
 

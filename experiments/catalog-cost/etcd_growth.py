@@ -61,7 +61,8 @@ def report(turn: int, began: float) -> None:
     disk = sum(path.stat().st_size for path in folder.rglob("*") if path.is_file()) / 1e6
     database = (folder / "member/snap/db").stat().st_size / 1e6
     print(
-        f"{turn:6} {time.monotonic() - began:5.0f} s: memory {memory:.0f} MB, disk {disk:.0f} MB, of it the database {database:.1f} MB",
+        f"{turn:6} {time.monotonic() - began:5.0f} s: memory {memory:.0f} MB, disk {disk:.0f} MB, "
+        f"of it the database {database:.1f} MB",
         flush=True,
     )
 

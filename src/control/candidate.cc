@@ -187,7 +187,7 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
 }
 
 Status ConfirmDigests(const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate) {
-  const Status changed(Code::kCorrupt, "the nodes' rows changed after they were sealed");
+  Status changed(Code::kCorrupt, "the nodes' rows changed after they were sealed");
   for (size_t i = 0; i < candidate.tables.size(); ++i) {
     const Result<Digest> digest = WholeTable(candidate.manifest, i, shards);
     if (!digest.ok() || *digest != candidate.tables[i].digest) return changed;
