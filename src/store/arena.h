@@ -3,8 +3,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "store/page_heap.h"
@@ -13,8 +16,6 @@
 namespace sheaf {
 
 inline constexpr size_t kMaxRowsPerTable = size_t{1} << 30;  // On one node.
-inline constexpr uint32_t kPageBuckets = 256;                // Fewer in a table that has only one page.
-inline constexpr size_t kIndexPageBytes = kPageBuckets * sizeof(Bucket);
 
 // Slots and pages that no version needs any more wait here for the next delta, so a steady stream of deltas
 // asks the kernel for nothing. All of it goes back to the heap with the last version.
@@ -24,16 +25,24 @@ class Arena {
  public:
   Arena(PageHeap& heap, uint32_t row_bytes) : heap_(heap.shared_from_this()), row_bytes_(row_bytes) {}
 
-  // Makes sure that TakeSlot can be called this often.
+  // Makes sure that TakeSlot can be called this often. If it takes memory, that is for at least LeastGrowth()
+  // slots, which keeps the extents few.
   Status ReserveSlots(size_t count);
-  std::byte* TakeSlot();
-  void GiveSlot(std::byte* slot) { free_slots_.push_back(slot); }
+  size_t LeastGrowth() const;
+  SlotNumber TakeSlot();
+  void GiveSlot(SlotNumber slot) { free_slots_.push_back(slot); }
 
-  // Takes over a block of slots, of which the first `taken` are in use.
+  // Takes over a block of slots, of which the first `taken` are in use. Those of the first block are numbered
+  // from 0.
   void AddSlots(PageHeap::Block block, size_t taken);
 
-  Result<PageHeap::Block> TakePage(uint32_t buckets);
-  void GivePage(PageHeap::Block block);
+  std::byte* Slot(SlotNumber number) const {
+    return extents_[number / kExtentSlots] + (number % kExtentSlots * stride());
+  }
+  std::span<std::byte* const> extents() const { return extents_; }
+
+  Result<Bucket*> TakePage(size_t bytes);
+  void GivePage(const Bucket* page);
   void ReleaseSparePages() { spare_pages_.clear(); }
 
   // Whether a copy of the live rows would take much less memory, and the gain is worth having.
@@ -51,11 +60,14 @@ class Arena {
   std::vector<const TableView*> versions_;
 
   std::vector<PageHeap::Block> blocks_;
+  std::vector<std::byte*> extents_;  // Each block starts a new one.
   size_t slots_ = 0;
-  std::vector<std::byte*> free_slots_;
-  std::byte* next_fresh_ = nullptr;  // The last block ends with `fresh_slots_` that were never used.
+  std::vector<SlotNumber> free_slots_;
+  SlotNumber next_fresh_ = 0;  // The last block ends with `fresh_slots_` that were never used.
   size_t fresh_slots_ = 0;
-  std::vector<PageHeap::Block> spare_pages_;
+
+  std::unordered_map<const void*, PageHeap::Block> pages_;
+  std::multimap<size_t, PageHeap::Block> spare_pages_;  // By size.
 };
 
 }  // namespace sheaf

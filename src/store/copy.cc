@@ -6,17 +6,25 @@
 #include "store/difference.h"
 
 namespace sheaf {
+namespace {
+
+std::vector<TableView> ViewsOf(std::span<const Snapshot::Handle> snapshots) {
+  std::vector<TableView> views;
+  for (const Snapshot::Handle& snapshot : snapshots) views.push_back(snapshot->view());
+  return views;
+}
+
+}  // namespace
 
 std::string CopyKey::ToString() const { return Cat("shard ", shard, " of ", version); }
 
 Copy::Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots)
-    : key_(key), tables_(std::move(tables)), snapshots_(std::move(snapshots)) {
-  views_.reserve(snapshots_.size());
-  for (const auto& snapshot : snapshots_) views_.push_back(snapshot->view());
-  gather_ = ChooseGather(views_);
-}
+    : key_(key),
+      tables_(std::move(tables)),
+      snapshots_(std::move(snapshots)),
+      gatherer_(ViewsOf(snapshots_)) {}
 
-const std::byte* Copy::Find(uint32_t table, uint64_t id) const { return views_[table].Find(id); }
+const std::byte* Copy::Find(uint32_t table, uint64_t id) const { return gatherer_.table(table).Find(id); }
 
 const Snapshot* Copy::FindSnapshot(std::string_view name, uint32_t row_bytes) const {
   const auto found = std::ranges::find(tables_, name, &CopyTable::name);
@@ -35,14 +43,15 @@ bool Copy::MostlyShares(const Copy& other, std::string_view name) const {
   if (theirs == nullptr) return false;
   // A page's rows are a random sample.
   const Snapshot& mine = *snapshots_[table - tables_.begin()];
-  std::vector<std::byte*> slots;
+  std::vector<SlotNumber> slots;
   for (size_t position = 0; position < mine.end() && slots.size() < kSamples;) {
     position = mine.ListSlots(position, {}, slots);
   }
   int64_t balance = 0;
   for (size_t i = 0; i < slots.size(); i += slots.size() / kSamples + 1) {
-    const std::byte* row = theirs->Find(IdIn(slots[i]));
-    balance += row != nullptr && std::equal(row, row + table->row_bytes, RowIn(slots[i])) ? 1 : -1;
+    const std::byte* slot = mine.view().Slot(slots[i]);
+    const std::byte* row = theirs->Find(IdIn(slot));
+    balance += row != nullptr && std::equal(row, row + table->row_bytes, RowIn(slot)) ? 1 : -1;
   }
   return balance > 0;
 }

@@ -64,14 +64,14 @@ class Copy {
   const std::vector<CopyTable>& tables() const { return tables_; }
 
   // The same as tables()[table].row_bytes, from a cache line that Gather needs anyway.
-  uint32_t row_bytes(uint32_t table) const { return views_[table].row_bytes; }
+  uint32_t row_bytes(uint32_t table) const { return gatherer_.table(table).row_bytes; }
 
   // Looks up the IDs of a whole call. Writes their rows end to end to `rows`, zeros for a missing one, and a
   // status for each to `statuses`. The caller has checked that the sections' counts add up to ids.size(), and
   // that every table number is below tables().size().
   void Gather(std::span<const CallSection> sections, std::span<const uint64_t> ids, std::byte* rows,
               RowStatus* statuses) const {
-    gather_(views_.data(), sections, ids, rows, statuses);
+    gatherer_.Gather(sections, ids, rows, statuses);
   }
 
   // The row of one ID, valid while the copy lives, or null.
@@ -107,8 +107,7 @@ class Copy {
   CopyKey key_;
   std::vector<CopyTable> tables_;
   std::vector<std::shared_ptr<const Snapshot>> snapshots_;
-  std::vector<TableView> views_;
-  GatherFunction gather_;
+  Gatherer gatherer_;
 };
 
 // Keeps a copy's memory alive, even past ShardStore::Drop. Releasing it never frees memory while the store

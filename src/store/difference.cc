@@ -16,11 +16,11 @@ std::vector<uint64_t> UnsharedIds(const Snapshot& table, const Snapshot* other) 
   std::vector<const TableView*> others;
   if (other != nullptr && &other->arena() == &table.arena()) others.push_back(&other->view());
   std::vector<uint64_t> ids;
-  std::vector<std::byte*> slots;
+  std::vector<SlotNumber> slots;
   for (size_t position = 0; position < table.end(); slots.clear()) {
     position = table.ListSlots(position, others, slots);
-    for (const std::byte* slot : slots) Prefetch(slot);
-    for (const std::byte* slot : slots) ids.push_back(IdIn(slot));
+    for (const SlotNumber slot : slots) Prefetch(table.view().Slot(slot));
+    for (const SlotNumber slot : slots) ids.push_back(IdIn(table.view().Slot(slot)));
   }
   return ids;
 }

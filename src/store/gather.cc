@@ -1,13 +1,19 @@
 // Each read of a lookup misses the caches and depends on the one before: a directory, a bucket, a slot. So
 // IDs pass through a pipeline, whatever their sections, in which each stage prefetches what the next will
 // read. The few that are not in the first slot that their bucket suggests wait until the end, and so stall
-// nothing. journal/paged-layout.md has the measurements behind the constants.
+// nothing. The processor overlaps only the prefetches that its window of instructions holds, so the
+// pipeline's loop is kept short, and all other work is done before it. journal/a-small-index.md has the
+// measurements behind the constants.
 #include "store/gather.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
-#include <limits>
 #include <utility>
 
 #include "store/prefetch.h"
@@ -15,72 +21,98 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kWindowIds = 1024;
-constexpr size_t kBucketsAhead = 64;  // IDs between FetchBucket and FetchSlot.
-constexpr size_t kSlotsAhead = 64;    // IDs between FetchSlot and Deliver.
+constexpr size_t kWindowIds = 512;
+constexpr size_t kBucketsAhead = 64;      // IDs between FetchBucket and FetchSlot.
+constexpr size_t kSlotsAhead = 64;        // IDs between FetchSlot and Deliver.
+constexpr size_t kMostPackedBytes = 512;  // Of one table's extents and directory.
 
 // As a template argument: the tables' rows differ in size, or have an uncommon one.
 constexpr size_t kAnyRowBytes = 0;
 
-// Says which table each ID of a call belongs to, a window at a time.
-class TableNumbers {
- public:
-  explicit TableNumbers(std::span<const CallSection> sections) : next_(sections.data()) {}
+ByteSpan ExtentsAndDirectory(const TableView& table) {
+  return {reinterpret_cast<const std::byte*>(table.extents),
+          reinterpret_cast<const std::byte*>(table.directory + table.directory_size())};
+}
 
-  // The sections must have `count` more IDs.
-  const uint16_t* Next(size_t count) {
-    for (size_t filled = 0; filled < count;) {
-      if (left_.count == 0) left_ = *next_++;
-      const size_t run = std::min<size_t>(left_.count, count - filled);
-      const auto table = static_cast<uint16_t>(left_.table);
-      // Whole strides, overshooting: most sections of a small call then take no branch that is hard to
-      // predict.
-      for (size_t i = 0; i < run; i += kStride) std::fill_n(&numbers_[filled + i], kStride, table);
-      left_.count -= run;
-      filled += run;
-    }
-    return numbers_.data();
-  }
+#ifdef __x86_64__
+[[gnu::target("avx512bw,avx512vl")]] inline uint32_t MatchesWithAvx512(const Bucket& bucket, uint16_t tag,
+                                                                       uint16_t bits) {
+  const __m256i labels = _mm256_load_si256(reinterpret_cast<const __m256i*>(&bucket));
+  return _mm256_cmpeq_epi16_mask(labels & _mm256_set1_epi16(static_cast<int16_t>(bits)),
+                                 _mm256_set1_epi16(static_cast<int16_t>(tag)));
+}
+#endif
 
- private:
-  static constexpr size_t kStride = 8;
-  static_assert(kMaxTables <= std::numeric_limits<uint16_t>::max());
-
-  const CallSection* next_;
-  CallSection left_;
-  std::array<uint16_t, kWindowIds + kStride> numbers_;
-};
-
-// Up to kWindowIds IDs of a call. All of it is inlined into a function that is compiled for `kLoop`.
+// Takes a call kWindowIds IDs at a time. All of it is inlined into a function that is compiled for `kLoop`.
 template <GatherLoop kLoop, size_t kRowBytes>
 class Window {
  public:
-  // Returns the end of the rows that it wrote.
-  [[gnu::always_inline]] std::byte* Gather(const TableView* tables, const uint16_t* numbers,
-                                           std::span<const uint64_t> ids, std::byte* rows,
-                                           RowStatus* statuses) {
-    const size_t count = ids.size();
-    const uint64_t seed = tables[numbers[0]].seed;
-    for (size_t i = 0; i < count; ++i) keys_[i] = IndexKey(ids[i], seed);
-    for (size_t i = 0; i < count; ++i) buckets_[i] = &tables[numbers[i]].BucketOf(keys_[i]);
+  [[gnu::always_inline]] void Gather(const TableView* tables, std::span<const CallSection> sections,
+                                     std::span<const uint64_t> ids, std::byte* rows, RowStatus* statuses) {
+    for (const CallSection& section : sections) Prefetch<Cache::kFirst>(tables[section.table].directory);
+    const CallSection* next_section = sections.data();
+    CallSection left;
+    for (size_t start = 0; start < ids.size(); start += kWindowIds) {
+      const std::span<const uint64_t> some = ids.subspan(start, std::min(kWindowIds, ids.size() - start));
+      const uint64_t seed = tables->seed;
+      for (size_t i = 0; i < some.size(); ++i) keys_[i] = IndexKey(some[i], seed);
+      for (size_t i = 0; i < some.size();) {
+        if (left.count == 0) left = *next_section++;
+        const size_t count = std::min<size_t>(left.count, some.size() - i);
+        FindPages(tables[left.table], i, i + count);
+        left.count -= count;
+        i += count;
+      }
+      FindBuckets(some.size());
+      std::fill_n(statuses + start, some.size(), RowStatus::kFound);
+      rows = CopyRows(some, rows);
+      Settle(some, statuses + start);
+    }
+  }
 
-    size_t doubts = 0;
+ private:
+  struct Doubt {
+    size_t position;
+    std::byte* row;
+  };
+
+  size_t RowBytes(size_t i) const { return kRowBytes == kAnyRowBytes ? tables_[i]->row_bytes : kRowBytes; }
+
+  [[gnu::always_inline]] void FindPages(const TableView& table, size_t first, size_t end) {
+    const TableView local = table;
+    for (size_t i = first; i < end; ++i) {
+      tables_[i] = &table;
+      masks_[i] = local.mask;
+      pages_[i] = local.Page(keys_[i]);
+    }
+  }
+
+  // The compiler makes this a vector loop.
+  [[gnu::always_inline]] void FindBuckets(size_t count) {
+    for (size_t i = 0; i < count; ++i) buckets_[i] = pages_[i].Home(keys_[i]);
+    for (size_t i = 0; i < count; ++i) tags_[i] = masks_[i].TagOf(keys_[i]);
+  }
+
+  // Copies the rows that are in the first slot that their bucket suggests, and notes the others as doubts.
+  // Returns the end of the rows.
+  [[gnu::always_inline]] std::byte* CopyRows(std::span<const uint64_t> ids, std::byte* rows) {
+    const size_t count = ids.size();
+    doubt_count_ = 0;
     const std::byte* fetched_rows = rows;
     const auto fetch_slot = [&](size_t i) __attribute__((always_inline)) {
-      const size_t bytes = RowBytes(tables[numbers[i]]);
-      slots_[i] = FetchSlot(*buckets_[i], keys_[i], bytes);
+      FetchSlot(i);
       // The row's place in the reply is as cold as the slot.
-      PrefetchRow(std::exchange(fetched_rows, fetched_rows + bytes), bytes);
+      PrefetchRow(std::exchange(fetched_rows, fetched_rows + RowBytes(i)), RowBytes(i));
     };
     const auto deliver = [&](size_t i) __attribute__((always_inline)) {
-      const TableView& table = tables[numbers[i]];
-      if (slots_[i] != nullptr && IdIn(slots_[i]) == ids[i]) [[likely]] {
-        CopyRow(rows, RowIn(slots_[i]), RowBytes(table));
+      const size_t bytes = RowBytes(i);
+      if (matches_[i] != 0 && IdIn(slots_[i]) == ids[i]) [[likely]] {
+        CopyRow(rows, RowIn(slots_[i]), bytes);
       } else {
-        doubts_[doubts++] = {i, rows};
-        Prefetch(&table.BucketOf(keys_[i], buckets_[i]->full() ? 1 : 0));
+        doubts_[doubt_count_++] = {i, rows};
+        Prefetch<Cache::kFirst>(buckets_[i] + (buckets_[i]->WasPassed() ? 1 : 0));
       }
-      rows += RowBytes(table);
+      rows += bytes;
     };
     for (size_t i = 0; i < std::min(count, kBucketsAhead); ++i) FetchBucket(i);
     for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) {
@@ -97,31 +129,29 @@ class Window {
       if (i + kSlotsAhead < count) fetch_slot(i + kSlotsAhead);
       deliver(i);
     }
-    std::fill_n(statuses, count, RowStatus::kFound);
-    Settle({doubts_.data(), doubts}, tables, numbers, ids, statuses);
     return rows;
-  }
-
- private:
-  struct Doubt {
-    size_t position;
-    std::byte* row;
-  };
-
-  static size_t RowBytes(const TableView& table) {
-    return kRowBytes == kAnyRowBytes ? table.row_bytes : kRowBytes;
   }
 
   [[gnu::always_inline]] void FetchBucket(size_t i) const { Prefetch<Cache::kFirst>(buckets_[i]); }
 
-  [[gnu::always_inline]] static const std::byte* FetchSlot(const Bucket& bucket, uint64_t key,
-                                                           size_t row_bytes) {
-    const uint16_t tag = TagOf(key);
-    const std::byte* slot =
-        bucket.FirstSlot(kLoop == GatherLoop::kPortable ? bucket.PortableMatches(tag) : bucket.Matches(tag));
-    PrefetchSlot<Cache::kFirst>(slot != nullptr ? slot : reinterpret_cast<const std::byte*>(&bucket),
-                                row_bytes);
-    return slot;
+  static uint32_t Matches(const Bucket& bucket, uint16_t tag, uint16_t bits) {
+#ifdef __x86_64__
+    if (kLoop == GatherLoop::kAvx512) return MatchesWithAvx512(bucket, tag, bits);
+#endif
+    return kLoop == GatherLoop::kPortable ? bucket.PortableMatches(tag, bits) : bucket.Matches(tag, bits);
+  }
+
+  // It takes no branch. Without a match, the spare entry yields an address that is prefetched but never read.
+  [[gnu::always_inline]] void FetchSlot(size_t i) {
+    const Bucket& bucket = *buckets_[i];
+    const uint32_t matches = Matches(bucket, tags_[i], masks_[i].bits());
+    const size_t entry = std::countr_zero(matches | 1U << Bucket::kEntries);
+    const auto extent =
+        std::bit_cast<uintptr_t>(tables_[i]->extents[masks_[i].ExtentOf(bucket.labels[entry])]);
+    matches_[i] = matches;
+    slots_[i] =
+        std::bit_cast<const std::byte*>(extent + bucket.places[entry] * (sizeof(uint64_t) + RowBytes(i)));
+    PrefetchSlot<Cache::kFirst>(slots_[i], RowBytes(i));
   }
 
   template <size_t kBytes>
@@ -156,41 +186,40 @@ class Window {
   }
 
   // The IDs that are missing, have gone on to a later bucket, or share their tag with another.
-  [[gnu::always_inline]] void Settle(std::span<const Doubt> doubts, const TableView* tables,
-                                     const uint16_t* numbers, std::span<const uint64_t> ids,
-                                     RowStatus* statuses) const {
-    for (const auto& [i, row] : doubts) {
-      const TableView& table = tables[numbers[i]];
-      FetchSlot(table.BucketOf(keys_[i], buckets_[i]->full() ? 1 : 0), keys_[i], RowBytes(table));
+  [[gnu::always_inline]] void Settle(std::span<const uint64_t> ids, RowStatus* statuses) {
+    size_t open = 0;
+    for (const auto [i, row] : std::span(doubts_.data(), doubt_count_)) {
+      std::memset(row, 0, RowBytes(i));
+      statuses[i] = RowStatus::kMissing;
+      doubts_[open] = {i, row};
+      open += (matches_[i] != 0) | buckets_[i]->WasPassedBy(keys_[i]);
     }
-    for (const auto& [i, row] : doubts) {
-      const TableView& table = tables[numbers[i]];
-      if (const std::byte* slot = table.Locate(ids[i], keys_[i]).slot()) {
-        CopyRow(row, RowIn(slot), RowBytes(table));
-      } else {
-        std::memset(row, 0, RowBytes(table));
-        statuses[i] = RowStatus::kMissing;
+    for (const auto [i, row] : std::span(doubts_.data(), open)) tables_[i]->PrefetchSlots(keys_[i]);
+    for (const auto [i, row] : std::span(doubts_.data(), open)) {
+      if (const std::byte* found = tables_[i]->Find(ids[i], keys_[i])) {
+        CopyRow(row, found, RowBytes(i));
+        statuses[i] = RowStatus::kFound;
       }
     }
   }
 
+  // None of it is initialised.
   std::array<uint64_t, kWindowIds> keys_;
+  std::array<const TableView*, kWindowIds> tables_;
+  std::array<TagMask, kWindowIds> masks_;
+  std::array<PageRef, kWindowIds> pages_;
   std::array<const Bucket*, kWindowIds> buckets_;
+  std::array<uint16_t, kWindowIds> tags_;
+  std::array<uint16_t, kWindowIds> matches_;
   std::array<const std::byte*, kWindowIds> slots_;
+  size_t doubt_count_;
   std::array<Doubt, kWindowIds> doubts_;
 };
 
-template <GatherLoop kLoop, size_t kRowBytes>
-[[gnu::always_inline]] inline void GatherAll(const TableView* tables, std::span<const CallSection> sections,
-                                             std::span<const uint64_t> ids, std::byte* rows,
-                                             RowStatus* statuses) {
-  for (const CallSection& section : sections) Prefetch<Cache::kFirst>(tables[section.table].directory);
-  TableNumbers numbers(sections);
+template <GatherLoop kLoop, size_t kRowBytes, class... Arguments>
+[[gnu::always_inline]] inline void GatherAll(Arguments... arguments) {
   Window<kLoop, kRowBytes> window;
-  for (size_t start = 0; start < ids.size(); start += kWindowIds) {
-    const size_t count = std::min(kWindowIds, ids.size() - start);
-    rows = window.Gather(tables, numbers.Next(count), ids.subspan(start, count), rows, statuses + start);
-  }
+  window.Gather(arguments...);
 }
 
 template <GatherLoop kLoop, size_t kRowBytes, class... Arguments>
@@ -212,13 +241,24 @@ template <size_t kRowBytes, class... Arguments>
 #endif
 
 template <size_t kRowBytes>
-GatherFunction ForLoop([[maybe_unused]] GatherLoop loop) {
+Gatherer::Function ForLoop([[maybe_unused]] GatherLoop loop) {
 #ifdef __x86_64__
   if (loop == GatherLoop::kAvx512) return WithAvx512<kRowBytes>;
   if (loop == GatherLoop::kAvx2) return WithAvx2<kRowBytes>;
   if (loop == GatherLoop::kSse2) return Baseline<GatherLoop::kSse2, kRowBytes>;
 #endif
   return Baseline<GatherLoop::kPortable, kRowBytes>;
+}
+
+Gatherer::Function ChooseGather(std::span<const TableView> tables, GatherLoop loop) {
+  const auto all_have = [&](size_t row_bytes) {
+    return std::ranges::all_of(tables, [&](const TableView& table) { return table.row_bytes == row_bytes; });
+  };
+  if (all_have(32)) return ForLoop<32>(loop);
+  if (all_have(64)) return ForLoop<64>(loop);
+  if (all_have(128)) return ForLoop<128>(loop);
+  if (all_have(256)) return ForLoop<256>(loop);
+  return ForLoop<kAnyRowBytes>(loop);
 }
 
 }  // namespace
@@ -234,15 +274,26 @@ GatherLoop BestGatherLoop() {
 #endif
 }
 
-GatherFunction ChooseGather(std::span<const TableView> tables, GatherLoop loop) {
-  const auto all_have = [&](size_t row_bytes) {
-    return std::ranges::all_of(tables, [&](const TableView& table) { return table.row_bytes == row_bytes; });
+Gatherer::Gatherer(std::span<const TableView> tables, GatherLoop loop) : gather_(ChooseGather(tables, loop)) {
+  const auto packed = [](const TableView& table) {
+    const ByteSpan bytes = ExtentsAndDirectory(table);
+    return bytes.size() <= kMostPackedBytes ? bytes : ByteSpan();
   };
-  if (all_have(32)) return ForLoop<32>(loop);
-  if (all_have(64)) return ForLoop<64>(loop);
-  if (all_have(128)) return ForLoop<128>(loop);
-  if (all_have(256)) return ForLoop<256>(loop);
-  return ForLoop<kAnyRowBytes>(loop);
+  size_t size = tables.size_bytes();
+  for (const TableView& table : tables) size += packed(table).size();
+  Buffer memory(size);
+  auto* view = memory.as<TableView>();
+  tables_ = view;
+  std::byte* next = memory.data() + tables.size_bytes();
+  for (TableView table : tables) {
+    if (const ByteSpan bytes = packed(table); !bytes.empty()) {
+      table.extents = reinterpret_cast<std::byte**>(next);
+      next = std::ranges::copy(bytes, next).out;
+      table.directory = reinterpret_cast<PageRef*>(next) - table.directory_size();
+    }
+    *view++ = table;
+  }
+  memory_ = std::move(memory).Freeze();
 }
 
 }  // namespace sheaf

@@ -1,66 +1,57 @@
 #include "store/index_page.h"
 
-#include <algorithm>
 #include <cstring>
 
 #include "base/status.h"
 
 namespace sheaf {
+namespace {
 
-Result<IndexPage::Handle> IndexPage::Empty(Arena& arena, uint32_t buckets, uint32_t depth) {
-  SHEAF_ASSIGN(PageHeap::Block block, arena.TakePage(buckets));
-  std::memset(block.data(), 0, block.size());
-  return std::make_shared<IndexPage>(arena, std::move(block), depth);
+// Bit e is set if entry e is the same in both.
+uint32_t SameEntries(const Bucket& one, const Bucket& other) {
+  Bucket difference;
+  for (size_t i = 0; i < difference.labels.size(); ++i) {
+    difference.labels[i] = (one.labels[i] ^ other.labels[i]) | (one.places[i] ^ other.places[i]);
+  }
+  return difference.unused();
 }
 
-Result<IndexPage::Handle> IndexPage::Clone() const {
-  SHEAF_ASSIGN(PageHeap::Block block, arena_.TakePage(buckets()));
-  std::memcpy(block.data(), block_.data(), block.size());
-  Handle clone = std::make_shared<IndexPage>(arena_, std::move(block), depth_);
-  clone->rows_ = rows_;
-  clone->erased_ = erased_;
+}  // namespace
+
+Result<IndexPage> IndexPage::Empty(Arena& arena, uint32_t buckets, uint32_t depth) {
+  SHEAF_ASSIGN(Bucket* const data, arena.TakePage(BytesFor(buckets)));
+  std::memset(data, 0, BytesFor(buckets));
+  return IndexPage({data, buckets, depth});
+}
+
+Result<IndexPage> IndexPage::Clone(Arena& arena) const {
+  SHEAF_ASSIGN(Bucket* const data, arena.TakePage(BytesFor(ref_.buckets())));
+  std::memcpy(data, ref_.data(), BytesFor(ref_.buckets()));
+  const IndexPage clone({data, ref_.buckets(), ref_.depth()});
+  clone.counts().is_clone = true;
   return clone;
 }
 
-void IndexPage::Insert(uint64_t key, const std::byte* slot) {
-  for (uint64_t number = key >> 16;; ++number) {
-    Bucket& bucket = data()[number & (buckets() - 1)];
-    const uint32_t open = bucket.Matches(Bucket::kUnused) | bucket.Matches(Bucket::kErased);
-    if (open == 0) continue;
-    const uint32_t entry = Bucket::First(open);
-    if (bucket.tags[entry] == Bucket::kErased) --erased_;
-    bucket.Set(entry, TagOf(key), slot);
-    ++rows_;
-    return;
+void IndexPage::ShortenTags(TagMask from, TagMask to) const {
+  for (Bucket& bucket : std::span(ref_.data(), ref_.buckets())) {
+    for (uint16_t& label : bucket.labels) label = label != 0 ? to.TagOf(label) | from.ExtentOf(label) : 0;
   }
 }
 
-void IndexPage::Erase(TableView::Entry entry) {
-  // Searches must still go past a bucket that other rows may have found full.
-  const bool full = entry.bucket->full();
-  entry.bucket->Set(entry.number, full ? Bucket::kErased : Bucket::kUnused, nullptr);
-  erased_ += full ? 1 : 0;
-  --rows_;
+void IndexPage::Erase(Bucket::Entry entry) const {
+  entry.bucket->Set(entry.number, 0, 0);
+  counts().erased += entry.bucket->WasPassed() ? 1 : 0;
+  --counts().rows;
 }
 
-void IndexPage::ListSlots(std::span<const Bucket* const> kin, std::vector<std::byte*>& slots) const {
-  size_t count = slots.size();
-  slots.resize(count + rows_ + 1);
-  for (uint32_t number = 0; number < buckets(); ++number) {
-    const Bucket& bucket = data()[number];
-    const auto is_same = [&](const Bucket* page) {
-      return std::memcmp(page + number, &bucket, sizeof bucket) == 0;
-    };
-    if (std::ranges::any_of(kin, is_same)) continue;
-    for (uint32_t entry = 0; entry < Bucket::kEntries && count < slots.size(); ++entry) {
-      std::byte* const slot = bucket.Slot(entry);
-      bool listed = bucket.HasRow(entry);
-      for (const Bucket* page : kin) listed &= page[number].Slot(entry) != slot;
-      slots[count] = slot;
-      count += listed ? 1 : 0;
-    }
+void IndexPage::ListSlots(TagMask mask, std::span<const Bucket* const> kin,
+                          std::vector<SlotNumber>& slots) const {
+  for (uint32_t number = 0; number < ref_.buckets(); ++number) {
+    const Bucket& bucket = ref_.data()[number];
+    uint32_t listed = Bucket::kAllEntries & ~bucket.unused();
+    for (const Bucket* page : kin) listed &= ~SameEntries(bucket, page[number]);
+    for (; listed != 0; listed &= listed - 1) slots.push_back(bucket.Slot(std::countr_zero(listed), mask));
   }
-  slots.resize(count);
 }
 
 }  // namespace sheaf

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <vector>
 
@@ -10,42 +9,54 @@
 
 namespace sheaf {
 
-// It holds the keys that share their top depth() bits. It is made, changed and destroyed under the arena's
-// mutex, and never changed once a second version has it.
+// A handle, which owns nothing. A page is made, changed and freed under the arena's mutex, and never changed
+// once a second version has it. It is sized for its rows, and replaced when it has outgrown that.
 class IndexPage {
  public:
-  using Handle = std::shared_ptr<IndexPage>;
+  static constexpr uint32_t kMostBuckets = 256;
 
-  // Of 8 entries in a bucket, 5.5 may be taken. Then 3.6% of the rows are not in their first bucket.
-  static constexpr size_t CapacityOf(uint32_t buckets) { return size_t{buckets} * 11 / 2; }
+  // Of a bucket's 15 entries, 10 are taken in a new page, which puts 1% of the rows in a later bucket. It is
+  // full at 11.5, with 3%.
+  static constexpr size_t BucketsFor(size_t rows) { return rows / 10 + 1; }
 
-  static Result<Handle> Empty(Arena& arena, uint32_t buckets, uint32_t depth);
-  Result<Handle> Clone() const;
+  // The counts take a line after the buckets.
+  static constexpr size_t BytesFor(size_t buckets) { return (buckets + 1) * sizeof(Bucket); }
 
-  IndexPage(Arena& arena, PageHeap::Block block, uint32_t depth)
-      : arena_(arena), block_(std::move(block)), depth_(depth) {}
-  ~IndexPage() { arena_.GivePage(std::move(block_)); }
+  static Result<IndexPage> Empty(Arena& arena, uint32_t buckets, uint32_t depth);
+  Result<IndexPage> Clone(Arena& arena) const;
+  void ShortenTags(TagMask from, TagMask to) const;
 
-  // The page lacks the key's ID and is not full.
-  void Insert(uint64_t key, const std::byte* slot);
-  void Erase(TableView::Entry entry);
+  explicit IndexPage(PageRef ref) : ref_(ref) {}
 
-  // Adds the page's slots to `slots`, but for those that a page of `kin` has in the same entry. A page and
-  // its clones agree in most entries.
-  void ListSlots(std::span<const Bucket* const> kin, std::vector<std::byte*>& slots) const;
+  // The page lacks the key's ID and has an unused entry.
+  void Insert(uint64_t key, TagMask mask, SlotNumber slot) const;
+  void Erase(Bucket::Entry entry) const;
 
-  Bucket* data() const { return reinterpret_cast<Bucket*>(block_.data()); }
-  uint32_t buckets() const { return static_cast<uint32_t>(block_.size() / sizeof(Bucket)); }
-  uint32_t depth() const { return depth_; }
-  size_t rows() const { return rows_; }
-  bool full() const { return rows_ + erased_ >= CapacityOf(buckets()); }
+  // Adds the page's slots to `slots`, but for those that a page of `kin`, which has as many buckets and this
+  // mask, has in the same entry. A page and its clones agree in most entries.
+  void ListSlots(TagMask mask, std::span<const Bucket* const> kin, std::vector<SlotNumber>& slots) const;
+
+  PageRef ref() const { return ref_; }
+  bool full() const { return size_t{counts().rows + counts().erased} * 2 >= size_t{ref_.buckets()} * 23; }
+  bool is_clone() const { return counts().is_clone; }
 
  private:
-  Arena& arena_;
-  PageHeap::Block block_;
-  uint32_t depth_;
-  uint32_t rows_ = 0;
-  uint32_t erased_ = 0;
+  struct Counts {
+    uint32_t rows;
+    uint32_t erased;  // From buckets that other rows have passed, and would not pass in a new page.
+    bool is_clone;
+  };
+
+  Counts& counts() const { return *reinterpret_cast<Counts*>(ref_.data() + ref_.buckets()); }
+
+  PageRef ref_;
 };
+
+inline void IndexPage::Insert(uint64_t key, TagMask mask, SlotNumber slot) const {
+  Bucket* bucket = ref_.Home(key);
+  for (; bucket->unused() == 0; bucket = ref_.After(bucket)) bucket->NotePassedBy(key);
+  bucket->Set(std::countr_zero(bucket->unused()), mask.TagOf(key), slot);
+  ++counts().rows;
+}
 
 }  // namespace sheaf

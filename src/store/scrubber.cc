@@ -73,15 +73,16 @@ Result<bool> Scrubber::CheckSegment(uint64_t max_bytes, Findings& findings) {
 bool Scrubber::CheckSnapshot(uint64_t max_bytes, Findings& findings) {
   const Snapshot::Handle snapshot = snapshots_.back().snapshot.lock();
   if (snapshot == nullptr) return true;
-  std::vector<std::byte*> slots;
+  const TableView& view = snapshot->view();
+  std::vector<SlotNumber> slots;
   for (; position_ < snapshot->end(); slots.clear()) {
     if (findings.checked_bytes >= max_bytes) return false;
     position_ = snapshot->ListSlots(position_, {}, slots);
     for (size_t i = 0; i < slots.size(); ++i) {
       if (i + TableView::kLookAhead < slots.size())
-        PrefetchSlot(slots[i + TableView::kLookAhead], snapshot->row_bytes());
+        PrefetchSlot(view.Slot(slots[i + TableView::kLookAhead]), snapshot->row_bytes());
       // Rows are found as a lookup finds them, so this tests the directory and the tags too.
-      const uint64_t id = IdIn(slots[i]);
+      const uint64_t id = IdIn(view.Slot(slots[i]));
       if (const std::byte* row = snapshot->Find(id)) digest_.Add(id, row, snapshot->row_bytes());
     }
     findings.checked_bytes += slots.size() * snapshot->arena().stride();

@@ -6,45 +6,56 @@ namespace sheaf {
 
 Snapshot::~Snapshot() {
   const std::scoped_lock lock(arena_->mutex());
-  if (std::erase(arena_->versions(), &view_) > 0 && !arena_->versions().empty()) FreeOwnSlots();
-  pages_.clear();
+  if (std::erase(arena_->versions(), &view_) > 0 && !arena_->versions().empty()) FreeWhatNoOtherHas();
 }
 
-// Nothing counts a slot's users. The other versions are asked, in whatever way they are related to this one.
-void Snapshot::FreeOwnSlots() const {
+// Nothing counts the users of a page or a slot. The other versions are asked, in whatever way they are
+// related to this one.
+void Snapshot::FreeWhatNoOtherHas() const {
   const std::vector<const TableView*>& others = arena_->versions();
-  std::vector<std::byte*> slots;
-  for (size_t position = 0; position < end(); position += SpanOf(*pages_[position])) {
-    if (!IsOnlyOwner(pages_[position])) continue;
+  std::vector<SlotNumber> slots;
+  for (size_t position = 0; position < end(); position += SpanOf(view_.directory[position])) {
+    const PageRef page = view_.directory[position];
+    const auto shares_it = [&](const TableView* other) { return other->Page(FirstKeyAt(position)) == page; };
+    if (std::ranges::any_of(others, shares_it)) continue;
     slots.clear();
     ListSlots(position, others, slots);
-    for (const std::byte* slot : slots) Prefetch(slot);
-    for (std::byte* slot : slots) {
-      const auto names_it = [&](const TableView* other) { return other->FindSlot(IdIn(slot)) == slot; };
+    for (const SlotNumber slot : slots) Prefetch(view_.Slot(slot));
+    for (const SlotNumber slot : slots) {
+      const uint64_t key = IndexKey(IdIn(view_.Slot(slot)), view_.seed);
+      const auto names_it = [&](const TableView* other) {
+        return other->Search(key, [&](SlotNumber theirs) { return theirs == slot; }).bucket != nullptr;
+      };
       if (std::ranges::none_of(others, names_it)) arena_->GiveSlot(slot);
     }
+    arena_->GivePage(page.data());
   }
 }
 
 size_t Snapshot::ListSlots(size_t position, std::span<const TableView* const> others,
-                           std::vector<std::byte*>& slots) const {
-  const IndexPage& page = *pages_[position];
-  const uint64_t first_key = uint64_t{position} << view_.shift << 32;
+                           std::vector<SlotNumber>& slots) const {
+  const PageRef page = view_.directory[position];
   std::vector<const Bucket*> kin;
   for (const TableView* other : others) {
-    if (other->bucket_mask == view_.bucket_mask) kin.push_back(other->Page(first_key));
+    const PageRef theirs = other->Page(FirstKeyAt(position));
+    if (theirs.buckets() == page.buckets() && other->mask == view_.mask) kin.push_back(theirs.data());
   }
-  if (std::ranges::find(kin, page.data()) == kin.end()) page.ListSlots(kin, slots);
+  if (std::ranges::find(kin, page.data()) == kin.end()) IndexPage(page).ListSlots(view_.mask, kin, slots);
   return position + SpanOf(page);
 }
 
 uint64_t Snapshot::IndexBytesToCopy(uint64_t records) const {
-  uint64_t bytes = directory_.size();
+  const std::scoped_lock lock(arena_->mutex());
+  // A delta that outgrows the mask changes every page.
+  if (arena_->extents().size() + (records + arena_->LeastGrowth()) / kExtentSlots >= view_.mask.extents())
+    records = end();
+  uint64_t page_bytes = 0;
   for (size_t position = 0; position < end() && records > 0;
-       position += SpanOf(*pages_[position]), --records) {
-    bytes += pages_[position]->buckets() * sizeof(Bucket);
+       position += SpanOf(view_.directory[position]), --records) {
+    page_bytes += IndexPage::BytesFor(view_.directory[position].buckets());
   }
-  return bytes;
+  // A page that is full grows by about a sixth.
+  return directory_.size() + page_bytes * 7 / 6 + arena_->LeastGrowth() * view_.stride();
 }
 
 }  // namespace sheaf

@@ -32,10 +32,11 @@ class Snapshot {
   // Adds to `slots` those of the page at `position`, and returns the next page's position. Pages lie in
   // [0, end()). Most of the slots that `others` name too are left out.
   size_t ListSlots(size_t position, std::span<const TableView* const> others,
-                   std::vector<std::byte*>& slots) const;
-  size_t end() const { return pages_.size(); }
+                   std::vector<SlotNumber>& slots) const;
+  size_t end() const { return view_.directory_size(); }
 
-  // About the most memory that a delta of this many records needs for its copies of pages.
+  // About the most memory that a delta of this many records needs beside its rows, mostly for copies of
+  // pages.
   uint64_t IndexBytesToCopy(uint64_t records) const;
 
   const TableView& view() const { return view_; }
@@ -50,15 +51,12 @@ class Snapshot {
   explicit Snapshot(std::shared_ptr<Arena> arena) : arena_(std::move(arena)) {}
 
   // How many entries of the directory the page fills.
-  size_t SpanOf(const IndexPage& page) const { return pages_.size() >> page.depth(); }
-  bool IsOnlyOwner(const IndexPage::Handle& page) const {
-    return std::cmp_equal(page.use_count(), SpanOf(*page));
-  }
-  void FreeOwnSlots() const;
+  size_t SpanOf(PageRef page) const { return end() >> page.depth(); }
+  uint64_t FirstKeyAt(size_t position) const { return uint64_t{position} << view_.shift << 32; }
+  void FreeWhatNoOtherHas() const;
 
   std::shared_ptr<Arena> arena_;
-  std::vector<IndexPage::Handle> pages_;  // One for each entry of the directory.
-  PageHeap::Block directory_;
+  PageHeap::Block directory_;  // With the extents.
   TableView view_;
   Digest digest_;
   mutable ScanOrders scan_orders_;

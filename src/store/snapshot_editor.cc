@@ -2,31 +2,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
-#include <cstring>
+#include <utility>
 
 #include "base/status.h"
 
 namespace sheaf {
 namespace {
-
-// A new table's pages are planned this full at most, so that chance seldom splits one.
-constexpr double kPlannedLoad = 0.95;
-
-// The share of all IDs whose key is below this fraction of its range: the inverse of IndexKey's bend.
-double ShareBelow(double fraction) { return (5 - std::sqrt(25 - 16 * fraction)) / 2; }
-
-// The depths of pages that suit this many rows, in the order of their keys.
-std::vector<uint32_t> PlanDepths(size_t rows) {
-  const double most_share = kPlannedLoad * IndexPage::CapacityOf(kPageBuckets) / static_cast<double>(rows);
-  std::vector<uint32_t> depths;
-  int depth = 0;  // It never falls, since keys get denser as they rise.
-  for (double start = 0; start < 1; start += std::ldexp(1, -depth)) {
-    while (ShareBelow(start + std::ldexp(1, -depth)) - ShareBelow(start) > most_share) ++depth;
-    depths.push_back(depth);
-  }
-  return depths;
-}
 
 Status CheckRowCount(size_t rows) {
   if (rows <= kMaxRowsPerTable) return {};
@@ -41,152 +22,182 @@ SnapshotEditor::SnapshotEditor(std::shared_ptr<Arena> arena)
 Result<SnapshotEditor> SnapshotEditor::Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base,
                                              size_t puts) {
   SHEAF_TRY(CheckRowCount(puts));
-  SHEAF_ASSIGN(SnapshotEditor editor, base != nullptr ? Fork(*base) : Empty(heap, row_bytes, puts));
+  SnapshotEditor editor(base != nullptr ? base->arena_ : std::make_shared<Arena>(heap, row_bytes));
   SHEAF_TRY(editor.arena().ReserveSlots(puts));
+  SHEAF_TRY(base != nullptr ? editor.Fork(*base) : editor.MakeIndex(row_bytes, puts));
   return editor;
 }
 
-Result<SnapshotEditor> SnapshotEditor::Empty(PageHeap& heap, uint32_t row_bytes, size_t expected_rows) {
-  SnapshotEditor editor(std::make_shared<Arena>(heap, row_bytes));
-  uint32_t buckets = 1;
-  while (buckets < kPageBuckets && IndexPage::CapacityOf(buckets) < expected_rows) buckets *= 2;
-  const std::vector<uint32_t> depths = PlanDepths(std::max<size_t>(expected_rows, 1));
-  std::vector<IndexPage::Handle> pages;
-  for (const uint32_t depth : depths) {
-    SHEAF_ASSIGN(const IndexPage::Handle page, IndexPage::Empty(editor.arena(), buckets, depth));
-    pages.insert(pages.end(), size_t{1} << (depths.back() - depth), page);
+Status SnapshotEditor::MakeIndex(uint32_t row_bytes, size_t expected_rows) {
+  uint32_t depth = 0;
+  while (IndexPage::BucketsFor(expected_rows >> depth) > IndexPage::kMostBuckets) ++depth;
+  std::vector<PageRef> pages(size_t{1} << depth);
+  for (PageRef& ref : pages) {
+    SHEAF_ASSIGN(const IndexPage page,
+                 IndexPage::Empty(arena(), IndexPage::BucketsFor(expected_rows >> depth), depth));
+    ref = page.ref();
   }
-  editor.snapshot_->view_ = {.seed = heap.index_seed(), .row_bytes = row_bytes};
-  SHEAF_TRY(editor.SetDirectory(std::move(pages)));
-  editor.arena().versions().push_back(&editor.view());
-  return editor;
+  snapshot_->view_ = {.seed = arena().heap().index_seed(),
+                      .row_bytes = row_bytes,
+                      .mask = TagMask::For(arena().extents().size())};
+  SHEAF_TRY(SetDirectory(pages));
+  arena().versions().push_back(&view());
+  return {};
 }
 
-Result<SnapshotEditor> SnapshotEditor::Fork(const Snapshot& base) {
-  SnapshotEditor editor(base.arena_);
-  editor.snapshot_->view_ = base.view_;
-  editor.digest() = base.digest_;
-  SHEAF_TRY(editor.SetDirectory(base.pages_));
-  editor.arena().versions().push_back(&editor.view());
-  return editor;
+Status SnapshotEditor::Fork(const Snapshot& base) {
+  base_ = &base;
+  snapshot_->view_ = base.view_;
+  digest() = base.digest_;
+  SHEAF_TRY(SetDirectory({base.view_.directory, base.end()}));
+  arena().versions().push_back(&view());
+  return arena().extents().size() > view().mask.extents() ? ShortenTags() : Status();
+}
+
+// Makes room in the labels for the arena's extents. That is needed about once each time that they double.
+Status SnapshotEditor::ShortenTags() {
+  const auto for_each_page = [&](const auto& visit) {
+    for (size_t position = 0; position < snapshot_->end();
+         position += snapshot_->SpanOf(view().directory[position]))
+      visit(snapshot_->FirstKeyAt(position));
+  };
+  Status owned;
+  for_each_page([&](uint64_t key) { owned = owned.ok() ? OwnPage(key) : owned; });
+  SHEAF_TRY(owned);
+  const TagMask old = std::exchange(snapshot_->view_.mask, TagMask::For(arena().extents().size()));
+  for_each_page([&](uint64_t key) { IndexPage(view().Page(key)).ShortenTags(old, view().mask); });
+  return {};
 }
 
 Result<SnapshotEditor> SnapshotEditor::Adopt(PageHeap& heap, uint32_t row_bytes, PageHeap::Block slots,
                                              size_t rows) {
   constexpr size_t kAhead = 2 * TableView::kLookAhead;
-  SHEAF_ASSIGN(SnapshotEditor editor, Empty(heap, row_bytes, rows));
+  SnapshotEditor editor(std::make_shared<Arena>(heap, row_bytes));
   const std::byte* slot = slots.data();
   const size_t stride = editor.arena().stride();
   editor.arena().AddSlots(std::move(slots), rows);
+  SHEAF_TRY(editor.MakeIndex(row_bytes, rows));
   const TableView& view = editor.view();
-  for (size_t i = 0; i < rows; ++i, slot += stride) {
+  for (SlotNumber i = 0; i < rows; ++i, slot += stride) {
     if (i + 2 * kAhead < rows) {
       Prefetch(slot + 2 * kAhead * stride);
-      Prefetch(&view.BucketOf(IndexKey(IdIn(slot + kAhead * stride), view.seed)));
+      const uint64_t later = IndexKey(IdIn(slot + kAhead * stride), view.seed);
+      Prefetch(view.Page(later).Home(later));
     }
     const uint64_t key = IndexKey(IdIn(slot), view.seed);
     if (view.Locate(IdIn(slot), key).bucket != nullptr) return Error(Code::kConflict, "an ID is repeated");
-    SHEAF_ASSIGN(IndexPage* const page, editor.PageWithRoom(key));
-    page->Insert(key, slot);
+    SHEAF_TRY(editor.MakeRoom(key));
+    IndexPage(view.Page(key)).Insert(key, view.mask, i);
   }
   return editor;
 }
 
 Status SnapshotEditor::Put(uint64_t id, const std::byte* row) {
   const uint64_t key = IndexKey(id, view().seed);
-  SHEAF_ASSIGN(IndexPage * page, OwnPage(key));
-  const TableView::Entry old = view().Locate(id, key);
-  if (old.bucket == nullptr && page->full()) {
-    SHEAF_ASSIGN(page, PageWithRoom(key));
-  }
-  std::byte* slot = arena().TakeSlot();
+  SHEAF_TRY(OwnPage(key));
+  const Bucket::Entry old = view().Locate(id, key);
+  if (old.bucket == nullptr) SHEAF_TRY(MakeRoom(key));
+  const SlotNumber number = arena().TakeSlot();
+  std::byte* slot = arena().Slot(number);
   Store(slot, id);
   std::copy_n(row, view().row_bytes, slot + sizeof id);
   if (old.bucket == nullptr) {
-    page->Insert(key, slot);
+    IndexPage(view().Page(key)).Insert(key, view().mask, number);
   } else {
-    digest().Remove(id, RowIn(old.slot()), view().row_bytes);
-    old.bucket->Set(old.number, TagOf(key), slot);
+    digest().Remove(id, RowIn(view().Slot(old)), view().row_bytes);
+    old.bucket->Set(old.number, view().mask.TagOf(key), number);
   }
   return {};
 }
 
 Status SnapshotEditor::Erase(uint64_t id) {
-  const std::byte* row = view().Find(id);
-  if (row == nullptr) return {};
   const uint64_t key = IndexKey(id, view().seed);
-  SHEAF_ASSIGN(IndexPage* const page, OwnPage(key));
+  const std::byte* row = view().Find(id, key);
+  if (row == nullptr) return {};
+  SHEAF_TRY(OwnPage(key));
   digest().Remove(id, row, view().row_bytes);
-  page->Erase(view().Locate(id, key));
+  IndexPage(view().Page(key)).Erase(view().Locate(id, key));
   return {};
 }
 
 Snapshot::Handle SnapshotEditor::Finish() && {
+  arena().ReleaseSparePages();  // Pages change their sizes, so what this delta left may never fit.
   lock_.unlock();
   return std::move(snapshot_);
 }
 
-Status SnapshotEditor::SetDirectory(std::vector<IndexPage::Handle> pages) {
-  SHEAF_ASSIGN(snapshot_->directory_, arena().heap().Allocate(pages.size() * sizeof(uintptr_t)));
-  auto* directory = reinterpret_cast<Bucket**>(snapshot_->directory_.data());
-  std::ranges::transform(pages, directory, &IndexPage::data);
+Status SnapshotEditor::SetDirectory(std::span<const PageRef> pages) {
+  const std::span<std::byte* const> known = arena().extents();
+  const size_t count = std::max<size_t>(known.size(), 1);
+  SHEAF_ASSIGN(snapshot_->directory_,
+               arena().heap().Allocate(count * sizeof(std::byte*) + pages.size_bytes()));
+  auto* const extents = reinterpret_cast<std::byte**>(snapshot_->directory_.data());
+  auto* const directory = reinterpret_cast<PageRef*>(extents + count);
+  extents[0] = nullptr;
+  std::ranges::copy(known, extents);
+  std::ranges::copy(pages, directory);
   TableView& view = snapshot_->view_;
+  view.extents = extents;
   view.directory = directory;
   view.shift = 32 - std::countr_zero(pages.size());
-  view.bucket_mask = pages.front()->buckets() - 1;
-  snapshot_->pages_ = std::move(pages);
   return {};
 }
 
-void SnapshotEditor::Point(uint64_t key, const IndexPage::Handle& page) {
-  const size_t span = snapshot_->SpanOf(*page);
-  const size_t first = view().PageNumber(key) / span * span;
-  std::fill_n(&snapshot_->pages_[first], span, page);
-  std::fill_n(reinterpret_cast<Bucket**>(snapshot_->directory_.data()) + first, span, page->data());
-  snapshot_->view_.bucket_mask = page->buckets() - 1;
+void SnapshotEditor::Point(uint64_t key, IndexPage page) {
+  const size_t span = snapshot_->SpanOf(page.ref());
+  std::fill_n(const_cast<PageRef*>(view().directory) + view().PageNumber(key) / span * span, span,
+              page.ref());
 }
 
-Result<IndexPage*> SnapshotEditor::OwnPage(uint64_t key) {
-  if (!snapshot_->IsOnlyOwner(PageOf(key))) {
-    SHEAF_ASSIGN(const IndexPage::Handle clone, PageOf(key)->Clone());
-    Point(key, clone);
-  }
-  return PageOf(key).get();
+Status SnapshotEditor::OwnPage(uint64_t key) {
+  if (base_ == nullptr || base_->view().Page(key) != view().Page(key)) return {};
+  SHEAF_ASSIGN(const IndexPage clone, IndexPage(view().Page(key)).Clone(arena()));
+  Point(key, clone);
+  return {};
 }
 
 // The key's page is the snapshot's own already.
-Result<IndexPage*> SnapshotEditor::PageWithRoom(uint64_t key) {
-  while (PageOf(key)->full()) SHEAF_TRY(Rebuild(key));
-  return PageOf(key).get();
+Status SnapshotEditor::MakeRoom(uint64_t key) {
+  while (IndexPage(view().Page(key)).full()) SHEAF_TRY(Rebuild(key));
+  return {};
 }
 
-// Replaces a full page: by one like it if many entries are erased, or else by a larger one, or else by two.
+// Replaces a full page by one that suits its rows, or by two if that would be too large.
 Status SnapshotEditor::Rebuild(uint64_t key) {
-  const IndexPage::Handle old = PageOf(key);
-  const bool grows = old->rows() * 8 > IndexPage::CapacityOf(old->buckets()) * 7;
-  const bool splits = grows && old->buckets() == kPageBuckets;
-  const uint32_t buckets = old->buckets() * (grows && !splits ? 2 : 1);
-  const uint32_t depth = old->depth() + (splits ? 1 : 0);
-  if (size_t{1} << depth > snapshot_->end()) {
-    std::vector<IndexPage::Handle> doubled;
-    for (const IndexPage::Handle& page : snapshot_->pages_) doubled.insert(doubled.end(), 2, page);
-    SHEAF_TRY(SetDirectory(std::move(doubled)));
-  }
-  SHEAF_ASSIGN(const IndexPage::Handle page, IndexPage::Empty(arena(), buckets, depth));
-  if (splits) {
-    SHEAF_ASSIGN(const IndexPage::Handle sibling, IndexPage::Empty(arena(), buckets, depth));
-    Point(key ^ (uint64_t{1} << (64 - depth)), sibling);
-  }
-  Point(key, page);
+  const IndexPage old(view().Page(key));
+  std::vector<SlotNumber> slots;
+  old.ListSlots(view().mask, {}, slots);
+  for (const SlotNumber slot : slots) Prefetch(view().Slot(slot));
+  std::vector<uint64_t> keys;
+  keys.reserve(slots.size());
+  for (const SlotNumber slot : slots) keys.push_back(IndexKey(IdIn(view().Slot(slot)), view().seed));
 
-  std::vector<std::byte*> slots;
-  old->ListSlots({}, slots);
-  for (const std::byte* slot : slots) Prefetch(slot);
-  for (const std::byte* slot : slots) {
-    const uint64_t moved = IndexKey(IdIn(slot), view().seed);
-    // Only an ID that was damaged in memory can belong elsewhere. The scrub will miss its row.
-    if (view().PageNumber(moved ^ key) < snapshot_->SpanOf(*old)) PageOf(moved)->Insert(moved, slot);
+  // A page that fills twice in one delta is growing fast.
+  const size_t room_percent = base_ == nullptr || old.is_clone() ? 100 : 140;
+  const auto buckets_for = [&](size_t rows) { return IndexPage::BucketsFor(rows * room_percent / 100); };
+  const bool splits = buckets_for(slots.size()) > IndexPage::kMostBuckets;
+  const uint32_t depth = old.ref().depth() + (splits ? 1 : 0);
+  const uint64_t split_bit = splits ? uint64_t{1} << (64 - depth) : 0;
+  const auto half_of = [&](uint64_t other) { return (other & split_bit) != 0 ? 1 : 0; };
+  if (size_t{1} << depth > snapshot_->end()) {
+    std::vector<PageRef> doubled;
+    for (const PageRef page : std::span(view().directory, snapshot_->end()))
+      doubled.insert(doubled.end(), 2, page);
+    SHEAF_TRY(SetDirectory(doubled));
   }
+
+  std::vector<IndexPage> halves;
+  for (int half = 0; half < (splits ? 2 : 1); ++half) {
+    const Result<IndexPage> page =
+        IndexPage::Empty(arena(), buckets_for(std::ranges::count(keys, half, half_of)), depth);
+    if (!page.ok() && half == 1) arena().GivePage(halves[0].ref().data());
+    SHEAF_TRY(page);
+    halves.push_back(*page);
+  }
+  for (size_t i = 0; i < slots.size(); ++i) halves[half_of(keys[i])].Insert(keys[i], view().mask, slots[i]);
+  Point(key & ~split_bit, halves.front());
+  Point(key | split_bit, halves.back());
+  arena().GivePage(old.ref().data());
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <span>
 
 #include "store/snapshot.h"
 
@@ -13,8 +14,8 @@ namespace sheaf {
 // back what it took. It holds the arena's mutex, so its thread may not destroy another version of the table.
 class SnapshotEditor {
  public:
-  // Starts from `base`, of which only the directory is copied, or else from an empty table in a new arena.
-  // There is room for `puts` calls of Put.
+  // Starts from `base`, which must outlive the editor and of which only the directory is copied, or else from
+  // an empty table in a new arena. There is room for `puts` calls of Put.
   static Result<SnapshotEditor> Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base, size_t puts);
 
   // Starts from the first `rows` slots of the block, where they stay. Fails with kConflict if an ID is
@@ -34,18 +35,19 @@ class SnapshotEditor {
  private:
   explicit SnapshotEditor(std::shared_ptr<Arena> arena);
 
-  static Result<SnapshotEditor> Empty(PageHeap& heap, uint32_t row_bytes, size_t expected_rows);
-  static Result<SnapshotEditor> Fork(const Snapshot& base);
+  Status MakeIndex(uint32_t row_bytes, size_t expected_rows);
+  Status Fork(const Snapshot& base);
+  Status ShortenTags();
 
-  Status SetDirectory(std::vector<IndexPage::Handle> pages);
-  void Point(uint64_t key, const IndexPage::Handle& page);
-  Result<IndexPage*> OwnPage(uint64_t key);
-  Result<IndexPage*> PageWithRoom(uint64_t key);
+  Status SetDirectory(std::span<const PageRef> pages);
+  void Point(uint64_t key, IndexPage page);
+  Status OwnPage(uint64_t key);
+  Status MakeRoom(uint64_t key);
   Status Rebuild(uint64_t key);
 
   Arena& arena() const { return snapshot_->arena(); }
-  const IndexPage::Handle& PageOf(uint64_t key) const { return snapshot_->pages_[view().PageNumber(key)]; }
 
+  const Snapshot* base_ = nullptr;
   std::unique_ptr<Snapshot> snapshot_;
   std::unique_lock<std::mutex> lock_;  // Released before an unfinished snapshot is destroyed.
 };

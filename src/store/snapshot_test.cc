@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/random.h"
 #include "base/status.h"
@@ -70,7 +71,7 @@ void ExpectGather(std::span<const Version> versions, uint32_t id_range, GatherLo
   }
   std::vector rows(expected_rows.size(), std::byte{1});
   std::vector statuses(ids.size(), RowStatus::kUnavailable);
-  ChooseGather(views, loop)(views.data(), sections, ids, rows.data(), statuses.data());
+  Gatherer(views, loop).Gather(sections, ids, rows.data(), statuses.data());
   ASSERT_TRUE(statuses == expected_statuses);
   ASSERT_TRUE(rows == expected_rows);
 }
@@ -122,8 +123,43 @@ TEST(Snapshot, IdsThatComeAndGoForEverTakeNoMoreMemory) {
     version = Edit(*heap, 64, version, changes);
     if (first == 20 * kTurnover) settled_bytes = heap->used_bytes();
   }
-  EXPECT_LE(heap->used_bytes(), settled_bytes + kIndexPageBytes);
+  EXPECT_LE(heap->used_bytes(), settled_bytes + IndexPage::BytesFor(IndexPage::kMostBuckets));
   ExpectGather({&version, 1}, 320 * kTurnover, BestGatherLoop());
+}
+
+// Each delta's new rows take an extent of their own, until the labels need more bits for the extents.
+TEST(Snapshot, VersionsWithLongAndShortTagsAreReadSideBySide) {
+  constexpr uint64_t kDeltaRows = 60;
+  const auto heap = std::make_shared<PageHeap>(0);
+  std::vector<Version> versions(2);
+  uint64_t rows = 0;
+  for (bool changed = false; !changed;) {
+    Values changes = {{rows / 2, 1 + rows % 200}};
+    for (const uint64_t end = rows + kDeltaRows + rows / 30; rows < end; ++rows)
+      changes[rows] = 1 + rows % 255;
+    versions[0] = std::exchange(versions[1], Edit(*heap, 4, versions[1], changes));
+    if (versions[0].snapshot == nullptr ||
+        versions[0].snapshot->view().mask == versions[1].snapshot->view().mask)
+      continue;
+    changed = true;
+    ExpectGather(versions, rows + 100, BestGatherLoop());
+    ExpectDifference(versions[1], versions[0]);
+  }
+  // The slots of the dropped version are used again, and none of the other's.
+  versions[0] = {};
+  Random random(1);
+  versions[0] = Edit(*heap, 4, versions[1], RandomChanges(random, 2000, rows, 10));
+  ExpectGather(versions, rows, BestGatherLoop());
+}
+
+TEST(Snapshot, ATableOfSeveralExtentsIsIndexedInSevenBytesARow) {
+  constexpr uint32_t kRows = kExtentSlots + 5000;
+  Values values;
+  for (uint64_t id = 0; id < kRows; ++id) values[id] = 1 + id % 255;
+  const auto heap = std::make_shared<PageHeap>(0);
+  const Version version = Edit(*heap, 4, {}, values);
+  EXPECT_LT(heap->used_bytes(), kRows * (8 + 4 + 7));
+  ExpectGather({&version, 1}, kRows + 100, BestGatherLoop());
 }
 
 TEST(Snapshot, EveryLoopThatThisProcessorHasGathersEveryRowSize) {

@@ -1,17 +1,20 @@
 // What a lookup reads of one table in one version. The owner is Snapshot.
 //
 //   ID -> key -> directory (the version's own) -> page (shared by versions) -> bucket -> slot (ID and row)
+//
+// A lookup's cost goes with the memory that the index is spread over, so the index is small: about 6.5 bytes
+// a row. journal/a-small-index.md has the measurements.
 #pragma once
 
 #ifdef __SSE2__
 #include <emmintrin.h>
 #endif
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <span>
 
 #include "base/bytes.h"
@@ -20,72 +23,121 @@
 
 namespace sheaf {
 
-// The key's top bits choose the page, bits 16 to 23 the bucket, and the low 16 are the tag. With h in [0, 1)
-// it is h + h(1 - h)/4: pages then fill at different rates, so a growing table splits a few in each delta.
-constexpr uint64_t IndexKey(uint64_t id, uint64_t seed) {
-  const uint64_t hash = Mix(id ^ seed);
-  return hash + ((hash >> 32) * (~hash >> 32) >> 2);
-}
+// The key's top 32 bits choose the page, and the next 16 the bucket. The low 16 give the tag.
+constexpr uint64_t IndexKey(uint64_t id, uint64_t seed) { return Mix(id ^ seed); }
 
-constexpr uint16_t TagOf(uint64_t key) { return static_cast<uint16_t>(key | 1); }
+// A table's slots lie in extents. The top 16 bits of a slot's number are those of its extent.
+using SlotNumber = uint32_t;
+inline constexpr uint32_t kExtentSlots = 1U << 16;
 
-// One cache line: eight tags, and the 48-bit addresses of their slots. A row that finds its bucket full goes
-// to the next one in the page, so a search ends at the first bucket that has an unused entry.
-struct alignas(kCacheLineBytes) Bucket {
-  static constexpr uint32_t kEntries = 8;
-  static constexpr size_t kAddressBytes = 6;
-  static constexpr uint16_t kUnused = 0;  // The tags of rows are odd.
-  static constexpr uint16_t kErased = 2;
+// Which of an entry's 16 bits of label hold its tag. The low ones hold its extent, so a table with more
+// extents has shorter tags: 10 bits up to 3 million rows, 8 at 13 million, and 5 at 100 million.
+class TagMask {
+ public:
+  static constexpr size_t kMostExtents = size_t{1} << 15;
 
-  // Bit 2e is set if entry e has the tag.
-  uint32_t PortableMatches(uint16_t tag) const {
-    constexpr uint64_t kOnes = 0x0001'0001'0001'0001;
-    constexpr uint64_t kLowBits = kOnes * 0x7fff;
-    constexpr uint64_t kBringTogether = 0x400'1000'4001;  // Bits 0, 16, 32 and 48 go to 42, 44, 46 and 48.
-    const auto match_four = [&](uint64_t four) {
-      const uint64_t difference = four ^ (tag * kOnes);
-      const uint64_t equal = ~(((difference & kLowBits) + kLowBits) | difference) >> 15 & kOnes;
-      return static_cast<uint32_t>(equal * kBringTogether >> 42 & 0x55);
-    };
-    const auto halves = std::bit_cast<std::array<uint64_t, 2>>(tags);
-    return match_four(halves[0]) | match_four(halves[1]) << 8;
+  TagMask() = default;
+
+  // With room to grow.
+  static constexpr TagMask For(size_t extents) {
+    return TagMask(-std::clamp<size_t>(std::bit_ceil(extents * 5 / 4), 64, kMostExtents));
   }
 
-  uint32_t Matches(uint16_t tag) const {
+  uint16_t bits() const { return bits_; }
+  uint16_t extents() const { return -bits_; }
+
+  // Never 0, which is an unused entry's label.
+  uint16_t TagOf(uint64_t key) const { return std::max<uint16_t>(key & bits_, extents()); }
+  uint16_t ExtentOf(uint16_t label) const { return label & ~bits_; }
+
+  bool operator==(const TagMask&) const = default;
+
+ private:
+  explicit constexpr TagMask(size_t bits) : bits_(static_cast<uint16_t>(bits)) {}
+
+  uint16_t bits_;
+};
+
+// One cache line. A row that finds its bucket full leaves a mark and goes to the next in the page.
+struct alignas(kCacheLineBytes) Bucket {
+  static constexpr uint32_t kEntries = 15;
+  static constexpr uint32_t kAllEntries = (1U << kEntries) - 1;
+
+  // An entry of a bucket, or none.
+  struct Entry {
+    Bucket* bucket = nullptr;
+    uint32_t number = 0;
+  };
+
+  // Bit e is set if these bits of entry e's label are the tag.
+  uint32_t PortableMatches(uint16_t tag, uint16_t bits) const {
+    constexpr uint64_t kOnes = 0x0001'0001'0001'0001;
+    constexpr uint64_t kLowBits = kOnes * 0x7fff;
+    constexpr uint64_t kBringTogether = 0x1'0002'0004'0008;  // Bit 16n goes to 48 + n.
+    uint32_t matches = 0;
+    for (uint32_t entry = 0; entry < kEntries; entry += 4) {
+      const auto four = Load<uint64_t>(reinterpret_cast<const std::byte*>(&labels[entry]));
+      const uint64_t difference = (four & bits * kOnes) ^ (tag * kOnes);
+      const uint64_t equal = ~(((difference & kLowBits) + kLowBits) | difference) >> 15 & kOnes;
+      matches |= static_cast<uint32_t>(equal * kBringTogether >> 48) << entry;
+    }
+    return matches;
+  }
+
+  uint32_t Matches(uint16_t tag, uint16_t bits) const {
 #ifdef __SSE2__
-    const __m128i wanted = _mm_set1_epi16(static_cast<int16_t>(tag));
-    return _mm_movemask_epi8(_mm_cmpeq_epi16(std::bit_cast<__m128i>(tags), wanted)) & 0x5555;
+    using Eight [[gnu::vector_size(16)]] = uint16_t;
+    const auto halves = std::bit_cast<std::array<std::array<uint16_t, 8>, 2>>(labels);
+    const auto match = [&](int half) { return __m128i((std::bit_cast<Eight>(halves[half]) & bits) == tag); };
+    return _mm_movemask_epi8(_mm_packs_epi16(match(0), match(1)));
 #else
-    return PortableMatches(tag);
+    return PortableMatches(tag, bits);
 #endif
   }
 
-  static uint32_t First(uint32_t matches) { return std::countr_zero(matches) / 2; }
+  uint32_t unused() const { return Matches(0, UINT16_MAX) & kAllEntries; }
 
-  bool full() const { return Matches(kUnused) == 0; }
-  bool HasRow(uint32_t entry) const { return (tags[entry] & 1) != 0; }
-
-  std::byte* Slot(uint32_t entry) const {
-    const auto* end = reinterpret_cast<const std::byte*>(this) + sizeof tags + (entry + 1) * kAddressBytes;
-    return std::bit_cast<std::byte*>(Load<uint64_t>(end - sizeof(uint64_t)) >> 16);
+  SlotNumber Slot(uint32_t entry, TagMask mask) const {
+    return mask.ExtentOf(labels[entry]) * kExtentSlots + places[entry];
+  }
+  void Set(uint32_t entry, uint16_t tag, SlotNumber slot) {
+    labels[entry] = tag | slot / kExtentSlots;
+    places[entry] = slot % kExtentSlots;
   }
 
-  // The slot of the first of `matches`, or null, without a branch.
-  const std::byte* FirstSlot(uint32_t matches) const {
-    const auto address = std::bit_cast<uintptr_t>(Slot(First(matches | 1 << (2 * kEntries - 2))));
-    return std::bit_cast<const std::byte*>(address & -static_cast<uintptr_t>(matches != 0));
-  }
+  bool WasPassed() const { return places.back() != 0; }
+  bool WasPassedBy(uint64_t key) const { return (places.back() >> key % 16 & 1) != 0; }
+  void NotePassedBy(uint64_t key) { places.back() |= 1U << key % 16; }
 
-  void Set(uint32_t entry, uint16_t tag, const std::byte* slot) {
-    const auto address = std::bit_cast<uintptr_t>(slot);
-    tags[entry] = tag;
-    std::memcpy(addresses[entry].data(), &address, kAddressBytes);
-  }
-
-  std::array<uint16_t, kEntries> tags;
-  std::array<std::array<std::byte, kAddressBytes>, kEntries> addresses;
+  std::array<uint16_t, kEntries + 1> labels;  // The last is always 0.
+  std::array<uint16_t, kEntries + 1> places;  // In the extents. The last holds the marks.
 };
 static_assert(sizeof(Bucket) == kCacheLineBytes && std::endian::native == std::endian::little);
+
+// An entry of a directory: where a page is and how many buckets it has. The page holds the keys that share
+// their top depth() bits.
+class PageRef {
+ public:
+  static constexpr int kAddressBits = 48;
+
+  PageRef() = default;
+  PageRef(Bucket* data, uint32_t buckets, uint32_t depth)
+      : bits_(uint64_t{buckets} << kAddressBits | std::bit_cast<uintptr_t>(data) | depth) {}
+
+  Bucket* data() const {
+    return std::bit_cast<Bucket*>(bits_ & ((uint64_t{1} << kAddressBits) - sizeof(Bucket)));
+  }
+  uint32_t buckets() const { return bits_ >> kAddressBits; }
+  uint32_t depth() const { return bits_ % sizeof(Bucket); }
+
+  Bucket* Home(uint64_t key) const { return data() + (static_cast<uint16_t>(key >> 16) * buckets() >> 16); }
+  Bucket* After(Bucket* bucket) const { return bucket + 1 < data() + buckets() ? bucket + 1 : data(); }
+
+  bool operator==(const PageRef&) const = default;
+
+ private:
+  uint64_t bits_;
+};
 
 inline uint64_t IdIn(const std::byte* slot) { return Load<uint64_t>(slot); }
 inline const std::byte* RowIn(const std::byte* slot) { return slot + sizeof(uint64_t); }
@@ -94,53 +146,64 @@ struct alignas(kCacheLineBytes / 2) TableView {
   // How many IDs before its turn a loop over many should ask for a slot.
   static constexpr size_t kLookAhead = 16;
 
-  // An entry of a bucket, or none.
-  struct Entry {
-    Bucket* bucket = nullptr;
-    uint32_t number = 0;
-
-    std::byte* slot() const { return bucket != nullptr ? bucket->Slot(number) : nullptr; }
-  };
-
   size_t PageNumber(uint64_t key) const { return key >> 32 >> shift; }
-  Bucket* Page(uint64_t key) const { return directory[PageNumber(key)]; }
-  Bucket& BucketOf(uint64_t key, uint32_t step = 0) const {
-    return Page(key)[((key >> 16) + step) & bucket_mask];
-  }
+  size_t directory_size() const { return uint64_t{1} << (32 - shift); }
+  PageRef Page(uint64_t key) const { return directory[PageNumber(key)]; }
 
-  Entry Locate(uint64_t id, uint64_t key) const {
-    for (uint32_t step = 0; step <= bucket_mask; ++step) {
-      Bucket& bucket = BucketOf(key, step);
-      for (uint32_t matches = bucket.Matches(TagOf(key)); matches != 0; matches &= matches - 1) {
-        if (IdIn(bucket.Slot(Bucket::First(matches))) == id) return {&bucket, Bucket::First(matches)};
+  size_t stride() const { return sizeof(uint64_t) + row_bytes; }
+  const std::byte* Slot(SlotNumber number) const {
+    return extents[number / kExtentSlots] + (number % kExtentSlots * stride());
+  }
+  const std::byte* Slot(Bucket::Entry entry) const { return Slot(entry.bucket->Slot(entry.number, mask)); }
+
+  // The first entry that has the key's tag and a slot that is wanted.
+  [[gnu::always_inline]] Bucket::Entry Search(uint64_t key, const auto& is_wanted) const {
+    const PageRef page = Page(key);
+    Bucket* bucket = page.Home(key);
+    for (uint32_t left = page.buckets(); left > 0; --left, bucket = page.After(bucket)) {
+      for (uint32_t matches = bucket->Matches(mask.TagOf(key), mask.bits()); matches != 0;
+           matches &= matches - 1) {
+        const uint32_t number = std::countr_zero(matches);
+        if (is_wanted(bucket->Slot(number, mask))) return {bucket, number};
       }
-      if (!bucket.full()) break;
+      if (!bucket->WasPassedBy(key)) break;
     }
     return {};
   }
 
-  const std::byte* FindSlot(uint64_t id) const { return Locate(id, IndexKey(id, seed)).slot(); }
+  Bucket::Entry Locate(uint64_t id, uint64_t key) const {
+    return Search(key, [&](SlotNumber slot) { return IdIn(Slot(slot)) == id; });
+  }
 
   // The row, or null.
-  const std::byte* Find(uint64_t id) const {
-    const std::byte* slot = FindSlot(id);
-    return slot != nullptr ? RowIn(slot) : nullptr;
+  const std::byte* Find(uint64_t id, uint64_t key) const {
+    const Bucket::Entry entry = Locate(id, key);
+    return entry.bucket != nullptr ? RowIn(Slot(entry)) : nullptr;
+  }
+  const std::byte* Find(uint64_t id) const { return Find(id, IndexKey(id, seed)); }
+
+  // Asks for every slot that a search for the key could read.
+  [[gnu::always_inline]] void PrefetchSlots(uint64_t key) const {
+    Search(key, [&](SlotNumber slot) __attribute__((always_inline)) {
+      PrefetchSlot<Cache::kFirst>(Slot(slot), row_bytes);
+      return false;
+    });
   }
 
   // For a loop over `ids` that has come to `position`, and looks each up.
   [[gnu::always_inline]] void LookAhead(std::span<const uint64_t> ids, size_t position) const {
     if (position + 2 * kLookAhead >= ids.size()) return;
-    Prefetch(&BucketOf(IndexKey(ids[position + 2 * kLookAhead], seed)));
-    const uint64_t key = IndexKey(ids[position + kLookAhead], seed);
-    const Bucket& bucket = BucketOf(key);
-    if (const std::byte* slot = bucket.FirstSlot(bucket.Matches(TagOf(key)))) PrefetchSlot(slot, row_bytes);
+    const uint64_t far = IndexKey(ids[position + 2 * kLookAhead], seed);
+    Prefetch(Page(far).Home(far));
+    PrefetchSlots(IndexKey(ids[position + kLookAhead], seed));
   }
 
-  Bucket* const* directory = nullptr;  // Its size is a power of two. A page may fill neighbouring entries.
-  uint64_t seed = 0;                   // The same for all of a node's tables.
-  uint32_t shift = 32;                 // 32 less the directory's depth.
-  uint32_t bucket_mask = 0;            // One less than the buckets in a page.
+  const PageRef* directory = nullptr;   // Its size is a power of two. A page may fill neighbouring entries.
+  std::byte* const* extents = nullptr;  // Never empty. They lie just before the directory.
+  uint64_t seed = 0;                    // The same for all of a node's tables.
   uint32_t row_bytes = 0;
+  uint16_t shift = 32;  // 32 less the directory's depth.
+  TagMask mask = TagMask::For(0);
 };
 
 }  // namespace sheaf

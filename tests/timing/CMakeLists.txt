@@ -1,2 +1,5 @@
 add_executable(time_lookups time_lookups.cc)
 target_link_libraries(time_lookups PRIVATE sheaf_capi)
+
+add_executable(time_gather time_gather.cc)
+target_link_libraries(time_gather PRIVATE sheaf_store)
