@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/candidate.h"
+#include "control/fitness.h"
 #include "control/input_rules.h"
 #include "control/placement.h"
 #include "control/retention.h"
@@ -253,7 +254,7 @@ Status SeatNewShards(const Term& term, uint32_t shards, Catalog& catalog) {
 // Rows go to the replicas. Where one cannot take them, they also go to a node that stands in for it, so that
 // the third copy needs no second transfer; first choice is whoever has the current version in its place.
 Holders ChooseHolders(const Term& term, const Catalog& catalog, uint32_t shards) {
-  const NodeFilter expected = [&](const std::string& name) { return term.fleet.IsExpected(name); };
+  const NodeFilter expected = [&](const std::string& name) { return term.fleet.IsExpected(name) && !HasSickDisk(term, name); };
   const VersionRecord* current = catalog.Current();
   Holders holders(catalog.replicas.begin(), catalog.replicas.begin() + shards);
   for (auto& names : holders) std::erase(names, "");

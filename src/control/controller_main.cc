@@ -23,6 +23,7 @@ Duration ReadSeconds(const ConfigFile& file, const std::string& key, Duration fa
 ControlOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
   ControlOptions options;
   options.name = node.name;
+  options.address = node.advertise;
   if (!file.Has("shards")) file.Reject("shards", "is required");
   options.shards = file.Integer("shards", options.shards, 1, kMaxShards);
   options.replicas = file.Integer("replicas", options.replicas, 1, kMostReplicas);
@@ -56,6 +57,7 @@ Status RunController(const ConfigFile& file) {
                Security::LoadForServer(node.credentials, Role::kController, node.name));
   options.cluster_name = security.identity().cluster().name;
   SHEAF_ASSIGN(const std::unique_ptr<KvStore> etcd, ConnectToEtcd(etcd_options));
+  options.check_etcd = [etcd_options] { return FindUnsafeEtcdMembers(etcd_options); };
 
   EventLoop loop("control");
   ControllerService service(loop, security, *etcd, std::move(options));

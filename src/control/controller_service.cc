@@ -4,7 +4,10 @@
 #include <chrono>
 #include <utility>
 
+#include "base/log.h"
 #include "base/metrics.h"
+#include "base/thread.h"
+#include "net/vitals.h"
 
 namespace sheaf {
 namespace {
@@ -16,6 +19,8 @@ constexpr Duration kSampleInterval = 5s;  // so that `status` can say when a reb
 constexpr Duration kSampleTimeout = 500ms;
 constexpr Duration kHurryInterval = 20ms;
 constexpr Duration kRouterTimeout = 2s;
+constexpr Duration kRollInterval = 1s;
+constexpr Duration kEtcdCheckInterval = 30s;
 
 constexpr std::array<std::pair<uint16_t, Rights>, 14> kRoutes = {{
     {kHeartbeat, kNodeRight},
@@ -62,6 +67,7 @@ ControllerService::ControllerService(EventLoop& loop, const Security& security, 
 }
 
 ControllerService::~ControllerService() {
+  roll_keeper_ = {};
   server_.reset();
   leadership_.reset();
 }
@@ -93,7 +99,43 @@ Status ControllerService::Listen(const std::string& address) {
     UpdateMetrics();
     leadership_.emplace(kv_, options_.name, options_.cluster_name, std::move(events));
   });
+  const ControllerNote own{.name = options_.name,
+                           .address = options_.address.empty() ? server_->address() : options_.address,
+                           .cluster_name = options_.cluster_name};
+  roll_keeper_ = std::jthread([this, own](const std::stop_token& stop) { KeepRoll(stop, own); });
   return {};
+}
+
+void ControllerService::KeepRoll(const std::stop_token& stop, ControllerNote own) {
+  NameThread("roll");
+  ControllerRoll roll(kv_);
+  std::vector<std::string> etcd_troubles;
+  Time check_etcd_at = Now();
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  while (!stop.stop_requested()) {
+    loop_.Call([&] {
+      if (const auto unix_s = leader_ ? leader_->NodesUnixSeconds() : std::nullopt)
+        self_check_.OnNodesClock(*unix_s, Now());
+      self_check_.Describe(TakeVitals(security_), Now(), own);
+    });
+    own.troubles.insert(own.troubles.end(), etcd_troubles.begin(), etcd_troubles.end());
+    if (Result<std::vector<ControllerNote>> notes = roll.Exchange(own); notes.ok()) {
+      loop_.Call([&] { OnRoll(*std::move(notes)); });
+      if (options_.check_etcd && Now() >= check_etcd_at) {
+        check_etcd_at = Now() + kEtcdCheckInterval;
+        const std::vector<std::string> before = std::exchange(etcd_troubles, options_.check_etcd());
+        if (etcd_troubles != before && !etcd_troubles.empty()) LogWarning(JoinNames(etcd_troubles));
+      }
+    }
+    std::condition_variable_any().wait_for(lock, stop, kRollInterval, [] { return false; });
+  }
+}
+
+void ControllerService::OnRoll(std::vector<ControllerNote> notes) {
+  if (!leader_) return;
+  leader_->OnControllers(std::move(notes));
+  if (const std::optional<std::string> why = leader_->WhyMakeWay()) leadership_->MakeWay(*why);
 }
 
 Status ControllerService::NotLeader() const {
@@ -126,6 +168,10 @@ void ControllerService::ReportRefusals() {
 }
 
 void ControllerService::Handle(uint16_t type, const Bytes& payload, const Responder& responder) {
+  if (!leader_ && type == kHeartbeat) {
+    if (const Result<Heartbeat> stray = Decode<Heartbeat>(payload); stray.ok())
+      self_check_.OnStray(stray->node.info.name, Now());
+  }
   if (!leader_) return responder.Fail(NotLeader());
   if (type == kGetStatus) ReportRefusals();
   leader_->Handle(type, payload, Now(), [responder](const Result<Bytes>& reply) {

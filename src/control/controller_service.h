@@ -6,7 +6,9 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <thread>
 
+#include "control/fitness.h"
 #include "control/leader.h"
 #include "control/leadership.h"
 #include "net/rpc_client.h"
@@ -33,6 +35,8 @@ class ControllerService {
   void Handle(uint16_t type, const Bytes& payload, const Responder& responder);
   void SetFounding(const Uid& founding);
   void ReportRefusals();
+  void KeepRoll(const std::stop_token& stop, ControllerNote own);
+  void OnRoll(std::vector<ControllerNote> notes);
   void Tick();
   void ScheduleTick();
   void HurryRouters();
@@ -55,10 +59,12 @@ class ControllerService {
   Time last_sample_;
   std::set<std::string> hurried_;  // routers with a kGetRouterState in flight
   std::optional<std::set<Uid>> counted_outcomes_;
+  SelfCheck self_check_;
   RpcClient routers_;
 
   std::optional<Server> server_;
   std::optional<Leadership> leadership_;
+  std::jthread roll_keeper_;
 };
 
 }  // namespace sheaf

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/fitness.h"
 #include "control/placement.h"
 
 namespace sheaf {
@@ -26,7 +27,9 @@ struct DurabilityWatch::Tally {
   uint32_t own_pending = 0;  // live, and not yet counted
   uint32_t others_held = 0;
   uint32_t others_pending = 0;
+  uint32_t own_sick = 0;  // whose disks refused the copy
   Status error;  // one holder's
+  std::vector<std::string> awaited;  // the replicas that are pending
 };
 
 Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, const VersionRecord& candidate,
@@ -43,12 +46,15 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     }
     if (state == CopyState::kFailed && !copy->error.ok()) {
       tally.error = copy->error.Within(Cat("shard ", shard, " on ", name));
-      if (own && AbortsDraft(copy->error)) return tally.error;
-      if (!own) continue;
+      if (own && AbortsDraft(term.catalog, copy->error, tally.own_sick)) return tally.error;
+      if (!own || IsDiskFailure(copy->error)) continue;
     }
+    const bool sick = HasSickDisk(term, name);
+    if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
+    if (own) tally.awaited.push_back(name);
     ++(own ? tally.own_pending : tally.others_pending);
-    if (own && state == CopyState::kWorking) ++tally.own_working;
-    if (own && copy == nullptr) ++tally.own_unheard;
+    if (own && !sick && state == CopyState::kWorking) ++tally.own_working;
+    if (own && !sick && copy == nullptr) ++tally.own_unheard;
   }
   return tally;
 }
@@ -87,14 +93,14 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   const uint32_t awaited_replicas = waited < std::max(kLagGrace, took) ? tally.own_pending : 0;
   const uint32_t wanted = term.catalog.replica_count;
   const uint32_t held = tally.own_held + tally.others_held;
-  if (awaited_replicas > 0) detail_ = Cat("waiting for a live replica of shard ", shard);
+  if (awaited_replicas > 0) detail_ = Cat("waiting for ", JoinNames(tally.awaited), " of shard ", shard);
   if (held + awaited_replicas >= wanted) return awaited_replicas == 0;
   if (waited > std::max(kParkingLimit, 4 * took)) return true;
 
   std::vector<std::string>& holders = candidate.holders[shard];
   bool parking = tally.others_pending > 0;
   if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < wanted + kMostStandIns) {
-    const auto usable = [&](const std::string& name) { return term.fleet.IsUp(name); };
+    const auto usable = [&](const std::string& name) { return term.fleet.IsUp(name) && !HasSickDisk(term, name); };
     if (auto stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, usable)) {
       term.Log("parking a copy of shard ", shard, " on ", *stand_in);
       holders.push_back(*std::move(stand_in));
@@ -120,7 +126,12 @@ Result<bool> DurabilityWatch::Check(const Term& term, DraftRecord& draft) {
   for (uint32_t shard = 0; shard < tallies.size(); ++shard) {
     complete = SecureThirdCopy(term, candidate, shard, tallies[shard]) && complete;
   }
-  if (!has_quorum) detail_ = Cat(sealed, " of ", tallies.size(), " shards are durable");
+  if (!has_quorum) {
+    const Tally& behind = *std::ranges::min_element(tallies, {}, &Tally::own_held);
+    detail_ = Cat(sealed, " of ", tallies.size(), " shards are durable",
+                  behind.awaited.empty() ? "" : "; waiting for ", JoinNames(behind.awaited),
+                  behind.error.ok() ? "" : Cat(" (", behind.error.message(), ')'));
+  }
   SHEAF_TRY(CheckHope(term, tallies, draft.hopeless_for));
   return has_quorum && complete;
 }
@@ -145,9 +156,9 @@ Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const V
   return shards;
 }
 
-bool AbortsDraft(const Status& error) {
-  return error.code() == Code::kInvalidArgument || error.code() == Code::kNoSpace ||
-         error.code() == Code::kIoError || error.code() == Code::kTooLarge;
+bool AbortsDraft(const Catalog& catalog, const Status& error, uint32_t& sick_replicas) {
+  if (IsDiskFailure(error)) return ++sick_replicas + Quorum(catalog) > catalog.replica_count;
+  return error.code() == Code::kInvalidArgument || error.code() == Code::kNoSpace || error.code() == Code::kTooLarge;
 }
 
 }  // namespace sheaf

@@ -11,7 +11,7 @@ namespace sheaf {
 
 // Watches one candidate. It is durable when, for every shard:
 //   - at least two of the shard's own replicas hold it;
-//   - so does every other live replica, unless it has lagged for a grace period; and
+//   - so does every other live replica, unless its disk refused it or it has lagged for a grace period; and
 //   - a copy is parked for each replica that does not, unless no node will take one.
 // Only reports from running processes count, so an acknowledgement lapses when its node restarts or falls
 // silent.
@@ -43,7 +43,8 @@ class DurabilityWatch {
 // The digests of a durable candidate, by shard and table. kCorrupt if two holders of a shard disagree.
 Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const VersionRecord& candidate);
 
-// Whether a replica's failure is the draft's too. Other failures are repaired from peers.
-bool AbortsDraft(const Status& error);
+// Whether a replica's failure is the draft's too. A failed disk is, once the shard has too few others;
+// `sick_replicas` counts them. Other failures are repaired from peers.
+bool AbortsDraft(const Catalog& catalog, const Status& error, uint32_t& sick_replicas);
 
 }  // namespace sheaf

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "control/admission.h"
+#include "control/fitness.h"
 #include "control/placement.h"
 #include "control/proof.h"
 #include "control/retention.h"
@@ -15,17 +16,27 @@ namespace {
 
 const Catalog& Shown(const Term& term) { return term.in_force ? *term.in_force : term.catalog; }
 
-bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard) {
-  return term.fleet.IsUp(name) &&
-         std::ranges::all_of(Shown(term).versions, [&](const VersionRecord& version) {
-           return shard >= version.holders.size() || term.fleet.Holds(name, version.manifest.identity, shard);
-         });
-}
-
 uint32_t LiveCopies(const Term& term, const VersionRecord& version, uint32_t shard) {
   return CountNodes(version.holders[shard], [&](const std::string& name) {
     return term.fleet.Holds(name, version.manifest.identity, shard);
   });
+}
+
+// An old version that no live node can supply. Nothing that a replica could do would bring it back.
+bool IsBeyondRepair(const Term& term, const VersionRecord& version, uint32_t shard) {
+  const auto may_have_it = [&](const std::string& name) {
+    const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
+    return term.fleet.IsExpected(name) && (copy == nullptr || copy->state != CopyState::kLacking);
+  };
+  return &version != Shown(term).Current() && std::ranges::none_of(version.holders[shard], may_have_it);
+}
+
+bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard) {
+  return term.fleet.IsUp(name) &&
+         std::ranges::all_of(Shown(term).versions, [&](const VersionRecord& version) {
+           return shard >= version.holders.size() || term.fleet.Holds(name, version.manifest.identity, shard) ||
+                  IsBeyondRepair(term, version, shard);
+         });
 }
 
 std::vector<NodeStatus> DescribeNodes(const Term& term) {
@@ -44,6 +55,9 @@ std::vector<NodeStatus> DescribeNodes(const Term& term) {
       if (!copy.error.ok()) node.problem = copy.error.message();
     }
   }
+  for (const auto& [name, troubles] : FindTroubles(term)) {
+    if (by_name.contains(name)) by_name[name].problem = troubles.front();
+  }
   for (const auto& [name, seat] : SeatsByNode(catalog)) by_name[name].seat = seat;
   for (const VersionRecord& version : catalog.versions) {
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
@@ -52,7 +66,7 @@ std::vector<NodeStatus> DescribeNodes(const Term& term) {
         ++node.copies;
         if (term.fleet.Holds(name, version.manifest.identity, shard)) {
           node.version = version.manifest.number;
-        } else {
+        } else if (!IsBeyondRepair(term, version, shard)) {
           ++node.missing_copies;
         }
       }
@@ -103,6 +117,22 @@ std::vector<RouterStatus> DescribeRouters(const Term& term) {
   return routers;
 }
 
+void AddTroubles(const Term& term, std::vector<std::string>& warnings) {
+  std::map<std::string, std::vector<std::string>> sufferers;
+  for (const auto& [name, troubles] : FindTroubles(term)) {
+    for (const std::string& trouble : troubles) sufferers[trouble].push_back(name);
+  }
+  for (const auto& [trouble, names] : sufferers) warnings.push_back(Cat(JoinNames(names), ": ", trouble));
+  for (const VersionRecord& version : Shown(term).versions) {
+    for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+      if (!IsBeyondRepair(term, version, shard)) continue;
+      warnings.push_back(Cat("version ", version.manifest.number,
+                             " cannot be read or rolled back to: no live node holds shard ", shard));
+      break;
+    }
+  }
+}
+
 std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& recovery) {
   const Catalog& catalog = Shown(term);
   std::set<std::string> all_zones;
@@ -134,6 +164,7 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
                            " and is kept on ", JoinNames(history.nodes), ": see sheaf recover"));
   }
   for (const ForeignNode& node : recovery.foreign) warnings.push_back(node.why);
+  AddTroubles(term, warnings);
   if (vacant > 0) {
     warnings.push_back(
         Cat(vacant, " seats are vacant: start shard nodes, on ", catalog.replica_count, " or more machines"));

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/catalog_feed.h"
+#include "control/fitness.h"
 #include "control/health.h"
 #include "control/membership.h"
 #include "control/proof.h"
@@ -109,6 +110,8 @@ class Leader::Impl {
   void OnRefused(std::vector<ForeignNode> servers) { proof_.outsiders().SetRefused(std::move(servers)); }
 
   Fleet& fleet() { return term_.fleet; }
+  Term& term() { return term_; }
+  bool has_proof() const { return proof_.held(); }
 
  private:
   struct HeldHeartbeat {
@@ -247,6 +250,7 @@ class Leader::Impl {
       }
     }
     term_.fleet.OnAnswered(name);
+    answer.controllers = ControllerAddresses();
     held.reply(Encode(answer));
     return true;
   }
@@ -264,6 +268,13 @@ class Leader::Impl {
     return round_began_ + Duration(Checksum(node) % (round_.count() + 1));
   }
 
+  std::vector<std::string> ControllerAddresses() const {
+    std::vector<std::string> addresses;
+    addresses.reserve(term_.controllers.size());
+    for (const ControllerNote& note : term_.controllers) addresses.push_back(note.address);
+    return addresses;
+  }
+
   void AnswerHeartbeats() {
     std::erase_if(heartbeats_, [&](const auto& held) { return TryAnswer(held.first, held.second); });
   }
@@ -271,7 +282,7 @@ class Leader::Impl {
   Status OnRouterHeartbeat(RouterHeartbeat heartbeat, const Reply& reply) {
     if (heartbeat.router.name.empty()) return Error(Code::kInvalidArgument, "a router needs a name");
     term_.fleet.OnRouterHeartbeat(std::move(heartbeat));
-    reply(Encode(Empty()));
+    reply(Encode(RouterHeartbeatReply{ControllerAddresses()}));
     return {};
   }
 
@@ -507,6 +518,10 @@ void Leader::OnRouterState(const std::string& router, std::optional<uint64_t> ve
 }
 
 void Leader::OnRefused(std::vector<ForeignNode> servers) { impl_->OnRefused(std::move(servers)); }
+
+void Leader::OnControllers(std::vector<ControllerNote> notes) { impl_->term().controllers = std::move(notes); }
+std::optional<int64_t> Leader::NodesUnixSeconds() const { return sheaf::NodesUnixSeconds(impl_->term()); }
+std::optional<std::string> Leader::WhyMakeWay() const { return sheaf::WhyMakeWay(impl_->term(), impl_->has_proof()); }
 
 std::vector<NodeInfo> Leader::LiveRouters() const {
   std::vector<NodeInfo> routers;

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "control/catalog_store.h"
+#include "control/controller_roll.h"
 #include "control/options.h"
 #include "protocol/admin_messages.h"
 
@@ -58,6 +59,12 @@ class Leader {
 
   // The servers that were lately refused before they could send a message.
   void OnRefused(std::vector<ForeignNode> servers);
+
+  // The roll, whenever it has been read.
+  void OnControllers(std::vector<ControllerNote> notes);
+  // As in fitness.h. After a reason to make way, the caller resigns and lets the others campaign first.
+  std::optional<int64_t> NodesUnixSeconds() const;
+  std::optional<std::string> WhyMakeWay() const;
 
   // Unlike kGetStatus, this goes by reports that may be two seconds old. kUnavailable just after an election.
   Result<ClusterStatus> GetStatus() const;

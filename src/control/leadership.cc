@@ -9,6 +9,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kCampaignInterval = 200ms;
+constexpr Duration kOthersHeadStart = 2s;
 constexpr Duration kRenewInterval = 400ms;
 
 }  // namespace
@@ -36,6 +37,15 @@ void Leadership::Save(EtcdRecord record) {
   changed_.notify_all();
 }
 
+void Leadership::MakeWay(const std::string& why) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!standing_.ok()) return;
+    making_way_ = true;
+  }
+  SetStanding(Error(Code::kNotLeader, "it makes way for another controller, since ", why));
+}
+
 Status Leadership::standing() const {
   const std::lock_guard lock(mutex_);
   return standing_;
@@ -56,7 +66,8 @@ void Leadership::Run() {
     if (store.ok()) Lead(*store);
     std::unique_lock lock(mutex_);
     unsaved_.reset();
-    if (changed_.wait_for(lock, kCampaignInterval, [&] { return stopping_; })) return;
+    const Duration pause = std::exchange(making_way_, false) ? kOthersHeadStart : kCampaignInterval;
+    if (changed_.wait_for(lock, pause, [&] { return stopping_; })) return;
   }
 }
 

@@ -30,6 +30,9 @@ class Leadership {
   // Between `elected` and the return of `deposed`, one write at a time. It ends in `saved` or `deposed`.
   void Save(EtcdRecord record);
 
+  // Resigns, if it leads, and lets the others campaign first.
+  void MakeWay(const std::string& why);
+
   // Why the last campaign failed; ok while leading. kConflict means that another controller leads.
   Status standing() const;
 
@@ -48,6 +51,7 @@ class Leadership {
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   bool stopping_ = false;              // guarded by mutex_
+  bool making_way_ = false;  // guarded by mutex_
   Status standing_;                    // guarded by mutex_
   std::optional<EtcdRecord> unsaved_;  // guarded by mutex_
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/fitness.h"
 #include "control/placement.h"
 
 namespace sheaf {
@@ -15,6 +16,10 @@ constexpr Duration kFormationSilence = 10s;
 
 NodeFilter UpNodes(const Term& term) {
   return [&term](const std::string& name) { return term.fleet.IsUp(name); };
+}
+
+NodeFilter SoundNodes(const Term& term) {
+  return [&term](const std::string& name) { return term.fleet.IsUp(name) && !HasSickDisk(term, name); };
 }
 
 // A node may hold a copy by a decision that etcd has lost. Listing it leads to its release in the usual way.
@@ -85,18 +90,26 @@ bool IsSettled(const Term& term, uint32_t shard) {
 
 void ImproveShard(Term& term, uint32_t shard) {
   const std::vector<std::string>& names = term.catalog.replicas[shard];
-  const NodeFilter up = UpNodes(term);
-  const uint32_t up_count = CountNodes(names, up);
+  const NodeFilter sound = SoundNodes(term);
+  const uint32_t up_count = CountNodes(names, UpNodes(term));
   if (up_count == 0) return;  // A spare would have nobody to copy from.
   const bool may_move = up_count == names.size() && IsSettled(term, shard);
   for (uint32_t replica = 0; replica < names.size(); ++replica) {
     const Seat seat{shard, replica};
     if (names[replica].empty()) continue;
     if (term.fleet.SilentFor(names[replica]) > term.options.replace_after) {
-      if (const auto spare = ChooseReplacement(term.catalog, seat, up))
+      if (const auto spare = ChooseReplacement(term.catalog, seat, sound))
         Reseat(term, seat, *spare, "is silent");
+    } else if (HasSickDisk(term, names[replica])) {
+      // If the other replicas' disks are full too, so would a spare's be.
+      if (term.fleet.LiveReport(names[replica])->disk_failing_for <= term.options.replace_after ||
+          CountNodes(names, sound) < Quorum(term.catalog)) {
+        continue;
+      }
+      if (const auto spare = ChooseReplacement(term.catalog, seat, sound))
+        Reseat(term, seat, *spare, "has a full or failing disk");
     } else if (may_move) {
-      if (const auto spare = ChooseBetterZone(term.catalog, seat, up)) {
+      if (const auto spare = ChooseBetterZone(term.catalog, seat, sound)) {
         return Reseat(term, seat, *spare, "shares a zone with another replica");
       }
     }

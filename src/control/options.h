@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "planner/planner.h"
@@ -12,6 +13,8 @@ namespace sheaf {
 struct ControlOptions {
   std::string name;          // this controller's
   std::string cluster_name;  // empty if the configuration gives none
+
+  std::string address;  // where others reach it; by default where it listens
 
   // These shape a new cluster. Afterwards the catalog has them.
   uint32_t shards = 1;
@@ -26,6 +29,9 @@ struct ControlOptions {
 
   // The limits of plans. The shard and lane counts are each draft's own.
   PlannerOptions planner;
+
+  // What is wrong with etcd's members, in words. It may block.
+  std::function<std::vector<std::string>()> check_etcd;
 
   std::function<void(const std::string&)> log;  // told of each decision, if set
 };

@@ -171,11 +171,12 @@ Status Publication::AdvanceWriting(DraftRecord& draft) {
 Status Publication::CheckReservations(const DraftRecord& draft) {
   bool all_answered = true;
   for (uint32_t shard = 0; shard < draft.holders.size(); ++shard) {
+    uint32_t sick_replicas = 0;
     for (const std::string& name : draft.holders[shard]) {
       const DraftReport* report = term_.fleet.FindDraft(name, draft.id, shard);
       if (report == nullptr) {
         all_answered = all_answered && !term_.fleet.IsExpected(name);
-      } else if (AbortsDraft(report->error) && Lists(term_.catalog.replicas[shard], name)) {
+      } else if (Lists(term_.catalog.replicas[shard], name) && AbortsDraft(term_.catalog, report->error, sick_replicas)) {
         return AdviseOnRoom(draft, report->error.Within(Cat("shard ", shard, " on ", name)));
       }
     }

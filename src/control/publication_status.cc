@@ -1,6 +1,7 @@
 // What callers are told about drafts. A version is confirmed only once two replicas of each shard know it.
 #include <algorithm>
 
+#include "control/fitness.h"
 #include "control/publication.h"
 #include "model/version_news.h"
 
@@ -139,7 +140,7 @@ std::optional<std::string> Publication::AwaitRecord(uint64_t number, bool patien
     return term_.fleet.WasHeard(name) && term_.fleet.nodes().at(name).report->stored.published >= number;
   };
   const auto is_awaited = [&](const std::string& name) {
-    return term_.fleet.IsExpected(name) && !has_record(name);
+    return term_.fleet.IsExpected(name) && !has_record(name) && !HasSickDisk(term_, name);
   };
   const Holders& holders = saved.Current()->holders;
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {

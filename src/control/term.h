@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "control/controller_roll.h"
 #include "control/fleet.h"
 #include "control/options.h"
 #include "protocol/catalog.h"
@@ -26,6 +27,7 @@ struct Term {
   Ballot ballot;
 
   int64_t unix_s = 0;
+  std::vector<ControllerNote> controllers;  // those that are running, this one included
 
   Time now() const { return fleet.now(); }
 

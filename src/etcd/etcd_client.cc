@@ -4,6 +4,7 @@
 #include <grpcpp/grpcpp.h>
 
 #include <algorithm>
+#include <cstring>
 #include <functional>
 #include <future>
 #include <mutex>
@@ -302,6 +303,29 @@ std::vector<EtcdMember> ToMembers(const google::protobuf::RepeatedPtrField<pb::M
 Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options) {
   SHEAF_ASSIGN(auto members, Members::Create(options));
   return std::unique_ptr<KvStore>(std::make_unique<EtcdStore>(std::move(members)));
+}
+
+bool IsUnsafeEtcdRelease(const std::string& release) {
+  const auto is_before = [&](const char* other) { return strverscmp(release.c_str(), other) < 0; };
+  return is_before("3.4.22") || (!is_before("3.5.0") && is_before("3.5.6"));
+}
+
+std::vector<std::string> FindUnsafeEtcdMembers(const EtcdOptions& options) {
+  std::vector<std::string> findings;
+  for (const std::string& endpoint : options.endpoints) {
+    EtcdOptions one = options;
+    one.endpoints = {endpoint};
+    const Result<std::unique_ptr<Members>> member = Members::Create(one);
+    pb::StatusResponse response;
+    const auto ask = [&](const Channel& channel, grpc::ClientContext& context) {
+      return pb::Maintenance::Stub(channel).Status(&context, {}, &response);
+    };
+    if (member.ok() && (*member)->Once(ask, kFirstAttemptTimeout).ok() && IsUnsafeEtcdRelease(response.version())) {
+      findings.push_back(Cat("etcd at ", endpoint, " is release ", response.version(),
+                             ", which can lose commits: upgrade it to at least 3.4.22, or 3.5.6"));
+    }
+  }
+  return findings;
 }
 
 Result<std::vector<EtcdMember>> ListEtcdMembers(const EtcdOptions& options) {

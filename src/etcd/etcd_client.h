@@ -24,6 +24,11 @@ struct EtcdOptions {
 // Calls go to the member that last answered, and move to the next when it is down, silent or has no leader.
 Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options);
 
+// Whether a release such as "3.5.2" is older than its makers advise: some of those lose or garble commits.
+bool IsUnsafeEtcdRelease(const std::string& release);
+// Those of the endpoints that answer and run such a release, in words. It blocks for a few seconds at most.
+std::vector<std::string> FindUnsafeEtcdMembers(const EtcdOptions& options);
+
 struct EtcdMember {
   uint64_t id = 0;
   std::string name;  // Empty until the member has started.

@@ -18,7 +18,7 @@ inline constexpr uint16_t kShardCall = 10;       // reader -> shard node or rout
 inline constexpr uint16_t kGetView = 11;         // anyone -> shard node or router
 inline constexpr uint16_t kGetRouterState = 21;  // Empty -> RouterState
 inline constexpr uint16_t kGetTraffic = 22;      // Empty -> Traffic
-// RouterHeartbeat -> Empty; to each controller, every second.
+// RouterHeartbeat -> RouterHeartbeatReply; to each controller, every second.
 inline constexpr uint16_t kRouterHeartbeat = 23;
 // Client -> router; cache/hot_messages.h.
 inline constexpr uint16_t kReportSample = 24;   // LookupSample -> SampleReceipt
@@ -60,6 +60,19 @@ struct Traffic {
   SHEAF_FIELDS(requests, ids)
 };
 
+// What any server says of its own health.
+struct Vitals {
+  int64_t unix_s = 0;                 // its wall clock; 0 if unknown
+  std::vector<std::string> troubles;  // in words, such as "its log is blocked"
+  SHEAF_FIELDS(unix_s, troubles)
+};
+
+// The leader's answer to a router's heartbeat.
+struct RouterHeartbeatReply {
+  std::vector<std::string> controllers;  // the addresses of those that are running
+  SHEAF_FIELDS(controllers)
+};
+
 struct RouterHeartbeat {
   NodeInfo router;
   uint64_t version = 0;  // as in RouterState
@@ -67,7 +80,8 @@ struct RouterHeartbeat {
   uint64_t requests_per_s = 0;
   uint64_t p50_us = 0;
   uint64_t p99_us = 0;
-  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us)
+  Vitals vitals;
+  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals)
 };
 
 }  // namespace sheaf

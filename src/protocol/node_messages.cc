@@ -18,4 +18,19 @@ bool WitnessState::Store(const Catalog& catalog, const std::string& node, const 
   return true;
 }
 
+bool IsDiskFailure(const Status& status) {
+  return status.code() == Code::kIoError ||
+         (status.code() == Code::kNoSpace && status.message().find(kDiskIsFull) != std::string::npos);
+}
+
+std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first, const std::vector<std::string>& second) {
+  std::vector<std::string> all;
+  for (const auto* list : {&first, &second}) {
+    for (const std::string& address : *list) {
+      if (!Lists(all, address)) all.push_back(address);
+    }
+  }
+  return all;
+}
+
 }  // namespace sheaf

@@ -22,6 +22,10 @@ inline constexpr uint16_t kHeartbeat = 100;  // Heartbeat -> HeartbeatReply; nee
 inline constexpr Duration kHeartbeatHold = 1s;
 inline constexpr Duration kHeartbeatTimeout = 2s;
 
+// A full disk and a shortage of memory are both kNoSpace. The message of the first contains this.
+inline constexpr std::string_view kDiskIsFull = "the disk is full";
+bool IsDiskFailure(const Status& status);
+
 enum class CopyState : uint8_t {
   kWorking = 0,  // being loaded, sealed or fetched
   // The whole shard of the version, inherited tables included, is synced to disk, verified and in memory, and
@@ -30,7 +34,7 @@ enum class CopyState : uint8_t {
   // It cannot be made from what the node has (it missed rows, restarted, or lacks the base), and no peer has
   // offered it yet. The node keeps asking.
   kLacking = 2,
-  // See `error`. Bad rows, or too little disk or memory on one of the shard's replicas, abort a draft.
+  // See `error`. Bad rows or too little memory on a replica abort a draft. So do too many failed disks.
   kFailed = 3,
 };
 
@@ -112,9 +116,17 @@ struct Heartbeat {
   // The checksum of the known catalog's common part, or 0 to be sent whole catalogs.
   uint64_t patch_base = 0;
   std::vector<CopyChecksum> checksums;  // of its duties, for a leader that has lost them
+
+  // For a leader's judgement and for display. A change is no reason for an early heartbeat.
+  Vitals vitals;
+  Status disk_failure;  // ok unless the disk is full, failing or stuck
+  Duration disk_failing_for{};
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
-               cluster_name, witness, witnessed, required, patch_base, checksums)
+               cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure, disk_failing_for)
 };
+
+// The addresses of both lists, in order, each once.
+std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first, const std::vector<std::string>& second = {});
 
 // Why a leader will not use a node. The node keeps all that it has.
 inline constexpr Code kOtherCluster = Code::kPermissionDenied;
@@ -139,8 +151,10 @@ struct HeartbeatReply {
   std::optional<BytePatch> catalog_patch;
   std::optional<BytePatch> to_witness_patch;
   std::vector<CopyChecksum> checksums;  // of the node's copies; `catalog_patch` has none
+
+  std::vector<std::string> controllers;  // the addresses of those that are running
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
-               catalog_patch, to_witness_patch, checksums)
+               catalog_patch, to_witness_patch, checksums, controllers)
 };
 
 }  // namespace sheaf

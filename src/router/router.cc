@@ -1,6 +1,8 @@
 #include "router/router.h"
 
 #include "base/out_of_memory.h"
+#include "net/vitals.h"
+#include "protocol/node_messages.h"
 
 namespace sheaf {
 namespace {
@@ -130,9 +132,13 @@ void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {
 void Router::Beat() {
   RouterHeartbeat heartbeat = metrics_.Summarise(UpdateNews(), Now());
   heartbeat.router = self_;
+  heartbeat.vitals = TakeVitals(security_);
   const Payload payload = Encode(heartbeat);
-  for (const std::string& controller : controllers_) {
-    rpc_.Call(controller, kRouterHeartbeat, payload, kHeartbeatInterval, [](const Result<Bytes>&) {});
+  for (const std::string& controller : WithoutRepeats(controllers_, named_controllers_)) {
+    rpc_.Call(controller, kRouterHeartbeat, payload, kHeartbeatInterval, [this](const Result<Bytes>& bytes) {
+      const Result<RouterHeartbeatReply> reply = bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();
+      if (reply.ok() && !reply->controllers.empty()) named_controllers_ = reply->controllers;
+    });
   }
   loop_.After(kHeartbeatInterval, [this] { Beat(); });
 }

@@ -57,6 +57,7 @@ class Router {
   std::pair<std::shared_ptr<const View>, std::optional<EncodedView>> encoded_view_;  // loop_ only
   NodeInfo self_;
   std::vector<std::string> controllers_;
+  std::vector<std::string> named_controllers_;  // by the last leader
   EventLoop loop_{"sheaf-router"};
   HotListService hot_lists_;
   RpcClient rpc_;

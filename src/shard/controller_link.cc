@@ -1,5 +1,7 @@
 #include "shard/controller_link.h"
 
+#include <algorithm>
+
 namespace sheaf {
 namespace {
 
@@ -32,6 +34,8 @@ ControllerLink::ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Wi
       describe_(std::move(describe)),
       incarnation_(Uid::New(context.random)) {
   SHEAF_CHECK(!context.options.controllers.empty());
+  controllers_ = WithoutRepeats(context.options.controllers);
+  target_ = controllers_.front();
 }
 
 void ControllerLink::Start() { Send(); }
@@ -116,6 +120,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
     vouched_at_.reset();
     return SendAfter(kHeartbeatHold);
   }
+  if (!reply.controllers.empty()) controllers_ = WithoutRepeats(reply.controllers, context_.options.controllers);
   send_catalog_ = reply.send_catalog;
   send_witnessed_ = reply.send_witnessed;
   fruitful = std::exchange(session_, reply.session) != reply.session || fruitful;
@@ -143,12 +148,13 @@ bool ControllerLink::Obey(const HeartbeatReply& reply) {
 }
 
 void ControllerLink::OnFailure(const Status& error) {
-  const size_t controllers = context_.options.controllers.size();
+  const size_t controllers = controllers_.size();
   if (++failures_ == kRoundsBeforeWarning * controllers) {
     context_.host.Warn(Cat("no controller leads or answers; ", leader(), " gave ", error));
   }
   answered_ = sequence_;
-  target_ = (target_ + 1) % controllers;
+  const size_t next = std::ranges::find(controllers_, target_) - controllers_.begin() + 1;
+  target_ = controllers_[next % controllers];
   backing_off_ = true;
   SendAfter(failures_ % controllers == 0 ? kPauseBetweenRounds : kPauseBetweenControllers);
 }

@@ -36,7 +36,7 @@ class ControllerLink {
   void OnOtherCluster(const std::string& address, const std::string& why);
 
   // The address of the controller that is believed to lead.
-  const std::string& leader() const { return context_.options.controllers[target_]; }
+  const std::string& leader() const { return target_; }
 
  private:
   Heartbeat Compose() const;
@@ -53,7 +53,8 @@ class ControllerLink {
   std::function<void(Heartbeat&)> describe_;
   Uid incarnation_;
 
-  size_t target_ = 0;
+  std::vector<std::string> controllers_;  // those configured, and those that a leader last named
+  std::string target_;
   size_t failures_ = 0;    // in a row
   uint64_t sequence_ = 0;  // of the last heartbeat sent; only its answer leads to the next
   uint64_t answered_ = 0;  // the highest sequence that was answered

@@ -276,6 +276,13 @@ void CopyKeeper::RetryLater(Effort& effort) {
   context_.host.After(effort.retry_pause, on_change_);
 }
 
+Status CopyKeeper::DiskRefusal() const {
+  for (const auto& [key, effort] : efforts_) {
+    if (IsDiskFailure(effort.failure)) return effort.failure;
+  }
+  return {};
+}
+
 bool CopyKeeper::IsHeld(const CopyKey& key) const {
   return held_.contains(key) && !catalogs_.MayFindReleased(key);
 }

@@ -48,6 +48,8 @@ class CopyKeeper {
   void Forget(const std::vector<CopyKey>& keys);
 
   std::vector<CopyReport> Reports() const;
+  // Why the disk did not take a copy that is still wanted. Otherwise ok.
+  Status DiskRefusal() const;
   Summary Summarize() const;
 
   // The copy, if it is held in the sense above.

@@ -68,8 +68,8 @@ struct NodeAgent::Holdings {
 NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t seed)
     : context_{host, std::move(options), Random(seed)},
       env_(env),
-      catalogs_(context_, env, [this] { OnCatalogChanged(); }),
-      witness_(context_, env, [this] { link_.Nudge(); }),
+      catalogs_(context_, env_, [this] { OnCatalogChanged(); }),
+      witness_(context_, env_, [this] { link_.Nudge(); }),
       link_(context_, catalogs_, witness_, [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
       gossip_(context_, catalogs_, link_) {}
 
@@ -88,6 +88,7 @@ Status NodeAgent::Start() {
   }
   Load();
   gossip_.Start();
+  KeepWatchingDisk();
   return {};
 }
 
@@ -145,6 +146,11 @@ void NodeAgent::Tell(uint64_t newest, uint64_t overdue) {
 void NodeAgent::KeepDeclaring() {
   Declare();
   context_.host.After(kDeclareInterval, [this] { KeepDeclaring(); });
+}
+
+void NodeAgent::KeepWatchingDisk() {
+  disk_watch_.Tick(holdings_ != nullptr ? holdings_->copies.DiskRefusal() : Status());
+  context_.host.After(kDeclareInterval, [this] { KeepWatchingDisk(); });
 }
 
 void NodeAgent::OnCatalogChanged() {
@@ -211,6 +217,8 @@ void NodeAgent::UpdateMetrics() const {
 }
 
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
+  heartbeat.vitals = context_.options.vitals();
+  disk_watch_.Describe(heartbeat);
   heartbeat.required = read_path_.news().required();
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
   heartbeat.usage.has_clients = read_path_.news().HasClients(context_.host.Now());

@@ -8,6 +8,7 @@
 #include "base/read_mostly.h"
 #include "shard/catalog_keeper.h"
 #include "shard/controller_link.h"
+#include "shard/disk_watch.h"
 #include "shard/draft_inlets.h"
 #include "shard/gossip.h"
 #include "shard/read_path.h"
@@ -65,13 +66,15 @@ class NodeAgent {
   void Declare();
   void Tell(uint64_t newest, uint64_t overdue);
   void KeepDeclaring();
+  void KeepWatchingDisk();
   void UpdateMetrics() const;
   void Describe(Heartbeat& heartbeat) const;
   Status Dispatch(uint16_t type, const Bytes& request, const ReplyTask& reply);
   Status DispatchToHoldings(uint16_t type, const Bytes& request, const ReplyTask& reply);
 
   NodeContext context_;
-  Env& env_;
+  GuardedDisk env_;
+  DiskWatch disk_watch_{context_, env_};
   CatalogKeeper catalogs_;
   Witness witness_;
   CatalogStamp joined_;  // the last catalog that the witness was told of

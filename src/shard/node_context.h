@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,7 @@ struct NodeOptions {
   uint32_t scan_bytes = uint32_t{1} << 20;            // one step of a repair or a rebalance
   Duration scrub_interval = 1h;                       // one pass over all of the node's disk and memory
   uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
+  std::function<Vitals()> vitals = [] { return Vitals(); };
 };
 
 struct NodeContext {

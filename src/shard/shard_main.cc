@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/thread.h"
 #include "config/cluster_config.h"
+#include "net/vitals.h"
 #include "shard/shard_server.h"
 
 namespace sheaf {
@@ -62,6 +63,7 @@ Status RunShard(const ConfigFile& file) {
   SHEAF_TRY(file.Check());
   SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kShard, node.name));
   settings.node.cluster_name = security.identity().cluster().name;
+  settings.node.vitals = [security] { return TakeVitals(security); };
 
   PrepareServerProcess();
   SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, [] { kill(getpid(), SIGTERM); }));

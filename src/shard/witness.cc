@@ -9,21 +9,6 @@ namespace {
 
 constexpr Duration kWriteRetryDelay = 500ms;
 
-// A new record lies beside the old one for a moment, so the room must hold a whole one.
-Status WriteUsingRoom(Env& env, const Bytes& record, uint64_t& room_bytes) {
-  Status status = WriteCheckedFile(env, Witness::kFileName, AsText(record));
-  if (status.code() == Code::kNoSpace && env.Remove(Witness::kRoomFileName).ok()) {
-    room_bytes = 0;
-    status = WriteCheckedFile(env, Witness::kFileName, AsText(record));
-  }
-  // Failing to make room is no reason to hold back the record. The next write tries again.
-  if (status.ok() && room_bytes < record.size() * 3 / 2 &&
-      WriteCheckedFile(env, Witness::kRoomFileName, std::string(record.size() * 2, '\0')).ok()) {
-    room_bytes = record.size() * 2;
-  }
-  return status;
-}
-
 }  // namespace
 
 Witness::Witness(NodeContext& context, Env& env, std::function<void()> on_change)
@@ -75,8 +60,7 @@ void Witness::Write() {
   if (std::exchange(writing_, true)) return;
   context_.host.Compute(
       Lane::kCatalog,
-      [&env = env_, &room = room_bytes_, record = Encode(taken_)] {
-        return WriteUsingRoom(env, record, room);
+      [&env = env_, record = Encode(taken_)] { return WriteCheckedFile(env, kFileName, AsText(record));
       },
       [this, record = taken_](const Status& status) { OnWritten(record, status); });
 }

@@ -17,8 +17,6 @@ namespace sheaf {
 class Witness {
  public:
   static constexpr const char* kFileName = "witness";
-  // Given up when the disk is full, so that the record can take the save that frees the disk.
-  static constexpr const char* kRoomFileName = "witness-room";
 
   struct Record {
     WitnessState state;
@@ -55,7 +53,6 @@ class Witness {
   Record synced_;
   bool writing_ = false;
   bool failing_ = false;
-  uint64_t room_bytes_ = 0;  // the catalog lane's own
 };
 
 }  // namespace sheaf

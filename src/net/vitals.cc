@@ -1,0 +1,17 @@
+#include "net/vitals.h"
+
+#include <ctime>
+
+#include "base/log_queue.h"
+
+namespace sheaf {
+
+Vitals TakeVitals(const Security& security) {
+  Vitals vitals{.unix_s = time(nullptr)};
+  for (const Status& check : {CheckLog(), security.CheckExpiry()}) {
+    if (!check.ok()) vitals.troubles.push_back(check.message());
+  }
+  return vitals;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "model/read_messages.h"
+#include "net/security.h"
+
+namespace sheaf {
+
+// This process's, now. Any thread.
+Vitals TakeVitals(const Security& security);
+
+}  // namespace sheaf

@@ -1,0 +1,46 @@
+#include "shard/disk_watch.h"
+
+#include <utility>
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kProbeInterval = 5s;
+constexpr Duration kProbeIntervalWhileFailing = 1s;
+// For one write or sync.
+constexpr Duration kSlowAfter = 3s;
+constexpr Duration kStuckAfter = 30s;
+constexpr Duration kSlownessRemembered = 20s;
+
+}  // namespace
+
+void DiskWatch::Tick(const Status& refusal) {
+  const Time now = context_.host.Now();
+  const std::optional<uint64_t> oldest = disk_.OldestWrite();
+  if (std::exchange(oldest_write_, oldest) != oldest || !oldest) oldest_write_since_ = now;
+  if (now - oldest_write_since_ >= kSlowAfter) slow_until_ = now + kSlownessRemembered;
+
+  Status failure = disk_.failure();
+  const Duration interval = failure.ok() ? kProbeInterval : kProbeIntervalWhileFailing;
+  if (failure.ok()) failure = refusal;
+  if (now - oldest_write_since_ >= kStuckAfter)
+    failure = Error(Code::kIoError, "a write to the disk has not returned for ", Seconds(kStuckAfter), " s");
+  if (failure_.ok()) failing_since_ = now;
+  if (failure_.ok() != failure.ok())
+    context_.host.Warn(failure.ok() ? "the disk works again" : Cat("the disk fails: ", failure));
+  failure_ = std::move(failure);
+
+  if (now - probed_at_ < interval || std::exchange(probing_, true)) return;
+  probed_at_ = now;
+  context_.host.Run(Lane::kCatalog, [&disk = disk_] { disk.Probe(); }, [this] { probing_ = false; });
+}
+
+void DiskWatch::Describe(Heartbeat& heartbeat) const {
+  const Time now = context_.host.Now();
+  heartbeat.disk_failure = failure_;
+  heartbeat.disk_failing_for = failure_.ok() ? Duration() : now - failing_since_;
+  if (now < slow_until_)
+    heartbeat.vitals.troubles.push_back(Cat("its disk is slow: a write took over ", Seconds(kSlowAfter), " s"));
+}
+
+}  // namespace sheaf

@@ -1,0 +1,33 @@
+// Finds out whether a node's disk is full, failing or slow, also while nothing is being published.
+#pragma once
+
+#include <optional>
+
+#include "protocol/node_messages.h"
+#include "shard/guarded_disk.h"
+#include "shard/node_context.h"
+
+namespace sheaf {
+
+class DiskWatch {
+ public:
+  DiskWatch(NodeContext& context, GuardedDisk& disk) : context_(context), disk_(disk) {}
+
+  // Call it about twice a second. `refusal` is the disk's failure to take a copy that is still wanted, or ok.
+  void Tick(const Status& refusal);
+  void Describe(Heartbeat& heartbeat) const;
+
+ private:
+  NodeContext& context_;
+  GuardedDisk& disk_;
+
+  Status failure_;
+  Time failing_since_;
+  Time probed_at_;
+  bool probing_ = false;
+  std::optional<uint64_t> oldest_write_;
+  Time oldest_write_since_;
+  Time slow_until_;
+};
+
+}  // namespace sheaf

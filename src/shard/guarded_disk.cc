@@ -1,0 +1,168 @@
+#include "shard/guarded_disk.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/hash.h"
+#include "protocol/node_messages.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kBlockBytes = 4096;
+// A rollback may double each record, and a new record lies beside the old one for a moment.
+constexpr uint64_t kLeastRoomFactor = 3;
+constexpr uint64_t kRoomFactor = 4;
+
+// A file system cannot compress it away.
+std::string Noise(uint64_t block) {
+  std::array<uint64_t, kBlockBytes / sizeof(uint64_t)> words{};
+  for (size_t i = 0; i < words.size(); ++i) words[i] = Mix((block * words.size()) + i + 1);
+  return std::string(AsText(std::as_bytes(std::span(words))));
+}
+
+}  // namespace
+
+template <class Write>
+Status GuardedDisk::Watch(Write write) {
+  std::unique_lock lock(mutex_);
+  const uint64_t number = next_write_++;
+  writes_.insert(number);
+  lock.unlock();
+  Status status = write();
+  if (status.code() == Code::kNoSpace) status = status.Within(kDiskIsFull);
+  lock.lock();
+  writes_.erase(number);
+  if (IsDiskFailure(status)) failure_ = status;
+  return status;
+}
+
+class GuardedDisk::PlainFile final : public WritableFile {
+ public:
+  PlainFile(GuardedDisk& disk, std::unique_ptr<WritableFile> file) : disk_(disk), file_(std::move(file)) {}
+
+  void BypassCache() override { file_->BypassCache(); }
+  Status Append(std::span<const ByteSpan> pieces) override {
+    return disk_.Watch([&] { return file_->Append(pieces); });
+  }
+  Status Flush() override {
+    return disk_.Watch([&] { return file_->Flush(); });
+  }
+  Status Sync() override {
+    return disk_.Watch([&] { return file_->Sync(); });
+  }
+
+ private:
+  GuardedDisk& disk_;
+  std::unique_ptr<WritableFile> file_;
+};
+
+// Gathers its content, so that it can be written a second time.
+class GuardedDisk::RecordFile final : public WritableFile {
+ public:
+  RecordFile(GuardedDisk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
+
+  void BypassCache() override {}
+  Status Append(std::span<const ByteSpan> pieces) override {
+    for (const ByteSpan piece : pieces) content_ += AsText(piece);
+    return {};
+  }
+  Status Flush() override { return Sync(); }
+  Status Sync() override {
+    return disk_.Watch([&] { return disk_.WriteRecord(name_, content_); });
+  }
+
+ private:
+  GuardedDisk& disk_;
+  std::string name_;
+  std::string content_;
+};
+
+Result<std::unique_ptr<WritableFile>> GuardedDisk::Create(const std::string& name) {
+  std::unique_ptr<WritableFile> file;
+  if (name.ends_with(".new")) {
+    file = std::make_unique<RecordFile>(*this, name);
+    return file;
+  }
+  SHEAF_TRY(Watch([&]() -> Status {
+    SHEAF_ASSIGN(auto created, env_.Create(name));
+    file = std::make_unique<PlainFile>(*this, std::move(created));
+    return {};
+  }));
+  return file;
+}
+
+Status GuardedDisk::Rename(const std::string& from, const std::string& to) {
+  return Watch([&]() -> Status {
+    SHEAF_TRY(env_.Rename(from, to));
+    KeepRoom();
+    return {};
+  });
+}
+
+Status GuardedDisk::Remove(const std::string& name) {
+  return Watch([&] { return env_.Remove(name); });
+}
+
+Status GuardedDisk::SyncFolder() {
+  return Watch([&] { return env_.SyncFolder(); });
+}
+
+Status GuardedDisk::WriteFile(const std::string& name, std::string_view content, bool sync) {
+  SHEAF_ASSIGN(const auto file, env_.Create(name));
+  SHEAF_TRY(file->Append(std::array{AsBytes(content)}));
+  return sync ? file->Sync() : file->Flush();
+}
+
+Status GuardedDisk::WriteRecord(const std::string& name, std::string_view content) {
+  Status status = WriteFile(name, content, /*sync=*/true);
+  const std::lock_guard lock(room_mutex_);
+  record_bytes_[name] = content.size() + kBlockBytes;
+  if (status.code() != Code::kNoSpace || !env_.Remove(kRoomFileName).ok()) return status;
+  room_bytes_ = 0;
+  return WriteFile(name, content, /*sync=*/true);
+}
+
+// What fits is kept, even if that is not all. Each later record tries again.
+void GuardedDisk::KeepRoom() {
+  const std::lock_guard lock(room_mutex_);
+  if (!room_bytes_) {
+    const Result<std::unique_ptr<ReadableFile>> found = env_.Open(kRoomFileName);
+    const Result<uint64_t> size = found.ok() ? (*found)->Size() : found.status();
+    room_bytes_ = wanted_room_bytes_ = size.ok() ? *size : 0;
+  }
+  uint64_t records = 0;
+  for (const auto& [name, bytes] : record_bytes_) records += bytes;
+  if (wanted_room_bytes_ < kLeastRoomFactor * records) wanted_room_bytes_ = kRoomFactor * records;
+  if (*room_bytes_ >= wanted_room_bytes_) return;
+  const Result<std::unique_ptr<WritableFile>> file = env_.Create(kRoomFileName);
+  if (!file.ok()) return;
+  uint64_t written = 0;
+  while (written < wanted_room_bytes_ && (*file)->Append(std::array{AsBytes(Noise(written))}).ok())
+    written += kBlockBytes;
+  room_bytes_ = (*file)->Flush().ok() ? written : 0;
+}
+
+void GuardedDisk::Probe() {
+  const bool was_failing = !failure().ok();
+  const Status status = Watch([&] {
+    const Status written = WriteFile(kProbeFileName, Noise(0), /*sync=*/was_failing);
+    const Status removed = env_.Remove(kProbeFileName);
+    return written.ok() ? removed : written;
+  });
+  const std::lock_guard lock(mutex_);
+  if (status.ok() && was_failing) failure_ = {};
+}
+
+Status GuardedDisk::failure() const {
+  const std::lock_guard lock(mutex_);
+  return failure_;
+}
+
+std::optional<uint64_t> GuardedDisk::OldestWrite() const {
+  const std::lock_guard lock(mutex_);
+  return writes_.empty() ? std::nullopt : std::optional(*writes_.begin());
+}
+
+}  // namespace sheaf

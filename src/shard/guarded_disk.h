@@ -1,0 +1,63 @@
+// A node's folder, with room kept for its small records, and a watch on its writes.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "store/env.h"
+
+namespace sheaf {
+
+// A rollback, a drop or an abort needs only new checked files (WriteCheckedFile). When one does not fit, the
+// room file gives way to it, and then takes back what it can. So rows, and other programs, never get that space.
+//
+// A write that fails for lack of space says kDiskIsFull. Thread-safe. It must outlive its open files.
+class GuardedDisk final : public Env {
+ public:
+  static constexpr const char* kRoomFileName = "witness-room";
+  static constexpr const char* kProbeFileName = "probe";
+
+  explicit GuardedDisk(Env& env) : env_(env) {}
+
+  Result<std::unique_ptr<WritableFile>> Create(const std::string& name) override;
+  Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override { return env_.Open(name); }
+  Result<std::vector<std::string>> List() override { return env_.List(); }
+  Status Rename(const std::string& from, const std::string& to) override;
+  Status Remove(const std::string& name) override;
+  Status SyncFolder() override;
+
+  // Writes a small file and removes it. It syncs only after a failure, so that an idle disk stays idle.
+  void Probe();
+  // The last write that failed, unless a probe has succeeded since.
+  Status failure() const;
+  // A number for the oldest write that is under way. The same number twice means that it has not returned.
+  std::optional<uint64_t> OldestWrite() const;
+
+ private:
+  class PlainFile;
+  class RecordFile;
+
+  template <class Write>
+  Status Watch(Write write);
+  Status WriteFile(const std::string& name, std::string_view content, bool sync);
+  Status WriteRecord(const std::string& name, std::string_view content);
+  void KeepRoom();
+
+  Env& env_;
+
+  mutable std::mutex mutex_;  // guards the next three, and is not held while the disk works
+  Status failure_;
+  std::set<uint64_t> writes_;
+  uint64_t next_write_ = 0;
+
+  std::mutex room_mutex_;  // guards the rest, and the room file
+  std::map<std::string, uint64_t> record_bytes_;
+  std::optional<uint64_t> room_bytes_;  // none until the file has been looked at
+  uint64_t wanted_room_bytes_ = 0;
+};
+
+}  // namespace sheaf
