@@ -27,6 +27,9 @@ struct FakeNode {
   bool sends_catalogs = true;
   bool has_clients = false;
   Status refusal;               // of each draft and candidate
+  Vitals vitals;
+  Duration disk_failing_for{};
+  std::set<Uid> lost;  // versions that it lacks, and cannot fetch
   uint64_t checksum_error = 0;  // added to each digest that it reports
 
   Catalog known;
@@ -194,6 +197,7 @@ class TestCluster {
     RunUntil([&] { return Saved().FindDraft(ref.id)->proposed_in != 0; });
   }
 
+  Leader& leader() { return *leader_; }
   Catalog Saved() { return **CatalogStore::Peek(etcd); }
   ClusterStatus GetStatus() { return *Call<ClusterStatus>(kGetStatus, Empty()); }
 
@@ -238,6 +242,7 @@ class TestCluster {
 
   static void ReportCopy(FakeNode& node, const Uid& identity, uint32_t shard, const Status& refusal,
                          Heartbeat& report) {
+    if (node.lost.contains(identity)) return report.copies.push_back({identity, shard, CopyState::kLacking});
     if (!node.stalled && refusal.ok()) node.copies.emplace(identity, shard);
     const CopyState unheld = refusal.ok() ? CopyState::kWorking : CopyState::kFailed;
     report.copies.push_back(
@@ -272,6 +277,9 @@ class TestCluster {
     const uint64_t required = node.is_in_grace ? 0 : node.stored.stamp.published;
     report.required = std::max(required, node.last_reply.overdue);
     report.usage.has_clients = node.has_clients;
+    report.vitals = node.vitals;
+    if (IsDiskFailure(node.refusal)) report.disk_failure = node.refusal;
+    report.disk_failing_for = node.disk_failing_for;
     report.cluster_name = node.known.cluster_name;
     report.witness = {node.witness, node.witness};
     for (const VersionRecord& version : node.known.versions) {

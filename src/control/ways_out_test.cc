@@ -49,5 +49,33 @@ TEST(WaysOut, APublishIsQueuedBehindARebalanceButNotARebalanceBehindAWriter) {
   EXPECT_TRUE(cluster.Call<DraftStatus>(kBeginDraft, TestCluster::Replace("3"))->queued);
 }
 
+TEST(WaysOut, OneSickDiskIsLeftBehindNamedAndReplacedButTwoAreAnError) {
+  TestCluster cluster(1);
+  cluster.AddNode("spare");
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  const Status full(Code::kNoSpace, std::string(kDiskIsFull));
+  cluster.nodes["s0r1"].refusal = full;
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("2")), IsVersion(2));
+  ASSERT_THAT(cluster.Publish(TestCluster::Rollback("back", 1)), IsVersion(3));
+  EXPECT_THAT(cluster.GetStatus().warnings, testing::Contains("s0r1: the disk is full"));
+
+  cluster.nodes["s0r2"].refusal = {Code::kIoError, "read-only"};
+  EXPECT_THAT(cluster.Publish(TestCluster::Replace("4")), FailsWith(Code::kIoError, "s0r2"));
+  cluster.nodes["s0r2"].refusal = {};
+  cluster.nodes["s0r1"].disk_failing_for = 1h;
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.Saved().replicas[0], testing::ElementsAre("s0r0", "spare", "s0r2"));
+}
+
+TEST(WaysOut, OnePublishOfEveryTableMakesALostShardWhole) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  for (auto& [name, node] : cluster.nodes) node.lost.insert(cluster.Saved().Current()->manifest.identity);
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 1U);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("2")), IsVersion(2));
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 0U);
+  EXPECT_THAT(cluster.GetStatus().warnings, testing::Contains(testing::HasSubstr("version 1 cannot be read")));
+}
+
 }  // namespace
 }  // namespace sheaf

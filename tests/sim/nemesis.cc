@@ -35,6 +35,7 @@ Nemesis::Nemesis(World& world)
              {"link cut", &Nemesis::CutLink},
              {"syncs fail", &Nemesis::FailSyncs},
              {"disk full", &Nemesis::FillDisk},
+             {"all disks full", &Nemesis::FillAllDisks},
              {"node drained", &Nemesis::DrainNode},
              {"etcd stalled", &Nemesis::StallEtcd},
              {"etcd commit misplaced", &Nemesis::MisplaceCommit},
@@ -212,6 +213,13 @@ void Nemesis::FillDisk() {
   MemoryEnv& disk = AnyNode().disk();
   disk.SetCapacity(disk.TotalBytes() + simulator_.random().Below(kMostFreeBytes));
   Later([&disk] { disk.SetCapacity(std::nullopt); });
+}
+
+void Nemesis::FillAllDisks() {
+  for (const auto& node : world_.nodes) node->disk().SetCapacity(node->disk().TotalBytes());
+  Later([this] {
+    for (const auto& node : world_.nodes) node->disk().SetCapacity(std::nullopt);
+  });
 }
 
 void Nemesis::DrainNode() {

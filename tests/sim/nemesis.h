@@ -55,6 +55,7 @@ class Nemesis {
   void CutLink();
   void FailSyncs();
   void FillDisk();
+  void FillAllDisks();
   void DrainNode();
   void StallEtcd();
   void MisplaceCommit();

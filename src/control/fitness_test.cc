@@ -1,0 +1,61 @@
+#include "control/fitness.h"
+
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr int64_t kToday = 1'800'000'000;
+
+TEST(Fitness, StatusNamesTheNodeWhoseClockDiffersFromMost) {
+  TestCluster cluster(1);
+  for (auto& [name, node] : cluster.nodes) node.vitals.unix_s = kToday;
+  cluster.nodes["s0r2"].vitals.unix_s -= 3600;
+  EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(HasSubstr("s0r2: its clock is 3600 s behind")));
+}
+
+TEST(Fitness, ALeaderMakesWayOnlyIfItCannotPublishAndAnotherHearsMore) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  cluster.leader().OnControllers({{.name = "other", .strays = {"s0r0"}}});
+  cluster.nodes["s0r0"].running = false;
+  cluster.Run(10s);
+  EXPECT_FALSE(cluster.leader().WhyMakeWay());
+  cluster.nodes["s0r1"].running = false;
+  cluster.Run(10s);
+  EXPECT_TRUE(cluster.leader().WhyMakeWay());
+  cluster.leader().OnControllers({{.name = "other"}});
+  EXPECT_FALSE(cluster.leader().WhyMakeWay());
+}
+
+TEST(Fitness, ALeaderWhoseClockJumpsMakesWayOnlyForASoundController) {
+  TestCluster cluster(1);
+  cluster.Run(10s);
+  SelfCheck check;
+  ControllerNote own{.name = cluster.options.name};
+  check.Describe({kToday}, cluster.now, own);
+  EXPECT_FALSE(own.unfit);
+  check.Describe({kToday - 3600}, cluster.now + 1s, own);
+  cluster.leader().OnControllers({own, {.name = "other", .unfit = true}});
+  EXPECT_FALSE(cluster.leader().WhyMakeWay());
+  cluster.leader().OnControllers({own, {.name = "other"}});
+  EXPECT_TRUE(cluster.leader().WhyMakeWay());
+  check.Describe({kToday + 2}, cluster.now + 2s, own);
+  EXPECT_FALSE(own.unfit);
+}
+
+TEST(ControllerRoll, FollowsAMoveAndForgetsAControllerThatIsGone) {
+  FakeKvStore etcd;
+  ControllerRoll watcher(etcd);
+  ASSERT_TRUE(ControllerRoll(etcd).Exchange({.name = "b", .address = "old"}).ok());
+  ASSERT_TRUE(ControllerRoll(etcd).Exchange({.name = "b", .address = "new"}).ok());
+  EXPECT_EQ(watcher.Exchange({.name = "a"})->at(1).address, "new");
+  etcd.AdvanceTime(1min);
+  EXPECT_EQ(watcher.Exchange({.name = "a"})->size(), 1U);
+}
+
+}  // namespace
+}  // namespace sheaf

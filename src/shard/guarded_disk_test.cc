@@ -1,0 +1,39 @@
+#include "shard/guarded_disk.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "protocol/node_messages.h"
+#include "store/memory_env.h"
+
+namespace sheaf {
+namespace {
+
+TEST(GuardedDisk, RecordsCanGrowOnADiskThatSomethingElseKeepsFull) {
+  MemoryEnv folder;
+  ASSERT_TRUE(WriteCheckedFile(*std::make_unique<GuardedDisk>(folder), "list", std::string(10'000, 'a')).ok());
+  GuardedDisk disk(folder);  // as after a restart
+  for (const size_t bytes : {15'000, 20'000, 12'000}) {
+    folder.SetCapacity(folder.TotalBytes());
+    const std::string content(bytes, 'b');
+    ASSERT_TRUE(WriteCheckedFile(disk, "list", content).ok());
+    EXPECT_EQ(*ReadCheckedFile(disk, "list"), content);
+    EXPECT_TRUE(IsDiskFailure((*disk.Create("rows"))->Append(std::array{AsBytes(content)})));
+  }
+}
+
+TEST(GuardedDisk, AProbeFindsAFullDiskAndItsRecovery) {
+  MemoryEnv folder;
+  GuardedDisk disk(folder);
+  folder.SetCapacity(0);
+  disk.Probe();
+  EXPECT_TRUE(IsDiskFailure(disk.failure()));
+  folder.SetCapacity(std::nullopt);
+  disk.Probe();
+  EXPECT_TRUE(disk.failure().ok());
+  EXPECT_TRUE(folder.List()->empty());
+}
+
+}  // namespace
+}  // namespace sheaf
