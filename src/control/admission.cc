@@ -23,8 +23,6 @@ constexpr size_t kMaxOpenDrafts = 64;
 constexpr size_t kDraftsKeptForWaysOut = 8;
 constexpr Duration kShortestIdleTimeout = 1s;
 constexpr Duration kLongestIdleTimeout = 168h;
-// etcd takes 1.5 MB in a write. The rest is room for new nodes, parked copies and outcomes.
-constexpr size_t kMaxCatalogBytes = size_t{16} << 20;
 
 Status CheckLimits(const Catalog& catalog, const BeginDraft& request) {
   if (request.key.empty() || request.key.size() > kMaxKeyBytes) {
@@ -254,7 +252,9 @@ Status SeatNewShards(const Term& term, uint32_t shards, Catalog& catalog) {
 // Rows go to the replicas. Where one cannot take them, they also go to a node that stands in for it, so that
 // the third copy needs no second transfer; first choice is whoever has the current version in its place.
 Holders ChooseHolders(const Term& term, const Catalog& catalog, uint32_t shards) {
-  const NodeFilter expected = [&](const std::string& name) { return term.fleet.IsExpected(name) && !HasSickDisk(term, name); };
+  const NodeFilter expected = [&](const std::string& name) {
+    return term.fleet.IsExpected(name) && !HasSickDisk(term, name);
+  };
   const VersionRecord* current = catalog.Current();
   Holders holders(catalog.replicas.begin(), catalog.replicas.begin() + shards);
   for (auto& names : holders) std::erase(names, "");
@@ -308,11 +308,11 @@ size_t ProjectedBytes(const Catalog& catalog, bool with_rollback) {
 Status FitInCatalog(const Term& term, Catalog& catalog) {
   const bool is_way_out = IsWayOut(catalog.drafts.back());
   std::vector<uint64_t> retired;
-  for (size_t bytes = 0; (bytes = ProjectedBytes(catalog, !is_way_out)) > kMaxCatalogBytes;) {
+  for (size_t bytes = 0; (bytes = ProjectedBytes(catalog, !is_way_out)) > term.options.max_catalog_bytes;) {
     const std::optional<uint64_t> number = is_way_out ? RetireLeastNeeded(catalog) : std::nullopt;
     if (!number) {
       return Error(Code::kTooLarge, "the catalog would take ", bytes,
-                   " bytes, with room for a rollback, above its limit of ", kMaxCatalogBytes,
+                   " bytes, with room for a rollback, above its limit of ", term.options.max_catalog_bytes,
                    ": wait for versions to retire, or use fewer tables or shorter names");
     }
     retired.push_back(*number);

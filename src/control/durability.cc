@@ -27,8 +27,8 @@ struct DurabilityWatch::Tally {
   uint32_t own_pending = 0;  // live, and not yet counted
   uint32_t others_held = 0;
   uint32_t others_pending = 0;
-  uint32_t own_sick = 0;  // whose disks refused the copy
-  Status error;  // one holder's
+  uint32_t own_sick = 0;             // whose disks refused the copy
+  Status error;                      // one holder's
   std::vector<std::string> awaited;  // the replicas that are pending
 };
 
@@ -100,7 +100,9 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   std::vector<std::string>& holders = candidate.holders[shard];
   bool parking = tally.others_pending > 0;
   if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < wanted + kMostStandIns) {
-    const auto usable = [&](const std::string& name) { return term.fleet.IsUp(name) && !HasSickDisk(term, name); };
+    const auto usable = [&](const std::string& name) {
+      return term.fleet.IsUp(name) && !HasSickDisk(term, name);
+    };
     if (auto stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, usable)) {
       term.Log("parking a copy of shard ", shard, " on ", *stand_in);
       holders.push_back(*std::move(stand_in));
@@ -158,7 +160,8 @@ Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const V
 
 bool AbortsDraft(const Catalog& catalog, const Status& error, uint32_t& sick_replicas) {
   if (IsDiskFailure(error)) return ++sick_replicas + Quorum(catalog) > catalog.replica_count;
-  return error.code() == Code::kInvalidArgument || error.code() == Code::kNoSpace || error.code() == Code::kTooLarge;
+  return error.code() == Code::kInvalidArgument || error.code() == Code::kNoSpace ||
+         error.code() == Code::kTooLarge;
 }
 
 }  // namespace sheaf

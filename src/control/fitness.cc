@@ -21,7 +21,8 @@ std::string DescribeSkew(int64_t ahead_s) {
 
 bool LacksReplicas(const Term& term) {
   return std::ranges::any_of(term.catalog.replicas, [&](const std::vector<std::string>& names) {
-    return CountNodes(names, [&](const std::string& name) { return term.fleet.IsUp(name); }) < Quorum(term.catalog);
+    return CountNodes(names, [&](const std::string& name) { return term.fleet.IsUp(name); }) <
+           Quorum(term.catalog);
   });
 }
 
@@ -35,7 +36,8 @@ std::optional<int64_t> NodesUnixSeconds(const Term& term) {
   if (clocks.size() < 2) return std::nullopt;
   std::ranges::sort(clocks);
   const int64_t median = clocks[clocks.size() / 2];
-  const auto agree = std::ranges::count_if(clocks, [&](int64_t clock) { return std::abs(clock - median) <= kToleratedSkewS; });
+  const auto agree = std::ranges::count_if(
+      clocks, [&](int64_t clock) { return std::abs(clock - median) <= kToleratedSkewS; });
   return 2 * agree > std::ssize(clocks) ? std::optional(median) : std::nullopt;
 }
 
@@ -76,9 +78,8 @@ std::optional<std::string> WhyMakeWay(const Term& term, bool has_proof) {
   for (const ControllerNote& other : term.controllers) {
     if (other.name == term.options.name) continue;
     if (own != term.controllers.end() && own->unfit && !other.unfit) return "its clock is wrong";
-    const auto unheard = std::ranges::find_if(other.strays, [&](const std::string& name) {
-      return term.fleet.SilentFor(name) >= kStrayAfter;
-    });
+    const auto unheard = std::ranges::find_if(
+        other.strays, [&](const std::string& name) { return term.fleet.SilentFor(name) >= kStrayAfter; });
     if (unheard != other.strays.end() && (!has_proof || LacksReplicas(term)))
       return Cat("it hears too few nodes to publish, and ", other.name, " hears ", *unheard);
   }

@@ -34,7 +34,8 @@ bool IsBeyondRepair(const Term& term, const VersionRecord& version, uint32_t sha
 bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard) {
   return term.fleet.IsUp(name) &&
          std::ranges::all_of(Shown(term).versions, [&](const VersionRecord& version) {
-           return shard >= version.holders.size() || term.fleet.Holds(name, version.manifest.identity, shard) ||
+           return shard >= version.holders.size() ||
+                  term.fleet.Holds(name, version.manifest.identity, shard) ||
                   IsBeyondRepair(term, version, shard);
          });
 }

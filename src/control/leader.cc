@@ -519,9 +519,13 @@ void Leader::OnRouterState(const std::string& router, std::optional<uint64_t> ve
 
 void Leader::OnRefused(std::vector<ForeignNode> servers) { impl_->OnRefused(std::move(servers)); }
 
-void Leader::OnControllers(std::vector<ControllerNote> notes) { impl_->term().controllers = std::move(notes); }
+void Leader::OnControllers(std::vector<ControllerNote> notes) {
+  impl_->term().controllers = std::move(notes);
+}
 std::optional<int64_t> Leader::NodesUnixSeconds() const { return sheaf::NodesUnixSeconds(impl_->term()); }
-std::optional<std::string> Leader::WhyMakeWay() const { return sheaf::WhyMakeWay(impl_->term(), impl_->has_proof()); }
+std::optional<std::string> Leader::WhyMakeWay() const {
+  return sheaf::WhyMakeWay(impl_->term(), impl_->has_proof());
+}
 
 std::vector<NodeInfo> Leader::LiveRouters() const {
   std::vector<NodeInfo> routers;

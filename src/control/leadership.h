@@ -51,7 +51,7 @@ class Leadership {
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   bool stopping_ = false;              // guarded by mutex_
-  bool making_way_ = false;  // guarded by mutex_
+  bool making_way_ = false;            // guarded by mutex_
   Status standing_;                    // guarded by mutex_
   std::optional<EtcdRecord> unsaved_;  // guarded by mutex_
 

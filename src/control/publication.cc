@@ -176,7 +176,8 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
       const DraftReport* report = term_.fleet.FindDraft(name, draft.id, shard);
       if (report == nullptr) {
         all_answered = all_answered && !term_.fleet.IsExpected(name);
-      } else if (Lists(term_.catalog.replicas[shard], name) && AbortsDraft(term_.catalog, report->error, sick_replicas)) {
+      } else if (Lists(term_.catalog.replicas[shard], name) &&
+                 AbortsDraft(term_.catalog, report->error, sick_replicas)) {
         return AdviseOnRoom(draft, report->error.Within(Cat("shard ", shard, " on ", name)));
       }
     }

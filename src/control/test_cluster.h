@@ -29,7 +29,7 @@ struct FakeNode {
   Status refusal;               // of each draft and candidate
   Vitals vitals;
   Duration disk_failing_for{};
-  std::set<Uid> lost;  // versions that it lacks, and cannot fetch
+  std::set<Uid> lost;           // versions that it lacks, and cannot fetch
   uint64_t checksum_error = 0;  // added to each digest that it reports
 
   Catalog known;

@@ -22,6 +22,7 @@ TEST(WaysOut, ARollbackAndADropPassAFullListOfDrafts) {
 TEST(WaysOut, RollbacksAndDropsPassAFullCatalog) {
   TestCluster cluster(1);
   cluster.options.keep_contents = kMostKeptContents;
+  cluster.options.max_catalog_bytes = size_t{1100} * 1024;
   cluster.Elect();
   std::vector<std::string> names;
   while (names.size() < 600) names.push_back(Cat(std::string(190, 'x'), names.size()));
@@ -74,7 +75,8 @@ TEST(WaysOut, OnePublishOfEveryTableMakesALostShardWhole) {
   EXPECT_EQ(cluster.GetStatus().under_replicated, 1U);
   ASSERT_THAT(cluster.Publish(TestCluster::Replace("2")), IsVersion(2));
   EXPECT_EQ(cluster.GetStatus().under_replicated, 0U);
-  EXPECT_THAT(cluster.GetStatus().warnings, testing::Contains(testing::HasSubstr("version 1 cannot be read")));
+  EXPECT_THAT(cluster.GetStatus().warnings,
+              testing::Contains(testing::HasSubstr("version 1 cannot be read")));
 }
 
 }  // namespace

@@ -320,7 +320,8 @@ std::vector<std::string> FindUnsafeEtcdMembers(const EtcdOptions& options) {
     const auto ask = [&](const Channel& channel, grpc::ClientContext& context) {
       return pb::Maintenance::Stub(channel).Status(&context, {}, &response);
     };
-    if (member.ok() && (*member)->Once(ask, kFirstAttemptTimeout).ok() && IsUnsafeEtcdRelease(response.version())) {
+    if (member.ok() && (*member)->Once(ask, kFirstAttemptTimeout).ok() &&
+        IsUnsafeEtcdRelease(response.version())) {
       findings.push_back(Cat("etcd at ", endpoint, " is release ", response.version(),
                              ", which can lose commits: upgrade it to at least 3.4.22, or 3.5.6"));
     }

@@ -23,7 +23,8 @@ bool IsDiskFailure(const Status& status) {
          (status.code() == Code::kNoSpace && status.message().find(kDiskIsFull) != std::string::npos);
 }
 
-std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first, const std::vector<std::string>& second) {
+std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,
+                                        const std::vector<std::string>& second) {
   std::vector<std::string> all;
   for (const auto* list : {&first, &second}) {
     for (const std::string& address : *list) {

@@ -122,11 +122,13 @@ struct Heartbeat {
   Status disk_failure;  // ok unless the disk is full, failing or stuck
   Duration disk_failing_for{};
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
-               cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure, disk_failing_for)
+               cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
+               disk_failing_for)
 };
 
 // The addresses of both lists, in order, each once.
-std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first, const std::vector<std::string>& second = {});
+std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,
+                                        const std::vector<std::string>& second = {});
 
 // Why a leader will not use a node. The node keeps all that it has.
 inline constexpr Code kOtherCluster = Code::kPermissionDenied;

@@ -136,7 +136,8 @@ void Router::Beat() {
   const Payload payload = Encode(heartbeat);
   for (const std::string& controller : WithoutRepeats(controllers_, named_controllers_)) {
     rpc_.Call(controller, kRouterHeartbeat, payload, kHeartbeatInterval, [this](const Result<Bytes>& bytes) {
-      const Result<RouterHeartbeatReply> reply = bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();
+      const Result<RouterHeartbeatReply> reply =
+          bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();
       if (reply.ok() && !reply->controllers.empty()) named_controllers_ = reply->controllers;
     });
   }

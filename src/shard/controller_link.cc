@@ -120,7 +120,8 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
     vouched_at_.reset();
     return SendAfter(kHeartbeatHold);
   }
-  if (!reply.controllers.empty()) controllers_ = WithoutRepeats(reply.controllers, context_.options.controllers);
+  if (!reply.controllers.empty())
+    controllers_ = WithoutRepeats(reply.controllers, context_.options.controllers);
   send_catalog_ = reply.send_catalog;
   send_witnessed_ = reply.send_witnessed;
   fruitful = std::exchange(session_, reply.session) != reply.session || fruitful;

@@ -40,7 +40,8 @@ void DiskWatch::Describe(Heartbeat& heartbeat) const {
   heartbeat.disk_failure = failure_;
   heartbeat.disk_failing_for = failure_.ok() ? Duration() : now - failing_since_;
   if (now < slow_until_)
-    heartbeat.vitals.troubles.push_back(Cat("its disk is slow: a write took over ", Seconds(kSlowAfter), " s"));
+    heartbeat.vitals.troubles.push_back(
+        Cat("its disk is slow: a write took over ", Seconds(kSlowAfter), " s"));
 }
 
 }  // namespace sheaf

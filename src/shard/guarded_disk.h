@@ -13,7 +13,8 @@
 namespace sheaf {
 
 // A rollback, a drop or an abort needs only new checked files (WriteCheckedFile). When one does not fit, the
-// room file gives way to it, and then takes back what it can. So rows, and other programs, never get that space.
+// room file gives way to it, and then takes back what it can. So rows, and other programs, never get that
+// space.
 //
 // A write that fails for lack of space says kDiskIsFull. Thread-safe. It must outlive its open files.
 class GuardedDisk final : public Env {

@@ -12,7 +12,8 @@ namespace {
 
 TEST(GuardedDisk, RecordsCanGrowOnADiskThatSomethingElseKeepsFull) {
   MemoryEnv folder;
-  ASSERT_TRUE(WriteCheckedFile(*std::make_unique<GuardedDisk>(folder), "list", std::string(10'000, 'a')).ok());
+  ASSERT_TRUE(
+      WriteCheckedFile(*std::make_unique<GuardedDisk>(folder), "list", std::string(10'000, 'a')).ok());
   GuardedDisk disk(folder);  // as after a restart
   for (const size_t bytes : {15'000, 20'000, 12'000}) {
     folder.SetCapacity(folder.TotalBytes());

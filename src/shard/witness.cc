@@ -60,8 +60,7 @@ void Witness::Write() {
   if (std::exchange(writing_, true)) return;
   context_.host.Compute(
       Lane::kCatalog,
-      [&env = env_, record = Encode(taken_)] { return WriteCheckedFile(env, kFileName, AsText(record));
-      },
+      [&env = env_, record = Encode(taken_)] { return WriteCheckedFile(env, kFileName, AsText(record)); },
       [this, record = taken_](const Status& status) { OnWritten(record, status); });
 }
 

@@ -202,8 +202,10 @@ TEST(EtcdTest, OnlyAControllersCertificateIsLetIn) {
 }
 
 TEST(EtcdRelease, ThoseBelowTheMakersAdviceAreUnsafe) {
-  for (const char* release : {"3.3.27", "3.4.3", "3.4.21", "3.5.0", "3.5.5"}) EXPECT_TRUE(IsUnsafeEtcdRelease(release));
-  for (const char* release : {"3.4.22", "3.5.6", "3.5.11", "3.6.0"}) EXPECT_FALSE(IsUnsafeEtcdRelease(release));
+  for (const char* release : {"3.3.27", "3.4.3", "3.4.21", "3.5.0", "3.5.5"})
+    EXPECT_TRUE(IsUnsafeEtcdRelease(release));
+  for (const char* release : {"3.4.22", "3.5.6", "3.5.11", "3.6.0"})
+    EXPECT_FALSE(IsUnsafeEtcdRelease(release));
 }
 
 }  // namespace
