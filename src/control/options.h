@@ -27,7 +27,7 @@ struct ControlOptions {
   // How long a replica is silent before a spare takes its seat.
   Duration replace_after = 60s;
 
-  // etcd takes 1.5 MB in a write. The rest is room for new nodes, parked copies and outcomes.
+  // A draft that would take the catalog further is refused.
   size_t max_catalog_bytes = size_t{16} << 20;
 
   // The limits of plans. The shard and lane counts are each draft's own.

@@ -26,7 +26,7 @@ struct FakeNode {
   bool syncs_witness = true;
   bool sends_catalogs = true;
   bool has_clients = false;
-  Status refusal;               // of each draft and candidate
+  Status refusal;  // of each draft and candidate
   Vitals vitals;
   Duration disk_failing_for{};
   std::set<Uid> lost;           // versions that it lacks, and cannot fetch
