@@ -6,9 +6,10 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "batch/call_writer.h"
 #include "batch/lookup.h"
 #include "batch/routes.h"
-#include "batch/row_copier.h"
+#include "batch/row_finder.h"
 #include "model/shard_call.h"
 
 namespace sheaf {
@@ -42,9 +43,6 @@ struct BatchPath {
 // CopyTo(), in one pass, so neither a late reply nor an attempt at another version can ever touch it.
 class Batch : public std::enable_shared_from_this<Batch> {
  public:
-  // A call asks for no more than this, so that a large lookup never holds a server up for long.
-  static constexpr size_t kCallRowBytes = size_t{1} << 20;
-
   // The cache may be null; otherwise it is of this version. `flags` are those of every call.
   Batch(VersionPtr version, std::shared_ptr<const HotCache> cache, uint16_t flags);
   ~Batch();
@@ -55,12 +53,13 @@ class Batch : public std::enable_shared_from_this<Batch> {
   const ByGroup<Demand>& demand() const { return demand_; }
   void Plan(const BatchPath& path);
   // After Plan(): a call for no rows, whose reply shows whether the version is current.
-  void AddEmptyCall(uint32_t shard) { calls_.push_back({.shard = shard}); }
+  void AddEmptyCall(uint32_t shard);
 
   size_t call_count() const { return calls_.size(); }
   uint32_t ShardOf(size_t call) const { return calls_[call].shard; }  // kAnyShard for a router
   size_t RowBytesOf(size_t call) const { return calls_[call].row_bytes; }
-  Bytes Encode(size_t call, Duration remaining, Duration patience) const;
+  // What it returned earlier for that call changes too.
+  Bytes Encode(size_t call, Duration remaining, Duration patience);
   // Checks that it is the whole reply to that call. Unless it says "superseded", keeps it, in place of any
   // earlier one.  An answer never changes, so once one has been given the earlier reply stays.
   Result<ShardReplyHeader> Accept(size_t call, Bytes reply);
@@ -88,8 +87,9 @@ class Batch : public std::enable_shared_from_this<Batch> {
   struct Piece {
     uint32_t part;
     uint32_t count;
-    uint32_t first;  // among the part's IDs
-    uint32_t next;   // the part's next piece
+    uint32_t next;  // the part's next piece
+    // Its place in refs_. In a verbatim part, among that part's IDs instead.
+    uint32_t first = 0;
     const uint64_t* ids;
   };
   // Some of one table's IDs, few enough for one call.
@@ -100,61 +100,44 @@ class Batch : public std::enable_shared_from_this<Batch> {
     uint32_t first_piece;
     uint32_t last_piece;
     uint32_t id_count = 0;
-    uint32_t first_ref = 0;
-    uint32_t first_cell = 0;
-    uint32_t width = 0;  // its sources but the cache
+    uint32_t cache_source = 0;  // see RowFinder::Target; 0 if the cache is not asked
     // Its IDs go to a router just as they are, so its rows come back in their order, and it needs no refs.
     bool verbatim = false;
+    RowRef first_verbatim = 0;
   };
-  // What one source has of one part: a section of a call, or the cache's rows of the table.
-  struct Cell {
-    uint32_t part;
-    uint32_t first;  // in lists_
-    uint32_t count;
-    uint32_t call;
-    uint32_t next;  // the call's next cell
-    const RowStatus* statuses;
-  };
-  struct Call {
-    uint32_t shard;
-    uint32_t first_cell = kNone;
-    uint32_t last_cell = kNone;
-    uint32_t cell_count = 0;
-    uint32_t id_count = 0;
-    uint32_t row_bytes = 0;
+  struct Call : CallWriter::Call {
     LookupStats stats;  // a router's
     Bytes reply;
   };
   class Member;
 
+  // Every row of it is zeros, and it has no statuses.
+  static RowSource NoRows();
+
   Result<std::shared_ptr<const Schema>> SchemaOf(const Request& request) const;
   void AddIds(uint32_t table, std::span<const uint64_t> ids);
-  bool CacheSavesRouting(const Part& part) const;
-  void PrefetchPart(const Part& part) const;
-  void GatherIds(const Part& part, uint64_t* ids) const;
-  void PlanVerbatimPart(uint32_t number, uint32_t& open_call);
-  void PlanPart(uint32_t number, std::span<uint32_t> open_calls);
-  void AddToCall(uint32_t cell, uint32_t shard, uint32_t& open_call);
+  bool CacheIsWorthAsking(const Part& part) const;
+  void AddCacheSources();
+  void PlaceRefs();
+  void PlanPart(Part& part, CallWriter& writer);
+  void FindRows(const Part& part, const RowFinder::Target& target);
+  void WriteCalls(CallWriter& writer);
   ShardCallHeader HeaderOf(size_t call) const;
 
   std::span<const Piece> PiecesOf(size_t member) const;
-  std::span<const RowRef> RefsOf(const Piece& piece) const {
-    return {refs_.as<RowRef>() + parts_[piece.part].first_ref + piece.first, piece.count};
-  }
+  RowRef* RefsOf(const Piece& piece) const { return refs_.as<RowRef>() + piece.first; }
   RowRef RefAt(const Piece& piece, uint32_t index) const {
-    return parts_[piece.part].verbatim ? MakeRowRef(0, piece.first + index) : RefsOf(piece)[index];
+    const Part& part = parts_[piece.part];
+    return part.verbatim ? part.first_verbatim + ((piece.first + index) * RefStep(part.row_bytes))
+                         : RefsOf(piece)[index];
   }
-  const Cell& CellOf(const Piece& piece, RowRef ref) const {
-    return cells_[parts_[piece.part].first_cell + SourceOf(ref)];
-  }
-  RowStatus StatusOf(const Member& asker, const Piece& piece, RowRef ref) const;
-  size_t Locate(const Member& asker, const Piece& piece, const std::byte** rows, uint8_t* used) const;
+  RowStatus StatusOf(const Member& asker, RowRef ref) const;
   void CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows, size_t stride,
                     RowStatus* statuses) const;
   // To `features` if there are any, and otherwise to `rows`.
   LookupStats Assemble(size_t member, std::byte* rows, std::span<const Destination> features,
                        RowStatus* statuses) const;
-  LookupStats Tally(const ByGroup<std::vector<uint8_t>>& used, size_t cached_ids, size_t routed_ids) const;
+  LookupStats Tally(std::span<const uint8_t> used, size_t cached_ids, size_t routed_ids) const;
 
   const VersionPtr version_;
   const std::shared_ptr<const HotCache> cache_;
@@ -166,12 +149,11 @@ class Batch : public std::enable_shared_from_this<Batch> {
   ByGroup<Demand> demand_{};
 
   BatchPath path_;
-  ByGroup<uint32_t> first_shard_{};
-  ByGroup<uint32_t> width_{};
-  Buffer refs_;                                 // room for a RowRef for each ID, by part, then by piece
-  Buffer lists_;                                // the IDs to fetch, by part, then by source
-  std::vector<Cell> cells_;                     // by part, then by source
-  std::vector<const std::byte*> rows_of_cell_;  // set as replies arrive
+  Buffer refs_;      // a RowRef for each ID that is not verbatim, by piece
+  Buffer messages_;  // of all the calls
+  // The first is all zeros, then come the cache's, and then the calls', whose rows are set as replies arrive.
+  std::vector<RowSource> sources_;
+  uint32_t first_call_source_ = 0;
   std::vector<Call> calls_;
   size_t calls_answered_ = 0;
   bool any_partial_reply_ = false;
@@ -182,7 +164,8 @@ template <class Visit>
 bool Batch::AnyCallOf(size_t member, Visit visit) const {
   for (const Piece& piece : PiecesOf(member)) {
     for (uint32_t i = 0; i < piece.count; ++i) {
-      if (const uint32_t call = CellOf(piece, RefAt(piece, i)).call; call != kNone && visit(call))
+      if (const uint32_t call = sources_[SourceOf(RefAt(piece, i))].call;
+          call != RowSource::kNoCall && visit(call))
         return true;
     }
   }

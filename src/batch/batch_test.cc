@@ -4,6 +4,9 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
+
+#include "base/random.h"
 
 namespace sheaf {
 namespace {
@@ -82,6 +85,123 @@ TEST_F(BatchTest, ALargeLookupIsSplitIntoCallsThatServersAcceptAndOnlyUnanswered
   const AnswerPtr answer = batch_->AnswerOf(0);
   EXPECT_FALSE(answer->complete());
   EXPECT_EQ(std::ranges::count(StatusesOf(*answer), kUnavailable), 10);
+}
+
+// Members, tables of several widths, repeats, missing IDs, a cache and unanswered calls, all drawn at random.
+class RandomBatch {
+ public:
+  explicit RandomBatch(uint64_t seed) : random_(seed) {
+    VersionView view{.manifest = {.number = 1,
+                                  .identity = {1, seed},
+                                  .plan = {.shards = 7, .lanes = 2, .wide_shards = 3}}};
+    std::vector<HotCache::Parts> parts;
+    for (const uint32_t width : {1, 24, 64, 700}) {
+      const TableEntry table{
+          .name = Cat("t", 1000 + width), .shape = {width, ElementType::kUint8}, .laned = width % 8 == 0};
+      view.manifest.tables.push_back(table);
+      parts.push_back({.large = Cached(table, {1, 2, 3, 10}), .small = Cached(table, {4, 20})});
+    }
+    view.holders.assign(7, {0});
+    version_ = std::make_shared<const VersionRoutes>(view, std::vector<PeerId>{0});
+    const auto cache = std::make_shared<HotCache>(version_->identity(), parts, random_.Fraction());
+    batch_ = std::make_shared<Batch>(version_, random_.Below(4) == 0 ? nullptr : cache,
+                                     ShardCallHeader::kAllowPartial);
+  }
+
+  void Check() {
+    std::vector<Asked> members(1 + random_.Below(3));
+    for (Asked& asked : members) Add(asked);
+    BatchPath path{.lane = static_cast<uint32_t>(random_.Below(2))};
+    for (const Group group : kGroups) path.routed[group] = random_.Below(2) == 0;
+    batch_->Plan(path);
+    const size_t unanswered = random_.Below((2 * batch_->call_count()) + 1);
+    for (size_t call = 0; call < batch_->call_count(); ++call) Reply(call, path.lane, call != unanswered);
+    for (size_t member = 0; member < members.size(); ++member)
+      Compare(members[member], *batch_->AnswerOf(member));
+  }
+
+ private:
+  struct Asked {
+    std::vector<std::string> tables;
+    std::vector<uint32_t> lengths;
+    std::vector<uint64_t> ids;
+  };
+
+  static RowStatus StatusOf(uint64_t id) { return id % 10 == 0 ? kMissing : kFound; }
+  // Some rows that exist are zeros too.
+  static std::string RowOf(const TableEntry& table, uint64_t id) {
+    std::string row(table.shape.row_bytes(),
+                    id % 5 == 0 ? '\0' : static_cast<char>(Mix(id + table.shape.dim)));
+    return row;
+  }
+  static std::shared_ptr<const CachedRows> Cached(const TableEntry& table, const std::vector<uint64_t>& ids) {
+    const auto rows = *CachedRows::Reserve(table, ids);
+    for (const uint64_t id : ids) rows->Put(id, {StatusOf(id), AsBytes(RowOf(table, id))});
+    return rows;
+  }
+
+  void Add(Asked& asked) {
+    for (uint64_t features = random_.Below(6); features > 0; --features) {
+      asked.tables.push_back(version_->manifest().tables[random_.Below(4)].name);
+      asked.lengths.push_back(random_.Below(random_.Below(8) == 0 ? 20'000 : 200));
+      for (uint32_t i = 0; i < asked.lengths.back(); ++i)
+        asked.ids.push_back(random_.Below(i % 2 == 0 ? 30 : 100'000));
+    }
+    ASSERT_TRUE(batch_
+                    ->Add(PendingLookup({.tables = asked.tables, .lengths = asked.lengths, .ids = asked.ids},
+                                        Time(), nullptr))
+                    .ok());
+  }
+
+  void Reply(size_t number, uint32_t lane, bool arrives) {
+    const Bytes payload = batch_->Encode(number, 1s, 0s);
+    const ShardCall call = *ShardCall::Parse(payload);
+    const ShardReplyHeader header = ShardReplyHeader::For(call.header, 1);
+    std::string rows, statuses;
+    for (const auto& [table, count] : call.sections) {
+      const Placement& placement = version_->placement(table);
+      for (const uint64_t id : call.ids.subspan(statuses.size(), count)) {
+        const uint32_t shard = placement.ShardOf(id, lane % placement.copies());
+        ASSERT_TRUE(call.header.shard == kAnyShard || call.header.shard == shard);
+        rows += RowOf(version_->manifest().tables[table], id);
+        statuses += static_cast<char>(StatusOf(id));
+        if (!arrives) unanswered_.emplace(table, id);
+      }
+    }
+    ASSERT_LE(rows.size(), CallWriter::kCallRowBytes);
+    const std::string reply = Cat(AsText(std::as_bytes(std::span(&header, 1))), rows, statuses);
+    ASSERT_TRUE(!arrives || batch_->Accept(number, Bytes::Copy(AsBytes(reply))).ok());
+  }
+
+  void Compare(const Asked& asked, const Answer& answer) {
+    std::vector<std::byte> rows(answer.row_bytes(), std::byte{0xEE});
+    std::vector<RowStatus> statuses(asked.ids.size());
+    ASSERT_TRUE(answer.CopyTo(rows, statuses).ok());
+    EXPECT_EQ(answer.complete(), std::ranges::count(statuses, kUnavailable) == 0);
+    std::string expected;
+    for (size_t feature = 0, i = 0; feature < asked.tables.size(); ++feature) {
+      const uint32_t table = *version_->FindTable(asked.tables[feature]);
+      for (const size_t end = i + asked.lengths[feature]; i < end; ++i) {
+        const bool lost = statuses[i] == kUnavailable;
+        ASSERT_TRUE(lost ? unanswered_.contains({table, asked.ids[i]})
+                         : statuses[i] == StatusOf(asked.ids[i]));
+        expected += RowOf(version_->manifest().tables[table], lost ? 0 : asked.ids[i]);
+      }
+    }
+    EXPECT_TRUE(AsText(rows) == expected);
+  }
+
+  Random random_;
+  VersionPtr version_;
+  std::shared_ptr<Batch> batch_;
+  std::set<std::pair<uint32_t, uint64_t>> unanswered_;
+};
+
+TEST(RandomBatchTest, EachMemberGetsItsOwnRowsInItsOwnOrder) {
+  for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomBatch(seed).Check();
+  }
 }
 
 }  // namespace

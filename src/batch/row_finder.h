@@ -6,28 +6,11 @@
 #include <vector>
 
 #include "base/cpu.h"
+#include "batch/row_ref.h"
 #include "cache/hot_cache.h"
 #include "model/manifest.h"
 
 namespace sheaf {
-
-// A row's source and its position among that source's rows. Sources below the table's width are its shards,
-// or a router if the width is 1. The cache's are those from the width on: its table's large part takes one
-// for each 2^kRowIndexBits slots, and its small part the next.
-using RowRef = uint32_t;
-inline constexpr int kRowIndexBits = 20;
-
-constexpr RowRef MakeRowRef(uint32_t source, uint32_t index) { return (source << kRowIndexBits) | index; }
-constexpr uint32_t SourceOf(RowRef ref) { return ref >> kRowIndexBits; }
-constexpr uint32_t IndexOf(RowRef ref) { return ref & ((1U << kRowIndexBits) - 1); }
-
-inline constexpr uint32_t kMaxCacheSources = 96;
-static_assert(kMaxShards + kMaxCacheSources <= (1U << (32 - kRowIndexBits)));
-static_assert(CachedRows::kMaxIds * 3 / 2 < size_t{kMaxCacheSources - 1} << kRowIndexBits);
-
-constexpr uint32_t SourceCount(const CachedRows::Index& part) {
-  return part.keys == nullptr ? 0 : SourceOf(part.hash.slots - 1) + 1;
-}
 
 // Fetches what probing a small part will read, since a quiet reader finds none of it in the processor's
 // caches.
@@ -47,35 +30,34 @@ class RowFinder {
  public:
   struct Target {
     uint64_t salt;
-    uint32_t width;
+    size_t row_bytes;
+    // The next free place in the call to each of the table's shards, or to a router. They are advanced.
+    std::span<RowRef> cursors;
     bool drops_repeats;
     const HotCache::Table* cache;  // may be null
+    uint32_t cache_source;         // of its large part; the small part's is the next
   };
+
+  static constexpr size_t kMostIds = 16384;
 
   static RowFinder& OfThisThread();
   // Which repeats slip through is random. A simulation fixes it, so that its runs replay.
   void Reseed(uint64_t seed) { runs_ = seed; }
 
-  // Finds a place for each of `ids`, at most 2^kRowIndexBits. Afterwards counts()[i] is the number that
-  // source i must be asked for.
+  // Fetches the working memory, ahead of a batch.
+  void Prefetch() const;
+  // Finds a place for each of `ids`, which are at most kMostIds.
   void Find(const Target& target, std::span<const uint64_t> ids, RowRef* refs);
-  std::span<const uint32_t> counts() const { return counts_; }
-  // Then writes each source's IDs, in the order of their refs, from lists[starts[source]] on.
-  void WriteLists(std::span<const uint64_t> ids, const RowRef* refs, const uint32_t* starts,
-                  uint64_t* lists) const;
 
  private:
   size_t SelectMisses(const Target& target, size_t count, RowRef* refs);
-  void AssignToSources(const Target& target, RowRef* refs);
+  void AssignToCalls(const Target& target, std::span<const uint32_t> misses, RowRef* refs);
 
   std::vector<uint64_t> keys_;
-  std::vector<uint8_t> missed_;
   std::vector<uint32_t> misses_;  // positions of the IDs that the cache lacks
-  size_t miss_count_ = 0;
-  // By key: more bits of it, above the low bits of a position. Never cleared, always checked.
+  // By key: more bits of it, above a position. Never cleared, always checked.
   std::vector<uint32_t> last_seen_;
   uint64_t runs_ = RandomSeed();
-  std::vector<uint32_t> counts_;
 };
 
 }  // namespace sheaf

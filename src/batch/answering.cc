@@ -1,0 +1,165 @@
+// The last step of a Batch: from replies to each member's answer.
+#include <algorithm>
+#include <bitset>
+
+#include "base/metrics.h"
+#include "base/out_of_memory.h"
+#include "batch/member.h"
+#include "batch/row_copier.h"
+
+namespace sheaf {
+namespace {
+
+void CountInMetrics(size_t ids, LookupStats stats) {
+  static Counter& requests = GetCounter("sheaf_engine_requests_total", "Lookups answered.");
+  static Counter& all_ids = GetCounter("sheaf_engine_ids_total", "IDs in the lookups answered.");
+  static Counter& hits =
+      GetCounter("sheaf_engine_cache_hits_total", "Of those, IDs that the hot cache answered.");
+  static Counter& fanout = GetCounter("sheaf_engine_fanout_total", "Shards read, summed over lookups.");
+  requests.Add();
+  all_ids.Add(ids);
+  hits.Add(stats.cached_ids);
+  fanout.Add(stats.shards);
+}
+
+}  // namespace
+
+RowSource Batch::NoRows() {
+  static constexpr std::array<std::byte, kMaxRowBytes> kZeros{};
+  return {.rows = kZeros.data(), .bytes_per_offset = 0};
+}
+
+Result<LookupStats> Batch::Member::Assemble(std::byte* rows, std::span<const Destination> features,
+                                            std::span<RowStatus> statuses) const {
+  return UnlessOutOfMemory([&]() -> Result<LookupStats> {
+    const LookupStats stats = batch_.Assemble(index_, rows, features, statuses.data());
+    if (counts_in_metrics_) CountInMetrics(id_count, stats);
+    return stats;
+  });
+}
+
+AnswerPtr Batch::AnswerOf(size_t member) {
+  Member& asker = *members_[member];
+  any_answer_given_ = true;
+  if (calls_answered_ < calls_.size() || any_partial_reply_) {
+    for (const Call& call : calls_) asker.lacking.push_back(call.reply.empty());
+    for (const Piece& piece : PiecesOf(member)) {
+      for (uint32_t i = 0; i < piece.count; ++i)
+        asker.whole &= StatusOf(asker, RefAt(piece, i)) != RowStatus::kUnavailable;
+    }
+    if (asker.whole) asker.lacking.clear();
+  }
+  return {shared_from_this(), &asker};
+}
+
+std::span<const Batch::Piece> Batch::PiecesOf(size_t member) const {
+  return std::span(pieces_).subspan(members_[member]->first_piece, members_[member]->piece_count);
+}
+
+RowStatus Batch::StatusOf(const Member& asker, RowRef ref) const {
+  const RowSource& source = sources_[SourceOf(ref)];
+  return asker.Lacks(source.call) ? RowStatus::kUnavailable : source.StatusAt(ref);
+}
+
+void Batch::CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows, size_t stride,
+                         RowStatus* statuses) const {
+  const RowRef first = RefAt(piece, 0);
+  const RowSource& source = sources_[SourceOf(first)];
+  const size_t row_bytes = parts_[piece.part].row_bytes;
+  if (asker.Lacks(source.call)) {
+    for (size_t i = 0; i < piece.count; ++i) std::fill_n(rows + (i * stride), row_bytes, std::byte{0});
+    std::fill_n(statuses, piece.count, RowStatus::kUnavailable);
+    return;
+  }
+  const std::byte* from = source.RowAt(first);
+  if (stride == row_bytes) {
+    std::copy_n(from, piece.count * row_bytes, rows);
+  } else {
+    for (size_t i = 0; i < piece.count; ++i)
+      std::copy_n(from + (i * row_bytes), row_bytes, rows + (i * stride));
+  }
+  std::copy_n(source.statuses + IndexOf(first), piece.count, statuses);
+}
+
+LookupStats Batch::Assemble(size_t member, std::byte* rows, std::span<const Destination> features,
+                            RowStatus* statuses) const {
+  const Member& asker = *members_[member];
+  const std::span<const Piece> pieces = PiecesOf(member);
+  const auto scattered =
+      std::ranges::find_if(pieces, [&](const Piece& piece) { return !parts_[piece.part].verbatim; });
+  std::vector<RowSource> answered;
+  if (!asker.lacking.empty()) {
+    for (const RowSource& source : sources_) answered.push_back(asker.Lacks(source.call) ? NoRows() : source);
+  }
+  std::vector<uint8_t> used(sources_.size());
+  RowCopier copier(scattered != pieces.end() ? RefsOf(*scattered) : refs_.as<RowRef>(),
+                   (asker.lacking.empty() ? sources_ : answered).data(), used.data());
+  const Buffer blanks((asker.id_count + 1) * sizeof(uint32_t));
+  auto* blank = blanks.as<uint32_t>();
+  size_t cached_ids = 0;
+  size_t routed_ids = 0;
+  std::fill_n(statuses, asker.id_count, RowStatus::kFound);
+
+  uint32_t first = 0;
+  size_t feature = 0;
+  size_t feature_first = 0;
+  for (const Piece& piece : pieces) {
+    const Part& part = parts_[piece.part];
+    const size_t row_bytes = part.row_bytes;
+    size_t stride = row_bytes;
+    std::byte* to = rows;
+    if (features.empty()) {
+      rows += piece.count * row_bytes;
+    } else {
+      while (first == feature_first + asker.asked.lengths[feature])
+        feature_first += asker.asked.lengths[feature++];
+      stride = StrideOf(features[feature]);
+      to = &features[feature].rows[(first - feature_first) * stride];
+    }
+    if (part.verbatim) {
+      CopyVerbatim(asker, piece, to, stride, statuses + first);
+    } else {
+      blank = copier.Copy(piece.count, row_bytes, stride, to, first, blank);
+    }
+    const size_t cached =
+        part.cache_source != 0 ? CountBelow({RefsOf(piece), piece.count}, first_call_source_) : 0;
+    cached_ids += cached;
+    routed_ids += path_.routed[part.group] ? piece.count - cached : 0;
+    first += piece.count;
+  }
+  *blank = kNone;
+
+  blank = blanks.as<uint32_t>();
+  first = 0;
+  for (const Piece& piece : pieces) {
+    for (; *blank < first + piece.count; ++blank)
+      statuses[*blank] = StatusOf(asker, RefsOf(piece)[*blank - first]);
+    first += piece.count;
+  }
+  return Tally(used, cached_ids, routed_ids);
+}
+
+// Routers count for a whole call, so a member that shares one gets its share of their counts.
+LookupStats Batch::Tally(std::span<const uint8_t> used, size_t cached_ids, size_t routed_ids) const {
+  std::bitset<kMaxShards> read;
+  for (const Call& call : calls_) {
+    if (call.shard != kAnyShard && used[call.source] != 0) read.set(call.shard);
+  }
+  size_t shards = read.count();
+  if (routed_ids > 0) {
+    size_t asked = 0;
+    size_t cached = 0;
+    size_t widest = 0;
+    for (const Call& call : calls_) {
+      if (call.shard != kAnyShard) continue;
+      asked += call.id_count;
+      cached += call.stats.cached_ids;
+      widest = std::max<size_t>(widest, call.stats.shards);
+    }
+    cached_ids += cached * routed_ids / asked;
+    shards += std::min(widest, routed_ids);
+  }
+  return {.cached_ids = static_cast<uint32_t>(cached_ids), .shards = static_cast<uint32_t>(shards)};
+}
+
+}  // namespace sheaf

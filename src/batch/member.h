@@ -1,0 +1,56 @@
+// One lookup of a batch, and its answer. Only the batch's own files include this.
+#pragma once
+
+#include "batch/batch.h"
+
+namespace sheaf {
+
+class Batch::Member final : public Answer {
+ public:
+  Member(const Batch& batch, bool counts_in_metrics)
+      : first_piece(batch.pieces_.size()),
+        batch_(batch),
+        index_(batch.members_.size()),
+        counts_in_metrics_(counts_in_metrics) {}
+
+  const Status& status() const override { return ok_; }
+  uint64_t version() const override { return batch_.version().number(); }
+  bool complete() const override { return whole; }
+  std::span<const TableShape> shapes() const override {
+    return schema ? schema->shapes : std::span<const TableShape>();
+  }
+  size_t row_bytes() const override { return total_row_bytes; }
+
+  Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
+    SHEAF_TRY(CheckRoom(total_row_bytes, id_count, rows, statuses));
+    return Assemble(rows.data(), {}, statuses);
+  }
+
+  Result<LookupStats> ScatterTo(std::span<const Destination> features,
+                                std::span<RowStatus> statuses) const override {
+    SHEAF_TRY(CheckRoom(asked, shapes(), features, statuses));
+    return Assemble(nullptr, features, statuses);
+  }
+
+  bool Lacks(uint32_t call) const { return call < lacking.size() && lacking[call]; }
+
+  std::shared_ptr<const Schema> schema;  // null for a call to a router
+  Request asked;                         // only its spans
+  size_t first_piece;
+  size_t piece_count = 0;
+  size_t total_row_bytes = 0;
+  size_t id_count = 0;
+  std::vector<bool> lacking;  // by call; empty if it lacks none
+  bool whole = true;
+
+ private:
+  Result<LookupStats> Assemble(std::byte* rows, std::span<const Destination> features,
+                               std::span<RowStatus> statuses) const;
+
+  const Batch& batch_;
+  size_t index_;
+  bool counts_in_metrics_;
+  Status ok_;
+};
+
+}  // namespace sheaf
