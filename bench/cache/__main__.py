@@ -144,7 +144,7 @@ class Experiment:
 
     def _storms(self, name: str, rankers: Rankers) -> None:
         """Judged by the rows that the shard nodes serve, above those before the first storm."""
-        start = time.time() + 25
+        start = time.time() + 20
         rate = PROCESSES * RANKERS_A_PROCESS * RATE_A_RANKER
         with replace(rankers, storms_from=start).running() as counts:
             time.sleep(start - 1 - time.time())

@@ -86,7 +86,8 @@ class Rankers:
         count, hot = len(TABLES) * IDS_A_TABLE, self.tables.hot
         ids = np.where(random.random(count) < HOT_SHARE, random.integers(self.hot or hot, size=count), random.integers(hot, 2 * hot, count))
         if (since_s := time.time() - self.storms_from) > 0:
-            ids[:: count // STORM_IDS] = hot + np.arange(STORM_IDS) + STORM_IDS * int(since_s / STORM_MOVES_S)
+            storm = int(self.storms_from / STORM_MOVES_S) + int(since_s / STORM_MOVES_S)
+            ids[:: count // STORM_IDS] = hot + (np.arange(STORM_IDS) + STORM_IDS * storm) % hot
         return ids.astype(np.uint64)
 
     def _rank(self, stop: Event) -> list[int]:

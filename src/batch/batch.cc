@@ -31,6 +31,10 @@ Batch::Batch(VersionPtr version, std::shared_ptr<const HotCache> cache, uint16_t
 
 Batch::~Batch() = default;
 
+size_t Batch::RowBytes(const TableEntry& table) const {
+  return (flags_ & ShardCallHeader::kChecksums) != 0 ? sizeof(uint64_t) : table.shape.row_bytes();
+}
+
 // Adding
 
 Status Batch::Add(const PendingLookup& lookup) {
@@ -51,7 +55,7 @@ Status Batch::Add(const PendingLookup& lookup) {
     const auto [table, count] = feature(i);
     if (table >= tables.size())
       return Error(Code::kInvalidArgument, "the version has no table number ", table);
-    member->total_row_bytes += tables[table].shape.row_bytes() * count;
+    member->total_row_bytes += RowBytes(tables[table]) * count;
   }
   if (const size_t most = named ? kMaxAnswerBytes : kMaxCallRowBytes; member->total_row_bytes > most) {
     return Error(Code::kTooLarge, "an answer has at most ", most, " bytes of rows, not ",
@@ -89,7 +93,7 @@ Result<std::shared_ptr<const Batch::Schema>> Batch::SchemaOf(const Request& requ
 
 void Batch::AddIds(uint32_t table, std::span<const uint64_t> ids) {
   const TableEntry& entry = version_->manifest().tables[table];
-  const auto row_bytes = static_cast<uint32_t>(entry.shape.row_bytes());
+  const auto row_bytes = static_cast<uint32_t>(RowBytes(entry));
   const Group group = entry.laned ? Group::kLaned : Group::kWide;
   demand_[group].ids += ids.size();
   demand_[group].row_bytes += ids.size() * row_bytes;

@@ -115,6 +115,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   static RowSource NoRows();
 
   Result<std::shared_ptr<const Schema>> SchemaOf(const Request& request) const;
+  size_t RowBytes(const TableEntry& table) const;
   void AddIds(uint32_t table, std::span<const uint64_t> ids);
   bool CacheIsWorthAsking(const Part& part) const;
   void AddCacheSources();

@@ -35,6 +35,7 @@ struct PendingLookup {
   bool if_current = false;    // it starts again if a server says that a newer version must be read
   bool superseded = false;    // that has happened, so its min_version exists
   bool fills_cache = false;   // skips the queue, and is left out of samples and metrics
+  bool checksums = false;     // only with fills_cache: each row is replaced by its RowChecksum
   uint64_t caller = 0;        // callers take turns
   Duration patience{};        // how long it may wait for company while the engine is idle
   size_t admitted_bytes = 0;  // what it counts for in the engine's limit, until that is released

@@ -57,10 +57,17 @@ std::vector<std::vector<PeerId>> VersionRoutes::Preferences(const std::vector<Pe
 
 VersionPtr Routes::Find(const VersionId& id) const {
   const auto found = std::ranges::find(versions, id.number, &VersionRoutes::number);
-  if (found == versions.end()) return nullptr;
+  const VersionPtr& version = found != versions.end() ? *found : coming;
+  if (!version || version->number() != id.number) return nullptr;
   const bool is_it =
-      id.identity.empty() ? std::ranges::count(reused, id.number) == 0 : id.identity == (*found)->identity();
-  return is_it ? *found : nullptr;
+      id.identity.empty() ? std::ranges::count(reused, id.number) == 0 : id.identity == version->identity();
+  return is_it ? version : nullptr;
+}
+
+std::vector<VersionPtr> Routes::AllVersions() const {
+  std::vector<VersionPtr> all = versions;
+  if (coming) all.push_back(coming);
+  return all;
 }
 
 std::shared_ptr<const HotCache> Routes::CacheOf(const VersionRoutes& version) const {
@@ -70,10 +77,11 @@ std::shared_ptr<const HotCache> Routes::CacheOf(const VersionRoutes& version) co
 
 VersionPtr Routes::Pin(uint64_t min_version) const {
   if (warm.number >= min_version && reused.empty()) {
-    if (VersionPtr version = Find(warm)) return version;
+    if (VersionPtr version = Find(warm); version && version != coming) return version;
   }
-  if (versions.empty() || versions.back()->number() < min_version) return nullptr;
-  return Find({.number = versions.back()->number()});
+  if (versions.empty()) return nullptr;
+  const VersionPtr& newest = coming && versions.back()->number() < min_version ? coming : versions.back();
+  return newest->number() < min_version ? nullptr : Find({.number = newest->number()});
 }
 
 }  // namespace sheaf

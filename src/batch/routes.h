@@ -50,6 +50,8 @@ struct Routes {
   // Null if there is none. Without an identity, the number decides.
   VersionPtr Find(const VersionId& id) const;
   VersionPtr Newest() const { return versions.empty() ? nullptr : versions.back(); }
+  // With the coming one last.
+  std::vector<VersionPtr> AllVersions() const;
   // The version for a lookup that needs at least `min_version`: the warm one if it will do, or else the
   // newest.
   VersionPtr Pin(uint64_t min_version) const;
@@ -60,6 +62,7 @@ struct Routes {
   std::vector<PeerId> nodes;
   std::vector<PeerId> routers;       // in this engine's own random order
   std::vector<VersionPtr> versions;  // oldest first
+  VersionPtr coming;                 // may be null; only a lookup that names it, or needs it, reads it
   // Numbers that this engine has seen name two different versions. It serves neither by number again.
   std::vector<uint64_t> reused;
   Status outage;  // why nothing can be served, if the cluster is gone

@@ -16,5 +16,17 @@ TEST(VersionRoutes, AParkedCopyIsAskedLastAndLeavesTheFirstChoiceAlone) {
   }
 }
 
+TEST(Routes, AComingVersionIsReadOnlyByLookupsThatNameOrNeedIt) {
+  const auto version = [](uint64_t number) {
+    return std::make_shared<VersionRoutes>(VersionView{.manifest = {.number = number, .identity = {1, number}}}, std::vector<PeerId>());
+  };
+  Routes routes{.versions = {version(1)}, .coming = version(2)};
+  routes.warm = routes.coming->manifest().id();
+  EXPECT_EQ(routes.Pin(0), routes.versions[0]);
+  EXPECT_EQ(routes.Pin(2), routes.coming);
+  EXPECT_EQ(routes.Pin(3), nullptr);
+  EXPECT_EQ(routes.Find(routes.warm), routes.coming);
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -67,6 +67,7 @@ Result<NewPart> MakePart(const TableEntry& table, std::span<const ChosenId> chos
     SHEAF_ASSIGN(std::shared_ptr<CachedRows> rows, CachedRows::Reserve(table, ids));
     const bool copies = old.rows && now < old.expires;
     NewPart made = Fill(std::move(rows), table, ids, copies ? old.rows.get() : nullptr, random.Next());
+    made.outdated = old.outdated;
     for (const ChosenId& entry : chosen) made.part.hit_share += entry.share;
     // Neither a cache's tables nor a fleet's caches should all expire together.
     const auto jittered = std::chrono::duration_cast<Duration>(lifetime * (1 - (random.Fraction() / 4)));

@@ -16,6 +16,7 @@ struct CachePart {
   // last. A part with no rows expires if its table has changed.
   Time expires = kNever;
   float hit_share = 0;  // of all IDs asked for
+  std::weak_ptr<const CachedRows> outdated;  // while it has no rows: the table's part in another version
 };
 
 // The tables whose parts should be replaced by `chosen`: those that have expired, and all that differ if that
@@ -27,6 +28,7 @@ std::vector<uint32_t> PartsToReplace(const Manifest& manifest, const std::vector
 struct NewPart {
   CachePart part;
   std::vector<uint64_t> lacking;  // by shard, from a random one on, so that a few calls fetch many
+  std::weak_ptr<const CachedRows> outdated;  // may have some of those, if they have not changed
 };
 
 // A part for `chosen`, with what `old` has of them unless it has expired.

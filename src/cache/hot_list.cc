@@ -49,7 +49,8 @@ HotList HotList::Head(const Manifest& manifest, uint64_t cache_bytes) const {
           .tables = tables,
           .ids = {ids.begin(), ids.begin() + count},
           .table_of = {table_of.begin(), table_of.begin() + count},
-          .shares = {shares.begin(), shares.begin() + count}};
+          .shares = {shares.begin(), shares.begin() + count},
+.sampled = sampled};
 }
 
 size_t CacheBytesPerRow(const TableEntry& table) { return std::max(table.shape.row_bytes(), kLeastRowBytes); }
@@ -71,6 +72,10 @@ ChosenIds ChooseIds(const Manifest& manifest, std::initializer_list<const HotLis
   for (const HotList* list : lists) {
     std::vector<size_t> sorted;
     for (const auto& ids : chosen) sorted.push_back(ids.size());
+    std::vector<size_t> sizes = sorted;
+    uint64_t bytes_left = cache_bytes;
+    Spend(manifest, *list, bytes_left, [&](uint32_t table, ChosenId) { return ++sizes[table] > 0; });
+    for (size_t table = 0; table < chosen.size(); ++table) chosen[table].reserve(sizes[table]);
     Spend(manifest, *list, cache_bytes, [&](uint32_t table, ChosenId entry) {
       std::vector<ChosenId>& ids = chosen[table];
       const bool taken =

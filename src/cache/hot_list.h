@@ -27,7 +27,8 @@ struct HotList {
   std::vector<uint64_t> ids;
   std::vector<uint16_t> table_of;
   std::vector<float> shares;
-  SHEAF_FIELDS(stamp, settled, tables, ids, table_of, shares)
+  uint64_t sampled = 0;  // the IDs that it was counted from
+  SHEAF_FIELDS(stamp, settled, tables, ids, table_of, shares, sampled)
 
   // Checks everything that the functions below rely on.
   Status Validate() const;

@@ -85,29 +85,41 @@ uint32_t IdCounts::CountOf(const std::string& table_name, uint64_t id) const {
 }
 
 HotList IdCounts::Rank(uint32_t least_count, size_t most) const {
-  struct Seen {
-    uint32_t tally;
-    uint32_t counter;
-  };
-  std::vector<Seen> seen;
-  for (uint32_t counter = 0; counter < buckets_.size() * kWays; ++counter) {
-    const uint32_t tally = buckets_[counter / kWays].tallies[counter % kWays];
-    if (tally / kOne >= least_count) seen.push_back({tally, counter});
+  // A counting sort, since a list may have millions of entries and few different counts.
+  constexpr uint32_t kCommonCounts = 1024;
+  std::array<size_t, kCommonCounts> common{};
+  std::map<uint32_t, size_t, std::greater<>> rare;
+  const auto place_of = [&](uint32_t count) -> size_t& { return count < kCommonCounts ? common[count] : rare[count]; };
+  for (const Bucket& bucket : buckets_) {
+    for (const uint32_t tally : bucket.tallies) ++place_of(tally / kOne);
   }
-  std::ranges::sort(seen, std::greater(), [](Seen entry) { return entry.tally / kOne; });
-  seen.resize(std::min(seen.size(), most));
+  size_t size = 0;
+  for (auto& [count, place] : rare) {
+ const size_t first = size;
+ size += std::exchange(place, first);
+}
+  for (uint32_t count = kCommonCounts; count-- > least_count;) {
+ const size_t first = size;
+ size += std::exchange(common[count], first);
+}
+  size = std::min(size, most);
 
   const auto share = [&](uint64_t count) { return static_cast<float>(count) / static_cast<float>(total_); };
-  HotList list;
+  HotList list{.sampled = total_};
   list.tables.resize(tables_.size());
   for (const auto& [name, table] : tables_) list.tables[table.number] = {name, share(table.total)};
-  list.ids.reserve(seen.size());
-  list.table_of.reserve(seen.size());
-  list.shares.reserve(seen.size());
-  for (const auto [tally, counter] : seen) {
-    list.ids.push_back(buckets_[counter / kWays].ids[counter % kWays]);
-    list.table_of.push_back(tally % kOne);
-    list.shares.push_back(share((tally / kOne) - 1));  // being seen once says nothing
+  list.ids.resize(size);
+  list.table_of.resize(size);
+  list.shares.resize(size);
+  for (const Bucket& bucket : buckets_) {
+    for (size_t way = 0; way < kWays; ++way) {
+      const uint32_t count = bucket.tallies[way] / kOne;
+      const size_t place = count < least_count ? size : place_of(count)++;
+      if (place >= size) continue;
+      list.ids[place] = bucket.ids[way];
+      list.table_of[place] = bucket.tallies[way] % kOne;
+      list.shares[place] = share(count - 1);  // being seen once says nothing
+    }
   }
   return list;
 }

@@ -14,7 +14,7 @@ constexpr Duration kDescribeTimeout = 2s;
 Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint64_t floor) {
   SHEAF_TRY(WithReserve([&] { return directory.Sync(kDescribeTimeout); }));
   const std::shared_ptr<const View> view = directory.view();
-  const VersionView* found = version == 0 ? view->Newest() : view->Find(version);
+  const VersionView* found = view->Find(version != 0 ? version : std::max(view->newest_number(), floor));
   if (found == nullptr || found->manifest.number < floor) {
     if (view->versions.empty()) return Error(Code::kVersionUnavailable, "no version has been published");
     return Error(Code::kVersionUnavailable, "version ", std::max(version, floor),

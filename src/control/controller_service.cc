@@ -211,7 +211,7 @@ void ControllerService::HurryRouters() {
     const auto done = [this, name = router.name](const Result<RouterState>& state) {
       hurried_.erase(name);
       if (!leader_) return;
-      leader_->OnRouterState(name, state.ok() ? std::optional(state->version) : std::nullopt);
+      leader_->OnRouterState(name, state.ok() ? std::optional(*state) : std::nullopt);
       ScheduleTick();
     };
     routers_.CallMessage<RouterState>(router.address, kGetRouterState, Empty(), kRouterTimeout, done);

@@ -116,11 +116,13 @@ void Fleet::OnRouterHeartbeat(RouterHeartbeat heartbeat) {
   router.reachable = true;
 }
 
-void Fleet::OnRouterState(const std::string& name, std::optional<uint64_t> version) {
+void Fleet::OnRouterState(const std::string& name, std::optional<RouterState> state) {
   const auto found = routers_.find(name);
   if (found == routers_.end()) return;
-  found->second.reachable = version.has_value();
-  if (version) found->second.last.version = *version;
+  found->second.reachable = state.has_value();
+  if (!state) return;
+  found->second.last.version = state->version;
+  found->second.last.filled = state->filled;
 }
 
 void Fleet::OnTraffic(const std::string& name, Traffic traffic) {
@@ -153,6 +155,14 @@ bool Fleet::IsBeingRead() const {
     return IsRouterUp(router.first) && router.second.last.requests_per_s >= kFewRequestsPerS;
   };
   return std::ranges::any_of(nodes_, has_clients) || std::ranges::any_of(routers_, is_busy);
+}
+
+std::optional<uint64_t> Fleet::FilledByLargeCaches() const {
+  std::optional<uint64_t> least;
+  for (const auto& [name, router] : routers_) {
+    if (router.last.filled != 0 && IsRouterUp(name)) least = std::min(least.value_or(router.last.filled), router.last.filled);
+  }
+  return least;
 }
 
 Traffic Fleet::RouterTraffic() const {

@@ -77,7 +77,7 @@ class Fleet {
   bool Holds(const std::string& name, const Uid& identity, uint32_t shard) const;
 
   void OnRouterHeartbeat(RouterHeartbeat heartbeat);
-  void OnRouterState(const std::string& name, std::optional<uint64_t> version);
+  void OnRouterState(const std::string& name, std::optional<RouterState> state);
   void OnTraffic(const std::string& name, Traffic traffic);
   void ForgetRouter(const std::string& name) { routers_.erase(name); }
 
@@ -86,6 +86,8 @@ class Fleet {
   Duration RouterSilentFor(const std::string& name) const;
   // Whether it is up, or has had no time to say so, and does not serve `version` yet.
   bool RouterLags(const std::string& name, uint64_t version) const;
+  // The newest version that all live routers with large caches are ready for. None if there is no such router.
+  std::optional<uint64_t> FilledByLargeCaches() const;
   // The sum over live routers.
   Traffic RouterTraffic() const;
   // Whether some live node or router is serving more than an occasional lookup.

@@ -102,8 +102,8 @@ class Leader::Impl {
     return term_.saved ? publication_->LaggingRouters() : std::vector<NodeInfo>();
   }
 
-  void OnRouterState(const std::string& router, std::optional<uint64_t> version) {
-    term_.fleet.OnRouterState(router, version);
+  void OnRouterState(const std::string& router, std::optional<RouterState> state) {
+    term_.fleet.OnRouterState(router, state);
     busy_ = true;
   }
 
@@ -236,8 +236,10 @@ class Leader::Impl {
     if (const auto node = term_.fleet.nodes().find(name); node != term_.fleet.nodes().end()) {
       answer.session = node->second.session;
       answer.overdue = publication_->overdue();
+      answer.hold_after = publication_->hold_after();
       if (const std::optional<Heartbeat>& report = node->second.report) {
-        const bool instructed = proof_.Instruct(*report, answer);
+        const bool releases = report->hold_after != 0 && report->hold_after != answer.hold_after;
+        const bool instructed = proof_.Instruct(*report, answer) || releases;
         const bool is_behind = term_.in_force && MayReplace(*term_.in_force, report->known, name);
         if (!instructed && term_.now() < held.until && (!is_behind || CanWait(report->known))) return false;
         if (!instructed && term_.now() < std::min(held.until, TurnInRound(name))) {
@@ -513,8 +515,8 @@ void Leader::OnSaved(Time now) { impl_->OnSaved(now); }
 Result<ClusterStatus> Leader::GetStatus() const { return impl_->GetStatus(); }
 
 std::vector<NodeInfo> Leader::LaggingRouters() const { return impl_->LaggingRouters(); }
-void Leader::OnRouterState(const std::string& router, std::optional<uint64_t> version) {
-  impl_->OnRouterState(router, version);
+void Leader::OnRouterState(const std::string& router, std::optional<RouterState> state) {
+  impl_->OnRouterState(router, state);
 }
 
 void Leader::OnRefused(std::vector<ForeignNode> servers) { impl_->OnRefused(std::move(servers)); }

@@ -51,7 +51,7 @@ class Leader {
   // The live routers that a publish is waiting for. Asking them for kGetRouterState hurries them, and is
   // quicker than their next heartbeat. `version` is empty if the router could not be reached.
   std::vector<NodeInfo> LaggingRouters() const;
-  void OnRouterState(const std::string& router, std::optional<uint64_t> version);
+  void OnRouterState(const std::string& router, std::optional<RouterState> state);
 
   // Ask these for kGetTraffic just before handling a request to begin.
   std::vector<NodeInfo> LiveRouters() const;

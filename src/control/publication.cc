@@ -140,7 +140,14 @@ void Publication::Cancel(const DraftRef& ref) {
     AbortDraft(term_, term_.catalog, *draft, Error(Code::kCancelled, "the draft was cancelled"));
 }
 
+void Publication::NoteCurrent() {
+  if (!term_.saved) return;
+  warming_.Update(term_.saved->stamp.published, term_.fleet.FilledByLargeCaches(), term_.now());
+  if (newest_.first != warming_.current()) newest_ = {warming_.current(), term_.now()};
+}
+
 void Publication::Tick() {
+  NoteCurrent();
   NoteOverdue();
   std::vector<DraftRecord>& drafts = term_.catalog.drafts;
   for (size_t i = 0; i < drafts.size();) {
@@ -299,7 +306,7 @@ void Publication::OnSaved() {
   std::erase_if(progress_, [&](const auto& entry) {
     return saved.FindDraft(entry.first) == nullptr && term_.catalog.FindDraft(entry.first) == nullptr;
   });
-  if (newest_.first != saved.stamp.published) newest_ = {saved.stamp.published, term_.now()};
+  NoteCurrent();
   std::map<Uid, Time> decided_at;
   for (const DraftOutcome& outcome : saved.history)
     decided_at[outcome.draft] = decided_at_.try_emplace(outcome.draft, term_.now()).first->second;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "control/cache_warming.h"
 #include "control/durability.h"
 #include "control/term.h"
 #include "protocol/draft_messages.h"
@@ -40,6 +41,7 @@ class Publication {
   std::vector<NodeInfo> LaggingRouters() const;
   // For HeartbeatReply. 0 if there is none yet.
   uint64_t overdue() const { return overdue_; }
+  uint64_t hold_after() const { return warming_.hold_after(); }
 
  private:
   // What this leader knows of an open draft beyond the catalog.
@@ -68,13 +70,15 @@ class Publication {
   DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
   std::optional<std::string> AwaitRecord(uint64_t number, bool patient) const;
   std::optional<std::string> AwaitRequirement(uint64_t number) const;
+  void NoteCurrent();
   void NoteOverdue();
 
   Term& term_;
   std::map<Uid, Progress> progress_;
   std::map<Uid, Time> decided_at_;    // when this leader first saved each outcome in the history
-  std::pair<uint64_t, Time> newest_;  // the saved version, and since when
+  std::pair<uint64_t, Time> newest_;  // the current version, and since when
   uint64_t overdue_ = 0;
+  CacheWarming warming_;
 };
 
 }  // namespace sheaf

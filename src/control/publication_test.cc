@@ -369,6 +369,23 @@ TEST(Publication, WaitsForALiveRouterForABoundedTime) {
   EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
 }
 
+TEST(Publication, HoldsAVersionBackUntilALargeCacheIsFilledOrForABoundedTime) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.router_version = cluster.router_filled = 1;
+  const HeartbeatReply& told = cluster.nodes.at("s1r2").last_reply;
+  for (const uint64_t number : {2, 3}) {
+    const DraftRef draft = *cluster.Write(Replace(Cat("key ", number)));
+    EXPECT_EQ(cluster.Call<DraftStatus>(kCommitDraft, CommitDraft{draft, false})->number, number);
+    cluster.Run(5s);
+    EXPECT_EQ(told.hold_after, number - 1);
+    EXPECT_LT(told.overdue, number);
+    cluster.router_filled = 2;
+    cluster.Run(number == 2 ? 100ms : 5s);
+    EXPECT_EQ(told.hold_after, number);
+  }
+}
+
 TEST(Publication, WaitsUntilEveryLiveNodeRequiresTheVersion) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));

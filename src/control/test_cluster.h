@@ -100,6 +100,7 @@ class TestCluster {
       RouterHeartbeat heartbeat;
       heartbeat.router = {"router", "router:1", ""};
       heartbeat.version = *router_version;
+      heartbeat.filled = router_filled;
       leader_->Handle(kRouterHeartbeat, Encode(heartbeat), now, [](const Result<Bytes>&) {});
       leader_->OnTraffic("router", router_traffic);
     }
@@ -215,6 +216,7 @@ class TestCluster {
   FakeKvStore etcd;
   std::map<std::string, FakeNode> nodes;
   std::optional<uint64_t> router_version;
+  uint64_t router_filled = 0;
   Traffic router_traffic;
   uint64_t rows_in_next_table = 100;
   std::optional<uint64_t> checksum_of_next_table;  // by default, each draft has other rows
@@ -280,6 +282,7 @@ class TestCluster {
     report.vitals = node.vitals;
     if (IsDiskFailure(node.refusal)) report.disk_failure = node.refusal;
     report.disk_failing_for = node.disk_failing_for;
+    report.hold_after = node.last_reply.hold_after.value_or(0);
     report.cluster_name = node.known.cluster_name;
     report.witness = {node.witness, node.witness};
     for (const VersionRecord& version : node.known.versions) {

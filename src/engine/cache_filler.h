@@ -17,6 +17,9 @@ namespace sheaf {
 
 // Rows come by ordinary lookups of one exact version, a few at a time and no faster than a given rate. Those
 // that fail are tried again, behind the others, for as long as they are wanted. Call it on its loop.
+//
+// A job may have another version's rows at hand. If most of a few of them prove unchanged, by their checksums,
+// it checks the others too, and fetches only those that differ.
 class CacheFiller {
  public:
   struct Options {
@@ -28,13 +31,14 @@ class CacheFiller {
     std::string table;
     uint64_t content = 0;       // the job is dropped if the version's table has another
     std::vector<uint64_t> ids;  // the last first
+    std::weak_ptr<const CachedRows> outdated;
   };
 
   // `on_tried_all` runs whenever has_untried() turns false.
   CacheFiller(EventLoop& loop, Options options, std::function<void(PendingLookup)> submit,
               std::function<void()> on_tried_all);
 
-  void SetVersion(VersionPtr version) { version_ = std::move(version); }
+  void SetVersion(VersionPtr version, uint64_t cache_bytes);
   // After SetVersion(). Urgent jobs pass all others.
   void Add(std::vector<Job> jobs, bool urgent);
 
@@ -44,12 +48,17 @@ class CacheFiller {
   uint64_t fetched_bytes() const { return fetched_bytes_.value(); }
 
  private:
+  struct Task : Job {
+    bool compares = false;
+    std::vector<uint64_t> rest;  // of a job whose first few IDs are being compared
+  };
   struct Chunk;
 
   void Advance();
-  std::shared_ptr<Chunk> TakeChunk(std::deque<Job>& jobs) const;
+  std::shared_ptr<Chunk> TakeChunk(std::deque<Task>& tasks) const;
   void Fetch(const std::shared_ptr<Chunk>& chunk);
   void OnFetched(Chunk& chunk);
+  void Requeue(Task task, size_t tried);
 
   EventLoop& loop_;
   const Options options_;
@@ -58,9 +67,10 @@ class CacheFiller {
   Counter fetched_bytes_;
 
   VersionPtr version_;
-  std::deque<Job> untried_;
-  std::deque<Job> failed_;    // in this round
-  std::deque<Job> retrying_;  // from the last round
+  uint64_t bytes_per_s_ = 1;
+  std::deque<Task> untried_;
+  std::deque<Task> failed_;    // in this round
+  std::deque<Task> retrying_;  // from the last round
   size_t in_flight_ = 0;
   size_t first_tries_in_flight_ = 0;
   bool had_untried_ = false;

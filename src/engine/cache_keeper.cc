@@ -28,6 +28,53 @@ NewPart MakePartOrNone(const TableEntry& table, std::span<const ChosenId> chosen
   return {};
 }
 
+// One version's parts, as far as they are of use to another.
+std::vector<CachePart> CarryOver(const VersionRoutes& from, const std::vector<CachePart>& old, const VersionRoutes& to) {
+  const std::vector<TableEntry>& tables = to.manifest().tables;
+  std::vector<CachePart> parts(tables.size());
+  for (uint32_t table = 0; table < tables.size(); ++table) {
+    const Result<uint32_t> was = from.FindTable(tables[table].name);
+    if (!was.ok() || !old[*was].rows) continue;
+    parts[table] = from.content(*was) == to.content(table) ? old[*was] : CachePart{.expires = Time()};
+    if (!parts[table].rows && old[*was].rows->row_bytes() == tables[table].shape.row_bytes())
+      parts[table].outdated = old[*was].rows;
+  }
+  return parts;
+}
+
+// Puts new parts in their places, and returns the jobs that will fill them.
+std::vector<CacheFiller::Job> Place(std::vector<std::pair<uint32_t, NewPart>> made, const VersionRoutes& version, std::vector<CachePart>& parts) {
+  std::vector<CacheFiller::Job> jobs;
+  for (auto& [table, fresh] : made) {
+    jobs.push_back({.rows = fresh.part.rows,
+                    .table = version.manifest().tables[table].name,
+                    .content = version.content(table),
+                    .ids = std::move(fresh.lacking),
+                    .outdated = fresh.outdated});
+    parts[table] = std::move(fresh.part);
+  }
+  return jobs;
+}
+
+// Null if it would be empty.
+std::shared_ptr<const HotCache> Assemble(const VersionRoutes& version, const std::vector<CachePart>& large, const std::vector<CachePart>& small) {
+  std::vector<HotCache::Parts> parts;
+  bool any = false;
+  float hit_share = 0;
+  for (size_t table = 0; table < large.size(); ++table) {
+    parts.push_back({.large = large[table].rows, .small = small[table].rows});
+    hit_share += large[table].hit_share + small[table].hit_share;
+    any |= large[table].rows || small[table].rows;
+  }
+  return any ? std::make_shared<const HotCache>(version.identity(), std::move(parts), hit_share) : nullptr;
+}
+
+Time FirstExpiry(const std::vector<CachePart>& parts) {
+  Time first = kNever;
+  for (const CachePart& part : parts) first = std::min(first, part.expires);
+  return first;
+}
+
 }  // namespace
 
 // All that the bulk loop needs to know.
@@ -46,7 +93,13 @@ CacheKeeper::CacheKeeper(Host& host, EventLoop& loop, EventLoop& bulk, Options o
       loop_(loop),
       bulk_(bulk),
       options_(options),
-      filler_(loop, options.fills, std::bind_front(&Host::Submit, &host), [this] { Review(); }) {}
+      filler_(loop, options.fills, std::bind_front(&Host::Submit, &host), [this] { Review(); }),
+      older_filler_(loop, options.fills, std::bind_front(&Host::Submit, &host), [] {}) {}
+
+bool CacheKeeper::is_large() const {
+  const auto bytes = [](const auto& cache) { return cache ? cache->memory_bytes() : 0; };
+  return std::max(bytes(newest_cache_), bytes(older_cache_)) > kLargeCacheBytes;
+}
 
 uint64_t CacheKeeper::BytesForSurges() const {
   return cache_bytes_ <= kLargeCacheBytes ? 0 : std::min(cache_bytes_ / kShareForSurges, kMostBytesForSurges);
@@ -56,12 +109,14 @@ uint64_t CacheKeeper::BytesForSurges() const {
 
 void CacheKeeper::SetNewest(VersionPtr version, uint64_t cache_bytes) {
   const VersionPtr before = std::exchange(newest_, std::move(version));
-  filler_.SetVersion(newest_);
+  filler_.SetVersion(newest_, cache_bytes);
   if (before && before->manifest().id() == newest_->manifest().id()) return;
   ++generation_;
   cache_bytes_ = cache_bytes;
+  if (!cut_over_timer_) older_expires_ = std::min(FirstExpiry(large_), FirstExpiry(small_));
   if (before) {
-    CarryOver(*before);
+    large_ = CarryOver(*before, large_, *newest_);
+    small_ = CarryOver(*before, small_, *newest_);
   } else {
     large_.resize(newest_->manifest().tables.size());
     small_ = large_;
@@ -81,22 +136,9 @@ void CacheKeeper::SetNewest(VersionPtr version, uint64_t cache_bytes) {
   Review();
 }
 
-void CacheKeeper::CarryOver(const VersionRoutes& before) {
-  const std::vector<TableEntry>& tables = newest_->manifest().tables;
-  for (std::vector<CachePart>* parts : {&large_, &small_}) {
-    const std::vector<CachePart> old = std::exchange(*parts, std::vector<CachePart>(tables.size()));
-    for (uint32_t table = 0; table < tables.size(); ++table) {
-      const Result<uint32_t> was = before.FindTable(tables[table].name);
-      if (!was.ok() || !old[*was].rows) continue;
-      const bool same = before.content(*was) == newest_->content(table);
-      (*parts)[table] = same ? old[*was] : CachePart{.expires = Time()};
-    }
-  }
-}
-
 void CacheKeeper::SetLists(HotListPtr surges, HotListPtr steady) {
   // A router that has just started knows less than the last one did.
-  if (steady && steady != steady_ && (steady->settled || !steady_->settled)) {
+  if (steady && steady != steady_ && (steady->settled || (!steady_->settled && steady->sampled >= steady_->sampled))) {
     steady_ = std::move(steady);
     review_wanted_ = true;
   }
@@ -118,9 +160,7 @@ void CacheKeeper::Review() {
     CutOver();
     if (cache_bytes_ >= kTrimsHeapFromBytes && std::exchange(has_rebuilt_, false)) malloc_trim(0);
   }
-  Time due = review_wanted_ ? Time() : kNever;
-  for (size_t table = 0; table < large_.size(); ++table)
-    due = std::min({due, large_[table].expires, small_[table].expires});
+  Time due = review_wanted_ ? Time() : std::min(FirstExpiry(large_), FirstExpiry(small_));
   if (due = std::max(due, review_not_before_); Now() < due) {
     if (due != kNever) review_timer_ = loop_.At(due, [this] { Review(); });
     return;
@@ -192,15 +232,7 @@ void CacheKeeper::ReviewSurges() {
 
 void CacheKeeper::Install(NewParts made, std::vector<CachePart>& parts) {
   if (made.empty()) return;
-  std::vector<CacheFiller::Job> jobs;
-  for (auto& [table, fresh] : made) {
-    jobs.push_back({.rows = fresh.part.rows,
-                    .table = newest_->manifest().tables[table].name,
-                    .content = newest_->content(table),
-                    .ids = std::move(fresh.lacking)});
-    parts[table] = std::move(fresh.part);
-  }
-  filler_.Add(std::move(jobs), /*urgent=*/&parts == &small_);
+  filler_.Add(Place(std::move(made), *newest_, parts), /*urgent=*/&parts == &small_);
   Share();
 }
 
@@ -212,25 +244,11 @@ void CacheKeeper::CutOver() {
   cut_over_timer_.reset();
   warm_ = newest_->manifest().id();
   TellHost();
-  if (!older_cache_) return;
-  older_timer_ = loop_.After(kOlderCacheLife, [this] {
-    replaced_.push_back(std::exchange(older_cache_, nullptr));
-    TellHost();
-  });
+  if (older_cache_) KeepOlder();
 }
 
 void CacheKeeper::Share() {
-  std::vector<HotCache::Parts> parts;
-  bool any = false;
-  float hit_share = 0;
-  for (size_t table = 0; table < large_.size(); ++table) {
-    parts.push_back({.large = large_[table].rows, .small = small_[table].rows});
-    hit_share += large_[table].hit_share + small_[table].hit_share;
-    any |= large_[table].rows || small_[table].rows;
-  }
-  replaced_.push_back(std::exchange(
-      newest_cache_,
-      any ? std::make_shared<const HotCache>(newest_->identity(), std::move(parts), hit_share) : nullptr));
+  replaced_.push_back(std::exchange(newest_cache_, Assemble(*newest_, large_, small_)));
   static Gauge& memory = GetGauge("sheaf_cache_memory_bytes", "Memory of the newest version's hot cache.");
   memory.Set(newest_cache_ ? static_cast<double>(newest_cache_->memory_bytes()) : 0);
   TellHost();
@@ -247,6 +265,60 @@ void CacheKeeper::Sweep() {
   loop_.Cancel(sweep_timer_);
   std::erase_if(replaced_, [](const auto& cache) { return cache.use_count() <= 1; });
   if (!replaced_.empty()) sweep_timer_ = loop_.After(kSweepInterval, [this] { Sweep(); });
+}
+
+// The older version
+
+void CacheKeeper::NoteReads(const VersionPtr& version, uint64_t ids) {
+  if (cut_over_timer_ || making_older_ || !newest_cache_) return;
+  const Time now = Now();
+  if (older_cache_ && older_cache_->version() == version->identity())
+    return now < older_expires_ ? KeepOlder() : DropOlder();
+  // It gets a cache once as many rows have been read as a fill would fetch.
+  std::erase_if(uncached_reads_, [&](const auto& entry) { return now > entry.second.second + kOlderCacheLife; });
+  auto& [read, last] = uncached_reads_[version->number()];
+  read += ids;
+  last = now;
+  if (!older_cache_ && read >= RowsThatFit(version->manifest(), cache_bytes_)) MakeOlder(version);
+}
+
+void CacheKeeper::KeepOlder() {
+  loop_.Cancel(older_timer_);
+  older_timer_ = loop_.After(kOlderCacheLife, [this] { DropOlder(); });
+}
+
+void CacheKeeper::DropOlder() {
+  loop_.Cancel(older_timer_);
+  replaced_.push_back(std::exchange(older_cache_, nullptr));
+  TellHost();
+}
+
+void CacheKeeper::MakeOlder(const VersionPtr& version) {
+  uncached_reads_.clear();
+  making_older_ = true;
+  bulk_.Post([this, version, parts = CarryOver(*newest_, large_, *version), steady = steady_, bytes = cache_bytes_,
+              generation = generation_.load(), random = Random(random_.Next())]() mutable {
+    const Manifest& manifest = version->manifest();
+    ChosenIds chosen = ChooseIds(manifest, {steady.get()}, bytes);
+    auto made = std::make_shared<NewParts>();
+    for (uint32_t table = 0; table < parts.size() && generation == generation_; ++table) {
+      if (parts[table].rows) continue;
+      made->emplace_back(table, MakePartOrNone(manifest.tables[table], std::exchange(chosen[table], {}), parts[table], options_.row_lifetime, random));
+    }
+    loop_.Post([this, version, generation, made, parts = std::move(parts)]() mutable {
+      making_older_ = false;
+      if (generation == generation_) InstallOlder(version, std::move(parts), std::move(*made));
+    });
+  });
+}
+
+void CacheKeeper::InstallOlder(const VersionPtr& version, std::vector<CachePart> parts, NewParts made) {
+  older_filler_.SetVersion(version, cache_bytes_);
+  older_filler_.Add(Place(std::move(made), *version, parts), /*urgent=*/false);
+  older_cache_ = Assemble(*version, parts, std::vector<CachePart>(parts.size()));
+  older_expires_ = FirstExpiry(parts);
+  KeepOlder();
+  TellHost();
 }
 
 }  // namespace sheaf

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -15,8 +16,8 @@ namespace sheaf {
 // shared as soon as it has room for its rows, so a lookup gets the hits that there are so far.
 //
 // The newest version becomes the warm one once each of its hot rows has been fetched or has failed, so a
-// cut-over causes no burst of misses. Tables that did not change keep their parts. The cache before stays for
-// a few seconds, for readers that have not switched yet.
+// cut-over causes no burst of misses. Tables that did not change keep their parts. One older version has a cache
+// too, while it is read: the one before, or else one that is made for a pinned reader.
 //
 // A small cache is cheap to make anew, and takes surging IDs in that way. A large one sets a little of its
 // size aside for them. Large parts are made on the `bulk` loop, which may be the other. Call it on `loop`.
@@ -47,12 +48,17 @@ class CacheKeeper {
   // Null leaves a list as it is.
   void SetLists(HotListPtr surges, HotListPtr steady);
 
+  // Call it every second while a version before the newest is being read.
+  void NoteReads(const VersionPtr& version, uint64_t ids);
+
+  // Whether a cut-over should wait for it.
+  bool is_large() const;
   const HotListPtr& steady() const { return steady_; }
   // Whether it has yet to try some row that its lists call for.
   bool is_filling() const { return rebuilding_ || review_wanted_ || filler_.has_untried(); }
 
   // Any thread.
-  uint64_t fetched_bytes() const { return filler_.fetched_bytes(); }
+  uint64_t fetched_bytes() const { return filler_.fetched_bytes() + older_filler_.fetched_bytes(); }
   // Ends any long work on the bulk loop soon.
   void Abandon() { ++generation_; }
 
@@ -61,13 +67,16 @@ class CacheKeeper {
   using NewParts = std::vector<std::pair<uint32_t, NewPart>>;
 
   uint64_t BytesForSurges() const;
-  void CarryOver(const VersionRoutes& before);
   void Review();
   void RunRebuild(Rebuild& rebuild);
   void OnRebuilt();
   void ReviewSurges();
   void Install(NewParts made, std::vector<CachePart>& parts);
   void CutOver();
+  void KeepOlder();
+  void DropOlder();
+  void MakeOlder(const VersionPtr& version);
+  void InstallOlder(const VersionPtr& version, std::vector<CachePart> parts, NewParts made);
   void Share();
   void TellHost();
   void Sweep();
@@ -77,6 +86,7 @@ class CacheKeeper {
   EventLoop& bulk_;
   const Options options_;
   CacheFiller filler_;
+  CacheFiller older_filler_;
   Random random_{RandomSeed()};
   std::atomic<uint64_t> generation_ = 0;  // work that began in an earlier one is void
 
@@ -96,7 +106,11 @@ class CacheKeeper {
   VersionId warm_;
   std::optional<EventLoop::Timer> cut_over_timer_;  // while the newest version is not the warm one
   std::shared_ptr<const HotCache> newest_cache_;    // each is null if it would be empty
-  std::shared_ptr<const HotCache> older_cache_;     // of the warm version, or lately so
+  std::shared_ptr<const HotCache> older_cache_;     // of the warm version, or of a pinned one
+  Time older_expires_;
+  bool making_older_ = false;
+  // The IDs read of older versions that have no cache, and when last.
+  std::map<uint64_t, std::pair<uint64_t, Time>> uncached_reads_;
   EventLoop::Timer older_timer_;
   Caches replaced_;  // freed here, once no serving thread uses them
   EventLoop::Timer sweep_timer_;

@@ -92,6 +92,64 @@ TEST(CacheKeeper, ADeadShardHoldsNoCutOverBackAndItsRowsComeLaterFromTheRightVer
   EXPECT_FALSE(first->Find(0, 10));
 }
 
+TEST(CacheKeeper, ADeltaFetchesOnlyTheRowsThatItChanged) {
+  FakeCacheHost host(kRowBytes, {.fills = kFills});
+  Start(host, kLarge, 20'000);
+  host.loop.Call([&] {
+    host.ids_fetched = 0;
+    host.serve = [](uint64_t id, uint64_t row) { return id % 100 == 0 ? row : RowOf(10, id); };
+  });
+  host.Publish({11, 20}, kLarge);
+  ASSERT_TRUE(host.Await([&] {
+    if (host.warm != 2) return false;
+    EXPECT_EQ(host.ids_fetched, 200);
+    for (uint64_t id = 0; id < 20'000; ++id) EXPECT_EQ(host.Cached(2, 0, id), RowOf(id % 100 == 0 ? 11 : 10, id));
+    return true;
+  }));
+}
+
+TEST(CacheKeeper, ADeltaOfEveryRowIsHardlyComparedWithTheCache) {
+  FakeCacheHost host(kRowBytes, {.fills = kFills});
+  Start(host, kLarge, 20'000);
+  host.Publish({11, 21}, kLarge);
+  ASSERT_TRUE(host.Await([&] { return host.warm == 2; }));
+  host.loop.Call([&] {
+    EXPECT_LT(host.ids_compared, 100);
+    EXPECT_EQ(host.ids_fetched, 2 * 40'000);
+  });
+}
+
+TEST(CacheKeeper, AnOlderVersionGetsACacheOnceItIsReadMuchAndKeepsItWhileItIsRead) {
+  FakeCacheHost host(kRowBytes, {.fills = kFills});
+  Start(host, kSmall, 100);
+  host.Publish({11, 20}, kSmall);
+  ASSERT_TRUE(host.Await([&] { return host.warm == 2 && host.CacheOf(1) == nullptr; }));
+  host.loop.Call([&] { host.keeper.NoteReads(host.versions[1], 1000); });
+  ASSERT_TRUE(host.Await([&] { return host.Cached(1, 0, 7) == RowOf(10, 7); }));
+  const Time until = Now() + 4s;
+  ASSERT_TRUE(host.Await([&] {
+    host.keeper.NoteReads(host.versions[1], 1);
+    return Now() > until;
+  }));
+  host.loop.Call([&] {
+    ASSERT_NE(host.CacheOf(1), nullptr);
+    EXPECT_EQ(host.CacheOf(1)->parts(1).large, host.CacheOf(2)->parts(1).large);
+    EXPECT_EQ(host.Cached(2, 0, 7), RowOf(11, 7));
+  });
+}
+
+TEST(CacheKeeper, ABorrowedListStandsUntilTheRoutersOwnHasSeenAsMuch) {
+  FakeCacheHost host(kRowBytes, {.fills = kFills});
+  host.loop.Call([&] {
+    for (const uint64_t sampled : {1000, 10, 999}) {
+      host.keeper.SetLists(nullptr, std::make_shared<HotList>(HotList{.stamp = sampled, .sampled = sampled}));
+      EXPECT_EQ(host.keeper.steady()->stamp, 1000);
+    }
+    host.keeper.SetLists(nullptr, std::make_shared<HotList>(HotList{.stamp = 1, .sampled = 1001}));
+    EXPECT_EQ(host.keeper.steady()->stamp, 1);
+  });
+}
+
 TEST(CacheKeeper, ALargeCacheTakesInASurgeAndKeepsItsLargeParts) {
   FakeCacheHost host(kRowBytes, {.fills = kFills});
   Start(host, kLarge, 60'000);

@@ -1,6 +1,7 @@
 #include "engine/cache_upkeep.h"
 
 #include <algorithm>
+#include <ranges>
 #include <thread>
 
 #include "base/out_of_memory.h"
@@ -16,7 +17,7 @@ constexpr uint64_t kClientCacheBytes = uint64_t{32} << 20;
 // Thousands of clients refill at each cut-over, each at about the rate of its own lookups.
 constexpr CacheKeeper::Options kClientPace{.fills = {.lookups_at_once = 2, .bytes_per_s = 100'000'000},
                                            .longest_start_delay = 200ms};
-constexpr CacheKeeper::Options kRouterPace{.fills = {.lookups_at_once = 8, .bytes_per_s = 1'000'000'000}};
+constexpr CacheKeeper::Options kRouterPace{.fills = {.lookups_at_once = 16, .bytes_per_s = 1'000'000'000}};
 // After its first few, a client samples at most one lookup in this many.
 constexpr uint32_t kLookupsPerReport = 8;
 constexpr Duration kSampleBurst = 250ms;  // of a router's unused allowance
@@ -43,10 +44,10 @@ LookupSample SampleOf(const PendingLookup& lookup, const Manifest& manifest) {
 }  // namespace
 
 CacheUpkeep::CacheUpkeep(CacheKeeper::Host& host, EventLoop& loop, const Security& security, Options options)
-    : loop_(loop),
+    : host_(host), loop_(loop),
       options_(options),
       bulk_(options.in_router ? std::make_unique<EventLoop>("sheaf-cache") : nullptr),
-      keeper_(host, loop, bulk_ ? *bulk_ : loop, options.in_router ? kRouterPace : kClientPace) {
+      keeper_(*this, loop, bulk_ ? *bulk_ : loop, options.in_router ? kRouterPace : kClientPace) {
   if (options.in_router) {
     bulk_->Post([] { RunInShortTurns(kBulkNiceness); });
     Learn({});
@@ -87,12 +88,33 @@ void CacheUpkeep::SetRoutes(const Routes& routes) {
   std::vector<std::string> routers;
   routers.reserve(routes.routers.size());
   for (const PeerId router : routes.routers) routers.push_back((*routes.peers)[router].info.address);
-  loop_.Post([this, newest = routes.Newest(), routers = std::move(routers)] { OnRoutes(newest, routers); });
+  loop_.Post([this, versions = routes.AllVersions(), routers = std::move(routers)] { OnRoutes(versions, routers); });
 }
 
-void CacheUpkeep::OnRoutes(VersionPtr newest, std::vector<std::string> routers) {
-  if (!newest) return;
-  newest_ = std::move(newest);
+void CacheUpkeep::OnCaches(const VersionId& warm, CacheKeeper::Caches caches) {
+  host_.OnCaches(warm, std::move(caches));
+  filled_version_ = keeper_.is_large() ? warm.number : 0;
+}
+
+void CacheUpkeep::CountOlderRead(uint64_t version, size_t ids) {
+  older_ids_[version % older_ids_.size()].fetch_add(ids, std::memory_order_relaxed);
+  if (!older_was_read_.exchange(true)) loop_.Post([this] { loop_.After(1s, [this] { NoteOlderReads(); }); });
+}
+
+void CacheUpkeep::NoteOlderReads() {
+  older_was_read_ = false;
+  for (const VersionPtr& version : older_ | std::views::reverse) {
+    if (const uint64_t ids = older_ids_[version->number() % older_ids_.size()].exchange(0); ids > 0)
+      keeper_.NoteReads(version, ids);
+  }
+}
+
+void CacheUpkeep::OnRoutes(std::vector<VersionPtr> versions, std::vector<std::string> routers) {
+  if (versions.empty()) return;
+  newest_ = versions.back();
+  newest_number_ = newest_->number();
+  versions.pop_back();
+  older_ = std::move(versions);
   cache_bytes_ = options_.cache_bytes.value_or(DefaultCacheBytes(newest_->manifest(), options_.in_router));
   keeper_.SetNewest(newest_, cache_bytes_);
   if (link_) link_->SetRouters(std::move(routers));
@@ -100,6 +122,8 @@ void CacheUpkeep::OnRoutes(VersionPtr newest, std::vector<std::string> routers) 
 
 void CacheUpkeep::Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) {
   if (lookup.fills_cache) return;
+  if (version.number() < newest_number_.load(std::memory_order_relaxed))
+    CountOlderRead(version.number(), lookup.request.ids.size());
   const bool whole = lookup.sections.empty();
   const uint32_t lookups = whole ? lookups_since_sample_.fetch_add(1, std::memory_order_relaxed) + 1 : 0;
   Time due = next_sample_.load(std::memory_order_relaxed);

@@ -1,6 +1,7 @@
 // All that an engine does for its hot cache and for the planner, away from its lookups.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <memory>
@@ -25,7 +26,7 @@ namespace sheaf {
 //
 // It runs on a loop that the engine has anyway. A router's has one more thread, for bulk work. All methods
 // may be called from any thread.
-class CacheUpkeep {
+class CacheUpkeep final : private CacheKeeper::Host {
  public:
   struct Options {
     bool in_router = false;
@@ -45,6 +46,8 @@ class CacheUpkeep {
   // Before the loop stops. A client that has made only a lookup or so waits briefly for its sample to arrive.
   void Stop();
 
+  // For RouterState.
+  uint64_t filled_version() const { return filled_version_; }
   // The steady list that the cache follows.
   HotListPtr steady_list();
   // Fills the cache from another router's list, and waits for that, for at most `timeout`.
@@ -55,11 +58,16 @@ class CacheUpkeep {
   uint64_t fetched_bytes() const { return keeper_.fetched_bytes(); }
 
  private:
-  void OnRoutes(VersionPtr newest, std::vector<std::string> routers);
+  void Submit(PendingLookup lookup) override { host_.Submit(std::move(lookup)); }
+  void OnCaches(const VersionId& warm, CacheKeeper::Caches caches) override;
+  void OnRoutes(std::vector<VersionPtr> versions, std::vector<std::string> routers);
+  void CountOlderRead(uint64_t version, size_t ids);
+  void NoteOlderReads();
   void TakeSamples();
   void Report(LookupSample sample);
   void Learn(std::vector<LookupSample> samples);
 
+  CacheKeeper::Host& host_;
   EventLoop& loop_;
   const Options options_;
   const std::unique_ptr<EventLoop> bulk_;  // a router's
@@ -67,13 +75,18 @@ class CacheUpkeep {
   std::atomic<Time> next_sample_{};  // kNever while one is being taken or reported
   std::atomic<uint32_t> lookups_since_sample_ = 0;
   std::atomic<uint64_t> reports_ = 0;
+  std::atomic<uint64_t> newest_number_ = 0;
+  std::atomic<uint64_t> filled_version_ = 0;
+  std::atomic<bool> older_was_read_ = false;
+  std::array<std::atomic<uint64_t>, 64> older_ids_{};  // read in this second, by version, modulo its size
 
   std::mutex mutex_;
   std::condition_variable reported_;
   std::vector<LookupSample> samples_;  // guarded by mutex_; a router's
 
   // The loop's thread only.
-  VersionPtr newest_;
+  std::vector<VersionPtr> older_;
+  VersionPtr newest_;  // perhaps only coming
   uint64_t cache_bytes_ = 0;
   CacheKeeper keeper_;
   std::unique_ptr<HotListKeeper> own_lists_;  // a client has one only once it has been cut off

@@ -48,7 +48,8 @@ class FakeCacheHost final : public CacheKeeper::Host {
         version.manifest.tables.push_back(
             {NameOf(table), {static_cast<uint32_t>(row_bytes_), ElementType::kUint8}, 1'000'000'000});
       }
-      keeper.SetNewest(std::make_shared<VersionRoutes>(version, std::vector<PeerId>()), cache_bytes);
+      versions[number] = std::make_shared<VersionRoutes>(version, std::vector<PeerId>());
+      keeper.SetNewest(versions[number], cache_bytes);
     });
   }
 
@@ -71,7 +72,7 @@ class FakeCacheHost final : public CacheKeeper::Host {
 
   void Submit(PendingLookup lookup) override {
     if (holds_lookups) return held.push_back(std::move(lookup));
-    ids_fetched += lookup.request.ids.size();
+    (lookup.checksums ? ids_compared : ids_fetched) += lookup.request.ids.size();
     lookup.done(std::make_shared<FakeAnswer>(*this, lookup));
   }
   void OnCaches(const VersionId& version, CacheKeeper::Caches shared) override {
@@ -83,21 +84,23 @@ class FakeCacheHost final : public CacheKeeper::Host {
   class FakeAnswer final : public Answer {
    public:
     FakeAnswer(const FakeCacheHost& host, const PendingLookup& lookup)
-        : host_(host), request_(lookup.request), version_(lookup.exact.number) {}
+        : host_(host), request_(lookup.request), version_(lookup.exact.number), checksums_(lookup.checksums) {}
 
     const Status& status() const override { return ok_; }
     uint64_t version() const override { return version_; }
     bool complete() const override { return true; }
     std::span<const TableShape> shapes() const override { return {}; }
-    size_t row_bytes() const override { return request_.ids.size() * host_.row_bytes_; }
+    size_t row_bytes() const override { return request_.ids.size() * (checksums_ ? sizeof(uint64_t) : host_.row_bytes_); }
     Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
       std::ranges::fill(rows, std::byte{0});
+      std::vector<std::byte> whole(host_.row_bytes_);
       size_t i = 0;
       for (size_t feature = 0; feature < request_.tables.size(); ++feature) {
         const uint64_t content = host_.contents_.at(version_)[std::stoul(request_.tables[feature].substr(1))];
         for (const size_t end = i + request_.lengths[feature]; i < end; ++i) {
           const std::optional<uint64_t> row = host_.serve(request_.ids[i], RowOf(content, request_.ids[i]));
-          Store(&rows[i * host_.row_bytes_], row.value_or(0));
+          Store(checksums_ ? whole.data() : &rows[i * host_.row_bytes_], row.value_or(0));
+          if (checksums_) Store(&rows[i * sizeof(uint64_t)], RowChecksum(whole, {1, version_}));
           statuses[i] = row ? RowStatus::kFound : RowStatus::kUnavailable;
         }
       }
@@ -108,6 +111,7 @@ class FakeCacheHost final : public CacheKeeper::Host {
     const FakeCacheHost& host_;
     Request request_;
     uint64_t version_;
+    bool checksums_;
     Status ok_;
   };
 
@@ -122,6 +126,8 @@ class FakeCacheHost final : public CacheKeeper::Host {
   bool holds_lookups = false;
   std::vector<PendingLookup> held;
   size_t ids_fetched = 0;
+  size_t ids_compared = 0;
+  std::map<uint64_t, VersionPtr> versions;
   uint64_t warm = 0;
   CacheKeeper::Caches caches;
 

@@ -33,7 +33,7 @@ PathChooser::ShardRange PathChooser::ShardsOf(const Plan& plan, Group group, uin
 
 void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
   const bool same_peers = routes->peers == routes_->peers && routes->turn == routes_->turn;
-  const bool same_versions = routes->versions == routes_->versions;
+  const bool same_versions = routes->versions == routes_->versions && routes->coming == routes_->coming;
   const VersionPtr was_newest = routes_->Newest();
   routes_ = std::move(routes);
   if (same_peers && same_versions) return;
@@ -52,7 +52,7 @@ void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
 
   const std::map<Uid, Known> before = std::exchange(known_, {});
   const Known* previous = nullptr;
-  for (const VersionPtr& version : routes_->versions) {
+  for (const VersionPtr& version : routes_->AllVersions()) {
     Known& known = known_[version->identity()] = {.version = version};
     const Manifest& manifest = version->manifest();
     const auto old = before.find(version->identity());
@@ -63,7 +63,7 @@ void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
       known.called_directly[group] =
           options_.path != LookupPath::kRouters && HasTables(manifest, group) &&
           (routers_.empty() ||
-           (group == Group::kLaned && version == newest && IsAffordable(*version, group)) ||
+           (group == Group::kLaned && version->number() >= newest->number() && IsAffordable(*version, group)) ||
            (old != before.end() ? old->second.called_directly[group] : inherited));
     }
     previous = &known;

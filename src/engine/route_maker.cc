@@ -18,13 +18,15 @@ void RouteMaker::Update(const View& view, Routes& routes) {
   const auto self = std::ranges::find(view.routers, router_name_, &NodeInfo::name);
   routes.turn = self != view.routers.end() ? self - view.routers.begin() : seed_ >> 32;
 
-  const std::vector<VersionPtr> before = std::exchange(routes.versions, {});
-  for (const VersionView& version : view.versions) {
+  const std::vector<VersionPtr> before = routes.AllVersions();
+  routes.versions.clear();
+  const auto prepare = [&](const VersionView& version) {
     const auto same = std::ranges::find_if(
         before, [&](const VersionPtr& old) { return old->Matches(version, routes.nodes); });
-    routes.versions.push_back(
-        same != before.end() ? *same : std::make_shared<const VersionRoutes>(version, routes.nodes));
-  }
+    return same != before.end() ? *same : std::make_shared<const VersionRoutes>(version, routes.nodes);
+  };
+  for (const VersionView& version : view.versions) routes.versions.push_back(prepare(version));
+  routes.coming = view.coming ? prepare(*view.coming) : nullptr;
   NoteIdentities(view, routes);
 }
 
@@ -47,8 +49,8 @@ std::vector<PeerId> RouteMaker::RankRouters(const View& view) {
 void RouteMaker::NoteIdentities(const View& view, Routes& routes) {
   if (std::exchange(cluster_, view.cluster) != view.cluster) identities_.clear();
   routes.reused.clear();
-  for (const VersionView& version : view.versions) {
-    const Manifest& manifest = version.manifest;
+  for (const VersionPtr& version : routes.AllVersions()) {
+    const Manifest& manifest = version->manifest();
     if (identities_.try_emplace(manifest.number, manifest.identity).first->second != manifest.identity)
       routes.reused.push_back(manifest.number);
   }

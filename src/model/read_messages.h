@@ -50,7 +50,8 @@ struct GetViewReply {
 // Asking also makes the router look for a newer view at once.
 struct RouterState {
   uint64_t version = 0;  // the one that it gives a lookup with no floor: the newest whose cache is warm
-  SHEAF_FIELDS(version)
+  uint64_t filled = 0;   // the newest, coming or not, that a large cache is warm for; 0 with a small cache
+  SHEAF_FIELDS(version, filled)
 };
 
 // What a router, and the clients that report to it, have been asked lately.
@@ -81,7 +82,8 @@ struct RouterHeartbeat {
   uint64_t p50_us = 0;
   uint64_t p99_us = 0;
   Vitals vitals;
-  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals)
+  uint64_t filled = 0;  // as in RouterState
+  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled)
 };
 
 }  // namespace sheaf

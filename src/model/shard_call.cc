@@ -1,5 +1,7 @@
 #include "model/shard_call.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 
 namespace sheaf {
@@ -9,7 +11,7 @@ Result<ShardCall> ShardCall::Parse(ByteSpan payload) {
   if (payload.size() < sizeof(ShardCallHeader)) return malformed();
   const auto header = Load<ShardCallHeader>(payload.data());
   if (header.header_bytes < sizeof header || header.header_bytes % sizeof(uint64_t) != 0) return malformed();
-  if ((header.flags & ~(ShardCallHeader::kIfCurrent | ShardCallHeader::kAllowPartial)) != 0 ||
+  if ((header.flags & ~(ShardCallHeader::kIfCurrent | ShardCallHeader::kAllowPartial | ShardCallHeader::kChecksums)) != 0 ||
       header.model != kDefaultModel) {
     return Error(Code::kInvalidArgument, "the call needs a later release than this server's");
   }
@@ -58,6 +60,20 @@ Result<ShardReplyHeader> ShardReplyHeader::Parse(ByteSpan payload, const ShardCa
     return mismatch();
   }
   return header;
+}
+
+Bytes ChecksumsReply(const ShardCall& call, ByteSpan reply, const std::function<size_t(uint32_t)>& row_bytes) {
+  Buffer shorter(ShardReplyBytes(call.ids.size() * sizeof(uint64_t), call.ids.size()));
+  std::ranges::copy(reply.first(sizeof(ShardReplyHeader)), shorter.data());
+  reply = reply.subspan(sizeof(ShardReplyHeader));
+  std::byte* out = shorter.data() + sizeof(ShardReplyHeader);
+  for (const CallSection& section : call.sections) {
+    const size_t size = row_bytes(section.table);
+    for (uint32_t i = 0; i < section.count; ++i, out += sizeof(uint64_t), reply = reply.subspan(size))
+      Store(out, RowChecksum(reply.first(size), call.header.version));
+  }
+  std::ranges::copy(reply, out);  // the statuses
+  return std::move(shorter).Freeze();
 }
 
 }  // namespace sheaf

@@ -14,6 +14,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "base/bytes.h"
@@ -35,6 +36,8 @@ struct ShardCallHeader {
   static constexpr uint16_t kIfCurrent = 1;
   // A router may mark rows unavailable.
   static constexpr uint16_t kAllowPartial = 2;
+  // Each row of the reply is replaced by its RowChecksum, so that a cache can tell which of its own still hold.
+  static constexpr uint16_t kChecksums = 1U << 8;
 
   uint16_t header_bytes = sizeof(ShardCallHeader);  // a multiple of 8
   uint16_t flags = 0;
@@ -102,6 +105,11 @@ inline std::chrono::microseconds PatienceOf(ByteSpan call) {
   return std::chrono::microseconds(
       call.size() < sizeof(ShardCallHeader) ? 0 : Load<ShardCallHeader>(call.data()).patience_us);
 }
+
+inline uint64_t RowChecksum(ByteSpan row, const Uid& version) { return Checksum(row, version.low); }
+
+// The reply to a call with kChecksums, from the one that it would get without. `row_bytes` takes a table.
+Bytes ChecksumsReply(const ShardCall& call, ByteSpan reply, const std::function<size_t(uint32_t)>& row_bytes);
 
 constexpr size_t ShardReplyBytes(size_t row_bytes, size_t id_count) {
   return sizeof(ShardReplyHeader) + row_bytes + id_count;

@@ -5,14 +5,22 @@
 namespace sheaf {
 
 const VersionView* View::Find(uint64_t number) const {
+  if (coming && coming->manifest.number == number) return &*coming;
   const auto found =
       std::ranges::find(versions, number, [](const VersionView& version) { return version.manifest.number; });
   return found == versions.end() ? nullptr : &*found;
 }
 
+void View::HoldAfter(uint64_t number) {
+  if (newest_number() <= number) return;
+  coming = versions.back();
+  std::erase_if(versions, [&](const VersionView& version) { return version.manifest.number > number; });
+}
+
 Status View::Validate() const {
   uint64_t previous = 0;
-  for (const VersionView& version : versions) {
+  for (size_t i = 0; i < versions.size() + (coming ? 1 : 0); ++i) {
+    const VersionView& version = i < versions.size() ? versions[i] : *coming;
     const Manifest& manifest = version.manifest;
     SHEAF_TRY(manifest.Validate());
     const auto names_known_nodes = [&](const std::vector<uint32_t>& holders) {

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -48,13 +49,17 @@ struct View {
   std::vector<NodeInfo> nodes;
   std::vector<NodeInfo> routers;
   std::vector<VersionView> versions;  // published and not retired, oldest first; never a draft
-  SHEAF_FIELDS(cluster, revision, nodes, routers, versions)
+  // A published version that is not current yet, since routers are filling their caches from it.
+  std::optional<VersionView> coming;
+  SHEAF_FIELDS(cluster, revision, nodes, routers, versions, coming)
 
   // Null if there is none.
   const VersionView* Newest() const { return versions.empty() ? nullptr : &versions.back(); }
   // 0 if there is none.
   uint64_t newest_number() const { return versions.empty() ? 0 : versions.back().manifest.number; }
-  const VersionView* Find(uint64_t number) const;
+  const VersionView* Find(uint64_t number) const;  // the coming one too
+  // Leaves out the versions after this one, but for the last, which becomes the coming one.
+  void HoldAfter(uint64_t number);
   Status Validate() const;
   bool operator==(const View&) const = default;
 };

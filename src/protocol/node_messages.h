@@ -121,9 +121,11 @@ struct Heartbeat {
   Vitals vitals;
   Status disk_failure;  // ok unless the disk is full, failing or stuck
   Duration disk_failing_for{};
+
+  uint64_t hold_after = 0;  // as it was last told
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
-               disk_failing_for)
+               disk_failing_for, hold_after)
 };
 
 // The addresses of both lists, in order, each once.
@@ -155,8 +157,10 @@ struct HeartbeatReply {
   std::vector<CopyChecksum> checksums;  // of the node's copies; `catalog_patch` has none
 
   std::vector<std::string> controllers;  // the addresses of those that are running
+  // Readers are shown later versions only as coming. 0 ends that; without a value, the last word stands.
+  std::optional<uint64_t> hold_after;
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
-               catalog_patch, to_witness_patch, checksums, controllers)
+               catalog_patch, to_witness_patch, checksums, controllers, hold_after)
 };
 
 }  // namespace sheaf

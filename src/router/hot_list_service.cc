@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "base/thread.h"
 #include "net/rpc_client.h"
 
 namespace sheaf {
 namespace {
 
+constexpr int kNiceness = 5;
 constexpr size_t kMostListedIds = 500'000;
 constexpr size_t kMostWatchers = 20'000;
 constexpr Duration kLeastTurn = 1ms;
@@ -19,7 +21,9 @@ constexpr Duration kLongestFirstFill = 5s;
 }  // namespace
 
 HotListService::HotListService(Engine& engine)
-    : engine_(engine), lists_(loop_, loop_, [this] { AnswerThoseDue(); }) {}
+    : engine_(engine), lists_(loop_, loop_, [this] { AnswerThoseDue(); }) {
+  loop_.Post([] { RunInShortTurns(kNiceness); });
+}
 
 void HotListService::AddTo(Server& server) {
   server.HandleMessage<LookupSample>(kReportSample, kReadRight,

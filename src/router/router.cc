@@ -33,7 +33,7 @@ Router::Router(std::unique_ptr<Engine> engine, const Security& security)
       [this](const GetViewRequest& request, const Responder& responder) { OnGetView(request, responder); });
   server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes&, const Responder& responder) {
     engine_.directory().Refresh();
-    responder.Reply(RouterState{UpdateNews()});
+    responder.Reply(RouterState{UpdateNews(), engine_.cache_upkeep().filled_version()});
   });
   server_->Handle(kGetTraffic, kAnyRight, [this](const Bytes&, const Responder& responder) {
     responder.Reply(engine_.cache_upkeep().tally().traffic());
@@ -77,10 +77,20 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
   EventLoop::Current()->OfferPatience(lookup.patience);
   Submit(std::move(lookup), [this, payload = std::move(payload), responder](const Answer& answer) {
     if (answer.status().code() == Code::kOverloaded) security_.identity().SetHealth(Health::kOverloaded);
-    const Result<Bytes> reply = UnlessOutOfMemory(
-        [&] { return EncodeReply(Load<ShardCallHeader>(payload.data()), answer, engine_.warm_version()); });
+    const Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(payload, answer); });
     reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
   });
+}
+
+Result<Bytes> Router::ReplyTo(ByteSpan payload, const Answer& answer) {
+  const auto header = Load<ShardCallHeader>(payload.data());
+  SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, engine_.warm_version()));
+  if ((header.flags & ShardCallHeader::kChecksums) == 0) return reply;
+  const std::shared_ptr<const View> view = engine_.directory().view();
+  const VersionView* version = view ? view->Find(header.number) : nullptr;
+  if (version == nullptr || version->manifest.identity != header.version)
+    return Error(Code::kVersionUnavailable, "version ", header.number, " is retired");
+  return ChecksumsReply(*ShardCall::Parse(payload), reply, [&](uint32_t table) { return version->manifest.tables[table].shape.row_bytes(); });
 }
 
 void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallback done) {
@@ -132,6 +142,7 @@ void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {
 void Router::Beat() {
   RouterHeartbeat heartbeat = metrics_.Summarise(UpdateNews(), Now());
   heartbeat.router = self_;
+  heartbeat.filled = engine_.cache_upkeep().filled_version();
   heartbeat.vitals = TakeVitals(security_);
   const Payload payload = Encode(heartbeat);
   for (const std::string& controller : WithoutRepeats(controllers_, named_controllers_)) {

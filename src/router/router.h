@@ -44,6 +44,7 @@ class Router {
 
   void OnCall(Bytes payload, const Responder& responder);
   void OnGetView(const GetViewRequest& request, const Responder& responder);
+  Result<Bytes> ReplyTo(ByteSpan payload, const Answer& answer);
   void Submit(PendingLookup lookup, AnswerCallback done);
   uint64_t UpdateNews();  // returns the version that is required
   void UpdateHealth();

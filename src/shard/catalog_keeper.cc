@@ -207,8 +207,23 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
 void CatalogKeeper::Show(uint64_t newest_version) {
   if (known_->stamp.published > newest_version || shown_ == known_) return;
   shown_ = known_;
-  view_ = std::make_shared<ShownView>(shown_);
+  view_ = std::make_shared<ShownView>(shown_, ChooseCurrent());
   for (const auto& [request, reply] : std::exchange(waiting_readers_, {})) ShowView(request, reply);
+}
+
+// A hold takes back nothing that readers have been sent to, and ends if the version before it retires.
+uint64_t CatalogKeeper::ChooseCurrent() const {
+  const uint64_t held = std::max(hold_after_, current());
+  const auto is_held = [&](const VersionRecord& version) { return version.manifest.number == held; };
+  return hold_after_ != 0 && current() != 0 && std::ranges::any_of(shown_->versions, is_held) ? held : shown_->stamp.published;
+}
+
+bool CatalogKeeper::HoldAfter(uint64_t version) {
+  if (std::exchange(hold_after_, version) == version) return false;
+  if (ChooseCurrent() == current()) return true;
+  view_ = std::make_shared<ShownView>(shown_, ChooseCurrent());
+  on_change_();
+  return true;
 }
 
 void CatalogKeeper::ShowView(const GetViewRequest& request, const ReplyTask& reply) {

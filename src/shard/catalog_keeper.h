@@ -70,6 +70,12 @@ class CatalogKeeper {
   // Otherwise a power cut and the loss of etcd could take back a version that a reader has seen.
   const Catalog& shown() const { return *shown_; }
 
+  // The newest version that readers are sent to. It is shown()'s, unless the leader holds that back.
+  uint64_t current() const { return view_->current(); }
+  // See HeartbeatReply. Returns whether that is news.
+  bool HoldAfter(uint64_t version);
+  uint64_t hold_after() const { return hold_after_; }
+
   // The view of shown(), or null while that lags.
   std::shared_ptr<const ShownView> view() const { return shown_ == known_ ? view_ : nullptr; }
 
@@ -82,6 +88,7 @@ class CatalogKeeper {
   void Announce();
   std::function<Status()> PrepareWrite();
   void Show(uint64_t newest_version);
+  uint64_t ChooseCurrent() const;
   void StoreAfter(Duration delay);
   void Write();
   void OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status);
@@ -105,10 +112,11 @@ class CatalogKeeper {
   // What leads from the last snapshot to common_. Nothing if the next write must be a snapshot.
   std::optional<std::vector<BytePatch>> patches_;
   size_t logged_bytes_ = 0;  // by all writes since that snapshot
-  std::shared_ptr<const ShownView> view_ = std::make_shared<ShownView>(shown_);
+  std::shared_ptr<const ShownView> view_ = std::make_shared<ShownView>(shown_, 0);
   std::vector<std::pair<GetViewRequest, ReplyTask>> waiting_readers_;
   std::map<CopyKey, Revision> released_at_;  // the last catalog that said so, until a later one is stored
 
+  uint64_t hold_after_ = 0;
   Time write_at_ = kNever;
   bool diverged_ = false;
   bool writing_ = false;

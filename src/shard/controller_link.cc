@@ -76,6 +76,7 @@ Heartbeat ControllerLink::Compose() const {
                       .witness = witness_.report()};
   heartbeat.patch_base = catalogs_.patch_base();
   heartbeat.checksums = catalogs_.checksums();
+  heartbeat.hold_after = catalogs_.hold_after();
   describe_(heartbeat);
   return heartbeat;
 }
@@ -118,6 +119,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
   SetRefusal(reply.refusal);
   if (!refusal_.ok()) {
     vouched_at_.reset();
+    catalogs_.HoldAfter(0);
     return SendAfter(kHeartbeatHold);
   }
   if (!reply.controllers.empty())
@@ -138,6 +140,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
 bool ControllerLink::Obey(const HeartbeatReply& reply) {
   if (catalogs_.foreign()) return false;
   if (reply.overdue != 0) overdue_ = reply.overdue;
+  const bool held = reply.hold_after && catalogs_.HoldAfter(*reply.hold_after);
   const Bytes to_witness =
       reply.to_witness_patch ? catalogs_.Patched(*reply.to_witness_patch) : reply.to_witness;
   const bool adopted = reply.catalog_patch ? catalogs_.Offer(*reply.catalog_patch, reply.checksums)
@@ -145,7 +148,7 @@ bool ControllerLink::Obey(const HeartbeatReply& reply) {
   catalogs_.Learn(reply.checksums);
   const bool promised = reply.promise && witness_.Promise(*reply.promise);
   const bool stored = !to_witness.empty() && witness_.Store(to_witness, catalogs_.known().stamp);
-  return adopted || promised || stored;
+  return held || adopted || promised || stored;
 }
 
 void ControllerLink::OnFailure(const Status& error) {
@@ -153,6 +156,7 @@ void ControllerLink::OnFailure(const Status& error) {
   if (++failures_ == kRoundsBeforeWarning * controllers) {
     context_.host.Warn(Cat("no controller leads or answers; ", leader(), " gave ", error));
   }
+  catalogs_.HoldAfter(0);  // Only a leader can end a hold, and there may be none for long.
   answered_ = sequence_;
   const size_t next = std::ranges::find(controllers_, target_) - controllers_.begin() + 1;
   target_ = controllers_[next % controllers];

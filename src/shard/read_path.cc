@@ -51,7 +51,8 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
   copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses);
   SHEAF_TRY(misses_.Check(*copy, call.sections, call.ids, statuses));
   metrics_.rows_served.Add(asked.id_count);
-  return std::move(reply).Freeze();
+  if ((asked.flags & ShardCallHeader::kChecksums) == 0) return std::move(reply).Freeze();
+  return ChecksumsReply(call, reply.span(), [&](uint32_t table) { return copy->row_bytes(table); });
 }
 
 }  // namespace sheaf

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "model/read_messages.h"
+#include "protocol/node_messages.h"
 #include "shard/test_catalog.h"
 
 namespace sheaf {
@@ -14,10 +15,15 @@ namespace {
 
 constexpr Duration kPatience = 60s;
 
-// Two nodes, and a controller that never leads.
+// Two nodes, and a controller that sends no catalog.
 class ShardServerTest : public testing::Test {
  protected:
   void SetUp() override {
+    controller_.Handle(kHeartbeat, kAnyRight, [this](const Bytes& request, const Responder& responder) {
+      node_holds_after_ = Decode<Heartbeat>(request)->hold_after;
+      if (hold_after_ == 0) return responder.Fail({Code::kNotLeader, "nobody leads"});
+      responder.Reply(HeartbeatReply{.hold_after = hold_after_});
+    });
     ASSERT_TRUE(controller_.Listen("127.0.0.1:0").ok());
     for (size_t i = 0; i < nodes_.size(); ++i) Start(i);
   }
@@ -81,6 +87,7 @@ class ShardServerTest : public testing::Test {
   }
 
   std::filesystem::path folder_ = std::filesystem::path(testing::TempDir()) / Cat("shard-", Uid::New());
+  std::atomic<uint64_t> hold_after_ = 0, node_holds_after_ = 0;
   EventLoop loop_{"controller"};
   Server controller_{loop_, Security::Insecure({.role = Role::kController})};
   BlockingRpc peer_{Security::Insecure()};
@@ -99,6 +106,32 @@ TEST_F(ShardServerTest, ServesWhatAPeerSentItAfterARestart) {
   Start(1);
   Await([&] { return Read(1, version, {}).empty(); });
   EXPECT_EQ(Read(1, version, {99'999, 100'000, 0, 0}), "100499 missing 500 500");
+}
+
+TEST_F(ShardServerTest, AHeldVersionIsOnlyComingUntilTheLeaderSaysSoOrIsLost) {
+  TestCatalog control = NewCatalog();
+  nodes_[1] = nullptr;
+  const auto shows = [&](uint64_t current, uint64_t coming) {
+    Await([&] {
+      const auto reply = reader_.CallMessage<GetViewReply>(nodes_[0]->address(), kGetView, GetViewRequest(), kPatience);
+      if (!reply.ok() || !reply->view) return false;
+      EXPECT_LE(reply->view->newest_number(), current);
+      return reply->view->newest_number() == current && (reply->view->coming ? reply->view->coming->manifest.number : 0) == coming;
+    });
+  };
+  Publish(control, ChangeKind::kReplace, CountingRows(10, 0));
+  shows(1, 0);
+  hold_after_ = 1;
+  Await([&] { return node_holds_after_ == 1; });
+  const Uid second = Publish(control, ChangeKind::kPatch, CountingRows(10, 100));
+  shows(1, 2);
+  EXPECT_EQ(Read(0, second, {5}), "105");
+  hold_after_ = 2;
+  shows(2, 0);
+  Publish(control, ChangeKind::kPatch, CountingRows(10, 200));
+  shows(2, 3);
+  hold_after_ = 0;
+  shows(3, 0);
 }
 
 TEST(ReadPath, RefusesACallThatWaitedPastItsDeadline) {

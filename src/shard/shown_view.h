@@ -14,18 +14,25 @@ namespace sheaf {
 // Any thread may ask. The view is made when a reader first needs it, and then shared by all.
 class ShownView {
  public:
-  explicit ShownView(std::shared_ptr<const Catalog> catalog) : catalog_(std::move(catalog)) {}
+  // Any version after `current` is only coming.
+  ShownView(std::shared_ptr<const Catalog> catalog, uint64_t current) : catalog_(std::move(catalog)), current_(current) {}
+
+  uint64_t current() const { return current_; }
 
   // The reply to kGetView.
   Bytes Answer(const GetViewRequest& request) const {
-    const CatalogStamp& stamp = catalog_->stamp;
-    if (!request.IsOlderThan(stamp.view_revision(), stamp.published)) return Encode(GetViewReply());
-    std::call_once(made_, [this] { view_.emplace(MakeView(*catalog_)); });
+    if (!request.IsOlderThan(catalog_->stamp.view_revision(), current_)) return Encode(GetViewReply());
+    std::call_once(made_, [this] {
+      View view = MakeView(*catalog_);
+      view.HoldAfter(current_);
+      view_.emplace(view);
+    });
     return view_->Answer(request);
   }
 
  private:
   std::shared_ptr<const Catalog> catalog_;
+  uint64_t current_;
   mutable std::once_flag made_;
   mutable std::optional<EncodedView> view_;
 };

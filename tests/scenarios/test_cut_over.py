@@ -4,8 +4,12 @@ import threading
 from contextlib import ExitStack
 from typing import get_args
 
+import numpy as np
+import pytest
+
 import sheaf
 from sheaf.client import LookupPath
+from tests.checker.service import eventually
 from tests.scenarios.support import Cluster, new_rows
 
 IDS = {"t": [7]}
@@ -44,3 +48,31 @@ def test_an_idle_client_reads_the_version_that_a_command_has_returned(cluster: C
                 client.lookup(IDS, deadline_ms=DEADLINE_MS)
             version = cluster.ask(*command).json()["version"]
             assert [client.lookup(IDS, deadline_ms=DEADLINE_MS).version for client in idle] == [version] * 3
+
+
+@pytest.mark.parametrize("path", ["routers", "direct"])
+def test_large_caches_fetch_only_the_rows_that_a_delta_changed(cluster: Cluster, path: LookupPath) -> None:
+    ids, cache_bytes = np.arange(20_000, dtype=np.uint64), 16 << 20
+    rows = np.random.default_rng(1).integers(256, size=(len(ids), 512), dtype=np.uint8)
+    cluster.configure({"router": f"cache_bytes = {cache_bytes}"})
+    sheaf.publish(cluster.path, {"t": (ids, rows)})
+
+    def fetched() -> float:
+        return cluster.metric("router-0", "sheaf_cache_fetched_bytes_total")
+
+    def read_all(client: sheaf.Client) -> float:
+        for some in np.split(np.random.default_rng().permutation(len(ids)), 5):
+            assert (client.lookup({"t": some}, deadline_ms=DEADLINE_MS)["t"] == rows[some]).all()
+        return fetched()
+
+    with sheaf.Client(cluster.path, path="routers", cache_bytes=0) as client:
+        assert eventually(lambda: read_all(client) > 0.98 * rows.nbytes)
+    with sheaf.Client(cluster.path, path=path, cache_bytes=cache_bytes) as client:
+        for _ in range(20):
+            read_all(client)
+        before = fetched()
+        rows[::100], rows[1] = ~rows[::100], 0
+        sheaf.publish(cluster.path, {"t": (ids[::100], rows[::100])}, delta=True, deleted={"t": [1]})
+        read_all(client)
+        assert not client.lookup({"t": [1]}, deadline_ms=DEADLINE_MS).found("t").any()
+        assert 0 < fetched() - before < rows.nbytes / 2
