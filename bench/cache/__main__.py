@@ -8,7 +8,6 @@ import contextlib
 import itertools
 import signal
 import statistics
-import tempfile
 import threading
 import time
 import urllib.request
@@ -170,19 +169,19 @@ class Experiment:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.cache", description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new one, for the cluster; only its logs are left")
     parser.add_argument("--rows", type=int, default=2_400_000, help="that a router's cache holds")
     parser.add_argument("--only", choices=["cut-overs", "storms"])
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
-        cluster = LocalCluster(Path(folder) / "cluster")
-        try:
-            experiment = Experiment(cluster, arguments.rows)
-            if arguments.only != "storms":
-                experiment.cut_overs()
-            if arguments.only != "cut-overs":
-                experiment.storms()
-        finally:
-            cluster.remove()
+    cluster = LocalCluster(arguments.folder)
+    try:
+        experiment = Experiment(cluster, arguments.rows)
+        if arguments.only != "storms":
+            experiment.cut_overs()
+        if arguments.only != "cut-overs":
+            experiment.storms()
+    finally:
+        cluster.remove()
 
 
 if __name__ == "__main__":
