@@ -88,6 +88,4 @@ so we dropped it.
 ## Not done
 
 - A cluster with no router gives the planner no traffic. Its clients learn their caches alone.
-- Only the newest version's cache is kept up. The one before is frozen, surges included, while the new one fills, and goes 3 s later.
-- A changed table is fetched whole, though a delta may have left many of its hot rows alone. The view does not say which.
-- The large sizes have not run on a real cluster.
+- Pinned readers, deltas that change few hot rows, and a real cluster at the large size came [later](a-cache-of-real-size.md).

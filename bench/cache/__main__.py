@@ -16,8 +16,18 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
-from bench.cache.load import FEW_CHANGED_IN, ROW_BYTES, STORM_IDS, STORM_MOVES_S, TABLES, Rankers, Tables
-from bench.cache.load import PROCESSES, RANKERS_A_PROCESS, RATE_A_RANKER
+from bench.cache.load import (
+    FEW_CHANGED_IN,
+    PROCESSES,
+    RANKERS_A_PROCESS,
+    RATE_A_RANKER,
+    ROW_BYTES,
+    STORM_IDS,
+    STORM_MOVES_S,
+    TABLES,
+    Rankers,
+    Tables,
+)
 from bench.machines.meters import memory_bytes
 from tests.checker.service import LocalCluster, eventually
 
@@ -90,8 +100,12 @@ class Experiment:
             event()
             took_s = time.time() - began
             time.sleep(after_s)
-        shares = [[s for pair in itertools.pairwise(h) if (s := hit_share(*pair)) is not None] for h in histories]
-        memory = [[(reading["memory"] - self._empty_bytes) / self._cache_bytes for reading in h] for h in histories]
+        shares = [
+            [s for pair in itertools.pairwise(h) if (s := hit_share(*pair)) is not None] for h in histories
+        ]
+        memory = [
+            [(reading["memory"] - self._empty_bytes) / self._cache_bytes for reading in h] for h in histories
+        ]
         fetched = max(history[-1][FETCHED] - history[0][FETCHED] for history in histories)
         print(
             f"{name}: {took_s:.1f} s; by router, hits at first and in the worst 100 ms",
@@ -154,9 +168,16 @@ class Experiment:
         first, each = round(1 / TICK_S), round(STORM_MOVES_S / TICK_S)
         calm = statistics.median(rows[:first])
         storms = [rows[first + storm * each :][: each - 1] for storm in range(STORMS)]
-        ticks = [max((i + 1 for i, r in enumerate(s) if r > calm + ABSORBED_SHARE * STORM_IDS), default=0) for s in storms]
+        ticks = [
+            max((i + 1 for i, r in enumerate(s) if r > calm + ABSORBED_SHARE * STORM_IDS), default=0)
+            for s in storms
+        ]
         print(f"{name}: absorbed within", *(f"{tick * TICK_S:.1f}" for tick in ticks), "s;", end=" ")
-        print(f"the nodes served {calm:.0f} rows a lookup before, and {max(rows):.0f} at most; lookups:", *counts, flush=True)
+        print(
+            f"the nodes served {calm:.0f} rows a lookup before, and {max(rows):.0f} at most; lookups:",
+            *counts,
+            flush=True,
+        )
 
     def storms(self) -> None:
         hot = min(int(RANKER_CACHE_BYTES / ROW_BYTES / len(TABLES) * 0.8), self._tables.hot)

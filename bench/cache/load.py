@@ -84,7 +84,11 @@ class Rankers:
 
     def _draw(self, random: np.random.Generator) -> Ids:
         count, hot = len(TABLES) * IDS_A_TABLE, self.tables.hot
-        ids = np.where(random.random(count) < HOT_SHARE, random.integers(self.hot or hot, size=count), random.integers(hot, 2 * hot, count))
+        ids = np.where(
+            random.random(count) < HOT_SHARE,
+            random.integers(self.hot or hot, size=count),
+            random.integers(hot, 2 * hot, count),
+        )
         if (since_s := time.time() - self.storms_from) > 0:
             storm = int(self.storms_from / STORM_MOVES_S) + int(since_s / STORM_MOVES_S)
             ids[:: count // STORM_IDS] = hot + (np.arange(STORM_IDS) + STORM_IDS * storm) % hot
@@ -104,7 +108,9 @@ class Rankers:
             time.sleep(max(early_s, 0))
             ids = self._draw(random)
             try:
-                result = reader.lookup(sheaf.Jagged(TABLES, ids, [IDS_A_TABLE] * len(TABLES)), allow_partial=True)
+                result = reader.lookup(
+                    sheaf.Jagged(TABLES, ids, [IDS_A_TABLE] * len(TABLES)), allow_partial=True
+                )
             except sheaf.SheafError:
                 failed += 1
                 continue

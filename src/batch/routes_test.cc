@@ -18,7 +18,8 @@ TEST(VersionRoutes, AParkedCopyIsAskedLastAndLeavesTheFirstChoiceAlone) {
 
 TEST(Routes, AComingVersionIsReadOnlyByLookupsThatNameOrNeedIt) {
   const auto version = [](uint64_t number) {
-    return std::make_shared<VersionRoutes>(VersionView{.manifest = {.number = number, .identity = {1, number}}}, std::vector<PeerId>());
+    return std::make_shared<VersionRoutes>(
+        VersionView{.manifest = {.number = number, .identity = {1, number}}}, std::vector<PeerId>());
   };
   Routes routes{.versions = {version(1)}, .coming = version(2)};
   routes.warm = routes.coming->manifest().id();

@@ -15,7 +15,7 @@ struct CachePart {
   // Its rows may not be kept beyond this, so that damage to one, here or on the node that sent it, does not
   // last. A part with no rows expires if its table has changed.
   Time expires = kNever;
-  float hit_share = 0;  // of all IDs asked for
+  float hit_share = 0;                       // of all IDs asked for
   std::weak_ptr<const CachedRows> outdated;  // while it has no rows: the table's part in another version
 };
 
@@ -27,7 +27,7 @@ std::vector<uint32_t> PartsToReplace(const Manifest& manifest, const std::vector
 
 struct NewPart {
   CachePart part;
-  std::vector<uint64_t> lacking;  // by shard, from a random one on, so that a few calls fetch many
+  std::vector<uint64_t> lacking;             // by shard, from a random one on, so that a few calls fetch many
   std::weak_ptr<const CachedRows> outdated;  // may have some of those, if they have not changed
 };
 

@@ -50,7 +50,7 @@ HotList HotList::Head(const Manifest& manifest, uint64_t cache_bytes) const {
           .ids = {ids.begin(), ids.begin() + count},
           .table_of = {table_of.begin(), table_of.begin() + count},
           .shares = {shares.begin(), shares.begin() + count},
-.sampled = sampled};
+          .sampled = sampled};
 }
 
 size_t CacheBytesPerRow(const TableEntry& table) { return std::max(table.shape.row_bytes(), kLeastRowBytes); }

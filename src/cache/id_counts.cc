@@ -89,19 +89,21 @@ HotList IdCounts::Rank(uint32_t least_count, size_t most) const {
   constexpr uint32_t kCommonCounts = 1024;
   std::array<size_t, kCommonCounts> common{};
   std::map<uint32_t, size_t, std::greater<>> rare;
-  const auto place_of = [&](uint32_t count) -> size_t& { return count < kCommonCounts ? common[count] : rare[count]; };
+  const auto place_of = [&](uint32_t count) -> size_t& {
+    return count < kCommonCounts ? common[count] : rare[count];
+  };
   for (const Bucket& bucket : buckets_) {
     for (const uint32_t tally : bucket.tallies) ++place_of(tally / kOne);
   }
   size_t size = 0;
   for (auto& [count, place] : rare) {
- const size_t first = size;
- size += std::exchange(place, first);
-}
+    const size_t first = size;
+    size += std::exchange(place, first);
+  }
   for (uint32_t count = kCommonCounts; count-- > least_count;) {
- const size_t first = size;
- size += std::exchange(common[count], first);
-}
+    const size_t first = size;
+    size += std::exchange(common[count], first);
+  }
   size = std::min(size, most);
 
   const auto share = [&](uint64_t count) { return static_cast<float>(count) / static_cast<float>(total_); };

@@ -160,7 +160,8 @@ bool Fleet::IsBeingRead() const {
 std::optional<uint64_t> Fleet::FilledByLargeCaches() const {
   std::optional<uint64_t> least;
   for (const auto& [name, router] : routers_) {
-    if (router.last.filled != 0 && IsRouterUp(name)) least = std::min(least.value_or(router.last.filled), router.last.filled);
+    if (router.last.filled != 0 && IsRouterUp(name))
+      least = std::min(least.value_or(router.last.filled), router.last.filled);
   }
   return least;
 }

@@ -86,7 +86,8 @@ class Fleet {
   Duration RouterSilentFor(const std::string& name) const;
   // Whether it is up, or has had no time to say so, and does not serve `version` yet.
   bool RouterLags(const std::string& name, uint64_t version) const;
-  // The newest version that all live routers with large caches are ready for. None if there is no such router.
+  // The newest version that all live routers with large caches are ready for. None if there is no such
+  // router.
   std::optional<uint64_t> FilledByLargeCaches() const;
   // The sum over live routers.
   Traffic RouterTraffic() const;

@@ -26,7 +26,8 @@ Time StopWaitingAt(const PendingLookup& lookup) {
 bool IsRelayed(const PendingLookup& lookup) { return !lookup.sections.empty(); }
 
 uint16_t FlagsOf(const PendingLookup& lookup) {
-  return (lookup.if_current ? ShardCallHeader::kIfCurrent : 0) | (lookup.checksums ? ShardCallHeader::kChecksums : 0) |
+  return (lookup.if_current ? ShardCallHeader::kIfCurrent : 0) |
+         (lookup.checksums ? ShardCallHeader::kChecksums : 0) |
          (lookup.request.allow_partial ? ShardCallHeader::kAllowPartial : 0);
 }
 

@@ -17,9 +17,11 @@ constexpr uint64_t kFillsPerSecond = 10;
 constexpr uint64_t kLeastPacedBytes = uint64_t{1} << 20;
 
 // The outdated row, if it is the one whose status and checksum came.
-std::optional<CachedRows::Entry> Unchanged(const CachedRows* outdated, uint64_t id, CachedRows::Entry came, const Uid& version) {
+std::optional<CachedRows::Entry> Unchanged(const CachedRows* outdated, uint64_t id, CachedRows::Entry came,
+                                           const Uid& version) {
   const std::optional<CachedRows::Entry> held = outdated != nullptr ? outdated->Find(id) : std::nullopt;
-  const bool same = held && held->status == came.status && RowChecksum(held->row, version) == Load<uint64_t>(came.row.data());
+  const bool same = held && held->status == came.status &&
+                    RowChecksum(held->row, version) == Load<uint64_t>(came.row.data());
   return same ? held : std::nullopt;
 }
 
@@ -52,7 +54,8 @@ CacheFiller::CacheFiller(EventLoop& loop, Options options, std::function<void(Pe
 
 void CacheFiller::SetVersion(VersionPtr version, uint64_t cache_bytes) {
   version_ = std::move(version);
-  bytes_per_s_ = std::clamp(cache_bytes, kLeastPacedBytes, options_.bytes_per_s / kFillsPerSecond) * kFillsPerSecond;
+  bytes_per_s_ =
+      std::clamp(cache_bytes, kLeastPacedBytes, options_.bytes_per_s / kFillsPerSecond) * kFillsPerSecond;
 }
 
 void CacheFiller::Add(std::vector<Job> jobs, bool urgent) {
@@ -111,7 +114,8 @@ void CacheFiller::Advance() {
 std::shared_ptr<CacheFiller::Chunk> CacheFiller::TakeChunk(std::deque<Task>& tasks) const {
   auto chunk = std::make_shared<Chunk>();
   chunk->compares = tasks.front().compares;
-  while (!tasks.empty() && tasks.front().compares == chunk->compares && chunk->bytes < kChunkBytes && chunk->ids.size() < kChunkIds) {
+  while (!tasks.empty() && tasks.front().compares == chunk->compares && chunk->bytes < kChunkBytes &&
+         chunk->ids.size() < kChunkIds) {
     Task& task = tasks.front();
     const Result<uint32_t> table = version_->FindTable(task.table);
     if (task.ids.empty() || task.rows.expired() || !table.ok() || version_->content(*table) != task.content) {
@@ -121,7 +125,9 @@ std::shared_ptr<CacheFiller::Chunk> CacheFiller::TakeChunk(std::deque<Task>& tas
     const size_t row_bytes = version_->manifest().tables[*table].shape.row_bytes();
     const size_t count = std::min(
         {task.ids.size(), kChunkIds - chunk->ids.size(), ((kChunkBytes - chunk->bytes) / row_bytes) + 1});
-    chunk->tasks.push_back({{.rows = task.rows, .table = task.table, .content = task.content, .outdated = task.outdated}, task.compares});
+    chunk->tasks.push_back(
+        {{.rows = task.rows, .table = task.table, .content = task.content, .outdated = task.outdated},
+         task.compares});
     chunk->row_sizes.push_back(chunk->compares ? sizeof(uint64_t) : row_bytes);
     chunk->tables.push_back(task.table);
     chunk->lengths.push_back(count);
@@ -190,9 +196,11 @@ void CacheFiller::OnFetched(Chunk& chunk) {
 // The task now has those of the `tried` IDs that still lack their rows.
 void CacheFiller::Requeue(Task task, size_t tried) {
   if (!task.rest.empty()) {
-    untried_.push_back({{task.rows, task.table, task.content, std::exchange(task.rest, {}), task.outdated}, task.ids.size() * 2 <= tried});
+    untried_.push_back({{task.rows, task.table, task.content, std::exchange(task.rest, {}), task.outdated},
+                        task.ids.size() * 2 <= tried});
   }
-  if (!task.ids.empty()) (std::exchange(task.compares, false) ? untried_ : failed_).push_back(std::move(task));
+  if (!task.ids.empty())
+    (std::exchange(task.compares, false) ? untried_ : failed_).push_back(std::move(task));
 }
 
 }  // namespace sheaf

@@ -18,8 +18,8 @@ namespace sheaf {
 // Rows come by ordinary lookups of one exact version, a few at a time and no faster than a given rate. Those
 // that fail are tried again, behind the others, for as long as they are wanted. Call it on its loop.
 //
-// A job may have another version's rows at hand. If most of a few of them prove unchanged, by their checksums,
-// it checks the others too, and fetches only those that differ.
+// A job may have another version's rows at hand. If most of a few of them prove unchanged, by their
+// checksums, it checks the others too, and fetches only those that differ.
 class CacheFiller {
  public:
   struct Options {

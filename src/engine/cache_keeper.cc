@@ -29,7 +29,8 @@ NewPart MakePartOrNone(const TableEntry& table, std::span<const ChosenId> chosen
 }
 
 // One version's parts, as far as they are of use to another.
-std::vector<CachePart> CarryOver(const VersionRoutes& from, const std::vector<CachePart>& old, const VersionRoutes& to) {
+std::vector<CachePart> CarryOver(const VersionRoutes& from, const std::vector<CachePart>& old,
+                                 const VersionRoutes& to) {
   const std::vector<TableEntry>& tables = to.manifest().tables;
   std::vector<CachePart> parts(tables.size());
   for (uint32_t table = 0; table < tables.size(); ++table) {
@@ -43,7 +44,8 @@ std::vector<CachePart> CarryOver(const VersionRoutes& from, const std::vector<Ca
 }
 
 // Puts new parts in their places, and returns the jobs that will fill them.
-std::vector<CacheFiller::Job> Place(std::vector<std::pair<uint32_t, NewPart>> made, const VersionRoutes& version, std::vector<CachePart>& parts) {
+std::vector<CacheFiller::Job> Place(std::vector<std::pair<uint32_t, NewPart>> made,
+                                    const VersionRoutes& version, std::vector<CachePart>& parts) {
   std::vector<CacheFiller::Job> jobs;
   for (auto& [table, fresh] : made) {
     jobs.push_back({.rows = fresh.part.rows,
@@ -57,7 +59,8 @@ std::vector<CacheFiller::Job> Place(std::vector<std::pair<uint32_t, NewPart>> ma
 }
 
 // Null if it would be empty.
-std::shared_ptr<const HotCache> Assemble(const VersionRoutes& version, const std::vector<CachePart>& large, const std::vector<CachePart>& small) {
+std::shared_ptr<const HotCache> Assemble(const VersionRoutes& version, const std::vector<CachePart>& large,
+                                         const std::vector<CachePart>& small) {
   std::vector<HotCache::Parts> parts;
   bool any = false;
   float hit_share = 0;
@@ -138,7 +141,8 @@ void CacheKeeper::SetNewest(VersionPtr version, uint64_t cache_bytes) {
 
 void CacheKeeper::SetLists(HotListPtr surges, HotListPtr steady) {
   // A router that has just started knows less than the last one did.
-  if (steady && steady != steady_ && (steady->settled || (!steady_->settled && steady->sampled >= steady_->sampled))) {
+  if (steady && steady != steady_ &&
+      (steady->settled || (!steady_->settled && steady->sampled >= steady_->sampled))) {
     steady_ = std::move(steady);
     review_wanted_ = true;
   }
@@ -275,7 +279,8 @@ void CacheKeeper::NoteReads(const VersionPtr& version, uint64_t ids) {
   if (older_cache_ && older_cache_->version() == version->identity())
     return now < older_expires_ ? KeepOlder() : DropOlder();
   // It gets a cache once as many rows have been read as a fill would fetch.
-  std::erase_if(uncached_reads_, [&](const auto& entry) { return now > entry.second.second + kOlderCacheLife; });
+  std::erase_if(uncached_reads_,
+                [&](const auto& entry) { return now > entry.second.second + kOlderCacheLife; });
   auto& [read, last] = uncached_reads_[version->number()];
   read += ids;
   last = now;
@@ -296,14 +301,16 @@ void CacheKeeper::DropOlder() {
 void CacheKeeper::MakeOlder(const VersionPtr& version) {
   uncached_reads_.clear();
   making_older_ = true;
-  bulk_.Post([this, version, parts = CarryOver(*newest_, large_, *version), steady = steady_, bytes = cache_bytes_,
-              generation = generation_.load(), random = Random(random_.Next())]() mutable {
+  bulk_.Post([this, version, parts = CarryOver(*newest_, large_, *version), steady = steady_,
+              bytes = cache_bytes_, generation = generation_.load(),
+              random = Random(random_.Next())]() mutable {
     const Manifest& manifest = version->manifest();
     ChosenIds chosen = ChooseIds(manifest, {steady.get()}, bytes);
     auto made = std::make_shared<NewParts>();
     for (uint32_t table = 0; table < parts.size() && generation == generation_; ++table) {
       if (parts[table].rows) continue;
-      made->emplace_back(table, MakePartOrNone(manifest.tables[table], std::exchange(chosen[table], {}), parts[table], options_.row_lifetime, random));
+      made->emplace_back(table, MakePartOrNone(manifest.tables[table], std::exchange(chosen[table], {}),
+                                               parts[table], options_.row_lifetime, random));
     }
     loop_.Post([this, version, generation, made, parts = std::move(parts)]() mutable {
       making_older_ = false;

@@ -16,8 +16,8 @@ namespace sheaf {
 // shared as soon as it has room for its rows, so a lookup gets the hits that there are so far.
 //
 // The newest version becomes the warm one once each of its hot rows has been fetched or has failed, so a
-// cut-over causes no burst of misses. Tables that did not change keep their parts. One older version has a cache
-// too, while it is read: the one before, or else one that is made for a pinned reader.
+// cut-over causes no burst of misses. Tables that did not change keep their parts. One older version has a
+// cache too, while it is read: the one before, or else one that is made for a pinned reader.
 //
 // A small cache is cheap to make anew, and takes surging IDs in that way. A large one sets a little of its
 // size aside for them. Large parts are made on the `bulk` loop, which may be the other. Call it on `loop`.

@@ -103,7 +103,8 @@ TEST(CacheKeeper, ADeltaFetchesOnlyTheRowsThatItChanged) {
   ASSERT_TRUE(host.Await([&] {
     if (host.warm != 2) return false;
     EXPECT_EQ(host.ids_fetched, 200);
-    for (uint64_t id = 0; id < 20'000; ++id) EXPECT_EQ(host.Cached(2, 0, id), RowOf(id % 100 == 0 ? 11 : 10, id));
+    for (uint64_t id = 0; id < 20'000; ++id)
+      EXPECT_EQ(host.Cached(2, 0, id), RowOf(id % 100 == 0 ? 11 : 10, id));
     return true;
   }));
 }

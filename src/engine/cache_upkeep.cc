@@ -44,7 +44,8 @@ LookupSample SampleOf(const PendingLookup& lookup, const Manifest& manifest) {
 }  // namespace
 
 CacheUpkeep::CacheUpkeep(CacheKeeper::Host& host, EventLoop& loop, const Security& security, Options options)
-    : host_(host), loop_(loop),
+    : host_(host),
+      loop_(loop),
       options_(options),
       bulk_(options.in_router ? std::make_unique<EventLoop>("sheaf-cache") : nullptr),
       keeper_(*this, loop, bulk_ ? *bulk_ : loop, options.in_router ? kRouterPace : kClientPace) {
@@ -88,7 +89,8 @@ void CacheUpkeep::SetRoutes(const Routes& routes) {
   std::vector<std::string> routers;
   routers.reserve(routes.routers.size());
   for (const PeerId router : routes.routers) routers.push_back((*routes.peers)[router].info.address);
-  loop_.Post([this, versions = routes.AllVersions(), routers = std::move(routers)] { OnRoutes(versions, routers); });
+  loop_.Post(
+      [this, versions = routes.AllVersions(), routers = std::move(routers)] { OnRoutes(versions, routers); });
 }
 
 void CacheUpkeep::OnCaches(const VersionId& warm, CacheKeeper::Caches caches) {

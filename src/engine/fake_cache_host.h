@@ -84,13 +84,18 @@ class FakeCacheHost final : public CacheKeeper::Host {
   class FakeAnswer final : public Answer {
    public:
     FakeAnswer(const FakeCacheHost& host, const PendingLookup& lookup)
-        : host_(host), request_(lookup.request), version_(lookup.exact.number), checksums_(lookup.checksums) {}
+        : host_(host),
+          request_(lookup.request),
+          version_(lookup.exact.number),
+          checksums_(lookup.checksums) {}
 
     const Status& status() const override { return ok_; }
     uint64_t version() const override { return version_; }
     bool complete() const override { return true; }
     std::span<const TableShape> shapes() const override { return {}; }
-    size_t row_bytes() const override { return request_.ids.size() * (checksums_ ? sizeof(uint64_t) : host_.row_bytes_); }
+    size_t row_bytes() const override {
+      return request_.ids.size() * (checksums_ ? sizeof(uint64_t) : host_.row_bytes_);
+    }
     Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
       std::ranges::fill(rows, std::byte{0});
       std::vector<std::byte> whole(host_.row_bytes_);

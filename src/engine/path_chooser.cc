@@ -60,11 +60,11 @@ void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
       const bool inherited = previous != nullptr && previous->version->manifest().plan == manifest.plan &&
                              previous->called_directly[group] &&
                              !IsSparse(manifest.plan, group == Group::kLaned);
-      known.called_directly[group] =
-          options_.path != LookupPath::kRouters && HasTables(manifest, group) &&
-          (routers_.empty() ||
-           (group == Group::kLaned && version->number() >= newest->number() && IsAffordable(*version, group)) ||
-           (old != before.end() ? old->second.called_directly[group] : inherited));
+      known.called_directly[group] = options_.path != LookupPath::kRouters && HasTables(manifest, group) &&
+                                     (routers_.empty() ||
+                                      (group == Group::kLaned && version->number() >= newest->number() &&
+                                       IsAffordable(*version, group)) ||
+                                      (old != before.end() ? old->second.called_directly[group] : inherited));
     }
     previous = &known;
   }

@@ -11,7 +11,8 @@ Result<ShardCall> ShardCall::Parse(ByteSpan payload) {
   if (payload.size() < sizeof(ShardCallHeader)) return malformed();
   const auto header = Load<ShardCallHeader>(payload.data());
   if (header.header_bytes < sizeof header || header.header_bytes % sizeof(uint64_t) != 0) return malformed();
-  if ((header.flags & ~(ShardCallHeader::kIfCurrent | ShardCallHeader::kAllowPartial | ShardCallHeader::kChecksums)) != 0 ||
+  if ((header.flags &
+       ~(ShardCallHeader::kIfCurrent | ShardCallHeader::kAllowPartial | ShardCallHeader::kChecksums)) != 0 ||
       header.model != kDefaultModel) {
     return Error(Code::kInvalidArgument, "the call needs a later release than this server's");
   }
@@ -62,7 +63,8 @@ Result<ShardReplyHeader> ShardReplyHeader::Parse(ByteSpan payload, const ShardCa
   return header;
 }
 
-Bytes ChecksumsReply(const ShardCall& call, ByteSpan reply, const std::function<size_t(uint32_t)>& row_bytes) {
+Bytes ChecksumsReply(const ShardCall& call, ByteSpan reply,
+                     const std::function<size_t(uint32_t)>& row_bytes) {
   Buffer shorter(ShardReplyBytes(call.ids.size() * sizeof(uint64_t), call.ids.size()));
   std::ranges::copy(reply.first(sizeof(ShardReplyHeader)), shorter.data());
   reply = reply.subspan(sizeof(ShardReplyHeader));

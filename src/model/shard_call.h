@@ -36,7 +36,8 @@ struct ShardCallHeader {
   static constexpr uint16_t kIfCurrent = 1;
   // A router may mark rows unavailable.
   static constexpr uint16_t kAllowPartial = 2;
-  // Each row of the reply is replaced by its RowChecksum, so that a cache can tell which of its own still hold.
+  // Each row of the reply is replaced by its RowChecksum, so that a cache can tell which of its own still
+  // hold.
   static constexpr uint16_t kChecksums = 1U << 8;
 
   uint16_t header_bytes = sizeof(ShardCallHeader);  // a multiple of 8

@@ -90,7 +90,8 @@ Result<Bytes> Router::ReplyTo(ByteSpan payload, const Answer& answer) {
   const VersionView* version = view ? view->Find(header.number) : nullptr;
   if (version == nullptr || version->manifest.identity != header.version)
     return Error(Code::kVersionUnavailable, "version ", header.number, " is retired");
-  return ChecksumsReply(*ShardCall::Parse(payload), reply, [&](uint32_t table) { return version->manifest.tables[table].shape.row_bytes(); });
+  return ChecksumsReply(*ShardCall::Parse(payload), reply,
+                        [&](uint32_t table) { return version->manifest.tables[table].shape.row_bytes(); });
 }
 
 void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallback done) {

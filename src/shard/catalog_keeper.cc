@@ -215,7 +215,9 @@ void CatalogKeeper::Show(uint64_t newest_version) {
 uint64_t CatalogKeeper::ChooseCurrent() const {
   const uint64_t held = std::max(hold_after_, current());
   const auto is_held = [&](const VersionRecord& version) { return version.manifest.number == held; };
-  return hold_after_ != 0 && current() != 0 && std::ranges::any_of(shown_->versions, is_held) ? held : shown_->stamp.published;
+  return hold_after_ != 0 && current() != 0 && std::ranges::any_of(shown_->versions, is_held)
+             ? held
+             : shown_->stamp.published;
 }
 
 bool CatalogKeeper::HoldAfter(uint64_t version) {

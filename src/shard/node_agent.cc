@@ -127,7 +127,8 @@ void NodeAgent::Declare() {
   }
   const CatalogStamp& shown = catalogs_.shown().stamp;
   const bool belongs = Belongs().ok();
-  belongs ? Tell(catalogs_.current(), std::min(link_.overdue(), catalogs_.known().stamp.published)) : Tell(0, 0);
+  belongs ? Tell(catalogs_.current(), std::min(link_.overdue(), catalogs_.known().stamp.published))
+          : Tell(0, 0);
   const Health health = !belongs || !gossip_.corroborated() ? Health::kCutOff
                         : Ready().ok()                      ? Health::kServing
                                                             : Health::kBehind;

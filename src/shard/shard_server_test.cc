@@ -113,10 +113,12 @@ TEST_F(ShardServerTest, AHeldVersionIsOnlyComingUntilTheLeaderSaysSoOrIsLost) {
   nodes_[1] = nullptr;
   const auto shows = [&](uint64_t current, uint64_t coming) {
     Await([&] {
-      const auto reply = reader_.CallMessage<GetViewReply>(nodes_[0]->address(), kGetView, GetViewRequest(), kPatience);
+      const auto reply =
+          reader_.CallMessage<GetViewReply>(nodes_[0]->address(), kGetView, GetViewRequest(), kPatience);
       if (!reply.ok() || !reply->view) return false;
       EXPECT_LE(reply->view->newest_number(), current);
-      return reply->view->newest_number() == current && (reply->view->coming ? reply->view->coming->manifest.number : 0) == coming;
+      return reply->view->newest_number() == current &&
+             (reply->view->coming ? reply->view->coming->manifest.number : 0) == coming;
     });
   };
   Publish(control, ChangeKind::kReplace, CountingRows(10, 0));

@@ -15,7 +15,8 @@ namespace sheaf {
 class ShownView {
  public:
   // Any version after `current` is only coming.
-  ShownView(std::shared_ptr<const Catalog> catalog, uint64_t current) : catalog_(std::move(catalog)), current_(current) {}
+  ShownView(std::shared_ptr<const Catalog> catalog, uint64_t current)
+      : catalog_(std::move(catalog)), current_(current) {}
 
   uint64_t current() const { return current_; }
 
