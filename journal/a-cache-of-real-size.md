@@ -28,3 +28,28 @@ cache gets one once it has cost as many rows as a fill would, so one lookup star
 **A new router keeps a borrowed list until its own has seen as many IDs.** Before, only a settled list was kept, and settling takes minutes at this size.
 
 **Ranking is a counting sort,** with no array of millions of pairs beside the list.
+
+## Measured
+
+Single runs of `-O1` builds, 12 x 3 with TLS, at 1,200 requests/s. **The machine was overloaded by other work**, with a load average of 60 to 150, and
+at times the cluster had only eight shared cores. The last column is a shortened run of the same cases. No answer was wrong.
+
+| Worst 100 ms of the worst router; steady is 0.92 to 0.94 | Before | After | After, again |
+|---|---|---|---|
+| Every row changed | 0.02 | 0.91 | |
+| A replica paused for 15 s | 0.00 | 0.91 | |
+| A whole shard, of 12, paused for 15 s | 0.00 | **0.49** | 0.87 |
+| A router just restarted | 0.00 | **0.00** | 0.92 |
+| 1% changed, with half of the readers pinned | 0.00 | **0.10** | **0.74** |
+| Fetched for that delta, MB | 610 | 571, by a router that was still filling | 33 |
+| All pinned to a version whose cache had gone, 8 s later | 0.00 | 0.38 to 0.81 | |
+
+Those in bold miss the aim of 90% of steady. Our guess, not checked, is that starved fills outlasted the hold. A chunk that times out also counts as tried, so a router
+may call itself filled with holes. A quiet machine has to settle it.
+
+**Memory misses its aims** of 1.3 and 2.4. A router's resident memory, above an idle router's, was 1.5 to 1.6 times `cache_bytes`, and 2.6 to 2.75 in a cut-over. Before, it was 1.43 to 1.7 and
+2.6 to 2.75. The parts take 1.06, the counters 0.14 and the list 0.06. The rest is heap: buffers for lookups, and what ranking and choosing allocate.
+
+**Storms are not shown to meet 0.5 s.** A storm counts as absorbed after the last 100 ms in which the nodes served over a fifth of its IDs. Of 30 storms, moving every 2 s, two thirds of them
+with the controllers down, 16 met it, and the others took up to 1.9 s. That measure also counts other fills and the catching up after a stall, which we did not separate. The way
+that surges are found did not change.
