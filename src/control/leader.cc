@@ -23,8 +23,8 @@ constexpr Duration kProofPatience = 5s;
 constexpr uint64_t kHighestNextVersion = uint64_t{1} << 53;  // JSON readers keep numbers exact up to here
 // A lookup waits for the slowest of its nodes, and nodes may share machines, disks and links. So while the
 // cluster is being read, they take a catalog in turns (journal/tracing-a-cut-over.md).
-constexpr Duration kCatalogTurn = 3ms;
-constexpr Duration kLongestCatalogRound = 600ms;
+constexpr Duration kCatalogTurn = 2ms;
+constexpr Duration kLongestCatalogRound = 400ms;
 
 // Each node has its own moment in every kHeartbeatHold, or a catalog would leave them all beating in step.
 Time NextTurn(const std::string& node, Time now) {
