@@ -2,6 +2,8 @@
 
 2027-01-07. Code: `src/model/version_news.*`, `src/control/publication_status.cc`, `src/control/leader.cc`.
 
+The times below have since changed: see [tracing-a-cut-over.md](tracing-a-cut-over.md).
+
 ## The problem
 
 Reading the code of the new read path showed two faults. A server refused calls for the old version as soon as it heard of

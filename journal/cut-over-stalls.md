@@ -1,6 +1,6 @@
 # Stalls at every catalog change
 
-The pacer chosen here was later deleted: see [cut-over-grace.md](cut-over-grace.md).
+The pacer chosen here was later [deleted](cut-over-grace.md), and a simpler one [brought back](tracing-a-cut-over.md).
 
 ## The problem
 
