@@ -15,6 +15,9 @@ constexpr Duration kLongestReleaseDelay = 1500ms;
 constexpr Duration kFailurePause = 5s;
 constexpr Duration kLongestScrubPeriod = 5s;
 constexpr Duration kLongestRestAfterLoading = 60s;
+// A row that no copy has must leave the disk within a day, even if the node restarts just before a purge.
+constexpr Duration kPurgePeriod = 12h;
+constexpr Duration kLongestFirstPurgeDelay = 6h;
 constexpr int kLeastScrubSteps = 10;  // in a pass
 constexpr uint64_t kLeastScrubBytes = uint64_t{64} << 10;
 
@@ -29,6 +32,12 @@ void Upkeep::Start() {
   const Duration rest =
       std::min(kLongestRestAfterLoading, context_.options.scrub_interval / kLeastScrubSteps);
   context_.host.After(rest + SomeOf(ScrubPeriod()), [this] { Scrub(); });
+  context_.host.After(SomeOf(kLongestFirstPurgeDelay), [this] { Purge(); });
+}
+
+void Upkeep::Purge() {
+  context_.host.Run(Lane::kStore, [&store = store_] { store.Purge(); }, [this] { Poke(); });
+  context_.host.After(kPurgePeriod, [this] { Purge(); });
 }
 
 void Upkeep::Poke() {

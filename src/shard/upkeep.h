@@ -26,6 +26,7 @@ class Upkeep {
   void MaintainAfter(Duration delay);
   void OnMaintained(const Result<bool>& more);
   void Scrub();
+  void Purge();
   Duration SomeOf(Duration longest);
   Duration StepPause() const;
   Duration ScrubPeriod() const;

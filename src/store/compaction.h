@@ -1,62 +1,52 @@
-// Rewrites tables from memory into a new segment, so that old segments can go: those that hold mostly rows
-// that no copy needs, and those that are damaged.
+// Writes a new segment that takes the place of some layers, so that old segments can go. There are two kinds:
+// a Sweep reclaims space, and a Restoration replaces damaged segments.
 #pragma once
 
 #include <cstdint>
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "store/copy_list.h"
-#include "store/snapshot.h"
 
 namespace sheaf {
 
-// One table's content, to be written whole, or as its difference from a parent whose chain it extends.
-struct Rewrite {
-  Chain chain;
-  Snapshot::Handle content;
-  Chain parent_chain;
-  Snapshot::Handle parent;
-};
-
-// Chooses what to rewrite, if that is worth its cost or needed to replace the `damaged` segments. Of a
-// table's retained versions the oldest is written whole, and the deltas since then stay as they are. A pure
-// function.
-std::vector<Rewrite> PlanCompaction(const HeldCopies& copies, const std::set<uint64_t>& damaged);
-
-// Carries out a plan in steps, between which copies may come and go. After a failure, destroy it.
+// It works in steps, between which copies may come and go. After a failure, destroy it.
 class Compaction {
  public:
-  Compaction(std::vector<Rewrite> plan, SegmentWriter segment)
-      : plan_(std::move(plan)), segment_(std::move(segment)) {}
+  static constexpr size_t kStepBytes = size_t{4} << 20;
+  static constexpr size_t kChunkBytes = size_t{1} << 20;
 
-  // Writes a few megabytes. Returns true once the segment is complete and its content durable. Fails with
-  // kCorrupt if the rows in memory do not match their digests.
-  Result<bool> Step();
+  Compaction(Env& env, uint64_t segment_number) : env_(env), segment_number_(segment_number) {}
+  virtual ~Compaction() = default;
+
+  // Reads or writes a few megabytes. Returns true once the segment is complete and its content durable.
+  virtual Result<bool> Step() = 0;
 
   // Once complete: a chain with the same content as `chain`, using the new segment where it can.
   Chain Translate(const Chain& chain) const;
+  bool changes_any_chain() const { return !translations_.empty(); }
 
-  const SegmentWriter& segment() const { return segment_; }
+  uint64_t segment_number() const { return segment_number_; }
+  uint64_t bytes() const { return segment_ ? segment_->bytes() : 0; }
+
+ protected:
+  // The file is made for the first batch that is not empty.
+  Status Append(size_t part, const RecordBatch& batch);
+  Status FinishSegment();
+
+  // After FinishSegment. A part without records adds no layer.
+  void AddLayer(size_t part, Chain& chain) const;
+  void Replace(const Chain& chain, Chain replacement) { translations_[chain] = std::move(replacement); }
+
+  Env& env() const { return env_; }
 
  private:
-  Status WriteChunk();
-  void AddToDigest(const RecordBatch& batch, const Snapshot* parent);
-  Status Finish();
-
-  std::vector<Rewrite> plan_;
-  SegmentWriter segment_;
+  Env& env_;
+  uint64_t segment_number_;
+  std::optional<SegmentWriter> segment_;
   SegmentIndex index_{.writers = {"compaction"}};
-
-  // How far it has come: the rewrite, its IDs, the position in them, and the digest of the parent with the
-  // changes so far.
-  size_t next_ = 0;
-  std::vector<uint64_t> ids_;
-  size_t position_ = 0;
-  Digest digest_;
-
+  SegmentRef ref_;
   std::map<Chain, Chain> translations_;
 };
 

@@ -5,17 +5,20 @@
 namespace sheaf {
 
 CopyHandle CopyDirectory::Find(const CopyKey& key) const {
-  return copies_.Read([&](const std::vector<CopyHandle>& copies) {
-    const auto found = std::ranges::lower_bound(copies, key, {}, &Copy::key);
-    return found != copies.end() && (*found)->key() == key ? *found : nullptr;
+  return copies_.Read([&](const std::vector<Entry>& copies) {
+    const auto found = std::ranges::lower_bound(copies, key, {}, &Entry::key);
+    return found != copies.end() && found->key == key ? found->copy : nullptr;
   });
 }
 
-void CopyDirectory::Publish(std::vector<CopyHandle> copies) {
-  for (const CopyHandle& old : copies_.current()) {
+void CopyDirectory::Publish(const std::vector<CopyHandle>& copies) {
+  for (const auto& [key, old] : copies_.current()) {
     if (std::ranges::find(copies, old) == copies.end()) leaving_.push_back(old);
   }
-  copies_.Publish(std::move(copies));
+  std::vector<Entry> entries;
+  entries.reserve(copies.size());
+  for (const CopyHandle& copy : copies) entries.push_back({copy->key(), copy});
+  copies_.Publish(std::move(entries));
 }
 
 void CopyDirectory::Reclaim() {

@@ -16,13 +16,19 @@ class CopyDirectory {
   CopyHandle Find(const CopyKey& key) const;
 
   // `copies` are sorted by key.
-  void Publish(std::vector<CopyHandle> copies);
+  void Publish(const std::vector<CopyHandle>& copies);
 
   // Frees the copies that were replaced and that readers have released.
   void Reclaim();
 
  private:
-  ReadMostly<std::vector<CopyHandle>> copies_;
+  // With its key beside it, a search reads no other copy.
+  struct Entry {
+    CopyKey key;
+    CopyHandle copy;
+  };
+
+  ReadMostly<std::vector<Entry>> copies_;
   std::vector<CopyHandle> leaving_;
 };
 

@@ -261,7 +261,7 @@ TEST_P(PowerCut, ConfirmedVersionsSurviveIt) {
       node.Drop(1);
       std::ignore = node.Settle();
       if (steps == kSteps) {  // The steps cover all the work.
-        ASSERT_THAT(node.Segments(), ElementsAre("segment-3", "segment-4"));
+        ASSERT_THAT(node.Segments(), ElementsAre("segment-2", "segment-3", "segment-4"));
       }
       if (GetParam() == Mishap::kProcessDiesAndRestarts) {
         node.env.FailAfter(std::nullopt);

@@ -22,6 +22,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kWindowIds = 512;
+constexpr size_t kStride = 16;
 constexpr size_t kBucketsAhead = 64;      // IDs between FetchBucket and FetchSlot.
 constexpr size_t kSlotsAhead = 64;        // IDs between FetchSlot and Deliver.
 constexpr size_t kMostPackedBytes = 512;  // Of one table's extents and directory.
@@ -84,13 +85,19 @@ class Window {
       tables_[i] = &table;
       masks_[i] = local.mask;
       pages_[i] = local.Page(keys_[i]);
+      asm("");  // Sections are short, and a vector loop here would be much more code to fetch.
     }
   }
 
-  // The compiler makes this a vector loop.
+  // The compiler makes this a vector loop. Whole strides need no code for a remainder.
   [[gnu::always_inline]] void FindBuckets(size_t count) {
-    for (size_t i = 0; i < count; ++i) buckets_[i] = pages_[i].Home(keys_[i]);
-    for (size_t i = 0; i < count; ++i) tags_[i] = masks_[i].TagOf(keys_[i]);
+    std::fill_n(&keys_[count], kStride, 0);
+    std::fill_n(&pages_[count], kStride, pages_[0]);
+    std::fill_n(&masks_[count], kStride, masks_[0]);
+    for (size_t first = 0; first < count; first += kStride) {
+      for (size_t j = 0; j < kStride; ++j) buckets_[first + j] = pages_[first + j].Home(keys_[first + j]);
+      for (size_t j = 0; j < kStride; ++j) tags_[first + j] = masks_[first + j].TagOf(keys_[first + j]);
+    }
   }
 
   // Copies the rows that are in the first slot that their bucket suggests, and notes the others as doubts.
@@ -204,10 +211,10 @@ class Window {
   }
 
   // None of it is initialised.
-  std::array<uint64_t, kWindowIds> keys_;
+  std::array<uint64_t, kWindowIds + kStride> keys_;
   std::array<const TableView*, kWindowIds> tables_;
-  std::array<TagMask, kWindowIds> masks_;
-  std::array<PageRef, kWindowIds> pages_;
+  std::array<TagMask, kWindowIds + kStride> masks_;
+  std::array<PageRef, kWindowIds + kStride> pages_;
   std::array<const Bucket*, kWindowIds> buckets_;
   std::array<uint16_t, kWindowIds> tags_;
   std::array<uint16_t, kWindowIds> matches_;

@@ -59,6 +59,7 @@ class History {
     } else if (choice < 54) {
       node_.Drop(AnyVersion());
     } else if (choice < 70) {
+      if (choice % 2 == 0) node_.store->Purge();
       for (uint32_t steps = 1 + random_.Below(6); steps > 0; --steps) ASSERT_OK(node_.store->Maintain());
     } else if (choice < 78) {
       const Damage damage = Chance(50) ? node_.Restart() : node_.Crash(random_.Next());

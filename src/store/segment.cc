@@ -27,6 +27,8 @@ Status Damaged(uint64_t number, std::string_view what) {
 
 }  // namespace
 
+uint64_t SegmentRef::record_bytes() const { return index_offset - sizeof(SegmentHeader); }
+
 uint64_t SegmentPart::bytes() const {
   uint64_t total = 0;
   for (const Chunk& chunk : chunks) total += chunk.bytes(row_bytes);
@@ -80,16 +82,25 @@ Result<SegmentRef> SegmentWriter::Finish(const SegmentIndex& index) {
   return ref;
 }
 
-Result<SegmentReader> SegmentReader::Open(Env& env, const SegmentRef& ref) {
+Result<SegmentReader> SegmentReader::OpenFile(Env& env, const SegmentRef& ref) {
   auto file = env.Open(SegmentFileName(ref.number));
   if (file.status().code() == Code::kNotFound) return Damaged(ref.number, "is gone");
   SHEAF_TRY(file);
-  SegmentReader reader(*std::move(file), ref.number);
+  return SegmentReader(*std::move(file), ref.number);
+}
+
+Status SegmentReader::Check(Env& env, const SegmentRef& ref) {
+  SHEAF_ASSIGN(SegmentReader reader, OpenFile(env, ref));
+  return reader.ReadEncodedIndex(ref).status();
+}
+
+Result<SegmentReader> SegmentReader::Open(Env& env, const SegmentRef& ref) {
+  SHEAF_ASSIGN(SegmentReader reader, OpenFile(env, ref));
   SHEAF_TRY(reader.ReadIndex(ref));
   return reader;
 }
 
-Status SegmentReader::ReadIndex(const SegmentRef& ref) {
+Result<Buffer> SegmentReader::ReadEncodedIndex(const SegmentRef& ref) {
   SHEAF_ASSIGN(const uint64_t size, file_->Size());
   if (size != ref.file_bytes || ref.index_offset > size) {
     return Damaged(number_, Cat("has ", size, " bytes instead of ", ref.file_bytes));
@@ -99,9 +110,14 @@ Status SegmentReader::ReadIndex(const SegmentRef& ref) {
   // A release that writes another format also raises that of the list of copies, which is read first.
   if (header != SegmentHeader()) return Damaged(number_, "has a damaged header");
 
-  std::vector<std::byte> encoded(size - ref.index_offset);
+  Buffer encoded(size - ref.index_offset);
   SHEAF_TRY(ReadChecked(ref.index_offset, encoded.size(), ref.index_checksum, encoded.data()));
-  SHEAF_ASSIGN(index_, Decode<SegmentIndex>(encoded));
+  return encoded;
+}
+
+Status SegmentReader::ReadIndex(const SegmentRef& ref) {
+  SHEAF_ASSIGN(Buffer encoded, ReadEncodedIndex(ref));
+  SHEAF_ASSIGN(index_, Decode<SegmentIndex>(std::move(encoded).Freeze()));
   uint64_t total_bytes = 0;
   for (const auto& [name, part] : index_.parts) {
     if (part.row_bytes > kMaxRowBytes) return Damaged(number_, "has an impossible row size");

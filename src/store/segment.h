@@ -31,6 +31,9 @@ struct SegmentRef {
   uint64_t index_checksum = 0;
   SHEAF_FIELDS(number, index_offset, file_bytes, index_checksum)
 
+  // Those between the header and the index.
+  uint64_t record_bytes() const;
+
   auto operator<=>(const SegmentRef&) const = default;
 };
 
@@ -101,6 +104,9 @@ class SegmentReader {
  public:
   static Result<SegmentReader> Open(Env& env, const SegmentRef& ref);
 
+  // Fails where Open would, for a segment that has been opened before. It is much cheaper.
+  static Status Check(Env& env, const SegmentRef& ref);
+
   // Every chunk lies inside the file and names a writer.
   const SegmentIndex& index() const { return index_; }
 
@@ -116,6 +122,8 @@ class SegmentReader {
   SegmentReader(std::unique_ptr<ReadableFile> file, uint64_t number)
       : file_(std::move(file)), number_(number) {}
 
+  static Result<SegmentReader> OpenFile(Env& env, const SegmentRef& ref);
+  Result<Buffer> ReadEncodedIndex(const SegmentRef& ref);
   Status ReadIndex(const SegmentRef& ref);
   Status ReadChecked(uint64_t offset, size_t size, uint64_t checksum, void* out);
 

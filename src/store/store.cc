@@ -13,14 +13,15 @@
 #include <set>
 
 #include "base/status.h"
-#include "store/compaction.h"
 #include "store/copy_directory.h"
 #include "store/copy_list.h"
 #include "store/draft.h"
 #include "store/loader.h"
 #include "store/repack.h"
+#include "store/restoration.h"
 #include "store/scrubber.h"
 #include "store/set_aside.h"
+#include "store/sweep.h"
 #include "store/table_builder.h"
 
 namespace sheaf {
@@ -104,6 +105,7 @@ class LocalStore final : public ShardStore {
   std::vector<CopyHandle> Reload(std::span<const CopyKey> keys) override;
   void DropUnlisted() override;
   Result<bool> Maintain() override;
+  void Purge() override;
   ScrubProgress Scrub(uint64_t max_bytes) override;
 
  private:
@@ -125,7 +127,11 @@ class LocalStore final : public ShardStore {
   Status EnsureDurable(const CopyRecord& record);
 
   Result<bool> MaintainStep();
-  Result<bool> CompactStep();
+  Result<bool> RestoreStep();
+  Result<bool> SweepStep();
+  const Compaction* compaction() const {
+    return restoration_ ? static_cast<const Compaction*>(&*restoration_) : sweep_ ? &*sweep_ : nullptr;
+  }
   Status CommitCompaction(const Compaction& compaction);
   void NoteDamaged(uint64_t segment);
   void Load(const CopyList& list, Damage& damage);
@@ -149,7 +155,10 @@ class LocalStore final : public ShardStore {
   CopyDirectory directory_;  // The handles of `copies_`, for other threads.
   SetAside aside_{env_};     // No key is both here and in `copies_`.
   std::map<DraftKey, OpenDraft> drafts_;
-  std::optional<Compaction> compaction_;
+  std::optional<Restoration> restoration_;  // At most one of these two runs.
+  std::optional<Sweep> sweep_;
+  SweepGoal sweep_goal_;
+  bool sweep_is_stale_ = false;  // The goal or the copies have changed since it was planned.
   std::optional<Scrubber> scrubber_;
 
   uint64_t last_segment_number_ = 0;
@@ -320,7 +329,9 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
 
   const uint64_t disk_before = records.disk_bytes();
   Status status = Reserve(*draft, records.MemoryWith(batches) + draft->index_copy_bytes);
-  status = status.ok() ? records.Append(writer, sequence, batches) : records.Fail(status);
+  const bool has_memory = status.ok();
+  status = has_memory ? records.Append(writer, sequence, batches) : records.Fail(status);
+  if (has_memory && status.code() == Code::kNoSpace) Purge();
   if (!status.ok()) {
     Tidy();
     return status;
@@ -442,7 +453,7 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
 // rewrites any that is known to be damaged. Reading all their rows is left to the scrub.
 Status LocalStore::EnsureDurable(const CopyRecord& record) {
   for (const SegmentRef& ref : SegmentsOf(record)) {
-    const Status status = SegmentReader::Open(env_, ref).status();
+    const Status status = SegmentReader::Check(env_, ref);
     if (status.code() == Code::kCorrupt) {
       NoteDamaged(ref.number);
     } else {
@@ -451,7 +462,7 @@ Status LocalStore::EnsureDurable(const CopyRecord& record) {
   }
   const auto is_damaged = [&](const SegmentRef& ref) { return damaged_segments_.contains(ref.number); };
   while (std::ranges::any_of(SegmentsOf(record), is_damaged)) {
-    const Result<bool> step = CompactStep();
+    const Result<bool> step = RestoreStep();
     Tidy();
     if (!step.ok()) return step.status().Within("cannot rewrite a damaged segment");
   }
@@ -470,6 +481,7 @@ void LocalStore::CloseDraft(const DraftKey& key) {
 
 void LocalStore::Drop(const CopyKey& key) {
   if (copies_.erase(key) == 0 && !aside_.Remove(key)) return;
+  sweep_goal_.most_bytes = SweepGoal().most_bytes;
   Publish();
   // If this fails the segments go all the same: on a full disk, that is what makes room for the list.
   std::ignore = WriteList(CurrentList());
@@ -496,23 +508,53 @@ Result<bool> LocalStore::MaintainStep() {
     SHEAF_TRY(WriteList(CurrentList()));
     return true;
   }
-  return CompactStep();
+  SHEAF_ASSIGN(const bool restored, RestoreStep());
+  return restored ? true : SweepStep();
 }
 
-Result<bool> LocalStore::CompactStep() {
-  if (!compaction_) {
-    std::vector<Rewrite> plan = PlanCompaction(copies_, damaged_segments_);
+Result<bool> LocalStore::RestoreStep() {
+  if (!restoration_) {
+    if (damaged_segments_.empty()) return false;
+    std::vector<TableState> plan = Restoration::Plan(copies_, damaged_segments_);
     if (plan.empty()) return false;
-    SHEAF_ASSIGN(SegmentWriter segment, SegmentWriter::Create(env_, NewSegmentNumber(), /*read_soon=*/false));
-    compaction_.emplace(std::move(plan), std::move(segment));
+    sweep_.reset();
+    restoration_.emplace(env_, NewSegmentNumber(), std::move(plan));
   }
-  const Result<bool> complete = compaction_->Step();
+  const Result<bool> complete = restoration_->Step();
   if (complete.ok() && !*complete) return true;
   memory_suspect_ |= complete.status().code() == Code::kCorrupt;
-  const Status status = complete.ok() ? CommitCompaction(*compaction_) : complete.status();
-  compaction_.reset();
+  const Status status = complete.ok() ? CommitCompaction(*restoration_) : complete.status();
+  restoration_.reset();
   SHEAF_TRY(status);
   return true;
+}
+
+void LocalStore::Purge() {
+  sweep_goal_ = {.purge_through = last_segment_number_};
+  sweep_is_stale_ = true;
+  upkeep_due_ = true;
+}
+
+Result<bool> LocalStore::SweepStep() {
+  if (sweep_ && !sweep_->ReadsOnly(SegmentsOf(copies_))) sweep_.reset();
+  if (!sweep_) {
+    Sweep::Plan plan = Sweep::MakePlan(copies_, sweep_goal_);
+    if (plan.walks.empty()) return false;
+    sweep_.emplace(env_, NewSegmentNumber(), std::move(plan), options_.index_seed);
+    sweep_is_stale_ = false;
+  }
+  const Result<bool> complete = sweep_->Step();
+  if (complete.ok() && !*complete) return true;
+  const bool found_work = !complete.ok() || sweep_->changes_any_chain();
+  const Status status = complete.ok() && found_work ? CommitCompaction(*sweep_) : complete.status();
+  if (complete.status().code() == Code::kCorrupt) NoteDamaged(sweep_->source());
+  // Smaller segments may still fit, and make room for the larger ones.
+  if (status.code() == Code::kNoSpace) sweep_goal_.most_bytes = sweep_->RoomFound();
+  if (status.ok() && found_work) sweep_goal_.most_bytes = SweepGoal().most_bytes;
+  if (!found_work && !sweep_is_stale_) sweep_goal_.purge_through = 0;
+  sweep_.reset();
+  SHEAF_TRY(status);
+  return found_work || sweep_is_stale_;
 }
 
 Status LocalStore::CommitCompaction(const Compaction& compaction) {
@@ -521,7 +563,7 @@ Status LocalStore::CommitCompaction(const Compaction& compaction) {
   for (CopyRecord& record : list.copies) {
     for (Chain& chain : record.chains) chain = compaction.Translate(chain);
   }
-  doubtful_segments_.insert(compaction.segment().number());
+  doubtful_segments_.insert(compaction.segment_number());
   SHEAF_TRY(WriteList(list));
   for (CopyRecord& record : list.copies) {
     if (const auto held = copies_.find(record.key); held != copies_.end()) {
@@ -559,7 +601,7 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
 void LocalStore::ReloadFromDisk(Damage& damage) {
   CopyList list;
   for (const auto& [key, held] : copies_) list.copies.push_back(held.record);
-  compaction_.reset();
+  restoration_.reset();
   copies_.clear();
   Publish();
   directory_.Reclaim();
@@ -596,7 +638,8 @@ uint64_t LocalStore::NewSegmentNumber() {
 void LocalStore::Publish() {
   std::vector<CopyHandle> handles;
   for (const auto& [key, held] : copies_) handles.push_back(held.copy);
-  directory_.Publish(std::move(handles));
+  directory_.Publish(handles);
+  sweep_is_stale_ = true;
   upkeep_due_ = true;
 }
 
@@ -605,7 +648,7 @@ void LocalStore::Tidy() {
   directory_.Reclaim();
   std::set<uint64_t> needed = doubtful_segments_;
   for (const SegmentRef& ref : ListedSegments()) needed.insert(ref.number);
-  if (compaction_) needed.insert(compaction_->segment().number());
+  if (compaction() != nullptr) needed.insert(compaction()->segment_number());
   for (const auto& [key, draft] : drafts_) {
     if (draft.records.failure().ok()) needed.insert(draft.records.segment_number());
   }
@@ -621,7 +664,7 @@ void LocalStore::Tidy() {
 void LocalStore::UpdateUsage() {
   std::map<uint64_t, uint64_t> file_bytes;
   for (const SegmentRef& ref : ListedSegments()) file_bytes[ref.number] = ref.file_bytes;
-  if (compaction_) file_bytes[compaction_->segment().number()] = compaction_->segment().bytes();
+  if (compaction() != nullptr) file_bytes[compaction()->segment_number()] = compaction()->bytes();
   for (const auto& [key, draft] : drafts_) {
     if (draft.records.failure().ok()) file_bytes[draft.records.segment_number()] = draft.records.disk_bytes();
   }

@@ -140,6 +140,10 @@ class ShardStore {
   // seconds.
   virtual Result<bool> Maintain() = 0;
 
+  // Has Maintain remove from the disk every row that no copy has now, however little space that frees. The
+  // store does so by itself when a draft has found the disk full.
+  virtual void Purge() = 0;
+
   // Verifies the next `max_bytes` or so of the disk and of memory. A damaged file is rewritten from memory by
   // Maintain, and damaged memory is reloaded from disk at once. A copy that cannot be reloaded is set aside.
   virtual ScrubProgress Scrub(uint64_t max_bytes) = 0;

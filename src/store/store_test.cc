@@ -14,6 +14,7 @@ namespace sheaf::store_test {
 namespace {
 
 using testing::AllOf;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -355,6 +356,86 @@ TEST(Store, TinyDeltasDoNotPileUpFiles) {
   EXPECT_TRUE(node.ServesAll());
 }
 
+TEST(Store, TinyDeltasLeaveALargeSegmentAlone) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 3000, 64)}}));
+  for (uint64_t number = 2; number <= 80; ++number) {
+    Change change = Fill(kPatch, number, 1, 64, 5000 + number);
+    change.deletes = {number};
+    ASSERT_OK(node.Publish(number, number - 1, {{"t", change}}));
+    node.Drop(number - 2);
+    ASSERT_OK(node.Settle());
+  }
+  EXPECT_THAT(node.Segments(), Contains("segment-1"));
+  node.Crash(0);
+  EXPECT_TRUE(node.ServesAll());
+}
+
+TEST(Store, ADiskOfLittleMoreThanTwoCopiesTakesDeltasForEverAndRecoversWhenFull) {
+  constexpr uint32_t kRows = 6000;
+  for (const uint32_t changing_rows : {kRows / 20, kRows / 5, kRows}) {
+    SCOPED_TRACE(changing_rows);
+    Node node;
+    Random random(changing_rows);
+    node.env.SetCapacity(kRows * (8 + 64) * 23 / 10);
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, 64)}}));
+    uint64_t newest = 1;
+    const auto publish_delta = [&] {
+      Change change{kPatch, 64};
+      while (change.upserts.size() < kRows / 20)
+        change.upserts[random.Below(changing_rows)] = RandomRow(random, 64);
+      SHEAF_TRY(node.Publish(newest + 1, newest, {{"t", change}}));
+      node.Drop(++newest - 3);
+      return Status();
+    };
+    while (newest < 40) {
+      ASSERT_OK(publish_delta());
+      ASSERT_OK(node.Settle());
+    }
+    // Compaction falls behind. Its first tries may then find no room.
+    while (publish_delta().ok()) {
+    }
+    for (int tries = 0; tries < 100 && !node.Settle().ok();) ++tries;
+    ASSERT_OK(node.Publish(newest + 1, 0, {{"t", Fill(kReplace, 2, kRows, 64)}}));
+    node.Crash(0);
+    EXPECT_TRUE(node.ServesAll());
+  }
+}
+
+// Version 4 and version 5 have branched, and both have changed row 3.
+TEST(Store, APurgeRemovesFromTheDiskExactlyTheRowsThatNoCopyHas) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 500, 16)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 2, 16)}}));
+  ASSERT_OK(node.Publish(3, 2, {{"t", {kPatch, 16, {}, {1, 2}}}}));
+  ASSERT_OK(node.Publish(4, 3, {{"t", Fill(kPatch, 4, 2, 16, 3)}}));
+  ASSERT_OK(node.Publish(5, 3, {{"t", Fill(kPatch, 5, 1, 16, 3)}}));
+  std::set<std::string> rows;
+  for (const auto& [number, model] : node.models) {
+    for (const auto& [id, row] : model.at("t").rows) rows.insert(row);
+  }
+  for (const uint64_t number : {1, 2, 3}) node.Drop(number);
+  node.store->Purge();
+  ASSERT_OK(node.Settle());
+
+  std::string disk;
+  for (const std::string& name : node.Segments()) {
+    const std::unique_ptr<ReadableFile> file = *node.env.Open(name);
+    std::string content(*file->Size(), '\0');
+    ASSERT_OK(file->Read(0, content.size(), content.data()));
+    disk += content;
+  }
+  std::set<std::string> kept;
+  for (const auto& [number, model] : node.models) {
+    for (const auto& [id, row] : model.at("t").rows) kept.insert(row);
+  }
+  EXPECT_EQ(rows.size() - kept.size(), 5);
+  for (const std::string& row : rows) EXPECT_EQ(disk.find(row) != std::string::npos, kept.contains(row));
+  EXPECT_LT(disk.size(), 600 * (8 + 16)) << "the branches still share their rows";
+  node.Crash(0);
+  EXPECT_TRUE(node.ServesAll());
+}
+
 TEST(Store, ASmallCarriedTableDoesNotPinALargeSegment) {
   Node node;
   ASSERT_OK(
@@ -376,7 +457,8 @@ TEST(Store, VersionsComeAndGoDuringACompaction) {
   ASSERT_OK(node.Publish(3, 2, {{"t", Fill(kPatch, 3, 2, 60'000)}}));
   node.Drop(2);
   ASSERT_OK(node.Settle());
-  EXPECT_THAT(node.Segments(), ElementsAre("segment-3", "segment-4"));
+  EXPECT_THAT(node.Segments(), ElementsAre("segment-2", "segment-3", "segment-4"));
+  EXPECT_LT(node.env.TotalBytes(), 163 * 60'000);
   node.Crash(0);
   EXPECT_TRUE(node.ServesAll());
 }

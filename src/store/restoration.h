@@ -1,0 +1,39 @@
+// Rewrites from memory the tables that use damaged segments.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "store/compaction.h"
+#include "store/table_states.h"
+
+namespace sheaf {
+
+// A content is written whole, or as its difference from its parent. Step fails with kCorrupt if the rows in
+// memory do not match their digests.
+class Restoration final : public Compaction {
+ public:
+  // The states that have a layer of their own in one of the segments.
+  static std::vector<TableState> Plan(const HeldCopies& copies, const std::set<uint64_t>& damaged);
+
+  Restoration(Env& env, uint64_t segment_number, std::vector<TableState> plan)
+      : Compaction(env, segment_number), plan_(std::move(plan)) {}
+
+  Result<bool> Step() override;
+
+ private:
+  Status WriteChunk();
+  void AddToDigest(const RecordBatch& batch, const Snapshot* parent);
+
+  std::vector<TableState> plan_;
+
+  // How far it has come: the state, its IDs, the position in them, and the digest of the parent with the
+  // changes so far.
+  size_t next_ = 0;
+  std::vector<uint64_t> ids_;
+  size_t position_ = 0;
+  Digest digest_;
+};
+
+}  // namespace sheaf
