@@ -87,6 +87,9 @@ struct PublishOptions {
   // Without this, a new table is refused if it looks like a served one under another name, such as
   // "module.user" beside "user", and the publish leaves the served one as it is.
   bool allow_similar_names = false;
+  // For PublishFolder of whole tables: the same result, but only the rows that differ from the served ones
+  // are uploaded. It also needs the read right, reads the input twice, and may use $TMPDIR.
+  bool diff = false;
 };
 
 struct DraftSpec {

@@ -139,10 +139,12 @@ nb::list Try(const Input& self, std::string cluster, double patience_ms, const O
 }
 
 uint64_t Publish(const Input& self, std::string cluster, double patience_ms, const OptionFields& options,
-                 nb::handle on_progress) {
+                 bool diff, nb::handle on_progress) {
+  PublishOptions asked = OptionsOf(options);
+  asked.diff = diff;
   PublisherOptions publisher = OptionsFor(std::move(cluster), patience_ms);
   publisher.on_progress = ReportTo(on_progress);
-  return RunWithoutGil([&] { return PublishInput(publisher, self, OptionsOf(options)); })->version;
+  return RunWithoutGil([&] { return PublishInput(publisher, self, asked); })->version;
 }
 
 uint64_t Verify(const Input& self, std::string cluster, std::optional<uint64_t> version,

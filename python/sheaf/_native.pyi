@@ -133,6 +133,7 @@ class Input:
         cluster: str,
         patience_ms: float,
         options: OptionFields,
+        diff: bool,
         on_progress: Callable[[int, int], None],
         /,
     ) -> int: ...

@@ -21,6 +21,7 @@ class WholePublishOptions(PublishOptions, total=False):
     """The keywords of a publish that is one call."""
 
     delta: bool  # patch the tables instead of replacing them
+    diff: bool  # take whole tables, and upload only the rows that changed
     drop: Iterable[str]  # tables to remove
     dry_run: bool  # check all but the rows, print what would change, and return 0
     on_progress: Callable[[int, int], None]  # gets the rows sent and in all; by default shown on stderr
@@ -133,6 +134,7 @@ class _Call:
     def __init__(self, cluster: Cluster, options: WholePublishOptions) -> None:
         self.cluster = os.fspath(cluster)
         self.delta = options.pop("delta", False)
+        self.diff = options.pop("diff", False)
         self.drop = _names(options.pop("drop", ()))
         self.dry_run = options.pop("dry_run", False)
         self.on_progress = options.pop("on_progress", ProgressMeter("sent"))
@@ -141,7 +143,7 @@ class _Call:
     def run(self, opened: _native.Input) -> int:
         if self.dry_run:
             return _show(opened.dry_run(self.cluster, self.patience_ms, self.fields))
-        return opened.publish(self.cluster, self.patience_ms, self.fields, self.on_progress)
+        return opened.publish(self.cluster, self.patience_ms, self.fields, self.diff, self.on_progress)
 
 
 def _check_mapping(tables: object) -> None:

@@ -30,17 +30,22 @@ Result<std::string> ReadFile(const std::string& path) {
   }
 }
 
+Status WriteAll(const Fd& file, std::span<const std::byte> bytes, std::string_view name) {
+  while (!bytes.empty()) {
+    const ssize_t size = write(file.get(), bytes.data(), bytes.size());
+    if (size < 0) return ErrnoError(name);
+    bytes = bytes.subspan(size);
+  }
+  return {};
+}
+
 Status WriteFile(const std::string& path, std::string_view contents, mode_t mode) {
   const std::string temporary = Cat(path, ".", gettid(), ".tmp");
   const Fd file(open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
   if (!file.valid()) return ErrnoError(path);
-  while (!contents.empty()) {
-    const ssize_t size = write(file.get(), contents.data(), contents.size());
-    if (size < 0) break;
-    contents.remove_prefix(size);
-  }
-  if (contents.empty() && std::rename(temporary.c_str(), path.c_str()) == 0) return {};
-  Status failure = ErrnoError(path);
+  Status failure = WriteAll(file, std::as_bytes(std::span(contents)), path);
+  if (failure.ok() && std::rename(temporary.c_str(), path.c_str()) == 0) return {};
+  if (failure.ok()) failure = ErrnoError(path);
   unlink(temporary.c_str());
   return failure;
 }

@@ -3,6 +3,8 @@
 
 #include <sys/types.h>
 
+#include <cstddef>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -31,6 +33,9 @@ class Fd {
 };
 
 Result<std::string> ReadFile(const std::string& path);
+
+// Writes all of `bytes`. `name` is for the error.
+Status WriteAll(const Fd& file, std::span<const std::byte> bytes, std::string_view name);
 
 // Replaces the file by renaming, so that readers see all of it or none. It is not synced.
 Status WriteFile(const std::string& path, std::string_view contents, mode_t mode = 0644);

@@ -139,6 +139,8 @@ Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& dra
   SHEAF_TRY(CheckIntent(catalog, request));
   draft.terms = TermsOf(request);
   draft.part_count = request.parts;
+  // New lanes move every row.
+  if (request.diff && request.parts == 1 && !request.lanes) PatchWherePossible(catalog, draft);
 
   const VersionRecord* current = catalog.Current();
   if (!ReplacesEverything(catalog, draft)) {

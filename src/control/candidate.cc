@@ -67,6 +67,9 @@ Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable&
     tables.erase(found);
     return {};
   }
+  if (const auto ids = draft.terms.ids.find(name);
+      ids != draft.terms.ids.end() && draft.terms.wholes.contains(name))
+    found->second.record.ids = ids->second;
   const TableEntry& patched = found->second.entry;
   const bool same_places = patched.laned == change.entry.laned && Fits(found->second, draft.plan);
   return same_places ? Status() : PlanChanged();
@@ -175,6 +178,7 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
     }
     const auto old = before.find(entry.name);
     if (changes) {
+      SHEAF_TRY(CheckWhole(draft, entry.name, digest));
       SHEAF_TRY(CheckRowCount(draft, *draft.FindTable(entry.name),
                               old == before.end() ? nullptr : &old->second.entry, digest.rows));
     }

@@ -158,12 +158,35 @@ DraftTerms TermsOf(const BeginDraft& request) {
   return terms;
 }
 
+void PatchWherePossible(const Catalog& catalog, DraftRecord& draft) {
+  for (DraftTable& table : draft.tables) {
+    const std::optional<Served> served = FindServed(catalog, table.entry.name);
+    if (table.change != ChangeKind::kReplace || !served || served->entry.shape != table.entry.shape) continue;
+    table.change = ChangeKind::kPatch;
+    table.entry.rows = 0;  // Nobody knows yet how many have changed.
+    draft.terms.wholes[table.entry.name] = {};
+  }
+}
+
+Status CheckWhole(const DraftRecord& draft, const std::string& table, const Digest& digest) {
+  const auto whole = draft.terms.wholes.find(table);
+  if (whole == draft.terms.wholes.end() || whole->second == digest) return {};
+  return Error(Code::kConflict, "the diff would not make table ", table,
+               " equal to its input: their checksums differ. Did the input change while it was read?");
+}
+
 Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft) {
   for (const std::string& name : request.numbered) {
     const DraftTable* table = draft.FindTable(name);
     if (table == nullptr) return Error(Code::kUnknownTable, "the draft does not write table ", name);
     if (const std::optional<Served> served = FindServed(catalog, name))
-      SHEAF_TRY(CheckNumbering(*served, table->change, draft.terms.allow_numbering));
+      SHEAF_TRY(CheckNumbering(*served,
+                               draft.terms.wholes.contains(name) ? ChangeKind::kReplace : table->change,
+                               draft.terms.allow_numbering));
+  }
+  for (auto& [name, whole] : draft.terms.wholes) {
+    const auto given = request.wholes.find(name);
+    whole = given == request.wholes.end() ? Digest() : given->second;
   }
   for (const std::string& name : request.numbered) draft.terms.ids[name] = IdOrigin::kNumbered;
 

@@ -16,6 +16,11 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request);
 // What the checks below need to remember of the request.
 DraftTerms TermsOf(const BeginDraft& request);
 
+// For a diff: makes a patch of each replacement whose table is served with the same shape.
+void PatchWherePossible(const Catalog& catalog, DraftRecord& draft);
+// Fails if a diff patched the table, and `digest` is not that of its whole input.
+Status CheckWhole(const DraftRecord& draft, const std::string& table, const Digest& digest);
+
 // Records a finished part in the draft, unless it numbered rows that must have IDs.
 Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft);
 // The most that one part of the draft adds to the catalog.

@@ -93,6 +93,11 @@ Result<Listing> ListFolder(const fs::path& folder, FileWatch& watch) {
   return listing;
 }
 
+bool CanNameTableFolder(const std::string& name) {
+  return !name.starts_with('.') && name != "_temporary" && !LooksUnfinished(name) &&
+         !CannotBeData(name, /*is_folder=*/true);
+}
+
 std::optional<Status> ExplainFormat(const fs::path& file) {
   const std::string extension = file.extension().string();
   if (extension == ".parquet") {

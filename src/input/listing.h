@@ -29,6 +29,9 @@ Result<Listing> ListFolder(const std::filesystem::path& folder, FileWatch& watch
 // The same without the checks, for a folder that is only being looked into.
 Result<Listing> ListAsItIs(const std::filesystem::path& folder);
 
+// Whether a folder of this name would be read as a table.
+bool CanNameTableFolder(const std::string& name);
+
 // If the name belongs to a format that trainers write and the command does not read, an error that says what
 // to do.
 std::optional<Status> ExplainFormat(const std::filesystem::path& file);

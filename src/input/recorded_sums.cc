@@ -4,13 +4,12 @@
 #include <zlib.h>
 
 #include <algorithm>
-#include <array>
 #include <cctype>
 #include <fstream>
-#include <memory>
 #include <optional>
 
 #include "base/file.h"
+#include "input/file_digest.h"
 #include "input/not_data.h"
 
 namespace sheaf {
@@ -74,18 +73,9 @@ uint32_t BigEndian(std::string_view bytes) {
 }
 
 bool HasThisDigest(std::istream& data, const std::string& digest) {
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  if (!hash || EVP_DigestInit(hash.get(), AlgorithmOf(digest)) != 1) return false;
-  while (data) {
-    const std::string block = Take(data, kBlockBytes);
-    EVP_DigestUpdate(hash.get(), block.data(), block.size());
-  }
-  std::array<unsigned char, EVP_MAX_MD_SIZE> found{};
-  EVP_DigestFinal(hash.get(), found.data(), nullptr);
-  for (size_t i = 0; i < digest.size() / 2; ++i) {
-    if (std::stoi(digest.substr(2 * i, 2), nullptr, 16) != found[i]) return false;
-  }
-  return true;
+  FileDigest found(AlgorithmOf(digest));
+  while (data) found.Add(Take(data, kBlockBytes));
+  return std::ranges::equal(found.Hex(), digest, {}, {}, [](unsigned char c) { return std::tolower(c); });
 }
 
 // `sums` has a CRC-32 for each `step` bytes.

@@ -140,7 +140,8 @@ struct DraftTerms {
   bool allow_numbering = false;
   std::map<std::string, uint64_t> declared_rows;
   std::map<std::string, IdOrigin> ids;
-  SHEAF_FIELDS(allow_numbering, declared_rows, ids)
+  std::map<std::string, Digest> wholes;  // what each table that a diff patches must come to
+  SHEAF_FIELDS(allow_numbering, declared_rows, ids, wholes)
 };
 
 //   kWriting ──► kSealing ──► kProposed ──► published ──► retired

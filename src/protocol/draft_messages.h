@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -81,8 +82,11 @@ struct BeginDraft {
   bool allow_reshape = false;
   bool allow_numbering = false;
   bool allow_similar_names = false;
+  // kPublish of one part. The controller may turn a replacement into a patch, as DraftStatus::tables then
+  // shows. It is held to the rules of a replacement, and commits only with the digest that FinishPart gives.
+  bool diff = false;
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
-               idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names)
+               idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff)
 };
 
 // Names a draft by `id`, or if that is empty, the newest draft with `key`. Give both when both are known.
@@ -102,7 +106,9 @@ struct FinishPart {
   // got it, and the tables whose rows it numbered from 0.
   std::vector<TableTally> sent;
   std::vector<std::string> numbered;
-  SHEAF_FIELDS(draft, number, part, sent, numbered)
+  // For each table that a diff patches: the digest of its whole input, which `sent` then tallies too.
+  std::map<std::string, Digest> wholes;
+  SHEAF_FIELDS(draft, number, part, sent, numbered, wholes)
 };
 
 // If a part is missing, this fails with kInvalidArgument, naming it, and the draft stays open; a rebalance

@@ -6,10 +6,23 @@ namespace sheaf {
 namespace {
 
 constexpr uint32_t kMaxScanBytes = uint32_t{8} << 20;
+constexpr size_t kWriterScanBytes = size_t{2} << 20;
 
 Result<CopyHandle> Require(const ShardStore& store, const CopyKey& key) {
   if (CopyHandle copy = store.Find(key)) return copy;
-  return Error(Code::kNotFound, "the peer does not hold shard ", key.shard, " of version ", key.version);
+  return Error(Code::kNotFound, "the node does not hold shard ", key.shard, " of version ", key.version);
+}
+
+void KeepOnlyChecksums(RecordBatch& records) {
+  Buffer checksums(records.ids.size());
+  for (size_t i = 0; i < records.upserts(); ++i) {
+    Digest one;
+    one.Add(Load<uint64_t>(records.ids.data() + i * sizeof(uint64_t)),
+            records.rows.data() + i * records.row_bytes, records.row_bytes);
+    Store(checksums.data() + i * sizeof(uint64_t), one.checksum);
+  }
+  records.rows = std::move(checksums).Freeze();
+  records.row_bytes = sizeof(uint64_t);
 }
 
 }  // namespace
@@ -38,6 +51,23 @@ Result<ScanChunk> ScanForPeer(const ShardStore& store, const ScanCopy& request) 
   SHEAF_ASSIGN(const CopyHandle base, Require(store, {request.base, request.key.shard}));
   const Copy patched = base->Select(request.patched);
   return wanted.Scan(request.cursor, max_bytes, &patched);
+}
+
+Result<ScannedRows> ScanForWriter(const ShardStore& store, const ScanTable& request) {
+  SHEAF_ASSIGN(const CopyHandle copy, Require(store, {request.version, request.shard}));
+  const Copy wanted = copy->Select({&request.table, 1});
+  if (wanted.tables().empty()) return Error(Code::kUnknownTable, "unknown table ", request.table);
+  const Result<ScanCursor> cursor =
+      request.cursor.empty() ? ScanCursor() : Decode<ScanCursor>(request.cursor);
+  if (!cursor.ok()) return Error(Code::kInvalidArgument, "the scan's cursor is malformed");
+
+  ScanChunk chunk = wanted.Scan(*cursor, kWriterScanBytes);
+  ScannedRows reply{.digest = wanted.tables()[0].digest,
+                    .records = {.table = request.table, .row_bytes = wanted.row_bytes(0)},
+                    .next = chunk.done ? Bytes() : Encode(chunk.next)};
+  if (!chunk.batches.empty()) reply.records = std::move(chunk.batches[0]);
+  if (request.checksums_only) KeepOnlyChecksums(reply.records);
+  return reply;
 }
 
 }  // namespace sheaf

@@ -299,6 +299,11 @@ Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const 
     case kScanCopy:
       holdings_->upkeep.Poke();
       return AnswerFromMemory(context_.host, *holdings_->store, &ScanForPeer, request, reply);
+    case kScanTable:
+      if (holdings_->copies.has_wrong_copy())
+        return Error(Code::kUnavailable, context_.name(), " is setting a wrong copy aside");
+      holdings_->upkeep.Poke();
+      return AnswerFromMemory(context_.host, *holdings_->store, &ScanForWriter, request, reply);
     default:
       return Error(Code::kInvalidArgument, "a shard node does not serve messages of type ", type);
   }

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/thread.h"
 #include "model/read_messages.h"
+#include "protocol/scan_messages.h"
 #include "protocol/write_messages.h"
 
 namespace sheaf {
@@ -15,7 +16,9 @@ namespace {
 constexpr int kLoadingNiceness = 15;
 
 // Rows travel on connections of their own, so that they never delay a heartbeat or a ping.
-bool CarriesRows(uint16_t type) { return type == kWriteRows || type == kFinishUpload || type == kScanCopy; }
+bool CarriesRows(uint16_t type) {
+  return type == kWriteRows || type == kFinishUpload || type == kScanCopy || type == kScanTable;
+}
 
 void Respond(const Responder& responder, const Result<Bytes>& reply) {
   reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
@@ -122,12 +125,17 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kCompareCatalogs, kNodeRight, {});
   RouteToAgent(kFindCopy, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
+  RouteToAgent(kScanTable, kPublishRight, {&bulk_loop_});
   // Readers and writers may have connected before the first version, and name its identity anyway.
-  server_->AllowUnfounded({kGetView, kShardCall, kCompareCatalogs, kWriteRows, kFinishUpload, kWriterPing});
+  server_->AllowUnfounded(
+      {kGetView, kShardCall, kCompareCatalogs, kWriteRows, kFinishUpload, kWriterPing, kScanTable});
 }
 
 void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {
   const auto handler = [this, type](Bytes request, Responder responder) {
+    if (type == kScanTable && (responder.rights() & kReadRight) == 0) {
+      return responder.Fail(Error(Code::kPermissionDenied, "an export or a diff needs the read right too"));
+    }
     if (type == kWriteRows && EventLoop::Current() == &store_loop_ && agent_.inlets().TryWrite(request)) {
       return responder.Send(Encode(Empty()));
     }

@@ -53,7 +53,11 @@ Result<std::unique_ptr<PartUpload>> PartUpload::Open(std::shared_ptr<ControlLink
 
 PartUpload::PartUpload(std::shared_ptr<ControlLink> link, const Security& security, DraftStatus draft,
                        uint32_t part)
-    : link_(std::move(link)), draft_(std::move(draft)), number_(part), part_{.upload = Uid::New()} {
+    : link_(std::move(link)),
+      draft_(std::move(draft)),
+      number_(part),
+      part_{.upload = Uid::New()},
+      security_(security) {
   keeper_.emplace(security, link_->cluster().controllers, draft_);
   uploader_.emplace(security, draft_.id, part_.upload, ChooseHolders(draft_),
                     UploadPolicy{.patience = link_->options().patience}, [this] { return Poll(); });
@@ -98,18 +102,26 @@ Status PartUpload::WriteFolder(const std::string& path, const FolderOptions& opt
 
 Status PartUpload::WriteInput(const Input& input) {
   SHEAF_TRY(state_);
+  const auto is_diff = [&](const InputTable& table) {
+    return !input.delta && FindPatchedTable(table.name).ok();
+  };
   Progress progress;
   for (const InputTable& table : input.tables) {
     SHEAF_TRY(CheckFits(table));
     progress.total += table.rows + table.deletes;
   }
-  const auto advance = [&](size_t records) {
-    progress.done += records;
+  uint64_t halves = 0;  // A diff reads each row twice.
+  const auto advance = [&](size_t records, size_t halves_each = 2) {
+    progress.done = (halves += records * halves_each) / 2;
     link_->Report(progress);
     return Poll();
   };
   for (const InputTable& table : input.tables) {
     if (table.numbered && table.rows > 0) numbered_.insert(table.name);
+    if (is_diff(table)) {
+      SHEAF_TRY(Latch(WriteDiff(table, [&](uint64_t rows) { return advance(rows, 1); })));
+      continue;
+    }
     SHEAF_TRY(Latch(table.VisitRows([&](std::string_view, std::span<const uint64_t> ids, ByteSpan rows) {
       SHEAF_TRY(Write(table.name, ids, rows));
       return advance(ids.size());
@@ -119,7 +131,35 @@ Status PartUpload::WriteInput(const Input& input) {
       return advance(ids.size());
     })));
   }
+  scanner_.reset();
   return Latch(input.watch.Check());
+}
+
+Status PartUpload::WriteDiff(const InputTable& table, const std::function<Status(uint64_t)>& advance) {
+  if (!scanner_) {
+    scanner_.emplace(security_, TableScanner::Options{.locate = [this] { return LocateBase(); },
+                                                      .patience = link_->options().patience,
+                                                      .poll = [this] { return Poll(); }});
+  }
+  const DiffEnds ends{.scan_served =
+                          [&](const auto& visit) {
+                            return scanner_->Scan(table.name, TableScanner::Content::kChecksums, visit);
+                          },
+                      .write = [&](auto, auto ids, auto rows) { return Write(table.name, ids, rows); },
+                      .remove = [&](auto, auto ids) { return Delete(table.name, ids); },
+                      .advance = advance};
+  SHEAF_ASSIGN(const TableDiff diff, DiffTable(table, ends));
+  diffs_[table.name] = diff;
+  link_->Notice(Cat("table '", table.name, "': ", diff.written, " of ", diff.distinct.rows,
+                    " rows are new or changed, and ", diff.removed, " are deleted"));
+  return {};
+}
+
+// The draft fails if its tables change, so the current version has the rows of its base.
+Result<HeldVersion> PartUpload::LocateBase() {
+  SHEAF_ASSIGN(DraftStatus now, link_->control().Get({.id = draft_.id, .key = draft_.key}));
+  SHEAF_TRY(CheckWritable(now, number_));
+  return HeldVersion{std::move(now.current).value_or(Manifest()), ChooseHolders(now)};
 }
 
 Status PartUpload::Finish() {
@@ -129,11 +169,12 @@ Status PartUpload::Finish() {
   SHEAF_TRY(Latch(uploader_->Finish()));
   SHEAF_TRY(Latch(Poll()));
   TallySent();
-  const FinishPart request{.draft = {.id = draft_.id, .key = draft_.key},
-                           .number = number_,
-                           .part = part_,
-                           .sent = sent_,
-                           .numbered = {numbered_.begin(), numbered_.end()}};
+  FinishPart request{.draft = {.id = draft_.id, .key = draft_.key},
+                     .number = number_,
+                     .part = part_,
+                     .sent = sent_,
+                     .numbered = {numbered_.begin(), numbered_.end()}};
+  for (const auto& [name, diff] : diffs_) request.wholes[name] = diff.distinct;
   SHEAF_TRY(Latch(link_->control().Finish(request).status()));
   finished_ = true;
   (void)Latch(Error(Code::kInvalidArgument, "part ", number_, " is already finished"));
@@ -176,6 +217,8 @@ void PartUpload::TallySent() {
       total.upserts += tally.upserts;
       total.deletes += tally.deletes;
     }
+    if (const auto diff = diffs_.find(total.table); diff != diffs_.end())
+      total = {.table = table.entry.name, .upserts = diff->second.read};
     if (total.upserts.rows + total.deletes.rows > 0) sent_.push_back(std::move(total));
   }
 }
@@ -187,6 +230,7 @@ Status PartUpload::Poll() {
 
 Status PartUpload::Latch(Status status) {
   if (status.ok() || !state_.ok()) return state_;
+  scanner_.reset();
   sorter_.reset();
   uploader_.reset();
   keeper_.reset();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -13,6 +14,8 @@
 #include "sheaf/writer.h"
 #include "writer/control_link.h"
 #include "writer/draft_keeper.h"
+#include "writer/table_diff.h"
+#include "writer/table_scan.h"
 #include "writer/uploader.h"
 
 namespace sheaf {
@@ -31,15 +34,18 @@ class PartUpload final : public PartWriter {
   Status WriteFolder(const std::string& path, const FolderOptions& options) override;
   Status Finish() override;
 
-  // Checks all the tables against the draft before it sends any, and the files again after the last row.
+  // Checks all the tables against the draft before it sends any, and the files again after the last row. If
+  // the draft patches a table and `input` is no delta, it sends what differs from the served table.
   Status WriteInput(const Input& input);
-  // After Finish has succeeded: each record that was written, counted once.
+  // After Finish has succeeded: each record that was written, counted once. For a diff, all its input.
   const std::vector<TableTally>& sent() const { return sent_; }
 
  private:
   Result<const DraftTable*> FindTable(std::string_view name) const;
   Result<const DraftTable*> FindPatchedTable(std::string_view name) const;
   Status CheckFits(const InputTable& files) const;
+  Status WriteDiff(const InputTable& table, const std::function<Status(uint64_t)>& advance);
+  Result<HeldVersion> LocateBase();
   void TallySent();
   Status Poll();
   // Makes a failure permanent.
@@ -51,12 +57,15 @@ class PartUpload final : public PartWriter {
   Part part_;
   std::vector<TableTally> sent_;
   std::set<std::string> numbered_;
+  std::map<std::string, TableDiff> diffs_;
+  Security security_;
   Status state_;  // Not ok once the part has failed or is finished.
   bool finished_ = false;
   // Empty unless state_ is ok, so that an ended part holds no threads or connections.
   std::optional<DraftKeeper> keeper_;
   std::optional<Uploader> uploader_;
   std::optional<ShardSorter> sorter_;
+  std::optional<TableScanner> scanner_;  // Only for a diff.
 };
 
 }  // namespace sheaf

@@ -12,6 +12,11 @@ namespace {
 // A draft that cannot be cancelled in this time is left to its idle timeout.
 constexpr Duration kCleanupPatience = 3s;
 
+Status CheckOptions(const Input& input, const PublishOptions& options) {
+  if (!options.diff || !input.delta) return {};
+  return Error(Code::kInvalidArgument, "a diff takes whole tables, so it cannot be a delta too");
+}
+
 class ClusterPublisher final : public Publisher {
  public:
   explicit ClusterPublisher(std::shared_ptr<ControlLink> link) : link_(std::move(link)) {}
@@ -57,6 +62,7 @@ class ClusterPublisher final : public Publisher {
   }
 
   Result<Published> Publish(const Input& input, const PublishOptions& options) {
+    SHEAF_TRY(CheckOptions(input, options));
     SHEAF_TRY(link_->Admit(input));
     const BeginDraft request = MakeBeginRequest(input, options);
     Result<DraftStatus> draft = link_->control().Begin(request);
@@ -166,6 +172,7 @@ Result<Published> PublishInput(const PublisherOptions& publisher, const Input& i
 Result<DryRun> DryRunInput(const PublisherOptions& publisher, const Input& input,
                            const PublishOptions& options) {
   SHEAF_ASSIGN(const auto link, ControlLink::Connect(publisher));
+  SHEAF_TRY(CheckOptions(input, options));
   SHEAF_TRY(link->Admit(input));
   return TryWithoutPublishing(link->control(), MakeBeginRequest(input, options));
 }

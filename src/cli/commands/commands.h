@@ -10,6 +10,7 @@ void AddCertsCommand(Command& parent);
 void AddClusterCommands(Command& parent);
 void AddDraftCommands(Command& parent);
 void AddExplainCommand(Command& parent);
+void AddExportCommand(Command& parent);
 void AddLookupCommand(Command& parent);
 void AddNodeCommands(Command& parent);
 void AddPlanCommand(Command& parent);

@@ -72,12 +72,7 @@ Status RunExplain(const ExplainFlags& flags) {
   SHEAF_ASSIGN(const auto probe, NodeProbe::Connect(config));
   SHEAF_ASSIGN(const View view, probe->FetchView());
 
-  const VersionView* version = flags.version ? view.Find(*flags.version) : view.Newest();
-  if (version == nullptr) {
-    return flags.version
-               ? Error(Code::kVersionUnavailable, "version ", *flags.version, " is retired or not published")
-               : Error(Code::kVersionUnavailable, "nothing is published yet");
-  }
+  SHEAF_ASSIGN(const VersionView* version, ChooseVersion(view, flags.version));
   const Manifest& manifest = version->manifest;
   const std::optional<uint32_t> table = manifest.FindTable(asked[0].table);
   if (!table)

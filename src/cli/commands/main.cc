@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   AddPublishCommand(root);
   AddDraftCommands(root);
   AddVerifyCommand(root);
+  AddExportCommand(root);
   AddPlanCommand(root);
   AddRepublishCommands(root);
   AddStatusCommands(root);

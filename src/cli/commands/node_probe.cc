@@ -104,4 +104,10 @@ std::vector<Result<Bytes>> NodeProbe::CallAll(uint16_t type, const std::vector<C
   return replies;
 }
 
+Result<const VersionView*> ChooseVersion(const View& view, std::optional<uint64_t> number) {
+  if (const VersionView* version = number ? view.Find(*number) : view.Newest()) return version;
+  return number ? Error(Code::kVersionUnavailable, "version ", *number, " is retired or not published")
+                : Error(Code::kVersionUnavailable, "nothing is published yet");
+}
+
 }  // namespace sheaf

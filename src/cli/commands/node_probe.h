@@ -49,4 +49,7 @@ class NodeProbe {
   BlockingRpc rpc_;
 };
 
+// The retained version with that number, or the newest.
+Result<const VersionView*> ChooseVersion(const View& view, std::optional<uint64_t> number);
+
 }  // namespace sheaf

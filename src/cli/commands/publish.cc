@@ -79,6 +79,7 @@ void AddPublishCommand(Command& parent) {
       AddClusterCommand(parent, "publish", "Publish a trainer's files as a new version", flags);
   command.Option("PATH", &flags.path, "A version folder, or a safetensors file")
       .Option("--delta", &flags.delta, "Patch the tables instead of replacing them")
+      .Option("--diff", &flags.options.diff, "Take whole tables, and upload only the rows that changed")
       .Option("--drop", &flags.drop, "Remove this table; may be repeated")
       .Option("--key", &flags.options.key, "A retry key: a publish with the same key is never applied twice")
       .Option("--dry-run", &flags.dry_run,

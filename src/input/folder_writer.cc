@@ -1,0 +1,185 @@
+#include "input/folder_writer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+#include "input/file_digest.h"
+#include "input/listing.h"
+#include "input/version_folder.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kMarker = "export.incomplete";
+constexpr std::string_view kSums = "SHA256SUMS";
+constexpr size_t kDataAlignment = 64;
+
+struct TypeNames {
+  std::string_view npy;  // Empty if NumPy has no such type.
+  std::string_view safetensors;
+};
+
+TypeNames NamesOf(ElementType type) {
+  switch (type) {
+    case ElementType::kFloat32:
+      return {"<f4", "F32"};
+    case ElementType::kFloat16:
+      return {"<f2", "F16"};
+    case ElementType::kBfloat16:
+      return {"", "BF16"};
+    case ElementType::kInt8:
+      return {"|i1", "I8"};
+    case ElementType::kUint8:
+      break;
+  }
+  return {"|u1", "U8"};
+}
+
+// Both formats have a length, and then text that is padded with spaces.
+template <class Length>
+std::string Header(std::string_view magic, std::string text, std::string_view ending) {
+  const size_t fixed = magic.size() + sizeof(Length) + ending.size();
+  text.resize(RoundUp(fixed + text.size(), kDataAlignment) - fixed, ' ');
+  const auto length = static_cast<Length>(text.size() + ending.size());
+  return Cat(magic, AsText(std::as_bytes(std::span(&length, 1))), text, ending);
+}
+
+struct ArraySpec {
+  std::string_view role;
+  TypeNames type;
+  std::vector<uint64_t> shape;
+  uint64_t bytes = 0;
+};
+
+Status Sync(const fs::path& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return file.valid() && fsync(file.get()) == 0 ? Status() : ErrnoError(Cat("cannot write ", path));
+}
+
+class ArrayWriter {
+ public:
+  // A table whose name a folder cannot have becomes named tensors, in files that `number` tells apart.
+  Status Open(const fs::path& folder, const std::string& table, size_t number, const ArraySpec& array) {
+    const bool in_folder = CanNameTableFolder(table) && table != kSums;
+    const bool as_npy = in_folder && !array.type.npy.empty();
+    name_ = in_folder ? Cat(table, "/", array.role) : Cat(number, "-", array.role);
+    name_ += as_npy ? ".npy" : ".safetensors";
+    path_ = folder / name_;
+    left_ = array.bytes;
+    SHEAF_TRY(MakeFolders(path_.parent_path()));
+    file_ = Fd(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+    if (!file_.valid()) return ErrnoError(Cat("cannot write ", path_));
+    return Put(AsBytes(as_npy ? NpyHeader(array) : TensorHeader(in_folder ? "" : table + ".", array)));
+  }
+
+  Status Append(ByteSpan bytes) {
+    left_ -= bytes.size();
+    return Put(bytes);
+  }
+
+  // Returns its line of the checksums.
+  Result<std::string> Finish() {
+    if (left_ != 0) return Error(Code::kCorrupt, path_, " did not get the expected number of rows");
+    if (fsync(file_.get()) != 0) return ErrnoError(Cat("cannot write ", path_));
+    SHEAF_TRY(Sync(path_.parent_path()));
+    return Cat(digest_.Hex(), "  ./", name_, "\n");
+  }
+
+ private:
+  static std::string NpyHeader(const ArraySpec& array) {
+    const std::string columns = array.shape.size() > 1 ? Cat(" ", array.shape[1]) : "";
+    return Header<uint16_t>({"\x93NUMPY\x01\x00", 8},
+                            Cat("{'descr': '", array.type.npy, "', 'fortran_order': False, 'shape': (",
+                                array.shape[0], ",", columns, "), }"),
+                            "\n");
+  }
+
+  static std::string TensorHeader(const std::string& prefix, const ArraySpec& array) {
+    nlohmann::json header;
+    header[Cat(prefix, array.role)] = {
+        {"dtype", array.type.safetensors}, {"shape", array.shape}, {"data_offsets", {0, array.bytes}}};
+    return Header<uint64_t>("", header.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), "");
+  }
+
+  Status Put(ByteSpan bytes) {
+    digest_.Add(AsText(bytes));
+    return WriteAll(file_, bytes, path_.native());
+  }
+
+  std::string name_;
+  fs::path path_;
+  Fd file_;
+  uint64_t left_ = 0;
+  FileDigest digest_{EVP_sha256()};
+};
+
+// The readers' rules for names decide, so a name that they would change is found now and not in a restore.
+Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables) {
+  SHEAF_ASSIGN(const Input input, ScanVersionFolder(folder, {.skip = {std::string(kSums)}}));
+  for (const TableEntry& table : tables) {
+    const auto found = std::ranges::find(input.tables, table.name, &InputTable::name);
+    if (found == input.tables.end() || found->shape != table.shape || found->rows != table.rows)
+      return Error(Code::kInvalidArgument, "no file can hold a table with the name '", table.name, "'");
+  }
+  return {};
+}
+
+Status WriteTables(const fs::path& folder, std::string_view title, std::span<const TableEntry> tables,
+                   const std::function<Status(const TableEntry&, const RowSink&)>& fill) {
+  std::string sums = Cat("# ", title, "\n");
+  for (size_t i = 0; i < tables.size(); ++i) {
+    const TableEntry& table = tables[i];
+    ArrayWriter ids;
+    ArrayWriter vectors;
+    SHEAF_TRY(ids.Open(folder, table.name, i,
+                       {"ids", {"<u8", "U64"}, {table.rows}, table.rows * sizeof(uint64_t)}));
+    SHEAF_TRY(vectors.Open(folder, table.name, i,
+                           {"vectors",
+                            NamesOf(table.shape.type),
+                            {table.rows, table.shape.dim},
+                            table.rows * table.shape.row_bytes()}));
+    SHEAF_TRY(fill(table, [&](ByteSpan some_ids, ByteSpan rows) {
+      SHEAF_TRY(ids.Append(some_ids));
+      return vectors.Append(rows);
+    }));
+    for (ArrayWriter* array : {&ids, &vectors}) {
+      SHEAF_ASSIGN(const std::string line, array->Finish());
+      sums += line;
+    }
+  }
+  SHEAF_TRY(WriteFile(folder / kSums, sums));
+  SHEAF_TRY(Sync(folder / kSums));
+  SHEAF_TRY(Sync(folder));
+  if (rmdir((folder / kMarker).c_str()) != 0) return ErrnoError(Cat("cannot write ", folder));
+  SHEAF_TRY(Sync(folder));
+  return CheckReadsBack(folder, tables);
+}
+
+}  // namespace
+
+Status WriteVersionFolder(const fs::path& folder, std::string_view title, std::span<const TableEntry> tables,
+                          const std::function<Status(const TableEntry&, const RowSink&)>& fill) {
+  SHEAF_TRY(MakeFolders(folder));
+  std::error_code error;
+  // Of two exports into one folder, only one can make the marker.
+  if (!fs::is_empty(folder, error) || !fs::create_directory(folder / kMarker, error)) {
+    return error ? Error(Code::kIoError, "cannot write ", folder, ": ", error.message())
+                 : Error(Code::kInvalidArgument, folder, " is not empty; give a new folder");
+  }
+  Status status = Sync(folder);
+  if (status.ok()) status = WriteTables(folder, title, tables, fill);
+  if (status.ok()) return {};
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    if (entry->path().filename() != kMarker) fs::remove_all(entry->path(), error);
+  }
+  if (!error) fs::remove(folder / kMarker, error);
+  return status;
+}
+
+}  // namespace sheaf

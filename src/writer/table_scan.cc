@@ -1,0 +1,141 @@
+#include "writer/table_scan.h"
+
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "protocol/scan_messages.h"
+#include "writer/retry.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kShardsAtOnce = 8;
+constexpr Duration kShortestTimeout = 2s;
+constexpr Duration kSortingPerRow = 1us;  // A node sorts its IDs for the first chunk, at low priority.
+constexpr Duration kPause = 200ms;
+
+Digest DigestOf(const RecordBatch& records, bool checksums_only) {
+  if (!checksums_only) {
+    TableTally tally;
+    tally.Add(records);
+    return tally.upserts;
+  }
+  Digest digest{.rows = records.upserts()};
+  for (size_t i = 0; i < records.upserts(); ++i)
+    digest.checksum += Load<uint64_t>(records.rows.data() + i * sizeof(uint64_t));
+  return digest;
+}
+
+}  // namespace
+
+struct TableScanner::ShardScan {
+  ScanTable request;
+  uint32_t row_bytes = 0;
+  Duration timeout{};
+  std::vector<NodeInfo> untried;  // The first is being asked.
+  std::future<Result<ScannedRows>> reply;
+  Time progressed = Now();
+  int rounds = 0;  // in which every holder failed, since then
+  Digest received;
+  bool done = false;
+};
+
+TableScanner::TableScanner(Security security, Options options)
+    : options_(std::move(options)), rpc_(std::move(security), {.expected = AnyOf(Role::kShard)}) {}
+
+Status TableScanner::Locate() {
+  SHEAF_ASSIGN(version_, options_.locate());
+  SHEAF_TRY(version_.manifest.Validate());
+  if (version_.holders.size() == version_.manifest.plan.shards &&
+      std::ranges::none_of(version_.holders, &std::vector<NodeInfo>::empty)) {
+    return {};
+  }
+  return Error(Code::kUnavailable, "some shard of version ", version_.manifest.number, " has no node");
+}
+
+Status TableScanner::Scan(const std::string& table, Content content, const Visitor& visit) {
+  SHEAF_TRY(Locate());
+  const std::optional<uint32_t> position = version_.manifest.FindTable(table);
+  if (!position) return Error(Code::kConflict, "version ", version_.manifest.number, " has no table ", table);
+  const TableEntry entry = version_.manifest.tables[*position];
+  const Placement placement(version_.manifest.plan, entry);
+  const bool checksums_only = content == Content::kChecksums;
+
+  uint64_t rows = 0;
+  std::deque<ShardScan> scans;
+  for (uint32_t begun = 0; begun < placement.width() || !scans.empty();) {
+    if (begun < placement.width() && scans.size() < kShardsAtOnce) {
+      Ask(scans.emplace_back(ShardScan{
+          .request = {.shard = placement.FirstShard(0) + begun++,
+                      .table = table,
+                      .checksums_only = checksums_only},
+          .row_bytes = static_cast<uint32_t>(checksums_only ? sizeof(uint64_t) : entry.shape.row_bytes()),
+          .timeout = kShortestTimeout + kSortingPerRow * (entry.rows / placement.width())}));
+      continue;
+    }
+    ShardScan scan = std::move(scans.front());
+    scans.pop_front();
+    const uint32_t shard = scan.request.shard;
+    SHEAF_TRY(Receive(scan, visit).Within(Cat("table ", table, ", shard ", shard)));
+    if (scan.done) {
+      rows += scan.received.rows;
+    } else {
+      Ask(scans.emplace_back(std::move(scan)));
+    }
+  }
+  if (rows == entry.rows) return {};
+  return Error(Code::kCorrupt, "the nodes gave ", rows, " of the ", entry.rows, " rows of table ", table);
+}
+
+void TableScanner::Ask(ShardScan& scan) {
+  if (scan.untried.empty()) {
+    // After a rebalance there may be fewer shards. The node then refuses, or its digest differs.
+    scan.untried = version_.holders[scan.request.shard % version_.holders.size()];
+    std::ranges::stable_partition(scan.untried,
+                                  [&](const NodeInfo& node) { return !failed_nodes_.contains(node.name); });
+  }
+  scan.request.version = version_.manifest.identity;
+  const auto promise = std::make_shared<std::promise<Result<ScannedRows>>>();
+  scan.reply = promise->get_future();
+  rpc_.async().CallMessage<ScannedRows>(
+      scan.untried.front().address, kScanTable, scan.request, scan.timeout * (1 + scan.rounds),
+      [promise](Result<ScannedRows> reply) { promise->set_value(std::move(reply)); });
+}
+
+Status TableScanner::Receive(ShardScan& scan, const Visitor& visit) {
+  do {
+    SHEAF_TRY(options_.poll());
+  } while (scan.reply.wait_for(kPause) != std::future_status::ready);
+  const Result<ScannedRows> reply = scan.reply.get();
+  if (!reply.ok()) return MoveOn(scan, reply.status());
+
+  const RecordBatch& records = reply->records;
+  SHEAF_TRY(records.Validate());
+  if (records.row_bytes != scan.row_bytes) return Error(Code::kConflict, "its shape changed during the scan");
+  scan.received += DigestOf(records, scan.request.checksums_only);
+  scan.request.cursor = Bytes::Copy(reply->next);
+  scan.done = reply->next.empty();
+  if (scan.done && scan.received != reply->digest) {
+    return Error(Code::kCorrupt, "the rows from ", scan.untried.front().name, " do not match their checksum");
+  }
+  SHEAF_TRY(visit(records));
+  scan.progressed = Now();
+  scan.rounds = 0;
+  return {};
+}
+
+Status TableScanner::MoveOn(ShardScan& scan, const Status& failure) {
+  if (!WorthRetrying(failure.code()) && failure.code() != Code::kNotFound) return failure;
+  failed_nodes_.insert(scan.untried.front().name);
+  scan.untried.erase(scan.untried.begin());
+  if (!scan.untried.empty()) return {};
+  SHEAF_TRY(Locate());
+  if (scan.rounds++ > 0 && Now() - scan.progressed > options_.patience)
+    return Error(Code::kUnavailable, "no replica gives its rows: ", failure.message());
+  std::this_thread::sleep_for(kPause);
+  return {};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,53 @@
+// Reads every row of a served table from the shard nodes, in memory that does not grow with the table.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "model/records.h"
+#include "model/view.h"
+#include "net/rpc_client.h"
+
+namespace sheaf {
+
+struct HeldVersion {
+  Manifest manifest;
+  std::vector<std::vector<NodeInfo>> holders;  // for each shard
+};
+
+// One thread at a time may use it, and the callbacks run on that thread.
+class TableScanner {
+ public:
+  struct Options {
+    // Asked at the start, and again whenever every holder of a shard has failed. It may name another version
+    // with the same rows in the same places.
+    std::function<Result<HeldVersion>()> locate;
+    Duration patience{};           // for a shard that no holder serves
+    std::function<Status()> poll;  // several times a second; a failure ends the scan
+  };
+  enum class Content : uint8_t { kRows, kChecksums };
+  using Visitor = std::function<Status(const RecordBatch&)>;
+
+  TableScanner(Security security, Options options);
+
+  // Succeeds only if the visitor got each row once, and they add up to the nodes' own digests.
+  Status Scan(const std::string& table, Content content, const Visitor& visit);
+
+ private:
+  struct ShardScan;
+
+  Status Locate();
+  void Ask(ShardScan& scan);
+  // Waits for one reply, and visits it if it came.
+  Status Receive(ShardScan& scan, const Visitor& visit);
+  Status MoveOn(ShardScan& scan, const Status& failure);
+
+  Options options_;
+  HeldVersion version_;
+  std::set<std::string> failed_nodes_;  // They are asked last.
+  BlockingRpc rpc_;
+};
+
+}  // namespace sheaf

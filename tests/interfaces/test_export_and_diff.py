@@ -1,0 +1,128 @@
+"""`sheaf export` and `sheaf publish --diff`, on running clusters."""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+import sheaf as package
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, paused, run, running_cluster
+from tests.interfaces.test_trainer_files import random_bits, refusal, save, sheaf
+
+IDS = np.arange(-500, 500) * 3
+VECTORS = random_bits(len(IDS), 4, np.float32)
+
+
+def diff(cluster: Cluster, folder: Path, *flags: object) -> list[tuple[int, int]]:
+    """For each compared table, how many rows were written and deleted. Checks the served result."""
+    words = [SHEAF, "publish", "--cluster", cluster.folder, "--diff", *flags, folder]
+    done = subprocess.run([str(word) for word in words], capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 0, done.stderr
+    assert sheaf(cluster, "verify", folder)["matches"]
+    counts = re.findall(r"(\d+) of \d+ rows are new or changed, and (\d+) are deleted", done.stderr)
+    return [(int(written), int(deleted)) for written, deleted in counts]
+
+
+def test_an_export_restores_a_lost_cluster(tmp_path: Path) -> None:
+    types = [np.float32, np.float16, ml_dtypes.bfloat16, np.int8, np.uint8]
+    names = ["..", "a.tmp", "__pycache__", "SHA256SUMS", " two words"]
+    tables = {np.dtype(each).name: (IDS, random_bits(len(IDS), 3, each)) for each in types}
+    tables |= {name: (IDS, random_bits(len(IDS), 2, each)) for name, each in zip(names, types, strict=True)}
+    tables["large"] = (np.arange(30_000), random_bits(30_000, 128, np.float32))
+    tables["one"] = (IDS[:1], VECTORS[:1])
+    out = tmp_path / "out"
+    with running_cluster(tmp_path / "old", "--shards", 4, "--routers", 0) as old:
+        package.publish(old, tables)
+        assert sheaf(old, "rebalance", "--lanes", 2)["version"] == 2
+        package.publish(old, drop=["large"])
+        down = old.processes("controller") + [node for node in old.processes("shard") if node["replica"] == 0]
+        run(SHEAF, "cluster", "stop", "--dir", old.folder, "--kill", *(each["name"] for each in down))
+        with paused([node["pid"] for node in old.processes("shard") if node["replica"] == 1][:1]):
+            assert sheaf(old, "export", "--version", 2, out)["version"] == 2
+    shutil.rmtree(old.folder)
+
+    run("sha256sum", "--check", "--strict", "SHA256SUMS", cwd=out)
+    assert sorted(np.load(out / "float16" / "ids.npy").astype(np.int64)) == list(IDS)
+    with running_cluster(tmp_path / "new", "--shards", 1, "--routers", 0) as new:
+        sheaf(new, "publish", out)
+        assert package.verify(new, tables) == 1
+        shutil.rmtree(out / "int8")
+        assert "int8/ids.npy is missing" in refusal(new, "publish", out)
+
+
+def test_a_refused_export_leaves_nothing(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    package.publish(cluster, {table: VECTORS})
+    (tmp_path / "keep").write_text("mine")
+    assert "not empty" in refusal(cluster, "export", tmp_path)
+    assert "retired or not published" in refusal(cluster, "export", "--version", 10**6, tmp_path / "out")
+    settings = (cluster.folder / "client.toml").read_text()
+    for right in ("read", "publish"):
+        run(SHEAF, "certs", "--dir", cluster.folder / "certs", "--name", f"only-{right}", "--right", right)
+        config = cluster.folder / f"only-{right}.toml"
+        config.write_text(re.sub(r"(?m)^(tls_(?:cert|key) = .*/)\w+", rf"\1only-{right}", settings))
+        words = [SHEAF, "export", "--cluster", config, tmp_path / "out"]
+        done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert "permission_denied" in done.stderr
+    assert sorted(path.name for path in tmp_path.rglob("*")) == ["keep", "out"]
+
+
+def test_a_diff_sends_only_what_changed(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    save(tmp_path / table, ids=IDS, vectors=VECTORS)
+    assert diff(cluster, tmp_path) == []
+    first = cluster.status()["version"]
+    assert diff(cluster, tmp_path) == [(0, 0)]
+
+    ids, vectors = IDS.copy(), VECTORS.copy()
+    ids[:10] += 1
+    vectors[20:25] = 1
+    ids[-1], vectors[-1] = ids[-2], vectors[-2]
+    save(tmp_path / table, ids=ids, vectors=vectors)
+    assert diff(cluster, tmp_path) == [(15, 11)]
+    assert "after this publish's base" in refusal(cluster, "publish --diff", "--base", first, tmp_path)
+
+    sheaf(cluster, "rollback", "--to", first)
+    assert diff(cluster, tmp_path, "--key", table) == [(15, 11)]
+    last = cluster.status()["version"]
+    for command in ("publish --diff", "publish"):
+        assert sheaf(cluster, command, "--key", table, tmp_path) == {"version": last}
+    save(tmp_path / table, ids=IDS, vectors=VECTORS)
+    assert "different input" in refusal(cluster, "publish --diff", "--key", table, tmp_path)
+
+
+def test_a_diff_keeps_the_rules_of_a_whole_publish(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    package.publish(cluster, {table: (IDS, VECTORS)})
+    folder = tmp_path / table
+    save(folder, ids=np.append(IDS[:-1], IDS[0]), vectors=VECTORS)
+    assert "duplicate ID" in refusal(cluster, "publish --diff", tmp_path)
+    assert "cannot be a delta" in refusal(cluster, "publish --diff --delta", tmp_path)
+
+    save(folder, ids=IDS[:100], vectors=VECTORS[:100])
+    assert "--allow-shrink" in refusal(cluster, "publish --diff", tmp_path)
+    assert diff(cluster, tmp_path, "--allow-shrink") == [(0, 900)]
+
+    (folder / "ids.npy").unlink()
+    assert "--allow-numbering" in refusal(cluster, "publish --diff", tmp_path)
+    assert diff(cluster, tmp_path, "--allow-numbering") == [(100, 100)]
+    assert diff(cluster, tmp_path) == [(0, 0)]
+
+    save(folder, vectors=VECTORS.view(np.float16))
+    assert "--allow-reshape" in refusal(cluster, "publish --diff", tmp_path)
+    assert diff(cluster, tmp_path, "--allow-reshape") == []
+
+
+def test_a_diff_commits_only_what_equals_its_input(cluster: Cluster, table: str) -> None:
+    """The rows change between the two readings, which no watch on files can see."""
+    vectors = np.zeros((100_000, 4), np.float32)
+    version = package.publish(cluster, {table: vectors})
+    vectors[0] = 1
+
+    def change(done: int, total: int) -> None:
+        vectors[0] += done > 0
+
+    with pytest.raises(package.ConflictError, match="checksums differ"):
+        package.publish(cluster, {table: vectors}, diff=True, on_progress=change)
+    assert cluster.status()["version"] == version
