@@ -19,6 +19,13 @@ constexpr double kRoomForDrift = 1.1;
 constexpr double kOverrunByNewTable = 1.1;
 // What no plan changes, in calls: gathering the rows, copying them, and waking the caller.
 constexpr double kRestOfARequest = 10;
+// Lanes need not earn their memory while the cluster stores no more than this.
+constexpr double kNearlyOneCopy = 1.05;
+// With no sample, a request is taken to read so many bytes, in equal parts from every table. Memory is spent
+// on that guess only if it cuts the cost to this share.
+constexpr uint64_t kGuessedRequestBytes = 256 << 10;
+constexpr double kWorthwhileShareOfGuess = 0.5;
+constexpr double kWorthwhileShareAmongGuesses = 0.95;
 
 // The sums over a set of tables.
 struct Weight {
@@ -113,6 +120,10 @@ PlanEstimate Estimate(Plan plan, const Weight& laned, const Weight& all) {
   return estimate;
 }
 
+bool CutsCost(const PlanEstimate& change, const PlanEstimate& from, double share) {
+  return change.cost + kRestOfARequest <= (from.cost + kRestOfARequest) * share;
+}
+
 struct Choice {
   Plan plan;
   PlanEstimate estimate;
@@ -141,7 +152,8 @@ class Planner {
     if (choices.empty()) return simplest;
     const Choice cheapest = std::ranges::min(choices, {}, [](const Choice& c) { return c.estimate.cost; });
     return std::ranges::min(choices, {}, [&](const Choice& choice) {
-      return std::tuple(Pays(cheapest.estimate, choice.estimate), choice.plan.lanes, choice.estimate.cost);
+      const uint32_t dear_lanes = choice.estimate.stored_ratio > kNearlyOneCopy ? choice.plan.lanes : 0;
+      return std::tuple(Pays(cheapest.estimate, choice.estimate), dear_lanes, choice.estimate.cost);
     });
   }
 
@@ -207,7 +219,7 @@ class Planner {
   }
 
   bool Pays(const PlanEstimate& change, const PlanEstimate& from) const {
-    return change.cost + kRestOfARequest <= (from.cost + kRestOfARequest) * options_.worthwhile_share;
+    return CutsCost(change, from, options_.worthwhile_share);
   }
 
   bool Fits(double shard_ratio) const {
@@ -222,6 +234,21 @@ class Planner {
   Weight all_;
 };
 
+// Marks the laned tables.
+Plan PlanFromShapes(std::vector<TableEntry>& tables, PlannerOptions options) {
+  options.worthwhile_share = kWorthwhileShareAmongGuesses;
+  Traffic guess{.requests = tables.size()};
+  for (const TableEntry& table : tables)
+    guess.ids[table.name] = kGuessedRequestBytes / std::max<size_t>(table.shape.row_bytes(), 1);
+  const Planner planner(tables, guess, options);
+  const Choice best = planner.Choose();
+  const Plan plain{.shards = options.shards};
+  if (!CutsCost(best.estimate, EstimatePlacement(plain, tables, guess), kWorthwhileShareOfGuess))
+    return plain;
+  planner.Fill(best.plan, &tables);
+  return best.plan;
+}
+
 }  // namespace
 
 Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Traffic& traffic,
@@ -233,11 +260,12 @@ Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Tra
   const Planner planner(tables, traffic, options);
   const Choice choice = planner.Choose();
   const bool keeps = current && planner.Keeps(*current, tables, choice);
+  Plan plan = keeps ? *current : choice.plan;
   if (!keeps) {
     for (TableEntry& table : tables) table.laned = false;
-    planner.Fill(choice.plan, &tables);
+    planner.Fill(plan, &tables);
+    if (traffic.requests == 0 && options.lanes == 0) plan = PlanFromShapes(tables, options);
   }
-  const Plan plan = keeps ? *current : choice.plan;
   const PlanEstimate estimate = EstimatePlacement(plan, tables, traffic);
   return PlannedPlacement{.plan = plan, .tables = std::move(tables), .estimate = estimate};
 }

@@ -49,7 +49,9 @@ struct PlannedPlacement {
 // and any that is left out of `traffic`, could cost any amount or gain nothing, and stays wide.
 //
 // With a free lane count, it finds the cheapest plan within the limits, and takes the cheapest of those with
-// the fewest lanes that this does not beat by a worthwhile amount. With no traffic, every table is wide.
+// the fewest lanes, or nearly no added memory, that this does not beat by a worthwhile amount.
+// With no traffic, all tables count as
+// read alike, and the plan is plain unless lanes would halve the cost.
 //
 // With a fixed lane count, every table that is read and fits the budget is laned, the most read for its size
 // first, unless a split plan is worthwhile. With no traffic, all tables count as read alike.

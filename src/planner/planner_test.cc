@@ -207,10 +207,23 @@ TEST(PlannerTest, ALargerBudgetBuysNarrowerLanes) {
   EXPECT_EQ(Flat().Planned({.shards = 60, .memory_factor = 4.1}).plan.lane_size(), 15);
 }
 
-TEST(PlannerTest, WithoutTrafficEveryTableIsWideUnlessLanesAreAskedFor) {
+TEST(PlannerTest, WithoutTrafficSmallTablesGetLanesIfThatWouldHalveTheCost) {
+  for (const uint32_t dim : {32, 128}) {
+    const Workload workload = Kestrel(dim);
+    const PlannedPlacement guessed = *PlanPlacement(workload.tables, {}, {.shards = 60});
+    const PlannedPlacement sampled = workload.Planned({.shards = 60});
+    EXPECT_EQ(guessed.plan, sampled.plan);
+    EXPECT_EQ(guessed.tables, sampled.tables);
+  }
+  EXPECT_EQ(PlanPlacement(Kestrel().tables, {}, {.shards = 12})->plan, Plan{12});
+  EXPECT_EQ(PlanPlacement(Flat().tables, {}, {.shards = 60})->plan, Plan{60});
+  EXPECT_EQ(PlanPlacement(Kestrel().tables, {}, {.shards = 60}, Plan{60})->plan, Plan{60});
+}
+
+TEST(PlannerTest, WithoutTrafficAFixedLaneCountIsKept) {
   Workload workload = Kestrel();
   workload.traffic = {};
-  EXPECT_EQ(workload.Planned({.shards = 180}).plan.lanes, 1);
+  EXPECT_EQ(workload.Planned({.shards = 180, .lanes = 1}).plan, Plan{180});
   EXPECT_EQ(LanedCount(workload.Planned({.shards = 180, .lanes = 4})), 35);
   EXPECT_FALSE(workload.Planned({.shards = 60, .lanes = 5}).plan.split());
 }
