@@ -67,6 +67,7 @@ struct Layout {
 };
 
 // Also refuses options that make no sense together.
-Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores);
+// With `has_one_lane`, the workload fixes a plan that quiet rankers read through routers.
+Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores, bool has_one_lane = false);
 
 }  // namespace sheaf::bench

@@ -71,5 +71,14 @@ TEST(ReplicaNames, FaultsAreAimedAtTheBusiestReplicasAndNeverAtOneTwice) {
   EXPECT_EQ(names.Find(8, 0), 0);
 }
 
+TEST(LayoutOfOneLane, QuietRankersGetTheSplitOfTheRoutedPath) {
+  CoreList cores(24);
+  std::iota(cores.begin(), cores.end(), 0);
+  SystemOptions options;
+  options.rankers = 100;
+  EXPECT_EQ(MakeLayout(options, cores)->cores.routers.size(), 2);
+  EXPECT_EQ(MakeLayout(options, cores, /*has_one_lane=*/true)->cores.routers.size(), 10);
+}
+
 }  // namespace
 }  // namespace sheaf::bench

@@ -247,7 +247,7 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
                                                const SystemOptions& options, NetworkFaults* network,
                                                double rate) {
   std::unique_ptr<Session> session(new Session(workload, reference, options, network));
-  SHEAF_ASSIGN(session->layout_, MakeLayout(options, AllowedCpus()));
+  SHEAF_ASSIGN(session->layout_, MakeLayout(options, AllowedCpus(), workload.spec().lanes == 1U));
   const Layout& layout = session->layout_;
   ClientSpec spec{.count = layout.clients,
                   .threads = layout.threads_per_client,
