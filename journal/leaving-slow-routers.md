@@ -34,6 +34,12 @@ A plain plan, 12 ms, and the share on time in the last quarter of 6 or 8 s. One 
 The last row was a fault. A lookup counted for at most 20 ms, and a slow ranker that also held back nine lookups in ten took many seconds to leave. Time between
 two slow lookups now counts in full, up to a second. `read_targets` requires 99% of 2,000 such rankers' lookups.
 
+## A wrong guess
+
+The first rule treated a split plan's sparse call alike. On one machine near its limit, lookups are slow because the rankers' own cores are full. They left for 30 more
+direct calls, and `kestrel` failed a probe at 18,000 requests/s that it had passed; the detours outlasted the overload by 13 s. Sparse tables now leave only while most
+lookups fail, and a first detour lasts 15 to 30 s, not 30 to 60. With 5 to 10 s, 2,000 rankers came back too fast, and 98.6% were on time.
+
 ## Limits
 
 - The first second or so of slow routers is lost, and holding back, once begun, ends a second or two later.

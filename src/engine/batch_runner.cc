@@ -140,7 +140,9 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
     const bool is_late = code == Code::kOverloaded || code == Code::kDeadlineExceeded;
     if (lookup.fills_cache || (code != Code::kOk && !is_late)) continue;
     const Duration allowed = lookup.deadline - lookup.arrived;
-    paths_.OnOutcome(batch.path(), {allowed, is_late ? allowed : now - lookup.arrived, batch.node_wait()},
+    const bool only_sparse = batch.version().manifest().plan.split() && !batch.path().routed[Group::kLaned];
+    paths_.OnOutcome(batch.path(),
+                     {allowed, is_late ? allowed : now - lookup.arrived, batch.node_wait(), only_sparse},
                      now);
   }
   if (batch.empty()) return;

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kLongestAllowed = 75ms;
 // Shares of lookups that may be slow for ever.
 constexpr double kToleratedThroughRouters = 0.1;
+constexpr double kToleratedWithSparseTables = 0.5;
 constexpr double kToleratedOnDetour = 0.5;
 // A queue in a node harms other readers too, so it counts for this many slow lookups.
 constexpr double kWeightOfQueue = 2;
@@ -25,10 +26,11 @@ constexpr Duration kLeastDebtToReturn = 100ms;
 constexpr Duration kMostDebtToReturn = 400ms;
 constexpr Duration kDebtToResume = 30ms;
 constexpr Duration kQueueMemory = 100ms;
-constexpr Duration kShortestDetour = 30s;
-constexpr Duration kTrial = 5s;
+constexpr Duration kShortestDetour = 15s;
+constexpr Duration kTrial = 2s;
 constexpr Duration kMemory = 60s;
 constexpr int kMostDoublings = 3;
+constexpr int kMostResumptions = 2;
 
 Duration Between(Duration least, Duration most, double factor) {
   return least + std::chrono::duration_cast<Duration>((most - least) * factor);
@@ -55,16 +57,19 @@ void Detour::OnRouted(const Outcome& outcome, Time now) {
   if (IsTaken(now)) return;
   if (HasQueued(outcome)) nodes_queued_at_ = now;
   if (!NeedsShards(now)) failures_ = 0;
-  const bool blames_routers = IsSlow(outcome) && now > nodes_queued_at_ + kQueueMemory;
+  const bool is_bad = outcome.routed_only_sparse ? outcome.latency >= outcome.allowed : IsSlow(outcome);
+  const double tolerated = outcome.routed_only_sparse ? kToleratedWithSparseTables : kToleratedThroughRouters;
+  const bool blames_routers = is_bad && now > nodes_queued_at_ + kQueueMemory;
   const bool again = std::exchange(blamed_routers_, blames_routers) && blames_routers;
-  Owe((blames_routers ? 1 : 0) - kToleratedThroughRouters,
-      again ? kMostTimeBetweenSlowLookups : kMostTimePerRoutedLookup, now);
+  Owe((blames_routers ? 1 : 0) - tolerated, again ? kMostTimeBetweenSlowLookups : kMostTimePerRoutedLookup,
+      now);
 
   const bool on_trial = failures_ == 0 && now < until_ + kTrial;
   const Duration limit = Between(kLeastDebtToLeave, kMostDebtToLeave, limit_factor_) * (1 << failures_);
   if (debt_ < (on_trial ? kDebtToResume : limit)) return;
-  resumptions_ = on_trial ? std::min(resumptions_ + 1, kMostDoublings) : 0;
-  until_ = now + (Between(kShortestDetour, 2 * kShortestDetour, random_.Fraction()) * (1 << resumptions_));
+  resumptions_ = on_trial ? std::min(resumptions_ + 1, kMostResumptions) : 0;
+  until_ =
+      now + (Between(kShortestDetour, 2 * kShortestDetour, random_.Fraction()) * (1 << (2 * resumptions_)));
   debt_ = {};
   DrawLimit();
 }

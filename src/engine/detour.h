@@ -11,16 +11,18 @@ namespace sheaf {
 
 // 1. While over a tenth of the lookups through routers are slow, a debt grows. At a limit that each thread
 //    draws at random the detour begins, so that a fleet leaves a few at a time, and no more than must.
+//    If routers carry only sparse tables they are seldom the cause, and most lookups must fail.
 // 2. Direct calls cost the shard nodes more. So slow lookups do not count while the nodes have queues, and
 //    the detour ends once most of its own lookups are slow or have queued. The next limit is then higher.
 // 3. Otherwise routers are tried again after a while. If they are still slow the detour resumes at once, for
-//    twice as long.
+//    four times as long.
 class Detour {
  public:
   struct Outcome {
     Duration allowed;
     Duration latency;    // all that was allowed, if it was refused
     Duration node_wait;  // the longest that one of its direct calls waited in a node
+    bool routed_only_sparse = false;
   };
 
   explicit Detour(uint64_t seed) : random_(seed) { DrawLimit(); }

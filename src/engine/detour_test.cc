@@ -56,6 +56,18 @@ TEST(DetourTest, StallsAndQueuesInNodesAreNoReasonToLeave) {
   }
 }
 
+TEST(DetourTest, SparseTablesLeaveRoutersOnlyWhenMostLookupsFail) {
+  constexpr Detour::Outcome kNearlyLate{.allowed = 12ms, .latency = 11ms, .routed_only_sparse = true};
+  constexpr Detour::Outcome kLate{.allowed = 12ms, .latency = 12ms, .routed_only_sparse = true};
+  Ranker ranker{Detour(1)};
+  for (int round = 0; round < 100; ++round) {
+    EXPECT_EQ(ranker.Run(200ms, kNearlyLate, kPrompt), 1);
+    EXPECT_EQ(ranker.Run(100ms, kLate, kPrompt), 1);
+  }
+  ranker.Run(3s, kLate, kPrompt);
+  EXPECT_TRUE(ranker.on_detour());
+}
+
 TEST(DetourTest, OneThatIsNoBetterEndsAndIsTriedEverMoreRarely) {
   for (const Detour::Outcome& direct : {kSlow, kQueued}) {
     Ranker ranker{Detour(1)};
@@ -68,7 +80,7 @@ TEST(DetourTest, RoutersGetTheirReadersBackOnceTheyRecoverAndCostLittleUntilThen
   Ranker ranker{Detour(1)};
   ranker.Run(2s, kSlow, kPrompt);
   EXPECT_LT(ranker.Run(1000s, kSlow, kPrompt), 0.0005);
-  ranker.Run(600s, kPrompt, kPrompt);
+  ranker.Run(800s, kPrompt, kPrompt);
   EXPECT_FALSE(ranker.detour.NeedsShards(ranker.now));
 }
 
