@@ -13,7 +13,7 @@ constexpr double kToleratedThroughRouters = 0.1;
 constexpr double kToleratedWithSparseTables = 0.5;
 constexpr double kToleratedOnDetour = 0.5;
 // A queue in a node harms other readers too, so it counts for this many slow lookups.
-constexpr double kWeightOfQueue = 2;
+constexpr double kWeightOfQueue = 4;
 // So that one lookup after a quiet spell decides nothing. Between two slow ones, the rest may have been held
 // back.
 constexpr Duration kMostTimePerRoutedLookup = 100ms;
@@ -29,8 +29,7 @@ constexpr Duration kQueueMemory = 100ms;
 constexpr Duration kShortestDetour = 15s;
 constexpr Duration kTrial = 2s;
 constexpr Duration kMemory = 60s;
-constexpr int kMostDoublings = 3;
-constexpr int kMostResumptions = 2;
+constexpr int kMostQuadruplings = 2;
 
 Duration Between(Duration least, Duration most, double factor) {
   return least + std::chrono::duration_cast<Duration>((most - least) * factor);
@@ -65,9 +64,9 @@ void Detour::OnRouted(const Outcome& outcome, Time now) {
       now);
 
   const bool on_trial = failures_ == 0 && now < until_ + kTrial;
-  const Duration limit = Between(kLeastDebtToLeave, kMostDebtToLeave, limit_factor_) * (1 << failures_);
+  const Duration limit = Between(kLeastDebtToLeave, kMostDebtToLeave, limit_factor_) * (1 << (2 * failures_));
   if (debt_ < (on_trial ? kDebtToResume : limit)) return;
-  resumptions_ = on_trial ? std::min(resumptions_ + 1, kMostResumptions) : 0;
+  resumptions_ = on_trial ? std::min(resumptions_ + 1, kMostQuadruplings) : 0;
   until_ =
       now + (Between(kShortestDetour, 2 * kShortestDetour, random_.Fraction()) * (1 << (2 * resumptions_)));
   debt_ = {};
@@ -80,7 +79,7 @@ void Detour::OnDetoured(const Outcome& outcome, Time now) {
   Owe((HasQueued(outcome) ? kWeightOfQueue : slowness) - kToleratedOnDetour, kMostTimePerDetouredLookup, now);
   if (now + kTrial > until_) failures_ = 0;  // it has lasted
   if (debt_ < Between(kLeastDebtToReturn, kMostDebtToReturn, limit_factor_)) return;
-  failures_ = std::min(failures_ + 1, kMostDoublings);
+  failures_ = std::min(failures_ + 1, kMostQuadruplings);
   until_ = now;
   debt_ = {};
   DrawLimit();
