@@ -40,6 +40,9 @@ The first rule treated a split plan's sparse call alike. On one machine near its
 direct calls, and `kestrel` failed a probe at 18,000 requests/s that it had passed; the detours outlasted the overload by 13 s. Sparse tables now leave only while most
 lookups fail, and a first detour lasts 15 to 30 s, not 30 to 60. With 5 to 10 s, 2,000 rankers came back too fast, and 98.6% were on time.
 
+With overloaded nodes and 12 routers, detours that were no better at first left the default at 77% of the better path. A queue now ends one twice as fast, and
+the next waits four times as long, not twice; `read_targets` requires 85%.
+
 ## Limits
 
 - The first second or so of slow routers is lost, and holding back, once begun, ends a second or two later.

@@ -41,7 +41,7 @@ Status Batch::Add(const PendingLookup& lookup) {
   const Request& request = lookup.request;
   const std::vector<TableEntry>& tables = version_->manifest().tables;
   auto member = std::make_unique<Member>(*this, !lookup.fills_cache);
-  const bool named = lookup.sections.empty();
+  const bool named = !lookup.relayed;
   if (named) {
     SHEAF_ASSIGN(member->schema, SchemaOf(request));
     member->asked = {.tables = request.tables, .lengths = request.lengths, .ids = request.ids};

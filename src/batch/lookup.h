@@ -24,7 +24,10 @@ struct PendingLookup {
   bool cancelled() const { return request.cancel.stop_requested(); }
 
   Request request;
-  // For a call to a router, in place of the request's tables and lengths.
+  // It is another reader's call to a router. Only that reader can hold back the whole lookup, and so is told
+  // of overload.
+  bool relayed = false;
+  // If it is relayed: in place of the request's tables and lengths.
   std::span<const CallSection> sections;
   Time arrived;
   Time deadline;

@@ -22,9 +22,6 @@ Time StopWaitingAt(const PendingLookup& lookup) {
   return std::min(lookup.deadline, lookup.arrived + kLongestWaitForVersion);
 }
 
-// It is another reader's call. Only that reader can hold back the whole lookup, and so is told of overload.
-bool IsRelayed(const PendingLookup& lookup) { return !lookup.sections.empty(); }
-
 uint16_t FlagsOf(const PendingLookup& lookup) {
   return (lookup.if_current ? ShardCallHeader::kIfCurrent : 0) |
          (lookup.checksums ? ShardCallHeader::kChecksums : 0) |
@@ -67,7 +64,7 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
     } else if (now >= lookup.deadline) {
       Answer(std::move(lookup),
              FailedAnswer({Code::kDeadlineExceeded, "the deadline passed before the lookup could start"}));
-    } else if (!lookup.fills_cache && !IsRelayed(lookup) && !caller_.Admits(lookup.deadline - now, now)) {
+    } else if (!lookup.fills_cache && !lookup.relayed && !caller_.Admits(lookup.deadline - now, now)) {
       Answer(std::move(lookup),
              FailedAnswer(
                  {Code::kOverloaded, "held back, since the servers have lately been answering too late"}));
@@ -163,7 +160,7 @@ void BatchRunner::HandOver(Time now) {
   for (auto& [lookup, answer] : answered_) {
     released_bytes_ += lookup.admitted_bytes;
     if (lookup.IsNearlyOutOfTime(now)) late_bytes += lookup.admitted_bytes;
-    if (IsRelayed(lookup) && answer->status().code() == Code::kDeadlineExceeded && caller_.SeesOverload(now))
+    if (lookup.relayed && answer->status().code() == Code::kDeadlineExceeded && caller_.SeesOverload(now))
       answer = FailedAnswer({Code::kOverloaded, "the shard nodes are answering too late"});
     lookup.done(std::move(answer));
   }

@@ -126,7 +126,7 @@ void CacheUpkeep::Sample(const PendingLookup& lookup, const VersionRoutes& versi
   if (lookup.fills_cache) return;
   if (version.number() < newest_number_.load(std::memory_order_relaxed))
     CountOlderRead(version.number(), lookup.request.ids.size());
-  const bool whole = lookup.sections.empty();
+  const bool whole = !lookup.relayed;
   const uint32_t lookups = whole ? lookups_since_sample_.fetch_add(1, std::memory_order_relaxed) + 1 : 0;
   Time due = next_sample_.load(std::memory_order_relaxed);
   if (now < due || (!options_.in_router && lookups < std::min<uint64_t>(reports_ / 2, kLookupsPerReport)))

@@ -188,7 +188,7 @@ void Engine::ShareRoutes() {
 // Lookups
 
 void Engine::Submit(PendingLookup lookup) {
-  if (lookup.sections.empty()) {
+  if (!lookup.relayed) {
     if (const Status valid = ValidateRequest(lookup.request); !valid.ok()) return lookup.Fail(valid);
   }
   if (lookup.request.cancel.stop_possible()) MakeCancellable(lookup);

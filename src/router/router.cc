@@ -70,6 +70,7 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
                         .deadline = remaining,
                         .allow_partial = (header.flags & ShardCallHeader::kAllowPartial) != 0},
                        Now() - responder.waited(), nullptr);
+  lookup.relayed = true;
   lookup.sections = call->sections;
   lookup.exact = {.number = header.number, .identity = header.version};
   lookup.caller = reinterpret_cast<uintptr_t>(&responder.peer());  // one for each connection

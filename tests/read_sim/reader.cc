@@ -176,6 +176,7 @@ void Router::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond
   if (call.IsSuperseded(reader_.newest_version()))
     return respond(call.SupersededReply(reader_.newest_version()), 0);
   PendingLookup lookup({.ids = call.ids, .deadline = call.header.remaining_us * 1us}, arrived, nullptr);
+  lookup.relayed = true;
   lookup.sections = call.sections;
   lookup.exact = {.number = call.header.number, .identity = call.header.version};
   lookup.caller = caller;
