@@ -21,7 +21,7 @@ install(FILES README.md CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 include(cmake/notices.cmake)
 sheaf_install_notices(DESTINATION ${CMAKE_INSTALL_DOCDIR}/third-party PACKAGES ${SHEAF_CLIENT_LIBRARIES} libabsl-dev
-                      libc-ares-dev libcli11-dev libgrpc++-dev libprotobuf-dev libre2-dev libssl-dev)
+                      libc-ares-dev libcli11-dev libgrpc++-dev libprotobuf-dev libpugixml-dev libre2-dev libssl-dev)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Sheaf maintainers")
@@ -32,7 +32,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, libipsec-mb1")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, libcurl4, libipsec-mb1")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst
                                        ${PROJECT_SOURCE_DIR}/deploy/debian/prerm
                                        ${PROJECT_SOURCE_DIR}/deploy/debian/triggers)

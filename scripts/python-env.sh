@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Creates the environment of environment.yml unless it exists, and prints its folder.
+# Creates the environment of the given file, or of environment.yml, unless it exists, and prints its folder.
 # The folder is named after the file's contents, so checkouts share it without ever changing it.
 set -euo pipefail
 
-spec=$(dirname "$0")/../environment.yml
+spec=${1:-$(dirname "$0")/../environment.yml}
 prefix=${XDG_CACHE_HOME:-$HOME/.cache}/sheaf/env-$(sha256sum <"$spec" | cut -c 1-12)
 
 mkdir -p "$(dirname "$prefix")"
@@ -21,7 +21,7 @@ Put it on PATH and run this again. 'make build' and 'make demo' work without it.
 END
     exit 1
   fi
-  echo "Installing environment.yml into $prefix" >&2
+  echo "Installing $(basename "$spec") into $prefix" >&2
   rm -rf "$prefix"
   micromamba create --yes --quiet --prefix "$prefix" --file "$spec" >&2
   touch "$prefix/complete"

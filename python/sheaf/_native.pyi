@@ -108,7 +108,7 @@ class Input:
     # Reads a version folder's headers, in place of any tables added so far. In `types` and `dims`, the
     # name "" stands for all tables.
     def scan(
-        self, path: Path, types: Mapping[str, int], dims: Mapping[str, int], only: set[str], skip: set[str], /
+        self, path: str, types: Mapping[str, int], dims: Mapping[str, int], only: set[str], skip: set[str], /
     ) -> None: ...
     # The source has `chunks()`, which yields a place's name, IDs and the rows' bytes.
     def add_table(

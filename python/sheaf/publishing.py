@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable, Iterable, Mapping
-from pathlib import Path
 from typing import TypeAlias, TypeVar, Unpack
 
 from sheaf import _native
@@ -67,7 +66,7 @@ def publish_files(
     dim: int | Mapping[str, int] | None = None,
     **options: Unpack[WholePublishOptions],
 ) -> int:
-    """Publishes .npy, safetensors or HugeCTR files as `sheaf publish` does, and returns the version.
+    """Publishes a trainer's local files as `sheaf publish` does, and returns the version.
 
     `tables` chooses some, each as "NAME" or "NAME=SOURCE". `skip` has patterns for the names of files,
     folders and tensors that are not data. `dtype` and `dim` declare what files without a type or a header
@@ -76,7 +75,7 @@ def publish_files(
     call = _Call(cluster, options)
     types = {name: element_type_number(each) for name, each in _by_table(dtype).items()}
     files = _native.Input(call.delta, call.drop)
-    files.scan(Path(path), types, _by_table(dim), set(_names(tables)), set(_names(skip)))
+    files.scan(os.fspath(path), types, _by_table(dim), set(_names(tables)), set(_names(skip)))
     return call.run(files)
 
 

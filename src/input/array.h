@@ -1,9 +1,11 @@
-// An array stored in a file. Every format that Sheaf reads (.npy, .npz, safetensors, raw key and vector
-// files) is reduced to this description, so that rows are read by one piece of code.
+// An array stored in a file. Every format that Sheaf reads (.npy, .npz, safetensors, PyTorch's, raw key and
+// vector files) is reduced to this description, so that rows are read by one piece of code.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,6 +40,8 @@ struct RecordedCrc {
   uint64_t begin = 0;
   uint64_t end = 0;
   uint32_t value = 0;
+  // If set, it is shared by the views into these bytes, so that only the first reads them all.
+  std::shared_ptr<std::atomic<bool>> checked;
 };
 
 struct ArrayLayout {
@@ -46,6 +50,7 @@ struct ArrayLayout {
   bool column_major = false;
   uint64_t offset = 0;  // Of the first element, from the start of the file.
   std::optional<RecordedCrc> crc;
+  uint64_t row_stride = 0;  // Elements from one row's start to the next, if there is a gap between them.
 
   uint64_t rows() const { return shape.empty() ? 1 : shape[0]; }
   uint64_t columns() const { return shape.size() < 2 ? 1 : shape[1]; }

@@ -1,57 +1,43 @@
 #include "input/array_file.h"
 
-#include <unistd.h>
 #include <zlib.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <cstring>
 
 #include "base/bytes.h"
+#include "input/not_data.h"
 #include "input/npy.h"
 #include "input/npz.h"
+#include "input/part_names.h"
 #include "input/safetensors.h"
+#include "input/torch_archive.h"
 
 namespace sheaf {
 namespace {
 
-Status CannotRead(const std::filesystem::path& path) { return ErrnoError(Cat("cannot read ", path)); }
+constexpr uint64_t kStepBytes = 256 << 10;
 
-Status ReadExactly(const Fd& file, const std::filesystem::path& path, uint64_t offset,
-                   std::span<std::byte> out) {
-  while (!out.empty()) {
-    const ssize_t got = pread(file.get(), out.data(), out.size(), static_cast<off_t>(offset));
-    if (got < 0 && errno == EINTR) continue;
-    if (got < 0) return CannotRead(path);
-    if (got == 0) return ChangedWhileRead(path);
-    offset += static_cast<uint64_t>(got);
-    out = out.subspan(static_cast<size_t>(got));
-  }
-  return {};
+Result<std::string> ReadStart(InputFile& file, size_t most_bytes) {
+  return file.ReadText(0, std::min<uint64_t>(most_bytes, file.stamp().bytes));
 }
 
-Result<std::string> ReadText(const OpenedFile& opened, const std::filesystem::path& path, uint64_t offset,
-                             size_t bytes) {
-  std::string text(bytes, '\0');
-  SHEAF_TRY(ReadExactly(opened.file, path, offset, std::as_writable_bytes(std::span(text))));
-  return text;
+Result<std::unique_ptr<InputFile>> Reopen(const std::filesystem::path& path, const FileStamp& stamp) {
+  SHEAF_ASSIGN(std::unique_ptr<InputFile> file, OpenInputFile(path));
+  if (file->stamp() != stamp) return ChangedWhileRead(path);
+  return file;
 }
 
-Result<std::string> ReadStart(const OpenedFile& opened, const std::filesystem::path& path,
-                              size_t most_bytes) {
-  return ReadText(opened, path, 0, std::min<uint64_t>(most_bytes, opened.stamp.bytes));
-}
-
-Result<SafetensorsHeader> ReadHeader(const OpenedFile& opened, const std::filesystem::path& path) {
-  if (path.extension() == ".npz") {
-    const auto read = [&](uint64_t offset, size_t bytes) { return ReadText(opened, path, offset, bytes); };
-    SHEAF_ASSIGN(auto arrays, ParseNpz(opened.stamp.bytes, read));
+Result<SafetensorsHeader> ReadHeader(InputFile& file) {
+  const uint64_t file_bytes = file.stamp().bytes;
+  if (file.path().extension() == ".npz") {
+    SHEAF_ASSIGN(auto arrays, ParseNpz(file_bytes, std::bind_front(&InputFile::ReadText, &file)));
     return SafetensorsHeader{.tensors = std::move(arrays)};
   }
-  SHEAF_ASSIGN(const std::string length, ReadStart(opened, path, kSafetensorsLengthBytes));
-  SHEAF_ASSIGN(const size_t header_bytes, SafetensorsHeaderBytes(length, opened.stamp.bytes));
-  SHEAF_ASSIGN(const std::string start, ReadStart(opened, path, header_bytes));
-  return ParseSafetensorsHeader(start, opened.stamp.bytes);
+  SHEAF_ASSIGN(const std::string length, ReadStart(file, kSafetensorsLengthBytes));
+  SHEAF_ASSIGN(const size_t header_bytes, SafetensorsHeaderBytes(length, file_bytes));
+  SHEAF_ASSIGN(const std::string start, ReadStart(file, header_bytes));
+  return ParseSafetensorsHeader(start, file_bytes);
 }
 
 // Calls `visit` with a value of the unsigned type that is `bytes` wide.
@@ -87,42 +73,83 @@ std::string ArrayFile::Name() const {
 }
 
 Result<ArrayFile> DescribeNpy(const std::filesystem::path& path) {
-  SHEAF_ASSIGN(const OpenedFile opened, OpenInputFile(path));
-  SHEAF_ASSIGN(const std::string start, ReadStart(opened, path, kMaxNpyHeaderBytes));
-  Result<ArrayLayout> layout = ParseNpyHeader(start, opened.stamp.bytes);
+  SHEAF_ASSIGN(const auto file, OpenDataFile(path));
+  SHEAF_ASSIGN(const std::string start, ReadStart(*file, kMaxNpyHeaderBytes));
+  Result<ArrayLayout> layout = ParseNpyHeader(start, file->stamp().bytes);
   if (!layout.ok()) return layout.status().Within(path.string());
-  return ArrayFile{.path = path, .layout = std::move(*layout), .stamp = opened.stamp};
+  return ArrayFile{.path = path, .layout = std::move(*layout), .stamp = file->stamp()};
+}
+
+bool IsTorchFile(const std::filesystem::path& file) {
+  return NameMatches(file, {"[!.]*.pt", "[!.]*.pth", "[!.]*.ckpt", "pytorch_model*.bin"});
 }
 
 Result<TensorFile> DescribeTensors(const std::filesystem::path& path) {
-  SHEAF_ASSIGN(const OpenedFile opened, OpenInputFile(path));
-  auto header = ReadHeader(opened, path);
+  SHEAF_ASSIGN(const auto opened, OpenDataFile(path));
+  const FileStamp& stamp = opened->stamp();
+  if (IsTorchFile(path)) {
+    const PartName part = ParsePartName(path.stem().string());
+    const std::string name = part.number.value_or(PartNumber()).count > 0 ? part.stem : path.stem().string();
+    SHEAF_ASSIGN(auto arrays, DescribeArchive({.path = path, .stamp = stamp, .bytes = stamp.bytes}, name));
+    return TensorFile{.arrays = std::move(arrays)};
+  }
+  auto header = ReadHeader(*opened);
   if (!header.ok()) return header.status().Within(path.string());
 
   TensorFile file{.notes = std::move(header->notes)};
   for (auto& [name, layout] : header->tensors) {
-    file.arrays.push_back({.path = path, .tensor = name, .layout = std::move(layout), .stamp = opened.stamp});
+    file.arrays.push_back({.path = path, .tensor = name, .layout = std::move(layout), .stamp = stamp});
   }
   return file;
 }
 
-Result<ArrayFile> DescribeRaw(const std::filesystem::path& path, Scalar scalar, uint64_t columns) {
-  SHEAF_ASSIGN(const OpenedFile opened, OpenInputFile(path));
-  const uint64_t row_bytes = std::max<uint64_t>(columns, 1) * scalar.bytes;
-  if (opened.stamp.bytes % row_bytes != 0) {
-    return Error(Code::kInvalidArgument, path, " is truncated or of another shape: its ", opened.stamp.bytes,
-                 " bytes are not a multiple of ", row_bytes);
+Result<std::vector<ArrayFile>> DescribeArchive(const ArrayPiece& piece, const std::string& name) {
+  SHEAF_ASSIGN(const auto file, Reopen(piece.path, piece.stamp));
+  const auto read = [&](uint64_t offset, size_t bytes) {
+    return file->ReadText(piece.begin + offset, bytes);
+  };
+  Result<std::vector<ArrayFile>> arrays = ParseTorchArchive(piece.bytes, read, name);
+  if (!arrays.ok()) return arrays.status().Within(piece.path.string());
+  for (ArrayFile& array : *arrays) {
+    array.path = piece.path;
+    array.stamp = piece.stamp;
+    array.layout.offset += piece.begin;
+    if (!array.layout.crc) continue;
+    array.layout.crc->begin += piece.begin;
+    array.layout.crc->end += piece.begin;
   }
-  ArrayLayout layout{.scalar = scalar, .shape = {opened.stamp.bytes / row_bytes}};
-  if (columns > 0) layout.shape.push_back(columns);
-  return ArrayFile{.path = path, .layout = std::move(layout), .stamp = opened.stamp};
+  return arrays;
 }
 
+Result<ArrayFile> DescribeRaw(const std::filesystem::path& path, Scalar scalar, uint64_t columns) {
+  SHEAF_ASSIGN(const auto file, OpenDataFile(path));
+  const FileStamp& stamp = file->stamp();
+  const uint64_t row_bytes = std::max<uint64_t>(columns, 1) * scalar.bytes;
+  if (stamp.bytes % row_bytes != 0) {
+    return Error(Code::kInvalidArgument, path, " is truncated or of another shape: its ", stamp.bytes,
+                 " bytes are not a multiple of ", row_bytes);
+  }
+  ArrayLayout layout{.scalar = scalar, .shape = {stamp.bytes / row_bytes}};
+  if (columns > 0) layout.shape.push_back(columns);
+  return ArrayFile{.path = path, .layout = std::move(layout), .stamp = stamp};
+}
+
+struct ArrayReader::OpenPiece {
+  const ArrayPiece* place = nullptr;
+  ArrayFile array;
+  ArrayReader reader{array};
+};
+
 Result<ArrayReader> ArrayReader::Open(const ArrayFile& array) {
-  SHEAF_ASSIGN(OpenedFile opened, OpenInputFile(array.path));
-  if (opened.stamp != array.stamp) return ChangedWhileRead(array.path);
-  ArrayReader reader(array, std::move(opened.file));
-  if (array.layout.crc) SHEAF_TRY(reader.SumUpTo(array.layout.offset));
+  ArrayReader reader(array);
+  if (array.pieces) return reader;
+  SHEAF_ASSIGN(reader.file_, Reopen(array.path, array.stamp));
+  const std::optional<RecordedCrc>& crc = array.layout.crc;
+  if (crc && !(crc->checked && *crc->checked)) {
+    reader.to_check_ = crc;
+    reader.summed_to_ = crc->begin;
+    SHEAF_TRY(reader.SumUpTo(array.layout.offset));
+  }
   return reader;
 }
 
@@ -131,22 +158,92 @@ Status ArrayReader::ReadRows(std::span<std::byte> out) {
   const uint64_t row_bytes = layout.columns() * layout.scalar.bytes;
   const uint64_t rows = out.size() / row_bytes;
   SHEAF_CHECK(rows * row_bytes == out.size() && next_row_ + rows <= layout.rows());
+  if (array_->pieces) return ReadPieces(rows, out);
 
   const bool transposed = layout.column_major && layout.columns() > 1;
-  SHEAF_TRY(transposed ? ReadTransposed(rows, out) : ReadAt(next_row_ * layout.columns(), out));
+  SHEAF_TRY(transposed               ? ReadTransposed(rows, out)
+            : layout.row_stride != 0 ? ReadStrided(rows, out)
+                                     : ReadAt(next_row_ * layout.columns(), out));
   if (layout.scalar.big_endian) ReverseEachWord(layout.scalar.bytes, out);
   next_row_ += rows;
   return next_row_ == layout.rows() ? CheckWhole() : Status();
 }
 
+Status ArrayReader::ReadPieces(uint64_t rows, std::span<std::byte> out) {
+  const size_t element_bytes = array_->layout.scalar.bytes;
+  const size_t row_bytes = array_->layout.columns() * element_bytes;
+  const auto end_of = [](const auto& piece) { return piece->place->row + piece->place->rows; };
+  std::vector<std::byte> part;
+  while (rows > 0) {
+    SHEAF_TRY(OpenPiecesAt(next_row_));
+    uint64_t band = rows;
+    for (const auto& piece : open_pieces_) band = std::min(band, end_of(piece) - next_row_);
+    for (const auto& piece : open_pieces_) {
+      const size_t width = piece->place->columns * element_bytes;
+      if (width == row_bytes) {
+        SHEAF_TRY(piece->reader.ReadRows(out.first(band * row_bytes)));
+        continue;
+      }
+      part.resize(band * width);
+      SHEAF_TRY(piece->reader.ReadRows(part));
+      for (uint64_t row = 0; row < band; ++row)
+        std::memcpy(&out[row * row_bytes + piece->place->column * element_bytes], &part[row * width], width);
+    }
+    next_row_ += band;
+    rows -= band;
+    out = out.subspan(band * row_bytes);
+    std::erase_if(open_pieces_, [&](const auto& piece) { return end_of(piece) == next_row_; });
+  }
+  return {};
+}
+
+Status ArrayReader::OpenPiecesAt(uint64_t row) {
+  const ArrayLayout& whole = array_->layout;
+  const std::vector<ArrayPiece>& pieces = array_->pieces.value();
+  for (; next_piece_ < pieces.size() && pieces[next_piece_].row == row; ++next_piece_) {
+    const ArrayPiece& place = pieces[next_piece_];
+    SHEAF_ASSIGN(std::vector<ArrayFile> inside, DescribeArchive(place, array_->tensor));
+    const auto fits = [&](const ArrayLayout& found) {
+      return found.shape.size() == whole.shape.size() && found.rows() == place.rows &&
+             found.columns() == place.columns && found.scalar.Name() == whole.scalar.Name();
+    };
+    if (inside.size() != 1 || !fits(inside[0].layout) || !inside[0].objection.empty()) {
+      return Error(Code::kInvalidArgument, place.path, " does not have the piece of '", array_->tensor,
+                   "' that ", array_->path, " places there; are they of one checkpoint?");
+    }
+    OpenPiece& piece = *open_pieces_.emplace_back(std::make_shared<OpenPiece>());
+    piece.place = &place;
+    piece.array = std::move(inside[0]);
+    SHEAF_ASSIGN(piece.reader, Open(piece.array));
+  }
+  SHEAF_CHECK(!open_pieces_.empty());
+  return {};
+}
+
+// The gaps are read too, so that the checksum is summed on the way.
+Status ArrayReader::ReadStrided(uint64_t rows, std::span<std::byte> out) {
+  const ArrayLayout& layout = array_->layout;
+  const uint64_t row_bytes = layout.columns() * layout.scalar.bytes;
+  const uint64_t stride = layout.row_stride * layout.scalar.bytes;
+  for (uint64_t done = 0; done < rows;) {
+    const uint64_t some = std::min(rows - done, kStepBytes / stride + 1);
+    const bool has_last = next_row_ + done + some == layout.rows();
+    scratch_.resize(some * stride - (has_last ? stride - row_bytes : 0));
+    SHEAF_TRY(ReadAt((next_row_ + done) * layout.row_stride, scratch_));
+    for (uint64_t row = 0; row < some; ++row, ++done)
+      std::memcpy(&out[done * row_bytes], &scratch_[row * stride], row_bytes);
+  }
+  return {};
+}
+
 Status ArrayReader::ReadIds(std::span<uint64_t> ids) {
   const Scalar& scalar = array_->layout.scalar;
   if (scalar.bytes == sizeof(uint64_t)) return ReadRows(std::as_writable_bytes(ids));
-  scratch_.resize(ids.size() * scalar.bytes);
-  SHEAF_TRY(ReadRows(scratch_));
+  std::vector<std::byte> narrow(ids.size() * scalar.bytes);
+  SHEAF_TRY(ReadRows(narrow));
   WithWord(scalar.bytes, [&]<typename Word>(Word word) {
     for (size_t i = 0; i < ids.size(); ++i) {
-      std::memcpy(&word, &scratch_[i * sizeof word], sizeof word);
+      std::memcpy(&word, &narrow[i * sizeof word], sizeof word);
       const auto extended = static_cast<uint64_t>(static_cast<std::make_signed_t<Word>>(word));
       ids[i] = scalar.kind == ScalarKind::kSigned ? extended : word;
     }
@@ -157,8 +254,8 @@ Status ArrayReader::ReadIds(std::span<uint64_t> ids) {
 Status ArrayReader::ReadAt(uint64_t element, std::span<std::byte> out) {
   const ArrayLayout& layout = array_->layout;
   const uint64_t offset = layout.offset + element * layout.scalar.bytes;
-  SHEAF_TRY(ReadExactly(file_, array_->path, offset, out));
-  if (layout.crc && offset == summed_to_) Sum(out);
+  SHEAF_TRY(file_->Read(offset, out));
+  if (to_check_ && offset == summed_to_) Sum(out);
   return {};
 }
 
@@ -192,24 +289,25 @@ void ArrayReader::Sum(std::span<const std::byte> next) {
 
 // Reads what was not read in order: the header, and most of a column-major array.
 Status ArrayReader::SumUpTo(uint64_t offset) {
-  constexpr uint64_t kStepBytes = 256 << 10;
   std::vector<std::byte> step;
   while (summed_to_ < offset) {
     step.resize(std::min(kStepBytes, offset - summed_to_));
-    SHEAF_TRY(ReadExactly(file_, array_->path, summed_to_, step));
+    SHEAF_TRY(file_->Read(summed_to_, step));
     Sum(step);
   }
   return {};
 }
 
 Status ArrayReader::CheckWhole() {
-  const std::optional<RecordedCrc>& recorded = array_->layout.crc;
-  if (recorded) SHEAF_TRY(SumUpTo(recorded->end));
-  SHEAF_ASSIGN(const FileStamp stamp, StampOf(file_, array_->path));
-  if (stamp != array_->stamp) return ChangedWhileRead(array_->path);
-  if (!recorded || recorded->value == crc_) return {};
-  return Error(Code::kInvalidArgument, array_->Name(),
-               " is damaged: it does not match the archive's CRC-32 checksum");
+  if (to_check_) SHEAF_TRY(SumUpTo(to_check_->end));
+  SHEAF_TRY(file_->CheckUnchanged());
+  if (!to_check_) return {};
+  if (to_check_->value != crc_) {
+    return Error(Code::kInvalidArgument, array_->Name(),
+                 " is damaged: it does not match the archive's CRC-32 checksum");
+  }
+  if (to_check_->checked) *to_check_->checked = true;
+  return {};
 }
 
 }  // namespace sheaf

@@ -8,16 +8,29 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "base/file.h"
 #include "base/status.h"
 #include "input/array.h"
 #include "input/file_watch.h"
 
 namespace sheaf {
+
+// A block of an array's rows and columns, which torch.save wrote into a range of some file.
+struct ArrayPiece {
+  std::filesystem::path path;
+  FileStamp stamp;
+  uint64_t begin = 0;
+  uint64_t bytes = 0;
+  uint64_t row = 0;
+  uint64_t column = 0;
+  uint64_t rows = 0;
+  uint64_t columns = 0;
+};
 
 struct ArrayFile {
   std::filesystem::path path;
@@ -26,6 +39,9 @@ struct ArrayFile {
   FileStamp stamp;
   std::string tied_to;    // The tensor whose bytes it shares, if only its name is stored.
   std::string objection;  // If not empty, why it must not be published. It follows Name() in a sentence.
+  bool opaque = false;    // A Python object, which could hold anything.
+  // If set, the elements are in these, sorted by row, and `layout` has only their type and the whole shape.
+  std::optional<std::vector<ArrayPiece>> pieces;
 
   // For messages: the path, and the tensor if there is one.
   std::string Name() const;
@@ -37,8 +53,12 @@ struct TensorFile {
 };
 
 Result<ArrayFile> DescribeNpy(const std::filesystem::path& path);
-// A .npz or safetensors file.
+// By its name, whether torch.save wrote it.
+bool IsTorchFile(const std::filesystem::path& file);
+// A .npz, safetensors or PyTorch file.
 Result<TensorFile> DescribeTensors(const std::filesystem::path& path);
+// What is in the piece's range, as ParseTorchArchive gives it.
+Result<std::vector<ArrayFile>> DescribeArchive(const ArrayPiece& piece, const std::string& name);
 // A file with no header: as many rows of `columns` values (0 for a flat list) as it holds.
 Result<ArrayFile> DescribeRaw(const std::filesystem::path& path, Scalar scalar, uint64_t columns);
 
@@ -58,9 +78,13 @@ class ArrayReader {
   Status ReadIds(std::span<uint64_t> ids);
 
  private:
-  ArrayReader(const ArrayFile& array, Fd file)
-      : array_(&array), file_(std::move(file)), summed_to_(array.layout.crc.value_or(RecordedCrc()).begin) {}
+  struct OpenPiece;
 
+  explicit ArrayReader(const ArrayFile& array) : array_(&array) {}
+
+  Status ReadPieces(uint64_t rows, std::span<std::byte> out);
+  Status OpenPiecesAt(uint64_t row);
+  Status ReadStrided(uint64_t rows, std::span<std::byte> out);
   Status ReadAt(uint64_t element, std::span<std::byte> out);
   Status ReadTransposed(uint64_t rows, std::span<std::byte> out);
   void Sum(std::span<const std::byte> next);
@@ -68,9 +92,12 @@ class ArrayReader {
   Status CheckWhole();
 
   const ArrayFile* array_;
-  Fd file_;
+  std::unique_ptr<InputFile> file_;
+  std::vector<std::shared_ptr<OpenPiece>> open_pieces_;  // Those that have the next row.
+  size_t next_piece_ = 0;
+  std::optional<RecordedCrc> to_check_;
   uint64_t next_row_ = 0;
-  uint64_t summed_to_;  // Where the bytes that crc_ covers end.
+  uint64_t summed_to_ = 0;  // Where the bytes that crc_ covers end.
   uint32_t crc_ = 0;
   std::vector<std::byte> scratch_;
 };

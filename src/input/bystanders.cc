@@ -46,6 +46,10 @@ bool IsListOfIds(const ArrayLayout& layout) {
   return layout.scalar.is_integer() && (layout.shape.size() == 1 || layout.scalar.bytes > 2);
 }
 
+std::optional<ArrayLayout> LayoutOf(const ArrayFile& array) {
+  return array.opaque ? std::nullopt : std::optional(array.layout);
+}
+
 bool IsTablesOwn(const fs::path& file) {
   const std::optional<ArrayRole> role = RoleNamed(ParsePartName(file.stem().string()).stem);
   return file.filename() == "emb_vector" || (file.extension() == ".npy" && role && role != &PartFiles::ids);
@@ -61,8 +65,7 @@ void Bystanders::AddNotData(const std::vector<fs::path>& entries) {
 void Bystanders::LookIntoSettings(const std::vector<fs::path>& entries) {
   for (const fs::path& file : entries) {
     if (!IsSettings(file) || MatchesAny(skip_, file.filename().string())) continue;
-    if (const Result<std::string> text = ReadFile(file.string()); text.ok())
-      settings_[file] = ShortListsIn(*text);
+    if (const Result<std::string> text = ReadSettings(file); text.ok()) settings_[file] = ShortListsIn(*text);
   }
 }
 
@@ -94,7 +97,7 @@ void Bystanders::AddTable(const std::string& name) {
 
 void Bystanders::AddTensor(const ArrayFile& tensor, bool of_a_table) {
   not_chosen_.emplace_back(tensor.tensor);
-  bystanders_.push_back({tensor.Name(), tensor.tensor, WordsOf(tensor.tensor), tensor.layout, of_a_table});
+  bystanders_.push_back({tensor.Name(), tensor.tensor, WordsOf(tensor.tensor), LayoutOf(tensor), of_a_table});
 }
 
 void Bystanders::AddFile(const fs::path& file) {
@@ -126,14 +129,15 @@ void Bystanders::LookInto(const fs::path& file, const std::string& context) {
     if (whole.layout && whole.layout->columns() > 1 && !IsListOfIds(*whole.layout))
       AddTable(file.stem().string());
   }
-  const Result<TensorFile> opened = IsTensorFile(file) ? DescribeTensors(file) : Error(Code::kNotFound, "");
+  const Result<TensorFile> opened =
+      IsTensorFile(file) || IsTorchFile(file) ? DescribeTensors(file) : Error(Code::kNotFound, "");
   if (!opened.ok()) return bystanders_.push_back(std::move(whole));
 
   const std::vector<Tensor> tensors = NameTensors(opened->arrays);
   const std::set<std::string> tables = TablesAmong(tensors);
   for (const Tensor& tensor : tensors) {
     bystanders_.push_back({tensor.array.Name(), name, WordsOf(Cat(stem, "/", tensor.array.tensor)),
-                           tensor.array.layout, tensor.name.role && tables.contains(tensor.name.table)});
+                           LayoutOf(tensor.array), tensor.name.role && tables.contains(tensor.name.table)});
   }
 }
 
@@ -229,9 +233,7 @@ Status Bystanders::CheckSettings(const std::string& table, const std::vector<uin
 Status Bystanders::CheckSums(const FileWatch& watch) {
   SHEAF_ASSIGN(const std::vector<fs::path> used, CheckRecordedSums(watch.files(), watch.folders(), skip_));
   std::erase_if(not_data_, [&](const fs::path& entry) {
-    std::error_code error;
-    return IsChecksumFile(entry) &&
-           std::ranges::binary_search(used, fs::absolute(entry, error).lexically_normal());
+    return IsChecksumFile(entry) && std::ranges::binary_search(used, NormalPath(entry));
   });
   return {};
 }

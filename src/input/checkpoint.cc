@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "input/distributed_checkpoint.h"
 #include "input/not_data.h"
 #include "input/part_names.h"
 #include "input/words.h"
@@ -17,7 +18,7 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 using Notes = std::map<std::string, std::string>;
 
-constexpr std::string_view kIndexEnding = ".safetensors.index.json";
+constexpr uint64_t kMaxIndexBytes = 100'000'000;
 constexpr std::string_view kShardingNote = "DCP_SHARDING_INFO";
 
 // torch.distributed.checkpoint records where each tensor starts, but neither its whole shape nor the number
@@ -61,14 +62,13 @@ void ApplyNotes(TensorFile& file) {
 
 // Returns the index's own notes.
 Result<Notes> CheckIndex(const fs::path& path, const std::vector<ArrayFile>& arrays) {
-  SHEAF_ASSIGN(const std::string text, ReadFile(path.string()));
+  SHEAF_ASSIGN(const std::string text, ReadInputText(path, kMaxIndexBytes));
   const Json index = Json::parse(text, nullptr, /*allow_exceptions=*/false);
   const auto places = index.find("weight_map");
   if (places == index.end() || !places->is_object() || !std::ranges::all_of(*places, &Json::is_string))
     return Error(Code::kInvalidArgument, path, " is not an index with a weight_map");
 
-  const std::string name = path.filename().string();
-  const std::string stem = name.substr(0, name.size() - kIndexEnding.size());
+  const std::string stem = path.stem().stem().stem().string();
   const auto files = places->get<Notes>();
   Notes unseen = files;
   for (const ArrayFile& array : arrays) {
@@ -112,7 +112,11 @@ void AddTiedNames(const Notes& notes, std::vector<ArrayFile>& arrays) {
 
 bool IsHidden(const fs::path& file) { return file.filename().string().starts_with('.'); }
 
-bool IsIndex(const fs::path& file) { return !IsHidden(file) && file.string().ends_with(kIndexEnding); }
+bool IsIndex(const fs::path& file) {
+  return !IsHidden(file) && file.string().ends_with(".safetensors.index.json");
+}
+
+bool IsTorchIndex(const fs::path& file) { return file.filename() == "pytorch_model.bin.index.json"; }
 
 }  // namespace
 
@@ -122,19 +126,23 @@ bool IsTensorFile(const fs::path& file) {
 
 bool IsCheckpointFile(const fs::path& file) { return IsTensorFile(file) || IsIndex(file); }
 
+bool IsTorchCheckpointFile(const fs::path& file) {
+  return IsTorchFile(file) || IsTorchIndex(file) || IsDistributedCheckpointFile(file);
+}
+
 Result<std::vector<ArrayFile>> ReadCheckpoint(std::span<const fs::path> files, FileWatch& watch) {
-  std::vector<ArrayFile> arrays;
+  SHEAF_ASSIGN(std::vector<ArrayFile> arrays, ReadDistributedCheckpoint(files, watch));
   Notes notes;
   for (const fs::path& path : files) {
-    if (IsCheckpointFile(path)) SHEAF_TRY(watch.AddFile(path));
-    if (!IsTensorFile(path)) continue;
+    SHEAF_TRY(watch.AddFile(path));
+    if (!IsTensorFile(path) && !IsTorchFile(path)) continue;
     SHEAF_ASSIGN(TensorFile file, DescribeTensors(path));
     ApplyNotes(file);
     std::ranges::move(file.arrays, std::back_inserter(arrays));
     notes.merge(file.notes);
   }
   for (const fs::path& path : files) {
-    if (!IsIndex(path)) continue;
+    if (!IsIndex(path) && !IsTorchIndex(path)) continue;
     SHEAF_ASSIGN(Notes more, CheckIndex(path, arrays));
     notes.merge(more);
   }

@@ -1,34 +1,14 @@
 // Holds a publish to one unchanging state of its files (journal/input-rule.md).
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <vector>
 
-#include "base/file.h"
 #include "base/status.h"
+#include "input/storage.h"
 
 namespace sheaf {
-
-// Enough about a file to notice that it was replaced or written to.
-struct FileStamp {
-  uint64_t inode = 0;
-  uint64_t bytes = 0;
-  int64_t modified_ns = 0;
-
-  bool operator==(const FileStamp&) const = default;
-};
-
-struct OpenedFile {
-  Fd file;
-  FileStamp stamp;
-};
-
-// Opens a regular file for reading. Errors name it.
-Result<OpenedFile> OpenInputFile(const std::filesystem::path& path);
-Result<FileStamp> StampOf(const Fd& file, const std::filesystem::path& path);
-Status ChangedWhileRead(const std::filesystem::path& path);
 
 class FileWatch {
  public:

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "input/checkpoint.h"
 #include "input/not_data.h"
 #include "input/tokenizer.h"
 
@@ -29,15 +30,17 @@ bool LooksUnfinished(const fs::path& path) {
 
 // Spark and Hadoop work in _temporary, and may leave failed attempts there. Anything in it that is newer than
 // the marker belongs to a later job.
-bool EndedBefore(const fs::path& attempts, const fs::path& marker) {
-  std::error_code error;
-  const fs::file_time_type finished = fs::last_write_time(marker, error);
-  if (error || fs::last_write_time(attempts, error) > finished) return false;
-  for (fs::recursive_directory_iterator entry(attempts, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (entry->last_write_time(error) > finished || error) return false;
-  }
-  return !error;
+bool EndedBefore(const StoredEntry& attempts, const fs::path& marker, int depth = 0) {
+  constexpr int kMaxDepth = 16;
+  Storage& storage = StorageOf(marker);
+  const Result<int64_t> finished = storage.ModifiedNs(marker);
+  const Result<int64_t> modified = storage.ModifiedNs(attempts.path);
+  if (!finished.ok() || !modified.ok() || *modified > *finished || depth > kMaxDepth) return false;
+  if (!attempts.is_folder) return true;
+  const Result<std::vector<StoredEntry>> inside = storage.List(attempts.path);
+  return inside.ok() && std::ranges::all_of(*inside, [&](const StoredEntry& entry) {
+           return EndedBefore(entry, marker, depth + 1);
+         });
 }
 
 Status Unfinished(const fs::path& sign) {
@@ -65,20 +68,17 @@ void SetAsideTokenizer(const fs::path& folder, Listing& listing) {
 
 Result<Listing> ListAsItIs(const fs::path& folder) {
   Listing listing;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
-    const fs::path& path = entry->path();
+  SHEAF_ASSIGN(const std::vector<StoredEntry> entries, StorageOf(folder).List(folder));
+  for (const StoredEntry& entry : entries) {
+    const auto& [path, is_folder] = entry;
     if (path.filename() == "_SUCCESS") listing.marked_finished = true;
-    std::error_code broken_link;  // It counts as a file, which fails when it is read.
-    const bool is_folder = entry->is_directory(broken_link);
-    const bool not_data = path.filename() == "_temporary" ? EndedBefore(path, folder / "_SUCCESS")
+    const bool not_data = path.filename() == "_temporary" ? EndedBefore(entry, folder / "_SUCCESS")
                                                           : CannotBeData(path, is_folder);
     (not_data ? listing.not_data : is_folder ? listing.folders : listing.files).push_back(path);
   }
-  if (error) return Error(Code::kIoError, "cannot list ", folder, ": ", error.message());
   SetAsideOtherFormats(listing);
   SetAsideTokenizer(folder, listing);
-  for (auto* entries : {&listing.files, &listing.folders, &listing.not_data}) std::ranges::sort(*entries);
+  for (auto* paths : {&listing.files, &listing.folders, &listing.not_data}) std::ranges::sort(*paths);
   return listing;
 }
 
@@ -104,11 +104,16 @@ std::optional<Status> ExplainFormat(const fs::path& file) {
     return Error(Code::kInvalidArgument, file,
                  " is Parquet, which the Python package publishes: see sheaf.publish_parquet");
   }
-  if (IsAnyOf(extension, {".pt", ".pth", ".pkl", ".pickle", ".ckpt", ".distcp"}) ||
-      file.filename().string().starts_with("pytorch_model")) {
+  if (IsTorchCheckpointFile(file)) {
+    return Error(
+        Code::kInvalidArgument, file,
+        " is a PyTorch checkpoint, which is read only if PATH is that file or its folder, and has no other "
+        "tables");
+  }
+  if (IsAnyOf(extension, {".pkl", ".pickle"})) {
     return Error(Code::kInvalidArgument, file,
-                 " is a pickled checkpoint, and loading a pickle runs code; save the tables as .npy or "
-                 "safetensors, or publish the tensors with the Python package's writer");
+                 " is a pickle, and loading one runs code; save the tables as .npy, as safetensors or with "
+                 "torch.save");
   }
   return std::nullopt;
 }

@@ -8,8 +8,8 @@
 #include <set>
 #include <string>
 
-#include "base/file.h"
 #include "input/recorded_sums.h"
+#include "input/storage.h"
 #include "input/words.h"
 
 namespace sheaf {
@@ -104,13 +104,13 @@ bool SaysSomethingOfRows(const Json& value, const std::string& key, bool named_a
 
 }  // namespace
 
+Result<std::string> ReadSettings(const fs::path& file) { return ReadInputText(file, kMaxSettingsBytes); }
+
 bool IsSettings(const fs::path& file) {
   if (!NameMatches(file, {"*.json", "*.yaml", "*.yml", "*.toml", "*.ini", "*.cfg"})) return false;
   const Words words = WordsOf(file.stem().string());
   if (SpeaksOfIds(words) || SpeaksOfScales(words) || words.contains("index")) return false;
-  std::error_code error;
-  if (fs::file_size(file, error) > kMaxSettingsBytes || error) return false;
-  const Result<std::string> text = ReadFile(file.string());
+  const Result<std::string> text = ReadSettings(file);
   if (!text.ok()) return false;
 
   const bool named = NameMatches(file, {"*.toml", "*.ini", "*.cfg"}) ||

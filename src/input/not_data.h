@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/status.h"
+
 namespace sheaf {
 
 // Markers, checksums, documents, code, logs, a trainer's own state, and files of settings that list nothing.
@@ -15,6 +17,7 @@ bool CannotBeData(const std::filesystem::path& entry, bool is_folder);
 
 // Whether it is such a file of settings. It may still have short lists (short_lists.h).
 bool IsSettings(const std::filesystem::path& file);
+Result<std::string> ReadSettings(const std::filesystem::path& file);
 
 // With shell patterns: our own, in any case, and those that the caller gave to skip.
 bool NameMatches(const std::filesystem::path& entry, std::initializer_list<const char*> patterns);

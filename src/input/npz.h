@@ -1,19 +1,14 @@
 // The directory of a .npz file: a ZIP archive of .npy files, as np.savez writes it.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <string>
 
 #include "base/status.h"
-#include "input/array.h"
+#include "input/zip.h"
 
 namespace sheaf {
-
-// Gives exactly `bytes` bytes of the file. It is asked only for ranges inside the file.
-using ReadRange = std::function<Result<std::string>(uint64_t offset, size_t bytes)>;
 
 // The arrays by name, each of them inside the file. Compressed ones are refused, since rows are read in
 // place. Errors do not name the file.

@@ -5,12 +5,12 @@
 
 #include <algorithm>
 #include <cctype>
-#include <fstream>
 #include <optional>
+#include <sstream>
 
-#include "base/file.h"
 #include "input/file_digest.h"
 #include "input/not_data.h"
+#include "input/storage.h"
 
 namespace sheaf {
 namespace {
@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kBlockBytes = size_t{256} << 10;
+constexpr uint64_t kMaxListBytes = uint64_t{256} << 20;
 constexpr const char* kHexDigits = "0123456789abcdefABCDEF";
 constexpr size_t kShortestDigest = 32;
 constexpr std::string_view kCrcMagic("crc\0", 4);
@@ -58,13 +59,39 @@ bool HasDigest(std::string_view line) {
           }).empty();
 }
 
-// Up to `bytes` more of the stream.
-std::string Take(std::istream& stream, size_t bytes) {
-  std::string block(bytes, '\0');
-  stream.read(block.data(), static_cast<std::streamsize>(bytes));
-  block.resize(static_cast<size_t>(stream.gcount()));
-  return block;
-}
+// Reads a file from its start. After a failure it is at its end.
+class Stream {
+ public:
+  explicit Stream(const fs::path& path) : file_(OpenDataFile(path)), status_(file_.status()) {}
+
+  const Status& status() const { return status_; }
+  bool has_more() const { return status_.ok() && (next_ < block_.size() || read_ < (*file_)->stamp().bytes); }
+
+  // Up to `bytes` more.
+  std::string Take(size_t bytes) {
+    std::string taken;
+    while (taken.size() < bytes && has_more()) {
+      if (next_ == block_.size()) Fill();
+      const size_t some = std::min(bytes - taken.size(), block_.size() - next_);
+      taken.append(block_, std::exchange(next_, next_ + some), some);
+    }
+    return taken;
+  }
+
+ private:
+  void Fill() {
+    block_.resize(std::min<uint64_t>(kBlockBytes, (*file_)->stamp().bytes - read_));
+    status_ = (*file_)->Read(read_, std::as_writable_bytes(std::span(block_)));
+    read_ += block_.size();
+    next_ = 0;
+  }
+
+  Result<std::unique_ptr<InputFile>> file_;
+  Status status_;
+  uint64_t read_ = 0;
+  std::string block_;
+  size_t next_ = 0;
+};
 
 uint32_t BigEndian(std::string_view bytes) {
   uint32_t value = 0;
@@ -72,44 +99,38 @@ uint32_t BigEndian(std::string_view bytes) {
   return value;
 }
 
-bool HasThisDigest(std::istream& data, const std::string& digest) {
+bool HasThisDigest(Stream& data, const std::string& digest) {
   FileDigest found(AlgorithmOf(digest));
-  while (data) found.Add(Take(data, kBlockBytes));
+  while (data.has_more()) found.Add(data.Take(kBlockBytes));
   return std::ranges::equal(found.Hex(), digest, {}, {}, [](unsigned char c) { return std::tolower(c); });
 }
 
 // `sums` has a CRC-32 for each `step` bytes.
-bool HasTheseCrcs(std::istream& data, std::istream& sums, size_t step) {
+bool HasTheseCrcs(Stream& data, Stream& sums, size_t step) {
   while (true) {
     uLong crc = 0;
     size_t taken = 0;
-    while (taken < step && data) {
-      const std::string block = Take(data, std::min(step - taken, kBlockBytes));
+    while (taken < step && data.has_more()) {
+      const std::string block = data.Take(std::min(step - taken, kBlockBytes));
       crc = crc32_z(crc, reinterpret_cast<const Bytef*>(block.data()), block.size());
       taken += block.size();
     }
-    const std::string recorded = Take(sums, sizeof(uint32_t));
+    const std::string recorded = sums.Take(sizeof(uint32_t));
     if (taken == 0) return recorded.empty();
     if (recorded.size() != sizeof(uint32_t) || BigEndian(recorded) != crc) return false;
   }
 }
 
-fs::path Normal(const fs::path& path) {
-  std::error_code error;
-  const fs::path normal = fs::absolute(path, error).lexically_normal();
-  return normal.has_filename() ? normal : normal.parent_path();
-}
-
 bool IsFile(const fs::path& path) {
-  std::error_code error;
-  return fs::is_regular_file(path, error);
+  const Result<bool> is_folder = StorageOf(path).IsFolder(path);
+  return is_folder.ok() && !*is_folder;
 }
 
 class SumChecker {
  public:
   SumChecker(const std::vector<fs::path>& files, const std::vector<fs::path>& folders) {
-    for (const fs::path& file : files) files_.insert(Normal(file));
-    for (const fs::path& folder : folders) folders_.insert(Normal(folder));
+    for (const fs::path& file : files) files_.insert(NormalPath(file));
+    for (const fs::path& folder : folders) folders_.insert(NormalPath(folder));
   }
 
   std::set<fs::path> FindRecords() const {
@@ -119,9 +140,11 @@ class SumChecker {
     }
     std::set<fs::path> records;
     for (const fs::path& place : places) {
-      std::error_code error;  // The input's own folders have been listed already.
-      for (fs::directory_iterator entry(place, error), end; !error && entry != end; entry.increment(error)) {
-        if (IsChecksumFile(entry->path()) && IsFile(entry->path())) records.insert(entry->path());
+      // The input's own folders have been listed already, and the others may be closed to us.
+      const Result<std::vector<StoredEntry>> entries = StorageOf(place).List(place);
+      if (!entries.ok()) continue;
+      for (const StoredEntry& entry : *entries) {
+        if (IsChecksumFile(entry.path) && IsFile(entry.path)) records.insert(entry.path);
       }
     }
     return records;
@@ -129,9 +152,15 @@ class SumChecker {
 
   // Says whether the record covers any file that is read.
   Result<bool> Check(const fs::path& record) const {
-    std::ifstream stream(record, std::ios::binary);
-    if (!stream && Concerns(record)) return Error(Code::kIoError, "cannot read ", record);
-    return record.extension() == ".crc" ? CheckCrcs(record, stream) : CheckList(record, stream);
+    if (record.extension() == ".crc") {
+      Stream sums(record);
+      const Result<bool> used = CheckCrcs(record, sums);
+      return sums.status().ok() || !Concerns(record) ? used : sums.status();
+    }
+    const Result<std::string> text = ReadInputText(record, kMaxListBytes);
+    if (!text.ok()) return Concerns(record) ? text.status() : Result<bool>(false);
+    std::istringstream lines(*text);
+    return CheckList(record, lines);
   }
 
  private:
@@ -140,13 +169,13 @@ class SumChecker {
     return folders_.contains(record.parent_path()) || files_.contains(fs::path(record).replace_extension());
   }
 
-  Result<bool> CheckCrcs(const fs::path& record, std::istream& sums) const {
-    const bool has_magic = Take(sums, kCrcMagic.size()) == kCrcMagic;
-    const uint32_t step = BigEndian(Take(sums, sizeof(uint32_t)));
+  Result<bool> CheckCrcs(const fs::path& record, Stream& sums) const {
+    const bool has_magic = sums.Take(kCrcMagic.size()) == kCrcMagic;
+    const uint32_t step = BigEndian(sums.Take(sizeof(uint32_t)));
     const std::string name = record.stem().string();
     if (!has_magic || step == 0 || !name.starts_with('.')) return false;  // Hadoop ignores it too.
     return CheckFile(record, record.parent_path() / name.substr(1),
-                     [&](std::istream& data) { return HasTheseCrcs(data, sums, step); });
+                     [&](Stream& data) { return HasTheseCrcs(data, sums, step); });
   }
 
   Result<bool> CheckList(const fs::path& record, std::istream& lines) const {
@@ -157,7 +186,7 @@ class SumChecker {
       if (!entry && Concerns(record))
         return Error(Code::kInvalidArgument, record, " has a checksum in a form that Sheaf cannot check");
       if (!entry) continue;
-      SHEAF_ASSIGN(const bool checked, CheckFile(record, Find(record, entry->name), [&](std::istream& data) {
+      SHEAF_ASSIGN(const bool checked, CheckFile(record, Find(record, entry->name), [&](Stream& data) {
                      return HasThisDigest(data, entry->digest);
                    }));
       used = used || checked;
@@ -172,21 +201,22 @@ class SumChecker {
     for (auto first = relative.begin(); first != relative.end(); ++first) {
       fs::path file = record.parent_path();
       for (auto step = first; step != relative.end(); ++step) file /= *step;
-      if (IsFile(file)) return Normal(file);
+      if (IsFile(file)) return NormalPath(file);
     }
     if (files_.contains(fs::path(record).replace_extension())) return fs::path(record).replace_extension();
-    return Normal(record.parent_path() / name);
+    return NormalPath(record.parent_path() / name);
   }
 
   Result<bool> CheckFile(const fs::path& record, const fs::path& file, const auto& matches) const {
     if (files_.contains(file)) {
-      std::ifstream data(file, std::ios::binary);
-      if (matches(data)) return true;
-      if (!data.is_open() || data.bad()) return Error(Code::kIoError, "cannot read ", file);
+      Stream data(file);
+      const bool same = matches(data);
+      SHEAF_TRY(data.status());
+      if (same) return true;
       return Error(Code::kInvalidArgument, file, " does not match its checksums in ", record);
     }
     const bool belongs = folders_.contains(record.parent_path()) || folders_.contains(file.parent_path());
-    if (!belongs || PathExists(file) || CannotBeData(file, false) || IsAnotherFormatOfModel(file))
+    if (!belongs || InputExists(file) || CannotBeData(file, false) || IsAnotherFormatOfModel(file))
       return false;
     return Error(Code::kInvalidArgument, file, " is missing, though ", record, " has its checksum");
   }

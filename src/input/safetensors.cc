@@ -102,7 +102,7 @@ Result<size_t> SafetensorsHeaderBytes(std::string_view start, uint64_t file_byte
   std::memcpy(&json_bytes, start.data(), sizeof json_bytes);
   if (json_bytes > kMaxJsonBytes) {
     return Error(Code::kInvalidArgument,
-                 "it is not a safetensors file (torch.save writes pickles, which Sheaf never loads)");
+                 "it is not a safetensors file (if torch.save wrote it, name it .pt)");
   }
   if (kSafetensorsLengthBytes + json_bytes > file_bytes) return cut;
   return kSafetensorsLengthBytes + json_bytes;

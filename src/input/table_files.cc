@@ -11,6 +11,7 @@ constexpr size_t kColumnMajorChunkRows = 2048;
 constexpr size_t kMaxChunkBytes = size_t{16} << 20;
 
 Status CheckIds(const ArrayFile& ids) {
+  if (!ids.objection.empty()) return Error(Code::kInvalidArgument, ids.Name(), " ", ids.objection);
   const ArrayLayout& layout = ids.layout;
   if (layout.shape.empty() || layout.shape.size() > 2 || layout.columns() != 1) {
     return Error(Code::kInvalidArgument, ids.Name(), " has shape ", layout.ShapeText(),
@@ -76,7 +77,10 @@ Status CheckVectors(const PartFiles& part) {
   return {};
 }
 
-size_t ChunkRows(size_t row_bytes, const ArrayLayout& vectors, size_t chunk_bytes) {
+size_t ChunkRows(size_t row_bytes, const ArrayFile& file, size_t chunk_bytes) {
+  const ArrayLayout& vectors = file.layout;
+  // In S3, each of those reads is a request.
+  if (IsInS3(file.path) && (vectors.column_major || file.pieces)) chunk_bytes = kMaxChunkBytes;
   const size_t usual = chunk_bytes / (row_bytes + sizeof(uint64_t));
   const size_t wanted = vectors.column_major ? std::max(usual, kColumnMajorChunkRows) : usual;
   return std::max<size_t>(1, std::min({wanted, kMaxChunkBytes / row_bytes, vectors.rows()}));
@@ -90,7 +94,7 @@ Status VisitPart(size_t row_bytes, const PartFiles& part, uint64_t first_row, si
     SHEAF_ASSIGN(id_reader, ArrayReader::Open(*part.ids));
   }
   const uint64_t total = part.vectors->layout.rows();
-  std::vector<uint64_t> ids(ChunkRows(row_bytes, part.vectors->layout, chunk_bytes));
+  std::vector<uint64_t> ids(ChunkRows(row_bytes, *part.vectors, chunk_bytes));
   std::vector<std::byte> rows;
   const std::string place = part.vectors->Name();
   for (uint64_t done = 0; done < total; done += ids.size()) {

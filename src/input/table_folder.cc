@@ -87,6 +87,7 @@ class PartFinder {
     }
     // Inside a part's folder, the files of one checkpoint are a series of their own.
     if (enclosing) SHEAF_TRY(CheckAllFilesPresent(files));
+    std::erase_if(files, std::not_fn(IsCheckpointFile));
     SHEAF_ASSIGN(std::vector<ArrayFile> tensors, ReadCheckpoint(files, watch_));
     for (ArrayFile& tensor : tensors) SHEAF_TRY(AddTensor(std::move(tensor), enclosing));
     return {};

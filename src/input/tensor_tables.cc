@@ -104,7 +104,8 @@ Status CheckAllFilesPresent(std::span<const fs::path> files) {
   std::map<fs::path, std::set<PartNumber>> series;
   for (const fs::path& file : files) {
     const PartName name = NameOfFile(file);
-    if (IsTensorFile(file) && name.number) series[file.parent_path() / name.stem].insert(*name.number);
+    if ((IsTensorFile(file) || IsTorchFile(file)) && name.number)
+      series[file.parent_path() / name.stem].insert(*name.number);
   }
   for (const auto& [stem, numbers] : series) {
     SHEAF_TRY(CheckAllPartsPresent(stem, std::vector(numbers.begin(), numbers.end()), false));

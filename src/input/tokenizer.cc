@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/file.h"
+#include "input/storage.h"
 
 namespace sheaf {
 namespace {
@@ -23,9 +23,7 @@ constexpr uint64_t kMaxVocabularyBytes = 64 << 20;
 
 // None if the file is not a vocabulary.
 std::vector<std::string> TokensIn(const fs::path& file) {
-  std::error_code error;
-  if (fs::file_size(file, error) > kMaxVocabularyBytes || error) return {};
-  const Result<std::string> text = ReadFile(file.string());
+  const Result<std::string> text = ReadInputText(file, kMaxVocabularyBytes);
   if (!text.ok()) return {};
   std::vector<std::string> tokens;
   if (file.extension() == ".txt") {
@@ -61,10 +59,9 @@ bool IsVocabularyOfText(const fs::path& file) {
 }  // namespace
 
 bool HasTokenizerOfText(const fs::path& folder) {
-  std::error_code error;
-  return fs::exists(folder / "tokenizer_config.json", error) &&
+  return InputExists(folder / "tokenizer_config.json") &&
          std::ranges::all_of(kVocabularies, [&](const char* name) {
-           return !fs::exists(folder / name, error) || IsVocabularyOfText(folder / name);
+           return !InputExists(folder / name) || IsVocabularyOfText(folder / name);
          });
 }
 

@@ -40,7 +40,10 @@ class TableFinder {
     }
     TakeSkipped();
     SHEAF_TRY(CheckAllFilesPresent(listing_.files));
-    SHEAF_ASSIGN(std::vector<ArrayFile> arrays, ReadCheckpoint(listing_.files, watch_));
+    const auto is_read = ReadsTorch() ? IsTorchCheckpointFile : IsCheckpointFile;
+    std::vector<fs::path> checkpoint;
+    std::ranges::copy_if(listing_.files, std::back_inserter(checkpoint), is_read);
+    SHEAF_ASSIGN(std::vector<ArrayFile> arrays, ReadCheckpoint(checkpoint, watch_));
     std::erase_if(arrays, [&](const ArrayFile& array) { return bystanders_.Skips(array); });
     const std::vector<Tensor> tensors = NameTensors(arrays);
     std::set<std::string> found = TablesAmong(tensors);
@@ -54,7 +57,7 @@ class TableFinder {
     SHEAF_TRY(AddTensors(tensors));
     for (const fs::path& folder : listing_.folders) SHEAF_TRY(AddFolder(folder));
     for (const fs::path& file : listing_.files) {
-      if (IsCheckpointFile(file)) continue;
+      if (is_read(file)) continue;
       if (names_.empty()) return bystanders_.Refuse(file);
       bystanders_.AddFile(file);
     }
@@ -63,15 +66,25 @@ class TableFinder {
 
  private:
   Status List() {
-    std::error_code error;
-    is_folder_ = fs::is_directory(path_, error);
-    if (error) return Error(Code::kNotFound, "cannot read ", path_, ": ", error.message());
+    SHEAF_ASSIGN(is_folder_, StorageOf(path_).IsFolder(path_));
     if (is_folder_) {
       SHEAF_ASSIGN(listing_, ListFolder(path_, watch_));
       return {};
     }
     listing_.files = {path_};
     return bystanders_.AddNeighbours(path_);
+  }
+
+  // Beside an export of the tables, a PyTorch file is the trainer's own copy of them.
+  bool ReadsTorch() const {
+    const auto is_chosen = [&](const fs::path& folder) {
+      const std::string name = Cat(".", folder.filename());
+      return options_.only.empty() || std::ranges::any_of(options_.only, [&](const std::string& choice) {
+               return name.ends_with(Cat(".", choice.substr(choice.find('=') + 1)));
+             });
+    };
+    return std::ranges::none_of(listing_.files, IsCheckpointFile) &&
+           std::ranges::none_of(listing_.folders, is_chosen);
   }
 
   void TakeSkipped() {
@@ -240,8 +253,9 @@ Status CheckNoneIsRetyped(const PartsByTable& found, const FolderOptions& option
   const bool all_unsigned = std::ranges::all_of(
       untyped, [](const auto& each) { return each.second->layout.scalar.kind == ScalarKind::kUnsigned; });
   for (const auto& [name, vectors] : untyped) {
-    // safetensors has types for both kinds of 16-bit float, so its integers are meant as integers.
-    const bool meant = vectors->path.extension() != ".safetensors" && (untyped.size() == 1 || all_unsigned);
+    // Only NumPy lacks a type for bfloat16. Elsewhere, integers are meant as integers.
+    const bool meant =
+        vectors->path.extension().string().starts_with(".np") && (untyped.size() == 1 || all_unsigned);
     if (meant || !vectors->layout.scalar.is_integer()) continue;
     const std::string_view type = ElementTypeName(*options.types.all);
     return Error(Code::kInvalidArgument, vectors->Name(), " holds ", vectors->layout.scalar.Name(),

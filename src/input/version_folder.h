@@ -10,7 +10,7 @@
 
 namespace sheaf {
 
-// Reads and checks every header under `path`, a folder or one safetensors file, and no rows. The tables are
+// Reads and checks every header under `path`, a folder or one file of tensors, and no rows. The tables are
 // sorted by name, and there is at least one.
 Result<Input> ScanVersionFolder(const std::filesystem::path& path, const FolderOptions& options);
 

@@ -111,7 +111,7 @@ TEST(VersionFolderTest, RefusesATableThatWouldBeServedWrongly) {
 TEST(VersionFolderTest, PointsTheWayForWhatItCannotRead) {
   EXPECT_THAT(Contents(Folder().Put("t/part-00000-c000.snappy.parquet", "PAR1")), HasSubstr("Python"));
   EXPECT_THAT(Contents(Folder().Put("t/day=1/part-0.parquet", "PAR1")), HasSubstr("Python"));
-  EXPECT_THAT(Contents(Folder().Put("model.pt", "PK")), HasSubstr("pickle"));
+  EXPECT_THAT(Contents(Folder().Put("model.pkl", "PK")), HasSubstr("pickle"));
   EXPECT_THAT(Contents(Folder().Put("vectors.npy", PairsNpy("ab"))), HasSubstr("PATH/<table>/"));
   EXPECT_THAT(Contents(Folder().Put("t/ids.npy", IdsNpy({1}))), HasSubstr("no vectors"));
   EXPECT_THAT(Contents(Folder()), HasSubstr("no tables"));

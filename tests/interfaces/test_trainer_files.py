@@ -88,7 +88,7 @@ def test_a_pytorch_state_dict(cluster: Cluster, table: str, tmp_path: Path) -> N
     model = torch.nn.ModuleDict({table: torch.nn.EmbeddingBag(30, 8), "top": torch.nn.Linear(8, 1)})
     state = model.to(torch.bfloat16).state_dict()
     torch.save(state, tmp_path / "model.pt")
-    assert "pickle" in refusal(cluster, "publish", tmp_path / "model.pt")
+    assert "--table" in refusal(cluster, "publish", tmp_path / "model.pt")
     safetensors.torch.save_file(state, tmp_path / "model.safetensors", metadata={"format": "pt"})
     assert "--table" in refusal(cluster, "publish", tmp_path)
     sheaf(cluster, "publish", "--table", table, tmp_path)

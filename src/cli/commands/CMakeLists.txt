@@ -7,6 +7,7 @@ sheaf_library(commands EXCLUDE main.cc DEPS
   sheaf_pki
   sheaf_planner
   sheaf_router
+  sheaf_s3
   sheaf_shard
 )
 

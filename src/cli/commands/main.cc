@@ -2,12 +2,14 @@
 
 #include "base/thread.h"
 #include "cli/commands/commands.h"
+#include "s3/s3_storage.h"
 
 int main(int argc, char** argv) {
   sheaf::RaiseOpenFileLimit();  // A publisher or a direct reader connects to every shard node.
   // Find etcd as every other peer is found. gRPC's own resolver waits for DNS even if /etc/hosts has the
   // name.
   setenv("GRPC_DNS_RESOLVER", "native", 0);
+  sheaf::MountS3(sheaf::MakeS3Storage(sheaf::S3Settings::From(std::getenv)));
 
   sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
   AddClusterCommands(root);

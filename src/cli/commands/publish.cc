@@ -77,7 +77,7 @@ void AddPublishCommand(Command& parent) {
   auto& flags = parent.MakeFlags<PublishFlags>();
   Command& command =
       AddClusterCommand(parent, "publish", "Publish a trainer's files as a new version", flags);
-  command.Option("PATH", &flags.path, "A version folder, or a safetensors file")
+  command.Option("PATH", &flags.path, "A version folder or a checkpoint, here or under s3://")
       .Option("--delta", &flags.delta, "Patch the tables instead of replacing them")
       .Option("--diff", &flags.options.diff, "Take whole tables, and upload only the rows that changed")
       .Option("--drop", &flags.drop, "Remove this table; may be repeated")

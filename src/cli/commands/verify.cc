@@ -56,7 +56,7 @@ void AddVerifyCommand(Command& parent) {
   auto& flags = parent.MakeFlags<VerifyFlags>();
   Command& command = AddClusterCommand(parent, "verify",
                                        "Compare a served version with a trainer's files, row by row", flags);
-  command.Required("PATH", &flags.path, "A version folder, or a safetensors file")
+  command.Required("PATH", &flags.path, "A version folder or a checkpoint, here or under s3://")
       .Option("--version", &flags.version, "A retained version; by default the newest")
       .Option("--delta", &flags.delta, "The files are a delta, so the tables may hold other rows too")
       .Option("--through-routers", &flags.through_routers, "Read through routers and their caches")

@@ -1,0 +1,322 @@
+#include "input/torch_archive.h"
+
+#include <zlib.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+
+#include "input/not_data.h"
+#include "input/pickle.h"
+#include "input/words.h"
+
+namespace sheaf {
+namespace {
+
+using Kind = Pickled::Kind;
+using Children = std::vector<std::pair<const Pickled*, const Pickled*>>;
+
+constexpr int kMaxDepth = 32;
+constexpr size_t kMaxSteps = size_t{16} << 20;
+constexpr size_t kMaxNames = 200'000;
+constexpr size_t kMaxTextBytes = 4096;
+constexpr size_t kLongList = 64;
+constexpr uint64_t kMaxRowStride = 1 << 18;
+constexpr std::string_view kPickleEntry = "/data.pkl";
+
+struct TorchType {
+  std::string_view dtype;
+  std::string_view storage;
+  Scalar scalar;
+};
+
+constexpr std::array<TorchType, 12> kTypes = {{
+    {"float64", "DoubleStorage", {ScalarKind::kFloat, 8}},
+    {"float32", "FloatStorage", {ScalarKind::kFloat, 4}},
+    {"float16", "HalfStorage", {ScalarKind::kFloat, 2}},
+    {"bfloat16", "BFloat16Storage", {ScalarKind::kBrainFloat, 2}},
+    {"int64", "LongStorage", {ScalarKind::kSigned, 8}},
+    {"int32", "IntStorage", {ScalarKind::kSigned, 4}},
+    {"int16", "ShortStorage", {ScalarKind::kSigned, 2}},
+    {"int8", "CharStorage", {ScalarKind::kSigned, 1}},
+    {"uint64", "uint64", {ScalarKind::kUnsigned, 8}},
+    {"uint32", "uint32", {ScalarKind::kUnsigned, 4}},
+    {"uint16", "uint16", {ScalarKind::kUnsigned, 2}},
+    {"uint8", "ByteStorage", {ScalarKind::kUnsigned, 1}},
+}};
+
+Status Invalid(const auto&... parts) { return Error(Code::kInvalidArgument, parts...); }
+
+bool IsNameIn(const Pickled& value, std::string_view module) {
+  return value.kind == Kind::kName && value.origin->text.starts_with(module);
+}
+
+// The call that would rebuild a dense tensor, or null.
+const Pickled* AsTensor(const Pickled& value) {
+  const Pickled& call = value.Called().starts_with("_rebuild_parameter") ? value.Item(0) : value;
+  const bool rebuilds = call.Called() == "_rebuild_tensor_v2" || call.Called() == "_rebuild_tensor_v3";
+  return rebuilds && IsNameIn(*call.origin, "torch._utils") ? &call : nullptr;
+}
+
+// A DTensor or a ShardedTensor.
+bool IsSharded(const Pickled& value) {
+  const auto is_distributed = [](const Pickled* name) { return IsNameIn(*name, "torch.distributed."); };
+  return value.kind == Kind::kCall &&
+         (is_distributed(value.origin) || std::ranges::any_of(value.items, is_distributed));
+}
+
+bool IsPlain(const Pickled& value) {
+  const std::string_view called = value.Called();
+  return value.kind <= Kind::kBytes || value.kind == Kind::kName || called == "scalar" ||
+         called == "device" || called == "PosixPath";
+}
+
+// Of a list, a dict, or an object that is only its entries or attributes. Null for anything else.
+std::optional<Children> ChildrenOf(const Pickled& value) {
+  if (value.kind == Kind::kDict || value.Called() == "defaultdict") return value.entries;
+  if (value.kind == Kind::kList) {
+    Children children;
+    for (const Pickled* item : value.items) children.emplace_back(nullptr, item);
+    return children;
+  }
+  if (value.kind != Kind::kCall || !value.items.empty()) return std::nullopt;
+  // A state dict's attribute _metadata has only the versions of its modules.
+  if (!value.entries.empty() || value.state == nullptr || value.Called() == "OrderedDict")
+    return value.entries;
+  return value.state->kind == Kind::kDict ? std::optional(value.state->entries) : std::nullopt;
+}
+
+// Whether it could list IDs, or map them to rows.
+bool IsListLike(const Children& children) {
+  const auto all = [&](auto Children::value_type::* side, Kind kind) {
+    return std::ranges::all_of(children, [&](const auto& child) { return (child.*side)->kind == kind; });
+  };
+  constexpr auto kKeys = &Children::value_type::first;
+  constexpr auto kValues = &Children::value_type::second;
+  if (all(kValues, Kind::kFloat)) return false;
+  if (children.size() >= kLongList || children[0].first == nullptr) return true;
+  return !all(kKeys, Kind::kText) || all(kValues, Kind::kInt) || all(kValues, Kind::kText);
+}
+
+// Sets the order of a tensor of up to two dimensions. False if rows cannot be read in any that is supported.
+bool SetOrder(const std::vector<uint64_t>& strides, ArrayLayout& layout) {
+  if (strides.empty() || strides.size() > 2 || layout.rows() == 0 || layout.columns() == 0) return true;
+  if (layout.columns() > 1 && strides[1] != 1) {
+    layout.column_major = true;
+    return strides[1] == layout.rows() && (strides[0] == 1 || layout.rows() == 1);
+  }
+  if (layout.rows() == 1 || strides[0] == layout.columns()) return true;
+  layout.row_stride = strides[0];
+  return strides[0] > layout.columns() && strides[0] <= kMaxRowStride;
+}
+
+// One past the last element that the tensor touches, if that is a number.
+std::optional<uint64_t> EndOf(uint64_t first, const std::vector<uint64_t>& shape,
+                              const std::vector<uint64_t>& strides) {
+  if (std::ranges::count(shape, 0) > 0) return 0;
+  uint64_t end = first + 1;
+  for (size_t i = 0; i < shape.size(); ++i) {
+    uint64_t span = 0;
+    if (__builtin_mul_overflow(shape[i] - 1, strides[i], &span) || __builtin_add_overflow(end, span, &end))
+      return std::nullopt;
+  }
+  return end;
+}
+
+// Of a container, at any depth.
+struct Contents {
+  bool tensor = false;
+  bool opaque = false;
+  uint64_t values = 0;
+  uint64_t most_in_one = 0;  // of its children
+};
+
+class TorchArchive {
+ public:
+  TorchArchive(uint64_t file_bytes, const ReadRange& read) : zip_(file_bytes, read), read_(read) {}
+
+  Result<std::vector<ArrayFile>> Parse(const std::string& name) {
+    SHEAF_ASSIGN(entries_, zip_.Entries());
+    const auto pickled = std::ranges::find_if(entries_, [](const auto& entry) {
+      return entry.first.ends_with(kPickleEntry) && std::ranges::count(entry.first, '/') == 1;
+    });
+    if (pickled == entries_.end()) return Invalid("it is a ZIP archive, but torch.save did not write it");
+    folder_ = pickled->first.substr(0, pickled->first.size() - kPickleEntry.size());
+    if (entries_.contains(folder_ + "/constants.pkl"))
+      return Invalid("it is TorchScript; save the model's state_dict()");
+    if (entries_.contains(folder_ + "/byteorder")) {
+      SHEAF_ASSIGN(const std::string order, ReadEntry("byteorder"));
+      big_endian_ = order == "big";
+    }
+    SHEAF_ASSIGN(const std::string bytes, ReadEntry("data.pkl"));
+    SHEAF_ASSIGN(const Pickle pickle, Pickle::Parse(bytes));
+    const Pickled& root = pickle.root();
+    const bool has_keys = root.kind != Kind::kList && AsTensor(root) == nullptr && ContentsOf(root, 0).tensor;
+    SHEAF_TRY(Add(has_keys ? "" : name, root, 0));
+    return std::move(arrays_);
+  }
+
+ private:
+  Result<RecordedCrc> Locate(const std::string& name) {
+    if (const auto known = located_.find(name); known != located_.end()) return known->second;
+    const auto entry = entries_.find(Cat(folder_, "/", name));
+    if (entry == entries_.end()) return Invalid("it lacks the entry ", name);
+    if (entry->second.compressed) return Invalid("it has been compressed; save it again with torch.save");
+    SHEAF_ASSIGN(RecordedCrc place, zip_.Locate(entry->second));
+    place.checked =
+        std::make_shared<std::atomic<bool>>(place.value == 0);  // PyTorch can be told to write none.
+    return located_[name] = place;
+  }
+
+  Result<std::string> ReadEntry(const std::string& name) {
+    SHEAF_ASSIGN(const RecordedCrc place, Locate(name));
+    if (place.end - place.begin > Pickle::kMaxBytes)
+      return Error(Code::kTooLarge, "its pickle is too large; save long lists and arrays as tensors");
+    SHEAF_ASSIGN(std::string bytes, read_(place.begin, place.end - place.begin));
+    if (*place.checked ||
+        crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size()) == place.value)
+      return bytes;
+    return Invalid("it is damaged: ", name, " does not match the archive's CRC-32 checksum");
+  }
+
+  Contents ContentsOf(const Pickled& value, int depth) {
+    // What is too deep to tell is left for Add to refuse.
+    if (AsTensor(value) != nullptr || IsSharded(value) || depth > kMaxDepth || ++steps_ > kMaxSteps)
+      return {.tensor = true};
+    if (IsPlain(value)) return {.opaque = SaysMoreThanItself("", value), .values = 1};
+    const auto [known, is_new] = contents_.emplace(&value, Contents());
+    if (!is_new) return known->second;
+    const std::optional<Children> children = ChildrenOf(value);
+    if (!children) return known->second = {.opaque = true};
+    Contents all;
+    for (const auto& [key, child] : *children) {
+      const Contents one = ContentsOf(*child, depth + 1);
+      all = {all.tensor || one.tensor, all.opaque || one.opaque,
+             std::min<uint64_t>(all.values + one.values, UINT32_MAX), std::max(all.most_in_one, one.values)};
+    }
+    return known->second = all;
+  }
+
+  Status Add(const std::string& name, const Pickled& value, int depth) {
+    if (++steps_ > kMaxSteps || arrays_.size() > kMaxNames || name.size() > kMaxTextBytes)
+      return Error(Code::kTooLarge,
+                   "it holds too much besides tensors; save the model's state_dict() by itself");
+    if (const Pickled* tensor = AsTensor(value))
+      return AddTensor(name, *tensor).Within(Cat("tensor '", name, "'"));
+    if (IsSharded(value)) {
+      return Invalid("'", name,
+                     "' is one rank's piece of a tensor; save it with torch.distributed.checkpoint");
+    }
+    if (value.Attribute("_modules").kind != Kind::kNone)
+      return Invalid("it holds a pickled model, which only its code can load; save its state_dict()");
+    if (IsPlain(value))
+      return value.kind == Kind::kNone ? Status() : AddOther(name, {}, SaysMoreThanItself(name, value));
+
+    const std::optional<Children> children = depth < kMaxDepth ? ChildrenOf(value) : std::nullopt;
+    if (!children) return AddOther(name, {}, /*opaque=*/true);
+    steps_ += children->size();
+    const Contents contents = ContentsOf(value, depth);
+    if (!contents.tensor && children->size() >= kLongList) {
+      const bool floats = !IsListLike(*children);
+      return floats ? AddOther(name, {}, SpeaksOfIds(WordsOf(name)))
+                    : AddOther(name, {contents.values}, contents.opaque);
+    }
+    for (size_t i = 0; i < children->size(); ++i) {
+      const auto [key, child] = (*children)[i];
+      const std::string step = key == nullptr || key->kind == Kind::kNone ? Cat(i)
+                               : key->kind == Kind::kInt                  ? Cat(key->integer)
+                               : key->kind == Kind::kText                 ? std::string(key->text)
+                                                                          : Cat(i);
+      SHEAF_TRY(Add(name.empty() ? step : Cat(name, ".", step), *child, depth + 1));
+    }
+    // A long list may have been split into a few short ones.
+    const bool adds_up = contents.values >= kLongList && contents.values > 2 * contents.most_in_one;
+    if (contents.tensor || !(adds_up || IsListLike(*children))) return {};
+    return AddOther(name, {contents.values}, /*opaque=*/false);
+  }
+
+  // An offset of rows, or text that may have a list in it.
+  static bool SaysMoreThanItself(const std::string& name, const Pickled& value) {
+    if (value.kind == Kind::kInt || value.kind == Kind::kCall)
+      return (value.kind == Kind::kCall || value.integer != 0) && SpeaksOfOffsets(WordsOf(name));
+    return value.text.size() > kMaxTextBytes || (value.kind == Kind::kText && ListsIntegers(value.text));
+  }
+
+  Status AddOther(const std::string& name, std::vector<uint64_t> shape, bool opaque) {
+    const Scalar scalar = shape.empty() ? Scalar() : Scalar{ScalarKind::kSigned, sizeof(int64_t)};
+    return Keep({.tensor = name,
+                 .layout = {.scalar = scalar, .shape = std::move(shape)},
+                 .objection = "is a Python value; save it as a dense tensor",
+                 .opaque = opaque});
+  }
+
+  // The arguments are (storage, offset, shape, strides, requires_grad, hooks, [dtype], [flags]).
+  Status AddTensor(const std::string& name, const Pickled& call) {
+    const bool has_dtype = call.Called().ends_with('3');
+    const std::optional<uint64_t> first = call.Item(1).Count();
+    const auto shape = call.Item(2).Counts();
+    const auto strides = call.Item(3).Counts();
+    if (call.Item(0).kind != Kind::kStored || !first || !shape || !strides ||
+        shape->size() != strides->size())
+      return Invalid("its description is malformed");
+    const Pickled& storage = *call.Item(0).origin;  // ("storage", class, key, device, size)
+    SHEAF_ASSIGN(const RecordedCrc place, Locate(Cat("data/", storage.Item(2).text)));
+
+    ArrayFile array{.tensor = name,
+                    .layout = {.scalar = TorchScalar((has_dtype ? call.Item(6) : storage.Item(1)).text),
+                               .shape = *shape,
+                               .crc = place}};
+    ArrayLayout& layout = array.layout;
+    layout.scalar.big_endian = big_endian_;
+    layout.offset = place.begin + (std::ranges::count(*shape, 0) > 0 ? 0 : *first * layout.scalar.bytes);
+    const std::optional<uint64_t> end = EndOf(*first, *shape, *strides);
+    if (!end || *end > (place.end - place.begin) / layout.scalar.bytes)
+      return Invalid("it reaches beyond its stored bytes");
+    if (!SetOrder(*strides, layout) || !call.Item(has_dtype ? 7 : 6).entries.empty())
+      array.objection = "is a view that Sheaf cannot read; save its clone().contiguous()";
+
+    const auto [same, is_new] = views_.emplace(std::tuple(layout.offset, *shape, *strides), name);
+    if (!is_new && *end > 0) array.tied_to = same->second;
+    return Keep(std::move(array));
+  }
+
+  Status Keep(ArrayFile array) {
+    if (!names_.insert(array.tensor).second)
+      return Invalid("two of its values are named '", array.tensor, "'");
+    arrays_.push_back(std::move(array));
+    return {};
+  }
+
+  ZipArchive zip_;
+  const ReadRange& read_;
+  std::map<std::string, ZipEntry> entries_;
+  std::string folder_;
+  bool big_endian_ = false;
+  std::map<std::string, RecordedCrc> located_;
+  std::map<const Pickled*, Contents> contents_;
+  size_t steps_ = 0;
+  std::map<std::tuple<uint64_t, std::vector<uint64_t>, std::vector<uint64_t>>, std::string> views_;
+  std::set<std::string> names_;
+  std::vector<ArrayFile> arrays_;
+};
+
+}  // namespace
+
+Scalar TorchScalar(std::string_view name) {
+  const auto* known = std::ranges::find_if(
+      kTypes, [&](const TorchType& type) { return name == type.dtype || name == type.storage; });
+  return known == kTypes.end() ? Scalar{} : known->scalar;
+}
+
+Result<std::vector<ArrayFile>> ParseTorchArchive(uint64_t file_bytes, const ReadRange& read,
+                                                 const std::string& name) {
+  SHEAF_ASSIGN(const std::string start, read(0, std::min<uint64_t>(file_bytes, 2)));
+  if (start != "PK") {
+    return Invalid(
+        "it is not an archive as torch.save has written since PyTorch 1.6, and Sheaf loads no other pickle");
+  }
+  return TorchArchive(file_bytes, read).Parse(name);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,42 @@
+// One signed request to S3, through libcurl. The library is loaded at the first request, so that servers do
+// without it and its thirty dependencies (journal/reading-s3.md).
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "s3/settings.h"
+
+namespace sheaf {
+
+struct HttpReply {
+  int status = 0;
+  std::map<std::string, std::string> headers;  // by their names in lower case
+  std::string body;
+};
+
+// Keeps its connection open between requests. One thread at a time may use it.
+class S3Connection {
+ public:
+  // `settings` must outlive it.
+  static Result<std::unique_ptr<S3Connection>> Open(const S3Settings& settings);
+  S3Connection(const S3Connection&) = delete;
+  S3Connection& operator=(const S3Connection&) = delete;
+  ~S3Connection();
+
+  // The URL's query must be sorted and encoded. No redirect is followed. A failure is kUnavailable if another
+  // attempt could succeed, and kTooLarge if the body is longer than `most_bytes`.
+  Result<HttpReply> Get(const std::string& url, std::vector<std::string> headers, size_t most_bytes);
+
+ private:
+  S3Connection(const S3Settings& settings, void* handle) : settings_(settings), handle_(handle) {}
+
+  const S3Settings& settings_;
+  void* handle_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,143 @@
+"""`sheaf publish s3://...`, against SeaweedFS on loopback."""
+
+import hashlib
+import itertools
+import re
+import subprocess
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import sheaf as package
+from tests.interfaces.s3_server import BUCKET, Reply, Store, free_ports, running_store
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, run
+from tests.interfaces.test_checkpoints import ROWS, unpack
+
+IDS = np.arange(50_000) * 3
+VECTORS = np.random.default_rng(0).random((len(IDS), 64), np.float32)
+Forward = Callable[[], Reply]
+
+
+@pytest.fixture(scope="module")
+def store(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Store]:
+    with running_store(tmp_path_factory.mktemp("s3")) as started:
+        yield started
+
+
+@pytest.fixture
+def url(store: Store, table: str, tmp_path: Path) -> str:
+    """A version folder with one table, of 13 MB."""
+    (tmp_path / table).mkdir()
+    np.save(tmp_path / table / "ids.npy", IDS)
+    np.save(tmp_path / table / "vectors.npy", VECTORS)
+    return store.upload(tmp_path, table)
+
+
+def publish(cluster: Cluster, environment: dict[str, str], *arguments: object) -> None:
+    run(SHEAF, "publish", "--cluster", cluster.folder, *arguments, env=environment)
+
+
+def refusal(cluster: Cluster, environment: dict[str, str], url: str) -> str:
+    before = cluster.status()["version"]
+    command = [str(SHEAF), "publish", "--cluster", str(cluster.folder), url]
+    done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 1 and cluster.status()["version"] == before
+    return done.stderr
+
+
+def test_only_the_chosen_pieces_are_fetched(
+    cluster: Cluster, store: Store, table: str, tmp_path: Path
+) -> None:
+    root = store.upload(unpack(tmp_path), "day=1/a b+c&é%")
+    publish(cluster, store.environment(), "--table", f"{table}=grid", f"{root}/distributed/")
+    package.verify(cluster, {table: ROWS})
+
+    (tmp_path / "two").mkdir()
+    np.savez(tmp_path / "two" / "model.npz", small=ROWS + 1, large=VECTORS)
+    file = store.upload(tmp_path / "two", "two") + "/model.npz"
+    sizes = []
+
+    def count(url: str, headers: dict[str, str], forward: Forward) -> Reply:
+        reply = forward()
+        sizes.append(len(reply.body))
+        return reply
+
+    with store.relay(count) as environment:
+        publish(cluster, environment, "--diff", "--table", f"{table}=small", file)
+    package.verify(cluster, {table: ROWS + 1})
+    assert sum(sizes) < VECTORS.nbytes / 10
+
+
+def test_the_input_rule_holds_on_every_page(cluster: Cluster, store: Store, table: str, url: str) -> None:
+    markers = [f"{table}_$folder$", f"{table}/", "_SUCCESS"]
+    logs = [f"{table}/{number}.log" for number in range(1010)]
+    with ThreadPoolExecutor(4) as pool:
+        assert all(pool.map(lambda key: store.send("PUT", f"{table}/{key}"), markers + logs))
+    pages = []
+
+    def count(url: str, headers: dict[str, str], forward: Forward) -> Reply:
+        pages.append("continuation-token" in url)
+        return forward()
+
+    with store.relay(count) as environment:
+        publish(cluster, environment, url)
+    package.verify(cluster, {table: (IDS, VECTORS)})
+    assert any(pages)
+
+    sums = f"{hashlib.sha256(b'').hexdigest()}  {table}/vectors.npy\n"
+    assert store.send("PUT", f"{table}/SHA256SUMS", sums.encode())
+    assert "does not match its checksums" in refusal(cluster, store.environment(), url)
+    assert store.send("PUT", f"{table}/{table}/z.csv", b"1")
+    assert "z.csv could hold IDs" in refusal(cluster, store.environment(), url)
+
+
+def test_faults_are_retried(cluster: Cluster, store: Store, table: str, url: str) -> None:
+    tries: dict[str, Iterator[int]] = {}
+
+    def fail_first(url: str, headers: dict[str, str], forward: Forward) -> Reply:
+        attempt = next(tries.setdefault(url + headers.get("Range", ""), itertools.count()))
+        if attempt == 0:
+            return Reply(503, {}, b"<Error><Code>SlowDown</Code></Error>")
+        reply = forward()
+        if attempt == 1:
+            reply.body = reply.body[: len(reply.body) // 2]
+        return reply
+
+    with store.relay(fail_first) as environment:
+        publish(cluster, environment, url)
+    package.verify(cluster, {table: (IDS, VECTORS)})
+    with store.relay(lambda *_: Reply(500, {}, b"")) as environment:
+        assert "HTTP 500, after 2 attempts" in refusal(cluster, environment | {"AWS_MAX_ATTEMPTS": "2"}, url)
+
+
+@pytest.mark.parametrize("key", ["vectors.npy", "ids.npy", "deleted.npy"])
+def test_a_version_comes_from_one_state(
+    cluster: Cluster, store: Store, table: str, url: str, tmp_path: Path, key: str
+) -> None:
+    """The object changes while the vectors are read, and after the last request for the IDs."""
+    np.save(tmp_path / "other.npy", VECTORS + 1 if key == "vectors.npy" else IDS + 1)
+    late = itertools.count()
+
+    def change(url: str, headers: dict[str, str], forward: Forward) -> Reply:
+        start = re.search(r"\d+", headers.get("Range", "0"))
+        if start and int(start[0]) > VECTORS.nbytes / 4 and next(late) == 0:
+            assert store.send("PUT", f"{table}/{table}/{key}", (tmp_path / "other.npy").read_bytes())
+        return forward()
+
+    with store.relay(change) as environment:
+        assert "changed while it was being read" in refusal(cluster, environment, url)
+
+
+def test_errors_name_their_cause(cluster: Cluster, store: Store, url: str) -> None:
+    good = store.environment()
+    assert "SignatureDoesNotMatch" in refusal(cluster, good | {"AWS_SECRET_ACCESS_KEY": "wrong"}, url)
+    assert "set AWS_ACCESS_KEY_ID" in refusal(cluster, good | {"AWS_ACCESS_KEY_ID": ""}, url)
+    assert "NoSuchBucket" in refusal(cluster, good, "s3://absent/x")
+    assert "no such object or prefix" in refusal(cluster, good, url[:-1])
+    assert "names no bucket" in refusal(cluster, good, "s3://")
+    assert "Failed to connect" in refusal(cluster, store.environment(free_ports(1)[0]), url)
+    with pytest.raises(package.InvalidArgumentError, match="only the sheaf command"):
+        package.publish_files(cluster, f"s3://{BUCKET}/x")
