@@ -44,6 +44,19 @@ Small deltas at 17,500 requests/s in one run, three of each variant in rotation.
 **These counts do not separate the variants.** The choice rests on the timelines. In the first four variants a catalog still made a peak of 1.5 to 3 cores, with
 the run's worst spans. With turns, and [catalogs sent as patches](catalog-changes.md), it takes about one core at most.
 
+## Result
+
+Every full run with both choices, and the probes of 2 s that followed it on the same cluster. They also have the smaller index and the patched catalogs and views, so
+the gain is not these choices' alone. Two earlier full runs without the smaller index failed, at 20,700 and at 16,200, and both were already late in their calm seconds.
+
+| Requests/s | On time | Cut-overs, % | Visible after, s | Probes |
+|---|---|---|---|---|
+| 16,500 | 99.94%: passed | 99.83, 100, 99.92, 99.98 | 3.3, 3.6, 10.7, 3.5 | Passed 21,945, the highest tried |
+| 18,500, while the machine was slow | 95.0% | 98.4, 98.1, 90.2, 96.8 | 5.5, 5.6, 20.5, 4.9 | Passed 18,500; failed 20,535 |
+| 21,000 | 99.51% | **98.79**, 99.64, 99.45, 99.71 | 4.6, 5.5, 16.4, 4.7 | Passed 23,310; failed 25,620 |
+
+So a run at 90% of the probes' rate **still fails, narrowly,** in one cut-over. Three of its five worst spans were routers' pauses. `gusty` was not run.
+
 The price is time: under quiet rankers a publish returns about 2 s later. An idle cluster waits for nothing.
 
 ## Not changed
