@@ -24,7 +24,7 @@ void CountInMetrics(size_t ids, LookupStats stats) {
 
 }  // namespace
 
-RowSource Batch::NoRows() {
+RefSource Batch::NoRows() {
   static constexpr std::array<std::byte, kMaxRowBytes> kZeros{};
   return {.rows = kZeros.data(), .bytes_per_offset = 0};
 }
@@ -57,14 +57,14 @@ std::span<const Batch::Piece> Batch::PiecesOf(size_t member) const {
 }
 
 RowStatus Batch::StatusOf(const Member& asker, RowRef ref) const {
-  const RowSource& source = sources_[SourceOf(ref)];
+  const RefSource& source = sources_[SourceOf(ref)];
   return asker.Lacks(source.call) ? RowStatus::kUnavailable : source.StatusAt(ref);
 }
 
 void Batch::CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows, size_t stride,
                          RowStatus* statuses) const {
   const RowRef first = RefAt(piece, 0);
-  const RowSource& source = sources_[SourceOf(first)];
+  const RefSource& source = sources_[SourceOf(first)];
   const size_t row_bytes = parts_[piece.part].row_bytes;
   if (asker.Lacks(source.call)) {
     for (size_t i = 0; i < piece.count; ++i) std::fill_n(rows + (i * stride), row_bytes, std::byte{0});
@@ -87,9 +87,9 @@ LookupStats Batch::Assemble(size_t member, std::byte* rows, std::span<const Dest
   const std::span<const Piece> pieces = PiecesOf(member);
   const auto scattered =
       std::ranges::find_if(pieces, [&](const Piece& piece) { return !parts_[piece.part].verbatim; });
-  std::vector<RowSource> answered;
+  std::vector<RefSource> answered;
   if (!asker.lacking.empty()) {
-    for (const RowSource& source : sources_) answered.push_back(asker.Lacks(source.call) ? NoRows() : source);
+    for (const RefSource& source : sources_) answered.push_back(asker.Lacks(source.call) ? NoRows() : source);
   }
   std::vector<uint8_t> used(sources_.size());
   RowCopier copier(scattered != pieces.end() ? RefsOf(*scattered) : refs_.as<RowRef>(),

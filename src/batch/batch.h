@@ -112,7 +112,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   class Member;
 
   // Every row of it is zeros, and it has no statuses.
-  static RowSource NoRows();
+  static RefSource NoRows();
 
   Result<std::shared_ptr<const Schema>> SchemaOf(const Request& request) const;
   size_t RowBytes(const TableEntry& table) const;
@@ -153,7 +153,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   Buffer refs_;      // a RowRef for each ID that is not verbatim, by piece
   Buffer messages_;  // of all the calls
   // The first is all zeros, then come the cache's, and then the calls', whose rows are set as replies arrive.
-  std::vector<RowSource> sources_;
+  std::vector<RefSource> sources_;
   uint32_t first_call_source_ = 0;
   std::vector<Call> calls_;
   size_t calls_answered_ = 0;
@@ -166,7 +166,7 @@ bool Batch::AnyCallOf(size_t member, Visit visit) const {
   for (const Piece& piece : PiecesOf(member)) {
     for (uint32_t i = 0; i < piece.count; ++i) {
       if (const uint32_t call = sources_[SourceOf(RefAt(piece, i))].call;
-          call != RowSource::kNoCall && visit(call))
+          call != RefSource::kNoCall && visit(call))
         return true;
     }
   }

@@ -12,7 +12,7 @@ constexpr size_t kMostBytesPrefetched = 512;  // the processor follows a longer 
 
 }  // namespace
 
-RowCopier::RowCopier(const RowRef* refs, const RowSource* sources, uint8_t* used)
+RowCopier::RowCopier(const RowRef* refs, const RefSource* sources, uint8_t* used)
     : refs_(refs), sources_(sources), used_(used) {
   for (size_t i = 0; i < kRowsAhead; ++i) {
     coming_[i] = sources[SourceOf(refs[i])].RowAt(refs[i]);
@@ -28,7 +28,7 @@ RowCopier::RowCopier(const RowRef* refs, const RowSource* sources, uint8_t* used
       std::max<size_t>(kRowsAhead * kCacheLineBytes / std::max(row_bytes, kCacheLineBytes), 2);
   const size_t fetched_bytes = std::min(row_bytes, kMostBytesPrefetched);
   const RowRef* __restrict refs = refs_;
-  const RowSource* __restrict sources = sources_;
+  const RefSource* __restrict sources = sources_;
   uint8_t* __restrict used = used_;
   const std::byte** __restrict coming = coming_.data();
   const size_t start = std::exchange(next_, next_ + count);

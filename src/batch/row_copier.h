@@ -18,7 +18,7 @@ class RowCopier {
   static constexpr size_t kRowsAhead = 128;
 
   // Sets used[source] to 1 for each source that a row is copied from.
-  RowCopier(const RowRef* refs, const RowSource* sources, uint8_t* used);
+  RowCopier(const RowRef* refs, const RefSource* sources, uint8_t* used);
 
   // Copies the next `count` rows to `out`, `stride` bytes apart.
   //
@@ -32,7 +32,7 @@ class RowCopier {
                       uint32_t* blanks);
 
   const RowRef* refs_;
-  const RowSource* sources_;
+  const RefSource* sources_;
   uint8_t* used_;
   size_t next_ = 0;
   std::array<const std::byte*, kRowsAhead> coming_{};  // a ring, by position in the list

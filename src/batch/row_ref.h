@@ -27,7 +27,7 @@ constexpr uint32_t OffsetOf(RowRef ref) { return static_cast<uint32_t>(ref); }
 
 // A call's reply, whose offsets are in bytes. Or a part of the cache, whose offsets are slots and whose
 // indexes are all 0.
-struct RowSource {
+struct RefSource {
   static constexpr uint32_t kNoCall = ~uint32_t{0};
 
   const std::byte* RowAt(RowRef ref) const { return rows + (size_t{OffsetOf(ref)} * bytes_per_offset); }
