@@ -1,6 +1,6 @@
 # Cheaper calls by plan
 
-2027-01-07. Code: `src/planner`. What lost is in `experiments/fewer-calls`.
+2027-01-07. Code: `src/planner`, `src/engine/replica_gathering.cc`, `src/model/load_meter.h`. What lost is in `experiments/fewer-calls`.
 
 ## The problem
 
@@ -20,7 +20,7 @@ moved by 10% between sittings, so only rows of one sitting compare. CPU is in us
 | 1 | The same on `flat` | 1,779; 88% on time | 1,713; 99.3% | No |
 | 1 | 9 lanes of 3, with the ten larger tables routed, and 4 router cores | 996 | 872; 78% on time | No |
 | 2 | 4 lanes of 9 and 24 wide shards | 1,105 | 1,094 | No |
-| 2 | All readers call the same replica | 1,105 | 950 | No: see below |
+| 2 | All readers call the same replica | 1,105 | 950 | Yes, with a guard |
 | 2 | A busy direct client at 25,000 and 40,000 a second: 5 lanes of 6, in place of 3 of 10 | 332; 310 | 302; 297 | No |
 
 **Sections are nearly free.** We had expected a seventh of the CPU from stretches. They gave nothing on `kestrel` and 4 to 6% on `flat`, need a new field in every manifest, and
@@ -29,15 +29,18 @@ let one table's growth or surge fall on one shard. A call costs about 58 us, by 
 **Narrower lanes break even.** Routing one more table of 450,000 rows saves 0.7 of a call, and its 10 KB cost about as much. The plan also explains at most 9% of a busy client's CPU.
 
 **Gathering on one replica is the one real gain**: the shard nodes' part fell from 485 to 338 us, since a node then answers several calls each time that it wakes. Unguarded, it would leave two
-thirds of a dedicated fleet idle. So a node said when it was crowded, and clients then spread over that shard's replicas.
+thirds of a dedicated fleet idle. So a node says when it is crowded, and clients then spread over that shard's replicas.
 
 | Crowded means | Shard nodes' CPU, spread and gathered, at 12,000 and 21,000 a second |
 |---|---|
 | Awake for a quarter of 20 ms, or a mean wait of 3 ms | 508 and 488; 412 and 425. Probably it said so too often, since being preempted counted. |
 | Running for a third of 100 ms, or a mean wait of 4 ms | 447 and 287; 390 and 275. The second build also had other changes. |
 
-Both builds passed 24,000 a second in that last sitting, the highest rate tried. It is not in the product because the simulation's direct path then missed its p99.9 at half
-of its capacity, on `gusty` with lost packets. The other cases passed, and we have not found why this one did not.
+Both builds passed 24,000 a second in that last sitting, the highest rate tried. The second guard was kept.
+
+With gathering on the `direct` path too, `read_targets` failed on `gusty` with lost packets. One ranker had all three replicas of a shard stalled for 200 ms: one was cut off, and
+by our reading two streams had lost their last packet. That is chance. Over 100 seeds, the case missed its p99.9 in 7 without gathering and 4 with; on the default path, in 6 and 9.
+We left the test as it is, and the `direct` path without gathering. The simulation charges nothing for a wake, so it shows only the cost: 12% less capacity for `gusty`, direct, on two machines.
 
 ## The first plan
 

@@ -130,6 +130,7 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   if (batch.lacks_a_shard()) paths_.LeaveLane(batch.path().lane);
   // Perhaps the replicas have moved, or the version has retired.
   if (now - batch.started() >= kAskForViewInterval || batch.lacks_a_shard()) host_.OnSlowCalls();
+  for (const uint32_t shard : batch.TakeCrowdedShards()) paths_.OnCrowded(shard, now);
   const size_t answered_before = answered_.size();
   batch.Settle(now, answered_);
   for (const auto& [lookup, answer] : std::span(answered_).subspan(answered_before)) {

@@ -43,6 +43,8 @@ void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
       (!was_newest || was_newest->manifest().plan != newest->manifest().plan)) {
     detour_.emplace(Mix(routes_->turn) + options_.thread);
   }
+  if (options_.path == LookupPath::kAuto && !options_.all_lanes && newest && !gathering_)
+    gathering_.emplace(routes_->turn);
 
   routers_ = options_.path == LookupPath::kDirect ? std::vector<PeerId>() : routes_->routers;
   for (size_t thread = 0; thread <= options_.thread; ++thread)  // each takes the next few
@@ -118,10 +120,20 @@ void PathChooser::Want(const VersionRoutes& version, Group group) {
   wanted_changed_ |= !std::exchange(known_.at(version.identity()).called_directly[group], true);
 }
 
+void PathChooser::ForgetCandidates() {
+  for (auto& [identity, known] : known_) known.candidates = nullptr;
+}
+
+void PathChooser::OnCrowded(uint32_t shard, Time now) {
+  if (gathering_ && gathering_->OnCrowded(shard, now)) ForgetCandidates();
+}
+
 BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now) {
   const Plan& plan = version.manifest().plan;
   if (options_.all_lanes) ++lanes_passed_;
   FollowDetour(version, now);
+  if (gathering_ && caller_.SeesOverload(now)) gathering_->SpreadAll(now);
+  if (gathering_ && gathering_->Advance(now)) ForgetCandidates();
   BatchPath path{.lane = OwnLane(plan), .is_detour = wants_all_groups_ && detour_->IsTaken(now)};
   const bool routers_serve = options_.path == LookupPath::kRouters || AnyRouterIsUsable(now);
   for (const Group group : kGroups) {
@@ -174,6 +186,14 @@ std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes&
   const uint64_t own_turn = routes_->turn / (options_.all_lanes ? 1 : version.manifest().plan.lanes);
   if (options_.path != LookupPath::kRouters)
     made.by_shard = version.Preferences(*routes_->peers, options_.zone, own_turn, options_.thread);
+  if (gathering_ && !made.by_shard.empty()) {
+    // Those who gather still differ in their second choice.
+    std::vector<std::vector<PeerId>> shared =
+        version.Preferences(*routes_->peers, options_.zone, 0, own_turn);
+    for (uint32_t shard = 0; shard < shared.size(); ++shard) {
+      if (!gathering_->IsSpread(shard)) made.by_shard[shard] = std::move(shared[shard]);
+    }
+  }
   for (std::vector<PeerId>& peers : made.by_shard) {
     peers.resize(std::min(peers.size(), HedgedCaller::kMaxCandidates - made.last_resorts));
     std::copy_n(routers_.begin(), made.last_resorts, std::back_inserter(peers));

@@ -10,6 +10,7 @@
 #include "calls/links.h"
 #include "config/cluster_config.h"
 #include "engine/detour.h"
+#include "engine/replica_gathering.h"
 
 namespace sheaf {
 
@@ -51,6 +52,8 @@ class PathChooser {
   BatchPath Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now);
   // How a lookup fared on the path that Choose() gave.
   void OnOutcome(const BatchPath& path, const Detour::Outcome& outcome, Time now);
+  // A replica of the shard has said so.
+  void OnCrowded(uint32_t shard, Time now);
   // Whom to ask for no rows: a shard, or kAnyShard.
   uint32_t ChooseAny(const VersionRoutes& version, uint32_t lane, Time now);
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
@@ -77,6 +80,7 @@ class PathChooser {
   uint32_t OwnLane(const Plan& plan) const;
   size_t ConnectionsFor(const VersionRoutes& version, Group group) const;
   void FollowDetour(const VersionRoutes& version, Time now);
+  void ForgetCandidates();
   bool AnyRouterIsUsable(Time now);
   bool IsInReach(const VersionRoutes& version, ShardRange shards, Time now);
   bool IsAffordable(const VersionRoutes& version, Group group) const;
@@ -90,7 +94,8 @@ class PathChooser {
   size_t connected_routers_ = 0;
   ByGroup<int> paid_lately_{};  // batches for which direct calls would have paid, less those for which not
   uint32_t lanes_passed_ = 0;
-  std::optional<Detour> detour_;  // for the newest plan, on the automatic path
+  std::optional<Detour> detour_;               // for the newest plan, on the automatic path
+  std::optional<ReplicaGathering> gathering_;  // of a quiet engine on the automatic path
   bool wants_all_groups_ = false;
   size_t connections_wanted_ = 0;
   bool wanted_changed_ = false;

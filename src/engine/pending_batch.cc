@@ -19,6 +19,7 @@ class PendingBatch::Call final : public HedgedCaller::Call {
   Status Accept(Frame reply, PeerId peer) override {
     SHEAF_ASSIGN(const ShardReplyHeader header, owner_.batch_->Accept(number_, std::move(reply.payload)));
     owner_.node_wait_ = std::max<Duration>(owner_.node_wait_, header.waited_us * 1us);
+    if (header.crowded != 0) owner_.crowded_shards_.push_back(header.shard);
     const bool required = (header.flags & ShardReplyHeader::kSuperseded) != 0;
     if (header.newest_version > owner_.version().number() && !owner_.newer_.required) {
       owner_.has_news_ |= required || owner_.newer_.number == 0;

@@ -48,6 +48,9 @@ class PendingBatch {
   // Gives away all the lookups that it still has.
   std::vector<PendingLookup> TakeLookups();
 
+  // Those whose replicas have said so since this was last asked.
+  std::vector<uint32_t> TakeCrowdedShards() { return std::exchange(crowded_shards_, {}); }
+
   bool has_news() const { return has_news_; }
   Time review_at() const { return review_at_; }
   bool empty() const { return waiting_ == 0; }
@@ -87,6 +90,7 @@ class PendingBatch {
 
   BatchPath path_;
   Duration node_wait_{};
+  std::vector<uint32_t> crowded_shards_;
   Duration patience_{};
   std::shared_ptr<const Candidates> candidates_;
   std::vector<Call> calls_;          // as numbered by the batch

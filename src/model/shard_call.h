@@ -76,7 +76,8 @@ struct ShardReplyHeader {
   uint64_t newest_version = 0;  // news: the newest that the server can describe and serve
   LookupStats stats;            // a router's
   uint32_t waited_us = 0;       // a shard node's: how long the call was in its queue
-  std::array<uint32_t, 11> unused{};
+  uint32_t crowded = 0;         // likewise: 1 if callers should spread over the replicas (see LoadMeter)
+  std::array<uint32_t, 10> unused{};
 
   // One that repeats what the call asked.
   static ShardReplyHeader For(const ShardCallHeader& call, uint64_t newest_version);

@@ -23,14 +23,14 @@ Result<size_t> RowBytesOf(const ShardCall& call, const Copy& copy) {
 
 }  // namespace
 
-Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited) const {
+Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited, bool crowded) const {
   if (call.empty()) return Bytes();
-  Result<Bytes> reply = Gather(call, waited);
+  Result<Bytes> reply = Gather(call, waited, crowded);
   (reply.ok() ? metrics_.calls : metrics_.refused_calls).Add();
   return reply;
 }
 
-Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
+Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded) const {
   SHEAF_ASSIGN(const ShardCall call, ShardCall::Parse(payload));
   const ShardCallHeader& asked = call.header;
   if (asked.remaining_us != 0 && waited > std::chrono::microseconds(asked.remaining_us))
@@ -47,6 +47,7 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited) const {
   Buffer reply(ShardReplyBytes(row_bytes, asked.id_count));
   *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, news_.newest());
   reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
+  reply.as<ShardReplyHeader>()->crowded = crowded ? 1 : 0;
   auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes);
   copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses);
   SHEAF_TRY(misses_.Check(*copy, call.sections, call.ids, statuses));

@@ -19,7 +19,7 @@ class ReadPath {
   // The reply, from exactly the named version and shard, or kVersionUnavailable. A malformed or oversized
   // call is refused too, and so is one that has `waited` past its deadline. An empty call is a probe, and
   // gets an empty reply. `call` must be 8-byte aligned.
-  Result<Bytes> Answer(ByteSpan call, Duration waited = {}) const;
+  Result<Bytes> Answer(ByteSpan call, Duration waited = {}, bool crowded = false) const;
 
   // While the store is null, as it is at first, everything is refused. It must outlive all calls to Answer.
   void Serve(const ShardStore* store) { store_.store(store, std::memory_order_release); }
@@ -31,7 +31,7 @@ class ReadPath {
   const VersionNews& news() const { return news_; }
 
  private:
-  Result<Bytes> Gather(ByteSpan payload, Duration waited) const;
+  Result<Bytes> Gather(ByteSpan payload, Duration waited, bool crowded) const;
 
   std::atomic<const ShardStore*> store_ = nullptr;
   VersionNews news_;

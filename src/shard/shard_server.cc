@@ -2,8 +2,11 @@
 
 #include <malloc.h>
 
+#include <ctime>
+
 #include "base/log.h"
 #include "base/thread.h"
+#include "model/load_meter.h"
 #include "model/read_messages.h"
 #include "protocol/scan_messages.h"
 #include "protocol/write_messages.h"
@@ -14,6 +17,12 @@ namespace {
 // 3% of a core that another thread wants whole. More holds up reads where many nodes share a core, and the
 // idle class starves (journal/loading-priority.md).
 constexpr int kLoadingNiceness = 15;
+
+Duration ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
+}
 
 // Rows travel on connections of their own, so that they never delay a heartbeat or a ping.
 bool CarriesRows(uint16_t type) {
@@ -113,7 +122,10 @@ void ShardServer::AddRoutes() {
       kShardCall, kReadRight | kNodeRight,
       [&reads = agent_.read_path()](const Bytes& call, const Responder& responder) {
         EventLoop::Current()->OfferPatience(PatienceOf(call));
-        Respond(responder, reads.Answer(call, responder.waited()));
+        thread_local LoadMeter meter;
+        const Duration waited = responder.waited();
+        const bool crowded = meter.IsCrowded(waited, EventLoop::Current()->turn_began(), ThreadCpuTime);
+        Respond(responder, reads.Answer(call, waited, crowded));
       },
       serving);
   // A reader's connection may begin with this.

@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "batch/row_finder.h"
 #include "cache/hot_cache.h"
+#include "model/load_meter.h"
 
 namespace sheaf::read_sim {
 namespace {
@@ -26,16 +27,21 @@ class Node final : public Server {
         world_.routes.Find({.number = call.header.number, .identity = call.header.version});
     if (!version || call.header.shard != shard_)
       return respond(Status(Code::kVersionUnavailable, "not held"), 0);
+    const Time began = process.machine->now();
+    const bool crowded = meter_.IsCrowded(waited, began, [&] { return worked_; });
     process.machine->Spend(kGatherPerRow * RealRowsOf(call));
-    respond(Gather(call, *version, newest, waited), RealRowsOf(call));
+    respond(Gather(call, *version, newest, waited, crowded), RealRowsOf(call));
+    worked_ += process.machine->now() - began;
   }
 
  private:
   // An ID of another shard comes out missing, which the ranker's check finds.
-  Bytes Gather(const ShardCall& call, const VersionRoutes& version, uint64_t newest, Duration waited) const {
+  Bytes Gather(const ShardCall& call, const VersionRoutes& version, uint64_t newest, Duration waited,
+               bool crowded) const {
     Buffer reply(ShardReplyBytes(call.ids.size_bytes(), call.ids.size()));
     *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call.header, newest);
     reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
+    reply.as<ShardReplyHeader>()->crowded = crowded ? 1 : 0;
     auto* const rows = reply.as<uint64_t>(sizeof(ShardReplyHeader));
     auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + call.ids.size_bytes());
     size_t i = 0;
@@ -52,6 +58,8 @@ class Node final : public Server {
 
   const World& world_;
   const uint32_t shard_;
+  LoadMeter meter_;
+  Duration worked_{};
 };
 
 std::shared_ptr<const HotCache> FillCache(const Manifest& manifest) {
