@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/text.h"
+#include "base/utf8.h"
 
 namespace sheaf {
 namespace {
@@ -23,6 +24,13 @@ class Registry {
     Family& family = families_[std::string(name.substr(0, name.find('{')))];
     family.help = help;
     return family.members[std::string(name)];
+  }
+
+  void Replace(std::string_view name, std::string_view help, const std::map<std::string, double>& values) {
+    Family next{.help = std::string(help)};
+    for (const auto& [labels, value] : values) next.members[Cat(name, labels)].Set(value);
+    const std::lock_guard lock(mutex_);
+    std::swap(families_[std::string(name)], next);
   }
 
   void Render(std::string_view type, std::string& out) {
@@ -82,6 +90,22 @@ Gauge& GetGauge(std::string_view name, std::string_view help) {
 
 Histogram& GetHistogram(std::string_view name, std::string_view help) {
   return Registry<Histogram>::Instance().Get(name, help);
+}
+
+std::string Label(std::string_view name, std::string_view value) {
+  std::string text = Cat('{', name, "=\"");
+  for (size_t length = 1; !value.empty(); value.remove_prefix(std::max<size_t>(length, 1))) {
+    const char c = value[0];
+    length = static_cast<uint8_t>(c) < 0x80 ? 1 : Utf8SequenceLength(value);
+    if (c == '\\' || c == '"' || c == '\n') text += '\\';
+    text += c == '\n' ? "n" : length == 0 ? "\uFFFD" : value.substr(0, length);
+  }
+  return text + "\"}";
+}
+
+void ReplaceGauges(std::string_view name, std::string_view help,
+                   const std::map<std::string, double>& values) {
+  Registry<Gauge>::Instance().Replace(name, help, values);
 }
 
 std::string RenderMetrics() {

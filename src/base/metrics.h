@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -57,10 +58,17 @@ class Histogram {
 };
 
 // A name may end in labels, as in `sheaf_lookups_total{result="ok"}`, except for a histogram. Names and help
-// are the program's own text, never a user's.
+// are the program's own text; a user's goes through Label().
 Counter& GetCounter(std::string_view name, std::string_view help);
 Gauge& GetGauge(std::string_view name, std::string_view help);
 Histogram& GetHistogram(std::string_view name, std::string_view help);
+
+// {name="value"}, for any value. Bytes that are not UTF-8 become U+FFFD, or a whole scrape would fail.
+std::string Label(std::string_view name, std::string_view value);
+
+// For gauges that come and go, by Label(). They take the place of all earlier ones of that name, which must
+// not be given to GetGauge().
+void ReplaceGauges(std::string_view name, std::string_view help, const std::map<std::string, double>& values);
 
 // All metrics, in Prometheus's text format.
 std::string RenderMetrics();

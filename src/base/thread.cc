@@ -88,7 +88,7 @@ int AllowedCpuCount() {
 void PrepareServerProcess() {
   const sigset_t signals = StopSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  (void)std::signal(SIGPIPE, SIG_IGN);
+  for (const int ignored : {SIGPIPE, SIGHUP}) (void)std::signal(ignored, SIG_IGN);
   QueueLog();
   RaiseOpenFileLimit();
 }

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/status.h"
+#include "model/caller_messages.h"
 
 namespace sheaf {
 namespace {
@@ -72,7 +73,8 @@ void HedgedCaller::End(Call& call, const Status& outcome, Time now) {
   const bool is_last = call.siblings == nullptr || ++call.siblings->answered == call.siblings->calls;
   const Duration allowed = call.deadline - call.started_;
   if (outcome.ok() && is_last && TakeReport(call)) throttle_.OnAnswered(now - call.started_, allowed, now);
-  if (outcome.code() == Code::kOverloaded && TakeReport(call)) throttle_.OnRefused(allowed, now);
+  if (outcome.code() == Code::kOverloaded && !IsOverLimit(outcome) && TakeReport(call))
+    throttle_.OnRefused(allowed, now);
   outcome.ok() ? Release(call, /*watch=*/false) : Cancel(call);
   call.OnEnd(outcome);
 }
@@ -213,7 +215,8 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   call.last_refusal_ = why;
   PeerHealth& health = peers_[call.candidates[candidate]].health;
   if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded) health.OnLapse(now);
-  if (IsFinal(why.code()) || (now >= call.give_up_at_ && AllHaveRefused(call))) return End(call, why, now);
+  if (IsFinal(why.code()) || IsOverLimit(why) || (now >= call.give_up_at_ && AllHaveRefused(call)))
+    return End(call, why, now);
   if (call.waiting_on_ != 0) return;
   const bool busy = why.code() == Code::kOverloaded || why.code() == Code::kDeadlineExceeded;
   if (!busy || health.says_broken()) return Advance(call, now);

@@ -6,28 +6,9 @@
 
 #include "base/status.h"
 #include "base/text.h"
+#include "base/utf8.h"
 
 namespace sheaf {
-namespace {
-
-// The length of the well-formed multi-byte UTF-8 sequence that starts `text`, or 0 if there is none.
-size_t SequenceLength(std::string_view text) {
-  const auto lead = static_cast<uint8_t>(text[0]);
-  if (lead < 0xc2 || lead > 0xf4) return 0;
-  const size_t length = lead < 0xe0 ? 2 : lead < 0xf0 ? 3 : 4;
-  if (text.size() < length) return 0;
-  uint32_t code = lead & (0x7fU >> length);
-  for (size_t i = 1; i < length; ++i) {
-    const auto byte = static_cast<uint8_t>(text[i]);
-    if ((byte & 0xc0) != 0x80) return 0;
-    code = code << 6 | (byte & 0x3fU);
-  }
-  const bool overlong = (length == 3 && code < 0x800) || (length == 4 && code < 0x10000);
-  const bool surrogate = code >= 0xd800 && code <= 0xdfff;
-  return overlong || surrogate || code > 0x10ffff ? 0 : length;
-}
-
-}  // namespace
 
 Json::Json(double value) : text_(std::isfinite(value) ? Cat(value) : "null") {}
 
@@ -42,7 +23,7 @@ Json::Json(std::string_view value) : text_("\"") {
       text_ += Cat("\\u00", byte >> 4, "0123456789abcdef"[byte & 0xf]);
     } else if (byte < 0x80) {
       text_ += value[0];
-    } else if (const size_t sequence = SequenceLength(value); sequence > 0) {
+    } else if (const size_t sequence = Utf8SequenceLength(value); sequence > 0) {
       length = sequence;
       text_ += value.substr(0, length);
     } else {

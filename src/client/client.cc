@@ -47,7 +47,9 @@ class SnapshotReader final : public Reader {
     if (!Admit(process_, done)) return;
     // Shared, since the host's code for copying it cannot use the reserve.
     PendingLookup lookup(request, Now(),
-                         [done = std::make_shared<AnswerCallback>(std::move(done))](const AnswerPtr& answer) {
+                         [&tally = engine_.tally(),
+                          done = std::make_shared<AnswerCallback>(std::move(done))](const AnswerPtr& answer) {
+                           tally.Record(*answer);
                            const InHostCode host;
                            (*done)(*answer);
                          });

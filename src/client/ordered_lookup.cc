@@ -66,6 +66,7 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
   }
 
   void Finish(const Answer& answer) {
+    engine_.tally().Record(answer);
     {
       const InHostCode host;
       done_(answer);

@@ -292,7 +292,8 @@ Status KeepFirstBase(const Catalog& catalog, DraftRecord& draft) {
 // The catalog's size once every open draft has its parts and its candidate, and optionally with one more of
 // the largest version, as a rollback would add.
 size_t ProjectedBytes(const Catalog& catalog, bool with_rollback) {
-  size_t bytes = Encode(catalog).size();
+  // Events have a bound of their own, and must not use up the room for a way out.
+  size_t bytes = Encode(catalog).size() - Encode(catalog.events).size();
   size_t largest = 0;
   for (const VersionRecord& version : catalog.versions) largest = std::max(largest, Encode(version).size());
   for (const DraftRecord& draft : catalog.drafts) {
@@ -417,6 +418,7 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
   if (next.stamp.cluster.empty()) next.stamp.cluster = Uid::New(term.random);
   const Uid id{term.random.Next(), next.next_serial++};
   draft.id = id;
+  draft.author = term.caller;
   const bool takes_rows = draft.kind != DraftKind::kRollback;
   draft.holders = takes_rows ? ChooseHolders(term, next, draft.plan.shards) : Holders(draft.plan.shards);
   if (takes_rows && ReplacesEverything(next, draft)) {

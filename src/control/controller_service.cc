@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/thread.h"
+#include "control/table_metrics.h"
 #include "net/vitals.h"
 
 namespace sheaf {
@@ -22,7 +23,7 @@ constexpr Duration kRouterTimeout = 2s;
 constexpr Duration kRollInterval = 1s;
 constexpr Duration kEtcdCheckInterval = 30s;
 
-constexpr std::array<std::pair<uint16_t, Rights>, 14> kRoutes = {{
+constexpr std::array<std::pair<uint16_t, Rights>, 16> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
@@ -37,6 +38,8 @@ constexpr std::array<std::pair<uint16_t, Rights>, 14> kRoutes = {{
     {kGetView, kAnyRight},
     {kRecover, kAdminRight},
     {kKeepVersions, kAdminRight},
+    {kLimitCaller, kAdminRight},
+    {kGetHistory, kAnyRight},
 }};
 
 int64_t UnixSeconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
@@ -174,9 +177,12 @@ void ControllerService::Handle(uint16_t type, const Bytes& payload, const Respon
   }
   if (!leader_) return responder.Fail(NotLeader());
   if (type == kGetStatus) ReportRefusals();
-  leader_->Handle(type, payload, Now(), [responder](const Result<Bytes>& reply) {
-    reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
-  });
+  leader_->Handle(
+      type, payload, Now(),
+      [responder](const Result<Bytes>& reply) {
+        reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+      },
+      responder.Who());
   ScheduleTick();
 }
 
@@ -246,6 +252,10 @@ void ControllerService::UpdateMetrics() {
       status.unavailable);
   set("sheaf_controller_awaited_nodes",
       "Witnesses that the leader awaits. Above 0, nothing can be published.", status.recovery.awaited.size());
+  set("sheaf_controller_routers", "Routers that are up.",
+      std::ranges::count(status.routers, true, &RouterStatus::up));
+  set("sheaf_controller_warnings", "Warnings in `sheaf status`.", status.warnings.size());
+  ExportTables(status);
   set("sheaf_controller_open_drafts", "Publishes in progress.", status.drafts.size());
   set("sheaf_controller_last_publish_timestamp_seconds", "When the newest version was published.",
       status.versions.empty() ? 0 : status.versions.back().published_unix_s);

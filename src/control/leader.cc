@@ -4,9 +4,11 @@
 #include <map>
 #include <utility>
 
+#include "control/caller_limits.h"
 #include "control/catalog_feed.h"
 #include "control/fitness.h"
 #include "control/health.h"
+#include "control/history.h"
 #include "control/membership.h"
 #include "control/proof.h"
 #include "control/publication.h"
@@ -165,7 +167,7 @@ class Leader::Impl {
         reply(Encode(DraftStatus{.phase = DraftPhase::kWaiting, .detail = WhyNotReady()}));
         return {};
       }
-      if (type == kChangeNode || type == kKeepVersions || type == kRecover)
+      if (type == kChangeNode || type == kKeepVersions || type == kRecover || type == kLimitCaller)
         return {Code::kConflict, WhyNotReady()};
     }
     return {Code::kNotLeader, WhyNotReady()};
@@ -177,7 +179,8 @@ class Leader::Impl {
     if (type == kRouterHeartbeat) return With(payload, &Impl::OnRouterHeartbeat, reply);
     if (type == kGetView) return With(payload, &Impl::OnGetView, reply);
     // Callers take kNotLeader to mean "nothing happened: ask again".
-    const bool needs_proof = type != kGetStatus && type != kCheckStop && type != kRecover;
+    const bool needs_proof =
+        type != kGetStatus && type != kCheckStop && type != kRecover && type != kGetHistory;
     if (!HasPicture() || (needs_proof && !MayEdit())) return Refuse(type, payload, reply);
     switch (type) {
       case kBeginDraft:
@@ -200,6 +203,11 @@ class Leader::Impl {
         return With(payload, &Impl::OnChangeNode, reply);
       case kKeepVersions:
         return With(payload, &Impl::OnKeepVersions, reply);
+      case kLimitCaller:
+        return With(payload, &Impl::OnLimitCaller, reply);
+      case kGetHistory:
+        reply(Encode(EventList{term_.in_force ? term_.in_force->events : std::vector<Event>()}));
+        return {};
       case kRecover:
         return With(payload, &Impl::OnRecover, reply);
       default:
@@ -374,6 +382,11 @@ class Leader::Impl {
     return AnswerOnceSaved(Encode(kept), reply);
   }
 
+  Status OnLimitCaller(LimitCaller request, const Reply& reply) {
+    SHEAF_TRY(ApplyCallerLimit(term_, request));
+    return AnswerOnceSaved(Encode(Empty()), reply);
+  }
+
   Status OnRecover(Recover request, const Reply& reply) {
     if (request.next_version > kHighestNextVersion)
       return Error(Code::kInvalidArgument, "the next version can be at most ", kHighestNextVersion);
@@ -384,9 +397,13 @@ class Leader::Impl {
       return Error(Code::kInvalidArgument, "the next version is already ", next_number,
                    ", and can only rise");
     }
-    for (const std::string& id : request.discard_histories) SHEAF_TRY(proof_.DiscardHistory(id));
+    for (const std::string& id : request.discard_histories) {
+      SHEAF_TRY(proof_.DiscardHistory(id));
+      RecordEvent(term_, term_.catalog, {.action = "recover", .detail = Cat("discarded the history ", id)});
+    }
     if (request.next_version > next_number) {
-      term_.Log("the next version is ", *request.next_version);
+      RecordEvent(term_, term_.catalog,
+                  {.action = "recover", .detail = Cat("the next version is ", *request.next_version)});
       next_number = *request.next_version;
       // Readers that outlived a restore hold views of later epochs.
       epoch_skip_at_ = next_number;
@@ -504,8 +521,10 @@ Leader::Leader(ControlOptions options, const EtcdRecord& found, uint64_t seed, T
     : impl_(std::make_unique<Impl>(std::move(options), found, seed, now)) {}
 Leader::~Leader() = default;
 
-void Leader::Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply) {
+void Leader::Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply, std::string caller) {
+  impl_->term().caller = std::move(caller);
   impl_->Handle(type, payload, now, reply);
+  impl_->term().caller.clear();
 }
 void Leader::Tick(Time now, int64_t unix_s) { impl_->Tick(now, unix_s); }
 bool Leader::busy() const { return impl_->busy(); }

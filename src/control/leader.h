@@ -35,7 +35,7 @@ class Leader {
   ~Leader();
 
   // Takes kRouterHeartbeat and every message to a controller in protocol/. The caller has checked its rights.
-  void Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply);
+  void Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply, std::string caller = {});
 
   // Call every kTickInterval, and sooner when busy(). `unix_s` is only shown to people.
   void Tick(Time now, int64_t unix_s = 0);

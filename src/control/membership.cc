@@ -1,16 +1,20 @@
 #include "control/membership.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "control/fitness.h"
+#include "control/history.h"
 #include "control/placement.h"
 
 namespace sheaf {
 namespace {
 
-// A router that stays listed can be found again while the control plane is down.
-constexpr Duration kForgetRouterAfter = 10min;
+// A router that stays listed can be found again while the control plane is down. That matters most if there
+// is no other.
+constexpr Duration kForgetRouterAfter = 1min;
+constexpr Duration kForgetLastRoutersAfter = 10min;
 // Until the first draft, seats are dealt afresh among the nodes that were heard this lately.
 constexpr Duration kFormationSilence = 10s;
 
@@ -49,8 +53,14 @@ void RegisterRouters(Term& term, Catalog& catalog) {
       listed.insert(place, router.last.router);
     }
   }
+  std::set<std::string> live_addresses;
+  for (const NodeInfo& router : listed) {
+    if (term.fleet.IsRouterUp(router.name)) live_addresses.insert(router.address);
+  }
   std::erase_if(listed, [&](const NodeInfo& router) {
-    const bool gone = term.fleet.RouterSilentFor(router.name) > kForgetRouterAfter;
+    Duration patience = live_addresses.empty() ? kForgetLastRoutersAfter : kForgetRouterAfter;
+    if (live_addresses.contains(router.address)) patience = kRouterSilence;
+    const bool gone = term.fleet.RouterSilentFor(router.name) > patience;
     if (gone) term.fleet.ForgetRouter(router.name);
     return gone;
   });
@@ -66,7 +76,9 @@ uint32_t ShardsInUse(const Catalog& catalog) {
 
 void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view why) {
   std::string& name = term.catalog.replicas[seat.shard][seat.replica];
-  term.Log(spare, " takes over shard ", seat.shard, " from ", name, ", which ", why);
+  RecordEvent(term, term.catalog,
+              {.action = "move",
+               .detail = Cat(spare, " takes over shard ", seat.shard, " from ", name, ", which ", why)});
   name = spare;
 }
 
@@ -195,7 +207,8 @@ Status Drain(Term& term, const std::string& name) {
     }
     Reseat(term, seat->second, *spare, "is draining");
   }
-  term.catalog.members.at(name).draining = true;
+  if (!std::exchange(term.catalog.members.at(name).draining, true))
+    RecordEvent(term, term.catalog, {.action = "drain", .detail = name});
   return {};
 }
 
@@ -206,6 +219,15 @@ Status Forget(Term& term, const std::string& name) {
   }
   term.catalog.members.erase(name);
   term.fleet.Forget(name);
+  RecordEvent(term, term.catalog, {.action = "forget", .detail = name});
+  return {};
+}
+
+Status ForgetRouter(Term& term, const std::string& name) {
+  if (term.fleet.IsRouterUp(name)) return Error(Code::kConflict, name, " is running: stop it first");
+  std::erase_if(term.catalog.routers, [&](const NodeInfo& router) { return router.name == name; });
+  term.fleet.ForgetRouter(name);
+  RecordEvent(term, term.catalog, {.action = "forget", .detail = name});
   return {};
 }
 
@@ -262,13 +284,19 @@ void MaintainHolders(Term& term) {
 
 Status ApplyNodeChange(Term& term, const ChangeNode& request) {
   const auto member = term.catalog.members.find(request.node);
-  if (member == term.catalog.members.end())
+  if (member == term.catalog.members.end()) {
+    if (request.action == NodeAction::kForget &&
+        std::ranges::count(term.catalog.routers, request.node, &NodeInfo::name) > 0) {
+      return ForgetRouter(term, request.node);
+    }
     return Error(Code::kNotFound, "no shard node is named ", request.node);
+  }
   switch (request.action) {
     case NodeAction::kDrain:
       return Drain(term, request.node);
     case NodeAction::kUndrain:
-      member->second.draining = false;
+      if (std::exchange(member->second.draining, false))
+        RecordEvent(term, term.catalog, {.action = "undrain", .detail = request.node});
       return {};
     case NodeAction::kForget:
       return Forget(term, request.node);

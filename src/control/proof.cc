@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "control/history.h"
 #include "control/membership.h"
 #include "control/publication.h"
 #include "control/witnesses.h"
@@ -292,7 +293,10 @@ void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
       {found, term_.ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
   catalog.next_number += kSkippedAtLoss;
   catalog.next_serial += kSkippedAtLoss;
-  term_.Log("going on without ", JoinNames(Awaited()), "; the next version is ", catalog.next_number);
+  RecordEvent(term_, catalog,
+              {.action = "recover",
+               .detail = Cat("going on without ", JoinNames(Awaited()), "; the next version is ",
+                             catalog.next_number)});
 }
 
 void Proof::Upgrade(Catalog& catalog, const CatalogStamp& found) {

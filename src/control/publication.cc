@@ -5,6 +5,7 @@
 
 #include "control/admission.h"
 #include "control/candidate.h"
+#include "control/history.h"
 #include "control/input_rules.h"
 #include "control/retry_keys.h"
 
@@ -56,6 +57,7 @@ void Close(const Term& term, Catalog& catalog, const DraftRecord& draft, DraftOu
   outcome.kind = draft.kind;
   outcome.attempt = draft.attempt;
   outcome.unix_s = term.unix_s;
+  RecordDraftEnd(term, catalog, draft, outcome);
   AppendBounded(catalog.history, std::move(outcome), kRememberedOutcomes);
   std::erase_if(catalog.drafts, [&](const DraftRecord& open) { return open.id == id; });
 }

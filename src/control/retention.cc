@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/history.h"
+
 namespace sheaf {
 namespace {
 
@@ -55,8 +57,8 @@ Result<KeepVersions> ChangeKeepVersions(Term& term, const KeepVersions& request)
     return Error(Code::kConflict, term.options.name, " has keep_versions = ", configured,
                  " and would raise the count again: first lower that key on every controller");
   }
-  term.catalog.keep_versions = *request.count;
-  term.Log("keep_versions is now ", *request.count);
+  if (std::exchange(term.catalog.keep_versions, *request.count) != *request.count)
+    RecordEvent(term, term.catalog, {.action = "keep-versions", .detail = Cat("set to ", *request.count)});
   return request;
 }
 

@@ -27,6 +27,7 @@ struct Term {
   Ballot ballot;
 
   int64_t unix_s = 0;
+  std::string caller;                       // whose message is being handled, if anyone's
   std::vector<ControllerNote> controllers;  // those that are running, this one included
 
   Time now() const { return fleet.now(); }

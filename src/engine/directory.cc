@@ -12,7 +12,7 @@ constexpr size_t kPanelSize = 5;
 constexpr size_t kRouterPanelSize = 2;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kRouterPollInterval = 250ms;
-constexpr Duration kClientPollInterval = 2s;  // replies tell a client of new versions
+constexpr Duration kClientPollInterval = kCallerWindow;  // replies tell a client of new versions
 constexpr Duration kSearchInterval = 50ms;
 constexpr Duration kRefreshInterval = 10ms;
 constexpr Duration kClientRefreshInterval = 250ms;  // thousands may meet the same slow shard
@@ -192,6 +192,8 @@ void Directory::Poll() {
     AskSeveral();
   } else {
     Ask(favourite_);
+    if (const std::optional<LookupReport> report = listener_.TakeReport())
+      rpc_.Call(favourite_, kReportLookups, Encode(*report), kCallTimeout, [](const Result<Bytes>&) {});
   }
   if (++polls_ % kPollsPerFavourite == 0 && is_bound()) {
     if (const std::vector<std::string> others = Candidates(false); !others.empty())

@@ -13,6 +13,7 @@
 #include "base/random.h"
 #include "config/cluster_config.h"
 #include "engine/cluster_judge.h"
+#include "model/caller_messages.h"
 #include "model/encoded_view.h"
 #include "model/read_messages.h"
 #include "net/rpc_client.h"
@@ -34,6 +35,8 @@ class Directory {
     virtual void OnView(const View& view) = 0;
     // Ok if it has ended.
     virtual void OnOutage(const Status& outage) = 0;
+    // What is to go to a server with this poll, if anything.
+    virtual std::optional<LookupReport> TakeReport() = 0;
 
    protected:
     ~Listener() = default;

@@ -11,6 +11,7 @@
 #include "engine/cache_upkeep.h"
 #include "engine/directory.h"
 #include "engine/lookup_queue.h"
+#include "engine/lookup_tally.h"
 #include "engine/route_maker.h"
 #include "engine/worker.h"
 #include "sheaf/client.h"
@@ -50,6 +51,8 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   void Submit(PendingLookup lookup) override;
 
   ClientCounters counters() const;
+  // What a client records here is reported to the servers.
+  LookupTally& tally() { return tally_; }
   Directory& directory() { return *directory_; }
   CacheUpkeep& cache_upkeep() { return *upkeep_; }
   // The version that a lookup with no floor would now get, or 0.
@@ -66,6 +69,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
 
   void OnView(const View& view) override;
   void OnOutage(const Status& outage) override;
+  std::optional<LookupReport> TakeReport() override { return tally_.Take(); }
   void OnCaches(const VersionId& warm, CacheKeeper::Caches caches) override;
   void ShareRoutes();
 
@@ -85,6 +89,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   const EngineOptions options_;
   HedgedCaller::Counters call_counters_;
   Counter refused_;
+  LookupTally tally_;
   std::atomic<uint64_t> warm_version_ = 0;
   std::atomic<Time> overloaded_until_{};
   VersionId prepared_;  // Its cache is filled. The directory's thread only.

@@ -48,25 +48,26 @@ class Members {
  public:
   using Call = std::function<grpc::Status(const Channel&, grpc::ClientContext&)>;
 
+  static Result<std::shared_ptr<grpc::ChannelCredentials>> ReadCredentials(const EtcdOptions& options) {
+    if (options.insecure) return grpc::InsecureChannelCredentials();
+    if (options.ca_path.empty() || options.cert_path.empty() || options.key_path.empty()) {
+      return Error(Code::kInvalidArgument,
+                   "etcd_ca, etcd_cert and etcd_key are required unless insecure = true");
+    }
+    grpc::SslCredentialsOptions tls;
+    SHEAF_ASSIGN(tls.pem_root_certs, ReadFile(options.ca_path));
+    SHEAF_ASSIGN(tls.pem_cert_chain, ReadFile(options.cert_path));
+    SHEAF_ASSIGN(tls.pem_private_key, ReadFile(options.key_path));
+    return grpc::SslCredentials(tls);
+  }
+
   static Result<std::unique_ptr<Members>> Create(const EtcdOptions& options) {
     // Debian builds Abseil with deadlock detection on, which slows every lock inside gRPC.
     absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
     if (options.endpoints.empty()) return Error(Code::kInvalidArgument, "no etcd member is configured");
     auto members = std::make_unique<Members>();
-    members->endpoints_ = options.endpoints;
-    if (options.insecure) {
-      members->credentials_ = grpc::InsecureChannelCredentials();
-    } else {
-      if (options.ca_path.empty() || options.cert_path.empty() || options.key_path.empty()) {
-        return Error(Code::kInvalidArgument,
-                     "etcd_ca, etcd_cert and etcd_key are required unless insecure = true");
-      }
-      grpc::SslCredentialsOptions tls;
-      SHEAF_ASSIGN(tls.pem_root_certs, ReadFile(options.ca_path));
-      SHEAF_ASSIGN(tls.pem_cert_chain, ReadFile(options.cert_path));
-      SHEAF_ASSIGN(tls.pem_private_key, ReadFile(options.key_path));
-      members->credentials_ = grpc::SslCredentials(tls);
-    }
+    members->options_ = options;
+    SHEAF_ASSIGN(members->credentials_, ReadCredentials(options));
     return members;
   }
 
@@ -79,7 +80,7 @@ class Members {
     for (size_t attempt = 1;; ++attempt) {
       const grpc::Status status = Once(call, std::min(timeout, give_up - Now()));
       if (status.ok() || IsRejection(status)) return FromGrpc(status);
-      const bool round_over = attempt % endpoints_.size() == 0;
+      const bool round_over = attempt % options_.endpoints.size() == 0;
       const Duration pause = round_over ? timeout / kTimeoutsPerPause : 0s;
       if (Now() + pause >= give_up) return FromGrpc(status);
       std::this_thread::sleep_for(pause);
@@ -134,12 +135,13 @@ class Members {
   Channel Current() {
     const std::lock_guard lock(mutex_);
     if (!channel_) {
+      if (auto renewed = ReadCredentials(options_); renewed.ok()) credentials_ = *std::move(renewed);
       grpc::ChannelArguments arguments;
       arguments.SetMaxReceiveMessageSize(-1);
       arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
       arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
       arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-      channel_ = grpc::CreateCustomChannel("dns:///" + endpoints_[current_], credentials_, arguments);
+      channel_ = grpc::CreateCustomChannel("dns:///" + options_.endpoints[current_], credentials_, arguments);
     }
     return channel_;
   }
@@ -148,13 +150,13 @@ class Members {
     const std::lock_guard lock(mutex_);
     if (channel_ != channel) return;  // Another thread has moved on already.
     channel_ = nullptr;
-    current_ = (current_ + 1) % endpoints_.size();
+    current_ = (current_ + 1) % options_.endpoints.size();
   }
 
-  std::vector<std::string> endpoints_;
-  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  EtcdOptions options_;
   bool needs_leader_ = true;
-  std::mutex mutex_;  // Guards the two below.
+  std::mutex mutex_;  // Guards the three below.
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
   size_t current_ = 0;
   Channel channel_;
 };

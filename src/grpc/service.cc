@@ -5,6 +5,8 @@
 #include <grpcpp/health_check_service_interface.h>
 #include <grpcpp/resource_quota.h>
 #include <grpcpp/security/server_credentials.h>
+#include <grpcpp/security/tls_certificate_provider.h>
+#include <grpcpp/security/tls_credentials_options.h>
 #include <grpcpp/server.h>
 #include <grpcpp/server_builder.h>
 
@@ -16,12 +18,12 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
-#include "base/file.h"
 #include "base/out_of_memory.h"
 #include "base/status.h"
 #include "health.pb.h"
 #include "lookup.grpc.pb.h"
 #include "net/event_loop.h"
+#include "net/keyring.h"
 
 namespace sheaf {
 namespace {
@@ -69,26 +71,30 @@ class Gate {
  public:
   explicit Gate(Security security) : security_(std::move(security)) {}
 
-  Status Admit(const grpc::ServerContext& context) {
-    if (security_.context() == nullptr) return {};
-    SHEAF_ASSIGN(const Grant grant, GrantOf(*context.auth_context()));
+  // Sets `name` to the certificate's, if that is genuine.
+  Status Admit(const grpc::ServerContext& context, std::string& name) {
+    const std::shared_ptr<const Keys> keys = security_.keys();
+    if (keys == nullptr) return {};
+    SHEAF_ASSIGN(const Grant grant, GrantOf(*context.auth_context(), *keys));
+    name = grant.holder;
     if (const Status valid = grant.CheckExpiry(); !valid.ok()) {
       ExpiredCertificates().Add();
       return {Code::kPermissionDenied, valid.message()};
     }
-    SHEAF_TRY(security_.CheckExpiry());
+    SHEAF_TRY(keys->own.CheckExpiry());
     if ((grant.rights & kReadRight) != 0) return {};
     return Error(Code::kPermissionDenied, "the caller's certificate lacks the read right");
   }
 
  private:
   // Verifying costs far more than a lookup, so the result is kept.
-  Result<Grant> GrantOf(const grpc::AuthContext& caller) {
+  Result<Grant> GrantOf(const grpc::AuthContext& caller, const Keys& keys) {
     const auto own = caller.FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
     if (own.size() != 1) return Error(Code::kPermissionDenied, "the caller has no certificate");
     const std::string_view pem(own[0].data(), own[0].size());
     const std::lock_guard lock(mutex_);
-    if (const auto known = grants_.find(pem); known != grants_.end()) return known->second;
+    if (const auto known = grants_.find(pem); known != grants_.end() && keys.Trusts(known->second))
+      return known->second;
     std::string chain(pem);
     for (const auto& more : caller.FindPropertyValues(GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME))
       chain.append(more.data(), more.size());
@@ -102,6 +108,14 @@ class Gate {
   std::mutex mutex_;
   std::map<std::string, Grant, std::less<>> grants_;  // guarded by mutex_
 };
+
+// gRPC gives "ipv4:192.0.2.1:5000", or "ipv6:%5B::1%5D:5000".
+std::string HostOf(const grpc::ServerContext& context) {
+  const std::string peer = context.peer();
+  const size_t start = peer.find(':') + 1;
+  const std::string host = peer.substr(start, peer.rfind(':') - start);
+  return host.starts_with("%5B") ? Cat('[', host.substr(3, host.size() - 6), ']') : host;
+}
 
 microseconds TimeFor(const grpc::ServerContext& context, bool allow_partial) {
   if (context.deadline() == std::chrono::system_clock::time_point::max()) return kDefaultDeadline;
@@ -153,8 +167,12 @@ void Fill(const Request& request, const CopiedAnswer& answer, v1::LookupResponse
 
 class LookupService final : public GrpcService, private v1::Sheaf::Service {
  public:
-  LookupService(Security security, GrpcService::Lookup lookup, std::function<Status()> ready)
-      : gate_(std::move(security)), lookup_(std::move(lookup)), ready_(std::move(ready)) {}
+  LookupService(Security security, std::shared_ptr<Callers> callers, GrpcService::Lookup lookup,
+                std::function<Status()> ready)
+      : gate_(std::move(security)),
+        callers_(std::move(callers)),
+        lookup_(std::move(lookup)),
+        ready_(std::move(ready)) {}
   ~LookupService() override {
     health_loop_.Stop();
     if (server_) server_->Shutdown(std::chrono::system_clock::now() + 1s);
@@ -185,13 +203,28 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
 
   grpc::Status Lookup(grpc::ServerContext* context, const v1::LookupRequest* request,
                       v1::LookupResponse* response) override {
-    const Status status = UnlessOutOfMemory([&] { return Serve(*context, *request, *response); });
+    const Status status = UnlessOutOfMemory([&] { return Account(*context, *request, *response); });
     return {GrpcCode(status.code()), status.message()};
+  }
+
+  Status Account(const grpc::ServerContext& context, const v1::LookupRequest& asked,
+                 v1::LookupResponse& response) {
+    Callers::Who who{.host = HostOf(context), .release = "grpc"};
+    Status status = gate_.Admit(context, who.name);
+    CallerMeter meter;
+    callers_->Join(meter, who);
+    size_t ids = 0;
+    for (const v1::TableIds& table : asked.tables()) ids += table.ids_size();
+    if (status.ok()) status = meter.Admit(ids, Now()) ? Serve(context, asked, response) : meter.OverLimit();
+    if (!status.ok()) meter.NoteRefusal(status);
+    LookupReport report{.outcomes = std::vector<uint64_t>(kLookupEndNames.size())};
+    report.outcomes[static_cast<size_t>(EndOf(status, response.complete()))] = 1;
+    callers_->NoteReport(meter, report);
+    return status;
   }
 
   Status Serve(const grpc::ServerContext& context, const v1::LookupRequest& asked,
                v1::LookupResponse& response) {
-    SHEAF_TRY(gate_.Admit(context));
     if (asked.version_case() == v1::LookupRequest::VERSION_NOT_SET) {
       return Error(Code::kInvalidArgument,
                    "set min_version to the highest version that you have seen, or to 0 at first");
@@ -229,26 +262,30 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
   }
 
   Gate gate_;
+  const std::shared_ptr<Callers> callers_;
   const GrpcService::Lookup lookup_;
   const std::function<Status()> ready_;
   std::unique_ptr<grpc::Server> server_;
   EventLoop health_loop_{"sheaf-health"};
 };
 
-Result<std::shared_ptr<grpc::ServerCredentials>> LoadCredentials(const Credentials& credentials) {
+std::shared_ptr<grpc::ServerCredentials> FollowFiles(const Credentials& credentials) {
   if (credentials.insecure) return grpc::InsecureServerCredentials();
-  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  auto& own = options.pem_key_cert_pairs.emplace_back();
-  SHEAF_ASSIGN(options.pem_root_certs, ReadFile(credentials.ca));
-  SHEAF_ASSIGN(own.cert_chain, ReadFile(credentials.cert));
-  SHEAF_ASSIGN(own.private_key, ReadFile(credentials.key));
-  return grpc::SslServerCredentials(options);
+  grpc::experimental::TlsServerCredentialsOptions options(
+      std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+          credentials.key, credentials.cert, credentials.ca, Keyring::kRefreshInterval / 1s));
+  options.watch_identity_key_cert_pairs();
+  options.watch_root_certs();
+  options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  return grpc::experimental::TlsServerCredentials(options);
 }
 
 }  // namespace
 
 Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& address,
-                                                        const Credentials& credentials, Lookup lookup,
+                                                        const Credentials& credentials,
+                                                        const Security& security,
+                                                        std::shared_ptr<Callers> callers, Lookup lookup,
                                                         std::function<Status()> ready) {
   // Debian builds Abseil with deadlock detection, which slows each of gRPC's locks.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
@@ -256,14 +293,13 @@ Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& addre
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   grpc::health::v1::HealthCheckRequest::descriptor();  // Links the descriptors in, for reflection.
 
-  SHEAF_ASSIGN(Security security, Security::Load(credentials));
-  if (!credentials.insecure && !security.has_root()) {
+  if (!credentials.insecure && !security.keys()->has_root) {
     return Error(Code::kInvalidArgument, "grpc_listen: gRPC needs the root authority in ", credentials.ca,
                  " too");
   }
-  SHEAF_ASSIGN(auto loaded, LoadCredentials(credentials));
-  auto service = std::make_unique<LookupService>(std::move(security), std::move(lookup), std::move(ready));
-  SHEAF_TRY(service->Listen(address, std::move(loaded)));
+  auto service =
+      std::make_unique<LookupService>(security, std::move(callers), std::move(lookup), std::move(ready));
+  SHEAF_TRY(service->Listen(address, FollowFiles(credentials)));
   return std::unique_ptr<GrpcService>(std::move(service));
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "net/callers.h"
 #include "net/security.h"
 #include "sheaf/lookup.h"
 #include "sheaf/status.h"
@@ -20,9 +21,10 @@ class GrpcService {
   using Lookup = std::function<void(const Request& request, uint64_t exact_version, AnswerCallback done)>;
 
   // Callers need a certificate from the credentials' authority and, for lookups, the read right. Health
-  // checks follow `ready`, which is polled from another thread.
+  // checks follow `ready`, which is polled from another thread. `security` was loaded from `credentials`.
   static Result<std::unique_ptr<GrpcService>> Start(const std::string& address,
-                                                    const Credentials& credentials, Lookup lookup,
+                                                    const Credentials& credentials, const Security& security,
+                                                    std::shared_ptr<Callers> callers, Lookup lookup,
                                                     std::function<Status()> ready);
   // Waits for the calls in progress, so whatever `lookup` uses must still be running.
   virtual ~GrpcService() = default;

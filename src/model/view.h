@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -48,10 +49,11 @@ struct View {
   Revision revision;
   std::vector<NodeInfo> nodes;
   std::vector<NodeInfo> routers;
-  std::vector<VersionView> versions;  // published and not retired, oldest first; never a draft
+  std::vector<VersionView> versions;              // published and not retired, oldest first; never a draft
+  std::map<std::string, uint64_t> caller_limits;  // IDs a second at each server, by the caller's name
   // A published version that is not current yet, since routers are filling their caches from it.
   std::optional<VersionView> coming;
-  SHEAF_FIELDS(cluster, revision, nodes, routers, versions, coming)
+  SHEAF_FIELDS(cluster, revision, nodes, routers, versions, caller_limits, coming)
 
   // Null if there is none.
   const VersionView* Newest() const { return versions.empty() ? nullptr : &versions.back(); }

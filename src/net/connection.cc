@@ -6,10 +6,13 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <ctime>
 
+#include "base/random.h"
 #include "base/status.h"
 #include "net/dialler.h"
 #include "net/handshake_pacer.h"
+#include "net/keyring.h"
 #include "net/tls_stream.h"
 
 namespace sheaf {
@@ -19,6 +22,7 @@ constexpr size_t kMaxPiecesPerWrite = 64;
 constexpr size_t kTlsReadBytes = size_t{256} << 10;
 constexpr size_t kHandshakeReadBytes = size_t{16} << 10;
 constexpr Rights kBulkRights = kPublishRight | kNodeRight;
+constexpr uint64_t kLongestReviewS = 10;
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr std::array<std::byte, kFrameAlignment> kPadding{};
 
@@ -75,9 +79,10 @@ Status Connection::Begin(Fd socket) try {
   {
     const std::lock_guard lock(mutex_);
     socket_ = std::move(socket);
-    handshaking_ = security_.context() != nullptr;
+    keys_ = security_.keys();
+    handshaking_ = keys_ != nullptr;
     if (handshaking_) {
-      SHEAF_ASSIGN(tls_, TlsStream::Start(security_.context(), accepted_));
+      SHEAF_ASSIGN(tls_, TlsStream::Start(keys_->context.get(), accepted_));
     }
   }
   SHEAF_TRY(Attach());
@@ -93,6 +98,7 @@ Result<std::shared_ptr<Connection>> Connection::Accept(EventLoop& loop, Fd socke
                                                        Handlers handlers) {
   std::shared_ptr<Connection> connection(
       new Connection(loop, security, std::move(handlers), /*accepted=*/true));
+  connection->peer_host_ = PeerHost(socket);
   if (const Status begun = connection->Begin(std::move(socket)); !begun.ok()) {
     connection->Close();
     return begun;
@@ -182,7 +188,9 @@ void Connection::Serve(uint32_t events) {
                           ? Error(Code::kUnavailable, "the peer has gone")
                           : Deliver());
   const Status received = Receive();
+  const bool outdated = outdated_;  // delivering may move the connection to another thread
   FailUnless(received.ok() ? Deliver() : received);
+  if (outdated) FailUnless({Code::kUnavailable, "the certificate has been renewed"});
 }
 
 // One read for each turn of the loop, so that no peer can keep it from the others.
@@ -192,7 +200,8 @@ Status Connection::Receive() try {
     reader_.Received(size);
     return {};
   }
-  if (!handshaking_) SHEAF_TRY(CheckExpiry());
+  if (const int64_t unix_s = time(nullptr); unix_s >= review_unix_s_ && !handshaking_)
+    SHEAF_TRY(ReviewCertificates(unix_s));
   const Buffer input(open_ ? kTlsReadBytes : kHandshakeReadBytes);
   SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
   if (size > 0) tls_->Feed(input.Share(0, size));
@@ -223,11 +232,34 @@ Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
   return SocketError();
 }
 
-Status Connection::CheckExpiry() const {
-  Status valid = security_.CheckExpiry();
+Status Connection::ReviewCertificates(int64_t unix_s) {
+  const Grant& own = keys_->own;
+  Status valid = own.CheckExpiry();
   if (valid.ok()) valid = peer_grant_.CheckExpiry();
-  if (!valid.ok()) ExpiredCertificates().Add();
-  return valid;
+  if (!valid.ok()) {
+    ExpiredCertificates().Add();
+    return valid;
+  }
+  Random random(Mix(Now().time_since_epoch().count()));
+  review_unix_s_ = std::min({own.expires_unix_s, peer_grant_.expires_unix_s,
+                             unix_s + 1 + static_cast<int64_t>(random.Below(kLongestReviewS))});
+  const std::shared_ptr<const Keys> latest = security_.keys();
+  if (latest == keys_) return {};
+  if (!latest->Trusts(peer_grant_))
+    return Error(Code::kUnavailable, "the authority of ", peer_grant_.holder, " is no longer trusted");
+
+  if (!open_) return {};
+  const Grant& renewed = latest->own;
+  if (renewed.rights != own.rights || renewed.holder != own.holder || renewed.authority != own.authority) {
+    outdated_unix_s_ = unix_s;
+  } else if (!outdated_unix_s_ && renewed.expires_unix_s > own.expires_unix_s) {
+    outdated_unix_s_ = unix_s + static_cast<int64_t>(random.Below(own.expires_unix_s - unix_s));
+  }
+  if (outdated_unix_s_) {
+    outdated_ = unix_s >= *outdated_unix_s_;
+    review_unix_s_ = std::min(review_unix_s_, *outdated_unix_s_);
+  }
+  return {};
 }
 
 Status Connection::AdvanceHandshake() {

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "net/caller_meter.h"
 #include "net/event_loop.h"
 #include "net/frame.h"
 #include "net/memory_budget.h"
@@ -25,7 +26,9 @@ class TlsStream;
 //
 // It opens once each side has accepted the other's Hello. A refusal closes it with kUnavailable, as any other
 // failure to connect does, and no call has then been sent.
-// Once either side's certificate has expired, it ends as soon as anything arrives.
+// Once either side's certificate has expired, it ends as soon as anything arrives. So it does within
+// seconds of its peer's authority being removed. If its own certificate has been renewed, it ends at a random
+// time before the old one expires, so that not all connections end together.
 //
 // An accepted connection applies back-pressure. It stops handing frames over while too much output is unsent
 // or too much input is on loan, so a peer that floods or stops reading holds a bounded amount of memory.
@@ -80,6 +83,11 @@ class Connection final : public EventLoop::Watcher,
   Rights peer_rights() const { return peer_grant_.rights; }
   // Once open: the peer's latest.
   const Hello& peer() const { return peer_; }
+  // The name in the peer's certificate. Any thread, once open.
+  const std::string& peer_holder() const { return peer_grant_.holder; }
+  // Of an accepted connection; any thread.
+  const std::string& peer_host() const { return peer_host_; }
+  CallerMeter& meter() { return meter_; }
 
  private:
   static constexpr size_t kLoanOverhead = size_t{16}
@@ -106,7 +114,7 @@ class Connection final : public EventLoop::Watcher,
   Status Begin(Fd socket);
   Status Receive();
   Result<size_t> ReceiveInto(std::span<std::byte> space);
-  Status CheckExpiry() const;
+  Status ReviewCertificates(int64_t unix_s);
   Status AdvanceHandshake();
   Result<bool> OpenRecord();
   Status Admit(const FrameHeader& header);
@@ -146,7 +154,10 @@ class Connection final : public EventLoop::Watcher,
   std::weak_ptr<Dialler> dialler_;
   SocketAddresses other_addresses_;  // to try if this one does not open
   FrameReader reader_;
+  std::shared_ptr<const Keys> keys_;  // those of its handshake
   Grant peer_grant_;
+  std::string peer_host_;
+  std::optional<int64_t> outdated_unix_s_;
   uint64_t changes_judged_ = 0;  // of the identity
   Time arrived_;                 // of the last bytes read
   Time drained_ = Now();         // whatever is still unread came later
@@ -170,7 +181,11 @@ class Connection final : public EventLoop::Watcher,
   std::deque<Bytes> unsent_;
   std::atomic<bool> paused_ = false;
   std::atomic<size_t> unsent_bytes_ = 0;
+  // Every call touches these, so they lie together.
+  bool outdated_ = false;
+  int64_t review_unix_s_ = 0;
   std::atomic<size_t> borrowed_bytes_ = 0;
+  CallerMeter meter_;
 };
 
 }  // namespace sheaf

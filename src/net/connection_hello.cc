@@ -10,6 +10,7 @@ namespace sheaf {
 Hello Connection::OwnHello() const {
   Hello hello = security_.identity().hello();
   hello.intent = intent_;
+  hello.release = OwnRelease();
   return hello;
 }
 

@@ -68,7 +68,15 @@ Grant Grant::Of(const stack_st_X509* chain) {
     ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, i)), &end);  // or else it ended in 1900
     grant.expires_unix_s = std::min<int64_t>(grant.expires_unix_s, timegm(&end));
   }
+  grant.authority = KeyDigest(sk_X509_value(chain, sk_X509_num(chain) - 1));
   return grant;
+}
+
+std::string KeyDigest(const X509* certificate) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned size = 0;
+  X509_pubkey_digest(certificate, EVP_sha256(), digest.data(), &size);
+  return {digest.begin(), digest.begin() + size};
 }
 
 Status Grant::CheckExpiry() const {

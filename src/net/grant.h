@@ -9,6 +9,7 @@
 #include "sheaf/status.h"
 
 struct stack_st_X509;
+struct x509_st;
 
 namespace sheaf {
 
@@ -32,13 +33,17 @@ struct Grant {
   std::string holder;   // the common name
   std::string cluster;  // from the OU field "cluster:NAME", if there is one
   int64_t expires_unix_s = std::numeric_limits<int64_t>::max();  // the earliest in the chain
+  std::string authority;                                         // the KeyDigest of the last in the chain
 
   // The holder's certificate comes first. A server's never grants publish or admin, whatever it says.
   static Grant Of(const stack_st_X509* chain);
 
-  // kUnavailable once it has expired. Cheap enough for every message.
+  // kUnavailable once it has expired.
   Status CheckExpiry() const;
 };
+
+// Identifies a certificate's public key, so it outlasts a renewal that keeps the key.
+std::string KeyDigest(const x509_st* certificate);
 
 Counter& ExpiredCertificates();
 

@@ -37,6 +37,8 @@ std::string DescribeRoles(Roles roles) {
   return text.empty() ? "process of unknown role" : text;
 }
 
+std::string OwnRelease() { return SHEAF_RELEASE; }
+
 std::string Hello::Who() const {
   return name.empty() ? Cat("a ", DescribeRoles(AnyOf(role))) : Cat(DescribeRoles(AnyOf(role)), " ", name);
 }

@@ -23,6 +23,9 @@ inline constexpr Roles kAnyRole = AnyOf(Role::kClient, Role::kRouter, Role::kSha
 // "router or shard node"
 std::string DescribeRoles(Roles roles);
 
+// This build's, such as "0.1.0".
+std::string OwnRelease();
+
 // What a dialler wants.
 struct DialIntent {
   Roles expected = kAnyRole;
@@ -39,7 +42,8 @@ struct Hello {
   std::string name;     // empty for a client
   DialIntent intent;    // a server's is the default
   std::string refusal;  // if set, the sender is hanging up, and this is why
-  SHEAF_FIELDS(cluster, lowest_level, highest_level, role, name, intent, refusal)
+  std::string release;  // only shown to people
+  SHEAF_FIELDS(cluster, lowest_level, highest_level, role, name, intent, refusal, release)
 
   // "shard node shard-0-1", "a client"
   std::string Who() const;

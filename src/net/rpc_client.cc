@@ -28,6 +28,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
              Callback done) {
     if (closed_) return;
     SweepLater();
+    security_.Refresh();
     const Result<std::shared_ptr<Channel>> found = ChannelTo(address, type);
     if (!found.ok()) return done(found.status().Within(address));
     const std::shared_ptr<Channel>& channel = *found;

@@ -13,7 +13,9 @@ struct ssl_ctx_st;
 
 namespace sheaf {
 
+class Keyring;
 class Resolver;
+struct Keys;
 
 // PEM files, unless `insecure`.
 struct Credentials {
@@ -49,16 +51,19 @@ class Security {
   void set_resolver(std::shared_ptr<Resolver> resolver) { resolver_ = std::move(resolver); }
 
   // Fails once this process's own certificate has expired. A server is then not ready.
-  Status CheckExpiry() const { return own_.CheckExpiry(); }
+  Status CheckExpiry() const;
+
+  // Takes renewed files. It looks at most once a second, so whatever happens often may call it.
+  void Refresh() const;
+  // Fails while the files differ from what is in use, and cannot be taken.
+  Status CheckFiles() const;
 
   // For a client that another TLS library has let in: its certificate, then any intermediates. Not if
   // insecure.
   Result<Grant> VerifyClient(std::string_view pem_chain) const;
-  // Whether `ca` holds a self-signed authority, as such libraries require.
-  bool has_root() const { return has_root_; }
 
-  // Null if insecure.
-  ssl_ctx_st* context() const { return context_.get(); }
+  // What new connections use (net/keyring.h). Null if insecure.
+  std::shared_ptr<const Keys> keys() const;
 
  private:
   explicit Security(Hello self);
@@ -66,9 +71,7 @@ class Security {
 
   std::shared_ptr<LocalIdentity> identity_;
   std::shared_ptr<Resolver> resolver_;
-  std::shared_ptr<ssl_ctx_st> context_;
-  Grant own_;
-  bool has_root_ = false;
+  std::shared_ptr<Keyring> keyring_;
 };
 
 }  // namespace sheaf

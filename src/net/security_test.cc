@@ -186,5 +186,69 @@ TEST_F(SecurityTest, AServerExpiresWithItsAuthority) {
   EXPECT_THAT(node.CheckExpiry().message(), HasSubstr("expired"));
 }
 
+void Overwrite(const Credentials& files, const Credentials& with) {
+  for (const auto file : {&Credentials::ca, &Credentials::cert, &Credentials::key})
+    ASSERT_TRUE(WriteFile(files.*file, *ReadFile(with.*file)).ok());
+}
+
+void RefreshUntil(const Security& security, const std::function<bool()>& condition) {
+  for (const Time end = Now() + kPatience; !condition(); std::this_thread::sleep_for(20ms)) {
+    ASSERT_LT(Now(), end);
+    security.Refresh();
+  }
+}
+
+TEST_F(SecurityTest, BothSidesOutliveTheCertificatesThatTheyStartedWith) {
+  Sign("brief-reader", "ours", {"read"}, kBriefSeconds);
+  Sign("brief-node", "ours", {"node"}, kBriefSeconds);
+  const Credentials node_files = Of({"brief-node"});
+  const Credentials reader_files = Of({"brief-reader"});
+  const Security node = AsShard(node_files);
+  const auto server = Serve(node);
+  BlockingRpc reader(*Security::Load(reader_files));
+  ASSERT_TRUE(Ask(reader, *server).ok());
+
+  Overwrite(node_files, Of({"node"}));
+  Overwrite(reader_files, Of({"reader"}));
+  std::this_thread::sleep_for(std::chrono::seconds(kBriefSeconds));
+  RefreshUntil(node, [&] { return Ask(reader, *server).ok(); });
+  EXPECT_TRUE(node.CheckExpiry().ok());
+  EXPECT_GT(FindMetric(RenderMetrics(), "sheaf_certificate_expiry_timestamp_seconds"), time(nullptr) + 3600);
+}
+
+TEST_F(SecurityTest, ARenewalThatWouldNotWorkIsReportedAndNotTaken) {
+  Sign("outsider", "sibling", {"node"});
+  Sign("next", "ours", {"node"});
+  const Credentials files = Of({"node"});
+  const Security node = AsShard(files);
+  const auto server = Serve(node);
+  Credentials half_copied = Of({"next"});
+  half_copied.key = Of({"reader"}).key;
+  for (const auto& [renewal, why] :
+       {std::pair(half_copied, "mismatch"), {Of({"reader"}), "lacks"}, {Of({"outsider"}), "not valid"}}) {
+    Overwrite(files, renewal);
+    RefreshUntil(node, [&] { return node.CheckFiles().message().find(why) != std::string::npos; });
+    EXPECT_TRUE(Ask(Of({"reader"}), *server).ok());
+  }
+  Overwrite(files, Of({"next"}));
+  RefreshUntil(node, [&] { return node.CheckFiles().ok(); });
+}
+
+TEST_F(SecurityTest, RemovingAnAuthorityEndsItsCallersOpenConnections) {
+  Sign("leaked", "sibling", {"read"});
+  const Credentials files = Of({"node"}, {"ours", "sibling"});
+  const Security node = AsShard(files);
+  const auto server = Serve(node);
+  BlockingRpc leaked(*Security::Load(Of({"leaked"})));
+  BlockingRpc reader(*Security::Load(Of({"reader"})));
+  ASSERT_TRUE(Ask(leaked, *server).ok());
+
+  ASSERT_TRUE(WriteFile(files.ca, *ReadFile(Pem({"ours"}))).ok());
+  RefreshUntil(node, [&] {
+    EXPECT_TRUE(Ask(reader, *server).ok());
+    return Ask(leaked, *server).status().code() == Code::kPermissionDenied;
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -4,8 +4,28 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "model/read_messages.h"
+#include "model/shard_call.h"
+#include "net/callers.h"
 
 namespace sheaf {
+namespace {
+
+Callers::Who WhoIs(const Connection& connection, const Hello& hello) {
+  const bool is_server = hello.role != Role::kClient;
+  return {.name = is_server ? hello.name : connection.peer_holder(),
+          .host = connection.peer_host(),
+          .release = hello.release,
+          .is_server = is_server};
+}
+
+// Of a read call that has not been parsed.
+size_t IdsIn(const Bytes& call) {
+  if (call.size() < sizeof(ShardCallHeader)) return 0;
+  return std::min<size_t>(Load<ShardCallHeader>(call.data()).id_count, call.size() / sizeof(uint64_t));
+}
+
+}  // namespace
 
 struct Responder::Loan {
   Loan(Connection& lender, const Frame& request)
@@ -33,6 +53,7 @@ void Responder::Send(const Payload& payload) const {
 }
 
 void Responder::Fail(const Status& error) const {
+  if (loan_->header.type == kShardCall) loan_->connection->meter().NoteRefusal(error);
   loan_->connection->SendError(loan_->header.type, loan_->header.call, error);
 }
 
@@ -40,15 +61,44 @@ Rights Responder::rights() const { return loan_->rights; }
 
 const Hello& Responder::peer() const { return loan_->connection->peer(); }
 
+std::string Responder::Who() const {
+  const std::string& holder = loan_->connection->peer_holder();
+  return Cat(holder, holder.empty() ? "" : "@", loan_->connection->peer_host());
+}
+
 std::chrono::microseconds Responder::waited() const {
   return std::chrono::floor<std::chrono::microseconds>(Now() - loan_->arrived);
 }
 
-Server::Server(EventLoop& loop, Security security) : loop_(loop), security_(std::move(security)) {
+Server::Server(EventLoop& loop, Security security)
+    : loop_(loop), security_(std::move(security)), callers_(std::make_shared<Callers>()) {
+  GetGauge("sheaf_release_info" + Label("release", OwnRelease()), "1, for the release that is running.")
+      .Set(1);
   Handle(kGetMetrics, kAnyRight, [](const Bytes&, const Responder& responder) {
     responder.Send(Bytes::Copy(AsBytes(RenderMetrics())));
   });
-  AllowUnfounded({kGetMetrics});
+  AddCallerRoutes();
+  AllowUnfounded({kGetMetrics, kGetCallers, kReportLookups});
+}
+
+void Server::AddCallerRoutes() {
+  HandleMessage<LookupReport>(kReportLookups, kAnyRight,
+                              [this](const LookupReport& report, const Responder& responder) {
+                                callers_->NoteReport(responder.loan_->connection->meter(), report);
+                                responder.Reply(Empty());
+                              });
+  // Those who ask while a window is open share it, so that asking often costs no more.
+  const auto waiting = std::make_shared<std::vector<Responder>>();
+  Handle(kGetCallers, kAnyRight, [this, waiting](const Bytes&, const Responder& responder) {
+    loop_.Post([&loop = loop_, callers = callers_, waiting, responder] {
+      waiting->push_back(responder);
+      if (waiting->size() > 1) return;
+      loop.After(kCallerWindow, [callers, waiting, mark = callers->MarkNow()] {
+        const Payload list = Encode(callers->ListSince(mark));
+        for (const Responder& asker : std::exchange(*waiting, {})) asker.Send(list);
+      });
+    });
+  });
 }
 
 Server::~Server() {
@@ -94,8 +144,17 @@ void Server::OnAccept(Fd socket) {
   Connection::Handlers handlers{
       .on_frame = [this](Connection& connection, Frame frame) { Dispatch(connection, std::move(frame)); },
       .on_close =
-          [](const Status& why) {
-            if (why.code() != Code::kUnavailable) LogWarning("dropped a caller: ", why);
+          [this, peer](const Status& why) {
+            if (why.code() == Code::kUnavailable) return;
+            const std::shared_ptr<Connection> dropped = peer->connection.lock();
+            LogWarning("dropped a caller at ", dropped->peer_host(), ": ", why);
+            callers_->NoteRefusedConnection(WhoIs(*dropped, dropped->peer()), why);
+          },
+      .on_open = [this](Connection& opened) { callers_->Join(opened.meter(), WhoIs(opened, opened.peer())); },
+      .on_refusal =
+          [this, peer](const Refusal& refusal) {
+            callers_->NoteRefusedConnection(WhoIs(*peer->connection.lock(), refusal.peer),
+                                            {Code::kPermissionDenied, refusal.why});
           },
       .choose_loop = [this, peer](uint16_t type) { return peer->loop = ChooseLoop(type); },
       .budget = budget_};
@@ -132,6 +191,10 @@ void Server::Dispatch(Connection& connection, Frame frame) {
       security_.identity().founded()) {
     return responder.Fail(Error(Code::kUnavailable, "the caller has yet to learn that this is the cluster ",
                                 security_.identity().cluster().ToString()));
+  }
+  if (frame.header.type == kShardCall && !frame.payload.empty() &&
+      !connection.meter().Admit(IdsIn(frame.payload), frame.arrived)) {
+    return responder.Fail(connection.meter().OverLimit());
   }
   route.handler(std::move(frame.payload), std::move(responder));
 }

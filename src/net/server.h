@@ -11,6 +11,8 @@
 
 namespace sheaf {
 
+class Callers;
+
 // Every server answers this, for any right, with its metrics as Prometheus text (not encoded).
 inline constexpr uint16_t kGetMetrics = 1;
 
@@ -36,10 +38,13 @@ class Responder {
   Rights rights() const;
   // Only inside the handler, on its thread.
   const Hello& peer() const;
+  // "name@host", for the record. Any thread.
+  std::string Who() const;
   // Since the request reached this machine, which may be long before it was read.
   std::chrono::microseconds waited() const;
 
  private:
+  friend class Server;
   struct Loan;
 
   std::shared_ptr<const Loan> loan_;
@@ -88,6 +93,9 @@ class Server {
   // After Listen(); with the real port.
   const std::string& address() const { return listener_->address(); }
 
+  // Who makes read calls, and the limits on them (net/callers.h).
+  const std::shared_ptr<Callers>& callers() const { return callers_; }
+
  private:
   struct Route {
     Rights rights = 0;
@@ -101,6 +109,7 @@ class Server {
     EventLoop* loop = nullptr;
   };
 
+  void AddCallerRoutes();
   void OnAccept(Fd socket);
   EventLoop* ChooseLoop(uint16_t type);
   void Dispatch(Connection& connection, Frame frame);
@@ -109,6 +118,7 @@ class Server {
   Security security_;
   std::unordered_map<uint16_t, Route> routes_;
   std::shared_ptr<MemoryBudget> budget_ = std::make_shared<MemoryBudget>(kReadersBudgetBytes);
+  std::shared_ptr<Callers> callers_;
   std::unique_ptr<Listener> listener_;
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
   size_t sweep_at_ = 0;

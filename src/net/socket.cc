@@ -96,6 +96,13 @@ bool SocketAddress::operator==(const SocketAddress& other) const {
   return size == other.size && std::memcmp(&storage, &other.storage, size) == 0;
 }
 
+std::string PeerHost(const Fd& socket) {
+  SocketAddress peer{.size = sizeof(SocketAddress::storage)};
+  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0) return {};
+  const std::string address = peer.ToString();
+  return address.substr(0, address.rfind(':'));
+}
+
 bool AllAcknowledged(const Fd& socket) {
   int outstanding = 0;
   return ioctl(socket.get(), SIOCOUTQ, &outstanding) == 0 && outstanding == 0;

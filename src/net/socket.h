@@ -43,6 +43,9 @@ Status SocketError();
 // Whether the peer's kernel has acknowledged all that was written to a connected socket.
 bool AllAcknowledged(const Fd& socket);
 
+// The other end's IP address, without the port. Empty if it has gone.
+std::string PeerHost(const Fd& socket);
+
 // Accepts connections on a loop until it is destroyed.
 class Listener {
  public:

@@ -7,8 +7,9 @@
 namespace sheaf {
 
 Vitals TakeVitals(const Security& security) {
+  security.Refresh();
   Vitals vitals{.unix_s = time(nullptr)};
-  for (const Status& check : {CheckLog(), security.CheckExpiry()}) {
+  for (const Status& check : {CheckLog(), security.CheckExpiry(), security.CheckFiles()}) {
     if (!check.ok()) vitals.troubles.push_back(check.message());
   }
   return vitals;

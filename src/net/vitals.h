@@ -5,7 +5,7 @@
 
 namespace sheaf {
 
-// This process's, now. Any thread.
+// This process's, now. Any thread. It also takes renewed certificates.
 Vitals TakeVitals(const Security& security);
 
 }  // namespace sheaf

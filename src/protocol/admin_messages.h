@@ -20,6 +20,9 @@ inline constexpr uint16_t kChangeNode = 122;  // ChangeNode -> Empty
 // So do these.
 inline constexpr uint16_t kRecover = 123;       // Recover -> Empty
 inline constexpr uint16_t kKeepVersions = 129;  // KeepVersions -> KeepVersions
+inline constexpr uint16_t kLimitCaller = 141;   // LimitCaller -> Empty
+// This takes any right.
+inline constexpr uint16_t kGetHistory = 140;  // Empty -> EventList
 
 inline constexpr uint32_t kMostKeptContents = 32;
 
@@ -27,6 +30,17 @@ inline constexpr uint32_t kMostKeptContents = 32;
 struct KeepVersions {
   std::optional<uint32_t> count;
   SHEAF_FIELDS(count)
+};
+
+struct LimitCaller {
+  std::string name;
+  std::optional<uint64_t> ids_per_s;  // at each server; none lifts the limit
+  SHEAF_FIELDS(name, ids_per_s)
+};
+
+struct EventList {
+  std::vector<Event> events;  // oldest first
+  SHEAF_FIELDS(events)
 };
 
 struct NodeStatus {
@@ -137,7 +151,7 @@ enum class NodeAction : uint8_t {
   // its copies until the spare has them. kConflict if no spare suits.
   kDrain = 0,
   kUndrain = 1,  // makes a drained node a spare again
-  kForget = 2,   // removes a node that is down and holds nothing; otherwise kConflict
+  kForget = 2,   // removes a router, or a node with no copies, that is down; otherwise kConflict
 };
 
 struct ChangeNode {

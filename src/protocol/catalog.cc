@@ -183,6 +183,7 @@ View MakeView(const Catalog& catalog) {
   view.cluster = catalog.stamp.cluster;
   view.revision = catalog.stamp.view_revision();
   view.routers = catalog.routers;
+  view.caller_limits = catalog.caller_limits;
   std::unordered_map<std::string_view, uint32_t> positions;
   for (const auto& [name, member] : catalog.members) {
     positions.emplace(name, view.nodes.size());

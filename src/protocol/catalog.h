@@ -193,9 +193,10 @@ struct DraftRecord {
   // The controllers' own: how long some shard of the candidate has had too few replicas that can make it.
   Duration hopeless_for{};
   DraftTerms terms;
+  std::string author;  // the caller that began it
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
                tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
-               hopeless_for, terms)
+               hopeless_for, terms, author)
 
   const DraftTable* FindTable(std::string_view name) const;
 };
@@ -228,6 +229,16 @@ struct TriedKey {
   uint64_t key_hash = 0;
   uint64_t base = 0;
   SHEAF_FIELDS(key_hash, base)
+};
+
+// A change that someone made, for `sheaf history`.
+struct Event {
+  int64_t unix_s = 0;
+  std::string who;       // a caller, or the controller that decided by itself
+  std::string action;    // one word, such as "rollback"
+  uint64_t version = 0;  // the one that it made, if any
+  std::string detail;
+  SHEAF_FIELDS(unix_s, who, action, version, detail)
 };
 
 struct Catalog {
@@ -266,12 +277,14 @@ struct Catalog {
   // the newest version whose drops are no longer all listed.
   std::map<std::string, uint64_t> dropped_in;
   uint64_t drops_forgotten_in = 0;
-  std::vector<TriedKey> tried_keys;  // recent, oldest first
-  uint32_t keep_versions = 0;        // leaders only raise it
+  std::vector<TriedKey> tried_keys;               // recent, oldest first
+  uint32_t keep_versions = 0;                     // leaders only raise it
+  std::vector<Event> events;                      // recent, oldest first
+  std::map<std::string, uint64_t> caller_limits;  // as in the View
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
                next_serial, discarded, history, used_keys, fixed_lanes, traffic, dropped_in,
-               drops_forgotten_in, tried_keys, keep_versions)
+               drops_forgotten_in, tried_keys, keep_versions, events, caller_limits)
 
   ClusterId cluster() const { return {cluster_name, stamp.cluster}; }
   // Whether it is, or descends from, the catalog with that stamp.

@@ -214,6 +214,12 @@ Result<KeepVersions> ControlClient::Keep(const KeepVersions& request) {
   return Call<KeepVersions>(kKeepVersions, request);
 }
 
+Status ControlClient::Limit(const LimitCaller& request) {
+  return Call<Empty>(kLimitCaller, request).status();
+}
+
+Result<EventList> ControlClient::GetHistory() { return Call<EventList>(kGetHistory, Empty()); }
+
 Status ControlClient::Decide(const Recover& request) { return Call<Empty>(kRecover, request).status(); }
 
 Status ControlClient::Change(const ChangeNode& request) {

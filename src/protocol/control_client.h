@@ -65,6 +65,8 @@ class ControlClient {
   Status Change(const ChangeNode& request);
   Status Decide(const Recover& request);
   Result<KeepVersions> Keep(const KeepVersions& request);
+  Status Limit(const LimitCaller& request);
+  Result<EventList> GetHistory();
 
  private:
   Result<Bytes> CallLeader(uint16_t type, const Bytes& payload);

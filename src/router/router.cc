@@ -1,6 +1,7 @@
 #include "router/router.h"
 
 #include "base/out_of_memory.h"
+#include "net/callers.h"
 #include "net/vitals.h"
 #include "protocol/node_messages.h"
 
@@ -122,6 +123,7 @@ void Router::UpdateHealth() {
   if (directory.IsCutOff(now)) health = Health::kCutOff;
   if (!directory.view()) health = Health::kBehind;
   security_.identity().SetHealth(health);
+  if (const std::shared_ptr<const View> view = directory.view()) callers_->SetLimits(view->caller_limits);
   loop_.After(kHealthInterval, [this] { UpdateHealth(); });
 }
 

@@ -35,6 +35,7 @@ class Router {
   // Any thread. For callers that name tables, and have no engine of their own; `exact_version` may be 0.
   void Lookup(const Request& request, uint64_t exact_version, AnswerCallback done);
   Status Readiness();
+  const std::shared_ptr<Callers>& callers() const { return callers_; }
 
   // For slow, occasional work.
   EventLoop& loop() { return loop_; }
@@ -63,6 +64,7 @@ class Router {
   HotListService hot_lists_;
   RpcClient rpc_;
   std::unique_ptr<Server> server_;
+  const std::shared_ptr<Callers> callers_ = server_->callers();
 };
 
 }  // namespace sheaf

@@ -45,7 +45,7 @@ Status RunRouter(const ConfigFile& file) {
   SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen, {.ready = ready}));
   std::unique_ptr<GrpcService> grpc;
   if (!grpc_listen.empty()) {
-    SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, node.credentials,
+    SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, node.credentials, security, router.callers(),
                                           std::bind_front(&Router::Lookup, &router), ready));
   }
   LogInfo("router ", node.name, " listens on ", router.address());

@@ -6,11 +6,6 @@
 namespace sheaf {
 namespace {
 
-Counter& Outcomes(const char* outcome) {
-  return GetCounter(Cat("sheaf_router_requests_total{outcome=\"", outcome, "\"}"),
-                    "Lookups, by how they ended.");
-}
-
 // The upper bound of the bucket that holds the quantile.
 uint64_t QuantileUs(const Histogram::Counts& counts, uint64_t total, double quantile) {
   if (total == 0) return 0;
@@ -23,34 +18,17 @@ uint64_t QuantileUs(const Histogram::Counts& counts, uint64_t total, double quan
 }  // namespace
 
 RouterMetrics::RouterMetrics()
-    : ok_(Outcomes("ok")),
-      partial_(Outcomes("partial")),
-      overloaded_(Outcomes("overloaded")),
-      deadline_(Outcomes("deadline")),
-      unavailable_(Outcomes("unavailable")),
-      invalid_(Outcomes("invalid")),
-      latency_(GetHistogram("sheaf_router_request_seconds", "From a lookup's arrival to its reply.")) {}
-
-void RouterMetrics::Record(const Answer& answer, Duration latency) {
-  CounterFor(answer).Add();
-  latency_.Observe(latency);
+    : latency_(GetHistogram("sheaf_router_request_seconds", "From a lookup's arrival to its reply.")) {
+  for (size_t i = 0; i < outcomes_.size(); ++i) {
+    outcomes_[i] = &GetCounter(Cat("sheaf_router_requests_total{outcome=\"", kLookupEndNames[i], "\"}"),
+                               "Lookups, by how they ended.");
+  }
 }
 
-Counter& RouterMetrics::CounterFor(const Answer& answer) {
-  switch (answer.status().code()) {
-    case Code::kOk:
-      return answer.complete() ? ok_ : partial_;
-    case Code::kOverloaded:
-      return overloaded_;
-    case Code::kDeadlineExceeded:
-      return deadline_;
-    case Code::kInvalidArgument:
-    case Code::kUnknownTable:
-    case Code::kTooLarge:
-      return invalid_;
-    default:
-      return unavailable_;
-  }
+void RouterMetrics::Record(const Answer& answer, Duration latency) {
+  const Status& status = answer.status();
+  outcomes_[static_cast<size_t>(EndOf(status, status.ok() && answer.complete()))]->Add();
+  latency_.Observe(latency);
 }
 
 RouterHeartbeat RouterMetrics::Summarise(uint64_t version, Time now) {

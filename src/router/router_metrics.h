@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "model/caller_messages.h"
 #include "model/read_messages.h"
 #include "sheaf/client.h"
 
@@ -17,14 +18,7 @@ class RouterMetrics {
   RouterHeartbeat Summarise(uint64_t version, Time now);
 
  private:
-  Counter& CounterFor(const Answer& answer);
-
-  Counter& ok_;
-  Counter& partial_;
-  Counter& overloaded_;
-  Counter& deadline_;
-  Counter& unavailable_;
-  Counter& invalid_;
+  std::array<Counter*, kLookupEndNames.size()> outcomes_{};
   Histogram& latency_;
   Histogram::Counts last_counts_{};
   Time last_time_;

@@ -52,6 +52,7 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded) 
   copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses);
   SHEAF_TRY(misses_.Check(*copy, call.sections, call.ids, statuses));
   metrics_.rows_served.Add(asked.id_count);
+  if (metrics_.calls.value() % TableSampler::kOneCallIn == 0) sampler_.Add(*copy, call.sections, statuses);
   if ((asked.flags & ShardCallHeader::kChecksums) == 0) return std::move(reply).Freeze();
   return ChecksumsReply(call, reply.span(), [&](uint32_t table) { return copy->row_bytes(table); });
 }

@@ -7,6 +7,7 @@
 #include "model/version_news.h"
 #include "shard/miss_check.h"
 #include "shard/shard_metrics.h"
+#include "shard/table_sampler.h"
 #include "store/store.h"
 
 namespace sheaf {
@@ -37,6 +38,7 @@ class ReadPath {
   VersionNews news_;
   MissCheck misses_;
   ShardMetrics metrics_ = ShardMetrics::Get();
+  mutable TableSampler sampler_;
 };
 
 }  // namespace sheaf

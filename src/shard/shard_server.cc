@@ -9,6 +9,7 @@
 #include "model/load_meter.h"
 #include "model/read_messages.h"
 #include "protocol/scan_messages.h"
+#include "net/callers.h"
 #include "protocol/write_messages.h"
 
 namespace sheaf {
@@ -203,6 +204,7 @@ void ShardServer::ReleaseSpareMemory() {
 void ShardServer::Declare(const Uid& founding, Health health) {
   if (std::exchange(founding_, founding) != founding) security_.identity().SetFounding(founding);
   security_.identity().SetHealth(health);
+  callers_->SetLimits(agent_.catalog().caller_limits);
 }
 
 void ShardServer::Note(const std::string& text) { LogInfo(text); }

@@ -75,6 +75,7 @@ class ShardServer final : private NodeHost {
   RpcClient repair_client_;
   RpcClient upload_client_;
   std::unique_ptr<Server> server_;
+  const std::shared_ptr<Callers> callers_ = server_->callers();
   std::unique_ptr<HttpEndpoint> http_;
   std::string address_;
 

@@ -1,5 +1,6 @@
 """Clusters whose certificates come from a company's own tools."""
 
+import shutil
 import subprocess
 import time
 import urllib.error
@@ -12,10 +13,12 @@ import pytest
 
 import sheaf
 from tests.interfaces.grpc_caller import Caller, load_messages
+from tests.interfaces.reading import reading
 from tests.interfaces.support import SHEAF, run, running_cluster, wait_until
 
 ROWS = np.array([[1, 2, 3]], np.uint8)
 BRIEF_S = 20
+REVIEW_S = 15  # what security.md says to wait between the steps of a replacement
 
 
 @pytest.fixture(scope="module")
@@ -115,3 +118,41 @@ def test_expiry_ends_a_grpc_readers_lookups_and_a_servers_readiness(tmp_path: Pa
             wait_until(lambda: "expired" in readiness(brief))
             assert readiness(lasting) == "ready"
             assert "expired" in reader.failure(("t", [0]), min_version=0)
+
+
+def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
+    tmp_path: Path, messages: Any
+) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 2) as cluster:
+        sheaf.publish(cluster, {"t": ROWS})
+        certs, old, new = cluster.folder / "certs", tmp_path / "old", tmp_path / "new"
+        shutil.copytree(certs, old)
+        run(SHEAF, "certs", "--dir", new)
+        servers = [process for process in cluster.processes() if process["role"] != "etcd"]
+
+        def install(files: dict[str, str]) -> None:
+            def reloads() -> list[int]:
+                return [Path(server["log"]).read_text().count("reloaded ") for server in servers]
+
+            before = reloads()
+            for name, text in files.items():
+                (certs / "next").write_text(text)
+                (certs / "next").replace(certs / name)
+            wait_until(lambda: all(now > then for now, then in zip(reloads(), before, strict=True)))
+            time.sleep(REVIEW_S)
+
+        with reading(cluster, {"t": [0]}) as ranker:
+            install({"ca.pem": (old / "ca.pem").read_text() + (new / "ca.pem").read_text()})
+            install({file.name: file.read_text() for file in new.glob("*.*") if file.stem != "ca"})
+            install({"ca.pem": (new / "ca.pem").read_text()})
+            sheaf.publish(cluster, {"t": ROWS + 1})
+            answered = ranker.answered
+            wait_until(lambda: ranker.answered > answered)
+        assert ranker.errors == set()
+        assert [process for process in cluster.processes() if process["role"] != "etcd"] == servers
+
+        renewed = Caller(cluster, messages, cluster.certificate("reader"))
+        leaked = Caller(cluster, messages, (old / "reader.pem", old / "reader.key"))
+        with renewed.channel, leaked.channel:
+            assert renewed.lookup(("t", [0]), min_version=0).complete
+            assert leaked.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")

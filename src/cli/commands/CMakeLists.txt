@@ -13,5 +13,4 @@ sheaf_library(commands EXCLUDE main.cc DEPS
 
 add_executable(sheaf main.cc)
 target_link_libraries(sheaf PRIVATE sheaf_commands)
-target_compile_definitions(sheaf PRIVATE SHEAF_RELEASE="${PROJECT_VERSION}")
 set_target_properties(sheaf PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

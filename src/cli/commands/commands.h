@@ -7,10 +7,12 @@ namespace sheaf {
 // Each function adds the commands of one file in this folder to `sheaf`. main.cc calls them all.
 
 void AddCertsCommand(Command& parent);
+void AddClientCommands(Command& parent);
 void AddClusterCommands(Command& parent);
 void AddDraftCommands(Command& parent);
 void AddExplainCommand(Command& parent);
 void AddExportCommand(Command& parent);
+void AddHistoryCommand(Command& parent);
 void AddLookupCommand(Command& parent);
 void AddNodeCommands(Command& parent);
 void AddPlanCommand(Command& parent);

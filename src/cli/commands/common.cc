@@ -1,5 +1,7 @@
 #include "cli/commands/common.h"
 
+#include <array>
+#include <ctime>
 #include <iostream>
 
 #include "base/status.h"
@@ -23,6 +25,13 @@ Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& f
     return true;
   };
   return ControlClient::Connect(config, {.progress = progress});
+}
+
+std::string UtcText(int64_t unix_s) {
+  const time_t seconds = unix_s;
+  tm parts{};
+  std::array<char, 32> text{};
+  return {text.data(), strftime(text.data(), text.size(), "%FT%TZ", gmtime_r(&seconds, &parts))};
 }
 
 void PrintVersion(const ClusterFlags& flags, uint64_t version) {

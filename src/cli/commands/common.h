@@ -20,6 +20,9 @@ Command& AddClusterCommand(Command& parent, std::string name, std::string descri
 // A client that says on standard error what a long wait is for.
 Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags);
 
+// "2026-01-06T12:00:00Z"
+std::string UtcText(int64_t unix_s);
+
 // Reports a new version: {"version": N}, or a sentence.
 void PrintVersion(const ClusterFlags& flags, uint64_t version);
 

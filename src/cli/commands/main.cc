@@ -3,6 +3,7 @@
 #include "base/thread.h"
 #include "cli/commands/commands.h"
 #include "s3/s3_storage.h"
+#include "net/hello.h"
 
 int main(int argc, char** argv) {
   sheaf::RaiseOpenFileLimit();  // A publisher or a direct reader connects to every shard node.
@@ -21,11 +22,13 @@ int main(int argc, char** argv) {
   AddPlanCommand(root);
   AddRepublishCommands(root);
   AddStatusCommands(root);
+  AddHistoryCommand(root);
+  AddClientCommands(root);
   AddExplainCommand(root);
   AddNodeCommands(root);
   AddRecoverCommand(root);
   AddCertsCommand(root);
   AddRoleCommands(root);
-  root.Version("sheaf " SHEAF_RELEASE);
+  root.Version("sheaf " + sheaf::OwnRelease());
   return root.Main(argc, argv);
 }

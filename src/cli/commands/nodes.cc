@@ -82,8 +82,7 @@ Status RunKeepVersions(const NodeFlags& flags) {
 void AddNodeCommands(Command& parent) {
   auto& flags = parent.MakeFlags<NodeFlags>();
   const auto add = [&](const char* name, const char* description) -> Command& {
-    return AddClusterCommand(parent, name, description, flags)
-        .Required("NODE", &flags.name, "A shard node's name");
+    return AddClusterCommand(parent, name, description, flags).Required("NODE", &flags.name, "Its name");
   };
   add("drain", "Move a shard node's replica, dead or alive, to a spare")
       .Option("--no-wait", &flags.no_wait, "Return without waiting for the spare to have the rows")
@@ -92,7 +91,7 @@ void AddNodeCommands(Command& parent) {
   add("undrain", "Make a drained node a spare again").OnRun([&flags] {
     return RunChange(flags, NodeAction::kUndrain, "usable");
   });
-  add("forget", "Remove a stopped node that holds nothing from the cluster").OnRun([&flags] {
+  add("forget", "Remove a stopped router, or a stopped node that holds nothing").OnRun([&flags] {
     return RunChange(flags, NodeAction::kForget, "forgotten");
   });
   AddClusterCommand(parent, "safe-to-stop", "Succeed if these shard nodes can stop together", flags)

@@ -20,13 +20,6 @@ struct StatusFlags : ClusterFlags {
   bool all = false;
 };
 
-std::string UtcText(int64_t unix_s) {
-  const time_t seconds = unix_s;
-  tm parts{};
-  std::array<char, 32> text{};
-  return {text.data(), strftime(text.data(), text.size(), "%FT%TZ", gmtime_r(&seconds, &parts))};
-}
-
 std::string NodeState(const NodeStatus& node) {
   if (!node.up) return "down";
   if (node.draining) return node.copies == 0 ? "drained" : "draining";

@@ -1,0 +1,56 @@
+#include "model/caller_messages.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kOverLimit = " is over the limit that an administrator has set for it, of ";
+
+}  // namespace
+
+Status OverLimitError(std::string_view caller, uint64_t ids_per_s) {
+  return Error(Code::kOverloaded, "the caller ", caller, kOverLimit, ids_per_s,
+               " IDs a second at each server: see sheaf clients");
+}
+
+bool IsOverLimit(const Status& status) {
+  return status.code() == Code::kOverloaded && status.message().find(kOverLimit) != std::string::npos;
+}
+
+LookupEnd EndOf(const Status& status, bool complete) {
+  switch (status.code()) {
+    case Code::kOk:
+      return complete ? LookupEnd::kOk : LookupEnd::kPartial;
+    case Code::kOverloaded:
+      return IsOverLimit(status) ? LookupEnd::kLimited : LookupEnd::kOverloaded;
+    case Code::kDeadlineExceeded:
+      return LookupEnd::kDeadline;
+    case Code::kUnknownTable:
+      return LookupEnd::kUnknownTable;
+    case Code::kInvalidArgument:
+    case Code::kTooLarge:
+      return LookupEnd::kInvalid;
+    case Code::kCancelled:
+      return LookupEnd::kCancelled;
+    default:
+      return LookupEnd::kUnavailable;
+  }
+}
+
+CallerCounts& CallerCounts::operator+=(const CallerCounts& other) {
+  lookups += other.lookups;
+  failed_lookups += other.failed_lookups;
+  calls += other.calls;
+  ids += other.ids;
+  refusals += other.refusals;
+  return *this;
+}
+
+CallerCounts CallerCounts::operator-(const CallerCounts& earlier) const {
+  return {.lookups = lookups - earlier.lookups,
+          .failed_lookups = failed_lookups - earlier.failed_lookups,
+          .calls = calls - earlier.calls,
+          .ids = ids - earlier.ids,
+          .refusals = refusals - earlier.refusals};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,56 @@
+// A process's certificates, which follow their files.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "net/security.h"
+
+namespace sheaf {
+
+// The three files, as they were at one time. Immutable.
+struct Keys {
+  // Only for a server, or a `renewal`, must the certificate be one that its peers would accept.
+  static Result<Keys> Load(const Credentials& files, Role role, bool renewal);
+
+  // For a client that another TLS library has let in: its certificate, then any intermediates.
+  Result<Grant> VerifyClient(std::string_view pem_chain) const;
+  bool Trusts(const Grant& peer) const { return authorities.contains(peer.authority); }
+
+  std::shared_ptr<ssl_ctx_st> context;
+  Grant own;
+  std::set<std::string> authorities;  // as in Grant::authority
+  bool has_root = false;              // a self-signed authority, which other TLS libraries require
+  uint64_t checksum = 0;              // of the files
+};
+
+// Any thread may call anything.
+class Keyring {
+ public:
+  static constexpr Duration kRefreshInterval = 1s;
+
+  Keyring(Credentials files, Role role, Keys first);
+
+  std::shared_ptr<const Keys> current() const;
+  // Takes the files if they have changed, and are sound and for this cluster. It does nothing if it last
+  // looked within kRefreshInterval.
+  void Refresh(const std::string& cluster_name, Time now);
+  // Why the files were not taken at the last look.
+  Status trouble() const;
+
+ private:
+  Status Reload(const std::string& cluster_name);
+  void Adopt(Keys keys);
+
+  Credentials files_;
+  const Role role_;
+  std::atomic<Time> next_look_{};
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Keys> current_;  // guarded by mutex_
+  Status trouble_;                       // guarded by mutex_
+};
+
+}  // namespace sheaf
