@@ -16,6 +16,7 @@ install(FILES ${PROJECT_BINARY_DIR}/sheaf-config-version.cmake DESTINATION ${cma
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY proto DESTINATION share/sheaf)
 install(FILES deploy/prometheus/alerts.yml DESTINATION share/sheaf/prometheus)
+install(FILES deploy/grafana/dashboard.json DESTINATION share/sheaf/grafana)
 install(DIRECTORY docs examples TYPE DOC)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)

@@ -3,14 +3,37 @@
 groups:
   - name: sheaf
     rules:
+      # Clients report whole lookups. The routers' own count still stands if those reports are lost.
       - alert: SheafLookupsFailing
         expr: >
-          sum(rate(sheaf_router_requests_total{outcome!~"ok|invalid"}[2m]))
+          sum(rate(sheaf_reported_lookups_total{outcome!~"ok|invalid|limited|cancelled"}[2m]))
+          / sum(rate(sheaf_reported_lookups_total[2m])) > 0.01
+          or
+          sum(rate(sheaf_router_requests_total{outcome!~"ok|invalid|limited|cancelled"}[2m]))
           / sum(rate(sheaf_router_requests_total[2m])) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of lookups are refused, late or partial"
+
+      # A caller that needs routers can then report nothing.
+      - alert: SheafNoRouter
+        expr: >
+          max(sheaf_controller_routers and on (instance) sheaf_controller_leader == 1) == 0
+          and max(max_over_time(sheaf_controller_routers[1d])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Every router is down
+
+      - alert: SheafCallerRefused
+        expr: >
+          sum(rate(sheaf_reported_lookups_total{outcome="limited"}[5m])) > 0
+          or sum(rate(sheaf_refused_connections_total[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A caller is over its limit, or cannot connect
 
       - alert: SheafLookupsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(sheaf_router_request_seconds_bucket[2m]))) > 0.012

@@ -17,6 +17,39 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "10% of lookups are refused, late or partial"}
 
+  - name: a dropped table pages though no router is asked, and a limit only makes a ticket
+    interval: 30s
+    input_series:
+      - {series: 'sheaf_reported_lookups_total{outcome="ok"}', values: 0+500x40 20000x19}
+      - {series: 'sheaf_reported_lookups_total{outcome="limited"}', values: 0+500x40 20000x19}
+      - {series: 'sheaf_reported_lookups_total{outcome="unknown_table"}', values: 0x40 1000+1000x19}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: SheafLookupsFailing, exp_alerts: []}
+      - eval_time: 19m
+        alertname: SheafCallerRefused
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A caller is over its limit, or cannot connect"}
+      - eval_time: 28m
+        alertname: SheafLookupsFailing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "100% of lookups are refused, late or partial"}
+
+  - name: losing every router pages, but never having had one does not
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_controller_leader{instance="a"}', values: 1x90}
+      - {series: 'sheaf_controller_routers{instance="a"}', values: 0x10 2x9 0x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SheafNoRouter, exp_alerts: []}
+      - {eval_time: 19m, alertname: SheafNoRouter, exp_alerts: []}
+      - eval_time: 80m
+        alertname: SheafNoRouter
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Every router is down}
+
   - name: a slow tail pages
     interval: 30s
     input_series:

@@ -36,7 +36,7 @@ class Directory {
     // Ok if it has ended.
     virtual void OnOutage(const Status& outage) = 0;
     // What is to go to a server with this poll, if anything.
-    virtual std::optional<LookupReport> TakeReport() = 0;
+    virtual std::optional<LookupReport> TakeReport() { return std::nullopt; }
 
    protected:
     ~Listener() = default;

@@ -8,8 +8,8 @@
 #include "base/thread.h"
 #include "model/load_meter.h"
 #include "model/read_messages.h"
-#include "protocol/scan_messages.h"
 #include "net/callers.h"
+#include "protocol/scan_messages.h"
 #include "protocol/write_messages.h"
 
 namespace sheaf {

@@ -109,7 +109,11 @@ def test_expiry_ends_a_grpc_readers_lookups_and_a_servers_readiness(tmp_path: Pa
         sheaf.publish(cluster, {"t": ROWS})
         run(SHEAF, "cluster", "stop", "--dir", cluster.folder, "router-1")
         shorten(cluster.folder / "certs", "reader", tmp_path / "reader")
-        shorten(cluster.folder / "certs", "router", tmp_path / "router")
+        # The running router would take the same files up.
+        shutil.copytree(cluster.folder / "certs", cluster.folder / "brief")
+        shorten(cluster.folder / "brief", "router", tmp_path / "router")
+        config = cluster.folder / "config" / "router-1.toml"
+        config.write_text(config.read_text().replace("certs/router", "brief/router"))
         reader = Caller(cluster, messages, cluster.certificate("reader"))
         with reader.channel:
             assert reader.lookup(("t", [0]), min_version=0).complete

@@ -53,7 +53,7 @@ def await_caller(cluster: Cluster, name: str, *positive: str) -> dict[str, Any]:
 def test_history_names_who_did_what_and_outlives_the_leader(cluster: Cluster) -> None:
     trainer = config_for(cluster, "trainer", "publish")
     made = sheaf.publish(trainer, {"extra": ROWS}, label="run 7")
-    sheaf.publish(trainer, {"extra": sheaf.Drop()})
+    sheaf.publish(trainer, drop=["extra"])
     ask(cluster, "rollback", "--to", made)
     leader = cluster.status()["leader"]
     run(SHEAF, "cluster", "stop", "--dir", cluster.folder, "--kill", leader)
@@ -62,7 +62,7 @@ def test_history_names_who_did_what_and_outlives_the_leader(cluster: Cluster) ->
     assert events[-3:] == [
         ("trainer@127.0.0.1", "publish", "replaced extra (run 7)"),
         ("trainer@127.0.0.1", "drop", "dropped extra"),
-        ("admin@127.0.0.1", "rollback", f"to version {made}"),
+        ("admin@127.0.0.1", "rollback", f"to version {made} (run 7)"),
     ]
 
 
@@ -103,7 +103,7 @@ def test_failures_that_no_server_causes_are_listed_too(cluster: Cluster, tmp_pat
         seen = await_caller(cluster, "mistaken", "failed_lookups_per_s")
     assert "no_such_table" in seen["last_error"]["message"]
 
-    run(SHEAF, "certs", "--dir", tmp_path, "--name", "admin", "--right", "read")
+    run(SHEAF, "certs", "--dir", tmp_path)
     text = (cluster.folder / "client.toml").read_text().replace("certs/admin", f"{tmp_path}/admin")
     (cluster.folder / "stranger.toml").write_text(text)
     with pytest.raises(sheaf.SheafError):

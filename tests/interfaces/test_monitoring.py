@@ -36,6 +36,7 @@ def test_every_role_is_ready_and_exports_what_the_alerts_and_the_manual_name(
 ) -> None:
     sheaf.publish(cluster, {table: np.ones((1, 1), np.uint8)})
     client.lookup({table: [0]}, deadline_ms=DEADLINE_MS)
+    wait_until(lambda: f'"{table}"' in get(http_addresses(cluster)[cluster.status()["leader"]], "/metrics"))
     exported: set[str] = set()
     for address in http_addresses(cluster).values():
         assert get(address, "/ready") == "ready\n"

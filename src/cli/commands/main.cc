@@ -2,8 +2,8 @@
 
 #include "base/thread.h"
 #include "cli/commands/commands.h"
-#include "s3/s3_storage.h"
 #include "net/hello.h"
+#include "s3/s3_storage.h"
 
 int main(int argc, char** argv) {
   sheaf::RaiseOpenFileLimit();  // A publisher or a direct reader connects to every shard node.
