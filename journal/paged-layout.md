@@ -2,6 +2,8 @@
 
 2027-01-07
 
+[A smaller index](a-small-index.md) has since replaced the buckets, the uneven keys and the pages of one size.
+
 ## Problem
 
 Until now a table was [one array under a perfect hash](index-layout.md), and a delta an overlay behind a Bloom filter. A

@@ -1,9 +1,11 @@
 // Each read of a lookup misses the caches and depends on the one before: a directory, a bucket, a slot. So
 // IDs pass through a pipeline, whatever their sections, in which each stage prefetches what the next will
 // read. The few that are not in the first slot that their bucket suggests wait until the end, and so stall
-// nothing. The processor overlaps only the prefetches that its window of instructions holds, so the
-// pipeline's loop is kept short, and all other work is done before it. journal/a-small-index.md has the
-// measurements behind the constants.
+// nothing.
+//
+// A prefetch that misses the TLB waits for its address, and overlaps only with those a few hundred
+// instructions away. So the pipeline's loops are short, and other work is done before them.
+// journal/a-small-index.md has the measurements.
 #include "store/gather.h"
 
 #ifdef __x86_64__
@@ -23,8 +25,9 @@ namespace {
 
 constexpr size_t kWindowIds = 512;
 constexpr size_t kStride = 16;
-constexpr size_t kBucketsAhead = 64;      // IDs between FetchBucket and FetchSlot.
-constexpr size_t kSlotsAhead = 64;        // IDs between FetchSlot and Deliver.
+constexpr size_t kBucketsAhead = 64;  // IDs between FetchBucket and FindSlot.
+constexpr size_t kSlotsAhead = 64;    // IDs between FindSlot and the copy.
+constexpr size_t kBurstIds = 96;
 constexpr size_t kMostPackedBytes = 512;  // Of one table's extents and directory.
 
 // As a template argument: the tables' rows differ in size, or have an uncommon one.
@@ -50,7 +53,9 @@ class Window {
  public:
   [[gnu::always_inline]] void Gather(const TableView* tables, std::span<const CallSection> sections,
                                      std::span<const uint64_t> ids, std::byte* rows, RowStatus* statuses) {
-    for (const CallSection& section : sections) Prefetch<Cache::kFirst>(tables[section.table].directory);
+    for (const CallSection& section : sections) {
+      PrefetchBytes<Cache::kFirst>(tables[section.table].extents, kMostPackedBytes / 2);
+    }
     const CallSection* next_section = sections.data();
     CallSection left;
     for (size_t start = 0; start < ids.size(); start += kWindowIds) {
@@ -66,7 +71,7 @@ class Window {
       }
       FindBuckets(some.size());
       std::fill_n(statuses + start, some.size(), RowStatus::kFound);
-      rows = CopyRows(some, rows);
+      rows = CopyRows(some, rows, /*in_bursts=*/ids.size() <= kWindowIds);
       Settle(some, statuses + start);
     }
   }
@@ -102,12 +107,12 @@ class Window {
 
   // Copies the rows that are in the first slot that their bucket suggests, and notes the others as doubts.
   // Returns the end of the rows.
-  [[gnu::always_inline]] std::byte* CopyRows(std::span<const uint64_t> ids, std::byte* rows) {
+  [[gnu::always_inline]] std::byte* CopyRows(std::span<const uint64_t> ids, std::byte* rows, bool in_bursts) {
     const size_t count = ids.size();
     doubt_count_ = 0;
     const std::byte* fetched_rows = rows;
     const auto fetch_slot = [&](size_t i) __attribute__((always_inline)) {
-      FetchSlot(i);
+      PrefetchSlot<Cache::kFirst>(slots_[i], RowBytes(i));
       // The row's place in the reply is as cold as the slot.
       PrefetchRow(std::exchange(fetched_rows, fetched_rows + RowBytes(i)), RowBytes(i));
     };
@@ -121,22 +126,46 @@ class Window {
       }
       rows += bytes;
     };
+    in_bursts ? RunInBursts(count, fetch_slot, deliver) : RunEvenly(count, fetch_slot, deliver);
+    return rows;
+  }
+
+  // For a small call, which finds the TLB cold: prefetches follow each other closely.
+  [[gnu::always_inline]] void RunInBursts(size_t count, const auto& fetch_slot, const auto& deliver) {
+    size_t delivered = 0;
+    size_t slots = 0;  // How many IDs have had theirs asked for.
+    size_t buckets = 0;
+    while (delivered < count) {
+      const size_t next = std::min(count, buckets + kBurstIds);
+      for (size_t i = slots; i < buckets; ++i) FindSlot(i);
+      for (size_t i = buckets; i < next; ++i) FetchBucket(i);
+      for (size_t i = slots; i < buckets; ++i) fetch_slot(i);
+      for (size_t i = delivered; i < slots; ++i) deliver(i);
+      delivered = std::exchange(slots, std::exchange(buckets, next));
+    }
+  }
+
+  // For a large one: the work hides behind the fetches.
+  [[gnu::always_inline]] void RunEvenly(size_t count, const auto& fetch_slot, const auto& deliver) {
+    const auto find_and_fetch_slot = [&](size_t i) __attribute__((always_inline)) {
+      FindSlot(i);
+      fetch_slot(i);
+    };
     for (size_t i = 0; i < std::min(count, kBucketsAhead); ++i) FetchBucket(i);
     for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) {
       if (i + kBucketsAhead < count) FetchBucket(i + kBucketsAhead);
-      fetch_slot(i);
+      find_and_fetch_slot(i);
     }
     size_t i = 0;
     for (; i + kSlotsAhead + kBucketsAhead < count; ++i) {  // The pipeline is full.
       FetchBucket(i + kSlotsAhead + kBucketsAhead);
-      fetch_slot(i + kSlotsAhead);
+      find_and_fetch_slot(i + kSlotsAhead);
       deliver(i);
     }
     for (; i < count; ++i) {
-      if (i + kSlotsAhead < count) fetch_slot(i + kSlotsAhead);
+      if (i + kSlotsAhead < count) find_and_fetch_slot(i + kSlotsAhead);
       deliver(i);
     }
-    return rows;
   }
 
   [[gnu::always_inline]] void FetchBucket(size_t i) const { Prefetch<Cache::kFirst>(buckets_[i]); }
@@ -149,7 +178,7 @@ class Window {
   }
 
   // It takes no branch. Without a match, the spare entry yields an address that is prefetched but never read.
-  [[gnu::always_inline]] void FetchSlot(size_t i) {
+  [[gnu::always_inline]] void FindSlot(size_t i) {
     const Bucket& bucket = *buckets_[i];
     const uint32_t matches = Matches(bucket, tags_[i], masks_[i].bits());
     const size_t entry = std::countr_zero(matches | 1U << Bucket::kEntries);
@@ -158,7 +187,6 @@ class Window {
     matches_[i] = matches;
     slots_[i] =
         std::bit_cast<const std::byte*>(extent + bucket.places[entry] * (sizeof(uint64_t) + RowBytes(i)));
-    PrefetchSlot<Cache::kFirst>(slots_[i], RowBytes(i));
   }
 
   template <size_t kBytes>
@@ -199,7 +227,7 @@ class Window {
       std::memset(row, 0, RowBytes(i));
       statuses[i] = RowStatus::kMissing;
       doubts_[open] = {i, row};
-      open += (matches_[i] != 0) | buckets_[i]->WasPassedBy(keys_[i]);
+      open += matches_[i] != 0 || buckets_[i]->WasPassedBy(keys_[i]) ? 1 : 0;
     }
     for (const auto [i, row] : std::span(doubts_.data(), open)) tables_[i]->PrefetchSlots(keys_[i]);
     for (const auto [i, row] : std::span(doubts_.data(), open)) {

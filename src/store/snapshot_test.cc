@@ -175,6 +175,9 @@ TEST(Snapshot, EveryLoopThatThisProcessorHasGathersEveryRowSize) {
     if (loop > BestGatherLoop()) break;
     ExpectGather(tables, kIdRange, loop);
     for (const Version& table : tables) ExpectGather({&table, 1}, kIdRange, loop);
+    for (const uint32_t few_ids : {1, 100, 400}) {
+      for (const Version& table : tables) ExpectGather({&table, 1}, few_ids, loop);
+    }
   }
 }
 

@@ -87,9 +87,11 @@ struct alignas(kCacheLineBytes) Bucket {
   uint32_t Matches(uint16_t tag, uint16_t bits) const {
 #ifdef __SSE2__
     using Eight [[gnu::vector_size(16)]] = uint16_t;
-    const auto halves = std::bit_cast<std::array<std::array<uint16_t, 8>, 2>>(labels);
-    const auto match = [&](int half) { return __m128i((std::bit_cast<Eight>(halves[half]) & bits) == tag); };
-    return _mm_movemask_epi8(_mm_packs_epi16(match(0), match(1)));
+    const auto half = [&](size_t first) {
+      return Load<Eight>(reinterpret_cast<const std::byte*>(&labels[first]));
+    };
+    return _mm_movemask_epi8(
+        _mm_packs_epi16(__m128i((half(0) & bits) == tag), __m128i((half(8) & bits) == tag)));
 #else
     return PortableMatches(tag, bits);
 #endif
