@@ -38,6 +38,19 @@ nodes' digest of each table with the publisher's digest of its whole input, whic
 that changed between its two readings. Rows are compared by the same 64-bit hash, so a changed row is missed with
 a chance of about 2^-64.
 
+## Cost
+
+These are rough: medians of three runs at -O3, to 4 shards x 3 on one machine of 32 cores with a load average of 60. The IDs are
+random, the files are in the page cache, and 5% of the rows differ. CPU and peak memory are the command's own.
+
+| | 2,000,000 rows of 256 B | 8,000,000 rows of 64 B |
+|---|---|---|
+| A whole publish | 1.3 s, 1.3 s of CPU, 88 MB | 1.8 s, 1.6 s of CPU, 80 MB |
+| `--diff` | 0.8 s, 0.6 s of CPU, 78 MB | 2.1 s, 1.7 s of CPU, 84 MB |
+| `export` | 2.6 s, 0.9 s of CPU, 36 MB | 2.0 s, 1.7 s of CPU, 37 MB |
+
+So on loopback a diff of short rows is no faster. It is meant to save the network, and the nodes' second copy of the table.
+
 ## Export
 
 NumPy has no bfloat16, and a restore should need no flag, so such vectors are a safetensors file. So are tables with names

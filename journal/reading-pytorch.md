@@ -28,6 +28,11 @@ sums the whole, and the others trust that.
 **Beside an export, a PyTorch file is still not read.** Otherwise `--table user` on a folder with both `user/` and `checkpoint.pt`,
 which used to publish, would have two tables of that name.
 
+## Cost
+
+For 2,000,000 rows of 256 B, the command took 1.3 s of CPU from `.npy`, 1.5 s from `torch.save` and 1.6 s from a distributed
+checkpoint of one rank. These are medians of three runs on a busy machine, as in [diff-and-export.md](diff-and-export.md#cost).
+
 ## What is left
 
 PyTorch overwrites a checkpoint's folder in place, and writes `.metadata` last. If it dies halfway, the old `.metadata` fits a

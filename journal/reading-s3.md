@@ -24,4 +24,5 @@ sorts nor encodes a query before signing, so the client does.
 **Credentials come only from variables.** Profiles, web identity and instance metadata are each a protocol of their own, and the
 last is a request to an address that the user never named. Temporary credentials are not renewed during a publish.
 
-It has run against SeaweedFS 4.18 over plain HTTP on loopback, and never against AWS.
+It has run against SeaweedFS 4.18 on loopback, and never against AWS or with a session token. Publishing 528 MB took 1.8 s and 203 MB
+of memory, against 1.3 s and 88 MB from local files: medians of three runs on a busy machine, with no network delay.

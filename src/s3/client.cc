@@ -121,7 +121,7 @@ Result<std::string> S3Client::Read(const S3Path& object, const FileStamp& stamp,
   const std::string range = Cat(offset, "-", offset + bytes - 1);
   std::string body;
   const auto accept = [&](HttpReply& reply) -> Status {
-    const Status changed = Error(Code::kConflict, "it has changed");
+    Status changed = Error(Code::kConflict, "it has changed");
     if (reply.status == kPreconditionFailed || reply.status == kAbsent ||
         reply.status == kRangeNotSatisfiable)
       return changed;

@@ -5,6 +5,7 @@ import http.client
 import http.server
 import json
 import socket
+import ssl
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
@@ -64,9 +65,11 @@ class Store:
 
     @contextlib.contextmanager
     def relay(
-        self, meddle: Callable[[str, dict[str, str], Callable[[], Reply]], Reply]
+        self,
+        meddle: Callable[[str, dict[str, str], Callable[[], Reply]], Reply],
+        certificate: Path | None = None,
     ) -> Iterator[dict[str, str]]:
-        """Yields the environment that uses it. `meddle` gets the URL, the headers, and a way to ask the store."""
+        """Yields its environment. `meddle` gets the URL, the headers, and a way to ask the store."""
         port = self.port
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -81,7 +84,7 @@ class Store:
 
                 reply = meddle(self.path, headers, forward)
                 self.send_response(reply.status)
-                for name, value in reply.headers.items():
+                for name, value in ({"Content-Length": str(len(reply.body))} | reply.headers).items():
                     if name != "Transfer-Encoding":
                         self.send_header(name, value)
                 self.end_headers()
@@ -91,9 +94,15 @@ class Store:
                 pass
 
         with http.server.ThreadingHTTPServer((HOST, 0), Handler) as server:
+            environment = self.environment(server.server_port)
+            if certificate is not None:
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+                context.load_cert_chain(certificate, certificate.with_suffix(".key"))
+                server.socket = context.wrap_socket(server.socket, server_side=True)
+                environment["AWS_ENDPOINT_URL"] = f"https://{HOST}:{server.server_port}"
             threading.Thread(target=server.serve_forever, args=(0.05,)).start()
             try:
-                yield self.environment(server.server_port)
+                yield environment
             finally:
                 server.shutdown()
 

@@ -106,7 +106,8 @@ def test_a_pickle_is_never_run(cluster: Cluster, table: str, saved: Path) -> Non
         cwd=saved,
     )
     package.verify(cluster, {table: ROWS})
-    assert not (saved / "ran").exists() and not Path("ran").exists()
+    assert not (saved / "ran").exists()
+    assert not Path("ran").exists()
 
 
 def replace(file: Path, old: bytes, new: bytes) -> None:

@@ -64,7 +64,7 @@ def test_a_refused_export_leaves_nothing(cluster: Cluster, table: str, tmp_path:
         run(SHEAF, "certs", "--dir", cluster.folder / "certs", "--name", f"only-{right}", "--right", right)
         config = cluster.folder / f"only-{right}.toml"
         config.write_text(re.sub(r"(?m)^(tls_(?:cert|key) = .*/)\w+", rf"\1only-{right}", settings))
-        words = [SHEAF, "export", "--cluster", config, tmp_path / "out"]
+        words = [str(word) for word in (SHEAF, "export", "--cluster", config, tmp_path / "out")]
         done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S)
         assert "permission_denied" in done.stderr
     assert sorted(path.name for path in tmp_path.rglob("*")) == ["keep", "out"]
@@ -112,6 +112,32 @@ def test_a_diff_keeps_the_rules_of_a_whole_publish(cluster: Cluster, table: str,
     save(folder, vectors=VECTORS.view(np.float16))
     assert "--allow-reshape" in refusal(cluster, "publish --diff", tmp_path)
     assert diff(cluster, tmp_path, "--allow-reshape") == []
+
+
+def test_a_diff_of_laned_tables_outlasts_a_dead_replica(tmp_path: Path) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 2, "--routers", 0) as own:
+        for name in ("laned", "emptied"):
+            save(tmp_path / "in" / name, ids=IDS, vectors=VECTORS)
+        sheaf(own, "publish", "--lanes", 2, tmp_path / "in")
+        save(tmp_path / "in" / "laned", ids=IDS + 3, vectors=np.roll(VECTORS, -1, axis=0))
+        save(tmp_path / "in" / "emptied", ids=IDS[:0], vectors=VECTORS[:0])
+        run(SHEAF, "cluster", "stop", "--dir", own.folder, "--kill", own.processes("shard")[0]["name"])
+        assert diff(own, tmp_path / "in", "--allow-shrink") == [(0, 1000), (1, 1)]
+        assert sheaf(own, "export", tmp_path / "out") == {"version": 2, "rows": 1000}
+        assert sheaf(own, "verify", tmp_path / "out")["matches"]
+
+
+def test_a_diff_fails_if_its_table_changes(cluster: Cluster, table: str) -> None:
+    package.publish(cluster, {table: (IDS, VECTORS)})
+    overtaken: list[int] = []
+
+    def overtake(done: int, total: int) -> None:
+        if not overtaken:
+            overtaken.append(package.publish(cluster, {table: (IDS[:1], VECTORS[1:2])}, delta=True))
+
+    with pytest.raises(package.ConflictError, match="was changed by version"):
+        package.publish(cluster, {table: (IDS, VECTORS)}, diff=True, on_progress=overtake)
+    assert [cluster.status()["version"]] == overtaken
 
 
 def test_a_diff_commits_only_what_equals_its_input(cluster: Cluster, table: str) -> None:

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import sheaf as package
-from tests.interfaces.s3_server import BUCKET, Reply, Store, free_ports, running_store
+from tests.interfaces.s3_server import BUCKET, HOST, Reply, Store, free_ports, running_store
 from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, run
 from tests.interfaces.test_checkpoints import ROWS, unpack
 
@@ -44,7 +44,8 @@ def refusal(cluster: Cluster, environment: dict[str, str], url: str) -> str:
     before = cluster.status()["version"]
     command = [str(SHEAF), "publish", "--cluster", str(cluster.folder), url]
     done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
-    assert done.returncode == 1 and cluster.status()["version"] == before
+    assert done.returncode == 1
+    assert cluster.status()["version"] == before
     return done.stderr
 
 
@@ -129,6 +130,19 @@ def test_a_version_comes_from_one_state(
 
     with store.relay(change) as environment:
         assert "changed while it was being read" in refusal(cluster, environment, url)
+
+
+def test_the_server_must_be_trusted(
+    cluster: Cluster, store: Store, table: str, url: str, tmp_path: Path
+) -> None:
+    certificate = tmp_path / "server.pem"
+    names = ["-subj", "/CN=s3", "-addext", f"subjectAltName=IP:{HOST}"]
+    files = ["-out", certificate, "-keyout", certificate.with_suffix(".key")]
+    run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", *names, *files)
+    with store.relay(lambda url, headers, forward: forward(), certificate) as environment:
+        assert "certificate" in refusal(cluster, environment, url)
+        publish(cluster, environment | {"AWS_CA_BUNDLE": str(certificate)}, url)
+    package.verify(cluster, {table: (IDS, VECTORS)})
 
 
 def test_errors_name_their_cause(cluster: Cluster, store: Store, url: str) -> None:
