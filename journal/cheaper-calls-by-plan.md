@@ -48,8 +48,19 @@ With no sample the plan was plain, and `kestrel` passed 542 to 1,000 requests/s 
 that halves the cost. For `kestrel` that is the plan that its traffic gives, and a probe with no rebalance passed 18,000 (with gathering in that build; the probe before it, at 12,000, had 98.6%).
 `flat`, where lanes would double the memory to save a third, and small clusters stay plain. A wrong guess costs memory, within the usual limit, and can leave half of the shards with all the traffic until a rebalance.
 
+## `flat` through routers
+
+Its calls carry 9 KB each, so a client that took a call for 12 KiB would route them. One sitting, with gathering, and 100 rankers:
+
+| A call is worth | Cores: clients, routers, servers | Probes | CPU at 12,000 or 14,000 a second |
+|---|---|---|---|
+| **6 KiB** | 10, 2, 12 | Passed 16,000, the highest tried | 1,329 |
+| 12 KiB | 6, 10, 8 | Passed 17,000, failed 20,000 | 774 |
+| 12 KiB | 10, 2, 12 | Failed one of two at 9,000, while clients left for detours; passed 12,000 | 1,335 |
+
+Routing saves 40% of the CPU but gains little rate, and only with five times the routers. It would also route `kestrel` at 180 shards. So 6 stays, and whoever has the routers can set `path = routers`.
+
 ## Left open
 
-- **`flat` is better through routers**, given 10 router cores: it passed 18,000 at 618 us, where the default passes 9,000 to 12,000 at about 1,750. So a call is worth more than 6 KiB there. At 16 KiB
-  the planner routes too much of `kestrel`; values between were not tried.
 - **Rankers draw their lanes at random**, so with 100 to 180 of them the busiest shard served 2.0 to 2.5 times the mean, where the plan expects 2.0.
+- A cluster with no router gives the planner no traffic, so its plan is the guess.
