@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "sheaf/lookup.h"
+#include "sheaf/metrics.h"
 #include "sheaf/status.h"
 #include "sheaf/table.h"
 
@@ -49,7 +50,7 @@ struct [[gnu::abi_tag("v2")]] ClientOptions {
   std::optional<uint64_t> cache_bytes;
   // False for a scan, whose lookups should sway neither the plan nor other clients' caches. It gets no cache.
   bool reports_traffic = true;
-  // Gets the client's log, such as each peer that is lost or comes back; without it, nothing is written. It
+  // Gets the client's log, such as slow lookups and peers that are lost; without it, nothing is written. It
   // is called on the client's threads, perhaps several at once, and must not block or throw.
   std::function<void(LogLevel, std::string_view)> log;
   // Polled several times a second by Connect(), on its thread. If it returns true, that fails with
@@ -76,14 +77,6 @@ struct Outcome {
 struct VersionInfo {
   uint64_t version = 0;
   std::vector<TableInfo> tables;  // by name
-};
-
-// Totals since Connect(). A call is one message to a shard node or a router.
-struct ClientCounters {
-  uint64_t calls = 0;
-  uint64_t hedges = 0;
-  uint64_t refused = 0;
-  uint64_t cache_fetched_bytes = 0;  // of rows, to fill the hot cache
 };
 
 // Something to look rows up in. All methods may be called from any thread, but the blocking ones not from a
@@ -131,6 +124,8 @@ class Client : public Reader {
   // Reads exactly `version` while it is retained, and leaves the floor alone. The client must outlive it.
   virtual std::unique_ptr<Reader> Snapshot(uint64_t version) = 0;
   virtual ClientCounters counters() const = 0;
+  // Blocks until each of the client's threads has had a turn.
+  virtual Result<ClientMetrics> Metrics() const { return ClientMetrics{.counters = counters()}; }
 };
 
 }  // namespace sheaf

@@ -82,7 +82,7 @@ typedef struct sheaf_options {
   uint32_t connect_timeout_ms; /* default 10,000 */
   uint64_t min_version;        /* the first floor */
   sheaf_canceller* canceller;  /* for sheaf_connect itself */
-  sheaf_log_hook log;          /* told of lost peers and the like; null: nothing is written */
+  sheaf_log_hook log;          /* told of lost peers and slow lookups; null: nothing is written */
   void* log_context;
 } sheaf_options;
 
@@ -131,6 +131,52 @@ typedef struct sheaf_outcome {
   size_t row_bytes; /* of all rows together */
 } sheaf_outcome;
 
+/* From best to worst. See sheaf/metrics.h. */
+typedef enum sheaf_peer_state {
+  SHEAF_PEER_SERVING = 0,
+  SHEAF_PEER_CONNECTING = 1,
+  SHEAF_PEER_SLOW = 2,
+  SHEAF_PEER_OVERLOADED = 3,
+  SHEAF_PEER_UNHEALTHY = 4,
+  SHEAF_PEER_SILENT = 5,
+  SHEAF_PEER_UNREACHABLE = 6
+} sheaf_peer_state;
+
+/* A shard node or a router. */
+typedef struct sheaf_peer {
+  const char* name;
+  const char* address;
+  const char* detail; /* why it is not serving */
+  sheaf_peer_state state;
+  bool is_router;
+} sheaf_peer;
+
+/* Of lookups that took up to the bound, so each count includes the one before. The last is UINT64_MAX. */
+typedef struct sheaf_latency_bucket {
+  uint64_t bound_us;
+  uint64_t count;
+} sheaf_latency_bucket;
+
+enum { SHEAF_CODE_LIMIT = 64 };
+
+/* Totals since sheaf_connect, as in sheaf/metrics.h. Only the library makes one, so it may grow at the end.
+ */
+typedef struct sheaf_metrics {
+  uint64_t outcomes[SHEAF_CODE_LIMIT]; /* lookups, by sheaf_code */
+  uint64_t partial;                    /* of those with SHEAF_OK, the ones that were not complete */
+  size_t bucket_count;
+  const sheaf_latency_bucket* latency; /* of the lookups that were answered */
+  uint64_t total_latency_us;
+  uint64_t ids;
+  uint64_t cached_ids;
+  uint64_t calls;
+  uint64_t hedges;
+  uint64_t refused;
+  uint64_t cache_fetched_bytes;
+  size_t peer_count;
+  const sheaf_peer* peers;
+} sheaf_metrics;
+
 typedef struct sheaf_client sheaf_client;
 
 /* Exactly one of `outcome` and `error` is not null, and it lives until the callback returns. The callback
@@ -164,6 +210,10 @@ void sheaf_close(sheaf_client* client);
 
 /* The newest version that the client has handed over. No later lookup gets an older one. */
 uint64_t sheaf_floor(const sheaf_client* client);
+
+/* Release `*metrics` with sheaf_metrics_free, which accepts null. Not for use in a callback. */
+sheaf_code sheaf_read_metrics(const sheaf_client* client, const sheaf_metrics** metrics, sheaf_error* error);
+void sheaf_metrics_free(const sheaf_metrics* metrics);
 
 /* The shape and row count of `table` in the version that a lookup would read now. `rows` may be null. */
 sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,

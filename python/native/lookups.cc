@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -159,6 +160,28 @@ class Connection {
 
   uint64_t Floor() const { return Open()->floor(); }
 
+  // In the order of the fields of sheaf.ClientMetrics.
+  nb::tuple Metrics() const {
+    const auto client = Open();
+    const ClientMetrics metrics = ValueOrRaise(WithoutGil([&] { return client->Metrics(); }));
+    log_->Deliver();
+    nb::dict outcomes;
+    for (const auto& [code, count] : metrics.outcomes) outcomes[Text(CodeName(code))] = count;
+    nb::dict latency;
+    for (const auto& [bound, count] : metrics.latency)
+      latency[nb::float_(bound == std::chrono::microseconds::max() ? INFINITY : Seconds(bound))] = count;
+    nb::list peers;
+    for (const PeerMetrics& peer : metrics.peers) {
+      peers.append(nb::make_tuple(Text(peer.name), Text(peer.address), peer.is_router,
+                                  static_cast<int>(peer.state), Text(peer.detail)));
+    }
+    const ClientCounters& counters = metrics.counters;
+    return nb::make_tuple(nb::make_tuple(outcomes, metrics.partial, latency, Seconds(metrics.total_latency),
+                                         metrics.ids, metrics.cached_ids, counters.calls, counters.hedges,
+                                         counters.refused, counters.cache_fetched_bytes),
+                          peers);
+  }
+
   nb::tuple Describe(std::optional<uint64_t> version) const {
     const auto client = Open();
     const VersionInfo info = ValueOrRaise(
@@ -270,6 +293,7 @@ void BindLookups(nb::module_& module) {
                     std::optional<uint64_t>>())
       .def("close", &Connection::Close)
       .def("floor", &Connection::Floor)
+      .def("metrics", &Connection::Metrics)
       .def("describe", &Connection::Describe, "version"_a.none())
       .def("lookup", &Connection::Lookup, nb::arg().none(), nb::arg().none(), nb::arg().none(),
            nb::arg().none(), nb::arg().none(), nb::arg().none())

@@ -20,6 +20,7 @@ from sheaf.errors import (
     UnknownTableError,
     VersionUnavailableError,
 )
+from sheaf.metrics import ClientMetrics, Peer
 from sheaf.parquet import ParquetTable
 from sheaf.publishing import WholePublishOptions, publish, publish_files, publish_parquet
 from sheaf.result import LookupResult, RowStatus
@@ -28,6 +29,7 @@ from sheaf.writer import Draft, Drop, PartWriter, Patch, PublishOptions, Replace
 
 __all__ = [
     "Client",
+    "ClientMetrics",
     "ConflictError",
     "DeadlineExceededError",
     "Draft",
@@ -41,6 +43,7 @@ __all__ = [
     "ParquetTable",
     "PartWriter",
     "Patch",
+    "Peer",
     "PermissionDeniedError",
     "PublishOptions",
     "Reader",

@@ -13,6 +13,8 @@ TableFields: TypeAlias = tuple[str, int, int, int, int, bool]
 OptionFields: TypeAlias = tuple[str, str, int | None, bool, bool, bool, bool]
 # Table, action, shape, rows now, writes and deletes.
 ChangeFields: TypeAlias = tuple[str, str, str, int, int, int]
+# Those of ClientMetrics, but for the peers.
+MetricFields: TypeAlias = tuple[dict[str, int], int, dict[float, int], float, int, int, int, int, int, int]
 
 class Reply:
     @property
@@ -62,6 +64,7 @@ class Connection:
     def set_unavailable(self, table: str, unavailable: bool, /) -> None: ...
     def close(self) -> None: ...
     def floor(self) -> int: ...
+    def metrics(self) -> tuple[MetricFields, list[tuple[str, str, bool, int, str]]]: ...
     def describe(self, version: int | None) -> tuple[int, list[tuple[str, int, int, int]]]: ...
     # Both return the names of the request's tables.
     def lookup(

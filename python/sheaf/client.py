@@ -10,6 +10,7 @@ from sheaf import _native
 from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType
 from sheaf._inbox import current_inbox
 from sheaf.errors import InvalidArgumentError
+from sheaf.metrics import PEER_STATES, ClientMetrics, Peer
 from sheaf.result import LookupResult
 
 # In the order of the C++ LookupPath.
@@ -154,6 +155,17 @@ class Client(Reader):
     def floor(self) -> int:
         """The newest version handed over so far. Pass it to another client as `min_version`."""
         return self._connection.floor()
+
+    def metrics(self) -> ClientMetrics:
+        """Totals since the client connected, and the state of each server that it calls."""
+        totals, peers = self._connection.metrics()
+        return ClientMetrics(
+            *totals,
+            [
+                Peer(name, address, router, PEER_STATES[state], why)
+                for name, address, router, state, why in peers
+            ],
+        )
 
     def snapshot(self, version: int) -> Reader:
         """Reads exactly `version` while it is retained, and leaves the floor alone."""

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/out_of_memory.h"
+#include "batch/lookup_meter.h"
 #include "batch/member.h"
 #include "batch/row_copier.h"
 
@@ -33,7 +34,11 @@ Result<LookupStats> Batch::Member::Assemble(std::byte* rows, std::span<const Des
                                             std::span<RowStatus> statuses) const {
   return UnlessOutOfMemory([&]() -> Result<LookupStats> {
     const LookupStats stats = batch_.Assemble(index_, rows, features, statuses.data());
-    if (counts_in_metrics_) CountInMetrics(id_count, stats);
+    if (meter_ != nullptr) {
+      meter_->CountIds(id_count, stats.cached_ids);
+    } else if (counts_in_metrics_) {
+      CountInMetrics(id_count, stats);
+    }
     return stats;
   });
 }
@@ -51,6 +56,8 @@ AnswerPtr Batch::AnswerOf(size_t member) {
   }
   return {shared_from_this(), &asker};
 }
+
+void Batch::SetDelays(size_t member, const RouterDelays& delays) { members_[member]->delays = delays; }
 
 std::span<const Batch::Piece> Batch::PiecesOf(size_t member) const {
   return std::span(pieces_).subspan(members_[member]->first_piece, members_[member]->piece_count);

@@ -40,7 +40,7 @@ size_t Batch::RowBytes(const TableEntry& table) const {
 Status Batch::Add(const PendingLookup& lookup) {
   const Request& request = lookup.request;
   const std::vector<TableEntry>& tables = version_->manifest().tables;
-  auto member = std::make_unique<Member>(*this, !lookup.fills_cache);
+  auto member = std::make_unique<Member>(*this, lookup);
   const bool named = !lookup.relayed;
   if (named) {
     SHEAF_ASSIGN(member->schema, SchemaOf(request));

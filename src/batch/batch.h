@@ -70,6 +70,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   // Once for each member. Rows of calls that have no reply yet are marked unavailable. The answer keeps the
   // batch alive.
   AnswerPtr AnswerOf(size_t member);
+  void SetDelays(size_t member, const RouterDelays& delays);
 
   const VersionRoutes& version() const { return *version_; }
 

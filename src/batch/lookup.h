@@ -10,6 +10,17 @@
 
 namespace sheaf {
 
+class LookupMeter;
+
+// An answer with rows, from a batch.
+class BatchAnswer : public Answer {
+ public:
+  RouterDelays delays;  // only for a call to a router
+
+ protected:
+  ~BatchAnswer() = default;
+};
+
 // May be kept, but is used only on the thread that it was delivered on.
 using AnswerPtr = std::shared_ptr<const Answer>;
 
@@ -35,13 +46,14 @@ struct PendingLookup {
   std::function<void(AnswerPtr)> done;
   // If it has a number, this version and no other. Without an identity, whichever has that number.
   VersionId exact;
-  bool if_current = false;    // it starts again if a server says that a newer version must be read
-  bool superseded = false;    // that has happened, so its min_version exists
-  bool fills_cache = false;   // skips the queue, and is left out of samples and metrics
-  bool checksums = false;     // only with fills_cache: each row is replaced by its RowChecksum
-  uint64_t caller = 0;        // callers take turns
-  Duration patience{};        // how long it may wait for company while the engine is idle
-  size_t admitted_bytes = 0;  // what it counts for in the engine's limit, until that is released
+  bool if_current = false;       // it starts again if a server says that a newer version must be read
+  bool superseded = false;       // that has happened, so its min_version exists
+  bool fills_cache = false;      // skips the queue, and is left out of samples and metrics
+  bool checksums = false;        // only with fills_cache: each row is replaced by its RowChecksum
+  LookupMeter* meter = nullptr;  // a client's; without one, it counts in the process's metrics
+  uint64_t caller = 0;           // callers take turns
+  Duration patience{};           // how long it may wait for company while the engine is idle
+  size_t admitted_bytes = 0;     // what it counts for in the engine's limit, until that is released
 };
 
 // The checks that need no manifest.

@@ -5,13 +5,14 @@
 
 namespace sheaf {
 
-class Batch::Member final : public Answer {
+class Batch::Member final : public BatchAnswer {
  public:
-  Member(const Batch& batch, bool counts_in_metrics)
+  Member(const Batch& batch, const PendingLookup& lookup)
       : first_piece(batch.pieces_.size()),
         batch_(batch),
         index_(batch.members_.size()),
-        counts_in_metrics_(counts_in_metrics) {}
+        meter_(lookup.meter),
+        counts_in_metrics_(!lookup.fills_cache) {}
 
   const Status& status() const override { return ok_; }
   uint64_t version() const override { return batch_.version().number(); }
@@ -49,6 +50,7 @@ class Batch::Member final : public Answer {
 
   const Batch& batch_;
   size_t index_;
+  LookupMeter* meter_;
   bool counts_in_metrics_;
   Status ok_;
 };

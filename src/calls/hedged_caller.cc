@@ -23,14 +23,13 @@ constexpr size_t kMaxAbandoned = 256;
 // So many calls that are in flight together can all be hedged, even if they are not siblings.
 constexpr size_t kLargestBurst = 64;
 
-// Whether another peer would say the same.
-bool IsFinal(Code code) {
-  return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge;
-}
-
 uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
 
 }  // namespace
+
+bool HedgedCaller::IsFinal(Code code) {
+  return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge;
+}
 
 void HedgedCaller::Start(Call& call, Time now) {
   SHEAF_CHECK(call.position_ == Call::kIdle && call.candidates.size() <= kMaxCandidates);
@@ -187,6 +186,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   const Duration late_after = LateAfter(peer);
   if (attempt.call == nullptr) {
     --peer.abandoned;
+    if (!attempt.probe) Note(id, latency, frame.status(), frame.payload, now);
     if (attempt.probe && latency <= late_after) peer.health.OnPromptProbe();
     // A node gives this refusal only for a call that waited in its queue. A router may have waited for a
     // shard.
@@ -202,7 +202,10 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   call.waiting_on_ &= ~Bit(attempt.candidate);
   Status status = frame.status();
   if (status.ok()) status = call.Accept(std::move(frame), id);
-  if (!status.ok()) return OnRefusal(call, attempt.candidate, status, now);
+  if (!status.ok()) {
+    Note(id, latency, status, {}, now);
+    return OnRefusal(call, attempt.candidate, status, now);
+  }
   if (latency <= late_after) peer.health.OnPromptCall();
   LatencyOf(peer).Add(std::min(latency, 2 * late_after));
   peer.health.OnServed(latency, now);
@@ -268,6 +271,7 @@ void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
                            .probe = false,
                            .sent = now});
   call.waiting_on_ |= Bit(candidate);
+  call.asked_ |= Bit(candidate);
   transport_.Send(id, attempts_made_, call.payload);
 
   // Hedge while there is still time for the hedge to be answered, but not so early that an ordinary call is.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
@@ -14,7 +15,9 @@
 #include "calls/peer_health.h"
 #include "calls/peers.h"
 #include "calls/throttle.h"
+#include "model/shard_call.h"
 #include "net/frame.h"
+#include "sheaf/metrics.h"
 
 namespace sheaf {
 
@@ -29,13 +32,16 @@ class HedgedCaller {
   static constexpr size_t kMaxCandidates = 64;
   static constexpr Duration kSilence = PeerHealth::kSilence;
 
-  // Neither method may call back into the HedgedCaller.
+  // No method may call back into the HedgedCaller.
   class Transport {
    public:
     // An empty payload is a probe, which any reply answers.
     virtual void Send(PeerId peer, uint64_t attempt, const Payload& payload) = 0;
     // The connection has been silent for long: replace it.
     virtual void Reconnect(PeerId peer) = 0;
+    // For messages: what to call a peer, and why it is not connected, if it has been tried.
+    virtual std::string NameOf(PeerId peer) const;
+    virtual Status FailureOf(PeerId /*peer*/) const { return {}; }
 
    protected:
     ~Transport() = default;
@@ -73,6 +79,7 @@ class HedgedCaller {
     uint64_t waiting_on_ = 0;  // a bit for each candidate
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
+    uint64_t asked_ = 0;
     Time started_;
     Time lonely_until_;  // before this, it is hedged only if its siblings have been answered
     Time act_at_;
@@ -111,6 +118,20 @@ class HedgedCaller {
   // Whether the peer is connected and not broken. If it is broken, this also keeps it under watch.
   bool IsUsable(PeerId peer, Time now);
 
+  // Whether another peer would say the same.
+  static bool IsFinal(Code code);
+
+  struct Condition {
+    PeerState state;
+    std::string text;
+  };
+  std::string NameOf(PeerId id) const { return transport_.NameOf(id); }
+  Condition ConditionOf(PeerId id, Time now) const;
+  // Names the peers that have not answered the call, which may have ended, and says what is known of each.
+  std::string AccountOf(const Call& call, Time now, std::optional<PeerId> answerer = std::nullopt) const;
+  // A clause about the last reply that came too late or was a refusal, if there was one.
+  std::string WhyHeldBack(Time now) const;
+
  private:
   // From best to worst.
   enum class Standing : uint8_t { kTrusted, kDoubted, kSaysBroken, kSilent, kRefused, kOutOfReach };
@@ -131,6 +152,17 @@ class HedgedCaller {
     std::vector<Attempt> attempts;  // oldest first
   };
 
+  // A peer's last refusal or late reply. A short deadline is over before the reason arrives, so the reason
+  // is given for the next call that the peer holds up.
+  struct Remark {
+    Time at;
+    Duration latency{};
+    std::string refusal;
+    ReplyDelays delays;
+  };
+
+  void Note(PeerId id, Duration latency, const Status& refusal, ByteSpan reply, Time now);
+  std::string RemarkText(PeerId id) const;
   Peer& PeerAt(PeerId peer);
   LatencyEstimate& LatencyOf(const Peer& peer) { return latencies_[static_cast<size_t>(peer.kind)]; }
   Duration LateAfter(const Peer& peer);
@@ -159,6 +191,7 @@ class HedgedCaller {
   std::array<LatencyEstimate, 2> latencies_;  // by PeerKind
   HedgeBudget budget_;
   Throttle throttle_;
+  std::vector<Remark> remarks_;  // by PeerId
 };
 
 }  // namespace sheaf

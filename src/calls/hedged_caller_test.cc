@@ -14,6 +14,7 @@ namespace {
 using ::testing::AllOf;
 using ::testing::ElementsAre;
 using ::testing::Ge;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Le;
 
@@ -45,6 +46,9 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     sent_.push_back({peer, attempt, payload.bytes.empty(), now_});
   }
   void Reconnect(PeerId peer) override { reconnected_.push_back(peer); }
+  Status FailureOf(PeerId peer) const override {
+    return {Code::kUnavailable, peer == 0 ? "TLS: certificate verify failed" : "Connection refused"};
+  }
 
   TestCall& Start(Duration deadline = 12ms, HedgedCaller::Siblings* siblings = nullptr) {
     TestCall& call = calls_.emplace_back();
@@ -481,6 +485,61 @@ TEST_F(UndefendedCallerTest, KeepsToASilentPeer) {
   Wait(50ms);
   Start();
   EXPECT_THAT(Destinations(), ElementsAre(0, 0));
+}
+
+TEST_F(HedgedCallerTest, PeersThatWereLostBeforeTheCallAreNamedWithTheirCauses) {
+  for (const PeerId peer : peers_) caller_.OnDisconnected(peer, FailureOf(peer), now_);
+  const TestCall& call = Start();
+  Wait(12ms);
+  EXPECT_EQ(caller_.AccountOf(call, now_),
+            "peer 0: unreachable: TLS: certificate verify failed; "
+            "peer 1 and peer 2: unreachable: Connection refused");
+}
+
+TEST_F(HedgedCallerTest, ASilentPeerIsToldFromOneThatIsOnlyLate) {
+  peers_ = {0};
+  const TestCall& first = Start();
+  Wait(12ms);
+  EXPECT_EQ(caller_.AccountOf(first, now_), "peer 0: no reply for 12.0 ms");
+  Wait(300ms);
+  const TestCall& second = Start();
+  Wait(12ms);
+  EXPECT_EQ(caller_.AccountOf(second, now_), "peer 0: connected, but silent for 324.0 ms");
+}
+
+TEST_F(HedgedCallerTest, ALateReplyTellsASlowNetworkFromAQueue) {
+  peers_ = {0};
+  for (const uint32_t waited_us : {100U, 29'000U}) {
+    Start();
+    Wait(30ms);
+    const ShardReplyHeader header{.waited_us = waited_us};
+    for (const Sent sent : std::exchange(sent_, {})) {
+      caller_.OnReply(
+          0, {.header = {.call = sent.attempt}, .payload = Bytes::Copy(std::as_bytes(std::span(&header, 1)))},
+          now_);
+    }
+    const char* const expected = waited_us == 100
+                                     ? "after 0.1 ms in its queue, which leaves 29.9 ms for the network"
+                                     : "after 29.0 ms in its queue, which leaves 1.0 ms";
+    EXPECT_THAT(caller_.AccountOf(calls_.back(), now_), HasSubstr(expected));
+    EXPECT_THAT(caller_.WhyHeldBack(now_), HasSubstr(expected));
+  }
+}
+
+TEST_F(HedgedCallerTest, AReasonThatComesAfterTheDeadlineExplainsTheNextCallAndIsThenForgotten) {
+  peers_ = {0};
+  Start();
+  Wait(13ms);
+  caller_.OnReply(0,
+                  {.header = {.code = Code::kDeadlineExceeded, .call = sent_[0].attempt},
+                   .payload = Bytes::Copy(AsBytes("shard 3 is silent"))},
+                  now_);
+  const TestCall& next = Start();
+  Wait(12ms);
+  EXPECT_THAT(caller_.AccountOf(next, now_), HasSubstr("it last said, after 13.0 ms: [shard 3 is silent]"));
+  for (const Sent sent : std::vector(sent_)) Reply(sent);
+  Wait(3s);
+  EXPECT_EQ(caller_.AccountOf(Start(), now_), "peer 0: no reply for 0.0 ms");
 }
 
 }  // namespace

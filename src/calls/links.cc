@@ -10,6 +10,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kDialTimeout = 5s;
+constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
 
 }  // namespace
 
@@ -77,14 +78,13 @@ void Links::Dial(PeerId peer) {
                                   {.expected = AnyOf(role), .purpose = kShardCall});
   if (!dialled.ok()) {
     last_error_ = dialled.status().Within(link.peer.info.name);
-    ReportLoss(link, dialled.status());
-    return Reconnect(peer);
+    return DialLater(peer, dialled.status());
   }
   link.connection = *std::move(dialled);
   link.timer = loop_.After(HedgedCaller::kSilence, [this, peer] {
     links_[peer].slow = true;
     links_[peer].timer =
-        loop_.After(kDialTimeout, [this, peer] { OnFailure(peer, Error(Code::kUnavailable, "no answer")); });
+        loop_.After(kDialTimeout, [this, peer] { OnFailure(peer, Error(Code::kUnavailable, kNoGreeting)); });
     DialAsNeeded();
   });
 }
@@ -93,8 +93,7 @@ void Links::OnOpen(PeerId peer) {
   Link& link = links_[peer];
   loop_.Cancel(link.timer);
   link.ready = true;
-  if (std::exchange(link.reported, false))
-    LogInfo(link.peer.info.name, " at ", link.peer.info.address, " is back");
+  if (!std::exchange(link.failure, {}).ok()) LogInfo(NameOf(peer), " is back");
   link.backoff.Reset();
   caller_.OnConnected(peer, link.peer.kind, Now());
   owner_.OnCallerNews();
@@ -102,8 +101,7 @@ void Links::OnOpen(PeerId peer) {
 
 void Links::OnFailure(PeerId peer, const Status& why) {
   last_error_ = why.Within(links_[peer].peer.info.name);
-  ReportLoss(links_[peer], why);
-  Reconnect(peer);
+  DialLater(peer, why);
   caller_.OnDisconnected(peer, last_error_, Now());
   DialAsNeeded();
   owner_.OnCallerNews();
@@ -113,15 +111,41 @@ void Links::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
   links_[peer].connection->Send(kShardCall, attempt, payload);
 }
 
-void Links::ReportLoss(Link& link, const Status& why) {
-  if (std::exchange(link.reported, true)) return;
-  LogWarning(link.ready ? "lost " : "cannot reach ", link.peer.info.name, " at ", link.peer.info.address,
-             ": ", why.message());
+std::string Links::NameOf(PeerId peer) const {
+  if (peer >= links_.size() || links_[peer].peer.info.address.empty()) return "a server that was not dialled";
+  const NodeInfo& info = links_[peer].peer.info;
+  return info.name.ends_with(info.address) ? info.name : Cat(info.name, " at ", info.address);
+}
+
+Status Links::FailureOf(PeerId peer) const {
+  if (peer >= links_.size()) return {};
+  const Link& link = links_[peer];
+  return link.failure.ok() && link.slow ? Status(Code::kUnavailable, kNoGreeting) : link.failure;
+}
+
+std::vector<PeerMetrics> Links::States(Time now) const {
+  std::vector<PeerMetrics> states;
+  for (PeerId peer = 0; peer < links_.size(); ++peer) {
+    const Link& link = links_[peer];
+    if (!link.connection && link.failure.ok()) continue;
+    auto [state, text] = caller_.ConditionOf(peer, now);
+    states.push_back({.name = link.peer.info.name,
+                      .address = link.peer.info.address,
+                      .is_router = link.peer.kind == PeerKind::kRouter,
+                      .state = state,
+                      .detail = state == PeerState::kServing ? "" : std::move(text)});
+  }
+  return states;
 }
 
 void Links::Reconnect(PeerId peer) {
+  DialLater(peer, {Code::kUnavailable, "it went silent while connected"});
+}
+
+void Links::DialLater(PeerId peer, const Status& why) {
   Link& link = links_[peer];
-  ReportLoss(link, {Code::kUnavailable, "no answer"});
+  if (std::exchange(link.failure, why).ok())
+    LogWarning(link.ready ? "lost " : "cannot reach ", NameOf(peer), ": ", why.message());
   Hang(link);
   link.waiting = true;
   link.timer = loop_.After(link.backoff.Next(random_), [this, peer] {

@@ -51,26 +51,30 @@ class Links final : private HedgedCaller::Transport {
   // Whether every link has had its first try.
   bool settled() const;
   const Status& last_error() const { return last_error_; }
+  // Of the peers that it has dialled.
+  std::vector<PeerMetrics> States(Time now) const;
 
  private:
   struct Link {
     Peer peer;  // with no address if it is not wanted
     std::shared_ptr<Connection> connection;
     bool ready = false;
-    bool slow = false;      // it has been dialling for so long that another should be tried too
-    bool waiting = false;   // to dial again
-    bool reported = false;  // its loss is in the log
+    bool slow = false;     // it has been dialling for so long that another should be tried too
+    bool waiting = false;  // to dial again
     Backoff backoff;
     EventLoop::Timer timer;
+    Status failure;  // the last since it was open; the first is in the log
   };
 
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override;
   void Reconnect(PeerId peer) override;
+  std::string NameOf(PeerId peer) const override;
+  Status FailureOf(PeerId peer) const override;
 
   void Dial(PeerId peer);
   void OnOpen(PeerId peer);
   void OnFailure(PeerId peer, const Status& why);
-  static void ReportLoss(Link& link, const Status& why);
+  void DialLater(PeerId peer, const Status& why);
   void Hang(Link& link);
 
   EventLoop& loop_;

@@ -45,6 +45,7 @@ class PeerHealth {
     const bool says_overloaded = said_ == Health::kOverloaded && now - heard_at_ < kWordLasts;
     return wait >= kSilence && now >= busy_until_ && !says_overloaded;
   }
+  Health said() const { return said_; }
   Time heard_at() const { return heard_at_; }
 
  private:

@@ -48,6 +48,14 @@ static_assert(Same(SHEAF_ROW_FOUND, RowStatus::kFound) && Same(SHEAF_ROW_MISSING
 
 static_assert(Same(SHEAF_LOG_INFO, LogLevel::kInfo) && Same(SHEAF_LOG_WARNING, LogLevel::kWarning));
 
+static_assert(Same(SHEAF_PEER_SERVING, PeerState::kServing) &&
+              Same(SHEAF_PEER_CONNECTING, PeerState::kConnecting) &&
+              Same(SHEAF_PEER_SLOW, PeerState::kSlow) &&
+              Same(SHEAF_PEER_OVERLOADED, PeerState::kOverloaded) &&
+              Same(SHEAF_PEER_UNHEALTHY, PeerState::kUnhealthy) &&
+              Same(SHEAF_PEER_SILENT, PeerState::kSilent) &&
+              Same(SHEAF_PEER_UNREACHABLE, PeerState::kUnreachable));
+
 // A later header's sheaf_outcome may be this large.
 constexpr size_t kMostOutcomeBytes = 512;
 
@@ -200,6 +208,44 @@ Status Describe(Reader& reader, const char* table, sheaf_shape* shape, uint64_t*
   return Error(Code::kUnknownTable, "version ", version.version, " has no table '", table, "'");
 }
 
+// With all that its pointers point to.
+class OwnedMetrics : public sheaf_metrics {
+ public:
+  explicit OwnedMetrics(ClientMetrics read) : sheaf_metrics{}, source_(std::move(read)) {
+    for (const auto& [code, count] : source_.outcomes) outcomes[static_cast<size_t>(code)] = count;
+    for (const LatencyBucket& bucket : source_.latency)
+      buckets_.push_back({static_cast<uint64_t>(bucket.bound.count()), bucket.count});
+    buckets_.back().bound_us = UINT64_MAX;
+    for (const PeerMetrics& peer : source_.peers) {
+      peers_.push_back({peer.name.c_str(), peer.address.c_str(), peer.detail.c_str(),
+                        static_cast<sheaf_peer_state>(peer.state), peer.is_router});
+    }
+    partial = source_.partial;
+    bucket_count = buckets_.size();
+    latency = buckets_.data();
+    total_latency_us = source_.total_latency.count();
+    ids = source_.ids;
+    cached_ids = source_.cached_ids;
+    calls = source_.counters.calls;
+    hedges = source_.counters.hedges;
+    refused = source_.counters.refused;
+    cache_fetched_bytes = source_.counters.cache_fetched_bytes;
+    peer_count = peers_.size();
+    peers = peers_.data();
+  }
+
+ private:
+  const ClientMetrics source_;
+  std::vector<sheaf_latency_bucket> buckets_;
+  std::vector<sheaf_peer> peers_;
+};
+
+Status ReadMetrics(const Client& client, const sheaf_metrics*& metrics) {
+  SHEAF_ASSIGN(ClientMetrics read, client.Metrics());
+  metrics = new OwnedMetrics(std::move(read));
+  return {};
+}
+
 }  // namespace
 }  // namespace sheaf
 
@@ -230,6 +276,15 @@ sheaf_client* sheaf_snapshot(sheaf_client* client, uint64_t version) {
 void sheaf_close(sheaf_client* client) { delete client; }
 
 uint64_t sheaf_floor(const sheaf_client* client) { return client->client->floor(); }
+
+sheaf_code sheaf_read_metrics(const sheaf_client* client, const sheaf_metrics** metrics, sheaf_error* error) {
+  *metrics = nullptr;
+  return Report(UnlessOutOfMemory([&] { return sheaf::ReadMetrics(*client->client, *metrics); }), error);
+}
+
+void sheaf_metrics_free(const sheaf_metrics* metrics) {
+  delete static_cast<const sheaf::OwnedMetrics*>(metrics);
+}
 
 sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,
                                 sheaf_error* error) {

@@ -186,6 +186,17 @@ static void ManyLookupsCanBeInFlight(sheaf_client* client, sem_t* finished) {
   for (int i = 1; i < IN_FLIGHT; ++i) CHECK(singles[i].code == SHEAF_OK && IsRowOf(singles[i].row, 2, i));
 }
 
+static void MetricsCountTheLookupsSoFar(sheaf_client* client) {
+  const sheaf_metrics* metrics;
+  CHECK(sheaf_read_metrics(client, &metrics, NULL) == SHEAF_OK);
+  CHECK(metrics->outcomes[SHEAF_OK] >= IN_FLIGHT && metrics->outcomes[SHEAF_CANCELLED] == 1);
+  const sheaf_latency_bucket last = metrics->latency[metrics->bucket_count - 1];
+  CHECK(last.bound_us == UINT64_MAX && last.count == metrics->outcomes[SHEAF_OK]);
+  CHECK(metrics->ids >= IN_FLIGHT && metrics->calls > 0 && metrics->peer_count > 0);
+  CHECK(strstr(metrics->peers[0].address, ":") != NULL);
+  sheaf_metrics_free(metrics);
+}
+
 /* Closes the client. */
 static void ASnapshotOutlivesItsClient(sheaf_client* client, sem_t* finished) {
   sheaf_client* snapshot = sheaf_snapshot(client, 1);
@@ -223,6 +234,7 @@ int main(int argc, char** argv) {
     StructuresOfOtherReleasesWork(client);
     ALookupCanBeCancelled(client, &finished);
     ManyLookupsCanBeInFlight(client, &finished);
+    MetricsCountTheLookupsSoFar(client);
     ASnapshotOutlivesItsClient(client, &finished);
   }
   return 0;

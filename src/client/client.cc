@@ -55,6 +55,7 @@ class SnapshotReader final : public Reader {
                          });
     if (const Status valid = Check(request.min_version); !valid.ok()) return lookup.Fail(valid);
     lookup.exact.number = version_;
+    lookup.meter = &engine_.tally().meter();
     engine_.Submit(std::move(lookup));
   }
 
@@ -118,6 +119,16 @@ class OrderedClient final : public Client {
     return std::make_unique<SnapshotReader>(*engine_, process_, version);
   }
   ClientCounters counters() const override { return engine_->counters(); }
+  Result<ClientMetrics> Metrics() const override {
+    return UnlessOutOfMemory([&]() -> Result<ClientMetrics> {
+      SHEAF_TRY(process_.Check());
+      const ClientMetrics metrics = [&] {
+        const UseReserve reserve;
+        return engine_->Metrics();
+      }();
+      return ClientMetrics(metrics);  // a copy that the host may keep
+    });
+  }
 
  private:
   const ProcessGuard process_;

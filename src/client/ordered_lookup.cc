@@ -28,6 +28,7 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
     PendingLookup lookup = original_;
     lookup.request.min_version = place_.mark();
     lookup.if_current = true;
+    lookup.meter = &engine_.tally().meter();
     lookup.done = [self = shared_from_this()](AnswerPtr answer) { self->OnAnswer(std::move(answer)); };
     engine_.Submit(std::move(lookup));
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/out_of_memory.h"
+#include "batch/lookup_meter.h"
+#include "calls/delay_text.h"
 
 namespace sheaf {
 namespace {
@@ -17,6 +19,13 @@ constexpr int kGapPerPatience = 6;
 constexpr int kGapMemory = 32;
 constexpr Duration kLongestGap = 20ms;
 constexpr size_t kMostQuietBatches = 2;
+constexpr Duration kSlowReportInterval = 1s;
+
+// A large lookup is allowed the time that its rows take.
+bool IsWorthTracing(const PendingLookup& lookup, Time now) {
+  const Duration generous = 20ms + (static_cast<int64_t>(lookup.request.ids.size()) * 1us);
+  return now - lookup.arrived > std::min(generous, (lookup.deadline - lookup.arrived) / 2);
+}
 
 Time StopWaitingAt(const PendingLookup& lookup) {
   return std::min(lookup.deadline, lookup.arrived + kLongestWaitForVersion);
@@ -62,12 +71,15 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
     } else if (!version) {
       Park(std::move(lookup), now);
     } else if (now >= lookup.deadline) {
-      Answer(std::move(lookup),
-             FailedAnswer({Code::kDeadlineExceeded, "the deadline passed before the lookup could start"}));
+      AnswerPtr answer = FailedAnswer(Error(Code::kDeadlineExceeded,
+                                            "the deadline passed before the lookup could start, after ",
+                                            DurationText(now - lookup.arrived), " in this process"));
+      Answer(std::move(lookup), std::move(answer));
     } else if (!lookup.fills_cache && !lookup.relayed && !caller_.Admits(lookup.deadline - now, now)) {
       Answer(std::move(lookup),
-             FailedAnswer(
-                 {Code::kOverloaded, "held back, since the servers have lately been answering too late"}));
+             FailedAnswer(Error(Code::kOverloaded,
+                                "held back, since the servers have lately been answering too late",
+                                caller_.WhyHeldBack(now))));
     } else {
       const uint16_t flags = FlagsOf(lookup);
       auto batch = std::ranges::find_if(fresh, [&](const PendingBatch& open) {
@@ -133,8 +145,10 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   for (const uint32_t shard : batch.TakeCrowdedShards()) paths_.OnCrowded(shard, now);
   const size_t answered_before = answered_.size();
   batch.Settle(now, answered_);
-  for (const auto& [lookup, answer] : std::span(answered_).subspan(answered_before)) {
-    const Code code = answer->status().code();
+  for (const PendingBatch::Answered& answered : std::span(answered_).subspan(answered_before)) {
+    const PendingLookup& lookup = answered.lookup;
+    const Code code = answered.answer->status().code();
+    if (IsWorthTracing(lookup, now)) ReportSlow(batch, answered, now);
     const bool is_late = code == Code::kOverloaded || code == Code::kDeadlineExceeded;
     if (lookup.fills_cache || (code != Code::kOk && !is_late)) continue;
     const Duration allowed = lookup.deadline - lookup.arrived;
@@ -148,6 +162,20 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   FailIfOutOfMemory(batch, [&] { batch.StartCalls(now); });
 }
 
+void BatchRunner::ReportSlow(const PendingBatch& batch, const PendingBatch::Answered& answered, Time now) {
+  const PendingLookup& lookup = answered.lookup;
+  if (lookup.fills_cache || lookup.cancelled()) return;
+  ++slow_unreported_;
+  if (now < report_slow_at_) return;
+  report_slow_at_ = now + kSlowReportInterval;
+  const uint64_t others = std::exchange(slow_unreported_, 0) - 1;
+  host_.OnSlowLookup(Cat("slow lookup of ", lookup.request.ids.size(), " IDs, ",
+                         DurationText(now - lookup.arrived), " of ",
+                         DurationText(lookup.deadline - lookup.arrived),
+                         others > 0 ? Cat(" (and ", others, " more since the last line)") : "", ": ",
+                         batch.Trace(answered, now)));
+}
+
 void BatchRunner::StartAgain(PendingBatch& batch, uint64_t min_version) {
   for (PendingLookup& lookup : batch.TakeLookups()) {
     lookup.request.min_version = std::max(lookup.request.min_version, min_version);
@@ -158,11 +186,13 @@ void BatchRunner::StartAgain(PendingBatch& batch, uint64_t min_version) {
 
 void BatchRunner::HandOver(Time now) {
   size_t late_bytes = 0;
-  for (auto& [lookup, answer] : answered_) {
+  for (auto& [lookup, answer, member] : answered_) {
+    if (lookup.meter != nullptr && answer->status().ok()) lookup.meter->CountLatency(now - lookup.arrived);
     released_bytes_ += lookup.admitted_bytes;
     if (lookup.IsNearlyOutOfTime(now)) late_bytes += lookup.admitted_bytes;
     if (lookup.relayed && answer->status().code() == Code::kDeadlineExceeded && caller_.SeesOverload(now))
-      answer = FailedAnswer({Code::kOverloaded, "the shard nodes are answering too late"});
+      answer = FailedAnswer(
+          Error(Code::kOverloaded, "the shard nodes are answering too late: ", answer->status().message()));
     lookup.done(std::move(answer));
   }
   answered_.clear();

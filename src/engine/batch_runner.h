@@ -27,6 +27,8 @@ class BatchRunner {
     virtual void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) = 0;
     // Lookups that counted for `bytes` have left; those that used nearly all their time, for `late_bytes`.
     virtual void Release(size_t bytes, size_t late_bytes) = 0;
+    // Says where a slow lookup's time went, at most once a second.
+    virtual void OnSlowLookup(const std::string& /*trace*/) {}
 
    protected:
     ~Host() = default;
@@ -59,6 +61,7 @@ class BatchRunner {
   void FailIfOutOfMemory(PendingBatch& batch, const Work& work);
   void Launch(PendingBatch& batch, Time now);
   void Review(PendingBatch& batch, Time now);
+  void ReportSlow(const PendingBatch& batch, const PendingBatch::Answered& answered, Time now);
   void StartAgain(PendingBatch& batch, uint64_t min_version);
   void Park(PendingLookup lookup, Time now);
   void ReviewParked(Time now);
@@ -83,6 +86,9 @@ class BatchRunner {
   std::vector<PendingLookup> parked_;
   size_t parked_ids_ = 0;
   Time review_parked_at_ = kNever;
+
+  Time report_slow_at_;
+  uint64_t slow_unreported_ = 0;
 };
 
 }  // namespace sheaf

@@ -141,6 +141,18 @@ ClientCounters Engine::counters() const {
           .cache_fetched_bytes = upkeep_->fetched_bytes()};
 }
 
+ClientMetrics Engine::Metrics() const {
+  ClientMetrics metrics = tally_.meter().Read();
+  metrics.counters = counters();
+  std::vector<PeerMetrics>& peers = metrics.peers;
+  for (const auto& worker : workers_) std::ranges::move(worker->PeerStates(), std::back_inserter(peers));
+  std::ranges::sort(peers, [](const PeerMetrics& a, const PeerMetrics& b) {
+    return std::tie(a.name, b.state) < std::tie(b.name, a.state);  // the worst state first
+  });
+  peers.erase(std::ranges::unique(peers, {}, &PeerMetrics::name).begin(), peers.end());
+  return metrics;
+}
+
 // Routes
 
 void Engine::OnView(const View& view) {
@@ -264,7 +276,8 @@ void Engine::Decide(std::unique_lock<std::mutex> lock) {
     refused_.Add(decisions.refused.size());
     overloaded_until_.store(now + kOverloadMemory, std::memory_order_relaxed);
     const auto refuse = [refused = std::move(decisions.refused)] {
-      const AnswerPtr overloaded = FailedAnswer({Code::kOverloaded, "too much work is in flight"});
+      const AnswerPtr overloaded =
+          FailedAnswer({Code::kOverloaded, "this process has too much work in flight"});
       for (const PendingLookup& lookup : refused)
         lookup.cancelled() ? lookup.Cancel() : lookup.done(overloaded);
     };

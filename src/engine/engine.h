@@ -53,6 +53,8 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   ClientCounters counters() const;
   // What a client records here is reported to the servers.
   LookupTally& tally() { return tally_; }
+  // Waits for each thread.
+  ClientMetrics Metrics() const;
   Directory& directory() { return *directory_; }
   CacheUpkeep& cache_upkeep() { return *upkeep_; }
   // The version that a lookup with no floor would now get, or 0.
@@ -86,10 +88,10 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   // Acts on the queue's decisions. Takes over a lock on queue_mutex_.
   void Decide(std::unique_lock<std::mutex> lock);
 
+  LookupTally tally_;
   const EngineOptions options_;
   HedgedCaller::Counters call_counters_;
   Counter refused_;
-  LookupTally tally_;
   std::atomic<uint64_t> warm_version_ = 0;
   std::atomic<Time> overloaded_until_{};
   VersionId prepared_;  // Its cache is filled. The directory's thread only.

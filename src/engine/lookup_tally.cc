@@ -6,7 +6,10 @@ namespace sheaf {
 
 void LookupTally::Record(const Answer& answer) {
   const Status& status = answer.status();
-  const LookupEnd outcome = EndOf(status, status.ok() && answer.complete());
+  const bool is_whole = status.ok() && answer.complete();
+  meter_.CountOutcome(status.code(), is_whole);
+  if (is_whole) return;
+  const LookupEnd outcome = EndOf(status, /*complete=*/false);
   // One example of each kind is enough for a report.
   const bool is_first = counts_[static_cast<size_t>(outcome)].fetch_add(1, std::memory_order_relaxed) == 0;
   if (!is_first || status.ok() || outcome == LookupEnd::kCancelled) return;
@@ -15,6 +18,8 @@ void LookupTally::Record(const Answer& answer) {
 }
 
 std::optional<LookupReport> LookupTally::Take() {
+  const uint64_t whole = meter_.whole_answers();
+  counts_[static_cast<size_t>(LookupEnd::kOk)] += whole - whole_reported_.exchange(whole);
   LookupReport report;
   uint64_t total = 0;
   for (std::atomic<uint64_t>& count : counts_) total += report.outcomes.emplace_back(count.exchange(0));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "calls/delay_text.h"
+
 namespace sheaf {
 namespace {
 
@@ -9,6 +11,10 @@ constexpr Duration kFirstReview = 5ms;
 constexpr Duration kLongestReviewInterval = 100ms;
 constexpr int kDeadlinePerPatience = 12;
 constexpr size_t kMostBytesAwaited = size_t{8} << 20;
+// A delay in the reader itself is part of an error once it is this share of the deadline.
+constexpr int kDeadlinePerNotableDelay = 8;
+
+uint32_t Microseconds(Duration duration) { return std::clamp<int64_t>(duration / 1us, 0, UINT32_MAX); }
 
 }  // namespace
 
@@ -20,6 +26,9 @@ class PendingBatch::Call final : public HedgedCaller::Call {
     SHEAF_ASSIGN(const ShardReplyHeader header, owner_.batch_->Accept(number_, std::move(reply.payload)));
     owner_.node_wait_ = std::max<Duration>(owner_.node_wait_, header.waited_us * 1us);
     if (header.crowded != 0) owner_.crowded_shards_.push_back(header.shard);
+    owner_.last_call_ = number_;
+    owner_.last_peer_ = peer;
+    owner_.last_delays_ = header.delays();
     const bool required = (header.flags & ShardReplyHeader::kSuperseded) != 0;
     if (header.newest_version > owner_.version().number() && !owner_.newer_.required) {
       owner_.has_news_ |= required || owner_.newer_.number == 0;
@@ -140,11 +149,14 @@ std::optional<PeerId> PendingBatch::LastAwaited() const {
 
 void PendingBatch::Settle(Time now, std::vector<Answered>& answered) {
   has_news_ = false;
+  stall_ = std::max(stall_, now - review_at_);
   earliest_deadline_ = kNever;
   for (Entry& entry : entries_) {
     if (!entry.lookup.done) continue;
     if (AnswerPtr answer = AnswerOf(entry, now)) {
-      answered.push_back({.lookup = std::move(entry.lookup), .answer = std::move(answer)});
+      if (entry.lookup.relayed && answer->status().ok())
+        batch_->SetDelays(entry.member, DelaysOf(entry, *answer, now));
+      answered.push_back({std::move(entry.lookup), std::move(answer), static_cast<uint32_t>(entry.member)});
       entry.lookup.done = nullptr;
       --waiting_;
     } else {
@@ -179,9 +191,71 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   if (lacking == nullptr) return batch_->AnswerOf(entry.member);
   if (!lacking->outcome && has_time) return nullptr;
   if (lookup.request.allow_partial) return batch_->AnswerOf(entry.member);
-  return FailedAnswer(
-      lacking->outcome.value_or(Status(Code::kDeadlineExceeded, "no reply before the deadline"))
-          .Within(lacking->whom()));
+  const Status why = Explain(*lacking, now);
+  const Duration notable = (lookup.deadline - lookup.arrived) / kDeadlinePerNotableDelay;
+  return FailedAnswer({why.code(), why.message() + OwnDelays(lookup, notable)});
+}
+
+// Saying why
+
+Status PendingBatch::Explain(const Call& call, Time now) const {
+  const Status ended = call.outcome.value_or(Status(Code::kDeadlineExceeded, "no reply before the deadline"));
+  const std::string account = HedgedCaller::IsFinal(ended.code()) ? "" : caller_.AccountOf(call, now);
+  return Status(ended.code(), account.empty() ? ended.message() : account).Within(call.whom());
+}
+
+std::string PendingBatch::OwnDelays(const PendingLookup& lookup, Duration least) const {
+  std::string text;
+  if (const Duration queued = started_ - lookup.arrived; queued >= least) {
+    text += Cat("; it waited ", DurationText(queued), " in this process before its calls left",
+                lookup.superseded ? ", since a new version made it start again" : "");
+  }
+  if (stall_ >= least) text += Cat("; this process's thread ran at least ", DurationText(stall_), " late");
+  return text;
+}
+
+const PendingBatch::Call* PendingBatch::LackedBy(size_t member) const {
+  const Call* lacking = nullptr;
+  batch_->AnyCallOf(member, [&](uint32_t number) {
+    if (!calls_[number].outcome.value_or(Status(Code::kUnavailable, {})).ok()) lacking = &calls_[number];
+    return lacking != nullptr;
+  });
+  return lacking;
+}
+
+RouterDelays PendingBatch::DelaysOf(const Entry& entry, const Answer& answer, Time now) const {
+  RouterDelays delays{.queued_us = Microseconds(started_ - entry.lookup.arrived),
+                      .called_us = Microseconds(now - started_),
+                      .stalled_us = Microseconds(stall_),
+                      .shard = calls_answered_ > 0 ? batch_->ShardOf(last_call_) : kAnyShard,
+                      .node_waited_us = last_delays_.waited_us};
+  if (const Call* lacking = answer.complete() ? nullptr : LackedBy(entry.member)) {
+    delays.shard = batch_->ShardOf(lacking - calls_.data());
+    delays.unanswered = 1;
+    delays.node_waited_us = 0;
+  }
+  return delays;
+}
+
+std::string PendingBatch::Trace(const Answered& answered, Time now) const {
+  if (const Status& status = answered.answer->status(); !status.ok()) return status.ToString();
+  const std::string own = OwnDelays(answered.lookup, 1ms);
+  if (const Call* lacking = LackedBy(answered.member))
+    return Cat("partial: ", Explain(*lacking, now).message(), own);
+  if (calls_answered_ == 0) {
+    if (calls_.empty()) return Cat("all from the cache", own);
+    return Cat("all from the cache, whose version was not confirmed: ", Explain(calls_[0], now).message(),
+               own);
+  }
+  const Call& last = calls_[last_call_];
+  const std::string others = caller_.AccountOf(last, now, last_peer_);
+  const std::string from = caller_.NameOf(last_peer_);
+  // A hedge left later than the batch's calls did, so the time is not its server's.
+  if (!others.empty())
+    return Cat(last.whom(), ": ", others, "; ", from, " was asked too, and answered",
+               ServerDelayText(last_delays_), own);
+  return Cat(last.whom(), ": the last reply, from ", from, ", ", ReplyDelayText(now - started_, last_delays_),
+             own);
 }
 
 std::vector<PendingLookup> PendingBatch::TakeLookups() {

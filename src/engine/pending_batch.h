@@ -20,6 +20,7 @@ class PendingBatch {
   struct Answered {
     PendingLookup lookup;
     AnswerPtr answer;
+    uint32_t member = 0;
   };
   // A server has told of a later version than the batch's.
   struct Newer {
@@ -47,6 +48,8 @@ class PendingBatch {
   void Settle(Time now, std::vector<Answered>& answered);
   // Gives away all the lookups that it still has.
   std::vector<PendingLookup> TakeLookups();
+  // Where the time went, for one that Settle() has just answered.
+  std::string Trace(const Answered& answered, Time now) const;
 
   // Those whose replicas have said so since this was last asked.
   std::vector<uint32_t> TakeCrowdedShards() { return std::exchange(crowded_shards_, {}); }
@@ -78,6 +81,11 @@ class PendingBatch {
   // Null if it should wait.
   AnswerPtr AnswerOf(const Entry& entry, Time now);
   bool IsConfirmed() const;
+  // A call that the member needs and that has had no whole answer, or null.
+  const Call* LackedBy(size_t member) const;
+  Status Explain(const Call& call, Time now) const;
+  std::string OwnDelays(const PendingLookup& lookup, Duration least) const;
+  RouterDelays DelaysOf(const Entry& entry, const Answer& answer, Time now) const;
 
   HedgedCaller& caller_;
   const uint16_t flags_;
@@ -91,6 +99,11 @@ class PendingBatch {
   BatchPath path_;
   Duration node_wait_{};
   std::vector<uint32_t> crowded_shards_;
+  // Of the last reply.
+  uint32_t last_call_ = 0;
+  PeerId last_peer_ = 0;
+  ReplyDelays last_delays_;
+  Duration stall_{};  // the latest that the thread has been for a review
   Duration patience_{};
   std::shared_ptr<const Candidates> candidates_;
   std::vector<Call> calls_;          // as numbered by the batch

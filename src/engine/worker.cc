@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace sheaf {
 
 struct Worker::Parts {
@@ -85,6 +87,16 @@ Worker::Progress Worker::progress() {
   });
   return progress;
 }
+
+std::vector<PeerMetrics> Worker::PeerStates() {
+  std::vector<PeerMetrics> states;
+  loop_->Call([&] {
+    if (parts_) states = parts_->links.States(Now());
+  });
+  return states;
+}
+
+void Worker::OnSlowLookup(const std::string& trace) { LogWarning(trace); }
 
 void Worker::Stop() {
   loop_->Call([this] {

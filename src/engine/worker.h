@@ -50,6 +50,7 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
   // Some lookup has been cancelled.
   void ReviewAll();
   Progress progress();
+  std::vector<PeerMetrics> PeerStates();
   // Cancels its lookups, and any that it is given later.
   void Stop();
 
@@ -66,6 +67,7 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
     host_.Sample(lookup, version, now);
   }
   void Release(size_t bytes, size_t late_bytes) override { host_.Release(thread_, bytes, late_bytes); }
+  void OnSlowLookup(const std::string& trace) override;
 
   void Advance(Time now);
   void Tick();

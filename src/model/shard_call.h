@@ -60,6 +60,22 @@ struct CallSection {
 };
 static_assert(sizeof(CallSection) == 8);
 
+// Where a call's time went in a router. An earlier release leaves it zero.
+struct RouterDelays {
+  uint32_t queued_us = 0;   // from its arrival until the router's own calls left
+  uint32_t called_us = 0;   // from then until it was answered
+  uint32_t stalled_us = 0;  // of that, the router's thread was busy or not running for at least this long
+  uint32_t shard = 0;       // that answered last, or not at all; kAnyShard if none was called
+  uint32_t unanswered = 0;
+  uint32_t node_waited_us = 0;  // in that shard's reply
+};
+
+// What a reply says of the time that it took.
+struct ReplyDelays {
+  uint32_t waited_us = 0;
+  RouterDelays router;
+};
+
 // With the frame's header this fills two cache lines, so rows start on one.
 struct ShardReplyHeader {
   // For kIfCurrent: no rows follow, and the caller must read `newest_version` or a later one.
@@ -77,7 +93,10 @@ struct ShardReplyHeader {
   LookupStats stats;            // a router's
   uint32_t waited_us = 0;       // a shard node's: how long the call was in its queue
   uint32_t crowded = 0;         // likewise: 1 if callers should spread over the replicas (see LoadMeter)
-  std::array<uint32_t, 10> unused{};
+  RouterDelays router;
+  std::array<uint32_t, 4> unused{};
+
+  ReplyDelays delays() const { return {waited_us, router}; }
 
   // One that repeats what the call asked.
   static ShardReplyHeader For(const ShardCallHeader& call, uint64_t newest_version);

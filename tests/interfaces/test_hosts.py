@@ -161,7 +161,7 @@ def test_a_cancelled_task_never_writes_its_out(cluster: Cluster, table: str, cli
     assert out.tolist() == [[-1]]
 
 
-def test_a_lost_peer_goes_to_the_logger_alone(
+def test_a_lost_peer_goes_to_the_logger_and_the_metrics_alone(
     tmp_path: Path, caplog: pytest.LogCaptureFixture, capfd: pytest.CaptureFixture[str]
 ) -> None:
     caplog.set_level(logging.INFO, "sheaf.client")
@@ -174,7 +174,11 @@ def test_a_lost_peer_goes_to_the_logger_alone(
                 return bool(client.lookup({"t": [1]}, deadline_ms=DEADLINE_MS)) and text in caplog.text
 
             run(own.program, "cluster", "stop", "--dir", own.folder, "--kill", name)
-            wait_until(lambda: logged(f" {name} at "))
+            wait_until(lambda: logged(f"lost {name} at "))
+            metrics = client.metrics()
+            assert [peer.name for peer in metrics.peers if peer.state == "unreachable"] == [name]
+            assert metrics.outcomes == {"ok": metrics.ids}
+            assert metrics.latency[float("inf")] == metrics.ids
             run(own.program, "cluster", "start", "--dir", own.folder, name)
             wait_until(lambda: logged("is back"))
     assert name not in capfd.readouterr().err
