@@ -25,30 +25,6 @@ struct DraftFlags : ClusterFlags {
   FolderFlags folder;
 };
 
-std::string_view TakeField(std::string_view& rest, char separator) {
-  const std::string_view field = rest.substr(0, rest.find(separator));
-  rest.remove_prefix(std::min(field.size() + 1, rest.size()));
-  return field;
-}
-
-// "NAME=DIM,TYPE" or "NAME=DIM,TYPE,ROWS". A patch needs only "NAME".
-Result<TableSpec> ParseTable(std::string_view text, bool delta) {
-  std::string_view rest = text;
-  TableSpec table{.name = std::string(TakeField(rest, '=')),
-                  .mode = delta ? TableMode::kPatch : TableMode::kReplace};
-  if (delta && rest.empty()) return table;
-  table.shape.dim = ParseNumber<uint32_t>(TakeField(rest, ',')).value_or(0);
-  const std::string_view type = TakeField(rest, ',');
-  const std::optional<uint64_t> rows = rest.empty() ? 0 : ParseNumber<uint64_t>(rest);
-  if (table.shape.dim == 0 || !rows) {
-    return Error(Code::kInvalidArgument, "\"", text,
-                 "\" is not NAME=DIM,TYPE[,ROWS], such as user=32,float16");
-  }
-  SHEAF_ASSIGN(table.shape.type, ParseElementType(type));
-  table.expected_rows = *rows;
-  return table;
-}
-
 Status Begin(const DraftFlags& flags) {
   DraftSpec spec = flags.spec;
   spec.options.key = flags.key;

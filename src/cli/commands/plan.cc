@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 #include <iostream>
+#include <limits>
 #include <map>
 
 #include "cli/commands/commands.h"
@@ -8,8 +9,9 @@
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
+#include "config/config_file.h"
 #include "input/version_folder.h"
-#include "planner/planner.h"
+#include "planner/sizing.h"
 #include "protocol/control_client.h"
 #include "writer/begin_request.h"
 
@@ -18,6 +20,9 @@ namespace {
 
 // Traffic counts whole IDs, so a figure given for one request is scaled to this many.
 constexpr uint64_t kStatedRequests = 1000;
+constexpr uint32_t kReplicas = 3;
+constexpr uint32_t kDefaultKeepVersions = 2;
+constexpr double kMostPlannedBytes = 1e15;
 
 struct PlanFlags : ClusterFlags {
   std::string path;
@@ -26,6 +31,11 @@ struct PlanFlags : ClusterFlags {
   std::optional<uint32_t> shards;
   std::optional<uint32_t> lanes;
   std::optional<double> memory_factor;
+  std::string file;
+  std::vector<std::string> shapes;
+  std::optional<uint64_t> memory_limit_bytes;
+  std::optional<uint64_t> requests_per_s;
+  std::optional<uint32_t> keep_versions;
 };
 
 // The facts to plan from, and the plan.
@@ -34,7 +44,49 @@ struct Proposal {
   Traffic traffic;
   Plan plan;
   std::vector<TableEntry> tables;
+  Status refusal;  // that a publish would meet
 };
+
+// The file's keys are the flags' names. Its lists add to the flags, and its numbers yield to them.
+Status AddFromFile(PlanFlags& flags) {
+  SHEAF_ASSIGN(const ConfigFile file, ConfigFile::Load(flags.file));
+  const auto add_list = [&](const std::string& key, std::vector<std::string>& values) {
+    const std::vector<std::string> listed = file.Strings(key);
+    values.insert(values.begin(), listed.begin(), listed.end());
+  };
+  const auto add_number = [&]<class T>(const std::string& key, std::optional<T>& value) {
+    const auto number = static_cast<T>(file.Integer(key, 0, 0, std::numeric_limits<T>::max() / 2));
+    if (!value && file.Has(key)) value = number;
+  };
+  add_list("shape", flags.shapes);
+  add_list("traffic", flags.traffic);
+  add_number("shards", flags.shards);
+  add_number("lanes", flags.lanes);
+  add_number("memory_limit_bytes", flags.memory_limit_bytes);
+  add_number("requests_per_s", flags.requests_per_s);
+  add_number("keep_versions", flags.keep_versions);
+  return file.Check();
+}
+
+// Those of the files, and those that only have a shape.
+Result<std::vector<TableEntry>> ListTables(const PlanFlags& flags, const Input& files) {
+  std::vector<TableEntry> tables;
+  for (const InputTable& table : files.tables)
+    tables.push_back({.name = table.name, .shape = table.shape, .rows = table.rows});
+  double bytes = 0;
+  for (const std::string& text : flags.shapes) {
+    SHEAF_ASSIGN(const TableSpec table, ParseTable(text, /*delta=*/false));
+    SHEAF_TRY(ValidateTableName(table.name));
+    SHEAF_TRY(ValidateShape(table.shape).Within(Cat("table ", table.name)));
+    if (table.expected_rows == 0) return Error(Code::kInvalidArgument, "\"", text, "\" has no rows: give NAME=DIM,TYPE,ROWS");
+    if (std::ranges::find(tables, table.name, &TableEntry::name) != tables.end())
+      return Error(Code::kInvalidArgument, "table ", table.name, " is named twice");
+    bytes += static_cast<double>(table.expected_rows) * static_cast<double>(sizeof(uint64_t) + table.shape.row_bytes());
+    if (bytes > kMostPlannedBytes) return Error(Code::kTooLarge, "the tables take more than a petabyte");
+    tables.push_back({.name = table.name, .shape = table.shape, .rows = table.expected_rows});
+  }
+  return tables;
+}
 
 Result<Traffic> ParseTraffic(const std::vector<std::string>& values) {
   Traffic traffic{.requests = values.empty() ? 0 : kStatedRequests};
@@ -71,24 +123,50 @@ Result<Proposal> AskCluster(const PlanFlags& flags, const Input& files, const Tr
   }
   for (const DraftTable& table : planned.tables) tables[table.entry.name] = table.entry;
   Proposal proposal{
-      .current = std::move(planned.current), .traffic = std::move(planned.traffic), .plan = planned.plan};
+      .current = std::move(planned.current), .traffic = std::move(planned.traffic), .plan = planned.plan, .refusal = planned.error};
   for (auto& [name, table] : tables) proposal.tables.push_back(std::move(table));
   return proposal;
 }
 
 Result<Proposal> PlanAlone(const PlanFlags& flags, const Input& files, const Traffic& traffic) {
-  std::vector<TableEntry> tables;
-  for (const InputTable& table : files.tables)
-    tables.push_back({.name = table.name, .shape = table.shape, .rows = table.rows});
-  PlannerOptions options{.shards = *flags.shards, .lanes = flags.lanes.value_or(0)};
+  SHEAF_ASSIGN(const std::vector<TableEntry> tables, ListTables(flags, files));
+  PlannerOptions options{.shards = flags.shards.value_or(1), .lanes = flags.lanes.value_or(0)};
   options.memory_factor = flags.memory_factor.value_or(options.memory_factor);
-  SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(std::move(tables), traffic, options));
+  SHEAF_ASSIGN(PlannedPlacement planned, flags.shards ? PlanPlacement(tables, traffic, options) : PlanForMemory(tables, traffic, options, *flags.keep_versions, *flags.memory_limit_bytes));
   return Proposal{.traffic = traffic, .plan = planned.plan, .tables = std::move(planned.tables)};
 }
 
 double Rounded(double value) { return std::round(value * 100) / 100; }
 
-void PrintProposal(const Proposal& proposal, bool json) {
+// Adds what the proposal needs of each node to `json`, and returns the same in words.
+std::string DescribeSize(const Proposal& proposal, const PlanFlags& flags, Json& json) {
+  const auto megabytes = [](auto bytes) { return Cat(std::llround(std::ceil(static_cast<double>(bytes) / 1e6)), " MB"); };
+  const NodeSize size = SizeNode(proposal.plan, proposal.tables, *flags.keep_versions);
+  const uint32_t nodes = proposal.plan.shards * kReplicas;
+  json.Set("nodes", nodes).Set("node_share_bytes", size.share_bytes).Set("node_memory_bytes", size.memory_bytes).Set("node_disk_bytes", size.disk_bytes);
+  std::string text = Cat("\nWith ", kReplicas, " replicas that is ", nodes, " shard nodes. One version takes ", megabytes(size.share_bytes),
+                         " on the fullest.\nTo keep ", *flags.keep_versions, " and take a rebuild, each needs a memory_limit_bytes of ",
+                         megabytes(size.memory_bytes), " and a disk of ", megabytes(size.disk_bytes), ".\n");
+  if (size.memory_bytes > flags.memory_limit_bytes.value_or(size.memory_bytes))
+    text += "That is more than the limit given.\n";
+
+  std::optional<int64_t> request_bytes;
+  std::optional<double> node_bytes_per_s;
+  if (proposal.traffic.requests > 0) {
+    const double bytes = BytesPerRequest(proposal.tables, proposal.traffic);
+    request_bytes = std::llround(bytes);
+    text += Cat("A request moves ", *request_bytes, " bytes, less what is cached.\n");
+    if (flags.requests_per_s) {
+      const double busiest = EstimatePlacement(proposal.plan, proposal.tables, proposal.traffic).busiest_shard_ratio;
+      node_bytes_per_s = std::round(bytes * static_cast<double>(*flags.requests_per_s) * busiest / nodes);
+      text += Cat("At ", *flags.requests_per_s, " requests/s the busiest node moves ", megabytes(*node_bytes_per_s), "/s.\n");
+    }
+  }
+  json.Set("bytes_per_request", request_bytes).Set("node_bytes_per_s", node_bytes_per_s);
+  return text;
+}
+
+void PrintProposal(const Proposal& proposal, const PlanFlags& flags) {
   const Traffic& traffic = proposal.traffic;
   TextTable table_text({"TABLE", "ROWS", "IDS/REQUEST", "CLASS"});
   Json tables = Json::Array();
@@ -127,20 +205,26 @@ void PrintProposal(const Proposal& proposal, bool json) {
   const Json current =
       proposal.current ? describe("current", proposal.current->plan, proposal.current->tables) : Json();
   Json proposed = describe("proposed", proposal.plan, proposal.tables);
-  if (json) return PrintJson(proposed.Set("tables", tables).Set("current", current));
-  std::cout << table_text.ToString() << "\n" << plan_text.ToString();
+  const std::string size = DescribeSize(proposal, flags, proposed);
+  if (!proposal.refusal.ok()) std::cerr << "This would be refused now: " << proposal.refusal.message() << "\n";
+  if (flags.json) return PrintJson(proposed.Set("tables", tables).Set("current", current));
+  std::cout << table_text.ToString() << "\n" << plan_text.ToString() << size;
   if (traffic.requests == 0)
     std::cout << "There is no sample of traffic. Send some lookups, or give --traffic.\n";
 }
 
-Status RunPlan(const PlanFlags& flags) {
+Status RunPlan(PlanFlags flags) {
+  if (!flags.file.empty()) SHEAF_TRY(AddFromFile(flags));
+  flags.keep_versions = flags.keep_versions.value_or(kDefaultKeepVersions);
+  if (flags.keep_versions == 0U || flags.keep_versions > kMostKeptContents)
+    return Error(Code::kInvalidArgument, "--keep-versions is between 1 and ", kMostKeptContents);
   const bool alone = flags.cluster.empty();
-  if (alone && (flags.path.empty() || !flags.shards)) {
-    return Error(Code::kInvalidArgument, "give --cluster, or else both PATH and --shards");
+  if (alone && ((flags.path.empty() && flags.shapes.empty()) || (!flags.shards && !flags.memory_limit_bytes))) {
+    return Error(Code::kInvalidArgument, "give --cluster, or else PATH or --shape, with --shards or --memory-limit-bytes");
   }
-  if (!alone && (flags.memory_factor || (flags.shards && !flags.path.empty()))) {
+  if (!alone && (flags.memory_factor || !flags.shapes.empty() || (flags.shards && !flags.path.empty()))) {
     return Error(Code::kInvalidArgument,
-                 "--memory-factor, and --shards with PATH, are for planning without --cluster");
+                 "--shape, --memory-factor, and --shards with PATH, are for planning without --cluster");
   }
   SHEAF_ASSIGN(const Traffic traffic, ParseTraffic(flags.traffic));
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(/*delta=*/false));
@@ -154,7 +238,7 @@ Status RunPlan(const PlanFlags& flags) {
       return Error(Code::kUnknownTable, "--traffic names ", name, ", which is not a table of this version");
     }
   }
-  PrintProposal(proposal, flags.json);
+  PrintProposal(proposal, flags);
   return {};
 }
 
@@ -162,10 +246,15 @@ Status RunPlan(const PlanFlags& flags) {
 
 void AddPlanCommand(Command& parent) {
   Command& command =
-      parent.Add("plan", "Show the fan-out, balance and memory that a rebalance or a rebuild would give");
+      parent.Add("plan", "Size a cluster, or show what a rebalance or a rebuild would give");
   auto& flags = command.MakeFlags<PlanFlags>();
   command.Option("--cluster", &flags.cluster, "A local cluster's folder, or a client configuration file")
       .Option("PATH", &flags.path, "Plan for publishing this version folder, not for a rebalance")
+      .Option("--shape", &flags.shapes, "Without --cluster: NAME=DIM,TYPE,ROWS, in place of files; may be repeated")
+      .Option("--from", &flags.file, "A TOML file with the keys shape, traffic, shards and so on")
+      .Option("--memory-limit-bytes", &flags.memory_limit_bytes, "A node's; without --cluster and --shards, it decides the shard count")
+      .Option("--keep-versions", &flags.keep_versions, "How many versions to size the nodes for; 2 by default")
+      .Option("--requests-per-s", &flags.requests_per_s, "The rate to size the nodes' links for")
       .Option("--shards", &flags.shards, "The shard count; by default the cluster's")
       .Option("--lanes", &flags.lanes, "Fix the lane count; 0 for automatic")
       .Option("--traffic", &flags.traffic,

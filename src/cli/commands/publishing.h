@@ -24,6 +24,9 @@ struct FolderFlags {
   Result<FolderOptions> Parse(bool delta) const;
 };
 
+// "NAME=DIM,TYPE" or "NAME=DIM,TYPE,ROWS". A patch needs only "NAME".
+Result<TableSpec> ParseTable(std::string_view text, bool delta);
+
 // Adds --label, --base, --lanes and the --allow flags.
 void AddPublishFlags(Command& command, PublishOptions& options);
 

@@ -1,0 +1,65 @@
+#include "planner/sizing.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "model/records.h"
+
+namespace sheaf {
+namespace {
+
+constexpr double kSpareMemory = 1.05;  // For uneven hashing, and a delta beside a rebuild.
+constexpr double kDiskPerLiveByte = 2.3;
+constexpr uint32_t kShardSteps = 100;  // The search goes up by a hundredth.
+
+uint64_t RowsOn(Plan plan, const TableEntry& table, uint32_t shard) {
+  const Placement placement(plan, table);
+  return placement.CopyOn(shard) ? table.rows / placement.width() : 0;
+}
+
+uint64_t Times(double factor, uint64_t bytes) { return static_cast<uint64_t>(factor * static_cast<double>(bytes)); }
+
+}  // namespace
+
+uint64_t ShardMemory(Plan plan, const std::vector<TableEntry>& tables, uint32_t shard) {
+  uint64_t bytes = 0;
+  for (const TableEntry& table : tables)
+    bytes += MemoryForRows(RowsOn(plan, table, shard), static_cast<uint32_t>(table.shape.row_bytes()));
+  return bytes;
+}
+
+NodeSize SizeNode(Plan plan, const std::vector<TableEntry>& tables, uint32_t keep_versions) {
+  NodeSize size;
+  for (uint32_t shard = 0; shard < plan.shards; ++shard) {
+    uint64_t stored_bytes = 0;
+    for (const TableEntry& table : tables)
+      stored_bytes += RowsOn(plan, table, shard) * (sizeof(uint64_t) + table.shape.row_bytes());
+    size.share_bytes = std::max(size.share_bytes, ShardMemory(plan, tables, shard));
+    size.disk_bytes = std::max(size.disk_bytes, Times(kDiskPerLiveByte * keep_versions, stored_bytes));
+  }
+  size.memory_bytes = Times(kSpareMemory * (keep_versions + 1), size.share_bytes);
+  return size;
+}
+
+Result<PlannedPlacement> PlanForMemory(const std::vector<TableEntry>& tables, const Traffic& traffic,
+                                       PlannerOptions options, uint32_t keep_versions, uint64_t memory_bytes) {
+  const uint64_t on_one_shard = SizeNode({}, tables, keep_versions).memory_bytes;
+  const uint64_t fewest = std::max<uint64_t>({on_one_shard / std::max<uint64_t>(memory_bytes, 1), options.lanes, 1});
+  for (uint64_t shards = fewest; shards <= kMaxShards; shards += 1 + shards / kShardSteps) {
+    options.shards = static_cast<uint32_t>(shards);
+    SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(tables, traffic, options));
+    if (SizeNode(planned.plan, planned.tables, keep_versions).memory_bytes <= memory_bytes) return planned;
+  }
+  return Error(Code::kTooLarge, "nodes with ", memory_bytes, " bytes are too small: a cluster has at most ", kMaxShards, " shards");
+}
+
+double BytesPerRequest(const std::vector<TableEntry>& tables, const Traffic& traffic) {
+  double bytes = 0;
+  for (const TableEntry& table : tables) {
+    bytes += IdsPerRequest(traffic, table.name) *
+             static_cast<double>(sizeof(uint64_t) + table.shape.row_bytes() + sizeof(RowStatus));
+  }
+  return bytes;
+}
+
+}  // namespace sheaf
