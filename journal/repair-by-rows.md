@@ -47,6 +47,33 @@ Whole copies would have been 72 MB and 144 MB.
 - **"Store the record, then delete" can deadlock.** On a full disk the record cannot be stored until something is
   deleted. I saw this on paper, and a test holds the exception: a retirement then takes effect from memory.
 
+## Outliving the version
+
+A fetch was cancelled when its version retired, and the next began from nothing. With deltas every second and a repair of
+10 s, a wiped node passed 1.3 times its shard and still had no copy. I built only the first of these:
+
+- **Peers keep the version.** The receiver renews a 10 s hold on every peer, finishes the retired copy, and fetches the
+  difference to the current one. Every step is an ordinary seal against digests. The hold is memory alone, and a draft that
+  needs the room takes it, so the documented size stays true.
+- **The controller delays retirement.** Repair must work without it, and a slow node could then fill everyone's memory.
+- **The scan hops to the newest version, and patches what it has passed.** Nobody holds anything, but the rows in between
+  match no digest, and the source sorts its IDs again for each version.
+
+A difference was sent only if half of a table was unchanged. A repair can catch up as long as deltas are slower than it
+is, and random deltas at that limit leave 1/e of the rows, so the threshold is now a quarter.
+
+## Commits do not wait for it
+
+With a replica away, each delta waited 30 s for a stand-in that had to fetch the whole shard, and then settled for two copies:
+three deltas took 94 to 96 s with the cluster's start, and now take 4 s. The leader could guess from the shard's size, but only the node
+knows its pace, so the node says when its transfer is a long one. A small shard still gets its third copy before the commit.
+
+## Parking within the memory rule
+
+A copy parked on a seated node took the room of that node's own next rebuild. Evicting it would delete a copy on a node's
+own word, and doubling the documented memory would charge everyone for a missing spare. So the leader parks only where
+both fit. The price is two copies, not three, on tight nodes with no spare.
+
 ## Not solved
 
 With no controller, nobody learns a node's new address. Gossip could carry it between nodes, but readers order views by

@@ -50,3 +50,17 @@ killed it took 2.6 s. A publisher stopped for 3 s left no replica behind.
 
 The first version treated "this draft has ended" like any other refusal, and dropped only the replica that said it. With
 one replica dead, that would leave the publisher waiting 30 s for the dead one. Now one node's word ends the upload.
+
+## A replica that is only slow
+
+The 10 s limit on lag never fired for a throttled node. The 32 MiB budget bounds how far a replica can lag, so anything
+above 3 MB/s stays inside the limit and sets the pace of every shard instead.
+
+A lower limit would still miss a node a little faster than it, and would drop replicas for one slow sync. So the rule
+measures the harm. A tick counts against a replica if the writer is waiting, two peers have everything, and it lags by
+200 ms. Any other tick counts for it. At a balance of 2 s it is left behind, which takes a replica that more than doubles
+the upload's time.
+
+A publish of 768 MB to 2 shards x 3 took 3.5 s calm. With one replica stopped for 300 of every 315 ms, it took 64.9 s
+before and 10.4 s after, in one run each on a busy machine. The rest is the commit, which waits for the slow replica and
+then parks a copy. A rebalance's senders do not have this rule.

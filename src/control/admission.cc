@@ -10,6 +10,7 @@
 #include "control/placement.h"
 #include "control/retention.h"
 #include "control/retry_keys.h"
+#include "control/room.h"
 #include "planner/planner.h"
 
 namespace sheaf {
@@ -253,27 +254,36 @@ Status SeatNewShards(const Term& term, uint32_t shards, Catalog& catalog) {
 
 // Rows go to the replicas. Where one cannot take them, they also go to a node that stands in for it, so that
 // the third copy needs no second transfer; first choice is whoever has the current version in its place.
-Holders ChooseHolders(const Term& term, const Catalog& catalog, uint32_t shards) {
+Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecord& draft) {
+  const uint32_t shards = draft.plan.shards;
   const NodeFilter expected = [&](const std::string& name) {
     return term.fleet.IsExpected(name) && !HasSickDisk(term, name);
   };
   const VersionRecord* current = catalog.Current();
   Holders holders(catalog.replicas.begin(), catalog.replicas.begin() + shards);
   for (auto& names : holders) std::erase(names, "");
+  ParkingRoom room(term, draft);
   for (uint32_t shard = 0; shard < shards; ++shard) {
     std::vector<std::string>& names = holders[shard];
+    const NodeFilter usable = [&](const std::string& name) {
+      return expected(name) && room.Has(name, shard);
+    };
     if (current != nullptr && shard < current->holders.size()) {
       const auto holds = [&](const std::string& name) {
         return term.fleet.Holds(name, current->manifest.identity, shard);
       };
       for (const std::string& name : current->holders[shard]) {
         if (CountNodes(names, holds) >= catalog.replica_count) break;
-        if (holds(name) && !Lists(names, name)) names.push_back(name);
+        if (holds(name) && !Lists(names, name) && room.Has(name, shard)) names.push_back(name);
+      }
+      // One that is still fetching the current version is further on than a new one.
+      for (const std::string& name : current->holders[shard]) {
+        if (CountNodes(names, expected) >= catalog.replica_count) break;
+        if (!Lists(names, name) && !catalog.members.at(name).draining && usable(name)) names.push_back(name);
       }
     }
     if (CountNodes(names, expected) >= catalog.replica_count) continue;
-    if (auto stand_in = ChooseStandIn(catalog, holders, shard, expected))
-      names.push_back(*std::move(stand_in));
+    if (auto stand_in = ChooseStandIn(catalog, holders, shard, usable)) names.push_back(*std::move(stand_in));
   }
   return holders;
 }
@@ -420,7 +430,7 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
   draft.id = id;
   draft.author = term.caller;
   const bool takes_rows = draft.kind != DraftKind::kRollback;
-  draft.holders = takes_rows ? ChooseHolders(term, next, draft.plan.shards) : Holders(draft.plan.shards);
+  draft.holders = takes_rows ? ChooseHolders(term, next, draft) : Holders(draft.plan.shards);
   if (takes_rows && ReplacesEverything(next, draft)) {
     next.fixed_lanes = request.lanes.value_or(next.fixed_lanes);
     next.traffic = PlanningTraffic(term, request);

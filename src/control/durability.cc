@@ -27,6 +27,7 @@ struct DurabilityWatch::Tally {
   uint32_t own_pending = 0;  // live, and not yet counted
   uint32_t others_held = 0;
   uint32_t others_pending = 0;
+  uint32_t repairing = 0;            // will have the copy once a long repair has ended
   uint32_t own_sick = 0;             // whose disks refused the copy
   Status error;                      // one holder's
   std::vector<std::string> awaited;  // the replicas that are pending
@@ -52,7 +53,8 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     const bool sick = HasSickDisk(term, name);
     if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
     if (own) tally.awaited.push_back(name);
-    ++(own ? tally.own_pending : tally.others_pending);
+    const bool repairing = state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
+    ++(repairing ? tally.repairing : own ? tally.own_pending : tally.others_pending);
     if (own && !sick && state == CopyState::kWorking) ++tally.own_working;
     if (own && !sick && copy == nullptr) ++tally.own_unheard;
   }
@@ -87,12 +89,13 @@ Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& ta
 }
 
 bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard,
-                                      const Tally& tally) {
+                                      const Tally& tally, ParkingRoom& room) {
   const Duration waited = quorum_at_ ? term.now() - *quorum_at_ : Duration();
   const Duration took = quorum_at_ ? *quorum_at_ - started_ : Duration();
   const uint32_t awaited_replicas = waited < std::max(kLagGrace, took) ? tally.own_pending : 0;
   const uint32_t wanted = term.catalog.replica_count;
-  const uint32_t held = tally.own_held + tally.others_held;
+  // A further stand-in would need the whole shard too.
+  const uint32_t held = tally.own_held + tally.others_held + tally.repairing;
   if (awaited_replicas > 0) detail_ = Cat("waiting for ", JoinNames(tally.awaited), " of shard ", shard);
   if (held + awaited_replicas >= wanted) return awaited_replicas == 0;
   if (waited > std::max(kParkingLimit, 4 * took)) return true;
@@ -101,7 +104,7 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   bool parking = tally.others_pending > 0;
   if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < wanted + kMostStandIns) {
     const auto usable = [&](const std::string& name) {
-      return term.fleet.IsUp(name) && !HasSickDisk(term, name);
+      return term.fleet.IsUp(name) && !HasSickDisk(term, name) && room.Has(name, shard);
     };
     if (auto stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, usable)) {
       term.Log("parking a copy of shard ", shard, " on ", *stand_in);
@@ -125,8 +128,9 @@ Result<bool> DurabilityWatch::Check(const Term& term, DraftRecord& draft) {
   if (has_quorum && !quorum_at_) quorum_at_ = term.now();
 
   bool complete = true;
+  ParkingRoom room(term, draft);
   for (uint32_t shard = 0; shard < tallies.size(); ++shard) {
-    complete = SecureThirdCopy(term, candidate, shard, tallies[shard]) && complete;
+    complete = SecureThirdCopy(term, candidate, shard, tallies[shard], room) && complete;
   }
   if (!has_quorum) {
     const Tally& behind = *std::ranges::min_element(tallies, {}, &Tally::own_held);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "control/room.h"
 #include "control/term.h"
 
 namespace sheaf {
@@ -13,6 +14,7 @@ namespace sheaf {
 //   - at least two of the shard's own replicas hold it;
 //   - so does every other live replica, unless its disk refused it or it has lagged for a grace period; and
 //   - a copy is parked for each replica that does not, unless no node will take one.
+// A holder that is in a long repair of the candidate's base is neither waited for nor stood in for.
 // Only reports from running processes count, so an acknowledgement lapses when its node restarts or falls
 // silent.
 class DurabilityWatch {
@@ -32,7 +34,8 @@ class DurabilityWatch {
   Result<Tally> CountCopies(const Term& term, const VersionRecord& candidate, uint32_t shard) const;
   Status CheckHope(const Term& term, const std::vector<Tally>& tallies, Duration& hopeless_for);
   // Returns whether the shard has nothing more to wait for.
-  bool SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard, const Tally& tally);
+  bool SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard, const Tally& tally,
+                       ParkingRoom& room);
 
   Time started_;
   std::optional<Time> quorum_at_;       // when every shard first had two copies

@@ -8,6 +8,7 @@
 #include "control/history.h"
 #include "control/input_rules.h"
 #include "control/retry_keys.h"
+#include "control/room.h"
 
 namespace sheaf {
 namespace {
@@ -101,6 +102,7 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
   const std::optional<Obstacle> obstacle = FindObstacle(term_, draft);
   if (request.dry_run || obstacle) {
     DraftStatus status = Summarize(draft);
+    if (request.dry_run) status.error = CheckRoom(term_, draft);
     status.phase = request.dry_run ? DraftPhase::kPlanned : DraftPhase::kWaiting;
     status.detail = obstacle ? obstacle->detail : "";
     status.queued = obstacle && obstacle->ends_by_itself;

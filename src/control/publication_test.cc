@@ -106,6 +106,27 @@ TEST(Publication, WaitsForASlowLiveReplicaButNotForEver) {
   EXPECT_THAT(cluster.Saved().Current()->holders[0], SizeIs(4));
 }
 
+TEST(Publication, DeltasDoNotWaitForALongRepairAndStayWithTheNodeThatIsMakingIt) {
+  for (const bool by_stand_in : {false, true}) {
+    TestCluster cluster;
+    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+    FakeNode& repairer = by_stand_in ? cluster.AddNode("spare") : cluster.nodes["s0r2"];
+    repairer.stalled = repairer.repairing = true;
+    cluster.nodes["s0r2"].running = !by_stand_in;
+    cluster.Run(5s);
+    for (uint64_t number = 2; number < 5; ++number) {
+      const Time start = cluster.now;
+      ASSERT_THAT(cluster.Publish(Patch(Cat("delta", number), "a")), IsVersion(number));
+      EXPECT_LT(cluster.now - start, 500ms);
+      const std::vector<std::string> holders = cluster.Saved().Current()->holders[0];
+      EXPECT_THAT(holders, SizeIs(by_stand_in ? 4 : 3));
+      EXPECT_EQ(holders.back(), repairer.description.info.name);
+      cluster.AddNode(Cat("another", number));
+      cluster.Run(1s);
+    }
+  }
+}
+
 TEST(Publication, SettlesForTwoCopiesWhenThereIsNowhereToPark) {
   TestCluster cluster(1);
   const DraftRef draft = *cluster.Write(Replace("one"));

@@ -23,6 +23,7 @@ struct FakeNode {
   bool is_in_grace = false;    // it requires a version only when told to
   bool stalled = false;        // it answers, but makes no copy
   bool stores_catalog = true;  // otherwise its disk lags
+  bool repairing = false;      // while stalled, it says that a long repair is the cause
   bool syncs_witness = true;
   bool sends_catalogs = true;
   bool has_clients = false;
@@ -249,6 +250,8 @@ class TestCluster {
     const CopyState unheld = refusal.ok() ? CopyState::kWorking : CopyState::kFailed;
     report.copies.push_back(
         {identity, shard, node.copies.contains({identity, shard}) ? CopyState::kHeld : unheld, refusal, {}});
+    if (node.repairing && report.copies.back().state == CopyState::kWorking)
+      report.copies.back().error = Status(Code::kUnavailable, "still fetching");
   }
 
   void WorkOnDraft(FakeNode& node, const DraftRecord& draft, Heartbeat& report) {

@@ -17,7 +17,9 @@ uint64_t RowsOn(Plan plan, const TableEntry& table, uint32_t shard) {
   return placement.CopyOn(shard) ? table.rows / placement.width() : 0;
 }
 
-uint64_t Times(double factor, uint64_t bytes) { return static_cast<uint64_t>(factor * static_cast<double>(bytes)); }
+uint64_t Times(double factor, uint64_t bytes) {
+  return static_cast<uint64_t>(factor * static_cast<double>(bytes));
+}
 
 }  // namespace
 
@@ -42,15 +44,18 @@ NodeSize SizeNode(Plan plan, const std::vector<TableEntry>& tables, uint32_t kee
 }
 
 Result<PlannedPlacement> PlanForMemory(const std::vector<TableEntry>& tables, const Traffic& traffic,
-                                       PlannerOptions options, uint32_t keep_versions, uint64_t memory_bytes) {
+                                       PlannerOptions options, uint32_t keep_versions,
+                                       uint64_t memory_bytes) {
   const uint64_t on_one_shard = SizeNode({}, tables, keep_versions).memory_bytes;
-  const uint64_t fewest = std::max<uint64_t>({on_one_shard / std::max<uint64_t>(memory_bytes, 1), options.lanes, 1});
+  const uint64_t fewest =
+      std::max<uint64_t>({on_one_shard / std::max<uint64_t>(memory_bytes, 1), options.lanes, 1});
   for (uint64_t shards = fewest; shards <= kMaxShards; shards += 1 + shards / kShardSteps) {
     options.shards = static_cast<uint32_t>(shards);
     SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(tables, traffic, options));
     if (SizeNode(planned.plan, planned.tables, keep_versions).memory_bytes <= memory_bytes) return planned;
   }
-  return Error(Code::kTooLarge, "nodes with ", memory_bytes, " bytes are too small: a cluster has at most ", kMaxShards, " shards");
+  return Error(Code::kTooLarge, "nodes with ", memory_bytes, " bytes are too small: a cluster has at most ",
+               kMaxShards, " shards");
 }
 
 double BytesPerRequest(const std::vector<TableEntry>& tables, const Traffic& traffic) {

@@ -12,8 +12,8 @@ namespace sheaf {
 
 class MessagePacker {
  public:
-  MessagePacker(Uid draft, uint32_t shard, Uid upload)
-      : next_{.draft = draft, .shard = shard, .upload = upload} {}
+  MessagePacker(Uid draft, uint32_t shard, Uid upload, std::optional<uint32_t> part)
+      : next_{.draft = draft, .shard = shard, .upload = upload, .part = part} {}
 
   // An encoded WriteRows, and then an encoded FinishUpload. Each serves all the holders of the shard.
   Bytes PackRows(const std::vector<RecordBatch>& batches);

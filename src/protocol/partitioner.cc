@@ -2,11 +2,11 @@
 
 namespace sheaf {
 
-Partitioner::Partitioner(Plan plan, Uid draft, Uid upload, Sink sink)
+Partitioner::Partitioner(Plan plan, Uid draft, Uid upload, Sink sink, std::optional<uint32_t> part)
     : sink_(std::move(sink)), sorter_(plan, [this](uint32_t shard, const std::vector<RecordBatch>& batches) {
         return sink_(shard, kWriteRows, packers_[shard].PackRows(batches));
       }) {
-  for (uint32_t shard = 0; shard < plan.shards; ++shard) packers_.emplace_back(draft, shard, upload);
+  for (uint32_t shard = 0; shard < plan.shards; ++shard) packers_.emplace_back(draft, shard, upload, part);
 }
 
 Status Partitioner::Finish() {

@@ -17,7 +17,7 @@ class Partitioner {
   // Takes the next encoded message for all the holders of a shard.
   using Sink = std::function<Status(uint32_t shard, uint16_t type, Bytes message)>;
 
-  Partitioner(Plan plan, Uid draft, Uid upload, Sink sink);
+  Partitioner(Plan plan, Uid draft, Uid upload, Sink sink, std::optional<uint32_t> part = {});
   Partitioner(const Partitioner&) = delete;
   Partitioner& operator=(const Partitioner&) = delete;
 

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/codec.h"
@@ -29,7 +30,8 @@ struct WriteRows {
   Uid upload;
   uint64_t sequence = 0;  // from 0, for each shard of an upload
   std::vector<RecordBatch> batches;
-  SHEAF_FIELDS(draft, shard, upload, sequence, batches)
+  std::optional<uint32_t> part;  // so that a node counts the memory of a part that is written again only once
+  SHEAF_FIELDS(draft, shard, upload, sequence, batches, part)
 };
 
 // The writer's own account of what it sent. The seal fails unless what arrived matches it.

@@ -15,6 +15,9 @@ constexpr Duration kFindTimeout = 2s;
 constexpr Duration kFirstFindPause = 50ms;
 constexpr uint32_t kFindAttempts = 4;
 constexpr Duration kFirstChunkTimeout = 2s;
+// While a peer says that it has the copy. It may be sorting a large table's IDs on a busy core.
+constexpr uint32_t kMostChunkFailures = 10;
+constexpr Duration kReminderInterval = kKeepCopiesFor / 5;
 constexpr const char* kWriter = "repair";
 
 Status Cancelled() { return Error(Code::kCancelled, "the fetch was called off"); }
@@ -23,6 +26,10 @@ const CopyTable* FindTable(const CopyHandle& copy, const std::string& name) {
   if (copy == nullptr) return nullptr;
   const auto found = std::ranges::find(copy->tables(), name, &CopyTable::name);
   return found == copy->tables().end() ? nullptr : &*found;
+}
+
+uint64_t BytesOf(const Digest& digest, uint32_t row_bytes) {
+  return digest.rows * (sizeof(uint64_t) + row_bytes);
 }
 
 }  // namespace
@@ -102,6 +109,7 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
       changed.push_back({.name = table.name, .row_bytes = table.row_bytes, .patched = true});
     } else {
       changed.push_back({table.name, table.row_bytes, table.digest.rows, table.digest.rows});
+      whole_bytes_ += BytesOf(table.digest, table.row_bytes);
     }
     if (action != TableAction::kCarry) scan_.tables.push_back(table.name);
     if (action != TableAction::kReplace) spec_.base = base->key();
@@ -115,7 +123,9 @@ void CopyFetch::BeginTransfer(size_t peer, const CopyOffer& offer) {
   if (cancelled_ || !events_.may_transfer()) return Finish(Cancelled());
   transferring_ = true;
   peer_ = peer;
+  began_at_ = context_.host.Now();
   std::vector<ExpectedTable> changed = PlanTransfer(offer);
+  RemindPeers();
   if (scan_.tables.empty()) {
     spec_.draft.reset();
     return Seal();
@@ -133,7 +143,47 @@ void CopyFetch::BeginTransfer(size_t peer, const CopyOffer& offer) {
       });
 }
 
+void CopyFetch::RemindPeers() {
+  if (finished_) return;
+  if (cancelled_ && resting_) return Finish(Cancelled());
+  KeepCopies keep{{key_}};
+  if (!scan_.patched.empty()) keep.keys.push_back({scan_.base, key_.shard});
+  const std::optional<Uid> successor = events_.successor();
+  const auto self = shared_from_this();
+  for (const std::string& peer : request_.peers) {
+    context_.host.CallMessage<Empty>(peer, kKeepCopies, keep, kFindTimeout,
+                                     [self](const Result<Empty>& kept) {
+                                       if (kept.ok())
+                                         self->kept_until_ = self->context_.host.Now() + kKeepCopiesFor;
+                                     });
+    if (!successor) continue;
+    context_.host.CallMessage<CopyOffer>(peer, kFindCopy, FindCopy{{*successor, key_.shard}, {key_.version}},
+                                         kFindTimeout, [self](const Result<CopyOffer>& offer) {
+                                           if (offer.ok() && !offer->base.empty()) self->WeighAgainst(*offer);
+                                         });
+  }
+  context_.host.After(kReminderInterval, [self] { self->RemindPeers(); });
+}
+
+// After a rebuild, what this copy would save is less than what it still costs.
+void CopyFetch::WeighAgainst(const CopyOffer& successor) {
+  uint64_t saved_bytes = 0;
+  for (const SealTable& table : spec_.tables) {
+    if (Lists(successor.similar, table.name)) saved_bytes += BytesOf(*table.expected, table.row_bytes);
+  }
+  if (saved_bytes == 0 || saved_bytes < BytesToCome()) Cancel();
+}
+
+uint64_t CopyFetch::BytesToCome() const { return whole_bytes_ - std::min(whole_bytes_, fetched_bytes_); }
+
+bool CopyFetch::Outlasts(Duration time) const {
+  return transferring_ &&
+         (context_.host.Now() - began_at_ > time || context_.options.BulkTime(BytesToCome()) > time);
+}
+
 void CopyFetch::RequestChunk() {
+  resting_ = false;
+  if (finished_) return;
   if (cancelled_) return Finish(Cancelled());
   context_.host.CallMessage<ScanChunk>(
       request_.peers[peer_], kScanCopy, scan_, kFirstChunkTimeout * (1 + failures_),
@@ -144,7 +194,9 @@ void CopyFetch::RequestChunk() {
 
 void CopyFetch::OnChunk(Time asked_at, Result<ScanChunk> chunk) {
   if (!chunk.ok()) {
-    if (++failures_ > request_.peers.size()) return Finish(chunk.status().Within(request_.peers[peer_]));
+    const bool kept = context_.host.Now() < kept_until_;
+    if (++failures_ > request_.peers.size() + (kept ? kMostChunkFailures : 0))
+      return Finish(chunk.status().Within(request_.peers[peer_]));
     peer_ = (peer_ + 1) % request_.peers.size();
     return RequestChunk();
   }
@@ -153,8 +205,8 @@ void CopyFetch::OnChunk(Time asked_at, Result<ScanChunk> chunk) {
   uint64_t bytes = 0;
   for (const RecordBatch& batch : chunk->batches) bytes += SizeOf(batch);
   ShardMetrics::Get().repair_bytes.Add(bytes);
-  const Time next_at = asked_at + Duration(1s) * static_cast<int64_t>(bytes) /
-                                      static_cast<int64_t>(context_.options.repair_bytes_per_s);
+  const Time next_at = asked_at + context_.options.BulkTime(bytes);
+  fetched_bytes_ += bytes;
   const bool last = chunk->done;
 
   context_.host.Compute(
@@ -165,6 +217,7 @@ void CopyFetch::OnChunk(Time asked_at, Result<ScanChunk> chunk) {
       [self = shared_from_this(), next_at, last](const Status& status) {
         if (!status.ok()) return self->Finish(status);
         if (last) return self->Seal();
+        self->resting_ = true;
         NodeHost& host = self->context_.host;
         host.After(std::max(next_at - host.Now(), Duration()), [self] { self->RequestChunk(); });
       });

@@ -27,11 +27,16 @@ struct FetchRequest {
 // only those that differ from a version that both sides hold; if the peer fails, it goes on with the next.
 // The rows enter an ordinary draft, so nothing is served or counts as durable until the seal has matched
 // every table with its digest.
+//
+// The peers are asked to keep the copy and its base meanwhile, so the transfer outlives their retirement. A
+// retired copy is worth finishing if the current version can then be fetched as a difference from it.
 class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
  public:
   struct Events {
     // A peer has the copy. Returning false ends the fetch, with kCancelled.
     std::function<bool()> may_transfer;
+    // The version that the node needs instead, if the catalog no longer asks for this one.
+    std::function<std::optional<Uid>()> successor;
     // Called once, with the sealed copy or the failure: kNotFound if no peer offered it.
     std::function<void(const Result<CopyHandle>&)> done;
   };
@@ -44,6 +49,13 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   void Cancel() { cancelled_ = true; }
 
   bool transferring() const { return transferring_; }
+  const Manifest& manifest() const { return request_.manifest; }
+
+  // Whether the transfer needs this copy of the node's own.
+  bool BuildsOn(const CopyKey& key) const { return transferring_ && spec_.base == key; }
+
+  // Whether the transfer has lasted, or at its pace must still last, longer than this.
+  bool Outlasts(Duration time) const;
 
  private:
   void Ask(size_t peer, uint32_t attempt);
@@ -52,6 +64,9 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   // Fills in scan_ and spec_, and returns the tables that will come whole.
   std::vector<ExpectedTable> PlanTransfer(const CopyOffer& offer);
   void BeginTransfer(size_t peer, const CopyOffer& offer);
+  void RemindPeers();
+  void WeighAgainst(const CopyOffer& successor);
+  uint64_t BytesToCome() const;
   void RequestChunk();
   void OnChunk(Time asked_at, Result<ScanChunk> chunk);
   void Seal();
@@ -66,12 +81,17 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
 
   bool cancelled_ = false;
   bool transferring_ = false;
+  bool resting_ = false;  // between chunks
   bool finished_ = false;
   size_t peers_searching_ = 0;
 
   size_t peer_ = 0;
   uint32_t failures_ = 0;  // of chunks, in a row
   uint64_t chunks_ = 0;
+  uint64_t whole_bytes_ = 0;  // of the tables that come whole
+  uint64_t fetched_bytes_ = 0;
+  Time began_at_;
+  Time kept_until_;  // by the last peer that promised to
   ScanCopy scan_;
   SealSpec spec_;
 };

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxTransfers = 4;
 constexpr Duration kFirstRetryPause = 50ms;
 constexpr Duration kLongestRetryPause = 2s;
+constexpr Duration kLongRepair = 2s;
 constexpr Duration kFirstReloadPause = 100ms;
 constexpr Duration kLongestReloadPause = 5min;
 
@@ -36,6 +37,9 @@ CopyKeeper::CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, DraftIntak
 
 void CopyKeeper::Reconcile() {
   duties_ = ListDuties(catalogs_.known(), context_.name());
+  std::erase_if(footholds_, [&](const auto& entry) {
+    return !held_.contains(entry.first) || SuccessorOf(entry.first, entry.second) == nullptr;
+  });
   DropUnwanted();
   RejectMismatched();
   TendUnserved();
@@ -69,6 +73,26 @@ bool CopyKeeper::Holds(const Uid& version) const {
   return first != held_.end() && first->first.version == version;
 }
 
+// The current version of the copy's shard, if the node must fetch that and is getting somewhere.
+const Duty* CopyKeeper::SuccessorOf(const CopyKey& key, const Manifest& /*manifest*/) const {
+  const auto duty = std::ranges::find_if(duties_, [&](const Duty& other) {
+    return other.key.shard == key.shard && other.record == catalogs_.known().Current();
+  });
+  if (duty == duties_.end() || held_.contains(duty->key)) return nullptr;
+  const auto effort = efforts_.find(duty->key);
+  return effort == efforts_.end() ||
+                 (effort->second.failure.ok() && effort->second.retry_pause < kLongestRetryPause)
+             ? &*duty
+             : nullptr;
+}
+
+bool CopyKeeper::IsFoothold(const CopyKey& key) const {
+  if (catalogs_.disk_full() || catalogs_.known().FindVersion(key.version) != nullptr) return false;
+  return footholds_.contains(key) || std::ranges::any_of(efforts_, [&](const auto& entry) {
+           return entry.second.fetch != nullptr && entry.second.fetch->BuildsOn(key);
+         });
+}
+
 void CopyKeeper::DropUnwanted() {
   const Catalog& known = catalogs_.known();
   const Catalog& stored = catalogs_.stored();
@@ -80,6 +104,7 @@ void CopyKeeper::DropUnwanted() {
     if (!dropping_.contains(key)) on_disk.insert(key);
   }
   for (const CopyKey& key : on_disk) {
+    if (IsFoothold(key)) continue;
     const bool may_drop = MayDropCopy(known, context_.name(), key.version, key.shard);
     const bool makes_room = catalogs_.disk_full() && known.FindVersion(key.version) == nullptr;
     if (may_drop && (makes_room || MayDropCopy(stored, context_.name(), key.version, key.shard))) {
@@ -168,7 +193,10 @@ void CopyKeeper::AbandonNeedlessEfforts() {
   std::erase_if(efforts_, [&](const auto& entry) {
     const auto& [key, effort] = entry;
     if (!held_.contains(key) && std::ranges::find(duties_, key, &Duty::key) != duties_.end()) return false;
-    if (effort.fetch != nullptr) effort.fetch->Cancel();
+    const bool leads_on = effort.fetch != nullptr && effort.fetch->transferring() && !held_.contains(key) &&
+                          catalogs_.known().FindVersion(key.version) == nullptr &&
+                          SuccessorOf(key, effort.fetch->manifest()) != nullptr;
+    if (effort.fetch != nullptr && !leads_on) effort.fetch->Cancel();
     return !effort.sealing && effort.fetch == nullptr;
   });
 }
@@ -241,6 +269,10 @@ void CopyKeeper::Fetch(const Duty& duty, Effort& effort) {
                        .bases = VersionsLike(catalogs_.known(), duty)};
   if (request.peers.empty()) return;
   std::erase_if(request.bases, [&](const Uid& version) { return !held_.contains({version, key.shard}); });
+  for (const auto& [foothold, manifest] : footholds_) {
+    if (SuccessorOf(foothold, manifest) == &duty && IsFoothold(foothold))
+      request.bases.insert(request.bases.begin(), foothold.version);
+  }
 
   const std::optional<Uid> draft = duty.draft == nullptr ? std::nullopt : std::optional(duty.draft->id);
   const auto may_transfer = [this, key, draft] {
@@ -249,16 +281,25 @@ void CopyKeeper::Fetch(const Duty& duty, Effort& effort) {
     context_.host.After(0ms, on_change_);
     return true;
   };
+  const auto successor = [this, key]() -> std::optional<Uid> {
+    if (std::ranges::find(duties_, key, &Duty::key) != duties_.end()) return std::nullopt;
+    const Duty* next = SuccessorOf(key, efforts_.at(key).fetch->manifest());
+    return next == nullptr ? std::nullopt : std::optional(next->key.version);
+  };
   const auto done = [this, key](const Result<CopyHandle>& copy) { OnFetched(key, copy); };
   effort.fetch = std::make_shared<CopyFetch>(context_, store_, std::move(request),
-                                             CopyFetch::Events{may_transfer, done});
+                                             CopyFetch::Events{may_transfer, successor, done});
   effort.fetch->Start();
 }
 
 void CopyKeeper::OnFetched(const CopyKey& key, const Result<CopyHandle>& copy) {
   Effort& effort = efforts_.at(key);
-  effort.fetch.reset();
+  const std::shared_ptr<CopyFetch> fetch = std::exchange(effort.fetch, nullptr);
   if (copy.ok()) {
+    const Duty* next = SuccessorOf(key, fetch->manifest());
+    std::erase_if(footholds_,
+                  [&](const auto& entry) { return SuccessorOf(entry.first, entry.second) == next; });
+    if (next != nullptr) footholds_[key] = fetch->manifest();
     context_.host.Note(Cat("fetched ", Describe(key)));
     Hold(**copy);
   } else if (const Status& failure = copy.status(); failure.code() != Code::kCancelled) {
@@ -289,6 +330,15 @@ bool CopyKeeper::IsHeld(const CopyKey& key) const {
 
 CopyHandle CopyKeeper::FindHeld(const CopyKey& key) const { return IsHeld(key) ? store_.Find(key) : nullptr; }
 
+bool CopyKeeper::AwaitsLongRepair(const Duty& duty) const {
+  if (duty.draft == nullptr || duty.draft->base.empty() || held_.contains({duty.draft->base, duty.key.shard}))
+    return false;
+  return std::ranges::any_of(efforts_, [&](const auto& entry) {
+    const auto& [key, effort] = entry;
+    return key.shard == duty.key.shard && effort.fetch != nullptr && effort.fetch->Outlasts(kLongRepair);
+  });
+}
+
 CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
   CopyReport report{.identity = duty.key.version, .shard = duty.key.shard, .state = CopyState::kWorking};
   if (IsHeld(duty.key)) {
@@ -303,6 +353,9 @@ CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
     } else if (!busy) {
       report.state = CopyState::kLacking;
     }
+    if (effort.failure.ok() && AwaitsLongRepair(duty))
+      report.error =
+          Error(Code::kUnavailable, "it is still fetching shard ", duty.key.shard, " from its peers");
   }
   return report;
 }

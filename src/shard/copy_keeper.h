@@ -26,6 +26,8 @@ namespace sheaf {
 // - A copy is deleted only if the known and the stored catalog both say so. On a disk too full to store the
 //   catalog, the known one's record of a retirement or an abort is enough, since nothing else could ever make
 //   room.
+// - A repair keeps its progress. While the node lacks the current version, a transfer goes on although its
+//   version has retired, and the copy that it makes stays as a foothold for the next, which is much shorter.
 // - A copy that cannot be read, or whose content is not what the catalog says, is set aside. The node tries
 //   its own disk again while it asks its peers.
 class CopyKeeper {
@@ -47,6 +49,7 @@ class CopyKeeper {
   // The store has set these copies aside.
   void Forget(const std::vector<CopyKey>& keys);
 
+  // A candidate that is not held, not failed, and yet has an error waits for a long repair of its base.
   std::vector<CopyReport> Reports() const;
   // Why the disk did not take a copy that is still wanted. Otherwise ok.
   Status DiskRefusal() const;
@@ -77,6 +80,8 @@ class CopyKeeper {
   };
 
   void Hold(const Copy& copy);
+  const Duty* SuccessorOf(const CopyKey& key, const Manifest& manifest) const;
+  bool IsFoothold(const CopyKey& key) const;
   void DropUnwanted();
   void RejectMismatched();
   void TendUnserved();
@@ -86,6 +91,7 @@ class CopyKeeper {
   void Drop(const CopyKey& key);
   void ChangeStore(std::function<void()> change, std::function<void()> done);
   bool IsHeld(const CopyKey& key) const;
+  bool AwaitsLongRepair(const Duty& duty) const;
   CopyReport ReportOn(const Duty& duty) const;
 
   void Pursue(const Duty& duty, Effort& effort, bool may_fetch);
@@ -107,6 +113,7 @@ class CopyKeeper {
   std::vector<Duty> duties_;                     // most urgent first; they point into the known catalog
   std::map<CopyKey, std::vector<Digest>> held_;  // with the digests of its tables
   std::map<CopyKey, Effort> efforts_;            // one stays until its seal or fetch has ended
+  std::map<CopyKey, Manifest> footholds_;  // fetched, and the best base for a current version that is missing
   std::set<CopyKey> wrong_copies_;
   std::set<CopyKey> dropping_;
   Unserved unserved_;     // as the store last told it

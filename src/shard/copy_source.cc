@@ -8,8 +8,12 @@ namespace {
 constexpr uint32_t kMaxScanBytes = uint32_t{8} << 20;
 constexpr size_t kWriterScanBytes = size_t{2} << 20;
 
-Result<CopyHandle> Require(const ShardStore& store, const CopyKey& key) {
+}  // namespace
+
+Result<CopyHandle> CopySource::Find(const ShardStore& store, const CopyKey& key) const {
   if (CopyHandle copy = store.Find(key)) return copy;
+  const std::scoped_lock lock(mutex_);
+  if (const auto kept = kept_.find(key); kept != kept_.end()) return kept->second.copy;
   return Error(Code::kNotFound, "the node does not hold shard ", key.shard, " of version ", key.version);
 }
 
@@ -25,36 +29,48 @@ void KeepOnlyChecksums(RecordBatch& records) {
   records.row_bytes = sizeof(uint64_t);
 }
 
-}  // namespace
+Status CopySource::Keep(const ShardStore& store, const KeepCopies& request, Time now) {
+  for (const CopyKey& key : request.keys) {
+    SHEAF_ASSIGN(CopyHandle copy, Find(store, key));
+    const std::scoped_lock lock(mutex_);
+    kept_[key] = {std::move(copy), now + kKeepCopiesFor};
+  }
+  return {};
+}
 
-Result<CopyOffer> OfferCopy(const ShardStore& store, const FindCopy& request) {
-  SHEAF_ASSIGN(const CopyHandle copy, Require(store, request.key));
+bool CopySource::Release(Time now) {
+  const std::scoped_lock lock(mutex_);
+  return std::erase_if(kept_, [now](const auto& entry) { return entry.second.until <= now; }) > 0;
+}
+
+Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& request) const {
+  SHEAF_ASSIGN(const CopyHandle copy, Find(store, request.key));
   CopyOffer offer{.tables = copy->tables()};
   for (const Uid& version : request.bases) {
-    const CopyHandle base = store.Find({version, request.key.shard});
-    if (base == nullptr) continue;
+    const Result<CopyHandle> base = Find(store, {version, request.key.shard});
+    if (!base.ok()) continue;
     offer.base = version;
     for (const CopyTable& table : offer.tables) {
-      if (copy->MostlyShares(*base, table.name)) offer.similar.push_back(table.name);
+      if (copy->Resembles(**base, table.name)) offer.similar.push_back(table.name);
     }
     break;
   }
   return offer;
 }
 
-Result<ScanChunk> ScanForPeer(const ShardStore& store, const ScanCopy& request) {
-  SHEAF_ASSIGN(const CopyHandle copy, Require(store, request.key));
+Result<ScanChunk> CopySource::Scan(const ShardStore& store, const ScanCopy& request) const {
+  SHEAF_ASSIGN(const CopyHandle copy, Find(store, request.key));
   const Copy wanted = copy->Select(request.tables);
   const size_t max_bytes = std::clamp(request.max_bytes, uint32_t{1}, kMaxScanBytes);
   if (request.patched.empty()) return wanted.Scan(request.cursor, max_bytes);
 
-  SHEAF_ASSIGN(const CopyHandle base, Require(store, {request.base, request.key.shard}));
+  SHEAF_ASSIGN(const CopyHandle base, Find(store, {request.base, request.key.shard}));
   const Copy patched = base->Select(request.patched);
   return wanted.Scan(request.cursor, max_bytes, &patched);
 }
 
-Result<ScannedRows> ScanForWriter(const ShardStore& store, const ScanTable& request) {
-  SHEAF_ASSIGN(const CopyHandle copy, Require(store, {request.version, request.shard}));
+Result<ScannedRows> CopySource::ScanForWriter(const ShardStore& store, const ScanTable& request) const {
+  SHEAF_ASSIGN(const CopyHandle copy, Find(store, {request.version, request.shard}));
   const Copy wanted = copy->Select({&request.table, 1});
   if (wanted.tables().empty()) return Error(Code::kUnknownTable, "unknown table ", request.table);
   const Result<ScanCursor> cursor =

@@ -1,6 +1,8 @@
-// The sending side of a repair (peer_messages.h) and of a table's scan. These functions work on memory alone,
-// on any thread.
+// The sending side of a repair (peer_messages.h) and of a table's scan.
 #pragma once
+
+#include <map>
+#include <mutex>
 
 #include "protocol/scan_messages.h"
 #include "shard/peer_messages.h"
@@ -8,8 +10,28 @@
 
 namespace sheaf {
 
-Result<CopyOffer> OfferCopy(const ShardStore& store, const FindCopy& request);
-Result<ScanChunk> ScanForPeer(const ShardStore& store, const ScanCopy& request);
-Result<ScannedRows> ScanForWriter(const ShardStore& store, const ScanTable& request);
+// Offers the store's copies, and those that peers have asked it to keep. Lookups never see the latter.
+// Thread-safe, and works on memory alone.
+class CopySource {
+ public:
+  Result<CopyOffer> Offer(const ShardStore& store, const FindCopy& request) const;
+  Result<ScanChunk> Scan(const ShardStore& store, const ScanCopy& request) const;
+  Result<ScannedRows> ScanForWriter(const ShardStore& store, const ScanTable& request) const;
+  Status Keep(const ShardStore& store, const KeepCopies& request, Time now);
+
+  // Lets go of the copies whose time is up by then, and returns whether there were any.
+  bool Release(Time now);
+
+ private:
+  struct Kept {
+    CopyHandle copy;
+    Time until;
+  };
+
+  Result<CopyHandle> Find(const ShardStore& store, const CopyKey& key) const;
+
+  mutable std::mutex mutex_;
+  std::map<CopyKey, Kept> kept_;  // guarded by mutex_
+};
 
 }  // namespace sheaf

@@ -25,7 +25,7 @@ Status DraftInlet::Write(const WriteRows& message) {
     rows += batch.upserts() + batch.deletes();
   }
   SHEAF_TRY(store.Append({message.draft, message.shard}, message.upload.ToString(), message.sequence,
-                         message.batches));
+                         message.batches, message.part));
   received_rows += rows;
   return {};
 }

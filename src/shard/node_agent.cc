@@ -2,7 +2,6 @@
 
 #include "model/read_messages.h"
 #include "shard/copy_keeper.h"
-#include "shard/copy_source.h"
 #include "shard/rebalancer.h"
 #include "shard/upkeep.h"
 
@@ -17,10 +16,12 @@ struct LoadedStore {
   Damage damage;
 };
 
-Result<LoadedStore> LoadStore(Env& env, const NodeOptions& options) {
+Result<LoadedStore> LoadStore(Env& env, const NodeOptions& options, CopySource& source) {
   LoadedStore loaded;
-  SHEAF_ASSIGN(loaded.store,
-               ShardStore::Open(env, {options.memory_limit_bytes, options.index_seed}, &loaded.damage));
+  SHEAF_ASSIGN(loaded.store, ShardStore::Open(env,
+                                              {options.memory_limit_bytes, options.index_seed,
+                                               [&source] { source.Release(kNever); }},
+                                              &loaded.damage));
   loaded.copies = loaded.store->List();
   return loaded;
 }
@@ -34,12 +35,12 @@ Result<Message> DecodeRequest(const Bytes& request) {
 
 // Answers a peer on the memory lane.
 template <class Request, class Reply>
-Status AnswerFromMemory(NodeHost& host, const ShardStore& store,
-                        Result<Reply> (*answer)(const ShardStore&, const Request&), const Bytes& encoded,
-                        const ReplyTask& reply) {
+Status AnswerFromMemory(NodeHost& host, const ShardStore& store, const CopySource& source,
+                        Result<Reply> (CopySource::*answer)(const ShardStore&, const Request&) const,
+                        const Bytes& encoded, const ReplyTask& reply) {
   SHEAF_ASSIGN(Request request, DecodeRequest<Request>(encoded));
-  const auto work = [&store, answer, request = std::move(request)]() -> Result<Bytes> {
-    SHEAF_ASSIGN(const Reply message, answer(store, request));
+  const auto work = [&store, &source, answer, request = std::move(request)]() -> Result<Bytes> {
+    SHEAF_ASSIGN(const Reply message, (source.*answer)(store, request));
     return Encode(message);
   };
   host.Compute(Lane::kMemory, work, reply);
@@ -162,7 +163,10 @@ void NodeAgent::OnCatalogChanged() {
 
 void NodeAgent::Load() {
   context_.host.Compute(
-      Lane::kStore, [&env = env_, &options = context_.options] { return LoadStore(env, options); },
+      Lane::kStore,
+      [&env = env_, &options = context_.options, &source = source_] {
+        return LoadStore(env, options, source);
+      },
       [this](Result<LoadedStore> loaded) {
         if (!loaded.ok()) return context_.host.Halt(loaded.status().Within("cannot load the data folder"));
         context_.host.Note(Cat("loaded ", loaded->copies.size(), " copies"));
@@ -295,15 +299,24 @@ Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const 
       return {};
     }
     case kFindCopy:
-      return AnswerFromMemory(context_.host, *holdings_->store, &OfferCopy, request, reply);
+      return AnswerFromMemory(context_.host, *holdings_->store, source_, &CopySource::Offer, request, reply);
+    case kKeepCopies: {
+      SHEAF_ASSIGN(const auto message, DecodeRequest<KeepCopies>(request));
+      ReplyWith(reply, source_.Keep(*holdings_->store, message, context_.host.Now()));
+      context_.host.After(kKeepCopiesFor, [this] {
+        if (source_.Release(context_.host.Now())) holdings_->upkeep.Poke();
+      });
+      return {};
+    }
     case kScanCopy:
       holdings_->upkeep.Poke();
-      return AnswerFromMemory(context_.host, *holdings_->store, &ScanForPeer, request, reply);
+      return AnswerFromMemory(context_.host, *holdings_->store, source_, &CopySource::Scan, request, reply);
     case kScanTable:
       if (holdings_->copies.has_wrong_copy())
         return Error(Code::kUnavailable, context_.name(), " is setting a wrong copy aside");
       holdings_->upkeep.Poke();
-      return AnswerFromMemory(context_.host, *holdings_->store, &ScanForWriter, request, reply);
+      return AnswerFromMemory(context_.host, *holdings_->store, source_, &CopySource::ScanForWriter, request,
+                              reply);
     default:
       return Error(Code::kInvalidArgument, "a shard node does not serve messages of type ", type);
   }

@@ -8,6 +8,7 @@
 #include "base/read_mostly.h"
 #include "shard/catalog_keeper.h"
 #include "shard/controller_link.h"
+#include "shard/copy_source.h"
 #include "shard/disk_watch.h"
 #include "shard/draft_inlets.h"
 #include "shard/gossip.h"
@@ -83,6 +84,7 @@ class NodeAgent {
   ReadPath read_path_;
   ReadMostly<std::shared_ptr<const ShownView>> view_;
   DraftInlets inlets_;
+  CopySource source_;
   std::unique_ptr<Holdings> holdings_;  // null until the store is loaded
 };
 

@@ -1,6 +1,7 @@
 // What the parts of a node's agent have in common.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -19,11 +20,17 @@ struct NodeOptions {
   std::vector<std::string> seeds;  // addresses of shard nodes, for a node with no catalog and no controller
 
   uint64_t memory_limit_bytes = 0;                    // 0 means none
-  uint64_t repair_bytes_per_s = uint64_t{200} << 20;  // for each copy that is being fetched
+  uint64_t repair_bytes_per_s = uint64_t{200} << 20;  // for each copy that is fetched, or sent in a rebalance
   uint32_t scan_bytes = uint32_t{1} << 20;            // one step of a repair or a rebalance
   Duration scrub_interval = 1h;                       // one pass over all of the node's disk and memory
   uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
   std::function<Vitals()> vitals = [] { return Vitals(); };
+
+  // The least time that a bulk copy takes for this much, so that lookups pass it.
+  Duration BulkTime(uint64_t bytes) const {
+    const double seconds = static_cast<double>(bytes) / static_cast<double>(repair_bytes_per_s);
+    return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::min(seconds, 1e9)));
+  }
 };
 
 struct NodeContext {

@@ -13,6 +13,9 @@ namespace sheaf {
 inline constexpr uint16_t kCompareCatalogs = 900;  // CatalogNews -> CatalogNews
 inline constexpr uint16_t kFindCopy = 901;         // FindCopy -> CopyOffer, or kNotFound
 inline constexpr uint16_t kScanCopy = 902;         // ScanCopy -> ScanChunk, or kNotFound
+inline constexpr uint16_t kKeepCopies = 903;       // KeepCopies -> Empty, or kNotFound
+
+inline constexpr Duration kKeepCopiesFor = 10s;
 
 struct CatalogNews {
   CatalogStamp stamp;                   // of the sender's catalog
@@ -34,7 +37,14 @@ struct CopyOffer {
   SHEAF_FIELDS(tables, base, similar)
 };
 
-// The peer keeps no state between chunks, so any node that holds the copy and the base can send the next.
+// Asks the peer to go on offering these for kKeepCopiesFor, even if they retire meanwhile. It does so from
+// memory, and only while no draft needs the room.
+struct KeepCopies {
+  std::vector<CopyKey> keys;
+  SHEAF_FIELDS(keys)
+};
+
+// A chunk does not depend on the one before, so any node that holds the copy and the base can send the next.
 struct ScanCopy {
   CopyKey key;
   std::vector<std::string> tables;  // to send

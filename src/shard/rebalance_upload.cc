@@ -37,10 +37,13 @@ class RebalanceUpload::Splitter {
       : draft_(draft),
         source_(std::move(source)),
         tables_(TablesToSend(*source_, manifest)),
-        partitioner_(draft.plan, draft.id, upload, [this](uint32_t shard, uint16_t type, Bytes payload) {
-          step_.messages.push_back({shard, type, std::move(payload)});
-          return Status();
-        }) {}
+        partitioner_(
+            draft.plan, draft.id, upload,
+            [this](uint32_t shard, uint16_t type, Bytes payload) {
+              step_.messages.push_back({shard, type, std::move(payload)});
+              return Status();
+            },
+            source_->key().shard) {}
 
   Result<Step> Next(size_t max_bytes) {
     const ScanChunk chunk = tables_.Scan(cursor_, max_bytes);
@@ -102,14 +105,17 @@ void RebalanceUpload::OnScanned(const Result<Step>& step) {
   if (!step.ok()) return Fail(step.status());
   finish_.part.upserts += step->rows;
   scanned_all_ = step->last;
+  uint64_t bytes = 0;
   ++busy_targets_;  // stands for this step, in case it has no messages
   for (const Message& message : step->messages) {
     for (Target& target : targets_[message.shard]) {
       if (!target.failure.ok()) continue;
       target.queue.push_back(message);
+      bytes += message.payload.size();
       if (target.queue.size() == 1) waiting_.push_back(&target);
     }
   }
+  next_scan_at_ = context_.host.Now() + context_.options.BulkTime(bytes);
   OnTargetIdle();
 }
 
@@ -167,7 +173,10 @@ void RebalanceUpload::OnTargetIdle() {
     Send(next);
   }
   if (busy_targets_ > 0) return;
-  if (!scanned_all_) return Scan();
+  if (!scanned_all_) {
+    return context_.host.After(std::max(next_scan_at_ - context_.host.Now(), Duration()),
+                               [self = shared_from_this()] { self->Scan(); });
+  }
   splitter_.reset();
   TellController();
 }

@@ -73,6 +73,7 @@ class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
   size_t busy_targets_ = 0;
   std::vector<Target*> waiting_;  // for their turn, with messages queued
   bool scanned_all_ = false;
+  Time next_scan_at_;
   bool stopped_ = false;
 };
 

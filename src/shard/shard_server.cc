@@ -137,6 +137,7 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kWriterPing, kPublishRight | kNodeRight, {});
   RouteToAgent(kCompareCatalogs, kNodeRight, {});
   RouteToAgent(kFindCopy, kNodeRight, {});
+  RouteToAgent(kKeepCopies, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
   RouteToAgent(kScanTable, kPublishRight, {&bulk_loop_});
   // Readers and writers may have connected before the first version, and name its identity anyway.

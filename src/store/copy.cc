@@ -36,7 +36,7 @@ bool Copy::HasTable(std::string_view name, uint32_t row_bytes) const {
   return FindSnapshot(name, row_bytes) != nullptr;
 }
 
-bool Copy::MostlyShares(const Copy& other, std::string_view name) const {
+bool Copy::Resembles(const Copy& other, std::string_view name) const {
   constexpr size_t kSamples = 128;
   const auto table = std::ranges::find(tables_, name, &CopyTable::name);
   const Snapshot* theirs = table != tables_.end() ? other.FindSnapshot(name, table->row_bytes) : nullptr;
@@ -51,7 +51,7 @@ bool Copy::MostlyShares(const Copy& other, std::string_view name) const {
   for (size_t i = 0; i < slots.size(); i += slots.size() / kSamples + 1) {
     const std::byte* slot = mine.view().Slot(slots[i]);
     const std::byte* row = theirs->Find(IdIn(slot));
-    balance += row != nullptr && std::equal(row, row + table->row_bytes, RowIn(slot)) ? 1 : -1;
+    balance += row != nullptr && std::equal(row, row + table->row_bytes, RowIn(slot)) ? 3 : -1;
   }
   return balance > 0;
 }

@@ -90,9 +90,9 @@ class Copy {
 
   bool HasTable(std::string_view name, uint32_t row_bytes) const;
 
-  // Whether `other` has a table of this name and shape with most of the same rows, judging by a sample. If
-  // so, a Scan with `other` as its base is much shorter than the table.
-  bool MostlyShares(const Copy& other, std::string_view name) const;
+  // Whether `other` has a table of this name and shape with a quarter of the same rows, judging by a sample.
+  // If so, a Scan with `other` as its base is shorter than the table.
+  bool Resembles(const Copy& other, std::string_view name) const;
 
   // The named tables alone, in this copy's order, sharing its memory. Whoever drops the result may be the one
   // who frees that memory, so keep it off serving threads.

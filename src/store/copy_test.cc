@@ -90,9 +90,9 @@ TEST_F(CopyTest, AnyCursorAndAnySizeAreSafe) {
 
 TEST_F(CopyTest, TellsADeltaFromARebuild) {
   ASSERT_OK(node_.Publish(3, 2, {{"t", Fill(TableAction::kReplace, 9, 1000, 16)}}));
-  EXPECT_TRUE(Version(2)->MostlyShares(*Version(1), "t"));
-  EXPECT_FALSE(Version(3)->MostlyShares(*Version(2), "t"));
-  EXPECT_FALSE(Version(3)->MostlyShares(*Version(2), "absent"));
+  EXPECT_TRUE(Version(2)->Resembles(*Version(1), "t"));
+  EXPECT_FALSE(Version(3)->Resembles(*Version(2), "t"));
+  EXPECT_FALSE(Version(3)->Resembles(*Version(2), "absent"));
 }
 
 }  // namespace

@@ -15,8 +15,11 @@ std::string Describe(const TableTally& tally) {
 }
 
 // Without the table's fixed cost, which would otherwise count once for every batch.
-uint64_t MemoryForBatch(const RecordBatch& batch) {
-  return MemoryForRows(batch.upserts(), batch.row_bytes) - MemoryForRows(0, batch.row_bytes);
+uint64_t MemoryForBatches(std::span<const RecordBatch> batches) {
+  uint64_t bytes = 0;
+  for (const RecordBatch& batch : batches)
+    bytes += MemoryForRows(batch.upserts(), batch.row_bytes) - MemoryForRows(0, batch.row_bytes);
+  return bytes;
 }
 
 }  // namespace
@@ -63,17 +66,23 @@ bool Draft::Has(const std::string& writer, uint64_t sequence) const {
   return found != writers_.end() && found->second.sequences.contains(sequence);
 }
 
-uint64_t Draft::MemoryWith(std::span<const RecordBatch> more) const {
-  uint64_t bytes = record_memory_bytes_;
-  for (const RecordBatch& batch : more) bytes += MemoryForBatch(batch);
-  return bytes;
+uint64_t Draft::MemoryWith(const std::string& writer, std::optional<uint32_t> part,
+                           std::span<const RecordBatch> more) const {
+  const auto found = writers_.find(writer);
+  const uint64_t own = found == writers_.end() ? 0 : found->second.memory_bytes;
+  const auto largest = part ? part_memory_bytes_.find(*part) : part_memory_bytes_.end();
+  const uint64_t counted = largest == part_memory_bytes_.end() ? own : largest->second;
+  return record_memory_bytes_ + std::max(own + MemoryForBatches(more), counted) - counted;
 }
 
-Status Draft::Append(const std::string& writer, uint64_t sequence, std::span<const RecordBatch> batches) {
+Status Draft::Append(const std::string& writer, std::optional<uint32_t> part, uint64_t sequence,
+                     std::span<const RecordBatch> batches) {
   Writer& state = writers_[writer];
   if (Status written = Write(state, batches); !written.ok()) return Fail(std::move(written));
   state.sequences.insert(sequence);
-  record_memory_bytes_ = MemoryWith(batches);
+  record_memory_bytes_ = MemoryWith(writer, part, batches);
+  state.memory_bytes += MemoryForBatches(batches);
+  if (part) part_memory_bytes_[*part] = std::max(part_memory_bytes_[*part], state.memory_bytes);
   return {};
 }
 

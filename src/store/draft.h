@@ -36,7 +36,8 @@ class Draft {
   bool Has(const std::string& writer, uint64_t sequence) const;
 
   // Before Finish. The batches are valid.
-  Status Append(const std::string& writer, uint64_t sequence, std::span<const RecordBatch> batches);
+  Status Append(const std::string& writer, std::optional<uint32_t> part, uint64_t sequence,
+                std::span<const RecordBatch> batches);
 
   // Checks what arrived against `spec`, and ends the segment with the records that count. It may be repeated
   // with the same writers.
@@ -57,8 +58,9 @@ class Draft {
   // After Finish: makes the segment's content durable.
   Status Sync();
 
-  // The memory that the records would need once `more` have joined them.
-  uint64_t MemoryWith(std::span<const RecordBatch> more) const;
+  // The memory that the records would need once `more` have joined them, counting each part's largest writer.
+  uint64_t MemoryWith(const std::string& writer, std::optional<uint32_t> part,
+                      std::span<const RecordBatch> more) const;
 
   bool finished() const { return counted_.has_value(); }
   uint64_t segment_number() const { return segment_number_; }
@@ -74,6 +76,7 @@ class Draft {
   struct Writer {
     std::set<uint64_t> sequences;
     std::map<std::string, Received> tables;
+    uint64_t memory_bytes = 0;
   };
 
   Status Write(Writer& writer, std::span<const RecordBatch> batches);
@@ -90,6 +93,7 @@ class Draft {
   uint64_t staged_bytes_ = 0;
   bool read_soon_ = true;  // Whether the seal will read most of the segment.
   uint64_t record_memory_bytes_ = 0;
+  std::map<uint32_t, uint64_t> part_memory_bytes_;  // Of each part's largest writer.
   uint64_t disk_bytes_ = 0;
   std::optional<std::set<std::string>> counted_;  // Set by Finish, like the layers.
   std::map<std::string, Layer> layers_;

@@ -96,7 +96,7 @@ class LocalStore final : public ShardStore {
   Status BeginDraft(const DraftKey& key, uint64_t memory_bytes,
                     std::span<const ExpectedTable> expected) override;
   Status Append(const DraftKey& key, const std::string& writer, uint64_t sequence,
-                std::span<const RecordBatch> batches) override;
+                std::span<const RecordBatch> batches, std::optional<uint32_t> part) override;
   Result<CopyHandle> Seal(const SealSpec& spec, std::optional<Conflict>* conflict) override;
   void CloseDraft(const DraftKey& key) override;
   void Drop(const CopyKey& key) override;
@@ -286,7 +286,11 @@ Result<OpenDraft*> LocalStore::FindDraft(const DraftKey& key) {
 Status LocalStore::Reserve(OpenDraft& draft, uint64_t bytes) {
   if (bytes <= draft.reserved_bytes) return {};
   directory_.Reclaim();
-  if (!heap_->Admit(bytes - draft.reserved_bytes).ok()) ReleaseSparePages(copies_);
+  if (!heap_->Admit(bytes - draft.reserved_bytes).ok()) {
+    options_.make_room();
+    directory_.Reclaim();
+    ReleaseSparePages(copies_);
+  }
   SHEAF_TRY(heap_->Admit(bytes - draft.reserved_bytes));
   draft.reserved_bytes = bytes;
   return {};
@@ -320,7 +324,7 @@ Status LocalStore::BeginDraft(const DraftKey& key, uint64_t memory_bytes,
 }
 
 Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64_t sequence,
-                          std::span<const RecordBatch> batches) {
+                          std::span<const RecordBatch> batches, std::optional<uint32_t> part) {
   SHEAF_ASSIGN(OpenDraft* const draft, FindDraft(key));
   Draft& records = draft->records;
   if (records.Has(writer, sequence)) return {};
@@ -328,9 +332,9 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
   if (records.finished()) return Error(Code::kConflict, "the draft is sealed and takes no more records");
 
   const uint64_t disk_before = records.disk_bytes();
-  Status status = Reserve(*draft, records.MemoryWith(batches) + draft->index_copy_bytes);
+  Status status = Reserve(*draft, records.MemoryWith(writer, part, batches) + draft->index_copy_bytes);
   const bool has_memory = status.ok();
-  status = has_memory ? records.Append(writer, sequence, batches) : records.Fail(status);
+  status = has_memory ? records.Append(writer, part, sequence, batches) : records.Fail(status);
   if (has_memory && status.code() == Code::kNoSpace) Purge();
   if (!status.ok()) {
     Tidy();

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -25,6 +26,8 @@ namespace sheaf {
 struct StoreOptions {
   uint64_t memory_limit_bytes = 0;     // On rows, indexes and what drafts have reserved. 0 means none.
   uint64_t index_seed = RandomSeed();  // Whoever chooses IDs must not know it.
+  // Called before a draft is refused memory, to release any handles of dropped copies that can be spared.
+  std::function<void()> make_room = [] {};
 };
 
 struct StoreUsage {
@@ -90,9 +93,14 @@ class ShardStore {
   // messages. A (writer, sequence) pair that was already appended is ignored, so retries are safe; sequence
   // numbers may come in any order. An invalid batch changes nothing. A disk error, or outgrowing the memory
   // limit, frees the draft's file and reservation, and its later Appends and Seals return the same error.
-  // Fails with kNotFound if the draft is not open.
+  // Fails with kNotFound if the draft is not open. Of the writers of one `part` only one will be sealed, so
+  // only the largest counts against the limit.
   virtual Status Append(const DraftKey& draft, const std::string& writer, uint64_t sequence,
-                        std::span<const RecordBatch> batches) = 0;
+                        std::span<const RecordBatch> batches, std::optional<uint32_t> part) = 0;
+  Status Append(const DraftKey& draft, const std::string& writer, uint64_t sequence,
+                std::span<const RecordBatch> batches) {
+    return Append(draft, writer, sequence, batches, std::nullopt);
+  }
 
   // Makes the copy `spec.key`. On success it is durable, inherited tables included, and Find returns it. Its
   // tables() hold the digests. If the copy exists already, it is only compared with `spec.tables`.

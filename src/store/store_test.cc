@@ -50,6 +50,30 @@ TEST_P(DraftTest, AcceptsIdenticalDuplicates) {
   EXPECT_TRUE(Matches(*Seal(), {{"t", {2, {{7, "aa"}, {8, "bb"}}}}}));
 }
 
+TEST(StoreTest, ADraftThatIsShortOfMemoryFirstAsksForDroppedCopiesBack) {
+  constexpr uint32_t kRows = 10000;
+  const uint64_t share = MemoryForRows(kRows, 64);
+  CopyHandle lent;
+  MemoryEnv env;
+  const auto store = *ShardStore::Open(
+      env, {.memory_limit_bytes = share * 3 / 2, .make_room = [&] { lent.reset(); }}, nullptr);
+  const std::vector<RecordBatch> batches = {Batch("t", Fill(kReplace, 1, kRows, 64))};
+  ASSERT_OK(store->BeginDraft(Key(1), share));
+  ASSERT_OK(store->Append(Key(1), "w", 0, batches));
+  lent = *store->Seal({.key = Key(1),
+                       .number = 1,
+                       .draft = Key(1),
+                       .tables = {{"t", 64, kReplace}},
+                       .writers = {Tally("w", batches)}});
+  store->CloseDraft(Key(1));
+  store->Drop(Key(1));
+
+  ASSERT_OK(store->BeginDraft(Key(2), share / 4));
+  EXPECT_NE(lent, nullptr);
+  ASSERT_OK(store->BeginDraft(Key(2), share));
+  EXPECT_EQ(lent, nullptr);
+}
+
 TEST_P(DraftTest, RefusesTwoRowsForOneIdAndLeavesNothingBehind) {
   ASSERT_OK(Send("one", {{7, "aa"}}));
   ASSERT_OK(Send("two", {{7, "ab"}}));

@@ -21,6 +21,7 @@ Result<DryRun> TryWithoutPublishing(ControlClient& control, BeginDraft request) 
     return Error(Code::kConflict, "the key ", request.key, " already made version ", earlier->number,
                  ", so this would publish nothing");
   }
+  SHEAF_TRY(planned.error);
   const Manifest current = planned.current.value_or(Manifest());
   DryRun result{.current_version = current.number, .plan = planned.plan};
   for (const TableChange& change : request.tables) {

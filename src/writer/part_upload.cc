@@ -59,7 +59,7 @@ PartUpload::PartUpload(std::shared_ptr<ControlLink> link, const Security& securi
       part_{.upload = Uid::New()},
       security_(security) {
   keeper_.emplace(security, link_->cluster().controllers, draft_);
-  uploader_.emplace(security, draft_.id, part_.upload, ChooseHolders(draft_),
+  uploader_.emplace(security, draft_.id, number_, part_.upload, ChooseHolders(draft_),
                     UploadPolicy{.patience = link_->options().patience}, [this] { return Poll(); });
   sorter_.emplace(draft_.plan, [this](uint32_t shard, std::vector<RecordBatch> batches) {
     return uploader_->Send(shard, std::move(batches));

@@ -53,11 +53,12 @@ void ShardUpload::OnPingReply(size_t holder, const Status& status) {
   if (status.ok()) holders_[holder].last_heard = now_;
 }
 
-void ShardUpload::Tick(Duration elapsed) {
+void ShardUpload::Tick(Duration elapsed, bool writer_waits) {
   now_ += elapsed;
   for (size_t holder = 0; holder < holders_.size() && !ended_; ++holder) {
     holders_[holder].resting = false;
     CheckLag(holder);
+    CheckDelay(holder, elapsed, writer_waits);
     SendMore(holder);
   }
   if (!ended_ && !entries_.empty() && now_ - last_progress_ >= policy_.patience) {
@@ -98,6 +99,23 @@ void ShardUpload::CheckLag(size_t holder) {
     state.pinging = true;
     host_.Ping(holder);
   }
+}
+
+// The writer's budget bounds how far a holder can lag, so one that is steadily slow never reaches the lag
+// limit. It sets everybody's pace instead.
+void ShardUpload::CheckDelay(size_t holder, Duration elapsed, bool writer_waits) {
+  Holder& state = holders_[holder];
+  if (ended_ || state.left_behind || remaining_ <= 2) return;
+  const auto has_all = [this](const Holder& other) {
+    return !other.left_behind && Find(other.next) == nullptr;
+  };
+  const Entry* oldest = Find(state.next);
+  const bool delays = writer_waits && oldest != nullptr && std::ranges::count_if(holders_, has_all) >= 2 &&
+                      now_ - *oldest->first_acknowledged >= policy_.ping_after;
+  state.delay = std::max(state.delay + (delays ? elapsed : -elapsed), Duration());
+  if (state.delay >= policy_.delay_limit)
+    LeaveBehind(holder,
+                Unresponsive("it held up the other replicas", policy_.delay_limit, state.last_failure));
 }
 
 void ShardUpload::LeaveBehind(size_t holder, const Status& why) {

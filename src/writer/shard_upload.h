@@ -30,7 +30,10 @@ struct UploadPolicy {
   Duration silent_grace = 1s;       // Lagging, and answering nothing, not even pings.
   Duration second_last_grace = 5s;  // The same, if only one holder would remain.
   Duration lag_limit = 10s;         // Lagging, though alive.
-  Duration patience = 30s;          // No holder acknowledges anything: the upload fails.
+  // How much longer the upload may have stood still for one holder alone than it has not. Never applies to
+  // the second last.
+  Duration delay_limit = 2s;
+  Duration patience = 30s;  // No holder acknowledges anything: the upload fails.
 };
 
 class ShardUpload {
@@ -57,7 +60,8 @@ class ShardUpload {
   void Push(UploadMessage message);
   void OnReply(size_t holder, uint64_t index, const Status& status);
   void OnPingReply(size_t holder, const Status& status);
-  void Tick(Duration elapsed);
+  // `writer_waits`: it has no more to push, or no room for it.
+  void Tick(Duration elapsed, bool writer_waits);
 
  private:
   enum class Delivery : uint8_t { kUnsent, kInFlight, kAcknowledged };
@@ -71,6 +75,7 @@ class ShardUpload {
   struct Holder {
     uint64_t next = 0;  // Its oldest unacknowledged message.
     Duration last_heard{};
+    Duration delay{};  // Towards the policy's delay_limit.
     Status last_failure;
     bool resting = false;  // After a failure, until the next tick.
     bool pinging = false;
@@ -80,6 +85,7 @@ class ShardUpload {
   Entry* Find(uint64_t index);
   void SendMore(size_t holder);
   void CheckLag(size_t holder);
+  void CheckDelay(size_t holder, Duration elapsed, bool writer_waits);
   void LeaveBehind(size_t holder, const Status& why);
   void ReleaseDelivered();
   void End(const Status& outcome);

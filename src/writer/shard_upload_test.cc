@@ -41,13 +41,14 @@ class Rig : public ShardUpload::Host {
   void Run(Duration duration) {
     for (Duration passed{}; passed < duration; passed += kStep) {
       for (size_t holder = 0; holder < nodes.size(); ++holder) Serve(holder);
-      upload_.Tick(kStep);
+      upload_.Tick(kStep, writer_waits);
     }
   }
 
   bool Succeeded() const { return outcome && outcome->ok(); }
 
   std::array<Node, 3> nodes;
+  bool writer_waits = false;
   std::vector<size_t> left_behind;
   size_t released = 0;
   std::optional<Status> outcome;
@@ -113,6 +114,33 @@ TEST(ShardUploadTest, ABusyHolderThatAnswersPingsIsGivenLongerButNotForever) {
   rig.Run(1s);
   EXPECT_TRUE(rig.Succeeded());
   EXPECT_THAT(rig.left_behind, ElementsAre(0));
+}
+
+TEST(ShardUploadTest, AHolderThatKeepsTheWriterWaitingIsLeftBehindSooner) {
+  Rig rig;
+  rig.writer_waits = true;
+  rig.nodes[0].answers_writes = false;
+  rig.Run(2s);
+  EXPECT_THAT(rig.left_behind, IsEmpty());
+  rig.Run(500ms);
+  EXPECT_TRUE(rig.Succeeded());
+  EXPECT_THAT(rig.left_behind, ElementsAre(0));
+}
+
+TEST(ShardUploadTest, NoHolderIsBlamedForADelayUnlessTwoOthersAreDoneAndTheWriterMostlyWaits) {
+  Rig two_slow;
+  two_slow.writer_waits = true;
+  two_slow.nodes[0].answers_writes = two_slow.nodes[1].answers_writes = false;
+  two_slow.Run(9s);
+  EXPECT_THAT(two_slow.left_behind, IsEmpty());
+
+  Rig seldom;
+  seldom.nodes[0].answers_writes = false;
+  for (int second = 0; second < 9; ++second) {
+    seldom.writer_waits = second % 2 == 0;
+    seldom.Run(1s);
+  }
+  EXPECT_THAT(seldom.left_behind, IsEmpty());
 }
 
 TEST(ShardUploadTest, TheSecondLastHolderIsGivenLonger) {

@@ -30,9 +30,10 @@ size_t BytesOf(const std::vector<RecordBatch>& batches) {
 // One thread, and the shards whose connections it owns.
 class Uploader::Sender {
  public:
-  explicit Sender(const Security& security)
+  Sender(Uploader& owner, const Security& security)
       : rows(loop, security, {.expected = AnyOf(Role::kShard)}),
-        pings(loop, security, {.expected = AnyOf(Role::kShard)}) {}
+        pings(loop, security, {.expected = AnyOf(Role::kShard)}),
+        owner_(owner) {}
   ~Sender() { loop.Stop(); }
 
   void Start() {
@@ -46,9 +47,12 @@ class Uploader::Sender {
 
  private:
   void Tick() {
-    for (ShardUpload* upload : uploads) upload->Tick(kTick);
+    const bool writer_waits = owner_.IsWaiting();
+    for (ShardUpload* upload : uploads) upload->Tick(kTick, writer_waits);
     loop.After(kTick, [this] { Tick(); });
   }
+
+  Uploader& owner_;
 };
 
 // Gives one ShardUpload its sockets. But for Push, Finish and packer, it runs on the sender's thread.
@@ -121,15 +125,15 @@ class Uploader::Shard : public ShardUpload::Host {
   ShardUpload upload_;
 };
 
-Uploader::Uploader(const Security& security, Uid draft, Uid upload,
+Uploader::Uploader(const Security& security, Uid draft, uint32_t part, Uid upload,
                    std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy, Poll poll)
     : poll_(std::move(poll)), unfinished_shards_(holders.size()) {
   const size_t senders = std::clamp<size_t>(AllowedCpuCount() - 1, 1, std::min(kMaxSenders, holders.size()));
-  for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(security));
+  for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(*this, security));
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {
     shards_.push_back(std::make_unique<Shard>(*this, *senders_[shard % senders], shard,
-                                              MessagePacker(draft, shard, upload), std::move(holders[shard]),
-                                              policy));
+                                              MessagePacker(draft, shard, upload, part),
+                                              std::move(holders[shard]), policy));
   }
   for (const auto& sender : senders_) sender->Start();
 }
@@ -150,6 +154,10 @@ Status Uploader::Send(uint32_t shard, std::vector<RecordBatch> batches) {
 
 Status Uploader::Finish() {
   for (const auto& shard : shards_) shard->Finish();
+  {
+    const std::lock_guard lock(mutex_);
+    finishing_ = true;
+  }
   return Await([this] { return unfinished_shards_ == 0; });
 }
 
@@ -168,6 +176,11 @@ void Uploader::Account(size_t added, size_t removed, std::vector<RecordBatch> pa
 std::vector<std::string> Uploader::TakeNotices() {
   const std::lock_guard lock(mutex_);
   return std::exchange(notices_, {});
+}
+
+bool Uploader::IsWaiting() {
+  const std::lock_guard lock(mutex_);
+  return finishing_ || held_bytes_ >= kBudgetBytes;
 }
 
 Status Uploader::Await(const std::function<bool()>& ready) {

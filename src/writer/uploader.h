@@ -26,8 +26,8 @@ class Uploader {
   using Poll = std::function<Status()>;
 
   // `holders` has at least one node for each shard.
-  Uploader(const Security& security, Uid draft, Uid upload, std::vector<std::vector<NodeInfo>> holders,
-           const UploadPolicy& policy, Poll poll);
+  Uploader(const Security& security, Uid draft, uint32_t part, Uid upload,
+           std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy, Poll poll);
   Uploader(const Uploader&) = delete;
   Uploader& operator=(const Uploader&) = delete;
   // Drops whatever is still unsent.
@@ -49,6 +49,8 @@ class Uploader {
 
   // A sender holds `added` bytes more and `removed` fewer, and is done with `packed`.
   void Account(size_t added, size_t removed, std::vector<RecordBatch> packed = {});
+  // Whether the caller can get no further until some holder has acknowledged more.
+  bool IsWaiting();
   Status Await(const std::function<bool()>& ready);
 
   Poll poll_;
@@ -57,6 +59,7 @@ class Uploader {
   std::condition_variable changed_;
   size_t held_bytes_ = 0;             // Guarded by mutex_.
   size_t unfinished_shards_;          // Guarded by mutex_.
+  bool finishing_ = false;            // Guarded by mutex_.
   Status failure_;                    // Guarded by mutex_.
   std::vector<std::string> notices_;  // Guarded by mutex_.
   // Guarded by mutex_. Buffers are pooled by thread, so packed batches go back to the caller to be freed

@@ -294,6 +294,60 @@ TEST_F(NodeTest, APacedRepairGoesOnWhenItsSourceDies) {
   EXPECT_EQ(BytesFetched(), 1000 * kRecordBytes);
 }
 
+// Fetching the table takes as long as five deltas, and only two versions are retained.
+class SlowRepairTest : public NodeTest {
+ protected:
+  static constexpr uint64_t kRows = 1000;
+
+  void SetUp() override {
+    options_.repair_bytes_per_s = kRows * kRecordBytes / (10 * kAmpleTime / 1s);
+    options_.scan_bytes = 128;
+    StartNodes();
+    first_ = Publish(ChangeKind::kReplace, CountingRows(kRows, 0));
+    WipeAndStart(2);
+    simulator_.RunFor(kAmpleTime);
+  }
+
+  Uid PublishAndRetire(ChangeKind change, const TestRows& rows) {
+    while (control_.catalog.versions.size() > 1) control_.RetireOldest();
+    return Publish(change, rows);
+  }
+
+  Uid first_;
+};
+
+TEST_F(SlowRepairTest, EndsWhileDeltasKeepComingAndFetchesEachRowOnce) {
+  constexpr uint64_t kDeltas = 9;
+  constexpr uint64_t kDeltaRows = 30;
+  Uid newest;
+  for (uint64_t delta = 1; delta <= kDeltas; ++delta) {
+    TestRows rows;
+    for (uint64_t i = 0; i < kDeltaRows; ++i) rows[delta * 110 + i] = delta;  // the last has new IDs
+    newest = PublishAndRetire(ChangeKind::kPatch, rows);
+    if (delta == 3) {
+      EXPECT_EQ(Read(0, first_), kRefused);  // what a peer keeps is not for readers
+      EXPECT_EQ(Read(1, first_), kRefused);
+    }
+  }
+  EXPECT_EQ(Read(2, newest, {0, 110, 440, 1019}), "0 1 4 9");
+  EXPECT_LE(BytesFetched(), (kRows + kDeltas * kDeltaRows) * kRecordBytes);
+  EXPECT_FALSE(nodes_[2]->CopiesOnDisk().contains({first_, 0}));
+}
+
+TEST_F(SlowRepairTest, GivesUpARetiredVersionThatARebuildHasMadeUseless) {
+  nodes_[2]->Kill(/*power_cut=*/false);
+  const Uid rebuilt = PublishAndRetire(ChangeKind::kReplace, CountingRows(kRows, 5000));
+  control_.catalog.versions.back().holders = {{"a", "b"}};
+  TellAll();
+  Restart(2);
+  control_.catalog.versions.back().holders = control_.catalog.replicas;
+  control_.RetireOldest();
+  TellAll();
+  simulator_.RunFor(15 * kAmpleTime);
+  EXPECT_EQ(Read(2, rebuilt), "5001");
+  EXPECT_LT(BytesFetched(), kRows * kRecordBytes * 3 / 2);
+}
+
 // A faulty writer sent one node other rows, with tallies to match.
 TEST_F(NodeTest, ReplacesACopyThatDiffersFromTheCatalog) {
   StartNodes();

@@ -78,10 +78,12 @@ Result<std::vector<TableEntry>> ListTables(const PlanFlags& flags, const Input& 
     SHEAF_ASSIGN(const TableSpec table, ParseTable(text, /*delta=*/false));
     SHEAF_TRY(ValidateTableName(table.name));
     SHEAF_TRY(ValidateShape(table.shape).Within(Cat("table ", table.name)));
-    if (table.expected_rows == 0) return Error(Code::kInvalidArgument, "\"", text, "\" has no rows: give NAME=DIM,TYPE,ROWS");
+    if (table.expected_rows == 0)
+      return Error(Code::kInvalidArgument, "\"", text, "\" has no rows: give NAME=DIM,TYPE,ROWS");
     if (std::ranges::find(tables, table.name, &TableEntry::name) != tables.end())
       return Error(Code::kInvalidArgument, "table ", table.name, " is named twice");
-    bytes += static_cast<double>(table.expected_rows) * static_cast<double>(sizeof(uint64_t) + table.shape.row_bytes());
+    bytes += static_cast<double>(table.expected_rows) *
+             static_cast<double>(sizeof(uint64_t) + table.shape.row_bytes());
     if (bytes > kMostPlannedBytes) return Error(Code::kTooLarge, "the tables take more than a petabyte");
     tables.push_back({.name = table.name, .shape = table.shape, .rows = table.expected_rows});
   }
@@ -122,8 +124,10 @@ Result<Proposal> AskCluster(const PlanFlags& flags, const Input& files, const Tr
     for (const TableEntry& table : planned.current->tables) tables[table.name] = table;
   }
   for (const DraftTable& table : planned.tables) tables[table.entry.name] = table.entry;
-  Proposal proposal{
-      .current = std::move(planned.current), .traffic = std::move(planned.traffic), .plan = planned.plan, .refusal = planned.error};
+  Proposal proposal{.current = std::move(planned.current),
+                    .traffic = std::move(planned.traffic),
+                    .plan = planned.plan,
+                    .refusal = planned.error};
   for (auto& [name, table] : tables) proposal.tables.push_back(std::move(table));
   return proposal;
 }
@@ -132,7 +136,10 @@ Result<Proposal> PlanAlone(const PlanFlags& flags, const Input& files, const Tra
   SHEAF_ASSIGN(const std::vector<TableEntry> tables, ListTables(flags, files));
   PlannerOptions options{.shards = flags.shards.value_or(1), .lanes = flags.lanes.value_or(0)};
   options.memory_factor = flags.memory_factor.value_or(options.memory_factor);
-  SHEAF_ASSIGN(PlannedPlacement planned, flags.shards ? PlanPlacement(tables, traffic, options) : PlanForMemory(tables, traffic, options, *flags.keep_versions, *flags.memory_limit_bytes));
+  SHEAF_ASSIGN(PlannedPlacement planned, flags.shards
+                                             ? PlanPlacement(tables, traffic, options)
+                                             : PlanForMemory(tables, traffic, options, *flags.keep_versions,
+                                                             *flags.memory_limit_bytes));
   return Proposal{.traffic = traffic, .plan = planned.plan, .tables = std::move(planned.tables)};
 }
 
@@ -140,13 +147,20 @@ double Rounded(double value) { return std::round(value * 100) / 100; }
 
 // Adds what the proposal needs of each node to `json`, and returns the same in words.
 std::string DescribeSize(const Proposal& proposal, const PlanFlags& flags, Json& json) {
-  const auto megabytes = [](auto bytes) { return Cat(std::llround(std::ceil(static_cast<double>(bytes) / 1e6)), " MB"); };
+  const auto megabytes = [](auto bytes) {
+    return Cat(std::llround(std::ceil(static_cast<double>(bytes) / 1e6)), " MB");
+  };
   const NodeSize size = SizeNode(proposal.plan, proposal.tables, *flags.keep_versions);
   const uint32_t nodes = proposal.plan.shards * kReplicas;
-  json.Set("nodes", nodes).Set("node_share_bytes", size.share_bytes).Set("node_memory_bytes", size.memory_bytes).Set("node_disk_bytes", size.disk_bytes);
-  std::string text = Cat("\nWith ", kReplicas, " replicas that is ", nodes, " shard nodes. One version takes ", megabytes(size.share_bytes),
-                         " on the fullest.\nTo keep ", *flags.keep_versions, " and take a rebuild, each needs a memory_limit_bytes of ",
-                         megabytes(size.memory_bytes), " and a disk of ", megabytes(size.disk_bytes), ".\n");
+  json.Set("nodes", nodes)
+      .Set("node_share_bytes", size.share_bytes)
+      .Set("node_memory_bytes", size.memory_bytes)
+      .Set("node_disk_bytes", size.disk_bytes);
+  std::string text =
+      Cat("\nWith ", kReplicas, " replicas that is ", nodes, " shard nodes. One version takes ",
+          megabytes(size.share_bytes), " on the fullest.\nTo keep ", *flags.keep_versions,
+          " and take a rebuild, each needs a memory_limit_bytes of ", megabytes(size.memory_bytes),
+          " and a disk of ", megabytes(size.disk_bytes), ".\n");
   if (size.memory_bytes > flags.memory_limit_bytes.value_or(size.memory_bytes))
     text += "That is more than the limit given.\n";
 
@@ -157,9 +171,11 @@ std::string DescribeSize(const Proposal& proposal, const PlanFlags& flags, Json&
     request_bytes = std::llround(bytes);
     text += Cat("A request moves ", *request_bytes, " bytes, less what is cached.\n");
     if (flags.requests_per_s) {
-      const double busiest = EstimatePlacement(proposal.plan, proposal.tables, proposal.traffic).busiest_shard_ratio;
+      const double busiest =
+          EstimatePlacement(proposal.plan, proposal.tables, proposal.traffic).busiest_shard_ratio;
       node_bytes_per_s = std::round(bytes * static_cast<double>(*flags.requests_per_s) * busiest / nodes);
-      text += Cat("At ", *flags.requests_per_s, " requests/s the busiest node moves ", megabytes(*node_bytes_per_s), "/s.\n");
+      text += Cat("At ", *flags.requests_per_s, " requests/s the busiest node moves ",
+                  megabytes(*node_bytes_per_s), "/s.\n");
     }
   }
   json.Set("bytes_per_request", request_bytes).Set("node_bytes_per_s", node_bytes_per_s);
@@ -206,7 +222,8 @@ void PrintProposal(const Proposal& proposal, const PlanFlags& flags) {
       proposal.current ? describe("current", proposal.current->plan, proposal.current->tables) : Json();
   Json proposed = describe("proposed", proposal.plan, proposal.tables);
   const std::string size = DescribeSize(proposal, flags, proposed);
-  if (!proposal.refusal.ok()) std::cerr << "This would be refused now: " << proposal.refusal.message() << "\n";
+  if (!proposal.refusal.ok())
+    std::cerr << "This would be refused now: " << proposal.refusal.message() << "\n";
   if (flags.json) return PrintJson(proposed.Set("tables", tables).Set("current", current));
   std::cout << table_text.ToString() << "\n" << plan_text.ToString() << size;
   if (traffic.requests == 0)
@@ -219,8 +236,10 @@ Status RunPlan(PlanFlags flags) {
   if (flags.keep_versions == 0U || flags.keep_versions > kMostKeptContents)
     return Error(Code::kInvalidArgument, "--keep-versions is between 1 and ", kMostKeptContents);
   const bool alone = flags.cluster.empty();
-  if (alone && ((flags.path.empty() && flags.shapes.empty()) || (!flags.shards && !flags.memory_limit_bytes))) {
-    return Error(Code::kInvalidArgument, "give --cluster, or else PATH or --shape, with --shards or --memory-limit-bytes");
+  if (alone &&
+      ((flags.path.empty() && flags.shapes.empty()) || (!flags.shards && !flags.memory_limit_bytes))) {
+    return Error(Code::kInvalidArgument,
+                 "give --cluster, or else PATH or --shape, with --shards or --memory-limit-bytes");
   }
   if (!alone && (flags.memory_factor || !flags.shapes.empty() || (flags.shards && !flags.path.empty()))) {
     return Error(Code::kInvalidArgument,
@@ -245,15 +264,17 @@ Status RunPlan(PlanFlags flags) {
 }  // namespace
 
 void AddPlanCommand(Command& parent) {
-  Command& command =
-      parent.Add("plan", "Size a cluster, or show what a rebalance or a rebuild would give");
+  Command& command = parent.Add("plan", "Size a cluster, or show what a rebalance or a rebuild would give");
   auto& flags = command.MakeFlags<PlanFlags>();
   command.Option("--cluster", &flags.cluster, "A local cluster's folder, or a client configuration file")
       .Option("PATH", &flags.path, "Plan for publishing this version folder, not for a rebalance")
-      .Option("--shape", &flags.shapes, "Without --cluster: NAME=DIM,TYPE,ROWS, in place of files; may be repeated")
+      .Option("--shape", &flags.shapes,
+              "Without --cluster: NAME=DIM,TYPE,ROWS, in place of files; may be repeated")
       .Option("--from", &flags.file, "A TOML file with the keys shape, traffic, shards and so on")
-      .Option("--memory-limit-bytes", &flags.memory_limit_bytes, "A node's; without --cluster and --shards, it decides the shard count")
-      .Option("--keep-versions", &flags.keep_versions, "How many versions to size the nodes for; 2 by default")
+      .Option("--memory-limit-bytes", &flags.memory_limit_bytes,
+              "A node's; without --cluster and --shards, it decides the shard count")
+      .Option("--keep-versions", &flags.keep_versions,
+              "How many versions to size the nodes for; 2 by default")
       .Option("--requests-per-s", &flags.requests_per_s, "The rate to size the nodes' links for")
       .Option("--shards", &flags.shards, "The shard count; by default the cluster's")
       .Option("--lanes", &flags.lanes, "Fix the lane count; 0 for automatic")

@@ -1,0 +1,69 @@
+#include "control/room.h"
+
+#include <algorithm>
+
+#include "control/candidate.h"
+#include "planner/sizing.h"
+
+namespace sheaf {
+
+Status CheckRoom(const Term& term, const DraftRecord& draft) {
+  std::vector<TableEntry> written;
+  for (const DraftTable& table : draft.tables) {
+    if (table.change != ChangeKind::kDrop) written.push_back(table.entry);
+  }
+  const Holders& replicas = term.catalog.replicas;
+  for (uint32_t shard = 0; shard < std::min<size_t>(draft.plan.shards, replicas.size()); ++shard) {
+    const uint64_t needed = ShardMemory(draft.plan, written, shard);
+    for (const std::string& name : replicas[shard]) {
+      const Heartbeat* report = term.fleet.LiveReport(name);
+      if (report == nullptr) continue;
+      const uint64_t limit = report->usage.memory_limit_bytes;
+      const uint64_t room = limit - std::min(limit, report->usage.memory_bytes);
+      if (limit == 0 || needed <= room) continue;
+      return Error(Code::kNoSpace, "shard ", shard, " on ", name, ": short of memory by ", needed - room,
+                   " bytes: ", needed, " more are needed, with ", report->usage.memory_bytes,
+                   " in use and a memory_limit_bytes of ", limit);
+    }
+  }
+  return {};
+}
+
+void ParkingRoom::Survey() {
+  const Catalog& catalog = term_.catalog;
+  shares_.resize(std::max<size_t>(catalog.replicas.size(), draft_.plan.shards));
+  const auto add = [&](const Manifest& manifest) {
+    for (uint32_t shard = 0; shard < std::min<size_t>(manifest.plan.shards, shares_.size()); ++shard)
+      shares_[shard] = std::max(shares_[shard], ShardMemory(manifest.plan, manifest.tables, shard));
+  };
+  if (const Result<Composition> next = Compose(catalog, draft_); next.ok()) add(next->version.manifest);
+  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
+    for (const std::string& name : catalog.replicas[shard]) loads_[name].seat = shard;
+  }
+  for (const VersionRecord& version : catalog.versions) {
+    add(version.manifest);
+    for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+      for (const std::string& name : version.holders[shard]) {
+        if (Load& load = loads_[name]; load.seat != shard) ++load.parked[shard];
+      }
+    }
+  }
+}
+
+bool ParkingRoom::Has(const std::string& node, uint32_t shard) {
+  const Heartbeat* report = term_.fleet.LiveReport(node);
+  if (report == nullptr || report->usage.memory_limit_bytes == 0) return true;
+  if (shares_.empty()) Survey();
+  const Load& load = loads_[node];
+  if (!load.seat || load.seat == shard) return true;
+  const auto replaces = [](const DraftTable& table) { return table.change == ChangeKind::kReplace; };
+  if (load.parked.contains(shard) && std::ranges::none_of(draft_.tables, replaces)) return true;
+
+  // Versions are counted as if they shared no rows.
+  const uint32_t kept = std::max(term_.catalog.keep_versions, term_.options.keep_contents);
+  uint64_t bytes = (kept + 1) * shares_[*load.seat] + shares_[shard];
+  for (const auto& [other, versions] : load.parked) bytes += std::min(versions, kept) * shares_[other];
+  return bytes <= report->usage.memory_limit_bytes;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,40 @@
+// Whether nodes have the memory for a draft, judged without asking them. A node's own answer is the one that
+// counts once the draft is open.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/term.h"
+
+namespace sheaf {
+
+// kNoSpace if some live replica could not reserve the draft's rows now.
+Status CheckRoom(const Term& term, const DraftRecord& draft);
+
+// Which nodes can park a copy for a draft, and still keep and rebuild their own shards. It adds the memory up
+// when it is first asked, so it is for one decision, during which the term and the draft must not change.
+class ParkingRoom {
+ public:
+  ParkingRoom(const Term& term, const DraftRecord& draft) : term_(term), draft_(draft) {}
+
+  bool Has(const std::string& node, uint32_t shard);
+
+ private:
+  struct Load {
+    std::optional<uint32_t> seat;
+    std::map<uint32_t, uint32_t> parked;  // how many versions, by shard
+  };
+
+  void Survey();
+
+  const Term& term_;
+  const DraftRecord& draft_;
+  std::vector<uint64_t> shares_;  // by shard: the largest that a version or the draft has
+  std::map<std::string, Load> loads_;
+};
+
+}  // namespace sheaf

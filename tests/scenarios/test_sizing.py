@@ -1,0 +1,92 @@
+"""`sheaf plan` sizes a cluster, and a cluster of that size works."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.checker.service import Reply, eventually, finish, spawn
+from tests.scenarios.support import Cluster, assert_refused, new_rows
+
+ROWS = 8000
+ROW_BYTES = 1024
+SHAPE = f"t={ROW_BYTES // 4},float32,{ROWS}"
+
+
+def plan(*words: object) -> Reply:
+    return finish(spawn("plan", "--json", *words))
+
+
+@pytest.fixture
+def sized(unstarted: Cluster) -> Cluster:
+    """Two shards, no spare, and the memory that the plan asks for."""
+    unstarted.up("--shards", 2, "--routers", 1)
+    memory = plan("--shape", SHAPE, "--shards", 2).json()["node_memory_bytes"]
+    unstarted.configure({"shard": f"memory_limit_bytes = {memory}", "controller": "retire_after_s = 1"})
+    return unstarted
+
+
+def rebuild(cluster: Cluster) -> None:
+    table = new_rows(range(ROWS), ROW_BYTES)
+    version = cluster.publish({"t": table})
+    cluster.assert_serves(version, {"t": {row: table[row] for row in range(100)}})
+    assert eventually(lambda: len(cluster.status()["retained"]) <= 2)
+
+
+def test_billions_of_rows_are_sized_without_files(tmp_path: Path) -> None:
+    file = tmp_path / "ads.toml"
+    file.write_text(
+        'shape = ["user=64,float32,2400000000"]\ntraffic = ["user=4000"]\nlanes = 1\nshards = 180\n'
+    )
+    size: dict[str, Any] = plan("--from", file, "--requests-per-s", 250_000).json()
+
+    share = 2_400_000_000 / 180 * 256
+    assert size["nodes"] == 540
+    assert share < size["node_share_bytes"] < 1.1 * share
+    assert 3 * size["node_share_bytes"] < size["node_memory_bytes"] < size["node_disk_bytes"]
+    assert size["bytes_per_request"] == 4000 * (8 + 256 + 1)
+    assert size["node_bytes_per_s"] == pytest.approx(250_000 * size["bytes_per_request"] / 540)
+
+    found = plan(
+        "--shape", "user=64,float32,2400000000", "--lanes", 1, "--memory-limit-bytes", 32 * 10**9
+    ).json()
+    assert 0.97 * 32e9 < found["node_memory_bytes"] <= 32e9
+    assert_refused(plan("--shape", "user=64,float32,2400000000", "--memory-limit-bytes", 1000), "too_large")
+    assert_refused(plan("--shape", "user=64,float32", "--shards", 2), "invalid_argument", "no rows")
+    assert_refused(plan("--shape", SHAPE, "--shape", SHAPE, "--shards", 2), "invalid_argument", "twice")
+
+
+@pytest.mark.parametrize("dead", ["shard-0-0", "shard-1-0"])
+def test_the_planned_memory_takes_rebuilds_with_a_replica_dead_and_no_spare(
+    sized: Cluster, dead: str
+) -> None:
+    rebuild(sized)
+    sized.kill(dead)
+    assert eventually(lambda: any(node["state"] == "down" for node in sized.status()["nodes"]))
+    for _ in range(4):
+        rebuild(sized)
+
+
+def test_a_part_that_is_written_again_counts_once(sized: Cluster) -> None:
+    rebuild(sized)
+    rebuild(sized)
+    sized.ask("draft begin", "--key", "k", "--parts", 2, SHAPE).json()
+    parts = [new_rows(range(part, ROWS, 2), ROW_BYTES) for part in (0, 1)]
+    folders = [sized.folder({"t": rows}) for rows in parts]
+    for part in (0, 0, 1, 0, 1):
+        sized.ask("draft write", "--key", "k", "--part", part, folders[part]).json()
+
+    version = sized.ask("draft commit", "--key", "k").json()["version"]
+    sized.assert_serves(version, {"t": {row: parts[row % 2][row] for row in range(100)}})
+
+
+def test_a_dry_run_refuses_what_cannot_fit(sized: Cluster) -> None:
+    rebuild(sized)
+    fits, too_large = (sized.folder({"t": new_rows(range(rows), ROW_BYTES)}) for rows in (ROWS, 4 * ROWS))
+
+    assert sized.ask("publish", "--dry-run", fits).code == "ok"
+    assert_refused(sized.ask("publish", "--dry-run", too_large), "no_space", "memory_limit_bytes", "shard-0-")
+    assert sized.ask("publish", too_large).code == "no_space"
+    planned = sized.ask("plan", too_large)
+    assert planned.json()["shards"] == 2
+    assert "would be refused" in planned.err
