@@ -35,3 +35,15 @@ server, and that an expired reader went on reading. Nothing here had a rival bui
   plainer, but whoever appends a value and forgets it makes every peer refuse good messages.
 - **A bound on decoding was not enough.** Empty strings grow eightfold, which honest messages may too, so 16 MiB of them would
   pass any useful ratio. Messages that any right allows are therefore limited to 256 KiB as well.
+
+## Renewal without a restart
+
+No rival was built here either.
+
+- **Files are compared, at most once a second,** by the threads that make heartbeats and polls. A library cannot take its host's signals,
+  and a watch on a file misses a folder that is swapped by a link. The cost is that a hung file system under the certificates stalls
+  those threads. Threads that serve lookups never read the files.
+- **Open connections are not all ended at a reload,** which would make every client redial at once. Nor are they left to the old expiry,
+  which is the same for all. Each picks a random time before it. One that is idle until after the expiry still ends at its next call.
+- **A removed authority must end its connections,** or replacing a leaked key would shut nobody out. Each connection looks at the
+  current files' authorities when bytes arrive, at random intervals of up to 10 s. That one comparison took the place of two checks of expiry.

@@ -40,10 +40,9 @@ void RecordEvent(const Term& term, Catalog& catalog, Event event) {
   term.Log("history: ", event.action, " by ", event.who, ": ", event.detail);
 
   std::vector<Event>& events = catalog.events;
-  if (events.size() >= kMaxEvents) {
-    const bool routine = static_cast<size_t>(std::ranges::count_if(events, IsRoutine)) > events.size() / 2;
+  const bool routine = IsRoutine(event);
+  if (static_cast<size_t>(std::ranges::count(events, routine, IsRoutine)) >= kEventsOfAKind)
     events.erase(std::ranges::find(events, routine, IsRoutine));
-  }
   events.push_back(std::move(event));
 }
 

@@ -7,11 +7,12 @@
 
 namespace sheaf {
 
-inline constexpr size_t kMaxEvents = 200;
+// Of publishes and aborts, and again of all others, so that the frequent do not flush the rare.
+inline constexpr size_t kEventsOfAKind = 100;
 inline constexpr size_t kMaxEventTextBytes = 300;
 
 // Adds an event to `catalog`, and logs it. Unless it says who, that is the caller being served, or else this
-// controller. Publishes make room first, while they are over half, so that they do not flush the rare events.
+// controller.
 void RecordEvent(const Term& term, Catalog& catalog, Event event);
 
 // Before the draft is removed from the catalog, and after its version is added.

@@ -46,11 +46,12 @@ TEST(History, IsBoundedAndNeitherKindOfEventFlushesTheOther) {
   RecordEvent(term, catalog, {.action = "drain"});
   for (int i = 0; i < 1000; ++i)
     RecordEvent(term, catalog, {.action = "publish", .detail = std::string(5000, 'x')});
-  ASSERT_THAT(catalog.events, SizeIs(kMaxEvents));
+  ASSERT_THAT(catalog.events, SizeIs(kEventsOfAKind + 1));
   EXPECT_EQ(catalog.events.front().action, "drain");
   EXPECT_THAT(catalog.events.back().detail, SizeIs(kMaxEventTextBytes));
   for (int i = 0; i < 1000; ++i) RecordEvent(term, catalog, {.action = "move"});
-  EXPECT_EQ(std::ranges::count(catalog.events, "publish", &Event::action), kMaxEvents / 2);
+  EXPECT_EQ(std::ranges::count(catalog.events, "publish", &Event::action), kEventsOfAKind);
+  EXPECT_THAT(catalog.events, SizeIs(2 * kEventsOfAKind));
 }
 
 TEST(Routers, OneThatIsGoneIsForgottenSoonOnlyIfAnotherServes) {
