@@ -263,6 +263,7 @@ void Directory::OnReply(const std::string& address, Result<GetViewReply> reply) 
     asking_.erase(address);
     if (status.ok() && first_views_.empty()) ++answers_;
     if (!status.ok()) last_error_ = status;
+    if (!first_views_.empty()) last_error_ = {};  // or Sync() would take one server's refusal for everybody's
     changed_.notify_all();
   }
   if (asking_.empty() && !first_views_.empty()) DecideFirstViews();

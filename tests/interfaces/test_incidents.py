@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -118,3 +119,12 @@ def test_sighup_ends_no_server(cluster: Cluster) -> None:
             os.kill(process["pid"], signal.SIGHUP)
     sheaf.publish(cluster, {"t": ROWS})
     assert cluster.processes() == before
+
+
+def test_one_seed_that_fails_tls_does_not_stop_a_new_client(cluster: Cluster) -> None:
+    # etcd is under another authority.
+    seeds = [cluster.processes(role)[0]["address"] for role in ("etcd", "shard")]
+    config = config_for(cluster, "newcomer", "read", "direct")
+    config.write_text(re.sub(r"seeds = \[[^]]*\]", f"seeds = {json.dumps(seeds)}", config.read_text()))
+    for _ in range(50):
+        sheaf.Client(config).close()
