@@ -7,7 +7,7 @@ find_package(nanobind CONFIG REQUIRED)
 
 nanobind_add_module(_native NB_SUPPRESS_WARNINGS NOMINSIZE native/destinations.cc native/gil.cc native/input.cc
                     native/log_queue.cc native/long_calls.cc native/lookups.cc
-                    native/module.cc native/query.cc native/reply.cc native/writer.cc)
+                    native/models.cc native/module.cc native/query.cc native/reply.cc native/writer.cc)
 target_link_libraries(_native PRIVATE sheaf_guest sheaf_client sheaf_writer)
 # Debian puts its own NumPy's headers among Python's, so those of the NumPy that is in use must come first.
 target_include_directories(_native SYSTEM BEFORE PRIVATE ${Python_NumPy_INCLUDE_DIRS})

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -29,7 +30,7 @@ enum class LookupPath : uint8_t {
 enum class LogLevel : uint8_t { kInfo = 0, kWarning = 1 };
 
 // The tag changes with the layout of this header's types, so that a program built for another fails to link.
-struct [[gnu::abi_tag("v2")]] ClientOptions {
+struct [[gnu::abi_tag("v3")]] ClientOptions {
   // A client configuration file, or the folder of a local cluster.
   std::string cluster;
   // The same as path = kDirect. False leaves the path as it is.
@@ -56,6 +57,8 @@ struct [[gnu::abi_tag("v2")]] ClientOptions {
   // Polled several times a second by Connect(), on its thread. If it returns true, that fails with
   // kCancelled.
   std::function<bool()> interrupted;
+  // The one model that it reads. It need not exist yet.
+  std::string model = "default";
 };
 
 // Caller-owned memory for an answer; see Answer::CopyTo. It is written only if the lookup succeeds, and never
@@ -76,7 +79,8 @@ struct Outcome {
 
 struct VersionInfo {
   uint64_t version = 0;
-  std::vector<TableInfo> tables;  // by name
+  std::vector<TableInfo> tables;            // by name
+  std::map<std::string, std::string> meta;  // what its publisher said, such as where its dense weights are
 };
 
 // Something to look rows up in. All methods may be called from any thread, but the blocking ones not from a
@@ -89,6 +93,7 @@ struct VersionInfo {
 //   kOverloaded                  it was refused early, because it would not have been answered in time
 //   kUnavailable                 no router, or no replica of some shard, can be reached
 //   kVersionUnavailable          the version asked for is retired or not published
+//   kNotFound                    the model does not exist, or was dropped since Connect()
 //   kCancelled                   the request's `cancel` was used, or the client was destroyed first
 //   kNoSpace                     the process is out of memory
 class Reader {
@@ -121,7 +126,8 @@ class Client : public Reader {
 
   // The newest version handed to a caller, or the first floor if that is higher.
   virtual uint64_t floor() const = 0;
-  // Reads exactly `version` while it is retained, and leaves the floor alone. The client must outlive it.
+  // Reads exactly `version`, which may be held, while it is retained, and leaves the floor alone. The client
+  // must outlive it.
   virtual std::unique_ptr<Reader> Snapshot(uint64_t version) = 0;
   virtual ClientCounters counters() const = 0;
   // Blocks until each of the client's threads has had a turn.

@@ -49,7 +49,7 @@ typedef enum sheaf_element_type {
 /* The values of sheaf_output.statuses. */
 enum { SHEAF_ROW_FOUND = 0, SHEAF_ROW_MISSING = 1, SHEAF_ROW_UNAVAILABLE = 2 };
 
-enum { SHEAF_MESSAGE_BYTES = 512 };
+enum { SHEAF_MESSAGE_BYTES = 512, SHEAF_METADATA_BYTES = 8192 };
 
 /* Why a call failed. A function that takes one fills it on failure, and accepts null. */
 typedef struct sheaf_error {
@@ -84,6 +84,7 @@ typedef struct sheaf_options {
   sheaf_canceller* canceller;  /* for sheaf_connect itself */
   sheaf_log_hook log;          /* told of lost peers and slow lookups; null: nothing is written */
   void* log_context;
+  const char* model; /* the one model that it reads; null: "default" */
 } sheaf_options;
 
 typedef struct sheaf_shape {
@@ -218,6 +219,12 @@ void sheaf_metrics_free(const sheaf_metrics* metrics);
 /* The shape and row count of `table` in the version that a lookup would read now. `rows` may be null. */
 sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,
                                 sheaf_error* error);
+
+/* Copies the value of `key` in the metadata of the version that a lookup would read now, with a zero byte at
+ * its end. SHEAF_METADATA_BYTES is always enough. SHEAF_NOT_FOUND if there is no such key. `version` gets
+ * that version's number, and may be null. */
+sheaf_code sheaf_metadata(sheaf_client* client, const char* key, char* value, size_t capacity,
+                          uint64_t* version, sheaf_error* error);
 
 /* Blocks until the lookup has finished. Not for use in a callback. */
 static inline sheaf_code sheaf_lookup(sheaf_client* client, const sheaf_request* request,

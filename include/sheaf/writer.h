@@ -48,6 +48,8 @@ struct PublisherOptions {
   // Polled several times a second. If it returns true, the call gives up, and fails with kCancelled, or with
   // kUnknownOutcome if it had already asked for the commit.
   std::function<bool()> interrupted;
+  // The model to publish to. Its first publish makes it. Keys belong to a model.
+  std::string model = "default";
 };
 
 enum class TableMode : uint8_t {
@@ -90,6 +92,10 @@ struct PublishOptions {
   // For PublishFolder of whole tables: the same result, but only the rows that differ from the served ones
   // are uploaded. It also needs the read right, reads the input twice, and may use $TMPDIR.
   bool diff = false;
+  // The version does not become current. It is read only by its number, until it is promoted or discarded.
+  bool hold = false;
+  // Added to the current version's, unless the publish replaces every table. At most 8 KiB in all.
+  std::map<std::string, std::string> meta;
 };
 
 struct DraftSpec {

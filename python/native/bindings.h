@@ -19,6 +19,7 @@ namespace nb = nanobind;
 void BindInput(nb::module_& module);
 void BindLookups(nb::module_& module);
 void BindWriter(nb::module_& module);
+void BindModels(nb::module_& module);
 
 // These need the GIL.
 //

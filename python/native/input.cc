@@ -127,8 +127,8 @@ void PassOver(Input& self, const Paths& entries, const std::string& reason) {
 }
 
 // For each table: its name, the action, its shape, its rows now, the writes and the deletes.
-nb::list Try(const Input& self, std::string cluster, double patience_ms, const OptionFields& options) {
-  const PublisherOptions publisher = OptionsFor(std::move(cluster), patience_ms);
+nb::list Try(const Input& self, const Target& target, const OptionFields& options) {
+  const PublisherOptions publisher = OptionsFor(target);
   const DryRun planned = *RunWithoutGil([&] { return DryRunInput(publisher, self, OptionsOf(options)); });
   nb::list changes;
   for (const PlannedChange& change : planned.changes) {
@@ -138,18 +138,18 @@ nb::list Try(const Input& self, std::string cluster, double patience_ms, const O
   return changes;
 }
 
-uint64_t Publish(const Input& self, std::string cluster, double patience_ms, const OptionFields& options,
-                 bool diff, nb::handle on_progress) {
+uint64_t Publish(const Input& self, const Target& target, const OptionFields& options, bool diff,
+                 nb::handle on_progress) {
   PublishOptions asked = OptionsOf(options);
   asked.diff = diff;
-  PublisherOptions publisher = OptionsFor(std::move(cluster), patience_ms);
+  PublisherOptions publisher = OptionsFor(target);
   publisher.on_progress = ReportTo(on_progress);
   return RunWithoutGil([&] { return PublishInput(publisher, self, asked); })->version;
 }
 
-uint64_t Verify(const Input& self, std::string cluster, std::optional<uint64_t> version,
+uint64_t Verify(const Input& self, std::string cluster, std::string model, std::optional<uint64_t> version,
                 nb::handle on_progress) {
-  const VerifyTarget target{.cluster = std::move(cluster), .version = version};
+  const VerifyTarget target{.cluster = std::move(cluster), .version = version, .model = std::move(model)};
   const VerifyOptions options{.on_progress = ReportTo(on_progress), .interrupted = Interrupted};
   const Verification result = *RunWithoutGil([&] { return VerifyInput(target, self, options); });
   RaiseIfFailed(result.Verdict());
@@ -176,7 +176,7 @@ void BindInput(nb::module_& module) {
       .def("pass_over", PassOver)
       .def("dry_run", Try)
       .def("publish", Publish)
-      .def("verify", Verify, nb::arg(), nb::arg().none(), nb::arg());
+      .def("verify", Verify, nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
 
   module.def("check_all_parts_present", CheckParts);
   module.def("words_of", [](const Path& name) {

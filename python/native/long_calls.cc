@@ -36,22 +36,26 @@ std::function<void(const Progress&)> ReportTo(nb::handle on_progress) {
   };
 }
 
-PublisherOptions OptionsFor(std::string cluster, double patience_ms) {
-  return {.cluster = std::move(cluster),
+PublisherOptions OptionsFor(const Target& target) {
+  const auto& [cluster, model, patience_ms] = target;
+  return {.cluster = cluster,
           .patience = std::chrono::ceil<std::chrono::milliseconds>(FromMilliseconds(patience_ms)),
           .on_progress = LogNotice,
-          .interrupted = Interrupted};
+          .interrupted = Interrupted,
+          .model = model};
 }
 
 PublishOptions OptionsOf(const OptionFields& fields) {
-  const auto& [key, label, base, shrink, reshape, numbering, similar_names] = fields;
+  const auto& [key, label, base, shrink, reshape, numbering, similar_names, hold, meta] = fields;
   return {.key = key,
           .label = label,
           .base = base,
           .allow_shrink = shrink,
           .allow_reshape = reshape,
           .allow_numbering = numbering,
-          .allow_similar_names = similar_names};
+          .allow_similar_names = similar_names,
+          .hold = hold,
+          .meta = meta};
 }
 
 }  // namespace sheaf::python

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <nanobind/ndarray.h>
+#include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
@@ -15,20 +16,24 @@
 
 #include "base/status.h"
 #include "bindings.h"
+#include "model/model_name.h"
 #include "sheaf/writer.h"
 
 namespace sheaf::python {
 
 using Ids = nb::ndarray<const uint64_t, nb::ndim<1>, nb::c_contig, nb::device::cpu>;
 using Rows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
-// Key, label, base, and whether to allow shrinking, reshaping, numbering and similar names.
-using OptionFields = std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool>;
+// Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold and metadata.
+using OptionFields =
+    std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool, bool, Metadata>;
+// The cluster, the model, and the patience in milliseconds.
+using Target = std::tuple<std::string, std::string, double>;
 
 // Logs notices, and calls `on_progress` with the counts a few times a second. If that raises, the exception
 // stays pending, and stops the work as Ctrl-C does.
 std::function<void(const Progress&)> ReportTo(nb::handle on_progress);
 
-PublisherOptions OptionsFor(std::string cluster, double patience_ms);
+PublisherOptions OptionsFor(const Target& target);
 PublishOptions OptionsOf(const OptionFields& fields);
 
 }  // namespace sheaf::python

@@ -1,5 +1,6 @@
 // Lookups. The client's threads never touch a Python object or wait for the GIL: they read the IDs from
 // memory that the request keeps alive, and leave the answer in a pooled buffer that NumPy then views.
+#include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
@@ -116,7 +117,7 @@ class FlightHandle {
 class Connection {
  public:
   Connection(std::string cluster, bool direct, int threads, uint64_t min_version, double connect_timeout_ms,
-             std::optional<uint8_t> path, std::optional<uint64_t> cache_bytes) {
+             std::optional<uint8_t> path, std::optional<uint64_t> cache_bytes, std::string model) {
     const ClientOptions options{
         .cluster = std::move(cluster),
         .direct = direct,
@@ -126,7 +127,8 @@ class Connection {
         .path = path ? std::optional(LookupPath{*path}) : std::nullopt,
         .cache_bytes = cache_bytes,
         .log = [log = log_](LogLevel level, std::string_view text) { log->Add(level, text); },
-        .interrupted = Interrupted};
+        .interrupted = Interrupted,
+        .model = std::move(model)};
     client_ = *RunWithoutGil([&] { return Client::Connect(options); });
     log_->Deliver();
   }
@@ -191,7 +193,7 @@ class Connection {
       tables.append(
           nb::make_tuple(table.name, table.shape.dim, static_cast<int>(table.shape.type), table.rows));
     }
-    return nb::make_tuple(info.version, tables);
+    return nb::make_tuple(info.version, tables, info.meta);
   }
 
   // The tables' names, the reply, and the arrays of `out`.
@@ -289,8 +291,8 @@ void BindLookups(nb::module_& module) {
       .def(nb::init<>())
       .def("publish", &Connection::Publish)
       .def("set_unavailable", &Connection::SetUnavailable)
-      .def(nb::init<std::string, bool, int, uint64_t, double, std::optional<uint8_t>,
-                    std::optional<uint64_t>>())
+      .def(nb::init<std::string, bool, int, uint64_t, double, std::optional<uint8_t>, std::optional<uint64_t>,
+                    std::string>())
       .def("close", &Connection::Close)
       .def("floor", &Connection::Floor)
       .def("metrics", &Connection::Metrics)

@@ -46,4 +46,5 @@ NB_MODULE(_native, module) {
   sheaf::python::BindInput(module);
   sheaf::python::BindLookups(module);
   sheaf::python::BindWriter(module);
+  sheaf::python::BindModels(module);
 }

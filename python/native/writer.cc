@@ -69,8 +69,8 @@ DraftSpec SpecOf(const std::vector<TableFields>& tables, uint32_t parts, const O
   return spec;
 }
 
-void Connect(SharedPublisher* self, std::string cluster, double patience_ms) {
-  new (self) SharedPublisher(ValueOrRaise(Publisher::Connect(OptionsFor(std::move(cluster), patience_ms))));
+void Connect(SharedPublisher* self, const Target& target) {
+  new (self) SharedPublisher(ValueOrRaise(Publisher::Connect(OptionsFor(target))));
 }
 
 nb::tuple Begin(SharedPublisher& self, const std::vector<TableFields>& tables, uint32_t parts,

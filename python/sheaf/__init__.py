@@ -12,6 +12,7 @@ from sheaf.errors import (
     ConflictError,
     DeadlineExceededError,
     InvalidArgumentError,
+    NotFoundError,
     OverloadedError,
     PermissionDeniedError,
     SheafError,
@@ -24,6 +25,7 @@ from sheaf.metrics import ClientMetrics, Peer
 from sheaf.parquet import ParquetTable
 from sheaf.publishing import WholePublishOptions, publish, publish_files, publish_parquet
 from sheaf.result import LookupResult, RowStatus
+from sheaf.rollout import ModelInfo, discard, drop_model, models, pin, promote, rollback, unpin, watch_models
 from sheaf.verifying import verify
 from sheaf.writer import Draft, Drop, PartWriter, Patch, PublishOptions, Replace
 
@@ -39,6 +41,8 @@ __all__ = [
     "Jagged",
     "LookupOptions",
     "LookupResult",
+    "ModelInfo",
+    "NotFoundError",
     "OverloadedError",
     "ParquetTable",
     "PartWriter",
@@ -58,8 +62,16 @@ __all__ = [
     "VersionUnavailableError",
     "WholePublishOptions",
     "__version__",
+    "discard",
+    "drop_model",
+    "models",
+    "pin",
+    "promote",
     "publish",
     "publish_files",
     "publish_parquet",
+    "rollback",
+    "unpin",
     "verify",
+    "watch_models",
 ]

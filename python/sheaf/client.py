@@ -51,6 +51,7 @@ class TableInfo:
 class VersionInfo:
     version: int
     tables: dict[str, TableInfo]
+    meta: dict[str, str] = dataclasses.field(default_factory=dict)
 
 
 Request: TypeAlias = Mapping[str, ArrayLike] | Jagged
@@ -115,15 +116,17 @@ class Reader:
             flight.abandon()
 
     def describe(self) -> VersionInfo:
-        """The version that a lookup would read now, and its tables."""
-        version, tables = self._connection.describe(self._version)
+        """The version that a lookup would read now, its tables and its metadata."""
+        version, tables, meta = self._connection.describe(self._version)
         return VersionInfo(
-            version, {name: TableInfo(dim, ELEMENT_TYPES[kind], rows) for name, dim, kind, rows in tables}
+            version,
+            {name: TableInfo(dim, ELEMENT_TYPES[kind], rows) for name, dim, kind, rows in tables},
+            meta,
         )
 
 
 class Client(Reader):
-    """Reads the newest version, and never goes back to an older one.
+    """Reads one model's newest version, and never goes back to an older one.
 
     `cluster` is a client configuration file, or the folder of a local cluster. `path` and `cache_bytes`
     override the file's, and `direct` is short for `path="direct"`. `min_version` is the first floor.
@@ -134,6 +137,7 @@ class Client(Reader):
         self,
         cluster: str | os.PathLike[str],
         *,
+        model: str = "default",
         path: LookupPath | None = None,
         cache_bytes: int | None = None,
         direct: bool = False,
@@ -147,7 +151,7 @@ class Client(Reader):
             raise InvalidArgumentError(f"cache_bytes must be a size in bytes, not {cache_bytes}")
         way = None if path is None else _PATHS.index(path)
         connection = _native.Connection(
-            os.fspath(cluster), direct, threads, min_version, connect_timeout_ms, way, cache_bytes
+            os.fspath(cluster), direct, threads, min_version, connect_timeout_ms, way, cache_bytes, model
         )
         super().__init__(connection, None)
 
@@ -168,7 +172,7 @@ class Client(Reader):
         )
 
     def snapshot(self, version: int) -> Reader:
-        """Reads exactly `version` while it is retained, and leaves the floor alone."""
+        """Reads exactly `version`, which may be held, while it is retained, and leaves the floor alone."""
         return Reader(self._connection, version)
 
     def close(self) -> None:

@@ -21,6 +21,12 @@ class UnknownTableError(SheafError, LookupError):
     code = "unknown_table"
 
 
+class NotFoundError(SheafError, LookupError):
+    """There is no such model, version or draft, or the client's model was dropped."""
+
+    code = "not_found"
+
+
 class PermissionDeniedError(SheafError):
     """The certificate is not this cluster's, or lacks the right."""
 
@@ -65,12 +71,12 @@ class UnknownOutcomeError(SheafError):
 
 _BY_CODE = {kind.code: kind for kind in SheafError.__subclasses__()} | {"too_large": InvalidArgumentError}
 # The C++ library's hints name the command line's flags.
-_FLAG = re.compile(r"(?<= )--(allow-[a-z-]+|base|delta|dim|dtype|key|skip|table)\b")
+_FLAG = re.compile(r"(?<= )--(allow-[a-z-]+|base|delta|dim|dtype|force|key|skip|table)\b")
 
 
 def _keyword(flag: re.Match[str]) -> str:
     name = flag[1].replace("-", "_")
-    if name == "delta" or name.startswith("allow_"):
+    if name in ("delta", "force") or name.startswith("allow_"):
         return f"{name}=True"
     return "tables=" if name == "table" else f"{name}="
 

@@ -131,18 +131,17 @@ class _Call:
     """The WholePublishOptions of one call, with their defaults."""
 
     def __init__(self, cluster: Cluster, options: WholePublishOptions) -> None:
-        self.cluster = os.fspath(cluster)
         self.delta = options.pop("delta", False)
         self.diff = options.pop("diff", False)
         self.drop = _names(options.pop("drop", ()))
         self.dry_run = options.pop("dry_run", False)
         self.on_progress = options.pop("on_progress", ProgressMeter("sent"))
-        self.patience_ms, self.fields = native_options(options)
+        self.target, self.fields = native_options(cluster, options)
 
     def run(self, opened: _native.Input) -> int:
         if self.dry_run:
-            return _show(opened.dry_run(self.cluster, self.patience_ms, self.fields))
-        return opened.publish(self.cluster, self.patience_ms, self.fields, self.diff, self.on_progress)
+            return _show(opened.dry_run(self.target, self.fields))
+        return opened.publish(self.target, self.fields, self.diff, self.on_progress)
 
 
 def _check_mapping(tables: object) -> None:

@@ -6,13 +6,14 @@ from collections.abc import Mapping
 from sheaf._arrays import ArrayLike, ElementType
 from sheaf._progress import ProgressMeter
 from sheaf.publishing import Table, open_input
-from sheaf.writer import Cluster
+from sheaf.writer import DEFAULT_MODEL, Cluster
 
 
 def verify(
     cluster: Cluster,
     tables: Mapping[str, Table],
     *,
+    model: str = DEFAULT_MODEL,
     version: int | None = None,
     delta: bool = False,
     deleted: Mapping[str, ArrayLike] | None = None,
@@ -24,4 +25,4 @@ def verify(
     the served tables must hold no other rows. It reads the newest version unless given one.
     """
     opened = open_input(tables, deleted, dtype, delta, drop=[])
-    return opened.verify(os.fspath(cluster), version, ProgressMeter("checked"))
+    return opened.verify(os.fspath(cluster), model, version, ProgressMeter("checked"))

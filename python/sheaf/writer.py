@@ -13,6 +13,7 @@ from sheaf.errors import InvalidArgumentError
 
 Cluster: TypeAlias = str | os.PathLike[str]
 
+DEFAULT_MODEL = "default"
 _DEFAULT_PATIENCE_MS = 30_000
 
 
@@ -51,6 +52,9 @@ class PublishOptions(TypedDict, total=False):
     """The keywords that every way of publishing takes."""
 
     key: str  # names the publish, so that repeating it never applies it twice; by default random
+    model: str  # its first publish makes it; by default "default"
+    hold: bool  # the version is not made current, and is read only by its number until it is promoted
+    meta: Mapping[str, str]  # for readers; added to the current version's, unless every table is replaced
     label: str
     base: int | None  # publish only if no table that it touches has changed since this version
     allow_shrink: bool  # let it remove most of a table's rows
@@ -60,10 +64,21 @@ class PublishOptions(TypedDict, total=False):
     patience_ms: float  # how long to wait for a leader, or for enough replicas; by default 30 s
 
 
-def native_options(options: Mapping[str, Any]) -> tuple[float, "_native.OptionFields"]:
-    """The patience and the other PublishOptions, as the C++ library takes them."""
+def native_target(
+    cluster: Cluster, model: str = DEFAULT_MODEL, patience_ms: float = _DEFAULT_PATIENCE_MS
+) -> "_native.Target":
+    return os.path.abspath(cluster), model, patience_ms
+
+
+def native_options(
+    cluster: Cluster, options: Mapping[str, Any]
+) -> tuple["_native.Target", "_native.OptionFields"]:
+    """The cluster and the PublishOptions, as the C++ library takes them."""
     if unknown := options.keys() - PublishOptions.__optional_keys__:
         raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
+    meta = dict(options.get("meta", {}))
+    if not all(isinstance(text, str) for pair in meta.items() for text in pair):
+        raise TypeError("meta maps strings to strings")
     fields = (
         options.get("key", ""),
         options.get("label", ""),
@@ -72,8 +87,11 @@ def native_options(options: Mapping[str, Any]) -> tuple[float, "_native.OptionFi
         options.get("allow_reshape", False),
         options.get("allow_numbering", False),
         options.get("allow_similar_names", False),
+        options.get("hold", False),
+        meta,
     )
-    return options.get("patience_ms", _DEFAULT_PATIENCE_MS), fields
+    patience_ms = options.get("patience_ms", _DEFAULT_PATIENCE_MS)
+    return native_target(cluster, options.get("model", DEFAULT_MODEL), patience_ms), fields
 
 
 def native_table(name: str, change: Change) -> "_native.TableFields":
@@ -138,8 +156,8 @@ class Draft:
         parts: int = 1,
         **options: Unpack[PublishOptions],
     ) -> None:
-        patience_ms, fields = native_options(options)
-        self._connect = functools.partial(_native.Publisher, os.path.abspath(cluster), patience_ms)
+        target, fields = native_options(cluster, options)
+        self._connect = functools.partial(_native.Publisher, target)
         self._publisher = self._connect()
         key, published = self._publisher.begin(
             [native_table(*table) for table in tables.items()], parts, fields

@@ -241,6 +241,7 @@ void Batch::AddEmptyCall(uint32_t shard) {
 
 ShardCallHeader Batch::HeaderOf(size_t call) const {
   return {.flags = flags_,
+          .model = version_->manifest().model_serial,
           .number = version_->number(),
           .version = version_->identity(),
           .shard = calls_[call].shard,

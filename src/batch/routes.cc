@@ -56,8 +56,13 @@ std::vector<std::vector<PeerId>> VersionRoutes::Preferences(const std::vector<Pe
 }
 
 VersionPtr Routes::Find(const VersionId& id) const {
-  const auto found = std::ranges::find(versions, id.number, &VersionRoutes::number);
-  const VersionPtr& version = found != versions.end() ? *found : coming;
+  const auto among = [&](const std::vector<VersionPtr>& list) {
+    const auto found = std::ranges::find(list, id.number, &VersionRoutes::number);
+    return found != list.end() ? &*found : nullptr;
+  };
+  const VersionPtr* found = among(versions);
+  if (found == nullptr) found = among(held);
+  const VersionPtr& version = found != nullptr ? *found : coming;
   if (!version || version->number() != id.number) return nullptr;
   const bool is_it =
       id.identity.empty() ? std::ranges::count(reused, id.number) == 0 : id.identity == version->identity();
@@ -65,7 +70,8 @@ VersionPtr Routes::Find(const VersionId& id) const {
 }
 
 std::vector<VersionPtr> Routes::AllVersions() const {
-  std::vector<VersionPtr> all = versions;
+  std::vector<VersionPtr> all = held;
+  all.insert(all.end(), versions.begin(), versions.end());
   if (coming) all.push_back(coming);
   return all;
 }

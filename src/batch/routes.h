@@ -50,7 +50,7 @@ struct Routes {
   // Null if there is none. Without an identity, the number decides.
   VersionPtr Find(const VersionId& id) const;
   VersionPtr Newest() const { return versions.empty() ? nullptr : versions.back(); }
-  // With the coming one last.
+  // The held ones first, and the coming one last.
   std::vector<VersionPtr> AllVersions() const;
   // The version for a lookup that needs at least `min_version`: the warm one if it will do, or else the
   // newest.
@@ -63,6 +63,12 @@ struct Routes {
   std::vector<PeerId> routers;       // in this engine's own random order
   std::vector<VersionPtr> versions;  // oldest first
   VersionPtr coming;                 // may be null; only a lookup that names it, or needs it, reads it
+  std::vector<VersionPtr> held;      // only a lookup that names one reads it
+  // As in the View.
+  std::string model = kDefaultModelName;
+  bool has_model = true;
+  std::vector<uint64_t> others;
+  uint64_t released = 0;
   // Numbers that this engine has seen name two different versions. It serves neither by number again.
   std::vector<uint64_t> reused;
   Status outage;  // why nothing can be served, if the cluster is gone

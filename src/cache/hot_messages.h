@@ -20,7 +20,8 @@ struct LookupSample {
   std::vector<std::string> tables;
   std::vector<uint32_t> lengths;  // as asked
   std::vector<uint64_t> ids;
-  SHEAF_FIELDS(lookups, stride, tables, lengths, ids)
+  std::string model = kDefaultModelName;
+  SHEAF_FIELDS(lookups, stride, tables, lengths, ids, model)
 
   // The lengths must add up to the number of IDs.
   static LookupSample Of(std::vector<std::string> tables, std::vector<uint32_t> lengths,
@@ -55,7 +56,13 @@ struct WatchHotLists {
   uint64_t surges_stamp = 0;  // of the lists that the reader has
   uint64_t steady_stamp = 0;
   bool wants_steady = false;
-  SHEAF_FIELDS(cache_bytes, surges_stamp, steady_stamp, wants_steady)
+  std::string model = kDefaultModelName;
+  SHEAF_FIELDS(cache_bytes, surges_stamp, steady_stamp, wants_steady, model)
+};
+
+struct GetOwnHotList {
+  std::string model = kDefaultModelName;
+  SHEAF_FIELDS(model)
 };
 
 // Those that differ from the reader's, as far as its cache holds them.

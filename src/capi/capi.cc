@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "client/host_code.h"
+#include "model/model_name.h"
 #include "sheaf/client.h"
 #include "sheaf/sheaf.h"
 
@@ -171,6 +172,7 @@ sheaf_code Try(sheaf_error* error, const Work& work) {
 ClientOptions Convert(const sheaf_options& options) {
   ClientOptions converted{
       .cluster = options.cluster, .direct = options.direct, .min_version = options.min_version};
+  if (options.model != nullptr) converted.model = options.model;
   if (options.threads != 0) converted.threads = static_cast<int>(options.threads);
   if (options.connect_timeout_ms != 0)
     converted.connect_timeout = std::chrono::milliseconds(options.connect_timeout_ms);
@@ -194,6 +196,20 @@ Status Connect(const sheaf_options* their_options, size_t size, sheaf_client*& c
   if (options.cluster == nullptr) return {Code::kInvalidArgument, "sheaf_options.cluster is not set"};
   SHEAF_ASSIGN(std::shared_ptr<Client> connected, Client::Connect(Convert(options)));
   client = new sheaf_client{std::move(connected), nullptr};
+  return {};
+}
+
+Status CopyMetadata(Reader& reader, const char* key, std::span<char> value, uint64_t* number) {
+  static_assert(SHEAF_METADATA_BYTES >= kMaxMetadataBytes);  // of which the key takes at least one
+  SHEAF_ASSIGN(const VersionInfo version, reader.Describe());
+  const auto found = version.meta.find(key);
+  if (found == version.meta.end())
+    return Error(Code::kNotFound, "version ", version.version, " has no metadata '", key, "'");
+  const std::string& text = found->second;
+  if (text.size() >= value.size())
+    return Error(Code::kInvalidArgument, "the value needs ", text.size() + 1, " bytes");
+  value[text.copy(value.data(), text.size())] = '\0';
+  if (number != nullptr) *number = version.version;
   return {};
 }
 
@@ -289,6 +305,13 @@ void sheaf_metrics_free(const sheaf_metrics* metrics) {
 sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,
                                 sheaf_error* error) {
   return Report(UnlessOutOfMemory([&] { return sheaf::Describe(client->reader(), table, shape, rows); }),
+                error);
+}
+
+sheaf_code sheaf_metadata(sheaf_client* client, const char* key, char* value, size_t capacity,
+                          uint64_t* version, sheaf_error* error) {
+  return Report(UnlessOutOfMemory(
+                    [&] { return sheaf::CopyMetadata(client->reader(), key, {value, capacity}, version); }),
                 error);
 }
 

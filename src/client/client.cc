@@ -14,13 +14,16 @@ constexpr Duration kDescribeTimeout = 2s;
 Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint64_t floor) {
   SHEAF_TRY(WithReserve([&] { return directory.Sync(kDescribeTimeout); }));
   const std::shared_ptr<const View> view = directory.view();
+  const uint64_t wanted = std::max(version, floor);
+  if (std::ranges::count(view->others, wanted) > 0) return OfAnotherModel(wanted, view->model);
+  if (!view->has_model()) return NoSuchModel(view->model);
   const VersionView* found = view->Find(version != 0 ? version : std::max(view->newest_number(), floor));
-  if (found == nullptr || found->manifest.number < floor) {
-    if (view->versions.empty()) return Error(Code::kVersionUnavailable, "no version has been published");
-    return Error(Code::kVersionUnavailable, "version ", std::max(version, floor),
-                 " is retired or not published");
+  if (found == nullptr || (version == 0 && found->manifest.held)) {
+    if (view->versions.empty() && version == 0)
+      return Error(Code::kVersionUnavailable, "no version has been published");
+    return Error(Code::kVersionUnavailable, "version ", wanted, " is retired or not published");
   }
-  VersionInfo info{.version = found->manifest.number};
+  VersionInfo info{.version = found->manifest.number, .meta = found->manifest.meta};
   for (const TableEntry& table : found->manifest.tables)
     info.tables.push_back({table.name, table.shape, table.rows});
   return info;
@@ -160,7 +163,7 @@ Result<std::unique_ptr<Client>> ConnectClient(const ClientOptions& options) {
     return Error(Code::kInvalidArgument, "a client has 1 to ", kMaxEngineThreads, " threads, not ",
                  options.threads);
   }
-  SHEAF_ASSIGN(ClusterConfig cluster, ClusterConfig::Load(options.cluster));
+  SHEAF_ASSIGN(ClusterConfig cluster, ClusterConfig::Load(options.cluster, options.model));
   if (options.direct && options.path.value_or(LookupPath::kDirect) != LookupPath::kDirect)
     return Error(Code::kInvalidArgument, "a client cannot be direct and have another path");
   cluster.path = options.direct ? LookupPath::kDirect : options.path.value_or(cluster.path);

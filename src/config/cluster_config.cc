@@ -62,13 +62,15 @@ ClusterConfig ClusterConfig::Read(const ConfigFile& file) {
           .cache_bytes = ReadCacheBytes(file)};
 }
 
-Result<ClusterConfig> ClusterConfig::Load(const std::string& path) {
+Result<ClusterConfig> ClusterConfig::Load(const std::string& path, const std::string& model) {
+  SHEAF_TRY(ValidateModelName(model));
   std::error_code ignored;
   const bool is_folder = std::filesystem::is_directory(path, ignored);
   const Result<ConfigFile> file = ConfigFile::Load(is_folder ? path + "/client.toml" : path);
   if (!file.ok()) return file.status().Within("no cluster configuration");
   ClusterConfig config = Read(*file);
   SHEAF_TRY(file->Check());
+  config.model = model;
   return config;
 }
 

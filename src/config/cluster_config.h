@@ -21,11 +21,12 @@ struct ClusterConfig {
   // For clients, and the second for routers too.
   LookupPath path = LookupPath::kAuto;
   std::optional<uint64_t> cache_bytes;
+  std::string model = kDefaultModelName;  // to read or publish; the program chooses it, not the file
 
   // Reads these keys; problems go to file.Check().
   static ClusterConfig Read(const ConfigFile& file);
   // `path` is a client configuration file, or a folder that holds client.toml.
-  static Result<ClusterConfig> Load(const std::string& path);
+  static Result<ClusterConfig> Load(const std::string& path, const std::string& model = kDefaultModelName);
 };
 
 struct NodeConfig : ClusterConfig {

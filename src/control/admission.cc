@@ -36,23 +36,43 @@ Status CheckLimits(const Catalog& catalog, const BeginDraft& request) {
   if (request.idle_timeout < kShortestIdleTimeout || request.idle_timeout > kLongestIdleTimeout) {
     return Error(Code::kInvalidArgument, "a draft's idle timeout is between a second and a week");
   }
-  if (request.base > catalog.stamp.published) {
-    return Error(Code::kConflict, "the base, version ", *request.base, ", does not exist: the newest is ",
-                 catalog.stamp.published);
-  }
+  SHEAF_TRY(ValidateModelName(request.model));
+  SHEAF_TRY(ValidateMetadata(request.meta));
+  if (request.kind != DraftKind::kPublish && (request.hold || !request.meta.empty()))
+    return Error(Code::kInvalidArgument, "only a publish can be held, or have its own metadata");
+  if (request.kind != DraftKind::kPublish && !catalog.HasModel(request.model))
+    return NoSuchModel(request.model);
+  if (catalog.FindModel(request.model) == nullptr && catalog.models.size() >= kMaxModels)
+    return Error(Code::kTooLarge, "a cluster has at most ", kMaxModels,
+                 " models besides the default: drop one");
   return {};
 }
 
-const TableEntry* FindCurrentTable(const Catalog& catalog, const std::string& name) {
-  const VersionRecord* current = catalog.Current();
+Status CheckBase(const Catalog& catalog, const BeginDraft& request) {
+  if (const VersionRecord* base = catalog.FindVersion(request.base.value_or(0))) {
+    if (base->manifest.model != request.model) return OfAnotherModel(*request.base, request.model);
+    if (base->manifest.held)
+      return Error(Code::kInvalidArgument, "version ", *request.base, " is held, so it cannot be a base");
+  }
+  const uint64_t current = catalog.CurrentNumber(request.model);
+  if (request.base.value_or(0) <= current) return {};
+  return Error(Code::kConflict, "the base, version ", *request.base, ", does not exist: the newest is ",
+               current);
+}
+
+uint32_t ShardCountOf(const Catalog& catalog, const std::string& model) {
+  const uint32_t own = catalog.Model(model).shard_count;
+  return own != 0 ? own : catalog.shard_count;
+}
+
+const TableEntry* FindCurrentTable(const VersionRecord* current, const std::string& name) {
   const auto position = current == nullptr ? std::nullopt : current->manifest.FindTable(name);
   return position ? &current->manifest.tables[*position] : nullptr;
 }
 
-Result<DraftTable> CheckChange(const Catalog& catalog, const TableChange& change) {
+Result<DraftTable> CheckChange(const VersionRecord* current, const TableChange& change) {
   SHEAF_TRY(ValidateTableName(change.name));
-  const TableEntry* old = FindCurrentTable(catalog, change.name);
-  const VersionRecord* current = catalog.Current();
+  const TableEntry* old = FindCurrentTable(current, change.name);
   const bool laned =
       old != nullptr ? old->laned : current != nullptr && LanesNewTables(current->manifest.plan);
   DraftTable table{{change.name, {}, change.upserts.value_or(0), laned}, change.change};
@@ -73,7 +93,7 @@ Result<DraftTable> CheckChange(const Catalog& catalog, const TableChange& change
 }
 
 bool ReplacesEverything(const Catalog& catalog, const DraftRecord& draft) {
-  const VersionRecord* current = catalog.Current();
+  const VersionRecord* current = catalog.Current(draft.model);
   return current == nullptr || std::ranges::all_of(current->manifest.tables, [&](const TableEntry& table) {
            const DraftTable* change = draft.FindTable(table.name);
            return change != nullptr && change->change != ChangeKind::kPatch;
@@ -104,13 +124,13 @@ Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, 
     if (table.change == ChangeKind::kDrop) continue;
     placed.push_back(&table.entry);
     entries.push_back(table.entry);
-    const TableEntry* old = FindCurrentTable(term.catalog, table.entry.name);
+    const TableEntry* old = FindCurrentTable(term.catalog.Current(draft.model), table.entry.name);
     if (old != nullptr && table.entry.rows == 0) entries.back().rows = old->rows;  // the best guess
   }
   PlannerOptions options = term.options.planner;
   options.shards = shards;
-  options.lanes = request.lanes.value_or(std::min(term.catalog.fixed_lanes, shards));
-  const VersionRecord* version = term.catalog.Current();
+  options.lanes = request.lanes.value_or(std::min(term.catalog.Model(draft.model).fixed_lanes, shards));
+  const VersionRecord* version = term.catalog.Current(draft.model);
   const auto current = version != nullptr ? std::optional(version->manifest.plan) : std::nullopt;
 
   // Nobody watches the plan of a rebuild, so it stays unless the tables have outgrown it, whatever the
@@ -130,7 +150,7 @@ Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& dra
   const Catalog& catalog = term.catalog;
   if (request.tables.empty()) return Error(Code::kInvalidArgument, "a publish needs at least one table");
   for (const TableChange& change : request.tables) {
-    SHEAF_ASSIGN(draft.tables.emplace_back(), CheckChange(catalog, change));
+    SHEAF_ASSIGN(draft.tables.emplace_back(), CheckChange(catalog.Current(draft.model), change));
   }
   const auto name_of = [](const DraftTable& table) -> const std::string& { return table.entry.name; };
   std::ranges::sort(draft.tables, {}, name_of);
@@ -143,7 +163,7 @@ Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& dra
   // New lanes move every row.
   if (request.diff && request.parts == 1 && !request.lanes) PatchWherePossible(catalog, draft);
 
-  const VersionRecord* current = catalog.Current();
+  const VersionRecord* current = catalog.Current(draft.model);
   if (!ReplacesEverything(catalog, draft)) {
     draft.plan = current->manifest.plan;
     if (request.lanes.value_or(0) == 0 || request.lanes == draft.plan.lanes) return {};
@@ -151,32 +171,49 @@ Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& dra
                  "only a publish that replaces every table, or a rebalance, sets the lanes");
   }
   // Nobody asked for a new plan, so it does not get in the way of other publishers.
-  if (!catalog.drafts.empty() && !request.lanes) {
-    draft.plan = current != nullptr ? current->manifest.plan : catalog.drafts.front().plan;
+  const auto other = std::ranges::find(catalog.drafts, draft.model, &DraftRecord::model);
+  if (other != catalog.drafts.end() && !request.lanes) {
+    draft.plan = current != nullptr ? current->manifest.plan : other->plan;
     return {};
   }
-  return ChoosePlan(term, request, catalog.shard_count, draft);
+  return ChoosePlan(term, request, ShardCountOf(catalog, draft.model), draft);
 }
 
-// The version itself, or one with the same content that took its place.
-const VersionRecord* FindRollbackSource(const Catalog& catalog, uint64_t number) {
+// The version itself, or for a rollback one with the same content that took its place.
+const VersionRecord* FindSource(const Catalog& catalog, const BeginDraft& request) {
+  const uint64_t number = request.rollback_to;
   if (const VersionRecord* version = catalog.FindVersion(number)) return version;
   const auto outcome = std::ranges::find(catalog.history, number, &DraftOutcome::number);
-  const uint64_t content = outcome == catalog.history.end() ? number : outcome->content;
+  const bool remembered = outcome != catalog.history.end();
+  if (request.kind != DraftKind::kRollback || (remembered && outcome->held)) return nullptr;
+  const uint64_t content = remembered ? outcome->content : number;
   const auto same =
-      std::ranges::find(catalog.versions.rbegin(), catalog.versions.rend(), content, &VersionRecord::content);
+      std::find_if(catalog.versions.rbegin(), catalog.versions.rend(), [&](const VersionRecord& version) {
+        return version.content == content && version.manifest.model == request.model &&
+               !version.manifest.held;
+      });
   return same == catalog.versions.rend() ? nullptr : &*same;
 }
 
-Status PlanRollback(const Catalog& catalog, const BeginDraft& request, DraftRecord& draft) {
-  const VersionRecord* source = FindRollbackSource(catalog, request.rollback_to);
+// A rollback or a promotion.
+Status PlanRestore(const Catalog& catalog, const BeginDraft& request, DraftRecord& draft) {
+  const bool promotes = request.kind == DraftKind::kPromotion;
+  const uint64_t number = request.rollback_to;
+  const VersionRecord* source = FindSource(catalog, request);
   if (source == nullptr) {
-    std::string retained;
-    for (const VersionRecord& version : catalog.versions) retained += Cat(' ', version.manifest.number);
-    const bool existed = request.rollback_to > 0 && request.rollback_to < catalog.stamp.published;
-    return Error(Code::kNotFound, "version ", request.rollback_to,
-                 existed ? " is retired" : " does not exist",
-                 "; retained versions:", retained.empty() ? " none" : retained);
+    std::string choices;
+    for (const VersionRecord& version : catalog.versions) {
+      if (version.manifest.model == request.model && version.manifest.held == promotes)
+        choices += Cat(' ', version.manifest.number);
+    }
+    const bool existed = number > 0 && number <= catalog.stamp.published;
+    return Error(Code::kNotFound, "version ", number, existed ? " is retired" : " does not exist",
+                 promotes ? "; held versions:" : "; retained versions:", choices.empty() ? " none" : choices);
+  }
+  if (source->manifest.model != request.model) return OfAnotherModel(number, request.model);
+  if (source->manifest.held != promotes) {
+    return Error(Code::kInvalidArgument, "version ", number,
+                 promotes ? " is not held: use sheaf rollback" : " is held: use sheaf promote");
   }
   draft.source = source->manifest.identity;
   draft.plan = source->manifest.plan;
@@ -186,7 +223,7 @@ Status PlanRollback(const Catalog& catalog, const BeginDraft& request, DraftReco
 }
 
 Status PlanRebalance(const Term& term, const BeginDraft& request, DraftRecord& draft) {
-  const VersionRecord* source = term.catalog.Current();
+  const VersionRecord* source = term.catalog.Current(draft.model);
   if (source == nullptr)
     return Error(Code::kNotFound, "there is nothing to rebalance: publish a version first");
   draft.source = source->manifest.identity;
@@ -195,11 +232,12 @@ Status PlanRebalance(const Term& term, const BeginDraft& request, DraftRecord& d
   draft.part_count = source->manifest.plan.shards;
   draft.senders.resize(draft.part_count);
   if (draft.label.empty()) draft.label = source->manifest.label;
-  return ChoosePlan(term, request, request.shards == 0 ? term.catalog.shard_count : request.shards, draft);
+  return ChoosePlan(term, request,
+                    request.shards == 0 ? ShardCountOf(term.catalog, draft.model) : request.shards, draft);
 }
 
 bool ChangesPlan(const Catalog& catalog, const DraftRecord& draft) {
-  const VersionRecord* current = catalog.Current();
+  const VersionRecord* current = catalog.Current(draft.model);
   return draft.kind == DraftKind::kRebalance ||
          (draft.kind == DraftKind::kPublish && current != nullptr && draft.plan != current->manifest.plan);
 }
@@ -208,18 +246,18 @@ bool ChangesPlan(const Catalog& catalog, const DraftRecord& draft) {
 // the same table do not wait for each other, since the first one's publisher may be dead: the first to commit
 // wins.
 bool MustWaitFor(const Catalog& catalog, const DraftRecord& draft, const DraftRecord& other) {
-  if (draft.kind == DraftKind::kRollback) return false;
+  if (draft.kind == DraftKind::kRollback || draft.model != other.model) return false;
   if (draft.kind == DraftKind::kRebalance || other.kind == DraftKind::kRebalance) return true;
+  if (draft.kind == DraftKind::kPromotion || other.hold) return false;
   if (other.state == DraftState::kWriting)
     return ChangesPlan(catalog, other) && !ReplacesEverything(catalog, draft);
   const auto shared = [&](const DraftTable& table) { return other.FindTable(table.entry.name) != nullptr; };
-  return other.kind == DraftKind::kRollback || ChangesPlan(catalog, other) ||
-         std::ranges::any_of(draft.tables, shared);
+  return Restores(other.kind) || ChangesPlan(catalog, other) || std::ranges::any_of(draft.tables, shared);
 }
 
-// A rollback or a drop, for which the limits keep room.
+// A rollback, a promotion or a drop, for which the limits keep room.
 bool IsWayOut(const DraftRecord& draft) {
-  return draft.kind != DraftKind::kRebalance &&
+  return draft.kind != DraftKind::kRebalance && !draft.hold &&
          std::ranges::all_of(draft.tables,
                              [](const DraftTable& table) { return table.change == ChangeKind::kDrop; });
 }
@@ -259,7 +297,7 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecor
   const NodeFilter expected = [&](const std::string& name) {
     return term.fleet.IsExpected(name) && !HasSickDisk(term, name);
   };
-  const VersionRecord* current = catalog.Current();
+  const VersionRecord* current = catalog.Current(draft.model);
   Holders holders(catalog.replicas.begin(), catalog.replicas.begin() + shards);
   for (auto& names : holders) std::erase(names, "");
   ParkingRoom room(term, draft);
@@ -290,9 +328,10 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecor
 
 // Moves a retried publish back to the base of its first try, so that it cannot undo what came in between.
 Status KeepFirstBase(const Catalog& catalog, DraftRecord& draft) {
-  const std::optional<uint64_t> first = BaseOfFirstTry(catalog, draft.key);
+  const std::optional<uint64_t> first = BaseOfFirstTry(catalog, draft);
   if (draft.kind != DraftKind::kPublish || !first || *first >= draft.began_at) return {};
   draft.began_at = *first;
+  draft.overtakes_deltas = false;
   const Status status = Compose(catalog, draft).status();
   if (status.ok()) return {};
   return Error(status.code(), status.message(), ", on which the key ", draft.key,
@@ -335,24 +374,41 @@ Status FitInCatalog(const Term& term, Catalog& catalog) {
   return {};
 }
 
+// What takes room besides the model's own history. Other models go unnamed, since the caller may lack their
+// rights.
+std::string DescribeOccupants(const Catalog& catalog, const std::string& model) {
+  std::vector<std::string> occupants;
+  for (const VersionRecord& version : catalog.versions) {
+    const Manifest& manifest = version.manifest;
+    const bool is_others = manifest.model != model;
+    if (!is_others && !version.pinned && !manifest.held) continue;
+    occupants.push_back(Cat(manifest.number,
+                            version.pinned  ? " (pinned)"
+                            : manifest.held ? " (held)"
+                                            : "",
+                            is_others ? " of another model" : ""));
+  }
+  return occupants.empty() ? "" : Cat("; room is also taken by versions ", JoinNames(occupants));
+}
+
 }  // namespace
 
 Traffic PlanningTraffic(const Term& term, const BeginDraft& request) {
   if (request.traffic.requests > 0) return request.traffic;
-  Traffic seen = term.fleet.RouterTraffic();
-  const Traffic& last = term.catalog.traffic;
+  Traffic seen = term.fleet.RouterTraffic(request.model);
+  const Traffic& last = term.catalog.Model(request.model).traffic;
   if (seen.requests < kFewestSampledRequests) return last;
   if (request.kind == DraftKind::kRebalance) return seen;
   if (seen.requests < std::min(last.requests, kEstablishedRequests)) return last;
   return last.requests < kEstablishedRequests || Resembles(seen, last, request.tables) ? seen : last;
 }
 
-std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog) {
-  const VersionRecord* current = catalog.Current();
+std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog, const std::string& model) {
+  const VersionRecord* current = catalog.Current(model);
   if (current == nullptr) return std::nullopt;
   const Manifest& manifest = current->manifest;
   const Plan plan = manifest.plan;
-  const Traffic traffic = term.fleet.RouterTraffic();
+  const Traffic traffic = term.fleet.RouterTraffic(model);
   const PlanEstimate now = EstimatePlacement(plan, manifest.tables, traffic);
   PlannerOptions options = term.options.planner;
   if (plan.split() && std::ranges::none_of(manifest.tables, &TableEntry::laned))
@@ -363,7 +419,7 @@ std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog
   if (traffic.requests < kEstablishedRequests) return std::nullopt;
 
   options.shards = plan.shards;
-  options.lanes = std::min(catalog.fixed_lanes, plan.shards);
+  options.lanes = std::min(catalog.Model(model).fixed_lanes, plan.shards);
   const Result<PlannedPlacement> planned = PlanPlacement(manifest.tables, traffic, options, plan);
   if (!planned.ok() || (planned->plan == plan && planned->tables == manifest.tables)) return std::nullopt;
   if (now.busiest_shard_ratio > options.busiest_shard_ratio)
@@ -376,19 +432,24 @@ std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog
 
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {
   SHEAF_TRY(CheckLimits(term.catalog, request));
+  SHEAF_TRY(CheckBase(term.catalog, request));
   DraftRecord draft;
+  draft.model = request.model;
+  draft.hold = request.hold;
+  draft.meta = request.meta;
+  draft.overtakes_deltas = request.kind == DraftKind::kPublish && !request.base && !request.diff;
   draft.key = request.key;
   draft.fingerprint = Fingerprint(request);
   draft.attempt = request.attempt;
   draft.label = request.label;
   draft.kind = request.kind;
-  draft.began_at = request.base.value_or(term.catalog.stamp.published);
+  draft.began_at = request.base.value_or(term.catalog.CurrentNumber(request.model));
   draft.allow_shrink = request.allow_shrink;
   draft.idle_timeout = request.idle_timeout;
   if (request.kind == DraftKind::kPublish) {
     SHEAF_TRY(PlanPublish(term, request, draft));
-  } else if (request.kind == DraftKind::kRollback) {
-    SHEAF_TRY(PlanRollback(term.catalog, request, draft));
+  } else if (Restores(request.kind)) {
+    SHEAF_TRY(PlanRestore(term.catalog, request, draft));
   } else if (request.kind == DraftKind::kRebalance) {
     SHEAF_TRY(PlanRebalance(term, request, draft));
   } else {
@@ -414,10 +475,12 @@ std::optional<Obstacle> FindObstacle(const Term& term, const DraftRecord& draft)
   return missing ? std::optional(Obstacle{*std::move(missing)}) : std::nullopt;
 }
 
-Status AdviseOnRoom(const DraftRecord& draft, const Status& refusal) {
-  if (refusal.code() != Code::kNoSpace || draft.plan.lanes == 1) return refusal;
+Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Status& refusal) {
+  if (refusal.code() != Code::kNoSpace) return refusal;
+  const std::string message = refusal.message() + DescribeOccupants(catalog, draft.model);
+  if (draft.plan.lanes == 1) return {refusal.code(), message};
   return Error(
-      refusal.code(), refusal.message(), "; the plan has ", draft.plan.lanes, " lanes, and wide tables on ",
+      refusal.code(), message, "; the plan has ", draft.plan.lanes, " lanes, and wide tables on ",
       draft.plan.wide_width(), " of ", draft.plan.shards,
       " shards: --lanes 1, in a rebalance or a publish of every table, stores each row once, over all");
 }
@@ -429,11 +492,12 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
   const Uid id{term.random.Next(), next.next_serial++};
   draft.id = id;
   draft.author = term.caller;
-  const bool takes_rows = draft.kind != DraftKind::kRollback;
+  const bool takes_rows = !Restores(draft.kind);
+  ModelRecord& model = next.EditModel(draft.model);
   draft.holders = takes_rows ? ChooseHolders(term, next, draft) : Holders(draft.plan.shards);
   if (takes_rows && ReplacesEverything(next, draft)) {
-    next.fixed_lanes = request.lanes.value_or(next.fixed_lanes);
-    next.traffic = PlanningTraffic(term, request);
+    model.fixed_lanes = request.lanes.value_or(model.fixed_lanes);
+    model.traffic = PlanningTraffic(term, request);
   }
   RememberTry(next, draft);
   next.drafts.push_back(std::move(draft));

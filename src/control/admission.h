@@ -15,7 +15,7 @@ namespace sheaf {
 Traffic PlanningTraffic(const Term& term, const BeginDraft& request);
 
 // Why the current version should be rebalanced, if it should: a plan outlives its tables and its traffic.
-std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog);
+std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog, const std::string& model);
 
 // Checks the request and chooses its plan. The draft has no id or holders yet.
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request);
@@ -28,9 +28,9 @@ struct Obstacle {
 // What the draft has to wait for, if anything: another draft, or replicas that are down.
 std::optional<Obstacle> FindObstacle(const Term& term, const DraftRecord& draft);
 
-// Adds to a node's refusal for want of room that the draft's plan fills some shards more than others, if it
-// does.
-Status AdviseOnRoom(const DraftRecord& draft, const Status& refusal);
+// Adds to a node's refusal for want of room what else takes it, and whether the draft's plan fills some
+// shards more than others.
+Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Status& refusal);
 
 // Gives the draft its id and holders, seats spares on any new shards, and adds the draft to the catalog. On
 // failure nothing has changed.

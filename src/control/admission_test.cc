@@ -21,10 +21,10 @@ class PlanningTrafficTest : public testing::Test {
   // Whether a publish of both tables is planned for what the router has seen.
   bool PublishFollows(const Traffic& seen) {
     Show(seen);
-    const Traffic before = cluster_.Saved().traffic;
+    const Traffic before = cluster_.Saved().default_model.traffic;
     ++version_;
     EXPECT_THAT(cluster_.Publish(TestCluster::Replace(Cat(version_), {"a", "b"})), IsVersion(version_));
-    const Traffic after = cluster_.Saved().traffic;
+    const Traffic after = cluster_.Saved().default_model.traffic;
     EXPECT_TRUE(after.fields() == seen.fields() || after.fields() == before.fields());
     return after.fields() == seen.fields();
   }
@@ -58,7 +58,7 @@ TEST_F(PlanningTrafficTest, ARebalanceTakesWhateverTheRoutersHaveSeen) {
   rebalance.key = "rebalance";
   rebalance.kind = DraftKind::kRebalance;
   ASSERT_TRUE(cluster_.Call<DraftStatus>(kBeginRebalance, rebalance).ok());
-  EXPECT_EQ(cluster_.Saved().traffic.requests, 50);
+  EXPECT_EQ(cluster_.Saved().default_model.traffic.requests, 50);
 }
 
 }  // namespace

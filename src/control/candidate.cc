@@ -38,12 +38,25 @@ Status PlanChanged() {
 }
 
 Status CheckNotDropped(const Catalog& catalog, const DraftRecord& draft, const std::string& name) {
-  const auto dropped = catalog.dropped_in.find(name);
-  const bool listed = dropped != catalog.dropped_in.end();
-  if ((listed ? dropped->second : catalog.drops_forgotten_in) <= draft.began_at) return {};
+  const ModelRecord& model = catalog.Model(draft.model);
+  const auto dropped = model.dropped_in.find(name);
+  const bool listed = dropped != model.dropped_in.end();
+  if ((listed ? dropped->second : model.drops_forgotten_in) <= draft.began_at) return {};
   return Error(Code::kConflict, "table ", name,
                listed ? Cat(" was dropped by version ", dropped->second) : " may have been dropped",
                ", after this publish's base, version ", draft.began_at);
+}
+
+// The last version whose change to the table the draft must have known of.
+uint64_t LastConflict(const DraftRecord& draft, const DraftTable& change, const TableRecord& served) {
+  return draft.overtakes_deltas && change.change == ChangeKind::kReplace ? served.replaced_in
+                                                                         : served.changed_in;
+}
+
+// Whether the table ends up as its input alone says.
+bool IsRebuilt(const DraftRecord& draft, const std::string& name) {
+  const DraftTable* change = draft.FindTable(name);
+  return change != nullptr && (change->change != ChangeKind::kPatch || draft.terms.wholes.contains(name));
 }
 
 Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable& change, Tables& tables) {
@@ -51,8 +64,8 @@ Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable&
   const auto found = tables.find(name);
   if (found == tables.end()) {
     SHEAF_TRY(CheckNotDropped(catalog, draft, name));
-  } else if (found->second.record.changed_in > draft.began_at) {
-    return Error(Code::kConflict, "table ", name, " was changed by version ", found->second.record.changed_in,
+  } else if (const uint64_t last = LastConflict(draft, change, found->second.record); last > draft.began_at) {
+    return Error(Code::kConflict, "table ", name, " was changed by version ", last,
                  ", after this publish's base, version ", draft.began_at);
   }
   if (change.change == ChangeKind::kReplace) {
@@ -76,7 +89,7 @@ Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable&
 }
 
 Result<Composition> ComposePublish(const Catalog& catalog, const DraftRecord& draft) {
-  const VersionRecord* current = catalog.Current();
+  const VersionRecord* current = catalog.Current(draft.model);
   Tables tables = TablesOf(current);
   for (const DraftTable& change : draft.tables) SHEAF_TRY(Apply(catalog, draft, change, tables));
 
@@ -97,20 +110,41 @@ Result<Composition> ComposePublish(const Catalog& catalog, const DraftRecord& dr
     manifest.tables.push_back(std::move(table.entry));
     composed.version.tables.push_back(table.record);
   }
+  manifest.meta = draft.meta;
+  if (!std::ranges::all_of(tables, [&](const auto& table) { return IsRebuilt(draft, table.first); }))
+    manifest.meta.insert(current->manifest.meta.begin(), current->manifest.meta.end());
   return composed;
+}
+
+// The last version that changed or dropped any of the model's tables.
+uint64_t LastChange(const Catalog& catalog, const std::string& name) {
+  const ModelRecord& model = catalog.Model(name);
+  uint64_t last = model.drops_forgotten_in;
+  for (const auto& [table, number] : model.dropped_in) last = std::max(last, number);
+  for (const auto& [table, served] : TablesOf(catalog.Current(name)))
+    last = std::max(last, served.record.changed_in);
+  return last;
 }
 
 Result<Composition> ComposeFromSource(const Catalog& catalog, const DraftRecord& draft) {
   const VersionRecord& source = *catalog.FindVersion(draft.source);
-  if (catalog.stamp.published > draft.began_at) {
-    return Error(Code::kConflict, "version ", catalog.stamp.published,
-                 " was published after the base, version ", draft.began_at);
+  const uint64_t current = catalog.CurrentNumber(draft.model);
+  if (current > draft.began_at) {
+    return Error(Code::kConflict, "version ", current, " was published after the base, version ",
+                 draft.began_at);
+  }
+  if (draft.kind == DraftKind::kPromotion && draft.began_at == kAnyBase) {
+    if (const uint64_t last = LastChange(catalog, draft.model); last > source.manifest.number) {
+      return Error(Code::kConflict, "version ", last, " changed a table after version ",
+                   source.manifest.number,
+                   " was held: to withdraw that change and promote it anyway, pass --base ", current);
+    }
   }
   Composition composed;
   composed.version.manifest = source.manifest;
   composed.version.tables = source.tables;
   composed.version.content = source.content;
-  if (draft.kind == DraftKind::kRollback) {
+  if (Restores(draft.kind)) {
     composed.base = draft.source;
     return composed;
   }
@@ -149,7 +183,8 @@ bool HaveSameRows(const VersionRecord& a, const VersionRecord& b) {
 uint64_t ContentOf(const Catalog& catalog, const VersionRecord& candidate) {
   uint64_t content = candidate.manifest.number;
   for (const VersionRecord& version : catalog.versions) {
-    if (HaveSameRows(version, candidate)) content = version.content;
+    if (version.manifest.model == candidate.manifest.model && HaveSameRows(version, candidate))
+      content = version.content;
   }
   return content;
 }
@@ -160,6 +195,8 @@ Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft) {
   SHEAF_ASSIGN(Composition composed, draft.kind == DraftKind::kPublish ? ComposePublish(catalog, draft)
                                                                        : ComposeFromSource(catalog, draft));
   composed.version.manifest.label = draft.label;
+  composed.version.manifest.model = draft.model;
+  composed.version.manifest.held = draft.hold;
   composed.version.kind = draft.kind;
   SHEAF_TRY(composed.version.manifest.Validate());
   return composed;
@@ -167,7 +204,7 @@ Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft) {
 
 Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
                      const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate) {
-  const Tables before = TablesOf(catalog.Current());
+  const Tables before = TablesOf(catalog.Current(draft.model));
   for (size_t i = 0; i < candidate.tables.size(); ++i) {
     TableEntry& entry = candidate.manifest.tables[i];
     SHEAF_ASSIGN(const Digest digest, WholeTable(candidate.manifest, i, shards));
@@ -205,32 +242,47 @@ Status ConfirmDigests(const std::vector<std::vector<Digest>>& shards, VersionRec
 }
 
 void RecordDrops(Catalog& catalog, const Manifest& next) {
-  for (const TableEntry& table : next.tables) catalog.dropped_in.erase(table.name);
-  for (const auto& [name, table] : TablesOf(catalog.Current())) {
-    if (!next.FindTable(name)) catalog.dropped_in[name] = next.number;
+  ModelRecord& model = catalog.EditModel(next.model);
+  for (const TableEntry& table : next.tables) model.dropped_in.erase(table.name);
+  for (const auto& [name, table] : TablesOf(catalog.Current(next.model))) {
+    if (!next.FindTable(name)) model.dropped_in[name] = next.number;
   }
-  while (catalog.dropped_in.size() > kRememberedDrops) {
+  while (model.dropped_in.size() > kRememberedDrops) {
     const auto oldest =
-        std::ranges::min_element(catalog.dropped_in, {}, [](const auto& drop) { return drop.second; });
-    catalog.drops_forgotten_in = oldest->second;
-    catalog.dropped_in.erase(oldest);
+        std::ranges::min_element(model.dropped_in, {}, [](const auto& drop) { return drop.second; });
+    model.drops_forgotten_in = oldest->second;
+    model.dropped_in.erase(oldest);
   }
 }
 
 void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecord& candidate) {
   const uint64_t number = catalog.next_number;
   candidate.manifest.number = number;
+  // No two drafts have one serial, so no two models do.
+  candidate.manifest.model_serial = catalog.HasModel(draft.model) ? catalog.Model(draft.model).serial
+                                                                  : static_cast<uint32_t>(SerialOf(draft.id));
   if (draft.kind == DraftKind::kPublish) candidate.content = ContentOf(catalog, candidate);
-  const Tables before = TablesOf(catalog.Current());
+  const Tables before = TablesOf(catalog.Current(draft.model));
   for (size_t i = 0; i < candidate.tables.size(); ++i) {
     const TableEntry& entry = candidate.manifest.tables[i];
-    const auto old = before.find(entry.name);
+    TableRecord& table = candidate.tables[i];
+    const auto found = before.find(entry.name);
+    const TableRecord old = found != before.end() ? found->second.record : TableRecord();
     const bool written = draft.kind == DraftKind::kPublish && draft.FindTable(entry.name) != nullptr;
-    const bool same = !written && old != before.end() && old->second.entry.shape == entry.shape &&
-                      old->second.record.digest == candidate.tables[i].digest;
-    candidate.tables[i].changed_in = same ? old->second.record.changed_in : number;
-    candidate.tables[i].rolled_back =
-        same ? old->second.record.rolled_back : draft.kind == DraftKind::kRollback;
+    const bool same = !written && found != before.end() && found->second.entry.shape == entry.shape &&
+                      old.digest == table.digest;
+    table.changed_in = same ? old.changed_in : number;
+    table.replaced_in = same || (written && !IsRebuilt(draft, entry.name)) ? old.replaced_in : number;
+    table.rolled_back = same ? old.rolled_back : draft.kind == DraftKind::kRollback;
+    if (same) {
+      table.overtook = old.overtook;
+    } else if (draft.kind == DraftKind::kPromotion) {
+      const VersionRecord& held = *catalog.FindVersion(draft.source);
+      table.overtook = held.tables[i].overtook || old.changed_in > held.manifest.number ||
+                       (found == before.end() && LastChange(catalog, draft.model) > held.manifest.number);
+    } else {
+      table.overtook = written && old.changed_in > draft.began_at;
+    }
   }
 }
 

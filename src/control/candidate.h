@@ -9,7 +9,8 @@
 
 namespace sheaf {
 
-// The `began_at` of a rollback that named no base: it applies whatever was published meanwhile.
+// The `began_at` of a rollback that named no base, which applies whatever was published meanwhile; and of
+// such a promotion, which is judged by what has changed since its hold.
 inline constexpr uint64_t kAnyBase = std::numeric_limits<uint64_t>::max();
 
 struct Composition {

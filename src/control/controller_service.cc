@@ -23,7 +23,7 @@ constexpr Duration kRouterTimeout = 2s;
 constexpr Duration kRollInterval = 1s;
 constexpr Duration kEtcdCheckInterval = 30s;
 
-constexpr std::array<std::pair<uint16_t, Rights>, 16> kRoutes = {{
+constexpr std::array<std::pair<uint16_t, Rights>, 18> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
@@ -32,6 +32,8 @@ constexpr std::array<std::pair<uint16_t, Rights>, 16> kRoutes = {{
     {kCommitDraft, kPublishRight},
     {kCancelDraft, kPublishRight | kAdminRight},
     {kBeginRebalance, kAdminRight},
+    {kChangeVersion, kPublishRight | kAdminRight},
+    {kDropModel, kAdminRight},
     {kGetStatus, kAnyRight},
     {kCheckStop, kAnyRight},
     {kChangeNode, kAdminRight},
@@ -182,7 +184,7 @@ void ControllerService::Handle(uint16_t type, const Bytes& payload, const Respon
       [responder](const Result<Bytes>& reply) {
         reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
       },
-      responder.Who());
+      responder.Who(), responder.models());
   ScheduleTick();
 }
 
@@ -229,11 +231,11 @@ void ControllerService::SampleTraffic(const std::function<void()>& then) {
   if (routers.empty()) return then();
   const auto awaited = std::make_shared<size_t>(routers.size());
   for (const NodeInfo& router : routers) {
-    const auto done = [this, name = router.name, awaited, then](Result<Traffic> traffic) {
+    const auto done = [this, name = router.name, awaited, then](Result<AllTraffic> traffic) {
       if (leader_ && traffic.ok()) leader_->OnTraffic(name, *std::move(traffic));
       if (--*awaited == 0) then();
     };
-    routers_.CallMessage<Traffic>(router.address, kGetTraffic, Empty(), kSampleTimeout, done);
+    routers_.CallMessage<AllTraffic>(router.address, kGetTraffic, Empty(), kSampleTimeout, done);
   }
 }
 
@@ -245,7 +247,7 @@ void ControllerService::UpdateMetrics() {
   };
   set("sheaf_controller_leader", "1 if this controller leads. Only the leader sets the other gauges.",
       found.ok());
-  set("sheaf_controller_version", "The newest published version.", status.version);
+  set("sheaf_controller_version", "The default model's current version.", status.version);
   set("sheaf_controller_under_replicated_shards", "Shards with a replica that is vacant, down or behind.",
       status.under_replicated);
   set("sheaf_controller_unavailable_shards", "Shards whose newest version no live node holds.",
@@ -259,6 +261,13 @@ void ControllerService::UpdateMetrics() {
   set("sheaf_controller_open_drafts", "Publishes in progress.", status.drafts.size());
   set("sheaf_controller_last_publish_timestamp_seconds", "When the newest version was published.",
       status.versions.empty() ? 0 : status.versions.back().published_unix_s);
+
+  set("sheaf_controller_pinned_versions", "Versions that a pin keeps.",
+      std::ranges::count(status.versions, true, &VersionStatus::pinned));
+  set("sheaf_controller_held_versions", "Versions that are held and not promoted.",
+      std::ranges::count_if(status.versions, [](const VersionStatus& version) {
+        return version.manifest.held && version.promoted_as == 0;
+      }));
 
   const std::array<Counter*, 2> counters = {&Publishes(false), &Publishes(true)};
   std::set<Uid> outcomes;

@@ -125,7 +125,7 @@ void Fleet::OnRouterState(const std::string& name, std::optional<RouterState> st
   found->second.last.filled = state->filled;
 }
 
-void Fleet::OnTraffic(const std::string& name, Traffic traffic) {
+void Fleet::OnTraffic(const std::string& name, AllTraffic traffic) {
   const auto found = routers_.find(name);
   if (found != routers_.end()) found->second.traffic = std::move(traffic);
 }
@@ -166,12 +166,25 @@ std::optional<uint64_t> Fleet::FilledByLargeCaches() const {
   return least;
 }
 
-Traffic Fleet::RouterTraffic() const {
+bool Fleet::WasRead(uint32_t model) const {
+  const auto by_node = [&](const auto& node) {
+    return IsUp(node.first) && node.second.report->usage.read_models.contains(model);
+  };
+  const auto by_router = [&](const auto& router) {
+    return IsRouterUp(router.first) && router.second.last.read_models.contains(model);
+  };
+  return std::ranges::any_of(nodes_, by_node) || std::ranges::any_of(routers_, by_router);
+}
+
+Traffic Fleet::RouterTraffic(const std::string& model) const {
   Traffic sum;
   for (const auto& [name, router] : routers_) {
-    if (!IsRouterUp(name)) continue;
-    sum.requests += router.traffic.requests;
-    for (const auto& [table, ids] : router.traffic.ids) sum.ids[table] += ids;
+    const auto named = router.traffic.models.find(model);
+    if (!IsRouterUp(name) || (model != kDefaultModelName && named == router.traffic.models.end())) continue;
+    const Traffic& traffic =
+        model == kDefaultModelName ? static_cast<const Traffic&>(router.traffic) : named->second;
+    sum.requests += traffic.requests;
+    for (const auto& [table, ids] : traffic.ids) sum.ids[table] += ids;
   }
   return sum;
 }

@@ -37,7 +37,7 @@ class Fleet {
     RouterHeartbeat last;
     Time heard;
     bool reachable = true;
-    Traffic traffic;
+    AllTraffic traffic;
   };
 
   Fleet(uint64_t seed, Time now) : random_(seed), started_(now), now_(now) {}
@@ -78,7 +78,7 @@ class Fleet {
 
   void OnRouterHeartbeat(RouterHeartbeat heartbeat);
   void OnRouterState(const std::string& name, std::optional<RouterState> state);
-  void OnTraffic(const std::string& name, Traffic traffic);
+  void OnTraffic(const std::string& name, AllTraffic traffic);
   void ForgetRouter(const std::string& name) { routers_.erase(name); }
 
   const std::map<std::string, Router>& routers() const { return routers_; }
@@ -90,7 +90,9 @@ class Fleet {
   // router.
   std::optional<uint64_t> FilledByLargeCaches() const;
   // The sum over live routers.
-  Traffic RouterTraffic() const;
+  Traffic RouterTraffic(const std::string& model = kDefaultModelName) const;
+  // Whether a live node or router says that the model with this serial was read in the last minute.
+  bool WasRead(uint32_t model) const;
   // Whether some live node or router is serving more than an occasional lookup.
   bool IsBeingRead() const;
 

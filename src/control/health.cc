@@ -6,6 +6,7 @@
 
 #include "control/admission.h"
 #include "control/fitness.h"
+#include "control/models.h"
 #include "control/placement.h"
 #include "control/proof.h"
 #include "control/retention.h"
@@ -28,7 +29,7 @@ bool IsBeyondRepair(const Term& term, const VersionRecord& version, uint32_t sha
     const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
     return term.fleet.IsExpected(name) && (copy == nullptr || copy->state != CopyState::kLacking);
   };
-  return &version != Shown(term).Current() && std::ranges::none_of(version.holders[shard], may_have_it);
+  return !Shown(term).IsCurrent(version) && std::ranges::none_of(version.holders[shard], may_have_it);
 }
 
 bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard) {
@@ -94,6 +95,9 @@ std::vector<VersionStatus> DescribeVersions(const Term& term) {
     status.content = version.content;
     status.published_unix_s = version.published_unix_s;
     status.tables = version.tables;
+    status.current = catalog.IsCurrent(version);
+    status.pinned = version.pinned;
+    status.promoted_as = version.promoted_as;
     status.retiring = !kept.contains(version.manifest.number);
     status.fewest_copies = LiveCopies(term, version, 0);
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
@@ -134,7 +138,8 @@ void AddTroubles(const Term& term, std::vector<std::string>& warnings) {
   }
 }
 
-std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& recovery) {
+std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& recovery,
+                                      const ModelScope& scope) {
   const Catalog& catalog = Shown(term);
   std::set<std::string> all_zones;
   for (const auto& [name, member] : catalog.members) all_zones.insert(member.node.info.zone);
@@ -173,7 +178,11 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
   if (sharing_machine > 0)
     warnings.push_back(Cat(sharing_machine, " shards have two replicas on one machine"));
   if (sharing_zone > 0) warnings.push_back(Cat(sharing_zone, " shards have two replicas in one zone"));
-  if (auto advice = AdviseOnPlan(term, catalog)) warnings.push_back(*std::move(advice));
+  for (const VersionRecord* current : catalog.CurrentVersions()) {
+    const std::string& model = current->manifest.model;
+    if (const auto advice = scope.Covers(model) ? AdviseOnPlan(term, catalog, model) : std::nullopt)
+      warnings.push_back(model == kDefaultModelName ? *advice : Cat(*advice, " --model ", model));
+  }
   return warnings;
 }
 
@@ -186,34 +195,42 @@ bool LosesRows(const Term& term, const DraftRecord& draft, const std::string& na
 
 }  // namespace
 
-ClusterStatus DescribeCluster(const Term& term, const Publication& publication, RecoveryStatus recovery) {
+ClusterStatus DescribeCluster(const Term& term, const Publication& publication, RecoveryStatus recovery,
+                              const ModelScope& scope) {
   const Catalog& catalog = Shown(term);
-  const VersionRecord* current = catalog.Current();
+  const std::vector<const VersionRecord*> currents = catalog.CurrentVersions();
   ClusterStatus status;
   status.cluster = catalog.stamp.cluster;
   status.cluster_name = catalog.cluster_name;
   status.leader = term.options.name;
   status.revision = catalog.stamp.revision;
-  status.version = catalog.stamp.published;
-  status.shards = current != nullptr ? current->manifest.plan.shards : catalog.shard_count;
+  status.version = catalog.CurrentNumber(kDefaultModelName);
+  status.models = ListModels(catalog);
+  status.shards = currents.empty() ? catalog.shard_count : 0;
+  for (const VersionRecord* current : currents)
+    status.shards = std::max(status.shards, current->manifest.plan.shards);
   status.replicas = catalog.replica_count;
   for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
     const auto is_up_to_date = [&](const std::string& name) { return IsUpToDate(term, name, shard); };
     // Until seats can change again, a stand-in is as good as a replica.
-    const bool counts_stand_ins =
-        catalog.stamp.noted != Revision() && current != nullptr && shard < status.shards;
-    const auto& names = counts_stand_ins ? current->holders[shard] : catalog.replicas[shard];
-    if (CountNodes(names, is_up_to_date) < catalog.replica_count) ++status.under_replicated;
-    if (current != nullptr && shard < status.shards && LiveCopies(term, *current, shard) == 0)
-      ++status.unavailable;
+    const std::vector<std::string>* names = &catalog.replicas[shard];
+    bool unavailable = false;
+    for (const VersionRecord* current : currents) {
+      if (shard >= current->holders.size()) continue;
+      if (catalog.stamp.noted != Revision()) names = &current->holders[shard];
+      unavailable |= LiveCopies(term, *current, shard) == 0;
+    }
+    if (CountNodes(*names, is_up_to_date) < catalog.replica_count) ++status.under_replicated;
+    if (unavailable) ++status.unavailable;
   }
   status.nodes = DescribeNodes(term);
   status.routers = DescribeRouters(term);
   status.versions = DescribeVersions(term);
   for (const DraftRecord& draft : catalog.drafts) status.drafts.push_back(publication.Summarize(draft));
   status.history = catalog.history;
-  status.warnings = FindWarnings(term, recovery);
+  status.warnings = FindWarnings(term, recovery, scope);
   status.recovery = std::move(recovery);
+  Restrict(status, scope);
   return status;
 }
 

@@ -7,7 +7,8 @@
 
 namespace sheaf {
 
-ClusterStatus DescribeCluster(const Term& term, const Publication& publication, RecoveryStatus recovery);
+ClusterStatus DescribeCluster(const Term& term, const Publication& publication, RecoveryStatus recovery,
+                              const ModelScope& scope = {});
 Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request);
 
 }  // namespace sheaf

@@ -33,6 +33,8 @@ std::string DescribeTables(const DraftRecord& draft) {
 
 void RecordEvent(const Term& term, Catalog& catalog, Event event) {
   event.unix_s = term.unix_s;
+  if (!event.model.empty() && event.model != kDefaultModelName)
+    event.detail = Cat(event.model, ": ", event.detail);
   if (event.who.empty()) event.who = term.caller.empty() ? term.options.name : term.caller;
   for (std::string* text : {&event.who, &event.detail}) {
     if (text->size() > kMaxEventTextBytes) *text = text->substr(0, kMaxEventTextBytes - 3) + "...";
@@ -46,16 +48,26 @@ void RecordEvent(const Term& term, Catalog& catalog, Event event) {
   events.push_back(std::move(event));
 }
 
+EventList ListEvents(const Catalog& catalog, const ModelScope& scope) {
+  EventList list{catalog.events};
+  std::erase_if(list.events,
+                [&](const Event& event) { return !event.model.empty() && !scope.Covers(event.model); });
+  return list;
+}
+
 void RecordDraftEnd(const Term& term, Catalog& catalog, const DraftRecord& draft,
                     const DraftOutcome& outcome) {
-  Event event{
-      .who = draft.author, .action = std::string(DraftKindName(draft.kind)), .version = outcome.number};
+  Event event{.who = draft.author,
+              .action = std::string(DraftKindName(draft.kind)),
+              .version = outcome.number,
+              .model = draft.model};
   if (outcome.number == 0) {
     if (!term.caller.empty()) event.who = term.caller;
     event.detail = Cat("a ", std::exchange(event.action, "abort"), ": ", outcome.error.message());
   } else if (draft.kind == DraftKind::kPublish) {
     if (std::ranges::any_of(draft.tables, Drops)) event.action = "drop";
     event.detail = DescribeTables(draft);
+    if (draft.hold) event.detail += "; held";
   } else if (draft.kind == DraftKind::kRebalance) {
     event.detail = Cat("onto ", draft.plan.shards, " shards");
   } else if (const VersionRecord* source = catalog.FindVersion(draft.source)) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "control/term.h"
+#include "protocol/admin_messages.h"
 
 namespace sheaf {
 
@@ -14,6 +15,9 @@ inline constexpr size_t kMaxEventTextBytes = 300;
 // Adds an event to `catalog`, and logs it. Unless it says who, that is the caller being served, or else this
 // controller.
 void RecordEvent(const Term& term, Catalog& catalog, Event event);
+
+// Without those of models outside `scope`.
+EventList ListEvents(const Catalog& catalog, const ModelScope& scope);
 
 // Before the draft is removed from the catalog, and after its version is added.
 void RecordDraftEnd(const Term& term, Catalog& catalog, const DraftRecord& draft,

@@ -17,8 +17,8 @@ struct Served {
   const TableRecord& record;
 };
 
-std::optional<Served> FindServed(const Catalog& catalog, std::string_view name) {
-  const VersionRecord* current = catalog.Current();
+std::optional<Served> FindServed(const Catalog& catalog, std::string_view model, std::string_view name) {
+  const VersionRecord* current = catalog.Current(model);
   const auto position = current == nullptr ? std::nullopt : current->manifest.FindTable(name);
   if (!position) return std::nullopt;
   return Served{current->manifest.tables[*position], current->tables[*position]};
@@ -82,7 +82,13 @@ Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const
       return Error(Code::kConflict, "version ", served.record.changed_in, " rolled table ", change.name,
                    " back, and this delta may be for the rows that were withdrawn: if it is for the served "
                    "ones, pass --base ",
-                   catalog.Current()->manifest.number);
+                   catalog.CurrentNumber(request.model));
+    }
+    if (!request.base && served.record.overtook) {
+      return Error(Code::kConflict, "version ", served.record.changed_in, " replaced table ", change.name,
+                   " over changes that it did not have, and this delta may be for the rows that were "
+                   "withdrawn: if it is for the served ones, pass --base ",
+                   catalog.CurrentNumber(request.model));
     }
   } else {
     if (shape != served.entry.shape && !request.allow_reshape) {
@@ -98,10 +104,10 @@ Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const
 
 std::vector<std::string_view> UntouchedTables(const Catalog& catalog, const BeginDraft& request) {
   std::vector<std::string_view> untouched;
-  if (catalog.Current() == nullptr) return untouched;
+  if (catalog.Current(request.model) == nullptr) return untouched;
   std::set<std::string_view> touched;
   for (const TableChange& change : request.tables) touched.insert(change.name);
-  for (const TableEntry& table : catalog.Current()->manifest.tables) {
+  for (const TableEntry& table : catalog.Current(request.model)->manifest.tables) {
     if (!touched.contains(table.name)) untouched.push_back(table.name);
   }
   return untouched;
@@ -140,7 +146,7 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request) {
   const std::vector<std::string_view> untouched = UntouchedTables(catalog, request);
   for (const TableChange& change : request.tables) {
     if (change.change == ChangeKind::kDrop) continue;
-    if (const std::optional<Served> served = FindServed(catalog, change.name)) {
+    if (const std::optional<Served> served = FindServed(catalog, request.model, change.name)) {
       SHEAF_TRY(CheckServedTable(catalog, request, change, *served));
     } else if (!request.allow_similar_names) {
       SHEAF_TRY(CheckNewName(change.name, untouched));
@@ -160,7 +166,7 @@ DraftTerms TermsOf(const BeginDraft& request) {
 
 void PatchWherePossible(const Catalog& catalog, DraftRecord& draft) {
   for (DraftTable& table : draft.tables) {
-    const std::optional<Served> served = FindServed(catalog, table.entry.name);
+    const std::optional<Served> served = FindServed(catalog, draft.model, table.entry.name);
     if (table.change != ChangeKind::kReplace || !served || served->entry.shape != table.entry.shape) continue;
     table.change = ChangeKind::kPatch;
     table.entry.rows = 0;  // Nobody knows yet how many have changed.
@@ -179,7 +185,7 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord
   for (const std::string& name : request.numbered) {
     const DraftTable* table = draft.FindTable(name);
     if (table == nullptr) return Error(Code::kUnknownTable, "the draft does not write table ", name);
-    if (const std::optional<Served> served = FindServed(catalog, name))
+    if (const std::optional<Served> served = FindServed(catalog, draft.model, name))
       SHEAF_TRY(CheckNumbering(*served,
                                draft.terms.wholes.contains(name) ? ChangeKind::kReplace : table->change,
                                draft.terms.allow_numbering));

@@ -10,6 +10,7 @@
 #include "control/health.h"
 #include "control/history.h"
 #include "control/membership.h"
+#include "control/models.h"
 #include "control/proof.h"
 #include "control/publication.h"
 #include "control/retention.h"
@@ -59,8 +60,9 @@ class Leader::Impl {
     for (const Call& call : calls_) call.reply(deposed);
   }
 
-  void Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply) {
+  void Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply, const ModelScope& scope) {
     term_.fleet.Advance(now);
+    scope_ = scope;
     if (const Status status = Dispatch(type, payload, reply); !status.ok()) reply(status);
   }
 
@@ -160,14 +162,16 @@ class Leader::Impl {
   // Without proof the leader can tell nobody how a draft stands, so it has them ask again.
   Status Refuse(uint16_t type, ByteSpan payload, const Reply& reply) {
     if (type == kGetDraft && term_.saved) {
-      if (const Result<DraftRef> ref = Decode<DraftRef>(payload); ref.ok()) publication_->Touch(*ref);
+      if (const Result<DraftRef> ref = Decode<DraftRef>(payload); ref.ok() && Admit(*ref).ok())
+        publication_->Touch(*ref);
     }
     if (HasPicture() && proof_.LackedFor() > kProofPatience) {
       if (type == kBeginDraft || type == kBeginRebalance) {
         reply(Encode(DraftStatus{.phase = DraftPhase::kWaiting, .detail = WhyNotReady()}));
         return {};
       }
-      if (type == kChangeNode || type == kKeepVersions || type == kRecover || type == kLimitCaller)
+      if (type == kChangeVersion || type == kDropModel || type == kChangeNode || type == kKeepVersions ||
+          type == kRecover || type == kLimitCaller)
         return {Code::kConflict, WhyNotReady()};
     }
     return {Code::kNotLeader, WhyNotReady()};
@@ -201,12 +205,16 @@ class Leader::Impl {
         return With(payload, &Impl::OnCheckStop, reply);
       case kChangeNode:
         return With(payload, &Impl::OnChangeNode, reply);
+      case kChangeVersion:
+        return With(payload, &Impl::OnChangeVersion, reply);
+      case kDropModel:
+        return With(payload, &Impl::OnDropModel, reply);
       case kKeepVersions:
         return With(payload, &Impl::OnKeepVersions, reply);
       case kLimitCaller:
         return With(payload, &Impl::OnLimitCaller, reply);
       case kGetHistory:
-        reply(Encode(EventList{term_.in_force ? term_.in_force->events : std::vector<Event>()}));
+        reply(Encode(term_.in_force ? ListEvents(*term_.in_force, scope_) : EventList()));
         return {};
       case kRecover:
         return With(payload, &Impl::OnRecover, reply);
@@ -298,8 +306,9 @@ class Leader::Impl {
 
   // For readers whose seeds have all been replaced.
   Status OnGetView(GetViewRequest request, const Reply& reply) {
+    SHEAF_TRY(request.CheckScope(scope_));
     if (!term_.in_force || !proof_.Vouches()) return {Code::kNotLeader, DescribeAwaited({})};
-    View view = MakeView(*term_.in_force);
+    View view = MakeView(*term_.in_force, request);
     reply(Encode(request.IsOlderThan(view) ? GetViewReply{std::move(view)} : GetViewReply()));
     return {};
   }
@@ -312,37 +321,48 @@ class Leader::Impl {
   }
 
   Status OnBegin(BeginDraft request, const Reply& reply) {
+    SHEAF_TRY(scope_.Check(request.model));
     if (term_.catalog.stamp.cluster.empty()) Upkeep();
     const Result<std::optional<DraftStatus>> begun = publication_->Begin(request);
     if (!begun.ok()) return AnswerOnceSaved(begun.status(), reply);
     if (*begun) return AnswerOnceSaved(Encode(**begun), reply);
-    return AwaitPhase({{}, request.key}, DraftPhase::kOpen, reply);
+    return AwaitPhase({{}, request.key, request.model}, DraftPhase::kOpen, reply);
   }
 
+  Status Admit(const DraftRef& ref) const { return scope_.Check(ModelOfDraft(term_.catalog, ref)); }
+
   Status OnGetDraft(DraftRef ref, const Reply& reply) {
+    SHEAF_TRY(Admit(ref));
     publication_->Touch(ref);
     return AwaitPhase(std::move(ref), DraftPhase::kWaiting, reply);
   }
 
   Status OnFinishPart(FinishPart request, const Reply& reply) {
+    SHEAF_TRY(Admit(request.draft));
     SHEAF_TRY(publication_->Finish(request));
     return AwaitPhase(std::move(request.draft), DraftPhase::kWaiting, reply);
   }
 
   Status OnCommit(CommitDraft request, const Reply& reply) {
+    SHEAF_TRY(Admit(request.draft));
+    request.draft.model = ModelOfDraft(term_.catalog, request.draft);
     SHEAF_TRY(publication_->Commit(request));
     const DraftPhase phase = request.wait_for_routers ? DraftPhase::kPublished : DraftPhase::kWarming;
     return AwaitPhase(std::move(request.draft), phase, reply);
   }
 
   Status OnCancel(DraftRef ref, const Reply& reply) {
+    SHEAF_TRY(Admit(ref));
     publication_->Cancel(ref);
     return AwaitPhase(std::move(ref), DraftPhase::kWarming, reply);
   }
 
   Status OnGetStatus(Empty, const Reply& reply) {
-    return AfterRollCall([this] { return Encode(DescribeCluster(term_, *publication_, proof_.Describe())); },
-                         reply);
+    return AfterRollCall(
+        [this, scope = scope_] {
+          return Encode(DescribeCluster(term_, *publication_, proof_.Describe(), scope));
+        },
+        reply);
   }
 
   Status OnCheckStop(CheckStop request, const Reply& reply) {
@@ -375,6 +395,19 @@ class Leader::Impl {
     SHEAF_TRY(ApplyNodeChange(term_, request));
     MaintainHolders(term_);
     return AnswerOnceSaved(Encode(Empty()), reply);
+  }
+
+  Status OnChangeVersion(ChangeVersion request, const Reply& reply) {
+    const Status status = ApplyVersionChange(term_, request, scope_);
+    if (!status.ok()) return AnswerOnceSaved(status, reply);
+    return request.action == VersionAction::kDiscard ? AnswerOnceHeard(reply)
+                                                     : AnswerOnceSaved(Encode(Empty()), reply);
+  }
+
+  Status OnDropModel(DropModel request, const Reply& reply) {
+    SHEAF_TRY(scope_.Check(request.model));
+    const Status status = ApplyDrop(term_, request);
+    return status.ok() ? AnswerOnceHeard(reply) : AnswerOnceSaved(status, reply);
   }
 
   Status OnKeepVersions(KeepVersions request, const Reply& reply) {
@@ -421,6 +454,20 @@ class Leader::Impl {
     return Await([answer = std::move(answer)](bool) { return answer; }, reply);
   }
 
+  // Once the live nodes have the catalog too, so that the caller's next lookup meets the change.
+  Status AnswerOnceHeard(const Reply& reply) {
+    return Await(
+        [this](bool overdue) -> std::optional<Result<Bytes>> {
+          const auto lags = [&](const auto& node) {
+            const Heartbeat* report = term_.fleet.LiveReport(node.first);
+            return report != nullptr && IsNewer(term_.saved->stamp, report->known);
+          };
+          if (!overdue && std::ranges::any_of(term_.fleet.nodes(), lags)) return std::nullopt;
+          return Encode(Empty());
+        },
+        reply);
+  }
+
   // Answers with the draft's status once it has reached `phase` or a later one.
   Status AwaitPhase(DraftRef ref, DraftPhase phase, const Reply& reply) {
     return Await(
@@ -453,7 +500,8 @@ class Leader::Impl {
                       kCatalogTurn * (term_.fleet.IsBeingRead() ? std::ssize(term_.fleet.nodes()) : 0));
     const std::shared_ptr<const Catalog> before = std::exchange(last_saved_, term_.saved);
     const bool retired = before && before->drafts.empty() && last_saved_->drafts.empty() &&
-                         last_saved_->versions.size() < before->versions.size();
+                         last_saved_->versions.size() < before->versions.size() &&
+                         last_saved_->removals == before->removals;
     before_retirement_ = retired ? std::optional(before->stamp) : std::nullopt;
     for (Call& call : calls_) {
       if (call.stage == Call::kSaving) call.stage = Call::kSaved;
@@ -480,6 +528,7 @@ class Leader::Impl {
     MaintainMembers(term_);
     MaintainHolders(term_);
     retention_.Tick(term_);
+    ForgetUnmadeModels(term_.catalog);
     if (std::vector<std::string> clashes = term_.fleet.NameClashes(); clashes != logged_clashes_) {
       for (const std::string& clash : clashes) term_.Log(clash);
       logged_clashes_ = std::move(clashes);
@@ -499,6 +548,7 @@ class Leader::Impl {
   }
 
   Term term_;
+  ModelScope scope_;  // of the call that is being handled
   std::optional<Publication> publication_{term_};
   Proof proof_;
   CatalogFeed feed_;
@@ -521,9 +571,10 @@ Leader::Leader(ControlOptions options, const EtcdRecord& found, uint64_t seed, T
     : impl_(std::make_unique<Impl>(std::move(options), found, seed, now)) {}
 Leader::~Leader() = default;
 
-void Leader::Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply, std::string caller) {
+void Leader::Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply, std::string caller,
+                    const ModelScope& scope) {
   impl_->term().caller = std::move(caller);
-  impl_->Handle(type, payload, now, reply);
+  impl_->Handle(type, payload, now, reply, scope);
   impl_->term().caller.clear();
 }
 void Leader::Tick(Time now, int64_t unix_s) { impl_->Tick(now, unix_s); }
@@ -555,7 +606,7 @@ std::vector<NodeInfo> Leader::LiveRouters() const {
   }
   return routers;
 }
-void Leader::OnTraffic(const std::string& router, Traffic traffic) {
+void Leader::OnTraffic(const std::string& router, AllTraffic traffic) {
   impl_->fleet().OnTraffic(router, std::move(traffic));
 }
 

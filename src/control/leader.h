@@ -34,8 +34,10 @@ class Leader {
   // Answers the calls that still wait with kNotLeader.
   ~Leader();
 
-  // Takes kRouterHeartbeat and every message to a controller in protocol/. The caller has checked its rights.
-  void Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply, std::string caller = {});
+  // Takes kRouterHeartbeat and every message to a controller in protocol/. The caller has checked its rights,
+  // which apply to the models in `scope`.
+  void Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply, std::string caller = {},
+              const ModelScope& scope = {});
 
   // Call every kTickInterval, and sooner when busy(). `unix_s` is only shown to people.
   void Tick(Time now, int64_t unix_s = 0);
@@ -55,7 +57,7 @@ class Leader {
 
   // Ask these for kGetTraffic just before handling a request to begin.
   std::vector<NodeInfo> LiveRouters() const;
-  void OnTraffic(const std::string& router, Traffic traffic);
+  void OnTraffic(const std::string& router, AllTraffic traffic);
 
   // The servers that were lately refused before they could send a message.
   void OnRefused(std::vector<ForeignNode> servers);

@@ -174,8 +174,7 @@ bool HasDuties(const Catalog& catalog, const std::string& name) {
          });
 }
 
-void AddStandIn(const Term& term, Catalog& catalog, uint32_t shard) {
-  const Holders& holders = catalog.Current()->holders;
+void AddStandIn(const Term& term, Catalog& catalog, const Holders& holders, uint32_t shard) {
   const auto is_present = [&](const std::string& name) {
     return term.fleet.SilentFor(name) <= term.options.replace_after;
   };
@@ -255,9 +254,10 @@ void AddRepairs(Term& term, Catalog& catalog) {
   RegisterNodes(term, catalog);
   RegisterStrayCopies(term, catalog);
   RegisterRouters(term, catalog);
-  if (catalog.versions.empty()) return;
-  for (uint32_t shard = 0; shard < catalog.Current()->holders.size(); ++shard)
-    AddStandIn(term, catalog, shard);
+  for (const VersionRecord* current : catalog.CurrentVersions()) {
+    for (uint32_t shard = 0; shard < current->holders.size(); ++shard)
+      AddStandIn(term, catalog, current->holders, shard);
+  }
 }
 
 void MaintainMembers(Term& term) {

@@ -50,6 +50,15 @@ std::string NameParts(const DraftRecord& draft, std::string message) {
   return message;
 }
 
+// New models get it too, and the others keep theirs.
+void SetShardCount(Catalog& catalog, const std::string& name, uint32_t shards) {
+  for (const VersionRecord* current : catalog.CurrentVersions()) {
+    uint32_t& own = catalog.EditModel(current->manifest.model).shard_count;
+    if (own == 0) own = catalog.shard_count;
+  }
+  catalog.shard_count = catalog.EditModel(name).shard_count = shards;
+}
+
 void Close(const Term& term, Catalog& catalog, const DraftRecord& draft, DraftOutcome outcome) {
   const Uid id = draft.id;
   outcome.draft = id;
@@ -57,6 +66,8 @@ void Close(const Term& term, Catalog& catalog, const DraftRecord& draft, DraftOu
   outcome.label = draft.label;
   outcome.kind = draft.kind;
   outcome.attempt = draft.attempt;
+  outcome.model = draft.model;
+  outcome.held = draft.hold;
   outcome.unix_s = term.unix_s;
   RecordDraftEnd(term, catalog, draft, outcome);
   AppendBounded(catalog.history, std::move(outcome), kRememberedOutcomes);
@@ -81,7 +92,7 @@ Publication::Progress& Publication::ProgressOf(const DraftRecord& draft) {
 
 DraftRecord* Publication::FindOpen(const DraftRef& ref) {
   const auto found = std::ranges::find_if(term_.catalog.drafts, [&](const DraftRecord& draft) {
-    return ref.id.empty() ? draft.key == ref.key : draft.id == ref.id;
+    return ref.id.empty() ? draft.key == ref.key && draft.model == ref.model : draft.id == ref.id;
   });
   if (found == term_.catalog.drafts.end()) return nullptr;
   ProgressOf(*found).touched = term_.now();
@@ -95,7 +106,7 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
   }
   SHEAF_ASSIGN(const bool known, IsRetry(term_.catalog, request));
   if (known && !request.dry_run) {
-    Touch({{}, request.key});
+    Touch({{}, request.key, request.model});
     return std::optional<DraftStatus>();
   }
   SHEAF_ASSIGN(DraftRecord draft, PlanDraft(term_, request));
@@ -106,7 +117,8 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
     status.phase = request.dry_run ? DraftPhase::kPlanned : DraftPhase::kWaiting;
     status.detail = obstacle ? obstacle->detail : "";
     status.queued = obstacle && obstacle->ends_by_itself;
-    if (const VersionRecord* current = term_.catalog.Current()) status.current = current->manifest;
+    if (const VersionRecord* current = term_.catalog.Current(request.model))
+      status.current = current->manifest;
     status.traffic = PlanningTraffic(term_, request);
     return std::optional(std::move(status));
   }
@@ -189,7 +201,7 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
         all_answered = all_answered && !term_.fleet.IsExpected(name);
       } else if (Lists(term_.catalog.replicas[shard], name) &&
                  AbortsDraft(term_.catalog, report->error, sick_replicas)) {
-        return AdviseOnRoom(draft, report->error.Within(Cat("shard ", shard, " on ", name)));
+        return AdviseOnRoom(term_.catalog, draft, report->error.Within(Cat("shard ", shard, " on ", name)));
       }
     }
   }
@@ -236,7 +248,7 @@ Status Publication::StartSealing(DraftRecord& draft) {
   candidate.released.resize(draft.plan.shards);
   if (draft.candidate) {
     candidate.holders = draft.candidate->holders;
-  } else if (draft.kind == DraftKind::kRollback) {
+  } else if (Restores(draft.kind)) {
     candidate.holders = catalog.FindVersion(draft.source)->holders;
   } else {
     candidate.holders = draft.holders;
@@ -290,12 +302,17 @@ Status Publication::Propose(DraftRecord& draft) {
 
 void Publication::Publish(DraftRecord& draft) {
   Catalog& catalog = term_.catalog;
-  RecordDrops(catalog, draft.candidate->manifest);
+  catalog.EditModel(draft.model).serial = draft.candidate->manifest.model_serial;
+  if (!draft.hold) RecordDrops(catalog, draft.candidate->manifest);
+  for (VersionRecord& source : catalog.versions) {
+    if (source.manifest.held && source.manifest.identity == draft.source)
+      source.promoted_as = draft.candidate->manifest.number;
+  }
   VersionRecord& version = catalog.versions.emplace_back(*std::move(draft.candidate));
   version.published_unix_s = term_.unix_s;
   const uint64_t number = version.manifest.number;
   catalog.stamp.published = number;
-  if (draft.kind == DraftKind::kRebalance) catalog.shard_count = draft.plan.shards;
+  if (draft.kind == DraftKind::kRebalance) SetShardCount(catalog, draft.model, draft.plan.shards);
   RememberPublished(catalog, draft, number);
   term_.Log("published version ", number, " from ", DraftKindName(draft.kind), ' ', draft.id);
   DraftOutcome outcome;

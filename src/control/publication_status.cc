@@ -3,6 +3,7 @@
 
 #include "control/fitness.h"
 #include "control/publication.h"
+#include "control/retry_keys.h"
 #include "model/version_news.h"
 
 namespace sheaf {
@@ -21,6 +22,8 @@ DraftStatus Publication::Summarize(const DraftRecord& draft) const {
   status.key = draft.key;
   status.label = draft.label;
   status.kind = draft.kind;
+  status.model = draft.model;
+  status.hold = draft.hold;
   status.plan = draft.plan;
   status.tables = draft.tables;
   status.part_count = draft.part_count;
@@ -55,11 +58,11 @@ DraftStatus Publication::Summarize(const DraftRecord& draft) const {
 
 Result<DraftStatus> Publication::Describe(const DraftRef& ref) const {
   const Catalog& saved = *term_.saved;
-  const auto named = [&](const Uid& id, const std::string& key) {
-    return ref.id.empty() ? key == ref.key : id == ref.id;
+  const auto named = [&](const Uid& id, const std::string& key, const std::string& model) {
+    return ref.id.empty() ? key == ref.key && model == ref.model : id == ref.id;
   };
   for (const DraftRecord& draft : saved.drafts) {
-    if (!named(draft.id, draft.key)) continue;
+    if (!named(draft.id, draft.key, draft.model)) continue;
     DraftStatus status = Summarize(draft);
     if (status.phase != DraftPhase::kOpen) return status;
     for (const auto& names : draft.holders) {
@@ -68,21 +71,24 @@ Result<DraftStatus> Publication::Describe(const DraftRef& ref) const {
         targets.push_back({saved.members.at(name).node.info, term_.fleet.IsExpected(name)});
       }
     }
-    if (const VersionRecord* current = saved.Current()) status.current = current->manifest;
-    status.traffic = saved.traffic;
+    if (const VersionRecord* current = saved.Current(draft.model)) status.current = current->manifest;
+    status.traffic = saved.Model(draft.model).traffic;
     return status;
   }
-  const auto outcome = std::find_if(saved.history.rbegin(), saved.history.rend(),
-                                    [&](const DraftOutcome& ended) { return named(ended.draft, ended.key); });
+  const auto outcome =
+      std::find_if(saved.history.rbegin(), saved.history.rend(), [&](const DraftOutcome& ended) {
+        return named(ended.draft, ended.key, ended.model_dropped ? "" : ended.model);
+      });
   if (outcome != saved.history.rend()) return DescribeOutcome(*outcome);
 
-  const auto used = std::ranges::find(saved.used_keys, Checksum(ref.key), &UsedKey::key_hash);
-  if (used == saved.used_keys.end()) {
+  const UsedKey* used = FindUsedKey(saved, ref);
+  if (used == nullptr) {
     return Error(Code::kNotFound, "no recent draft has the ",
                  ref.key.empty() ? Cat("id ", ref.id) : Cat("key ", ref.key));
   }
   DraftOutcome old;
   old.key = ref.key;
+  old.model = ref.model;
   old.number = used->number;
   return DescribeOutcome(old);
 }
@@ -93,6 +99,8 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.key = outcome.key;
   status.label = outcome.label;
   status.kind = outcome.kind;
+  status.model = outcome.model;
+  status.hold = outcome.held;
   const auto decision = decided_at_.find(outcome.draft);
   const Time decided = decision == decided_at_.end() ? term_.now() - kRouterWarmLimit : decision->second;
   const bool aborted = outcome.number == 0;
@@ -142,7 +150,19 @@ std::optional<std::string> Publication::AwaitRecord(uint64_t number, bool patien
   const auto is_awaited = [&](const std::string& name) {
     return term_.fleet.IsExpected(name) && !has_record(name) && !HasSickDisk(term_, name);
   };
-  const Holders& holders = saved.Current()->holders;
+  // The record also travels with each later version of its model. Once the version is gone, the seats stand
+  // in for its holders, since its number must still outlast a loss.
+  Holders seats;
+  const VersionRecord* version = saved.FindVersion(number);
+  if (version == nullptr) {
+    size_t shards = saved.shard_count;
+    for (const VersionRecord* current : saved.CurrentVersions())
+      shards = std::max(shards, current->holders.size());
+    seats.assign(saved.replicas.begin(), saved.replicas.begin() + static_cast<ptrdiff_t>(shards));
+  } else if (saved.CurrentNumber(version->manifest.model) > number) {
+    version = saved.Current(version->manifest.model);
+  }
+  const Holders& holders = version != nullptr ? version->holders : seats;
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {
     if (CountNodes(saved.replicas[shard], has_record) < Quorum(saved) ||
         (patient && std::ranges::any_of(holders[shard], is_awaited))) {

@@ -1,6 +1,7 @@
 #include "control/retention.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "control/history.h"
@@ -14,14 +15,17 @@ constexpr Duration kShortestGrace = 1s;
 
 std::set<uint64_t> KeepContents(const Catalog& catalog, uint32_t contents) {
   std::set<uint64_t> kept;
-  std::set<uint64_t> seen;
-  for (size_t i = catalog.versions.size(); i-- > 0 && seen.size() < contents;) {
-    const VersionRecord& version = catalog.versions[i];
-    if (seen.insert(version.content).second) kept.insert(version.manifest.number);
+  std::map<std::string_view, std::set<uint64_t>> seen_by_model;
+  for (const VersionRecord& version : catalog.versions | std::views::reverse) {
+    std::set<uint64_t>& seen = seen_by_model[version.manifest.model];
+    const bool is_kept = version.manifest.held
+                             ? version.promoted_as == 0 || kept.contains(version.promoted_as)
+                             : seen.size() < contents && seen.insert(version.content).second;
+    if (is_kept || version.pinned) kept.insert(version.manifest.number);
   }
   for (const DraftRecord& draft : catalog.drafts) {
-    for (const Uid& pinned : {draft.source, draft.base}) {
-      if (const VersionRecord* version = catalog.FindVersion(pinned)) kept.insert(version->manifest.number);
+    for (const Uid& needed : {draft.source, draft.base}) {
+      if (const VersionRecord* version = catalog.FindVersion(needed)) kept.insert(version->manifest.number);
     }
   }
   return kept;

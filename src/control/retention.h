@@ -10,12 +10,13 @@
 
 namespace sheaf {
 
-// The numbers of the newest version of each of the last few contents, and of those that drafts build on. It
-// keeps the catalog's `keep_versions` contents, or the leader's `configured` count if that is higher.
+// The numbers of the newest version of each model's last few contents, of held and pinned versions, and of
+// those that drafts build on. It keeps the catalog's `keep_versions` contents, or the leader's `configured`
+// count if that is higher.
 std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured);
 
-// For a full catalog: retires the oldest version in its grace period, or else the oldest that is neither
-// current nor needed by a draft. Returns its number, if there is one.
+// For a full catalog: retires the oldest version in its grace period, or else the oldest that is not current,
+// held, pinned or needed by a draft. Returns its number, if there is one.
 std::optional<uint64_t> RetireLeastNeeded(Catalog& catalog);
 
 // An administrator's request, which is the only way to lower the count. Returns the count in force.

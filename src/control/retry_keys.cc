@@ -23,9 +23,15 @@ struct Format1TableChange {
 
 std::string NumberText(std::optional<uint64_t> number) { return number ? Cat(*number) : "none"; }
 
+uint64_t ModelHash(const std::string& model) { return model == kDefaultModelName ? 0 : Checksum(model); }
+
+uint64_t KeyHash(const std::string& model, const std::string& key) {
+  return Checksum(key) ^ Mix(ModelHash(model)) ^ Mix(0);
+}
+
 template <class Key>
-const Key* FindKey(const std::vector<Key>& keys, const std::string& key) {
-  const auto found = std::ranges::find(keys, Checksum(key), &Key::key_hash);
+const Key* FindKey(const std::vector<Key>& keys, const std::string& model, const std::string& key) {
+  const auto found = std::ranges::find(keys, KeyHash(model, key), &Key::key_hash);
   return found == keys.end() ? nullptr : &*found;
 }
 
@@ -69,6 +75,8 @@ uint32_t Fingerprint(const BeginDraft& request) {
                         " type=", static_cast<int>(shape.type), " upserts=", NumberText(table.upserts),
                         " deletes=", table.deletes));
   }
+  if (request.hold) sum += Checksum(std::string_view("hold"));
+  for (const auto& [key, value] : request.meta) sum += Checksum(Cat("meta ", key, '=', value));
   return static_cast<uint32_t>(sum);
 }
 
@@ -82,15 +90,19 @@ uint32_t Format1Fingerprint(const BeginDraft& request) {
 }
 
 Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request) {
-  constexpr std::string_view kDifference = "other tables, row counts or parts, or another base";
+  constexpr std::string_view kDifference =
+      "other tables, row counts or parts, or another base, hold or metadata";
   const auto matches = [&](uint32_t stored) {
-    return stored == Fingerprint(request) || stored == Format1Fingerprint(request);
+    return stored == Fingerprint(request) ||
+           (!request.hold && request.meta.empty() && stored == Format1Fingerprint(request));
   };
-  if (const UsedKey* used = FindKey(catalog.used_keys, request.key)) {
+  if (const UsedKey* used = FindKey(catalog.used_keys, request.model, request.key)) {
     if (!matches(used->fingerprint)) return AlreadyPublished(request.key, *used, kDifference);
     return true;
   }
-  const auto open = std::ranges::find(catalog.drafts, request.key, &DraftRecord::key);
+  const auto open = std::ranges::find_if(catalog.drafts, [&](const DraftRecord& draft) {
+    return draft.key == request.key && draft.model == request.model;
+  });
   if (open == catalog.drafts.end()) return false;
   if (open->kind == DraftKind::kPublish && open->part_count != request.parts)
     return AlreadyOpen(request.key, Cat(open->part_count, " parts, not ", request.parts));
@@ -105,25 +117,37 @@ Status CheckSameInput(const Catalog& catalog, const CommitDraft& request) {
   const std::string& key = request.draft.key;
   const DraftRecord* open = catalog.FindDraft(request.draft.id);
   if (open != nullptr && differs(InputOf(*open))) return AlreadyOpen(key, kDifference);
-  const UsedKey* used = FindKey(catalog.used_keys, key);
+  const UsedKey* used = FindUsedKey(catalog, request.draft);
   if (used != nullptr && differs(used->input)) return AlreadyPublished(key, *used, kDifference);
   return {};
 }
 
-std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const std::string& key) {
-  const TriedKey* tried = FindKey(catalog.tried_keys, key);
+const UsedKey* FindUsedKey(const Catalog& catalog, const DraftRef& ref) {
+  return FindKey(catalog.used_keys, ref.model, ref.key);
+}
+
+void ForgetKeys(Catalog& catalog, const std::string& model) {
+  const auto is_its = [hash = ModelHash(model)](const auto& key) { return key.model_hash == hash; };
+  std::erase_if(catalog.used_keys, is_its);
+  std::erase_if(catalog.tried_keys, is_its);
+}
+
+std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const DraftRecord& draft) {
+  const TriedKey* tried = FindKey(catalog.tried_keys, draft.model, draft.key);
   return tried == nullptr ? std::nullopt : std::optional(tried->base);
 }
 
 void RememberTry(Catalog& catalog, const DraftRecord& draft) {
-  if (draft.kind != DraftKind::kPublish || BaseOfFirstTry(catalog, draft.key)) return;
-  Remember(catalog.tried_keys, {Checksum(draft.key), draft.began_at}, kRememberedTries);
+  if (draft.kind != DraftKind::kPublish || BaseOfFirstTry(catalog, draft)) return;
+  Remember(catalog.tried_keys, {KeyHash(draft.model, draft.key), draft.began_at, ModelHash(draft.model)},
+           kRememberedTries);
 }
 
 void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number) {
-  const uint64_t hash = Checksum(draft.key);
+  const uint64_t hash = KeyHash(draft.model, draft.key);
   std::erase_if(catalog.tried_keys, [&](const TriedKey& tried) { return tried.key_hash == hash; });
-  Remember(catalog.used_keys, {hash, number, draft.fingerprint, InputOf(draft)}, kRememberedKeys);
+  Remember(catalog.used_keys, {hash, number, draft.fingerprint, InputOf(draft), ModelHash(draft.model)},
+           kRememberedKeys);
 }
 
 }  // namespace sheaf

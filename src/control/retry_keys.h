@@ -21,7 +21,12 @@ Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request);
 Status CheckSameInput(const Catalog& catalog, const CommitDraft& request);
 
 // The base of an earlier publish with this key that began and was never published.
-std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const std::string& key);
+std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const DraftRecord& draft);
+
+// Null unless the key made a recent version of its model.
+const UsedKey* FindUsedKey(const Catalog& catalog, const DraftRef& ref);
+// For when a model is dropped.
+void ForgetKeys(Catalog& catalog, const std::string& model);
 
 // For when a draft opens, and when it is published.
 void RememberTry(Catalog& catalog, const DraftRecord& draft);

@@ -166,14 +166,16 @@ Html Versions(const ClusterStatus& status) {
     const Plan plan = version.manifest.plan;
     uint64_t total_rows = 0;
     for (const TableEntry& table : version.manifest.tables) total_rows += table.rows;
-    rows.Add(Row(Cat(version.manifest.number, version.retiring ? " (retiring)" : ""), version.manifest.label,
-                 DraftKindName(version.kind), Utc(version.published_unix_s), version.manifest.tables.size(),
-                 Grouped(total_rows), Cat(plan.lanes, " × ", plan.lane_size()), plan.wide_width(),
-                 version.manifest.BatchShards(), version.fewest_copies));
+    rows.Add(Row(Cat(version.manifest.number, version.manifest.held ? " (held)" : "",
+                     version.pinned ? " (pinned)" : "", version.retiring ? " (retiring)" : ""),
+                 version.manifest.model, version.manifest.label, DraftKindName(version.kind),
+                 Utc(version.published_unix_s), version.manifest.tables.size(), Grouped(total_rows),
+                 Cat(plan.lanes, " × ", plan.lane_size()), plan.wide_width(), version.manifest.BatchShards(),
+                 version.fewest_copies));
   }
   return Section("Versions",
-                 {"Version", "Label", "Kind", "Published", "Tables", "Rows", "Lanes", "Shards of wide tables",
-                  "Shards a batch calls", "Fewest live copies"},
+                 {"Version", "Model", "Label", "Kind", "Published", "Tables", "Rows", "Lanes",
+                  "Shards of wide tables", "Shards a batch calls", "Fewest live copies"},
                  rows);
 }
 
@@ -191,11 +193,15 @@ Html Failures(const ClusterStatus& status) {
 Html Tables(const ClusterStatus& status) {
   if (status.versions.empty()) return {};
   Html rows;
-  for (const TableEntry& table : status.versions.back().manifest.tables) {
-    rows.Add(Row(table.name, Cat(table.shape.dim, " × ", ElementTypeName(table.shape.type)),
-                 Grouped(table.rows), table.laned ? "laned" : "wide"));
+  for (const VersionStatus& version : status.versions) {
+    if (!version.current) continue;
+    for (const TableEntry& table : version.manifest.tables) {
+      rows.Add(Row(table.name, version.manifest.model,
+                   Cat(table.shape.dim, " × ", ElementTypeName(table.shape.type)), Grouped(table.rows),
+                   table.laned ? "laned" : "wide"));
+    }
   }
-  return Section("Tables", {"Table", "Row", "Rows", "Placement"}, rows);
+  return Section("Tables", {"Table", "Model", "Row", "Rows", "Placement"}, rows);
 }
 
 }  // namespace

@@ -31,6 +31,12 @@ Time StopWaitingAt(const PendingLookup& lookup) {
   return std::min(lookup.deadline, lookup.arrived + kLongestWaitForVersion);
 }
 
+// 0 if the lookup names none.
+uint64_t NumberOfAnotherModel(const Routes& routes, const PendingLookup& lookup) {
+  const uint64_t number = lookup.exact.number != 0 ? lookup.exact.number : lookup.request.min_version;
+  return !lookup.relayed && std::ranges::binary_search(routes.others, number) ? number : 0;
+}
+
 uint16_t FlagsOf(const PendingLookup& lookup) {
   return (lookup.if_current ? ShardCallHeader::kIfCurrent : 0) |
          (lookup.checksums ? ShardCallHeader::kChecksums : 0) |
@@ -68,6 +74,8 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
     } else if (lookup.cancelled()) {
       AnswerPtr answer = CancelledAnswer(lookup);
       Answer(std::move(lookup), std::move(answer));
+    } else if (const uint64_t other = NumberOfAnotherModel(*routes_, lookup); other != 0) {
+      Answer(std::move(lookup), FailedAnswer(OfAnotherModel(other, routes_->model)));
     } else if (!version) {
       Park(std::move(lookup), now);
     } else if (now >= lookup.deadline) {
@@ -136,7 +144,7 @@ void BatchRunner::Advance(Time now) {
 
 void BatchRunner::Review(PendingBatch& batch, Time now) {
   const PendingBatch::Newer& newer = batch.newer();
-  if (newer.number > routes_->versions.back()->number())
+  if (newer.number > (routes_->versions.empty() ? 0 : routes_->versions.back()->number()))
     host_.OnNewer((*routes_->peers)[newer.teller].info.address, newer.required);
   if (newer.required) return StartAgain(batch, newer.number);
   if (batch.lacks_a_shard()) paths_.LeaveLane(batch.path().lane);
@@ -217,7 +225,8 @@ void BatchRunner::Park(PendingLookup lookup, Time now) {
   released_bytes_ += std::exchange(lookup.admitted_bytes, 0);
   const VersionPtr newest = routes_->Newest();
   const bool hopeless =
-      newest && std::max(lookup.exact.number, lookup.request.min_version) <= newest->number();
+      (newest && std::max(lookup.exact.number, lookup.request.min_version) <= newest->number()) ||
+      (lookup.exact.number != 0 && lookup.exact.number <= routes_->released);
   if (hopeless || parked_ids_ > kMaxParkedIds) {
     AnswerPtr answer = FailedAnswer(NoSuchVersion(lookup));
     return Answer(std::move(lookup), std::move(answer));
@@ -247,7 +256,12 @@ void BatchRunner::ReviewParked(Time now) {
 }
 
 Status BatchRunner::NoSuchVersion(const PendingLookup& lookup) const {
-  if (routes_->versions.empty()) return {Code::kVersionUnavailable, "no version has been published"};
+  if (!routes_->has_model) return NoSuchModel(routes_->model);
+  if (routes_->versions.empty()) {
+    return {Code::kVersionUnavailable, routes_->held.empty()
+                                           ? "no version has been published"
+                                           : "the model has only held versions, and they are read by number"};
+  }
   const uint64_t newest = routes_->versions.back()->number();
   const uint64_t wanted =
       lookup.exact.number != 0 ? lookup.exact.number : std::max(lookup.request.min_version, newest);
@@ -259,8 +273,12 @@ Status BatchRunner::NoSuchVersion(const PendingLookup& lookup) const {
                  " has been given to two different versions, as happens when a cluster is restored; see "
                  "sheaf recover --next-version");
   }
+  if (lookup.exact.number == 0 && std::ranges::count(routes_->held, wanted, &VersionRoutes::number) > 0)
+    return Error(Code::kVersionUnavailable, "version ", wanted,
+                 " is held, so it meets no floor; the newest is ", newest);
   return Error(Code::kVersionUnavailable, "version ", wanted,
-               wanted <= newest ? " is retired" : " is not published", "; the newest is ", newest);
+               wanted <= std::max(newest, routes_->released) ? " is retired" : " is not published",
+               "; the newest is ", newest);
 }
 
 }  // namespace sheaf

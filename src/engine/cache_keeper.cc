@@ -72,6 +72,13 @@ std::shared_ptr<const HotCache> Assemble(const VersionRoutes& version, const std
   return any ? std::make_shared<const HotCache>(version.identity(), std::move(parts), hit_share) : nullptr;
 }
 
+// A process has a keeper for each model that it reads.
+void GaugeMemory(size_t& own, size_t bytes) {
+  static Gauge& memory = GetGauge("sheaf_cache_memory_bytes", "Memory of the newest versions' hot caches.");
+  static std::atomic<size_t> total = 0;
+  memory.Set(static_cast<double>(total += bytes - std::exchange(own, bytes)));
+}
+
 Time FirstExpiry(const std::vector<CachePart>& parts) {
   Time first = kNever;
   for (const CachePart& part : parts) first = std::min(first, part.expires);
@@ -98,6 +105,10 @@ CacheKeeper::CacheKeeper(Host& host, EventLoop& loop, EventLoop& bulk, Options o
       options_(options),
       filler_(loop, options.fills, std::bind_front(&Host::Submit, &host), [this] { Review(); }),
       older_filler_(loop, options.fills, std::bind_front(&Host::Submit, &host), [] {}) {}
+
+CacheKeeper::~CacheKeeper() {
+  if (gauged_bytes_ > 0) GaugeMemory(gauged_bytes_, 0);
+}
 
 bool CacheKeeper::is_large() const {
   const auto bytes = [](const auto& cache) { return cache ? cache->memory_bytes() : 0; };
@@ -136,6 +147,13 @@ void CacheKeeper::SetNewest(VersionPtr version, uint64_t cache_bytes) {
   review_not_before_ =
       Now() + (older_cache_ ? Duration(random_.Below(options_.longest_start_delay.count())) : 0ns);
   Share();
+  Review();
+}
+
+void CacheKeeper::Resize(uint64_t cache_bytes) {
+  if (std::exchange(cache_bytes_, cache_bytes) == cache_bytes) return;
+  filler_.SetVersion(newest_, cache_bytes);
+  review_wanted_ = true;
   Review();
 }
 
@@ -253,8 +271,7 @@ void CacheKeeper::CutOver() {
 
 void CacheKeeper::Share() {
   replaced_.push_back(std::exchange(newest_cache_, Assemble(*newest_, large_, small_)));
-  static Gauge& memory = GetGauge("sheaf_cache_memory_bytes", "Memory of the newest version's hot cache.");
-  memory.Set(newest_cache_ ? static_cast<double>(newest_cache_->memory_bytes()) : 0);
+  GaugeMemory(gauged_bytes_, newest_cache_ ? newest_cache_->memory_bytes() : 0);
   TellHost();
 }
 

@@ -43,8 +43,13 @@ class CacheKeeper {
   };
 
   CacheKeeper(Host& host, EventLoop& loop, EventLoop& bulk, Options options);
+  CacheKeeper(const CacheKeeper&) = delete;
+  CacheKeeper& operator=(const CacheKeeper&) = delete;
+  ~CacheKeeper();
 
   void SetNewest(VersionPtr version, uint64_t cache_bytes);
+  // After SetNewest.
+  void Resize(uint64_t cache_bytes);
   // Null leaves a list as it is.
   void SetLists(HotListPtr surges, HotListPtr steady);
 
@@ -94,6 +99,7 @@ class CacheKeeper {
   HotListPtr steady_ = surges_;
   VersionPtr newest_;
   uint64_t cache_bytes_ = 0;
+  size_t gauged_bytes_ = 0;       // its part of the process's gauge
   std::vector<CachePart> large_;  // by position in the newest manifest
   std::vector<CachePart> small_;
   bool rebuilding_ = false;

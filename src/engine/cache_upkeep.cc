@@ -38,7 +38,9 @@ LookupSample SampleOf(const PendingLookup& lookup, const Manifest& manifest) {
     tables.push_back(manifest.tables[section.table].name);
     lengths.push_back(section.count);
   }
-  return LookupSample::Of(std::move(tables), std::move(lengths), request.ids);
+  LookupSample sample = LookupSample::Of(std::move(tables), std::move(lengths), request.ids);
+  sample.model = manifest.model;
+  return sample;
 }
 
 }  // namespace
@@ -111,20 +113,32 @@ void CacheUpkeep::NoteOlderReads() {
   }
 }
 
+uint64_t CacheUpkeep::CacheBytes() const {
+  if (!options_.cache_bytes) return DefaultCacheBytes(newest_->manifest(), options_.in_router);
+  return static_cast<uint64_t>(share_ * static_cast<double>(*options_.cache_bytes));
+}
+
+void CacheUpkeep::SetShare(double share) {
+  loop_.Post([this, share] {
+    share_ = share;
+    if (newest_) keeper_.Resize(cache_bytes_ = CacheBytes());
+  });
+}
+
 void CacheUpkeep::OnRoutes(std::vector<VersionPtr> versions, std::vector<std::string> routers) {
-  if (versions.empty()) return;
+  if (versions.empty() || versions.back()->manifest().held) return;
   newest_ = versions.back();
   newest_number_ = newest_->number();
   versions.pop_back();
   older_ = std::move(versions);
-  cache_bytes_ = options_.cache_bytes.value_or(DefaultCacheBytes(newest_->manifest(), options_.in_router));
+  cache_bytes_ = CacheBytes();
   keeper_.SetNewest(newest_, cache_bytes_);
   if (link_) link_->SetRouters(std::move(routers));
 }
 
 void CacheUpkeep::Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) {
   if (lookup.fills_cache) return;
-  if (version.number() < newest_number_.load(std::memory_order_relaxed))
+  if (version.manifest().held || version.number() < newest_number_.load(std::memory_order_relaxed))
     CountOlderRead(version.number(), lookup.request.ids.size());
   const bool whole = !lookup.relayed;
   const uint32_t lookups = whole ? lookups_since_sample_.fetch_add(1, std::memory_order_relaxed) + 1 : 0;
@@ -161,7 +175,7 @@ void CacheUpkeep::Report(LookupSample sample) {
     reported_.notify_all();
   };
   // A client that is never used asks for nothing.
-  link_->Watch(cache_bytes_);
+  link_->Watch(cache_bytes_, sample.model);
   if (!link_->is_cut_off() || cache_bytes_ == 0) return link_->Report(sample, done);
   done(RunsWithinMemory([&] { Learn({sample}); }) ? own_lists_->TimeFor(sample) : kRestAfterShortage);
 }

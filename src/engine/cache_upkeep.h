@@ -41,6 +41,8 @@ class CacheUpkeep final : private CacheKeeper::Host {
   ~CacheUpkeep() = default;
 
   void SetRoutes(const Routes& routes);
+  // Of Options::cache_bytes, where several engines share that. At first it is all.
+  void SetShare(double share);
   // Offers a lookup that the version can answer. Nearly all are declined, at the cost of a count.
   void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now);
   // Before the loop stops. A client that has made only a lookup or so waits briefly for its sample to arrive.
@@ -61,6 +63,7 @@ class CacheUpkeep final : private CacheKeeper::Host {
   void Submit(PendingLookup lookup) override { host_.Submit(std::move(lookup)); }
   void OnCaches(const VersionId& warm, CacheKeeper::Caches caches) override;
   void OnRoutes(std::vector<VersionPtr> versions, std::vector<std::string> routers);
+  uint64_t CacheBytes() const;
   void CountOlderRead(uint64_t version, size_t ids);
   void NoteOlderReads();
   void TakeSamples();
@@ -88,6 +91,7 @@ class CacheUpkeep final : private CacheKeeper::Host {
   std::vector<VersionPtr> older_;
   VersionPtr newest_;  // perhaps only coming
   uint64_t cache_bytes_ = 0;
+  double share_ = 1;
   CacheKeeper keeper_;
   std::unique_ptr<HotListKeeper> own_lists_;  // a client has one only once it has been cut off
   std::unique_ptr<HotListLink> link_;         // a client's

@@ -242,8 +242,11 @@ void Directory::Ask(const std::string& address) {
   }
   unanswered_since_ = std::min(unanswered_since_, Now());
   std::erase(panel_, address);  // it regains its place by answering
+  GetViewRequest request = encoded_view_ ? encoded_view_->request() : GetViewRequest();
+  request.model = config_.model;
+  request.lists_models = in_router_ && config_.model == kDefaultModelName;
   rpc_.CallMessage<GetViewReply>(
-      address, kGetView, encoded_view_ ? encoded_view_->request() : GetViewRequest(), kCallTimeout,
+      address, kGetView, request, kCallTimeout,
       [this, address, base = encoded_view_](Result<GetViewReply> reply) {
         OnReply(address, base && reply.ok() ? base->Complete(*std::move(reply)) : std::move(reply));
       });
@@ -292,11 +295,12 @@ void Directory::Remember(const std::string& address, bool answered) {
 
 Status Directory::Consider(const std::string& address, View view) {
   SHEAF_TRY(view.Validate());
+  if (view.model != config_.model) return Error(Code::kUnavailable, "its release has no models");
   if (is_bound()) {
     if (view.cluster.empty()) return {};
     if (view.cluster != view_->cluster) return Error(Code::kUnavailable, "it belongs to another cluster");
     if (GetViewRequest::Knowing(*view_).IsOlderThan(view)) Adopt(std::move(view));
-  } else if (!view.versions.empty()) {
+  } else if (view.mark() > 0) {
     if (first_views_.empty())
       first_views_timer_ = loop_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
     first_views_.Add(address, SourceAt(address), std::move(view));
@@ -322,8 +326,14 @@ void Directory::DecideFirstViews() {
 
 void Directory::Adopt(View view) {
   seeks_without_news_ = 0;
+  if (model_serial_ == kDefaultModel) model_serial_ = view.model_serial;
+  if (view.model_serial != model_serial_) {
+    dropped_ = Error(Code::kNotFound, "the model ", config_.model, " was dropped",
+                     view.has_model() ? ": connect again to read the new one of that name" : "");
+    SetOutage(dropped_);
+  }
   listener_.OnView(view);
-  encoded_view_ = view.versions.empty() ? nullptr : std::make_shared<const EncodedView>(view);
+  encoded_view_ = view.mark() == 0 ? nullptr : std::make_shared<const EncodedView>(view);
   const std::lock_guard lock(mutex_);
   view_ = std::make_shared<const View>(std::move(view));
 }
@@ -365,14 +375,14 @@ void Directory::FinishRollCall() {
   const std::optional<ClusterId> successor = roll_call.Successor(own, !config_.controllers.empty());
   if (!in_router_ || !successor) return;
   LogWarning(outage.message(), "; joining it");
-  Adopt({.cluster = successor->founding});
+  Adopt({.cluster = successor->founding, .model = config_.model});
   security_.identity().SetFounding(successor->founding);
   SetOutage({});
   AskSeveral();
 }
 
 void Directory::SetOutage(const Status& outage) {
-  if (outage.ok() && outage_.ok()) return;
+  if (outage.ok() && (outage_.ok() || !dropped_.ok())) return;
   listener_.OnOutage(outage);
   const std::lock_guard lock(mutex_);
   outage_ = outage;

@@ -69,7 +69,7 @@ class Directory {
 
   // Null at first.
   std::shared_ptr<const View> view() const;
-  // Not ok if the cluster is gone.
+  // Not ok if the cluster is gone, or the model that it first saw under its name.
   Status outage() const;
   // Whether no shard node has answered lately.
   bool IsCutOff(Time now) const;
@@ -83,7 +83,7 @@ class Directory {
 
   void PlanFetch(const std::string& teller);
   void Fetch();
-  bool is_bound() const { return view_ && !view_->versions.empty(); }
+  bool is_bound() const { return view_ && view_->mark() > 0; }
   bool AllHaveRefused() const;  // needs mutex_
   Source SourceAt(const std::string& address) const;
   std::vector<std::string> Candidates(bool widely) const;
@@ -118,6 +118,8 @@ class Directory {
   std::vector<std::string> panel_;  // asked together; kept while they answer, to keep their connections
   std::optional<PlannedFetch> planned_fetch_;
   Time switch_at_;
+  uint32_t model_serial_ = kDefaultModel;  // the first that a view gave
+  Status dropped_;                         // why the model cannot be read again
   int polls_ = 0;
   size_t seeks_without_news_ = 0;
   size_t next_node_ = random_.Next();

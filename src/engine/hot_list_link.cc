@@ -30,7 +30,8 @@ void HotListLink::SetRouters(std::vector<std::string> addresses) {
   Ask();
 }
 
-void HotListLink::Watch(uint64_t cache_bytes) {
+void HotListLink::Watch(uint64_t cache_bytes, const std::string& model) {
+  known_.model = model;
   if (std::exchange(known_.cache_bytes, cache_bytes) == 0) Ask();
 }
 

@@ -20,7 +20,7 @@ class HotListLink {
   // Best first.
   void SetRouters(std::vector<std::string> addresses);
   // From the first call that is not for 0, it keeps asking for the lists.
-  void Watch(uint64_t cache_bytes);
+  void Watch(uint64_t cache_bytes, const std::string& model);
   // `done` is told how long to wait before the next.
   void Report(const LookupSample& sample, std::function<void(Duration)> done);
 

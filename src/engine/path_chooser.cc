@@ -33,7 +33,8 @@ PathChooser::ShardRange PathChooser::ShardsOf(const Plan& plan, Group group, uin
 
 void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
   const bool same_peers = routes->peers == routes_->peers && routes->turn == routes_->turn;
-  const bool same_versions = routes->versions == routes_->versions && routes->coming == routes_->coming;
+  const bool same_versions = routes->versions == routes_->versions && routes->coming == routes_->coming &&
+                             routes->held == routes_->held;
   const VersionPtr was_newest = routes_->Newest();
   routes_ = std::move(routes);
   if (same_peers && same_versions) return;
@@ -62,11 +63,12 @@ void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
       const bool inherited = previous != nullptr && previous->version->manifest().plan == manifest.plan &&
                              previous->called_directly[group] &&
                              !IsSparse(manifest.plan, group == Group::kLaned);
-      known.called_directly[group] = options_.path != LookupPath::kRouters && HasTables(manifest, group) &&
-                                     (routers_.empty() ||
-                                      (group == Group::kLaned && version->number() >= newest->number() &&
-                                       IsAffordable(*version, group)) ||
-                                      (old != before.end() ? old->second.called_directly[group] : inherited));
+      known.called_directly[group] =
+          options_.path != LookupPath::kRouters && HasTables(manifest, group) &&
+          (routers_.empty() ||
+           (group == Group::kLaned && !manifest.held && version->number() >= newest->number() &&
+            IsAffordable(*version, group)) ||
+           (old != before.end() ? old->second.called_directly[group] : inherited));
     }
     previous = &known;
   }

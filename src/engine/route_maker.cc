@@ -27,6 +27,12 @@ void RouteMaker::Update(const View& view, Routes& routes) {
   };
   for (const VersionView& version : view.versions) routes.versions.push_back(prepare(version));
   routes.coming = view.coming ? prepare(*view.coming) : nullptr;
+  routes.held.clear();
+  for (const VersionView& version : view.held) routes.held.push_back(prepare(version));
+  routes.model = view.model;
+  routes.has_model = view.has_model();
+  routes.others = view.others;
+  routes.released = view.released;
   NoteIdentities(view, routes);
 }
 

@@ -49,6 +49,7 @@ grpc::StatusCode GrpcCode(Code code) {
     case Code::kTooLarge:
       return grpc::INVALID_ARGUMENT;
     case Code::kUnknownTable:
+    case Code::kNotFound:
       return grpc::NOT_FOUND;
     case Code::kPermissionDenied:
       return grpc::PERMISSION_DENIED;
@@ -71,18 +72,18 @@ class Gate {
  public:
   explicit Gate(Security security) : security_(std::move(security)) {}
 
-  // Sets `name` to the certificate's, if that is genuine.
-  Status Admit(const grpc::ServerContext& context, std::string& name) {
+  // Sets `name` to the certificate's, if that is genuine, and gives the models that it may read.
+  Result<ModelScope> Admit(const grpc::ServerContext& context, std::string& name) {
     const std::shared_ptr<const Keys> keys = security_.keys();
-    if (keys == nullptr) return {};
+    if (keys == nullptr) return ModelScope();
     SHEAF_ASSIGN(const Grant grant, GrantOf(*context.auth_context(), *keys));
     name = grant.holder;
     if (const Status valid = grant.CheckExpiry(); !valid.ok()) {
       ExpiredCertificates().Add();
-      return {Code::kPermissionDenied, valid.message()};
+      return Status(Code::kPermissionDenied, valid.message());
     }
     SHEAF_TRY(keys->own.CheckExpiry());
-    if ((grant.rights & kReadRight) != 0) return {};
+    if ((grant.rights & kReadRight) != 0) return grant.models;
     return Error(Code::kPermissionDenied, "the caller's certificate lacks the read right");
   }
 
@@ -165,13 +166,27 @@ void Fill(const Request& request, const CopiedAnswer& answer, v1::LookupResponse
   }
 }
 
+std::string ModelOf(const v1::LookupRequest& asked) {
+  return asked.model().empty() ? kDefaultModelName : asked.model();
+}
+
+void List(const View& view, v1::ListModelsResponse& response) {
+  if (view.versions.empty() && view.held.empty()) return;
+  v1::Model& model = *response.add_models();
+  model.set_name(view.model);
+  model.set_version(view.newest_number());
+  if (const VersionView* newest = view.Newest())
+    model.mutable_meta()->insert(newest->manifest.meta.begin(), newest->manifest.meta.end());
+}
+
 class LookupService final : public GrpcService, private v1::Sheaf::Service {
  public:
-  LookupService(Security security, std::shared_ptr<Callers> callers, GrpcService::Lookup lookup,
+  LookupService(Security security, std::shared_ptr<Callers> callers, GrpcService::Lookup lookup, Views views,
                 std::function<Status()> ready)
       : gate_(std::move(security)),
         callers_(std::move(callers)),
         lookup_(std::move(lookup)),
+        views_(std::move(views)),
         ready_(std::move(ready)) {}
   ~LookupService() override {
     health_loop_.Stop();
@@ -210,7 +225,8 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
   Status Account(const grpc::ServerContext& context, const v1::LookupRequest& asked,
                  v1::LookupResponse& response) {
     Callers::Who who{.host = HostOf(context), .release = "grpc"};
-    Status status = gate_.Admit(context, who.name);
+    const Result<ModelScope> scope = gate_.Admit(context, who.name);
+    Status status = scope.ok() ? scope->Check(ModelOf(asked)) : scope.status();
     CallerMeter meter;
     callers_->Join(meter, who);
     size_t ids = 0;
@@ -223,8 +239,25 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
     return status;
   }
 
+  grpc::Status ListModels(grpc::ServerContext* context, const v1::ListModelsRequest* /*request*/,
+                          v1::ListModelsResponse* response) override {
+    const Status status = UnlessOutOfMemory([&]() -> Status {
+      std::string caller;
+      SHEAF_ASSIGN(const ModelScope scope, gate_.Admit(*context, caller));
+      const std::vector<std::shared_ptr<const View>> views = views_();
+      if (views.empty()) return ready_();
+      for (const std::shared_ptr<const View>& view : views) {
+        if (scope.Covers(view->model)) List(*view, *response);
+      }
+      return {};
+    });
+    return {GrpcCode(status.code()), status.message()};
+  }
+
   Status Serve(const grpc::ServerContext& context, const v1::LookupRequest& asked,
                v1::LookupResponse& response) {
+    const std::string model = ModelOf(asked);
+    SHEAF_TRY(ValidateModelName(model));
     if (asked.version_case() == v1::LookupRequest::VERSION_NOT_SET) {
       return Error(Code::kInvalidArgument,
                    "set min_version to the highest version that you have seen, or to 0 at first");
@@ -253,9 +286,12 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
     // Shared, because this thread may return while the other is still inside set_value.
     const auto promise = std::make_shared<std::promise<Result<CopiedAnswer>>>();
     auto future = promise->get_future();
-    lookup_(request, asked.exact_version(), [promise, id_count = ids.size()](const Answer& answer) {
-      promise->set_value(UnlessOutOfMemory([&] { return Copy(answer, id_count); }));
-    });
+    lookup_(
+        request, asked.exact_version(),
+        [promise, id_count = ids.size()](const Answer& answer) {
+          promise->set_value(UnlessOutOfMemory([&] { return Copy(answer, id_count); }));
+        },
+        model);
     SHEAF_ASSIGN(const CopiedAnswer answer, future.get());
     Fill(request, answer, response);
     return {};
@@ -264,6 +300,7 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
   Gate gate_;
   const std::shared_ptr<Callers> callers_;
   const GrpcService::Lookup lookup_;
+  const Views views_;
   const std::function<Status()> ready_;
   std::unique_ptr<grpc::Server> server_;
   EventLoop health_loop_{"sheaf-health"};
@@ -286,7 +323,7 @@ Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& addre
                                                         const Credentials& credentials,
                                                         const Security& security,
                                                         std::shared_ptr<Callers> callers, Lookup lookup,
-                                                        std::function<Status()> ready) {
+                                                        Views views, std::function<Status()> ready) {
   // Debian builds Abseil with deadlock detection, which slows each of gRPC's locks.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   grpc::EnableDefaultHealthCheckService(true);
@@ -297,8 +334,8 @@ Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& addre
     return Error(Code::kInvalidArgument, "grpc_listen: gRPC needs the root authority in ", credentials.ca,
                  " too");
   }
-  auto service =
-      std::make_unique<LookupService>(security, std::move(callers), std::move(lookup), std::move(ready));
+  auto service = std::make_unique<LookupService>(security, std::move(callers), std::move(lookup),
+                                                 std::move(views), std::move(ready));
   SHEAF_TRY(service->Listen(address, FollowFiles(credentials)));
   return std::unique_ptr<GrpcService>(std::move(service));
 }

@@ -5,7 +5,9 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "model/view.h"
 #include "net/callers.h"
 #include "net/security.h"
 #include "sheaf/lookup.h"
@@ -18,14 +20,17 @@ namespace sheaf {
 class GrpcService {
  public:
   // Called from many threads. `exact_version` is 0 unless the caller asked for one.
-  using Lookup = std::function<void(const Request& request, uint64_t exact_version, AnswerCallback done)>;
+  using Lookup = std::function<void(const Request& request, uint64_t exact_version, AnswerCallback done,
+                                    const std::string& model)>;
+  // One for each model. Also called from many threads.
+  using Views = std::function<std::vector<std::shared_ptr<const View>>()>;
 
   // Callers need a certificate from the credentials' authority and, for lookups, the read right. Health
   // checks follow `ready`, which is polled from another thread. `security` was loaded from `credentials`.
   static Result<std::unique_ptr<GrpcService>> Start(const std::string& address,
                                                     const Credentials& credentials, const Security& security,
                                                     std::shared_ptr<Callers> callers, Lookup lookup,
-                                                    std::function<Status()> ready);
+                                                    Views views, std::function<Status()> ready);
   // Waits for the calls in progress, so whatever `lookup` uses must still be running.
   virtual ~GrpcService() = default;
 };

@@ -17,6 +17,8 @@ uint32_t Manifest::BatchShards() const {
 }
 
 Status Manifest::Validate() const {
+  SHEAF_TRY(ValidateModelName(model));
+  SHEAF_TRY(ValidateMetadata(meta));
   SHEAF_TRY(ValidatePlan(plan));
   if (tables.size() > kMaxTables) {
     return Error(Code::kTooLarge, "a version has at most ", kMaxTables, " tables, not ", tables.size());

@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "base/random.h"
 #include "model/identity.h"
+#include "model/model_name.h"
 #include "sheaf/table.h"
 
 namespace sheaf {
@@ -53,9 +54,13 @@ struct Manifest {
   std::string label;
   Plan plan;
   std::vector<TableEntry> tables;  // sorted by name, bytewise; shard calls name a table by its position here
-  SHEAF_FIELDS(number, identity, label, plan, tables)
+  std::string model = kDefaultModelName;
+  uint32_t model_serial = kDefaultModel;  // never reused, so it tells apart two models that had one name
+  bool held = false;                      // it is never current, and is read only by its number
+  Metadata meta;
+  SHEAF_FIELDS(number, identity, label, plan, tables, model, model_serial, held, meta)
 
-  VersionId id() const { return {.number = number, .identity = identity}; }
+  VersionId id() const { return {.model = model_serial, .number = number, .identity = identity}; }
   std::optional<uint32_t> FindTable(std::string_view name) const;
   // The most shards that one batch of requests can call, since it keeps to one lane.
   uint32_t BatchShards() const;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -17,23 +18,32 @@ namespace sheaf {
 inline constexpr uint16_t kShardCall = 10;       // reader -> shard node or router; model/shard_call.h
 inline constexpr uint16_t kGetView = 11;         // anyone -> shard node or router
 inline constexpr uint16_t kGetRouterState = 21;  // Empty -> RouterState
-inline constexpr uint16_t kGetTraffic = 22;      // Empty -> Traffic
+inline constexpr uint16_t kGetTraffic = 22;      // Empty -> AllTraffic
 // RouterHeartbeat -> RouterHeartbeatReply; to each controller, every second.
 inline constexpr uint16_t kRouterHeartbeat = 23;
 // Client -> router; cache/hot_messages.h.
 inline constexpr uint16_t kReportSample = 24;   // LookupSample -> SampleReceipt
 inline constexpr uint16_t kWatchHotLists = 25;  // WatchHotLists -> HotLists
-inline constexpr uint16_t kGetOwnHotList = 26;  // router -> router: Empty -> HotList
+inline constexpr uint16_t kGetOwnHotList = 26;  // router -> router: GetOwnHotList -> HotList
 
 struct GetViewRequest {
   Revision known;
-  uint64_t known_version = 0;   // the newest in the known view
+  uint64_t known_version = 0;   // the known view's mark()
   std::optional<Outline> base;  // of the known view, to be sent a patch (model/encoded_view.h)
-  SHEAF_FIELDS(known, known_version, base)
+  std::string model = kDefaultModelName;
+  bool lists_models = false;  // needs rights to all of them
+  SHEAF_FIELDS(known, known_version, base, model, lists_models)
 
-  static GetViewRequest Knowing(const View& view) { return {view.revision, view.newest_number()}; }
+  static GetViewRequest Knowing(const View& view) {
+    return {.known = view.revision, .known_version = view.mark(), .model = view.model};
+  }
 
-  bool IsOlderThan(const View& view) const { return IsOlderThan(view.revision, view.newest_number()); }
+  Status CheckScope(const ModelScope& scope) const {
+    SHEAF_TRY(ValidateModelName(model));
+    return scope.Check(lists_models ? "*" : model);
+  }
+
+  bool IsOlderThan(const View& view) const { return IsOlderThan(view.revision, view.mark()); }
   // Versions come first: if etcd is lost before the nodes have stored an epoch, a later leader may have a
   // lower one.
   bool IsOlderThan(Revision revision, uint64_t newest_version) const {
@@ -47,7 +57,8 @@ struct GetViewReply {
   SHEAF_FIELDS(view, patch)
 };
 
-// Asking also makes the router look for a newer view at once.
+// Asking also makes the router look for a newer view at once. Each number covers all models up to it
+// (View::ReadyThrough).
 struct RouterState {
   uint64_t version = 0;  // the one that it gives a lookup with no floor: the newest whose cache is warm
   uint64_t filled = 0;   // the newest, coming or not, that a large cache is warm for; 0 with a small cache
@@ -59,6 +70,12 @@ struct Traffic {
   uint64_t requests = 0;
   std::map<std::string, uint64_t> ids;  // by table, over those requests
   SHEAF_FIELDS(requests, ids)
+};
+
+// The default model's, and each other's by its name.
+struct AllTraffic : Traffic {
+  std::map<std::string, Traffic> models;
+  SHEAF_FIELDS(requests, ids, models)
 };
 
 // What any server says of its own health.
@@ -82,8 +99,9 @@ struct RouterHeartbeat {
   uint64_t p50_us = 0;
   uint64_t p99_us = 0;
   Vitals vitals;
-  uint64_t filled = 0;  // as in RouterState
-  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled)
+  uint64_t filled = 0;             // as in RouterState
+  std::set<uint32_t> read_models;  // the serials of those read in the last minute, but for the default
+  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled, read_models)
 };
 
 }  // namespace sheaf

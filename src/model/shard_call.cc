@@ -12,8 +12,7 @@ Result<ShardCall> ShardCall::Parse(ByteSpan payload) {
   const auto header = Load<ShardCallHeader>(payload.data());
   if (header.header_bytes < sizeof header || header.header_bytes % sizeof(uint64_t) != 0) return malformed();
   if ((header.flags &
-       ~(ShardCallHeader::kIfCurrent | ShardCallHeader::kAllowPartial | ShardCallHeader::kChecksums)) != 0 ||
-      header.model != kDefaultModel) {
+       ~(ShardCallHeader::kIfCurrent | ShardCallHeader::kAllowPartial | ShardCallHeader::kChecksums)) != 0) {
     return Error(Code::kInvalidArgument, "the call needs a later release than this server's");
   }
   if (header.id_count > kMaxCallIds || header.section_count > kMaxCallIds)

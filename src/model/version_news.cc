@@ -12,13 +12,13 @@ constexpr Duration kBusyMemory = 1500ms;
 
 }  // namespace
 
-bool VersionNews::Supersedes(const ShardCall& call) const {
+bool VersionNews::Supersedes(const ShardCall& call, uint64_t own_newest, uint64_t own_required) const {
   const bool from_client = (call.header.flags & ShardCallHeader::kIfCurrent) != 0;
   if (from_client && calls_.load(std::memory_order_relaxed) < kFewCalls)
     calls_.fetch_add(1, std::memory_order_relaxed);
-  if (call.IsSuperseded(newest()) && !saw_older_call_.load(std::memory_order_relaxed))
+  if (call.IsSuperseded(own_newest) && !saw_older_call_.load(std::memory_order_relaxed))
     saw_older_call_.store(true, std::memory_order_relaxed);
-  return call.IsSuperseded(required());
+  return call.IsSuperseded(own_required);
 }
 
 void VersionNews::Update(uint64_t newest, Time now, uint64_t overdue) {

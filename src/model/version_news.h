@@ -36,7 +36,9 @@ class VersionNews {
   uint64_t newest() const { return newest_.load(); }
   uint64_t required() const { return required_.load(); }
   // Whether to tell the caller to read newest() instead of answering.
-  bool Supersedes(const ShardCall& call) const;
+  bool Supersedes(const ShardCall& call) const { return Supersedes(call, newest(), required()); }
+  // Where the numbers are of many models: with the last of the call's own model up to each.
+  bool Supersedes(const ShardCall& call, uint64_t own_newest, uint64_t own_required) const;
 
  private:
   std::atomic<uint64_t> newest_ = 0;

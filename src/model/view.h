@@ -1,4 +1,5 @@
-// All that a reader needs to know of the cluster. Controllers write it; shard nodes and routers pass it on.
+// All that a reader of one model needs to know of the cluster. Controllers write it; shard nodes and routers
+// pass it on.
 #pragma once
 
 #include <compare>
@@ -49,21 +50,43 @@ struct View {
   Revision revision;
   std::vector<NodeInfo> nodes;
   std::vector<NodeInfo> routers;
-  std::vector<VersionView> versions;              // published and not retired, oldest first; never a draft
+  std::vector<VersionView> versions;              // the model's, oldest first; never a draft or a held one
   std::map<std::string, uint64_t> caller_limits;  // IDs a second at each server, by the caller's name
   // A published version that is not current yet, since routers are filling their caches from it.
   std::optional<VersionView> coming;
-  SHEAF_FIELDS(cluster, revision, nodes, routers, versions, caller_limits, coming)
+  std::string model = kDefaultModelName;
+  uint32_t model_serial = kDefaultModel;  // also if there is no such model
+  std::vector<VersionView> held;
+  std::vector<uint64_t> others;            // the numbers of other models' retained versions, in order
+  uint64_t published = 0;                  // the highest number of any model, retained or not
+  uint64_t released = 0;                   // the same, unless later versions are only coming
+  std::map<std::string, uint32_t> models;  // only for routers: the serial of each but the default
+  SHEAF_FIELDS(cluster, revision, nodes, routers, versions, caller_limits, coming, model, model_serial, held,
+               others, published, released, models)
 
   // Null if there is none.
   const VersionView* Newest() const { return versions.empty() ? nullptr : &versions.back(); }
   // 0 if there is none.
   uint64_t newest_number() const { return versions.empty() ? 0 : versions.back().manifest.number; }
-  const VersionView* Find(uint64_t number) const;  // the coming one too
-  // Leaves out the versions after this one, but for the last, which becomes the coming one.
+  const VersionView* Find(uint64_t number) const;  // coming and held ones too
+  bool has_model() const { return model_serial != kDefaultModel || model == kDefaultModelName; }
+  // Orders views before their revisions do. Unlike newest_number(), it never falls. 0 until the first
+  // publish.
+  uint64_t mark() const { return released != 0 ? released : newest_number(); }
+  // For a reader that serves the model's versions up to `ready`: the highest number, of any model, that does
+  // not have to wait for it.
+  uint64_t ReadyThrough(uint64_t ready) const;
+  // Leaves out the versions after this one, but for the last, which becomes the coming one. A model's
+  // first version stays, since it has no cache to lose.
   void HoldAfter(uint64_t number);
+  // What the same catalog shows of a model that does not exist.
+  View OfAbsentModel(std::string name) const;
   Status Validate() const;
   bool operator==(const View&) const = default;
 };
+
+// For a number in View::others.
+Status OfAnotherModel(uint64_t number, std::string_view model);
+Status NoSuchModel(std::string_view model);
 
 }  // namespace sheaf

@@ -81,6 +81,7 @@ class Connection final : public EventLoop::Watcher,
   // All that was written has reached the peer's machine, whether or not its process has read it.
   bool Delivered() const { return socket_.valid() && AllAcknowledged(socket_); }
   Rights peer_rights() const { return peer_grant_.rights; }
+  const ModelScope& peer_models() const { return peer_grant_.models; }
   // Once open: the peer's latest.
   const Hello& peer() const { return peer_; }
   // The name in the peer's certificate. Any thread, once open.

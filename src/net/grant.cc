@@ -23,6 +23,7 @@ constexpr std::array<std::pair<Rights, std::string_view>, 6> kRightNames = {
      {kRouterRight, "router"},
      {kControllerRight, "controller"}}};
 constexpr std::string_view kClusterPrefix = "cluster:";
+constexpr std::string_view kModelPrefix = "model:";
 
 std::vector<std::string_view> SubjectFields(const X509* certificate, int kind) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
@@ -61,8 +62,11 @@ Grant Grant::Of(const stack_st_X509* chain) {
   for (const std::string_view unit : SubjectFields(own, NID_organizationalUnitName)) {
     for (const auto& [right, name] : kRightNames) named |= unit == name ? right : 0;
     if (unit.starts_with(kClusterPrefix)) grant.cluster = unit.substr(kClusterPrefix.size());
+    if (unit.starts_with(kModelPrefix)) grant.models.patterns.emplace_back(unit.substr(kModelPrefix.size()));
   }
   grant.rights = Implied(named, grant.holder);
+  if (grant.models.all() && (grant.rights & kAdminRight) == 0) grant.models = {{kDefaultModelName}};
+  if ((grant.rights & (kRouterRight | kControllerRight)) != 0) grant.models = {};
   for (int i = 0; i < sk_X509_num(chain); ++i) {
     tm end{};
     ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, i)), &end);  // or else it ended in 1900

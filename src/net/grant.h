@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/metrics.h"
+#include "model/model_name.h"
 #include "sheaf/status.h"
 
 struct stack_st_X509;
@@ -34,6 +35,10 @@ struct Grant {
   std::string cluster;  // from the OU field "cluster:NAME", if there is one
   int64_t expires_unix_s = std::numeric_limits<int64_t>::max();  // the earliest in the chain
   std::string authority;                                         // the KeyDigest of the last in the chain
+
+  // From the OU fields "model:PATTERN". Without one, it is the default model, or all for an administrator. A
+  // server always has all.
+  ModelScope models;
 
   // The holder's certificate comes first. A server's never grants publish or admin, whatever it says.
   static Grant Of(const stack_st_X509* chain);

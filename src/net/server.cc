@@ -59,6 +59,8 @@ void Responder::Fail(const Status& error) const {
 
 Rights Responder::rights() const { return loan_->rights; }
 
+const ModelScope& Responder::models() const { return loan_->connection->peer_models(); }
+
 const Hello& Responder::peer() const { return loan_->connection->peer(); }
 
 std::string Responder::Who() const {

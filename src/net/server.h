@@ -36,6 +36,8 @@ class Responder {
   void Reply(const Status& status) const { status.ok() ? Reply(Empty()) : Fail(status); }
 
   Rights rights() const;
+  // Those to which the caller's rights apply. The handler must check.
+  const ModelScope& models() const;
   // Only inside the handler, on its thread.
   const Hello& peer() const;
   // "name@host", for the record. Any thread.

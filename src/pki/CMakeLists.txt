@@ -1,1 +1,1 @@
-sheaf_library(pki DEPS sheaf_base OpenSSL::Crypto)
+sheaf_library(pki DEPS sheaf_model OpenSSL::Crypto)

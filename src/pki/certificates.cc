@@ -13,6 +13,7 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "model/model_name.h"
 
 namespace sheaf {
 namespace {
@@ -70,6 +71,9 @@ Status Validate(const CertificateRequest& request) {
                  " letters, digits, '-', '_' or '.'");
   }
   SHEAF_TRY(CheckClusterName(request.cluster).Within("the cluster's name"));
+  for (const std::string& pattern : request.models) SHEAF_TRY(ValidateModelPattern(pattern));
+  if (!request.models.empty() && IsForServer(request))
+    return Error(Code::kInvalidArgument, "a server's certificate covers all models, so it can name none");
   for (const std::string& right : request.rights) {
     if (std::ranges::find(kRights, right) == kRights.end()) {
       return Error(Code::kInvalidArgument, "'", right,
@@ -146,6 +150,10 @@ Result<Identity> MakeIdentity(const CertificateRequest& request, const Identity*
       std::ranges::all_of(request.rights,
                           [certificate](const std::string& right) {
                             return AddNameField(certificate, NID_organizationalUnitName, right);
+                          }) &&
+      std::ranges::all_of(request.models,
+                          [certificate](const std::string& pattern) {
+                            return AddNameField(certificate, NID_organizationalUnitName, "model:" + pattern);
                           }) &&
       (request.cluster.empty() ||
        AddNameField(certificate, NID_organizationalUnitName, "cluster:" + request.cluster)) &&

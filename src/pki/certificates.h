@@ -49,7 +49,8 @@ struct CertificateRequest {
   uint32_t days = kDefaultDays;
   std::string cluster;  // If given, one more OU field: "cluster:NAME".
   // Only a server's certificate has hosts, loopback among them, or passes as a server's with any TLS library.
-  bool for_server = false;  // The rights node, router and controller imply it.
+  bool for_server = false;          // The rights node, router and controller imply it.
+  std::vector<std::string> models;  // Names, or prefixes with a '*'. One OU field each: "model:PATTERN".
 };
 
 // Signs one more certificate with the authority in `dir`. Refuses to replace an existing one.

@@ -20,9 +20,30 @@ inline constexpr uint16_t kChangeNode = 122;  // ChangeNode -> Empty
 // So do these.
 inline constexpr uint16_t kRecover = 123;       // Recover -> Empty
 inline constexpr uint16_t kKeepVersions = 129;  // KeepVersions -> KeepVersions
+inline constexpr uint16_t kDropModel = 151;     // DropModel -> Empty
 inline constexpr uint16_t kLimitCaller = 141;   // LimitCaller -> Empty
 // This takes any right.
 inline constexpr uint16_t kGetHistory = 140;  // Empty -> EventList
+// This needs the publish right.
+inline constexpr uint16_t kChangeVersion = 150;  // ChangeVersion -> Empty
+
+enum class VersionAction : uint8_t { kPin = 0, kUnpin = 1, kDiscard = 2 };
+
+// kNotFound unless the version is retained. Only a held version that is not pinned can be discarded.
+struct ChangeVersion {
+  uint64_t number = 0;
+  VersionAction action = VersionAction::kPin;
+  Uid attempt;  // the same in each repeat of one call
+  SHEAF_FIELDS(number, action, attempt)
+};
+
+// kConflict if one of its versions is pinned, or without `force` if it was read in the last minute.
+struct DropModel {
+  std::string model;
+  bool force = false;
+  Uid attempt;
+  SHEAF_FIELDS(model, force, attempt)
+};
 
 inline constexpr uint32_t kMostKeptContents = 32;
 
@@ -72,7 +93,21 @@ struct VersionStatus {
   uint32_t fewest_copies = 0;       // on live nodes, in the worst shard
   uint32_t parked_copies = 0;
   bool retiring = false;
-  SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, fewest_copies, parked_copies, retiring)
+  bool current = false;
+  bool pinned = false;
+  uint64_t promoted_as = 0;
+  SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, fewest_copies, parked_copies, retiring,
+               current, pinned, promoted_as)
+};
+
+struct ModelStatus {
+  std::string name;
+  uint64_t version = 0;  // the current one; 0 if it has only held versions
+  Metadata meta;         // that version's
+  int64_t published_unix_s = 0;
+  SHEAF_FIELDS(name, version, meta, published_unix_s)
+
+  bool operator==(const ModelStatus&) const = default;
 };
 
 // Nodes of this cluster whose catalog the leader's does not follow. They keep their copies, and sit out.
@@ -114,11 +149,11 @@ struct ClusterStatus {
   Uid cluster;
   std::string leader;  // the controller's name
   Revision revision;
-  uint64_t version = 0;  // 0 before the first publish
+  uint64_t version = 0;  // the default model's; 0 before its first publish
   uint32_t shards = 0;
   uint32_t replicas = 0;
   uint32_t under_replicated = 0;  // shards with a replica that is vacant, down or behind
-  uint32_t unavailable = 0;       // shards whose current version no live node holds
+  uint32_t unavailable = 0;       // shards of some current version that no live node holds
   std::vector<NodeStatus> nodes;  // by seat, then the spares
   std::vector<RouterStatus> routers;
   std::vector<VersionStatus> versions;  // retained, oldest first
@@ -127,8 +162,10 @@ struct ClusterStatus {
   std::vector<std::string> warnings;
   std::string cluster_name;
   RecoveryStatus recovery;
+  // By name. This, the versions, the drafts and the history leave out models that the caller's rights do.
+  std::vector<ModelStatus> models;
   SHEAF_FIELDS(cluster, leader, revision, version, shards, replicas, under_replicated, unavailable, nodes,
-               routers, versions, drafts, history, warnings, cluster_name, recovery)
+               routers, versions, drafts, history, warnings, cluster_name, recovery, models)
 };
 
 // Asks whether these shard nodes can stop together. kNotFound for an unknown name.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 #include <unordered_map>
 
 #include "protocol/format1.h"
@@ -110,6 +111,45 @@ bool Catalog::HasWitness(const WitnessId& witness) const {
   return std::ranges::count(witnesses, witness) + std::ranges::count(incoming, witness) > 0;
 }
 
+const VersionRecord* Catalog::Current(std::string_view model) const {
+  return FindIf(versions | std::views::reverse, [&](const VersionRecord& version) {
+    return !version.manifest.held && version.manifest.model == model;
+  });
+}
+
+uint64_t Catalog::CurrentNumber(std::string_view model) const {
+  const VersionRecord* current = Current(model);
+  return current != nullptr ? current->manifest.number : 0;
+}
+
+std::vector<const VersionRecord*> Catalog::CurrentVersions() const {
+  std::vector<const VersionRecord*> current;
+  for (const VersionRecord& version : versions) {
+    if (IsCurrent(version)) current.push_back(&version);
+  }
+  return current;
+}
+
+const ModelRecord* Catalog::FindModel(const std::string& name) const {
+  if (name == kDefaultModelName) return &default_model;
+  const auto found = models.find(name);
+  return found == models.end() ? nullptr : &found->second;
+}
+
+bool Catalog::HasModel(const std::string& name) const {
+  return name == kDefaultModelName || Model(name).serial != kDefaultModel;
+}
+
+const ModelRecord& Catalog::Model(const std::string& name) const {
+  static const ModelRecord none;
+  const ModelRecord* found = FindModel(name);
+  return found != nullptr ? *found : none;
+}
+
+ModelRecord& Catalog::EditModel(const std::string& name) {
+  return name == kDefaultModelName ? default_model : models[name];
+}
+
 const VersionRecord* Catalog::FindVersion(const Uid& identity) const {
   return FindIf(versions,
                 [&](const VersionRecord& version) { return version.manifest.identity == identity; });
@@ -143,8 +183,8 @@ Status Catalog::Validate() const {
     if (number <= previous) return Error(Code::kCorrupt, "the catalog's versions are out of order");
     previous = number;
   }
-  if (previous != stamp.published)
-    return Error(Code::kCorrupt, "the catalog's stamp is not its newest version's");
+  if (previous > stamp.published)
+    return Error(Code::kCorrupt, "the catalog's stamp is behind its newest version");
   for (const DraftRecord& draft : drafts) {
     SHEAF_TRY(ValidateDraft(*this, draft).Within(Cat("draft ", draft.id, " in the catalog")));
   }
@@ -178,8 +218,14 @@ bool MayReplace(const Catalog& offered, const CatalogStamp& held, const std::str
   return Supersedes(offered.stamp, held) && !IsOtherHistory(offered, held, node);
 }
 
-View MakeView(const Catalog& catalog) {
+View MakeView(const Catalog& catalog, const GetViewRequest& request) {
   View view;
+  view.model = request.model;
+  view.model_serial = catalog.Model(request.model).serial;
+  view.published = view.released = catalog.stamp.published;
+  for (const auto& [name, model] : catalog.models) {
+    if (request.lists_models && catalog.HasModel(name)) view.models.emplace(name, model.serial);
+  }
   view.cluster = catalog.stamp.cluster;
   view.revision = catalog.stamp.view_revision();
   view.routers = catalog.routers;
@@ -190,7 +236,11 @@ View MakeView(const Catalog& catalog) {
     view.nodes.push_back(member.node.info);
   }
   for (const VersionRecord& version : catalog.versions) {
-    VersionView& shown = view.versions.emplace_back();
+    if (version.manifest.model != request.model) {
+      view.others.push_back(version.manifest.number);
+      continue;
+    }
+    VersionView& shown = (version.manifest.held ? view.held : view.versions).emplace_back();
     shown.manifest = version.manifest;
     shown.replicas = catalog.replica_count;
     for (const TableRecord& table : version.tables)

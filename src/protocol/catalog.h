@@ -76,14 +76,20 @@ struct TableRecord {
   uint64_t changed_in = 0;  // the last version that changed it; a rebalance changes nothing
   IdOrigin ids = IdOrigin::kUnknown;
   bool rolled_back = false;  // that version was a rollback
-  SHEAF_FIELDS(digest, changed_in, ids, rolled_back)
+  uint64_t replaced_in = 0;  // the last version that changed it other than by a delta
+  bool overtook = false;     // `changed_in` withdrew changes that were made after its own base
+  SHEAF_FIELDS(digest, changed_in, ids, rolled_back, replaced_in, overtook)
 };
 
 enum class DraftKind : uint8_t {
   kPublish = 0,    // writers send rows
   kRollback = 1,   // no rows: every table is carried from `source`
   kRebalance = 2,  // shard nodes send the rows of `source`, placed by a new plan
+  kPromotion = 3,  // like a rollback, but `source` is held
 };
+
+// Whether such a draft only makes its source current.
+inline bool Restores(DraftKind kind) { return kind == DraftKind::kRollback || kind == DraftKind::kPromotion; }
 
 // A published version, or a draft's candidate for one.
 struct VersionRecord {
@@ -103,7 +109,10 @@ struct VersionRecord {
   Holders holders;
   // Former holders, who may delete their copy: the shard's replicas all have theirs.
   Holders released;
-  SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, shard_checksums, holders, released)
+  bool pinned = false;
+  uint64_t promoted_as = 0;  // for a held version: its last promotion, with which it retires
+  SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, shard_checksums, holders, released, pinned,
+               promoted_as)
 
   // Nothing if there is none yet, or this copy of the catalog lacks it.
   std::optional<uint64_t> ChecksumOf(uint32_t shard) const;
@@ -194,9 +203,13 @@ struct DraftRecord {
   Duration hopeless_for{};
   DraftTerms terms;
   std::string author;  // the caller that began it
+  std::string model = kDefaultModelName;
+  bool hold = false;
+  Metadata meta;                  // what the publish adds
+  bool overtakes_deltas = false;  // to the tables that it replaces
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
                tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
-               hopeless_for, terms, author)
+               hopeless_for, terms, author, model, hold, meta, overtakes_deltas)
 
   const DraftTable* FindTable(std::string_view name) const;
 };
@@ -212,7 +225,10 @@ struct DraftOutcome {
   Status error;  // why it was aborted
   int64_t unix_s = 0;
   Uid attempt;
-  SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s, attempt)
+  std::string model = kDefaultModelName;
+  bool held = false;
+  bool model_dropped = false;  // since; so its key names it no longer
+  SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s, attempt, model, held, model_dropped)
 };
 
 // The retry key of a published version.
@@ -221,14 +237,29 @@ struct UsedKey {
   uint64_t number = 0;
   uint32_t fingerprint = 0;
   std::optional<uint64_t> input;  // its InputChecksum; format 1 had none
-  SHEAF_FIELDS(key_hash, number, fingerprint, input)
+  uint64_t model_hash = 0;        // 0 for the default model
+  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash)
 };
 
 // The retry key of a publish that began and has not been published.
 struct TriedKey {
   uint64_t key_hash = 0;
   uint64_t base = 0;
-  SHEAF_FIELDS(key_hash, base)
+  uint64_t model_hash = 0;  // 0 for the default model
+  SHEAF_FIELDS(key_hash, base, model_hash)
+};
+
+// What the controllers know of a model beyond its versions and drafts.
+struct ModelRecord {
+  uint32_t serial = kDefaultModel;  // another model has none until its first version is published
+  uint32_t shard_count = 0;         // for the next publish that replaces every table; 0 for the catalog's
+  uint32_t fixed_lanes = 0;         // 0 leaves the lane count to the planner
+  Traffic traffic;                  // as of the last plan
+  // For the check of a draft's base: the version that dropped each of the last few tables to be dropped, and
+  // the newest version whose drops are no longer all listed.
+  std::map<std::string, uint64_t> dropped_in;
+  uint64_t drops_forgotten_in = 0;
+  SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in)
 };
 
 // A change that someone made, for `sheaf history`.
@@ -238,7 +269,8 @@ struct Event {
   std::string action;    // one word, such as "rollback"
   uint64_t version = 0;  // the one that it made, if any
   std::string detail;
-  SHEAF_FIELDS(unix_s, who, action, version, detail)
+  std::string model;  // empty if it concerns the whole cluster
+  SHEAF_FIELDS(unix_s, who, action, version, detail, model)
 };
 
 struct Catalog {
@@ -255,36 +287,34 @@ struct Catalog {
   // The nodes that an administrator has told to give up another history, and that history's last ballot.
   std::map<std::string, Ballot> discarded_histories;
 
-  uint32_t shard_count = 0;  // for the next publish that replaces every table
+  uint32_t shard_count = 0;  // for new models
   uint32_t replica_count = 0;
   std::map<std::string, Member> members;  // every shard node, by name; those not in `replicas` are spares
   // `replica_count` names for each shard that anything uses; "" marks a vacancy.
   Holders replicas;
   std::vector<NodeInfo> routers;
 
-  std::vector<VersionRecord> versions;  // published and not retired, oldest first
+  std::vector<VersionRecord> versions;  // of all models, held ones too; oldest first
   std::vector<DraftRecord> drafts;      // open, oldest first
   uint64_t next_number = 1;
   uint64_t next_serial = 1;
   NumberSet discarded;  // the serials of aborted drafts and of retired versions
 
   // The controllers' own.
-  std::vector<DraftOutcome> history;  // recent, oldest first
-  std::vector<UsedKey> used_keys;     // recent, oldest first
-  uint32_t fixed_lanes = 0;           // 0 leaves the lane count to the planner
-  Traffic traffic;                    // as of the last plan
-  // For the check of a draft's base: the version that dropped each of the last few tables to be dropped, and
-  // the newest version whose drops are no longer all listed.
-  std::map<std::string, uint64_t> dropped_in;
-  uint64_t drops_forgotten_in = 0;
+  std::vector<DraftOutcome> history;              // recent, oldest first
+  std::vector<UsedKey> used_keys;                 // recent, oldest first
   std::vector<TriedKey> tried_keys;               // recent, oldest first
   uint32_t keep_versions = 0;                     // leaders only raise it
   std::vector<Event> events;                      // recent, oldest first
   std::map<std::string, uint64_t> caller_limits;  // as in the View
+  ModelRecord default_model;
+  std::map<std::string, ModelRecord> models;  // the others
+  std::vector<Uid> removals;  // the attempts of the last few discards and drops, so that a repeat succeeds
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
-               next_serial, discarded, history, used_keys, fixed_lanes, traffic, dropped_in,
-               drops_forgotten_in, tried_keys, keep_versions, events, caller_limits)
+               next_serial, discarded, history, used_keys, default_model.fixed_lanes, default_model.traffic,
+               default_model.dropped_in, default_model.drops_forgotten_in, tried_keys, keep_versions, events,
+               caller_limits, default_model.shard_count, models, removals)
 
   ClusterId cluster() const { return {cluster_name, stamp.cluster}; }
   // Whether it is, or descends from, the catalog with that stamp.
@@ -292,10 +322,21 @@ struct Catalog {
   bool HasWitness(const WitnessId& witness) const;
 
   // Each gives null if there is none.
-  const VersionRecord* Current() const { return versions.empty() ? nullptr : &versions.back(); }
+  const VersionRecord* Current(std::string_view model = kDefaultModelName) const;
+  const ModelRecord* FindModel(const std::string& name) const;  // also one that only a draft names
   const VersionRecord* FindVersion(const Uid& identity) const;
   const VersionRecord* FindVersion(uint64_t number) const;
   const DraftRecord* FindDraft(const Uid& id) const;
+
+  // 0 if the model has no current version.
+  uint64_t CurrentNumber(std::string_view model) const;
+  bool IsCurrent(const VersionRecord& version) const { return &version == Current(version.manifest.model); }
+  // Of each model that has one, oldest first.
+  std::vector<const VersionRecord*> CurrentVersions() const;
+  bool HasModel(const std::string& name) const;
+  // An empty record if there is none.
+  const ModelRecord& Model(const std::string& name) const;
+  ModelRecord& EditModel(const std::string& name);
 
   // Checks the format and every size and name that readers of a catalog index by. Call it on whatever comes
   // from a disk or a socket.
@@ -316,7 +357,7 @@ bool IsOtherHistory(const Catalog& catalog, const CatalogStamp& held, const std:
 bool MayReplace(const Catalog& offered, const CatalogStamp& held, const std::string& node);
 
 // What readers are told.
-View MakeView(const Catalog& catalog);
+View MakeView(const Catalog& catalog, const GetViewRequest& request = {});
 
 // Whether the catalog explicitly lets `node` delete its copy of `shard` of the version or candidate
 // `identity`. Nothing else does, and a copy from another history stays until that is discarded. The node must

@@ -63,6 +63,7 @@ Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfi
   if (cluster.controllers.empty())
     return Error(Code::kInvalidArgument, "the configuration lists no controllers");
   SHEAF_ASSIGN(Security security, Security::Load(cluster.credentials));
+  options.model = cluster.model;
   Transport transport = std::bind_front(
       &Controllers::Call, std::make_shared<Controllers>(std::move(security), cluster.controllers));
   return std::make_unique<ControlClient>(std::move(transport), cluster.controllers.size(),
@@ -77,6 +78,7 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
   while (true) {
     std::string reasons;
     Status denial;
+    size_t denier = 0;
     bool accepted =
         false;  // by a standby, so a denial is the other controller's fault, such as a wrong clock
     for (size_t tried = 0; tried < controllers_; ++tried) {
@@ -84,7 +86,7 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
       Result<Bytes> reply = transport_(leader_, type, payload, kCallTimeout);
       const Code code = reply.status().code();
       if (code != Code::kPermissionDenied && !IsUnanswered(reply.status())) return reply;
-      if (code == Code::kPermissionDenied) denial = reply.status();
+      if (code == Code::kPermissionDenied) std::tie(denial, denier) = std::pair(reply.status(), leader_);
       accepted = accepted || code == Code::kNotLeader;
       reasons += Cat(tried == 0 ? "" : "; ", reply.status().message());
       leader_ = (leader_ + 1) % controllers_;
@@ -93,6 +95,8 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
       if (code == Code::kDeadlineExceeded && Now() >= give_up) break;
     }
     if (!denial.ok() && !accepted) return denial;
+    // Only a leader that takes the certificate gives a status, so it was this call that it refused.
+    if (!denial.ok() && transport_(denier, kGetStatus, Encode(Empty()), kCallTimeout).ok()) return denial;
     if (Now() >= give_up)
       return Error(Code::kUnavailable, "no controller is leading, or able to act: ", reasons);
     std::this_thread::sleep_for(kRetryPause);
@@ -113,6 +117,7 @@ Status ControlClient::Report(const DraftStatus& status) const {
 Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
   if (request.key.empty()) request.key = Uid::New().ToString();
   request.attempt = Uid::New();
+  request.model = options_.model;
   const bool needs_admin = request.kind == DraftKind::kRebalance && !request.dry_run;
   Time give_up = Now() + options_.patience;
   Time report_at = Now() + kControlHold;
@@ -123,6 +128,9 @@ Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
                  begun.id.empty() ? Call<DraftStatus>(needs_admin ? kBeginRebalance : kBeginDraft, request)
                                   : Get(begun));
     if (status.phase == DraftPhase::kAborted) return status.error;
+    // An older controller would skip these fields, and publish to all readers of the default model.
+    if (status.phase == DraftPhase::kOpen && (status.model != request.model || status.hold != request.hold))
+      return Error(Code::kInvalidArgument, "the controllers' release has no models or held versions");
     if (status.phase != DraftPhase::kWaiting) return status;
     begun = {status.id, status.key};
     if (status.queued) {
@@ -138,7 +146,14 @@ Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
   }
 }
 
-Result<DraftStatus> ControlClient::Get(const DraftRef& draft) { return Call<DraftStatus>(kGetDraft, draft); }
+Result<DraftStatus> ControlClient::Get(const DraftRef& draft) {
+  return Call<DraftStatus>(kGetDraft, InModel(draft));
+}
+
+DraftRef ControlClient::InModel(DraftRef draft) const {
+  draft.model = options_.model;
+  return draft;
+}
 
 Result<DraftStatus> ControlClient::GetToEnd(const DraftRef& draft) {
   Result<DraftStatus> found = Get(draft);
@@ -147,7 +162,9 @@ Result<DraftStatus> ControlClient::GetToEnd(const DraftRef& draft) {
 }
 
 Result<DraftStatus> ControlClient::Finish(const FinishPart& request) {
-  SHEAF_ASSIGN(DraftStatus status, Call<DraftStatus>(kFinishPart, request));
+  FinishPart own = request;
+  own.draft = InModel(request.draft);
+  SHEAF_ASSIGN(DraftStatus status, Call<DraftStatus>(kFinishPart, own));
   if (status.phase == DraftPhase::kAborted) return status.error;
   return status;
 }
@@ -176,7 +193,7 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
                          (found.status().code() == Code::kNotFound && request.draft.id.empty());
     return refused ? found.status() : UnknownOutcome(request.draft, found.status());
   }
-  const CommitDraft pinned{{found->id, found->key}, request.wait_for_routers, request.input};
+  const CommitDraft pinned{InModel({found->id, found->key}), request.wait_for_routers, request.input};
   const uint64_t attempts_before = attempts_;
   const Result<DraftStatus> ended = AwaitPhase(
       kCommitDraft, pinned, request.wait_for_routers ? DraftPhase::kPublished : DraftPhase::kWarming);
@@ -192,7 +209,7 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
 
 Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft) {
   SHEAF_ASSIGN(const DraftStatus found, GetToEnd(draft));
-  const DraftRef pinned{found.id, found.key};
+  const DraftRef pinned = InModel({found.id, found.key});
   Result<DraftStatus> ended = AwaitPhase(kCancelDraft, pinned, DraftPhase::kWarming);
   if (!ended.ok()) return UnknownOutcome(pinned, ended.status());
   if (ended->phase == DraftPhase::kWarming) ended->phase = DraftPhase::kPublished;
@@ -221,6 +238,16 @@ Status ControlClient::Limit(const LimitCaller& request) {
 Result<EventList> ControlClient::GetHistory() { return Call<EventList>(kGetHistory, Empty()); }
 
 Status ControlClient::Decide(const Recover& request) { return Call<Empty>(kRecover, request).status(); }
+
+Status ControlClient::Change(uint64_t version, VersionAction action) {
+  return Call<Empty>(kChangeVersion, ChangeVersion{version, action, Uid::New()}).status();
+}
+
+Status ControlClient::Drop(const std::string& model, bool force) {
+  // The roll call behind a status shows the leader the nodes' latest reads.
+  if (!force) SHEAF_TRY(GetStatus());
+  return Call<Empty>(kDropModel, DropModel{model, force, Uid::New()}).status();
+}
 
 Status ControlClient::Change(const ChangeNode& request) {
   // The roll call behind a status shows the leader that a node has just stopped.

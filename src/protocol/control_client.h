@@ -21,6 +21,8 @@ struct ControlClientOptions {
   std::function<bool(const DraftStatus&)> progress;
   // Polled while no leader answers. Returning true ends the wait in the same way.
   std::function<bool()> interrupted;
+  // Of every draft that it begins or names. Connect() takes the configuration's.
+  std::string model = kDefaultModelName;
 };
 
 // Finds the leader, and repeats a call across timeouts and changes of leader. One thread may call at a time.
@@ -57,12 +59,14 @@ class ControlClient {
   // Waits for the outcome: kAborted, or kPublished if it was too late.
   Result<DraftStatus> Cancel(const DraftRef& draft);
 
-  // Begin, then Commit, for a draft that needs no rows from the caller: a rollback, a rebalance or a drop.
+  // Begin, then Commit, for a draft that needs no rows from the caller: any but a publish of rows.
   Result<uint64_t> BeginAndCommit(BeginDraft request, bool wait_for_routers = true);
 
   Result<ClusterStatus> GetStatus();
   Result<StopVerdict> CanStop(std::vector<std::string> nodes);
   Status Change(const ChangeNode& request);
+  Status Change(uint64_t version, VersionAction action);
+  Status Drop(const std::string& model, bool force);
   Status Decide(const Recover& request);
   Result<KeepVersions> Keep(const KeepVersions& request);
   Status Limit(const LimitCaller& request);
@@ -75,6 +79,7 @@ class ControlClient {
   // Repeats a commit or a cancel until the draft has reached `phase` or a later one.
   template <class Request>
   Result<DraftStatus> AwaitPhase(uint16_t type, const Request& request, DraftPhase phase);
+  DraftRef InModel(DraftRef draft) const;
   Status Report(const DraftStatus& status) const;
 
   Transport transport_;

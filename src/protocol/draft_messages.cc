@@ -22,6 +22,8 @@ std::string_view DraftKindName(DraftKind kind) {
       return "rollback";
     case DraftKind::kRebalance:
       return "rebalance";
+    case DraftKind::kPromotion:
+      return "promote";
   }
   return "unknown";
 }

@@ -66,7 +66,7 @@ struct BeginDraft {
   uint32_t parts = 1;         // 0 if there are no rows, as when tables are only dropped
   bool allow_shrink = false;  // lets a table lose more than half of its rows
 
-  uint64_t rollback_to = 0;  // kRollback
+  uint64_t rollback_to = 0;  // kRollback and kPromotion
   uint32_t shards = 0;       // kRebalance; 0 keeps the count
 
   // For a rebalance, or a publish that replaces every table. The cluster remembers both for later plans.
@@ -85,8 +85,14 @@ struct BeginDraft {
   // kPublish of one part. The controller may turn a replacement into a patch, as DraftStatus::tables then
   // shows. It is held to the rules of a replacement, and commits only with the digest that FinishPart gives.
   bool diff = false;
+  // Keys, bases and conflicts are all within it. Its first publish makes it.
+  std::string model = kDefaultModelName;
+  // kPublish. PublishOptions describes them.
+  bool hold = false;
+  Metadata meta;
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
-               idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff)
+               idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff,
+               model, hold, meta)
 };
 
 // Names a draft by `id`, or if that is empty, the newest draft with `key`. Give both when both are known.
@@ -94,7 +100,8 @@ struct BeginDraft {
 struct DraftRef {
   Uid id;
   std::string key;
-  SHEAF_FIELDS(id, key)
+  std::string model = kDefaultModelName;  // of the key
+  SHEAF_FIELDS(id, key, model)
 };
 
 // A later upload of the same part replaces an earlier one, until the draft is committed; then it is ignored.
@@ -163,11 +170,13 @@ struct DraftStatus {
 
   // kWaiting: behind a rebalance or a commit. The leader bounds their lives, so a caller need not give up.
   bool queued = false;
+  std::string model = kDefaultModelName;
+  bool hold = false;
   SHEAF_FIELDS(id, key, label, kind, phase, detail, number, error, plan, tables, part_count, missing_parts,
-               received_rows, idle_timeout, targets, current, traffic, queued)
+               received_rows, idle_timeout, targets, current, traffic, queued, model, hold)
 };
 
-// "publish", "rollback" or "rebalance"; "waiting", "open" and so on.
+// "publish", "rollback", "rebalance" or "promote"; "waiting", "open" and so on.
 std::string_view DraftKindName(DraftKind kind);
 std::string_view DraftPhaseName(DraftPhase phase);
 

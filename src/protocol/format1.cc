@@ -271,10 +271,10 @@ struct Converter {
             .discarded = {old.discarded.runs},
             .history = From(old.history),
             .used_keys = From(old.used_keys),
-            .fixed_lanes = old.fixed_lanes,
-            .traffic = {.requests = old.traffic.requests, .ids = old.traffic.ids},
-            .dropped_in = old.dropped_in,
-            .drops_forgotten_in = old.drops_forgotten_in};
+            .default_model = {.fixed_lanes = old.fixed_lanes,
+                              .traffic = {.requests = old.traffic.requests, .ids = old.traffic.ids},
+                              .dropped_in = old.dropped_in,
+                              .drops_forgotten_in = old.drops_forgotten_in}};
   }
 };
 

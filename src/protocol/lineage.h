@@ -25,7 +25,7 @@ struct CatalogStamp {
   Uid cluster;             // the founding; empty until the first draft begins
   Revision revision;       // the sequence keeps rising across epochs
   uint64_t term = 0;       // of the ballot
-  uint64_t published = 0;  // the newest version's number
+  uint64_t published = 0;  // the highest number published, in any model, even if that version is gone
   uint64_t proposed = 0;   // the highest number ever proposed
   // Set if a leader without proof has added a repair note. That makes the catalog no newer.
   Revision noted;

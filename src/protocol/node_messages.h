@@ -10,6 +10,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/patch.h"
@@ -65,8 +66,9 @@ struct NodeUsage {
   uint64_t memory_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_bytes = 0;
-  bool has_clients = false;  // that call it directly, and often
-  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes, has_clients)
+  bool has_clients = false;        // that call it directly, and often
+  std::set<uint32_t> read_models;  // as in RouterHeartbeat
+  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes, has_clients, read_models)
 };
 
 // What a node's witness record holds (shard/witness.h).

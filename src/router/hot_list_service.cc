@@ -25,28 +25,15 @@ HotListService::HotListService(Engine& engine)
   loop_.Post([] { RunInShortTurns(kNiceness); });
 }
 
-void HotListService::AddTo(Server& server) {
-  server.HandleMessage<LookupSample>(kReportSample, kReadRight,
-                                     [this](LookupSample sample, const Responder& responder) {
-                                       if (const Status valid = sample.Validate(); !valid.ok())
-                                         return responder.Fail(valid);
-                                       loop_.Post([this, responder, sample = std::move(sample)]() mutable {
-                                         OnSample(std::move(sample), responder);
-                                       });
-                                     },
-                                     {&loop_});
-  server.HandleMessage<WatchHotLists>(kWatchHotLists, kReadRight,
-                                      [this](const WatchHotLists& request, const Responder& responder) {
-                                        loop_.Post([this, request, responder] {
-                                          OnWatch({request, responder, Now() + WatchHotLists::kLongestHold});
-                                        });
-                                      },
-                                      {&loop_});
-  server.Handle(kGetOwnHotList, kRouterRight,
-                [this](const Bytes&, const Responder& responder) {
-                  responder.Reply(*engine_.cache_upkeep().steady_list());
-                },
-                {&loop_});
+void HotListService::Report(LookupSample sample, const Responder& responder) {
+  if (const Status valid = sample.Validate(); !valid.ok()) return responder.Fail(valid);
+  loop_.Post(
+      [this, responder, sample = std::move(sample)]() mutable { OnSample(std::move(sample), responder); });
+}
+
+void HotListService::Watch(const WatchHotLists& request, const Responder& responder) {
+  loop_.Post(
+      [this, request, responder] { OnWatch({request, responder, Now() + WatchHotLists::kLongestHold}); });
 }
 
 void HotListService::FillCacheLikeAnotherRouter(const std::string& own_name, const Security& security) {
@@ -59,7 +46,8 @@ void HotListService::FillCacheLikeAnotherRouter(const std::string& own_name, con
   others.resize(std::min(others.size(), kRoutersToAsk));
   BlockingRpc rpc(security, {.expected = AnyOf(Role::kRouter)});
   for (const NodeInfo& router : others) {
-    Result<HotList> list = rpc.CallMessage<HotList>(router.address, kGetOwnHotList, Empty(), kAskTimeout);
+    Result<HotList> list =
+        rpc.CallMessage<HotList>(router.address, kGetOwnHotList, GetOwnHotList{view->model}, kAskTimeout);
     if (list.ok() && list->Validate().ok() && !list->ids.empty())
       return engine_.cache_upkeep().FillFrom(*std::move(list), kLongestFirstFill);
   }

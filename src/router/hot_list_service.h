@@ -1,4 +1,4 @@
-// Makes the cluster's hot lists of the samples that clients send, and serves them.
+// Makes one model's hot lists of the samples that clients send, and serves them.
 #pragma once
 
 #include <deque>
@@ -19,7 +19,12 @@ class HotListService {
   // After the server's.
   ~HotListService() { loop_.Stop(); }
 
-  void AddTo(Server& server);
+  // Any thread.
+  void Report(LookupSample sample, const Responder& responder);
+  void Watch(const WatchHotLists& request, const Responder& responder);
+  // For the connections that bring those.
+  EventLoop& loop() { return loop_; }
+
   // For a router that has just started, and would take minutes to learn a large cache's worth. It waits for
   // the fill. With no other router that answers, it does nothing.
   void FillCacheLikeAnotherRouter(const std::string& own_name, const Security& security);

@@ -11,18 +11,29 @@ namespace {
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kHealthInterval = 50ms;
 
+Result<Bytes> ReplyTo(Engine& engine, ByteSpan payload, const Answer& answer) {
+  const auto header = Load<ShardCallHeader>(payload.data());
+  SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, engine.warm_version()));
+  if ((header.flags & ShardCallHeader::kChecksums) == 0) return reply;
+  const std::shared_ptr<const View> view = engine.directory().view();
+  const VersionView* version = view ? view->Find(header.number) : nullptr;
+  if (version == nullptr || version->manifest.identity != header.version)
+    return Error(Code::kVersionUnavailable, "version ", header.number, " is retired");
+  return ChecksumsReply(*ShardCall::Parse(payload), reply,
+                        [&](uint32_t table) { return version->manifest.tables[table].shape.row_bytes(); });
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Router>> Router::Start(const EngineOptions& options, const Security& security) {
-  SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start(options, security));
-  return std::unique_ptr<Router>(new Router(std::move(engine), security));
+  SHEAF_ASSIGN(std::unique_ptr<ServedModels> models, ServedModels::Start(options, security));
+  return std::unique_ptr<Router>(new Router(std::move(models), security));
 }
 
-Router::Router(std::unique_ptr<Engine> engine, const Security& security)
+Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
     : security_(security),
-      engine_(*engine),
-      owned_engine_(std::move(engine)),
-      hot_lists_(engine_),
+      models_(std::move(models)),
+      engine_(models_->default_model().engine),
       rpc_(loop_, security),
       server_(std::make_unique<Server>(loop_, security)) {
   server_->Handle(
@@ -30,16 +41,25 @@ Router::Router(std::unique_ptr<Engine> engine, const Security& security)
       [this](Bytes payload, const Responder& responder) { OnCall(std::move(payload), responder); },
       engine_.loops());
   server_->HandleMessage<GetViewRequest>(
-      kGetView, kAnyRight,
-      [this](const GetViewRequest& request, const Responder& responder) { OnGetView(request, responder); });
+      kGetView, kAnyRight, [this](const GetViewRequest& request, const Responder& responder) {
+        const Status allowed = request.CheckScope(responder.models());
+        const Result<Bytes> reply = allowed.ok() ? models_->AnswerView(request) : allowed;
+        reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+      });
   server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes&, const Responder& responder) {
-    engine_.directory().Refresh();
-    responder.Reply(RouterState{UpdateNews(), engine_.cache_upkeep().filled_version()});
+    models_->ForEach([](ServedModel& model) { model.engine.directory().Refresh(); });
+    responder.Reply(models_->Follow());
   });
   server_->Handle(kGetTraffic, kAnyRight, [this](const Bytes&, const Responder& responder) {
-    responder.Reply(engine_.cache_upkeep().tally().traffic());
+    AllTraffic all;
+    models_->ForEach([&](ServedModel& model) {
+      if (!responder.models().Covers(model.name)) return;
+      (model.serial == kDefaultModel ? all : all.models[model.name]) =
+          model.engine.cache_upkeep().tally().traffic();
+    });
+    responder.Reply(all);
   });
-  hot_lists_.AddTo(*server_);
+  AddHotListRoutes();
   server_->AllowUnfounded({kGetView, kGetRouterState, kGetTraffic});
   loop_.Post([this] { UpdateHealth(); });
 }
@@ -49,12 +69,56 @@ Router::~Router() {
   loop_.Stop();
 }
 
-void Router::OnGetView(const GetViewRequest& request, const Responder& responder) {
-  if (const Status outage = engine_.directory().outage(); !outage.ok()) return responder.Fail(outage);
-  const std::shared_ptr<const View> view = engine_.directory().view();
-  if (!view || !request.IsOlderThan(*view)) return responder.Reply(GetViewReply());
-  if (encoded_view_.first != view) encoded_view_ = {view, EncodedView(*view)};
-  responder.Send(encoded_view_.second->Answer(request));
+void Router::AddHotListRoutes() {
+  const auto with = [this](const std::string& name, const Responder& responder, const auto& use) {
+    if (const Status allowed = responder.models().Check(name); !allowed.ok()) return responder.Fail(allowed);
+    if (!models_->With(name, use))
+      responder.Fail({Code::kUnavailable, "the router does not serve that model"});
+  };
+  EventLoop* loop = &models_->default_model().hot_lists.loop();
+  server_->HandleMessage<LookupSample>(kReportSample, kReadRight,
+                                       [with](LookupSample sample, const Responder& responder) {
+                                         with(std::string(sample.model), responder, [&](ServedModel& model) {
+                                           model.hot_lists.Report(std::move(sample), responder);
+                                         });
+                                       },
+                                       {loop});
+  server_->HandleMessage<WatchHotLists>(kWatchHotLists, kReadRight,
+                                        [with](const WatchHotLists& request, const Responder& responder) {
+                                          with(request.model, responder, [&](ServedModel& model) {
+                                            model.hot_lists.Watch(request, responder);
+                                          });
+                                        },
+                                        {loop});
+  server_->HandleMessage<GetOwnHotList>(kGetOwnHotList, kRouterRight,
+                                        [with](const GetOwnHotList& request, const Responder& responder) {
+                                          with(request.model, responder, [&](ServedModel& model) {
+                                            responder.Reply(*model.engine.cache_upkeep().steady_list());
+                                          });
+                                        },
+                                        {loop});
+}
+
+Status Router::WaitUntilConnected(Duration timeout) {
+  const Time deadline = Now() + timeout;
+  Status status = engine_.WaitUntilReady(timeout);
+  loop_.Call([this] { models_->Follow(); });
+  models_->ForEach([&](ServedModel& model) {
+    if (status.ok() && model.serial != kDefaultModel) status = model.engine.WaitUntilReady(deadline - Now());
+  });
+  return status;
+}
+
+void Router::FillCache(const std::string& own_name) {
+  models_->ForEach(
+      [&](ServedModel& model) { model.hot_lists.FillCacheLikeAnotherRouter(own_name, security_); });
+}
+
+std::vector<std::shared_ptr<const View>> Router::Views() {
+  std::vector<std::shared_ptr<const View>> views;
+  models_->ForEach([&](ServedModel& model) { views.push_back(model.engine.directory().view()); });
+  std::erase(views, nullptr);
+  return views;
 }
 
 void Router::OnCall(Bytes payload, const Responder& responder) {
@@ -64,59 +128,64 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
   const ShardCallHeader& header = call->header;
   if (header.number == 0 || header.version.empty())
     return responder.Fail({Code::kInvalidArgument, "the call names no version"});
-  if (news_.Supersedes(*call)) return responder.Send(call->SupersededReply(news_.newest()));
+  if (models_->With(header.model,
+                    [&](ServedModel& model) { Relay(model, *call, std::move(payload), responder); }))
+    return;
+  engine_.directory().Refresh();
+  responder.Fail({Code::kVersionUnavailable, "the model was dropped, or the router has yet to learn of it"});
+}
+
+// An engine knows only its own model's versions, so a call that names the wrong model gets nothing.
+void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, const Responder& responder) {
+  const ShardCallHeader& header = call.header;
+  if (const Status allowed = responder.models().Check(model.name); !allowed.ok())
+    return responder.Fail(allowed);
+  if (model.news.Supersedes(call)) return responder.Send(call.SupersededReply(model.news.newest()));
 
   const std::chrono::microseconds remaining = header.remaining_us != 0 ? header.remaining_us * 1us : 1h;
-  PendingLookup lookup({.ids = call->ids,
+  PendingLookup lookup({.ids = call.ids,
                         .deadline = remaining,
                         .allow_partial = (header.flags & ShardCallHeader::kAllowPartial) != 0},
                        Now() - responder.waited(), nullptr);
   lookup.relayed = true;
-  lookup.sections = call->sections;
-  lookup.exact = {.number = header.number, .identity = header.version};
+  lookup.sections = call.sections;
+  lookup.exact = {.model = header.model, .number = header.number, .identity = header.version};
   lookup.caller = reinterpret_cast<uintptr_t>(&responder.peer());  // one for each connection
   lookup.patience = header.patience_us * 1us;
   EventLoop::Current()->OfferPatience(lookup.patience);
-  Submit(std::move(lookup), [this, payload = std::move(payload), responder](const Answer& answer) {
-    if (answer.status().code() == Code::kOverloaded) security_.identity().SetHealth(Health::kOverloaded);
-    const Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(payload, answer); });
-    reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
-  });
+  Submit(model, std::move(lookup),
+         [this, &engine = model.engine, payload = std::move(payload), responder](const Answer& answer) {
+           if (answer.status().code() == Code::kOverloaded)
+             security_.identity().SetHealth(Health::kOverloaded);
+           const Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(engine, payload, answer); });
+           reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+         });
 }
 
-Result<Bytes> Router::ReplyTo(ByteSpan payload, const Answer& answer) {
-  const auto header = Load<ShardCallHeader>(payload.data());
-  SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, engine_.warm_version()));
-  if ((header.flags & ShardCallHeader::kChecksums) == 0) return reply;
-  const std::shared_ptr<const View> view = engine_.directory().view();
-  const VersionView* version = view ? view->Find(header.number) : nullptr;
-  if (version == nullptr || version->manifest.identity != header.version)
-    return Error(Code::kVersionUnavailable, "version ", header.number, " is retired");
-  return ChecksumsReply(*ShardCall::Parse(payload), reply,
-                        [&](uint32_t table) { return version->manifest.tables[table].shape.row_bytes(); });
-}
-
-void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallback done) {
+void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallback done,
+                    const std::string& model) {
   PendingLookup lookup(request, Now(), nullptr);
   lookup.exact.number = exact_version;
-  Submit(std::move(lookup), std::move(done));
+  const auto submit = [&](ServedModel& served) { Submit(served, std::move(lookup), std::move(done)); };
+  if (models_->With(model, submit)) return;
+  const std::shared_ptr<const View> view = engine_.directory().view();
+  const bool is_absent = view && !view->models.contains(model);
+  done(*FailedAnswer(is_absent ? NoSuchModel(model)
+                               : Status(Code::kUnavailable, "the router has yet to learn of that model")));
 }
 
-void Router::Submit(PendingLookup lookup, AnswerCallback done) {
+void Router::Submit(ServedModel& model, PendingLookup lookup, AnswerCallback done) {
+  model.reads.Note();
+  model.asked_ids.Add(lookup.request.ids.size());
   lookup.done = [this, start = lookup.arrived, done = std::move(done)](const AnswerPtr& answer) {
     done(*answer);
     metrics_.Record(*answer, Now() - start);
   };
-  engine_.Submit(std::move(lookup));
-}
-
-uint64_t Router::UpdateNews() {
-  news_.Update(engine_.warm_version(), Now());
-  return news_.required();
+  model.engine.Submit(std::move(lookup));
 }
 
 void Router::UpdateHealth() {
-  UpdateNews();
+  models_->Follow();
   const Time now = Now();
   const Directory& directory = engine_.directory();
   Health health = engine_.IsOverloaded(now) ? Health::kOverloaded : Health::kServing;
@@ -144,9 +213,15 @@ void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {
 }
 
 void Router::Beat() {
-  RouterHeartbeat heartbeat = metrics_.Summarise(UpdateNews(), Now());
+  const RouterState state = models_->Follow();
+  models_->ShareCache();
+  RouterHeartbeat heartbeat = metrics_.Summarise(state.version, Now());
   heartbeat.router = self_;
-  heartbeat.filled = engine_.cache_upkeep().filled_version();
+  heartbeat.filled = state.filled;
+  models_->ForEach([&](ServedModel& model) {
+    if (model.serial != kDefaultModel && model.reads.InLastMinute(Now()))
+      heartbeat.read_models.insert(model.serial);
+  });
   heartbeat.vitals = TakeVitals(security_);
   const Payload payload = Encode(heartbeat);
   for (const std::string& controller : WithoutRepeats(controllers_, named_controllers_)) {

@@ -46,7 +46,8 @@ Status RunRouter(const ConfigFile& file) {
   std::unique_ptr<GrpcService> grpc;
   if (!grpc_listen.empty()) {
     SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, node.credentials, security, router.callers(),
-                                          std::bind_front(&Router::Lookup, &router), ready));
+                                          std::bind_front(&Router::Lookup, &router),
+                                          std::bind_front(&Router::Views, &router), ready));
   }
   LogInfo("router ", node.name, " listens on ", router.address());
   WaitForStopSignal();

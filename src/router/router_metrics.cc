@@ -32,7 +32,7 @@ void RouterMetrics::Record(const Answer& answer, Duration latency) {
 }
 
 RouterHeartbeat RouterMetrics::Summarise(uint64_t version, Time now) {
-  GetGauge("sheaf_router_version", "The version that a lookup with no floor gets.")
+  GetGauge("sheaf_router_version", "The router has cut over to every version up to this one.")
       .Set(static_cast<double>(version));
 
   Histogram::Counts recent = latency_.counts();

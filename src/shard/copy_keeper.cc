@@ -74,9 +74,9 @@ bool CopyKeeper::Holds(const Uid& version) const {
 }
 
 // The current version of the copy's shard, if the node must fetch that and is getting somewhere.
-const Duty* CopyKeeper::SuccessorOf(const CopyKey& key, const Manifest& /*manifest*/) const {
+const Duty* CopyKeeper::SuccessorOf(const CopyKey& key, const Manifest& manifest) const {
   const auto duty = std::ranges::find_if(duties_, [&](const Duty& other) {
-    return other.key.shard == key.shard && other.record == catalogs_.known().Current();
+    return other.key.shard == key.shard && other.record == catalogs_.known().Current(manifest.model);
   });
   if (duty == duties_.end() || held_.contains(duty->key)) return nullptr;
   const auto effort = efforts_.find(duty->key);
@@ -185,7 +185,7 @@ std::vector<CopyKey> CopyKeeper::WorthReloading() const {
 }
 
 bool CopyKeeper::HoldsAllItShould() const {
-  return catalogs_.known().Current() != nullptr &&
+  return catalogs_.known().stamp.published > 0 &&
          std::ranges::all_of(duties_, [&](const Duty& duty) { return held_.contains(duty.key); });
 }
 
@@ -387,7 +387,7 @@ CopyKeeper::Summary CopyKeeper::Summarize() const {
     if (duty.draft != nullptr) continue;
     const auto held = held_.find(duty.key);
     ++(held == held_.end() ? summary.missing : summary.held);
-    if (duty.record != catalog.Current()) continue;
+    if (!catalog.IsCurrent(*duty.record)) continue;
     if (held == held_.end()) {
       summary.holds_current = false;
     } else if (Lists(catalog.replicas[duty.key.shard], context_.name())) {

@@ -15,13 +15,12 @@ std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node) {
         duties.push_back({{record.manifest.identity, shard}, &record, draft});
     }
   };
-  const VersionRecord* current = catalog.Current();
-  if (current != nullptr) add(*current, nullptr);
+  for (const VersionRecord* current : catalog.CurrentVersions()) add(*current, nullptr);
   for (const DraftRecord& draft : catalog.drafts) {
     if (draft.candidate) add(*draft.candidate, &draft);
   }
   for (auto older = catalog.versions.rbegin(); older != catalog.versions.rend(); ++older) {
-    if (&*older != current) add(*older, nullptr);
+    if (!catalog.IsCurrent(*older)) add(*older, nullptr);
   }
   return duties;
 }
@@ -57,7 +56,7 @@ std::vector<Uid> VersionsLike(const Catalog& catalog, const Duty& duty) {
   const VersionRecord& wanted = *duty.record;
   std::vector<std::tuple<bool, uint64_t, Uid>> ranked;
   for (const VersionRecord& version : catalog.versions) {
-    if (&version == &wanted) continue;
+    if (&version == &wanted || version.manifest.model != wanted.manifest.model) continue;
     const auto [low, high] = std::minmax(version.content, wanted.content);
     ranked.emplace_back(version.manifest.plan != wanted.manifest.plan, high - low, version.manifest.identity);
   }

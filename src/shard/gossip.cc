@@ -149,7 +149,7 @@ std::set<std::string> Gossip::ChooseNeighbours() {
     }
   };
   add_groups_with_self(catalog.replicas);
-  if (const VersionRecord* current = catalog.Current()) add_groups_with_self(current->holders);
+  for (const VersionRecord* current : catalog.CurrentVersions()) add_groups_with_self(current->holders);
   return Sample(addresses, kNeighboursAsked);
 }
 

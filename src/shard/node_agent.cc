@@ -122,6 +122,7 @@ std::optional<Bytes> NodeAgent::TryView(const Bytes& request) const {
 }
 
 void NodeAgent::Declare() {
+  read_path_.models().Learn(catalogs_.known());
   // Before the news of a version, which sends readers for its view.
   if (auto view = MayShowView().ok() ? catalogs_.view() : nullptr; view != view_.current()) {
     view_.Publish(std::move(view));
@@ -227,6 +228,7 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.required = read_path_.news().required();
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
   heartbeat.usage.has_clients = read_path_.news().HasClients(context_.host.Now());
+  heartbeat.usage.read_models = read_path_.models().ReadInLastMinute(context_.host.Now());
   if (holdings_ == nullptr) {
     for (const Duty& duty : ListDuties(catalogs_.known(), context_.name())) {
       heartbeat.copies.push_back(

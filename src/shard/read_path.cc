@@ -23,19 +23,25 @@ Result<size_t> RowBytesOf(const ShardCall& call, const Copy& copy) {
 
 }  // namespace
 
-Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited, bool crowded) const {
+Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited, bool crowded, const ModelScope& scope) const {
   if (call.empty()) return Bytes();
-  Result<Bytes> reply = Gather(call, waited, crowded);
+  Result<Bytes> reply = Gather(call, waited, crowded, scope);
   (reply.ok() ? metrics_.calls : metrics_.refused_calls).Add();
   return reply;
 }
 
-Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded) const {
+Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded,
+                               const ModelScope& scope) const {
   SHEAF_ASSIGN(const ShardCall call, ShardCall::Parse(payload));
   const ShardCallHeader& asked = call.header;
   if (asked.remaining_us != 0 && waited > std::chrono::microseconds(asked.remaining_us))
     return Error(Code::kDeadlineExceeded, "the deadline passed before the node read the call");
-  if (news_.Supersedes(call)) return call.SupersededReply(news_.newest());
+  ModelIndex::News news{.required = news_.required()};
+  news.newest = news_.newest();  // read second, so that it is no lower
+  const Status admitted = models_.Admit(asked, scope, news);
+  if (admitted.code() == Code::kPermissionDenied) return admitted;
+  if (news_.Supersedes(call, news.newest, news.required)) return call.SupersededReply(news.newest);
+  SHEAF_TRY(admitted);
   const ShardStore* store = store_.load(std::memory_order_acquire);
   const CopyHandle copy = store == nullptr ? nullptr : store->Find({asked.version, asked.shard});
   if (copy == nullptr) {
@@ -45,7 +51,7 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded) 
   SHEAF_ASSIGN(const size_t row_bytes, RowBytesOf(call, *copy));
 
   Buffer reply(ShardReplyBytes(row_bytes, asked.id_count));
-  *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, news_.newest());
+  *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, news.newest);
   reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
   reply.as<ShardReplyHeader>()->crowded = crowded ? 1 : 0;
   auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes);

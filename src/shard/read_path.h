@@ -6,6 +6,7 @@
 
 #include "model/version_news.h"
 #include "shard/miss_check.h"
+#include "shard/model_index.h"
 #include "shard/shard_metrics.h"
 #include "shard/table_sampler.h"
 #include "store/store.h"
@@ -14,29 +15,33 @@ namespace sheaf {
 
 // Any thread may call. It takes no lock and asks no catalog: a copy's key names immutable content, so
 // whatever the store holds under the key is the right answer, whether or not this node has heard that it was
-// published.
+// published. Only a caller whose rights leave out some models must wait until the node knows whose it is.
 class ReadPath {
  public:
   // The reply, from exactly the named version and shard, or kVersionUnavailable. A malformed or oversized
   // call is refused too, and so is one that has `waited` past its deadline. An empty call is a probe, and
   // gets an empty reply. `call` must be 8-byte aligned.
-  Result<Bytes> Answer(ByteSpan call, Duration waited = {}, bool crowded = false) const;
+  Result<Bytes> Answer(ByteSpan call, Duration waited = {}, bool crowded = false,
+                       const ModelScope& scope = {}) const;
 
   // While the store is null, as it is at first, everything is refused. It must outlive all calls to Answer.
   void Serve(const ShardStore* store) { store_.store(store, std::memory_order_release); }
 
   MissCheck& misses() { return misses_; }
+  ModelIndex& models() { return models_; }
+  const ModelIndex& models() const { return models_; }
 
   // It rides on every reply.
   VersionNews& news() { return news_; }
   const VersionNews& news() const { return news_; }
 
  private:
-  Result<Bytes> Gather(ByteSpan payload, Duration waited, bool crowded) const;
+  Result<Bytes> Gather(ByteSpan payload, Duration waited, bool crowded, const ModelScope& scope) const;
 
   std::atomic<const ShardStore*> store_ = nullptr;
   VersionNews news_;
   MissCheck misses_;
+  ModelIndex models_;
   ShardMetrics metrics_ = ShardMetrics::Get();
   mutable TableSampler sampler_;
 };

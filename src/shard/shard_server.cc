@@ -30,6 +30,26 @@ bool CarriesRows(uint16_t type) {
   return type == kWriteRows || type == kFinishUpload || type == kScanCopy || type == kScanTable;
 }
 
+// How WriteRows, FinishUpload and ScanTable begin.
+struct Subject {
+  Uid draft_or_version;
+  SHEAF_FIELDS(draft_or_version)
+};
+
+// A malformed request passes, and is refused where it is decoded.
+Status CheckModel(uint16_t type, const Bytes& request, const ModelScope& scope, const ModelIndex& models) {
+  if (type == kGetView) {
+    const Result<GetViewRequest> asked = Decode<GetViewRequest>(request);
+    return asked.ok() ? asked->CheckScope(scope) : Status();
+  }
+  if (type != kWriteRows && type != kFinishUpload && type != kScanTable) return {};
+  const Result<Subject> subject = Decode<Subject>(request);
+  const Status admitted = subject.ok() ? models.Admit(subject->draft_or_version, scope) : Status();
+  if (admitted.code() != Code::kVersionUnavailable) return admitted;
+  // A draft that the catalog lacks takes no rows, and the agent says why.
+  return type == kScanTable ? Status(Code::kNotFound, admitted.message()) : Status();
+}
+
 void Respond(const Responder& responder, const Result<Bytes>& reply) {
   reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
 }
@@ -126,7 +146,7 @@ void ShardServer::AddRoutes() {
         thread_local LoadMeter meter;
         const Duration waited = responder.waited();
         const bool crowded = meter.IsCrowded(waited, EventLoop::Current()->turn_began(), ThreadCpuTime);
-        Respond(responder, reads.Answer(call, waited, crowded));
+        Respond(responder, reads.Answer(call, waited, crowded, responder.models()));
       },
       serving);
   // A reader's connection may begin with this.
@@ -149,6 +169,10 @@ void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLo
   const auto handler = [this, type](Bytes request, Responder responder) {
     if (type == kScanTable && (responder.rights() & kReadRight) == 0) {
       return responder.Fail(Error(Code::kPermissionDenied, "an export or a diff needs the read right too"));
+    }
+    if (const Status allowed = CheckModel(type, request, responder.models(), agent_.read_path().models());
+        !allowed.ok()) {
+      return responder.Fail(allowed);
     }
     if (type == kWriteRows && EventLoop::Current() == &store_loop_ && agent_.inlets().TryWrite(request)) {
       return responder.Send(Encode(Empty()));

@@ -1,6 +1,7 @@
 // What a node tells readers of one catalog.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -11,7 +12,7 @@
 
 namespace sheaf {
 
-// Any thread may ask. The view is made when a reader first needs it, and then shared by all.
+// Any thread may ask. Each model's view is made when a reader first needs it, and then shared by all.
 class ShownView {
  public:
   // Any version after `current` is only coming.
@@ -23,19 +24,27 @@ class ShownView {
   // The reply to kGetView.
   Bytes Answer(const GetViewRequest& request) const {
     if (!request.IsOlderThan(catalog_->stamp.view_revision(), current_)) return Encode(GetViewReply());
-    std::call_once(made_, [this] {
-      View view = MakeView(*catalog_);
-      view.HoldAfter(current_);
-      view_.emplace(view);
-    });
-    return view_->Answer(request);
+    // Anyone can make up names, so those views are not kept.
+    if (!catalog_->HasModel(request.model)) return Make(request).Answer(request);
+    std::unique_lock lock(mutex_);
+    std::optional<EncodedView>& view = views_[{request.model, request.lists_models}];
+    if (!view) view.emplace(Make(request));
+    lock.unlock();
+    return view->Answer(request);
   }
 
  private:
+  EncodedView Make(const GetViewRequest& request) const {
+    View view = MakeView(*catalog_, request);
+    view.HoldAfter(current_);
+    return EncodedView(view);
+  }
+
   std::shared_ptr<const Catalog> catalog_;
   uint64_t current_;
-  mutable std::once_flag made_;
-  mutable std::optional<EncodedView> view_;
+  mutable std::mutex mutex_;
+  // Guarded by mutex_. One that is made never changes.
+  mutable std::map<std::pair<std::string, bool>, std::optional<EncodedView>> views_;
 };
 
 }  // namespace sheaf

@@ -15,7 +15,9 @@ BeginDraft RequestWith(const PublishOptions& options) {
           .lanes = options.lanes,
           .allow_reshape = options.allow_reshape,
           .allow_numbering = options.allow_numbering,
-          .allow_similar_names = options.allow_similar_names};
+          .allow_similar_names = options.allow_similar_names,
+          .hold = options.hold,
+          .meta = options.meta};
 }
 
 std::optional<TableShape> KnownShape(TableShape shape) {

@@ -14,7 +14,7 @@ Result<std::unique_ptr<ControlLink>> ControlLink::Connect(const ClusterConfig& c
 }
 
 Result<std::unique_ptr<ControlLink>> ControlLink::Connect(const PublisherOptions& options) {
-  SHEAF_ASSIGN(const ClusterConfig cluster, ClusterConfig::Load(options.cluster));
+  SHEAF_ASSIGN(const ClusterConfig cluster, ClusterConfig::Load(options.cluster, options.model));
   return Connect(cluster, options);
 }
 

@@ -171,7 +171,8 @@ Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
   SHEAF_ASSIGN(const auto client,
                Client::Connect({.cluster = target.cluster,
                                 .path = target.through_routers ? LookupPath::kRouters : LookupPath::kDirect,
-                                .reports_traffic = false}));
+                                .reports_traffic = false,
+                                .model = target.model}));
   Verification result{.version = target.version.value_or(0)};
   if (!target.version) {
     SHEAF_ASSIGN(const VersionInfo newest, client->Describe());

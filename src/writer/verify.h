@@ -44,6 +44,7 @@ struct VerifyTarget {
   std::optional<uint64_t> version;  // By default the newest.
   // Off by default, since routers' samples steer the planner, and a scan of every row is no ranker's traffic.
   bool through_routers = false;
+  std::string model = "default";
 };
 
 struct Verification {

@@ -7,8 +7,9 @@ set_target_properties(sheaf-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BI
 
 if(SHEAF_TESTS)
   add_test(NAME simulation COMMAND sheaf-sim --seeds 400)
+  add_test(NAME rollout_simulation COMMAND sheaf-sim --first 1000000 --seeds 200)
   add_executable(scale_check scale_check.cc)
   target_link_libraries(scale_check PRIVATE sheaf_control GTest::gmock GTest::gtest_main)
   add_test(NAME scale COMMAND scale_check)
-  set_tests_properties(simulation scale PROPERTIES LABELS release_only)
+  set_tests_properties(simulation rollout_simulation scale PROPERTIES LABELS release_only)
 endif()

@@ -36,7 +36,8 @@ Probe Probe::For(const Manifest& manifest, uint32_t shard) {
     flat.insert(flat.end(), ids.begin(), ids.end());
     sections.push_back({static_cast<uint32_t>(sections.size()), static_cast<uint32_t>(ids.size())});
   }
-  const ShardCallHeader header{.version = manifest.identity,
+  const ShardCallHeader header{.model = manifest.model_serial,
+                               .version = manifest.identity,
                                .shard = shard,
                                .id_count = static_cast<uint32_t>(flat.size()),
                                .section_count = static_cast<uint32_t>(sections.size())};
@@ -62,6 +63,41 @@ void Checker::OnCatalog(const Catalog& catalog) {
   NoteRecords(catalog);
 }
 
+// The content and the metadata that the version must have. It goes only by its own model's versions.
+Checker::Version Checker::Predict(const Intent& intent, const Manifest& manifest) {
+  const BeginDraft& request = intent.request;
+  const auto current = versions_.find(current_[manifest.model_serial]);
+  Version version = current != versions_.end() ? current->second : Version();
+  const uint64_t over = version.origin;
+  if (request.kind == DraftKind::kPublish) {
+    version.content = Apply(intent, std::move(version.content));
+    version.origin = manifest.number;
+    const auto replaced = std::ranges::count(request.tables, ChangeKind::kReplace, &TableChange::change);
+    if (replaced == std::ssize(version.content)) version.manifest.meta.clear();
+    for (const auto& [key, value] : request.meta) version.manifest.meta[key] = value;
+  } else if (Restores(request.kind)) {
+    Version& source = versions_[request.rollback_to];
+    const bool promotes = request.kind == DraftKind::kPromotion;
+    if (source.manifest.model_serial != manifest.model_serial ||
+        (source.manifest.held != promotes && !source.promoted))
+      simulator_.Fail(manifest.label, " made current what it may not");
+    if (promotes && !request.base &&
+        (source.over == 0 ? Content() : versions_.at(source.over).content) != version.content)
+      simulator_.Fail(manifest.label, " was promoted over a later change");
+    source.promoted |= promotes;
+    version = source;
+  }
+  version.over = over;
+  version.promoted = false;
+  return version;
+}
+
+bool Checker::MayBeRemoved(const Version& version) const {
+  const Manifest& manifest = version.manifest;
+  return manifest.model == kModels.back() ||
+         (manifest.held && (version.promoted || discards_.contains(manifest.number)));
+}
+
 void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
   const Manifest& manifest = record.manifest;
   const Intent& intent = intents_.at(manifest.label);
@@ -71,19 +107,22 @@ void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
   if (manifest.plan.split()) simulator_.Count(Cat("split plans: ", DraftKindName(intent.request.kind)));
   if (manifest.number < last_number())
     simulator_.Fail("version ", manifest.number, " came after ", last_number());
-  if (!published_keys_.emplace(manifest.label, manifest.number).second)
+  if (const uint64_t earlier = std::exchange(published_keys_[manifest.label], manifest.number);
+      earlier != 0 &&
+      (!versions_.contains(earlier) || versions_[earlier].manifest.model_serial == manifest.model_serial)) {
     simulator_.Fail(manifest.label, " was applied twice");
+  }
   if (aborted_keys_.contains(manifest.label))
     simulator_.Fail(manifest.label, " was published after its abort was told");
   if (intent.contradictory) simulator_.Fail(manifest.label, " was published with two rows for one ID");
 
-  Version version = versions_.empty() ? Version() : versions_.rbegin()->second;
-  if (intent.request.kind == DraftKind::kPublish) {
-    version.content = Apply(intent, std::move(version.content));
-    version.origin = manifest.number;
-  } else if (intent.request.kind == DraftKind::kRollback) {
-    version = versions_[intent.request.rollback_to];
+  Version version = Predict(intent, manifest);
+  if (manifest.model != intent.request.model || manifest.held != intent.request.hold ||
+      manifest.meta != version.manifest.meta) {
+    simulator_.Fail("version ", manifest.number, " has the wrong model, hold or metadata");
   }
+  if (manifest.held) simulator_.Count("held versions");
+  if (!manifest.held) current_[manifest.model_serial] = manifest.number;
   version.manifest = manifest;
   const auto agrees = [](const TableEntry& entry, const Content::value_type& table) {
     return entry.name == table.first && entry.shape == table.second.shape &&
@@ -110,16 +149,24 @@ void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
 }
 
 void Checker::CheckRetention(const Catalog& catalog) {
-  std::set<uint64_t> recent_origins;
+  std::map<uint32_t, std::set<uint64_t>> origins_by_model;
   for (auto entry = versions_.rbegin(); entry != versions_.rend(); ++entry) {
     const auto& [number, version] = *entry;
+    std::set<uint64_t>& recent_origins = origins_by_model[version.manifest.model_serial];
     if (number > catalog.stamp.published || catalog.FindVersion(number) != nullptr) {
-      if (number <= catalog.stamp.published) recent_origins.insert(version.origin);
+      if (number <= catalog.stamp.published && !version.manifest.held) recent_origins.insert(version.origin);
       continue;
     }
     if (!catalog.discarded.Contains(SerialOf(version.manifest.identity))) {
       simulator_.Fail("version ", number, " vanished from the catalog without being retired");
     }
+    if (pins_.contains(number)) simulator_.Fail("version ", number, " is gone, though it is pinned");
+    // A dropped model goes all at once.
+    if (MayBeRemoved(version) &&
+        (version.promoted || discards_.contains(number) ||
+         catalog.Model(version.manifest.model).serial != version.manifest.model_serial))
+      continue;
+    if (version.manifest.held) simulator_.Fail("the held version ", number, " is gone, though nobody asked");
     if (recent_origins.size() < kKeptContents && !recent_origins.contains(version.origin)) {
       simulator_.Fail("version ", number, " was retired while it was the way back");
     }
@@ -140,7 +187,8 @@ void Checker::NoteRecords(const Catalog& catalog) {
     // Nobody is released, so this is true only of what is retired, aborted or sealed again.
     if (!MayDropCopy(catalog, "", key.version, key.shard)) continue;
     const auto version = published.find(key.version);
-    if (version != published.end() && version->second >= catalog.stamp.published) {
+    if (version != published.end() && version->second >= catalog.stamp.published &&
+        !MayBeRemoved(versions_.at(version->second))) {
       simulator_.Fail("a catalog at version ", catalog.stamp.published, " lets nodes delete version ",
                       version->second);
     }
@@ -151,6 +199,7 @@ void Checker::NoteRecords(const Catalog& catalog) {
 void Checker::OnToldPublished(const std::string& key, uint64_t number) {
   const auto found = published_keys_.find(key);
   if (found == published_keys_.end() || found->second != number) {
+    if (MayBeForgotten(key)) return;
     return simulator_.Fail(key, " was told of version ", number, ", which no node knows as its own");
   }
   last_confirmed_ = std::max(last_confirmed_, number);
@@ -175,7 +224,8 @@ void Checker::OnToldAborted(const std::string& key, const Status& why) {
   }
   if (why.code() == Code::kUnknownOutcome) return;
   aborted_keys_.insert(key);
-  if (published_keys_.contains(key)) simulator_.Fail(key, " was told that it failed, but it is published");
+  if (published_keys_.contains(key) && !MayBeForgotten(key))
+    simulator_.Fail(key, " was told that it failed, but it is published");
 }
 
 void Checker::OnReply(const Probe& probe, ByteSpan reply) {
@@ -187,6 +237,11 @@ void Checker::OnReply(const Probe& probe, ByteSpan reply) {
   }
   if (header.newest_version > last_number())
     return simulator_.Fail("a reply tells of an unpublished version");
+  if (const auto news = versions_.find(header.newest_version); news != versions_.end()) {
+    const Manifest& told = news->second.manifest;
+    if (told.held || told.model_serial != probe.manifest.model_serial)
+      return simulator_.Fail("a reply sends its reader to a held version, or to another model's");
+  }
   CheckRows(probe, reply.subspan(sizeof header));
 }
 
@@ -265,12 +320,13 @@ void Checker::GiveUpVersionsAfter(uint64_t number) {
     given_up_.insert(identity);
     discarded_.insert(identity);
   }
+  current_[kDefaultModel] = last_number();
   newest_ = {};
 }
 
 bool Checker::Counts(const std::string& node, const Catalog& catalog) const {
   return !foreign_.contains(node) &&
-         (catalog.versions.empty() || !given_up_.contains(catalog.Current()->manifest.identity));
+         (catalog.versions.empty() || !given_up_.contains(catalog.versions.back().manifest.identity));
 }
 
 void Checker::OnDestroying(SimNode& node) {

@@ -32,8 +32,14 @@ class Checker {
 
   void Expect(const Intent& intent) { intents_[intent.request.key] = intent; }
 
+  // A held version stays until someone asks to discard it, and one whose pin is confirmed until someone asks
+  // to unpin it.
+  void ExpectDiscard(uint64_t number) { discards_.insert(number); }
+  void OnToldPinned(uint64_t number) { pins_.insert(number); }
+  void ExpectUnpin(uint64_t number) { pins_.erase(number); }
+
   // Numbers rise and are never reused, a key is applied once, a published version has two durable copies of
-  // each shard and is never forgotten, and the previous content is not retired.
+  // each shard and is never forgotten, and each model's previous content is not retired.
   void OnCatalog(const Catalog& catalog);
 
   // What a publisher is told is true, and stays so.
@@ -76,9 +82,17 @@ class Checker {
     Manifest manifest;
     Content content;
     uint64_t origin = 0;  // the version that first had this content
+    uint64_t over = 0;    // the origin of the version that was current when it was published
+    bool promoted = false;
   };
 
   void OnPublished(const VersionRecord& record, uint32_t quorum);
+  Version Predict(const Intent& intent, const Manifest& manifest);
+  bool MayBeRemoved(const Version& version) const;
+  // A drop forgets keys, and takes versions that no node has seen yet.
+  bool MayBeForgotten(const std::string& key) const {
+    return intents_.at(key).request.model == kModels.back();
+  }
   void CheckRetention(const Catalog& catalog);
   void NoteRecords(const Catalog& catalog);
   void CheckRows(const Probe& probe, ByteSpan body);
@@ -88,6 +102,9 @@ class Checker {
 
   std::map<std::string, Intent> intents_;
   std::map<uint64_t, Version> versions_;
+  std::map<uint32_t, uint64_t> current_;  // by the serial of its model
+  std::set<uint64_t> discards_;
+  std::set<uint64_t> pins_;
   std::map<std::string, uint64_t> published_keys_;
   std::set<std::string> aborted_keys_;
   Catalog newest_;

@@ -1,6 +1,7 @@
 // What versions should hold, as plain maps that share no code with the store.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <set>
@@ -11,12 +12,17 @@
 
 namespace sheaf::sim {
 
+// Only the last is ever dropped.
+inline constexpr std::array<const char*, 3> kModels = {kDefaultModelName, "ctr", "trial"};
+
 // A row's bytes follow from its ID and its flavour.
 using Rows = std::map<uint64_t, uint64_t>;  // ID -> flavour
 
 struct TableContent {
   TableShape shape;
   Rows rows;
+
+  bool operator==(const TableContent&) const = default;
 };
 using Content = std::map<std::string, TableContent>;
 
@@ -30,7 +36,7 @@ struct TableEdit {
   std::set<uint64_t> deletes;
 };
 
-// One publish, rollback or rebalance that somebody wants. Its key is also its label, so a version says which
+// One draft that somebody wants. Its key is also its label, so a version says which
 // intent made it.
 struct Intent {
   BeginDraft request;

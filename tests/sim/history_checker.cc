@@ -25,7 +25,7 @@ void HistoryChecker::OnWritten(const Catalog& catalog) {
     if (!group->empty() && 2 * std::ranges::count_if(*group, had_it) <= std::ssize(*group))
       simulator_.Fail(Describe(catalog.stamp), " came into force before most of its witnesses had it");
   }
-  const VersionRecord* current = catalog.Current();
+  const VersionRecord* current = catalog.versions.empty() ? nullptr : &catalog.versions.back();
   if (current != nullptr && !numbers_.contains({catalog.stamp.cluster, current->manifest.number}))
     simulator_.Fail("version ", current->manifest.number, " was published in the save that took its number");
   Catalog& last = last_written_[catalog.stamp.ballot()];

@@ -20,6 +20,8 @@ constexpr uint64_t kClaimedRows = 100'000;
 constexpr double kRollbackChance = 0.12;
 constexpr double kRebalanceChance = 0.12;
 constexpr double kRebuildChance = 0.2;
+constexpr double kHoldChance = 0.3;
+constexpr double kPromotionChance = 0.3;
 constexpr double kPatchChance = 0.6;
 constexpr double kDropChance = 0.08;
 constexpr double kContradictionChance = 0.04;
@@ -87,11 +89,28 @@ void Publisher::PublishOnce() {
   Take(std::move(intent));
 }
 
+bool Publisher::ChooseRollout(BeginDraft& request) {
+  const Catalog& catalog = world_.checker.newest();
+  request.model = simulator_.Pick(kModels);
+  for (const VersionRecord& version : catalog.versions) {
+    // Now and then it is another model's, or no longer fits the current version.
+    if (!version.manifest.held || !simulator_.Chance(version.promoted_as == 0 ? kPromotionChance : 0.05))
+      continue;
+    if (simulator_.Chance(0.9)) request.model = version.manifest.model;
+    request.kind = DraftKind::kPromotion;
+    request.rollback_to = version.manifest.number;
+    if (simulator_.Chance(0.4)) request.base = catalog.CurrentNumber(request.model);
+    return true;
+  }
+  return false;
+}
+
 Intent Publisher::NewIntent() {
   Random& random = simulator_.random();
   Intent intent{.request = {.key = Cat(name_, '-', ++intents_made_)}};
   BeginDraft& request = intent.request;
   const uint64_t newest = world_.checker.last_number();
+  if (rolls_out_ && ChooseRollout(request)) return intent;
   const double eagerness = world_.splits_plans ? 2.5 : 1;  // for new plans
   if (newest > 0 && simulator_.Chance(kRollbackChance)) {
     request.kind = DraftKind::kRollback;
@@ -112,6 +131,11 @@ Intent Publisher::NewIntent() {
     request.parts = 1 + random.Below(kMostParts);
     AddRandomChanges(intent);
   }
+  if (rolls_out_ && request.kind == DraftKind::kPublish) {
+    request.hold = simulator_.Chance(kHoldChance);
+    request.meta[Cat("key ", random.Below(3))] = request.key;
+    if (simulator_.Chance(0.3)) request.base = world_.checker.newest().CurrentNumber(request.model);
+  }
   if (world_.splits_plans && request.lanes) {
     request.traffic.requests = 1;
     for (const char* table : kTables) request.traffic.ids[table] = random.Below(kMostIdsPerTable);
@@ -120,7 +144,7 @@ Intent Publisher::NewIntent() {
 }
 
 void Publisher::AddRandomChanges(Intent& intent) {
-  const VersionRecord* current = world_.checker.newest().Current();
+  const VersionRecord* current = world_.checker.newest().Current(intent.request.model);
   const std::string certain = simulator_.Pick(kTables);
   for (const std::string table : kTables) {
     if (table != certain && simulator_.Chance(0.5)) continue;
@@ -188,7 +212,7 @@ void Publisher::Begin() {
 
 void Publisher::WritePart(const DraftStatus& draft, uint32_t part) {
   if (part == draft.part_count) {
-    const DraftRef ref{draft.id, draft.key};
+    const DraftRef ref{draft.id, draft.key, draft.model};
     if (Mischief(kCancelChance)) {
       simulator_.After(life_, simulator_.Between(0ms, kUsualCommitTime),
                        [this, ref] { AwaitOutcome(kCancelDraft, ref); });
@@ -232,7 +256,7 @@ void Publisher::Pump(const std::shared_ptr<Upload>& upload, Stream& stream) {
 
 void Publisher::OnUploaded(const Upload& upload) {
   const DraftStatus& draft = upload.draft;
-  const DraftRef ref{draft.id, draft.key};
+  const DraftRef ref{draft.id, draft.key, draft.model};
   if (upload.delivered_shards.size() < draft.plan.shards) {
     return Mischief(kGiveUpChance) ? AwaitOutcome(kCancelDraft, ref) : Begin();
   }

@@ -14,8 +14,8 @@ namespace sheaf::sim {
 
 class Publisher {
  public:
-  Publisher(World& world, std::string name)
-      : world_(world), simulator_(world.simulator), name_(std::move(name)) {}
+  Publisher(World& world, std::string name, bool rolls_out = false)
+      : world_(world), simulator_(world.simulator), name_(std::move(name)), rolls_out_(rolls_out) {}
 
   // Publishes random intents until Retire.
   void Start();
@@ -34,6 +34,8 @@ class Publisher {
   using StatusTask = std::function<void(const DraftStatus&)>;
 
   Intent NewIntent();
+  // True if that makes the whole intent.
+  bool ChooseRollout(BeginDraft& request);
   void AddRandomChanges(Intent& intent);
   void AddChange(Intent& intent, const std::string& table, ChangeKind change);
   void Take(Intent intent);
@@ -53,6 +55,7 @@ class Publisher {
   World& world_;
   Simulator& simulator_;
   std::string name_;
+  bool rolls_out_;  // it uses several models, metadata, holds and promotions
   LifeHandle life_;
   uint64_t intents_made_ = 0;
   bool retired_ = false;

@@ -14,28 +14,32 @@ constexpr double kStrayChance = 0.2;
 
 void Reader::Start() {
   Simulator& simulator = world_.simulator;
-  view_.versions.empty() || simulator.Chance(kRefreshChance) ? Refresh() : Read();
+  (view_.versions.empty() && view_.held.empty()) || simulator.Chance(kRefreshChance) ? Refresh() : Read();
   simulator.After(life_, simulator.Between(0ms, kLongestPause), [this] { Start(); });
 }
 
 void Reader::Refresh() {
   const std::string& address = world_.simulator.Pick(world_.nodes)->address();
   const EncodedView known(view_);
-  world_.network.Call(life_, address, kGetView, Encode(known.request()), kTimeout,
-                      [this, known](const Result<Bytes>& reply) {
-                        if (!reply.ok()) return;
-                        const std::optional<View> view = known.Complete(*Decode<GetViewReply>(*reply))->view;
-                        if (!view || !Known().IsOlderThan(view->revision, VersionOf(*view))) return;
-                        if (const Status valid = view->Validate(); !valid.ok()) world_.simulator.Fail(valid);
-                        if (!view->versions.empty() && view->cluster != world_.checker.newest().stamp.cluster)
-                          world_.simulator.Fail("a reader was given another cluster's view");
-                        view_ = *view;
-                      });
+  world_.network.Call(
+      life_, address, kGetView, Encode(known.request()), kTimeout, [this, known](const Result<Bytes>& reply) {
+        if (!reply.ok()) return;
+        const std::optional<View> view = known.Complete(*Decode<GetViewReply>(*reply))->view;
+        if (!view || !GetViewRequest::Knowing(view_).IsOlderThan(*view)) return;
+        if (const Status valid = view->Validate(); !valid.ok()) world_.simulator.Fail(valid);
+        if (!view->versions.empty() && view->cluster != world_.checker.newest().stamp.cluster)
+          world_.simulator.Fail("a reader was given another cluster's view");
+        if (view->model != view_.model) world_.simulator.Fail("a reader was given another model's view");
+        if (view->model_serial == view_.model_serial && view->newest_number() < view_.newest_number())
+          world_.simulator.Fail("a reader's current version went back");
+        view_ = *view;
+      });
 }
 
 void Reader::Read() {
   Simulator& simulator = world_.simulator;
-  const VersionView& version = simulator.Pick(view_.versions);
+  const bool reads_held = !view_.held.empty() && (view_.versions.empty() || simulator.Chance(0.3));
+  const VersionView& version = simulator.Pick(reads_held ? view_.held : view_.versions);
   const uint32_t shard = simulator.random().Below(version.manifest.plan.shards);
   const NodeInfo& node = simulator.Chance(kStrayChance) ? simulator.Pick(view_.nodes)
                                                         : view_.nodes[simulator.Pick(version.holders[shard])];

@@ -1,4 +1,5 @@
-// A reader that learns views from random nodes, and asks any node, holder or not, for any version in them.
+// A reader that learns one model's views from random nodes, and asks any node, holder or not, for any version
+// in them.
 #pragma once
 
 #include "sim/world.h"
@@ -7,19 +8,14 @@ namespace sheaf::sim {
 
 class Reader {
  public:
-  explicit Reader(World& world) : world_(world) {}
+  explicit Reader(World& world, std::string model = kDefaultModelName)
+      : world_(world), view_{.model = std::move(model)} {}
 
   void Start();
 
-  // The newest that it knows of.
-  uint64_t version() const { return VersionOf(view_); }
+  const View& view() const { return view_; }
 
  private:
-  static uint64_t VersionOf(const View& view) {
-    return view.versions.empty() ? 0 : view.Newest()->manifest.number;
-  }
-
-  GetViewRequest Known() const { return {view_.revision, version()}; }
   void Refresh();
   void Read();
 

@@ -20,6 +20,17 @@ TEST(Simulation, KeepsEveryPromise) {
   }
 }
 
+TEST(Simulation, KeepsEveryPromiseThroughRollouts) {
+  std::map<std::string, uint64_t> counts;
+  for (uint64_t seed = kFirstRolloutSeed; seed < kFirstRolloutSeed + 15; ++seed) {
+    const RunResult result = Simulate(seed);
+    EXPECT_EQ(result.failure, "") << "sheaf-sim --replay " << seed;
+    for (const auto& [what, count] : result.counts) counts[what] += count;
+  }
+  for (const char* what : {"held versions", "versions: promote", "pins", "discards", "models dropped"})
+    EXPECT_GT(counts[what], 0) << what;
+}
+
 // A drain seats a node again while the save that releases its copy is under way.
 TEST(Simulation, NoCopyIsReleasedOnTheWordOfOneThatIsBeingReleased) { EXPECT_EQ(Simulate(8056).failure, ""); }
 

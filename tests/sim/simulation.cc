@@ -1,9 +1,11 @@
 #include "sim/simulation.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "shard/duty.h"
 #include "sim/administrator.h"
+#include "sim/curator.h"
 #include "sim/nemesis.h"
 #include "sim/publisher.h"
 #include "sim/reader.h"
@@ -21,15 +23,20 @@ constexpr size_t kMostFilesBesideSegments = 6;
 
 class Run {
  public:
-  Run(uint64_t seed, bool print) : world_(seed, print) {}
+  Run(uint64_t seed, bool print) : rolls_out_(seed >= kFirstRolloutSeed), world_(seed, print) {
+    for (const char* model : std::span(kModels).first(rolls_out_ ? kModels.size() : 1))
+      readers_.emplace_back(world_, model);
+  }
 
   RunResult Play() {
     for (Publisher& publisher : publishers_) publisher.Start();
-    reader_.Start();
+    for (Reader& reader : readers_) reader.Start();
+    if (rolls_out_) curator_.Start();
     nemesis_.Start();
     Audit();
     simulator_.RunFor(simulator_.Between(kShortestTrouble, kLongestTrouble));
     nemesis_.Stop();
+    curator_.CleanUp();
     for (Publisher& publisher : publishers_) publisher.Retire();
 
     // Without a controller, nobody learns of a node's new address.
@@ -147,13 +154,17 @@ class Run {
       if (const Status ready = node->agent().Ready(); !ready.ok())
         return Cat(node->name(), " is ", ready.message());
     }
-    if (reader_.version() != world_.checker.last_number()) return "a reader is stuck at an old version";
+    for (const Reader& reader : readers_) {
+      const uint64_t current = rolls_out_ ? world_.checker.newest().CurrentNumber(reader.view().model)
+                                          : world_.checker.last_number();
+      if (reader.view().newest_number() != current) return "a reader is stuck at an old version";
+    }
     return FindUnservedDuty(world_.checker.last_number());
   }
 
   std::string FindLeftovers() {
     const Catalog& catalog = world_.checker.newest();
-    if (catalog.versions.size() > 2) return "old versions are not retired";
+    if (catalog.versions.size() > 2 * catalog.CurrentVersions().size()) return "old versions are not retired";
     for (const auto& node : world_.nodes) {
       std::set<CopyKey> extra = node->CopiesOnDisk();
       if (extra.empty() && node->disk().List()->size() > kMostFilesBesideSegments)
@@ -168,11 +179,14 @@ class Run {
     return "";
   }
 
+  const bool rolls_out_;
   World world_;
   Simulator& simulator_ = world_.simulator;
   Nemesis nemesis_{world_};
-  std::array<Publisher, 2> publishers_ = {Publisher(world_, "alpha"), Publisher(world_, "beta")};
-  Reader reader_{world_};
+  std::array<Publisher, 2> publishers_ = {Publisher(world_, "alpha", rolls_out_),
+                                          Publisher(world_, "beta", rolls_out_)};
+  std::deque<Reader> readers_;
+  Curator curator_{world_};
   Administrator administrator_{world_};
   bool may_wipe_ = true;
 };

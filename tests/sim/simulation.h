@@ -9,6 +9,9 @@
 
 namespace sheaf::sim {
 
+// From this seed on, runs have several models, with holds, promotions, pins, discards and drops.
+inline constexpr uint64_t kFirstRolloutSeed = 1'000'000;
+
 struct RunResult {
   std::string failure;  // empty if every promise held
   uint64_t fingerprint = 0;

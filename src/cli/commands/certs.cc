@@ -17,6 +17,7 @@ struct CertsFlags {
   std::string cluster;
   std::string name;
   std::vector<std::string> rights;
+  std::vector<std::string> models;
   std::optional<uint32_t> days;
   bool json = false;
 };
@@ -25,10 +26,11 @@ Result<CertificateFiles> MakeCertificates(const CertsFlags& flags) {
   if (!flags.name.empty()) {
     if (flags.rights.empty()) return Error(Code::kInvalidArgument, "--name needs at least one --right");
     return IssueCertificate(
-        flags.dir, {flags.name, flags.rights, flags.hosts, flags.days.value_or(kDefaultDays), flags.cluster});
+        flags.dir, {flags.name, flags.rights, flags.hosts, flags.days.value_or(kDefaultDays), flags.cluster,
+                    /*for_server=*/false, flags.models});
   }
-  if (!flags.rights.empty() || flags.days)
-    return Error(Code::kInvalidArgument, "--right and --days need --name");
+  if (!flags.rights.empty() || !flags.models.empty() || flags.days)
+    return Error(Code::kInvalidArgument, "--right, --model and --days need --name");
   SHEAF_TRY(MakeClusterCertificates(flags.dir, flags.hosts, flags.cluster));
   return CertificateFilesOf(flags.dir, "admin");
 }
@@ -57,6 +59,8 @@ void AddCertsCommand(Command& parent) {
       .Option("--name", &flags.name, "Sign one more certificate, as NAME.pem and NAME.key")
       .Option("--right", &flags.rights,
               "With --name: read, publish, admin, node, router or controller; repeatable")
+      .Option("--model", &flags.models,
+              "With --name: a model that the rights cover, or a prefix and '*'; repeatable")
       .Option("--days", &flags.days, Cat("With --name: how long it is valid (default ", kDefaultDays, ")"))
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunCerts(flags); });

@@ -14,6 +14,7 @@ void AddExplainCommand(Command& parent);
 void AddExportCommand(Command& parent);
 void AddHistoryCommand(Command& parent);
 void AddLookupCommand(Command& parent);
+void AddModelCommands(Command& parent);
 void AddNodeCommands(Command& parent);
 void AddPlanCommand(Command& parent);
 void AddPublishCommand(Command& parent);

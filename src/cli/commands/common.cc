@@ -16,8 +16,13 @@ Command& AddClusterCommand(Command& parent, std::string name, std::string descri
       .Option("--json", &flags.json, "Print JSON");
 }
 
+Command& AddModelCommand(Command& parent, std::string name, std::string description, ClusterFlags& flags) {
+  return AddClusterCommand(parent, std::move(name), std::move(description), flags)
+      .Option("--model", &flags.model, "The model, if it is not \"default\"");
+}
+
 Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags) {
-  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster, flags.model));
   auto progress = [last = std::string()](const DraftStatus& draft) mutable {
     const std::string line =
         Cat(DraftPhaseName(draft.phase), draft.detail.empty() ? "" : ": ", draft.detail, "\n");

@@ -12,10 +12,14 @@ namespace sheaf {
 struct ClusterFlags {
   std::string cluster;
   bool json = false;
+  std::string model = kDefaultModelName;
 };
 
 // Adds a command with --cluster and --json.
 Command& AddClusterCommand(Command& parent, std::string name, std::string description, ClusterFlags& flags);
+
+// The same, with --model.
+Command& AddModelCommand(Command& parent, std::string name, std::string description, ClusterFlags& flags);
 
 // A client that says on standard error what a long wait is for.
 Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags);

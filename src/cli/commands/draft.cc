@@ -15,6 +15,7 @@ struct DraftFlags : ClusterFlags {
 
   std::vector<std::string> tables;  // begin
   std::vector<std::string> drop;
+  std::vector<std::string> meta;
   DraftSpec spec;
   uint32_t idle_timeout_s = static_cast<uint32_t>(spec.idle_timeout.count());
   bool delta = false;
@@ -28,13 +29,14 @@ struct DraftFlags : ClusterFlags {
 Status Begin(const DraftFlags& flags) {
   DraftSpec spec = flags.spec;
   spec.options.key = flags.key;
+  SHEAF_ASSIGN(spec.options.meta, ParseMetadata(flags.meta));
   spec.idle_timeout = std::chrono::seconds(flags.idle_timeout_s);
   for (const std::string& text : flags.tables) {
     SHEAF_ASSIGN(spec.tables.emplace_back(), ParseTable(text, flags.delta));
     spec.tables.back().rows_are_estimate = flags.estimated_rows;
   }
   for (const std::string& name : flags.drop) spec.tables.push_back({.name = name, .mode = TableMode::kDrop});
-  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags.cluster)));
+  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags)));
   SHEAF_ASSIGN(const DraftInfo draft, publisher->Begin(spec));
   if (flags.json) {
     PrintJson(Json::Object({{"key", draft.key}, {"published", draft.published}}));
@@ -48,7 +50,7 @@ Status Begin(const DraftFlags& flags) {
 
 Status Write(const DraftFlags& flags) {
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(/*delta=*/false));
-  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags.cluster)));
+  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags)));
   SHEAF_ASSIGN(const auto part, publisher->OpenPart(flags.key, flags.part));
   SHEAF_TRY(part->WriteFolder(flags.path, folder));
   SHEAF_TRY(part->Finish());
@@ -61,14 +63,14 @@ Status Write(const DraftFlags& flags) {
 }
 
 Status Commit(const DraftFlags& flags) {
-  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags.cluster)));
+  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags)));
   SHEAF_ASSIGN(const Published published, publisher->Commit(flags.key));
   PrintPublished(flags, published);
   return {};
 }
 
 Status Cancel(const DraftFlags& flags) {
-  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags.cluster)));
+  SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags)));
   SHEAF_TRY(publisher->Cancel(flags.key));
   if (flags.json) {
     PrintJson(Json::Object({{"key", flags.key}, {"cancelled", true}}));
@@ -85,7 +87,7 @@ void AddDraftCommands(Command& parent) {
   auto& flags = group.MakeFlags<DraftFlags>();
   const auto add = [&](std::string name, std::string description,
                        Status (*run)(const DraftFlags&)) -> Command& {
-    return AddClusterCommand(group, std::move(name), std::move(description), flags)
+    return AddModelCommand(group, std::move(name), std::move(description), flags)
         .Required("--key", &flags.key, "The draft's name, which is also its retry key")
         .OnRun([&flags, run] { return run(flags); });
   };
@@ -98,7 +100,7 @@ void AddDraftCommands(Command& parent) {
       .Option("--estimated-rows", &flags.estimated_rows,
               "ROWS is only about right, so the commit does not check it")
       .Option("--idle-timeout-s", &flags.idle_timeout_s, "Discard the draft if nobody writes for this long");
-  AddPublishFlags(begin, flags.spec.options);
+  AddPublishFlags(begin, flags.spec.options, flags.meta);
 
   Command& write = add("write", "Send one part. Writing it again replaces it", Write);
   write.Required("--part", &flags.part, "Which part this is, counted from 0")

@@ -68,7 +68,7 @@ Status RunExplain(const ExplainFlags& flags) {
   SHEAF_ASSIGN(const std::vector<TableIds> asked, ParseTableIds({flags.argument}));
   if (asked[0].ids.size() != 1) return Error(Code::kInvalidArgument, "explain takes exactly one ID");
   const SpelledId id = asked[0].ids[0];
-  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster, flags.model));
   SHEAF_ASSIGN(const auto probe, NodeProbe::Connect(config));
   SHEAF_ASSIGN(const View view, probe->FetchView());
 
@@ -95,7 +95,7 @@ Status RunExplain(const ExplainFlags& flags) {
 
 void AddExplainCommand(Command& parent) {
   auto& flags = parent.MakeFlags<ExplainFlags>();
-  AddClusterCommand(parent, "explain", "Show where one ID lives and what each replica holds", flags)
+  AddModelCommand(parent, "explain", "Show where one ID lives and what each replica holds", flags)
       .Option("--version", &flags.version, "In this retained version, not the newest")
       .Required("ID", &flags.argument, "TABLE=ID")
       .OnRun([&flags] { return RunExplain(flags); });

@@ -30,8 +30,8 @@ Result<HeldVersion> Locate(NodeProbe& probe, std::optional<uint64_t> number) {
 Status RunExport(const ExportFlags& flags) {
   if (flags.out.find("://") != std::string::npos)
     return Error(Code::kInvalidArgument, "export writes to a local folder; copy that to ", flags.out);
-  const PublisherOptions user = StartPublishing(flags.cluster);
-  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
+  const PublisherOptions user = StartPublishing(flags);
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster, flags.model));
   SHEAF_ASSIGN(Security security, Security::Load(config.credentials));
   NodeProbe probe(config, security);
   SHEAF_ASSIGN(HeldVersion held, Locate(probe, flags.version));
@@ -74,7 +74,7 @@ Status RunExport(const ExportFlags& flags) {
 
 void AddExportCommand(Command& parent) {
   auto& flags = parent.MakeFlags<ExportFlags>();
-  AddClusterCommand(parent, "export", "Write a served version as a folder that publish takes", flags)
+  AddModelCommand(parent, "export", "Write a served version as a folder that publish takes", flags)
       .Required("OUT", &flags.out, "A new or empty folder")
       .Option("--version", &flags.version, "A retained version; by default the newest")
       .OnRun([&flags] { return RunExport(flags); });

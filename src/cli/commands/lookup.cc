@@ -103,7 +103,8 @@ Status RunLookup(const LookupFlags& flags) {
                Client::Connect({.cluster = flags.cluster,
                                 .direct = flags.direct,
                                 .cache = false,
-                                .path = flags.routed ? std::optional(LookupPath::kRouters) : std::nullopt}));
+                                .path = flags.routed ? std::optional(LookupPath::kRouters) : std::nullopt,
+                                .model = flags.model}));
   const std::unique_ptr<Reader> snapshot = flags.version ? client->Snapshot(*flags.version) : nullptr;
   SHEAF_ASSIGN(const Rows rows, Read(snapshot ? *snapshot : *client, tables, flags));
   Print(tables, rows, flags.json);
@@ -114,10 +115,10 @@ Status RunLookup(const LookupFlags& flags) {
 
 void AddLookupCommand(Command& parent) {
   auto& flags = parent.MakeFlags<LookupFlags>();
-  AddClusterCommand(parent, "lookup", "Look rows up", flags)
+  AddModelCommand(parent, "lookup", "Look rows up", flags)
       .Option("--direct", &flags.direct, "Ask only the shard nodes")
       .Option("--routed", &flags.routed, "Ask only routers")
-      .Option("--version", &flags.version, "Read exactly this retained version")
+      .Option("--version", &flags.version, "Read exactly this retained version, which may be held")
       .Option("--min-version", &flags.min_version, "Read this version or a newer one")
       .Option("--deadline-ms", &flags.deadline_ms, "How long to wait for the rows, once connected")
       .Option("--allow-partial", &flags.allow_partial, "Mark unanswered IDs unavailable instead of failing")

@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   AddExportCommand(root);
   AddPlanCommand(root);
   AddRepublishCommands(root);
+  AddModelCommands(root);
   AddStatusCommands(root);
   AddHistoryCommand(root);
   AddClientCommands(root);

@@ -14,7 +14,8 @@ constexpr std::chrono::microseconds kTimeout = 2s;
 Bytes EncodeCall(const Manifest& manifest, const NodeProbe::Question& question) {
   const uint32_t count = question.row ? 1 : 0;
   Buffer call(sizeof(ShardCallHeader) + count * (sizeof(uint64_t) + sizeof(CallSection)));
-  Store(call.data(), ShardCallHeader{.number = manifest.number,
+  Store(call.data(), ShardCallHeader{.model = manifest.model_serial,
+                                     .number = manifest.number,
                                      .version = manifest.identity,
                                      .shard = question.shard,
                                      .id_count = count,
@@ -50,7 +51,7 @@ Result<std::unique_ptr<NodeProbe>> NodeProbe::Connect(const ClusterConfig& confi
 }
 
 NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
-    : entry_points_(config.seeds), rpc_(std::move(security)) {
+    : entry_points_(config.seeds), model_(config.model), rpc_(std::move(security)) {
   entry_points_.insert(entry_points_.end(), config.routers.begin(), config.routers.end());
 }
 
@@ -58,7 +59,8 @@ Result<View> NodeProbe::FetchView() {
   if (entry_points_.empty())
     return Error(Code::kInvalidArgument, "the configuration lists no seeds or routers");
   std::vector<Call> calls;
-  for (const std::string& address : entry_points_) calls.push_back({address, Encode(GetViewRequest())});
+  for (const std::string& address : entry_points_)
+    calls.push_back({address, Encode(GetViewRequest{.model = model_})});
 
   std::optional<View> newest;
   Status failure = Error(Code::kUnavailable, "no seed has heard from a controller yet");
@@ -66,7 +68,7 @@ Result<View> NodeProbe::FetchView() {
     Result<GetViewReply> reply = bytes.ok() ? Decode<GetViewReply>(*bytes) : bytes.status();
     if (!reply.ok()) {
       failure = reply.status().Within("no seed answers");
-    } else if (reply->view && reply->view->Validate().ok() &&
+    } else if (reply->view && reply->view->Validate().ok() && reply->view->model == model_ &&
                (!newest || reply->view->revision > newest->revision)) {
       newest = std::move(reply->view);
     }
@@ -106,6 +108,8 @@ std::vector<Result<Bytes>> NodeProbe::CallAll(uint16_t type, const std::vector<C
 
 Result<const VersionView*> ChooseVersion(const View& view, std::optional<uint64_t> number) {
   if (const VersionView* version = number ? view.Find(*number) : view.Newest()) return version;
+  if (!view.has_model()) return NoSuchModel(view.model);
+  if (number && std::ranges::count(view.others, *number) > 0) return OfAnotherModel(*number, view.model);
   return number ? Error(Code::kVersionUnavailable, "version ", *number, " is retired or not published")
                 : Error(Code::kVersionUnavailable, "nothing is published yet");
 }

@@ -31,7 +31,7 @@ class NodeProbe {
   static Result<std::unique_ptr<NodeProbe>> Connect(const ClusterConfig& config);
   NodeProbe(const ClusterConfig& config, Security security);
 
-  // The newest view that any seed or configured router has.
+  // The newest view of the configuration's model that any seed or configured router has.
   Result<View> FetchView();
 
   // Asks all at once. The replies are in the questions' order.
@@ -46,6 +46,7 @@ class NodeProbe {
   std::vector<Result<Bytes>> CallAll(uint16_t type, const std::vector<Call>& calls);
 
   std::vector<std::string> entry_points_;
+  std::string model_;
   BlockingRpc rpc_;
 };
 

@@ -267,6 +267,7 @@ void AddPlanCommand(Command& parent) {
   Command& command = parent.Add("plan", "Size a cluster, or show what a rebalance or a rebuild would give");
   auto& flags = command.MakeFlags<PlanFlags>();
   command.Option("--cluster", &flags.cluster, "A local cluster's folder, or a client configuration file")
+      .Option("--model", &flags.model, "With --cluster: the model, if it is not \"default\"")
       .Option("PATH", &flags.path, "Plan for publishing this version folder, not for a rebalance")
       .Option("--shape", &flags.shapes,
               "Without --cluster: NAME=DIM,TYPE,ROWS, in place of files; may be repeated")

@@ -16,6 +16,7 @@ struct PublishFlags : ClusterFlags {
   std::string path;
   FolderFlags folder;
   PublishOptions options;
+  std::vector<std::string> meta;
   std::vector<std::string> drop;
   bool delta = false;
   bool dry_run = false;
@@ -54,19 +55,21 @@ Status RunPublish(const PublishFlags& flags) {
   if (flags.path.empty() && flags.drop.empty()) {
     return Error(Code::kInvalidArgument, "nothing to publish: give PATH, or --drop TABLE");
   }
+  PublishOptions options = flags.options;
+  SHEAF_ASSIGN(options.meta, ParseMetadata(flags.meta));
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(flags.delta));
   Input input;
   if (!flags.path.empty()) {
     SHEAF_ASSIGN(input, ScanVersionFolder(flags.path, folder));
   }
   input.drop = flags.drop;
-  const PublisherOptions publisher = StartPublishing(flags.cluster);
+  const PublisherOptions publisher = StartPublishing(flags);
   if (flags.dry_run) {
-    SHEAF_ASSIGN(const DryRun planned, DryRunInput(publisher, input, flags.options));
+    SHEAF_ASSIGN(const DryRun planned, DryRunInput(publisher, input, options));
     PrintChanges(planned, flags.json);
     return {};
   }
-  SHEAF_ASSIGN(const Published published, PublishInput(publisher, input, flags.options));
+  SHEAF_ASSIGN(const Published published, PublishInput(publisher, input, options));
   PrintPublished(flags, published);
   return {};
 }
@@ -75,8 +78,7 @@ Status RunPublish(const PublishFlags& flags) {
 
 void AddPublishCommand(Command& parent) {
   auto& flags = parent.MakeFlags<PublishFlags>();
-  Command& command =
-      AddClusterCommand(parent, "publish", "Publish a trainer's files as a new version", flags);
+  Command& command = AddModelCommand(parent, "publish", "Publish a trainer's files as a new version", flags);
   command.Option("PATH", &flags.path, "A version folder or a checkpoint, here or under s3://")
       .Option("--delta", &flags.delta, "Patch the tables instead of replacing them")
       .Option("--diff", &flags.options.diff, "Take whole tables, and upload only the rows that changed")
@@ -85,7 +87,7 @@ void AddPublishCommand(Command& parent) {
       .Option("--dry-run", &flags.dry_run,
               "Check the files' headers, say what would change, and change nothing")
       .OnRun([&flags] { return RunPublish(flags); });
-  AddPublishFlags(command, flags.options);
+  AddPublishFlags(command, flags.options, flags.meta);
   flags.folder.AddTo(command);
 }
 

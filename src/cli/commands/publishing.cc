@@ -92,8 +92,23 @@ Result<FolderOptions> FolderFlags::Parse(bool delta) const {
   return options;
 }
 
-void AddPublishFlags(Command& command, PublishOptions& options) {
+Result<Metadata> ParseMetadata(const std::vector<std::string>& pairs) {
+  Metadata meta;
+  for (const std::string& pair : pairs) {
+    const size_t equals = pair.find('=');
+    if (equals == std::string::npos)
+      return Error(Code::kInvalidArgument, "--meta takes KEY=VALUE, not ", pair);
+    if (!meta.emplace(pair.substr(0, equals), pair.substr(equals + 1)).second)
+      return Error(Code::kInvalidArgument, "--meta ", pair, " repeats an earlier key");
+  }
+  return meta;
+}
+
+void AddPublishFlags(Command& command, PublishOptions& options, std::vector<std::string>& meta) {
   command.Option("--label", &options.label, "Free text, shown beside the version")
+      .Option("--meta", &meta, "KEY=VALUE: metadata that readers of the version can see; may be repeated")
+      .Option("--hold", &options.hold,
+              "Do not make the version current: it is read by number until it is promoted")
       .Option("--base", &options.base, "Fail if a table that this touches has changed since version N")
       .Option("--lanes", &options.lanes, "Fix the lane count, when replacing every table; 0 for automatic")
       .Option("--allow-shrink", &options.allow_shrink, "Let a table lose more than half of its rows")
@@ -135,12 +150,13 @@ std::function<void(const Progress&)> ReportOnStderr(std::string verb) {
   };
 }
 
-PublisherOptions StartPublishing(const std::string& cluster) {
+PublisherOptions StartPublishing(const ClusterFlags& flags) {
   RunInShortTurns(kNiceness);
   CatchStopSignalsOnce();
-  return {.cluster = cluster, .on_progress = ReportOnStderr("sent"), .interrupted = [] {
-            return stop_requested.load();
-          }};
+  return {.cluster = flags.cluster,
+          .on_progress = ReportOnStderr("sent"),
+          .interrupted = [] { return stop_requested.load(); },
+          .model = flags.model};
 }
 
 void PrintPublished(const ClusterFlags& flags, const Published& published) {

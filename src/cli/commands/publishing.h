@@ -27,8 +27,9 @@ struct FolderFlags {
 // "NAME=DIM,TYPE" or "NAME=DIM,TYPE,ROWS". A patch needs only "NAME".
 Result<TableSpec> ParseTable(std::string_view text, bool delta);
 
-// Adds --label, --base, --lanes and the --allow flags.
-void AddPublishFlags(Command& command, PublishOptions& options);
+// Adds --label, --base, --lanes, --hold, the --allow flags, and --meta, whose values are for ParseMetadata.
+void AddPublishFlags(Command& command, PublishOptions& options, std::vector<std::string>& meta);
+Result<Metadata> ParseMetadata(const std::vector<std::string>& pairs);
 
 // Shows how far long work has come: one line that redraws itself on a terminal, otherwise a line every few
 // seconds. Quick work shows nothing.
@@ -60,7 +61,7 @@ std::function<void(const Progress&)> ReportOnStderr(std::string verb);
 // The options of a publisher that reports on stderr. The process now runs at low priority, so that it does
 // not slow a ranker on the same machine. SIGINT or SIGTERM makes it clean up and stop; a second one ends the
 // process at once.
-PublisherOptions StartPublishing(const std::string& cluster);
+PublisherOptions StartPublishing(const ClusterFlags& flags);
 
 void PrintPublished(const ClusterFlags& flags, const Published& published);
 

@@ -1,4 +1,4 @@
-// sheaf rollback and sheaf rebalance: new versions from rows that the cluster already holds.
+// sheaf rollback, promote and rebalance: new versions from rows that the cluster already holds.
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
 
@@ -19,7 +19,7 @@ Status Republish(const RepublishFlags& flags) {
 Command& AddRepublishCommand(Command& parent, DraftKind kind, const char* description,
                              RepublishFlags& flags) {
   flags.request.kind = kind;
-  return AddClusterCommand(parent, std::string(DraftKindName(kind)), description, flags)
+  return AddModelCommand(parent, std::string(DraftKindName(kind)), description, flags)
       .Option("--key", &flags.request.key, "A retry key: a command repeated with it applies only once")
       .Option("--label", &flags.request.label, "A note shown beside the version")
       .OnRun([&flags] { return Republish(flags); });
@@ -33,6 +33,13 @@ void AddRepublishCommands(Command& parent) {
                       "Publish a retained version's rows again, under a new number", rollback)
       .Required("--to", &rollback.request.rollback_to, "The version whose rows to serve")
       .Option("--base", &rollback.request.base, "Fail if any table has changed since this version");
+
+  auto& promote = parent.MakeFlags<RepublishFlags>();
+  AddRepublishCommand(parent, DraftKind::kPromotion,
+                      "Make a held version's tables current, under a new number", promote)
+      .Required("--to", &promote.request.rollback_to, "The held version")
+      .Option("--base", &promote.request.base,
+              "The current version, to promote over changes that were made since the hold");
 
   auto& rebalance = parent.MakeFlags<RepublishFlags>();
   AddRepublishCommand(parent, DraftKind::kRebalance,

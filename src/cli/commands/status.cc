@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
+#include "cli/commands/models.h"
 #include "cli/commands/recover.h"
 #include "cli/commands/survey.h"
 #include "cli/json.h"
@@ -56,6 +57,7 @@ Json RouterJson(const RouterStatus& router) {
 
 Json DraftJson(const DraftStatus& draft) {
   return Json::Object({{"key", draft.key},
+                       {"model", draft.model},
                        {"kind", DraftKindName(draft.kind)},
                        {"phase", DraftPhaseName(draft.phase)},
                        {"detail", draft.detail},
@@ -76,6 +78,10 @@ Json VersionJson(const VersionStatus& version) {
   }
   Json json = Json::Object({{"version", manifest.number},
                             {"label", manifest.label},
+                            {"model", manifest.model},
+                            {"current", version.current},
+                            {"held", manifest.held},
+                            {"meta", MetadataJson(manifest.meta)},
                             {"shards", manifest.plan.shards},
                             {"lanes", manifest.plan.lanes},
                             {"wide_shards", manifest.plan.wide_shards},
@@ -83,6 +89,7 @@ Json VersionJson(const VersionStatus& version) {
   if (HasHistory(version)) {
     json.Set("kind", DraftKindName(version.kind))
         .Set("content", version.content)
+        .Set("pinned", version.pinned)
         .Set("published", UtcText(version.published_unix_s))
         .Set("fewest_copies", version.fewest_copies)
         .Set("parked_copies", version.parked_copies)
@@ -109,6 +116,7 @@ Json StatusJson(const ClusterStatus& status) {
                             {"leader", status.leader.empty() ? Json() : Json(status.leader)},
                             {"cluster", ClusterId{status.cluster_name, status.cluster}.ToString()},
                             {"retained", retained},
+                            {"models", ModelsJson(status.models)},
                             {"warnings", status.warnings},
                             {"drafts", Each(status.drafts, DraftJson)},
                             {"routers", Each(status.routers, RouterJson)},
@@ -123,6 +131,10 @@ void PrintUnlessEmpty(const TextTable& table) {
 
 void PrintStatusText(const ClusterStatus& status, bool all_nodes) {
   TextTable summary({"version", status.version == 0 ? "none yet" : Cat(status.version)});
+  for (const ModelStatus& model : status.models) {
+    if (model.name != kDefaultModelName)
+      summary.Add({"model", Cat(model.name, " at version ", model.version)});
+  }
   summary.Add({"leader", status.leader.empty() ? "none" : status.leader});
   summary.Add({"shards", Cat(status.shards, " x ", status.replicas, " replicas, ", status.under_replicated,
                              " under-replicated, ", status.unavailable, " unavailable")});
@@ -155,6 +167,13 @@ void PrintStatusText(const ClusterStatus& status, bool all_nodes) {
   PrintUnlessEmpty(drafts);
 }
 
+std::string VersionState(const VersionStatus& version) {
+  std::string state = version.current ? "current" : version.manifest.held ? "held" : "kept";
+  if (version.promoted_as != 0) state = Cat("promoted as ", version.promoted_as);
+  if (version.retiring) state = "retiring";
+  return version.pinned ? state + ", pinned" : state;
+}
+
 void PrintVersionsText(const std::vector<VersionStatus>& versions) {
   if (versions.empty()) {
     std::cout << "Nothing is published yet.\n";
@@ -165,19 +184,18 @@ void PrintVersionsText(const std::vector<VersionStatus>& versions) {
   for (const VersionStatus& version : versions) {
     const auto known = [&](std::string text) { return HasHistory(version) ? std::move(text) : "?"; };
     const Manifest& manifest = version.manifest;
-    list.Add({Cat(manifest.number),
-              &version == &versions.back() ? "current"
-              : version.retiring           ? "retiring"
-                                           : "kept",
-              known(Cat(DraftKindName(version.kind))), known(Cat(version.content)),
-              known(UtcText(version.published_unix_s)), Cat(manifest.plan.shards),
-              Cat(manifest.plan.lanes, " x ", manifest.plan.lane_size()), Cat(manifest.plan.wide_width()),
-              Cat(manifest.BatchShards()), known(Cat(version.fewest_copies)), manifest.label});
+    list.Add({Cat(manifest.number), VersionState(version), known(Cat(DraftKindName(version.kind))),
+              known(Cat(version.content)), known(UtcText(version.published_unix_s)),
+              Cat(manifest.plan.shards), Cat(manifest.plan.lanes, " x ", manifest.plan.lane_size()),
+              Cat(manifest.plan.wide_width()), Cat(manifest.BatchShards()), known(Cat(version.fewest_copies)),
+              manifest.label});
   }
   std::cout << list.ToString();
 
+  const auto current = std::ranges::find(versions, true, &VersionStatus::current);
+  if (current == versions.end()) return;
   TextTable tables({"CURRENT TABLE", "ROWS", "DIM", "TYPE", "PLACEMENT"});
-  for (const TableEntry& table : versions.back().manifest.tables) {
+  for (const TableEntry& table : current->manifest.tables) {
     tables.Add({table.name, Cat(table.rows), Cat(table.shape.dim), Cat(ElementTypeName(table.shape.type)),
                 table.laned ? "laned" : "wide"});
   }
@@ -191,7 +209,12 @@ Status RunStatus(const StatusFlags& flags) {
 }
 
 Status RunVersions(const ClusterFlags& flags) {
-  SHEAF_ASSIGN(const ClusterStatus status, SurveyCluster(flags.cluster));
+  SHEAF_ASSIGN(ClusterStatus status, SurveyCluster(flags.cluster, flags.model));
+  if (flags.model != kDefaultModelName &&
+      std::ranges::count(status.models, flags.model, &ModelStatus::name) == 0)
+    return NoSuchModel(flags.model);
+  std::erase_if(status.versions,
+                [&](const VersionStatus& version) { return version.manifest.model != flags.model; });
   flags.json ? PrintJson(Each(status.versions, VersionJson)) : PrintVersionsText(status.versions);
   return {};
 }
@@ -203,9 +226,8 @@ void AddStatusCommands(Command& parent) {
   AddClusterCommand(parent, "status", "Show the version served and the cluster's health", flags)
       .Option("--all", &flags.all, "List the healthy shard nodes too")
       .OnRun([&flags] { return RunStatus(flags); });
-  AddClusterCommand(parent, "versions", "List the retained versions and their tables", flags).OnRun([&flags] {
-    return RunVersions(flags);
-  });
+  AddModelCommand(parent, "versions", "List a model's retained versions and their tables", flags)
+      .OnRun([&flags] { return RunVersions(flags); });
 }
 
 }  // namespace sheaf

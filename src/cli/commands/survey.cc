@@ -46,7 +46,10 @@ Result<ClusterStatus> AskShardNodes(const ClusterConfig& config) {
   SHEAF_ASSIGN(const auto probe, NodeProbe::Connect(config));
   SHEAF_ASSIGN(const View view, probe->FetchView());
   ClusterStatus status{.cluster = view.cluster, .revision = view.revision};
-  for (const VersionView& version : view.versions) status.versions.push_back({.manifest = version.manifest});
+  for (const VersionView& version : view.versions)
+    status.versions.push_back({.manifest = version.manifest, .current = &version == view.Newest()});
+  for (const VersionView& version : view.held) status.versions.push_back({.manifest = version.manifest});
+  if (view.has_model()) status.models.push_back({.name = view.model, .version = view.newest_number()});
   if (const VersionView* newest = view.Newest()) ProbeHolders(*probe, view, *newest, status);
   return status;
 }
@@ -58,8 +61,8 @@ Result<ClusterStatus> AskLeader(const ClusterConfig& config) {
 
 }  // namespace
 
-Result<ClusterStatus> SurveyCluster(const std::string& cluster) {
-  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(cluster));
+Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::string& model) {
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(cluster, model));
   Result<ClusterStatus> from_leader = AskLeader(config);
   if (from_leader.ok() || from_leader.status().code() == Code::kPermissionDenied) return from_leader;
 

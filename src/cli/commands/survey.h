@@ -9,6 +9,7 @@ namespace sheaf {
 
 // The leading controller's account. If there is none, `leader` is empty, a warning says why, and the rest is
 // pieced together from the shard nodes: the retained versions, and which nodes serve the newest.
-Result<ClusterStatus> SurveyCluster(const std::string& cluster);
+// The shard nodes tell only of `model`.
+Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::string& model = kDefaultModelName);
 
 }  // namespace sheaf

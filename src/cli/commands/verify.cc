@@ -44,8 +44,9 @@ void PrintVerdicts(uint64_t version, bool matches, const std::vector<TableVerdic
 Status RunVerify(const VerifyFlags& flags) {
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(flags.delta));
   SHEAF_ASSIGN(const Input input, ScanVersionFolder(flags.path, folder));
-  SHEAF_ASSIGN(const Verification result, VerifyInput({flags.cluster, flags.version, flags.through_routers},
-                                                      input, {.on_progress = ReportOnStderr("checked")}));
+  SHEAF_ASSIGN(const Verification result,
+               VerifyInput({flags.cluster, flags.version, flags.through_routers, flags.model}, input,
+                           {.on_progress = ReportOnStderr("checked")}));
   PrintVerdicts(result.version, result.Verdict().ok(), result.tables, flags.json);
   return result.Verdict();
 }
@@ -54,8 +55,8 @@ Status RunVerify(const VerifyFlags& flags) {
 
 void AddVerifyCommand(Command& parent) {
   auto& flags = parent.MakeFlags<VerifyFlags>();
-  Command& command = AddClusterCommand(parent, "verify",
-                                       "Compare a served version with a trainer's files, row by row", flags);
+  Command& command =
+      AddModelCommand(parent, "verify", "Compare a served version with a trainer's files, row by row", flags);
   command.Required("PATH", &flags.path, "A version folder or a checkpoint, here or under s3://")
       .Option("--version", &flags.version, "A retained version; by default the newest")
       .Option("--delta", &flags.delta, "The files are a delta, so the tables may hold other rows too")

@@ -1,0 +1,54 @@
+// What is done to models and versions without sending rows.
+#include "long_calls.h"
+#include "writer/control_link.h"
+
+namespace sheaf::python {
+namespace {
+
+template <class Work>
+auto WithControl(const Target& target, const Work& work) {
+  const PublisherOptions options = OptionsFor(target);
+  return RunWithoutGil([&]() -> std::invoke_result_t<Work, ControlClient&> {
+    SHEAF_ASSIGN(const auto link, ControlLink::Connect(options));
+    return work(link->control());
+  });
+}
+
+uint64_t Restore(const Target& target, bool promote, uint64_t to, std::optional<uint64_t> base,
+                 const std::string& key) {
+  const BeginDraft request{.key = key,
+                           .kind = promote ? DraftKind::kPromotion : DraftKind::kRollback,
+                           .base = base,
+                           .rollback_to = to};
+  return *WithControl(target, [&](ControlClient& control) { return control.BeginAndCommit(request); });
+}
+
+void Change(const Target& target, uint64_t version, uint8_t action) {
+  std::ignore = WithControl(
+      target, [&](ControlClient& control) { return control.Change(version, VersionAction{action}); });
+}
+
+void Drop(const Target& target, bool force) {
+  std::ignore =
+      WithControl(target, [&](ControlClient& control) { return control.Drop(std::get<1>(target), force); });
+}
+
+nb::list List(const Target& target) {
+  const ClusterStatus status =
+      *WithControl(target, [](ControlClient& control) { return control.GetStatus(); });
+  nb::list models;
+  for (const ModelStatus& model : status.models)
+    models.append(nb::make_tuple(model.name, model.version, model.meta));
+  return models;
+}
+
+}  // namespace
+
+void BindModels(nb::module_& module) {
+  module.def("restore", Restore, nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
+  module.def("change_version", Change);
+  module.def("drop_model", Drop);
+  module.def("list_models", List);
+}
+
+}  // namespace sheaf::python

@@ -1,0 +1,142 @@
+#include "control/models.h"
+
+#include <algorithm>
+#include <set>
+
+#include "control/history.h"
+#include "control/publication.h"
+#include "control/retry_keys.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kRememberedRemovals = 16;
+
+bool WasDone(const Catalog& catalog, const Uid& attempt) {
+  return !attempt.empty() && std::ranges::count(catalog.removals, attempt) > 0;
+}
+
+template <class Predicate>
+void Remove(Catalog& catalog, const Uid& attempt, Predicate is_removed) {
+  std::erase_if(catalog.versions, [&](const VersionRecord& version) {
+    if (!is_removed(version)) return false;
+    catalog.discarded.Add(SerialOf(version.manifest.identity));
+    return true;
+  });
+  if (catalog.removals.size() >= kRememberedRemovals) catalog.removals.erase(catalog.removals.begin());
+  catalog.removals.push_back(attempt);
+}
+
+Status CheckNotPinned(const VersionRecord& version) {
+  if (!version.pinned) return {};
+  return Error(Code::kConflict, "version ", version.manifest.number, " is pinned: unpin it first");
+}
+
+Status Discard(Term& term, const VersionRecord& version, const Uid& attempt) {
+  const uint64_t number = version.manifest.number;
+  if (!version.manifest.held)
+    return Error(Code::kInvalidArgument, "version ", number,
+                 " is not held, and only a held one can be discarded");
+  SHEAF_TRY(CheckNotPinned(version));
+  if (std::ranges::count(term.catalog.drafts, version.manifest.identity, &DraftRecord::source) > 0)
+    return Error(Code::kConflict, "version ", number, " is being promoted");
+  RecordEvent(term, term.catalog,
+              {.action = "discard", .detail = Cat("version ", number), .model = version.manifest.model});
+  Remove(term.catalog, attempt, [&](const VersionRecord& each) { return each.manifest.number == number; });
+  return {};
+}
+
+}  // namespace
+
+Status ApplyVersionChange(Term& term, const ChangeVersion& request, const ModelScope& scope) {
+  Catalog& catalog = term.catalog;
+  if (WasDone(catalog, request.attempt)) return {};
+  const auto version = std::ranges::find(catalog.versions, request.number,
+                                         [](const VersionRecord& each) { return each.manifest.number; });
+  if (version == catalog.versions.end()) {
+    const bool existed = request.number > 0 && request.number <= catalog.stamp.published;
+    return Error(Code::kNotFound, "version ", request.number, existed ? " is retired" : " does not exist");
+  }
+  SHEAF_TRY(scope.Check(version->manifest.model));
+  if (request.action == VersionAction::kDiscard) return Discard(term, *version, request.attempt);
+  const bool pins = request.action == VersionAction::kPin;
+  if (std::exchange(version->pinned, pins) == pins) return {};
+  RecordEvent(term, catalog,
+              {.action = pins ? "pin" : "unpin",
+               .detail = Cat("version ", request.number),
+               .model = version->manifest.model});
+  return {};
+}
+
+Status ApplyDrop(Term& term, const DropModel& request) {
+  Catalog& catalog = term.catalog;
+  const std::string& name = request.model;
+  if (WasDone(catalog, request.attempt)) return {};
+  SHEAF_TRY(ValidateModelName(name));
+  if (name == kDefaultModelName)
+    return Error(Code::kInvalidArgument,
+                 "the default model stays: remove its tables with sheaf publish --drop");
+  if (catalog.FindModel(name) == nullptr) return NoSuchModel(name);
+  const auto is_its = [&](const VersionRecord& version) { return version.manifest.model == name; };
+  for (const VersionRecord& version : catalog.versions) {
+    if (is_its(version)) SHEAF_TRY(CheckNotPinned(version));
+  }
+  if (!request.force && term.fleet.WasRead(catalog.Model(name).serial))
+    return Error(Code::kConflict, "the model ", name,
+                 " was read in the last minute: to drop it anyway, pass --force");
+
+  // Their outcomes stay, for publishers that wait to hear them, but a new model must not find its keys there.
+  for (size_t i = catalog.drafts.size(); i-- > 0;) {
+    if (catalog.drafts[i].model == name)
+      AbortDraft(term, catalog, catalog.drafts[i],
+                 Error(Code::kCancelled, "the model ", name, " was dropped"));
+  }
+  for (DraftOutcome& outcome : catalog.history) {
+    if (outcome.model == name) outcome.model_dropped = true;
+  }
+  Remove(catalog, request.attempt, is_its);
+  ForgetKeys(catalog, name);
+  catalog.models.erase(name);
+  RecordEvent(term, catalog, {.action = "drop-model", .detail = "with all its versions", .model = name});
+  return {};
+}
+
+void ForgetUnmadeModels(Catalog& catalog) {
+  std::erase_if(catalog.models, [&](const auto& model) {
+    return model.second.serial == kDefaultModel &&
+           std::ranges::count(catalog.drafts, model.first, &DraftRecord::model) == 0;
+  });
+}
+
+std::string ModelOfDraft(const Catalog& catalog, const DraftRef& ref) {
+  if (const DraftRecord* open = catalog.FindDraft(ref.id)) return open->model;
+  const auto ended = std::ranges::find(catalog.history, ref.id, &DraftOutcome::draft);
+  return ended != catalog.history.end() ? ended->model : ref.model;
+}
+
+std::vector<ModelStatus> ListModels(const Catalog& catalog) {
+  std::set<std::string> names;
+  for (const VersionRecord& version : catalog.versions) names.insert(version.manifest.model);
+  for (const auto& [name, model] : catalog.models) {
+    if (catalog.HasModel(name)) names.insert(name);
+  }
+  std::vector<ModelStatus> models;
+  for (const std::string& name : names) {
+    const VersionRecord* current = catalog.Current(name);
+    models.push_back(current == nullptr ? ModelStatus{name}
+                                        : ModelStatus{name, current->manifest.number, current->manifest.meta,
+                                                      current->published_unix_s});
+  }
+  return models;
+}
+
+void Restrict(ClusterStatus& status, const ModelScope& scope) {
+  if (!scope.Covers(kDefaultModelName)) status.version = 0;
+  std::erase_if(status.models, [&](const ModelStatus& model) { return !scope.Covers(model.name); });
+  std::erase_if(status.versions,
+                [&](const VersionStatus& version) { return !scope.Covers(version.manifest.model); });
+  std::erase_if(status.drafts, [&](const DraftStatus& draft) { return !scope.Covers(draft.model); });
+  std::erase_if(status.history, [&](const DraftOutcome& outcome) { return !scope.Covers(outcome.model); });
+}
+
+}  // namespace sheaf

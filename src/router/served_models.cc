@@ -1,0 +1,135 @@
+#include "router/served_models.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/log.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kRetryPause = 5s;
+constexpr double kTrafficKeptEachSecond = 0.8;
+// A new share rebuilds a cache, so it must differ by this much, or be the start of a model's traffic.
+constexpr double kLeastShareChange = 0.1;
+constexpr double kLeastShare = 0.005;
+
+}  // namespace
+
+ServedModel::ServedModel(std::unique_ptr<Engine> started, std::string model_name, uint32_t model_serial)
+    : name(std::move(model_name)),
+      serial(model_serial),
+      asked_ids(
+          GetCounter(Cat("sheaf_router_model_ids_total{model=\"", name, "\"}"), "IDs asked of a model.")),
+      engine(*started),
+      owned_engine(std::move(started)),
+      hot_lists(engine),
+      ids_counted(asked_ids.value()),
+      cache_share(serial == kDefaultModel ? 1 : 0) {
+  engine.cache_upkeep().SetShare(cache_share);
+}
+
+Result<std::unique_ptr<ServedModels>> ServedModels::Start(const EngineOptions& options,
+                                                          const Security& security) {
+  SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start(options, security));
+  return std::unique_ptr<ServedModels>(new ServedModels(options, security, std::move(engine)));
+}
+
+ServedModels::ServedModels(EngineOptions options, Security security, std::unique_ptr<Engine> engine)
+    : options_(std::move(options)),
+      security_(std::move(security)),
+      default_(std::make_unique<ServedModel>(std::move(engine), kDefaultModelName, kDefaultModel)) {}
+
+bool ServedModels::Match(const View& view) {
+  for (size_t i = named_.size(); i-- > 0;) {
+    const auto listed = view.models.find(named_[i]->name);
+    // An engine whose first view was an old one may have taken an earlier model of the name for its own.
+    const bool is_lost = named_[i]->engine.directory().outage().code() == Code::kNotFound;
+    if (listed != view.models.end() && listed->second == named_[i]->serial && !is_lost) continue;
+    const std::unique_ptr<ServedModel> ended = [&] {
+      const std::lock_guard lock(mutex_);
+      std::unique_ptr<ServedModel> model = std::move(named_[i]);
+      named_.erase(named_.begin() + static_cast<ptrdiff_t>(i));
+      return model;
+    }();
+    LogInfo("no longer serving the model ", ended->name);
+  }
+  for (const auto& [name, serial] : view.models) {
+    if (std::ranges::count(named_, serial, &ServedModel::serial) > 0 || Now() < retry_at_) continue;
+    EngineOptions options = options_;
+    options.cluster.model = name;
+    Result<std::unique_ptr<Engine>> engine = Engine::Start(std::move(options), security_);
+    if (!engine.ok()) {
+      LogWarning("cannot serve the model ", name, ": ", engine.status());
+      retry_at_ = Now() + kRetryPause;
+      continue;
+    }
+    auto model = std::make_unique<ServedModel>(*std::move(engine), name, serial);
+    LogInfo("serving the model ", name);
+    const std::lock_guard lock(mutex_);
+    named_.push_back(std::move(model));
+  }
+  return named_.size() == view.models.size();
+}
+
+RouterState ServedModels::Follow() {
+  constexpr uint64_t kAny = std::numeric_limits<uint64_t>::max();
+  const std::shared_ptr<const View> listing = default_->engine.directory().view();
+  RouterState state{.version = listing && Match(*listing) ? kAny : 0, .filled = kAny};
+  ForEach([&](ServedModel& model) {
+    const std::shared_ptr<const View> view = model.engine.directory().view();
+    model.news.Update(model.engine.warm_version(), Now());
+    state.version = std::min(state.version, view ? view->ReadyThrough(model.news.required()) : 0);
+    if (const uint64_t filled = model.engine.cache_upkeep().filled_version(); view && filled != 0)
+      state.filled = std::min(state.filled, view->ReadyThrough(filled));
+  });
+  if (state.filled == kAny) state.filled = 0;
+  return state;
+}
+
+void ServedModels::ShareCache() {
+  double total = 0;
+  ForEach([&](ServedModel& model) {
+    const uint64_t ids = model.asked_ids.value();
+    model.recent_ids = (kTrafficKeptEachSecond * model.recent_ids) +
+                       static_cast<double>(ids - std::exchange(model.ids_counted, ids));
+    total += model.recent_ids;
+  });
+  if (total < 1) return;
+  bool has_moved = false;
+  ForEach([&](const ServedModel& model) {
+    const double share = model.recent_ids / total;
+    has_moved |= std::abs(share - model.cache_share) > kLeastShareChange ||
+                 (share > kLeastShare && share > 2 * model.cache_share);
+  });
+  if (!has_moved) return;
+  ForEach([&](ServedModel& model) {
+    model.cache_share = model.recent_ids / total;
+    model.engine.cache_upkeep().SetShare(model.cache_share);
+  });
+}
+
+Result<Bytes> ServedModels::AnswerView(const GetViewRequest& request) {
+  Directory& directory = default_->engine.directory();
+  SHEAF_TRY(directory.outage());
+  const std::shared_ptr<const View> listing = directory.view();
+  Bytes reply = Encode(GetViewReply());
+  const bool is_served = With(request.model, [&](ServedModel& model) {
+    const std::shared_ptr<const View> view = model.engine.directory().view();
+    if (!view || !request.IsOlderThan(*view)) return;
+    if (request.lists_models) return void(reply = Encode(GetViewReply{*view}));
+    if (model.encoded_view.first != view) {
+      View shown = *view;
+      // The reader may lack the rights to them.
+      shown.models.clear();
+      model.encoded_view = {view, EncodedView(shown)};
+    }
+    reply = model.encoded_view.second->Answer(request);
+  });
+  if (is_served || !listing || listing->models.contains(request.model) || !request.IsOlderThan(*listing))
+    return reply;
+  return Encode(GetViewReply{listing->OfAbsentModel(request.model)});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,91 @@
+// A router's engines: one for each model, so that models share no queue, cache, hot list or cut-over.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <shared_mutex>
+#include <string>
+#include <vector>
+
+#include "engine/engine.h"
+#include "model/encoded_view.h"
+#include "model/read_mark.h"
+#include "model/version_news.h"
+#include "router/hot_list_service.h"
+
+namespace sheaf {
+
+// Destroying it cancels its lookups, whose callbacks may still use `engine` and `news`.
+struct ServedModel {
+  ServedModel(std::unique_ptr<Engine> started, std::string model_name, uint32_t model_serial);
+
+  const std::string name;
+  const uint32_t serial;
+  Counter& asked_ids;
+  ReadMark reads;
+  VersionNews news;
+  Engine& engine;
+  const std::unique_ptr<Engine> owned_engine;
+  HotListService hot_lists;
+
+  // For the router's loop.
+  std::pair<std::shared_ptr<const View>, std::optional<EncodedView>> encoded_view;
+  uint64_t ids_counted = 0;
+  double recent_ids = 0;
+  double cache_share = 0;
+};
+
+// The default model's engine lasts as long as this does, and its view says which others there are.
+class ServedModels {
+ public:
+  static Result<std::unique_ptr<ServedModels>> Start(const EngineOptions& options, const Security& security);
+
+  // Any thread. These call `use` with the model, which lasts until that returns, or else return false.
+  template <class Use>
+  bool With(uint32_t serial, const Use& use) {
+    return serial == kDefaultModel ? (use(*default_), true) : WithNamed(serial, &ServedModel::serial, use);
+  }
+  template <class Use>
+  bool With(const std::string& name, const Use& use) {
+    return name == kDefaultModelName ? (use(*default_), true) : WithNamed(name, &ServedModel::name, use);
+  }
+  template <class Use>
+  void ForEach(const Use& use) {
+    use(*default_);
+    const std::shared_lock lock(mutex_);
+    for (const auto& model : named_) use(*model);
+  }
+  ServedModel& default_model() { return *default_; }
+
+  // The rest is for one thread.
+  //
+  // Starts and ends engines as models come and go, and brings the news up to date. Call it often.
+  RouterState Follow();
+  // Divides a configured `cache_bytes` among the models by their traffic. Call it every second.
+  void ShareCache();
+  // The reply to kGetView.
+  Result<Bytes> AnswerView(const GetViewRequest& request);
+
+ private:
+  ServedModels(EngineOptions options, Security security, std::unique_ptr<Engine> engine);
+
+  template <class Key, class Member, class Use>
+  bool WithNamed(const Key& key, Member member, const Use& use) {
+    const std::shared_lock lock(mutex_);
+    const auto found = std::ranges::find(named_, key, member);
+    if (found != named_.end()) use(**found);
+    return found != named_.end();
+  }
+  // Whether each model in the view has its engine.
+  bool Match(const View& view);
+
+  const EngineOptions options_;
+  const Security security_;
+  const std::unique_ptr<ServedModel> default_;
+  Time retry_at_;  // after an engine could not start
+  std::shared_mutex mutex_;
+  std::vector<std::unique_ptr<ServedModel>> named_;  // guarded by mutex_; changed only by Follow()
+};
+
+}  // namespace sheaf

@@ -1,0 +1,69 @@
+#include "shard/model_index.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+uint64_t LastUpTo(const std::vector<uint64_t>& numbers, uint64_t most) {
+  const auto after = std::ranges::upper_bound(numbers, most);
+  return after == numbers.begin() ? 0 : *std::prev(after);
+}
+
+}  // namespace
+
+void ModelIndex::Learn(const Catalog& catalog) {
+  const Index& known = index_.current();
+  if (known.stamp == catalog.stamp) return index_.Reclaim();
+  Index next{.stamp = catalog.stamp};
+  for (const VersionRecord& version : catalog.versions) {
+    const Manifest& manifest = version.manifest;
+    next.owners[manifest.identity] = manifest.model;
+    Model& model = next.models[manifest.model_serial];
+    if (!manifest.held) model.numbers.push_back(manifest.number);
+  }
+  for (auto& [serial, model] : next.models) {
+    const auto old = known.models.find(serial);
+    model.reads = old != known.models.end() ? old->second.reads : std::make_shared<ReadMark>();
+  }
+  for (const DraftRecord& draft : catalog.drafts) {
+    next.owners[draft.id] = draft.model;
+    if (draft.candidate) next.owners[draft.candidate->manifest.identity] = draft.model;
+  }
+  index_.Publish(std::move(next));
+}
+
+std::set<uint32_t> ModelIndex::ReadInLastMinute(Time now) const {
+  std::set<uint32_t> read;
+  for (const auto& [serial, model] : index_.current().models) {
+    if (serial != kDefaultModel && model.reads->InLastMinute(now)) read.insert(serial);
+  }
+  return read;
+}
+
+Status ModelIndex::Index::Admit(const Uid& identity, const ModelScope& scope) const {
+  if (scope.all()) return {};
+  const auto owner = owners.find(identity);
+  if (owner != owners.end()) return scope.Check(owner->second);
+  return Error(Code::kVersionUnavailable, "this node's catalog has no version ", identity);
+}
+
+Status ModelIndex::Admit(const Uid& identity, const ModelScope& scope) const {
+  return index_.Read([&](const Index& index) { return index.Admit(identity, scope); });
+}
+
+Status ModelIndex::Admit(const ShardCallHeader& call, const ModelScope& scope, News& news) const {
+  return index_.Read([&](const Index& index) {
+    Status admitted = index.Admit(call.version, scope);
+    const auto model = index.models.find(call.model);
+    if (model == index.models.end()) {
+      news = {};
+      return admitted;
+    }
+    news = {LastUpTo(model->second.numbers, news.newest), LastUpTo(model->second.numbers, news.required)};
+    if (admitted.ok()) model->second.reads->Note();
+    return admitted;
+  });
+}
+
+}  // namespace sheaf

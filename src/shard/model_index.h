@@ -1,0 +1,53 @@
+// What serving threads need to know of models: whose each version is, and which versions follow it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/read_mostly.h"
+#include "model/read_mark.h"
+#include "model/shard_call.h"
+#include "protocol/catalog.h"
+
+namespace sheaf {
+
+class ModelIndex {
+ public:
+  // The last version of a call's model up to each of a node's two cluster-wide numbers (VersionNews).
+  struct News {
+    uint64_t newest = 0;
+    uint64_t required = 0;
+  };
+
+  // For one thread.
+  void Learn(const Catalog& catalog);
+  std::set<uint32_t> ReadInLastMinute(Time now) const;
+
+  // For any thread. Whether `scope` may have the version or the draft with this identity: kPermissionDenied,
+  // or kVersionUnavailable if it covers only some models and the node does not know whose that is.
+  Status Admit(const Uid& identity, const ModelScope& scope) const;
+  // The same for a reader's call, which it counts as a read. It also turns `news` into that of the call's
+  // model, whatever the outcome.
+  Status Admit(const ShardCallHeader& call, const ModelScope& scope, News& news) const;
+
+ private:
+  struct Model {
+    std::vector<uint64_t> numbers;  // of its versions that are not held, in order
+    std::shared_ptr<ReadMark> reads;
+  };
+  struct Index {
+    CatalogStamp stamp;
+    std::map<Uid, std::string> owners;
+    std::map<uint32_t, Model> models;  // by serial
+
+    Status Admit(const Uid& identity, const ModelScope& scope) const;
+  };
+
+  ReadMostly<Index> index_;
+};
+
+}  // namespace sheaf

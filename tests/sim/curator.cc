@@ -1,0 +1,52 @@
+#include "sim/curator.h"
+
+namespace sheaf::sim {
+namespace {
+
+constexpr Duration kLongestRest = 2s;
+constexpr double kDropChance = 0.1;
+
+}  // namespace
+
+void Curator::Start() {
+  Simulator& simulator = world_.simulator;
+  simulator.After(life_, simulator.Between(100ms, kLongestRest), [this, &simulator] {
+    Start();
+    const std::vector<VersionRecord> versions = world_.checker.newest().versions;
+    if (cleans_up_) {
+      for (const VersionRecord& version : versions) Act(version);
+    } else if (simulator.Chance(kDropChance)) {
+      const DropModel drop{kModels.back(), /*force=*/true, Uid::New(simulator.random())};
+      world_.CallLeader(life_, kDropModel, Encode(drop), [&simulator](const Result<Bytes>& reply) {
+        if (reply.ok()) simulator.Count("models dropped");
+      });
+    } else if (!versions.empty()) {
+      Act(simulator.Pick(versions));
+    }
+  });
+}
+
+void Curator::Act(const VersionRecord& version) {
+  const uint64_t number = version.manifest.number;
+  if (version.pinned && (cleans_up_ || world_.simulator.Chance(0.3))) {
+    unpinned_.insert(number);
+    world_.checker.ExpectUnpin(number);
+    Ask(number, VersionAction::kUnpin);
+  } else if (version.manifest.held && (cleans_up_ || world_.simulator.Chance(0.5))) {
+    world_.checker.ExpectDiscard(number);
+    Ask(number, VersionAction::kDiscard);
+  } else if (!cleans_up_ && !unpinned_.contains(number)) {
+    Ask(number, VersionAction::kPin);
+  }
+}
+
+void Curator::Ask(uint64_t number, VersionAction action) {
+  const ChangeVersion request{number, action, Uid::New(world_.simulator.random())};
+  world_.CallLeader(life_, kChangeVersion, Encode(request), [=, this](const Result<Bytes>& reply) {
+    if (!reply.ok() || action == VersionAction::kUnpin) return;
+    world_.simulator.Count(action == VersionAction::kPin ? "pins" : "discards");
+    if (action == VersionAction::kPin && !unpinned_.contains(number)) world_.checker.OnToldPinned(number);
+  });
+}
+
+}  // namespace sheaf::sim
