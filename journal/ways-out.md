@@ -24,6 +24,11 @@ role to hang. A queue of 1 MiB removes the cause, and costs lines.
 yet moved leads throughout, since it never reads the new addresses. Calls between controllers fail in the very partition
 that matters. A note under a lease needs only etcd, and is written only when it changes.
 
+**The leader also calls those that it does not hear.** Naming the controllers in heartbeat replies was not enough. In a test
+that moved them seconds apart, a leader was killed before it had passed on the first move, and the router never found
+the next. Letting standbys name them too would only narrow that window. The catalog already has every address, so every
+3 s the leader sends its own to each silent node and router.
+
 **A leader makes way on evidence.** Resigning whenever it cannot publish would change leaders for ever while nodes are
 really down, just when an administrator needs one to accept a loss. Nodes that miss the leader try the standbys, so a
 standby that keeps hearing one is the evidence. A standby sees no node's clock, so it knows only of jumps in its own.

@@ -9,6 +9,7 @@
 #include "base/thread.h"
 #include "control/table_metrics.h"
 #include "net/vitals.h"
+#include "protocol/leader_notice.h"
 
 namespace sheaf {
 namespace {
@@ -20,6 +21,7 @@ constexpr Duration kSampleInterval = 5s;  // so that `status` can say when a reb
 constexpr Duration kSampleTimeout = 500ms;
 constexpr Duration kHurryInterval = 20ms;
 constexpr Duration kRouterTimeout = 2s;
+constexpr Duration kNoticeInterval = 3s;
 constexpr Duration kRollInterval = 1s;
 constexpr Duration kEtcdCheckInterval = 30s;
 
@@ -60,7 +62,8 @@ ControllerService::ControllerService(EventLoop& loop, const Security& security, 
       kv_(kv),
       options_(std::move(options)),
       security_(security),
-      routers_(loop, security, {.expected = AnyOf(Role::kRouter)}) {
+      routers_(loop, security, {.expected = AnyOf(Role::kRouter)}),
+      silent_(loop, security, {.expected = AnyOf(Role::kShard, Role::kRouter)}) {
   server_.emplace(loop, security);
   for (const auto& [type, rights] : kRoutes) {
     server_->Handle(type, rights, [this, type = type](const Bytes& payload, const Responder& responder) {
@@ -82,6 +85,7 @@ Status ControllerService::Listen(const std::string& address) {
   events.elected = [this](const EtcdRecord& found) {
     loop_.Call([&] {
       leader_.emplace(options_, found, RandomSeed(), Now());
+      last_notice_ = Now();
       Tick();
     });
   };
@@ -105,7 +109,7 @@ Status ControllerService::Listen(const std::string& address) {
     leadership_.emplace(kv_, options_.name, options_.cluster_name, std::move(events));
   });
   const ControllerNote own{.name = options_.name,
-                           .address = options_.address.empty() ? server_->address() : options_.address,
+                           .address = AdvertisedAddress(),
                            .cluster_name = options_.cluster_name};
   roll_keeper_ = std::jthread([this, own](const std::stop_token& stop) { KeepRoll(stop, own); });
   return {};
@@ -200,6 +204,7 @@ void ControllerService::Tick() {
   SetFounding(leader_->founding());
   last_tick_ = Now();
   if (last_tick_ - last_hurry_ >= kHurryInterval) HurryRouters();
+  if (last_tick_ - last_notice_ >= kNoticeInterval) NotifySilent();
   if (last_tick_ - last_sample_ >= kSampleInterval) {
     last_sample_ = last_tick_;
     SampleTraffic([] {});
@@ -223,6 +228,27 @@ void ControllerService::HurryRouters() {
       ScheduleTick();
     };
     routers_.CallMessage<RouterState>(router.address, kGetRouterState, Empty(), kRouterTimeout, done);
+  }
+}
+
+std::string ControllerService::AdvertisedAddress() const {
+  return options_.address.empty() ? server_->address() : options_.address;
+}
+
+void ControllerService::NotifySilent() {
+  last_notice_ = last_tick_;
+  silent_.CloseUnused();
+  const Result<ClusterStatus> status = GetStatus();
+  if (!status.ok()) return;
+  const Payload notice = Encode(LeaderNotice{AdvertisedAddress()});
+  const auto notify = [&](const NodeInfo& process) {
+    silent_.Call(process.address, kLeaderNotice, notice, kRouterTimeout, [](const Result<Bytes>&) {});
+  };
+  for (const NodeStatus& node : status->nodes) {
+    if (!node.up) notify(node.node.info);
+  }
+  for (const RouterStatus& router : status->routers) {
+    if (!router.up) notify(router.last.router);
   }
 }
 

@@ -40,6 +40,8 @@ class ControllerService {
   void Tick();
   void ScheduleTick();
   void HurryRouters();
+  void NotifySilent();
+  std::string AdvertisedAddress() const;
   // Calls `then` once every live router has answered or timed out.
   void SampleTraffic(const std::function<void()>& then);
   void UpdateMetrics();
@@ -57,10 +59,12 @@ class ControllerService {
   Time last_metrics_;
   Time last_hurry_;
   Time last_sample_;
+  Time last_notice_;
   std::set<std::string> hurried_;  // routers with a kGetRouterState in flight
   std::optional<std::set<Uid>> counted_outcomes_;
   SelfCheck self_check_;
   RpcClient routers_;
+  RpcClient silent_;
 
   std::optional<Server> server_;
   std::optional<Leadership> leadership_;

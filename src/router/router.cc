@@ -3,6 +3,7 @@
 #include "base/out_of_memory.h"
 #include "net/callers.h"
 #include "net/vitals.h"
+#include "protocol/leader_notice.h"
 #include "protocol/node_messages.h"
 
 namespace sheaf {
@@ -60,6 +61,11 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
     responder.Reply(all);
   });
   AddHotListRoutes();
+  server_->HandleMessage<LeaderNotice>(kLeaderNotice, kControllerRight,
+                                       [this](const LeaderNotice& notice, const Responder& responder) {
+                                         noticed_leader_ = {notice.address};
+                                         responder.Reply(Empty());
+                                       });
   server_->AllowUnfounded({kGetView, kGetRouterState, kGetTraffic});
   loop_.Post([this] { UpdateHealth(); });
 }
@@ -224,7 +230,7 @@ void Router::Beat() {
   });
   heartbeat.vitals = TakeVitals(security_);
   const Payload payload = Encode(heartbeat);
-  for (const std::string& controller : WithoutRepeats(controllers_, named_controllers_)) {
+  for (const std::string& controller : WithoutRepeats(WithoutRepeats(controllers_, named_controllers_), noticed_leader_)) {
     rpc_.Call(controller, kRouterHeartbeat, payload, kHeartbeatInterval, [this](const Result<Bytes>& bytes) {
       const Result<RouterHeartbeatReply> reply =
           bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();

@@ -52,6 +52,10 @@ void ControllerLink::OnOtherCluster(const std::string& address, const std::strin
   if (Lists(context_.options.controllers, address)) SetRefusal({kOtherCluster, why});
 }
 
+void ControllerLink::OnLeaderAt(const std::string& address) {
+  if (!Lists(controllers_, address)) controllers_.push_back(address);
+}
+
 void ControllerLink::SetRefusal(const Status& refusal) {
   if (!refusal.ok() && refusal.code() != refusal_.code())
     context_.host.Warn(Cat("the leading controller will not use this node: ", refusal.message()));

@@ -35,6 +35,9 @@ class ControllerLink {
   // The process at this address would not connect, since it is of another cluster.
   void OnOtherCluster(const std::string& address, const std::string& why);
 
+  // A leader that does not hear this node has said where it is.
+  void OnLeaderAt(const std::string& address);
+
   // The address of the controller that is believed to lead.
   const std::string& leader() const { return target_; }
 

@@ -1,6 +1,7 @@
 #include "shard/node_agent.h"
 
 #include "model/read_messages.h"
+#include "protocol/leader_notice.h"
 #include "shard/copy_keeper.h"
 #include "shard/rebalancer.h"
 #include "shard/upkeep.h"
@@ -276,6 +277,12 @@ Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask&
     case kCompareCatalogs: {
       SHEAF_ASSIGN(const auto news, DecodeRequest<CatalogNews>(request));
       reply(Encode(gossip_.Compare(news)));
+      return {};
+    }
+    case kLeaderNotice: {
+      SHEAF_ASSIGN(const auto notice, DecodeRequest<LeaderNotice>(request));
+      link_.OnLeaderAt(notice.address);
+      ReplyWith(reply, {});
       return {};
     }
     case kWriterPing:

@@ -9,6 +9,7 @@
 #include "model/load_meter.h"
 #include "model/read_messages.h"
 #include "net/callers.h"
+#include "protocol/leader_notice.h"
 #include "protocol/scan_messages.h"
 #include "protocol/write_messages.h"
 
@@ -156,6 +157,7 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kFinishUpload, kPublishRight | kNodeRight, {&bulk_loop_});
   RouteToAgent(kWriterPing, kPublishRight | kNodeRight, {});
   RouteToAgent(kCompareCatalogs, kNodeRight, {});
+  RouteToAgent(kLeaderNotice, kControllerRight, {});
   RouteToAgent(kFindCopy, kNodeRight, {});
   RouteToAgent(kKeepCopies, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
