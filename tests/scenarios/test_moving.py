@@ -1,5 +1,6 @@
 """Every controller, or every router, moves to a new address while the processes that use them keep running."""
 
+import functools
 import re
 import socket
 import subprocess
@@ -69,34 +70,57 @@ def test_running_nodes_and_routers_follow_controllers_that_all_move(unstarted: C
     assert [router["state"] for router in cluster.status()["routers"]] == ["up"]
 
 
-@pytest.mark.parametrize("path", ["routers", "auto"])
-@pytest.mark.parametrize("names", ["same", "new"])
-def test_a_running_client_follows_routers_that_all_move(
-    unstarted: Cluster, move: Move, names: str, path: LookupPath
-) -> None:
-    cluster = unstarted
+def client_of_routers(cluster: Cluster, path: LookupPath) -> sheaf.Client:
+    """Its file names the routers and nothing else."""
     cluster.up("--shards", 1, "--routers", 2, "--router-threads", 1)
     cluster.publish({"t": new_rows(range(100))})
-    routers = cluster.names("router")
-    addresses = [cluster.processes()[name]["address"] for name in routers]
+    addresses = [cluster.processes()[name]["address"] for name in cluster.names("router")]
     config = cluster.path / "routers-only.toml"
     others = re.sub(r"(?m)^(seeds|routers|controllers) = .*$", "", (cluster.path / "client.toml").read_text())
     config.write_text(f"{others}\nrouters = {addresses}\n")
+    return sheaf.Client(config, path=path)
 
-    with sheaf.Client(config, path=path) as client:
-        for name in routers:
+
+@pytest.mark.parametrize("names", ["same", "new"])
+def test_a_running_client_fails_no_lookup_while_the_routers_move_in_turn(unstarted: Cluster, move: Move, names: str) -> None:
+    cluster = unstarted
+    with client_of_routers(cluster, "routers") as client:
+
+        def uses(router: str) -> bool:
+            before = cluster.metric(router, "sheaf_engine_ids_total")
+            for _ in range(10):
+                client.lookup({"t": list(range(100))}, deadline_ms=20_000)
+            return cluster.metric(router, "sheaf_engine_ids_total") >= before + 100
+
+        for name in cluster.names("router"):
+            successor = name
             if names == "same":
                 move(name)
             else:
+                known = cluster.names("router")
                 cluster.manage("add", "--routers", 1).json()
+                [successor] = set(cluster.names("router")) - set(known)
                 cluster.kill(name)
-            version = cluster.publish({"t": new_rows(range(100))})
-            assert client.lookup({"t": [7]}, deadline_ms=20_000).version == version
+            assert eventually(functools.partial(uses, successor))
 
-        def lookups() -> float:
-            client.lookup({"t": list(range(100))}, deadline_ms=20_000)
-            live = routers if names == "same" else set(cluster.names("router")) - set(routers)
-            return sum(cluster.metric(name, "sheaf_engine_ids_total") for name in live)
+        version = cluster.publish({"t": new_rows(range(100))})
+        assert client.lookup({"t": [7]}, deadline_ms=20_000).version == version
 
-        before = lookups()
-        assert eventually(lambda: lookups() > before)
+
+@pytest.mark.parametrize("path", ["routers", "auto"])
+def test_a_running_client_finds_routers_that_all_moved_before_it_heard(unstarted: Cluster, move: Move, path: LookupPath) -> None:
+    cluster = unstarted
+    with client_of_routers(cluster, path) as client:
+        routers = cluster.names("router")
+        cluster.kill(*routers)
+        for name in routers:
+            move(name)
+
+        def reaches_a_router() -> bool:
+            try:
+                client.lookup({"t": list(range(100))}, deadline_ms=20_000)
+            except sheaf.UnavailableError:
+                assert path == "routers"
+            return any(cluster.metric(name, "sheaf_engine_ids_total") > 0 for name in routers)
+
+        assert eventually(reaches_a_router)

@@ -142,7 +142,7 @@ def test_the_scrub_finds_rot_and_the_node_mends_its_disk(unstarted: Cluster) -> 
     cluster.up("--shards", 1, "--routers", 1)
     cluster.configure({"shard": "scrub_interval_s = 1"})
     versions = publish_two(cluster)
-    largest = max(cluster.data("shard-0-0").iterdir(), key=lambda path: path.stat().st_size)
+    largest = max(cluster.data("shard-0-0").glob("segment-*"), key=lambda path: path.stat().st_size)
 
     with largest.open("r+b") as file:
         file.seek(largest.stat().st_size // 2)
