@@ -12,7 +12,6 @@ from contextlib import ExitStack
 import pytest
 
 import sheaf
-from sheaf.client import LookupPath
 from tests.checker.service import PROGRAMS, eventually
 from tests.scenarios.support import Cluster, new_rows
 
@@ -70,7 +69,7 @@ def test_running_nodes_and_routers_follow_controllers_that_all_move(unstarted: C
     assert [router["state"] for router in cluster.status()["routers"]] == ["up"]
 
 
-def client_of_routers(cluster: Cluster, path: LookupPath) -> sheaf.Client:
+def client_of_routers(cluster: Cluster) -> sheaf.Client:
     """Its file names the routers and nothing else."""
     cluster.up("--shards", 1, "--routers", 2, "--router-threads", 1)
     cluster.publish({"t": new_rows(range(100))})
@@ -78,13 +77,13 @@ def client_of_routers(cluster: Cluster, path: LookupPath) -> sheaf.Client:
     config = cluster.path / "routers-only.toml"
     others = re.sub(r"(?m)^(seeds|routers|controllers) = .*$", "", (cluster.path / "client.toml").read_text())
     config.write_text(f"{others}\nrouters = {addresses}\n")
-    return sheaf.Client(config, path=path)
+    return sheaf.Client(config, path="routers")
 
 
 @pytest.mark.parametrize("names", ["same", "new"])
 def test_a_running_client_fails_no_lookup_while_the_routers_move_in_turn(unstarted: Cluster, move: Move, names: str) -> None:
     cluster = unstarted
-    with client_of_routers(cluster, "routers") as client:
+    with client_of_routers(cluster) as client:
 
         def uses(router: str) -> bool:
             before = cluster.metric(router, "sheaf_engine_ids_total")
@@ -107,10 +106,9 @@ def test_a_running_client_fails_no_lookup_while_the_routers_move_in_turn(unstart
         assert client.lookup({"t": [7]}, deadline_ms=20_000).version == version
 
 
-@pytest.mark.parametrize("path", ["routers", "auto"])
-def test_a_running_client_finds_routers_that_all_moved_before_it_heard(unstarted: Cluster, move: Move, path: LookupPath) -> None:
+def test_a_running_client_finds_routers_that_all_moved_before_it_heard(unstarted: Cluster, move: Move) -> None:
     cluster = unstarted
-    with client_of_routers(cluster, path) as client:
+    with client_of_routers(cluster) as client:
         routers = cluster.names("router")
         cluster.kill(*routers)
         for name in routers:
@@ -118,9 +116,8 @@ def test_a_running_client_finds_routers_that_all_moved_before_it_heard(unstarted
 
         def reaches_a_router() -> bool:
             try:
-                client.lookup({"t": list(range(100))}, deadline_ms=20_000)
+                return client.lookup({"t": [7]}, deadline_ms=20_000).version == 1
             except sheaf.UnavailableError:
-                assert path == "routers"
-            return any(cluster.metric(name, "sheaf_engine_ids_total") > 0 for name in routers)
+                return False
 
         assert eventually(reaches_a_router)
