@@ -59,6 +59,13 @@ A fetch was cancelled when its version retired, and the next began from nothing.
 - **The scan hops to the newest version, and patches what it has passed.** Nobody holds anything, but the rows in between
   match no digest, and the source sorts its IDs again for each version.
 
+One run each on a busy machine: a wiped replica of 2 million rows of 256 B, paced to need 31 s, with a 5% delta every 4 s.
+
+| | Ended | Fetched, in shards | Source's peak memory, in shards | Commits |
+|---|---|---|---|---|
+| Before | Not in 114 s, with 27 deltas | 3.38 | 1.41 | 3.5 to 6.0 s |
+| Peers keep the version | After 61 s, with 15 deltas | 1.70 | 1.81 | 0.7 to 3.1 s |
+
 A difference was sent only if half of a table was unchanged. A repair can catch up as long as deltas are slower than it
 is, and random deltas at that limit leave 1/e of the rows, so the threshold is now a quarter.
 
