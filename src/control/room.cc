@@ -1,6 +1,7 @@
 #include "control/room.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "control/candidate.h"
 #include "planner/sizing.h"
@@ -32,9 +33,13 @@ Status CheckRoom(const Term& term, const DraftRecord& draft) {
 void ParkingRoom::Survey() {
   const Catalog& catalog = term_.catalog;
   shares_.resize(std::max<size_t>(catalog.replicas.size(), draft_.plan.shards));
+  std::map<std::pair<std::string, uint32_t>, uint64_t> largest;  // by model and shard
   const auto add = [&](const Manifest& manifest) {
-    for (uint32_t shard = 0; shard < std::min<size_t>(manifest.plan.shards, shares_.size()); ++shard)
-      shares_[shard] = std::max(shares_[shard], ShardMemory(manifest.plan, manifest.tables, shard));
+    for (uint32_t shard = 0; shard < std::min<size_t>(manifest.plan.shards, shares_.size()); ++shard) {
+      uint64_t& counted = largest[{manifest.model, shard}];
+      const uint64_t bytes = std::max(counted, ShardMemory(manifest.plan, manifest.tables, shard));
+      shares_[shard] += bytes - std::exchange(counted, bytes);
+    }
   };
   if (const Result<Composition> next = Compose(catalog, draft_); next.ok()) add(next->version.manifest);
   for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {

@@ -33,7 +33,7 @@ class ParkingRoom {
 
   const Term& term_;
   const DraftRecord& draft_;
-  std::vector<uint64_t> shares_;  // by shard: the largest that a version or the draft has
+  std::vector<uint64_t> shares_;  // by shard: the sum of each model's largest version or draft
   std::map<std::string, Load> loads_;
 };
 

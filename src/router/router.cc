@@ -230,7 +230,8 @@ void Router::Beat() {
   });
   heartbeat.vitals = TakeVitals(security_);
   const Payload payload = Encode(heartbeat);
-  for (const std::string& controller : WithoutRepeats(WithoutRepeats(controllers_, named_controllers_), noticed_leader_)) {
+  for (const std::string& controller :
+       WithoutRepeats(WithoutRepeats(controllers_, named_controllers_), noticed_leader_)) {
     rpc_.Call(controller, kRouterHeartbeat, payload, kHeartbeatInterval, [this](const Result<Bytes>& bytes) {
       const Result<RouterHeartbeatReply> reply =
           bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();

@@ -57,7 +57,7 @@ class Router {
   NodeInfo self_;
   std::vector<std::string> controllers_;
   std::vector<std::string> named_controllers_;  // by the last leader
-  std::vector<std::string> noticed_leader_;  // Empty, or the address in the last LeaderNotice.
+  std::vector<std::string> noticed_leader_;     // Empty, or the address in the last LeaderNotice.
   EventLoop loop_{"sheaf-router"};
   RpcClient rpc_;
   std::unique_ptr<Server> server_;

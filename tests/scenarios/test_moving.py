@@ -51,7 +51,9 @@ def move(unstarted: Cluster) -> Iterator[Move]:
 
 
 @pytest.mark.parametrize("pace", ["with publishes between", "at once"])
-def test_running_nodes_and_routers_follow_controllers_that_all_move(unstarted: Cluster, move: Move, pace: str) -> None:
+def test_running_nodes_and_routers_follow_controllers_that_all_move(
+    unstarted: Cluster, move: Move, pace: str
+) -> None:
     cluster = unstarted
     cluster.up("--shards", 1, "--routers", 1)
     cluster.publish({"t": new_rows(range(100))})
@@ -81,7 +83,9 @@ def client_of_routers(cluster: Cluster) -> sheaf.Client:
 
 
 @pytest.mark.parametrize("names", ["same", "new"])
-def test_a_running_client_fails_no_lookup_while_the_routers_move_in_turn(unstarted: Cluster, move: Move, names: str) -> None:
+def test_a_running_client_fails_no_lookup_while_the_routers_move_in_turn(
+    unstarted: Cluster, move: Move, names: str
+) -> None:
     cluster = unstarted
     with client_of_routers(cluster) as client:
 
@@ -106,7 +110,9 @@ def test_a_running_client_fails_no_lookup_while_the_routers_move_in_turn(unstart
         assert client.lookup({"t": [7]}, deadline_ms=20_000).version == version
 
 
-def test_a_running_client_finds_routers_that_all_moved_before_it_heard(unstarted: Cluster, move: Move) -> None:
+def test_a_running_client_finds_routers_that_all_moved_before_it_heard(
+    unstarted: Cluster, move: Move
+) -> None:
     cluster = unstarted
     with client_of_routers(cluster) as client:
         routers = cluster.names("router")
