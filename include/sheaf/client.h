@@ -68,6 +68,8 @@ struct Output {
   std::span<RowStatus> statuses;
   // If not empty, each feature's rows go to its own destination, and `rows` is unused.
   std::span<const Destination> features = {};
+  // If set, the rows are pooled, and `rows` and `features` are unused. It is borrowed like the spans.
+  const Pooling* pooling = nullptr;
 };
 
 struct Outcome {

@@ -51,6 +51,28 @@ struct Destination {
   size_t stride = 0;  // in bytes; 0 means no padding
 };
 
+enum class PoolMode : uint8_t { kSum = 0, kMean = 1 };
+
+struct PooledFeature {
+  uint32_t bags = 1;
+  PoolMode mode = PoolMode::kSum;
+};
+
+// Divides each feature's IDs into bags, and says where the bags' vectors go.
+//
+// A bag's rows are widened to float32, multiplied by their weights, and added in request order, with no fused
+// multiply-add, so every path and processor gives the same bits. Missing IDs are left out, and a mean divides
+// by the number found.
+struct Pooling {
+  std::span<const PooledFeature> features;  // one for each feature
+  std::span<const uint32_t> lengths;        // one for each bag, by feature: how many IDs it holds
+  std::span<const float> weights;           // one for each ID, or none
+  std::span<float> vectors;                 // gets `dim` floats for each bag, without padding
+  // Gets one for each bag: kUnavailable if any of its IDs is, and kMissing if none was found. The vector is
+  // then zeros.
+  std::span<RowStatus> bag_statuses;
+};
+
 // A finished lookup whose rows are still in the library's buffers. It is valid only during the callback that
 // receives it. Unless status() is ok, nothing else may be called.
 class Answer {
@@ -73,6 +95,11 @@ class Answer {
   virtual Result<LookupStats> ScatterTo(std::span<const Destination> /*features*/,
                                         std::span<RowStatus> /*statuses*/) const {
     return status().ok() ? Status(Code::kInvalidArgument, "this answer has only CopyTo()") : status();
+  }
+  // The same, with a vector for each bag in place of the rows. If the bags do not fit the request, or a span is
+  // too small, writes nothing and returns kInvalidArgument.
+  virtual Result<LookupStats> PoolTo(const Pooling& /*pooling*/, std::span<RowStatus> /*statuses*/) const {
+    return status().ok() ? Status(Code::kInvalidArgument, "this answer cannot be pooled") : status();
   }
 
  protected:

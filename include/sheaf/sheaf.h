@@ -116,6 +116,24 @@ typedef struct sheaf_destination {
   sheaf_element_type type;
 } sheaf_destination;
 
+enum { SHEAF_POOL_SUM = 0, SHEAF_POOL_MEAN = 1 };
+
+typedef struct sheaf_pooled_feature {
+  uint32_t bags;
+  uint8_t mode; /* SHEAF_POOL_SUM or SHEAF_POOL_MEAN */
+} sheaf_pooled_feature;
+
+/* Divides each feature's IDs into bags, and says where their vectors go. See Pooling in sheaf/lookup.h. */
+typedef struct sheaf_pooling {
+  const sheaf_pooled_feature* features; /* feature_count of them */
+  size_t bag_count;
+  const uint32_t* lengths; /* bag_count of them, by feature */
+  const float* weights;    /* id_count of them, or null */
+  float* vectors;          /* gets `dim` floats for each bag, without padding */
+  size_t capacity;         /* of `vectors`, in floats */
+  uint8_t* bag_statuses;   /* gets bag_count of them */
+} sheaf_pooling;
+
 /* The caller's memory for an answer. It is written only if the lookup succeeds, and never after it has
  * finished. If it is too small, the lookup fails with SHEAF_INVALID_ARGUMENT. */
 typedef struct sheaf_output {
@@ -124,6 +142,7 @@ typedef struct sheaf_output {
   uint8_t* statuses;    /* id_count of them */
   sheaf_shape* shapes;  /* feature_count of them, or null. A new version can change a table's shape. */
   const sheaf_destination* destinations; /* feature_count of them, in place of `rows`; or null */
+  const sheaf_pooling* pooling; /* in place of `rows` and `destinations`; or null */
 } sheaf_output;
 
 typedef struct sheaf_outcome {
@@ -234,7 +253,7 @@ static inline sheaf_code sheaf_lookup(sheaf_client* client, const sheaf_request*
                             sizeof *outcome, error);
 }
 
-/* Calls `done` exactly once. The request's `lengths` and `ids`, and the memory to be written, are borrowed
+/* Calls `done` exactly once. The arrays of lengths, IDs and weights, and the memory to be written, are borrowed
  * until then. The structures and the table names are copied. */
 static inline void sheaf_lookup_async(sheaf_client* client, const sheaf_request* request,
                                       const sheaf_output* output, sheaf_callback done, void* context) {

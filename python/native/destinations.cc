@@ -66,6 +66,7 @@ void Add(const Matrix& matrix, size_t first, size_t count, Destinations& to) {
 
 Destinations ParseDestinations(nb::handle out, const ParsedQuery& parsed) {
   if (out.is_none()) return {};
+  Require(!parsed.query.pooled, "a pooled lookup takes none");
   const std::vector<uint32_t>& lengths = parsed.query.lengths;
   Destinations to{.arrays = nb::list()};
   to.features.reserve(lengths.size());

@@ -209,7 +209,7 @@ class Connection {
     WithoutGil([&] {
       const auto snapshot = version ? client->Snapshot(*version) : nullptr;
       OneShot finished;
-      const auto finish = [&](const Answer& answer) { reply.Fill(asked, answer, to.features); };
+      const auto finish = [&](const Answer& answer) { reply.Fill(parsed.query, answer, to.features); };
       (snapshot ? *snapshot : *client).LookupAsync(asked, [&](const Answer& answer) {
         finish(answer);
         finished.Fire();
@@ -245,7 +245,7 @@ class Connection {
           const std::lock_guard lock(flight->mutex);
           if (!std::exchange(flight->wanted, false)) return;
           Reply reply;
-          reply.Fill(flight->query.request(), answer, flight->out);
+          reply.Fill(flight->query, answer, flight->out);
           mailbox->Post(ticket, std::move(reply));
         });
     return nb::make_tuple(parsed.names, handle);

@@ -1,5 +1,8 @@
 #include "query.h"
 
+#include <nanobind/ndarray.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
 #include <nanobind/stl/string.h>
 
 #include <algorithm>
@@ -115,6 +118,26 @@ void SetLengths(Query& query, std::span<const uint64_t> bags) {
   if (left != 0) RaiseIfFailed(Error(Code::kInvalidArgument, "the lengths leave ", left, " values over"));
 }
 
+// After SetLengths(), with the same `bags`.
+void SetPooling(Query& query, std::span<const uint64_t> bags, nb::handle request) {
+  static PyObject* const kFields = PyUnicode_InternFromString("_pooling");
+  const auto [modes, weights] =
+      nb::cast<std::pair<nb::bytes, std::optional<nb::ndarray<const float, nb::ndim<1>, nb::c_contig>>>>(
+          nb::getattr(request, kFields)());
+  const size_t features = query.lengths.size();
+  if (modes.size() != features)
+    RaiseIfFailed(Error(Code::kInvalidArgument, "there are ", modes.size(), " modes for ", features, " tables"));
+  if (weights && weights->size() != query.ids.size()) {
+    RaiseIfFailed(Error(Code::kInvalidArgument, "there are ", weights->size(), " weights for ", query.ids.size(), " values"));
+  }
+  query.pooled = true;
+  query.pooled_features.reserve(features);
+  for (const char mode : std::string_view(modes.c_str(), features))
+    query.pooled_features.push_back({static_cast<uint32_t>(bags.size() / features), static_cast<PoolMode>(mode)});
+  query.bag_lengths.assign(bags.begin(), bags.end());
+  if (weights) query.weights.assign(weights->data(), weights->data() + weights->size());
+}
+
 }  // namespace
 
 void Query::Append(std::span<const uint64_t> more, size_t expected) {
@@ -192,6 +215,8 @@ void QueryParser::ParseJagged(nb::handle request, ParsedQuery& parsed) {
   parsed.lender = values.owner();
   parsed.query.ids = values.span();
   SetLengths(parsed.query, lengths.span());
+  if (!request.type().is(jagged_type_) && nb::isinstance(request, pooled_type_))
+    SetPooling(parsed.query, lengths.span(), request);
 }
 
 void QueryParser::SetNames(std::span<const nb::object> names, ParsedQuery& parsed) {

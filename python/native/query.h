@@ -23,6 +23,10 @@ struct Query {
   std::chrono::microseconds deadline{};
   uint64_t min_version = 0;
   bool allow_partial = false;
+  bool pooled = false;
+  std::vector<PooledFeature> pooled_features;
+  std::vector<uint32_t> bag_lengths;
+  std::vector<float> weights;
 
   Request request() const { return {*tables, lengths, ids, deadline, min_version, allow_partial}; }
   // Adds a copy of `more` to `ids`, none of which are borrowed. If it must grow, it makes room for
@@ -53,6 +57,7 @@ class QueryParser {
   void SetNames(std::span<const nb::object> names, ParsedQuery& parsed);
 
   nb::object jagged_type_ = nb::module_::import_("sheaf.client").attr("Jagged");
+  nb::object pooled_type_ = nb::module_::import_("sheaf.client").attr("Pooled");
   nb::tuple names_;
   std::shared_ptr<const std::vector<std::string>> tables_ = std::make_shared<std::vector<std::string>>();
 };

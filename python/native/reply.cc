@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/out_of_memory.h"
+#include "batch/pooler.h"
 #include "numpy_api.h"
 
 namespace sheaf::python {
@@ -46,21 +47,22 @@ nb::object MakeRowsByTable() {
 
 }  // namespace
 
-void Reply::Fill(const Request& request, const Answer& answer, std::span<const Destination> out) {
-  status_ = UnlessOutOfMemory([&] { return Copy(request, answer, out); });
+void Reply::Fill(const Query& query, const Answer& answer, std::span<const Destination> out) {
+  status_ = UnlessOutOfMemory([&] { 
+    SHEAF_TRY(answer.status());
+    version_ = answer.version();
+    complete_ = answer.complete();
+    return query.pooled ? Pool(query, answer) : Copy(query.request(), answer, out); });
 }
 
 Status Reply::Copy(const Request& request, const Answer& answer, std::span<const Destination> out) {
-  SHEAF_TRY(answer.status());
-  version_ = answer.version();
-  complete_ = answer.complete();
   const size_t row_bytes = out.empty() ? answer.row_bytes() : 0;
   features_.reserve(request.lengths.size());
   size_t rows_at = 0;
   size_t statuses_at = row_bytes;
   for (const uint32_t ids : request.lengths) {
     const TableShape shape = answer.shapes()[features_.size()];
-    features_.push_back({shape, ids, rows_at, statuses_at});
+    features_.push_back({shape, ids, rows_at, statuses_at, ids, statuses_at});
     rows_at += ids * shape.row_bytes();
     statuses_at += ids;
   }
@@ -73,10 +75,32 @@ Status Reply::Copy(const Request& request, const Answer& answer, std::span<const
   return {};
 }
 
+Status Reply::Pool(const Query& query, const Answer& answer) {
+  Pooling pooling{.features = query.pooled_features, .lengths = query.bag_lengths, .weights = query.weights};
+  SHEAF_ASSIGN(const size_t floats, PooledFloats(pooling, query.lengths, answer.shapes()));
+  Feature next{.statuses_at = floats * sizeof(float), .row_statuses_at = (floats * sizeof(float)) + query.ids.size()};
+  Buffer copy(next.row_statuses_at + query.bag_lengths.size());
+  pooling.vectors = {copy.as<float>(), floats};
+  pooling.bag_statuses = {copy.as<RowStatus>(next.row_statuses_at), query.bag_lengths.size()};
+  SHEAF_TRY(answer.PoolTo(pooling, {copy.as<RowStatus>(next.statuses_at), query.ids.size()}));
+  data_ = std::move(copy).Freeze();
+  features_.reserve(query.lengths.size());
+  for (size_t i = 0; i < query.lengths.size(); ++i) {
+    next.shape = {answer.shapes()[i].dim, ElementType::kFloat32};
+    next.ids = query.lengths[i];
+    next.rows = query.pooled_features[i].bags;
+    features_.push_back(next);
+    next.rows_at += next.rows * next.shape.row_bytes();
+    next.statuses_at += next.ids;
+    next.row_statuses_at += next.rows;
+  }
+  return {};
+}
+
 nb::object Reply::Rows(nb::handle_t<Reply> self, size_t feature) {
   const Reply& reply = *nb::inst_ptr<Reply>(self);
   const Feature& at = reply.features_.at(feature);
-  return View(self, reply.data_.data() + at.rows_at, std::array<npy_intp, 2>{at.ids, at.shape.dim},
+  return View(self, reply.data_.data() + at.rows_at, std::array<npy_intp, 2>{at.rows, at.shape.dim},
               kNumpyTypes.at(static_cast<size_t>(at.shape.type)));
 }
 
@@ -84,6 +108,12 @@ nb::object Reply::Statuses(nb::handle_t<Reply> self, size_t feature) {
   const Reply& reply = *nb::inst_ptr<Reply>(self);
   const Feature& at = reply.features_.at(feature);
   return View(self, reply.data_.data() + at.statuses_at, std::array<npy_intp, 1>{at.ids}, NPY_UINT8);
+}
+
+nb::object Reply::RowStatuses(nb::handle_t<Reply> self, size_t feature) {
+  const Reply& reply = *nb::inst_ptr<Reply>(self);
+  const Feature& at = reply.features_.at(feature);
+  return View(self, reply.data_.data() + at.row_statuses_at, std::array<npy_intp, 1>{at.rows}, NPY_UINT8);
 }
 
 nb::dict Reply::RowsByName(nb::handle_t<Reply> self, const nb::tuple& names) {
@@ -103,6 +133,7 @@ void Reply::Bind(nb::module_& module) {
       .def_ro("complete", &Reply::complete_)
       .def("rows", Rows)
       .def("statuses", Statuses)
+      .def("row_statuses", RowStatuses)
       .def("rows_by_name", RowsByName)
       .def("element_type", [](const Reply& reply, size_t feature) {
         return static_cast<int>(reply.features_.at(feature).shape.type);

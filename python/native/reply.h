@@ -7,15 +7,16 @@
 
 #include "base/bytes.h"
 #include "bindings.h"
+#include "query.h"
 #include "sheaf/client.h"
 
 namespace sheaf::python {
 
-// All rows, then one status for each ID. Any thread may fill or destroy one, without the GIL.
+// All rows, then one status for each ID, and for each bag if the rows are bags'. Any thread may fill or destroy one, without the GIL.
 class Reply {
  public:
   // With `out`, the rows go there, and the reply holds only the statuses.
-  void Fill(const Request& request, const Answer& answer, std::span<const Destination> out);
+  void Fill(const Query& query, const Answer& answer, std::span<const Destination> out);
   const Status& status() const { return status_; }
 
   // Adds the class, and the base of LookupResult, to the module.
@@ -27,13 +28,17 @@ class Reply {
     uint32_t ids;
     size_t rows_at;
     size_t statuses_at;
+    uint32_t rows;
+    size_t row_statuses_at;
   };
 
   Status Copy(const Request& request, const Answer& answer, std::span<const Destination> out);
+  Status Pool(const Query& query, const Answer& answer);
 
   // These make views that keep `self` alive. NumPy has no bfloat16, so those rows are given as int16.
   static nb::object Rows(nb::handle_t<Reply> self, size_t feature);
   static nb::object Statuses(nb::handle_t<Reply> self, size_t feature);
+  static nb::object RowStatuses(nb::handle_t<Reply> self, size_t feature);
   // Every feature's rows under its name; empty if a name repeats or a table is bfloat16.
   static nb::dict RowsByName(nb::handle_t<Reply> self, const nb::tuple& names);
 

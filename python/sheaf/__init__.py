@@ -7,7 +7,7 @@ with sheaf.Client("cluster") as client:
 
 from sheaf._arrays import ElementType
 from sheaf._native import __version__
-from sheaf.client import Client, Jagged, LookupOptions, Reader, TableInfo, VersionInfo
+from sheaf.client import Client, Jagged, LookupOptions, Pooled, Reader, TableInfo, VersionInfo
 from sheaf.errors import (
     ConflictError,
     DeadlineExceededError,
@@ -49,6 +49,7 @@ __all__ = [
     "Patch",
     "Peer",
     "PermissionDeniedError",
+    "Pooled",
     "PublishOptions",
     "Reader",
     "Replace",

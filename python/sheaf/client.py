@@ -4,7 +4,10 @@ import dataclasses
 import logging
 import os
 from collections.abc import Mapping, Sequence
-from typing import Literal, TypeAlias, TypedDict, get_args
+from typing import Any, Literal, TypeAlias, TypedDict, get_args
+
+import numpy as np
+from numpy.typing import NDArray
 
 from sheaf import _native
 from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType
@@ -16,6 +19,10 @@ from sheaf.result import LookupResult
 # In the order of the C++ LookupPath.
 LookupPath: TypeAlias = Literal["auto", "routers", "direct"]
 _PATHS: tuple[LookupPath, ...] = get_args(LookupPath)
+
+# Likewise of PoolMode.
+PoolMode: TypeAlias = Literal["sum", "mean"]
+_POOL_MODES: tuple[PoolMode, ...] = get_args(PoolMode)
 
 DEFAULT_DEADLINE_MS = 100.0
 
@@ -38,6 +45,35 @@ class Jagged:
     def __post_init__(self) -> None:
         if isinstance(self.tables, str):
             raise TypeError(f"tables is a list of names, such as [{self.tables!r}]")
+
+
+@dataclasses.dataclass(frozen=True)
+class Pooled(Jagged):
+    """A request for one float32 vector for each entry of `lengths`, as torch.nn.EmbeddingBag gives.
+
+    `mode` is for all features, or a list with one for each. `weights` has one number for each of `values`.
+    Missing IDs are left out, and a mean divides by the number found.
+    """
+
+    mode: PoolMode | Sequence[PoolMode] = "sum"
+    weights: ArrayLike | None = None
+
+    def _pooling(self) -> tuple[bytes, NDArray[np.float32] | None]:
+        """The modes' numbers and the weights, for the native parser."""
+        try:
+            if isinstance(self.mode, str):
+                modes = bytes([_POOL_MODES.index(self.mode)]) * len(self.tables)
+            else:
+                modes = bytes(map(_POOL_MODES.index, self.mode))
+        except ValueError:
+            raise InvalidArgumentError(f"a mode must be one of {_POOL_MODES}, not {self.mode!r}") from None
+        if self.weights is None:
+            return modes, None
+        weights: Any = self.weights
+        weights = np.ascontiguousarray(weights.detach().float().cpu() if hasattr(weights, "detach") else weights, np.float32)
+        if weights.ndim != 1:
+            raise InvalidArgumentError(f"weights must be a vector, not of the shape {weights.shape}")
+        return modes, weights
 
 
 @dataclasses.dataclass(frozen=True)

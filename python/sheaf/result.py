@@ -72,13 +72,17 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
         """The RowStatus of each of the table's IDs."""
         return self._reply.statuses(self._position(table))
 
+    def bag_status(self, table: str | int) -> NDArray[np.uint8]:
+        """For each of a pooled lookup's bags: UNAVAILABLE if any of its IDs is, and MISSING if none was found."""
+        return self._reply.row_statuses(self._position(table))
+
     def found(self, table: str | int) -> NDArray[np.bool_]:
         """Which of the table's IDs have a row."""
         found: NDArray[np.bool_] = self.status(table) == RowStatus.FOUND
         return found
 
     def dtype(self, table: str | int) -> ElementType:
-        """The table's element type."""
+        """The element type of the table's array."""
         return ELEMENT_TYPES[self._reply.element_type(self._position(table))]
 
     def __iter__(self) -> Iterator[str]:

@@ -6,6 +6,7 @@
 #include "base/out_of_memory.h"
 #include "batch/lookup_meter.h"
 #include "batch/member.h"
+#include "batch/pooler.h"
 #include "batch/row_copier.h"
 
 namespace sheaf {
@@ -32,15 +33,24 @@ RefSource Batch::NoRows() {
 
 Result<LookupStats> Batch::Member::Assemble(std::byte* rows, std::span<const Destination> features,
                                             std::span<RowStatus> statuses) const {
+  return UnlessOutOfMemory(
+      [&]() -> Result<LookupStats> { return Counted(batch_.Assemble(index_, rows, features, statuses.data())); });
+}
+
+Result<LookupStats> Batch::Member::PoolTo(const Pooling& pooling, std::span<RowStatus> statuses) const {
   return UnlessOutOfMemory([&]() -> Result<LookupStats> {
-    const LookupStats stats = batch_.Assemble(index_, rows, features, statuses.data());
-    if (meter_ != nullptr) {
-      meter_->CountIds(id_count, stats.cached_ids);
-    } else if (counts_in_metrics_) {
-      CountInMetrics(id_count, stats);
-    }
-    return stats;
+    SHEAF_TRY(CheckRoom(asked, shapes(), pooling, statuses));
+    return Counted(batch_.Pool(*this, pooling, statuses.data()));
   });
+}
+
+LookupStats Batch::Member::Counted(LookupStats stats) const {
+  if (meter_ != nullptr) {
+    meter_->CountIds(id_count, stats.cached_ids);
+  } else if (counts_in_metrics_) {
+    CountInMetrics(id_count, stats);
+  }
+  return stats;
 }
 
 AnswerPtr Batch::AnswerOf(size_t member) {
@@ -142,6 +152,43 @@ LookupStats Batch::Assemble(size_t member, std::byte* rows, std::span<const Dest
     for (; *blank < first + piece.count; ++blank)
       statuses[*blank] = StatusOf(asker, RefsOf(piece)[*blank - first]);
     first += piece.count;
+  }
+  return Tally(used, cached_ids, routed_ids);
+}
+
+// The rows are added where they lie, a few at a time, so that their cache misses overlap.
+LookupStats Batch::Pool(const Member& asker, const Pooling& pooling, RowStatus* statuses) const {
+  constexpr uint32_t kRowsAtOnce = 64;
+  constexpr size_t kMostBytesPrefetched = 256;
+  std::vector<uint8_t> used(sources_.size());
+  Pooler pooler(pooling, asker.shapes());
+  std::array<const std::byte*, kRowsAtOnce> rows{};
+  size_t cached_ids = 0;
+  size_t routed_ids = 0;
+  for (const Piece& piece : std::span(pieces_).subspan(asker.first_piece, asker.piece_count)) {
+    const Part& part = parts_[piece.part];
+    const size_t row_bytes = part.row_bytes;
+    for (uint32_t first = 0; first < piece.count; first += kRowsAtOnce) {
+      const uint32_t count = std::min(kRowsAtOnce, piece.count - first);
+      for (uint32_t i = 0; i < count; ++i) {
+        const RowRef ref = RefAt(piece, first + i);
+        const RefSource& source = sources_[SourceOf(ref)];
+        const bool lacked = asker.Lacks(source.call);
+        used[SourceOf(ref)] = 1;
+        rows[i] = lacked ? NoRows().rows : source.RowAt(ref);
+        PrefetchBytes(rows[i], std::min(row_bytes, kMostBytesPrefetched));
+      }
+      for (uint32_t i = 0; i < count; ++i) {
+        // A row that was not found is zeros, so the others' statuses need not be fetched.
+        const bool blank = (row_bytes >= sizeof(uint64_t) ? Load<uint64_t>(rows[i]) : Load<uint8_t>(rows[i])) == 0;
+        statuses[i] = blank ? StatusOf(asker, RefAt(piece, first + i)) : RowStatus::kFound;
+      }
+      pooler.Add(std::span(rows).first(count), statuses);
+      statuses += count;
+    }
+    const size_t cached = part.cache_source != 0 ? CountBelow({RefsOf(piece), piece.count}, first_call_source_) : 0;
+    cached_ids += cached;
+    routed_ids += path_.routed[part.group] ? piece.count - cached : 0;
   }
   return Tally(used, cached_ids, routed_ids);
 }

@@ -33,6 +33,8 @@ class Batch::Member final : public BatchAnswer {
     return Assemble(nullptr, features, statuses);
   }
 
+  Result<LookupStats> PoolTo(const Pooling& pooling, std::span<RowStatus> statuses) const override;
+
   bool Lacks(uint32_t call) const { return call < lacking.size() && lacking[call]; }
 
   std::shared_ptr<const Schema> schema;  // null for a call to a router
@@ -47,6 +49,7 @@ class Batch::Member final : public BatchAnswer {
  private:
   Result<LookupStats> Assemble(std::byte* rows, std::span<const Destination> features,
                                std::span<RowStatus> statuses) const;
+  LookupStats Counted(LookupStats stats) const;
 
   const Batch& batch_;
   size_t index_;

@@ -112,6 +112,7 @@ class Call {
     request_.min_version = request.min_version;
     request_.allow_partial = request.allow_partial;
     if (request.canceller != nullptr) request_.cancel = request.canceller->source.get_token();
+    if (output_.pooling != nullptr) return TakePooling(*output_.pooling);
     if (output_.destinations == nullptr) return {};
     destinations_.reserve(request.feature_count);
     for (const sheaf_destination& to : std::span(output_.destinations, request.feature_count)) {
@@ -130,10 +131,7 @@ class Call {
     if (!answer.status().ok()) return Report(answer.status(), error);
     const std::span statuses(reinterpret_cast<RowStatus*>(output_.statuses), request_.ids.size());
     const UseReserve reserve;
-    const Result<LookupStats> copied =
-        output_.destinations != nullptr
-            ? answer.ScatterTo(destinations_, statuses)
-            : answer.CopyTo({static_cast<std::byte*>(output_.rows), output_.rows_capacity}, statuses);
+    const Result<LookupStats> copied = Copy(answer, statuses);
     if (!copied.ok()) return Report(copied.status(), error);
     if (output_.shapes != nullptr) std::ranges::transform(answer.shapes(), output_.shapes, ToC);
     Write({answer.version(), answer.complete(), answer.row_bytes()}, outcome, outcome_size);
@@ -141,10 +139,30 @@ class Call {
   }
 
  private:
+  Status TakePooling(const sheaf_pooling& pooling) {
+    static_assert(Same(SHEAF_POOL_SUM, PoolMode::kSum) && Same(SHEAF_POOL_MEAN, PoolMode::kMean));
+    for (const sheaf_pooled_feature& feature : std::span(pooling.features, tables_.size()))
+      pooled_features_.push_back({feature.bags, PoolMode{feature.mode}});
+    pooling_ = {.features = pooled_features_,
+                .lengths = {pooling.lengths, pooling.bag_count},
+                .weights = {pooling.weights, pooling.weights != nullptr ? request_.ids.size() : 0},
+                .vectors = {pooling.vectors, pooling.capacity},
+                .bag_statuses = {reinterpret_cast<RowStatus*>(pooling.bag_statuses), pooling.bag_count}};
+    return {};
+  }
+
+  Result<LookupStats> Copy(const Answer& answer, std::span<RowStatus> statuses) const {
+    if (output_.pooling != nullptr) return answer.PoolTo(pooling_, statuses);
+    if (output_.destinations != nullptr) return answer.ScatterTo(destinations_, statuses);
+    return answer.CopyTo({static_cast<std::byte*>(output_.rows), output_.rows_capacity}, statuses);
+  }
+
   std::vector<std::string> tables_;
   std::vector<Destination> destinations_;
   sheaf_output output_{};
   Request request_;
+  std::vector<PooledFeature> pooled_features_;
+  Pooling pooling_;
 };
 
 struct AsyncCall {

@@ -186,6 +186,26 @@ static void ManyLookupsCanBeInFlight(sheaf_client* client, sem_t* finished) {
   for (int i = 1; i < IN_FLIGHT; ++i) CHECK(singles[i].code == SHEAF_OK && IsRowOf(singles[i].row, 2, i));
 }
 
+static void BagsArePooled(sheaf_client* client) {
+  const uint64_t ids[] = {4, UINT64_MAX, 6};
+  const uint32_t length = 3;
+  const uint32_t bags[] = {0, 3};
+  const float weights[] = {1, 5, 2};
+  float vectors[2][DIM] = {{9, 9}};
+  uint8_t statuses[3];
+  uint8_t bag_statuses[2];
+  const sheaf_request request = {1, kTables, &length, 3, ids, DEADLINE_US};
+  const sheaf_pooled_feature feature = {2, SHEAF_POOL_MEAN};
+  sheaf_pooling pooling = {&feature, 2, bags, weights, (float*)vectors, 3, bag_statuses};
+  const sheaf_output output = {.statuses = statuses, .pooling = &pooling};
+  sheaf_outcome outcome;
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_INVALID_ARGUMENT && vectors[0][0] == 9);
+  pooling.capacity = 4;
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_OK);
+  CHECK(vectors[0][0] == 0 && vectors[1][1] == (ValueOf(2, 4, 1) + 2 * ValueOf(2, 6, 1)) / 2);
+  CHECK(statuses[1] == SHEAF_ROW_MISSING && bag_statuses[0] == SHEAF_ROW_MISSING && bag_statuses[1] == SHEAF_ROW_FOUND);
+}
+
 static void MetricsCountTheLookupsSoFar(sheaf_client* client) {
   const sheaf_metrics* metrics;
   CHECK(sheaf_read_metrics(client, &metrics, NULL) == SHEAF_OK);
@@ -231,6 +251,7 @@ int main(int argc, char** argv) {
     RowsLandInRequestOrder(client);
     FailuresSayWhyAndWriteNothing(client);
     FeaturesLandInColumns(client);
+    BagsArePooled(client);
     StructuresOfOtherReleasesWork(client);
     ALookupCanBeCancelled(client, &finished);
     ManyLookupsCanBeInFlight(client, &finished);

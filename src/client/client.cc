@@ -145,6 +145,10 @@ Result<Outcome> CopyOut(const Answer& answer, const Output& output) {
     Outcome outcome{.version = answer.version(),
                     .complete = answer.complete(),
                     .shapes = {answer.shapes().begin(), answer.shapes().end()}};
+    if (output.pooling != nullptr) {
+      SHEAF_ASSIGN(outcome.stats, answer.PoolTo(*output.pooling, output.statuses));
+      return outcome;
+    }
     SHEAF_ASSIGN(outcome.stats, output.features.empty() ? answer.CopyTo(output.rows, output.statuses)
                                                         : answer.ScatterTo(output.features, output.statuses));
     return outcome;

@@ -1,10 +1,12 @@
 #include <algorithm>
+#include <array>
 #include <map>
 #include <mutex>
 #include <unordered_map>
 
 #include "base/status.h"
 #include "batch/lookup.h"
+#include "batch/pooler.h"
 #include "model/manifest.h"
 #include "sheaf/testing.h"
 
@@ -73,6 +75,20 @@ class MemoryAnswer final : public Answer {
       for (size_t i = 0; i < request_.lengths[feature]; ++i, ++at)
         statuses[at] = Write(tables_[feature].get(), request_.ids[at],
                              to.rows.subspan(i * StrideOf(to), to.shape.row_bytes()));
+    }
+    return LookupStats();
+  }
+
+  Result<LookupStats> PoolTo(const Pooling& pooling, std::span<RowStatus> statuses) const override {
+    SHEAF_TRY(CheckRoom(request_, shapes_, pooling, statuses));
+    Pooler pooler(pooling, shapes_);
+    size_t at = 0;
+    for (size_t feature = 0; feature < shapes_.size(); ++feature) {
+      std::vector<std::byte> row(shapes_[feature].row_bytes());
+      for (size_t i = 0; i < request_.lengths[feature]; ++i, ++at) {
+        statuses[at] = Write(tables_[feature].get(), request_.ids[at], row);
+        pooler.Add(std::array<const std::byte*, 1>{row.data()}, &statuses[at]);
+      }
     }
     return LookupStats();
   }

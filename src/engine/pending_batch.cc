@@ -201,7 +201,10 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
 Status PendingBatch::Explain(const Call& call, Time now) const {
   const Status ended = call.outcome.value_or(Status(Code::kDeadlineExceeded, "no reply before the deadline"));
   const std::string account = HedgedCaller::IsFinal(ended.code()) ? "" : caller_.AccountOf(call, now);
-  return Status(ended.code(), account.empty() ? ended.message() : account).Within(call.whom());
+  // One router's word that a shard is out of reach says more than the wait for the next router.
+  const bool lacks_shard = call.is_routed() && ended.code() == Code::kDeadlineExceeded &&
+                           HedgedCaller::LastRefusalOf(call) == Code::kUnavailable;
+  return Status(lacks_shard ? Code::kUnavailable : ended.code(), account.empty() ? ended.message() : account).Within(call.whom());
 }
 
 std::string PendingBatch::OwnDelays(const PendingLookup& lookup, Duration least) const {

@@ -20,6 +20,7 @@
 #include "base/clock.h"
 #include "base/out_of_memory.h"
 #include "base/status.h"
+#include "batch/pooler.h"
 #include "health.pb.h"
 #include "lookup.grpc.pb.h"
 #include "net/event_loop.h"
@@ -125,6 +126,35 @@ microseconds TimeFor(const grpc::ServerContext& context, bool allow_partial) {
   return std::min(allow_partial ? left / 100 * kPartialPercent : left, kLongestDeadline);
 }
 
+// A request's pooling, which has no features if there is none.
+struct Bags {
+  std::vector<PooledFeature> features;
+  std::vector<uint32_t> lengths;
+  std::vector<float> weights;
+};
+
+Result<Bags> BagsOf(const v1::LookupRequest& asked) {
+  Bags bags;
+  const bool weighted = std::ranges::any_of(asked.tables(), &v1::TableIds::weights_size);
+  const bool pooled = weighted || std::ranges::any_of(asked.tables(), [](const v1::TableIds& table) {
+    return table.pool() != v1::POOL_MODE_UNSPECIFIED || table.bag_lengths_size() > 0;
+  });
+  if (!pooled) return bags;
+  for (const v1::TableIds& table : asked.tables()) {
+    if (table.pool() != v1::POOL_MODE_SUM && table.pool() != v1::POOL_MODE_MEAN)
+      return Error(Code::kInvalidArgument, "in a pooled lookup, every table needs pool set to sum or mean");
+    if (table.weights_size() != 0 && table.weights_size() != table.ids_size()) {
+      return Error(Code::kInvalidArgument, "a table has ", table.weights_size(), " weights for ", table.ids_size(), " IDs");
+    }
+    bags.features.push_back({static_cast<uint32_t>(table.bag_lengths_size()),
+                             table.pool() == v1::POOL_MODE_SUM ? PoolMode::kSum : PoolMode::kMean});
+    bags.lengths.insert(bags.lengths.end(), table.bag_lengths().begin(), table.bag_lengths().end());
+    bags.weights.insert(bags.weights.end(), table.weights().begin(), table.weights().end());
+    if (weighted && table.weights().empty()) bags.weights.resize(bags.weights.size() + table.ids_size(), 1);
+  }
+  return bags;
+}
+
 // An answer, taken out of the routing engine's buffers.
 struct CopiedAnswer {
   uint64_t version = 0;
@@ -132,7 +162,24 @@ struct CopiedAnswer {
   std::vector<TableShape> shapes;
   Buffer rows;
   Buffer statuses;
+  Buffer bag_statuses;
 };
+
+Result<CopiedAnswer> Pool(const Answer& answer, const Request& request, const Bags& bags) {
+  SHEAF_TRY(answer.status());
+  Pooling pooling{.features = bags.features, .lengths = bags.lengths, .weights = bags.weights};
+  SHEAF_ASSIGN(const size_t floats, PooledFloats(pooling, request.lengths, answer.shapes()));
+  CopiedAnswer copy{.version = answer.version(),
+                    .complete = answer.complete(),
+                    .rows = Buffer(floats * sizeof(float)),
+                    .statuses = Buffer(request.ids.size()),
+                    .bag_statuses = Buffer(bags.lengths.size())};
+  for (const TableShape shape : answer.shapes()) copy.shapes.push_back({shape.dim, ElementType::kFloat32});
+  pooling.vectors = {copy.rows.as<float>(), floats};
+  pooling.bag_statuses = {copy.bag_statuses.as<RowStatus>(), bags.lengths.size()};
+  SHEAF_TRY(answer.PoolTo(pooling, {copy.statuses.as<RowStatus>(), request.ids.size()}));
+  return copy;
+}
 
 Result<CopiedAnswer> Copy(const Answer& answer, size_t id_count) {
   SHEAF_TRY(answer.status());
@@ -145,24 +192,27 @@ Result<CopiedAnswer> Copy(const Answer& answer, size_t id_count) {
   return copy;
 }
 
-void Fill(const Request& request, const CopiedAnswer& answer, v1::LookupResponse& response) {
+void Fill(const Request& request, const Bags& bags, const CopiedAnswer& answer, v1::LookupResponse& response) {
   static_assert(v1::ELEMENT_TYPE_FLOAT32 == 1 + static_cast<int>(ElementType::kFloat32) &&
                 v1::ELEMENT_TYPE_UINT8 == 1 + static_cast<int>(ElementType::kUint8));
   response.set_version(answer.version);
   response.set_complete(answer.complete);
   const char* rows = answer.rows.as<char>();
   const char* statuses = answer.statuses.as<char>();
+  const char* bag_statuses = answer.bag_statuses.as<char>();
   for (size_t feature = 0; feature < request.tables.size(); ++feature) {
     const TableShape shape = answer.shapes[feature];
     const size_t ids = request.lengths[feature];
+    const size_t count = bags.features.empty() ? ids : bags.features[feature].bags;
     v1::TableRows& table = *response.add_tables();
     table.set_table(request.tables[feature]);
     table.set_element_type(static_cast<v1::ElementType>(1 + static_cast<int>(shape.type)));
     table.set_dimension(shape.dim);
-    table.mutable_rows()->assign(rows, ids * shape.row_bytes());
+    table.mutable_rows()->assign(rows, count * shape.row_bytes());
     table.mutable_statuses()->assign(statuses, ids);
-    rows += ids * shape.row_bytes();
+    rows += count * shape.row_bytes();
     statuses += ids;
+    if (!bags.features.empty() && count > 0) table.set_bag_statuses(std::exchange(bag_statuses, bag_statuses + count), count);
   }
 }
 
@@ -283,17 +333,16 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
     if (request.deadline <= 0us)
       return Error(Code::kDeadlineExceeded, "the deadline passed before the lookup began");
 
+    SHEAF_ASSIGN(const Bags bags, BagsOf(asked));
     // Shared, because this thread may return while the other is still inside set_value.
     const auto promise = std::make_shared<std::promise<Result<CopiedAnswer>>>();
     auto future = promise->get_future();
-    lookup_(
-        request, asked.exact_version(),
-        [promise, id_count = ids.size()](const Answer& answer) {
-          promise->set_value(UnlessOutOfMemory([&] { return Copy(answer, id_count); }));
-        },
-        model);
+    const auto take = [promise, &request, &bags](const Answer& answer) {
+      promise->set_value(UnlessOutOfMemory([&] { return bags.features.empty() ? Copy(answer, request.ids.size()) : Pool(answer, request, bags); }));
+    };
+    lookup_(request, asked.exact_version(), take, model);
     SHEAF_ASSIGN(const CopiedAnswer answer, future.get());
-    Fill(request, answer, response);
+    Fill(request, bags, answer, response);
     return {};
   }
 

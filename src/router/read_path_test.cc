@@ -117,6 +117,32 @@ class ReadPathTest : public testing::TestWithParam<LookupPath> {
 INSTANTIATE_TEST_SUITE_P(EveryPath, ReadPathTest,
                          testing::Values(LookupPath::kAuto, LookupPath::kRouters, LookupPath::kDirect));
 
+TEST_P(ReadPathTest, OnlyTheBagWithAnUnavailableIdIsLost) {
+  const uint64_t cached = IdOn(2, 2);
+  const uint64_t cold = IdOn(3, 3);
+  Query hot{{"a", {cached}}};
+  AwaitCached(hot, 1, 1);
+  for (auto& node : cluster_.ReplicasOf(4)) node.reset();
+  Query query{{"a", {cold, IdOn(4, 4), cached, IdOn(3, 1), cold}}};
+  query.allow_partial = true;
+  query.deadline = 2s;
+  const std::array features = {PooledFeature{.bags = 2, .mode = PoolMode::kMean}};
+  const std::array<uint32_t, 2> lengths = {2, 3};
+  std::vector<float> vectors(16, 9);
+  std::array<RowStatus, 2> bags{};
+  const Pooling pooling{.features = features, .lengths = lengths, .vectors = vectors, .bag_statuses = bags};
+  ASSERT_TRUE(client_->Lookup(query.request(), Output{.statuses = query.statuses, .pooling = &pooling}).ok());
+
+  EXPECT_THAT(query.statuses, ElementsAre(kFound, kUnavailable, kFound, kMissing, kFound));
+  EXPECT_THAT(bags, ElementsAre(kUnavailable, kFound));
+  std::vector<float> expected(16);
+  for (const uint64_t id : {cached, cold}) {
+    const std::string row = FakeRow(1, "a", id);
+    for (size_t i = 0; i < row.size(); ++i) expected[8 + i] += static_cast<float>(static_cast<uint8_t>(row[i])) / 2;
+  }
+  EXPECT_EQ(vectors, expected);
+}
+
 TEST_P(ReadPathTest, EachPositionGetsItsOwnRowWhenSomeAreCachedRepeatedOrMissing) {
   Query hot{{"a", {7}}};
   // A hedge can take any lookup to a router that has not cached the ID. The other IDs are new each time.

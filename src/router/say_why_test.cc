@@ -41,7 +41,7 @@ class SayWhyTest : public testing::TestWithParam<LookupPath> {
       std::this_thread::sleep_for(5ms);
     EXPECT_THAT(text, wanted);
   }
-  std::string Failure() { return Ask(*client_, 12ms).status().message(); }
+  std::string Failure() { return Ask(*client_, 12ms).status().ToString(); }
   std::string TakeLog() {
     const std::lock_guard lock(mutex_);
     return std::exchange(log_, {});
@@ -68,7 +68,7 @@ INSTANTIATE_TEST_SUITE_P(EveryPath, SayWhyTest,
 TEST_P(SayWhyTest, ADeadShardIsNamedWithItsNodesAtAShortDeadline) {
   const std::string address = cluster_.ReplicasOf(shard_)[0]->address();
   for (auto& node : cluster_.ReplicasOf(shard_)) node.reset();
-  AwaitText([&] { return Failure(); }, AllOf(HasSubstr(the_shard_), HasSubstr(address),
+  AwaitText([&] { return Failure(); }, AllOf(testing::StartsWith("unavailable: "), HasSubstr(the_shard_), HasSubstr(address),
                                              HasSubstr("unreachable: "), HasSubstr("Connection refused")));
 }
 

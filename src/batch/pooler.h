@@ -1,0 +1,49 @@
+// Adds up the rows of each bag.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "sheaf/lookup.h"
+
+namespace sheaf {
+
+// How many floats the vectors take, or why the bags do not fit features of these lengths and shapes. It does
+// not look at the pooling's output.
+Result<size_t> PooledFloats(const Pooling& pooling, std::span<const uint32_t> lengths,
+                            std::span<const TableShape> shapes);
+
+// All that Answer::PoolTo() checks.
+Status CheckRoom(const Request& request, std::span<const TableShape> shapes, const Pooling& pooling,
+                 std::span<RowStatus> statuses);
+
+// Takes a request's rows in order, any number at a time. The pooling must have passed CheckRoom().
+class Pooler {
+ public:
+  Pooler(const Pooling& pooling, std::span<const TableShape> shapes);
+
+  // A row is read only if it is kFound. All bags have been written once the last row has been added.
+  void Add(std::span<const std::byte* const> rows, const RowStatus* statuses);
+
+ private:
+  void OpenNextBag();
+  void CloseBag();
+  template <ElementType kType>
+  void AddRows(std::span<const std::byte* const> rows, const RowStatus* statuses);
+
+  const Pooling& pooling_;
+  const std::span<const TableShape> shapes_;
+  const float* weight_;  // the next row's, or null
+  float* sum_;
+  size_t next_feature_ = 0;
+  size_t bag_ = 0;
+  size_t features_end_ = 0;  // the first bag of the next feature
+  TableShape shape_;
+  PoolMode mode_ = PoolMode::kSum;
+  // Of the open bag.
+  size_t awaited_ = 0;
+  size_t found_ = 0;
+  bool unavailable_ = false;
+};
+
+}  // namespace sheaf
