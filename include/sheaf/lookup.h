@@ -96,8 +96,8 @@ class Answer {
                                         std::span<RowStatus> /*statuses*/) const {
     return status().ok() ? Status(Code::kInvalidArgument, "this answer has only CopyTo()") : status();
   }
-  // The same, with a vector for each bag in place of the rows. If the bags do not fit the request, or a span is
-  // too small, writes nothing and returns kInvalidArgument.
+  // The same, with a vector for each bag in place of the rows. If the bags do not fit the request, or a span
+  // is too small, writes nothing and returns kInvalidArgument.
   virtual Result<LookupStats> PoolTo(const Pooling& /*pooling*/, std::span<RowStatus> /*statuses*/) const {
     return status().ok() ? Status(Code::kInvalidArgument, "this answer cannot be pooled") : status();
   }

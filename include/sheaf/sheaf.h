@@ -142,7 +142,7 @@ typedef struct sheaf_output {
   uint8_t* statuses;    /* id_count of them */
   sheaf_shape* shapes;  /* feature_count of them, or null. A new version can change a table's shape. */
   const sheaf_destination* destinations; /* feature_count of them, in place of `rows`; or null */
-  const sheaf_pooling* pooling; /* in place of `rows` and `destinations`; or null */
+  const sheaf_pooling* pooling;          /* in place of `rows` and `destinations`; or null */
 } sheaf_output;
 
 typedef struct sheaf_outcome {
@@ -253,8 +253,8 @@ static inline sheaf_code sheaf_lookup(sheaf_client* client, const sheaf_request*
                             sizeof *outcome, error);
 }
 
-/* Calls `done` exactly once. The arrays of lengths, IDs and weights, and the memory to be written, are borrowed
- * until then. The structures and the table names are copied. */
+/* Calls `done` exactly once. The arrays of lengths, IDs and weights, and the memory to be written, are
+ * borrowed until then. The structures and the table names are copied. */
 static inline void sheaf_lookup_async(sheaf_client* client, const sheaf_request* request,
                                       const sheaf_output* output, sheaf_callback done, void* context) {
   sheaf_lookup_async_sized(client, request, sizeof *request, output, sizeof *output, done,

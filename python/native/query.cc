@@ -126,14 +126,17 @@ void SetPooling(Query& query, std::span<const uint64_t> bags, nb::handle request
           nb::getattr(request, kFields)());
   const size_t features = query.lengths.size();
   if (modes.size() != features)
-    RaiseIfFailed(Error(Code::kInvalidArgument, "there are ", modes.size(), " modes for ", features, " tables"));
+    RaiseIfFailed(
+        Error(Code::kInvalidArgument, "there are ", modes.size(), " modes for ", features, " tables"));
   if (weights && weights->size() != query.ids.size()) {
-    RaiseIfFailed(Error(Code::kInvalidArgument, "there are ", weights->size(), " weights for ", query.ids.size(), " values"));
+    RaiseIfFailed(Error(Code::kInvalidArgument, "there are ", weights->size(), " weights for ",
+                        query.ids.size(), " values"));
   }
   query.pooled = true;
   query.pooled_features.reserve(features);
   for (const char mode : std::string_view(modes.c_str(), features))
-    query.pooled_features.push_back({static_cast<uint32_t>(bags.size() / features), static_cast<PoolMode>(mode)});
+    query.pooled_features.push_back(
+        {static_cast<uint32_t>(bags.size() / features), static_cast<PoolMode>(mode)});
   query.bag_lengths.assign(bags.begin(), bags.end());
   if (weights) query.weights.assign(weights->data(), weights->data() + weights->size());
 }

@@ -48,11 +48,12 @@ nb::object MakeRowsByTable() {
 }  // namespace
 
 void Reply::Fill(const Query& query, const Answer& answer, std::span<const Destination> out) {
-  status_ = UnlessOutOfMemory([&] { 
+  status_ = UnlessOutOfMemory([&] {
     SHEAF_TRY(answer.status());
     version_ = answer.version();
     complete_ = answer.complete();
-    return query.pooled ? Pool(query, answer) : Copy(query.request(), answer, out); });
+    return query.pooled ? Pool(query, answer) : Copy(query.request(), answer, out);
+  });
 }
 
 Status Reply::Copy(const Request& request, const Answer& answer, std::span<const Destination> out) {
@@ -78,7 +79,8 @@ Status Reply::Copy(const Request& request, const Answer& answer, std::span<const
 Status Reply::Pool(const Query& query, const Answer& answer) {
   Pooling pooling{.features = query.pooled_features, .lengths = query.bag_lengths, .weights = query.weights};
   SHEAF_ASSIGN(const size_t floats, PooledFloats(pooling, query.lengths, answer.shapes()));
-  Feature next{.statuses_at = floats * sizeof(float), .row_statuses_at = (floats * sizeof(float)) + query.ids.size()};
+  Feature next{.statuses_at = floats * sizeof(float),
+               .row_statuses_at = (floats * sizeof(float)) + query.ids.size()};
   Buffer copy(next.row_statuses_at + query.bag_lengths.size());
   pooling.vectors = {copy.as<float>(), floats};
   pooling.bag_statuses = {copy.as<RowStatus>(next.row_statuses_at), query.bag_lengths.size()};

@@ -12,7 +12,8 @@
 
 namespace sheaf::python {
 
-// All rows, then one status for each ID, and for each bag if the rows are bags'. Any thread may fill or destroy one, without the GIL.
+// All rows, then one status for each ID, and for each bag if the rows are bags'. Any thread may fill or
+// destroy one, without the GIL.
 class Reply {
  public:
   // With `out`, the rows go there, and the reply holds only the statuses.

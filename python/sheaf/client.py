@@ -70,7 +70,9 @@ class Pooled(Jagged):
         if self.weights is None:
             return modes, None
         weights: Any = self.weights
-        weights = np.ascontiguousarray(weights.detach().float().cpu() if hasattr(weights, "detach") else weights, np.float32)
+        weights = np.ascontiguousarray(
+            weights.detach().float().cpu() if hasattr(weights, "detach") else weights, np.float32
+        )
         if weights.ndim != 1:
             raise InvalidArgumentError(f"weights must be a vector, not of the shape {weights.shape}")
         return modes, weights

@@ -33,8 +33,9 @@ RefSource Batch::NoRows() {
 
 Result<LookupStats> Batch::Member::Assemble(std::byte* rows, std::span<const Destination> features,
                                             std::span<RowStatus> statuses) const {
-  return UnlessOutOfMemory(
-      [&]() -> Result<LookupStats> { return Counted(batch_.Assemble(index_, rows, features, statuses.data())); });
+  return UnlessOutOfMemory([&]() -> Result<LookupStats> {
+    return Counted(batch_.Assemble(index_, rows, features, statuses.data()));
+  });
 }
 
 Result<LookupStats> Batch::Member::PoolTo(const Pooling& pooling, std::span<RowStatus> statuses) const {
@@ -156,10 +157,39 @@ LookupStats Batch::Assemble(size_t member, std::byte* rows, std::span<const Dest
   return Tally(used, cached_ids, routed_ids);
 }
 
-// The rows are added where they lie, a few at a time, so that their cache misses overlap.
-LookupStats Batch::Pool(const Member& asker, const Pooling& pooling, RowStatus* statuses) const {
-  constexpr uint32_t kRowsAtOnce = 64;
+// Asks for all the rows before it reads any, so that their cache misses overlap.
+void Batch::FindScattered(const Member& asker, const Piece& piece, uint32_t first,
+                          std::span<const std::byte*> rows, RowStatus* statuses,
+                          uint8_t* __restrict used) const {
   constexpr size_t kMostBytesPrefetched = 256;
+  const size_t row_bytes = parts_[piece.part].row_bytes;
+  const RefSource* const sources = sources_.data();
+  if (asker.lacking.empty()) {
+    const RowRef* const refs = RefsOf(piece) + first;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      used[SourceOf(refs[i])] = 1;
+      rows[i] = sources[SourceOf(refs[i])].RowAt(refs[i]);
+      PrefetchBytes<Cache::kFirst>(rows[i], std::min(row_bytes, kMostBytesPrefetched));
+    }
+  } else {
+    for (size_t i = 0; i < rows.size(); ++i) {
+      const RowRef ref = RefAt(piece, first + i);
+      const RefSource& source = sources[SourceOf(ref)];
+      used[SourceOf(ref)] = 1;
+      rows[i] = asker.Lacks(source.call) ? NoRows().rows : source.RowAt(ref);
+    }
+  }
+  for (size_t i = 0; i < rows.size(); ++i) {
+    // A row that was not found is zeros, so the others' statuses need not be fetched.
+    const bool blank =
+        (row_bytes >= sizeof(uint64_t) ? Load<uint64_t>(rows[i]) : Load<uint8_t>(rows[i])) == 0;
+    statuses[i] = blank ? StatusOf(asker, RefAt(piece, first + i)) : RowStatus::kFound;
+  }
+}
+
+// The rows are added where they lie, a few at a time.
+LookupStats Batch::Pool(const Member& asker, const Pooling& pooling, RowStatus* statuses) const {
+  constexpr uint32_t kRowsAtOnce = 128;
   std::vector<uint8_t> used(sources_.size());
   Pooler pooler(pooling, asker.shapes());
   std::array<const std::byte*, kRowsAtOnce> rows{};
@@ -170,23 +200,20 @@ LookupStats Batch::Pool(const Member& asker, const Pooling& pooling, RowStatus* 
     const size_t row_bytes = part.row_bytes;
     for (uint32_t first = 0; first < piece.count; first += kRowsAtOnce) {
       const uint32_t count = std::min(kRowsAtOnce, piece.count - first);
-      for (uint32_t i = 0; i < count; ++i) {
-        const RowRef ref = RefAt(piece, first + i);
+      if (part.verbatim && asker.lacking.empty()) {
+        const RowRef ref = RefAt(piece, first);
         const RefSource& source = sources_[SourceOf(ref)];
-        const bool lacked = asker.Lacks(source.call);
-        used[SourceOf(ref)] = 1;
-        rows[i] = lacked ? NoRows().rows : source.RowAt(ref);
-        PrefetchBytes(rows[i], std::min(row_bytes, kMostBytesPrefetched));
-      }
-      for (uint32_t i = 0; i < count; ++i) {
-        // A row that was not found is zeros, so the others' statuses need not be fetched.
-        const bool blank = (row_bytes >= sizeof(uint64_t) ? Load<uint64_t>(rows[i]) : Load<uint8_t>(rows[i])) == 0;
-        statuses[i] = blank ? StatusOf(asker, RefAt(piece, first + i)) : RowStatus::kFound;
+        const std::byte* const row = source.RowAt(ref);
+        for (uint32_t i = 0; i < count; ++i) rows[i] = row + (i * row_bytes);
+        std::copy_n(source.statuses + IndexOf(ref), count, statuses);
+      } else {
+        FindScattered(asker, piece, first, std::span(rows).first(count), statuses, used.data());
       }
       pooler.Add(std::span(rows).first(count), statuses);
       statuses += count;
     }
-    const size_t cached = part.cache_source != 0 ? CountBelow({RefsOf(piece), piece.count}, first_call_source_) : 0;
+    const size_t cached =
+        part.cache_source != 0 ? CountBelow({RefsOf(piece), piece.count}, first_call_source_) : 0;
     cached_ids += cached;
     routed_ids += path_.routed[part.group] ? piece.count - cached : 0;
   }

@@ -139,6 +139,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
   // To `features` if there are any, and otherwise to `rows`.
   LookupStats Assemble(size_t member, std::byte* rows, std::span<const Destination> features,
                        RowStatus* statuses) const;
+  void FindScattered(const Member& asker, const Piece& piece, uint32_t first,
+                     std::span<const std::byte*> rows, RowStatus* statuses, uint8_t* used) const;
   LookupStats Pool(const Member& asker, const Pooling& pooling, RowStatus* statuses) const;
   LookupStats Tally(std::span<const uint8_t> used, size_t cached_ids, size_t routed_ids) const;
 

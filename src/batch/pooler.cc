@@ -5,7 +5,6 @@
 #include <cstring>
 #include <numeric>
 
-#include "base/cpu.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -15,7 +14,7 @@ template <class T, size_t kLanes>
 using Vector [[gnu::vector_size(kLanes * sizeof(T))]] = T;
 
 // Widens that many elements, exactly, and adds them to `sum`.
-template <ElementType kType, size_t kLanes>
+template <bool kAvx2, ElementType kType, size_t kLanes>
 [[gnu::always_inline]] inline void AddLanes(const std::byte* row, const float* weight, float* sum) {
   using Floats = Vector<float, kLanes>;
   using Words = Vector<uint32_t, kLanes>;
@@ -26,6 +25,10 @@ template <ElementType kType, size_t kLanes>
     Vector<std::conditional_t<kType == ElementType::kInt8, int8_t, uint8_t>, kLanes> bytes;
     std::memcpy(&bytes, row, sizeof bytes);
     values = __builtin_convertvector(__builtin_convertvector(bytes, Vector<int32_t, kLanes>), Floats);
+  } else if constexpr (kAvx2 && kType == ElementType::kFloat16) {
+    Vector<uint16_t, kLanes> halves;
+    std::memcpy(&halves, row, sizeof halves);
+    asm("vcvtph2ps %1, %0" : "=x"(values) : "x"(halves));
   } else {
     Vector<uint16_t, kLanes> halves;
     std::memcpy(&halves, row, sizeof halves);
@@ -83,91 +86,137 @@ Status CheckRoom(const Request& request, std::span<const TableShape> shapes, con
                  std::span<RowStatus> statuses) {
   SHEAF_ASSIGN(const size_t floats, PooledFloats(pooling, request.lengths, shapes));
   const size_t bags = pooling.lengths.size();
-  if (pooling.vectors.size() >= floats && pooling.bag_statuses.size() >= bags && statuses.size() >= request.ids.size())
+  if (pooling.vectors.size() >= floats && pooling.bag_statuses.size() >= bags &&
+      statuses.size() >= request.ids.size())
     return {};
-  return Error(Code::kInvalidArgument, "the answer needs ", floats, " floats, ", bags, " statuses of bags and ",
-               request.ids.size(), " of IDs, but there is room for ", pooling.vectors.size(), ", ",
-               pooling.bag_statuses.size(), " and ", statuses.size());
+  return Error(Code::kInvalidArgument, "the answer needs ", floats, " floats, ", bags,
+               " statuses of bags and ", request.ids.size(), " of IDs, but there is room for ",
+               pooling.vectors.size(), ", ", pooling.bag_statuses.size(), " and ", statuses.size());
 }
 
-[[gnu::always_inline]] inline void Pooler::CloseBag() {
-  RowStatus status = found_ > 0 ? RowStatus::kFound : RowStatus::kMissing;
-  if (unavailable_) {
-    status = RowStatus::kUnavailable;
-    std::fill_n(sum_, shape_.dim, 0.0F);
-  } else if (mode_ == PoolMode::kMean && found_ > 1) {
-    for (float& element : std::span(sum_, shape_.dim)) element /= static_cast<float>(found_);
-  }
-  pooling_.bag_statuses[bag_++] = status;
-  sum_ += shape_.dim;
-  found_ = 0;
-  unavailable_ = false;
-}
-
-// Closes the empty ones on the way.
-[[gnu::always_inline]] inline void Pooler::OpenNextBag() {
-  for (; bag_ < pooling_.lengths.size(); CloseBag()) {
-    for (; bag_ == features_end_; ++next_feature_) {
-      const PooledFeature& feature = pooling_.features[next_feature_];
-      features_end_ += feature.bags;
-      mode_ = feature.mode;
-      shape_ = shapes_[next_feature_];
-      std::fill_n(sum_, size_t{feature.bags} * shape_.dim, 0.0F);
-    }
-    awaited_ = pooling_.lengths[bag_];
-    if (awaited_ > 0) return;
+// Passes features that have no bags.
+void Pooler::OpenFeature() {
+  while (bag_ == features_end_ && next_feature_ < shapes_.size()) {
+    const PooledFeature& feature = pooling_.features[next_feature_];
+    features_end_ += feature.bags;
+    mode_ = feature.mode;
+    shape_ = shapes_[next_feature_++];
   }
 }
 
 Pooler::Pooler(const Pooling& pooling, std::span<const TableShape> shapes)
     : pooling_(pooling),
       shapes_(shapes),
-      weight_(pooling.weights.empty() ? nullptr : pooling.weights.data()),
+      weights_(pooling.weights.empty() ? nullptr : pooling.weights.data()),
       sum_(pooling.vectors.data()) {
-  OpenNextBag();
+  Add({}, nullptr);  // closes the empty bags at the start
 }
 
-template <ElementType kType>
-[[gnu::always_inline]] inline void Pooler::AddRows(std::span<const std::byte* const> rows, const RowStatus* statuses) {
+// Goes on until the feature ends or a bag needs more rows, and returns how many it took. With a constant
+// `kDim`, the sum stays in registers.
+template <bool kAvx2, ElementType kType, size_t kDim>
+[[gnu::always_inline]] inline size_t Pooler::AddBags(std::span<const std::byte* const> rows,
+                                                     const RowStatus* statuses) {
   constexpr size_t kLanes = 8;
-  const size_t dim = shape_.dim;
-  float* const sum = sum_;
-  const float* const weights = weight_;
-  size_t found = 0;
-  for (size_t i = 0; i < rows.size(); ++i) {
-    if (statuses[i] != RowStatus::kFound) {
-      unavailable_ |= statuses[i] == RowStatus::kUnavailable;
-      continue;
+  const size_t dim = kDim != 0 ? kDim : shape_.dim;
+  const uint32_t* const lengths = pooling_.lengths.data();
+  RowStatus* const bag_statuses = pooling_.bag_statuses.data();
+  const float* const weights = weights_;
+  const size_t end = features_end_;
+  const bool is_mean = mode_ == PoolMode::kMean;
+  float* out = sum_;
+  size_t bag = bag_;
+  OpenBag open = open_;
+  size_t i = 0;
+  for (; bag < end; ++bag, out += dim, open = {}) {
+    Vector<float, kLanes> registers[std::max<size_t>(kDim / kLanes, 1)] =
+        {};  // NOLINT(*-c-arrays): keeps the attribute
+    float* const sum = kDim != 0 ? reinterpret_cast<float*>(registers) : out;
+    if (kDim != 0 && open.added > 0) std::memcpy(sum, out, dim * sizeof(float));
+    if (kDim == 0 && open.added == 0) std::fill_n(sum, dim, 0.0F);
+    const size_t count = std::min<size_t>(lengths[bag] - open.added, rows.size() - i);
+    for (const size_t last = i + count; i < last; ++i) {
+      if (statuses[i] != RowStatus::kFound) {
+        open.unavailable |= statuses[i] == RowStatus::kUnavailable;
+        continue;
+      }
+      ++open.found;
+      const std::byte* const row = rows[i];
+      const float* const weight = weights != nullptr ? weights + i : nullptr;
+      size_t at = 0;
+#pragma GCC unroll 4
+      for (; at + kLanes <= dim; at += kLanes)
+        AddLanes<kAvx2, kType, kLanes>(row + (at * ElementBytes(kType)), weight, sum + at);
+      for (; at < dim; ++at) AddLanes<false, kType, 1>(row + (at * ElementBytes(kType)), weight, sum + at);
     }
-    ++found;
-    const std::byte* const row = rows[i];
-    const float* const weight = weights != nullptr ? weights + i : nullptr;
-    size_t at = 0;
-    for (; at + kLanes <= dim; at += kLanes)
-      AddLanes<kType, kLanes>(row + (at * ElementBytes(kType)), weight, sum + at);
-    for (; at < dim; ++at) AddLanes<kType, 1>(row + (at * ElementBytes(kType)), weight, sum + at);
+    if (kDim != 0) {
+#pragma GCC unroll 4
+      for (size_t at = 0; at != kDim / kLanes; ++at) {
+        const Vector<float, kLanes> lanes = registers[at];
+        std::memcpy(out + (at * kLanes), &lanes, sizeof lanes);
+      }
+    }
+    open.added += count;
+    if (open.added < lengths[bag]) break;
+
+    bag_statuses[bag] = open.found > 0 ? RowStatus::kFound : RowStatus::kMissing;
+    if (open.unavailable) {
+      bag_statuses[bag] = RowStatus::kUnavailable;
+      std::fill_n(out, dim, 0.0F);
+    } else if (is_mean && open.found > 1) {
+      for (float& element : std::span(out, dim)) element /= static_cast<float>(open.found);
+    }
   }
-  found_ += found;
+  sum_ = out;
+  bag_ = bag;
+  open_ = open;
+  if (weights != nullptr) weights_ += i;
+  return i;
 }
 
-SHEAF_VECTORISED void Pooler::Add(std::span<const std::byte* const> rows, const RowStatus* statuses) {
-  while (!rows.empty()) {
-    const std::span own = rows.first(std::min(rows.size(), awaited_));
-    switch (shape_.type) {
-      case ElementType::kFloat32: AddRows<ElementType::kFloat32>(own, statuses); break;
-      case ElementType::kFloat16: AddRows<ElementType::kFloat16>(own, statuses); break;
-      case ElementType::kBfloat16: AddRows<ElementType::kBfloat16>(own, statuses); break;
-      case ElementType::kInt8: AddRows<ElementType::kInt8>(own, statuses); break;
-      case ElementType::kUint8: AddRows<ElementType::kUint8>(own, statuses); break;
-    }
-    rows = rows.subspan(own.size());
-    statuses += own.size();
-    if (weight_ != nullptr) weight_ += own.size();
-    awaited_ -= own.size();
-    if (awaited_ > 0) return;
-    CloseBag();
-    OpenNextBag();
+template <bool kAvx2>
+[[gnu::always_inline]] inline size_t Pooler::AddToFeature(std::span<const std::byte* const> rows,
+                                                          const RowStatus* statuses) {
+  using enum ElementType;
+  switch (shape_.type) {
+    case kFloat32:
+      if (shape_.dim == 16) return AddBags<kAvx2, kFloat32, 16>(rows, statuses);
+      if (shape_.dim == 32) return AddBags<kAvx2, kFloat32, 32>(rows, statuses);
+      return AddBags<kAvx2, kFloat32, 0>(rows, statuses);
+    case kFloat16:
+      if (shape_.dim == 16) return AddBags<kAvx2, kFloat16, 16>(rows, statuses);
+      if (shape_.dim == 32) return AddBags<kAvx2, kFloat16, 32>(rows, statuses);
+      return AddBags<kAvx2, kFloat16, 0>(rows, statuses);
+    case kBfloat16:
+      return AddBags<kAvx2, kBfloat16, 0>(rows, statuses);
+    case kInt8:
+      return AddBags<kAvx2, kInt8, 0>(rows, statuses);
+    default:
+      return AddBags<kAvx2, kUint8, 0>(rows, statuses);
   }
+}
+
+// Not SHEAF_VECTORISED, since no compiler's clone would use the instruction that widens float16.
+#if defined(__x86_64__) && !defined(__clang__)
+[[gnu::target("avx2,f16c")]] size_t Pooler::AddWithAvx2(std::span<const std::byte* const> rows,
+                                                        const RowStatus* statuses) {
+  return AddToFeature<true>(rows, statuses);
+}
+#endif
+
+void Pooler::Add(std::span<const std::byte* const> rows, const RowStatus* statuses) {
+  const auto add = [&] {
+#if defined(__x86_64__) && !defined(__clang__)
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("f16c")) return AddWithAvx2(rows, statuses);
+#endif
+    return AddToFeature<false>(rows, statuses);
+  };
+  do {
+    OpenFeature();
+    const size_t taken = add();
+    rows = rows.subspan(taken);
+    statuses += taken;
+  } while (bag_ == features_end_ && bag_ < pooling_.lengths.size());
 }
 
 }  // namespace sheaf

@@ -26,24 +26,29 @@ class Pooler {
   void Add(std::span<const std::byte* const> rows, const RowStatus* statuses);
 
  private:
-  void OpenNextBag();
-  void CloseBag();
-  template <ElementType kType>
-  void AddRows(std::span<const std::byte* const> rows, const RowStatus* statuses);
+  struct OpenBag {
+    uint32_t added = 0;
+    uint32_t found = 0;
+    bool unavailable = false;
+  };
+
+  void OpenFeature();
+  size_t AddWithAvx2(std::span<const std::byte* const> rows, const RowStatus* statuses);
+  template <bool kAvx2>
+  size_t AddToFeature(std::span<const std::byte* const> rows, const RowStatus* statuses);
+  template <bool kAvx2, ElementType kType, size_t kDim>
+  size_t AddBags(std::span<const std::byte* const> rows, const RowStatus* statuses);
 
   const Pooling& pooling_;
   const std::span<const TableShape> shapes_;
-  const float* weight_;  // the next row's, or null
-  float* sum_;
-  size_t next_feature_ = 0;
+  const float* weights_;  // from the next row's on, or null
+  float* sum_;            // the open bag's
   size_t bag_ = 0;
+  OpenBag open_;
+  size_t next_feature_ = 0;
   size_t features_end_ = 0;  // the first bag of the next feature
   TableShape shape_;
   PoolMode mode_ = PoolMode::kSum;
-  // Of the open bag.
-  size_t awaited_ = 0;
-  size_t found_ = 0;
-  bool unavailable_ = false;
 };
 
 }  // namespace sheaf

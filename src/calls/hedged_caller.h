@@ -121,7 +121,9 @@ class HedgedCaller {
   // Whether another peer would say the same.
   static bool IsFinal(Code code);
   // kOk if no peer has refused it.
-  static Code LastRefusalOf(const Call& call) { return call.ever_refused_by_ != 0 ? call.last_refusal_.code() : Code::kOk; }
+  static Code LastRefusalOf(const Call& call) {
+    return call.ever_refused_by_ != 0 ? call.last_refusal_.code() : Code::kOk;
+  }
 
   struct Condition {
     PeerState state;

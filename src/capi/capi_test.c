@@ -199,11 +199,13 @@ static void BagsArePooled(sheaf_client* client) {
   sheaf_pooling pooling = {&feature, 2, bags, weights, (float*)vectors, 3, bag_statuses};
   const sheaf_output output = {.statuses = statuses, .pooling = &pooling};
   sheaf_outcome outcome;
-  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_INVALID_ARGUMENT && vectors[0][0] == 9);
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_INVALID_ARGUMENT &&
+        vectors[0][0] == 9);
   pooling.capacity = 4;
   CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_OK);
   CHECK(vectors[0][0] == 0 && vectors[1][1] == (ValueOf(2, 4, 1) + 2 * ValueOf(2, 6, 1)) / 2);
-  CHECK(statuses[1] == SHEAF_ROW_MISSING && bag_statuses[0] == SHEAF_ROW_MISSING && bag_statuses[1] == SHEAF_ROW_FOUND);
+  CHECK(statuses[1] == SHEAF_ROW_MISSING && bag_statuses[0] == SHEAF_ROW_MISSING &&
+        bag_statuses[1] == SHEAF_ROW_FOUND);
 }
 
 static void MetricsCountTheLookupsSoFar(sheaf_client* client) {

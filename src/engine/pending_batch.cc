@@ -204,7 +204,8 @@ Status PendingBatch::Explain(const Call& call, Time now) const {
   // One router's word that a shard is out of reach says more than the wait for the next router.
   const bool lacks_shard = call.is_routed() && ended.code() == Code::kDeadlineExceeded &&
                            HedgedCaller::LastRefusalOf(call) == Code::kUnavailable;
-  return Status(lacks_shard ? Code::kUnavailable : ended.code(), account.empty() ? ended.message() : account).Within(call.whom());
+  return Status(lacks_shard ? Code::kUnavailable : ended.code(), account.empty() ? ended.message() : account)
+      .Within(call.whom());
 }
 
 std::string PendingBatch::OwnDelays(const PendingLookup& lookup, Duration least) const {

@@ -137,14 +137,15 @@ Result<Bags> BagsOf(const v1::LookupRequest& asked) {
   Bags bags;
   const bool weighted = std::ranges::any_of(asked.tables(), &v1::TableIds::weights_size);
   const bool pooled = weighted || std::ranges::any_of(asked.tables(), [](const v1::TableIds& table) {
-    return table.pool() != v1::POOL_MODE_UNSPECIFIED || table.bag_lengths_size() > 0;
-  });
+                        return table.pool() != v1::POOL_MODE_UNSPECIFIED || table.bag_lengths_size() > 0;
+                      });
   if (!pooled) return bags;
   for (const v1::TableIds& table : asked.tables()) {
     if (table.pool() != v1::POOL_MODE_SUM && table.pool() != v1::POOL_MODE_MEAN)
       return Error(Code::kInvalidArgument, "in a pooled lookup, every table needs pool set to sum or mean");
     if (table.weights_size() != 0 && table.weights_size() != table.ids_size()) {
-      return Error(Code::kInvalidArgument, "a table has ", table.weights_size(), " weights for ", table.ids_size(), " IDs");
+      return Error(Code::kInvalidArgument, "a table has ", table.weights_size(), " weights for ",
+                   table.ids_size(), " IDs");
     }
     bags.features.push_back({static_cast<uint32_t>(table.bag_lengths_size()),
                              table.pool() == v1::POOL_MODE_SUM ? PoolMode::kSum : PoolMode::kMean});
@@ -192,7 +193,8 @@ Result<CopiedAnswer> Copy(const Answer& answer, size_t id_count) {
   return copy;
 }
 
-void Fill(const Request& request, const Bags& bags, const CopiedAnswer& answer, v1::LookupResponse& response) {
+void Fill(const Request& request, const Bags& bags, const CopiedAnswer& answer,
+          v1::LookupResponse& response) {
   static_assert(v1::ELEMENT_TYPE_FLOAT32 == 1 + static_cast<int>(ElementType::kFloat32) &&
                 v1::ELEMENT_TYPE_UINT8 == 1 + static_cast<int>(ElementType::kUint8));
   response.set_version(answer.version);
@@ -212,7 +214,8 @@ void Fill(const Request& request, const Bags& bags, const CopiedAnswer& answer, 
     table.mutable_statuses()->assign(statuses, ids);
     rows += count * shape.row_bytes();
     statuses += ids;
-    if (!bags.features.empty() && count > 0) table.set_bag_statuses(std::exchange(bag_statuses, bag_statuses + count), count);
+    if (!bags.features.empty() && count > 0)
+      table.set_bag_statuses(std::exchange(bag_statuses, bag_statuses + count), count);
   }
 }
 
@@ -338,7 +341,9 @@ class LookupService final : public GrpcService, private v1::Sheaf::Service {
     const auto promise = std::make_shared<std::promise<Result<CopiedAnswer>>>();
     auto future = promise->get_future();
     const auto take = [promise, &request, &bags](const Answer& answer) {
-      promise->set_value(UnlessOutOfMemory([&] { return bags.features.empty() ? Copy(answer, request.ids.size()) : Pool(answer, request, bags); }));
+      promise->set_value(UnlessOutOfMemory([&] {
+        return bags.features.empty() ? Copy(answer, request.ids.size()) : Pool(answer, request, bags);
+      }));
     };
     lookup_(request, asked.exact_version(), take, model);
     SHEAF_ASSIGN(const CopiedAnswer answer, future.get());

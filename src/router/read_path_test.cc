@@ -138,7 +138,8 @@ TEST_P(ReadPathTest, OnlyTheBagWithAnUnavailableIdIsLost) {
   std::vector<float> expected(16);
   for (const uint64_t id : {cached, cold}) {
     const std::string row = FakeRow(1, "a", id);
-    for (size_t i = 0; i < row.size(); ++i) expected[8 + i] += static_cast<float>(static_cast<uint8_t>(row[i])) / 2;
+    for (size_t i = 0; i < row.size(); ++i)
+      expected[8 + i] += static_cast<float>(static_cast<uint8_t>(row[i])) / 2;
   }
   EXPECT_EQ(vectors, expected);
 }

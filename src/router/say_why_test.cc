@@ -68,8 +68,9 @@ INSTANTIATE_TEST_SUITE_P(EveryPath, SayWhyTest,
 TEST_P(SayWhyTest, ADeadShardIsNamedWithItsNodesAtAShortDeadline) {
   const std::string address = cluster_.ReplicasOf(shard_)[0]->address();
   for (auto& node : cluster_.ReplicasOf(shard_)) node.reset();
-  AwaitText([&] { return Failure(); }, AllOf(testing::StartsWith("unavailable: "), HasSubstr(the_shard_), HasSubstr(address),
-                                             HasSubstr("unreachable: "), HasSubstr("Connection refused")));
+  AwaitText([&] { return Failure(); },
+            AllOf(testing::StartsWith("unavailable: "), HasSubstr(the_shard_), HasSubstr(address),
+                  HasSubstr("unreachable: "), HasSubstr("Connection refused")));
 }
 
 TEST_P(SayWhyTest, AShardThatDoesNotAnswerIsNamedWithTheNodesAwaited) {

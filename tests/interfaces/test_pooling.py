@@ -21,7 +21,13 @@ TABLES = {
     f"pooled_{np.dtype(kind).name}": (RANDOM.standard_normal((ROWS, dim)) * 30 + 100 * (kind is np.uint8))
     .clip(*((0, 255) if kind is np.uint8 else (-128, 127)))
     .astype(kind)
-    for kind, dim in [(np.float32, 19), (np.float16, 32), (ml_dtypes.bfloat16, 9), (np.int8, 3), (np.uint8, 16)]
+    for kind, dim in [
+        (np.float32, 19),
+        (np.float16, 32),
+        (ml_dtypes.bfloat16, 9),
+        (np.int8, 3),
+        (np.uint8, 16),
+    ]
 }
 for rows in TABLES.values():
     rows[7] = 0  # looks like a missing ID's
@@ -78,7 +84,9 @@ def test_it_matches_embedding_bag(client: sheaf.Client, mode: Any, weighted: boo
     weights = torch.from_numpy(WEIGHTS[: len(ids)]).requires_grad_() if weighted else None
     bag = torch.nn.EmbeddingBag.from_pretrained(torch.from_numpy(TABLES["pooled_float32"]), mode=mode)
     local = bag(ids, lengths.cumsum(0) - lengths, weights).detach()
-    result = client.lookup(sheaf.Pooled(["pooled_float32"], ids, lengths, mode, weights), deadline_ms=DEADLINE_MS)
+    result = client.lookup(
+        sheaf.Pooled(["pooled_float32"], ids, lengths, mode, weights), deadline_ms=DEADLINE_MS
+    )
     # PyTorch fuses each weight's multiplication with its addition.
     torch.testing.assert_close(result.tensor(0), local, rtol=0, atol=1e-3 if weighted else 0)
 
@@ -87,7 +95,9 @@ def test_every_float16_is_widened_exactly() -> None:
     halves = np.arange(2**16, dtype=np.uint16).view(np.float16)
     for rows in (halves.reshape(-1, 8), halves.reshape(-1, 1)):
         request = sheaf.Pooled(["t"], np.arange(len(rows)), np.ones(len(rows), int))
-        np.testing.assert_array_equal(InMemoryClient({"t": rows}).lookup(request)["t"], rows.astype(np.float32))
+        np.testing.assert_array_equal(
+            InMemoryClient({"t": rows}).lookup(request)["t"], rows.astype(np.float32)
+        )
 
 
 def test_bad_pooling_is_refused(client: sheaf.Client) -> None:
