@@ -73,7 +73,7 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
         return self._reply.statuses(self._position(table))
 
     def bag_status(self, table: str | int) -> NDArray[np.uint8]:
-        """For each of a pooled lookup's bags: UNAVAILABLE if any of its IDs is, and MISSING if none was found."""
+        """For each pooled bag: UNAVAILABLE if any of its IDs is, and MISSING if none was found."""
         return self._reply.row_statuses(self._position(table))
 
     def found(self, table: str | int) -> NDArray[np.bool_]:
