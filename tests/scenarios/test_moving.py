@@ -1,4 +1,4 @@
-"""Every controller, or every router, moves to a new address while the processes that use them keep running."""
+"""Every controller, or every router, moves to a new address while their users keep running."""
 
 import functools
 import re
