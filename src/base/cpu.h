@@ -1,6 +1,7 @@
 // Getting the most from the processor in a portable program.
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
@@ -22,15 +23,15 @@ enum class Cache : uint8_t { kFirst = 3, kSecond = 2 };
 // GCC deletes a function that only prefetches unless it is inlined first, so these, and any that wrap them,
 // are always_inline.
 template <Cache kCache = Cache::kSecond>
-[[gnu::always_inline]] inline void Prefetch(const void* address) {
-  __builtin_prefetch(address, 0, static_cast<int>(kCache));
+[[gnu::always_inline]] inline void Prefetch(const void* address, size_t offset = 0) {
+  // Any address may be asked for, even null, to which C++ lets no pointer arithmetic add.
+  __builtin_prefetch(std::bit_cast<const void*>(std::bit_cast<uintptr_t>(address) + offset), 0,
+                     static_cast<int>(kCache));
 }
 
 template <Cache kCache = Cache::kSecond>
 [[gnu::always_inline]] inline void PrefetchBytes(const void* start, size_t size) {
-  for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
-    Prefetch<kCache>(static_cast<const std::byte*>(start) + offset);
-  }
+  for (size_t offset = 0; offset < size; offset += kCacheLineBytes) Prefetch<kCache>(start, offset);
 }
 
 }  // namespace sheaf

@@ -21,7 +21,7 @@ template <Cache kCache = Cache::kSecond>
 template <Cache kCache = Cache::kSecond>
 [[gnu::always_inline]] inline void PrefetchSlot(const std::byte* slot, size_t row_bytes) {
   PrefetchRow<kCache>(slot, row_bytes);
-  Prefetch<kCache>(slot + sizeof(uint64_t) + std::min(row_bytes, kMaxPrefetchBytes) - 1);
+  Prefetch<kCache>(slot, sizeof(uint64_t) + std::min(row_bytes, kMaxPrefetchBytes) - 1);
 }
 
 }  // namespace sheaf
