@@ -28,6 +28,9 @@ struct Head {
   SHEAF_FIELDS(format, level, checksum, root)
 };
 
+// Revisions start again in an erased etcd, so the leader key's alone could be a later leader's too.
+std::string KeyOfTerm(LeaseId lease) { return Cat("/sheaf/term/", lease); }
+
 std::string KeyOfRecord(uint64_t name) { return Cat(kCatalogKey, '/', name); }
 
 std::optional<uint64_t> NameInKey(std::string_view key) {
@@ -76,7 +79,7 @@ Result<CatalogStore> CatalogStore::Campaign(KvStore& kv, const std::string& cont
 Status CatalogStore::Claim(const std::string& controller) {
   KvTransaction claim;
   claim.conditions = {{kLeaderKey, 0}};
-  claim.puts = {{kLeaderKey, controller, lease_}};
+  claim.puts = {{kLeaderKey, controller, lease_}, {KeyOfTerm(lease_), "", lease_}};
   const KvCommit commit = kv_->Commit(claim);
   SHEAF_TRY(StatusOfCommit(commit, "another controller won the election"));
   leader_revision_ = commit.revision;
@@ -151,7 +154,9 @@ Status CatalogStore::SaveCatalog(const Catalog& catalog, KvTransaction::Put epoc
 }
 
 Status CatalogStore::Commit(KvTransaction write) {
-  write.conditions = {{kLeaderKey, leader_revision_}, {kCatalogKey, catalog_revision_}};
+  write.conditions = {{kLeaderKey, leader_revision_},
+                      {KeyOfTerm(lease_), leader_revision_},
+                      {kCatalogKey, catalog_revision_}};
   const KvCommit commit = kv_->Commit(write);
   SHEAF_TRY(StatusOfCommit(commit, "the lease has ended, or etcd was restored"));
   last_revision_ = commit.revision;

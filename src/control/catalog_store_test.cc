@@ -46,6 +46,19 @@ TEST(CatalogStore, ALeaderThatStopsAtAnyStepOfALargeSaveLeavesOneWholeCatalog) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+// Revisions start again in an erased etcd, so the two leaders' can be the same.
+TEST(CatalogStore, ALeaderOfAnErasedEtcdCannotWriteToItsSuccessor) {
+  FakeKvStore etcd;
+  etcd.Restore({});
+  CatalogStore first = *CatalogStore::Campaign(etcd, "first");
+  ASSERT_TRUE(first.Save(WithSpares(50, 'a')).ok());
+  etcd.Restore({});
+  CatalogStore second = *CatalogStore::Campaign(etcd, "second");
+  ASSERT_TRUE(second.Save(WithSpares(50, 'b')).ok());
+  EXPECT_EQ(first.Save(WithSpares(51, 'a')).code(), Code::kConflict);
+  EXPECT_TRUE(CatalogStore::Peek(etcd).ok());
+}
+
 TEST(CatalogStore, AMissingRecordIsDamageAndNotAnEmptyEtcd) {
   FakeKvStore etcd;
   ASSERT_TRUE(CatalogStore::Campaign(etcd, "leader")->Save(WithSpares(50, 'a')).ok());
