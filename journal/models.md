@@ -4,7 +4,7 @@
 under rankers that had the old dense weights, and their AUC fell from 0.768 to 0.570 with no error. A snapshot died 10 s after
 an unrelated publish, one team's rollback removed another's table, and an hourly delta aborted the open rebuild.
 
-No alternative below was built or timed. The choices come from reading the code.
+No alternative below was built. The choices come from reading the code.
 
 ## One list of versions, one sequence of numbers
 
@@ -35,6 +35,10 @@ floor from the wrong model is an error and not a wait.
 
 The cost is why a cluster has at most 32 models. If hundreds are wanted, the engines should first share their loops and links.
 
+One Python client made lookups of 4,000 even IDs of 64 B through two routers, with 2 x 3 shard nodes and TLS. The build was `-O1`, and the
+machine was overloaded. In three alternating rounds of 1,500 lookups, the routers' CPU time for one was 547, 601 and 578 us in `default`, and
+593, 798 and 663 us in a named model. `default` was not timed against the code before models.
+
 ## Rights on a shard node
 
 A call names its model, but a caller could name the wrong one. So a node checks rights by the version's identity, and uses the
@@ -47,6 +51,13 @@ Each table records the last version that changed it, and the last that did so ot
 conflicts only with the second. The deltas that it overtook were for the old rows, so the next one must name its base, as after a rollback.
 A retry of an aborted rebuild does not overtake: it could come hours later, and undo what nobody meant it to. A diff counts as a
 rebuild, since it has the same result as one.
+
+## What the simulation found
+
+- A version that was discarded just after its publication was confirmed before enough nodes had recorded its number (3 of 4,000 seeds). The wait went by its holders,
+  and it had none left. It now goes by the seats.
+- In 1 of 4,000 seeds no controller could lead again. That had nothing to do with models. A paused leader's write is accepted by an etcd that was
+  erased, if its revisions happen to match the new leader's, and the save then lacks records. A unit test reproduced this, and each write now also demands a key named after its lease.
 
 ## Not built
 

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import torch
-from train_and_serve import ClickModel, random_batch, train
+from train_and_serve import ClickModel, random_batch, train  # type: ignore[import-not-found]
 
 import sheaf
 

@@ -45,7 +45,7 @@ Status CheckModel(uint16_t type, const Bytes& request, const ModelScope& scope, 
   }
   if (type != kWriteRows && type != kFinishUpload && type != kScanTable) return {};
   const Result<Subject> subject = Decode<Subject>(request);
-  const Status admitted = subject.ok() ? models.Admit(subject->draft_or_version, scope) : Status();
+  Status admitted = subject.ok() ? models.Admit(subject->draft_or_version, scope) : Status();
   if (admitted.code() != Code::kVersionUnavailable) return admitted;
   // A draft that the catalog lacks takes no rows, and the agent says why.
   return type == kScanTable ? Status(Code::kNotFound, admitted.message()) : Status();

@@ -1,7 +1,11 @@
 """Models, held versions and pins, through the commands."""
 
+import functools
 from pathlib import Path
 
+import numpy as np
+
+import sheaf
 from tests.checker.service import eventually
 from tests.scenarios.support import DEADLINE, EVERY_WAY, Cluster, assert_refused, new_rows
 
@@ -66,6 +70,29 @@ def test_models_are_apart_and_survive_a_restart_without_controllers(cluster: Clu
     cluster.start(*cluster.names("shard", "router"))
     cluster.assert_serves(6, first, *CTR)
     cluster.assert_serves(3, own)
+
+
+def test_a_routers_cache_goes_to_the_model_that_is_read(unstarted: Cluster) -> None:
+    cluster, budget = unstarted, 200_000
+    cluster.up("--shards", 1, "--routers", 1, "--router-threads", 1)
+    cluster.configure({"router": f"cache_bytes = {budget}"})
+    draw = np.random.default_rng(0)
+    for model in ("default", "ctr"):
+        sheaf.publish(cluster.path, {"t": np.ones((3000, 64), np.float32)}, model=model)
+
+    def holds_nearly_all_of_the_budget(client: sheaf.Client, fetched_before: float) -> bool:
+        for _ in range(20):
+            client.lookup({"t": draw.zipf(1.2, 2000) % 3000}, deadline_ms=20_000)
+        fetched = cluster.metric("router-0", "sheaf_cache_fetched_bytes_total") - fetched_before
+        memory = cluster.metric(
+            "router-0", "sheaf_cache_memory_bytes"
+        )  # twice the budget, were it not shared
+        return fetched > budget / 2 and budget / 2 < memory < 1.25 * budget
+
+    for model in ("default", "ctr"):
+        before = cluster.metric("router-0", "sheaf_cache_fetched_bytes_total")
+        with sheaf.Client(cluster.path, model=model, path="routers", cache_bytes=0) as client:
+            assert eventually(functools.partial(holds_nearly_all_of_the_budget, client, before)), model
 
 
 def test_a_model_that_is_being_read_is_dropped_only_by_force(cluster: Cluster) -> None:

@@ -1,0 +1,68 @@
+#include "shard/model_index.h"
+
+#include <gtest/gtest.h>
+
+namespace sheaf {
+namespace {
+
+constexpr uint32_t kCtr = 7;
+
+Uid IdentityOf(uint64_t number) { return {1, number}; }
+
+// The default model has versions 1 and 4. The model "ctr" has 2 and 5, and holds 3 and 6.
+class ModelIndexTest : public testing::Test {
+ protected:
+  ModelIndexTest() {
+    Catalog catalog{.stamp = {.published = 6}};
+    for (uint64_t number = 1; number <= 6; ++number) {
+      const bool is_ctr = number % 3 != 1;
+      catalog.versions.push_back({.manifest = {.number = number,
+                                               .identity = IdentityOf(number),
+                                               .model = is_ctr ? "ctr" : kDefaultModelName,
+                                               .model_serial = is_ctr ? kCtr : kDefaultModel,
+                                               .held = number % 3 == 0}});
+    }
+    catalog.drafts.push_back({.id = IdentityOf(9), .model = "ctr"});
+    index_.Learn(catalog);
+  }
+
+  Code Call(uint32_t model, uint64_t number, const ModelScope& scope) {
+    news_ = {.newest = 6, .required = 4};
+    return index_.Admit({.model = model, .number = number, .version = IdentityOf(number)}, scope, news_)
+        .code();
+  }
+
+  ModelIndex index_;
+  ModelIndex::News news_;
+};
+
+TEST_F(ModelIndexTest, NewsIsOfTheCallersModelAndNeverOfAHeldVersion) {
+  ASSERT_EQ(Call(kDefaultModel, 1, {}), Code::kOk);
+  EXPECT_EQ(std::pair(news_.newest, news_.required), std::pair(4UL, 4UL));
+  ASSERT_EQ(Call(kCtr, 2, {}), Code::kOk);
+  EXPECT_EQ(std::pair(news_.newest, news_.required), std::pair(5UL, 2UL));
+}
+
+TEST_F(ModelIndexTest, RightsGoByTheVersionWhateverModelTheCallNames) {
+  const ModelScope plain{{kDefaultModelName}};
+  EXPECT_EQ(Call(kDefaultModel, 1, plain), Code::kOk);
+  EXPECT_EQ(Call(kCtr, 2, plain), Code::kPermissionDenied);
+  EXPECT_EQ(Call(kDefaultModel, 2, plain), Code::kPermissionDenied);
+  EXPECT_EQ(index_.Admit(IdentityOf(9), plain).code(), Code::kPermissionDenied);
+  EXPECT_EQ(Call(kDefaultModel, 8, plain), Code::kVersionUnavailable);
+  EXPECT_EQ(Call(kDefaultModel, 8, {}), Code::kOk);
+  EXPECT_EQ(Call(kCtr, 3, {{"c*"}}), Code::kOk);
+  EXPECT_EQ(Call(kCtr, 3, {{"c", "ctr-*"}}), Code::kPermissionDenied);
+}
+
+TEST_F(ModelIndexTest, AModelCountsAsReadForAMinute) {
+  const Time now = Time() + 1h;
+  EXPECT_TRUE(index_.ReadInLastMinute(now).empty());
+  ASSERT_EQ(Call(kCtr, 2, {}), Code::kOk);
+  EXPECT_TRUE(index_.ReadInLastMinute(now).contains(kCtr));
+  EXPECT_TRUE(index_.ReadInLastMinute(now + 59s).contains(kCtr));
+  EXPECT_TRUE(index_.ReadInLastMinute(now + 61s).empty());
+}
+
+}  // namespace
+}  // namespace sheaf
