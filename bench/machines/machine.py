@@ -102,7 +102,8 @@ class Run:
                     child.wait(end - time.time())
                 child.kill()
                 child.wait()
-        self._save_memory()
+        if self._step.rates:  # A load alone ends at once on the machines that do not write.
+            self._save_memory()
         problems = [repr(future.exception()) for future in futures if future.exception()]
         problems += [
             f"a writer ended with {c.returncode}" for r, c in self._children if r == "writer" and c.returncode

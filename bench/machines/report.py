@@ -100,9 +100,10 @@ def report_memory(machines: list[Path]) -> None:
 
 def report(programs: Path, machines: list[Path]) -> None:
     report_events(machines)
-    report_memory(machines)
     notes = {folder: read(folder / "step.json") for folder in machines}
     step = notes[machines[0]]["step"]
+    if step["rates"]:
+        report_memory(machines)
     rankers = [folder for folder in machines if notes[folder]["ranks"]]
     print(f"  {len(rankers)} rankers' machines:", json.dumps(step))
     publishers = [folder for folder in machines if folder not in rankers and (folder / "bench.log").exists()]

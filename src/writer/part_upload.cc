@@ -60,7 +60,8 @@ PartUpload::PartUpload(std::shared_ptr<ControlLink> link, const Security& securi
       security_(security) {
   keeper_.emplace(security, link_->cluster().controllers, draft_);
   uploader_.emplace(security, draft_.id, number_, part_.upload, ChooseHolders(draft_),
-                    UploadPolicy{.patience = link_->options().patience}, [this] { return Poll(); });
+                    UploadPolicy::ForPart(draft_.part_count, link_->options().patience),
+                    [this] { return Poll(); });
   sorter_.emplace(draft_.plan, [this](uint32_t shard, std::vector<RecordBatch> batches) {
     return uploader_->Send(shard, std::move(batches));
   });

@@ -16,6 +16,15 @@ Status Unresponsive(std::string_view what, Duration waited, const Status& last_f
 
 }  // namespace
 
+UploadPolicy UploadPolicy::ForPart(uint32_t parts, Duration patience) {
+  if (parts == 1) return {.patience = patience};
+  return {.silent_grace = std::min<Duration>(5s, patience),
+          .second_last_grace = std::min<Duration>(10s, patience),
+          .lag_limit = patience,
+          .delay_limit = Duration::max(),
+          .patience = patience};
+}
+
 ShardUpload::ShardUpload(size_t holders, const UploadPolicy& policy, Host& host)
     : policy_(policy), host_(host), holders_(holders), remaining_(holders) {}
 

@@ -34,6 +34,11 @@ struct UploadPolicy {
   // the second last.
   Duration delay_limit = 2s;
   Duration patience = 30s;  // No holder acknowledges anything: the upload fails.
+
+  // For one writer of a draft that has `parts`. A holder that any writer leaves behind is lost to the whole
+  // draft, and writers that each drop their own slowest soon leave a shard with no complete copy. So one of
+  // several leaves only a holder that has stopped, which the others see too.
+  static UploadPolicy ForPart(uint32_t parts, Duration patience);
 };
 
 class ShardUpload {

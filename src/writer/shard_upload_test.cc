@@ -33,7 +33,7 @@ class Rig : public ShardUpload::Host {
     void Pause(bool paused) { answers_writes = answers_pings = !paused; }
   };
 
-  Rig() {
+  explicit Rig(uint32_t parts = 1) : upload_(3, UploadPolicy::ForPart(parts, 30s), *this) {
     for (size_t i = 0; i < kRowMessages; ++i) upload_.Push({.type = kWriteRows});
     upload_.Push({.type = kFinishUpload});
   }
@@ -82,7 +82,7 @@ class Rig : public ShardUpload::Host {
     outcome = status;
   }
 
-  ShardUpload upload_{3, UploadPolicy(), *this};
+  ShardUpload upload_;
 };
 
 TEST(ShardUploadTest, APausedHolderStallsNobodyAndCatchesUp) {
@@ -125,6 +125,35 @@ TEST(ShardUploadTest, AHolderThatKeepsTheWriterWaitingIsLeftBehindSooner) {
   rig.Run(500ms);
   EXPECT_TRUE(rig.Succeeded());
   EXPECT_THAT(rig.left_behind, ElementsAre(0));
+}
+
+TEST(ShardUploadTest, WritersOfOneDraftThatEachFindAnotherHolderSlowLoseNoCopy) {
+  for (size_t slow = 0; slow < 3; ++slow) {
+    Rig writer(3);
+    writer.writer_waits = true;
+    writer.nodes[slow].Pause(true);
+    writer.Run(3s);
+    writer.nodes[slow].answers_pings = true;
+    writer.Run(20s);
+    writer.nodes[slow].answers_writes = true;
+    writer.Run(kStep);
+    EXPECT_TRUE(writer.Succeeded());
+    EXPECT_THAT(writer.left_behind, IsEmpty());
+  }
+}
+
+TEST(ShardUploadTest, OneWriterOfSeveralStillLeavesAHolderThatHasStopped) {
+  Rig dead(3);
+  dead.nodes[1].Pause(true);
+  dead.Run(5s);
+  EXPECT_TRUE(dead.Succeeded());
+  EXPECT_THAT(dead.left_behind, ElementsAre(1));
+
+  Rig stuck_disk(3);
+  stuck_disk.nodes[1].answers_writes = false;
+  stuck_disk.Run(30s);
+  EXPECT_TRUE(stuck_disk.Succeeded());
+  EXPECT_THAT(stuck_disk.left_behind, ElementsAre(1));
 }
 
 TEST(ShardUploadTest, NoHolderIsBlamedForADelayUnlessTwoOthersAreDoneAndTheWriterMostlyWaits) {
