@@ -59,6 +59,15 @@ rebuild, since it has the same result as one.
 - In 1 of 4,000 seeds no controller could lead again. That had nothing to do with models. A paused leader's write is accepted by an etcd that was
   erased, if its revisions happen to match the new leader's, and the save then lacks records. A unit test reproduced this, and each write now also demands a key named after its lease.
 
+With both fixed, 4,000 seeds pass. To see that the new checks bite, four bugs were planted one at a time, and 200 seeds run on each.
+
+| Planted bug | Seeds that fail |
+|---|---|
+| Retention ignores pins | 11 |
+| A promotion ignores later changes | 8 |
+| A node's news includes held versions | 92 |
+| All models share one count of kept contents | 37 |
+
 ## Not built
 
 - A promotion does not take over the cache that the held version's readers made. It fills as any cut-over does.
