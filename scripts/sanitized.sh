@@ -9,8 +9,9 @@ mkdir -p "$reports"
 rm -f "$reports"/report.*
 
 options=log_path=$reports/report:print_stacktrace=1:print_cmdline=1
-suppressions=$(realpath "$(dirname "$0")/tsan-suppressions.txt")
-ASAN_OPTIONS=$options UBSAN_OPTIONS=$options TSAN_OPTIONS=$options:suppressions=$suppressions "$@"
+scripts=$(realpath "$(dirname "$0")")
+ASAN_OPTIONS=$options UBSAN_OPTIONS=$options LSAN_OPTIONS=suppressions=$scripts/lsan-suppressions.txt \
+  TSAN_OPTIONS=$options:suppressions=$scripts/tsan-suppressions.txt "$@"
 result=$?
 
 for report in "$reports"/report.*; do
