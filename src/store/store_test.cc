@@ -478,6 +478,7 @@ TEST(Store, VersionsComeAndGoDuringACompaction) {
   ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 80, 60'000)}}));
   node.Drop(1);
   while (node.Segments().size() < 3) ASSERT_TRUE(*node.store->Maintain());
+  ASSERT_LT(*(*node.env.Open("segment-3"))->Size(), 80 * 60'000) << "the compaction is still under way";
   ASSERT_OK(node.Publish(3, 2, {{"t", Fill(kPatch, 3, 2, 60'000)}}));
   node.Drop(2);
   ASSERT_OK(node.Settle());

@@ -180,5 +180,6 @@ def test_plan_needs_no_cluster(tmp_path: Path) -> None:
     traffic = ("--traffic", "huge=2", "--traffic", "hot=4000")
     plan = json.loads(run(SHEAF, "plan", "--shards", 180, *traffic, "--json", tmp_path))
     assert (plan["lanes"], plan["wide_shards"]) == (6, 0)
-    assert plan["fanout_mean"] <= 60
+    # All of one lane, and two IDs that each fall outside it five times in six.
+    assert plan["fanout_mean"] == pytest.approx(30 + 2 * 5 / 6, abs=0.02)
     assert [table["name"] for table in plan["tables"] if table["laned"]] == ["hot"]
