@@ -15,7 +15,7 @@ from tests.checker.record import EventLog
 from tests.checker.run import SPLIT_SHARDS, WIND_UP, Options, run_local, run_remote
 from tests.checker.service import PROGRAMS, Service
 
-# Set for the second start of this program, inside a private network.
+# Set for the second start of this program, inside its own namespaces.
 INSIDE = "SHEAF_CHECKER_INSIDE"
 
 
@@ -48,6 +48,12 @@ def _parser() -> argparse.ArgumentParser:
         action="store_true",
         help=f"keep to a split plan, on {SPLIT_SHARDS} shards, for mixed lookups",
     )
+    run.add_argument(
+        "--rollouts",
+        action="store_true",
+        help="also hold, promote, discard and pin versions, publish diffs, and publish and drop a second model",
+    )
+    run.add_argument("--sick", action="store_true", help="also skew clocks and fill disks; needs root")
     run.add_argument("--no-network", dest="network", action="store_false", help="network faults need root")
     record.add_argument("--cluster", type=Path, required=True, help="a client file with every right")
     record.add_argument("--name", required=True, help="this machine's, unique in the record")
@@ -94,6 +100,8 @@ def main() -> int:
     if options.operations:
         if options.duration_s or options.faults or options.publishes or options.disasters:
             parser.error("--operations sets the length of the run, and applies no faults")
+        if options.rollouts or options.sick:
+            parser.error("--operations goes with neither --rollouts nor --sick")
         options.network = False
     if (options.folder / f"{options.name}.requests").exists():
         parser.error(f"{options.folder} holds a record already")
@@ -101,9 +109,10 @@ def main() -> int:
     if arguments.command == "record":
         run_remote(Service(arguments.cluster), options)
         return 0
-    if options.network and INSIDE not in os.environ:
-        program = str(PROGRAMS / "sheaf-faults")
-        os.execve(program, [program, "enter", sys.executable, *sys.orig_argv[1:]], os.environ | {INSIDE: "1"})
+    enter = ["unshare", "--mount"] if options.sick else []
+    enter += [str(PROGRAMS / "sheaf-faults"), "enter"] if options.network else []
+    if enter and INSIDE not in os.environ:
+        os.execvpe(enter[0], [*enter, sys.executable, *sys.orig_argv[1:]], os.environ | {INSIDE: "1"})
     run_local(options)
     return _judge([options.folder], arguments)
 

@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tests.checker.history import History, Version, content_of, zero_fingerprint
-from tests.checker.record import Code, Flag, ReaderRecord, Record, Style
+from tests.checker.record import Code, Event, Flag, ReaderRecord, Record, Style
 from tests.checker.verdict import Verdict
-from tests.checker.workload import ELEMENT_TYPES, ids_of, requests
+from tests.checker.workload import ELEMENT_TYPES, digest, ids_of, requests
 
 FOUND, MISSING, UNAVAILABLE = range(3)
 EXACT_STYLES = (Style.SNAPSHOT, Style.SWEEP)
@@ -21,6 +21,7 @@ def check_answers(record: Record, history: History, verdict: Verdict) -> None:
     for reader in record.readers:
         _check_conduct(reader, verdict)
         _check_order(reader, verdict)
+        _check_apart(reader, history, verdict)
         _check_unknown_tables(reader, history, verdict)
         reads = reader.reads[reader.succeeded]
         keys = np.stack(
@@ -40,6 +41,35 @@ def check_answers(record: Record, history: History, verdict: Verdict) -> None:
             continue
         for reader, read, count in answers:
             _check_answer(reader, read, count, history.versions[number], verdict)
+    for export in record.events["export"]:
+        _check_export(export, history, verdict)
+
+
+def _check_export(export: Event, history: History, verdict: Verdict) -> None:
+    if version := history.versions.get(export["version"]):  # Otherwise a status has shown it too.
+        contents = {table: content_of(state) for table, state in version.tables.items()}
+        expected = {
+            table: digest(ids_of(table)[content.present], content.fingerprints[content.present])
+            for table, content in contents.items()
+        }
+        verdict.figures["versions exported"] += 1
+        if export["tables"] != expected:
+            verdict.violation("exact", f"the export of version {version.number} has other rows")
+
+
+def _check_apart(reader: ReaderRecord, history: History, verdict: Verdict) -> None:
+    """Only a sweep may name another model."""
+    reads, exact = reader.reads, reader.of_style(*EXACT_STYLES)
+    held = [number for number, version in history.versions.items() if version.held]
+    others = [number for number, version in history.versions.items() if version.model != "default"]
+    answered = reader.succeeded & ~reader.of_style(Style.SWEEP)
+    verdict.forbid("apart", reader, answered & np.isin(reads["version"], others), "another model's version")
+    verdict.forbid("apart", reader, answered & ~exact & np.isin(reads["version"], held), "a held version")
+    verdict.figures["lookups of a held version"] += int((answered & np.isin(reads["version"], held)).sum())
+    refused = np.isin(reads["code"], (Code.INVALID_ARGUMENT, Code.NOT_FOUND))
+    excused = exact & np.isin(reads["wanted"], others)
+    excused |= (reads["code"] == Code.NOT_FOUND) & reader.of_style(Style.CONNECT) & ("-audit" in reader.name)
+    verdict.forbid("explicit", reader, refused & ~excused, "an error that only another model may give")
 
 
 def _check_answer(
@@ -128,7 +158,7 @@ def _check_unknown_tables(reader: ReaderRecord, history: History, verdict: Verdi
             number for number, version in history.versions.items() if not tables <= version.tables.keys()
         ]
         wanted = reader.reads["wanted"]
-        newest_lacking = max(lacking, default=-1)
+        newest_lacking = max((number for number in lacking if history.versions[number].served), default=-1)
         excused = np.where(reader.of_style(*EXACT_STYLES), np.isin(wanted, lacking), wanted <= newest_lacking)
         wrong = unknown & (reader.reads["request"] == index) & ~excused
         verdict.forbid("exact", reader, wrong, "a table that exists is called unknown")

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from tests.checker.publishers import Operation
 from tests.checker.record import Code, ReaderRecord, Record, Style, clock_text, way_of
 from tests.checker.verdict import Verdict
 
@@ -161,7 +162,7 @@ def check_availability(record: Record, limits: Limits, verdict: Verdict) -> None
 def _check_reader(reader: ReaderRecord, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:
     reads = reader.reads[reader.of_style(Style.PATIENT, Style.SNAPSHOT, Style.CONNECT)]
     starts, ends = reads["start_ns"] / 1e9, reads["end_ns"] / 1e9
-    answered = np.isin(reads["code"], (Code.OK, Code.UNKNOWN_TABLE))
+    answered = np.isin(reads["code"], (Code.OK, Code.UNKNOWN_TABLE, Code.INVALID_ARGUMENT))
     owed = obligations.owed(reader, starts, ends)
     snapshots = reads["style"] == Style.SNAPSHOT
     # Readers guess at older versions, and some of those are retired or were never made.
@@ -229,7 +230,9 @@ def _check_freshness(record: Record, obligations: Obligations, limits: Limits, v
     """A publish waits only for the servers that its leader hears, so this needs the routers and the control
     plane undisturbed. For a reader that uses or reaches no router, it needs the nodes undisturbed too.
     """
-    done = [attempt for attempt in record.events["attempt"] if attempt["code"] == "ok"]
+    operations = [Operation.from_json(event["operation"]) for event in record.events["operation"]]
+    unserved = {each.key for each in operations if each.hold or each.model != "default"}
+    done = [each for each in record.events["attempt"] if each["code"] == "ok" and each["key"] not in unserved]
     starts, ends = (np.array([attempt[edge] for attempt in done], np.float64) for edge in ("start", "time"))
     calm = obligations.undisturbed(obligations.routers_and_control_plane(), starts - 2 * SETTLE_S, ends)
     verdict.figures["publishes checked for freshness"] += int(calm.sum())

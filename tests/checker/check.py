@@ -7,6 +7,7 @@ from tests.checker.answers import check_answers
 from tests.checker.availability import Limits, check_availability
 from tests.checker.history import History
 from tests.checker.record import Record, clock_text
+from tests.checker.retention import check_retention
 from tests.checker.verdict import Verdict
 
 
@@ -15,7 +16,9 @@ def check(folders: Sequence[Path], limits: Limits) -> Verdict:
     verdict = Verdict()
     for trouble in record.events["trouble"]:
         verdict.violation(trouble["rule"], f"at {clock_text(trouble['time'])} {trouble['text']}")
-    check_answers(record, History(record, verdict), verdict)
+    history = History(record, verdict)
+    check_answers(record, history, verdict)
+    check_retention(record, history, verdict)
     check_availability(record, limits, verdict)
 
     verdict.figures["faults"] = len(record.events["fault"])

@@ -151,7 +151,7 @@ class Disasters:
         source = self._random.choice(self._foreign_disks)
         nemesis.crash("foreign disk", name)
         self._cluster.wipe(name)
-        shutil.copytree(source, self._cluster.data(name))
+        shutil.copytree(source, self._cluster.data(name), dirs_exist_ok=True)
         self._cluster.manage("start", name)  # It may refuse.
         self._bring_newcomers()
 

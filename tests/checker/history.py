@@ -72,6 +72,13 @@ class Version:
     content: int  # the version that first had these rows
     begun: float  # it cannot have been served before
     confirmed: float  # when a publisher was first told
+    held: bool
+    model: str
+
+    @property
+    def served(self) -> bool:
+        """Whether the readers, who name no model, may get it without asking for its number."""
+        return not self.held and self.model == "default"
 
 
 class History:
@@ -115,10 +122,19 @@ class History:
             text = f"{key} and {self.versions[number].key} were both published as version {number}"
             return self._verdict.violation("numbered", text)
         operation = Operation.from_json(self._operations[key]["operation"])
-        previous = next(reversed(self.versions.values()), None)
+        previous = next((each for each in reversed(self.versions.values()) if each.served), None)
         source = self.versions.get(operation.to) if operation.to else previous
+        if operation.model != "default":  # Each of its publishes replaces all its tables.
+            source = None
         if operation.to and not source:
             return wrong(f"rolls back to {operation.to}, which nobody published")
+        if operation.to and source and source.held != (operation.kind == "promote"):
+            wrong(f"is a {operation.kind} of {source.number}, which is {'' if source.held else 'not '}held")
+        if operation.kind == "promote" and source and previous:
+            built_on = next(each for each in reversed(self.served()) if each.number < source.number)
+            since = self.versions.get(operation.base or 0, built_on)
+            if previous.tables not in (built_on.tables, since.tables):
+                wrong(f"promotes {source.number} over the changes up to {previous.number}")
         if not previous and number != 1:
             wrong("is the first")
         tables = dict(source.tables) if source else {}
@@ -136,9 +152,20 @@ class History:
         content = next((each.content for each in self.versions.values() if each.tables == tables), number)
         confirmed = self._successes(key)[0]["time"]
         self.versions[number] = Version(
-            number, key, tables, content, self._operations[key]["time"], confirmed
+            number,
+            key,
+            tables,
+            content,
+            self._operations[key]["time"],
+            confirmed,
+            operation.hold,
+            operation.model,
         )
-        self._verdict.figures[f"versions: {operation.kind}"] += 1
+        kind = "hold" if operation.hold else "diff" if "--diff" in operation.options else operation.kind
+        self._verdict.figures[f"versions: {kind if operation.model == 'default' else 'another model'}"] += 1
+
+    def served(self) -> list[Version]:
+        return [version for version in self.versions.values() if version.served]
 
     def _check_order(self) -> None:
         for older, newer in itertools.pairwise(self.versions.values()):
@@ -174,15 +201,13 @@ class History:
     def _check_statuses(self, statuses: list[Event]) -> None:
         for event in statuses:
             status, when = event["status"], clock_text(event["start"])
-            confirmed = [
-                number for number, version in self.versions.items() if version.confirmed < event["start"]
-            ]
+            confirmed = [version.number for version in self.served() if version.confirmed < event["start"]]
             if confirmed and status["version"] < confirmed[-1]:
                 self._verdict.violation(
                     "durable", f"at {when} status says version {status['version']}, after {confirmed[-1]}"
                 )
-            held = {self.versions[number].content for number in status["retained"] if number in self.versions}
-            if not held.issuperset(self._owed_contents(status["version"])):
+            kept = {version.content for version in self.served() if version.number in status["retained"]}
+            if not kept.issuperset(self._owed_contents(status["version"])):
                 self._verdict.violation("durable", f"at {when} only {status['retained']} are retained")
 
     def _check_origins(self, statuses: list[Event]) -> None:
@@ -213,7 +238,7 @@ class History:
         for reader in record.readers:
             under = np.isin(reader.reads["version"], [number for number in split if split[number]])
             self._verdict.figures[f"lookups answered under a split plan, {reader.path}"] += int(under.sum())
-        for older, newer in itertools.pairwise(self.versions.values()):
+        for older, newer in itertools.pairwise(self.served()):
             before, after = split.get(older.number), split.get(newer.number)
             if None not in (before, after) and (before or after):
                 way = "under" if before and after else "to" if after else "from"
@@ -221,9 +246,7 @@ class History:
                 self._verdict.figures[f"versions {way} a split plan: {kind}"] += 1
 
     def _owed_contents(self, current: int) -> list[int]:
-        newest_first = [
-            version.content for version in reversed(self.versions.values()) if version.number <= current
-        ]
+        newest_first = [version.content for version in reversed(self.served()) if version.number <= current]
         return list(dict.fromkeys(newest_first))[:KEPT_CONTENTS] if current in self.versions else []
 
     def report_unknown(self, number: int, sighting: str, time: float, count: int = 1) -> None:

@@ -14,6 +14,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from tests.checker.machines import Machines
+from tests.checker.publishers import Publisher
 from tests.checker.readers import Observer, Readers
 from tests.checker.record import PATHS, EventLog, way_of
 from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, eventually, is_healthy, seats_of
@@ -26,6 +28,10 @@ HEAL_SHARE = 0.75
 ANSWERS_AWAITED = 3
 AMBUSH_S = 2.0
 SLOWNESS_MS = 20
+HOUR_S = 3600
+# Certificates are valid from a day before they were made, so the first and the last put a server outside them.
+SKEWS_S = (-48 * HOUR_S, -HOUR_S, -90, -2, 2, 90, HOUR_S, 100_000 * HOUR_S)
+FREE_BYTES = (0, 0, 20_000, 1_000_000)
 
 
 class GaveUpError(Exception):
@@ -79,6 +85,8 @@ class Nemesis:
         confirmed: threading.Event,
         log: EventLog,
         network: Network | None,
+        machines: Machines | None,
+        rescuer: Publisher,
         seed: int,
         stall_s: float,
     ) -> None:
@@ -88,6 +96,8 @@ class Nemesis:
         self._confirmed = confirmed
         self._log = log
         self._network = network
+        self._machines = machines
+        self._rescuer = rescuer
         self._random = random.Random(f"nemesis {seed}")
         self._stall_s = stall_s
         self._nodes = cluster.names("shard")
@@ -161,6 +171,9 @@ class Nemesis:
         if self._network:
             menu |= {self._isolate: 6, self._cut_one_way: 8, self._degrade: 4, self._split: 2}
             menu |= {self._slow_every_node: 1, self._leave_one_way: 4}
+        if self._machines:
+            menu |= {self._skew_clock: 12, self._skew_every_clock: 4}
+            menu |= {self._fill_disk: 12, self._fill_every_disk: 12}
         return menu
 
     def _give_up(self, rule: str, text: str) -> None:
@@ -197,6 +210,8 @@ class Nemesis:
         """Ends every fault, and starts what is down."""
         if self._network:
             self._network.order("clear")
+        if self._machines:
+            self._machines.mend()
         self._check_alive()
         for name in self._paused & set(self._readers.processes):
             self._readers.processes[name].send_signal(signal.SIGCONT)
@@ -322,7 +337,31 @@ class Nemesis:
 
     # Faults of disks.
 
+    def _fill_disk(self) -> None:
+        assert self._machines
+        if (name := self._victim()) in self._nodes:
+            self._note("full disk", name)
+            self._machines.fill_disk(name, self._random.choice(FREE_BYTES))
+
+    def _fill_every_disk(self) -> None:
+        """It excuses no node. A rollback and a drop must work all the same."""
+        assert self._machines
+        if self._touched or self._first_of_round != self.count:
+            return
+        self._note("fill every disk")
+        for name in self._nodes:
+            self._machines.fill_disk(name, 0)
+        for way_out in (self._rescuer.roll_back, self._rescuer.drop_passing_table):
+            if not eventually(way_out, self._stall_s):
+                self._log.add(
+                    "trouble", rule="way-out", text=f"on full disks, {way_out.__name__} kept failing"
+                )
+        self.lift()
+        self.heal()
+
     def _spoil(self, name: str) -> None:
+        if self._machines:
+            self._machines.free_disk(name)
         how = self._random.choice(("wipe", "old disk", "damage", "damage"))
         if how == "old disk" and not self.cluster.has_backup(name):
             self.crash("kill", name)
@@ -377,6 +416,23 @@ class Nemesis:
                 self.cluster.wipe(name)
         if self._random.random() < 0.5:
             self.start(*self._etcd)
+
+    # Faults of clocks. Each jumps there, and back when it is lifted.
+
+    def _skew_clock(self) -> None:
+        assert self._machines
+        name = self._status["leader"] if self._random.random() < 0.3 else self._victim()
+        if name in self._machines.clocks():
+            seconds = self._random.choice(SKEWS_S)
+            self._note(f"wrong clock: {seconds} s,", name)
+            self._machines.skew_clock(name, seconds)
+
+    def _skew_every_clock(self) -> None:
+        """It excuses no node and no router. A leader may make way."""
+        assert self._machines
+        self._note("skew every clock", *self._controllers)
+        for name in self._machines.clocks():
+            self._machines.skew_clock(name, self._random.randint(-HOUR_S, HOUR_S))
 
     # Faults of the network. A cut between a reader and a server counts against the server alone.
 

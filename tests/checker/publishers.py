@@ -14,7 +14,7 @@ from typing import Any, Literal
 
 from tests.checker.record import EventLog
 from tests.checker.service import Reply, Service, finish
-from tests.checker.workload import PASSING_TABLE, TABLES, Change, Shape, row_bytes
+from tests.checker.workload import PASSING_TABLE, SIDE_MODEL, TABLES, Change, Shape, row_bytes
 
 # After any other end of a command, it may yet have published.
 UNCERTAIN = ("unknown_outcome", "killed", "hung")
@@ -25,25 +25,33 @@ SABOTAGE_SHARE = 0.3
 LONGEST_PAUSE_S = 3.0
 WATCH_INTERVAL_S = 0.002
 RESOLVE_PATIENCE_S = 600
+ROLLOUT_SHARE = 0.6
+MOST_KEPT = 2  # held versions, and pinned ones
 
 
 @dataclass
 class Operation:
     key: str  # also its label
-    kind: Literal["publish", "rollback", "rebalance"] = "publish"
+    kind: Literal["publish", "rollback", "rebalance", "promote"] = "publish"
     changes: list[Change] = field(default_factory=list)
     base: int | None = None
     to: int | None = None
     parts: int = 0  # if not 0, it is written with `sheaf draft`
     options: list[str] = field(default_factory=list)
+    hold: bool = False
+    model: str = "default"
 
     @staticmethod
     def from_json(fields: dict[str, Any]) -> "Operation":
         changes = [Change(**change | {"shape": tuple(change["shape"])}) for change in fields["changes"]]
         return dataclasses.replace(Operation(**fields), changes=changes)
 
+    def names(self) -> list[object]:
+        return ["--key", self.key, "--model", self.model]
+
     def flags(self) -> list[object]:
-        flags: list[object] = ["--key", self.key, "--label", self.key, *self.options]
+        flags: list[object] = [*self.names(), "--label", self.key, *self.options]
+        flags += ["--hold"] if self.hold else []
         flags += ["--base", self.base] if self.base else []
         flags += ["--to", self.to] if self.to else []
         flags += ["--delta"] if any(change.mode in ("patch", "delete") for change in self.changes) else []
@@ -66,7 +74,10 @@ class Publisher:
         self._count = 0
         self._last_changes: list[Change] = []
         self._usual_s = 0.3  # how long a command takes, so that sabotage falls inside it
+        self._last_replaced: dict[str, Change] = {}
         self.published = 0
+        self.rolls_out = False
+        self.owns_side_model = False  # Only one may, since a drop forgets the model's retry keys.
 
     def publish_everything(self) -> bool:
         """In the widest shapes, and without sabotage. Returns whether it was published."""
@@ -76,6 +87,19 @@ class Publisher:
     def rebalance(self, *options: str) -> bool:
         """Likewise."""
         return self._perform(Operation(self._next_key(), "rebalance", options=list(options)), calm=True)
+
+    def roll_back(self) -> bool:
+        """Likewise, to the oldest version that is not retiring."""
+        kept = [each["version"] for each in self._listing() if not (each["held"] or each["retiring"])]
+        return bool(kept) and self._perform(Operation(self._next_key(), "rollback", to=kept[0]), calm=True)
+
+    def drop_passing_table(self) -> bool:
+        """Likewise. It is also done if the table is absent."""
+        if not (current := [each["tables"] for each in self._listing() if each["current"]]):
+            return False
+        drop = Change(PASSING_TABLE, "drop", TABLES[PASSING_TABLE].shapes[0], 0)
+        operation = Operation(self._next_key(), changes=[drop], options=[*ALLOW])
+        return PASSING_TABLE not in current[0] or self._perform(operation, calm=True)
 
     def run(
         self,
@@ -87,11 +111,64 @@ class Publisher:
     ) -> None:
         """It mostly keeps to its own tables. A new plan chooses from `shards` and `lanes`."""
         while not stop.wait(self._random.uniform(0, 2 * pause_s)):
-            listing = self._service.ask("versions")
-            if listing.code == "ok" and (versions := listing.json()):
+            if versions := self._listing():
                 split = [version["version"] for version in versions if version["wide_shards"]]
                 self._log.add("plans", listed=[version["version"] for version in versions], split=split)
-                self._perform(self._choose(versions, own_tables, shards, lanes), calm=False)
+                served = [version for version in versions if not version["held"]]
+                operation: Operation | None = self._choose(served, own_tables, shards, lanes)
+                if operation and self.rolls_out and self._random.random() < ROLLOUT_SHARE:
+                    operation = self._roll_out(operation, versions, served[-1]["version"])
+                if operation:
+                    self._perform(operation, calm=False)
+
+    def _listing(self) -> list[dict[str, Any]]:
+        reply = self._service.ask("versions")
+        return list(reply.json()) if reply.code == "ok" else []
+
+    def _roll_out(self, usual: Operation, versions: list[dict[str, Any]], current: int) -> Operation | None:
+        """Returns what to do in place of `usual`, unless it has done it."""
+        draw, key = self._random, usual.key
+        held, pinned = (
+            [each["version"] for each in versions if each.get(flag)] for flag in ("held", "pinned")
+        )
+        weights = {
+            "hold": 4 * (usual.kind == "publish" and len(held) < MOST_KEPT),
+            "promote": 3 * len(held),
+            "misuse": len(held) / 2,
+            "discard": len(held),
+            "pin": 2 * (len(pinned) < MOST_KEPT),
+            "unpin": len(pinned),
+            "diff": 3,
+            "side": 4 * self.owns_side_model,
+            "drop side": 1 * self.owns_side_model,
+        }
+        match draw.choices(list(weights), list(weights.values()))[0]:
+            case "hold":
+                return dataclasses.replace(usual, hold=True)
+            case "promote":
+                return Operation(key, "promote", to=draw.choice(held), base=draw.choice((None, current)))
+            case "misuse":  # which must be refused
+                return Operation(key, "rollback", to=draw.choice(held))
+            case "diff":  # mostly back to earlier rows, so that it undoes some deltas
+                tables = draw.sample(list(TABLES), 2)
+                changes = [self._last_replaced.get(table) or self._replace(table) for table in tables]
+                return Operation(key, changes=changes, options=[*ALLOW, "--diff"])
+            case "side":
+                changes = [self._replace(table) for table in ("users", "tiny")]
+                return Operation(key, changes=changes, options=[*ALLOW], model=SIDE_MODEL)
+            case "drop side":
+                self._retain("drop-model", None, "--force", SIDE_MODEL)
+            case action:
+                number = draw.choice({"discard": held, "unpin": pinned}.get(action, [current, *held]))
+                self._retain(action, number, "--version", number)
+        return None
+
+    def _retain(self, action: str, version: int | None, *words: object) -> None:
+        start = time.time()
+        reply = self._service.ask(action, *words)
+        self._log.add(
+            "retention", action=action, version=version, start=start, code=reply.code, message=reply.err
+        )
 
     def _next_key(self) -> str:
         self._count += 1
@@ -161,6 +238,7 @@ class Publisher:
             code = self._resolve(operation)
         shutil.rmtree(self._scratch, ignore_errors=True)
         self.published += code == "ok"
+        self._last_replaced |= {each.table: each for each in operation.changes if each.mode == "replace"}
         return code == "ok"
 
     def _resolve(self, operation: Operation) -> str:
@@ -180,7 +258,7 @@ class Publisher:
     def _cancel(self, operation: Operation, after_begin: bool = False) -> str:
         """`after_begin`: an attempt is running, and surely has its draft."""
         key, start = operation.key, time.time()
-        reply = self._service.ask("draft cancel", "--key", key)
+        reply = self._service.ask("draft cancel", *operation.names())
         self._log.add(
             "cancel", key=key, start=start, code=reply.code, message=reply.err, after_begin=after_begin
         )
@@ -213,8 +291,7 @@ class Publisher:
             return begun
         for part in [] if begun.json()["published"] else range(operation.parts):
             words = [
-                "--key",
-                operation.key,
+                *operation.names(),
                 "--part",
                 part,
                 self._scratch / str(part),
@@ -225,7 +302,7 @@ class Publisher:
                 written = self._service.ask("draft write", *words)
             if written.code != "ok":
                 return written
-        return self._command(operation, calm, "draft commit", "--key", operation.key)
+        return self._command(operation, calm, "draft commit", *operation.names())
 
     def _command(self, operation: Operation, calm: bool, command: str, *words: object) -> Reply:
         start = time.monotonic()

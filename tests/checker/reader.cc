@@ -34,6 +34,7 @@ constexpr std::byte kPoison{0xA5};
 
 struct Flags {
   std::string cluster;
+  std::string model = "default";
   std::string requests;
   std::string log;
   std::string scoreboard;
@@ -152,7 +153,9 @@ class Ranker {
         const Status status =
             AskExact(*snapshot, flags_.sweep, Prepare(question, Style::kSweep, kSweepDeadline));
         if (IsAnswered(status.code())) break;
-        if (attempts == kSweepAttempts || status.code() == Code::kVersionUnavailable) return status;
+        const bool is_final =
+            status.code() == Code::kVersionUnavailable || status.code() == Code::kInvalidArgument;
+        if (is_final || attempts == kSweepAttempts) return status;
       }
     }
     return Flush();
@@ -166,7 +169,8 @@ class Ranker {
     auto client = Client::Connect({.cluster = flags_.cluster,
                                    .threads = static_cast<int>(flags_.threads),
                                    .min_version = floor,
-                                   .path = PathNamed(flags_.path)});
+                                   .path = PathNamed(flags_.path),
+                                   .model = flags_.model});
     read.code = static_cast<uint16_t>(client.status().code());
     log_.Add(read, client.status().message());
     if (client.ok()) return *std::move(client);
@@ -339,6 +343,7 @@ int main(int argc, char** argv) {
       .Required("--scoreboard", &flags.scoreboard, "A file shared with the other readers")
       .Option("--slot", &flags.slot, "This reader's place on the scoreboard; even ones take others' floors")
       .Option("--path", &flags.path, "auto, routers or direct")
+      .Option("--model", &flags.model, "The model to read")
       .Option("--threads", &flags.threads, "The client's threads")
       .Option("--life-ms", &flags.life_ms, "Make a new client this often; 0 for never")
       .Option("--pause-us", &flags.pause_us, "The mean pause between a thread's lookups")

@@ -1,6 +1,7 @@
 """Runs the rankers (reader.cc), and watches the cluster's status."""
 
 import itertools
+import shutil
 import signal
 import subprocess
 import threading
@@ -17,6 +18,11 @@ from tests.checker.service import PATIENCE_S, PROGRAMS, Service
 SCOREBOARD_WORDS = 64
 SHORT_LIFE_MS = 5000
 STATUS_PERIOD_S = 0.7
+
+
+def _digest_of(table: Path) -> int:
+    rows = np.load(table / "vectors.npy").view(np.uint8)
+    return workload.digest(np.load(table / "ids.npy").view(np.uint64), workload.fingerprints(rows))
 
 
 class Observer:
@@ -75,11 +81,26 @@ class Readers:
 
     def audit(self, version: int, path: str, last_replicas: bool = False) -> None:
         """Reads all of a version. `last_replicas` only marks the record."""
-        _, command = self._command(f"audit{next(self._audits)}", path, "--sweep", version)
         start = time.time()
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        for model in ("default", workload.SIDE_MODEL):
+            _, command = self._command(
+                f"audit{next(self._audits)}", path, "--sweep", version, "--model", model
+            )
+            done = subprocess.run(command, capture_output=True, text=True, check=False)
+            if "invalid_argument" not in done.stderr:
+                break
         error = f"exit code {done.returncode}, {done.stderr.strip()}" if done.returncode != 0 else None
         self._log.add("audit", start=start, version=version, error=error, last_replicas=last_replicas)
+
+    def export(self, version: int) -> None:
+        folder, start = self._folder / f"{self._name}.export", time.time()
+        reply = self._service.ask("export", "--version", version, folder)
+        if reply.code == "ok":
+            tables = {table.name: _digest_of(table) for table in folder.iterdir() if table.is_dir()}
+            self._log.add("export", version=version, tables=tables)
+        else:
+            self._log.add("audit", start=start, version=version, error=f"export: {reply.err}")
+        shutil.rmtree(folder, ignore_errors=True)
 
     def stop(self) -> None:
         for process in self.processes.values():

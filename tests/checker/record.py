@@ -55,7 +55,9 @@ class Code(enum.IntEnum):
     """All that include/sheaf/client.h lets a well-formed lookup end with."""
 
     OK = 0
+    INVALID_ARGUMENT = 1  # only for another model's version
     UNKNOWN_TABLE = 2
+    NOT_FOUND = 5  # only for a model that was dropped
     CANCELLED = 7
     DEADLINE_EXCEEDED = 20
     UNAVAILABLE = 21

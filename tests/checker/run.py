@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.checker.disasters import Disasters, make_foreign_disks
+from tests.checker.machines import Machines
 from tests.checker.nemesis import GaveUpError, Nemesis, Network
 from tests.checker.operations import Operator
 from tests.checker.publishers import Publisher
@@ -52,6 +53,8 @@ class Options:
     publish_pause_s: float = 2.0
     shards: int = 3
     split: bool = False
+    rollouts: bool = False
+    sick: bool = False
     network: bool = True
     stall_s: float = 20.0
 
@@ -93,6 +96,8 @@ class Clients:
             tasks = [pool.submit(self.observer.watch, stop)]
             for index, publisher in enumerate(self._publishers):
                 own = list(TABLES)[index % len(TABLES) :: len(self._publishers)]
+                publisher.rolls_out = self._options.rollouts
+                publisher.owns_side_model = index == 0
                 tasks.append(
                     pool.submit(publisher.run, stop, own, self._options.publish_pause_s, shards, lanes)
                 )
@@ -122,6 +127,8 @@ class Clients:
     def audit(self, status: dict[str, Any], path: str = "direct") -> None:
         for version in status["retained"]:
             self.readers.audit(version, path)
+        if self._options.rollouts:
+            self.readers.export(status["version"])
         self.observer.status()  # shows which of them were retained throughout
 
     def conclude(self) -> None:
@@ -148,6 +155,7 @@ def run_local(options: Options) -> None:
         stack.callback(cluster.remove)
         cluster.up(*shape)
         cluster.configure(SETTINGS)
+        machines = stack.enter_context(contextlib.closing(Machines(cluster))) if options.sick else None
         network = stack.enter_context(contextlib.closing(Network())) if options.network else None
         clients = Clients(cluster, options)
         clients.publish_in_calm()
@@ -160,7 +168,7 @@ def run_local(options: Options) -> None:
         else:
             shards = range(0) if options.split else range(max(options.shards - 1, 2), options.shards + 2)
             with clients.publishing(shards):
-                _torment(cluster, network, clients, options)
+                _torment(cluster, network, machines, clients, options)
         clients.conclude()
 
 
@@ -172,7 +180,13 @@ def _operate(cluster: LocalCluster, clients: Clients, options: Options) -> None:
             operator.perform_all(options.shards, clients.audit)
 
 
-def _torment(cluster: LocalCluster, network: Network | None, clients: Clients, options: Options) -> None:
+def _torment(
+    cluster: LocalCluster,
+    network: Network | None,
+    machines: Machines | None,
+    clients: Clients,
+    options: Options,
+) -> None:
     nemesis = Nemesis(
         cluster,
         clients.readers,
@@ -180,6 +194,8 @@ def _torment(cluster: LocalCluster, network: Network | None, clients: Clients, o
         clients.confirmed,
         clients.log,
         network,
+        machines,
+        clients.new_publisher("rescuer"),
         options.seed,
         options.stall_s,
     )

@@ -164,7 +164,7 @@ class LocalCluster(Service):
 
     def restore(self, name: str) -> None:
         self.wipe(name)
-        shutil.copytree(self._backup(name), self.data(name))
+        shutil.copytree(self._backup(name), self.data(name), dirs_exist_ok=True)
 
     def has_backup(self, name: str) -> bool:
         return self._backup(name).exists()

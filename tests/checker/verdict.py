@@ -19,6 +19,8 @@ RULES = {
     "numbered": "Numbers rise, and none is used twice",
     "foreign": "Nothing of another cluster is served, counted or deleted",
     "writable": "Publishing stops only for nodes that are away, and `sheaf recover` names them",
+    "way-out": "A rollback and a drop work with every disk full",
+    "apart": "A client reads one model, and a held version only by its number",
     "fresh": "Once a publish returns, the next lookup reads it",
     "operates": "Live operations succeed",
     "heals": "The cluster heals",

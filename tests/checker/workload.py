@@ -40,6 +40,7 @@ TABLES = {
     "seasonal": Table(3_000, ((6, "float16"), (7, "int8"))),
 }
 PASSING_TABLE = "seasonal"  # is added and dropped
+SIDE_MODEL = "side"  # has tables of the same names as the default model's, and other rows
 
 
 def mix(values: Ids) -> Ids:
@@ -66,6 +67,11 @@ def lasting_places(table: str) -> Places:
 
 def row_bytes(shape: Shape) -> int:
     return shape[0] * np.dtype(NUMPY_TYPES[shape[1]]).itemsize
+
+
+def digest(ids: Ids, hashes: NDArray[np.uint32]) -> int:
+    """Of a table's IDs and their rows' fingerprints, in any order."""
+    return int(mix(mix(ids) + hashes).sum())
 
 
 def fingerprints(rows: Rows) -> NDArray[np.uint32]:
