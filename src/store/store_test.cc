@@ -474,16 +474,16 @@ TEST(Store, ASmallCarriedTableDoesNotPinALargeSegment) {
 // The table takes several steps to rewrite. Meanwhile a delta lands on it, and the rewritten version goes.
 TEST(Store, VersionsComeAndGoDuringACompaction) {
   Node node;
-  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 160, 60'000)}}));
-  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 80, 60'000)}}));
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 320, 60'000)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 160, 60'000)}}));
   node.Drop(1);
   while (node.Segments().size() < 3) ASSERT_TRUE(*node.store->Maintain());
-  ASSERT_LT(*(*node.env.Open("segment-3"))->Size(), 80 * 60'000) << "the compaction is still under way";
+  ASSERT_LT(*(*node.env.Open("segment-3"))->Size(), 160 * 60'000) << "the compaction is still under way";
   ASSERT_OK(node.Publish(3, 2, {{"t", Fill(kPatch, 3, 2, 60'000)}}));
   node.Drop(2);
   ASSERT_OK(node.Settle());
   EXPECT_THAT(node.Segments(), ElementsAre("segment-2", "segment-3", "segment-4"));
-  EXPECT_LT(node.env.TotalBytes(), 163 * 60'000);
+  EXPECT_LT(node.env.TotalBytes(), 323 * 60'000);
   node.Crash(0);
   EXPECT_TRUE(node.ServesAll());
 }
