@@ -471,19 +471,20 @@ TEST(Store, ASmallCarriedTableDoesNotPinALargeSegment) {
   EXPECT_LT(node.env.TotalBytes(), 1.1 * fresh_bytes);
 }
 
-// The table takes several steps to rewrite. Meanwhile a delta lands on it, and the rewritten version goes.
+// Each table takes a step to rewrite. In between, a delta lands on both, and the rewritten version goes.
 TEST(Store, VersionsComeAndGoDuringACompaction) {
+  const auto both = [](const Change& change) { return Changes{{"t", change}, {"u", change}}; };
   Node node;
-  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 320, 60'000)}}));
-  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 160, 60'000)}}));
+  ASSERT_OK(node.Publish(1, 0, both(Fill(kReplace, 1, 160, 60'000))));
+  ASSERT_OK(node.Publish(2, 1, both(Fill(kPatch, 2, 80, 60'000))));
   node.Drop(1);
   while (node.Segments().size() < 3) ASSERT_TRUE(*node.store->Maintain());
-  ASSERT_LT(*(*node.env.Open("segment-3"))->Size(), 160 * 60'000) << "the compaction is still under way";
-  ASSERT_OK(node.Publish(3, 2, {{"t", Fill(kPatch, 3, 2, 60'000)}}));
+  ASSERT_LT(*(*node.env.Open("segment-3"))->Size(), 2 * 80 * 60'000) << "the compaction is still under way";
+  ASSERT_OK(node.Publish(3, 2, both(Fill(kPatch, 3, 2, 60'000))));
   node.Drop(2);
   ASSERT_OK(node.Settle());
   EXPECT_THAT(node.Segments(), ElementsAre("segment-2", "segment-3", "segment-4"));
-  EXPECT_LT(node.env.TotalBytes(), 323 * 60'000);
+  EXPECT_LT(node.env.TotalBytes(), 2 * 163 * 60'000);
   node.Crash(0);
   EXPECT_TRUE(node.ServesAll());
 }

@@ -21,8 +21,13 @@ STATUS_PERIOD_S = 0.7
 
 
 def _digest_of(table: Path) -> int:
-    rows = np.load(table / "vectors.npy").view(np.uint8)
-    return workload.digest(np.load(table / "ids.npy").view(np.uint64), workload.fingerprints(rows))
+    ids = np.load(table / "ids.npy").view(np.uint64)
+    if (table / "vectors.npy").exists():
+        rows = np.load(table / "vectors.npy").view(np.uint8)
+    else:  # bfloat16, after a header that begins with its length
+        content = np.fromfile(table / "vectors.safetensors", np.uint8)
+        rows = content[8 + int(content[:8].view("<u8")[0]) :].reshape(len(ids), -1)
+    return workload.digest(ids, workload.fingerprints(rows))
 
 
 class Observer:
