@@ -18,6 +18,7 @@ from tests.checker.disasters import FOREIGN_VERSION
 from tests.checker.publishers import ALREADY_MADE, Operation
 from tests.checker.record import PATHS, Code, EventLog, ReaderRecord, Record, Style
 from tests.checker.service import PROGRAMS, ROOT
+from tests.checker.workload import SIDE_MODEL, TABLES
 
 FAULTS = 40
 PUBLISHES = 12
@@ -71,6 +72,14 @@ def test_mixed_lookups_under_a_split_plan_keep_every_promise(tmp_path: Path) -> 
     verdict = check([run_checker(tmp_path, "--split", "--faults=15", "--publishes=5", *network)], LIMITS)
 
     assert verdict.figures["lookups answered under a split plan, auto"] > 0
+
+
+def test_rollouts_on_sick_machines_keep_every_promise(tmp_path: Path) -> None:
+    machines = ["--sick"] if can_cut_the_network() else ["--no-network"]
+    options = ("--rollouts", "--faults=20", "--publishes=15", "--publish-pause-s=0.5", *machines)
+    verdict = check([run_checker(tmp_path, *options)], LIMITS)
+
+    assert verdict.figures["versions exported"] > 0, verdict.report()
 
 
 def test_disasters_break_no_promise(tmp_path: Path) -> None:
@@ -167,6 +176,38 @@ def test_a_status_that_awaits_nodes_may_show_no_unpublished_version(forgery: Pat
     EventLog(forgery, "forged").add("status", start=event["start"], status=status)
 
     assert check([forgery], LIMITS).broken["truthful"]
+
+
+@pytest.mark.parametrize("claim", [{"hold": True}, {"model": SIDE_MODEL}])
+def test_a_version_that_readers_should_not_have_got_is_caught(
+    forgery: Path, claim: dict[str, object]
+) -> None:
+    record = Record([forgery])
+    reader = next(reader for reader in record.readers if "-reader" in reader.name)
+    number = reader.reads["version"][reader.succeeded & reader.of_style(Style.PATIENT)].max()
+    key = next(attempt["key"] for attempt in record.events["attempt"] if attempt["version"] == number)
+    event = next(event for event in record.events["operation"] if event["operation"]["key"] == key)
+    EventLog(forgery, "forged").add(
+        "operation", time=event["time"] + 1e-3, operation=event["operation"] | claim
+    )
+
+    assert check([forgery], LIMITS).broken["apart"]
+
+
+@pytest.mark.parametrize("unpinned", [False, True])
+def test_a_version_that_retires_while_pinned_is_caught(forgery: Path, unpinned: bool) -> None:
+    log, status = EventLog(forgery, "forged"), Record([forgery]).statuses()[-1]["status"]
+    for action in ("pin", "unpin")[: 1 + unpinned]:
+        log.add("retention", action=action, version=1, start=time.time(), code="ok")
+    log.add("status", start=time.time(), status=status | {"retained": sorted(set(status["retained"]) - {1})})
+
+    assert any("pinned" in text for text in check([forgery], LIMITS).examples["durable"]) != unpinned
+
+
+def test_an_export_with_other_rows_is_caught(forgery: Path) -> None:
+    EventLog(forgery, "forged").add("export", version=1, tables=dict.fromkeys(TABLES, 0))
+
+    assert check([forgery], LIMITS).broken["exact"]
 
 
 def test_a_publish_that_is_refused_in_full_health_is_caught(forgery: Path) -> None:
