@@ -37,13 +37,14 @@ struct CoreShares {
 };
 
 // In proportion to the CPU that each side spends on a request.
-CoreShares DefaultShares(const SystemOptions& options, bool has_one_lane) {
+CoreShares DefaultShares(const SystemOptions& options, RouterWork router_work) {
   const bool quiet = options.rankers.has_value();
   if (options.backend == "valkey") return {quiet ? 0.22 : 0.16};
   if (options.backend == "memcached") return {quiet ? 0.16 : 0.125};
   if (options.direct) return {0.52};
-  if (options.routed || (quiet && has_one_lane)) return {0.25, 0.42};
-  return {0.42, 0.085};
+  if (options.routed || (quiet && router_work == RouterWork::kEverything)) return {0.25, 0.42};
+  if (!quiet) return {0.42, 0.085};
+  return router_work == RouterWork::kSmallLookups ? CoreShares{0.33, 0.25} : CoreShares{0.46, 0.085};
 }
 
 Status Validate(const SystemOptions& options) {
@@ -91,12 +92,12 @@ Status Validate(const SystemOptions& options) {
 
 }  // namespace
 
-Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores, bool has_one_lane) {
+Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores, RouterWork router_work) {
   SHEAF_TRY(Validate(options));
   const auto size = [](const CoreList& list) { return static_cast<uint32_t>(list.size()); };
   const bool many_cores = options.cluster.empty() && all_cores.size() >= kFewestCoresToSplit;
   const bool split_by_default = many_cores || (options.cluster.empty() && options.client_cores);
-  const CoreShares shares = split_by_default ? DefaultShares(options, has_one_lane) : CoreShares();
+  const CoreShares shares = split_by_default ? DefaultShares(options, router_work) : CoreShares();
   CoreList usable = all_cores;
   const auto count = [&](double share) { return static_cast<uint32_t>(std::lround(share * size(usable))); };
 

@@ -66,8 +66,11 @@ struct Layout {
   double client_cache_share = 0;
 };
 
+// What a workload has quiet rankers send through routers, which an operator would size them for.
+enum class RouterWork : uint8_t { kSparseTables, kSmallLookups, kEverything };
+
 // Also refuses options that make no sense together.
-// With `has_one_lane`, the workload fixes a plan that quiet rankers read through routers.
-Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores, bool has_one_lane = false);
+Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_cores,
+                          RouterWork router_work = RouterWork::kSparseTables);
 
 }  // namespace sheaf::bench

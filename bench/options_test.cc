@@ -77,7 +77,8 @@ TEST(LayoutOfOneLane, QuietRankersGetTheSplitOfTheRoutedPath) {
   SystemOptions options;
   options.rankers = 100;
   EXPECT_EQ(MakeLayout(options, cores)->cores.routers.size(), 2);
-  EXPECT_EQ(MakeLayout(options, cores, /*has_one_lane=*/true)->cores.routers.size(), 10);
+  EXPECT_EQ(MakeLayout(options, cores, RouterWork::kEverything)->cores.routers.size(), 10);
+  EXPECT_EQ(MakeLayout(options, cores, RouterWork::kSmallLookups)->cores.routers.size(), 6);
 }
 
 }  // namespace

@@ -42,6 +42,15 @@ std::string DescribeDelay(double delay_ms, std::vector<uint64_t> lateness) {
              " us");
 }
 
+RouterWork RouterWorkOf(const Workload& workload) {
+  constexpr size_t kIdsOfASmallLookup = 500;
+  if (workload.spec().lanes == 1U) return RouterWork::kEverything;
+  uint32_t small = 0;
+  for (uint32_t request = 0; request < workload.requests(); ++request)
+    small += workload.ids(request).size() <= kIdsOfASmallLookup ? 1 : 0;
+  return small > workload.requests() / 4 ? RouterWork::kSmallLookups : RouterWork::kSparseTables;
+}
+
 }  // namespace
 
 // One measured run: the load, and beside it the publishes, the faults and the meters.
@@ -247,7 +256,7 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
                                                const SystemOptions& options, NetworkFaults* network,
                                                double rate) {
   std::unique_ptr<Session> session(new Session(workload, reference, options, network));
-  SHEAF_ASSIGN(session->layout_, MakeLayout(options, AllowedCpus(), workload.spec().lanes == 1U));
+  SHEAF_ASSIGN(session->layout_, MakeLayout(options, AllowedCpus(), RouterWorkOf(workload)));
   const Layout& layout = session->layout_;
   ClientSpec spec{.count = layout.clients,
                   .threads = layout.threads_per_client,

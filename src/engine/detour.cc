@@ -39,11 +39,9 @@ bool IsSlow(const Detour::Outcome& outcome) {
   return outcome.latency > std::min(outcome.allowed, kLongestAllowed) * 2 / 3;
 }
 
-bool HasQueued(const Detour::Outcome& outcome) {
-  return outcome.node_wait > std::min(outcome.allowed, kLongestAllowed) / 4;
-}
-
 }  // namespace
+
+bool Detour::Outcome::HasQueued() const { return node_wait > std::min(allowed, kLongestAllowed) / 4; }
 
 bool Detour::NeedsShards(Time now) const { return now < until_ + kMemory; }
 
@@ -54,7 +52,7 @@ void Detour::Owe(double weight, Duration most, Time now) {
 
 void Detour::OnRouted(const Outcome& outcome, Time now) {
   if (IsTaken(now)) return;
-  if (HasQueued(outcome)) nodes_queued_at_ = now;
+  if (outcome.HasQueued()) nodes_queued_at_ = now;
   if (!NeedsShards(now)) failures_ = 0;
   const bool is_bad = outcome.routed_only_sparse ? outcome.latency >= outcome.allowed : IsSlow(outcome);
   const double tolerated = outcome.routed_only_sparse ? kToleratedWithSparseTables : kToleratedThroughRouters;
@@ -76,7 +74,8 @@ void Detour::OnRouted(const Outcome& outcome, Time now) {
 void Detour::OnDetoured(const Outcome& outcome, Time now) {
   if (!IsTaken(now)) return;
   const double slowness = IsSlow(outcome) ? 1 : 0;
-  Owe((HasQueued(outcome) ? kWeightOfQueue : slowness) - kToleratedOnDetour, kMostTimePerDetouredLookup, now);
+  Owe((outcome.HasQueued() ? kWeightOfQueue : slowness) - kToleratedOnDetour, kMostTimePerDetouredLookup,
+      now);
   if (now + kTrial > until_) failures_ = 0;  // it has lasted
   if (debt_ < Between(kLeastDebtToReturn, kMostDebtToReturn, limit_factor_)) return;
   failures_ = std::min(failures_ + 1, kMostQuadruplings);

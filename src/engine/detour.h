@@ -22,6 +22,8 @@ class Detour {
     Duration allowed;
     Duration latency;    // all that was allowed, if it was refused
     Duration node_wait;  // the longest that one of its direct calls waited in a node
+
+    bool HasQueued() const;
     bool routed_only_sparse = false;
   };
 

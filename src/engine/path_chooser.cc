@@ -110,6 +110,7 @@ void PathChooser::FollowDetour(const VersionRoutes& version, Time now) {
 }
 
 void PathChooser::OnOutcome(const BatchPath& path, const Detour::Outcome& outcome, Time now) {
+  if (gathering_ && outcome.HasQueued()) gathering_->OnQueueInNode(now);
   if (!detour_) return;
   if (path.calls_a_router) {
     detour_->OnRouted(outcome, now);
@@ -134,7 +135,7 @@ BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand
   const Plan& plan = version.manifest().plan;
   if (options_.all_lanes) ++lanes_passed_;
   FollowDetour(version, now);
-  if (gathering_ && caller_.SeesOverload(now)) gathering_->SpreadAll(now);
+  if (gathering_ && caller_.SeesOverload(now)) gathering_->OnOverload(now);
   if (gathering_ && gathering_->Advance(now)) ForgetCandidates();
   BatchPath path{.lane = OwnLane(plan), .is_detour = wants_all_groups_ && detour_->IsTaken(now)};
   const bool routers_serve = options_.path == LookupPath::kRouters || AnyRouterIsUsable(now);

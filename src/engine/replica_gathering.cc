@@ -27,6 +27,13 @@ bool ReplicaGathering::OnCrowded(uint32_t shard, Time now) {
   return spread_until_.insert_or_assign(shard, DrawReturn(now)).second;
 }
 
-void ReplicaGathering::SpreadAll(Time now) { all_spread_until_ = DrawReturn(now); }
+void ReplicaGathering::OnOverload(Time now) {
+  if (now >= queues_explain_until_) all_spread_until_ = DrawReturn(now);
+}
+
+void ReplicaGathering::OnQueueInNode(Time now) {
+  queues_explain_until_ = now + kShortestSpread;
+  all_spread_until_ = now;
+}
 
 }  // namespace sheaf

@@ -20,8 +20,10 @@ class ReplicaGathering {
   // Before each batch. This and the next return whether IsSpread() has changed for some shard.
   bool Advance(Time now);
   bool OnCrowded(uint32_t shard, Time now);
-  // Of every shard, as when replies come too late for a reason that no node can see.
-  void SpreadAll(Time now);
+  // Replies come too late. Unless calls are queueing in the nodes, a link may be full, so every shard is
+  // spread.
+  void OnOverload(Time now);
+  void OnQueueInNode(Time now);
 
   bool IsSpread(uint32_t shard) const { return all_are_spread_ || spread_until_.contains(shard); }
 
@@ -33,6 +35,7 @@ class ReplicaGathering {
   Duration last_gap_{};
   std::map<uint32_t, Time> spread_until_;  // by shard
   Time all_spread_until_;
+  Time queues_explain_until_;
   bool all_are_spread_ = false;
 };
 

@@ -48,11 +48,23 @@ TEST_F(ReplicaGatheringTest, ReadersSpreadGraduallyStayWhileThereIsACrowdAndRetu
 }
 
 TEST_F(ReplicaGatheringTest, LateRepliesSpreadEveryShardForAWhile) {
-  for (ReplicaGathering& reader : readers_) reader.SpreadAll(now_);
+  for (ReplicaGathering& reader : readers_) reader.OnOverload(now_);
   Run(1s, /*crowded=*/false);
   EXPECT_EQ(Spread(7), 1000);
   Run(6s, /*crowded=*/false);
   EXPECT_EQ(Spread(7), 0);
+}
+
+TEST_F(ReplicaGatheringTest, AnOverloadThatQueuesInNodesExplainSpreadsNobody) {
+  ReplicaGathering gathering;
+  Time now = Time() + 1h;
+  gathering.OnOverload(now);
+  gathering.Advance(now);
+  ASSERT_TRUE(gathering.IsSpread(0));
+  gathering.OnQueueInNode(now += 10ms);
+  gathering.OnOverload(now += 10ms);
+  EXPECT_TRUE(gathering.Advance(now));
+  EXPECT_FALSE(gathering.IsSpread(0));
 }
 
 }  // namespace

@@ -146,7 +146,7 @@ void ShardServer::AddRoutes() {
         EventLoop::Current()->OfferPatience(PatienceOf(call));
         thread_local LoadMeter meter;
         const Duration waited = responder.waited();
-        const bool crowded = meter.IsCrowded(waited, EventLoop::Current()->turn_began(), ThreadCpuTime);
+        const bool crowded = meter.IsCrowded(EventLoop::Current()->turn_began(), ThreadCpuTime);
         Respond(responder, reads.Answer(call, waited, crowded, responder.models()));
       },
       serving);

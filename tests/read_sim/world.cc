@@ -28,7 +28,7 @@ class Node final : public Server {
     if (!version || call.header.shard != shard_)
       return respond(Status(Code::kVersionUnavailable, "not held"), 0);
     const Time began = process.machine->now();
-    const bool crowded = meter_.IsCrowded(waited, began, [&] { return worked_; });
+    const bool crowded = meter_.IsCrowded(began, [&] { return worked_; });
     process.machine->Spend(kGatherPerRow * RealRowsOf(call));
     respond(Gather(call, *version, newest, waited, crowded), RealRowsOf(call));
     worked_ += process.machine->now() - began;
