@@ -65,7 +65,8 @@ void Bystanders::AddNotData(const std::vector<fs::path>& entries) {
 void Bystanders::LookIntoSettings(const std::vector<fs::path>& entries) {
   for (const fs::path& file : entries) {
     if (!IsSettings(file) || MatchesAny(skip_, file.filename().string())) continue;
-    if (const Result<std::string> text = ReadSettings(file); text.ok()) settings_[file] = ShortListsIn(*text);
+    if (const Result<std::string> text = ReadSettings(file); text.ok())
+      settings_[file.parent_path()][file] = ShortListsIn(*text);
   }
 }
 
@@ -213,9 +214,10 @@ Status Bystanders::CheckNoneBelongsTo(const InputTable& table, const std::string
 }
 
 Status Bystanders::CheckSettings(const std::string& table, const std::vector<uint64_t>& numbered, bool delta,
-                                 const std::set<fs::path>& other_folders) const {
-  for (const auto& [file, lists] : settings_) {
-    if (other_folders.contains(file.parent_path())) continue;
+                                 const fs::path& folder) const {
+  const auto files = settings_.find(folder);
+  if (files == settings_.end()) return {};
+  for (const auto& [file, lists] : files->second) {
     for (const ShortList& list : lists) {
       const bool could_be_ids =
           std::ranges::any_of(numbered, [&](uint64_t rows) { return list.CouldName(rows); });
@@ -228,6 +230,12 @@ Status Bystanders::CheckSettings(const std::string& table, const std::vector<uin
     }
   }
   return {};
+}
+
+std::set<fs::path> Bystanders::FoldersWithSettings() const {
+  std::set<fs::path> folders;
+  for (const auto& [folder, files] : settings_) folders.insert(folder);
+  return folders;
 }
 
 Status Bystanders::CheckSums(const FileWatch& watch) {

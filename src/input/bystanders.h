@@ -42,10 +42,11 @@ class Bystanders {
   // files call `source`.
   Status CheckNoneBelongsTo(const InputTable& table, const std::string& source, bool delta) const;
 
-  // The same for the lists in files of settings, but for those in `other_folders`. `numbered` has the row
-  // counts of the table and of its parts, if they have no IDs.
+  // The same for the lists in one folder's files of settings. `numbered` has the row counts of the table and
+  // of its parts, if they have no IDs.
   Status CheckSettings(const std::string& table, const std::vector<uint64_t>& numbered, bool delta,
-                       const std::set<std::filesystem::path>& other_folders) const;
+                       const std::filesystem::path& folder) const;
+  std::set<std::filesystem::path> FoldersWithSettings() const;
   // Holds the watched files to the checksums beside them, which then no longer count as passed over.
   Status CheckSums(const FileWatch& watch);
 
@@ -71,7 +72,8 @@ class Bystanders {
 
   std::set<std::string> skip_;
   std::vector<Bystander> bystanders_;
-  std::map<std::filesystem::path, std::vector<ShortList>> settings_;
+  // By folder, and then by file.
+  std::map<std::filesystem::path, std::map<std::filesystem::path, std::vector<ShortList>>> settings_;
   std::vector<Words> other_tables_;
   std::vector<std::filesystem::path> not_data_;
   std::vector<std::filesystem::path> skipped_;

@@ -279,8 +279,11 @@ Status CheckScalesHaveIds(const std::vector<InputTable>& tables) {
   return {};
 }
 
+// Settings in a table's folder are that table's alone.
 Status CheckSettings(const fs::path& path, const PartsByTable& found, bool delta,
                      const Bystanders& bystanders) {
+  std::set<fs::path> common_folders = bystanders.FoldersWithSettings();
+  for (const auto& [name, table] : found) common_folders.erase(path / table.source);
   for (const auto& [name, table] : found) {
     std::vector<uint64_t> numbered;
     for (const PartFiles& part : table.parts) {
@@ -288,11 +291,9 @@ Status CheckSettings(const fs::path& path, const PartsByTable& found, bool delta
         numbered.push_back(part.vectors->layout.shape[0]);
     }
     if (numbered.size() > 1) numbered.push_back(std::reduce(numbered.begin(), numbered.end()));
-    std::set<fs::path> other_folders;
-    for (const auto& [other_name, other] : found) {
-      if (other_name != name) other_folders.insert(path / other.source);
-    }
-    SHEAF_TRY(bystanders.CheckSettings(name, numbered, delta, other_folders));
+    SHEAF_TRY(bystanders.CheckSettings(name, numbered, delta, path / table.source));
+    for (const fs::path& folder : common_folders)
+      SHEAF_TRY(bystanders.CheckSettings(name, numbered, delta, folder));
   }
   return {};
 }

@@ -75,6 +75,15 @@ TEST(VersionFolderTest, SettingsThatCannotNameTheRowsArePassedOver) {
   EXPECT_EQ(Contents(folder, options), "b: 7=ef 9=gh");
 }
 
+TEST(VersionFolderTest, AmongTheMostTablesSettingsConcernOnlyTheirOwn) {
+  Folder folder;
+  for (size_t i = 1; i < kMaxTables; ++i)
+    folder.Put(Cat("t", i, "/vectors.npy"), PairsNpy("abcdef")).Put(Cat("t", i, "/meta.json"), "[7, 9]");
+  folder.Put("z/vectors.npy", PairsNpy("abcd"));
+  EXPECT_THAT(Contents(folder), HasSubstr("z: 0=ab 1=cd"));
+  EXPECT_THAT(Contents(folder.Put("z/meta.json", "[7, 9]")), HasSubstr("of table 'z'"));
+}
+
 TEST(VersionFolderTest, ATablesNameMayStartWithAnUnderscore) {
   EXPECT_EQ(Contents(Folder().Put("_t/vectors.npy", PairsNpy("ab")).Put("_logs/history", "")), "_t: 0=ab");
 }
