@@ -36,7 +36,17 @@ thirds of a dedicated fleet idle. So a node says when it is crowded, and clients
 | Awake for a quarter of 20 ms, or a mean wait of 3 ms | 508 and 488; 412 and 425. Probably it said so too often, since being preempted counted. |
 | Running for a third of 100 ms, or a mean wait of 4 ms | 447 and 287; 390 and 275. The second build also had other changes. |
 
-Both builds passed 24,000 a second in that last sitting, the highest rate tried. The second guard was kept.
+Both builds passed 24,000 a second in that last sitting, the highest rate tried.
+
+**The second guard was wrong too**, as the whole tables showed. It spread clients when calls waited, and when they were holding back. Where nodes share processors, those are the moments at which a
+dearer call can least be afforded, so an overload kept itself going: a full run on Zen 3 at 13,000 a second was 80% on time, and late in every 100 ms. Now a node is crowded only if its own thread works for over
+half of the time, and holding back spreads clients only if no call has queued in a node, which leaves a full link. Shard nodes' CPU on Zen 3 at 13,000 a second, with 12 server cores, in probes on different machines:
+
+| Spread | The second guard | Today's | No guard (10 or 11 server cores) |
+|---|---|---|---|
+| 742, 777 (11 cores) | 771 | 651, 652 | 589 to 660 |
+
+Gathering has a price in the benchmark: 30 busy nodes do not divide evenly among the pinned cores, and the fullest core sets the rate.
 
 With gathering on the `direct` path too, `read_targets` failed on `gusty` with lost packets. One ranker had all three replicas of a shard stalled for 200 ms: one was cut off, and
 by our reading two streams had lost their last packet. That is chance. Over 100 seeds, the case missed its p99.9 in 7 without gathering and 4 with; on the default path, in 6 and 9.

@@ -14,7 +14,7 @@ The direct-call prototype, which has no router, versions or library, set the flo
 |---|---|---|---|
 | 680 | 534 | 662 | 948 |
 
-So at 11 calls **a transport of our own would gain nothing**, and [gathering on one replica](gathering-on-one-replica.md) much. Our own call cost about 55 us at both ends together, and a
+So at 11 calls **a transport of our own would gain nothing**, and [gathering on one replica](cheaper-calls-by-plan.md) much. Our own call cost about 55 us at both ends together, and a
 second hop about 0.6 us a KiB.
 
 ## Routing everything: cheaper, and no faster
