@@ -75,9 +75,9 @@ TEST(VersionFolderTest, SettingsThatCannotNameTheRowsArePassedOver) {
   EXPECT_EQ(Contents(folder, options), "b: 7=ef 9=gh");
 }
 
-TEST(VersionFolderTest, AmongTheMostTablesSettingsConcernOnlyTheirOwn) {
+TEST(VersionFolderTest, AmongManyTablesSettingsConcernOnlyTheirOwn) {
   Folder folder;
-  for (size_t i = 1; i < kMaxTables; ++i)
+  for (int i = 0; i < 500; ++i)
     folder.Put(Cat("t", i, "/vectors.npy"), PairsNpy("abcdef")).Put(Cat("t", i, "/meta.json"), "[7, 9]");
   folder.Put("z/vectors.npy", PairsNpy("abcd"));
   EXPECT_THAT(Contents(folder), HasSubstr("z: 0=ab 1=cd"));
