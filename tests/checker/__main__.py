@@ -51,7 +51,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--rollouts",
         action="store_true",
-        help="also hold, promote, discard and pin versions, publish diffs, and publish and drop a second model",
+        help="also hold, promote and pin versions, and publish diffs and a second model",
     )
     run.add_argument("--sick", action="store_true", help="also skew clocks and fill disks; needs root")
     run.add_argument("--no-network", dest="network", action="store_false", help="network faults need root")

@@ -29,7 +29,7 @@ ANSWERS_AWAITED = 3
 AMBUSH_S = 2.0
 SLOWNESS_MS = 20
 HOUR_S = 3600
-# Certificates are valid from a day before they were made, so the first and the last put a server outside them.
+# The first and the last put a server outside the time in which certificates are valid.
 SKEWS_S = (-48 * HOUR_S, -HOUR_S, -90, -2, 2, 90, HOUR_S, 100_000 * HOUR_S)
 FREE_BYTES = (0, 0, 20_000, 1_000_000)
 
