@@ -14,6 +14,8 @@ namespace {
 
 // How long a live witness gets to sync, before it counts as awaited.
 constexpr Duration kSyncGrace = 2s;
+// How long the new witnesses get to store an accepted loss, before another is accepted or refused.
+constexpr Duration kLossGrace = 20s;
 // Proof usually comes sooner, and makes a repair note needless.
 constexpr Duration kFirstNoteDelay = 1s;
 constexpr Duration kNoteInterval = 200ms;
@@ -268,6 +270,7 @@ void Proof::SeekProof() {
   if (!proven) {
     GoOnAfterLoss(catalog, found);
     if (catalog.witnesses.empty()) return;
+    loss_settles_by_ = term_.now() + kLossGrace;
   } else if (upgrades) {
     Upgrade(catalog, found);
   }
@@ -386,6 +389,7 @@ Status Proof::AcceptLoss(const std::vector<std::string>& lost) {
   if (held_) return {};
   Status in_progress(Code::kNotLeader, "the leader is asking the live shard nodes what they know");
   if (LackedFor() < kSyncGrace || term_.now() - ballot_at_ < kSyncGrace) return in_progress;
+  if (pending_ && term_.now() < loss_settles_by_) return in_progress;
   std::vector<std::string> unnamed = Awaited();
   if (unnamed.empty()) return in_progress;
   std::erase_if(unnamed, [&](const std::string& name) { return Lists(lost, name); });

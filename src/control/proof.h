@@ -108,6 +108,7 @@ class Proof {
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;
   std::optional<std::vector<std::string>> accepted_loss_;  // until the next save
+  Time loss_settles_by_;
 
   CatalogHandle pending_;  // on its way to the witnesses, or to etcd
   Bytes pending_bytes_;

@@ -222,6 +222,29 @@ TEST(Rebuild, NoTimeoutStandsInForProofAndOnlyAnAcceptedLossSkipsNumbers) {
   }
 }
 
+TEST(Rebuild, AnAcceptedLossWaitsForSlowWitnessesAndSkipsNumbersOnce) {
+  const Recover request{.accept_loss = {"s0r0", "s0r1"}};
+  for (const bool all_are_slow : {true, false}) {
+    TestCluster cluster(1);
+    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+    for (const std::string& name : request.accept_loss) cluster.Wipe(name);
+    cluster.Run(30s);
+    const Ballot before = cluster.nodes["s0r2"].witness.promised;
+    cluster.Send(kRecover, request);
+    cluster.RunUntil([&] {
+      return std::ranges::all_of(cluster.nodes,
+                                 [&](const auto& node) { return node.second.witness.promised > before; });
+    });
+    for (auto& [name, node] : cluster.nodes) node.syncs_witness = name == "s0r2" && !all_are_slow;
+    cluster.Run(5s);
+    EXPECT_EQ(cluster.CallOnce(kRecover, request).status().code(), Code::kNotLeader);
+
+    for (auto& [name, node] : cluster.nodes) node.syncs_witness = true;
+    ASSERT_TRUE(cluster.Call<Empty>(kRecover, request).ok());
+    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(1'000'002));
+  }
+}
+
 TEST(Rebuild, AVersionThatOnlyAnAbsentNodeKnowsToBePublishedIsPublishedAgainAsItWas) {
   TestCluster cluster;
   const DraftRef draft = *cluster.Write(Replace("one"));

@@ -127,14 +127,21 @@ class TestCluster {
     leader_->Handle(type, Encode(request), now, [](const Result<Bytes>&) {});
   }
 
+  template <class Request>
+  Result<Bytes> CallOnce(uint16_t type, const Request& request) {
+    std::optional<Result<Bytes>> reply;
+    leader_->Handle(type, Encode(request), now, [&](Result<Bytes> answer) { reply = std::move(answer); });
+    while (!reply) Step();
+    return *std::move(reply);
+  }
+
+  // Asks again while the leader is not ready.
   template <class Reply, class Request>
   Result<Reply> Call(uint16_t type, const Request& request) {
     for (const Time end = now + kPatience; now < end; Step()) {
-      std::optional<Result<Bytes>> reply;
-      leader_->Handle(type, Encode(request), now, [&](Result<Bytes> answer) { reply = std::move(answer); });
-      while (!reply) Step();
-      if (reply->ok()) return Decode<Reply>(**reply);
-      if (reply->status().code() != Code::kNotLeader) return reply->status();
+      const Result<Bytes> reply = CallOnce(type, request);
+      if (reply.ok()) return Decode<Reply>(*reply);
+      if (reply.status().code() != Code::kNotLeader) return reply.status();
     }
     return Status(Code::kNotLeader, "the leader never became ready");
   }
