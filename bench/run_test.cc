@@ -71,7 +71,8 @@ TEST_F(RunTest, AGeneratorWhoseFilesDifferFromTheClusterFailsTheMergedRun) {
       0);
   files_.spec.lanes = 1;
   ASSERT_TRUE(files_.Open().ok());
-  ASSERT_EQ(Program("sheaf-bench", {"load", files_.path(), "--cluster", cluster_}).out, "{\"version\": 1}\n");
+  const ProgramOutput load = Program("sheaf-bench", {"load", files_.path(), "--cluster", cluster_});
+  ASSERT_EQ(load.out, "{\"version\": 1}\n") << load.err;
   const auto generate_load = [&](const std::string& part) {
     return Bench({"--cluster", cluster_, "--loaded", "1", "--calm", "--duration", "0.5", "--save", part});
   };

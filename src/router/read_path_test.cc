@@ -178,7 +178,7 @@ TEST_P(ReadPathTest, ATableSplitOverManyFeaturesAndLookupsKeepsItsOrder) {
     callers.emplace_back([&, first] {
       Query query{
           {"b", Range(first, 17'000)}, {"a", Range(5, 900)}, {"b", {}}, {"b", Range(first + 50, 9000)}};
-      EXPECT_TRUE(query.Ask(*client_).ok());
+      EXPECT_EQ(query.Ask(*client_).status().message(), "");
     });
   }
 }
