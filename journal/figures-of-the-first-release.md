@@ -148,3 +148,70 @@ Two runs of `bench/publishing.py kestrel --insecure`, on an idle cluster on Zen 
 | Publishing 20 million rows | 3.6 and 3.7 s, 1.72 and 1.96 x the disk's time | 2 x |
 | A 5% delta | 0.38 to 0.71 s; typically 0.14 and 0.15 of that. Just after many lookups, [clients get 0.6 s more](../docs/control-plane.md#cut-overs) to move over. | A fifth |
 | The publisher's memory | 112 and 117 MB for 20 million rows, and 104 to 121 MB for a million | Does not grow with the table |
+
+## Interfaces
+
+At 4,000 IDs, a blocking lookup with NumPy arrays takes 2% to 5% longer than one from C++, and 9% to 12% more of the
+caller's CPU time. Each cell gives the median time of a lookup, then the calling process's CPU time, mostly as multiples
+of C++'s.
+
+| Interface | 10 IDs, 1 table | 4,000 IDs, 40 tables | 100,000 IDs, 40 tables |
+|---|---|---|---|
+| C++ | 117 µs; 61 µs | 566 µs; 150 µs | 9,652 µs; 3,050 µs |
+| C | 0.97 x; 0.98 x | 1.00 x; 0.99 x | 1.01 x; 1.01 x |
+| Python, dict of arrays | 1.02 x; 1.08 x | 1.02 x; 1.09 x | 0.92 x; 0.81 x |
+| Python, `Jagged` | 1.11 x; 1.16 x | 1.05 x; 1.11 x | 0.92 x; 0.80 x |
+| Python, dict, then each `result[table]` | 1.14 x; 1.21 x | 1.02 x; 1.12 x | 0.91 x; 0.84 x |
+| Python, asyncio | 1.27 x; 1.46 x | 1.05 x; 1.26 x | 0.93 x; 0.86 x |
+| Python, dict of tensors, `tensor()` | 1.23 x; 1.36 x | 1.21 x; 1.67 x | 0.97 x; 0.91 x |
+| [gRPC](../docs/grpc.md), from grpcio | 3.4 x; 4.2 x | 2.4 x; 4.3 x | 3.1 x; 3.1 x |
+| `sheaf lookup --json`, a whole process | 15 ms; 14 ms | 24 ms; 21 ms | 214 ms; 173 ms |
+
+- asyncio adds about 20 µs of CPU time to a lookup, for the turns of its loop.
+- PyTorch adds about 2 µs for each table, to convert a tensor in and a tensor out. A `Jagged` converts its IDs only once.
+- Large lookups cost less than C++'s, because Python views a router's reply where C++ copies it to the caller's buffer.
+
+`make time-interfaces` makes one lookup at a time through one router, with TLS, on 8 shards x 3 replicas with 64-byte
+rows. A Python lookup includes taking every table's array, by default with `values()`. The interfaces take turns for 21
+rounds, and a run gives the median of the rounds' ratios. The table has the median of three runs, with the caller and
+the cluster on 4 cores of an AMD EPYC virtual machine whose other cores were busy. At 4,000 IDs, single runs of the
+three blocking NumPy forms ranged from 1.00 to 1.07 x in time, and from 1.08 to 1.18 x in CPU time.
+
+## Formats
+
+The format makes little difference. These are the times from starting a publish to getting its version, for one table of
+16 x float32 with random IDs and the files in the page cache.
+
+| From | 1,000 rows | 2,000,000 rows (144 MB) |
+|---|---|---|
+| `sheaf publish`, `.npy` | 0.17 s (0.13 to 0.18) | 0.67 s (0.50 to 0.77) |
+| `sheaf publish`, column-major `.npy` | 0.17 s (0.16 to 0.18) | 0.73 s (0.49 to 0.83) |
+| `sheaf publish`, safetensors | 0.16 s (0.16 to 0.18) | 0.70 s (0.54 to 0.74) |
+| `sheaf publish`, HugeCTR | 0.15 s (0.13 to 0.18) | 0.64 s (0.57 to 0.67) |
+| Python, `.npy` files | 0.17 s (0.15 to 0.17) | 0.57 s (0.45 to 0.80) |
+| Python, NumPy arrays | 0.16 s (0.14 to 0.17) | 0.58 s (0.45 to 0.59) |
+| Python, PyTorch tensors | 0.17 s (0.15 to 0.19) | 0.66 s (0.60 to 0.66) |
+| Python, Parquet | 0.18 s (0.17 to 0.20) | 0.76 s (0.62 to 1.03) |
+
+`make time-interfaces` measures them, on the same cluster and 4 cores as [the lookups](#interfaces). The ways take turns
+for three rounds, and a run gives their median. The table has the median and range of three runs.
+
+## The control plane
+
+A publish of 40 tables of 1,000 rows, from the command's start to its exit, with TLS and no routers. It was measured
+before the catalog had witnesses. All processes ran on one 32-core AMD EPYC virtual machine that was also compiling. Times are medians, with the range, of 10 publishes,
+5 rollbacks, and 3 of each fault.
+
+| | 60 x 3 | 180 x 3 |
+|---|---|---|
+| Publish | 0.53 s (0.42 to 0.67) | 1.07 s (0.96 to 1.25) |
+| Rollback | 0.25 s (0.21 to 0.29) | 0.63 s (0.52 to 0.96) |
+| Publish, 3 s after a replica is killed | 0.40 s (0.36 to 0.42) | 1.03 s (1.01 to 1.07) |
+| Publish, just after a replica is killed | 1.40 s (1.40 to 1.42) | 2.28 s (2.22 to 2.42) |
+| Publish, just after the leader is killed | 3.13 s (2.96 to 3.51) | 3.62 s (3.36 to 3.75) |
+| The leader's CPU time for a publish | 0.10 s | 0.41 s |
+| The leader when idle | 1.2% of a core | 3.1% of a core |
+
+```sh
+python experiments/control-plane/measure.py build/release/sheaf scratch 180
+```

@@ -37,7 +37,7 @@ needs no code: the new leader reads the catalog and runs the same loop.
 
 ## What it costs
 
-[docs/control-plane.md](../docs/control-plane.md#cost) has the figures. From 180 to 540 nodes, the leader's CPU for a
+[The first release's figures](figures-of-the-first-release.md#the-control-plane) have the times. From 180 to 540 nodes, the leader's CPU for a
 publish rose from 0.10 s to 0.41 s. In a profile of six deltas at 540 nodes, 44% of its time was in the kernel and 21%
 in OpenSSL, against 19% in our own code: the cost is sending the catalog, and not deciding. The catalog grew from
 72 KB to 137 KB while those versions waited to retire. This is what will break first in a larger cluster. Nodes now get

@@ -1,0 +1,126 @@
+# The journal
+
+Each entry has one design decision: the problem, the options with their numbers, and what failed. An entry speaks of the code as it was on its
+date, and [the manual](../README.md#documentation) of today's. [experiments/](../experiments/README.md) has the programs and the designs that lost.
+
+## The read path
+
+| Entry | Date | Decision | Code | Today |
+|---|---|---|---|---|
+| [one-read-call](one-read-call.md) | 2027-01-07 | Routers and shard nodes answer one call, pinned by a version's identity. | `src/model/shard_call.h`, `src/engine` | Stands |
+| [batching](batching.md) | 2027-01-05 | One queue, and one call to a shard for a whole batch. | `src/engine/lookup_queue.h` | Stands; [the read policy](read-policy.md) sizes the batches |
+| [cost-of-a-row](cost-of-a-row.md) | 2027-01-05 | Replies stay in their buffers, and are copied once. | `src/batch` | Stands |
+| [version-floor](version-floor.md) | 2027-01-05 | Answers are handed over in version order. | `src/client/version_gate.h` | Stands |
+| [quiet-rankers](quiet-rankers.md) | 2027-01-07 | Servers and clients wake less often. | `src/net/wake_moderator.h` | Stands |
+| [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |
+| [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/engine/detour.h` | Stands |
+| [read-policy](read-policy.md) | 2027-01-07 | A few rules for hedging and overload, judged by simulation. | `src/calls` | Stands |
+| [saying-why](saying-why.md) | 2027-01-07 | A failure's cause is kept with the peer. | `src/calls/delay_text.h` | Stands |
+| [pooling](pooling.md) | 2027-01-07 | The reader pools, not the shard nodes. | `src/batch/pooler.h` | Stands |
+| [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands, but OpenSSL does the records again |
+| [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
+| [routers-or-direct](routers-or-direct.md) | 2027-01-05 | Routers were the default path. | `src/engine/path_chooser.h` | Replaced by [the mixed path](one-read-call.md) |
+| [replica-choice-and-hedging](replica-choice-and-hedging.md) | 2027-01-05 | One replica for each reader, with hedges and steering. | `src/calls` | Rules replaced by [the read policy](read-policy.md) |
+| [overload](overload.md) | 2027-01-05 | The limit on work in flight adapts. | `src/engine/lookup_queue.h` | Revised by [the read policy](read-policy.md) |
+| [quiet-clients-overload](quiet-clients-overload.md) | 2027-01-06 | Quiet clients save few hedges. | `src/calls/hedge_budget.h` | Revised by [the read policy](read-policy.md) |
+| [a-paused-router](a-paused-router.md) | 2027-01-05 | Batches wait for a free thread, and probes escort lookups. | `src/engine/lookup_queue.h` | Escorts [removed](one-read-call.md) |
+| [a-slow-network](a-slow-network.md) | 2027-01-06 | Outliers were hedged early. | `src/calls` | Replaced by [the read policy](read-policy.md) |
+| [uneven-cores](uneven-cores.md) | 2027-01-06 | Slow threads and replicas got less work. | Gone | [Removed](one-read-call.md) |
+| [sharing-a-batch](sharing-a-batch.md) | 2027-01-05 | Several threads shared a batch at light load. | Gone | [Removed](one-read-call.md) |
+
+## Caches and cut-overs
+
+| Entry | Date | Decision | Code | Today |
+|---|---|---|---|---|
+| [one-cache-for-all-readers](one-cache-for-all-readers.md) | 2027-01-07 | Routers learn what is hot, and tell clients. | `src/cache` | Stands |
+| [a-cache-of-real-size](a-cache-of-real-size.md) | 2027-01-07 | A version waits for large caches, which refill by checksum. | `src/control/cache_warming.h`, `src/engine/cache_filler.h` | Stands |
+| [tracing-a-cut-over](tracing-a-cut-over.md) | 2027-01-07 | Clients prepare one by one and switch together; catalogs go out in turns. | `src/model/version_news.h`, `src/control/leader.h` | Stands |
+| [cut-over-grace](cut-over-grace.md) | 2027-01-07 | Servers tell of a version before they require it. | `src/model/version_news.h` | Stands, with [other times](tracing-a-cut-over.md) |
+| [cut-over-stalls](cut-over-stalls.md) | 2027-01-05 | Catalogs were paced by host. | Gone | Replaced by [turns](tracing-a-cut-over.md) |
+| [hot-cache](hot-cache.md) | 2027-01-05 | Each engine learned its own cache. | Gone | Replaced by [one cache](one-cache-for-all-readers.md) |
+
+## Placement
+
+| Entry | Date | Decision | Code | Today |
+|---|---|---|---|---|
+| [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | 2027-01-07 | The planner minimises a quiet client's calls. | `src/planner` | Stands |
+| [cheaper-calls-by-plan](cheaper-calls-by-plan.md) | 2027-01-07 | Quiet clients gather on one replica, and the first plan may have lanes. | `src/engine/replica_gathering.h`, `src/planner` | Stands |
+| [lanes-against-plain-hashing](lanes-against-plain-hashing.md) | 2027-01-05 | Lanes pay, though routers merge calls. | `src/planner` | Stands; its threshold does not |
+| [placement-planner](placement-planner.md) | 2027-01-05 | Lanes and split plans spend memory to save calls. | `src/planner` | Objective [replaced](plans-for-quiet-rankers.md) |
+
+## The shard node
+
+| Entry | Date | Decision | Code | Today |
+|---|---|---|---|---|
+| [paged-layout](paged-layout.md) | 2027-01-07 | Versions share rows and index pages. | `src/store` | Stands, with [a smaller index](a-small-index.md) |
+| [a-small-index](a-small-index.md) | 2027-01-07 | An index entry has 32 bits. | `src/store/table_view.h` | Stands |
+| [private-index-seeds](private-index-seeds.md) | 2027-01-07 | Index hashes are private to a process. | `src/store`, `src/base/perfect_hash.h` | Stands |
+| [sweeping-the-disk](sweeping-the-disk.md) | 2027-01-07 | Compaction copies only live records. | `src/store/sweep.h` | Stands |
+| [setting-copies-aside](setting-copies-aside.md) | 2027-01-07 | A copy that cannot be read is kept. | `src/store/set_aside.h` | Stands |
+| [repair-by-rows](repair-by-rows.md) | 2027-01-05 | Nodes fetch the rows that they lack, with no orders. | `src/shard/copy_fetch.h` | Stands |
+| [cost-of-a-publish](cost-of-a-publish.md) | 2027-01-05 | Uploaded rows go straight to their slots. | `src/store/staged_table.h` | Stands |
+| [shard-node-threads](shard-node-threads.md) | 2027-01-05 | The agent never touches rows or the disk. | `src/shard/node_host.h` | Stands, with [other priorities](loading-priority.md) |
+| [loading-priority](loading-priority.md) | 2027-01-05 | Loading gets a small, guaranteed share of a busy core. | `src/shard/shard_server.h` | Its last section stands |
+| [index-layout](index-layout.md) | 2027-01-05 | A table was one array under a perfect hash. | Gone | Replaced by [pages](paged-layout.md) |
+| [gather-limits](gather-limits.md) | 2027-01-05 | The gather is a rolling pipeline of prefetches. | `src/store/gather.h` | Measured on [the old layout](index-layout.md) |
+| [store-memory](store-memory.md) | 2027-01-05 | Folds kept memory level. | Gone | Replaced by [pages](paged-layout.md) |
+
+## The control plane
+
+| Entry | Date | Decision | Code | Today |
+|---|---|---|---|---|
+| [one-catalog](one-catalog.md) | 2027-01-05 | One catalog, to which each node fits its disk. | `src/protocol/catalog.h`, `src/control` | Stands, sent as [patches](catalog-changes.md) |
+| [catalog-changes](catalog-changes.md) | 2027-01-07 | Only what changed is stored and sent. | `src/control/catalog_store.h`, `src/protocol/catalog_changes.h` | Stands |
+| [witnesses](witnesses.md) | 2027-01-07 | A leader needs proof from witnesses before any change. | `src/control/proof.h` | Stands |
+| [models](models.md) | 2027-01-07 | Models, holds and pins share one list of versions. | `src/control/models.h` | Stands |
+| [rules-on-input](rules-on-input.md) | 2027-01-07 | The controller checks counts, shapes and retries. | `src/control/input_rules.h` | Stands |
+| [ways-out](ways-out.md) | 2027-01-07 | A sick disk, log, clock or leader is left behind. | `src/control/fitness.h`, `src/shard/guarded_disk.h` | Stands |
+| [etcd-client](etcd-client.md) | 2027-01-05 | A read before each write tells "failed" from "unknown". | `src/etcd` | Stands |
+| [live-operations](live-operations.md) | 2027-01-05 | An operation asks afresh whether its next step is safe. | `src/control`, `src/cluster/rolling_restart.h` | Stands |
+| [who-is-asking](who-is-asking.md) | 2027-01-07 | Calls are counted by caller, and history is in the catalog. | `src/net/callers.h`, `src/control/history.h` | Stands |
+| [certificates](certificates.md) | 2027-01-05 | Rights are in certificates, and etcd has its own authority. | `src/pki`, `src/net/grant.h` | Stands |
+| [losing-etcd](losing-etcd.md) | 2027-01-05 | A new leader waited for two replicas of a shard. | Gone | Replaced by [witnesses](witnesses.md) |
+
+## Publishers and libraries
+
+| Entry | Date | Decision | Code | Today |
+|---|---|---|---|---|
+| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands |
+| [parquet-records](parquet-records.md) | 2027-01-07 | A Parquet folder's own records are obeyed. | `python/sheaf` | Stands |
+| [reading-pytorch](reading-pytorch.md) | 2027-01-07 | Pickles are parsed as data. | `src/input/pickle.h` | Stands |
+| [reading-s3](reading-s3.md) | 2027-01-07 | S3 is a second storage under the same readers. | `src/s3` | Stands |
+| [diff-and-export](diff-and-export.md) | 2027-01-07 | One listing call serves diffs and exports. | `src/writer/table_diff.h` | Stands |
+| [upload-pipeline](upload-pipeline.md) | 2027-01-05 | Sender threads share one budget, and leave slow replicas behind. | `src/writer/uploader.h` | Stands |
+| [publisher-priority](publisher-priority.md) | 2027-01-05 | The command runs at nice 10. | `src/cli` | Stands |
+| [a-good-guest](a-good-guest.md) | 2027-01-07 | The library survives `fork()`, `exit()` and a full heap. | `src/client`, `src/base/fork_gate.h` | Stands |
+| [python-results](python-results.md) | 2027-01-05 | The client's threads never take the GIL. | `python` | Stands, but replies [are copied](one-read-call.md) |
+| [reading-trainer-files](reading-trainer-files.md) | 2027-01-05 | A list of suspect names decided what to refuse. | Gone | Replaced by [the input rule](input-rule.md) |
+
+## Tests and the benchmark
+
+| Entry | Date | Decision | Code | Today |
+|---|---|---|---|---|
+| [simulation](simulation.md) | 2027-01-05 | The production control plane runs under seeded faults. | `tests/sim` | Stands |
+| [outside-checker](outside-checker.md) | 2027-01-05 | Readers record first, and a model judges later. | `tests/checker` | Stands |
+| [checking-recovery](checking-recovery.md) | 2027-01-07 | Disasters are scripted, with random actors. | `tests/checker` | Stands |
+| [pinning-format-1](pinning-format-1.md) | 2027-01-07 | Tests open data that the first release stored. | `tests/golden` | Stands |
+| [sanitizers](sanitizers.md) | 2027-01-05 | ThreadSanitizer ignores gRPC by thread. | `scripts/sanitized.sh` | Stands |
+| [network-faults](network-faults.md) | 2027-01-05 | Faults hit all sockets of a process. | `src/faults` | Stands, but netfilter's queue replaced the TUN device |
+| [local-cluster-processes](local-cluster-processes.md) | 2027-01-05 | Locks, not pid files, say who is running. | `src/cluster` | Stands |
+| [a-fair-benchmark](a-fair-benchmark.md) | 2027-01-07 | The benchmark runs quiet rankers, on a trace that grows. | `bench` | Stands |
+| [benchmark-harness](benchmark-harness.md) | 2027-01-05 | Answers are checked afterwards, by digest. | `bench` | Stands, with [other pacing](a-fair-benchmark.md) |
+| [peer-clients](peer-clients.md) | 2027-01-05 | Valkey and memcached get tuned clients. | `bench/peer_clients.h` | Stands |
+| [seeded-workloads](seeded-workloads.md) | 2027-01-07 | A row is a function of a seed. | `bench/seeded_rows.h` | Stands |
+
+## Past measurements
+
+These decide nothing. [Performance](../docs/performance.md) and [scaling](../docs/scaling.md) have the current figures.
+
+| Entry | Date | Records |
+|---|---|---|
+| [baseline](baseline.md) | 2027-01-05 | The earliest commit that was measured |
+| [figures-of-the-first-release](figures-of-the-first-release.md) | 2027-01-07 | `d8e12f5` on one machine |
+| [scaling-at-d8e12f5](scaling-at-d8e12f5.md) | 2027-01-07 | `d8e12f5` on many machines |
+| [what-breaks-first](what-breaks-first.md) | 2027-01-05 | What failed as that release's clusters grew |
+| [checker-runs](checker-runs.md) | 2027-01-07 | Long runs of the outside checker, on that release's format |
+| [mixed-path-on-separate-machines](mixed-path-on-separate-machines.md) | 2027-01-07 | The mixed path on many machines |
