@@ -18,8 +18,8 @@ nothing is saved, and a node that loses the leader lets go. Caches of up to 4 Mi
 **The view has the version apart, as coming.** All that asks for the newest version stays right, and a view's order needs no new field. We missed one place that needs
 an entry for every version, the path chooser, and routers aborted on the first real cluster, though the unit tests passed.
 
-**Rows are compared by checksum.** A list of a delta's IDs would be 1 GB for 5% of Kestrel's rows, more than the cache. A checksum costs 17 bytes on the wire instead
-of 265, holds across any two versions, and checks the cached bytes too. The node still reads the row. Kestrel's deltas change every hot row, where this is pure loss, so 32 rows of
+**Rows are compared by checksum.** A list of a delta's IDs would be 1 GB for 5% of 2.4 billion rows, more than the cache. A checksum costs 17 bytes on the wire instead
+of 265, holds across any two versions, and checks the cached bytes too. The node still reads the row. `kestrel`'s deltas change every hot row, where this is pure loss, so 32 rows of
 each table decide. Unchanged rows of a changed table are copied, not shared, since a part is one array.
 
 **One older version has a cache, beside `cache_bytes`.** Dividing the bytes by traffic would rebuild the large cache whenever a pinned reader came or went. A version with no

@@ -58,7 +58,7 @@ would leave one that has turned quiet with no hedges for 2,000 calls. The price:
 
 ## What the smaller budget broke
 
-All three faults were found by reviewers, none by the benchmark. Each showed with one router that answers probes but not lookups, as one does that is
+All three faults were found by a model that reviewed the change, none by the benchmark. Each showed with one router that answers probes but not lookups, as one does that is
 cut off from the shard nodes. The old 64 hedges had hidden it.
 
 1. A client with one lookup a second lost 6 to 14 of 60, in a simulation. It must try the router now and then, and each try cost a hedge. So a hedge is

@@ -23,7 +23,7 @@ A file is skipped only if skipping it cannot change which ID a row gets, or whet
 My first version got two of these wrong, which I found by rereading it against this rule: it skipped `ids.csv`, and it
 skipped `_user`.
 
-A later trial with files saved by NumPy, PyTorch and safetensors, by someone who had read only the manual, found the rule
+A later trial with files saved by NumPy, PyTorch and safetensors, by a model that had read only the manual, found the rule
 still broken in three places. Each published every row under its row number, with no error:
 
 | Input | Why it got through | Now |

@@ -19,7 +19,7 @@ With 60 processes at work rather than 180, each is called three times as often, 
 still in cache. On a machine for each node the gain would be smaller, and one busy client leaves two replicas of three
 idle until the first is slow enough to be avoided.
 
-At first every engine drew at random. The outside checker's author pointed out that four routers would then leave some
+At first every engine drew at random. Work on the outside checker showed that four routers would then leave some
 replica of a given shard unused more than half the time. Routers now go by their rank in the view. Direct clients, which
 do not know of each other, still draw.
 
