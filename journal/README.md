@@ -124,3 +124,4 @@ These decide nothing. [Performance](../docs/performance.md) and [scaling](../doc
 | [what-breaks-first](what-breaks-first.md) | 2027-01-05 | What failed as that release's clusters grew |
 | [checker-runs](checker-runs.md) | 2027-01-07 | Long runs of the outside checker, on that release's format |
 | [mixed-path-on-separate-machines](mixed-path-on-separate-machines.md) | 2027-01-07 | The mixed path on many machines |
+| [incident-drill](incident-drill.md) | 2027-01-07 | Eight faults, diagnosed with only the manual |
