@@ -123,5 +123,6 @@ These decide nothing. [Performance](../docs/performance.md) and [scaling](../doc
 | [scaling-at-d8e12f5](scaling-at-d8e12f5.md) | 2027-01-07 | `d8e12f5` on many machines |
 | [what-breaks-first](what-breaks-first.md) | 2027-01-05 | What failed as that release's clusters grew |
 | [checker-runs](checker-runs.md) | 2027-01-07 | Long runs of the outside checker, on that release's format |
+| [a-run-at-full-size](a-run-at-full-size.md) | 2027-01-07 | What broke with 2.4 billion rows, and at 12 ms again |
 | [mixed-path-on-separate-machines](mixed-path-on-separate-machines.md) | 2027-01-07 | The mixed path on many machines |
 | [incident-drill](incident-drill.md) | 2027-01-07 | Eight faults, diagnosed with only the manual |

@@ -1,7 +1,7 @@
 # The mixed path on separate machines
 
-2027-01-07. Code: `experiments/growth`, `experiments/bare-network`. [The manual](../docs/scaling.md#separate-machines) has the
-figures and the method, and `experiments/growth/results` has every run's report.
+2027-01-07. Code: `experiments/growth`, `experiments/bare-network`. The figures and the method are [below](#the-figures-of-that-series),
+and `experiments/growth/results` has every run's report.
 
 ## The question
 
@@ -49,3 +49,80 @@ against 24.7 direct), so it only adds a hop. At 4,000 a router, a request makes 
 
 This was its first trial across machines. Three routers of 4 cores passed a full run at 12,000 requests/s and 50 ms, with 0.6 cores each in Sheaf, and 1.4 more outside it. Offered 19,200 and
 24,000, the cluster kept 17,600 and 18,100 a second on time. The bare network, which cannot merge, had a median of 112 ms at 9,600.
+
+## The figures of that series
+
+`kestrel` ran as 60 x 3 with TLS and default settings, on AMD EPYC virtual machines in three zones. Their hosts were shared, and
+they could differ in speed by a factor of two. Their traffic went through tunnels in user space, with an MTU of 60,000 and a round
+trip of 2 ms or more, which is far slower than a data centre's network. It also stalled every 2 s, with or without Sheaf.
+
+| Machines | Cores each | Ran |
+|---|---|---|
+| 60 | 2 | Three nodes each, for consecutive shards |
+| 3 | 4 | A router |
+| 12, or 24 above 1,200 requests/s | 4 | Quiet rankers, at 100 requests/s each |
+| 3 | 2 | etcd and a controller |
+| 1 | 4 | The publisher, and a ranker of 2 requests/s |
+
+- The workload has `--scale 0.1`: 2 million rows, and requests of the full size. A rebalance gave [3 lanes of 10 shards](../docs/publishing.md#placement), and 30 wide ones.
+- A *full run* lasts 60 s, with all of [the benchmark's trouble](../docs/benchmark.md#the-standard-workloads): 240 replica pauses, six router pauses, a wide shard's replica
+  killed for 30 s, a laned one's isolated for 3 s, three deltas and a rebuild. The victims are not aimed at the busiest replica. A *probe* has only the pauses.
+- *Screened* machines are those of 109 that lost least time to their hosts in 10 s of the same load, before the series.
+- The *bare network* is `experiments/bare-network`, which sends the mixed path's messages over plain TCP for 15 to 30 s, just before or after a run.
+  It has no TLS, rows, merging or hedging, and no trouble.
+
+Each row is one run. Every answer was checked, and none was wrong. The reports are in `experiments/growth/results`.
+
+### At 12 ms
+
+Full runs on the default path, at 1,200 requests/s. Each missed the gate. The aim of missing at most 1.5 times as often as the bare network was met in
+three of the six, and in two of those the bare network had a bad spell.
+
+| Commit | Machines | On time | Worst cut-over | p50, ms | Bare: on time | Bare: p50, ms | Misses, over the bare network's |
+|---|---|---|---|---|---|---|---|
+| `2e636ee` | Screened | 98.36% | 95.06% | 5.5 | 99.34%; 96.80% | 4.8 | 0.8 |
+| `2e636ee` | Screened | 98.17% | 94.26% | 5.5 | 99.46%; 99.34% | 4.6 | 3.0 |
+| `629a789` | Screened | 98.42% | 98.27% | 5.7 | 99.08%; 99.03% | 4.9 | 1.7 |
+| `1937410` | Screened 14 minutes before | 95.24% | 86.84% | 5.9 | 92.93% | 5.7 | 0.7 |
+| `2dfaa84` | Screened | 98.71% | 97.65% | 5.8 | 98.42%; 99.16% | 5.0 | 1.1 |
+| `8f47ff5` | Unscreened | 97.93% | 97.65% | 6.0 | 98.76% | 5.2 | 1.7 |
+
+In the second row, over half of the misses were lookups that a client refused, having taken late replies for overload. Clients now
+[allow for a slow network](../docs/read-policy.md#overload) in judging that, which [a later series](a-run-at-full-size.md#the-stand-in-again) measured.
+
+Deltas were published in 1.1 to 1.4 s, and the rebuild in about 2 s. Every ranker had each within 5 s.
+
+The other [paths](../docs/client.md#paths), at the same rate on screened machines:
+
+| Plan | `path` | Run | Commit | On time | p50, ms |
+|---|---|---|---|---|---|
+| Rebalanced | `"direct"` | Full | `629a789` | 99.40%, with 98.84% in the worst cut-over | 4.4 |
+| | `"direct"` | Full | `1937410` | 98.91%, with 99.03% in the worst cut-over | 4.8 |
+| | `"routers"` | Probe | `1937410` | 26% | Late |
+| Plain | The default, which uses routers there | Probe | `1937410` | **8%** | Late |
+| | `"direct"` | Probe | `1937410` | 90% | 6.7 |
+
+So on a slow network, **rebalance before you rely on a short deadline**. With few rankers `"direct"` saves another millisecond, but its
+calls to the wide shards are never merged. Most misses through routers were those refusals too.
+
+### The highest rate
+
+No rate that was tried passes at 12 ms, so these runs have longer deadlines too. CPU is that of Sheaf's own processes, in ms a request. With the tunnels,
+the whole machines used about three times as much.
+
+| Deadline, ms | Requests/s | Run | Commit | Gate | On time | p50, ms | Calls a request | CPU: ranker, router, shard nodes |
+|---|---|---|---|---|---|---|---|---|
+| 12 | 2,400 | Probe | `2dfaa84` | Failed | 97.5%; bare 97.6% | 6.3 | 22.1 | 0.93, 0.58, 2.23 |
+| | 4,800 | Probe | `2dfaa84` | Failed | 94.0%; bare 83.3% | 7.4 | 20.0 | 0.86, 0.39, 1.73 |
+| 25 | **2,400** | Full | `1937410` | Passed | 99.94% | 6.0 | 21.5 | 0.92, 0.54, 2.20 |
+| | 4,800 | Full | `629a789` | Failed in a cut-over | 99.58% | 6.8 | 18.8 | 0.88, 0.35, 1.54 |
+| 50 | **12,000** | Full | `629a789` | Passed | 99.85% | 9.2 | 14.3 | 0.82, 0.15, 1.01 |
+| | 14,400 | Full | `2e636ee` | Failed in a cut-over | 99.27% | 9.7 | 13.7 | 0.80, 0.12, 0.88 |
+| | 19,200 | Probe | `1937410` | Failed | 91.5% | 20.7 | 13.6 | 0.79, 0.14, 0.81 |
+| | 24,000 | Probe | `1937410` | Failed | 75.4% | 31.5 | 11.8 | 0.73, 0.11, 0.68 |
+
+A busier router merges more, so a request gets cheaper as the rate grows. Beyond the highest rate, about 18,000 requests/s stayed on time.
+[The read policy](../docs/read-policy.md#the-simulation) has simulated overload from 2,500 rankers.
+
+The sizing model's costs come from the full run at 12,000 requests/s. A shard node's part for rows, 0.2 ms at 64 B and 0.8 ms at 256 B, is taken from
+[the last release's fit](scaling-at-d8e12f5.md#capacity-model) over two row sizes. The rest is put down to calls.

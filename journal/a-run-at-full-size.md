@@ -1,0 +1,73 @@
+# A run at full size
+
+2027-01-07. Code: `bench/machines`, `src/writer/shard_upload.h`. [The manual](../docs/scaling.md) has the figures, and
+`bench/results/2027-01-07-machines-*.txt` every report.
+
+## Fitting it on the machines
+
+The machines had 4 GiB a core and 24 GB of free disk. A laned shard takes 6.6 GB, so three nodes leave no room for a second plan, and a rebalance was out. We published
+2 million rows of the same tables, showed the routers 6 s of traffic, and let the full publish take its plan from that sample. It chose what `sheaf plan --shape` had: 3 lanes
+of 30, and 90 wide shards. For the same reason a rollback stood in for the rebuild.
+
+The rehearsal had a tenth of the rows on 18 x 3, so its shards had the full size. It predicted memory to within 1%, and neither of the two faults below.
+
+| | 18 x 3, 9 writers, `d379683` | 180 x 3, 90 writers, `2fe122c` with the mend below |
+|---|---|---|
+| The full publish | 102 s | 243 s |
+| A delta of 5% | 8 to 10 s | 16 to 19 s |
+| On time at 100 ms in the worst cut-over | 98.4% | 52% |
+
+## What broke: many writers lost every copy of a shard
+
+The first full publish uploaded for 176 s and then failed: "shard 0 has 0 durable replicas". Each writer decides alone which replica to leave behind, and a
+replica that lacks one part has nothing. The network was saturated, so each writer found other replicas slow. The 90 made 3,114 such decisions about 231 of the 540 nodes:
+
+| Rule | Times |
+|---|---|
+| [It held up the others for 2 s](upload-pipeline.md#a-replica-that-is-only-slow) | 2,737 |
+| It was 10 s behind | 354 |
+| It was silent | 23 |
+
+The first rule was newer than the rehearsal's commit, which we should have rehearsed again. But the other two did not fire in the rehearsal at all.
+
+| Option | |
+|---|---|
+| Ask the leader, which lets one replica of a shard go and tells all writers | Right for every case. It needs a new message and state that outlasts a leader. Not built. |
+| In a draft of several parts, leave only a replica that has stopped: silent for 5 s, or 30 s behind | **Chosen.** All writers see the same replica stop, and no protocol changes. A slow replica sets the pace. |
+
+On the same machines the second try uploaded for 210 s. Writers left a replica 15 times, all six nodes of two slow machines, and none in the three deltas. Two such machines in one shard would still have delayed or failed it.
+
+Those six nodes then gave an unplanned test. The commit waited 30 s for stand-ins and settled for two copies. Their repairs ran on through three deltas and the rollback, and ended within 280 s.
+
+## What broke: uploads crowd out lookups
+
+**This is not mended.** For the 10 s of each delta's upload, over 95% of lookups missed 100 ms in most seconds, and clients refused most of those themselves. Outside the uploads 99.90% were on time, also
+through each seal, commit and switch of version, and the rollback.
+
+Writers send as fast as they can. Here they ran on the wide shards' machines, each sending about 170 MB/s through a tunnel in user space, while the machines' cores were 13% busy over the run. So we blame queues in the network,
+but did not test that. The rehearsal had the same layout, with a tenth of the connections. Next we would put the writers on machines of their own, and then have nodes delay their acknowledgements while they serve lookups.
+
+## Left open
+
+- **A repair moves 28 to 60 MB/s a copy here**, though 200 MiB/s is allowed. It asks for 1 MiB, waits for it, stores it, and only then asks again, so a slow round trip sets the pace. None of the receiver's threads was half busy.
+- **The leader parks copies on a spare without counting its memory.** It gave each of three spares several shards of 6.6 GB under a limit of 9 GiB. They refused all but one, and nothing was lost.
+- **Compactions filled the disks of eight nodes**, which had 1.2 times their rows, against the documented 2.3. Each gave up the compaction and served on.
+- **A call cost a node about 0.15 ms**, where the sizing model has 0.06. Idle laned machines used 0.022 cores, which the manual's figures leave out.
+- The driver read memory too early in a step that only loads, so it no longer does. The first version's memory was not recorded at full size.
+
+## The stand-in again
+
+At `fa86fe0` we repeated [the series at 12 ms](mixed-path-on-separate-machines.md) on 108 fresh machines, with the same rule for screening. **The target was missed, by more than before.** The hosts were busier:
+the bare network had 91 to 98% on time, against 93 to 99.5% then. Screening did not help, since machines that lost under 1% of their time in it lost up to 28% minutes later.
+
+**What broke: a client still holds back on an idle cluster. This is not mended.** Refusals were 78% and 72% of the misses in the two full runs, while the servers' machines were at most 27% busy. They came from
+the rankers with the slowest networks. One had 88% on time over bare TCP, with a median of 8.1 ms. In Sheaf it refused a growing share for 25 s, reached the floor of one in ten, and stayed there: 4,599 refusals against 133 other misses.
+
+`083e547` judges a queue against the usual latency, and that was not enough. By our reading of `calls/throttle.h`, the usual latency starts from zero, learns over 128 answers, and is frozen while the client holds back. A client that begins
+early therefore aims at 60% of the deadline, 7.2 ms, which no shedding can reach here. Each late answer also renews the 30 s after which it would stop. A mend needs the overload simulation, with such a client in it.
+
+Of the lookups that were sent, 98.0% and 94.8% were on time, which is within the bare network's range. That flatters Sheaf, since the slowest rankers sent the fewest.
+
+**The first plan now has lanes**, so the default path had 89 to 90% on time before any rebalance, where it had 8 to 16%.
+
+A small delta took 3.1 to 3.3 s to publish, against 1.1 to 1.4 s in the earlier series. We did not look into that.
