@@ -60,11 +60,11 @@ but did not test that. The rehearsal had the same layout, with a tenth of the co
 At `fa86fe0` we repeated [the series at 12 ms](mixed-path-on-separate-machines.md) on 108 fresh machines, with the same rule for screening. **The target was missed, by more than before.** The hosts were busier:
 the bare network had 91 to 98% on time, against 93 to 99.5% then. Screening did not help, since machines that lost under 1% of their time in it lost up to 28% minutes later.
 
-**What broke: a client still holds back on an idle cluster. This is not mended.** Refusals were 78% and 72% of the misses in the two full runs, while the servers' machines were at most 27% busy. They came from
+**What broke: a client still held back on an idle cluster.** Refusals were 78% and 72% of the misses in the two full runs, while the servers' machines were at most 27% busy. They came from
 the rankers with the slowest networks. One had 88% on time over bare TCP, with a median of 8.1 ms. In Sheaf it refused a growing share for 25 s, reached the floor of one in ten, and stayed there: 4,599 refusals against 133 other misses.
 
 `083e547` judges a queue against the usual latency, and that was not enough. By our reading of `calls/throttle.h`, the usual latency starts from zero, learns over 128 answers, and is frozen while the client holds back. A client that begins
-early therefore aims at 60% of the deadline, 7.2 ms, which no shedding can reach here. Each late answer also renews the 30 s after which it would stop. A mend needs the overload simulation, with such a client in it.
+early therefore aims at 60% of the deadline, 7.2 ms, which no shedding can reach here. Each late answer also renews the 30 s after which it would stop. A unit test with such a client confirmed the reading: it refused 2,695 of 3,000 lookups long after one stall. The usual latency is now a plain mean from the first answer, and it refuses none. The overload simulation still passes.
 
 Of the lookups that were sent, 98.0% and 94.8% were on time, which is within the bare network's range. That flatters Sheaf, since the slowest rankers sent the fewest.
 

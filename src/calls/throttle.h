@@ -30,8 +30,10 @@ class Throttle {
     } else if (strikes_ > 0) {
       --strikes_;
     } else {
-      // It rises slowly, so that a growing queue does not pass for the usual.
-      usual_ += (std::min<Duration>(latency, (2 * usual_) + 1ms) - usual_) / kUsualMemory;
+      // A plain mean at first. Then it rises slowly, so that a growing queue does not pass for the usual.
+      usual_weight_ = std::min(usual_weight_ + 1, kUsualMemory);
+      const Duration most = usual_weight_ == 1 ? latency : (2 * usual_) + 1ms;
+      usual_ += (std::min(latency, most) - usual_) / usual_weight_;
     }
   }
   void OnTooLate(Duration latency, Duration allowed, Time now);
@@ -53,6 +55,7 @@ class Throttle {
   Duration latency_{};  // the last
   Duration recent_{};   // a mean of the last few
   Duration usual_{};    // a mean from before it began, which holding back cannot lower
+  int usual_weight_ = 0;
   double credit_ = 0;
   Time late_at_;
   Duration allowed_{};  // then

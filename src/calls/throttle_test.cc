@@ -37,5 +37,29 @@ TEST(Throttle, ItEndsSoonAfterAStallAlthoughTheNetworkIsSlow) {
   EXPECT_EQ(held_back_of(1000), 0);
 }
 
+// Its lookups take 8 of their 12 ms on an idle cluster, and one in eight is late. A stall comes in its first
+// second.
+TEST(Throttle, ANewReaderOnASlowNetworkStopsHoldingBackAfterAStall) {
+  Throttle throttle;
+  Time now = Time() + 1h;
+  const auto refused_of = [&](int lookups, int late_one_in) {
+    int refused = 0;
+    for (int i = 1, sent = 0; i <= lookups; ++i) {
+      if (!throttle.Admits(12ms, now += 10ms)) {
+        ++refused;
+      } else if (++sent % late_one_in == 0) {
+        throttle.OnTooLate(14ms, 12ms, now);
+      } else {
+        throttle.OnAnswered(8ms, 12ms, now);
+      }
+    }
+    return refused;
+  };
+  EXPECT_EQ(refused_of(40, 8), 0);
+  EXPECT_GT(refused_of(30, 1), 0);
+  refused_of(500, 8);
+  EXPECT_EQ(refused_of(3000, 8), 0);
+}
+
 }  // namespace
 }  // namespace sheaf
