@@ -23,6 +23,9 @@ namespace fs = std::filesystem;
 constexpr std::string_view kAuthorityName = "ca";
 constexpr std::array<std::string_view, 6> kRights = {"read", "publish", "admin",
                                                      "node", "router",  "controller"};
+constexpr std::string_view kClusterField = "cluster:";
+// Outlasts the certificates, which are deleted to be renewed.
+constexpr std::string_view kClusterNameFile = "cluster-name";
 constexpr uint32_t kAuthorityDays = 20 * 365;
 constexpr int kSerialBits = 127;
 constexpr size_t kMaxNameBytes = 64;  // X.509's limit on a common name.
@@ -156,7 +159,7 @@ Result<Identity> MakeIdentity(const CertificateRequest& request, const Identity*
                             return AddNameField(certificate, NID_organizationalUnitName, "model:" + pattern);
                           }) &&
       (request.cluster.empty() ||
-       AddNameField(certificate, NID_organizationalUnitName, "cluster:" + request.cluster)) &&
+       AddNameField(certificate, NID_organizationalUnitName, Cat(kClusterField, request.cluster))) &&
       AddNameField(certificate, NID_commonName, request.name) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
       X509_set_pubkey(certificate, made.key.get()) == 1 &&
@@ -218,6 +221,31 @@ Status CheckHosts(const std::string& path, const std::vector<std::string>& hosts
   return {};
 }
 
+std::vector<CertificateRequest> ClusterSet(const std::vector<std::string>& hosts = {}) {
+  return {{"node", {"node"}},   {"controller", {"controller"}},     {"router", {"router"}, hosts},
+          {"reader", {"read"}}, {"publisher", {"read", "publish"}}, {"admin", {"read", "publish", "admin"}}};
+}
+
+// The cluster that the set in `dir` is for. Empty if it is for any.
+Result<std::string> ClusterOfFolder(const fs::path& dir) {
+  for (const CertificateRequest& member : ClusterSet()) {
+    const std::string path = CertificateFilesOf(dir, member.name).cert;
+    if (!PathExists(path)) continue;
+    SHEAF_ASSIGN(const Certificate certificate, LoadCertificate(path));
+    const X509_NAME* subject = X509_get_subject_name(certificate.get());
+    for (int i = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, -1); i >= 0;
+         i = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, i)) {
+      const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, i));
+      const std::string_view field(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+                                   static_cast<size_t>(ASN1_STRING_length(value)));
+      if (field.starts_with(kClusterField)) return std::string(field.substr(kClusterField.size()));
+    }
+  }
+  if (!PathExists(dir / kClusterNameFile)) return std::string();
+  SHEAF_ASSIGN(const std::string text, ReadFile(dir / kClusterNameFile));
+  return text.substr(0, text.find('\n'));
+}
+
 // Makes the authority and the certificates that `dir` lacks.
 Status Complete(const fs::path& dir, const std::vector<CertificateRequest>& requests) {
   for (const CertificateRequest& request : requests) SHEAF_TRY(Validate(request));
@@ -258,18 +286,23 @@ Result<CertificateFiles> IssueCertificate(const fs::path& dir, const Certificate
   CertificateFiles files = CertificateFilesOf(dir, request.name);
   if (PathExists(files.cert)) return Error(Code::kConflict, files.cert, " already exists");
   SHEAF_ASSIGN(const Identity authority, LoadAuthority(dir));
-  SHEAF_ASSIGN(const Identity identity, MakeIdentity(request, &authority));
+  CertificateRequest named = request;
+  if (named.cluster.empty()) {
+    SHEAF_ASSIGN(named.cluster, ClusterOfFolder(dir));
+    SHEAF_TRY(CheckClusterName(named.cluster).Within(Cat("the cluster's name in ", dir)));
+  }
+  SHEAF_ASSIGN(const Identity identity, MakeIdentity(named, &authority));
   SHEAF_TRY(Save(identity, files));
   return files;
 }
 
 Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts,
                                const std::string& cluster) {
-  std::vector<CertificateRequest> requests = {
-      {"node", {"node"}},   {"controller", {"controller"}},     {"router", {"router"}, hosts},
-      {"reader", {"read"}}, {"publisher", {"read", "publish"}}, {"admin", {"read", "publish", "admin"}}};
+  std::vector<CertificateRequest> requests = ClusterSet(hosts);
   for (CertificateRequest& request : requests) request.cluster = cluster;
   SHEAF_TRY(Complete(dir, requests));
+  SHEAF_ASSIGN(const std::string named, ClusterOfFolder(dir));
+  if (!named.empty()) SHEAF_TRY(WriteFile(dir / kClusterNameFile, named + "\n"));
   return Complete(dir / "etcd", {{.name = "member", .hosts = hosts, .for_server = true}, {"controller"}});
 }
 

@@ -29,8 +29,10 @@ struct CertificateFiles {
 //   etcd/ca.{pem,key}           a second authority, the only one that etcd trusts
 //   etcd/member.{pem,key}       etcd members; valid for loopback and `hosts`
 //   etcd/controller.{pem,key}   controllers, as etcd's clients
+//   cluster-name                the cluster that the set names, if any
 //
-// Each of the first six names `cluster`, if that is given. Keys are ECDSA P-256, in files of mode 0600.
+// Each of the first six names `cluster`, or by default the cluster that the folder's set has named so far.
+// Keys are ECDSA P-256, in files of mode 0600.
 Status MakeClusterCertificates(const std::filesystem::path& dir, const std::vector<std::string>& hosts = {},
                                const std::string& cluster = "");
 
@@ -47,7 +49,7 @@ struct CertificateRequest {
   std::vector<std::string> rights;  // One OU field each, such as "read".
   std::vector<std::string> hosts;   // DNS names and IP addresses, for peers that check them.
   uint32_t days = kDefaultDays;
-  std::string cluster;  // If given, one more OU field: "cluster:NAME".
+  std::string cluster;  // One more OU field, "cluster:NAME". By default that of the folder's set, if any.
   // Only a server's certificate has hosts, loopback among them, or passes as a server's with any TLS library.
   bool for_server = false;          // The rights node, router and controller imply it.
   std::vector<std::string> models;  // Names, or prefixes with a '*'. One OU field each: "model:PATTERN".

@@ -101,6 +101,26 @@ TEST_F(CertificatesTest, RunningAgainRemakesOnlyWhatIsMissing) {
   EXPECT_EQ(*ReadFile(dir_ / "ca.key"), authority);
 }
 
+TEST_F(CertificatesTest, RenewedAndAddedCertificatesKeepTheClustersName) {
+  const fs::path dir = fs::path(temp_.path()) / "east";
+  ASSERT_TRUE(MakeClusterCertificates(dir, {}, "east").ok());
+  ASSERT_TRUE(IssueCertificate(dir, {.name = "guest", .rights = {"read"}, .cluster = "west"}).ok());
+  EXPECT_THAT(RightsOf(dir / "guest.pem"), ElementsAre("read", "cluster:west"));
+
+  fs::remove(dir / "cluster-name");  // Older folders have none.
+  fs::remove(dir / "node.pem");
+  ASSERT_TRUE(IssueCertificate(dir, {"ranker", {"read"}}).ok());
+  EXPECT_THAT(RightsOf(dir / "ranker.pem"), ElementsAre("read", "cluster:east"));
+  ASSERT_TRUE(MakeClusterCertificates(dir).ok());
+  EXPECT_THAT(RightsOf(dir / "node.pem"), ElementsAre("node", "cluster:east"));
+
+  for (const char* name : {"node", "controller", "router", "reader", "publisher", "admin", "etcd/controller"})
+    fs::remove(CertificateFilesOf(dir, name).cert);
+  ASSERT_TRUE(MakeClusterCertificates(dir).ok());
+  EXPECT_THAT(RightsOf(dir / "reader.pem"), ElementsAre("read", "cluster:east"));
+  EXPECT_THAT(RightsOf(dir / "etcd/controller.pem"), ElementsAre());
+}
+
 TEST_F(CertificatesTest, BadRequestsAreRefusedByName) {
   EXPECT_THAT(IssueCertificate(dir_, {"x", {"write"}}).status().message(),
               HasSubstr("'write' is not a right"));

@@ -55,7 +55,7 @@ void AddCertsCommand(Command& parent) {
   command.Required("--dir", &flags.dir, "The folder of the certificates; files already there are kept")
       .Option("--host", &flags.hosts, "A name or IP address of an etcd member or a gRPC router; repeatable")
       .Option("--cluster-name", &flags.cluster,
-              "Make the certificates valid for the cluster of this name only")
+              "Make the certificates valid for the cluster of this name only (default: as the folder's)")
       .Option("--name", &flags.name, "Sign one more certificate, as NAME.pem and NAME.key")
       .Option("--right", &flags.rights,
               "With --name: read, publish, admin, node, router or controller; repeatable")
