@@ -67,7 +67,7 @@ Result<View> NodeProbe::FetchView() {
   for (const Result<Bytes>& bytes : CallAll(kGetView, calls)) {
     Result<GetViewReply> reply = bytes.ok() ? Decode<GetViewReply>(*bytes) : bytes.status();
     if (!reply.ok()) {
-      failure = reply.status().Within("no seed answers");
+      failure = reply.status().Within(Cat("no seed answers (", calls.size(), " tried)"));
     } else if (reply->view && reply->view->Validate().ok() && reply->view->model == model_ &&
                (!newest || reply->view->revision > newest->revision)) {
       newest = std::move(reply->view);

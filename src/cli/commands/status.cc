@@ -7,10 +7,12 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
 #include "cli/commands/models.h"
+#include "cli/commands/reach.h"
 #include "cli/commands/recover.h"
 #include "cli/commands/survey.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
+#include "config/cluster_config.h"
 
 namespace sheaf {
 namespace {
@@ -203,7 +205,13 @@ void PrintVersionsText(const std::vector<VersionStatus>& versions) {
 }
 
 Status RunStatus(const StatusFlags& flags) {
-  SHEAF_ASSIGN(const ClusterStatus status, SurveyCluster(flags.cluster));
+  SHEAF_ASSIGN(ClusterStatus status, SurveyCluster(flags.cluster));
+  // With no leader, the survey has called the nodes itself.
+  if (!status.leader.empty()) {
+    SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
+    SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
+    if (auto warning = CheckReach(status, security)) status.warnings.push_back(*std::move(warning));
+  }
   flags.json ? PrintJson(StatusJson(status)) : PrintStatusText(status, flags.all);
   return {};
 }
