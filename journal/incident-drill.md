@@ -22,7 +22,7 @@ None took over two minutes.
 
 ## What it showed
 
-- `status` was green while every lookup failed, since nodes reach the leader whatever address they advertise.
-- Renewing a certificate by the manual's steps dropped the cluster's name from it.
+- `status` was green while every lookup failed, since nodes reach the leader whatever address they advertise. The command now dials each server and warns; the web page and the metrics do not.
+- Renewing a certificate by the manual's steps dropped the cluster's name from it. The name is now kept.
 - `history` says that a delta patched a table, and not how many rows it deleted. `verify` does not count missing rows apart from changed ones.
 - `status` shows what a node stores beside "the disk is full", and not what else fills it.
