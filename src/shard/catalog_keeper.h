@@ -62,6 +62,7 @@ class CatalogKeeper {
 
   // Whether the last write failed for lack of space.
   bool disk_full() const { return last_write_.code() == Code::kNoSpace; }
+  bool writing() const { return writing_; }
 
   // Whether a restart now might find a catalog that releases the node from this copy.
   bool MayFindReleased(const CopyKey& key) const { return released_at_.contains(key); }

@@ -55,7 +55,8 @@ void DraftIntake::Reconcile() {
   const Catalog& catalog = catalogs_.known();
   std::vector<DraftKey> ended;
   for (const auto& [key, open] : drafts_) {
-    if (catalog.FindDraft(key.version) == nullptr) ended.push_back(key);
+    if (catalog.FindDraft(key.version) == nullptr || (open.awaits_deletions && !catalogs_.writing()))
+      ended.push_back(key);
   }
   for (const DraftKey& key : ended) Close(key);
 
@@ -78,9 +79,15 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
         inlets.Open(key, inlet);
         return inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables);
       },
-      [this, key](const Status& status) {
+      // A retired copy is deleted only after the catalog that retires it has been stored.
+      [this, key, may_free_more = catalogs_.writing()](const Status& status) {
         const auto found = drafts_.find(key);
         if (found == drafts_.end()) return;
+        if (status.code() == Code::kNoSpace && may_free_more) {
+          found->second.awaits_deletions = true;
+          found->second.error = Error(Code::kUnavailable, context_.name(), " is making room for the draft");
+          return on_change_();
+        }
         if (!status.ok()) context_.host.Warn(Cat("cannot open draft ", key.version, ": ", status));
         found->second.begun = true;
         found->second.error = status;

@@ -41,6 +41,7 @@ class DraftIntake {
     std::shared_ptr<DraftInlet> inlet;
     bool begun = false;  // the store has answered
     Status error;
+    bool awaits_deletions = false;  // it did not fit, and is opened again once the catalog is stored
     std::map<Uid, std::vector<TableTally>> finished_uploads;
   };
 

@@ -153,6 +153,20 @@ TEST_F(NodeTest, RefusesADraftThatWouldNotFitWithTheShortfall) {
   EXPECT_EQ(Read(0, version), "101");
 }
 
+TEST_F(NodeTest, ADraftFindsTheRoomOfAVersionThatTheSameCatalogRetires) {
+  options_.memory_limit_bytes = MemoryForRows(25'000, sizeof(uint64_t));
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10'000, 100));
+  Publish(ChangeKind::kReplace, CountingRows(10'000, 200));
+  control_.catalog.versions.erase(control_.catalog.versions.begin());
+  control_.catalog.discarded.Add(SerialOf(first));
+  control_.Open(ChangeKind::kReplace, CountingRows(10'000, 300));
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  for (size_t node = 0; node < nodes_.size(); ++node)
+    EXPECT_EQ(Call(node, kWriteRows, Encode(control_.Rows())).status().message(), "");
+}
+
 TEST_F(NodeTest, DeletesOnARecordAndNotBecauseAListLacksAVersion) {
   StartNodes();
   const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
