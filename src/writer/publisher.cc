@@ -141,7 +141,12 @@ class ClusterPublisher final : public Publisher {
     if (!ended.ok()) return version;
     if (ended->phase == DraftPhase::kAborted)
       return Error(Code::kCancelled, "interrupted; nothing was published");
-    return ended->number;
+    // Success says that every reader has moved, so it takes that wait, or else stays unknown.
+    const Time give_up = Now() + kCleanupPatience;
+    const auto is_patient = [give_up](const DraftStatus&) { return Now() < give_up; };
+    const auto control =
+        ControlClient::Connect(link_->cluster(), {.patience = kCleanupPatience, .progress = is_patient});
+    return control.ok() && (*control)->Commit({.draft = ref, .input = input}).ok() ? ended->number : version;
   }
 
   // Uses a client of its own, which an interrupt does not stop.

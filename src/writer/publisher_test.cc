@@ -92,7 +92,8 @@ class PublisherTest : public ::testing::Test {
         if (type == kCommitDraft) commit_asked_ = true;
         if (commit_asked_ && leader_lost_at_commit_) return responder.Fail({Code::kNotLeader, "no leader"});
         if (type == kCommitDraft && phase_ != DraftPhase::kAborted) phase_ = after_commit_.load();
-        if (type == kCancelDraft && phase_ != DraftPhase::kPublished) phase_ = DraftPhase::kAborted;
+        if (type == kCancelDraft && phase_ != DraftPhase::kPublished && phase_ != DraftPhase::kWarming)
+          phase_ = DraftPhase::kAborted;
         DraftStatus status = draft_;
         status.phase = phase_;
         if (status.phase == DraftPhase::kAborted)
@@ -181,10 +182,16 @@ TEST_F(PublisherTest, AnInterruptDuringTheCommitReportsWhatTheCancelAchieved) {
   phase_ = DraftPhase::kOpen;
   commit_asked_ = false;
   options_.interrupted = [this] {
-    if (commit_asked_) phase_ = DraftPhase::kPublished;
+    if (commit_asked_) phase_ = after_commit_ = DraftPhase::kPublished;
     return commit_asked_.load();
   };
   EXPECT_EQ(Publish()->version, 7);
+}
+
+TEST_F(PublisherTest, AnInterruptedPublishDoesNotSucceedBeforeReadersHaveMoved) {
+  after_commit_ = DraftPhase::kWarming;
+  options_.interrupted = [this] { return commit_asked_.load(); };
+  EXPECT_EQ(Publish().status().code(), Code::kUnknownOutcome);
 }
 
 TEST_F(PublisherTest, ARefusedCallLeavesTheWriterUsable) {
