@@ -1,8 +1,37 @@
 # Long runs of the outside checker
 
-All were of format 1, before the checker had its [disasters](checking-recovery.md), which that code fails.
+## With models, wrong clocks and full disks
 
-## Results
+Several runs shared 32 cores with builds and other tests, at a load of 40 to 280, and none was `--lenient`. **No answer had a wrong
+row or status or went back, and no owed lookup failed.** One run broke other rules. The commits are those of the servers.
+
+| Commit | Options | Faults | Versions | Lookups | Owed | Broken |
+|---|---|---|---|---|---|---|
+| `8f04fb7` | `--shards 4 --duration-s 240 --disasters 1` | 139 | 66 | 342,384 | 64,596 | |
+| `8f04fb7` | `--split --duration-s 200` | 173 | 45 | 257,119 | 50,104 | |
+| `8a48fc1` | `--rollouts --sick --duration-s 420 --disasters 1 --seed 2` | 244 | 162 | 548,506 | 110,085 | |
+| `8a48fc1` | `--rollouts --split --duration-s 300 --seed 3` | 250 | 100 | 403,545 | 86,357 | |
+| `628bd8a` | `--rollouts --sick --shards 2 --duration-s 540 --disasters 1 --seed 5` | 308 | 293 | 722,330 | 165,192 | |
+| `628bd8a` | `--rollouts --sick --split --duration-s 540 --seed 6` | 405 | 272 | 723,364 | 175,153 | |
+| `5b53187` | `--shards 4 --duration-s 330 --disasters 1 --seed 11` | 93 | 46 | 825,746 | 51,861 | Freshness, healing |
+| `5b53187` | `--split --duration-s 360 --seed 12` | 331 | 105 | 477,746 | 102,638 | |
+| `5b53187` | `--rollouts --sick --duration-s 360 --seed 13` | 307 | 152 | 472,902 | 101,093 | |
+| `5b53187` | `--shards 4 --operations 2 --seed 14` | 8 | 115 | 264,666 | 72,853 | |
+
+The runs with `--rollouts` had a `--publish-pause-s` of 0.5, or 0.3 at `628bd8a`. Four shorter runs tried the new options out. One ended on
+a bug in the checker, and in one the shell that had started it hung up on two paused readers. Under faults few publishes can
+be held to freshness: 3 to 68 in a run.
+
+- **Freshness.** A publisher was interrupted too late to cancel, and reported success without waiting for readers to move. 109 lookups then
+  got the version before, for up to 0.8 s. It now waits about 3 s, and otherwise says `unknown_outcome`. Waiting the full 15 s would hold up Ctrl-C.
+- **Healing.** The disaster with stale nodes wipes one disk of each shard. There were five shards, and all five disks were among the nine
+  witnesses. So the leader had no proof and awaited them, [as documented](../docs/recovery.md), and reads went on. The disaster assumes that it never
+  needs an administrator, which holds only up to four shards. It is unchanged, so it can fail again. The run was ended by hand with one
+  publish unresolved, so its record also shows a version that no publisher was told of.
+
+## Earlier runs
+
+All were of format 1, before the checker had its [disasters](checking-recovery.md), which that code fails.
 
 **No run broke a promise or any other rule.** The first two columns are the commands of `make check`, with 12 minutes of
 faults in place of its hour. The third is `make check-hosts`. Those three shared 24 cores of an AMD EPYC virtual machine.
