@@ -60,6 +60,13 @@ but did not test that. The rehearsal had the same layout, with a tenth of the co
 At `fa86fe0` we repeated [the series at 12 ms](mixed-path-on-separate-machines.md) on 108 fresh machines, with the same rule for screening. **The target was missed, by more than before.** The hosts were busier:
 the bare network had 91 to 98% on time, against 93 to 99.5% then. Screening did not help, since machines that lost under 1% of their time in it lost up to 28% minutes later.
 
+| Machines | On time | Refused | Other misses | p50, ms | Bare: on time | Misses, over the bare network's |
+|---|---|---|---|---|---|---|
+| Unscreened | 91.7% | 4,688 | 1,325 | 6.2 | 96.6% | 2.5 |
+| Screened | 83.6% | 8,444 | 3,296 | 7.3 | 97.7%; 91.1% | 2.9 |
+
+A probe at 2,400 requests/s had 81.6% on time.
+
 **What broke: a client still held back on an idle cluster.** Refusals were 78% and 72% of the misses in the two full runs, while the servers' machines were at most 27% busy. They came from
 the rankers with the slowest networks. One had 88% on time over bare TCP, with a median of 8.1 ms. In Sheaf it refused a growing share for 25 s, reached the floor of one in ten, and stayed there: 4,599 refusals against 133 other misses.
 
@@ -71,3 +78,25 @@ Of the lookups that were sent, 98.0% and 94.8% were on time, which is within the
 **The first plan now has lanes**, so the default path had 89 to 90% on time before any rebalance, where it had 8 to 16%.
 
 A small delta took 3.1 to 3.3 s to publish, against 1.1 to 1.4 s in the earlier series. We did not look into that.
+
+## After the mend
+
+`f37b9fc` has that plain mean. We took the same steps on 108 fresh machines, and ran `fa86fe0` once between as a control. These are all the full runs, in order, of about 72,000 requests each.
+The last three had the same machines. `bench/results/2027-01-07-machines-throttle.txt` has the reports.
+
+| Commit | Machines | On time | Refused | Other misses | Worst ranker | Worst cut-over | Bare: on time, before and after |
+|---|---|---|---|---|---|---|---|
+| `f37b9fc` | Unscreened | 92.94% | 390 | 4,732 | 82% | 89.1% | 89.93%; 95.11% |
+| `f37b9fc` | Screened | 97.09% | 531 | 1,564 | 89% | 97.8% | 98.96%; 99.01% |
+| `fa86fe0` | Screened | 98.36% | 272 | 909 | 94% | 98.1% | 99.01%; 99.11% |
+| `f37b9fc` | Screened | 98.84% | 34 | 806 | 98% | 98.4% | 99.11%; 94.34% |
+
+**No client stayed at the floor, but every run still failed the gate.** Refusals were 8%, 25% and 4% of the misses at `f37b9fc`, against 78% and 72% before, when the worst rankers had 22% and 13% on time.
+
+**The control does not show a gain.** On the calm, screened machines the old code did not stick either, and its run fell between the two new ones. The evidence for the mend is the unit test and the first row:
+there the bare network was worse than beside the run that had 91.7%, and clients refused a twelfth as many lookups. We should have run the control on those machines. That row's share on time hardly rose, since its other misses were 3.6 times as many.
+
+**Most refusals on the screened machines came from one ranker**: 528, 264 and 34. In each run it had one spell, of 7 s, 6 s and the last second, in which its generator also failed to send some requests. It recovered from the first two.
+Its host took 28% of its time in the last bare probe, where one ranker had 44% on time and the other eleven over 96%. So we blame that host, but we did not record stolen time by the second.
+
+The probes of 4 s before each rebalance had 96.9%, 98.5%, 98.5% and 97.0% on time, with 43, 0, 0 and 42 refusals. Small deltas again took 3.1 to 3.4 s to publish. We did not repeat the runs at 25 ms.
