@@ -24,6 +24,8 @@ def check(folders: Sequence[Path], limits: Limits) -> Verdict:
     verdict.figures["faults"] = len(record.events["fault"])
     for fault in record.events["fault"]:
         verdict.figures[f"faults: {fault['kind'].split(':')[0]}"] += 1
+    for _ in record.events["accepted"]:
+        verdict.figures["losses of most witnesses accepted"] += 1
     for disaster in record.events["disaster"]:
         verdict.figures[f"disasters: {disaster['kind']}"] += 1
     for operation in record.events["operated"]:

@@ -1,6 +1,6 @@
 """Faults of several steps, which chance would never put in the right order. Each starts from full health.
 
-None needs an administrator afterwards, or destroys what promise 3 needs.
+None destroys what promise 3 needs, or gets an administrator unless it wipes most of the witnesses.
 """
 
 import itertools
@@ -16,8 +16,9 @@ from tests.checker.record import EventLog
 from tests.checker.service import PATIENCE_S, LocalCluster, eventually, seats_of
 from tests.checker.workload import TABLES, Change
 
-# Far ahead of any number in a run, so that whatever goes by numbers alone prefers the other cluster.
-FOREIGN_VERSION = 500_000
+# Far ahead of any number in a run, where an accepted loss skips a million, so that whatever goes by numbers
+# alone prefers the other cluster.
+FOREIGN_VERSION = 500_000_000
 ROUTER_RESTARTS = 5
 NEW_CLIENTS = 10  # on each path, after each restart
 REPLACEMENT_S = 30  # the longest wait for spares to take seats, since a rebalance may be using them
@@ -121,6 +122,7 @@ class Disasters:
 
         control_plane = self._cluster.names("controller", "etcd")
         others = [name for name in self._cluster.names("shard") if name not in stale]
+        before = self._status()
         nemesis.crash(f"lose etcd after seats {'moved' if replaced else 'stayed'}", *others, *control_plane)
         for name in etcd:
             (self._cluster.restore if restore else self._cluster.wipe)(name)
@@ -128,7 +130,26 @@ class Disasters:
             self._cluster.wipe(name)
         nemesis.start(*control_plane, *stale, *wiped)
         time.sleep(2 * LONG_HOLD_S)
-        return self._check_awaited(set(others))
+        self._check_awaited(set(others))
+        witnesses = set(before.get("witnesses", ()))
+        if 2 * len(lost := witnesses.intersection(wiped)) > len(witnesses):
+            nemesis.lift()
+            self._accept_loss(sorted(lost))
+        return None
+
+    def _accept_loss(self, lost: list[str]) -> None:
+        """No proof can come, so the leader must await just these. The run still owes every version."""
+
+        def named() -> bool:
+            reply = self._cluster.ask("recover")
+            return reply.code == "ok" and sorted(reply.json()["awaited"]) == lost
+
+        if not eventually(named):
+            self._trouble("writable", f"`sheaf recover` does not await just the wiped witnesses, {lost}")
+        elif (reply := self._cluster.ask("recover", "--accept-loss", *lost)).code != "ok":
+            self._trouble("heals", f"the loss of {lost} was not accepted: {reply.err}")
+        else:
+            self._log.add("accepted", lost=lost)
 
     def _check_awaited(self, lost: set[str]) -> None:
         recovery: dict[str, list[str]] = {"awaited": [], "witnesses": []}

@@ -216,9 +216,7 @@ class History:
         for event in statuses:
             status, when = event["status"], clock_text(event["start"])
             if others := status["other_histories"]:
-                self._verdict.violation(
-                    "numbered", f"at {when}, with no loss accepted, history forked: {others}"
-                )
+                self._verdict.violation("numbered", f"at {when}, history forked: {others}")
             for number in set(status["retained"]) - known:
                 known.add(number)
                 self.report_unknown(number, f"at {when} version {number} exists", event["time"])
