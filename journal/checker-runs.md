@@ -2,7 +2,7 @@
 
 ## With models, wrong clocks and full disks
 
-Several runs shared 32 cores with builds and other tests, at a load of 40 to 280, and none was `--lenient`. **No answer had a wrong
+Several runs shared 32 cores with builds and other tests, at a load of 40 to 280 (about 10 at `1e2cfda`), and none was `--lenient`. **No answer had a wrong
 row or status or went back, and no owed lookup failed.** One run broke other rules. The commits are those of the servers.
 
 | Commit | Options | Faults | Versions | Lookups | Owed | Broken |
@@ -17,6 +17,9 @@ row or status or went back, and no owed lookup failed.** One run broke other rul
 | `5b53187` | `--split --duration-s 360 --seed 12` | 331 | 105 | 477,746 | 102,638 | |
 | `5b53187` | `--rollouts --sick --duration-s 360 --seed 13` | 307 | 152 | 472,902 | 101,093 | |
 | `5b53187` | `--shards 4 --operations 2 --seed 14` | 8 | 115 | 264,666 | 72,853 | |
+| `1e2cfda` | `--shards 4 --duration-s 330 --disasters 1 --seed 11` | 180 | 81 | 422,867 | 70,050 | |
+| `1e2cfda` | `--split --duration-s 300 --seed 12` | 277 | 84 | 423,682 | 96,853 | |
+| `1e2cfda` | `--rollouts --sick --duration-s 300 --seed 13` | 284 | 167 | 428,994 | 98,827 | |
 
 The runs with `--rollouts` had a `--publish-pause-s` of 0.5, or 0.3 at `628bd8a`. Four shorter runs tried the new options out. One ended on
 a bug in the checker, and in one the shell that had started it hung up on two paused readers. Under faults few publishes can
@@ -24,10 +27,19 @@ be held to freshness: 3 to 68 in a run.
 
 - **Freshness.** A publisher was interrupted too late to cancel, and reported success without waiting for readers to move. 109 lookups then
   got the version before, for up to 0.8 s. It now waits about 3 s, and otherwise says `unknown_outcome`. Waiting the full 15 s would hold up Ctrl-C.
+  The runs at `1e2cfda` have the fix, and held 37 publishes to freshness.
 - **Healing.** The disaster with stale nodes wipes one disk of each shard. There were five shards, and all five disks were among the nine
-  witnesses. So the leader had no proof and awaited them, [as documented](../docs/recovery.md), and reads went on. The disaster assumes that it never
-  needs an administrator, which holds only up to four shards. It is unchanged, so it can fail again. The run was ended by hand with one
+  witnesses. So the leader had no proof and awaited them, [as documented](../docs/recovery.md), and reads went on. The check was wrong: it assumed that
+  no administrator is ever needed, which holds only up to four shards. The run was ended by hand with one
   publish unresolved, so its record also shows a version that no publisher was told of.
+
+The disaster still wipes the same disks. If they were most of the witnesses, `sheaf recover` must now await exactly those. Their loss is
+accepted, and then the cluster must heal with every version. Otherwise it gets no help, as before. An accepted loss skips a million
+numbers, so the foreign cluster's version rose from 500,000 to 500,000,000 to stay ahead.
+
+A seed does not fix the timing, and seed 11 did not wipe most witnesses again. So one more run at `1e2cfda` had a temporary edit that
+wiped five of the nine on purpose, once with etcd lost and once with it restored. Both losses were named and accepted, and no rule
+was broken in 89,296 lookups.
 
 ## Earlier runs
 
