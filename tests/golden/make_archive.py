@@ -59,13 +59,17 @@ def stop_and_pack(cluster: Cluster, scratch: Path) -> None:
     get = ["etcdctl", "--endpoints", endpoint, "--write-out", "json", "get", contents.CATALOG_KEY]
     (entry,) = json.loads(subprocess.check_output(get))["kvs"]
     (scratch / contents.ETCD_CATALOG).write_bytes(base64.b64decode(entry["value"]))
+    pack(cluster, scratch, contents.ARCHIVES[int(sys.argv[1])], contents.ETCD_CATALOG)
+
+
+def pack(cluster: Cluster, scratch: Path, path: Path, etcd_file: str) -> None:
     cluster.manage("down").json()
     for name in cluster.names("etcd"):
         cluster.wipe(name)
 
     os.chdir(scratch)
-    with tarfile.open(contents.ARCHIVES[int(sys.argv[1])], "w:xz") as archive:
-        archive.add(contents.ETCD_CATALOG)
+    with tarfile.open(path, "w:xz") as archive:
+        archive.add(etcd_file)
         for name in ("layout", "client.toml", "config", "data"):
             archive.add(f"cluster/{name}")
 

@@ -27,12 +27,15 @@ EVER_WRITTEN = sorted(
 )
 
 
-def restore_etcd(cluster: Cluster, scratch: Path) -> None:
+def restore_etcd(cluster: Cluster, values: dict[str, bytes]) -> None:
     cluster.start(*cluster.names("etcd"))
     endpoint = cluster.processes()["etcd-0"]["address"]
-    put = ["etcdctl", "--endpoints", endpoint, "put", contents.CATALOG_KEY]
-    value = (scratch / contents.ETCD_CATALOG).read_bytes()
-    assert eventually(lambda: subprocess.run(put, input=value, check=False).returncode == 0)
+
+    def put(key: str) -> bool:
+        command = ["etcdctl", "--endpoints", endpoint, "put", key]
+        return subprocess.run(command, input=values[key], check=False).returncode == 0
+
+    assert eventually(lambda: all(map(put, values)))
 
 
 def assert_retains(cluster: Cluster, versions: dict[int, Tables]) -> None:
@@ -66,7 +69,7 @@ def upgrade(scratch: Path, stored_format: int, etcd: str) -> None:
         archive.extractall(scratch, filter="data")
     cluster = Cluster(scratch)
     if etcd == "intact":
-        restore_etcd(cluster, scratch)
+        restore_etcd(cluster, {contents.CATALOG_KEY: (scratch / contents.ETCD_CATALOG).read_bytes()})
     cluster.up()
     cluster.await_health()
 
