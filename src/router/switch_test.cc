@@ -9,15 +9,21 @@
 namespace sheaf {
 namespace {
 
-class SwitchTest : public testing::Test, private Directory::Listener {
+// Not the fixture itself, whose destructor would change its vtable while the directory's thread calls it.
+class IdleListener final : public Directory::Listener {
+  void OnView(const View& /*view*/) override {}
+  void OnOutage(const Status& /*outage*/) override {}
+};
+
+class SwitchTest : public testing::Test {
  protected:
   ~SwitchTest() override { directory_->Stop(); }
 
   void Start(bool in_router) {
     auto loop = std::make_unique<EventLoop>("view");
     loop_ = loop.get();
-    directory_.emplace(static_cast<Directory::Listener&>(*this), std::move(loop),
-                       ClusterConfig{.seeds = {node_.address()}}, Security::Insecure(), in_router);
+    directory_.emplace(listener_, std::move(loop), ClusterConfig{.seeds = {node_.address()}},
+                       Security::Insecure(), in_router);
   }
 
   void Hear(int times) {
@@ -40,9 +46,7 @@ class SwitchTest : public testing::Test, private Directory::Listener {
   }
 
  private:
-  void OnView(const View& /*view*/) override {}
-  void OnOutage(const Status& /*outage*/) override {}
-
+  IdleListener listener_;
   FakeNode node_;
   EventLoop* loop_ = nullptr;
   std::optional<Directory> directory_;
