@@ -25,12 +25,14 @@ struct Term {
   // carry a repair note.
   std::shared_ptr<const Catalog> in_force;
   Ballot ballot;
+  uint64_t tickets = 0;  // how many it has given
 
   int64_t unix_s = 0;
   std::string caller;                       // whose message is being handled, if anyone's
   std::vector<ControllerNote> controllers;  // those that are running, this one included
 
   Time now() const { return fleet.now(); }
+  Ticket NewTicket() { return {ballot, ++tickets}; }
 
   template <class... Parts>
   void Log(const Parts&... parts) const {

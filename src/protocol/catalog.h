@@ -133,6 +133,16 @@ struct DraftTable {
   bool operator==(const DraftTable&) const = default;
 };
 
+// A moment at which a leader answered a caller. A later request carries it, so that a copy of that request
+// which arrives late has no effect on what began since. The default is earlier than any other.
+struct Ticket {
+  Ballot ballot;
+  uint64_t count = 0;
+  SHEAF_FIELDS(ballot, count)
+
+  auto operator<=>(const Ticket&) const = default;
+};
+
 // The finished attempt at one part of a draft.
 struct Part {
   Uid upload;
@@ -141,7 +151,9 @@ struct Part {
   // The controllers' own, from FinishPart: its InputChecksum, and its rows for deltas that declared a count.
   std::optional<uint64_t> input;
   std::map<std::string, Digest> patched;
-  SHEAF_FIELDS(upload, upserts, deletes, input, patched)
+  Ticket opened;           // from the DraftStatus on which the attempt began
+  bool rewritten = false;  // the controllers' own: it took another finished attempt's place
+  SHEAF_FIELDS(upload, upserts, deletes, input, patched, opened, rewritten)
 };
 
 // What a publish said of its rows, by table.
@@ -162,9 +174,9 @@ enum class DraftState : uint8_t {
   // fetching
   // it from another holder. Many drafts may be sealing at once.
   kSealing = 1,
-  // The same, but the candidate has its final number and checksums. One draft at a time is proposed. If
-  // another
-  // was published meanwhile, the candidate has a new identity and base, and holders seal again.
+  // The same, but it is the draft's turn in its model. If another was published meanwhile, the candidate has
+  // a new identity and base, and holders seal again. Then it gets its final number and checksums, which one
+  // candidate in the cluster has at a time.
   kProposed = 2,
 };
 
@@ -207,9 +219,16 @@ struct DraftRecord {
   bool hold = false;
   Metadata meta;                  // what the publish adds
   bool overtakes_deltas = false;  // to the tables that it replaces
+  Ticket asked;                   // when the request that began it first reached a leader
+  bool commit_requested = false;
+  bool sets_meta = false;  // a rollback whose source only has its target's rows; `meta` is the target's
+  // What the model remembers for later plans, once this draft has been published.
+  std::optional<uint32_t> lanes;
+  std::optional<Traffic> traffic;
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
                tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
-               hopeless_for, terms, author, model, hold, meta, overtakes_deltas)
+               hopeless_for, terms, author, model, hold, meta, overtakes_deltas, asked, commit_requested,
+               sets_meta, lanes, traffic)
 
   const DraftTable* FindTable(std::string_view name) const;
 };
@@ -238,7 +257,9 @@ struct UsedKey {
   uint32_t fingerprint = 0;
   std::optional<uint64_t> input;  // its InputChecksum; format 1 had none
   uint64_t model_hash = 0;        // 0 for the default model
-  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash)
+  uint64_t serial = 0;            // of its draft; format 2 had none
+  bool model_dropped = false;
+  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash, serial, model_dropped)
 };
 
 // The retry key of a publish that began and has not been published.
@@ -246,7 +267,26 @@ struct TriedKey {
   uint64_t key_hash = 0;
   uint64_t base = 0;
   uint64_t model_hash = 0;  // 0 for the default model
-  SHEAF_FIELDS(key_hash, base, model_hash)
+  bool model_dropped = false;
+  SHEAF_FIELDS(key_hash, base, model_hash, model_dropped)
+};
+
+// A cancel, for the requests to begin that it must still stop.
+struct CancelledKey {
+  uint64_t key_hash = 0;
+  uint64_t model_hash = 0;
+  Uid attempt;    // it stops this one
+  Ticket before;  // and any that had reached a leader by then
+  SHEAF_FIELDS(key_hash, model_hash, attempt, before)
+};
+
+// What a rollback needs of a version that may have retired, while another has its rows.
+struct ServedVersion {
+  uint64_t number = 0;
+  uint64_t content = 0;
+  std::string label;
+  Metadata meta;
+  SHEAF_FIELDS(number, content, label, meta)
 };
 
 // What the controllers know of a model beyond its versions and drafts.
@@ -259,7 +299,11 @@ struct ModelRecord {
   // the newest version whose drops are no longer all listed.
   std::map<std::string, uint64_t> dropped_in;
   uint64_t drops_forgotten_in = 0;
-  SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in)
+  NumberSet served;                   // the numbers that have been current, less the oldest
+  std::vector<ServedVersion> recent;  // oldest first
+  uint64_t meta_changed_in = 0;
+  SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in, served, recent,
+               meta_changed_in)
 };
 
 // A change that someone made, for `sheaf history`.
@@ -310,11 +354,15 @@ struct Catalog {
   ModelRecord default_model;
   std::map<std::string, ModelRecord> models;  // the others
   std::vector<Uid> removals;  // the attempts of the last few discards and drops, so that a repeat succeeds
+  std::vector<CancelledKey> cancelled_keys;  // recent, oldest first
+  // The next number after the last restore or accepted loss. Lower ones may have gone to lost versions.
+  uint64_t resumed_at = 0;
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
                next_serial, discarded, history, used_keys, default_model.fixed_lanes, default_model.traffic,
                default_model.dropped_in, default_model.drops_forgotten_in, tried_keys, keep_versions, events,
-               caller_limits, default_model.shard_count, models, removals)
+               caller_limits, default_model.shard_count, models, removals, default_model.served,
+               default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at)
 
   ClusterId cluster() const { return {cluster_name, stamp.cluster}; }
   // Whether it is, or descends from, the catalog with that stamp.

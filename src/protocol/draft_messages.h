@@ -90,9 +90,10 @@ struct BeginDraft {
   // kPublish. PublishOptions describes them.
   bool hold = false;
   Metadata meta;
+  Ticket asked;  // the earliest in any answer to this call, so that a cancel ends its wait
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
                idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff,
-               model, hold, meta)
+               model, hold, meta, asked)
 };
 
 // Names a draft by `id`, or if that is empty, the newest draft with `key`. Give both when both are known.
@@ -104,7 +105,18 @@ struct DraftRef {
   SHEAF_FIELDS(id, key, model)
 };
 
-// A later upload of the same part replaces an earlier one, until the draft is committed; then it is ignored.
+// Ends the draft `id`, or else what the call `attempt` began or may yet begin. With neither, it ends every
+// attempt with the key that had reached a leader by `before`, open or waiting. That must be a ticket of the
+// present leader, which otherwise answers kWaiting with one. It is a DraftRef with more fields.
+struct CancelDraft {
+  DraftRef draft;
+  Uid attempt;
+  Ticket before;
+  SHEAF_FIELDS(draft.id, draft.key, draft.model, attempt, before)
+};
+
+// An upload replaces one of the same part that was opened earlier, until the draft is committed. If the one
+// that stays has other rows, the answer is kConflict.
 struct FinishPart {
   DraftRef draft;
   uint32_t number = 0;
@@ -172,8 +184,9 @@ struct DraftStatus {
   bool queued = false;
   std::string model = kDefaultModelName;
   bool hold = false;
+  Ticket ticket;  // of this answer
   SHEAF_FIELDS(id, key, label, kind, phase, detail, number, error, plan, tables, part_count, missing_parts,
-               received_rows, idle_timeout, targets, current, traffic, queued, model, hold)
+               received_rows, idle_timeout, targets, current, traffic, queued, model, hold, ticket)
 };
 
 // "publish", "rollback", "rebalance" or "promote"; "waiting", "open" and so on.

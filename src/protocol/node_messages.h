@@ -47,7 +47,9 @@ struct CopyReport {
   CopyState state = CopyState::kWorking;
   Status error;
   std::vector<Digest> tables;  // only for a held candidate; in the manifest's order
-  SHEAF_FIELDS(identity, shard, state, error, tables)
+  // Beside those, if the node sealed it from a draft's rows: how many different IDs they wrote in each table.
+  std::vector<uint64_t> written;
+  SHEAF_FIELDS(identity, shard, state, error, tables, written)
 };
 
 // One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it
