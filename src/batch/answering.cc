@@ -1,6 +1,7 @@
 // The last step of a Batch: from replies to each member's answer.
 #include <algorithm>
 #include <bitset>
+#include <numeric>
 
 #include "base/metrics.h"
 #include "base/out_of_memory.h"
@@ -145,13 +146,18 @@ LookupStats Batch::Assemble(size_t member, std::byte* rows, std::span<const Dest
     routed_ids += path_.routed[part.group] ? piece.count - cached : 0;
     first += piece.count;
   }
+  // The checksum of a zeroed row is not zero, so no status can be inferred from it.
+  if ((flags_ & ShardCallHeader::kChecksums) != 0) {
+    blank = blanks.as<uint32_t>() + asker.id_count;
+    std::iota(blanks.as<uint32_t>(), blank, 0);
+  }
   *blank = kNone;
 
   blank = blanks.as<uint32_t>();
   first = 0;
   for (const Piece& piece : pieces) {
     for (; *blank < first + piece.count; ++blank)
-      statuses[*blank] = StatusOf(asker, RefsOf(piece)[*blank - first]);
+      statuses[*blank] = StatusOf(asker, RefAt(piece, *blank - first));
     first += piece.count;
   }
   return Tally(used, cached_ids, routed_ids);
@@ -190,6 +196,7 @@ void Batch::FindScattered(const Member& asker, const Piece& piece, uint32_t firs
 // The rows are added where they lie, a few at a time.
 LookupStats Batch::Pool(const Member& asker, const Pooling& pooling, RowStatus* statuses) const {
   constexpr uint32_t kRowsAtOnce = 128;
+  SHEAF_CHECK((flags_ & ShardCallHeader::kChecksums) == 0);
   std::vector<uint8_t> used(sources_.size());
   Pooler pooler(pooling, asker.shapes());
   std::array<const std::byte*, kRowsAtOnce> rows{};

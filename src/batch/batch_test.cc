@@ -87,6 +87,31 @@ TEST_F(BatchTest, ALargeLookupIsSplitIntoCallsThatServersAcceptAndOnlyUnanswered
   EXPECT_EQ(std::ranges::count(StatusesOf(*answer), kUnavailable), 10);
 }
 
+// The checksum of a zeroed row is not zero, so only its status tells that an ID has no row.
+TEST_F(BatchTest, AReplyOfChecksumsKeepsEachStatus) {
+  batch_ = std::make_shared<Batch>(MakeVersion(), nullptr,
+                                   ShardCallHeader::kAllowPartial | ShardCallHeader::kChecksums);
+  const std::vector<uint64_t> ids = {1, 2, 3};
+  const uint32_t length = 3;
+  ASSERT_TRUE(
+      batch_->Add(PendingLookup({.tables = tables_, .lengths = {&length, 1}, .ids = ids}, Time(), nullptr))
+          .ok());
+  batch_->Plan({});
+  const Bytes payload = batch_->Encode(0, 1s, 0s);
+  const ShardCall call = *ShardCall::Parse(payload);
+  ShardReplyHeader header = ShardReplyHeader::For(call.header, 1);
+  header.flags = ShardReplyHeader::kPartial;
+  const std::vector<RowStatus> sent = {kFound, kMissing, kUnavailable};
+  const std::string zeroed = Cat(AsText(std::as_bytes(std::span(&header, 1))), std::string(3, '\0'),
+                                 AsText(std::as_bytes(std::span(sent))));
+  ASSERT_TRUE(batch_->Accept(0, ChecksumsReply(call, AsBytes(zeroed), [](uint32_t) { return 1; })).ok());
+
+  std::array<std::byte, 3 * sizeof(uint64_t)> checksums{};
+  std::vector<RowStatus> statuses(3);
+  ASSERT_TRUE(batch_->AnswerOf(0)->CopyTo(checksums, statuses).ok());
+  EXPECT_EQ(statuses, sent);
+}
+
 // Members, tables of several widths, repeats, missing IDs, a cache and unanswered calls, all drawn at random.
 class RandomBatch {
  public:
