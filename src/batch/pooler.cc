@@ -109,8 +109,12 @@ Pooler::Pooler(const Pooling& pooling, std::span<const TableShape> shapes)
       shapes_(shapes),
       weights_(pooling.weights.empty() ? nullptr : pooling.weights.data()),
       sum_(pooling.vectors.data()) {
+  std::fegetenv(&hosts_mode_);
+  std::fesetenv(FE_DFL_ENV);
   Add({}, nullptr);  // closes the empty bags at the start
 }
+
+Pooler::~Pooler() { std::fesetenv(&hosts_mode_); }
 
 // Goes on until the feature ends or a bag needs more rows, and returns how many it took. With a constant
 // `kDim`, the sum stays in registers.

@@ -1,6 +1,7 @@
 // Adds up the rows of each bag.
 #pragma once
 
+#include <cfenv>
 #include <cstddef>
 #include <span>
 
@@ -18,9 +19,13 @@ Status CheckRoom(const Request& request, std::span<const TableShape> shapes, con
                  std::span<RowStatus> statuses);
 
 // Takes a request's rows in order, any number at a time. The pooling must have passed CheckRoom().
+// While it lives, its thread has the default floating-point mode, whatever the host has set.
 class Pooler {
  public:
   Pooler(const Pooling& pooling, std::span<const TableShape> shapes);
+  Pooler(const Pooler&) = delete;
+  Pooler& operator=(const Pooler&) = delete;
+  ~Pooler();
 
   // A row is read only if it is kFound. All bags have been written once the last row has been added.
   void Add(std::span<const std::byte* const> rows, const RowStatus* statuses);
@@ -39,6 +44,7 @@ class Pooler {
   template <bool kAvx2, ElementType kType, size_t kDim>
   size_t AddBags(std::span<const std::byte* const> rows, const RowStatus* statuses);
 
+  std::fenv_t hosts_mode_{};
   const Pooling& pooling_;
   const std::span<const TableShape> shapes_;
   const float* weights_;  // from the next row's on, or null
