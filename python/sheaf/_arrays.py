@@ -32,7 +32,7 @@ def about(subject: object) -> Iterator[None]:
 
 
 def _as_array(value: ArrayLike) -> NDArray[Any]:
-    if isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value):
+    if np.ma.is_masked(value) or (isinstance(value, list | tuple) and any(map(np.ma.is_masked, value))):
         raise InvalidArgumentError("the array has masked values, and Sheaf has no nulls")
     return np.asarray(value)
 
@@ -55,6 +55,21 @@ def as_ids(ids: ArrayLike, subject: str | None = None) -> NDArray[np.uint64]:
         raise InvalidArgumentError(f"IDs must have one dimension, not the shape {array.shape}")
     plain = np.require(array, np.int64 if array.dtype.kind == "i" else np.uint64, ["C", "A"])
     return plain.view(np.uint64)
+
+
+def as_weights(weights: ArrayLike) -> NDArray[np.float32]:
+    """A contiguous vector of float32."""
+    try:
+        array = _as_array(weights.detach().float().cpu() if _is_tensor(weights) else weights)
+    except InvalidArgumentError:
+        raise
+    except ValueError as error:
+        raise InvalidArgumentError(str(error)) from None
+    if not np.can_cast(array.dtype, np.float32, "same_kind"):
+        raise InvalidArgumentError(f"they must be real numbers, not {array.dtype}")
+    if array.ndim > 1:
+        raise InvalidArgumentError(f"they must be a vector, not of the shape {array.shape}")
+    return np.ascontiguousarray(array, np.float32)
 
 
 def element_type_number(name: str) -> int:

@@ -4,13 +4,13 @@ import dataclasses
 import logging
 import os
 from collections.abc import Mapping, Sequence
-from typing import Any, Literal, TypeAlias, TypedDict, get_args
+from typing import Literal, TypeAlias, TypedDict, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sheaf import _native
-from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType
+from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType, about, as_weights
 from sheaf._inbox import current_inbox
 from sheaf.errors import InvalidArgumentError
 from sheaf.metrics import PEER_STATES, ClientMetrics, Peer
@@ -67,15 +67,8 @@ class Pooled(Jagged):
                 modes = bytes(map(_POOL_MODES.index, self.mode))
         except ValueError:
             raise InvalidArgumentError(f"a mode must be one of {_POOL_MODES}, not {self.mode!r}") from None
-        if self.weights is None:
-            return modes, None
-        weights: Any = self.weights
-        weights = np.ascontiguousarray(
-            weights.detach().float().cpu() if hasattr(weights, "detach") else weights, np.float32
-        )
-        if weights.ndim != 1:
-            raise InvalidArgumentError(f"weights must be a vector, not of the shape {weights.shape}")
-        return modes, weights
+        with about("weights"):
+            return modes, None if self.weights is None else as_weights(self.weights)
 
 
 @dataclasses.dataclass(frozen=True)
