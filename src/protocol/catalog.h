@@ -111,8 +111,11 @@ struct VersionRecord {
   Holders released;
   bool pinned = false;
   uint64_t promoted_as = 0;  // for a held version: its last promotion, with which it retires
+  // For a held version: its draft's, which its promotion takes on.
+  std::optional<uint32_t> lanes;
+  std::optional<Traffic> traffic;
   SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, shard_checksums, holders, released, pinned,
-               promoted_as)
+               promoted_as, lanes, traffic)
 
   // Nothing if there is none yet, or this copy of the catalog lacks it.
   std::optional<uint64_t> ChecksumOf(uint32_t shard) const;
@@ -222,7 +225,7 @@ struct DraftRecord {
   Ticket asked;                   // when the request that began it first reached a leader
   bool commit_requested = false;
   bool sets_meta = false;  // a rollback whose source only has its target's rows; `meta` is the target's
-  // What the model remembers for later plans, once this draft has been published.
+  // What the model remembers for later plans, once this draft's version is current.
   std::optional<uint32_t> lanes;
   std::optional<Traffic> traffic;
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,

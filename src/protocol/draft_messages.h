@@ -22,13 +22,13 @@ inline constexpr uint16_t kBeginDraft = 110;   // BeginDraft -> DraftStatus; not
 inline constexpr uint16_t kGetDraft = 111;     // DraftRef -> DraftStatus; also keeps the draft alive
 inline constexpr uint16_t kFinishPart = 112;   // FinishPart -> DraftStatus; the node right will do too
 inline constexpr uint16_t kCommitDraft = 113;  // CommitDraft -> DraftStatus
-inline constexpr uint16_t kCancelDraft = 114;  // DraftRef -> DraftStatus
+inline constexpr uint16_t kCancelDraft = 114;  // CancelDraft -> DraftStatus
 // This needs the admin right.
 inline constexpr uint16_t kBeginRebalance = 115;  // BeginDraft -> DraftStatus
 
 inline constexpr Duration kControlHold = 1s;
 inline constexpr Duration kDefaultIdleTimeout = 30s;
-inline constexpr size_t kRememberedKeys = 2000;  // of published versions
+inline constexpr size_t kRememberedKeys = 2000;  // of each model's published versions
 
 struct TableChange {
   std::string name;
