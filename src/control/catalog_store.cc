@@ -19,7 +19,8 @@ constexpr size_t kBytesPerTransaction = size_t{512} << 10;
 // Before this format, the head's key held the whole catalog.
 constexpr uint32_t kFirstFormatWithRecords = 3;
 
-// It begins as a catalog does, so that an older release can tell why it cannot read it.
+// It begins as a catalog does, so that an older release can tell why it cannot read it. Its level is the
+// writer's, whatever the catalog's: no older controller leads again, while older nodes may still follow.
 struct Head {
   uint32_t format = 0;
   uint32_t level = 0;
@@ -140,7 +141,7 @@ Status CatalogStore::SaveCatalog(const Catalog& catalog, KvTransaction::Put epoc
     SHEAF_TRY(make_room(1, value.size()));
     write.puts.push_back({KeyOfRecord(name), value});
   }
-  const Bytes head = Encode(Head{catalog.format, catalog.level, tree.checksum, std::move(tree.root)});
+  const Bytes head = Encode(Head{catalog.format, kHighestLevel, tree.checksum, std::move(tree.root)});
   SHEAF_TRY(make_room(2, head.size()));
   write.puts.push_back(std::move(epoch));
   write.puts.push_back({kCatalogKey, std::string(AsText(head))});

@@ -42,6 +42,17 @@ Catalog NewCatalog(const ControlOptions& options) {
   return catalog;
 }
 
+// A node that is away may come back with the release that it had.
+void RaiseLevel(Term& term) {
+  const auto is_upgraded = [&](const auto& member) {
+    const Heartbeat* report = term.fleet.LiveReport(member.first);
+    return report != nullptr && report->level >= kHighestLevel;
+  };
+  Catalog& catalog = term.catalog;
+  if (!catalog.stamp.cluster.empty() && std::ranges::all_of(catalog.members, is_upgraded))
+    catalog.level = kHighestLevel;
+}
+
 }  // namespace
 
 class Leader::Impl {
@@ -541,6 +552,7 @@ class Leader::Impl {
     const bool may_differ = upkeep_unsaved_ || calls_unsaved || !term_.saved->drafts.empty();
     if (proof_.saving() || !may_differ) return;
     if (std::exchange(upkeep_unsaved_, false)) MaintainWitnesses(term_);
+    RaiseLevel(term_);
     if (!proof_.Save()) return;
     for (Call& call : calls_) {
       if (call.stage == Call::kUnsaved) call.stage = proof_.saving() ? Call::kSaving : Call::kSaved;

@@ -50,7 +50,7 @@ Status Discard(Term& term, const VersionRecord& version, const Uid& attempt) {
 
 Status ApplyVersionChange(Term& term, const ChangeVersion& request, const ModelScope& scope) {
   Catalog& catalog = term.catalog;
-  if (WasDone(catalog, request.attempt)) return {};
+  if (WasDone(catalog, request.ticket.attempt)) return {};
   const auto version = std::ranges::find(catalog.versions, request.number,
                                          [](const VersionRecord& each) { return each.manifest.number; });
   if (version == catalog.versions.end()) {
@@ -58,7 +58,7 @@ Status ApplyVersionChange(Term& term, const ChangeVersion& request, const ModelS
     return Error(Code::kNotFound, "version ", request.number, existed ? " is retired" : " does not exist");
   }
   SHEAF_TRY(scope.Check(version->manifest.model));
-  if (request.action == VersionAction::kDiscard) return Discard(term, *version, request.attempt);
+  if (request.action == VersionAction::kDiscard) return Discard(term, *version, request.ticket.attempt);
   const bool pins = request.action == VersionAction::kPin;
   if (std::exchange(version->pinned, pins) == pins) return {};
   RecordEvent(term, catalog,
@@ -71,7 +71,7 @@ Status ApplyVersionChange(Term& term, const ChangeVersion& request, const ModelS
 Status ApplyDrop(Term& term, const DropModel& request) {
   Catalog& catalog = term.catalog;
   const std::string& name = request.model;
-  if (WasDone(catalog, request.attempt)) return {};
+  if (WasDone(catalog, request.ticket.attempt)) return {};
   SHEAF_TRY(ValidateModelName(name));
   if (name == kDefaultModelName)
     return Error(Code::kInvalidArgument,
@@ -94,7 +94,7 @@ Status ApplyDrop(Term& term, const DropModel& request) {
   for (DraftOutcome& outcome : catalog.history) {
     if (outcome.model == name) outcome.model_dropped = true;
   }
-  Remove(catalog, request.attempt, is_its);
+  Remove(catalog, request.ticket.attempt, is_its);
   ForgetKeys(catalog, name);
   catalog.models.erase(name);
   RecordEvent(term, catalog, {.action = "drop-model", .detail = "with all its versions", .model = name});

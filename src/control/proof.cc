@@ -134,6 +134,10 @@ void Proof::PutInForce(CatalogHandle catalog, Bytes encoded) {
 Status Proof::Judge(const Heartbeat& heartbeat) const {
   if (!newest_) return {};
   const std::string& name = heartbeat.node.info.name;
+  if (heartbeat.level < newest_->level) {
+    return Error(kOtherCluster, name, " runs an older release, at level ", heartbeat.level,
+                 ", and the catalog needs level ", newest_->level, ": upgrade it");
+  }
   const CatalogStamp& theirs = Allegiance(heartbeat);
   if (theirs.cluster != newest_->stamp.cluster) {
     if (theirs.published == 0 || Outranks(theirs)) return {};

@@ -27,6 +27,7 @@ struct FakeNode {
   bool syncs_witness = true;
   bool sends_catalogs = true;
   bool has_clients = false;
+  uint32_t level = kHighestLevel;
   Status refusal;  // of each draft and candidate
   Vitals vitals;
   Duration disk_failing_for{};
@@ -290,6 +291,7 @@ class TestCluster {
     report.required = std::max(required, node.last_reply.overdue);
     report.usage.has_clients = node.has_clients;
     report.vitals = node.vitals;
+    report.level = node.level;
     if (IsDiskFailure(node.refusal)) report.disk_failure = node.refusal;
     report.disk_failing_for = node.disk_failing_for;
     report.hold_after = node.last_reply.hold_after.value_or(0);

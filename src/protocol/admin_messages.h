@@ -27,22 +27,29 @@ inline constexpr uint16_t kGetHistory = 140;  // Empty -> EventList
 // This needs the publish right.
 inline constexpr uint16_t kChangeVersion = 150;  // ChangeVersion -> Empty
 
+// Goes with each call that changes the cluster, so that neither a repeat nor a late copy undoes a later one.
+struct CommandTicket {
+  Uid attempt;                    // the same in each repeat of one call
+  std::optional<uint64_t> after;  // ClusterStatus::command_count, just before this repeat
+  SHEAF_FIELDS(attempt, after)
+};
+
 enum class VersionAction : uint8_t { kPin = 0, kUnpin = 1, kDiscard = 2 };
 
 // kNotFound unless the version is retained. Only a held version that is not pinned can be discarded.
 struct ChangeVersion {
   uint64_t number = 0;
   VersionAction action = VersionAction::kPin;
-  Uid attempt;  // the same in each repeat of one call
-  SHEAF_FIELDS(number, action, attempt)
+  CommandTicket ticket;
+  SHEAF_FIELDS(number, action, ticket.attempt, ticket.after)
 };
 
 // kConflict if one of its versions is pinned, or without `force` if it was read in the last minute.
 struct DropModel {
   std::string model;
   bool force = false;
-  Uid attempt;
-  SHEAF_FIELDS(model, force, attempt)
+  CommandTicket ticket;
+  SHEAF_FIELDS(model, force, ticket.attempt, ticket.after)
 };
 
 inline constexpr uint32_t kMostKeptContents = 32;
@@ -50,13 +57,15 @@ inline constexpr uint32_t kMostKeptContents = 32;
 // How many different contents the cluster retains. A request without a count only asks.
 struct KeepVersions {
   std::optional<uint32_t> count;
-  SHEAF_FIELDS(count)
+  CommandTicket ticket;
+  SHEAF_FIELDS(count, ticket)
 };
 
 struct LimitCaller {
   std::string name;
   std::optional<uint64_t> ids_per_s;  // at each server; none lifts the limit
-  SHEAF_FIELDS(name, ids_per_s)
+  CommandTicket ticket;
+  SHEAF_FIELDS(name, ids_per_s, ticket)
 };
 
 struct EventList {
@@ -142,7 +151,8 @@ struct Recover {
   std::vector<std::string> accept_loss;
   std::optional<uint64_t> next_version;        // kInvalidArgument if it would lower the next number
   std::vector<std::string> discard_histories;  // their running nodes delete that history's copies, and rejoin
-  SHEAF_FIELDS(accept_loss, next_version, discard_histories)
+  CommandTicket ticket;
+  SHEAF_FIELDS(accept_loss, next_version, discard_histories, ticket)
 };
 
 struct ClusterStatus {
@@ -164,8 +174,9 @@ struct ClusterStatus {
   RecoveryStatus recovery;
   // By name. This, the versions, the drafts and the history leave out models that the caller's rights do.
   std::vector<ModelStatus> models;
+  uint64_t command_count = 0;  // for a CommandTicket
   SHEAF_FIELDS(cluster, leader, revision, version, shards, replicas, under_replicated, unavailable, nodes,
-               routers, versions, drafts, history, warnings, cluster_name, recovery, models)
+               routers, versions, drafts, history, warnings, cluster_name, recovery, models, command_count)
 };
 
 // Asks whether these shard nodes can stop together. kNotFound for an unknown name.
@@ -194,7 +205,8 @@ enum class NodeAction : uint8_t {
 struct ChangeNode {
   std::string node;
   NodeAction action = NodeAction::kDrain;
-  SHEAF_FIELDS(node, action)
+  CommandTicket ticket;
+  SHEAF_FIELDS(node, action, ticket)
 };
 
 }  // namespace sheaf

@@ -126,10 +126,12 @@ struct Heartbeat {
   Status disk_failure;  // ok unless the disk is full, failing or stuck
   Duration disk_failing_for{};
 
-  uint64_t hold_after = 0;  // as it was last told
+  uint64_t hold_after = 0;        // as it was last told
+  uint32_t level = kLowestLevel;  // the highest of a catalog that it can read
+  uint64_t seen_by_readers = 0;   // as in RouterHeartbeat
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
-               disk_failing_for, hold_after)
+               disk_failing_for, hold_after, level, seen_by_readers)
 };
 
 // The addresses of both lists, in order, each once.

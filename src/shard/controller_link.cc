@@ -87,6 +87,7 @@ Heartbeat ControllerLink::Compose() const {
 
 void ControllerLink::Send() {
   Heartbeat heartbeat = Compose();
+  heartbeat.level = kHighestLevel;
   heartbeat.sequence = ++sequence_;
   news_sent_ = NewsIn(heartbeat);
   backing_off_ = false;
