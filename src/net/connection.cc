@@ -250,10 +250,11 @@ Status Connection::ReviewCertificates(int64_t unix_s) {
 
   if (!open_) return {};
   const Grant& renewed = latest->own;
-  if (renewed.rights != own.rights || renewed.holder != own.holder || renewed.authority != own.authority) {
+  if (!renewed.SameButForExpiry(own)) {
     outdated_unix_s_ = unix_s;
-  } else if (!outdated_unix_s_ && renewed.expires_unix_s > own.expires_unix_s) {
-    outdated_unix_s_ = unix_s + static_cast<int64_t>(random.Below(own.expires_unix_s - unix_s));
+  } else if (!outdated_unix_s_ && renewed.expires_unix_s != own.expires_unix_s) {
+    const int64_t left_s = std::min(own.expires_unix_s, renewed.expires_unix_s) - unix_s;
+    outdated_unix_s_ = unix_s + static_cast<int64_t>(random.Below(std::max<int64_t>(left_s, 1)));
   }
   if (outdated_unix_s_) {
     outdated_ = unix_s >= *outdated_unix_s_;

@@ -1,11 +1,15 @@
 #include "net/grant.h"
 
+#include <openssl/err.h>
 #include <openssl/x509.h>
 
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <memory>
+#include <optional>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -25,13 +29,19 @@ constexpr std::array<std::pair<Rights, std::string_view>, 6> kRightNames = {
 constexpr std::string_view kClusterPrefix = "cluster:";
 constexpr std::string_view kModelPrefix = "model:";
 
-std::vector<std::string_view> SubjectFields(const X509* certificate, int kind) {
+// In UTF-8. Nothing if one is not text.
+std::optional<std::vector<std::string>> SubjectFields(const X509* certificate, int kind) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
-  std::vector<std::string_view> fields;
+  std::vector<std::string> fields;
   for (int i = -1; (i = X509_NAME_get_index_by_NID(subject, kind, i)) >= 0;) {
-    const ASN1_STRING* field = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, i));
-    fields.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(field)),
-                        ASN1_STRING_length(field));
+    unsigned char* text = nullptr;
+    const int size = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, i)));
+    const std::unique_ptr<unsigned char, void (*)(void*)> owner(text, [](void* each) { OPENSSL_free(each); });
+    if (size < 0) {
+      ERR_clear_error();
+      return std::nullopt;
+    }
+    fields.emplace_back(text, text + size);
   }
   return fields;
 }
@@ -57,9 +67,12 @@ std::string DescribeRights(Rights rights) {
 Grant Grant::Of(const stack_st_X509* chain) {
   const X509* own = sk_X509_value(chain, 0);
   Grant grant;
-  for (const std::string_view name : SubjectFields(own, NID_commonName)) grant.holder = name;
+  const auto names = SubjectFields(own, NID_commonName);
+  if (names && !names->empty()) grant.holder = names->back();
+  // A field that cannot be read could be a limit, so then none grants anything.
+  const auto units = names ? SubjectFields(own, NID_organizationalUnitName) : std::nullopt;
   Rights named = 0;
-  for (const std::string_view unit : SubjectFields(own, NID_organizationalUnitName)) {
+  for (const std::string_view unit : units.value_or(std::vector<std::string>())) {
     for (const auto& [right, name] : kRightNames) named |= unit == name ? right : 0;
     if (unit.starts_with(kClusterPrefix)) grant.cluster = unit.substr(kClusterPrefix.size());
     if (unit.starts_with(kModelPrefix)) grant.models.patterns.emplace_back(unit.substr(kModelPrefix.size()));
@@ -81,6 +94,11 @@ std::string KeyDigest(const X509* certificate) {
   unsigned size = 0;
   X509_pubkey_digest(certificate, EVP_sha256(), digest.data(), &size);
   return {digest.begin(), digest.begin() + size};
+}
+
+bool Grant::SameButForExpiry(const Grant& other) const {
+  return std::tie(rights, holder, cluster, authority, models.patterns) ==
+         std::tie(other.rights, other.holder, other.cluster, other.authority, other.models.patterns);
 }
 
 Status Grant::CheckExpiry() const {

@@ -40,9 +40,11 @@ struct Grant {
   // server always has all.
   ModelScope models;
 
-  // The holder's certificate comes first. A server's never grants publish or admin, whatever it says.
+  // The holder's certificate comes first. A server's never grants publish or admin, whatever it says, and
+  // one with a field that is not text grants nothing.
   static Grant Of(const stack_st_X509* chain);
 
+  bool SameButForExpiry(const Grant& other) const;
   // kUnavailable once it has expired.
   Status CheckExpiry() const;
 };

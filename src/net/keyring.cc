@@ -6,13 +6,16 @@
 #include <openssl/x509v3.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "base/file.h"
 #include "base/fork_gate.h"
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/reserve.h"
 #include "base/status.h"
+#include "base/thread.h"
 #include "net/tls_stream.h"
 
 namespace sheaf {
@@ -23,13 +26,28 @@ struct FreeCertificates {
 };
 using Certificates = std::unique_ptr<STACK_OF(X509), FreeCertificates>;
 
+constexpr Duration kReadPatience = 20ms;
+constexpr Duration kHungAfter = 5s;
+
+std::unique_ptr<BIO, decltype(&BIO_free)> Open(std::string_view pem) {
+  return {BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free};
+}
+
+// OpenSSL would otherwise ask at the terminal, and wait.
+int NoPassphrase(char* /*buffer*/, int /*size*/, int /*writing*/, void* /*data*/) { return -1; }
+
+Status Unusable(const std::string& path, std::string_view why) {
+  return Error(Code::kInvalidArgument, "cannot use \"", path, "\": ", why);
+}
+
 Result<Certificates> ParseCertificates(std::string_view pem) {
-  const std::unique_ptr<BIO, decltype(&BIO_free)> text(
-      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  const auto text = Open(pem);
   Certificates certificates(sk_X509_new_null());
-  while (X509* next =
-             text && certificates ? PEM_read_bio_X509_AUX(text.get(), nullptr, nullptr, nullptr) : nullptr) {
-    if (sk_X509_push(certificates.get(), next) == 0) X509_free(next);
+  while (X509* next = text && certificates ? PEM_read_bio_X509_AUX(text.get(), nullptr, NoPassphrase, nullptr)
+                                           : nullptr) {
+    if (sk_X509_push(certificates.get(), next) != 0) continue;
+    X509_free(next);
+    certificates.reset();
   }
   const bool whole = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
   ERR_clear_error();
@@ -38,20 +56,47 @@ Result<Certificates> ParseCertificates(std::string_view pem) {
   return certificates;
 }
 
-Result<Certificates> ReadCertificates(const std::string& path) {
-  const Result<std::string> text = ReadFile(path);
-  Result<Certificates> read = text.ok() ? ParseCertificates(*text) : text.status();
-  if (!read.ok())
-    return Error(Code::kInvalidArgument, "cannot use \"", path, "\": ", read.status().message());
+Result<Certificates> ParseFile(const std::string& path, std::string_view pem) {
+  Result<Certificates> read = ParseCertificates(pem);
+  if (!read.ok()) return Unusable(path, read.status().message());
   return read;
 }
 
-bool SignedAnother(X509* authority, const Certificates& all) {
+template <class Predicate>
+bool Any(const Certificates& all, Predicate predicate) {
   for (int i = 0; i < sk_X509_num(all.get()); ++i) {
-    X509* other = sk_X509_value(all.get(), i);
-    if (X509_self_signed(other, 0) != 1 && X509_check_issued(authority, other) == X509_V_OK) return true;
+    if (predicate(sk_X509_value(all.get(), i))) return true;
   }
   return false;
+}
+
+bool IsRoot(X509* authority) { return X509_self_signed(authority, 0) == 1; }
+bool Signed(X509* authority, X509* other) { return X509_check_issued(authority, other) == X509_V_OK; }
+
+// Whether `authority` is, or may be, only the ancestor of another in `all`. Where a chain has a gap, any root
+// may lie above it, unless it can sign no authority or has signed `own`.
+bool MayBeAncestor(X509* authority, const Certificates& all, X509* own) {
+  if (Any(all, [&](X509* other) { return !IsRoot(other) && Signed(authority, other); })) return true;
+  const auto lacks_issuer = [&](X509* other) {
+    return !Any(all, [&](X509* issuer) { return Signed(issuer, other); });
+  };
+  return IsRoot(authority) && X509_get_pathlen(authority) != 0 && !Signed(authority, own) &&
+         Any(all, lacks_issuer);
+}
+
+Status UseOwn(SSL_CTX* context, const Certificates& chain, const Credentials& files, const PemTexts& texts) {
+  const auto is_refused = [&](X509* each) {
+    return (each == sk_X509_value(chain.get(), 0) ? SSL_CTX_use_certificate(context, each)
+                                                  : SSL_CTX_add1_chain_cert(context, each)) != 1;
+  };
+  if (Any(chain, is_refused)) return Unusable(files.cert, TakeTlsError());
+  const auto text = Open(texts.key);
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      text ? PEM_read_bio_PrivateKey(text.get(), nullptr, NoPassphrase, nullptr) : nullptr, EVP_PKEY_free);
+  if (!key) return Unusable(files.key, Cat(TakeTlsError(), "; a key must have no passphrase"));
+  if (SSL_CTX_use_PrivateKey(context, key.get()) != 1 || SSL_CTX_check_private_key(context) != 1)
+    return Unusable(files.key, TakeTlsError());
+  return {};
 }
 
 // `purpose` is OpenSSL's name for what the holder wants to be.
@@ -69,44 +114,57 @@ Result<Grant> Verify(SSL_CTX* context, const Certificates& chain, const char* pu
   return Error(Code::kPermissionDenied, X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
 }
 
-// A file that cannot be read counts as empty, and loading it then says why.
-uint64_t ChecksumOf(const Credentials& files) {
-  uint64_t checksum = 0;
-  for (const std::string* path : {&files.ca, &files.cert, &files.key}) {
-    const Result<std::string> text = ReadFile(*path);
-    checksum = Mix(checksum) ^ (text.ok() ? Checksum(*text) : 0);
-  }
-  return checksum;
+Result<std::future<Result<PemTexts>>> StartReading(const Credentials& files) try {
+  std::packaged_task<Result<PemTexts>()> read([files] {
+    NameThread("sheaf-keys");
+    const UseReserve reserve;
+    return PemTexts::Read(files);
+  });
+  std::future<Result<PemTexts>> texts = read.get_future();
+  const BlockSignals blocked;
+  std::thread(std::move(read)).detach();
+  return texts;
+} catch (const std::system_error& error) {
+  return Error(Code::kNoSpace, "no thread to read the certificates: ", error.what());
 }
 
 }  // namespace
 
-Result<Keys> Keys::Load(const Credentials& files, Role role, bool renewal) {
+Result<PemTexts> PemTexts::Read(const Credentials& files) {
+  PemTexts texts;
+  for (const auto& [path, text] :
+       {std::pair(&files.ca, &texts.ca), {&files.cert, &texts.cert}, {&files.key, &texts.key}}) {
+    Result<std::string> read = ReadFile(*path);
+    if (!read.ok()) return Unusable(*path, read.status().message());
+    *text = *std::move(read);
+  }
+  return texts;
+}
+
+uint64_t PemTexts::Checksum() const {
+  return Mix(Mix(sheaf::Checksum(ca)) ^ sheaf::Checksum(cert)) ^ sheaf::Checksum(key);
+}
+
+Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role role, bool renewal) {
   const HoldForks hold;
-  Keys keys{.checksum = ChecksumOf(files)};  // first, so that a change from here on is noticed later
+  Keys keys{.checksum = texts.Checksum()};
   SHEAF_ASSIGN(keys.context, TlsStream::NewContext());
   SSL_CTX* context = keys.context.get();
-  const auto unusable = [](const std::string& path) {
-    return Error(Code::kInvalidArgument, "cannot use \"", path, "\": ", TakeTlsError());
-  };
 
-  SHEAF_ASSIGN(const Certificates authorities, ReadCertificates(files.ca));
+  SHEAF_ASSIGN(const Certificates authorities, ParseFile(files.ca, texts.ca));
+  SHEAF_ASSIGN(const Certificates own, ParseFile(files.cert, texts.cert));
   X509_STORE* trusted = SSL_CTX_get_cert_store(context);
   X509_STORE_set_flags(trusted, X509_V_FLAG_PARTIAL_CHAIN);
+  X509_STORE_set_depth(trusted, 0);  // An authority vouches only for what it signed itself.
   for (int i = 0; i < sk_X509_num(authorities.get()); ++i) {
     X509* authority = sk_X509_value(authorities.get(), i);
-    keys.has_root |= X509_self_signed(authority, 0) == 1;
-    if (SignedAnother(authority, authorities)) continue;
-    if (X509_STORE_add_cert(trusted, authority) != 1) return unusable(files.ca);
+    keys.has_root |= IsRoot(authority);
+    if (MayBeAncestor(authority, authorities, sk_X509_value(own.get(), 0))) continue;
+    if (X509_STORE_add_cert(trusted, authority) != 1) return Unusable(files.ca, TakeTlsError());
     keys.authorities.insert(KeyDigest(authority));
   }
 
-  SHEAF_ASSIGN(const Certificates own, ReadCertificates(files.cert));
-  if (SSL_CTX_use_certificate_chain_file(context, files.cert.c_str()) != 1) return unusable(files.cert);
-  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
-    return unusable(files.key);
-  }
+  SHEAF_TRY(UseOwn(context, own, files, texts));
   keys.own = Grant::Of(own.get());
   if (const Status valid = keys.own.CheckExpiry(); !valid.ok())
     return Error(Code::kPermissionDenied, files.cert, ": ", valid.message());
@@ -119,7 +177,7 @@ Result<Keys> Keys::Load(const Credentials& files, Role role, bool renewal) {
     const Result<Grant> verified = Verify(context, own, purpose);
     if (!verified.ok()) {
       return Error(Code::kInvalidArgument, files.cert, " is not valid under ", files.ca, ": ",
-                   verified.status().message());
+                   verified.status().message(), "; the authority that signed it must be in that file");
     }
     keys.own = *verified;
     return {};
@@ -161,20 +219,37 @@ Status Keyring::trouble() const {
 }
 
 void Keyring::Refresh(const std::string& cluster_name, Time now) {
-  Time due = next_look_.load();
-  if (now < due || !next_look_.compare_exchange_strong(due, now + kRefreshInterval)) return;
-  Status outcome = Reload(cluster_name);
-  if (!outcome.ok()) outcome = outcome.Within("still using the certificates that it last loaded");
-  if (!outcome.ok() && trouble().code() != outcome.code()) LogWarning(outcome.message());
+  if (now < next_look_.load()) return;
+  const std::unique_lock looking(look_mutex_, std::try_to_lock);
+  std::optional<Status> outcome = looking ? Look(cluster_name, now) : std::nullopt;
+  if (!outcome) return;
+  next_look_ = now + kRefreshInterval;
+  if (!outcome->ok()) outcome = outcome->Within("still using the certificates that it last loaded");
+  if (!outcome->ok() && trouble().code() != outcome->code()) LogWarning(outcome->message());
   const std::lock_guard lock(mutex_);
-  trouble_ = std::move(outcome);
+  trouble_ = *std::move(outcome);
 }
 
-Status Keyring::Reload(const std::string& cluster_name) {
-  if (ChecksumOf(files_) == current()->checksum) return {};
+std::optional<Status> Keyring::Look(const std::string& cluster_name, Time now) {
+  Duration patience{};
+  if (!reading_.valid()) {
+    SHEAF_ASSIGN(reading_, StartReading(files_));
+    reading_since_ = now;
+    patience = kReadPatience;
+  }
+  if (reading_.wait_for(patience) != std::future_status::ready) {
+    if (now - reading_since_ < kHungAfter) return std::nullopt;
+    return Error(Code::kUnavailable, "reading ", files_.cert, " or its companions hangs");
+  }
+  SHEAF_ASSIGN(const PemTexts texts, reading_.get());
+  return Take(texts, cluster_name);
+}
+
+Status Keyring::Take(const PemTexts& texts, const std::string& cluster_name) {
+  if (texts.Checksum() == current()->checksum) return {};
   Credentials files = files_;
   files.cluster = cluster_name;
-  SHEAF_ASSIGN(Keys keys, Keys::Load(files, role_, /*renewal=*/true));
+  SHEAF_ASSIGN(Keys keys, Keys::Load(files, texts, role_, /*renewal=*/true));
   Adopt(std::move(keys));
   LogInfo("reloaded ", files_.cert, " and ", files_.ca);
   return {};

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -11,10 +13,22 @@
 
 namespace sheaf {
 
+// The text of the three files.
+struct PemTexts {
+  // It blocks for as long as their file system does.
+  static Result<PemTexts> Read(const Credentials& files);
+
+  std::string ca;
+  std::string cert;
+  std::string key;
+
+  uint64_t Checksum() const;
+};
+
 // The three files, as they were at one time. Immutable.
 struct Keys {
   // Only for a server, or a `renewal`, must the certificate be one that its peers would accept.
-  static Result<Keys> Load(const Credentials& files, Role role, bool renewal);
+  static Result<Keys> Load(const Credentials& files, const PemTexts& texts, Role role, bool renewal);
 
   // For a client that another TLS library has let in: its certificate, then any intermediates.
   Result<Grant> VerifyClient(std::string_view pem_chain) const;
@@ -36,18 +50,23 @@ class Keyring {
 
   std::shared_ptr<const Keys> current() const;
   // Takes the files if they have changed, and are sound and for this cluster. It does nothing if it last
-  // looked within kRefreshInterval.
+  // looked within kRefreshInterval. Another thread reads them, and if that is slow, a later call takes them.
   void Refresh(const std::string& cluster_name, Time now);
   // Why the files were not taken at the last look.
   Status trouble() const;
 
  private:
-  Status Reload(const std::string& cluster_name);
+  // Nothing while the read is under way, and not overdue.
+  std::optional<Status> Look(const std::string& cluster_name, Time now);
+  Status Take(const PemTexts& texts, const std::string& cluster_name);
   void Adopt(Keys keys);
 
   Credentials files_;
   const Role role_;
   std::atomic<Time> next_look_{};
+  std::mutex look_mutex_;
+  std::future<Result<PemTexts>> reading_;  // guarded by look_mutex_
+  Time reading_since_;                     // guarded by look_mutex_
   mutable std::mutex mutex_;
   std::shared_ptr<const Keys> current_;  // guarded by mutex_
   Status trouble_;                       // guarded by mutex_

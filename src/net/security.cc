@@ -20,12 +20,14 @@ Result<Security> Security::Load(const Credentials& credentials) { return LoadAs(
 
 Result<Security> Security::LoadAs(const Credentials& credentials, Hello self) {
   SHEAF_TRY(ProcessGuard().Check());
+  // Before the hold, since a file system can hang.
+  SHEAF_ASSIGN(const PemTexts texts, credentials.insecure ? PemTexts() : PemTexts::Read(credentials));
   const HoldForks hold;
   self.cluster.name = credentials.cluster;
   Security security(std::move(self));
   if (credentials.insecure) return security;
   const Role role = security.identity().hello().role;
-  SHEAF_ASSIGN(Keys keys, Keys::Load(credentials, role, /*renewal=*/false));
+  SHEAF_ASSIGN(Keys keys, Keys::Load(credentials, texts, role, /*renewal=*/false));
   if (!keys.own.cluster.empty()) security.identity().SetCluster({.name = keys.own.cluster});
   security.keyring_ = std::make_shared<Keyring>(credentials, role, std::move(keys));
   return security;

@@ -32,10 +32,10 @@ Rights RightsFor(Role role);
 // Loaded credentials, and the identity that goes with them. Copies are cheap and share that identity, and any
 // thread may use them.
 //
-// Both sides of a connection show a certificate under one of the cluster's authorities, and a server's must
-// have the right for its role. Those authorities are the ones in `ca` that signed no other there, so a root
-// beside the cluster's intermediate lets nobody else in. Host names are not checked, because identity is not
-// an address.
+// Both sides of a connection show a certificate that one of the cluster's authorities signed itself, and a
+// server's must have the right for its role. Those authorities are the ones in `ca` that lie above no other
+// there, so a root beside the cluster's intermediate lets nobody else in. Host names are not checked, because
+// identity is not an address.
 class Security {
  public:
   // For a client.

@@ -1,10 +1,13 @@
 #include "net/security.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <sys/stat.h>
 
+#include <filesystem>
 #include <map>
 #include <thread>
 
@@ -16,6 +19,7 @@ namespace sheaf {
 namespace {
 
 using ::testing::HasSubstr;
+using Names = std::vector<std::string>;
 
 constexpr Duration kPatience = 60s;
 constexpr int kDay = 86'400;
@@ -33,14 +37,20 @@ class SecurityTest : public testing::Test {
 
   // With no rights, an authority.
   void Sign(const std::string& name, const std::string& issuer, const std::vector<std::string>& rights = {},
-            int seconds = kDay) {
+            int seconds = kDay, int type_of_last_unit = 0) {
     Holder& made = holders_[name];
     X509* certificate = made.certificate.get();
     const auto add = [&](const char* field, const std::string& value) {
       X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), field, MBSTRING_ASC,
-                                 reinterpret_cast<const uint8_t*>(value.c_str()), -1, -1, 0);
+                                 reinterpret_cast<const uint8_t*>(value.data()),
+                                 static_cast<int>(value.size()), -1, 0);
     };
     for (const std::string& right : rights) add("OU", right);
+    if (type_of_last_unit != 0) {
+      const int last = static_cast<int>(rights.size()) - 1;
+      X509_NAME_ENTRY_get_data(X509_NAME_get_entry(X509_get_subject_name(certificate), last))->type =
+          type_of_last_unit;
+    }
     add("CN", name);
     X509_set_version(certificate, X509_VERSION_3);
     X509_gmtime_adj(X509_getm_notBefore(certificate), -kDay);
@@ -51,6 +61,8 @@ class SecurityTest : public testing::Test {
     X509_add1_ext_i2d(certificate, NID_basic_constraints, &constraints, 1, 0);
     ASSERT_GT(X509_sign(certificate, holders_.at(issuer).key.get(), EVP_sha256()), 0);
   }
+
+  void Forget(const std::string& name) { holders_.erase(name); }
 
   std::string Pem(const std::vector<std::string>& names) {
     std::string path = Cat(dir_.path(), "/", ++files_, ".pem");
@@ -66,10 +78,19 @@ class SecurityTest : public testing::Test {
     return {.ca = Pem(trusted), .cert = Pem(chain), .key = key};
   }
 
-  // It answers with the caller's rights.
+  void EncryptKey(const Credentials& files, const std::string& name) {
+    const File file(BIO_new_file(files.key.c_str(), "w"), BIO_free);
+    std::string passphrase = "a passphrase";
+    PEM_write_bio_PrivateKey(file.get(), holders_.at(name).key.get(), EVP_aes_128_cbc(), nullptr, 0, nullptr,
+                             passphrase.data());
+  }
+
+  // It answers with the caller's rights, or with the patterns of its models.
   std::unique_ptr<Server> Serve(const Security& security) {
     auto server = std::make_unique<Server>(loop_, security);
     server->Handle(kAsk, kAnyRight, [](const Bytes&, const Responder& to) { to.Reply(to.rights()); });
+    server->Handle(kAskModels, kAnyRight,
+                   [](const Bytes&, const Responder& to) { to.Reply(to.models().patterns); });
     SHEAF_CHECK(server->Listen("127.0.0.1:0").ok());
     return server;
   }
@@ -83,6 +104,9 @@ class SecurityTest : public testing::Test {
     BlockingRpc rpc(*Security::Load(caller));
     return Ask(rpc, server);
   }
+  static Result<Names> AskModels(BlockingRpc& rpc, const Server& server) {
+    return rpc.CallMessage<Names>(server.address(), kAskModels, Empty(), kPatience);
+  }
   static void AwaitExpiry(const Security& security) {
     while (security.CheckExpiry().ok()) std::this_thread::sleep_for(20ms);
   }
@@ -91,6 +115,7 @@ class SecurityTest : public testing::Test {
 
  private:
   static constexpr uint16_t kAsk = 50;
+  static constexpr uint16_t kAskModels = 51;
   using File = std::unique_ptr<BIO, decltype(&BIO_free)>;
   struct Holder {
     std::unique_ptr<X509, decltype(&X509_free)> certificate{X509_new(), X509_free};
@@ -118,6 +143,52 @@ TEST_F(SecurityTest, AnIntermediateAuthorityWorksAndLetsNoSiblingInWithOrWithout
       EXPECT_FALSE(node.VerifyClient(*ReadFile(Pem(chain))).ok());
     }
   }
+}
+
+TEST_F(SecurityTest, ARootLetsNobodyInWhenTheAuthoritiesBelowItAreNotInTheFile) {
+  Sign("policy", "root");
+  Sign("deep", "policy");
+  Sign("deep-node", "deep", {"node"});
+  Sign("deep-reader", "deep", {"read"});
+  Sign("stranger", "sibling", {"read"});
+  Sign("elder", "root", {"read"});
+  const Security node = AsShard(Of({"deep-node"}, {"deep", "root"}));
+  const auto server = Serve(node);
+  EXPECT_TRUE(Ask(Of({"deep-reader"}, {"deep", "root"}), *server).ok());
+  for (const Names& chain : {Names{"stranger", "sibling"}, {"elder"}})
+    EXPECT_EQ(Ask(Of(chain, {"deep"}), *server).status().code(), Code::kPermissionDenied) << chain[0];
+}
+
+TEST_F(SecurityTest, ARemovedAuthorityIsNotTrustedThroughItsRoot) {
+  Sign("next", "next");
+  Sign("next-node", "next", {"node"});
+  const auto server = Serve(AsShard(Of({"next-node"}, {"root", "next"})));
+  EXPECT_EQ(Ask(Of({"reader", "ours"}, {"next"}), *server).status().code(), Code::kPermissionDenied);
+}
+
+TEST_F(SecurityTest, TheAuthorityThatSignedAServerStaysTrustedBesideAnIntermediate) {
+  Sign("former", "former");
+  Sign("former-node", "former", {"node"});
+  Sign("former-reader", "former", {"read"});
+  const auto server = Serve(AsShard(Of({"former-node"}, {"former", "ours"})));
+  EXPECT_TRUE(Ask(Of({"former-reader"}, {"former"}), *server).ok());
+  EXPECT_TRUE(Ask(Of({"reader"}, {"former"}), *server).ok());
+}
+
+TEST_F(SecurityTest, AFieldIsReadInAnyStringTypeAndOneThatIsNoTextGrantsNothing) {
+  const auto widened = [](std::string_view text, size_t width) {
+    std::string wide;
+    for (const char letter : text) wide += std::string(width - 1, '\0') + letter;
+    return wide;
+  };
+  const auto server = Serve(AsShard(Of({"node"})));
+  for (const auto& [type, width] : {std::pair(V_ASN1_BMPSTRING, 2), {V_ASN1_UNIVERSALSTRING, 4}}) {
+    Sign(Cat("wide", width), "ours", {"admin", widened("model:a_*", width)}, kDay, type);
+    BlockingRpc rpc(*Security::Load(Of({Cat("wide", width)})));
+    EXPECT_EQ(*AskModels(rpc, *server), Names{"a_*"});
+  }
+  Sign("bits", "ours", {"admin", widened("model:a_*", 2)}, kDay, V_ASN1_BIT_STRING);
+  EXPECT_EQ(Ask(Of({"bits"}), *server).status().code(), Code::kPermissionDenied);
 }
 
 TEST_F(SecurityTest, TheFirstReleasesServerCertificatesGetOnlyTheirRolesRights) {
@@ -232,6 +303,47 @@ TEST_F(SecurityTest, ARenewalThatWouldNotWorkIsReportedAndNotTaken) {
   }
   Overwrite(files, Of({"next"}));
   RefreshUntil(node, [&] { return node.CheckFiles().ok(); });
+}
+
+TEST_F(SecurityTest, AKeyWithAPassphraseIsRefusedWithoutAskingForIt) {
+  const Credentials files = Of({"node"});
+  EncryptKey(files, "node");
+  EXPECT_THAT(Security::Load(files).status().message(), HasSubstr("must have no passphrase"));
+}
+
+TEST_F(SecurityTest, AReadThatHangsStopsNobodyAndIsReported) {
+  Sign("next", "ours", {"node"});
+  const Credentials files = Of({"node"});
+  const Security node = AsShard(files);
+  const auto server = Serve(node);
+  const std::string pipe = files.ca + ".pipe";
+  ASSERT_EQ(mkfifo(pipe.c_str(), 0600), 0);
+  std::filesystem::remove(files.ca);
+  std::filesystem::create_symlink(pipe, files.ca);
+  RefreshUntil(node, [&] { return node.CheckFiles().message().find("hangs") != std::string::npos; });
+  EXPECT_TRUE(Ask(Of({"reader"}), *server).ok());
+
+  std::filesystem::remove(files.ca);
+  Overwrite(files, Of({"next"}));
+  ASSERT_TRUE(Fd(open(pipe.c_str(), O_WRONLY | O_CLOEXEC)).valid());  // Ends the read.
+  RefreshUntil(node, [&] { return node.CheckFiles().ok(); });
+}
+
+TEST_F(SecurityTest, ARenewalForOtherModelsReplacesOpenConnections) {
+  Sign("team", "ours", {"read", "model:a"});
+  const Credentials files = Of({"team"});
+  const auto server = Serve(AsShard(Of({"node"})));
+  const Security reader = *Security::Load(files);
+  BlockingRpc rpc(reader);
+  ASSERT_EQ(*AskModels(rpc, *server), Names{"a"});
+
+  Forget("team");
+  Sign("team", "ours", {"read", "model:b"});
+  Overwrite(files, Of({"team"}));
+  RefreshUntil(reader, [&] {
+    const Result<Names> models = AskModels(rpc, *server);
+    return models.ok() && *models == Names{"b"};
+  });
 }
 
 TEST_F(SecurityTest, RemovingAnAuthorityEndsItsCallersOpenConnections) {
