@@ -230,36 +230,34 @@ void Batch::WriteCalls(CallWriter& writer) {
   }
 }
 
-void Batch::AddEmptyCall(uint32_t shard) {
-  SHEAF_CHECK(calls_.empty());
-  messages_ = Buffer(sizeof(ShardCallHeader));
-  calls_.push_back({{.shard = shard, .source = static_cast<uint32_t>(sources_.size())}, {}, {}});
-  sources_.push_back(NoRows());
-}
-
 // Calling
 
-ShardCallHeader Batch::HeaderOf(size_t call) const {
+ShardCallHeader Batch::HeaderOf(const CallWriter::Call& call, Duration remaining, Duration patience) const {
   return {.flags = flags_,
           .model = version_->manifest().model_serial,
           .number = version_->number(),
           .version = version_->identity(),
-          .shard = calls_[call].shard,
-          .id_count = calls_[call].id_count,
-          .section_count = calls_[call].section_count};
+          .shard = call.shard,
+          .id_count = call.id_count,
+          .section_count = call.section_count,
+          .remaining_us = Microseconds(std::max<Duration>(remaining, 1us)),
+          .patience_us = Microseconds(patience)};
 }
 
 Bytes Batch::Encode(size_t number, Duration remaining, Duration patience) {
   const Call& call = calls_[number];
-  ShardCallHeader& header = *messages_.as<ShardCallHeader>(call.start) = HeaderOf(number);
-  header.remaining_us = Microseconds(std::max<Duration>(remaining, 1us));
-  header.patience_us = Microseconds(patience);
+  *messages_.as<ShardCallHeader>(call.start) = HeaderOf(call, remaining, patience);
   return messages_.Share(call.start, call.message_bytes());
+}
+
+Bytes Batch::EncodeQuestion(uint32_t shard, Duration remaining, Duration patience) const {
+  const ShardCallHeader header = HeaderOf({.shard = shard}, remaining, patience);
+  return Bytes::Copy(std::as_bytes(std::span(&header, 1)));
 }
 
 Result<ShardReplyHeader> Batch::Accept(size_t number, Bytes reply) {
   Call& call = calls_[number];
-  SHEAF_ASSIGN(const ShardReplyHeader header, ShardReplyHeader::Parse(reply, HeaderOf(number)));
+  SHEAF_ASSIGN(const ShardReplyHeader header, ShardReplyHeader::Parse(reply, HeaderOf(call)));
   if ((header.flags & ShardReplyHeader::kSuperseded) != 0) return header;
   if (reply.size() != size_t{header.header_bytes} + call.row_bytes + call.id_count)
     return Error(Code::kCorrupt, "the reply has the wrong size");

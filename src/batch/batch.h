@@ -52,14 +52,14 @@ class Batch : public std::enable_shared_from_this<Batch> {
   Status Add(const PendingLookup& lookup);
   const ByGroup<Demand>& demand() const { return demand_; }
   void Plan(const BatchPath& path);
-  // After Plan(): a call for no rows, whose reply shows whether the version is current.
-  void AddEmptyCall(uint32_t shard);
 
   size_t call_count() const { return calls_.size(); }
   uint32_t ShardOf(size_t call) const { return calls_[call].shard; }  // kAnyShard for a router
   size_t RowBytesOf(size_t call) const { return calls_[call].row_bytes; }
   // What it returned earlier for that call changes too.
   Bytes Encode(size_t call, Duration remaining, Duration patience);
+  // A call for no rows, whose reply shows whether the version is current. It is not one of the batch's calls.
+  Bytes EncodeQuestion(uint32_t shard, Duration remaining, Duration patience) const;
   // Checks that it is the whole reply to that call. Unless it says "superseded", keeps it, in place of any
   // earlier one.  An answer never changes, so once one has been given the earlier reply stays.
   Result<ShardReplyHeader> Accept(size_t call, Bytes reply);
@@ -124,7 +124,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
   void PlanPart(Part& part, CallWriter& writer);
   void FindRows(const Part& part, const RowFinder::Target& target);
   void WriteCalls(CallWriter& writer);
-  ShardCallHeader HeaderOf(size_t call) const;
+  ShardCallHeader HeaderOf(const CallWriter::Call& call, Duration remaining = {},
+                           Duration patience = {}) const;
 
   std::span<const Piece> PiecesOf(size_t member) const;
   RowRef* RefsOf(const Piece& piece) const { return refs_.as<RowRef>() + piece.first; }

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::chrono::microseconds kLongestDeadline = 1h;
 
-class Failure final : public Answer {
+class Failure : public Answer {
  public:
   explicit Failure(Status status) : status_(std::move(status)) {}
 
@@ -26,6 +26,14 @@ class Failure final : public Answer {
 
  private:
   Status status_;
+};
+
+struct Superseded final : Failure {
+  explicit Superseded(uint64_t number)
+      : Failure(Error(Code::kVersionUnavailable, "version ", number, " must be read by now")),
+        newest(number) {}
+
+  uint64_t newest;
 };
 
 }  // namespace
@@ -100,7 +108,11 @@ Status CheckRoom(const Request& request, std::span<const TableShape> shapes,
 }
 
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version) {
-  SHEAF_TRY(answer.status());
+  if (!answer.status().ok()) {
+    const auto* superseded = dynamic_cast<const Superseded*>(&answer);
+    if (superseded == nullptr) return answer.status();
+    return ShardCall{.header = call}.SupersededReply(superseded->newest);
+  }
   Buffer reply(ShardReplyBytes(answer.row_bytes(), call.id_count));
   ShardReplyHeader& header = *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, newest_version);
   header.flags = answer.complete() ? 0 : ShardReplyHeader::kPartial;
@@ -115,6 +127,8 @@ AnswerPtr FailedAnswer(Status failure) {
   SHEAF_CHECK(!failure.ok());
   return std::make_shared<Failure>(std::move(failure));
 }
+
+AnswerPtr SupersededAnswer(uint64_t newest) { return std::make_shared<Superseded>(newest); }
 
 AnswerPtr CancelledAnswer(const PendingLookup& lookup) {
   return FailedAnswer({Code::kCancelled, lookup.cancelled() ? "the caller cancelled it" : "shutting down"});

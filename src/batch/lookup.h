@@ -46,10 +46,10 @@ struct PendingLookup {
   std::function<void(AnswerPtr)> done;
   // If it has a number, this version and no other. Without an identity, whichever has that number.
   VersionId exact;
-  bool if_current = false;       // it starts again if a server says that a newer version must be read
-  bool superseded = false;       // that has happened, so its min_version exists
-  bool fills_cache = false;      // skips the queue, and is left out of samples and metrics
-  bool checksums = false;        // only with fills_cache: each row is replaced by its RowChecksum
+  bool if_current = false;   // a server must let its version stand; if one requires a newer, it starts again
+  bool superseded = false;   // that has happened, so its min_version exists
+  bool fills_cache = false;  // skips the queue, and is left out of samples and metrics
+  bool checksums = false;    // only with fills_cache: each row is replaced by its RowChecksum
   LookupMeter* meter = nullptr;  // a client's; without one, it counts in the process's metrics
   uint64_t caller = 0;           // callers take turns
   Duration patience{};           // how long it may wait for company while the engine is idle
@@ -72,6 +72,8 @@ inline size_t StrideOf(const Destination& to) { return to.stride != 0 ? to.strid
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version);
 
 AnswerPtr FailedAnswer(Status failure);
+// For a relayed lookup whose caller must read `newest` or a later version. EncodeReply() tells it so.
+AnswerPtr SupersededAnswer(uint64_t newest);
 AnswerPtr CancelledAnswer(const PendingLookup& lookup);
 
 }  // namespace sheaf

@@ -3,8 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/version_news.h"
+
 namespace sheaf {
 namespace {
+
+static_assert(kRouterLease <= kRouterSilence && kRouterLease <= kElectionGrace);
 
 constexpr Duration kClashPeriod = 3s;
 
@@ -143,7 +147,9 @@ Duration Fleet::RouterSilentFor(const std::string& name) const {
 bool Fleet::RouterLags(const std::string& name, uint64_t version) const {
   const auto found = routers_.find(name);
   if (found == routers_.end()) return InElectionGrace();
-  return IsRouterUp(name) && found->second.last.version < version;
+  // One that the leader cannot call may still be serving on its lease.
+  const bool may_serve = IsRouterUp(name) || now_ - found->second.heard < kRouterLease;
+  return may_serve && found->second.last.version < version;
 }
 
 bool Fleet::IsBeingRead() const {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "model/version_news.h"
+
 namespace sheaf {
 namespace {
 
@@ -29,6 +31,15 @@ TEST(Fleet, ALateReportFromBeforeARestartAcknowledgesNothing) {
     EXPECT_FALSE(*fleet.OnHeartbeat(before));
     EXPECT_FALSE(fleet.Holds("node", kVersion, 0));
   }
+}
+
+TEST(Fleet, ARouterThatCannotBeCalledIsAwaitedUntilItsLeaseEnds) {
+  Fleet fleet(1, Time());
+  fleet.OnRouterHeartbeat({.router = {.name = "router"}, .version = 1});
+  fleet.OnRouterState("router", std::nullopt);
+  EXPECT_TRUE(fleet.RouterLags("router", 2));
+  fleet.Advance(Time() + kRouterLease);
+  EXPECT_FALSE(fleet.RouterLags("router", 2));
 }
 
 TEST(Fleet, AnOlderReportDoesNotReplaceANewerOne) {

@@ -95,7 +95,7 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
       });
       const bool is_first = batch == fresh.end();
       if (is_first) {
-        batch = fresh.emplace(fresh.end(), caller_, version,
+        batch = fresh.emplace(fresh.end(), caller_, paths_, version,
                               lookup.fills_cache ? nullptr : routes_->CacheOf(*version), flags);
       }
       if (batch->Add(std::move(lookup))) host_.Sample(batch->last_added(), *version, now);
@@ -120,7 +120,7 @@ void BatchRunner::Launch(PendingBatch& batch, Time now) {
   const Duration gap = std::min<Duration>(now - std::exchange(last_launch_, now), kLongestGap);
   mean_launch_gap_ += (gap - mean_launch_gap_) / kGapMemory;
   FailIfOutOfMemory(batch, [&] {
-    batch.Plan(paths_, batches_made_++, mean_launch_gap_ / kGapPerPatience, now);
+    batch.Plan(batches_made_++, mean_launch_gap_ / kGapPerPatience, now);
     batch.StartCalls(now);
   });
 }
@@ -186,6 +186,10 @@ void BatchRunner::ReportSlow(const PendingBatch& batch, const PendingBatch::Answ
 
 void BatchRunner::StartAgain(PendingBatch& batch, uint64_t min_version) {
   for (PendingLookup& lookup : batch.TakeLookups()) {
+    if (lookup.relayed && min_version != 0) {  // only its caller can choose another version
+      Answer(std::move(lookup), SupersededAnswer(min_version));
+      continue;
+    }
     lookup.request.min_version = std::max(lookup.request.min_version, min_version);
     lookup.superseded |= min_version != 0;
     again_.push_back(std::move(lookup));

@@ -159,17 +159,23 @@ BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand
   return path;
 }
 
-uint32_t PathChooser::ChooseAny(const VersionRoutes& version, uint32_t lane, Time now) {
-  if (options_.path == LookupPath::kRouters || AnyRouterIsUsable(now)) return kAnyShard;
+std::optional<uint32_t> PathChooser::ChooseAny(const VersionRoutes& version, uint32_t lane,
+                                               std::span<const uint32_t> asked, bool may_wait, Time now) {
+  const auto is_new = [&](uint32_t shard) { return std::ranges::count(asked, shard) == 0; };
+  const bool routers_serve = options_.path == LookupPath::kRouters || AnyRouterIsUsable(now);
+  if (routers_serve && is_new(kAnyShard)) return kAnyShard;
+  if (options_.path == LookupPath::kRouters) return std::nullopt;
   const Manifest& manifest = version.manifest();
   const Group group = HasTables(manifest, Group::kLaned) ? Group::kLaned : Group::kWide;
-  Want(version, group);
-  const ShardRange shards = ShardsOf(manifest.plan, group, lane);
-  for (uint32_t step = 0; step < shards.width; ++step) {
-    const auto shard = static_cast<uint32_t>(shards.first + ((routes_->turn + step) % shards.width));
-    if (IsInReach(version, {shard, 1}, now)) return shard;
+  if (!routers_serve) Want(version, group);
+  const ShardRange own = ShardsOf(manifest.plan, group, lane);
+  for (const ShardRange shards : {own, ShardRange{0, manifest.plan.shards}}) {
+    for (uint32_t step = 0; step < shards.width; ++step) {
+      const auto shard = static_cast<uint32_t>(shards.first + ((routes_->turn + step) % shards.width));
+      if (is_new(shard) && IsInReach(version, {shard, 1}, now)) return shard;
+    }
   }
-  return shards.first;
+  return may_wait && !routers_serve && is_new(own.first) ? std::optional(own.first) : std::nullopt;
 }
 
 void PathChooser::LeaveLane(uint32_t lane) {

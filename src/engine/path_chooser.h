@@ -54,8 +54,10 @@ class PathChooser {
   void OnOutcome(const BatchPath& path, const Detour::Outcome& outcome, Time now);
   // A replica of the shard has said so.
   void OnCrowded(uint32_t shard, Time now);
-  // Whom to ask for no rows: a shard, or kAnyShard.
-  uint32_t ChooseAny(const VersionRoutes& version, uint32_t lane, Time now);
+  // Whom to ask for no rows, other than those `asked`: a shard, or kAnyShard. None if nobody else is in
+  // reach, unless the call `may_wait` for a connection.
+  std::optional<uint32_t> ChooseAny(const VersionRoutes& version, uint32_t lane,
+                                    std::span<const uint32_t> asked, bool may_wait, Time now);
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
   // Whether a routed call should be given up for direct ones.
   bool ShouldLeaveRouters(Time now) { return options_.path == LookupPath::kAuto && !AnyRouterIsUsable(now); }

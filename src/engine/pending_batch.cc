@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "calls/delay_text.h"
+#include "model/caller_messages.h"
 
 namespace sheaf {
 namespace {
@@ -10,30 +11,38 @@ namespace {
 constexpr Duration kFirstReview = 5ms;
 constexpr Duration kLongestReviewInterval = 100ms;
 constexpr int kDeadlinePerPatience = 12;
+constexpr int kDeadlinePerQuestion = 4;
+constexpr Duration kLongestDoubt = 5s;
 constexpr size_t kMostBytesAwaited = size_t{8} << 20;
 // A delay in the reader itself is part of an error once it is this share of the deadline.
 constexpr int kDeadlinePerNotableDelay = 8;
 
 uint32_t Microseconds(Duration duration) { return std::clamp<int64_t>(duration / 1us, 0, UINT32_MAX); }
 
+// A router gives up a little early, so that its partial result or its reason arrives in time.
+Duration TimeFor(uint32_t shard, Duration remaining) {
+  return shard == kAnyShard ? remaining - (remaining / 8) : remaining;
+}
+
+Duration QuestionInterval(Duration allowed) {
+  return std::clamp<Duration>(allowed / kDeadlinePerQuestion, 1ms, HedgedCaller::kSilence);
+}
+
 }  // namespace
 
 class PendingBatch::Call final : public HedgedCaller::Call {
  public:
-  Call(PendingBatch& owner, uint32_t number) : owner_(owner), number_(number) {}
+  // Without a number it is a question.
+  Call(PendingBatch& owner, uint32_t to, std::optional<uint32_t> number)
+      : shard(to), owner_(owner), number_(number) {}
 
   Status Accept(Frame reply, PeerId peer) override {
-    SHEAF_ASSIGN(const ShardReplyHeader header, owner_.batch_->Accept(number_, std::move(reply.payload)));
-    owner_.node_wait_ = std::max<Duration>(owner_.node_wait_, header.waited_us * 1us);
-    if (header.crowded != 0) owner_.crowded_shards_.push_back(header.shard);
-    owner_.last_call_ = number_;
-    owner_.last_peer_ = peer;
-    owner_.last_delays_ = header.delays();
-    const bool required = (header.flags & ShardReplyHeader::kSuperseded) != 0;
-    if (header.newest_version > owner_.version().number() && !owner_.newer_.required) {
-      owner_.has_news_ |= required || owner_.newer_.number == 0;
-      owner_.newer_ = {.number = header.newest_version, .teller = peer, .required = required};
-    }
+    SHEAF_ASSIGN(const ShardReplyHeader header,
+                 number_
+                     ? owner_.batch_->Accept(*number_, std::move(reply.payload))
+                     : ShardReplyHeader::Parse(reply.payload, Load<ShardCallHeader>(payload.bytes.data())));
+    owner_.last_call_ = this;
+    owner_.Hear(header, reply.health, peer);
     // It is kept, in case no other router does better.
     if ((header.flags & ShardReplyHeader::kPartial) != 0 && reply.health != Health::kServing)
       return {Code::kUnavailable, "the router cannot reach the shards"};
@@ -44,33 +53,38 @@ class PendingBatch::Call final : public HedgedCaller::Call {
     // The version is in the view, so a replica that lacks it is only behind.
     const bool behind = ended.code() == Code::kVersionUnavailable || ended.code() == Code::kCorrupt;
     outcome = behind ? Status(Code::kUnavailable, ended.message()) : ended;
-    owner_.bytes_awaited_ -= owner_.batch_->RowBytesOf(number_);
-    owner_.calls_answered_ += ended.ok() ? 1 : 0;
     owner_.lacks_a_shard_ |= outcome->code() == Code::kUnavailable && !is_routed();
-    owner_.has_news_ |=
-        ++owner_.calls_ended_ == owner_.calls_.size() || !ended.ok() || !owner_.unstarted_.empty();
+    owner_.has_news_ |= !number_ || !ended.ok() || !owner_.unstarted_.empty();
+    if (!number_) return;
+    owner_.bytes_awaited_ -= owner_.batch_->RowBytesOf(*number_);
+    owner_.calls_answered_ += ended.ok() ? 1 : 0;
+    owner_.has_news_ |= ++owner_.calls_ended_ == owner_.calls_.size();
   }
 
-  bool is_routed() const { return owner_.batch_->ShardOf(number_) == kAnyShard; }
-  std::string whom() const {
-    return is_routed() ? "through routers" : Cat("replicas of shard ", owner_.batch_->ShardOf(number_));
-  }
+  bool is_open() const { return !outcome; }
+  bool is_answered() const { return outcome && outcome->ok(); }
+  bool is_routed() const { return shard == kAnyShard; }
+  std::string whom() const { return is_routed() ? "through routers" : Cat("replicas of shard ", shard); }
 
+  const uint32_t shard;
   std::optional<Status> outcome;
 
  private:
   PendingBatch& owner_;
-  uint32_t number_;
+  std::optional<uint32_t> number_;
 };
 
-PendingBatch::PendingBatch(HedgedCaller& caller, VersionPtr version, std::shared_ptr<const HotCache> cache,
-                           uint16_t flags)
+PendingBatch::PendingBatch(HedgedCaller& caller, PathChooser& paths, VersionPtr version,
+                           std::shared_ptr<const HotCache> cache, uint16_t flags)
     : caller_(caller),
+      paths_(paths),
       flags_(flags),
-      batch_(std::make_shared<Batch>(std::move(version), std::move(cache), flags)) {}
+      batch_(std::make_shared<Batch>(std::move(version), std::move(cache), flags)),
+      word_((flags & ShardCallHeader::kIfCurrent) != 0 ? Word::kNone : Word::kGiven) {}
 
 PendingBatch::~PendingBatch() {
   for (Call& call : calls_) caller_.Cancel(call);
+  for (Call& question : questions_) caller_.Cancel(question);
 }
 
 bool PendingBatch::Add(PendingLookup&& lookup) {
@@ -83,25 +97,16 @@ bool PendingBatch::Add(PendingLookup&& lookup) {
   return entry.refusal.ok();
 }
 
-void PendingBatch::Plan(PathChooser& paths, size_t router_turn, Duration patience, Time now) {
+void PendingBatch::Plan(size_t router_turn, Duration patience, Time now) {
   patience_ = std::clamp<Duration>((earliest_deadline_ - now) / kDeadlinePerPatience, 0ns, patience);
-  path_ = paths.Choose(version(), batch_->demand(), now);
+  router_turn_ = router_turn;
+  path_ = paths_.Choose(version(), batch_->demand(), now);
   batch_->Plan(path_);
-  if (batch_->call_count() == 0 && (flags_ & ShardCallHeader::kIfCurrent) != 0)
-    batch_->AddEmptyCall(paths.ChooseAny(version(), path_.lane, now));
 
-  candidates_ = paths.CandidatesOf(version());
+  candidates_ = paths_.CandidatesOf(version());
   calls_.reserve(batch_->call_count());
-  for (uint32_t number = 0; number < batch_->call_count(); ++number) {
-    Call& call = calls_.emplace_back(*this, number);
-    if (call.is_routed()) {
-      call.candidates = candidates_->routers[(router_turn + number) % Candidates::kRouterOrders];
-    } else {
-      call.candidates = candidates_->by_shard[batch_->ShardOf(number)];
-      call.last_resorts = candidates_->last_resorts;
-    }
-    call.siblings = &siblings_;
-  }
+  for (uint32_t number = 0; number < batch_->call_count(); ++number)
+    Address(calls_.emplace_back(*this, batch_->ShardOf(number), number), router_turn + number);
   unstarted_.reserve(calls_.size());
   for (const bool routed : {false, true}) {
     for (uint32_t number = calls_.size(); number-- > 0;) {
@@ -109,31 +114,59 @@ void PendingBatch::Plan(PathChooser& paths, size_t router_turn, Duration patienc
     }
   }
   started_ = now;
-  review_at_ = std::min(earliest_deadline_, now + kFirstReview);
-  has_news_ = calls_.empty() || members_ < entries_.size();
+  if (word_ != Word::kGiven) ask_at_ = now + QuestionInterval(earliest_deadline_ - now);
+  AskIfDue(now);
+  review_at_ = std::min({earliest_deadline_, now + kFirstReview, ask_at_});
+  has_news_ = (calls_.empty() && questions_.empty()) || members_ < entries_.size();
+}
+
+void PendingBatch::Address(Call& call, size_t router_turn) {
+  if (call.is_routed()) {
+    call.candidates = candidates_->routers[router_turn % Candidates::kRouterOrders];
+  } else {
+    call.candidates = candidates_->by_shard[call.shard];
+    call.last_resorts = candidates_->last_resorts;
+  }
+  call.siblings = &siblings_;
 }
 
 void PendingBatch::StartCalls(Time now) {
   for (; !unstarted_.empty() && bytes_awaited_ < kMostBytesAwaited; unstarted_.pop_back()) {
     const uint32_t number = unstarted_.back();
     Call& call = calls_[number];
-    const Duration remaining = latest_deadline_ - now;
-    // A router gives up a little early, so that its partial result or its reason arrives in time.
-    call.payload =
-        batch_->Encode(number, call.is_routed() ? remaining - (remaining / 8) : remaining, patience_);
-    call.wanted_by = earliest_deadline_;
-    call.deadline = latest_deadline_;
+    call.payload = batch_->Encode(number, TimeFor(call.shard, latest_deadline_ - now), patience_);
     bytes_awaited_ += batch_->RowBytesOf(number);
-    caller_.Start(call, now);
+    Start(call, now);
   }
 }
 
+void PendingBatch::Start(Call& call, Time now) {
+  call.wanted_by = earliest_deadline_;
+  call.deadline = latest_deadline_;
+  caller_.Start(call, now);
+}
+
+void PendingBatch::Hear(const ShardReplyHeader& header, Health health, PeerId peer) {
+  node_wait_ = std::max<Duration>(node_wait_, header.waited_us * 1us);
+  if (header.crowded != 0) crowded_shards_.push_back(header.shard);
+  last_peer_ = peer;
+  last_delays_ = header.delays();
+  const bool required = (header.flags & ShardReplyHeader::kSuperseded) != 0;
+  if (header.newest_version > version().number() && !newer_.required) {
+    has_news_ |= required || newer_.number == 0;
+    newer_ = {.number = header.newest_version, .teller = peer, .required = required};
+  }
+  word_ = std::max(word_, health == Health::kCutOff ? Word::kDoubted : Word::kGiven);
+}
+
 bool PendingBatch::awaits_a_router() const {
-  return std::ranges::any_of(calls_, [](const Call& call) { return call.is_routed() && !call.outcome; });
+  const auto does = [](const Call& call) { return call.is_routed() && call.is_open(); };
+  return std::ranges::any_of(calls_, does) || (word_ == Word::kNone && std::ranges::any_of(questions_, does));
 }
 
 std::optional<PeerId> PendingBatch::LastAwaited() const {
-  if (!unstarted_.empty()) return std::nullopt;
+  if (calls_.empty() && questions_.size() == 1) return HedgedCaller::OnlyPeerOf(questions_.front());
+  if (!unstarted_.empty() || !questions_.empty()) return std::nullopt;
   std::optional<PeerId> last;
   bool last_is_routed = false;
   for (const Call& call : calls_) {
@@ -150,6 +183,7 @@ std::optional<PeerId> PendingBatch::LastAwaited() const {
 void PendingBatch::Settle(Time now, std::vector<Answered>& answered) {
   has_news_ = false;
   stall_ = std::max(stall_, now - review_at_);
+  AskIfDue(now);
   earliest_deadline_ = kNever;
   for (Entry& entry : entries_) {
     if (!entry.lookup.done) continue;
@@ -164,39 +198,98 @@ void PendingBatch::Settle(Time now, std::vector<Answered>& answered) {
     }
   }
   const Duration interval = std::clamp(now - started_, kFirstReview, kLongestReviewInterval);
-  review_at_ = std::min(earliest_deadline_, now + interval);
+  review_at_ = std::min({earliest_deadline_, now + interval, ask_at_});
 }
 
-// Whether some server has let the version stand, or none will say.
-bool PendingBatch::IsConfirmed() const {
-  return (flags_ & ShardCallHeader::kIfCurrent) == 0 || calls_answered_ > 0 || calls_ended_ == calls_.size();
+// Otherwise the reply to one of its own calls gives the word, or it fails for the lack of that reply.
+bool PendingBatch::NeedsQuestion(const Entry& entry) const {
+  if (!entry.lookup.done) return false;
+  if (!entry.refusal.ok() || word_ != Word::kNone) return true;
+  // A router's caller takes any reply for the word, a partial one too.
+  if (entry.lookup.relayed && entry.lookup.request.allow_partial) return true;
+  return !batch_->AnyCallOf(entry.member, [](uint32_t) { return true; });
+}
+
+void PendingBatch::AskIfDue(Time now) {
+  const auto ends_all = [](const Call& call) {
+    return call.outcome && (HedgedCaller::IsFinal(call.outcome->code()) || IsOverLimit(*call.outcome));
+  };
+  const Duration allowed = earliest_deadline_ - started_;
+  if (word_ == Word::kDoubted)
+    doubt_ends_at_ = std::min(doubt_ends_at_, now + std::min(allowed / kDeadlinePerQuestion, kLongestDoubt));
+  if (word_ == Word::kGiven || now >= std::min(latest_deadline_, doubt_ends_at_) ||
+      std::ranges::any_of(questions_, ends_all)) {
+    ask_at_ = kNever;
+    return;
+  }
+  if (now < ask_at_ && AwaitsWord(now)) return;
+  ask_at_ = std::min(now + QuestionInterval(allowed), doubt_ends_at_);
+  if (std::ranges::none_of(entries_, [&](const Entry& entry) { return NeedsQuestion(entry); })) return;
+
+  std::vector<uint32_t> asked;
+  for (const Call& call : calls_) {
+    if (!call.is_routed() && !call.is_answered()) asked.push_back(call.shard);
+  }
+  for (const Call& question : questions_) {
+    if (question.is_routed() || !question.is_answered()) asked.push_back(question.shard);
+  }
+  const std::optional<uint32_t> shard =
+      paths_.ChooseAny(version(), path_.lane, asked, /*may_wait=*/word_ == Word::kNone, now);
+  if (!shard) return;
+  Call& question = questions_.emplace_back(*this, *shard, std::nullopt);
+  Address(question, router_turn_ + questions_.size() - 1);
+  if (calls_.size() + questions_.size() > 1) question.siblings = &later_questions_;
+  question.payload = batch_->EncodeQuestion(*shard, TimeFor(*shard, latest_deadline_ - now), patience_);
+  Start(question, now);
+}
+
+// Whether a better word than it has may yet come.
+bool PendingBatch::AwaitsWord(Time now) const {
+  if (word_ == Word::kGiven) return false;
+  const bool is_asking = std::ranges::any_of(questions_, &Call::is_open);
+  if (word_ == Word::kNone) return is_asking || calls_ended_ < calls_.size();
+  return is_asking && now < doubt_ends_at_;
 }
 
 AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   const PendingLookup& lookup = entry.lookup;
   if (lookup.cancelled()) return CancelledAnswer(lookup);
   const bool has_time = now < lookup.deadline;
-  if (has_time && !IsConfirmed()) return nullptr;
-  if (!entry.refusal.ok()) return FailedAnswer(entry.refusal);
-  if (calls_answered_ == calls_.size()) return batch_->AnswerOf(entry.member);
+  if (has_time && AwaitsWord(now)) return nullptr;
+  if (!entry.refusal.ok())
+    return word_ != Word::kNone ? FailedAnswer(entry.refusal) : Failure(lookup, WhyUnconfirmed(now));
 
-  const bool outwaits_failures = lookup.request.allow_partial && has_time;
   const Call* lacking = nullptr;
-  batch_->AnyCallOf(entry.member, [&](uint32_t number) {
-    const Call& call = calls_[number];
-    if (call.outcome && call.outcome->ok()) return false;
-    lacking = &call;
-    return !call.outcome || !outwaits_failures;
-  });
-  if (lacking == nullptr) return batch_->AnswerOf(entry.member);
-  if (!lacking->outcome && has_time) return nullptr;
-  if (lookup.request.allow_partial) return batch_->AnswerOf(entry.member);
-  const Status why = Explain(*lacking, now);
+  if (calls_answered_ < calls_.size()) {
+    const bool outwaits_failures = lookup.request.allow_partial && has_time;
+    batch_->AnyCallOf(entry.member, [&](uint32_t number) {
+      const Call& call = calls_[number];
+      if (call.is_answered()) return false;
+      lacking = &call;
+      return call.is_open() || !outwaits_failures;
+    });
+  }
+  if (lacking != nullptr && lacking->is_open() && has_time) return nullptr;
+  const bool may_be_partial = lookup.request.allow_partial && (word_ != Word::kNone || !lookup.relayed);
+  if (lacking != nullptr && !may_be_partial) return Failure(lookup, Explain(*lacking, now));
+  if (lacking == nullptr && word_ == Word::kNone) return Failure(lookup, WhyUnconfirmed(now));
+  return batch_->AnswerOf(entry.member);
+}
+
+// Saying why
+
+AnswerPtr PendingBatch::Failure(const PendingLookup& lookup, const Status& why) const {
   const Duration notable = (lookup.deadline - lookup.arrived) / kDeadlinePerNotableDelay;
   return FailedAnswer({why.code(), why.message() + OwnDelays(lookup, notable)});
 }
 
-// Saying why
+Status PendingBatch::WhyUnconfirmed(Time now) const {
+  const Status why = !questions_.empty() ? Explain(questions_.front(), now)
+                     : !calls_.empty()   ? Explain(calls_.front(), now)
+                                         : Status(Code::kUnavailable, "none can be reached");
+  return {why.code(),
+          Cat(why.message(), "; so no server has said that version ", version().number(), " is current")};
+}
 
 Status PendingBatch::Explain(const Call& call, Time now) const {
   const Status ended = call.outcome.value_or(Status(Code::kDeadlineExceeded, "no reply before the deadline"));
@@ -221,7 +314,7 @@ std::string PendingBatch::OwnDelays(const PendingLookup& lookup, Duration least)
 const PendingBatch::Call* PendingBatch::LackedBy(size_t member) const {
   const Call* lacking = nullptr;
   batch_->AnyCallOf(member, [&](uint32_t number) {
-    if (!calls_[number].outcome.value_or(Status(Code::kUnavailable, {})).ok()) lacking = &calls_[number];
+    if (!calls_[number].is_answered()) lacking = &calls_[number];
     return lacking != nullptr;
   });
   return lacking;
@@ -231,10 +324,10 @@ RouterDelays PendingBatch::DelaysOf(const Entry& entry, const Answer& answer, Ti
   RouterDelays delays{.queued_us = Microseconds(started_ - entry.lookup.arrived),
                       .called_us = Microseconds(now - started_),
                       .stalled_us = Microseconds(stall_),
-                      .shard = calls_answered_ > 0 ? batch_->ShardOf(last_call_) : kAnyShard,
+                      .shard = last_call_ != nullptr ? last_call_->shard : kAnyShard,
                       .node_waited_us = last_delays_.waited_us};
   if (const Call* lacking = answer.complete() ? nullptr : LackedBy(entry.member)) {
-    delays.shard = batch_->ShardOf(lacking - calls_.data());
+    delays.shard = lacking->shard;
     delays.unanswered = 1;
     delays.node_waited_us = 0;
   }
@@ -246,12 +339,8 @@ std::string PendingBatch::Trace(const Answered& answered, Time now) const {
   const std::string own = OwnDelays(answered.lookup, 1ms);
   if (const Call* lacking = LackedBy(answered.member))
     return Cat("partial: ", Explain(*lacking, now).message(), own);
-  if (calls_answered_ == 0) {
-    if (calls_.empty()) return Cat("all from the cache", own);
-    return Cat("all from the cache, whose version was not confirmed: ", Explain(calls_[0], now).message(),
-               own);
-  }
-  const Call& last = calls_[last_call_];
+  if (last_call_ == nullptr) return Cat("all from the cache", own);
+  const Call& last = *last_call_;
   const std::string others = caller_.AccountOf(last, now, last_peer_);
   const std::string from = caller_.NameOf(last_peer_);
   // A hedge left later than the batch's calls did, so the time is not its server's.

@@ -2,6 +2,7 @@
 // thread or clock.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -15,6 +16,11 @@ namespace sheaf {
 //   Add() each lookup -> Plan() -> StartCalls() and Settle(), again whenever has_news() or at review_at()
 //
 // A lookup is answered as soon as its whole batch is; if some call is slow, as soon as its own calls are.
+//
+// With kIfCurrent, an answer also needs a server's word that the version is current, which any reply gives. A
+// lookup that needs no call gets it by a question, a call for no rows. That goes to one shard after another
+// until one answers; if none does, the lookup fails. A node that says that it is cut off is believed only
+// if questions soon find nobody better.
 class PendingBatch {
  public:
   struct Answered {
@@ -29,9 +35,9 @@ class PendingBatch {
     bool required = false;  // the lookups must start again
   };
 
-  // `flags` are those of every call. The caller must outlive this.
-  PendingBatch(HedgedCaller& caller, VersionPtr version, std::shared_ptr<const HotCache> cache,
-               uint16_t flags);
+  // `flags` are those of every call. The caller and the chooser must outlive this.
+  PendingBatch(HedgedCaller& caller, PathChooser& paths, VersionPtr version,
+               std::shared_ptr<const HotCache> cache, uint16_t flags);
   PendingBatch(const PendingBatch&) = delete;
   PendingBatch& operator=(const PendingBatch&) = delete;
   // Cancels its calls. Its lookups must have been taken.
@@ -41,7 +47,7 @@ class PendingBatch {
   // current.
   bool Add(PendingLookup&& lookup);
   // `patience` is what its calls offer, if their deadline allows.
-  void Plan(PathChooser& paths, size_t router_turn, Duration patience, Time now);
+  void Plan(size_t router_turn, Duration patience, Time now);
   // As many as keep the bytes asked for and not yet received within a bound. The routed call goes first.
   void StartCalls(Time now);
   // Moves the lookups that have nothing more to wait for to `answered`.
@@ -78,9 +84,19 @@ class PendingBatch {
     Status refusal;
   };
 
+  // What servers have said of whether the version is current, from least to most.
+  enum class Word : uint8_t { kNone, kDoubted, kGiven };
+
+  void Address(Call& call, size_t router_turn);
+  void Start(Call& call, Time now);
+  void Hear(const ShardReplyHeader& header, Health health, PeerId peer);
+  void AskIfDue(Time now);
+  bool NeedsQuestion(const Entry& entry) const;
+  bool AwaitsWord(Time now) const;
   // Null if it should wait.
   AnswerPtr AnswerOf(const Entry& entry, Time now);
-  bool IsConfirmed() const;
+  AnswerPtr Failure(const PendingLookup& lookup, const Status& why) const;
+  Status WhyUnconfirmed(Time now) const;
   // A call that the member needs and that has had no whole answer, or null.
   const Call* LackedBy(size_t member) const;
   Status Explain(const Call& call, Time now) const;
@@ -88,6 +104,7 @@ class PendingBatch {
   RouterDelays DelaysOf(const Entry& entry, const Answer& answer, Time now) const;
 
   HedgedCaller& caller_;
+  PathChooser& paths_;
   const uint16_t flags_;
   const std::shared_ptr<Batch> batch_;
   std::vector<Entry> entries_;
@@ -100,7 +117,7 @@ class PendingBatch {
   Duration node_wait_{};
   std::vector<uint32_t> crowded_shards_;
   // Of the last reply.
-  uint32_t last_call_ = 0;
+  const Call* last_call_ = nullptr;
   PeerId last_peer_ = 0;
   ReplyDelays last_delays_;
   Duration stall_{};  // the latest that the thread has been for a review
@@ -109,6 +126,12 @@ class PendingBatch {
   std::vector<Call> calls_;          // as numbered by the batch
   std::vector<uint32_t> unstarted_;  // the next is last
   HedgedCaller::Siblings siblings_;
+  Word word_;
+  std::list<Call> questions_;
+  HedgedCaller::Siblings later_questions_{.reported = true};  // they say nothing of overload
+  size_t router_turn_ = 0;
+  Time ask_at_ = kNever;  // the next question
+  Time doubt_ends_at_ = kNever;
   size_t bytes_awaited_ = 0;
   size_t calls_ended_ = 0;
   size_t calls_answered_ = 0;

@@ -11,6 +11,10 @@
 
 namespace sheaf {
 
+// For this long after a router's heartbeat, no publish returns before that router requires its version,
+// unless the router lags for far longer than a cut-over takes. See router/lease.h.
+inline constexpr Duration kRouterLease = 2s;
+
 // A server tells of a new version at once. If clients have been reading from it, it requires the version only
 // after a grace, in which they fetch the view and fill their caches one by one. Otherwise they would all have
 // to repeat a lookup at the same moment. The grace ends early once they have all moved. A publish returns

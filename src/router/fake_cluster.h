@@ -40,6 +40,7 @@ class FakeNode {
       if (hears_news) shown_ = view;
     });
   }
+  void SetHealth(Health health) { security_.identity().SetHealth(health); }
   // Keeps the replies to calls of this version, until Release().
   void Hold(uint64_t version) {
     loop_.Call([&] { held_version_ = version; });
@@ -98,7 +99,8 @@ class FakeNode {
   uint64_t held_version_ = 0;
   EventLoop loop_{"fake-node"};
   std::vector<std::pair<Responder, Bytes>> held_;
-  Server server_{loop_, Security::Insecure({.role = Role::kShard})};
+  const Security security_ = Security::Insecure({.role = Role::kShard});
+  Server server_{loop_, security_};
 };
 
 class FakeCluster {

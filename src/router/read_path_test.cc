@@ -387,6 +387,83 @@ TEST_P(ReadPathTest, ALookupAfterDescribeIsNoOlder) {
   }
 }
 
+// The rows may be of a version that a publish has since replaced.
+TEST_P(ReadPathTest, ACachedLookupFailsIfNoNodeWillSayThatItsVersionIsCurrent) {
+  Query hot{{"a", {7}}};
+  AwaitCached(hot, 1, 1);
+  hot.deadline = 500ms;
+  for (const auto& node : cluster_.nodes) node->refuses = true;
+  for (const bool allow_partial : {false, true}) {
+    hot.allow_partial = allow_partial;
+    const Result<Outcome> outcome = hot.Ask(*client_);
+    EXPECT_FALSE(outcome.ok() && outcome->complete);
+  }
+  for (const auto& node : cluster_.nodes) node->refuses = false;
+  HoldEverywhere(1);
+  const Result<Outcome> outcome = hot.Ask(*client_);
+  EXPECT_FALSE(outcome.ok() && outcome->complete);
+}
+
+TEST_P(ReadPathTest, ACachedLookupNeedsOnlyOneShardThatAnswers) {
+  Query hot{{"a", {7}}};
+  AwaitCached(hot, 1, 1);
+  for (uint32_t shard = 0; shard < FakeCluster::kShards; ++shard) {
+    for (auto& node : cluster_.ReplicasOf(shard)) {
+      if (shard < 3) node.reset();
+      if (shard > 3) node->Hold(1);
+    }
+  }
+  const Query doomed{{"a", {IdOn(5, 1002)}}};
+  client_->LookupAsync(doomed.request(), [](const Answer&) {});  // perhaps in the same batch
+  EXPECT_EQ(hot.Ask(*client_).status().message(), "");
+  client_.reset();
+}
+
+// No leader hears these routers, so no publish waits for them.
+TEST_P(ReadPathTest, ALookupGetsTheVersionThatTheNodesRequireThoughItsRouterHasNotHeard) {
+  Query hot{{"a", {7}}};
+  for (uint64_t version = 1; version < 4; ++version) {
+    AwaitCached(hot, version, 1);
+    cluster_.Publish();
+    EXPECT_EQ(hot.Ask(*client_)->version, version + 1);
+  }
+}
+
+TEST(Routers, OneThatNoLeaderHearsGivesItsOwnCallersTheVersionThatTheNodesRequire) {
+  FakeCluster cluster;
+  Router& router = cluster.AddRouter();
+  const Query query{{"a", {7}}};
+  for (uint64_t version = 2; version < 5; ++version) {
+    cluster.Publish();
+    const auto answered = std::make_shared<std::promise<uint64_t>>();
+    router.Lookup(query.request(), 0,
+                  [answered](const Answer& answer) { answered->set_value(answer.version()); });
+    EXPECT_EQ(answered->get_future().get(), version);
+  }
+}
+
+TEST(Paths, ANodeThatSaysItIsCutOffIsBelievedOnlyIfNobodyKnowsBetter) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client = cluster.Connect({.direct = true, .cache = false});
+  Await([&] {
+    const std::vector<PeerMetrics> peers = client->Metrics()->peers;
+    return std::ranges::count(peers, PeerState::kServing, &PeerMetrics::state) == std::ssize(cluster.nodes);
+  });
+  for (uint32_t shard = 0; shard < FakeCluster::kShards; ++shard) {
+    for (const auto& node : cluster.ReplicasOf(shard).first(2)) {
+      node->hears_news = false;
+      node->SetHealth(Health::kCutOff);
+    }
+  }
+  for (uint32_t shard = 0; shard < 2; ++shard) {
+    cluster.Publish();
+    Query query{{"a", {IdOn(shard, 2)}}};
+    EXPECT_EQ(query.Ask(*client)->version, shard + 2);
+  }
+  for (size_t i = 1; i < cluster.nodes.size(); ++i) cluster.nodes[i].reset();
+  EXPECT_EQ(Query({{"a", {IdOn(0, 2)}}}).Ask(*client)->version, 3);
+}
+
 TEST(Paths, AnIdleClientsCachedLookupGetsTheVersionThatTheNodesRequire) {
   FakeCluster cluster;
   const std::unique_ptr<Client> client = cluster.Connect({.direct = true});

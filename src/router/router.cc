@@ -15,7 +15,7 @@ constexpr Duration kHealthInterval = 50ms;
 Result<Bytes> ReplyTo(Engine& engine, ByteSpan payload, const Answer& answer) {
   const auto header = Load<ShardCallHeader>(payload.data());
   SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, engine.warm_version()));
-  if ((header.flags & ShardCallHeader::kChecksums) == 0) return reply;
+  if ((header.flags & ShardCallHeader::kChecksums) == 0 || !answer.status().ok()) return reply;
   const std::shared_ptr<const View> view = engine.directory().view();
   const VersionView* version = view ? view->Find(header.number) : nullptr;
   if (version == nullptr || version->manifest.identity != header.version)
@@ -155,6 +155,7 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
                        Now() - responder.waited(), nullptr);
   lookup.relayed = true;
   lookup.sections = call.sections;
+  lookup.if_current = (header.flags & ShardCallHeader::kIfCurrent) != 0;
   lookup.exact = {.model = header.model, .number = header.number, .identity = header.version};
   lookup.caller = reinterpret_cast<uintptr_t>(&responder.peer());  // one for each connection
   lookup.patience = header.patience_us * 1us;
@@ -172,6 +173,7 @@ void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallba
                     const std::string& model) {
   PendingLookup lookup(request, Now(), nullptr);
   lookup.exact.number = exact_version;
+  lookup.if_current = exact_version == 0;
   const auto submit = [&](ServedModel& served) { Submit(served, std::move(lookup), std::move(done)); };
   if (models_->With(model, submit)) return;
   const std::shared_ptr<const View> view = engine_.directory().view();
@@ -181,6 +183,7 @@ void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallba
 }
 
 void Router::Submit(ServedModel& model, PendingLookup lookup, AnswerCallback done) {
+  lookup.if_current = lookup.if_current && !KnowsWhatIsCurrent(model, Now());
   model.reads.Note();
   model.asked_ids.Add(lookup.request.ids.size());
   lookup.done = [this, start = lookup.arrived, done = std::move(done)](const AnswerPtr& answer) {
@@ -190,15 +193,22 @@ void Router::Submit(ServedModel& model, PendingLookup lookup, AnswerCallback don
   model.engine.Submit(std::move(lookup));
 }
 
+bool Router::KnowsWhatIsCurrent(const ServedModel& model, Time now) const {
+  return lease_.Holds(now) && !model.engine.directory().IsCutOff(now);
+}
+
 void Router::UpdateHealth() {
-  models_->Follow();
+  const RouterState state = models_->Follow();
   const Time now = Now();
   const Directory& directory = engine_.directory();
   Health health = engine_.IsOverloaded(now) ? Health::kOverloaded : Health::kServing;
   if (directory.IsCutOff(now)) health = Health::kCutOff;
   if (!directory.view()) health = Health::kBehind;
   security_.identity().SetHealth(health);
-  if (const std::shared_ptr<const View> view = directory.view()) callers_->SetLimits(view->caller_limits);
+  if (const std::shared_ptr<const View> view = directory.view()) {
+    callers_->SetLimits(view->caller_limits);
+    if (!directory.IsCutOff(now) && state.version >= view->published) lease_.OnCaughtUp(now);
+  }
   loop_.After(kHealthInterval, [this] { UpdateHealth(); });
 }
 
@@ -230,13 +240,19 @@ void Router::Beat() {
   });
   heartbeat.vitals = TakeVitals(security_);
   const Payload payload = Encode(heartbeat);
+  const Time sent = Now();
   for (const std::string& controller :
        WithoutRepeats(WithoutRepeats(controllers_, named_controllers_), noticed_leader_)) {
-    rpc_.Call(controller, kRouterHeartbeat, payload, kHeartbeatInterval, [this](const Result<Bytes>& bytes) {
-      const Result<RouterHeartbeatReply> reply =
-          bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();
-      if (reply.ok() && !reply->controllers.empty()) named_controllers_ = reply->controllers;
-    });
+    rpc_.Call(controller, kRouterHeartbeat, payload, kHeartbeatInterval,
+              [this, sent](const Result<Bytes>& bytes) {
+                const Result<RouterHeartbeatReply> reply =
+                    bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();
+                if (!reply.ok()) return;
+                if (!reply->controllers.empty()) named_controllers_ = reply->controllers;
+                // The one node that it polls may be behind too.
+                if (!lease_.Holds(sent)) engine_.directory().Refresh();
+                lease_.OnHeard(sent);
+              });
   }
   loop_.After(kHeartbeatInterval, [this] { Beat(); });
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "net/server.h"
+#include "router/lease.h"
 #include "router/router_metrics.h"
 #include "router/served_models.h"
 
@@ -47,10 +48,12 @@ class Router {
   void Relay(ServedModel& model, const ShardCall& call, Bytes payload, const Responder& responder);
   void AddHotListRoutes();
   void Submit(ServedModel& model, PendingLookup lookup, AnswerCallback done);
+  bool KnowsWhatIsCurrent(const ServedModel& model, Time now) const;
   void UpdateHealth();
   void Beat();
 
   RouterMetrics metrics_;
+  Lease lease_;
   const Security security_;
   const std::unique_ptr<ServedModels> models_;
   Engine& engine_;  // the default model's
