@@ -1,7 +1,5 @@
 #include "writer/guarded_publisher.h"
 
-#include <new>
-#include <system_error>
 #include <tuple>
 
 #include "base/fork_gate.h"
@@ -10,20 +8,6 @@
 
 namespace sheaf {
 namespace {
-
-// The message is short enough to need no allocation.
-template <class Work>
-auto UnlessShort(Code code, const Work& work) -> decltype(work()) {
-  try {
-    try {
-      return work();
-    } catch (const std::system_error& error) {
-      return Error(code, "out of threads or descriptors: ", error.what());
-    }
-  } catch (const std::bad_alloc&) {
-    return Status(code, "out of memory");
-  }
-}
 
 template <class Object>
 class Guard {
@@ -112,8 +96,7 @@ class GuardedPublisher final : public Publisher {
                                   const PublishOptions& options,
                                   const std::vector<std::string>& drop) override {
     return guard_.Run(
-        [&](Publisher& publisher) { return publisher.PublishFolder(path, folder, options, drop); },
-        Code::kUnknownOutcome);
+        [&](Publisher& publisher) { return publisher.PublishFolder(path, folder, options, drop); });
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/out_of_memory.h"
 #include "base/thread.h"
 #include "net/rpc_client.h"
 #include "protocol/message_packer.h"
@@ -71,7 +72,8 @@ class Uploader::Shard : public ShardUpload::Host {
 
   void Push(std::vector<RecordBatch> batches) {
     sender_.loop.Post([this, batches = std::move(batches)]() mutable {
-      UploadMessage message{.type = kWriteRows, .payload = packer_.PackRows(batches)};
+      UploadMessage message{.type = kWriteRows};
+      if (!Pack(message, [&] { return packer_.PackRows(batches); })) return;
       const size_t unpacked_bytes = BytesOf(batches);
       owner_.Account(message.payload.bytes.size(), unpacked_bytes, std::move(batches));
       upload_.Push(std::move(message));
@@ -80,7 +82,8 @@ class Uploader::Shard : public ShardUpload::Host {
 
   void Finish() {
     sender_.loop.Post([this] {
-      UploadMessage message{.type = kFinishUpload, .payload = packer_.PackFinish()};
+      UploadMessage message{.type = kFinishUpload};
+      if (!Pack(message, [&] { return packer_.PackFinish(); })) return;
       owner_.Account(message.payload.bytes.size(), 0);
       upload_.Push(std::move(message));
     });
@@ -89,6 +92,15 @@ class Uploader::Shard : public ShardUpload::Host {
   const MessagePacker& packer() const { return packer_; }
 
  private:
+  // A message is too large for the reserve. Without it the upload fails, and sends no account of itself.
+  template <class Make>
+  bool Pack(UploadMessage& message, const Make& make) {
+    if (is_short_) return false;
+    is_short_ = !RunsWithinMemory([&] { message.payload = make(); });
+    if (is_short_) OnEnd({Code::kNoSpace, "out of memory"});
+    return !is_short_;
+  }
+
   void Send(size_t holder, uint64_t index, const UploadMessage& message) override {
     sender_.rows.Call(holders_[holder].address, message.type, message.payload, kWriteTimeout,
                       [this, holder, index](const Result<Bytes>& reply) {
@@ -123,6 +135,7 @@ class Uploader::Shard : public ShardUpload::Host {
   MessagePacker packer_;
   std::vector<NodeInfo> holders_;
   ShardUpload upload_;
+  bool is_short_ = false;
 };
 
 Uploader::Uploader(const Security& security, Uid draft, uint32_t part, Uid upload,
