@@ -179,13 +179,17 @@ class Publisher {
   virtual ~Publisher() = default;
 
   // Opens a draft. Repeating it with the same key and tables gives the same draft, so every rank may call it.
+  // From then on this publisher's OpenPart and Commit mean that draft, and fail once it is cancelled, even if
+  // another has taken its key.
   virtual Result<DraftInfo> Begin(const DraftSpec& spec) = 0;
-  // From any process or machine. Of several attempts at one part, exactly one that finished counts.
+  // From any process or machine. Of the attempts at one part that finish, the one that was opened last
+  // counts. Finish fails with kConflict if such an attempt has already finished, with other rows.
   virtual Result<std::unique_ptr<PartWriter>> OpenPart(const std::string& key, uint32_t part) = 0;
   // Publishes the draft, and waits until it is durable and, for a bounded time, until live routers serve it.
   // If a part is missing, it fails and names the part, and the draft stays open.
   virtual Result<Published> Commit(const std::string& key) = 0;
-  // Success is final: the draft will never be served. Fails with kConflict if it was published first.
+  // Ends the key's draft, and any attempt with the key that is waiting to begin. Success is final: they will
+  // never be served. Fails with kConflict if it was published first.
   virtual Status Cancel(const std::string& key) = 0;
 
   // Begin, WriteFolder, Finish and Commit in one. It also drops the tables in `drop`, and `path` may be empty

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "control/candidate.h"
@@ -11,6 +12,7 @@
 #include "control/retention.h"
 #include "control/retry_keys.h"
 #include "control/room.h"
+#include "control/served.h"
 #include "planner/planner.h"
 
 namespace sheaf {
@@ -20,7 +22,7 @@ constexpr uint64_t kFewestSampledRequests = 20;
 // A sample this large is taken for the real traffic. A smaller one may have been a test.
 constexpr uint64_t kEstablishedRequests = 1000;
 constexpr double kLeastResemblance = 0.5;
-constexpr size_t kMaxOpenDrafts = 64;
+constexpr size_t kMaxOpenDrafts = 64;  // in each model
 constexpr size_t kDraftsKeptForWaysOut = 8;
 constexpr Duration kShortestIdleTimeout = 1s;
 constexpr Duration kLongestIdleTimeout = 168h;
@@ -32,6 +34,10 @@ Status CheckLimits(const Catalog& catalog, const BeginDraft& request) {
   if (request.label.size() > kMaxLabelBytes) {
     return Error(Code::kInvalidArgument, "a label has at most ", kMaxLabelBytes, " bytes");
   }
+  // It may drop every table, and add as many.
+  if (request.tables.size() > 2 * kMaxTables)
+    return Error(Code::kTooLarge, "a version has at most ", kMaxTables, " tables, not ",
+                 request.tables.size());
   if (request.parts > kMaxParts) return Error(Code::kTooLarge, "a draft has at most ", kMaxParts, " parts");
   if (request.idle_timeout < kShortestIdleTimeout || request.idle_timeout > kLongestIdleTimeout) {
     return Error(Code::kInvalidArgument, "a draft's idle timeout is between a second and a week");
@@ -55,8 +61,13 @@ Status CheckBase(const Catalog& catalog, const BeginDraft& request) {
       return Error(Code::kInvalidArgument, "version ", *request.base, " is held, so it cannot be a base");
   }
   const uint64_t current = catalog.CurrentNumber(request.model);
-  if (request.base.value_or(0) <= current) return {};
-  return Error(Code::kConflict, "the base, version ", *request.base, ", does not exist: the newest is ",
+  const uint64_t base = request.base.value_or(0);
+  if (base > current)
+    return Error(Code::kConflict, "the base, version ", base, ", does not exist: the newest is ", current);
+  if (base == 0 || ServedNumbers(catalog, request.model).Contains(base)) return {};
+  return Error(Code::kConflict, "nothing shows that the base, version ", base,
+               ", was current in this model: it was held, another model's, lost in a restore, or is too old. "
+               "The newest is ",
                current);
 }
 
@@ -179,27 +190,28 @@ Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& dra
   return ChoosePlan(term, request, ShardCountOf(catalog, draft.model), draft);
 }
 
-// The version itself, or for a rollback one with the same content that took its place.
-const VersionRecord* FindSource(const Catalog& catalog, const BeginDraft& request) {
-  const uint64_t number = request.rollback_to;
-  if (const VersionRecord* version = catalog.FindVersion(number)) return version;
-  const auto outcome = std::ranges::find(catalog.history, number, &DraftOutcome::number);
-  const bool remembered = outcome != catalog.history.end();
-  if (request.kind != DraftKind::kRollback || (remembered && outcome->held)) return nullptr;
-  const uint64_t content = remembered ? outcome->content : number;
-  const auto same =
-      std::find_if(catalog.versions.rbegin(), catalog.versions.rend(), [&](const VersionRecord& version) {
-        return version.content == content && version.manifest.model == request.model &&
-               !version.manifest.held;
-      });
-  return same == catalog.versions.rend() ? nullptr : &*same;
+// For a rollback to a retired version: one with the same rows, to which the draft gives the target's label
+// and metadata.
+const VersionRecord* FindSubstitute(const Catalog& catalog, uint64_t number, DraftRecord& draft) {
+  const std::vector<ServedVersion>& recent = catalog.Model(draft.model).recent;
+  const auto target = std::ranges::find(recent, number, &ServedVersion::number);
+  if (target == recent.end()) return nullptr;
+  for (const VersionRecord& version : catalog.versions | std::views::reverse) {
+    if (version.content != target->content || version.manifest.held) continue;
+    draft.sets_meta = true;
+    draft.meta = target->meta;
+    if (draft.label.empty()) draft.label = target->label;
+    return &version;
+  }
+  return nullptr;
 }
 
 // A rollback or a promotion.
 Status PlanRestore(const Catalog& catalog, const BeginDraft& request, DraftRecord& draft) {
   const bool promotes = request.kind == DraftKind::kPromotion;
   const uint64_t number = request.rollback_to;
-  const VersionRecord* source = FindSource(catalog, request);
+  const VersionRecord* source = catalog.FindVersion(number);
+  if (source == nullptr && !promotes) source = FindSubstitute(catalog, number, draft);
   if (source == nullptr) {
     std::string choices;
     for (const VersionRecord& version : catalog.versions) {
@@ -218,7 +230,9 @@ Status PlanRestore(const Catalog& catalog, const BeginDraft& request, DraftRecor
   draft.source = source->manifest.identity;
   draft.plan = source->manifest.plan;
   draft.began_at = request.base.value_or(kAnyBase);
-  if (draft.label.empty()) draft.label = source->manifest.label;
+  draft.lanes = source->lanes;
+  draft.traffic = source->traffic;
+  if (draft.label.empty() && !draft.sets_meta) draft.label = source->manifest.label;
   return {};
 }
 
@@ -355,16 +369,21 @@ size_t ProjectedBytes(const Catalog& catalog, bool with_rollback) {
   return with_rollback ? bytes + largest : bytes;
 }
 
-// Whether the newest draft fits. A way out may use the room that others must leave, and retire versions
-// early.
+// Whether the newest draft fits. A way out may go a quarter over the limit, and then retires its own model's
+// versions early. If it has none to give, it may go half over, so that no model can take another's way out.
 Status FitInCatalog(const Term& term, Catalog& catalog) {
-  const bool is_way_out = IsWayOut(catalog.drafts.back());
+  const DraftRecord& draft = catalog.drafts.back();
+  const bool is_way_out = IsWayOut(draft);
+  const size_t limit = term.options.max_catalog_bytes;
+  const size_t margin = is_way_out ? limit / 4 : 0;
   std::vector<uint64_t> retired;
-  for (size_t bytes = 0; (bytes = ProjectedBytes(catalog, !is_way_out)) > term.options.max_catalog_bytes;) {
-    const std::optional<uint64_t> number = is_way_out ? RetireLeastNeeded(catalog) : std::nullopt;
+  for (size_t bytes = 0; (bytes = ProjectedBytes(catalog, !is_way_out)) > limit + margin;) {
+    const std::optional<uint64_t> number =
+        is_way_out ? RetireLeastNeeded(catalog, draft.model) : std::nullopt;
+    if (!number && bytes <= limit + 2 * margin) break;
     if (!number) {
       return Error(Code::kTooLarge, "the catalog would take ", bytes,
-                   " bytes, with room for a rollback, above its limit of ", term.options.max_catalog_bytes,
+                   " bytes, with room for a rollback, above its limit of ", limit,
                    ": wait for versions to retire, or use fewer tables or shorter names");
     }
     retired.push_back(*number);
@@ -462,8 +481,9 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {
 
 std::optional<Obstacle> FindObstacle(const Term& term, const DraftRecord& draft) {
   const Catalog& catalog = term.catalog;
-  if (catalog.drafts.size() >= kMaxOpenDrafts + (IsWayOut(draft) ? kDraftsKeptForWaysOut : 0))
-    return Obstacle{Cat(catalog.drafts.size(), " drafts are open, the most there can be")};
+  const auto open = static_cast<size_t>(std::ranges::count(catalog.drafts, draft.model, &DraftRecord::model));
+  if (open >= kMaxOpenDrafts + (IsWayOut(draft) ? kDraftsKeptForWaysOut : 0))
+    return Obstacle{Cat(open, " drafts are open, the most that a model can have")};
   for (const DraftRecord& other : catalog.drafts) {
     if (MustWaitFor(catalog, draft, other)) {
       return Obstacle{
@@ -493,11 +513,13 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
   draft.id = id;
   draft.author = term.caller;
   const bool takes_rows = !Restores(draft.kind);
-  ModelRecord& model = next.EditModel(draft.model);
+  draft.asked = term.NewTicket();
+  if (request.asked != Ticket()) draft.asked = std::min(draft.asked, request.asked);
+  next.EditModel(draft.model);
   draft.holders = takes_rows ? ChooseHolders(term, next, draft) : Holders(draft.plan.shards);
   if (takes_rows && ReplacesEverything(next, draft)) {
-    model.fixed_lanes = request.lanes.value_or(model.fixed_lanes);
-    model.traffic = PlanningTraffic(term, request);
+    draft.lanes = request.lanes;
+    draft.traffic = PlanningTraffic(term, request);
   }
   RememberTry(next, draft);
   next.drafts.push_back(std::move(draft));

@@ -9,6 +9,22 @@ Traffic Sample(uint64_t requests, uint64_t ids_of_a, uint64_t ids_of_b) {
   return {.requests = requests, .ids = {{"a", requests * ids_of_a}, {"b", requests * ids_of_b}}};
 }
 
+TEST(Admission, LanesAreRememberedOnlyOnceTheirVersionIsCurrent) {
+  TestCluster cluster;
+  BeginDraft request = TestCluster::Replace("cancelled");
+  request.lanes = 2;
+  request.traffic = Sample(1000, 5, 5);
+  ASSERT_TRUE(cluster.Call<DraftStatus>(kCancelDraft, *cluster.Write(request)).ok());
+  request.hold = true;
+  ASSERT_THAT(cluster.Publish(request), IsVersion(1));
+  EXPECT_EQ(cluster.Saved().default_model.fixed_lanes, 0);
+  EXPECT_EQ(cluster.Saved().default_model.traffic.requests, 0);
+  ASSERT_THAT(cluster.Publish({.key = "promote", .kind = DraftKind::kPromotion, .rollback_to = 1}),
+              IsVersion(2));
+  EXPECT_EQ(cluster.Saved().default_model.fixed_lanes, 2);
+  EXPECT_EQ(cluster.Saved().default_model.traffic.requests, 1000);
+}
+
 // A cluster of the tables "a" and "b", with one router.
 class PlanningTrafficTest : public testing::Test {
  protected:
@@ -57,7 +73,7 @@ TEST_F(PlanningTrafficTest, ARebalanceTakesWhateverTheRoutersHaveSeen) {
   BeginDraft rebalance;
   rebalance.key = "rebalance";
   rebalance.kind = DraftKind::kRebalance;
-  ASSERT_TRUE(cluster_.Call<DraftStatus>(kBeginRebalance, rebalance).ok());
+  ASSERT_THAT(cluster_.Publish(rebalance), IsVersion(2));
   EXPECT_EQ(cluster_.Saved().default_model.traffic.requests, 50);
 }
 

@@ -134,8 +134,11 @@ Result<Composition> ComposeFromSource(const Catalog& catalog, const DraftRecord&
                  draft.began_at);
   }
   if (draft.kind == DraftKind::kPromotion && draft.began_at == kAnyBase) {
-    if (const uint64_t last = LastChange(catalog, draft.model); last > source.manifest.number) {
-      return Error(Code::kConflict, "version ", last, " changed a table after version ",
+    const uint64_t table_changed_in = LastChange(catalog, draft.model);
+    const uint64_t last = std::max(table_changed_in, catalog.Model(draft.model).meta_changed_in);
+    if (last > source.manifest.number) {
+      return Error(Code::kConflict, "version ", last, " changed ",
+                   last == table_changed_in ? "a table" : "the metadata", " after version ",
                    source.manifest.number,
                    " was held: to withdraw that change and promote it anyway, pass --base ", current);
     }
@@ -144,6 +147,7 @@ Result<Composition> ComposeFromSource(const Catalog& catalog, const DraftRecord&
   composed.version.manifest = source.manifest;
   composed.version.tables = source.tables;
   composed.version.content = source.content;
+  if (draft.sets_meta) composed.version.manifest.meta = draft.meta;
   if (Restores(draft.kind)) {
     composed.base = draft.source;
     return composed;
@@ -241,8 +245,10 @@ Status ConfirmDigests(const std::vector<std::vector<Digest>>& shards, VersionRec
   return {};
 }
 
-void RecordDrops(Catalog& catalog, const Manifest& next) {
+void RecordChanges(Catalog& catalog, const Manifest& next) {
   ModelRecord& model = catalog.EditModel(next.model);
+  const VersionRecord* current = catalog.Current(next.model);
+  if (current != nullptr && current->manifest.meta != next.meta) model.meta_changed_in = next.number;
   for (const TableEntry& table : next.tables) model.dropped_in.erase(table.name);
   for (const auto& [name, table] : TablesOf(catalog.Current(next.model))) {
     if (!next.FindTable(name)) model.dropped_in[name] = next.number;

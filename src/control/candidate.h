@@ -31,8 +31,9 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
 // etcd.
 Status ConfirmDigests(const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate);
 
-// Notes the tables of the current version that `next` lacks, just before `next` is published.
-void RecordDrops(Catalog& catalog, const Manifest& next);
+// Notes the tables of the current version that `next` lacks, and any change of metadata, just before `next`
+// becomes current.
+void RecordChanges(Catalog& catalog, const Manifest& next);
 
 // Sets the candidate's number, and what follows from it. With the rows of a retained version, it gets that
 // version's content, and so takes no other's place.

@@ -1,11 +1,12 @@
 #include "control/input_rules.h"
 
 #include <algorithm>
-#include <cctype>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
+
+#include "control/renamings.h"
 
 namespace sheaf {
 namespace {
@@ -22,24 +23,6 @@ std::optional<Served> FindServed(const Catalog& catalog, std::string_view model,
   const auto position = current == nullptr ? std::nullopt : current->manifest.FindTable(name);
   if (!position) return std::nullopt;
   return Served{current->manifest.tables[*position], current->tables[*position]};
-}
-
-// The steps of a dotted path, less those that training frameworks add by themselves.
-std::vector<std::string> StepsOf(std::string_view name) {
-  std::vector<std::string> steps(1);
-  for (const char c : name) {
-    if (c == '.' || c == '/') {
-      steps.emplace_back();
-    } else {
-      steps.back() += static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-    }
-  }
-  if (steps.size() > 1 && steps.back() == "weight") steps.pop_back();
-  const auto is_wrapper = [](const std::string& step) {
-    return step.starts_with('_') || step == "module" || step == "model";
-  };
-  steps.erase(std::remove_if(steps.begin(), steps.end() - 1, is_wrapper), steps.end() - 1);
-  return steps;
 }
 
 Status CheckRowLoss(const TableEntry& before, uint64_t rows_after) {
@@ -84,6 +67,13 @@ Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const
                    "ones, pass --base ",
                    catalog.CurrentNumber(request.model));
     }
+    if (!request.base && served.record.changed_in < catalog.resumed_at) {
+      return Error(
+          Code::kConflict, "the cluster was restored after version ", served.record.changed_in,
+          " changed table ", change.name,
+          ", and this delta may be for rows that were lost: if it is for the served ones, pass --base ",
+          catalog.CurrentNumber(request.model));
+    }
     if (!request.base && served.record.overtook) {
       return Error(Code::kConflict, "version ", served.record.changed_in, " replaced table ", change.name,
                    " over changes that it did not have, and this delta may be for the rows that were "
@@ -113,16 +103,6 @@ std::vector<std::string_view> UntouchedTables(const Catalog& catalog, const Begi
   return untouched;
 }
 
-Status CheckNewName(std::string_view name, const std::vector<std::string_view>& untouched) {
-  for (const std::string_view old : untouched) {
-    if (!LooksRenamed(name, old)) continue;
-    return Error(Code::kInvalidArgument, "the new table ", name, " looks like ", old,
-                 " under another name, and ", old, " would go on serving its old rows: publish it as ", old,
-                 ", or drop ", old, ", or pass --allow-similar-names");
-  }
-  return {};
-}
-
 // The nodes count a replaced table's rows. Only its writers can count a delta's.
 bool WritersCount(const DraftRecord& draft, const std::string& name) {
   const DraftTable* table = draft.FindTable(name);
@@ -143,16 +123,16 @@ uint64_t PatchedRows(const DraftRecord& draft, const std::string& name) {
 }  // namespace
 
 Status CheckIntent(const Catalog& catalog, const BeginDraft& request) {
-  const std::vector<std::string_view> untouched = UntouchedTables(catalog, request);
+  std::vector<std::string_view> added;
   for (const TableChange& change : request.tables) {
     if (change.change == ChangeKind::kDrop) continue;
     if (const std::optional<Served> served = FindServed(catalog, request.model, change.name)) {
       SHEAF_TRY(CheckServedTable(catalog, request, change, *served));
     } else if (!request.allow_similar_names) {
-      SHEAF_TRY(CheckNewName(change.name, untouched));
+      added.push_back(change.name);
     }
   }
-  return {};
+  return added.empty() ? Status() : CheckNewNames(added, UntouchedTables(catalog, request));
 }
 
 DraftTerms TermsOf(const BeginDraft& request) {
@@ -182,6 +162,18 @@ Status CheckWhole(const DraftRecord& draft, const std::string& table, const Dige
 }
 
 Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft) {
+  const auto finished = draft.parts.find(request.number);
+  const bool rewrites = finished != draft.parts.end();
+  if (rewrites) {
+    const Part& standing = finished->second;
+    if (standing.upload == request.part.upload) return {};
+    if (draft.commit_requested || draft.state != DraftState::kWriting ||
+        request.part.opened < standing.opened) {
+      if (!standing.input || standing.input == InputChecksum(request.sent)) return {};
+      return Error(Code::kConflict, "another attempt at part ", request.number,
+                   " counts instead of this one, and has other rows");
+    }
+  }
   for (const std::string& name : request.numbered) {
     const DraftTable* table = draft.FindTable(name);
     if (table == nullptr) return Error(Code::kUnknownTable, "the draft does not write table ", name);
@@ -196,7 +188,11 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord
   }
   for (const std::string& name : request.numbered) draft.terms.ids[name] = IdOrigin::kNumbered;
 
-  Part part{.upload = request.part.upload, .upserts = request.part.upserts, .deletes = request.part.deletes};
+  Part part{.upload = request.part.upload,
+            .upserts = request.part.upserts,
+            .deletes = request.part.deletes,
+            .opened = request.part.opened,
+            .rewritten = rewrites};
   if (draft.kind == DraftKind::kPublish) part.input = InputChecksum(request.sent);
   for (const TableTally& tally : request.sent) {
     if (WritersCount(draft, tally.table)) part.patched[tally.table] = tally.upserts;
@@ -225,18 +221,6 @@ Status CheckRowCount(const DraftRecord& draft, const DraftTable& table, const Ta
     }
   }
   return before == nullptr || draft.allow_shrink ? Status() : CheckRowLoss(*before, rows);
-}
-
-bool LooksRenamed(std::string_view a, std::string_view b) {
-  std::vector<std::string> shorter = StepsOf(a);
-  std::vector<std::string> longer = StepsOf(b);
-  if (shorter.size() > longer.size()) std::swap(shorter, longer);
-  if (shorter.back() != longer.back()) return false;
-  size_t matched = 0;
-  for (const std::string& step : longer) {
-    if (matched < shorter.size() && step == shorter[matched]) ++matched;
-  }
-  return matched == shorter.size();
 }
 
 }  // namespace sheaf

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <cstddef>
-#include <string_view>
+#include <string>
 
 #include "protocol/draft_messages.h"
 
@@ -21,7 +21,8 @@ void PatchWherePossible(const Catalog& catalog, DraftRecord& draft);
 // Fails if a diff patched the table, and `digest` is not that of its whole input.
 Status CheckWhole(const DraftRecord& draft, const std::string& table, const Digest& digest);
 
-// Records a finished part in the draft, unless it numbered rows that must have IDs.
+// Records a finished part in the draft, unless it numbered rows that must have IDs. An attempt that is
+// already there stays if it was opened later or is being committed, and then other rows are kConflict.
 Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft);
 // The most that one part of the draft adds to the catalog.
 size_t PartBytes(const DraftRecord& draft);
@@ -30,9 +31,5 @@ size_t PartBytes(const DraftRecord& draft);
 // and against `before`, the served table, if there is one.
 Status CheckRowCount(const DraftRecord& draft, const DraftTable& table, const TableEntry* before,
                      uint64_t rows);
-
-// Whether two names differ only in case, or in the wrappers around one dotted path, as "module.user" and
-// "user" do.
-bool LooksRenamed(std::string_view a, std::string_view b);
 
 }  // namespace sheaf

@@ -1,5 +1,6 @@
 #include "control/input_rules.h"
 
+#include "control/renamings.h"
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -135,6 +136,30 @@ TEST_F(InputRulesTest, ARenamingMayNotLeaveTheOldNameStale) {
   move.tables[1].change = ChangeKind::kDrop;
   EXPECT_THAT(cluster_.Publish(move), IsVersion(4));
 }
+
+TEST(CheckIntent, ComparesThousandsOfNamesOrRefusesButNeverGrindsOn) {
+  const auto check = [](const auto& name) {
+    Catalog catalog;
+    VersionRecord& current = catalog.versions.emplace_back();
+    BeginDraft request;
+    for (int i = 0; i < 2000; ++i) {
+      current.manifest.tables.push_back({.name = name(10000 + i)});
+      current.tables.emplace_back();
+      request.tables.push_back({.name = name(20000 + i)});
+    }
+    return CheckIntent(catalog, request);
+  };
+  EXPECT_TRUE(check([](int i) { return Cat("sparse.embedding_bags.table_", i, ".weight"); }).ok());
+  EXPECT_TRUE(check([](int i) { return Cat("tower_", i, ".emb"); }).ok());
+  const Status alike = check([](int i) {
+    std::string name = Cat(i);
+    while (name.size() < 190) name += ".a";
+    return name;
+  });
+  EXPECT_THAT(alike.message(), testing::HasSubstr("too many"));
+}
+
+bool LooksRenamed(std::string_view a, std::string_view b) { return !CheckNewNames({&a, 1}, {&b, 1}).ok(); }
 
 TEST(LooksRenamed, SeesThroughWrappers) {
   for (const auto& [a, b] : {std::pair("user", "net.user"),

@@ -178,7 +178,8 @@ class Leader::Impl {
     }
     if (HasPicture() && proof_.LackedFor() > kProofPatience) {
       if (type == kBeginDraft || type == kBeginRebalance) {
-        reply(Encode(DraftStatus{.phase = DraftPhase::kWaiting, .detail = WhyNotReady()}));
+        reply(Encode(DraftStatus{
+            .phase = DraftPhase::kWaiting, .detail = WhyNotReady(), .ticket = term_.NewTicket()}));
         return {};
       }
       if (type == kChangeVersion || type == kDropModel || type == kChangeNode || type == kKeepVersions ||
@@ -362,10 +363,11 @@ class Leader::Impl {
     return AwaitPhase(std::move(request.draft), phase, reply);
   }
 
-  Status OnCancel(DraftRef ref, const Reply& reply) {
-    SHEAF_TRY(Admit(ref));
-    publication_->Cancel(ref);
-    return AwaitPhase(std::move(ref), DraftPhase::kWarming, reply);
+  Status OnCancel(CancelDraft request, const Reply& reply) {
+    SHEAF_TRY(Admit(request.draft));
+    SHEAF_ASSIGN(const std::optional<DraftStatus> answer, publication_->Cancel(request));
+    if (answer) return AnswerOnceSaved(Encode(*answer), reply);
+    return AwaitPhase(std::move(request.draft), DraftPhase::kWarming, reply);
   }
 
   Status OnGetStatus(Empty, const Reply& reply) {
@@ -448,7 +450,7 @@ class Leader::Impl {
     if (request.next_version > next_number) {
       RecordEvent(term_, term_.catalog,
                   {.action = "recover", .detail = Cat("the next version is ", *request.next_version)});
-      next_number = *request.next_version;
+      term_.catalog.resumed_at = next_number = *request.next_version;
       // Readers that outlived a restore hold views of later epochs.
       epoch_skip_at_ = next_number;
     }

@@ -139,7 +139,7 @@ TEST_F(ModelsTest, ANameThatIsUsedAgainIsANewModel) {
   EXPECT_THAT(Commit(open), FailsWith(Code::kCancelled, "dropped"));
   EXPECT_THAT(Retained(), ElementsAre(1));
 
-  ASSERT_THAT(Publish(In("ctr", Replace("key"))), IsVersion(3));
+  ASSERT_THAT(Publish(In("ctr", Replace("new key"))), IsVersion(3));
   EXPECT_NE(Saved().Model("ctr").serial, serial);
 }
 

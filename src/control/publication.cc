@@ -9,6 +9,7 @@
 #include "control/input_rules.h"
 #include "control/retry_keys.h"
 #include "control/room.h"
+#include "control/served.h"
 
 namespace sheaf {
 namespace {
@@ -20,6 +21,10 @@ constexpr size_t kMostPartsNamed = 10;
 constexpr Duration kReservationGrace = 3s;
 constexpr Duration kSenderlessLimit = 10s;
 constexpr Duration kRebalanceLimit = 1h;
+// A caller that waits asks again several times a second.
+constexpr Duration kWaiterSilence = 30s;
+
+Status Cancelled() { return {Code::kCancelled, "the draft was cancelled"}; }
 
 template <class T>
 void AppendBounded(std::vector<T>& list, T item, size_t limit) {
@@ -79,6 +84,8 @@ void Close(const Term& term, Catalog& catalog, const DraftRecord& draft, DraftOu
 void AbortDraft(const Term& term, Catalog& catalog, const DraftRecord& draft, const Status& why) {
   catalog.discarded.Add(SerialOf(draft.id));
   term.Log("aborted ", DraftKindName(draft.kind), ' ', draft.id, ": ", why);
+  if (why.code() == Code::kCancelled)
+    RememberCancel(catalog, {.draft = {.key = draft.key, .model = draft.model}, .attempt = draft.attempt});
   DraftOutcome outcome;
   outcome.error = Status(why.code(), NameParts(draft, why.message()).substr(0, kMaxErrorBytes));
   Close(term, catalog, draft, std::move(outcome));
@@ -100,10 +107,7 @@ DraftRecord* Publication::FindOpen(const DraftRef& ref) {
 }
 
 Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request) {
-  for (const DraftOutcome& outcome : term_.catalog.history) {
-    const bool repeats = !request.attempt.empty() && outcome.attempt == request.attempt;
-    if (repeats && outcome.error.code() == Code::kCancelled) return outcome.error;
-  }
+  if (WasCancelled(term_.catalog, request)) return Cancelled();
   SHEAF_ASSIGN(const bool known, IsRetry(term_.catalog, request));
   if (known && !request.dry_run) {
     Touch({{}, request.key, request.model});
@@ -120,9 +124,12 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
     if (const VersionRecord* current = term_.catalog.Current(request.model))
       status.current = current->manifest;
     status.traffic = PlanningTraffic(term_, request);
+    status.ticket = term_.NewTicket();
+    if (!request.dry_run) waiting_[{request.model, request.key}] = term_.now();
     return std::optional(std::move(status));
   }
   SHEAF_ASSIGN(const Uid id, OpenDraft(term_, request, std::move(draft)));
+  ProgressOf(term_.catalog.drafts.back()).reserving = true;
   term_.Log("began ", DraftKindName(request.kind), ' ', id, " with key ", request.key);
   return std::optional<DraftStatus>();
 }
@@ -131,13 +138,15 @@ void Publication::Touch(const DraftRef& ref) { FindOpen(ref); }
 
 Status Publication::Finish(const FinishPart& request) {
   DraftRecord* draft = FindOpen(request.draft);
-  if (draft == nullptr || draft->state != DraftState::kWriting) return {};
+  if (draft == nullptr) return {};
   if (request.number >= draft->part_count) {
     return Error(Code::kInvalidArgument, "there is no part ", request.number, ": the draft has ",
                  draft->part_count, " parts, which count from 0");
   }
-  // The parts that a commit was checked against stay.
-  if (draft->parts.contains(request.number) && ProgressOf(*draft).commit_requested) return {};
+  const Ballot opened_under = request.part.opened.ballot;
+  const bool may_be_late =
+      opened_under != Ballot() && opened_under != term_.ballot && request.leader != term_.ballot;
+  if (may_be_late && !draft->parts.contains(request.number)) return {};
   return AcceptPart(term_.catalog, request, *draft);
 }
 
@@ -146,14 +155,33 @@ Status Publication::Commit(const CommitDraft& request) {
   DraftRecord* draft = FindOpen(request.draft);
   if (draft == nullptr || draft->state != DraftState::kWriting) return {};
   if (draft->kind != DraftKind::kRebalance) SHEAF_TRY(CheckParts(*draft));
-  ProgressOf(*draft).commit_requested = true;
+  draft->commit_requested = true;
   return {};
 }
 
-void Publication::Cancel(const DraftRef& ref) {
-  const DraftRecord* draft = FindOpen(ref);
-  if (draft != nullptr)
-    AbortDraft(term_, term_.catalog, *draft, Error(Code::kCancelled, "the draft was cancelled"));
+Result<std::optional<DraftStatus>> Publication::Cancel(const CancelDraft& request) {
+  Catalog& catalog = term_.catalog;
+  const DraftRef& ref = request.draft;
+  const DraftRecord* open = FindOpen(ref);
+  if (!ref.id.empty()) {
+    if (open != nullptr) AbortDraft(term_, catalog, *open, Cancelled());
+    return std::optional<DraftStatus>();
+  }
+  DraftStatus status{.key = ref.key, .model = ref.model, .ticket = term_.NewTicket()};
+  // An earlier leader's ticket could be lower than that of an attempt which began before the cancel.
+  if (request.attempt.empty() && request.before.ballot != term_.ballot) {
+    if (open == nullptr && !waiting_.contains({ref.model, ref.key}) && !HasCancel(catalog, ref))
+      SHEAF_TRY(Describe(ref));
+    return std::optional(std::move(status));
+  }
+  if (FindUsedKey(catalog, ref) != nullptr) return std::optional<DraftStatus>();
+  RememberCancel(catalog, request);
+  if (open != nullptr &&
+      (request.attempt.empty() ? open->asked < request.before : open->attempt == request.attempt))
+    AbortDraft(term_, catalog, *open, Cancelled());
+  status.phase = DraftPhase::kAborted;
+  status.error = Cancelled();
+  return std::optional(std::move(status));
 }
 
 void Publication::NoteCurrent() {
@@ -165,6 +193,7 @@ void Publication::NoteCurrent() {
 void Publication::Tick() {
   NoteCurrent();
   NoteOverdue();
+  std::erase_if(waiting_, [&](const auto& waiter) { return term_.now() - waiter.second > kWaiterSilence; });
   std::vector<DraftRecord>& drafts = term_.catalog.drafts;
   for (size_t i = 0; i < drafts.size();) {
     const size_t open = drafts.size();
@@ -183,12 +212,12 @@ Status Publication::AdvanceWriting(DraftRecord& draft) {
   // A draft that can no longer be published ends now, so that its writers stop.
   SHEAF_TRY(Compose(term_.catalog, draft));
   SHEAF_TRY(CheckReservations(draft));
-  if (progress.commit_requested && draft.parts.size() == draft.part_count) return StartSealing(draft);
-  if (!progress.commit_requested && term_.now() - progress.touched > draft.idle_timeout) {
+  if (draft.commit_requested && draft.parts.size() == draft.part_count) return StartSealing(draft);
+  if (!draft.commit_requested && term_.now() - progress.touched > draft.idle_timeout) {
     return Error(Code::kCancelled, "the draft was abandoned: no writer was heard from for ",
                  Seconds(draft.idle_timeout), " s");
   }
-  return draft.kind == DraftKind::kRebalance && progress.reserved ? AssignSenders(draft) : Status();
+  return draft.kind == DraftKind::kRebalance && !progress.reserving ? AssignSenders(draft) : Status();
 }
 
 Status Publication::CheckReservations(const DraftRecord& draft) {
@@ -206,7 +235,7 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
     }
   }
   Progress& progress = ProgressOf(draft);
-  if (all_answered || term_.now() - progress.began > kReservationGrace) progress.reserved = true;
+  if (all_answered || term_.now() - progress.began > kReservationGrace) progress.reserving = false;
   return {};
 }
 
@@ -279,19 +308,25 @@ Status Publication::AdvanceCandidate(DraftRecord& draft) {
   return {};
 }
 
-// Takes the one place for a proposal, and keeps it through a second seal, so that a slow publish of one table
-// is not overtaken for ever by quick ones of another.
+// Versions are published in the order of their numbers, so one candidate has a number at a time. A draft
+// keeps its model's turn through a second seal, so that a slow publish of one table is not overtaken for ever
+// by quick ones of another. Only a rollback passes it.
+bool Publication::HasTurn(const DraftRecord& draft) const {
+  const bool yields = draft.state == DraftState::kSealing && draft.kind != DraftKind::kRollback;
+  return std::ranges::none_of(term_.catalog.drafts, [&](const DraftRecord& other) {
+    return other.state == DraftState::kProposed &&
+           (!other.candidate->shard_checksums.empty() || (yields && other.model == draft.model));
+  });
+}
+
 Status Publication::Propose(DraftRecord& draft) {
+  if (!HasTurn(draft)) return {};
   Catalog& catalog = term_.catalog;
   VersionRecord& candidate = *draft.candidate;
-  if (draft.state == DraftState::kSealing) {
-    const auto proposed = std::ranges::find(catalog.drafts, DraftState::kProposed, &DraftRecord::state);
-    if (proposed != catalog.drafts.end()) return {};
-    SHEAF_ASSIGN(const Composition now, Compose(catalog, draft));
-    draft.state = DraftState::kProposed;
-    if (now.base != draft.base || now.version.manifest.plan != candidate.manifest.plan)
-      return StartSealing(draft);
-  }
+  SHEAF_ASSIGN(const Composition now, Compose(catalog, draft));
+  draft.state = DraftState::kProposed;
+  if (now.base != draft.base || now.version.manifest.plan != candidate.manifest.plan)
+    return StartSealing(draft);
   SHEAF_ASSIGN(const auto digests, AgreedDigests(term_, candidate));
   SHEAF_TRY(SettleDigests(catalog, draft, digests, candidate));
   AssignNumber(catalog, draft, candidate);
@@ -302,8 +337,16 @@ Status Publication::Propose(DraftRecord& draft) {
 
 void Publication::Publish(DraftRecord& draft) {
   Catalog& catalog = term_.catalog;
-  catalog.EditModel(draft.model).serial = draft.candidate->manifest.model_serial;
-  if (!draft.hold) RecordDrops(catalog, draft.candidate->manifest);
+  ModelRecord& model = catalog.EditModel(draft.model);
+  model.serial = draft.candidate->manifest.model_serial;
+  if (draft.hold) {
+    draft.candidate->lanes = draft.lanes;
+    draft.candidate->traffic = draft.traffic;
+  } else {
+    RecordChanges(catalog, draft.candidate->manifest);
+    model.fixed_lanes = draft.lanes.value_or(model.fixed_lanes);
+    if (draft.traffic) model.traffic = *draft.traffic;
+  }
   for (VersionRecord& source : catalog.versions) {
     if (source.manifest.held && source.manifest.identity == draft.source)
       source.promoted_as = draft.candidate->manifest.number;
@@ -313,6 +356,7 @@ void Publication::Publish(DraftRecord& draft) {
   const uint64_t number = version.manifest.number;
   catalog.stamp.published = number;
   if (draft.kind == DraftKind::kRebalance) SetShardCount(catalog, draft.model, draft.plan.shards);
+  if (!draft.hold) RememberServed(catalog, draft.model);
   RememberPublished(catalog, draft, number);
   term_.Log("published version ", number, " from ", DraftKindName(draft.kind), ' ', draft.id);
   DraftOutcome outcome;

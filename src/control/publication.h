@@ -28,7 +28,8 @@ class Publication {
   void Touch(const DraftRef& ref);
   Status Finish(const FinishPart& request);
   Status Commit(const CommitDraft& request);
-  void Cancel(const DraftRef& ref);
+  // It too returns a status if there is no draft to describe.
+  Result<std::optional<DraftStatus>> Cancel(const CancelDraft& request);
 
   void Tick();
   // After each change of term.saved.
@@ -48,8 +49,8 @@ class Publication {
   struct Progress {
     Time began;
     Time touched;
-    bool reserved = false;  // the holders have had their say on memory
-    bool commit_requested = false;
+    // The holders have yet to have their say on memory. An earlier leader's draft may already have writers.
+    bool reserving = false;
     std::optional<Time> senderless_since;
     std::optional<DurabilityWatch> watch;
   };
@@ -64,9 +65,11 @@ class Publication {
   Status AssignSenders(DraftRecord& draft);
   Status StartSealing(DraftRecord& draft);
   Status AdvanceCandidate(DraftRecord& draft);
+  bool HasTurn(const DraftRecord& draft) const;
   Status Propose(DraftRecord& draft);
   void Publish(DraftRecord& draft);
 
+  Result<DraftStatus> DescribeEnded(const DraftRef& ref) const;
   DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
   std::optional<std::string> AwaitRecord(uint64_t number, bool patient) const;
   std::optional<std::string> AwaitRequirement(uint64_t number) const;
@@ -75,6 +78,8 @@ class Publication {
 
   Term& term_;
   std::map<Uid, Progress> progress_;
+  // By model and key: when a request was last told to wait.
+  std::map<std::pair<std::string, std::string>, Time> waiting_;
   std::map<Uid, Time> decided_at_;    // when this leader first saved each outcome in the history
   std::pair<uint64_t, Time> newest_;  // the current version, and since when
   uint64_t overdue_ = 0;

@@ -14,6 +14,10 @@ constexpr Duration kOverdueAfter = VersionNews::kLongestGrace + 1s;
 constexpr Duration kNodeNewsLimit = 3s;
 constexpr Duration kRouterWarmLimit = 15s;
 
+bool Names(const DraftRef& ref, const Uid& id, const std::string& key, const std::string& model) {
+  return ref.id.empty() ? key == ref.key && model == ref.model : id == ref.id;
+}
+
 }  // namespace
 
 DraftStatus Publication::Summarize(const DraftRecord& draft) const {
@@ -45,10 +49,10 @@ DraftStatus Publication::Summarize(const DraftRecord& draft) const {
   if (draft.state != DraftState::kWriting) {
     status.phase = DraftPhase::kCommitting;
     status.detail = progress.watch ? progress.watch->detail() : "";
-  } else if (progress.commit_requested) {
+  } else if (draft.commit_requested) {
     status.phase = DraftPhase::kCommitting;
     status.detail = Cat(draft.parts.size(), " of ", draft.part_count, " parts are sent");
-  } else if (progress.reserved) {
+  } else if (!progress.reserving) {
     status.phase = DraftPhase::kOpen;
   } else {
     status.detail = "the nodes are reserving memory";
@@ -58,12 +62,10 @@ DraftStatus Publication::Summarize(const DraftRecord& draft) const {
 
 Result<DraftStatus> Publication::Describe(const DraftRef& ref) const {
   const Catalog& saved = *term_.saved;
-  const auto named = [&](const Uid& id, const std::string& key, const std::string& model) {
-    return ref.id.empty() ? key == ref.key && model == ref.model : id == ref.id;
-  };
   for (const DraftRecord& draft : saved.drafts) {
-    if (!named(draft.id, draft.key, draft.model)) continue;
+    if (!Names(ref, draft.id, draft.key, draft.model)) continue;
     DraftStatus status = Summarize(draft);
+    status.ticket = term_.NewTicket();
     if (status.phase != DraftPhase::kOpen) return status;
     for (const auto& names : draft.holders) {
       auto& targets = status.targets.emplace_back();
@@ -72,12 +74,17 @@ Result<DraftStatus> Publication::Describe(const DraftRef& ref) const {
       }
     }
     if (const VersionRecord* current = saved.Current(draft.model)) status.current = current->manifest;
-    status.traffic = saved.Model(draft.model).traffic;
+    status.traffic = draft.traffic.value_or(saved.Model(draft.model).traffic);
     return status;
   }
+  return DescribeEnded(ref);
+}
+
+Result<DraftStatus> Publication::DescribeEnded(const DraftRef& ref) const {
+  const Catalog& saved = *term_.saved;
   const auto outcome =
       std::find_if(saved.history.rbegin(), saved.history.rend(), [&](const DraftOutcome& ended) {
-        return named(ended.draft, ended.key, ended.model_dropped ? "" : ended.model);
+        return Names(ref, ended.draft, ended.key, ended.model_dropped ? "" : ended.model);
       });
   if (outcome != saved.history.rend()) return DescribeOutcome(*outcome);
 
@@ -89,7 +96,13 @@ Result<DraftStatus> Publication::Describe(const DraftRef& ref) const {
   DraftOutcome old;
   old.key = ref.key;
   old.model = ref.model;
-  old.number = used->number;
+  old.draft = ref.id;
+  if (ref.id.empty() || used->serial == 0 || used->serial == SerialOf(ref.id)) {
+    old.number = used->number;
+  } else {
+    old.error = Error(Code::kCancelled,
+                      "the draft was not published: another draft with its key made version ", used->number);
+  }
   return DescribeOutcome(old);
 }
 

@@ -9,7 +9,8 @@
 namespace sheaf {
 namespace {
 
-// When versions come quickly, only this many get the whole grace period, so that the catalog stays small.
+// When versions come quickly, only this many of a model get the whole grace period, so that the catalog stays
+// small.
 constexpr size_t kMostInGrace = 8;
 constexpr Duration kShortestGrace = 1s;
 
@@ -27,6 +28,7 @@ std::set<uint64_t> KeepContents(const Catalog& catalog, uint32_t contents) {
     for (const Uid& needed : {draft.source, draft.base}) {
       if (const VersionRecord* version = catalog.FindVersion(needed)) kept.insert(version->manifest.number);
     }
+    if (catalog.FindVersion(draft.began_at) != nullptr) kept.insert(draft.began_at);
   }
   return kept;
 }
@@ -37,11 +39,11 @@ std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured) {
   return KeepContents(catalog, std::max(catalog.keep_versions, configured));
 }
 
-std::optional<uint64_t> RetireLeastNeeded(Catalog& catalog) {
+std::optional<uint64_t> RetireLeastNeeded(Catalog& catalog, const std::string& model) {
   for (const uint32_t contents : {std::max(catalog.keep_versions, 1U), 1U}) {
     const std::set<uint64_t> kept = KeepContents(catalog, contents);
     const auto oldest = std::ranges::find_if(catalog.versions, [&](const VersionRecord& version) {
-      return !kept.contains(version.manifest.number);
+      return version.manifest.model == model && !kept.contains(version.manifest.number);
     });
     if (oldest == catalog.versions.end()) continue;
     const uint64_t number = oldest->manifest.number;
@@ -70,11 +72,18 @@ void Retention::Tick(Term& term) {
   Catalog& catalog = term.catalog;
   catalog.keep_versions = std::max(catalog.keep_versions, term.options.keep_contents);
   const std::set<uint64_t> kept = KeptVersions(catalog, term.options.keep_contents);
-  size_t unkept = catalog.versions.size() - kept.size();
+  const std::set<uint64_t> kept_as_saved = KeptVersions(*term.saved, term.options.keep_contents);
+  const auto is_unkept = [&](const VersionRecord& version) {
+    return !kept.contains(version.manifest.number) && !kept_as_saved.contains(version.manifest.number);
+  };
+  std::map<std::string, size_t> unkept_by_model;
+  for (const VersionRecord& version : catalog.versions)
+    unkept_by_model[version.manifest.model] += is_unkept(version) ? 1 : 0;
   std::map<uint64_t, Time> still_waiting;
   std::erase_if(catalog.versions, [&](const VersionRecord& version) {
     const uint64_t number = version.manifest.number;
-    if (kept.contains(number)) return false;
+    if (!is_unkept(version)) return false;
+    size_t& unkept = unkept_by_model[version.manifest.model];
     const Time since = unkept_since_.try_emplace(number, term.now()).first->second;
     const Duration grace = term.options.retire_after;
     if (term.now() - since < (unkept > kMostInGrace ? std::min(grace, kShortestGrace) : grace)) {

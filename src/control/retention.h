@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <string>
 
 #include "control/term.h"
 #include "protocol/admin_messages.h"
@@ -15,16 +16,17 @@ namespace sheaf {
 // count if that is higher.
 std::set<uint64_t> KeptVersions(const Catalog& catalog, uint32_t configured);
 
-// For a full catalog: retires the oldest version in its grace period, or else the oldest that is not current,
-// held, pinned or needed by a draft. Returns its number, if there is one.
-std::optional<uint64_t> RetireLeastNeeded(Catalog& catalog);
+// For a full catalog: retires the model's oldest version in its grace period, or else its oldest that is not
+// current, held, pinned or needed by a draft. Returns its number, if there is one.
+std::optional<uint64_t> RetireLeastNeeded(Catalog& catalog, const std::string& model);
 
 // An administrator's request, which is the only way to lower the count. Returns the count in force.
 Result<KeepVersions> ChangeKeepVersions(Term& term, const KeepVersions& request);
 
 class Retention {
  public:
-  // Retires the versions that have not been kept for the grace period.
+  // Retires the versions that have not been kept for the grace period, which counts from the save
+  // that displaced them.
   void Tick(Term& term);
 
  private:

@@ -25,6 +25,38 @@ TEST(Retention, APublishThatChangesNoRowLeavesTheWayBack) {
   EXPECT_THAT(cluster.Retained(), ElementsAre(3, 4));
 }
 
+TEST(Retention, AnOpenDraftKeepsItsBase) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  const DraftRef open = *cluster.Write(TestCluster::Replace("open"));
+  for (int i = 2; i <= 4; ++i)
+    ASSERT_THAT(cluster.Publish(TestCluster::Replace(Cat(i), {"b"})), IsVersion(i));
+  cluster.Run(15s);
+  EXPECT_THAT(cluster.Retained(), ElementsAre(1, 3, 4));
+  ASSERT_THAT(cluster.Commit(open), IsVersion(5));
+  cluster.Run(15s);
+  EXPECT_THAT(cluster.Retained(), ElementsAre(4, 5));
+}
+
+TEST(Retention, GraceCountsFromTheSaveThatDisplacedAVersion) {
+  Term term{.random = Random(1), .fleet = Fleet(1, Time())};
+  for (uint64_t number = 1; number <= 3; ++number) {
+    term.saved = std::make_shared<const Catalog>(term.catalog);
+    term.catalog.versions.push_back({.manifest = {.number = number}, .content = number});
+  }
+  Retention retention;
+  const auto retained_after = [&](Duration wait) {
+    retention.Tick(term);
+    term.fleet.Advance(term.now() + wait);
+    retention.Tick(term);
+    return term.catalog.versions.size();
+  };
+  EXPECT_EQ(retained_after(12s), 3);
+  term.saved = std::make_shared<const Catalog>(term.catalog);
+  EXPECT_EQ(retained_after(9s), 3);
+  EXPECT_EQ(retained_after(2s), 2);
+}
+
 TEST(Retention, OnlyAnAdministratorLowersTheCount) {
   TestCluster cluster;
   cluster.options.keep_contents = 4;

@@ -1,6 +1,7 @@
 #include "control/retry_keys.h"
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -36,9 +37,30 @@ const Key* FindKey(const std::vector<Key>& keys, const std::string& model, const
 }
 
 template <class Key>
-void Remember(std::vector<Key>& keys, const Key& key, size_t limit) {
-  if (keys.size() >= limit) keys.erase(keys.begin());
+void Remember(const Catalog& catalog, std::vector<Key>& keys, const Key& key, size_t limit) {
+  std::map<uint64_t, size_t> counts = {{ModelHash(kDefaultModelName), 0}};
+  for (const auto& [name, model] : catalog.models) counts[ModelHash(name)] = 0;
+  size_t without_model = 0;
+  const auto count_for = [&](const Key& each) -> size_t& {
+    auto found = counts.find(each.model_hash);
+    if constexpr (requires { each.model_dropped; }) {
+      if (each.model_dropped) found = counts.end();
+    }
+    return found == counts.end() ? without_model : found->second;
+  };
   keys.push_back(key);
+  for (const Key& each : keys) ++count_for(each);
+  std::erase_if(keys, [&](const Key& each) { return count_for(each)-- > limit; });
+}
+
+// Format 1 kept no checksum with a key. The tables that a version replaced have it, while they are retained.
+uint64_t ChecksumOfTables(const VersionRecord& version, uint64_t changed_in) {
+  std::vector<TableTally> tallies;
+  for (size_t i = 0; i < version.tables.size(); ++i) {
+    if (version.tables[i].changed_in == changed_in)
+      tallies.push_back({.table = version.manifest.tables[i].name, .upserts = version.tables[i].digest});
+  }
+  return InputChecksum(tallies);
 }
 
 // Unknown until every part is finished, and for parts that format 1 recorded.
@@ -96,7 +118,13 @@ Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request) {
     return stored == Fingerprint(request) ||
            (!request.hold && request.meta.empty() && stored == Format1Fingerprint(request));
   };
-  if (const UsedKey* used = FindKey(catalog.used_keys, request.model, request.key)) {
+  const UsedKey* used = FindKey(catalog.used_keys, request.model, request.key);
+  const TriedKey* tried = FindKey(catalog.tried_keys, request.model, request.key);
+  if ((used != nullptr && used->model_dropped) || (tried != nullptr && tried->model_dropped)) {
+    return Error(Code::kConflict, "the key ", request.key, " was used before the model ", request.model,
+                 " was dropped: to publish there again, use a new key");
+  }
+  if (used != nullptr) {
     if (!matches(used->fingerprint)) return AlreadyPublished(request.key, *used, kDifference);
     return true;
   }
@@ -118,18 +146,28 @@ Status CheckSameInput(const Catalog& catalog, const CommitDraft& request) {
   const DraftRecord* open = catalog.FindDraft(request.draft.id);
   if (open != nullptr && differs(InputOf(*open))) return AlreadyOpen(key, kDifference);
   const UsedKey* used = FindUsedKey(catalog, request.draft);
-  if (used != nullptr && differs(used->input)) return AlreadyPublished(key, *used, kDifference);
-  return {};
+  if (used == nullptr) return {};
+  if (used->input) return differs(used->input) ? AlreadyPublished(key, *used, kDifference) : Status();
+  const auto has_the_rows = [&](const VersionRecord& version) {
+    return ChecksumOfTables(version, used->number) == request.input;
+  };
+  if (std::ranges::any_of(catalog.versions, has_the_rows)) return {};
+  return Error(
+      Code::kConflict, "the key ", key, " already made version ", used->number,
+      " under an earlier release, and nothing shows that it had these rows: if they are new, use a new key");
 }
 
 const UsedKey* FindUsedKey(const Catalog& catalog, const DraftRef& ref) {
-  return FindKey(catalog.used_keys, ref.model, ref.key);
+  const UsedKey* used = FindKey(catalog.used_keys, ref.model, ref.key);
+  return used != nullptr && !used->model_dropped ? used : nullptr;
 }
 
 void ForgetKeys(Catalog& catalog, const std::string& model) {
-  const auto is_its = [hash = ModelHash(model)](const auto& key) { return key.model_hash == hash; };
-  std::erase_if(catalog.used_keys, is_its);
-  std::erase_if(catalog.tried_keys, is_its);
+  const auto mark = [hash = ModelHash(model)](auto& key) {
+    if (key.model_hash == hash) key.model_dropped = true;
+  };
+  std::ranges::for_each(catalog.used_keys, mark);
+  std::ranges::for_each(catalog.tried_keys, mark);
 }
 
 std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const DraftRecord& draft) {
@@ -139,15 +177,36 @@ std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const DraftRecord
 
 void RememberTry(Catalog& catalog, const DraftRecord& draft) {
   if (draft.kind != DraftKind::kPublish || BaseOfFirstTry(catalog, draft)) return;
-  Remember(catalog.tried_keys, {KeyHash(draft.model, draft.key), draft.began_at, ModelHash(draft.model)},
-           kRememberedTries);
+  Remember(catalog, catalog.tried_keys,
+           {KeyHash(draft.model, draft.key), draft.began_at, ModelHash(draft.model)}, kRememberedTries);
 }
 
 void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number) {
   const uint64_t hash = KeyHash(draft.model, draft.key);
   std::erase_if(catalog.tried_keys, [&](const TriedKey& tried) { return tried.key_hash == hash; });
-  Remember(catalog.used_keys, {hash, number, draft.fingerprint, InputOf(draft), ModelHash(draft.model)},
+  Remember(catalog, catalog.used_keys,
+           {hash, number, draft.fingerprint, InputOf(draft), ModelHash(draft.model), SerialOf(draft.id)},
            kRememberedKeys);
+}
+
+void RememberCancel(Catalog& catalog, const CancelDraft& request) {
+  const DraftRef& ref = request.draft;
+  const CancelledKey key{KeyHash(ref.model, ref.key), ModelHash(ref.model), request.attempt, request.before};
+  const auto is_same = [&](const CancelledKey& each) { return each.fields() == key.fields(); };
+  if (std::ranges::none_of(catalog.cancelled_keys, is_same))
+    Remember(catalog, catalog.cancelled_keys, key, kRememberedTries);
+}
+
+bool WasCancelled(const Catalog& catalog, const BeginDraft& request) {
+  const uint64_t hash = KeyHash(request.model, request.key);
+  return std::ranges::any_of(catalog.cancelled_keys, [&](const CancelledKey& key) {
+    return key.key_hash == hash && ((!key.attempt.empty() && key.attempt == request.attempt) ||
+                                    (request.asked != Ticket() && request.asked < key.before));
+  });
+}
+
+bool HasCancel(const Catalog& catalog, const DraftRef& ref) {
+  return FindKey(catalog.cancelled_keys, ref.model, ref.key) != nullptr;
 }
 
 }  // namespace sheaf

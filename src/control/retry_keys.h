@@ -14,10 +14,12 @@ uint32_t Fingerprint(const BeginDraft& request);
 // What format 1 stored with its keys.
 uint32_t Format1Fingerprint(const BeginDraft& request);
 
-// Whether the key names an open draft or a published version. kConflict if that came from another request.
+// Whether the key names an open draft or a published version. kConflict if that came from another request, or
+// if the key was used in a model of this name that has been dropped.
 Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request);
 
-// kConflict if the caller says what it means to publish, and the draft or its version has other input.
+// kConflict if the caller says what it means to publish, and the draft or its version has other input, or
+// nothing shows that the version has the same.
 Status CheckSameInput(const Catalog& catalog, const CommitDraft& request);
 
 // The base of an earlier publish with this key that began and was never published.
@@ -25,11 +27,18 @@ std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const DraftRecord
 
 // Null unless the key made a recent version of its model.
 const UsedKey* FindUsedKey(const Catalog& catalog, const DraftRef& ref);
-// For when a model is dropped.
+// For when a model is dropped. Its keys name nothing from then on, and cannot be used again.
 void ForgetKeys(Catalog& catalog, const std::string& model);
 
-// For when a draft opens, and when it is published.
+// For when a draft opens, and when it is published. Each model remembers its own last keys, and those that
+// are dropped or were never made share one list.
 void RememberTry(Catalog& catalog, const DraftRecord& draft);
 void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number);
+
+// Stops the call `request.attempt`, and all with the key that had reached a leader by `request.before`.
+void RememberCancel(Catalog& catalog, const CancelDraft& request);
+bool WasCancelled(const Catalog& catalog, const BeginDraft& request);
+// Whether any attempt with the key was.
+bool HasCancel(const Catalog& catalog, const DraftRef& ref);
 
 }  // namespace sheaf

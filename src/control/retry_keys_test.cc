@@ -58,11 +58,37 @@ TEST_F(RetryKeysTest, ARetryGoesThroughIfOnlyOtherTablesChanged) {
   EXPECT_TRUE(cluster_.Saved().tried_keys.empty());
 }
 
+TEST_F(RetryKeysTest, AKeyOfFormat1SucceedsAgainOnlyIfItsTablesProveTheRowsEqual) {
+  Catalog catalog = cluster_.Saved();
+  catalog.used_keys[0].input.reset();
+  const auto repeat = [&](Digest rows) {
+    const std::vector<TableTally> sent = {{"a", rows, {}}};
+    return CheckSameInput(catalog, {{{}, "first"}, true, InputChecksum(sent)});
+  };
+  const Digest served = catalog.Current()->tables[0].digest;
+  EXPECT_TRUE(repeat(served).ok());
+  EXPECT_EQ(repeat({served.rows, served.checksum + 1}).code(), Code::kConflict);
+  catalog.versions.clear();
+  EXPECT_EQ(repeat(served).code(), Code::kConflict);
+}
+
+TEST_F(RetryKeysTest, ARetryDoesNotBringBackADroppedModel) {
+  request_.model = "ctr";
+  BeginDraft open = request_;
+  open.key = "open";
+  ASSERT_THAT(cluster_.Publish(request_), IsVersion(2));
+  ASSERT_TRUE(cluster_.Write(open).ok());
+  ASSERT_TRUE(cluster_.Call<Empty>(kDropModel, DropModel{"ctr", true}).ok());
+  EXPECT_THAT(cluster_.Publish(request_), FailsWith(Code::kConflict, "dropped"));
+  EXPECT_THAT(cluster_.Publish(open), FailsWith(Code::kConflict, "dropped"));
+  request_.key = "new";
+  EXPECT_THAT(cluster_.Publish(request_), IsVersion(3));
+}
+
 TEST_F(RetryKeysTest, AKeyOfFormat1StillMatchesItsRequest) {
   Catalog catalog;
   catalog.used_keys.push_back({Checksum(request_.key), 1, Format1Fingerprint(request_)});
   EXPECT_TRUE(*IsRetry(catalog, request_));
-  EXPECT_TRUE(CheckSameInput(catalog, {{{}, request_.key}, true, 5}).ok());
   request_.tables[0].upserts = 3;
   EXPECT_FALSE(IsRetry(catalog, request_).ok());
 }

@@ -27,7 +27,8 @@ std::vector<CopyChecksum> ListChecksums(const Catalog& catalog, Wanted wanted) {
 
 Catalog NewsPart(Catalog catalog) {
   for (DraftRecord& draft : catalog.drafts) {
-    if (draft.kind == DraftKind::kPublish && draft.state == DraftState::kWriting) draft.parts.clear();
+    if (draft.kind == DraftKind::kPublish && draft.state == DraftState::kWriting)
+      std::erase_if(draft.parts, [](const auto& part) { return !part.second.rewritten; });
     draft.hopeless_for = {};
   }
   return catalog;

@@ -116,7 +116,7 @@ Status ControlClient::Report(const DraftStatus& status) const {
 
 Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
   if (request.key.empty()) request.key = Uid::New().ToString();
-  request.attempt = Uid::New();
+  if (request.attempt.empty()) request.attempt = Uid::New();
   request.model = options_.model;
   const bool needs_admin = request.kind == DraftKind::kRebalance && !request.dry_run;
   Time give_up = Now() + options_.patience;
@@ -133,6 +133,7 @@ Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
       return Error(Code::kInvalidArgument, "the controllers' release has no models or held versions");
     if (status.phase != DraftPhase::kWaiting) return status;
     begun = {status.id, status.key};
+    if (request.asked == Ticket() || status.ticket < request.asked) request.asked = status.ticket;
     if (status.queued) {
       give_up = Now() + options_.patience;
     } else if (Now() >= give_up) {
@@ -164,9 +165,12 @@ Result<DraftStatus> ControlClient::GetToEnd(const DraftRef& draft) {
 Result<DraftStatus> ControlClient::Finish(const FinishPart& request) {
   FinishPart own = request;
   own.draft = InModel(request.draft);
-  SHEAF_ASSIGN(DraftStatus status, Call<DraftStatus>(kFinishPart, own));
-  if (status.phase == DraftPhase::kAborted) return status.error;
-  return status;
+  while (true) {
+    SHEAF_ASSIGN(DraftStatus status, Call<DraftStatus>(kFinishPart, own));
+    if (status.phase == DraftPhase::kAborted) return status.error;
+    if (std::ranges::count(status.missing_parts, own.number) == 0) return status;
+    own.leader = status.ticket.ballot;
+  }
 }
 
 template <class Request>
@@ -207,11 +211,24 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
   return refused ? ended.status() : UnknownOutcome(pinned.draft, ended.status());
 }
 
-Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft) {
-  SHEAF_ASSIGN(const DraftStatus found, GetToEnd(draft));
-  const DraftRef pinned = InModel({found.id, found.key});
-  Result<DraftStatus> ended = AwaitPhase(kCancelDraft, pinned, DraftPhase::kWarming);
-  if (!ended.ok()) return UnknownOutcome(pinned, ended.status());
+Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft, Uid attempt) {
+  CancelDraft request{InModel(draft), attempt};
+  // Each new leader first gives a ticket.
+  Result<DraftStatus> ended = Call<DraftStatus>(kCancelDraft, request);
+  while (ended.ok() && ended->phase == DraftPhase::kWaiting) {
+    request.before = ended->ticket;
+    ended = Call<DraftStatus>(kCancelDraft, request);
+  }
+  if (ended.ok() && ended->phase < DraftPhase::kWarming) {
+    request.draft.id = ended->id;
+    ended = AwaitPhase(kCancelDraft, request, DraftPhase::kWarming);
+  }
+  if (!ended.ok()) {
+    const Code code = ended.status().code();
+    const bool refused =
+        request.before == Ticket() && (code == Code::kNotFound || code == Code::kPermissionDenied);
+    return refused ? ended.status() : UnknownOutcome(draft, ended.status());
+  }
   if (ended->phase == DraftPhase::kWarming) ended->phase = DraftPhase::kPublished;
   return ended;
 }

@@ -37,9 +37,9 @@ class ControlClient {
                                                         ControlClientOptions options = {});
   ControlClient(Transport transport, size_t controllers, ControlClientOptions options);
 
-  // Waits until the draft is past kWaiting. An empty key is replaced by a random one. A retry may find any
-  // later phase; from kCommitting on, skip the rows and call Commit. An aborted draft is returned as its
-  // error.
+  // Waits until the draft is past kWaiting. An empty key or attempt is replaced by a random one. A retry may
+  // find any later phase; from kCommitting on, skip the rows and call Commit. An aborted draft is returned as
+  // its error.
   Result<DraftStatus> Begin(BeginDraft request);
 
   // The draft's status, whatever it is. A writer calls this well within the idle timeout.
@@ -56,8 +56,9 @@ class ControlClient {
   // could not say, and a retry with the same key is safe. After any other error the draft was not published.
   Result<uint64_t> Commit(const CommitDraft& request);
 
-  // Waits for the outcome: kAborted, or kPublished if it was too late.
-  Result<DraftStatus> Cancel(const DraftRef& draft);
+  // Waits for the outcome: kAborted, or kPublished if it was too late. Without an id, it ends every attempt
+  // with the key that has reached the leader, or else only the call to Begin that had this `attempt`.
+  Result<DraftStatus> Cancel(const DraftRef& draft, Uid attempt = {});
 
   // Begin, then Commit, for a draft that needs no rows from the caller: any but a publish of rows.
   Result<uint64_t> BeginAndCommit(BeginDraft request, bool wait_for_routers = true);

@@ -127,7 +127,11 @@ struct FinishPart {
   std::vector<std::string> numbered;
   // For each table that a diff patches: the digest of its whole input, which `sent` then tallies too.
   std::map<std::string, Digest> wholes;
-  SHEAF_FIELDS(draft, number, part, sent, numbered, wholes)
+  // A new leader may have lost a later attempt with etcd, so it fills a missing part only for a writer that
+  // is still there. Until this or `part.opened` names it, it leaves the part missing, and answers with a
+  // ticket.
+  Ballot leader;
+  SHEAF_FIELDS(draft, number, part, sent, numbered, wholes, leader)
 };
 
 // If a part is missing, this fails with kInvalidArgument, naming it, and the draft stays open; a rebalance

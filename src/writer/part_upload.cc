@@ -56,7 +56,7 @@ PartUpload::PartUpload(std::shared_ptr<ControlLink> link, const Security& securi
     : link_(std::move(link)),
       draft_(std::move(draft)),
       number_(part),
-      part_{.upload = Uid::New()},
+      part_{.upload = Uid::New(), .opened = draft_.ticket},
       security_(security) {
   keeper_.emplace(security, link_->cluster().controllers, draft_);
   uploader_.emplace(security, draft_.id, number_, part_.upload, ChooseHolders(draft_),

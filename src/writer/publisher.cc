@@ -1,3 +1,5 @@
+#include <map>
+
 #include "input/conflict.h"
 #include "input/version_folder.h"
 #include "writer/begin_request.h"
@@ -23,13 +25,14 @@ class ClusterPublisher final : public Publisher {
 
   Result<DraftInfo> Begin(const DraftSpec& spec) override {
     SHEAF_ASSIGN(const DraftStatus draft, link_->control().Begin(MakeBeginRequest(spec)));
+    begun_[draft.key] = draft.id;
     if (!IsCommitted(draft.phase)) return DraftInfo{.key = draft.key};
     SHEAF_ASSIGN(const uint64_t version, AwaitCommit(RefOf(draft)));
     return DraftInfo{.key = draft.key, .published = version};
   }
 
   Result<std::unique_ptr<PartWriter>> OpenPart(const std::string& key, uint32_t part) override {
-    SHEAF_ASSIGN(DraftStatus draft, link_->control().Get({.key = key}));
+    SHEAF_ASSIGN(DraftStatus draft, link_->control().Get(RefOf(key)));
     SHEAF_ASSIGN(std::shared_ptr<ControlLink> own_link,
                  ControlLink::Connect(link_->cluster(), link_->options()));
     SHEAF_ASSIGN(std::unique_ptr<PartWriter> writer,
@@ -39,7 +42,7 @@ class ClusterPublisher final : public Publisher {
 
   Result<Published> Commit(const std::string& key) override {
     // Fixing the draft's identity first keeps this commit off a later draft that takes the same key.
-    SHEAF_ASSIGN(const DraftStatus draft, link_->control().GetToEnd({.key = key}));
+    SHEAF_ASSIGN(const DraftStatus draft, link_->control().GetToEnd(RefOf(key)));
     SHEAF_ASSIGN(const uint64_t version, AwaitCommit(RefOf(draft)));
     return Published{.version = version, .repeated = IsCommitted(draft.phase)};
   }
@@ -64,37 +67,48 @@ class ClusterPublisher final : public Publisher {
   Result<Published> Publish(const Input& input, const PublishOptions& options) {
     SHEAF_TRY(CheckOptions(input, options));
     SHEAF_TRY(link_->Admit(input));
-    const BeginDraft request = MakeBeginRequest(input, options);
+    BeginDraft request = MakeBeginRequest(input, options);
+    request.attempt = Uid::New();
+    begun_.erase(request.key);
     Result<DraftStatus> draft = link_->control().Begin(request);
     if (!draft.ok()) {
-      if (link_->TakeInterrupted()) (void)Discard({.key = request.key});
+      if (link_->TakeInterrupted()) (void)Discard({.key = request.key}, request.attempt);
       return draft.status();
     }
     const DraftRef ref = RefOf(*draft);
     bool repeated = IsCommitted(draft->phase);
     std::optional<uint64_t> checksum;
     if (!repeated && !input.tables.empty()) {
-      const Result<uint64_t> written = Upload(*std::move(draft), input);
+      const Result<uint64_t> written =
+          UnlessShort(Code::kNoSpace, [&] { return Upload(*std::move(draft), input); });
       // A conflict is another attempt with the same key that got to the commit first, or a cancel that the
-      // nodes were still recording. Waiting for the outcome tells which.
-      repeated = written.status().code() == Code::kConflict && IsClosedNow(ref);
+      // nodes were still recording. Waiting for the outcome tells which. If the draft is still open, it is a
+      // later attempt's now.
+      const bool conflicts = written.status().code() == Code::kConflict;
+      repeated = conflicts && IsClosedNow(ref);
       if (written.ok()) {
         checksum = *written;
       } else if (!repeated) {
-        (void)Discard(ref);
+        if (!conflicts) (void)Discard(ref);
         return written.status();
       }
     }
     if (repeated && !input.tables.empty()) {
       SHEAF_ASSIGN(checksum, ChecksumWithoutSending(input));
     }
-    const Result<uint64_t> version = CommitOrWithdraw(ref, checksum);
+    const Result<uint64_t> version =
+        UnlessShort(Code::kUnknownOutcome, [&] { return CommitOrWithdraw(ref, checksum); });
     if (!version.ok()) return ExplainConflict(version.status(), input.tables);
     return Published{.version = *version, .repeated = repeated};
   }
 
  private:
   static DraftRef RefOf(const DraftStatus& draft) { return {.id = draft.id, .key = draft.key}; }
+
+  DraftRef RefOf(const std::string& key) const {
+    const auto begun = begun_.find(key);
+    return {.id = begun == begun_.end() ? Uid() : begun->second, .key = key};
+  }
 
   // Returns the InputChecksum of what it sent.
   Result<uint64_t> Upload(DraftStatus draft, const Input& input) {
@@ -150,13 +164,14 @@ class ClusterPublisher final : public Publisher {
   }
 
   // Uses a client of its own, which an interrupt does not stop.
-  Result<DraftStatus> Discard(const DraftRef& ref) {
+  Result<DraftStatus> Discard(const DraftRef& ref, Uid attempt = {}) {
     SHEAF_ASSIGN(const auto control,
                  ControlClient::Connect(link_->cluster(), {.patience = kCleanupPatience}));
-    return control->Cancel(ref);
+    return control->Cancel(ref, attempt);
   }
 
   std::shared_ptr<ControlLink> link_;
+  std::map<std::string, Uid> begun_;  // the draft that Begin last gave for each key
 };
 
 }  // namespace
@@ -170,16 +185,20 @@ Result<std::unique_ptr<Publisher>> Publisher::Connect(const PublisherOptions& op
 
 Result<Published> PublishInput(const PublisherOptions& publisher, const Input& input,
                                const PublishOptions& options) {
-  SHEAF_ASSIGN(std::shared_ptr<ControlLink> link, ControlLink::Connect(publisher));
-  return ClusterPublisher(std::move(link)).Publish(input, options);
+  return UnlessShort(Code::kNoSpace, [&]() -> Result<Published> {
+    SHEAF_ASSIGN(std::shared_ptr<ControlLink> link, ControlLink::Connect(publisher));
+    return ClusterPublisher(std::move(link)).Publish(input, options);
+  });
 }
 
 Result<DryRun> DryRunInput(const PublisherOptions& publisher, const Input& input,
                            const PublishOptions& options) {
-  SHEAF_ASSIGN(const auto link, ControlLink::Connect(publisher));
-  SHEAF_TRY(CheckOptions(input, options));
-  SHEAF_TRY(link->Admit(input));
-  return TryWithoutPublishing(link->control(), MakeBeginRequest(input, options));
+  return UnlessShort(Code::kNoSpace, [&]() -> Result<DryRun> {
+    SHEAF_ASSIGN(const auto link, ControlLink::Connect(publisher));
+    SHEAF_TRY(CheckOptions(input, options));
+    SHEAF_TRY(link->Admit(input));
+    return TryWithoutPublishing(link->control(), MakeBeginRequest(input, options));
+  });
 }
 
 }  // namespace sheaf

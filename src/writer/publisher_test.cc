@@ -61,6 +61,9 @@ class PublisherTest : public ::testing::Test {
   std::atomic<bool> commit_asked_ = false;
   std::atomic<uint64_t> sent_checksum_ = 0;
   std::atomic<uint64_t> committed_checksum_ = 0;
+  std::atomic<bool> key_taken_over_ = false;  // the draft is cancelled, and its key names an open one
+  std::atomic<uint64_t> tickets_ = 0;
+  std::atomic<uint64_t> opened_at_ = 0;
   DraftStatus draft_;
   EventLoop loop_{"fakes"};
   std::array<Node, 3> nodes_;
@@ -88,6 +91,7 @@ class PublisherTest : public ::testing::Test {
     for (const uint16_t type : {kBeginDraft, kGetDraft, kFinishPart, kCommitDraft, kCancelDraft}) {
       controller_.Handle(type, kPublishRight, [this, type](const Bytes& body, const Responder& responder) {
         if (type == kFinishPart) sent_checksum_ = InputChecksum(Decode<FinishPart>(body)->sent);
+        if (type == kFinishPart) opened_at_ = Decode<FinishPart>(body)->part.opened.count;
         if (type == kCommitDraft) committed_checksum_ = Decode<CommitDraft>(body)->input.value_or(0);
         if (type == kCommitDraft) commit_asked_ = true;
         if (commit_asked_ && leader_lost_at_commit_) return responder.Fail({Code::kNotLeader, "no leader"});
@@ -96,6 +100,9 @@ class PublisherTest : public ::testing::Test {
           phase_ = DraftPhase::kAborted;
         DraftStatus status = draft_;
         status.phase = phase_;
+        if (key_taken_over_ && type == kGetDraft && Decode<DraftRef>(body)->id == draft_.id)
+          status.phase = DraftPhase::kAborted;
+        status.ticket = {.count = ++tickets_};
         if (status.phase == DraftPhase::kAborted)
           status.error = {Code::kCancelled, "the controller's reason"};
         responder.Reply(status);
@@ -192,6 +199,22 @@ TEST_F(PublisherTest, AnInterruptedPublishDoesNotSucceedBeforeReadersHaveMoved) 
   after_commit_ = DraftPhase::kWarming;
   options_.interrupted = [this] { return commit_asked_.load(); };
   EXPECT_EQ(Publish().status().code(), Code::kUnknownOutcome);
+}
+
+TEST_F(PublisherTest, APublisherStaysWithTheDraftThatItBegan) {
+  const std::unique_ptr<Publisher> publisher = *Publisher::Connect(options_);
+  ASSERT_TRUE(publisher->Begin({.options = {.key = "k"}}).ok());
+  key_taken_over_ = true;
+  EXPECT_EQ(publisher->OpenPart("k", 0).status().code(), Code::kCancelled);
+  EXPECT_TRUE((*Publisher::Connect(options_))->OpenPart("k", 0).ok());
+}
+
+TEST_F(PublisherTest, APartSaysWhenItWasOpened) {
+  const std::unique_ptr<PartWriter> earlier = OpenPart();
+  ASSERT_TRUE(OpenPart()->Finish().ok());
+  const uint64_t later = opened_at_;
+  ASSERT_TRUE(earlier->Finish().ok());
+  EXPECT_LT(opened_at_, later);
 }
 
 TEST_F(PublisherTest, ARefusedCallLeavesTheWriterUsable) {

@@ -70,6 +70,10 @@ Checker::Version Checker::Predict(const Intent& intent, const Manifest& manifest
   Version version = current != versions_.end() ? current->second : Version();
   const uint64_t over = version.origin;
   if (request.kind == DraftKind::kPublish) {
+    const auto base = versions_.find(request.base.value_or(0));
+    if (base != versions_.end() &&
+        (base->second.manifest.held || base->second.manifest.model_serial != manifest.model_serial))
+      simulator_.Fail(manifest.label, " was published on a base that its model never served");
     version.content = Apply(intent, std::move(version.content));
     version.origin = manifest.number;
     const auto replaced = std::ranges::count(request.tables, ChangeKind::kReplace, &TableChange::change);
@@ -117,6 +121,9 @@ void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
   if (intent.contradictory) simulator_.Fail(manifest.label, " was published with two rows for one ID");
 
   Version version = Predict(intent, manifest);
+  if (const auto first = versions_.find(record.content);
+      first != versions_.end() && first->second.content == version.content)
+    version.origin = first->second.origin;
   if (manifest.model != intent.request.model || manifest.held != intent.request.hold ||
       manifest.meta != version.manifest.meta) {
     simulator_.Fail("version ", manifest.number, " has the wrong model, hold or metadata");

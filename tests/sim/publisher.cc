@@ -29,6 +29,9 @@ constexpr double kDeathChance = 0.2;
 constexpr double kCancelChance = 0.1;
 constexpr double kGiveUpChance = 0.5;
 constexpr double kRewriteChance = 0.1;
+constexpr double kWrongRowsChance = 0.15;
+constexpr double kSameRowsChance = 0.15;
+constexpr double kAnyBaseChance = 0.15;
 constexpr double kReplacedShare = 0.7;
 constexpr double kPatchedShare = 0.15;
 
@@ -38,13 +41,14 @@ constexpr Duration kRetryPause = 200ms;
 constexpr Duration kLongestRest = 2s;
 constexpr Duration kUsualCommitTime = 150ms;
 
-Status WriteRecords(const Intent& intent, const DraftStatus& draft, uint32_t part, Partitioner& out) {
+Status WriteRecords(const Intent& intent, const DraftStatus& draft, uint32_t part, bool wrong,
+                    Partitioner& out) {
   for (const DraftTable& table : draft.tables) {
     if (table.change == ChangeKind::kDrop) continue;
     const TableEdit& edit = intent.edits.at(table.entry.name);
     const size_t size = table.entry.shape.row_bytes();
     for (const auto& [id, flavour] : edit.upserts) {
-      std::string row = RowBytes(id, flavour, size);
+      std::string row = RowBytes(id, wrong ? ~flavour : flavour, size);
       if (Mix(id) % draft.part_count == part)
         SHEAF_TRY(out.Upsert(table.entry, std::span(&id, 1), AsBytes(row)));
       if (!intent.contradictory || part != 0 || id != edit.upserts.begin()->first) continue;
@@ -72,6 +76,7 @@ struct Publisher::Upload {
   DraftStatus draft;
   uint32_t part = 0;
   Uid id;
+  bool wrong = false;  // its rows are, so the part is written again
   std::vector<Stream> streams;
   size_t open_streams = 0;
   std::set<uint32_t> delivered_shards;
@@ -122,11 +127,16 @@ Intent Publisher::NewIntent() {
                                          : 1 + random.Below(std::min<uint32_t>(kMostShards, room));
     request.lanes = 1 + random.Below(request.shards);
     request.traffic = {.requests = 1, .ids = {{kTables[0], 100}, {kTables[1], 50}}};
+  } else if (rolls_out_ && last_rebuild_ && simulator_.Chance(kSameRowsChance)) {
+    request.model = last_rebuild_->request.model;
+    request.tables = last_rebuild_->request.tables;
+    intent.edits = last_rebuild_->edits;
   } else if (simulator_.Chance(kRebuildChance * eagerness)) {
     for (const char* table : kTables) AddChange(intent, table, ChangeKind::kReplace);
     // The planner gives no lanes to tables as small as these really are.
     for (TableChange& table : request.tables) table.upserts = kClaimedRows;
     request.lanes = 1 + random.Below(std::max(1U, world_.checker.newest().shard_count));
+    last_rebuild_ = intent;
   } else {
     request.parts = 1 + random.Below(kMostParts);
     AddRandomChanges(intent);
@@ -135,6 +145,7 @@ Intent Publisher::NewIntent() {
     request.hold = simulator_.Chance(kHoldChance);
     request.meta[Cat("key ", random.Below(3))] = request.key;
     if (simulator_.Chance(0.3)) request.base = world_.checker.newest().CurrentNumber(request.model);
+    if (newest > 0 && simulator_.Chance(kAnyBaseChance)) request.base = 1 + random.Below(newest);
   }
   if (world_.splits_plans && request.lanes) {
     request.traffic.requests = 1;
@@ -183,6 +194,7 @@ void Publisher::Take(Intent intent) {
   intent.request.idle_timeout = kIdleTimeout;
   world_.checker.Expect(intent);
   intent_ = std::move(intent);
+  commit_sent_ = false;
   Attempt();
 }
 
@@ -217,9 +229,12 @@ void Publisher::WritePart(const DraftStatus& draft, uint32_t part) {
       simulator_.After(life_, simulator_.Between(0ms, kUsualCommitTime),
                        [this, ref] { AwaitOutcome(kCancelDraft, ref); });
     }
+    commit_sent_ = true;
     return AwaitOutcome(kCommitDraft, ref);
   }
-  const auto upload = std::make_shared<Upload>(Upload{draft, part, Uid::New(simulator_.random())});
+  // A commit that is still on its way would rightly publish them.
+  const bool wrong = !commit_sent_ && Mischief(kWrongRowsChance);
+  const auto upload = std::make_shared<Upload>(Upload{draft, part, Uid::New(simulator_.random()), wrong});
   for (uint32_t shard = 0; shard < draft.targets.size(); ++shard) {
     for (const DraftTarget& target : draft.targets[shard])
       upload->streams.push_back({shard, target.node.address});
@@ -231,7 +246,7 @@ void Publisher::WritePart(const DraftStatus& draft, uint32_t part) {
                             }
                             return Status();
                           });
-  SHEAF_CHECK(WriteRecords(*intent_, draft, part, partitioner).ok());
+  SHEAF_CHECK(WriteRecords(*intent_, draft, part, wrong, partitioner).ok());
   upload->open_streams = upload->streams.size();
   for (Stream& stream : upload->streams) Pump(upload, stream);
 }
@@ -260,10 +275,25 @@ void Publisher::OnUploaded(const Upload& upload) {
   if (upload.delivered_shards.size() < draft.plan.shards) {
     return Mischief(kGiveUpChance) ? AwaitOutcome(kCancelDraft, ref) : Begin();
   }
-  Ask(kFinishPart, Encode(FinishPart{ref, upload.part, {.upload = upload.id}}),
-      [this, draft, part = upload.part](const DraftStatus&) {
-        WritePart(draft, Mischief(kRewriteChance) ? part : part + 1);
-      });
+  const bool again = upload.wrong || Mischief(kRewriteChance);
+  Finish({ref,
+          upload.part,
+          {.upload = upload.id, .opened = draft.ticket},
+          {{.upserts = {.checksum = upload.wrong}}}},
+         draft, again ? upload.part : upload.part + 1);
+}
+
+void Publisher::Finish(const FinishPart& request, const DraftStatus& draft, uint32_t next_part) {
+  Ask(kFinishPart, Encode(request), [=, this](const DraftStatus& answer) {
+    if (std::ranges::count(answer.missing_parts, request.number) > 0) {
+      FinishPart again = request;
+      again.leader = answer.ticket.ballot;
+      return Finish(again, draft, next_part);
+    }
+    DraftStatus later = draft;
+    later.ticket = answer.ticket;
+    WritePart(later, next_part);
+  });
 }
 
 void Publisher::AwaitOutcome(uint16_t type, const DraftRef& draft) {

@@ -44,6 +44,7 @@ class Publisher {
   void Attempt();
   void Begin();
   void WritePart(const DraftStatus& draft, uint32_t part);
+  void Finish(const FinishPart& request, const DraftStatus& draft, uint32_t next_part);
   void Pump(const std::shared_ptr<Upload>& upload, Stream& stream);
   void OnUploaded(const Upload& upload);
   void AwaitOutcome(uint16_t type, const DraftRef& draft);
@@ -60,6 +61,8 @@ class Publisher {
   uint64_t intents_made_ = 0;
   bool retired_ = false;
   std::optional<Intent> intent_;
+  std::optional<Intent> last_rebuild_;
+  bool commit_sent_ = false;  // by any attempt at the intent
   Status outcome_;
 };
 
