@@ -27,17 +27,26 @@ NodeFilter SoundNodes(const Term& term) {
 }
 
 // A node may hold a copy by a decision that etcd has lost. Listing it leads to its release in the usual way.
+// So is a released node listed again, if it still has its copy and a replica no longer has.
 void RegisterStrayCopies(const Term& term, Catalog& catalog) {
   for (VersionRecord& version : catalog.versions) {
     for (const auto& [name, node] : term.fleet.nodes()) {
       if (!node.report) continue;
       for (const CopyReport& copy : node.report->copies) {
-        if (copy.identity != version.manifest.identity || copy.state != CopyState::kHeld ||
-            copy.shard >= version.holders.size()) {
+        if (copy.identity != version.manifest.identity || copy.shard >= version.holders.size() ||
+            Lists(version.holders[copy.shard], name)) {
           continue;
         }
-        std::vector<std::string>& holders = version.holders[copy.shard];
-        if (!Lists(holders, name) && !Lists(version.released[copy.shard], name)) holders.push_back(name);
+        const auto holds_it = [&](const std::string& replica) {
+          return term.fleet.Holds(replica, copy.identity, copy.shard);
+        };
+        std::vector<std::string>& released = version.released[copy.shard];
+        const bool is_wanted = Lists(released, name)
+                                   ? !std::ranges::all_of(catalog.replicas[copy.shard], holds_it)
+                                   : copy.state == CopyState::kHeld;
+        if (!is_wanted) continue;
+        std::erase(released, name);
+        version.holders[copy.shard].push_back(name);
       }
     }
   }
