@@ -18,20 +18,62 @@ CatalogKeeper::CatalogKeeper(NodeContext& context, Env& env, std::function<void(
 
 Status CatalogKeeper::Load() {
   // A process that was killed may have renamed the file into place without making that durable.
-  SHEAF_TRY(env_.SyncFolder());
-  Result<Catalog> catalog = ReadStoredCatalog(env_);
-  if (catalog.status().code() == Code::kNotFound) return {};
-  if (catalog.ok()) {
-    Bytes common = Encode(CommonPart(*catalog));
-    Adopt(*std::move(catalog), std::move(common));
-    stored_ = known_;
-    Show(known_->stamp.published);
+  const bool synced = env_.SyncFolder().ok();
+  return TakeStored(ReadStoredCatalog(env_), synced);
+}
+
+Status CatalogKeeper::TakeStored(Result<Catalog> catalog, bool synced) {
+  unread_ = {};
+  if (MayReadLater(catalog.status())) {
+    unread_ = {Code::kIoError, Cat("cannot read the stored catalog: ", catalog.status().message())};
+    WarnOnce(unread_.message());
+    context_.host.After(kWriteRetryDelay, [this] { ReadAgain(); });
     return {};
   }
-  if (catalog.status().code() != Code::kCorrupt) return catalog.status();
-  ShardMetrics::Get().corruptions.Add();
-  context_.host.Warn(Cat("the stored catalog is damaged, and will be fetched again: ", catalog.status()));
+  if (catalog.status().code() == Code::kNotFound) return {};
+  if (catalog.status().code() == Code::kCorrupt) {
+    ShardMetrics::Get().corruptions.Add();
+    context_.host.Warn(Cat("the stored catalog is damaged, and will be fetched again: ", catalog.status()));
+    return {};
+  }
+  SHEAF_TRY(catalog);
+  found_at_start_ = true;
+  // What was taken while the files could not be read stays only if it would have been taken in any case.
+  const bool is_overtaken = !IsForeign(*catalog) && MayReplace(*known_, catalog->stamp, context_.name());
+  const std::shared_ptr<const Catalog> taken = known_;
+  Bytes taken_common = common_;
+  Bytes common = Encode(CommonPart(*catalog));
+  Adopt(*std::move(catalog), std::move(common));
+  if (synced) stored_ = known_;
+  const uint64_t published = std::max(known_->stamp.published, shown_->stamp.published);
+  if (is_overtaken) Adopt(*taken, std::move(taken_common));
+  patches_.reset();
+  Show(published);
+  if (!foreign()) StoreNow();
   return {};
+}
+
+void CatalogKeeper::ReadAgain() {
+  if (unread_.ok()) return;
+  context_.host.Compute(
+      Lane::kCatalog,
+      [&env = env_] {
+        const bool synced = env.SyncFolder().ok();
+        return std::pair(ReadStoredCatalog(env), synced);
+      },
+      [this](std::pair<Result<Catalog>, bool> found) {
+        if (unread_.ok()) return;
+        if (const Status status = TakeStored(std::move(found.first), found.second); !status.ok())
+          return context_.host.Halt(status);
+        if (unread_.ok()) on_change_();
+      });
+}
+
+void CatalogKeeper::GiveUpUnread() {
+  if (unread_.ok() || empty()) return;
+  context_.host.Warn("the stored catalog still cannot be read, and will be replaced by the leader's");
+  unread_ = {};
+  StoreNow();
 }
 
 bool CatalogKeeper::Offer(const Bytes& encoded) {
@@ -79,6 +121,8 @@ bool CatalogKeeper::MayAdopt(const Result<Catalog>& offered) {
     WarnOnce(Cat("ignoring a catalog: ", offered.status()));
     return false;
   }
+  // It may have been founded only because this node seemed blank.
+  if (!unread_.ok() && offered->stamp.published == 0) return false;
   const CatalogStamp& held = known_->stamp;
   const bool other_name = foreign() || IsForeign(*offered);
   if (other_name || !Supersedes(offered->stamp, held)) {
@@ -116,7 +160,7 @@ void CatalogKeeper::Adopt(Catalog catalog, Bytes common) {
   for (const VersionRecord& version : known_->versions) {
     for (uint32_t shard = 0; shard < version.released.size(); ++shard) {
       if (!Lists(version.released[shard], context_.name())) continue;
-      released_at_[{version.manifest.identity, shard}] = known_->stamp.revision;
+      released_at_[{version.manifest.identity, shard}] = known_->stamp;
     }
   }
 }
@@ -143,7 +187,7 @@ void CatalogKeeper::Scrub() {
         return found.stamp == stamp ? Status() : Error(Code::kCorrupt, kCatalogLogFile, " is gone");
       },
       [this](const Status& status) {
-        if (status.ok()) return;
+        if (status.ok() || status.code() == Code::kOverloaded) return;
         ShardMetrics::Get().corruptions.Add();
         context_.host.Warn(Cat("damage: the stored catalog will be written again: ", status));
         damaged_ = true;
@@ -164,7 +208,7 @@ void CatalogKeeper::StoreAfter(Duration delay) {
 }
 
 void CatalogKeeper::Write() {
-  if (writing_ || !IsDirty()) return;
+  if (writing_ || !IsDirty() || foreign()) return;
   writing_ = true;
   hurried_ = false;
   write_at_ = kNever;
@@ -175,6 +219,7 @@ void CatalogKeeper::Write() {
 // The log is written whole each time. So the fewest bytes go to the disk if a snapshot follows once the logs
 // have cost as much as one.
 std::function<Status()> CatalogKeeper::PrepareWrite() {
+  if (!unread_.ok()) return [failure = unread_] { return failure; };
   if (patches_) {
     const Bytes log = Encode(CatalogLog{*patches_, checksums_});
     logged_bytes_ += log.size();
@@ -197,7 +242,7 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
   } else {
     stored_ = std::move(catalog);
     damaged_ = damaged_ && !patches_;
-    std::erase_if(released_at_, [&](const auto& entry) { return entry.second < stored_->stamp.revision; });
+    std::erase_if(released_at_, [&](const auto& entry) { return Supersedes(stored_->stamp, entry.second); });
     if (hurried_) Write();
     if (!writing_ && known_ != stored_) StoreAfter(kLazyWriteDelay);
   }

@@ -26,9 +26,18 @@ class CatalogKeeper {
   // `on_change` is called after known(), stored() or disk_full() has changed.
   CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change);
 
-  // Reads the files, on the calling thread. If one is damaged, there is no catalog. Fails if they cannot be
-  // read or come from a newer release.
+  // Reads the files, on the calling thread. If one is damaged, there is no catalog. Fails if they come from a
+  // newer release.
+  //
+  // Files that cannot be read may hold the newest catalog of all. They are tried again and again, and
+  // meanwhile nothing is stored.
   Status Load();
+  // Why they cannot be read. Otherwise ok.
+  const Status& unread() const { return unread_; }
+  // A leader with proof has vouched for the known catalog, so such files may be replaced.
+  void GiveUpUnread();
+  // Whether the known catalog is, or follows, one that was read from this disk.
+  bool found_at_start() const { return found_at_start_; }
 
   // Takes an encoded catalog from a controller or a peer, if it is valid and may replace the known one.
   bool Offer(const Bytes& encoded);
@@ -62,6 +71,7 @@ class CatalogKeeper {
 
   // Whether the last write failed for lack of space.
   bool disk_full() const { return last_write_.code() == Code::kNoSpace; }
+  bool cannot_store() const { return !last_write_.ok(); }
   bool writing() const { return writing_; }
 
   // Whether a restart now might find a catalog that releases the node from this copy.
@@ -84,6 +94,8 @@ class CatalogKeeper {
   void ShowView(const GetViewRequest& request, const ReplyTask& reply);
 
  private:
+  Status TakeStored(Result<Catalog> catalog, bool synced);
+  void ReadAgain();
   bool MayAdopt(const Result<Catalog>& offered);
   void Adopt(Catalog catalog, Bytes common);
   void Announce();
@@ -115,10 +127,12 @@ class CatalogKeeper {
   size_t logged_bytes_ = 0;  // by all writes since that snapshot
   std::shared_ptr<const ShownView> view_ = std::make_shared<ShownView>(shown_, 0);
   std::vector<std::pair<GetViewRequest, ReplyTask>> waiting_readers_;
-  std::map<CopyKey, Revision> released_at_;  // the last catalog that said so, until a later one is stored
+  std::map<CopyKey, CatalogStamp> released_at_;  // the last catalog that said so, until a later one is stored
 
   uint64_t hold_after_ = 0;
   Time write_at_ = kNever;
+  Status unread_;
+  bool found_at_start_ = false;
   bool diverged_ = false;
   bool writing_ = false;
   bool damaged_ = false;  // a file

@@ -14,8 +14,15 @@ constexpr Duration kLongestRetryPause = 2s;
 constexpr Duration kLongRepair = 2s;
 constexpr Duration kFirstReloadPause = 100ms;
 constexpr Duration kLongestReloadPause = 5min;
+// How long a list of copies that cannot be read gets to come back, on a disk that has room for its segments.
+constexpr Duration kUnreadListPatience = 1h;
 
 std::string Describe(const CopyKey& key) { return Cat("shard ", key.shard, " of version ", key.version); }
+
+// Whether the copy may go because its version has ended, and not just this node's part in it.
+bool IsOver(const Catalog& catalog, std::string_view node, const CopyKey& key) {
+  return catalog.FindVersion(key.version) == nullptr && MayDropCopy(catalog, node, key.version, key.shard);
+}
 
 // Whether the failure is this node's own, rather than something that it missed.
 bool IsReportable(const Status& failure) {
@@ -24,13 +31,17 @@ bool IsReportable(const Status& failure) {
 
 }  // namespace
 
-CopyKeeper::CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, DraftIntake& intake, ShardStore& store,
-                       const std::vector<CopyKey>& keys, std::function<void()> on_change)
+CopyKeeper::CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link,
+                       DraftIntake& intake, ShardStore& store, const std::vector<CopyKey>& keys,
+                       std::function<void()> on_change)
     : context_(context),
       catalogs_(catalogs),
+      link_(link),
       intake_(intake),
       store_(store),
       on_change_(std::move(on_change)),
+      gate_(context, catalogs, std::bind_front(&CopyKeeper::IsHeld, this), on_change_),
+      loaded_at_(context.host.Now()),
       unserved_(store.ListUnserved()) {
   for (const CopyKey& key : keys) Hold(*store.Find(key));
 }
@@ -43,6 +54,7 @@ void CopyKeeper::Reconcile() {
   DropUnwanted();
   RejectMismatched();
   TendUnserved();
+  DropUnlisted();
   AbandonNeedlessEfforts();
   // The more urgent of a shard's copies gets one try before the others compete with it.
   std::set<uint32_t> claimed_shards;
@@ -93,27 +105,36 @@ bool CopyKeeper::IsFoothold(const CopyKey& key) const {
          });
 }
 
+std::set<CopyKey> CopyKeeper::CopiesOnDisk() const {
+  std::set<CopyKey> keys;
+  for (const auto& [key, tables] : held_) keys.insert(key);
+  for (const auto& [key, entry] : unserved_.copies) {
+    if (!dropping_.contains(key)) keys.insert(key);
+  }
+  return keys;
+}
+
 void CopyKeeper::DropUnwanted() {
   const Catalog& known = catalogs_.known();
-  const Catalog& stored = catalogs_.stored();
-  std::vector<CopyKey> unwanted;
+  const std::set<CopyKey> on_disk = CopiesOnDisk();
+  gate_.Review(on_disk);
   bool awaits_catalog = false;
-  std::set<CopyKey> on_disk;
-  for (const auto& [key, tables] : held_) on_disk.insert(key);
-  for (const auto& [key, entry] : unserved_.copies) {
-    if (!dropping_.contains(key)) on_disk.insert(key);
-  }
   for (const CopyKey& key : on_disk) {
     if (IsFoothold(key)) continue;
-    const bool may_drop = MayDropCopy(known, context_.name(), key.version, key.shard);
-    const bool makes_room = catalogs_.disk_full() && known.FindVersion(key.version) == nullptr;
-    if (may_drop && (makes_room || MayDropCopy(stored, context_.name(), key.version, key.shard))) {
-      unwanted.push_back(key);
-    } else if (may_drop || catalogs_.MayFindReleased(key)) {
-      awaits_catalog = true;
+    if (!MayDropCopy(known, context_.name(), key.version, key.shard)) {
+      awaits_catalog = awaits_catalog || catalogs_.MayFindReleased(key);
+      continue;
+    }
+    const bool is_stored = MayDropCopy(catalogs_.stored(), context_.name(), key.version, key.shard);
+    const bool is_over = IsOver(known, context_.name(), key);
+    awaits_catalog = awaits_catalog || !is_stored;
+    if (!gate_.Allows(key)) continue;
+    if (is_stored || (is_over && catalogs_.disk_full())) {
+      Drop(key);
+    } else if (is_over && catalogs_.cannot_store() && held_.erase(key) > 0) {
+      ChangeStore([&store = store_, key] { store.Unload(key); }, [] {});
     }
   }
-  for (const CopyKey& key : unwanted) Drop(key);
   if (awaits_catalog) catalogs_.StoreNow();
 }
 
@@ -159,24 +180,22 @@ void CopyKeeper::TendUnserved() {
   reload_pause_ = std::clamp(2 * reload_pause_, kFirstReloadPause, kLongestReloadPause);
   context_.host.After(reload_pause_, [this] {
     const auto loaded = std::make_shared<std::vector<CopyHandle>>();
-    ChangeStore(
-        [&store = store_, loaded, keys = WorthReloading(), complete = HoldsAllItShould()] {
-          *loaded = store.Reload(keys);
-          if (complete) store.DropUnlisted();
-        },
-        [this, loaded] {
-          tending_ = false;
-          for (const CopyHandle& copy : *loaded) {
-            context_.host.Note(Cat("read ", Describe(copy->key()), " from disk again"));
-            if (!dropping_.contains(copy->key())) Hold(*copy);
-          }
-        });
+    ChangeStore([&store = store_, loaded, keys = WorthReloading()] { *loaded = store.Reload(keys); },
+                [this, loaded, had_unlisted = unserved_.unlisted] {
+                  tending_ = false;
+                  if (had_unlisted && !unserved_.unlisted) reload_pause_ = {};
+                  for (const CopyHandle& copy : *loaded) {
+                    context_.host.Note(Cat("read ", Describe(copy->key()), " from disk again"));
+                    if (!dropping_.contains(copy->key())) Hold(*copy);
+                  }
+                });
   });
 }
 
 std::vector<CopyKey> CopyKeeper::WorthReloading() const {
   std::vector<CopyKey> keys;
   for (const auto& [key, entry] : unserved_.copies) {
+    if (catalogs_.cannot_store() && IsOver(catalogs_.known(), context_.name(), key)) continue;
     const auto duty = std::ranges::find(duties_, key, &Duty::key);
     const std::optional<uint64_t> expected = duty != duties_.end() ? duty->checksum() : std::nullopt;
     if (expected ? *expected == ShardChecksum(DigestsOf(entry.tables)) : !entry.rejected) keys.push_back(key);
@@ -184,9 +203,35 @@ std::vector<CopyKey> CopyKeeper::WorthReloading() const {
   return keys;
 }
 
-bool CopyKeeper::HoldsAllItShould() const {
-  return catalogs_.known().stamp.published > 0 &&
-         std::ranges::all_of(duties_, [&](const Duty& duty) { return held_.contains(duty.key); });
+void CopyKeeper::DropUnlisted() {
+  if (!unserved_.unlisted || dropping_unlisted_ || !MayDropUnlisted()) return;
+  dropping_unlisted_ = true;
+  // A list that has become readable keeps its segments.
+  ChangeStore(
+      [&store = store_] {
+        store.Reload({});
+        store.DropUnlisted();
+      },
+      [this] {
+        context_.host.After(kLongestRetryPause, [this] {
+          dropping_unlisted_ = false;
+          on_change_();
+        });
+      });
+}
+
+// The segments of a lost list may hold any version, and a peer's catalog may be too old to name it.
+bool CopyKeeper::MayDropUnlisted() {
+  if (catalogs_.known().stamp.published == 0) return false;
+  if (!link_.vouched() && (unserved_.unread || !catalogs_.found_at_start())) return false;
+  const bool needs_room = catalogs_.disk_full() || DiskRefusal().code() == Code::kNoSpace;
+  if (unserved_.unread && !needs_room && context_.host.Now() - loaded_at_ < kUnreadListPatience) return false;
+  bool replaced = true;
+  for (const Duty& duty : duties_) {
+    if (duty.draft != nullptr || held_.contains(duty.key)) continue;
+    if (!needs_room || !gate_.IsSafeElsewhere(duty)) replaced = false;
+  }
+  return replaced;
 }
 
 void CopyKeeper::AbandonNeedlessEfforts() {
@@ -365,19 +410,25 @@ std::vector<CopyReport> CopyKeeper::Reports() const {
   reports.reserve(duties_.size());
   for (const Duty& duty : duties_) reports.push_back(ReportOn(duty));
   // The leader cannot release a copy that it does not know of, such as one parked under a catalog that was
-  // lost.
+  // lost. Nor can it take back the release of one that is needed after all.
   for (const auto& [key, tables] : held_) {
     const VersionRecord* version = catalogs_.known().FindVersion(key.version);
-    if (version == nullptr || key.shard >= version->holders.size() || !IsHeld(key) ||
+    if (version == nullptr || key.shard >= version->holders.size() ||
         Lists(version->holders[key.shard], context_.name())) {
       continue;
     }
     // Reporting a copy brings its checksum.
     const std::optional<uint64_t> expected = version->ChecksumOf(key.shard);
     if (expected && *expected != ShardChecksum(tables)) continue;
-    reports.push_back({key.version, key.shard, expected ? CopyState::kHeld : CopyState::kWorking});
+    reports.push_back(
+        {key.version, key.shard, expected && IsHeld(key) ? CopyState::kHeld : CopyState::kWorking});
   }
   return reports;
+}
+
+std::string CopyKeeper::DescribeKept() const {
+  if (gate_.long_refused() == 0) return "";
+  return "it keeps retired or released copies, since too few nodes confirm that they hold what replaces them";
 }
 
 CopyKeeper::Summary CopyKeeper::Summarize() const {

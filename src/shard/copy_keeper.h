@@ -10,7 +10,9 @@
 
 #include "protocol/node_messages.h"
 #include "shard/catalog_keeper.h"
+#include "shard/controller_link.h"
 #include "shard/copy_fetch.h"
+#include "shard/deletion_gate.h"
 #include "shard/draft_intake.h"
 #include "shard/duty.h"
 
@@ -23,9 +25,9 @@ namespace sheaf {
 // Invariants:
 // - A copy is reported as held only while it is durable, matches the catalog's checksum if there is one, and
 //   no catalog that may be on this disk lets the node delete it.
-// - A copy is deleted only if the known and the stored catalog both say so. On a disk too full to store the
-//   catalog, the known one's record of a retirement or an abort is enough, since nothing else could ever make
-//   room.
+// - A copy is deleted only if the known and the stored catalog both say so, and the DeletionGate agrees. On a
+//   disk too full to store the catalog, the known one's record of a retirement or an abort is enough, since
+//   nothing else could ever make room. On one that fails otherwise, that record frees only the copy's memory.
 // - A repair keeps its progress. While the node lacks the current version, a transfer goes on although its
 //   version has retired, and the copy that it makes stays as a foothold for the next, which is much shorter.
 // - A copy that cannot be read, or whose content is not what the catalog says, is set aside. The node tries
@@ -40,8 +42,8 @@ class CopyKeeper {
   };
 
   // `keys` lists the store's copies. `on_change` must lead to a call of Reconcile.
-  CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, DraftIntake& intake, ShardStore& store,
-             const std::vector<CopyKey>& keys, std::function<void()> on_change);
+  CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link, DraftIntake& intake,
+             ShardStore& store, const std::vector<CopyKey>& keys, std::function<void()> on_change);
 
   // Starts whatever seals, fetches and deletions are due.
   void Reconcile();
@@ -54,6 +56,9 @@ class CopyKeeper {
   // Why the disk did not take a copy that is still wanted. Otherwise ok.
   Status DiskRefusal() const;
   Summary Summarize() const;
+
+  // What it has kept for a while although a record lets it go, in words. Empty if there is nothing.
+  std::string DescribeKept() const;
 
   // The copy, if it is held in the sense above.
   CopyHandle FindHeld(const CopyKey& key) const;
@@ -82,11 +87,13 @@ class CopyKeeper {
   void Hold(const Copy& copy);
   const Duty* SuccessorOf(const CopyKey& key, const Manifest& manifest) const;
   bool IsFoothold(const CopyKey& key) const;
+  std::set<CopyKey> CopiesOnDisk() const;
   void DropUnwanted();
   void RejectMismatched();
   void TendUnserved();
+  void DropUnlisted();
   std::vector<CopyKey> WorthReloading() const;
-  bool HoldsAllItShould() const;
+  bool MayDropUnlisted();
   void AbandonNeedlessEfforts();
   void Drop(const CopyKey& key);
   void ChangeStore(std::function<void()> change, std::function<void()> done);
@@ -106,9 +113,12 @@ class CopyKeeper {
 
   NodeContext& context_;
   CatalogKeeper& catalogs_;
+  const ControllerLink& link_;
   DraftIntake& intake_;
   ShardStore& store_;
   std::function<void()> on_change_;
+  DeletionGate gate_;
+  const Time loaded_at_;
 
   std::vector<Duty> duties_;                     // most urgent first; they point into the known catalog
   std::map<CopyKey, std::vector<Digest>> held_;  // with the digests of its tables
@@ -118,6 +128,7 @@ class CopyKeeper {
   std::set<CopyKey> dropping_;
   Unserved unserved_;     // as the store last told it
   bool tending_ = false;  // a try at that is due or under way
+  bool dropping_unlisted_ = false;
   Duration reload_pause_{};
   uint64_t store_changes_ = 0;
 };

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kProbeInterval = 5s;
 constexpr Duration kProbeIntervalWhileFailing = 1s;
-// For one write or sync.
+// For one read, write or sync.
 constexpr Duration kSlowAfter = 3s;
 constexpr Duration kStuckAfter = 30s;
 constexpr Duration kSlownessRemembered = 20s;
@@ -16,15 +16,16 @@ constexpr Duration kSlownessRemembered = 20s;
 
 void DiskWatch::Tick(const Status& refusal) {
   const Time now = context_.host.Now();
-  const std::optional<uint64_t> oldest = disk_.OldestWrite();
-  if (std::exchange(oldest_write_, oldest) != oldest || !oldest) oldest_write_since_ = now;
-  if (now - oldest_write_since_ >= kSlowAfter) slow_until_ = now + kSlownessRemembered;
+  const std::optional<uint64_t> oldest = disk_.OldestCall();
+  if (std::exchange(oldest_call_, oldest) != oldest || !oldest) oldest_call_since_ = now;
+  if (now - oldest_call_since_ >= kSlowAfter) slow_until_ = now + kSlownessRemembered;
 
   Status failure = disk_.failure();
   const Duration interval = failure.ok() ? kProbeInterval : kProbeIntervalWhileFailing;
   if (failure.ok()) failure = refusal;
-  if (now - oldest_write_since_ >= kStuckAfter)
-    failure = Error(Code::kIoError, "a write to the disk has not returned for ", Seconds(kStuckAfter), " s");
+  if (now - oldest_call_since_ >= kStuckAfter)
+    failure = Error(Code::kIoError, "a read or write on the disk has not returned for ", Seconds(kStuckAfter),
+                    " s");
   if (failure_.ok()) failing_since_ = now;
   if (failure_.ok() != failure.ok())
     context_.host.Warn(failure.ok() ? "the disk works again" : Cat("the disk fails: ", failure));
@@ -32,7 +33,12 @@ void DiskWatch::Tick(const Status& refusal) {
 
   if (now - probed_at_ < interval || std::exchange(probing_, true)) return;
   probed_at_ = now;
-  context_.host.Run(Lane::kCatalog, [&disk = disk_] { disk.Probe(); }, [this] { probing_ = false; });
+  context_.host.Compute(
+      Lane::kCatalog, [&disk = disk_] { return disk.Probe(); },
+      [this](const Status& status) {
+        probing_ = false;
+        last_probe_ = status;
+      });
 }
 
 void DiskWatch::Describe(Heartbeat& heartbeat) const {
@@ -41,7 +47,7 @@ void DiskWatch::Describe(Heartbeat& heartbeat) const {
   heartbeat.disk_failing_for = failure_.ok() ? Duration() : now - failing_since_;
   if (now < slow_until_)
     heartbeat.vitals.troubles.push_back(
-        Cat("its disk is slow: a write took over ", Seconds(kSlowAfter), " s"));
+        Cat("its disk is slow: a read or write took over ", Seconds(kSlowAfter), " s"));
 }
 
 }  // namespace sheaf

@@ -17,6 +17,9 @@ class DiskWatch {
   void Tick(const Status& refusal);
   void Describe(Heartbeat& heartbeat) const;
 
+  // How the last try to write a new file and read it back ended.
+  const Status& last_probe() const { return last_probe_; }
+
  private:
   NodeContext& context_;
   GuardedDisk& disk_;
@@ -25,8 +28,9 @@ class DiskWatch {
   Time failing_since_;
   Time probed_at_;
   bool probing_ = false;
-  std::optional<uint64_t> oldest_write_;
-  Time oldest_write_since_;
+  Status last_probe_;
+  std::optional<uint64_t> oldest_call_;
+  Time oldest_call_since_;
   Time slow_until_;
 };
 

@@ -139,6 +139,8 @@ void DraftIntake::Write(WriteRows message, ReplyTask reply) {
       [this, key, bytes, reply = std::move(reply)](const Status& status) {
         queued_bytes_ -= bytes;
         if (status.code() == Code::kNoSpace || status.code() == Code::kIoError) OnDiskFailure(key, status);
+        // The store has given the draft up, so the writer must not go on trying.
+        if (status.code() == Code::kOverloaded) OnDiskFailure(key, {Code::kIoError, status.message()});
         ReplyWith(reply, status);
       });
 }

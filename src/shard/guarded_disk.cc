@@ -24,16 +24,16 @@ std::string Noise(uint64_t block) {
 
 }  // namespace
 
-template <class Write>
-Status GuardedDisk::Watch(Write write) {
+template <class Call>
+Status GuardedDisk::Watch(Call call) {
   std::unique_lock lock(mutex_);
-  const uint64_t number = next_write_++;
-  writes_.insert(number);
+  const uint64_t number = next_call_++;
+  calls_.insert(number);
   lock.unlock();
-  Status status = write();
+  Status status = call();
   if (status.code() == Code::kNoSpace) status = status.Within(kDiskIsFull);
   lock.lock();
-  writes_.erase(number);
+  calls_.erase(number);
   if (IsDiskFailure(status)) failure_ = status;
   return status;
 }
@@ -78,6 +78,32 @@ class GuardedDisk::RecordFile final : public WritableFile {
   std::string name_;
   std::string content_;
 };
+
+class GuardedDisk::Reader final : public ReadableFile {
+ public:
+  Reader(GuardedDisk& disk, std::unique_ptr<ReadableFile> file) : disk_(disk), file_(std::move(file)) {}
+
+  Status Read(uint64_t offset, size_t size, void* out) override {
+    return disk_.Watch([&] { return file_->Read(offset, size, out); });
+  }
+  Result<uint64_t> Size() override { return file_->Size(); }
+  void Preload() override { file_->Preload(); }
+  void DropCache() override { file_->DropCache(); }
+
+ private:
+  GuardedDisk& disk_;
+  std::unique_ptr<ReadableFile> file_;
+};
+
+Result<std::unique_ptr<ReadableFile>> GuardedDisk::Open(const std::string& name) {
+  std::unique_ptr<ReadableFile> file;
+  SHEAF_TRY(Watch([&]() -> Status {
+    SHEAF_ASSIGN(auto opened, env_.Open(name));
+    file = std::make_unique<Reader>(*this, std::move(opened));
+    return {};
+  }));
+  return file;
+}
 
 Result<std::unique_ptr<WritableFile>> GuardedDisk::Create(const std::string& name) {
   std::unique_ptr<WritableFile> file;
@@ -144,15 +170,26 @@ void GuardedDisk::KeepRoom() {
   room_bytes_ = (*file)->Flush().ok() ? written : 0;
 }
 
-void GuardedDisk::Probe() {
+Status GuardedDisk::ReadProbe(bool from_disk) {
+  SHEAF_ASSIGN(const auto file, env_.Open(kProbeFileName));
+  if (from_disk) file->DropCache();
+  std::string content(kBlockBytes, '\0');
+  SHEAF_TRY(file->Read(0, content.size(), content.data()));
+  return content == Noise(0) ? Status()
+                             : Error(Code::kIoError, "the disk does not keep what is written to it");
+}
+
+Status GuardedDisk::Probe() {
   const bool was_failing = !failure().ok();
-  const Status status = Watch([&] {
-    const Status written = WriteFile(kProbeFileName, Noise(0), /*sync=*/was_failing);
+  Status status = Watch([&] {
+    Status tried = WriteFile(kProbeFileName, Noise(0), /*sync=*/was_failing);
+    if (tried.ok()) tried = ReadProbe(/*from_disk=*/was_failing);
     const Status removed = env_.Remove(kProbeFileName);
-    return written.ok() ? removed : written;
+    return tried.ok() ? removed : tried;
   });
   const std::lock_guard lock(mutex_);
   if (status.ok() && was_failing) failure_ = {};
+  return status;
 }
 
 Status GuardedDisk::failure() const {
@@ -160,9 +197,9 @@ Status GuardedDisk::failure() const {
   return failure_;
 }
 
-std::optional<uint64_t> GuardedDisk::OldestWrite() const {
+std::optional<uint64_t> GuardedDisk::OldestCall() const {
   const std::lock_guard lock(mutex_);
-  return writes_.empty() ? std::nullopt : std::optional(*writes_.begin());
+  return calls_.empty() ? std::nullopt : std::optional(*calls_.begin());
 }
 
 }  // namespace sheaf

@@ -1,4 +1,4 @@
-// A node's folder, with room kept for its small records, and a watch on its writes.
+// A node's folder, with room kept for its small records, and a watch on its reads and writes.
 #pragma once
 
 #include <cstdint>
@@ -25,25 +25,28 @@ class GuardedDisk final : public Env {
   explicit GuardedDisk(Env& env) : env_(env) {}
 
   Result<std::unique_ptr<WritableFile>> Create(const std::string& name) override;
-  Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override { return env_.Open(name); }
+  Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override;
   Result<std::vector<std::string>> List() override { return env_.List(); }
   Status Rename(const std::string& from, const std::string& to) override;
   Status Remove(const std::string& name) override;
   Status SyncFolder() override;
 
-  // Writes a small file and removes it. It syncs only after a failure, so that an idle disk stays idle.
-  void Probe();
-  // The last write that failed, unless a probe has succeeded since.
+  // Writes a small file, reads it back and removes it. It syncs only after a failure, so that an idle disk
+  // stays idle.
+  Status Probe();
+  // The last read or write that failed, unless a probe has succeeded since.
   Status failure() const;
-  // A number for the oldest write that is under way. The same number twice means that it has not returned.
-  std::optional<uint64_t> OldestWrite() const;
+  // A number for the oldest call that is under way. The same number twice means that it has not returned.
+  std::optional<uint64_t> OldestCall() const;
 
  private:
   class PlainFile;
   class RecordFile;
+  class Reader;
 
-  template <class Write>
-  Status Watch(Write write);
+  template <class Call>
+  Status Watch(Call call);
+  Status ReadProbe(bool from_disk);
   Status WriteFile(const std::string& name, std::string_view content, bool sync);
   Status WriteRecord(const std::string& name, std::string_view content);
   void KeepRoom();
@@ -52,8 +55,8 @@ class GuardedDisk final : public Env {
 
   mutable std::mutex mutex_;  // guards the next three, and is not held while the disk works
   Status failure_;
-  std::set<uint64_t> writes_;
-  uint64_t next_write_ = 0;
+  std::set<uint64_t> calls_;
+  uint64_t next_call_ = 0;
 
   std::mutex room_mutex_;  // guards the rest, and the room file
   std::map<std::string, uint64_t> record_bytes_;

@@ -28,10 +28,10 @@ TEST(GuardedDisk, AProbeFindsAFullDiskAndItsRecovery) {
   MemoryEnv folder;
   GuardedDisk disk(folder);
   folder.SetCapacity(0);
-  disk.Probe();
+  std::ignore = disk.Probe();
   EXPECT_TRUE(IsDiskFailure(disk.failure()));
   folder.SetCapacity(std::nullopt);
-  disk.Probe();
+  std::ignore = disk.Probe();
   EXPECT_TRUE(disk.failure().ok());
   EXPECT_TRUE(folder.List()->empty());
 }

@@ -10,6 +10,9 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kDeclareInterval = 500ms;
+constexpr Duration kLoadRetryPause = 1s;
+// For a record that cannot be read, on a disk that otherwise works.
+constexpr Duration kUnreadPatience = 10s;
 
 struct LoadedStore {
   std::unique_ptr<ShardStore> store;
@@ -55,7 +58,8 @@ struct NodeAgent::Holdings {
   Holdings(NodeAgent& agent, std::unique_ptr<ShardStore> loaded, const std::vector<CopyKey>& keys)
       : store(std::move(loaded)),
         intake(agent.context_, agent.catalogs_, *store, agent.inlets_, [&agent] { agent.Reconcile(); }),
-        copies(agent.context_, agent.catalogs_, intake, *store, keys, [&agent] { agent.Reconcile(); }),
+        copies(agent.context_, agent.catalogs_, agent.link_, intake, *store, keys,
+               [&agent] { agent.Reconcile(); }),
         rebalancer(agent.context_, agent.catalogs_, agent.link_, copies),
         upkeep(agent.context_, *store, [&agent](const ScrubProgress& step) { agent.OnScrubbed(step); }) {}
 
@@ -78,6 +82,7 @@ NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t see
 NodeAgent::~NodeAgent() = default;
 
 Status NodeAgent::Start() {
+  started_at_ = context_.host.Now();
   SHEAF_TRY(catalogs_.Load());
   SHEAF_TRY(witness_.Load());
   joined_ = catalogs_.known().stamp;
@@ -88,7 +93,7 @@ Status NodeAgent::Start() {
     context_.host.Warn(Belongs().message());
     return {};
   }
-  Load();
+  LoadWhenDue();
   gossip_.Start();
   KeepWatchingDisk();
   return {};
@@ -153,14 +158,41 @@ void NodeAgent::KeepDeclaring() {
 }
 
 void NodeAgent::KeepWatchingDisk() {
-  disk_watch_.Tick(holdings_ != nullptr ? holdings_->copies.DiskRefusal() : Status());
+  if (catalogs_.foreign()) return;
+  TendUnreadRecords();
+  disk_watch_.Tick(DiskRefusal());
   context_.host.After(kDeclareInterval, [this] { KeepWatchingDisk(); });
 }
 
+Status NodeAgent::DiskRefusal() const {
+  SHEAF_TRY(catalogs_.unread());
+  if (holdings_ == nullptr) return load_failure_;
+  SHEAF_TRY(holdings_->upkeep.MendingFailure());
+  return holdings_->copies.DiskRefusal();
+}
+
+// A leader's catalog is as good as the node's own. The witness record is not needed once a catalog has come
+// into force without it.
+void NodeAgent::TendUnreadRecords() {
+  if (!link_.vouched() || catalogs_.empty()) return;
+  const Revision known = catalogs_.known().stamp.revision;
+  if (!first_vouched_) first_vouched_ = known;
+  if (context_.host.Now() - started_at_ < kUnreadPatience || !disk_watch_.last_probe().ok()) return;
+  catalogs_.GiveUpUnread();
+  if (known != *first_vouched_) witness_.GiveUpUnread();
+}
+
 void NodeAgent::OnCatalogChanged() {
+  LoadWhenDue();
   const CatalogStamp& known = catalogs_.known().stamp;
   if (std::exchange(joined_, known) != known) witness_.Join(known.cluster);
   Reconcile();
+}
+
+// Loading changes the folder, which is another cluster's for all that a node with an unread catalog knows.
+void NodeAgent::LoadWhenDue() {
+  if (catalogs_.foreign() || (catalogs_.empty() && !catalogs_.unread().ok())) return;
+  if (!std::exchange(load_begun_, true)) Load();
 }
 
 void NodeAgent::Load() {
@@ -170,7 +202,12 @@ void NodeAgent::Load() {
         return LoadStore(env, options, source);
       },
       [this](Result<LoadedStore> loaded) {
-        if (!loaded.ok()) return context_.host.Halt(loaded.status().Within("cannot load the data folder"));
+        if (!loaded.ok()) {
+          const Status failure = loaded.status().Within("cannot load the data folder");
+          if (!MayReadLater(failure)) return context_.host.Halt(failure);
+          if (std::exchange(load_failure_, failure).ok()) context_.host.Warn(failure.message());
+          return context_.host.After(kLoadRetryPause, [this] { Load(); });
+        }
         context_.host.Note(Cat("loaded ", loaded->copies.size(), " copies"));
         holdings_ = std::make_unique<Holdings>(*this, std::move(loaded->store), loaded->copies);
         OnDamage(loaded->damage);
@@ -184,6 +221,7 @@ void NodeAgent::OnScrubbed(const ScrubProgress& step) {
   if (!step.pass_complete) return;
   ShardMetrics::Get().scrub_passes.Add();
   catalogs_.Scrub();
+  witness_.Scrub();
 }
 
 void NodeAgent::OnDamage(const Damage& damage) {
@@ -195,7 +233,7 @@ void NodeAgent::OnDamage(const Damage& damage) {
 
 void NodeAgent::Reconcile() {
   link_.Nudge();
-  if (holdings_ == nullptr) return Declare();
+  if (holdings_ == nullptr || catalogs_.foreign()) return Declare();
   Holdings& holdings = *holdings_;
   // Deletions go first, so that a new draft finds their memory free.
   holdings.copies.Reconcile();
@@ -226,6 +264,7 @@ void NodeAgent::UpdateMetrics() const {
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.vitals = context_.options.vitals();
   disk_watch_.Describe(heartbeat);
+  if (!witness_.unread().ok()) heartbeat.vitals.troubles.push_back(witness_.unread().message());
   heartbeat.required = read_path_.news().required();
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
   heartbeat.usage.has_clients = read_path_.news().HasClients(context_.host.Now());
@@ -238,10 +277,27 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
     return;
   }
   heartbeat.copies = holdings_->copies.Reports();
+  // No version may be confirmed on the word of a disk that does not give back what it takes.
+  for (CopyReport& copy : heartbeat.copies) {
+    if (disk_watch_.last_probe().code() == Code::kIoError && copy.state == CopyState::kHeld &&
+        catalogs_.known().FindVersion(copy.identity) == nullptr) {
+      copy = {copy.identity, copy.shard, CopyState::kFailed, disk_watch_.last_probe()};
+    }
+  }
+  if (std::string kept = holdings_->copies.DescribeKept(); !kept.empty())
+    heartbeat.vitals.troubles.push_back(std::move(kept));
   heartbeat.drafts = holdings_->intake.Reports();
   const StoreUsage usage = holdings_->store->usage();
   heartbeat.usage.memory_bytes = usage.memory_bytes;
   heartbeat.usage.disk_bytes = usage.disk_bytes;
+}
+
+// A full disk still holds what it has.
+NodeCopies NodeAgent::Confirm(NodeCopies asked) const {
+  const bool sound = env_.failure().code() != Code::kIoError && !holdings_->store->usage().damaged;
+  std::erase_if(asked.keys,
+                [&](const CopyKey& key) { return !sound || holdings_->copies.FindHeld(key) == nullptr; });
+  return {context_.name(), std::move(asked.keys)};
 }
 
 Status NodeAgent::Ready() const {
@@ -315,6 +371,11 @@ Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const 
       context_.host.After(kKeepCopiesFor, [this] {
         if (source_.Release(context_.host.Now())) holdings_->upkeep.Poke();
       });
+      return {};
+    }
+    case kConfirmCopies: {
+      SHEAF_ASSIGN(auto message, DecodeRequest<NodeCopies>(request));
+      reply(Encode(Confirm(std::move(message))));
       return {};
     }
     case kScanCopy:

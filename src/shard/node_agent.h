@@ -57,7 +57,11 @@ class NodeAgent {
  private:
   struct Holdings;
 
+  void LoadWhenDue();
   void Load();
+  void TendUnreadRecords();
+  Status DiskRefusal() const;
+  NodeCopies Confirm(NodeCopies asked) const;
   void OnScrubbed(const ScrubProgress& step);
   void OnDamage(const Damage& damage);
   void OnCatalogChanged();
@@ -85,6 +89,10 @@ class NodeAgent {
   ReadMostly<std::shared_ptr<const ShownView>> view_;
   DraftInlets inlets_;
   CopySource source_;
+  Time started_at_;
+  std::optional<Revision> first_vouched_;  // of the catalogs that it has known since
+  bool load_begun_ = false;
+  Status load_failure_;
   std::unique_ptr<Holdings> holdings_;  // null until the store is loaded
 };
 

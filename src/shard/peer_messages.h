@@ -14,6 +14,7 @@ inline constexpr uint16_t kCompareCatalogs = 900;  // CatalogNews -> CatalogNews
 inline constexpr uint16_t kFindCopy = 901;         // FindCopy -> CopyOffer, or kNotFound
 inline constexpr uint16_t kScanCopy = 902;         // ScanCopy -> ScanChunk, or kNotFound
 inline constexpr uint16_t kKeepCopies = 903;       // KeepCopies -> Empty, or kNotFound
+inline constexpr uint16_t kConfirmCopies = 904;    // NodeCopies -> NodeCopies
 
 inline constexpr Duration kKeepCopiesFor = 10s;
 
@@ -42,6 +43,14 @@ struct CopyOffer {
 struct KeepCopies {
   std::vector<CopyKey> keys;
   SHEAF_FIELDS(keys)
+};
+
+// The reply has the name of the node that answers, and those of the keys that it has on a sound disk and may
+// not delete.
+struct NodeCopies {
+  std::string node;
+  std::vector<CopyKey> keys;
+  SHEAF_FIELDS(node, keys)
 };
 
 // A chunk does not depend on the one before, so any node that holds the copy and the base can send the next.

@@ -160,6 +160,7 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kLeaderNotice, kControllerRight, {});
   RouteToAgent(kFindCopy, kNodeRight, {});
   RouteToAgent(kKeepCopies, kNodeRight, {});
+  RouteToAgent(kConfirmCopies, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
   RouteToAgent(kScanTable, kPublishRight, {&bulk_loop_});
   // Readers and writers may have connected before the first version, and name its identity anyway.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/node_messages.h"
+
 namespace sheaf {
 namespace {
 
@@ -49,6 +51,8 @@ void Upkeep::SetYielding(bool yielding) {
   if (std::exchange(yielding_, yielding) && !yielding) Poke();
 }
 
+Status Upkeep::MendingFailure() const { return store_.usage().damaged ? mending_failure_ : Status(); }
+
 Duration Upkeep::SomeOf(Duration longest) {
   return std::chrono::duration_cast<Duration>(longest * context_.random.Fraction());
 }
@@ -73,6 +77,11 @@ void Upkeep::OnMaintained(const Result<bool>& more) {
   maintaining_ = false;
   if (!more.ok() && !failing_) context_.host.Warn(Cat("compaction failed: ", more.status()));
   failing_ = !more.ok();
+  if (!store_.usage().damaged) {
+    mending_failure_ = {};
+  } else if (IsDiskFailure(more.status())) {
+    mending_failure_ = more.status().Within("cannot rewrite a damaged file");
+  }
   if (failing_) {
     MaintainAfter(kFailurePause);
   } else if (*more) {
@@ -93,10 +102,12 @@ Duration Upkeep::ScrubPeriod() const {
 void Upkeep::Scrub() {
   const StoreUsage usage = store_.usage();
   const auto steps = static_cast<uint64_t>(context_.options.scrub_interval / ScrubPeriod());
-  const uint64_t bytes = std::max(kLeastScrubBytes, (usage.disk_bytes + usage.memory_bytes) / steps);
+  const uint64_t bytes = std::max(
+      {kLeastScrubBytes, (usage.disk_bytes + usage.memory_bytes) / steps, scrub_pass_bytes_ / steps});
   context_.host.Compute(
       Lane::kStore, [&store = store_, bytes] { return store.Scrub(bytes); },
       [this](const ScrubProgress& progress) {
+        scrub_pass_bytes_ = progress.pass_bytes;
         on_scrubbed_(progress);
         if (!failing_) MaintainAfter(0ms);
         context_.host.After(ScrubPeriod(), [this] { Scrub(); });

@@ -22,6 +22,9 @@ class Upkeep {
   // While a draft is open, its writers get more of the disk.
   void SetYielding(bool yielding);
 
+  // Why a damaged file has not been rewritten, while that fails. Otherwise ok.
+  Status MendingFailure() const;
+
  private:
   void MaintainAfter(Duration delay);
   void OnMaintained(const Result<bool>& more);
@@ -36,11 +39,13 @@ class Upkeep {
   std::function<void(const ScrubProgress&)> on_scrubbed_;
 
   Time maintain_at_ = kNever;
+  uint64_t scrub_pass_bytes_ = 0;
   bool maintaining_ = false;
   bool poked_ = false;   // since the store last had nothing to do
   bool worked_ = false;  // since spare memory was last released
   bool yielding_ = false;
   bool failing_ = false;
+  Status mending_failure_;
 };
 
 }  // namespace sheaf

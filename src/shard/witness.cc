@@ -9,16 +9,28 @@ namespace {
 
 constexpr Duration kWriteRetryDelay = 500ms;
 
+Result<Witness::Record> ReadRecord(Env& env) {
+  SHEAF_ASSIGN(const std::string content, ReadCheckedFile(env, Witness::kFileName));
+  return Decode<Witness::Record>(AsBytes(content));
+}
+
 }  // namespace
 
 Witness::Witness(NodeContext& context, Env& env, std::function<void()> on_change)
     : context_(context), env_(env), on_change_(std::move(on_change)) {}
 
-Status Witness::Load() {
-  const Result<std::string> content = ReadCheckedFile(env_, kFileName);
-  const Result<Record> record = content.ok() ? Decode<Record>(AsBytes(*content)) : content.status();
+Status Witness::Load() { return Take(ReadRecord(env_)); }
+
+Status Witness::Take(const Result<Record>& record) {
+  const bool was_unread = !std::exchange(unread_, {}).ok();
   if (record.ok()) {
     taken_ = synced_ = *record;
+    return {};
+  }
+  if (MayReadLater(record.status())) {
+    unread_ = {Code::kIoError, Cat("cannot read the witness record: ", record.status().message())};
+    if (!was_unread) context_.host.Warn(unread_.message());
+    context_.host.After(kWriteRetryDelay, [this] { ReadAgain(); });
     return {};
   }
   if (record.status().code() == Code::kCorrupt) {
@@ -31,6 +43,36 @@ Status Witness::Load() {
   return {};
 }
 
+void Witness::ReadAgain() {
+  if (unread_.ok()) return;
+  context_.host.Compute(
+      Lane::kCatalog, [&env = env_] { return ReadRecord(env); },
+      [this](const Result<Record>& record) {
+        if (unread_.ok()) return;
+        if (const Status status = Take(record); !status.ok()) return context_.host.Halt(status);
+        if (unread_.ok()) on_change_();
+      });
+}
+
+void Witness::GiveUpUnread() {
+  if (std::exchange(unread_, {}).ok()) return;
+  context_.host.Warn("the witness record still cannot be read, so this counts as a new disk");
+  BeginAgain();
+  on_change_();
+}
+
+void Witness::Scrub() {
+  if (synced_.state.disk.empty()) return;
+  context_.host.Compute(
+      Lane::kCatalog, [&env = env_] { return ReadRecord(env).status(); },
+      [this](const Status& status) {
+        if (status.ok() || status.code() == Code::kOverloaded) return;
+        ShardMetrics::Get().corruptions.Add();
+        context_.host.Warn(Cat("damage: the witness record will be written again: ", status));
+        Write();
+      });
+}
+
 // Nothing is written until a leader asks for a promise.
 void Witness::BeginAgain() {
   taken_ = {.state = {.disk = Uid::New(context_.random)}};
@@ -38,14 +80,15 @@ void Witness::BeginAgain() {
 }
 
 bool Witness::Promise(Ballot ballot) {
-  if (!taken_.state.Promise(ballot)) return false;
+  if (!unread_.ok() || !taken_.state.Promise(ballot)) return false;
   Write();
   return true;
 }
 
 bool Witness::Store(const Bytes& encoded, const CatalogStamp& in_force) {
   const Result<Catalog> catalog = ReadCatalog(encoded.span());
-  if (!catalog.ok() || !taken_.state.Store(*catalog, context_.name(), in_force)) return false;
+  if (!unread_.ok() || !catalog.ok() || !taken_.state.Store(*catalog, context_.name(), in_force))
+    return false;
   taken_.catalog = encoded;
   Write();
   return true;

@@ -13,7 +13,8 @@ namespace sheaf {
 // a leader. That catalog may never come into force, so the node does not act on it.
 //
 // The leader counts only what is synced. A record that is missing or damaged is begun again under a new disk
-// identity, so that a node which has forgotten cannot speak for one that knew.
+// identity, so that a node which has forgotten cannot speak for one that knew. One that cannot be read is
+// tried again and again, and meanwhile the witness is failing and takes nothing.
 class Witness {
  public:
   static constexpr const char* kFileName = "witness";
@@ -27,8 +28,16 @@ class Witness {
   // `on_change` is called after report() has changed by itself.
   Witness(NodeContext& context, Env& env, std::function<void()> on_change);
 
-  // Reads the file, on the calling thread. Fails if it cannot be read.
+  // Reads the file, on the calling thread. Fails if it comes from a newer release.
   Status Load();
+
+  // Why the file cannot be read. Otherwise ok.
+  const Status& unread() const { return unread_; }
+  // The other witnesses have shown that they can do without this record, so it may be begun again.
+  void GiveUpUnread();
+
+  // Reads the file back, and writes it again if it is damaged or gone.
+  void Scrub();
 
   // As in WitnessState.
   bool Promise(Ballot ballot);
@@ -37,10 +46,12 @@ class Witness {
   // The node has taken a catalog of this cluster. A record for any other is forgotten.
   void Join(const Uid& cluster);
 
-  WitnessReport report() const { return {synced_.state, taken_.state, failing_}; }
+  WitnessReport report() const { return {synced_.state, taken_.state, failing_ || !unread_.ok()}; }
   const Bytes& synced_catalog() const { return synced_.catalog; }
 
  private:
+  Status Take(const Result<Record>& record);
+  void ReadAgain();
   void BeginAgain();
   void Write();
   void OnWritten(const Record& record, const Status& status);
@@ -51,6 +62,7 @@ class Witness {
 
   Record taken_;
   Record synced_;
+  Status unread_;
   bool writing_ = false;
   bool failing_ = false;
 };

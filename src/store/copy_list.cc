@@ -6,13 +6,21 @@
 
 namespace sheaf {
 
-std::shared_ptr<const Snapshot> NewestSnapshot(const HeldCopies& copies, const std::string& table) {
+uint64_t BytesOf(std::span<const Layer> layers) {
+  uint64_t bytes = 0;
+  for (const Layer& layer : layers) bytes += layer.bytes;
+  return bytes;
+}
+
+std::vector<std::shared_ptr<const Snapshot>> SnapshotsNamed(const HeldCopies& copies,
+                                                            const std::string& table) {
+  std::vector<std::shared_ptr<const Snapshot>> snapshots;
   for (const HeldCopy* held : NewestFirst(copies)) {
     const std::vector<CopyTable>& tables = held->record.tables;
     const auto found = std::ranges::find(tables, table, &CopyTable::name);
-    if (found != tables.end()) return held->copy->snapshots()[found - tables.begin()];
+    if (found != tables.end()) snapshots.push_back(held->copy->snapshots()[found - tables.begin()]);
   }
-  return nullptr;
+  return snapshots;
 }
 
 Result<CopyList> ReadCopyList(Env& env, const std::string& name) {

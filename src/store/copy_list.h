@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,13 @@ inline bool Extends(const Chain& chain, const Chain& start) {
          std::equal(start.begin(), start.end(), chain.begin());
 }
 
+// How many layers the two begin with in common.
+inline size_t CommonLayers(const Chain& a, const Chain& b) {
+  return std::ranges::mismatch(a, b).in1 - a.begin();
+}
+
+uint64_t BytesOf(std::span<const Layer> layers);
+
 struct CopyRecord {
   CopyKey key;
   uint64_t number = 0;
@@ -64,8 +72,9 @@ std::set<SegmentRef> SegmentsOf(const HeldCopies& copies);
 // By version number, then by key.
 std::vector<const HeldCopy*> NewestFirst(const HeldCopies& copies);
 
-// The table of this name in the newest copy that has one, or null.
-std::shared_ptr<const Snapshot> NewestSnapshot(const HeldCopies& copies, const std::string& table);
+// Each copy's table of this name, newest first. They may be of several models and shards.
+std::vector<std::shared_ptr<const Snapshot>> SnapshotsNamed(const HeldCopies& copies,
+                                                            const std::string& table);
 
 constexpr bool IsLegalRowSize(uint32_t row_bytes) { return row_bytes > 0 && row_bytes <= kMaxRowBytes; }
 

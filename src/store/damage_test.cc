@@ -209,6 +209,53 @@ TEST_F(DamageTest, AScrubChecksTablesThatWereMovedAfterItsPassBegan) {
   EXPECT_TRUE(node_.ServesAll());
 }
 
+TEST(Scrub, FindsDamagedMemoryThoughEachVersionRetiresBeforeItsCheckEnds) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, 20'000, 4)}}));
+  *const_cast<std::byte*>(node.store->Find(Key(1))->Find(0, 777)) ^= std::byte{1};
+  std::vector<std::string> findings;
+  for (uint64_t number = 2, passes = 0; passes == 0; ++number) {
+    const ScrubProgress step = node.store->Scrub(50'000);
+    std::ranges::copy(step.damage.findings, std::back_inserter(findings));
+    passes += step.pass_complete ? 1 : 0;
+    ASSERT_OK(node.Publish(number, number - 1, {{"t", Fill(TableAction::kPatch, number, 1, 4)}}));
+    node.Drop(number - 1);
+  }
+  EXPECT_THAT(findings, ElementsAre("table 't' is damaged in memory"));
+  EXPECT_TRUE(node.ServesAll());
+}
+
+TEST(Mending, WritesRowsThatBranchesShareOnceWhicheverIsDroppedMeanwhile) {
+  constexpr uint64_t kRows = 6000;
+  constexpr uint32_t kRowBytes = 1000;
+  for (const uint64_t dropped : {0, 2, 3, 4}) {
+    Node node;
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+    for (uint64_t number = 2; number <= 4; ++number) {
+      Change delta = Fill(TableAction::kPatch, number, 10, kRowBytes, kRows - 5 * number);
+      delta.deletes = {number};
+      ASSERT_OK(node.Publish(number, 1, {{"t", delta}}));
+    }
+    node.Drop(1);
+    node.env.SetCapacity(23 * kRows * kRowBytes / 10);
+    node.env.Corrupt("segment-1", 100);
+    node.ScrubPass(kRows * kRowBytes);
+    ASSERT_OK(node.store->Maintain());
+    node.Drop(dropped);
+    ASSERT_OK(node.Settle());
+    EXPECT_THAT(node.Crash(0).findings, IsEmpty());
+    EXPECT_TRUE(node.ServesAll());
+  }
+}
+
+TEST_F(DamageTest, AScrubRewritesASegmentThatCannotBeRead) {
+  node_.env.FailReadsOf("segment-3", true);
+  EXPECT_THAT(node_.ScrubPass().findings, ElementsAre(HasSubstr("cannot read segment-3")));
+  ASSERT_OK(node_.Settle());
+  EXPECT_THAT(node_.Crash(0).findings, IsEmpty());
+  EXPECT_TRUE(node_.ServesAll());
+}
+
 TEST_F(DamageTest, ACopyIsLostWhenMemoryAndDiskAreBothDamaged) {
   FlipARowInMemory(3);
   node_.env.Corrupt("segment-3", 20);

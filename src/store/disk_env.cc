@@ -31,6 +31,12 @@ constexpr size_t kDirectWriteBytes = size_t{1} << 20;
 // A file no longer than this is not worth a huge page.
 constexpr size_t kHeadBytes = size_t{128} << 10;
 
+Status DiskError(std::string_view what) {
+  const bool shortage = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+  const Status status = ErrnoError(what);
+  return shortage ? Status(Code::kOverloaded, status.message()) : status;
+}
+
 // A file that bypasses the page cache still sends its head and its last partial block through it. Both are
 // short, since freeing cached pages holds a lock that every socket on the machine needs. The rest is gathered
 // in a huge page and written directly: from scattered pages, one write can fill a virtual disk's whole queue.
@@ -68,7 +74,7 @@ class DiskWriter final : public WritableFile {
 
   Status Sync() override {
     SHEAF_TRY(Flush());
-    return fdatasync(fd_.get()) == 0 ? Status() : ErrnoError("cannot sync " + path_);
+    return fdatasync(fd_.get()) == 0 ? Status() : DiskError("cannot sync " + path_);
   }
 
  private:
@@ -117,7 +123,7 @@ class DiskWriter final : public WritableFile {
       if (written < 0 && errno == EINTR) continue;
       // The disk wants another alignment, or a short write has spoilt ours.
       if (written < 0 && errno == EINVAL && SetDirect(false)) continue;
-      if (written < 0) return ErrnoError("cannot write " + path_);
+      if (written < 0) return DiskError("cannot write " + path_);
       size_ += written;
       Consume(left, written);
     }
@@ -162,8 +168,7 @@ class DiskReader final : public ReadableFile {
       const ssize_t got =
           pread(fd_.get(), static_cast<char*>(out) + done, size - done, static_cast<off_t>(offset + done));
       if (got < 0 && errno == EINTR) continue;
-      if (got < 0 && errno == EIO) return Error(Code::kCorrupt, "the disk cannot read ", path_);
-      if (got < 0) return ErrnoError("cannot read " + path_);
+      if (got < 0) return DiskError("the disk cannot read " + path_);
       if (got == 0) return Error(Code::kCorrupt, path_, " is truncated");
       done += got;
     }
@@ -172,7 +177,7 @@ class DiskReader final : public ReadableFile {
 
   Result<uint64_t> Size() override {
     struct stat info{};
-    if (fstat(fd_.get(), &info) != 0) return ErrnoError("cannot examine " + path_);
+    if (fstat(fd_.get(), &info) != 0) return DiskError("cannot examine " + path_);
     return static_cast<uint64_t>(info.st_size);
   }
 
@@ -199,14 +204,16 @@ class DiskEnv final : public Env {
   Result<std::unique_ptr<WritableFile>> Create(const std::string& name) override {
     const std::string path = path_ / name;
     Fd fd(openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
-    if (!fd.valid()) return ErrnoError("cannot create " + path);
+    if (!fd.valid() && errno == ENOENT)
+      return Error(Code::kIoError, "the folder ", path_.string(), " has been removed");
+    if (!fd.valid()) return DiskError("cannot create " + path);
     return {std::make_unique<DiskWriter>(std::move(fd), path)};
   }
 
   Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override {
     const std::string path = path_ / name;
     Fd fd(openat(folder_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!fd.valid()) return ErrnoError("cannot open " + path);
+    if (!fd.valid()) return DiskError("cannot open " + path);
     return {std::make_unique<DiskReader>(std::move(fd), path)};
   }
 
@@ -223,16 +230,16 @@ class DiskEnv final : public Env {
 
   Status Rename(const std::string& from, const std::string& to) override {
     if (renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str()) == 0) return {};
-    return ErrnoError("cannot rename " + (path_ / from).string());
+    return DiskError("cannot rename " + (path_ / from).string());
   }
 
   Status Remove(const std::string& name) override {
     if (unlinkat(folder_.get(), name.c_str(), 0) == 0 || errno == ENOENT) return {};
-    return ErrnoError("cannot remove " + (path_ / name).string());
+    return DiskError("cannot remove " + (path_ / name).string());
   }
 
   Status SyncFolder() override {
-    return fsync(folder_.get()) == 0 ? Status() : ErrnoError("cannot sync " + path_.string());
+    return fsync(folder_.get()) == 0 ? Status() : DiskError("cannot sync " + path_.string());
   }
 
  private:
@@ -242,7 +249,7 @@ class DiskEnv final : public Env {
 
 Result<Fd> OpenFolder(const fs::path& path) {
   Fd fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!fd.valid()) return ErrnoError("cannot open the folder " + path.string());
+  if (!fd.valid()) return DiskError("cannot open the folder " + path.string());
   return fd;
 }
 
@@ -253,10 +260,10 @@ Status MakeFolderDurably(const fs::path& path) {
     SHEAF_TRY(MakeFolderDurably(parent));
   }
   if (mkdir(path.c_str(), S_IRWXU | S_IRGRP | S_IXGRP) != 0 && errno != EEXIST) {
-    return ErrnoError("cannot create the folder " + path.string());
+    return DiskError("cannot create the folder " + path.string());
   }
   SHEAF_ASSIGN(const Fd fd, OpenFolder(parent));
-  return fsync(fd.get()) == 0 ? Status() : ErrnoError("cannot sync " + parent.string());
+  return fsync(fd.get()) == 0 ? Status() : DiskError("cannot sync " + parent.string());
 }
 
 }  // namespace
@@ -266,7 +273,7 @@ Result<std::unique_ptr<Env>> OpenDiskEnv(const std::string& path) {
   SHEAF_ASSIGN(Fd folder, OpenFolder(path));
   if (flock(folder.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return Error(Code::kConflict, "another process is using the folder ", path);
-    return ErrnoError("cannot lock the folder " + path);
+    return DiskError("cannot lock the folder " + path);
   }
   return {std::make_unique<DiskEnv>(std::move(folder), path)};
 }

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <filesystem>
+
 #include "base/file.h"
 #include "base/random.h"
 #include "store/env.h"
@@ -37,6 +39,14 @@ TEST(DiskEnv, AFileThatBypassesTheCacheReadsBackWholeWhereverItEnds) {
     ASSERT_OK(reader->Read(0, read.size(), read.data()));
     EXPECT_TRUE(read == AsText(all)) << flushed;
   }
+}
+
+TEST(DiskEnv, AFolderThatHasBeenRemovedIsAFailingDisk) {
+  const TempDir folder;
+  const std::filesystem::path path = std::filesystem::path(folder.path()) / "data";
+  const std::unique_ptr<Env> env = *OpenDiskEnv(path);
+  std::filesystem::remove(path);
+  EXPECT_EQ(env->Create("file").status().code(), Code::kIoError);
 }
 
 }  // namespace

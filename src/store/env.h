@@ -38,7 +38,7 @@ class ReadableFile {
  public:
   virtual ~ReadableFile() = default;
 
-  // Fills `out` with `size` bytes from `offset`. A file that is too short, or a bad sector, is kCorrupt.
+  // Fills `out` with `size` bytes from `offset`. A file that is too short is kCorrupt.
   virtual Status Read(uint64_t offset, size_t size, void* out) = 0;
 
   virtual Result<uint64_t> Size() = 0;
@@ -52,6 +52,9 @@ class ReadableFile {
 
 // One flat folder. The store owns the names "copies*" and "segment-*" and ignores all others.
 // Calls on different files may come from different threads.
+//
+// A failure of the disk is kIoError, or kNoSpace if it is full. It says nothing of what a file holds, and may
+// pass. A shortage of descriptors or memory is kOverloaded, and says nothing of the disk.
 class Env {
  public:
   virtual ~Env() = default;
@@ -86,5 +89,11 @@ Status WriteCheckedFile(Env& env, const std::string& name, std::string_view cont
 // Returns what WriteCheckedFile wrote. Fails with kNotFound if the file is absent, and with kCorrupt if it
 // is damaged, and with kInvalidArgument if a newer release wrote it.
 Result<std::string> ReadCheckedFile(Env& env, const std::string& name);
+
+// Whether ReadCheckedFile, having failed so, may yet give the content.
+inline bool MayReadLater(const Status& failure) {
+  return !failure.ok() && failure.code() != Code::kNotFound && failure.code() != Code::kCorrupt &&
+         failure.code() != Code::kInvalidArgument;
+}
 
 }  // namespace sheaf

@@ -51,6 +51,7 @@ class MemoryEnv::Reader final : public ReadableFile {
   Status Read(uint64_t offset, size_t size, void* out) override {
     const std::scoped_lock lock(env_.mutex_);
     if (env_.reads_left_ == 0) return Error(env_.read_failure_, "cannot read ", name_);
+    if (inode_->unreadable) return Error(Code::kIoError, "cannot read ", name_);
     if (env_.reads_left_) --*env_.reads_left_;
     const std::string& content = inode_->content;
     if (offset > content.size() || size > content.size() - offset) {
@@ -109,7 +110,7 @@ Result<std::unique_ptr<WritableFile>> MemoryEnv::Create(const std::string& name)
 
 Result<std::unique_ptr<ReadableFile>> MemoryEnv::Open(const std::string& name) {
   const std::scoped_lock lock(mutex_);
-  if (fail_opens_) return Error(Code::kIoError, "cannot open ", name);
+  if (fail_opens_) return Error(Code::kOverloaded, "cannot open ", name);
   const auto found = folder_.find(name);
   if (found == folder_.end()) return Error(Code::kNotFound, "there is no file ", name);
   return {std::make_unique<Reader>(*this, name, found->second)};
@@ -203,6 +204,11 @@ void MemoryEnv::FailReadsAfter(std::optional<uint64_t> reads, Code code) {
   const std::scoped_lock lock(mutex_);
   reads_left_ = reads;
   read_failure_ = code;
+}
+
+void MemoryEnv::FailReadsOf(const std::string& name, bool fail) {
+  const std::scoped_lock lock(mutex_);
+  folder_.at(name)->unreadable = fail;
 }
 
 void MemoryEnv::FailSyncs(bool fail) {

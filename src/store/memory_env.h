@@ -50,6 +50,9 @@ class MemoryEnv final : public Env {
   // Lets `reads` more reads succeed, then fails them all with `code`. No value ends the fault.
   void FailReadsAfter(std::optional<uint64_t> reads, Code code = Code::kIoError);
 
+  // While set, the file that has this name now cannot be read, under any name.
+  void FailReadsOf(const std::string& name, bool fail);
+
   // Appends fail once all files together would exceed `bytes`. No value means no limit.
   void SetCapacity(std::optional<uint64_t> bytes);
 
@@ -66,6 +69,7 @@ class MemoryEnv final : public Env {
     std::string content;
     size_t durable_bytes = 0;
     bool sync_failed = false;
+    bool unreadable = false;
   };
   using Folder = std::map<std::string, std::shared_ptr<Inode>>;
 

@@ -1,18 +1,39 @@
 #include "store/restoration.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/status.h"
 #include "store/difference.h"
 
 namespace sheaf {
 
-std::vector<TableState> Restoration::Plan(const HeldCopies& copies, const std::set<uint64_t>& damaged) {
-  std::vector<TableState> states = FindStates(copies);
+std::vector<Restoration::Rewrite> Restoration::Plan(const HeldCopies& copies,
+                                                    const std::set<uint64_t>& damaged) {
   const auto is_damaged = [&](const Layer& layer) { return damaged.contains(layer.segment.number); };
-  std::erase_if(
-      states, [&](const TableState& state) { return std::ranges::none_of(state.own_layers(), is_damaged); });
-  return states;
+  std::vector<Rewrite> plan;
+  for (const TableState& state : FindStates(copies)) {
+    if (std::ranges::none_of(state.own_layers(), is_damaged)) continue;
+    const Chain& chain = state.chain;
+    Rewrite rewrite{chain,
+                    state.content,
+                    {chain.begin(), chain.end() - std::ssize(state.own_layers())},
+                    state.parent,
+                    state.parent_layers};
+    uint64_t fewest_bytes = BytesOf(state.own_layers());
+    for (const Rewrite& other : plan | std::views::reverse) {
+      const size_t common = CommonLayers(chain, other.chain);
+      if (common <= state.parent_layers) break;
+      const uint64_t bytes =
+          BytesOf(std::span(chain).subspan(common)) + BytesOf(std::span(other.chain).subspan(common));
+      // The other's copy may be dropped meanwhile, and its own layers with it.
+      if (bytes >= fewest_bytes || other.kept_layers > common) continue;
+      fewest_bytes = bytes;
+      rewrite = {chain, state.content, other.chain, other.content, other.kept_layers};
+    }
+    plan.push_back(std::move(rewrite));
+  }
+  return plan;
 }
 
 Result<bool> Restoration::Step() {
@@ -22,43 +43,42 @@ Result<bool> Restoration::Step() {
   if (next_ < plan_.size()) return false;
   SHEAF_TRY(FinishSegment());
   for (size_t part = 0; part < plan_.size(); ++part) {
-    const Chain& old = plan_[part].chain;
-    Chain chain = Translate({old.begin(), old.end() - std::ssize(plan_[part].own_layers())});
+    Chain chain = Translate(plan_[part].base_chain);
     AddLayer(part, chain);
-    Replace(old, std::move(chain));
+    Replace(plan_[part].chain, std::move(chain));
   }
   return true;
 }
 
 Status Restoration::WriteChunk() {
-  TableState& state = plan_[next_];
+  Rewrite& rewrite = plan_[next_];
   if (position_ == 0) {
-    digest_ = state.parent != nullptr ? state.parent->digest() : Digest();
-    ids_ = DifferingIds(*state.content, state.parent.get());
+    digest_ = rewrite.base != nullptr ? rewrite.base->digest() : Digest();
+    ids_ = DifferingIds(*rewrite.content, rewrite.base.get());
   }
   RecordBatch batch;
-  position_ += ReadRecords(*state.content, std::span(ids_).subspan(position_), kChunkBytes, batch);
+  position_ += ReadRecords(*rewrite.content, std::span(ids_).subspan(position_), kChunkBytes, batch);
   SHEAF_TRY(Append(next_, batch));
-  AddToDigest(batch, state.parent.get());
+  AddToDigest(batch, rewrite.base.get());
   if (position_ < ids_.size()) return {};
 
-  if (digest_ != state.content->digest()) return Error(Code::kCorrupt, "rows in memory fail their digest");
-  state.content.reset();
-  state.parent.reset();
+  if (digest_ != rewrite.content->digest()) return Error(Code::kCorrupt, "rows in memory fail their digest");
+  rewrite.content.reset();
+  rewrite.base.reset();
   ++next_;
   position_ = 0;
   return {};
 }
 
-void Restoration::AddToDigest(const RecordBatch& batch, const Snapshot* parent) {
+void Restoration::AddToDigest(const RecordBatch& batch, const Snapshot* base) {
   TableTally tally;
   tally.Add(batch);
   digest_ += tally.upserts;
-  if (parent == nullptr) return;
+  if (base == nullptr) return;
   for (const Bytes* ids : {&batch.ids, &batch.deleted}) {
     for (size_t offset = 0; offset < ids->size(); offset += sizeof(uint64_t)) {
       const auto id = Load<uint64_t>(ids->data() + offset);
-      if (const std::byte* row = parent->Find(id)) digest_.Remove(id, row, batch.row_bytes);
+      if (const std::byte* row = base->Find(id)) digest_.Remove(id, row, batch.row_bytes);
     }
   }
 }

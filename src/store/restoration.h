@@ -10,25 +10,34 @@
 
 namespace sheaf {
 
-// A content is written whole, or as its difference from its parent. Step fails with kCorrupt if the rows in
+// A content is written whole, or as its difference from a relative. Step fails with kCorrupt if the rows in
 // memory do not match their digests.
 class Restoration final : public Compaction {
  public:
-  // The states that have a layer of their own in one of the segments.
-  static std::vector<TableState> Plan(const HeldCopies& copies, const std::set<uint64_t>& damaged);
+  struct Rewrite {
+    Chain chain;
+    Snapshot::Handle content;
+    // The table's parent, or an earlier rewrite that is nearer. Empty and null if it is written whole.
+    Chain base_chain;
+    Snapshot::Handle base;
+    size_t kept_layers = 0;  // The new chain may need this many of the first layers of `chain`, and no other.
+  };
 
-  Restoration(Env& env, uint64_t segment_number, std::vector<TableState> plan)
+  // One for each state that has a layer of its own in one of the segments.
+  static std::vector<Rewrite> Plan(const HeldCopies& copies, const std::set<uint64_t>& damaged);
+
+  Restoration(Env& env, uint64_t segment_number, std::vector<Rewrite> plan)
       : Compaction(env, segment_number), plan_(std::move(plan)) {}
 
   Result<bool> Step() override;
 
  private:
   Status WriteChunk();
-  void AddToDigest(const RecordBatch& batch, const Snapshot* parent);
+  void AddToDigest(const RecordBatch& batch, const Snapshot* base);
 
-  std::vector<TableState> plan_;
+  std::vector<Rewrite> plan_;
 
-  // How far it has come: the state, its IDs, the position in them, and the digest of the parent with the
+  // How far it has come: the state, its IDs, the position in them, and the digest of the base with the
   // changes so far.
   size_t next_ = 0;
   std::vector<uint64_t> ids_;

@@ -1,6 +1,8 @@
 #include "store/scrubber.h"
 
 #include <algorithm>
+#include <limits>
+#include <utility>
 
 #include "base/status.h"
 
@@ -11,46 +13,56 @@ Scrubber::Scrubber(Env& env, const HeldCopies& copies) : env_(env) {
   for (const auto& [key, held] : copies) {
     for (size_t i = 0; i < held.record.tables.size(); ++i) {
       const Snapshot::Handle& snapshot = held.copy->snapshots()[i];
-      if (seen.insert(snapshot.get()).second) snapshots_.push_back({held.record.tables[i].name, snapshot});
+      if (!seen.insert(snapshot.get()).second) continue;
+      snapshots_.push_back({held.record.tables[i].name, snapshot, &snapshot->arena()});
+      pass_bytes_ += snapshot->digest().rows * snapshot->arena().stride();
     }
   }
   const std::set<SegmentRef> segments = SegmentsOf(copies);
   segments_.assign(segments.begin(), segments.end());
+  for (const SegmentRef& segment : segments_) pass_bytes_ += segment.record_bytes();
 }
 
 Scrubber::Findings Scrubber::Step(uint64_t max_bytes, const HeldCopies& copies) {
-  const std::set<SegmentRef> live_segments = SegmentsOf(copies);
   max_bytes = std::max<uint64_t>(max_bytes, 1);
-  Findings findings;
-  while (!segments_.empty() && findings.checked_bytes < max_bytes) {
-    const uint64_t number = segments_.back().number;
-    const Result<bool> finished =
-        live_segments.contains(segments_.back()) ? CheckSegment(max_bytes, findings) : true;
-    if (finished.ok() && !*finished) break;
-    if (!finished.ok()) findings.lines.push_back(finished.status().message());
-    if (finished.status().code() == Code::kCorrupt) findings.damaged_segments.insert(number);
-    segments_.pop_back();
-    position_ = 0;
+  findings_.checked_bytes = 0;
+  CheckSegments(max_bytes, copies);
+  while (!snapshots_.empty() && findings_.checked_bytes < max_bytes) {
+    checked_ == nullptr ? BeginSnapshot(copies) : CheckSnapshot(max_bytes);
   }
-  while (segments_.empty() && !snapshots_.empty() && findings.checked_bytes < max_bytes) {
-    // Repacking replaces a snapshot, and carries any damage over to the new one.
-    NamedSnapshot& next = snapshots_.back();
-    if (position_ == 0 && next.snapshot.expired()) next.snapshot = NewestSnapshot(copies, next.table);
-    if (!CheckSnapshot(max_bytes, findings)) break;
-    snapshots_.pop_back();
-    position_ = 0;
-    digest_ = {};
-  }
-  return findings;
+  return std::exchange(findings_, {});
 }
 
-Result<bool> Scrubber::CheckSegment(uint64_t max_bytes, Findings& findings) {
+void Scrubber::LetGo(const HeldCopies& copies) {
+  const auto has_it = [&](const HeldCopies::value_type& entry) {
+    return std::ranges::count(entry.second.copy->snapshots(), checked_) > 0;
+  };
+  if (checked_ != nullptr && std::ranges::none_of(copies, has_it))
+    CheckSnapshot(std::numeric_limits<uint64_t>::max());
+}
+
+void Scrubber::CheckSegments(uint64_t max_bytes, const HeldCopies& copies) {
+  const std::set<SegmentRef> live_segments = SegmentsOf(copies);
+  while (!segments_.empty() && findings_.checked_bytes < max_bytes) {
+    const Result<bool> finished = live_segments.contains(segments_.back()) ? CheckSegment(max_bytes) : true;
+    if (finished.ok() && !*finished) return;
+    if (!finished.ok()) {
+      if (!NeedsRewriting(finished.status())) return;  // A shortage, so the next step tries again.
+      findings_.lines.push_back(finished.status().message());
+      findings_.damaged_segments.insert(segments_.back().number);
+    }
+    segments_.pop_back();
+    offset_ = 0;
+  }
+}
+
+Result<bool> Scrubber::CheckSegment(uint64_t max_bytes) {
   // Opened anew for each step, since an open file would keep its disk space after it is removed.
   SHEAF_ASSIGN(SegmentReader reader, SegmentReader::Open(env_, segments_.back()));
   std::vector<std::pair<const Chunk*, uint32_t>> chunks;
   for (const auto& [name, part] : reader.index().parts) {
     for (const Chunk& chunk : part.chunks) {
-      if (chunk.offset >= position_) chunks.emplace_back(&chunk, part.row_bytes);
+      if (chunk.offset >= offset_) chunks.emplace_back(&chunk, part.row_bytes);
     }
   }
   std::ranges::sort(chunks, {}, [](const auto& entry) { return entry.first->offset; });
@@ -58,25 +70,39 @@ Result<bool> Scrubber::CheckSegment(uint64_t max_bytes, Findings& findings) {
   reader.file().DropCache();
   std::vector<uint64_t> ids;
   auto next = chunks.begin();
-  for (; next != chunks.end() && findings.checked_bytes < max_bytes; ++next) {
+  for (; next != chunks.end() && findings_.checked_bytes < max_bytes; ++next) {
     const auto [chunk, row_bytes] = *next;
     ids.resize(chunk->ids());
     SHEAF_TRY(reader.ReadIds(*chunk, ids.data()));
     SHEAF_TRY(reader.ReadRows(*chunk, row_bytes));
-    findings.checked_bytes += chunk->bytes(row_bytes);
-    position_ = chunk->offset + chunk->bytes(row_bytes);
+    findings_.checked_bytes += chunk->bytes(row_bytes);
+    offset_ = chunk->offset + chunk->bytes(row_bytes);
   }
   reader.file().DropCache();
   return next == chunks.end();
 }
 
-bool Scrubber::CheckSnapshot(uint64_t max_bytes, Findings& findings) {
-  const Snapshot::Handle snapshot = snapshots_.back().snapshot.lock();
-  if (snapshot == nullptr) return true;
+// Deltas share a table's rows, and repacking carries any damage over to a new arena.
+void Scrubber::BeginSnapshot(const HeldCopies& copies) {
+  const NamedSnapshot& next = snapshots_.back();
+  const std::vector<Snapshot::Handle> held = SnapshotsNamed(copies, next.table);
+  auto found = std::ranges::find(held, next.snapshot.lock());
+  if (found == held.end()) {
+    found =
+        std::ranges::find(held, next.arena, [](const Snapshot::Handle& other) { return &other->arena(); });
+  }
+  if (held.empty()) return snapshots_.pop_back();
+  checked_ = found != held.end() ? *found : held.front();
+  position_ = 0;
+  digest_ = {};
+}
+
+void Scrubber::CheckSnapshot(uint64_t max_bytes) {
+  const Snapshot::Handle snapshot = checked_;
   const TableView& view = snapshot->view();
   std::vector<SlotNumber> slots;
   for (; position_ < snapshot->end(); slots.clear()) {
-    if (findings.checked_bytes >= max_bytes) return false;
+    if (findings_.checked_bytes >= max_bytes) return;
     position_ = snapshot->ListSlots(position_, {}, slots);
     for (size_t i = 0; i < slots.size(); ++i) {
       if (i + TableView::kLookAhead < slots.size())
@@ -85,13 +111,14 @@ bool Scrubber::CheckSnapshot(uint64_t max_bytes, Findings& findings) {
       const uint64_t id = IdIn(view.Slot(slots[i]));
       if (const std::byte* row = snapshot->Find(id)) digest_.Add(id, row, snapshot->row_bytes());
     }
-    findings.checked_bytes += slots.size() * snapshot->arena().stride();
+    findings_.checked_bytes += slots.size() * snapshot->arena().stride();
   }
   if (digest_ != snapshot->digest()) {
-    findings.lines.push_back(Cat("table '", snapshots_.back().table, "' is damaged in memory"));
-    findings.damaged_memory = true;
+    findings_.lines.push_back(Cat("table '", snapshots_.back().table, "' is damaged in memory"));
+    findings_.damaged_memory = true;
   }
-  return true;
+  checked_.reset();
+  snapshots_.pop_back();
 }
 
 }  // namespace sheaf

@@ -12,8 +12,8 @@
 
 namespace sheaf {
 
-// One pass over what the node held when the pass began. It keeps nothing alive: a segment that has gone since
-// is skipped, and a table that has gone gives its turn to its successor.
+// One pass over what the node held when the pass began. A segment that has gone since is skipped, and a table
+// that has gone gives its turn to its successor. A table's check, once begun, is always finished.
 class Scrubber {
  public:
   struct Findings {
@@ -28,23 +28,39 @@ class Scrubber {
   // Checks about `max_bytes` more. `copies` is what the node holds now.
   Findings Step(uint64_t max_bytes, const HeldCopies& copies);
 
+  // Call it when a table has left `copies`. If that is the one being checked, the rest is checked at once, so
+  // that its memory can go. The next step has the findings.
+  void LetGo(const HeldCopies& copies);
+
+  // For when all memory is about to be loaded again.
+  void RestartTable() { checked_.reset(); }
+
+  // What the whole pass reads. Rows that versions share count once for each.
+  uint64_t pass_bytes() const { return pass_bytes_; }
+
   bool done() const { return segments_.empty() && snapshots_.empty(); }
 
  private:
   struct NamedSnapshot {
     std::string table;
     std::weak_ptr<const Snapshot> snapshot;
+    const Arena* arena = nullptr;  // Only to compare with.
   };
 
-  // Each returns whether the last item of its list is finished.
-  Result<bool> CheckSegment(uint64_t max_bytes, Findings& findings);
-  bool CheckSnapshot(uint64_t max_bytes, Findings& findings);
+  void CheckSegments(uint64_t max_bytes, const HeldCopies& copies);
+  // Returns whether the last segment is finished.
+  Result<bool> CheckSegment(uint64_t max_bytes);
+  void BeginSnapshot(const HeldCopies& copies);
+  void CheckSnapshot(uint64_t max_bytes);
 
   Env& env_;
   std::vector<SegmentRef> segments_;
   std::vector<NamedSnapshot> snapshots_;
+  uint64_t pass_bytes_ = 0;
+  Findings findings_;  // Since the last step.
 
-  // Progress in the last segment or, once there are none, in the last snapshot.
+  uint64_t offset_ = 0;       // In the last segment.
+  Snapshot::Handle checked_;  // The last snapshot, once its check has begun.
   uint64_t position_ = 0;
   Digest digest_;
 };

@@ -133,4 +133,10 @@ class SegmentReader {
   std::vector<std::byte> rows_;
 };
 
+// Whether a segment that fails to be read in this way is of no more use. It goes only once another has taken
+// its place, so a failure that would have passed costs nothing but the work.
+inline bool NeedsRewriting(const Status& failure) {
+  return failure.code() == Code::kCorrupt || failure.code() == Code::kIoError;
+}
+
 }  // namespace sheaf

@@ -16,6 +16,7 @@ void SetAside::Recover(std::span<const std::string> names) {
     if (const auto number = ParseNumber<uint64_t>(name.substr(kLostListPrefix.size())))
       lists_.insert(*number);
   }
+  unread_lists_ = lists_;
   // If this is lost, the owner rejects the same copies again.
   if (const Result<CopyList> rejected = ReadCopyList(env_, kRejectedFileName); rejected.ok()) {
     for (const CopyRecord& record : rejected->copies) rejected_[record.key] = record.tables;
@@ -48,25 +49,29 @@ void SetAside::WriteRejected() {
                                     : WriteCheckedFile(env_, kRejectedFileName, AsText(Encode(list)));
 }
 
-Status SetAside::AddList(uint64_t number) {
+Status SetAside::AddList(uint64_t number, bool unread) {
   const std::string name = Cat(kLostListPrefix, number);
   const Status renamed = env_.Rename(kCopyListFileName, name);
   SHEAF_TRY(renamed.code() == Code::kNotFound ? env_.Create(name).status() : renamed);
   lists_.insert(number);
+  if (unread) unread_lists_.insert(number);
   return env_.SyncFolder();
 }
 
-std::map<uint64_t, CopyList> SetAside::ReadLists() const {
+std::map<uint64_t, CopyList> SetAside::ReadLists() {
   std::map<uint64_t, CopyList> readable;
   for (const uint64_t number : lists_) {
     Result<CopyList> list = ReadCopyList(env_, Cat(kLostListPrefix, number));
+    if (list.status().code() == Code::kCorrupt) unread_lists_.erase(number);
     if (list.ok()) readable[number] = *std::move(list);
   }
   return readable;
 }
 
 void SetAside::RemoveList(uint64_t number) {
-  if (env_.Remove(Cat(kLostListPrefix, number)).ok()) lists_.erase(number);
+  if (!env_.Remove(Cat(kLostListPrefix, number)).ok()) return;
+  lists_.erase(number);
+  unread_lists_.erase(number);
 }
 
 }  // namespace sheaf

@@ -35,12 +35,15 @@ class SetAside {
   bool Remove(const CopyKey& key);
 
   // Durably sets aside the list of copies, or notes its absence. `number` is above every segment's.
-  Status AddList(uint64_t number);
+  Status AddList(uint64_t number, bool unread);
 
   // The lists that can be read again, by their numbers.
-  std::map<uint64_t, CopyList> ReadLists() const;
+  std::map<uint64_t, CopyList> ReadLists();
   void RemoveList(uint64_t number);
   const std::set<uint64_t>& lists() const { return lists_; }
+
+  // Whether one of them was last found unreadable rather than damaged, or has not been tried.
+  bool has_unread_list() const { return !unread_lists_.empty(); }
 
   // Segments up to this number may belong to a lost list.
   uint64_t last_unlisted_segment() const { return lists_.empty() ? 0 : *lists_.rbegin(); }
@@ -52,6 +55,7 @@ class SetAside {
   std::map<CopyKey, CopyRecord> copies_;
   std::map<CopyKey, std::vector<CopyTable>> rejected_;
   std::set<uint64_t> lists_;
+  std::set<uint64_t> unread_lists_;
 };
 
 }  // namespace sheaf

@@ -63,9 +63,10 @@ Status CheckOutcome(const SealSpec& spec, const std::vector<CopyTable>& tables) 
 uint64_t IndexBytesToCopy(const HeldCopies& copies, std::span<const ExpectedTable> expected) {
   uint64_t bytes = 0;
   for (const ExpectedTable& table : expected) {
-    const Snapshot::Handle base = table.patched ? NewestSnapshot(copies, table.name) : nullptr;
-    if (base != nullptr)
-      bytes += base->IndexBytesToCopy(table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable);
+    if (!table.patched) continue;
+    const std::vector<Snapshot::Handle> bases = SnapshotsNamed(copies, table.name);
+    if (!bases.empty())
+      bytes += bases.front()->IndexBytesToCopy(table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable);
   }
   return bytes;
 }
@@ -89,7 +90,7 @@ class LocalStore final : public ShardStore {
   Status Recover(Damage& damage);
 
   CopyHandle Find(const CopyKey& key) const override { return directory_.Find(key); }
-  StoreUsage usage() const override { return {memory_bytes_, reserved_bytes_, disk_bytes_}; }
+  StoreUsage usage() const override { return {memory_bytes_, reserved_bytes_, disk_bytes_, damaged_}; }
   std::vector<CopyKey> List() const override { return KeysOf(copies_); }
   std::vector<DraftKey> ListDrafts() const override { return KeysOf(drafts_); }
 
@@ -102,6 +103,7 @@ class LocalStore final : public ShardStore {
   void Drop(const CopyKey& key) override;
   Unserved ListUnserved() const override;
   void Reject(const CopyKey& key) override;
+  void Unload(const CopyKey& key) override;
   std::vector<CopyHandle> Reload(std::span<const CopyKey> keys) override;
   void DropUnlisted() override;
   Result<bool> Maintain() override;
@@ -162,17 +164,19 @@ class LocalStore final : public ShardStore {
   std::optional<Scrubber> scrubber_;
 
   uint64_t last_segment_number_ = 0;
-  std::set<uint64_t> segments_;           // Every one that may have a file.
-  std::set<uint64_t> doubtful_segments_;  // A list on the disk may name them, whatever `copies_` says.
-  std::set<uint64_t> damaged_segments_;   // To be rewritten from memory.
-  bool list_stale_ = false;               // The durable list may differ from `copies_`.
-  bool upkeep_due_ = true;                // Something has changed since Maintain last found nothing to do.
+  std::set<uint64_t> segments_;                  // Every one that may have a file.
+  std::set<uint64_t> doubtful_segments_;         // A list on the disk may name them, whatever `copies_` says.
+  std::set<uint64_t> damaged_segments_;          // To be rewritten from memory.
+  std::map<uint64_t, uint64_t> unlisted_bytes_;  // Of each segment that a lost list may name.
+  bool list_stale_ = false;                      // The durable list may differ from `copies_`.
+  bool upkeep_due_ = true;  // Something has changed since Maintain last found nothing to do.
   bool memory_suspect_ = false;
   uint64_t heap_bytes_ = 0;  // In use when memory was last counted.
 
   std::atomic<uint64_t> memory_bytes_ = 0;
   std::atomic<uint64_t> reserved_bytes_ = 0;
   std::atomic<uint64_t> disk_bytes_ = 0;
+  std::atomic<bool> damaged_ = false;
 };
 
 Status LocalStore::Recover(Damage& damage) {
@@ -186,10 +190,11 @@ Status LocalStore::Recover(Damage& damage) {
 
   const Result<CopyList> list = ReadCopyList(env_);
   const bool absent = list.status().code() == Code::kNotFound;
-  if (list.status().code() == Code::kCorrupt ||
+  const bool unread = list.status().code() == Code::kIoError;
+  if (list.status().code() == Code::kCorrupt || unread ||
       (absent && last_segment_number_ > aside_.last_unlisted_segment())) {
     damage.findings.push_back(Cat("the list of copies is lost: ", list.status().message()));
-    SHEAF_TRY(aside_.AddList(++last_segment_number_));
+    SHEAF_TRY(aside_.AddList(++last_segment_number_, unread));
   } else if (absent) {
     // So that the segment of a first draft is not taken for that of a lost list.
     std::ignore = WriteList({});
@@ -203,6 +208,13 @@ Status LocalStore::Recover(Damage& damage) {
       aside_.IsRejected(record) ? aside_.Add(record) : accepted.copies.push_back(record);
     }
     Load(accepted, damage);
+  }
+
+  for (const uint64_t number : segments_) {
+    if (number > aside_.last_unlisted_segment()) break;
+    const auto file = env_.Open(SegmentFileName(number));
+    const Result<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
+    if (size.ok()) unlisted_bytes_[number] = *size;
   }
 
   // The last process may have died between renaming the list and syncing the folder.
@@ -230,19 +242,24 @@ void LocalStore::Load(const CopyList& list, Damage& damage) {
 }
 
 Unserved LocalStore::ListUnserved() const {
-  Unserved unserved{.unlisted = !aside_.lists().empty()};
+  Unserved unserved{.unlisted = !aside_.lists().empty(), .unread = aside_.has_unread_list()};
   for (const auto& [key, record] : aside_.copies())
     unserved.copies[key] = {record.tables, aside_.IsRejected(record)};
   return unserved;
 }
 
 void LocalStore::Reject(const CopyKey& key) {
+  if (!copies_.contains(key)) return;
+  Unload(key);
+  aside_.Reject(aside_.copies().at(key));
+}
+
+void LocalStore::Unload(const CopyKey& key) {
   const auto held = copies_.find(key);
   if (held == copies_.end()) return;
-  const CopyRecord record = std::move(held->second.record);
+  aside_.Add(held->second.record);
   copies_.erase(held);
   Publish();
-  aside_.Reject(record);
   Tidy();
 }
 
@@ -458,7 +475,7 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
 Status LocalStore::EnsureDurable(const CopyRecord& record) {
   for (const SegmentRef& ref : SegmentsOf(record)) {
     const Status status = SegmentReader::Check(env_, ref);
-    if (status.code() == Code::kCorrupt) {
+    if (NeedsRewriting(status)) {
       NoteDamaged(ref.number);
     } else {
       SHEAF_TRY(status);
@@ -475,6 +492,7 @@ Status LocalStore::EnsureDurable(const CopyRecord& record) {
 
 void LocalStore::NoteDamaged(uint64_t segment) {
   damaged_segments_.insert(segment);
+  damaged_ = true;
   upkeep_due_ = true;
 }
 
@@ -519,7 +537,7 @@ Result<bool> LocalStore::MaintainStep() {
 Result<bool> LocalStore::RestoreStep() {
   if (!restoration_) {
     if (damaged_segments_.empty()) return false;
-    std::vector<TableState> plan = Restoration::Plan(copies_, damaged_segments_);
+    std::vector<Restoration::Rewrite> plan = Restoration::Plan(copies_, damaged_segments_);
     if (plan.empty()) return false;
     sweep_.reset();
     restoration_.emplace(env_, NewSegmentNumber(), std::move(plan));
@@ -583,7 +601,8 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   ScrubProgress progress;
   if (!scrubber_) {
     scrubber_.emplace(env_, copies_);
-    if (const Status read = ReadCopyList(env_).status(); !read.ok() && !copies_.empty()) {
+    if (const Status read = ReadCopyList(env_).status();
+        !read.ok() && read.code() != Code::kOverloaded && !copies_.empty()) {
       progress.damage.findings.push_back(Cat("the list of copies is damaged: ", read.message()));
       list_stale_ = true;
     }
@@ -592,6 +611,7 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   progress.damage.findings.insert(progress.damage.findings.end(), findings.lines.begin(),
                                   findings.lines.end());
   progress.checked_bytes = findings.checked_bytes;
+  progress.pass_bytes = scrubber_->pass_bytes();
   progress.pass_complete = scrubber_->done();
   if (progress.pass_complete) scrubber_.reset();
   for (const uint64_t segment : findings.damaged_segments) NoteDamaged(segment);
@@ -606,6 +626,7 @@ void LocalStore::ReloadFromDisk(Damage& damage) {
   CopyList list;
   for (const auto& [key, held] : copies_) list.copies.push_back(held.record);
   restoration_.reset();
+  if (scrubber_) scrubber_->RestartTable();
   copies_.clear();
   Publish();
   directory_.Reclaim();
@@ -643,6 +664,7 @@ void LocalStore::Publish() {
   std::vector<CopyHandle> handles;
   for (const auto& [key, held] : copies_) handles.push_back(held.copy);
   directory_.Publish(handles);
+  if (scrubber_) scrubber_->LetGo(copies_);
   sweep_is_stale_ = true;
   upkeep_due_ = true;
 }
@@ -662,11 +684,14 @@ void LocalStore::Tidy() {
            env_.Remove(SegmentFileName(number)).ok();
   });
   std::erase_if(damaged_segments_, [&](uint64_t number) { return !needed.contains(number); });
+  std::erase_if(unlisted_bytes_, [&](const auto& entry) { return !segments_.contains(entry.first); });
   UpdateUsage();
 }
 
 void LocalStore::UpdateUsage() {
-  std::map<uint64_t, uint64_t> file_bytes;
+  const auto is_damaged = [&](const SegmentRef& ref) { return damaged_segments_.contains(ref.number); };
+  damaged_ = !damaged_segments_.empty() && std::ranges::any_of(SegmentsOf(copies_), is_damaged);
+  std::map<uint64_t, uint64_t> file_bytes = unlisted_bytes_;
   for (const SegmentRef& ref : ListedSegments()) file_bytes[ref.number] = ref.file_bytes;
   if (compaction() != nullptr) file_bytes[compaction()->segment_number()] = compaction()->bytes();
   for (const auto& [key, draft] : drafts_) {

@@ -33,7 +33,8 @@ struct StoreOptions {
 struct StoreUsage {
   uint64_t memory_bytes = 0;    // Rows and indexes.
   uint64_t reserved_bytes = 0;  // Promised to drafts.
-  uint64_t disk_bytes = 0;      // Segments, drafts' included.
+  uint64_t disk_bytes = 0;      // Segments, drafts' and lost lists' included.
+  bool damaged = false;         // A file of a copy that is served has yet to be rewritten.
 };
 
 // What a load or a scrub found wrong.
@@ -50,6 +51,7 @@ struct Unserved {
   };
   std::map<CopyKey, Entry> copies;
   bool unlisted = false;  // A list of copies was lost, so there are segments of unknown use.
+  bool unread = false;    // Such a list is not known to be damaged: the disk has failed to read it.
 
   bool empty() const { return copies.empty() && !unlisted; }
 };
@@ -57,13 +59,14 @@ struct Unserved {
 struct ScrubProgress {
   Damage damage;
   uint64_t checked_bytes = 0;
+  uint64_t pass_bytes = 0;     // What the whole pass checks.
   bool pass_complete = false;  // The next step starts a new pass.
 };
 
 class ShardStore {
  public:
   // Loads and verifies every copy in `env`, which must outlive the store, and removes unsealed drafts. A copy
-  // that is damaged or cannot be read is set aside and reported in `damage`. So is a damaged list of copies,
+  // that is damaged or cannot be read is set aside and reported in `damage`. So is such a list of copies,
   // with every segment. Fails, deleting nothing, if the folder cannot be read or has a newer format. The
   // memory limit does not apply to what is already on disk.
   static Result<std::unique_ptr<ShardStore>> Open(Env& env, const StoreOptions& options, Damage* damage);
@@ -134,11 +137,14 @@ class ShardStore {
   // Sets aside a copy whose content is not what it should be. Only Reload brings it back.
   virtual void Reject(const CopyKey& key) = 0;
 
+  // Frees a copy's memory and sets it aside, without writing to the disk.
+  virtual void Unload(const CopyKey& key) = 0;
+
   // Tries again to load those of `keys` that are set aside, and returns the copies that now serve. It also
   // tries to read lost lists, whose copies are then set aside.
   virtual std::vector<CopyHandle> Reload(std::span<const CopyKey> keys) = 0;
 
-  // Deletes lost lists and their segments. For when the node has every copy that it should.
+  // Deletes lost lists and their segments. For when the node cannot need them.
   virtual void DropUnlisted() = 0;
 
   // Does one bounded step of upkeep: frees memory that readers have released, moves a table that has lost

@@ -19,12 +19,6 @@ constexpr size_t kLeastMergedLayers = 8;
 constexpr uint64_t kMostCachedBytes = uint64_t{32} << 20;
 constexpr size_t kSurveyBytesPerId = 32;  // As a step's work is counted.
 
-uint64_t BytesOf(std::span<const Layer> layers) {
-  uint64_t bytes = 0;
-  for (const Layer& layer : layers) bytes += layer.bytes;
-  return bytes;
-}
-
 // Versions that have branched count their common rows twice, so this errs towards waiting.
 bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef>& segments) {
   uint64_t live = 0;

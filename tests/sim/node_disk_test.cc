@@ -1,0 +1,290 @@
+// What a node keeps and says when records are out of date, and when its disk fails.
+#include "model/read_messages.h"
+#include "sim/test_nodes.h"
+
+namespace sheaf::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// A leader can be switched on. It vouches for the test's catalog, and hands that out.
+class NodeDiskTest : public NodeTest {
+ protected:
+  void StartLeader() {
+    network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
+      const Heartbeat heartbeat = *Decode<Heartbeat>(request);
+      if (heartbeat.node.info.name == "a") report_ = heartbeat;
+      HeartbeatReply answer{.session = 1, .promise = Ballot{1, 0}, .vouches = true};
+      if (heartbeat.known != control_.catalog.stamp) answer.catalog = Encode(control_.catalog);
+      reply(Encode(answer));
+    });
+  }
+
+  MemoryEnv& disk() { return nodes_[0]->disk(); }
+  bool Keeps(const Uid& version) { return nodes_[0]->CopiesOnDisk().contains({version, 0}); }
+
+  void KillAll() {
+    for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
+  }
+
+  // Leaves b and c as the replicas.
+  void ReleaseA() {
+    control_.catalog.replica_count = 2;
+    control_.catalog.replicas = {{"b", "c"}};
+    control_.catalog.versions.back().holders = control_.catalog.replicas;
+    control_.catalog.versions.back().released = {{"a"}};
+  }
+
+  void TellAllAndWait() {
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+  }
+
+  Heartbeat report_;  // the last of a
+};
+
+TEST_F(NodeDiskTest, AReleasedCopyStaysUntilEveryReplicaConfirmsItsOwn) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  nodes_[2]->Kill(/*power_cut=*/false);
+  ReleaseA();
+  StartLeader();
+  TellAllAndWait();
+  EXPECT_TRUE(Keeps(version));
+  EXPECT_THAT(report_.vitals.troubles, Contains(HasSubstr("keeps retired or released copies")));
+  ASSERT_EQ(report_.copies.size(), 1) << "the leader may list it again";
+  EXPECT_NE(report_.copies[0].state, CopyState::kHeld);
+  Restart(2);
+  EXPECT_FALSE(Keeps(version));
+  EXPECT_THAT(report_.vitals.troubles, IsEmpty());
+}
+
+TEST_F(NodeDiskTest, ANodeThatWasReleasedWhileAwayRefillsReplicasThatLostTheirDisks) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  nodes_[0]->Kill(/*power_cut=*/false);
+  ReleaseA();
+  KillAll();
+  for (const size_t node : {1, 2}) WipeAndStart(node);
+  TellAllAndWait();
+  Restart(0);
+  EXPECT_EQ(Read(1, version), "101");
+  EXPECT_EQ(Read(2, version), "101");
+  EXPECT_FALSE(Keeps(version));
+}
+
+TEST_F(NodeDiskTest, ANodeWithADamagedCatalogKeepsTheLastCopyThatAnOldOneReleases) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  KillAll();
+  disk().Corrupt(kCatalogSnapshotFile, 40);
+  Restart(0);
+  ReleaseA();
+  TellAllAndWait();
+  EXPECT_TRUE(Keeps(version));
+}
+
+TEST_F(NodeDiskTest, ARestoredNodeKeepsARetiredCopyUntilSomeNodeHoldsTheCurrentVersion) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  MemoryEnv snapshot;
+  snapshot.CopyFrom(disk());
+  Publish(ChangeKind::kReplace, CountingRows(10, 200));
+  control_.RetireOldest();
+  KillAll();
+  disk().CopyFrom(snapshot);
+  Restart(0);
+  TellAllAndWait();
+  EXPECT_TRUE(Keeps(first));
+  Restart(0);
+  EXPECT_TRUE(Keeps(first)) << "though no catalog on its disk says whose it is";
+  Restart(1);
+  EXPECT_FALSE(Keeps(first));
+}
+
+TEST_F(NodeDiskTest, TheCopiesOfADroppedModelGoWithNoPeer) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  control_.RetireOldest();
+  TellAllAndWait();
+  EXPECT_FALSE(Keeps(version));
+}
+
+TEST_F(NodeDiskTest, ReadErrorsAtAStartCostNothingThoughTheOnlyPeerIsBehind) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  nodes_[2]->Kill(/*power_cut=*/false);
+  const Uid second = Publish(ChangeKind::kReplace, CountingRows(10, 200));
+  KillAll();
+  for (const std::string& file : std::vector(*disk().List())) disk().FailReadsOf(file, true);
+  nodes_[2]->Start();
+  Restart(0);
+  for (const std::string& file : std::vector(*disk().List())) disk().FailReadsOf(file, false);
+  simulator_.RunFor(3 * kAmpleTime);
+  EXPECT_EQ(Read(0, second), "201");
+  EXPECT_EQ(Read(2, second), "201");
+}
+
+TEST_F(NodeDiskTest, ALoneNodeReadsItsCatalogAgain) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  KillAll();
+  disk().FailReadsAfter(0);
+  Restart(0);
+  disk().FailReadsAfter(std::nullopt);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(0, version, {1, 10}), "101 missing");
+  EXPECT_TRUE(Call(0, kGetView, Encode(GetViewRequest())).ok());
+}
+
+TEST_F(NodeDiskTest, ANodeThatCannotReadItsRecordsHelpsToFoundNoClusterAndStaysAWitness) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  const Heartbeat before = report_;
+  KillAll();
+  control_ = TestCatalog(infos_);
+  control_.catalog.stamp.cluster = {2, 2};
+  disk().FailReadsAfter(0);
+  Restart(0);
+  EXPECT_EQ(report_.known, CatalogStamp());
+  EXPECT_TRUE(report_.witness.failing);
+  EXPECT_FALSE(report_.disk_failure.ok());
+  disk().FailReadsAfter(std::nullopt);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(report_.known, before.known);
+  EXPECT_EQ(report_.witness.synced, before.witness.synced);
+  EXPECT_TRUE(report_.disk_failure.ok());
+}
+
+TEST_F(NodeDiskTest, RecordsThatNeverReadAgainAreReplacedOnceALeaderDoesWithoutThem) {
+  StartLeader();
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  const Uid old_disk = report_.witness.synced.disk;
+  for (const char* file : {"copies", kCatalogSnapshotFile, Witness::kFileName})
+    disk().FailReadsOf(file, true);
+  Restart(0);
+  EXPECT_TRUE(nodes_[0]->agent().Ready().ok());
+  EXPECT_EQ(Read(0, version), "101");
+  EXPECT_EQ(report_.stored, control_.catalog.stamp);
+  EXPECT_THAT(report_.vitals.troubles, Contains(HasSubstr("cannot read the witness record")));
+
+  TellAllAndWait();
+  EXPECT_FALSE(report_.witness.failing);
+  EXPECT_NE(report_.witness.synced.disk, old_disk);
+  EXPECT_TRUE(disk().Open("segment-1").ok());
+  simulator_.RunFor(70min);
+  EXPECT_FALSE(disk().Open("segment-1").ok());
+}
+
+TEST_F(NodeDiskTest, AShortageOfDescriptorsIsNoDamageAndNoFailureOfTheDisk) {
+  options_.scrub_interval = 2s;
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  const uint64_t corruptions = ShardMetrics::Get().corruptions.value();
+  disk().FailOpens(true);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_TRUE(report_.disk_failure.ok());
+  EXPECT_EQ(ShardMetrics::Get().corruptions.value(), corruptions);
+}
+
+TEST_F(NodeDiskTest, ADiskThatWritesButCannotReadIsFailing) {
+  StartLeader();
+  StartNodes();
+  disk().FailReadsAfter(0);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_THAT(report_.disk_failure.message(), HasSubstr("cannot read"));
+  EXPECT_GT(report_.disk_failing_for, kAmpleTime / 2);
+}
+
+TEST_F(NodeDiskTest, ACandidateOnADiskThatCannotReadIsNotDurable) {
+  StartLeader();
+  StartNodes();
+  disk().FailReadsAfter(0);
+  Seal(ChangeKind::kReplace, CountingRows(10, 100));
+  ASSERT_EQ(report_.copies.size(), 1);
+  EXPECT_EQ(report_.copies[0].state, CopyState::kFailed);
+}
+
+TEST_F(NodeDiskTest, TheScrubKeepsItsIntervalHoweverManyVersionsShareRows) {
+  options_.scrub_interval = 10s;
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(30'000, 100));
+  for (uint64_t delta = 0; delta < 20; ++delta) Publish(ChangeKind::kPatch, CountingRows(1, delta));
+  const uint64_t passes = ShardMetrics::Get().scrub_passes.value();
+  simulator_.RunFor(10 * options_.scrub_interval);
+  EXPECT_GE(ShardMetrics::Get().scrub_passes.value() - passes, 8 * nodes_.size());
+}
+
+TEST_F(NodeDiskTest, ADamagedFileThatCannotBeRewrittenIsAFailingDisk) {
+  options_.scrub_interval = 2s;
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10'000, 100));
+  disk().SetCapacity(disk().TotalBytes() + 5000 * kRecordBytes);
+  disk().Corrupt("segment-1", 100);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_GT(report_.disk_failing_for, kAmpleTime / 2);
+  disk().SetCapacity(std::nullopt);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_TRUE(report_.disk_failure.ok());
+}
+
+TEST_F(NodeDiskTest, TheLastReplicaStartsOnADiskThatCannotSync) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  KillAll();
+  disk().FailAfter(0);
+  nodes_[0]->Start();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(0, version, {1, 10}), "101 missing");
+  EXPECT_TRUE(Call(0, kGetView, Encode(GetViewRequest())).ok());
+}
+
+TEST_F(NodeDiskTest, ARetirementFreesTheMemoryOfANodeWhoseDiskFails) {
+  StartLeader();
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10'000, 100));
+  const uint64_t one_version = report_.usage.memory_bytes;
+  Publish(ChangeKind::kReplace, CountingRows(10'000, 200));
+  disk().FailSyncs(true);
+  control_.RetireOldest();
+  TellAllAndWait();
+  EXPECT_LT(report_.usage.memory_bytes, one_version * 3 / 2);
+  EXPECT_TRUE(Keeps(first));
+  disk().FailSyncs(false);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_FALSE(Keeps(first));
+}
+
+TEST_F(NodeDiskTest, TheSegmentsOfALostListMakeWayForARepairOnceTwoPeersConfirmTheirCopies) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10'000, 100));
+  KillAll();
+  disk().Corrupt("copies", 30);
+  disk().SetCapacity(disk().TotalBytes() + 5000 * kRecordBytes);
+  nodes_[1]->Start();
+  Restart(0);
+  EXPECT_TRUE(disk().Open("segment-1").ok());
+  Restart(2);
+  EXPECT_EQ(Read(0, version), "101");
+}
+
+TEST_F(NodeDiskTest, TheScrubMendsTheWitnessRecord) {
+  options_.scrub_interval = 2s;
+  StartLeader();
+  StartNodes();
+  const WitnessState before = report_.witness.synced;
+  disk().Corrupt(Witness::kFileName, 40);
+  simulator_.RunFor(kAmpleTime);
+  Restart(0);
+  EXPECT_EQ(report_.witness.synced, before);
+}
+
+}  // namespace
+}  // namespace sheaf::sim
