@@ -1,6 +1,7 @@
 # Read everything, or refuse it
 
-2027-01-07. This replaces the choice in [reading-trainer-files.md](reading-trainer-files.md).
+2027-01-07. This replaces the choice in [reading-trainer-files.md](reading-trainer-files.md). Its rules for settings, tokenizers
+and `--table` were replaced in turn by [bug-ids-in-settings.md](bug-ids-in-settings.md).
 
 ## The problem
 

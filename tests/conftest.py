@@ -15,7 +15,8 @@ def _reason(report: Report) -> str:
 
 
 def _fail_unless_excused(report: Report) -> Report:
-    if report.skipped and EXCUSE not in _reason(report):
+    # A test of a known bug has run, and failed as expected.
+    if report.skipped and not hasattr(report, "wasxfail") and EXCUSE not in _reason(report):
         report.outcome = "failed"
         report.longrepr = f"Only a test that {EXCUSE} may be left out. {_reason(report)}"
     return report

@@ -109,17 +109,22 @@ void AddTable(Input& self, std::string name, const Path& origin, uint32_t dim, u
                          .source = std::make_shared<PythonSource>(std::move(source), deleted)});
 }
 
-std::tuple<Paths, Paths, Paths> List(Input& self, const Path& folder) {
+std::tuple<Paths, Paths, Paths, Paths> List(Input& self, const Path& folder) {
   Listing listing = *RunWithoutGil([&] { return ListFolder(folder, self.watch); });
-  return {std::move(listing.files), std::move(listing.folders), std::move(listing.not_data)};
+  return {std::move(listing.files), std::move(listing.folders), std::move(listing.not_data),
+          std::move(listing.by_products)};
 }
 
 void Watch(Input& self, const Path& file) {
   std::ignore = RunWithoutGil([&] { return self.watch.AddFile(file); });
 }
 
-Paths CheckSums(const Paths& files, const Paths& folders, const std::vector<std::string>& skip) {
-  return *RunWithoutGil([&] { return CheckRecordedSums(files, folders, {skip.begin(), skip.end()}); });
+std::set<Path> CheckSums(Input& self, const Paths& files, const Paths& folders,
+                         const std::vector<std::string>& skip) {
+  RecordedSums sums =
+      *RunWithoutGil([&] { return CheckRecordedSums(files, folders, {skip.begin(), skip.end()}); });
+  self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
+  return std::move(sums.records);
 }
 
 void PassOver(Input& self, const Paths& entries, const std::string& reason) {
@@ -166,13 +171,14 @@ void CheckParts(const Path& folder, const std::vector<std::pair<uint32_t, uint32
 }  // namespace
 
 void BindInput(nb::module_& module) {
-  module.def("check_sums", CheckSums);
   nb::class_<Input>(module, "Input")
       .def("__init__", Construct)
+      .def_ro("delta", &Input::delta)
       .def("scan", Scan)
       .def("add_table", AddTable)
       .def("list_folder", List)
       .def("watch", Watch)
+      .def("check_sums", CheckSums)
       .def("pass_over", PassOver)
       .def("dry_run", Try)
       .def("publish", Publish)

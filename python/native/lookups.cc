@@ -191,7 +191,7 @@ class Connection {
     nb::list tables;
     for (const TableInfo& table : info.tables) {
       tables.append(
-          nb::make_tuple(table.name, table.shape.dim, static_cast<int>(table.shape.type), table.rows));
+          nb::make_tuple(Text(table.name), table.shape.dim, static_cast<int>(table.shape.type), table.rows));
     }
     return nb::make_tuple(info.version, tables, info.meta);
   }

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from sheaf import _native
 from sheaf._arrays import ElementType, as_ids
 from sheaf._parquet_columns import OtherColumns
-from sheaf._parquet_folder import ParquetFolder
+from sheaf._parquet_folder import ParquetFolder, skip_option
 from sheaf._parquet_records import RowGroups, check_complete, row_groups_of
 from sheaf._sources import Chunk
 from sheaf.errors import InvalidArgumentError
@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from sheaf.parquet import ParquetTable
 
 _BATCH_BYTES = 8 << 20
+_QUANTISED = ("int8", "uint8")
 _ELEMENT_TYPES: dict[Any, ElementType] = {
     pa.float32(): "float32",
     pa.float16(): "float16",
@@ -59,10 +60,10 @@ class ParquetFiles:
                 f"{table.path}: has {self.rows} rows, not the {table.expected_rows} expected"
             )
         check_complete(self._folder, row_groups, counted=table.expected_rows is not None)
-        self._others.check_flags()
-        used = {*_native.check_sums(self._folder.parts, self._folder.folders, table._patterns())}
+        self._check_by_products(opened.delta)
+        used = opened.check_sums(self._folder.parts, self._folder.folders, table._patterns())
         unused = [entry for entry in self._folder.not_data if Path(os.path.abspath(entry)) not in used]
-        opened.pass_over(unused, "not data")
+        opened.pass_over(unused + self._folder.by_products, "not data")
         opened.pass_over(sorted(self._others.names), f"other columns of table {name!r}")
 
     def chunks(self) -> Iterator[Chunk]:
@@ -72,6 +73,15 @@ class ParquetFiles:
             while (chunk := ahead.result()) is not None:
                 ahead = reader.submit(lambda: next(decoded, None))
                 yield chunk
+
+    def _check_by_products(self, delta: bool) -> None:
+        entries = self._folder.by_products
+        if entries and (delta or self.dtype in _QUANTISED):
+            what = "deletes: pass them as deleted=" if delta else "the scales of the rows"
+            raise InvalidArgumentError(
+                f"{entries[0]} may hold {what}. "
+                f"To publish without it, pass {skip_option(sorted({entry.name for entry in entries}))}"
+            )
 
     def _decode(self) -> Generator[Chunk, None, None]:
         batch_rows = max(1, _BATCH_BYTES // max(1, self.dim * np.dtype(self.dtype).itemsize))
@@ -127,7 +137,7 @@ class ParquetFiles:
             raise InvalidArgumentError(
                 f"the vectors are {dtype}, but those of {self.parts[0]} are {self.dtype}"
             )
-        self._others.check(file, self._folder.partition_of(part), quantised=dtype in ("int8", "uint8"))
+        self._others.check(file, self._folder.partition_of(part), quantised=dtype in _QUANTISED)
         self.parts.append(part)
         self.rows += file.metadata.num_rows
 

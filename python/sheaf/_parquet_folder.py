@@ -1,13 +1,15 @@
 """Sorts what lies in a Parquet folder into parts, the writer's records, and what stops the publish."""
 
+import contextlib
+import glob
 import json
 import os
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from urllib.parse import unquote
 
 from sheaf import _native
-from sheaf._parquet_columns import speaks_of_removal
 from sheaf.errors import InvalidArgumentError
 
 # With one of these, only the log knows which files, and which of their rows, are in the table.
@@ -16,6 +18,35 @@ _COMMIT_LOGS = {
     ".hoodie": "a Hudi table",
     "_spark_metadata": "the output of a Spark stream",
 }
+
+_GONE = {"delete", "deleted", "isdeleted", "deletion", "remove", "removed", "tombstone", "tombstoned"}
+_GONE |= {"evict", "evicted", "expired", "gone", "dead"}
+_RANDOM = re.compile(
+    r"(?<![0-9a-z])([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{16,}|(?=\d*[a-f])[0-9a-f]{8,})(?![0-9a-z])",
+    re.IGNORECASE,
+)
+
+
+def without_random(name: str) -> str:
+    """With a mark for each UUID or hash, whose letters and digits mean nothing."""
+    return _RANDOM.sub("#", name)
+
+
+def skip_option(names: Iterable[str]) -> str:
+    return f"ParquetTable(path, skip={[glob.escape(name) for name in names]})"
+
+
+def _speaks_of_removal(name: str) -> bool:
+    words = _native.words_of(without_random(name))
+    return bool(words & _GONE) or words == {"del"}
+
+
+def _is_parquet(entry: Path) -> bool:
+    with contextlib.suppress(OSError):
+        if entry.is_file():
+            with entry.open("rb") as file:
+                return file.read(4) == b"PAR1"
+    return False
 
 
 class ParquetFolder:
@@ -31,6 +62,8 @@ class ParquetFolder:
         self._skipped: list[Path] = []
         self._replaced: list[Path] = []
         self.not_data: list[Path] = []
+        self.by_products: list[Path] = []  # settings, logs and the like, which are not skipped
+        self.committed: set[Path] = set()  # the parts that Databricks' commits list
         if not path.exists():
             raise InvalidArgumentError(f"{path}: no such file or folder")
         for folder in path.resolve().parents:
@@ -59,9 +92,14 @@ class ParquetFolder:
 
     def _walk(self, folder: Path) -> None:
         self._refuse_commit_log(folder)
-        files, folders, not_data = self._opened.list_folder(folder)
+        files, folders, not_data, by_products = self._opened.list_folder(folder)
         self.folders.append(folder)
         self.not_data += not_data
+        for entry in by_products:
+            if self._skips(entry.name):
+                self._skipped.append(entry)
+            else:
+                (files if _is_parquet(entry) else self.by_products).append(entry)
         records = [
             entry for entry in not_data if entry.name.startswith(("_", ".")) and self._add_record(entry)
         ]
@@ -75,12 +113,12 @@ class ParquetFolder:
             elif entry.name.startswith(".") or (entry.name.startswith("_") and "=" not in entry.name):
                 raise InvalidArgumentError(
                     f"{entry} is hidden from Parquet's readers, but could hold rows, deletes or a job's "
-                    f"unfinished work; if it does not, pass ParquetTable(path, skip=[{entry.name!r}])"
+                    f"unfinished work; if it does not, pass {skip_option([entry.name])}"
                 )
-            elif "=" not in entry.name and speaks_of_removal(entry.name):
+            elif "=" not in entry.name and _speaks_of_removal(entry.name):
                 raise InvalidArgumentError(
                     f"{entry} could hold deleted rows, which would be served; pass their IDs as deleted=, "
-                    f"and ParquetTable(path, skip=[{entry.name!r}])"
+                    f"and {skip_option([entry.name])}"
                 )
             elif entry.is_dir():
                 self._walk(entry)
@@ -130,4 +168,5 @@ class ParquetFolder:
                         raise InvalidArgumentError(f"{file} is from a job that has not committed: see {name}")
         if lost := added.keys() - removed - {file.name for file in files}:
             raise InvalidArgumentError(f"{folder} lacks {min(lost)}, which {added[min(lost)].name} lists")
+        self.committed.update(folder / name for name in added)
         return removed

@@ -13,19 +13,22 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from sheaf import _native
-from sheaf._parquet_folder import ParquetFolder
+from sheaf._parquet_folder import ParquetFolder, without_random
 from sheaf.errors import InvalidArgumentError
 
 # The rows and bytes of each row group that has rows.
 RowGroups: TypeAlias = list[tuple[int, int]]
 
 _COUNTED_NAME = re.compile(r"(?P<stem>.*?)(?<!\d)(?P<number>\d{1,9})[-_]?of[-_]?(?P<count>\d{1,9})(?!\d)")
-# Names that count from 0 with no gap. Spark's task numbers do not: an empty partition leaves no file.
+# Names that count from 0 with no gap.
 _DASK_NAME = re.compile(r"(?P<stem>part)\.(?P<number>\d+)\.parquet")
 _GAPLESS_NAMES = (
     re.compile(r"(?P<stem>[0-9a-f]{32})-(?P<number>\d+)\.parquet"),  # pyarrow's write_to_dataset
     re.compile(r"(?P<stem>part-\d+-[0-9a-f-]{36}(_\d+)?)[-.]c(?P<number>\d+)\..*"),  # one Spark task's files
 )
+_PART = ("part",)
+_PADDED = re.compile(r"00\d+")
+_VOUCH = "pass ParquetTable(path, expected_rows=...)"
 _CRC_NAME = re.compile(r"\.(?P<part>[^._].*)\.crc")
 
 
@@ -40,26 +43,36 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
     `counted` says that it has as many rows as the caller expected.
     """
     if not folder.path.is_dir():
+        if not counted and (name := _COUNTED_NAME.match(folder.path.name)) and int(name["count"]) > 1:
+            raise InvalidArgumentError(
+                f"{folder.path} is only one part of a table: give the folder of all the parts, or {_VOUCH}"
+            )
         return
+    listed = False  # Whether some record names all the parts.
     finished = counted or (folder.path / "_SUCCESS").exists()
     for record in sorted(folder.records):
         if record.name == "_metadata":
-            finished |= _check_summary(record, folder.path, row_groups)
+            listed |= _check_summary(record, folder.path, row_groups)
         elif record.name == "_SUCCESS":
             _check_manifest(record)
         elif (crc := _CRC_NAME.fullmatch(record.name)) and not record.with_name(crc["part"]).exists():
             raise InvalidArgumentError(f"{record.parent} lacks {crc['part']}, whose .crc file is there")
     for parent, parts in itertools.groupby(sorted(folder.parts, key=_parent), _parent):
         names = [part.name for part in parts]
-        finished |= _check_counts(parent, names) and len(names) == len(folder.parts) and parent == folder.path
+        has_counts = _check_counts(parent, names)
+        finished |= has_counts and len(names) == len(folder.parts) and parent == folder.path
         if not counted:
             # Dask numbers a partitioned dataset's files across all its folders.
             whole = parent == folder.path and "=" not in parent.name
             _check_gaps(parent, names, _GAPLESS_NAMES + (_DASK_NAME,) * whole)
-    if not finished:
+            if not (listed or has_counts or all(parent / name in folder.committed for name in names)):
+                _check_numbers(parent, names)
+    if not (counted or listed):
+        _check_one_kind(folder)
+    if not (finished or listed):
         raise InvalidArgumentError(
             f"{folder.path}: there is no _SUCCESS file, so the job that writes it may not have finished; if "
-            "its writer makes none, pass ParquetTable(path, expected_rows=...)"
+            f"its writer makes none, {_VOUCH}"
         )
 
 
@@ -144,5 +157,44 @@ def _check_gaps(folder: Path, names: list[str], patterns: tuple[re.Pattern[str],
             if number != wanted:
                 raise InvalidArgumentError(
                     f"{folder} lacks the part before {parts[number]}, and its writer leaves no gaps; if "
-                    "nothing is lost, pass ParquetTable(path, expected_rows=...)"
+                    f"nothing is lost, {_VOUCH}"
                 )
+
+
+def _check_numbers(folder: Path, names: list[str]) -> None:
+    """Any writer's numbers. Spark leaves no file for an empty partition, but a lost file looks the same."""
+    series: dict[tuple[str, ...], dict[str, list[str]]] = collections.defaultdict(dict)
+    for name in names:
+        pieces = re.split(r"(\d+)", without_random(name))
+        # Spark's codec, and all else after the number of a part, may differ between its jobs.
+        if pieces[0].rstrip("-_.") == "part":
+            series[_PART][name] = pieces[1:2]
+        else:
+            series[tuple(pieces[::2])][name] = pieces[1::2]
+    for pattern, parts in series.items():
+        fields = list(zip(*parts.values(), strict=False))
+        varying = [field for field in fields if len({*field}) > 1]
+        # A lone survivor's number does not vary, but it is padded.
+        padded = [field for field in fields if pattern == _PART or _PADDED.fullmatch(field[0])]
+        numbers = [int(digits) for digits in next(iter(varying + padded), ())]
+        # Each job that has added to the folder counts from 0.
+        counts = collections.Counter(numbers)
+        for number, name in zip(numbers, parts, strict=False):
+            if number > 0 and counts[number - 1] < counts[number]:
+                raise InvalidArgumentError(
+                    f"{folder} lacks the part before {name}; if nothing is lost, {_VOUCH}"
+                )
+
+
+def _check_one_kind(folder: ParquetFolder) -> None:
+    """A file or folder that is named unlike the parts may have other rows, such as deleted ones."""
+    kinds: dict[tuple[str, ...], Path] = {}
+    for part in sorted(folder.parts):
+        steps = (step for step in part.relative_to(folder.path).parts if step == part.name or "=" not in step)
+        kinds.setdefault(tuple(re.split(r"[\W\d_]", without_random(step))[0] for step in steps), part)
+    if len(kinds) > 1:
+        first, second, *_ = kinds.values()
+        raise InvalidArgumentError(
+            f"{first} and {second} are not named as parts of one export are. Name in skip= whichever is "
+            f"no part of the table, or, if both are, {_VOUCH}"
+        )

@@ -1,6 +1,7 @@
 """The failures that Sheaf reports."""
 
 import re
+import shlex
 
 
 class SheafError(Exception):
@@ -72,6 +73,11 @@ class UnknownOutcomeError(SheafError):
 _BY_CODE = {kind.code: kind for kind in SheafError.__subclasses__()} | {"too_large": InvalidArgumentError}
 # The C++ library's hints name the command line's flags.
 _FLAG = re.compile(r"(?<= )--(allow-[a-z-]+|base|delta|dim|dtype|force|key|skip|table)\b")
+_SKIPS = re.compile(r"(?: --skip (?:[\w.-]*[\w-]|'[^']*'(?:\\''[^']*')*))+")
+
+
+def _patterns(flags: re.Match[str]) -> str:
+    return f" skip={shlex.split(flags[0])[1::2]}"
 
 
 def _keyword(flag: re.Match[str]) -> str:
@@ -83,7 +89,7 @@ def _keyword(flag: re.Match[str]) -> str:
 
 def error_for(code: str, message: str) -> SheafError:
     """The exception for a failure of the C++ library."""
-    message = _FLAG.sub(_keyword, message)
+    message = _FLAG.sub(_keyword, _SKIPS.sub(_patterns, message))
     error = _BY_CODE.get(code, SheafError)(message)
     error.code = code
     return error

@@ -20,7 +20,7 @@ class ParquetTable:
     expected_rows: int | None = None
     # Round float64 vectors to float32, instead of refusing them.
     narrow_float64: bool = False
-    # Shell patterns for the names of files, folders and columns that are not data, though they could be.
+    # Shell patterns for the names of the files, folders and columns that are not to be read.
     skip: Sequence[str] = ()
 
     def _open(self, name: str, opened: _native.Input) -> Source:

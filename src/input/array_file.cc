@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/bytes.h"
+#include "input/export_format.h"
 #include "input/not_data.h"
 #include "input/npy.h"
 #include "input/npz.h"
@@ -28,16 +29,37 @@ Result<std::unique_ptr<InputFile>> Reopen(const std::filesystem::path& path, con
   return file;
 }
 
-Result<SafetensorsHeader> ReadHeader(InputFile& file) {
-  const uint64_t file_bytes = file.stamp().bytes;
-  if (file.path().extension() == ".npz") {
-    SHEAF_ASSIGN(auto arrays, ParseNpz(file_bytes, std::bind_front(&InputFile::ReadText, &file)));
-    return SafetensorsHeader{.tensors = std::move(arrays)};
+Result<TensorFile> DescribeNpz(InputFile& file) {
+  SHEAF_ASSIGN(auto arrays, ParseNpz(file.stamp().bytes, std::bind_front(&InputFile::ReadText, &file)));
+  TensorFile described;
+  for (auto& [name, layout] : arrays) {
+    ArrayFile& array = described.arrays.emplace_back(
+        ArrayFile{.path = file.path(), .tensor = name, .stamp = file.stamp(), .opaque = !layout.ok()});
+    if (layout.ok()) {
+      array.layout = *std::move(layout);
+    } else {
+      array.objection = Cat("cannot be read: ", layout.status().message());
+    }
   }
+  return described;
+}
+
+Result<TensorFile> DescribeSafetensors(InputFile& file) {
+  const uint64_t file_bytes = file.stamp().bytes;
   SHEAF_ASSIGN(const std::string length, ReadStart(file, kSafetensorsLengthBytes));
   SHEAF_ASSIGN(const size_t header_bytes, SafetensorsHeaderBytes(length, file_bytes));
   SHEAF_ASSIGN(const std::string start, ReadStart(file, header_bytes));
-  return ParseSafetensorsHeader(start, file_bytes);
+  SHEAF_ASSIGN(SafetensorsHeader header, ParseSafetensorsHeader(start, file_bytes));
+  TensorFile described{.notes = std::move(header.notes)};
+  const bool exported = HasExportMark(start);
+  for (auto& [name, layout] : header.tensors) {
+    described.arrays.push_back({.path = file.path(),
+                                .tensor = name,
+                                .layout = std::move(layout),
+                                .stamp = file.stamp(),
+                                .exported = exported});
+  }
+  return described;
 }
 
 // Calls `visit` with a value of the unsigned type that is `bytes` wide.
@@ -77,7 +99,8 @@ Result<ArrayFile> DescribeNpy(const std::filesystem::path& path) {
   SHEAF_ASSIGN(const std::string start, ReadStart(*file, kMaxNpyHeaderBytes));
   Result<ArrayLayout> layout = ParseNpyHeader(start, file->stamp().bytes);
   if (!layout.ok()) return layout.status().Within(path.string());
-  return ArrayFile{.path = path, .layout = std::move(*layout), .stamp = file->stamp()};
+  const bool exported = HasExportMark(std::string_view(start).substr(0, layout->offset));
+  return ArrayFile{.path = path, .layout = std::move(*layout), .stamp = file->stamp(), .exported = exported};
 }
 
 bool IsTorchFile(const std::filesystem::path& file) {
@@ -93,13 +116,8 @@ Result<TensorFile> DescribeTensors(const std::filesystem::path& path) {
     SHEAF_ASSIGN(auto arrays, DescribeArchive({.path = path, .stamp = stamp, .bytes = stamp.bytes}, name));
     return TensorFile{.arrays = std::move(arrays)};
   }
-  auto header = ReadHeader(*opened);
-  if (!header.ok()) return header.status().Within(path.string());
-
-  TensorFile file{.notes = std::move(header->notes)};
-  for (auto& [name, layout] : header->tensors) {
-    file.arrays.push_back({.path = path, .tensor = name, .layout = std::move(layout), .stamp = stamp});
-  }
+  Result<TensorFile> file = path.extension() == ".npz" ? DescribeNpz(*opened) : DescribeSafetensors(*opened);
+  if (!file.ok()) return file.status().Within(path.string());
   return file;
 }
 

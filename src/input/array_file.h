@@ -40,6 +40,7 @@ struct ArrayFile {
   std::string tied_to;    // The tensor whose bytes it shares, if only its name is stored.
   std::string objection;  // If not empty, why it must not be published. It follows Name() in a sentence.
   bool opaque = false;    // A Python object, which could hold anything.
+  bool exported = false;  // `sheaf export` wrote its file.
   // If set, the elements are in these, sorted by row, and `layout` has only their type and the whole shape.
   std::optional<std::vector<ArrayPiece>> pieces;
 
@@ -50,6 +51,12 @@ struct ArrayFile {
 struct TensorFile {
   std::vector<ArrayFile> arrays;
   std::map<std::string, std::string> notes;  // Free text in a safetensors header.
+};
+
+// A note that Sheaf does not read.
+struct HeaderNote {
+  std::filesystem::path file;
+  std::string key;
 };
 
 Result<ArrayFile> DescribeNpy(const std::filesystem::path& path);

@@ -3,11 +3,8 @@
 #include <algorithm>
 
 #include "input/checkpoint.h"
-#include "input/listing.h"
 #include "input/not_data.h"
 #include "input/part_names.h"
-#include "input/recorded_sums.h"
-#include "input/tensor_tables.h"
 
 namespace sheaf {
 namespace {
@@ -15,9 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMaxFolderDepth = 4;
-constexpr std::string_view kIds = "the IDs";
-constexpr std::string_view kDeletes = "deletes";
-constexpr std::string_view kScales = "the scales";
+constexpr size_t kMostFlagsNamed = 50;
 
 // The words that tell a table from the others: "user" of "module.user_embedding".
 Words TellingWords(std::string_view table) {
@@ -39,34 +34,166 @@ uint64_t ElementsOf(const ArrayLayout& layout) {
   return elements;
 }
 
-// Integers or strings in a list, or in pairs. A matrix of bytes is a quantised table.
-bool IsListOfIds(const ArrayLayout& layout) {
-  if (layout.shape.empty() || ElementsOf(layout) == 0) return false;
-  if (layout.scalar.kind == ScalarKind::kText) return true;
-  return layout.scalar.is_integer() && (layout.shape.size() == 1 || layout.scalar.bytes > 2);
+// A list, a single column or row, or one value.
+bool IsFlat(const ArrayLayout& layout) {
+  return std::ranges::count_if(layout.shape, [](uint64_t extent) { return extent > 1; }) <= 1;
 }
 
-std::optional<ArrayLayout> LayoutOf(const ArrayFile& array) {
-  return array.opaque ? std::nullopt : std::optional(array.layout);
+// Not float64, which is what a list of integers becomes in NumPy and pandas, unless it is just one.
+bool HoldsWeights(const ArrayLayout& layout) {
+  const Scalar& scalar = layout.scalar;
+  return scalar.kind == ScalarKind::kBrainFloat ||
+         (scalar.kind == ScalarKind::kFloat && (scalar.bytes <= 4 || layout.shape.empty()));
 }
 
-bool IsTablesOwn(const fs::path& file) {
-  const std::optional<ArrayRole> role = RoleNamed(ParsePartName(file.stem().string()).stem);
-  return file.filename() == "emb_vector" || (file.extension() == ".npy" && role && role != &PartFiles::ids);
+// What bystanders could be to one table.
+class Suspicion {
+ public:
+  Suspicion(const ChosenTable& chosen, bool delta)
+      : chosen_(chosen),
+        table_(*chosen.table),
+        delta_(delta),
+        own_(TellingWords(chosen.source)),
+        served_(TellingWords(table_.name)) {}
+
+  // If it could belong to the table, a sentence that says as what, and how to have it read.
+  std::optional<std::string> About(const Bystander& other) const {
+    const bool quantised = table_.shape.dim > 0 && ElementBytes(table_.shape.type) == 1;
+    const bool incomplete = table_.numbered || delta_;
+    if (!quantised && !incomplete && !SpeaksOfScales(other.words)) return std::nullopt;
+
+    const std::string& source = chosen_.source;
+    const bool inside = Cat(".", other.name).find(Cat(".", source, ".")) != std::string::npos;
+    const bool named = inside || Mentions(other.words, own_) || Mentions(other.words, served_);
+    // The table may itself be called "user_id".
+    Words rest = other.words;
+    if (named) std::erase_if(rest, [&](const std::string& word) { return own_.contains(word); });
+
+    const auto says = [&](std::string_view role, std::string_view advice) {
+      return Cat(other.place, " may hold ", role, " of table '", table_.name, "'; ", advice);
+    };
+    std::string scales = says("the scales", "join them to its rows, or publish them as a table too");
+    if (SpeaksOfScales(rest) && (named || quantised)) return scales;
+    if (incomplete && CouldListIds(other, rest)) {
+      const std::string_view list = table_.numbered ? "ids" : "deleted";
+      return says(table_.numbered ? "the IDs" : "deletes",
+                  other.words.contains("mch")
+                      ? Cat("it has managed collisions, so save the raw IDs as '", source,
+                            ".ids' and their rows, in the same order, as '", source, ".weight'")
+                      : Cat("save them as ", list, ".npy in the table's folder, or as a tensor '", source,
+                            ".", list, "'"));
+    }
+    if (quantised && CouldDecode(other, inside)) return scales;
+    return std::nullopt;
+  }
+
+ private:
+  bool HasValueForEachRow(const ArrayLayout& layout) const {
+    return !layout.shape.empty() && IsFlat(layout) && chosen_.lengths.contains(ElementsOf(layout));
+  }
+
+  bool CouldListIds(const Bystander& other, const Words& words) const {
+    if (other.layout && ElementsOf(*other.layout) == 0) return false;
+    if (other.role == &PartFiles::ids || other.role == &PartFiles::deleted) {
+      // Two tables may share one list of IDs, and a table of deletes alone may have lost its rows.
+      if (table_.numbered) return !other.layout || HasValueForEachRow(*other.layout);
+      return table_.shape.dim == 0;
+    }
+    if (!other.layout) return other.role == nullptr;
+    const ArrayLayout& layout = *other.layout;
+    if (!HoldsWeights(layout)) {
+      const bool is_column = layout.scalar.is_integer() && layout.columns() == 1;
+      return other.role == nullptr || is_column || HasValueForEachRow(layout);
+    }
+    return IsFlat(layout) && (HasValueForEachRow(layout) || SpeaksOfIds(words) || SpeaksOfOffsets(words));
+  }
+
+  bool CouldDecode(const Bystander& other, bool inside) const {
+    if (!other.layout) return other.role == nullptr;
+    if (inside && !other.name.ends_with(".weight")) return true;
+    return !other.layout->scalar.is_integer() && HasValueForEachRow(*other.layout);
+  }
+
+  const ChosenTable& chosen_;
+  const InputTable& table_;
+  bool delta_;
+  Words own_;
+  Words served_;
+};
+
+// Names that start alike, as in an optimizer's state, share a pattern, if it matches nothing that is read.
+std::string FlagsFor(const std::set<std::string>& names, const std::set<std::string>& read) {
+  const auto starts = [](const std::set<std::string>& all, auto at, const std::string& start) {
+    return at != all.end() && at->starts_with(start);
+  };
+  std::string flags;
+  size_t count = 0;
+  for (auto name = names.begin(); name != names.end();) {
+    if (count++ == kMostFlagsNamed) return Cat(flags, ", and so on");
+    std::string start;
+    for (size_t dot = name->find('.'); dot != std::string::npos && start.empty();
+         dot = name->find('.', dot + 1)) {
+      const std::string each = name->substr(0, dot + 1);
+      if (dot > 0 && !starts(read, read.lower_bound(each), each) && starts(names, std::next(name), each))
+        start = each;
+    }
+    flags += Cat(" ", start.empty() ? SkipFlag(*name) : SkipFlag(start, /*and_longer=*/true));
+    ++name;
+    while (!start.empty() && starts(names, name, start)) ++name;
+  }
+  return flags;
+}
+
+Bystander Closed(const fs::path& entry, const std::string& top = "") {
+  return {entry.string(), top.empty() ? entry.filename().string() : top,
+          WordsOf(Cat(top, "/", entry.stem()))};
+}
+
+// A table that is named for IDs or for deletes, and one of values that Sheaf does not store, owns nothing.
+bool CouldBeTable(const std::string& name, const ArrayLayout& vectors) {
+  return vectors.shape.size() == 2 && (IsStored(vectors.scalar) || NeedsDeclaration(vectors.scalar)) &&
+         !SpeaksOfIds(WordsOf(name));
+}
+
+// With `file`, they lie in a file that is not read, and go by its name.
+void AddEach(std::span<const Tensor> tensors, const Bystander* file, std::vector<Bystander>& bystanders) {
+  std::set<std::string> tables;
+  for (const auto& [name, array, part, has_namesake] : tensors) {
+    if (name.role == &PartFiles::vectors && CouldBeTable(name.table, array.layout)) tables.insert(name.table);
+  }
+  for (const auto& [name, array, part, has_namesake] : tensors) {
+    Bystander& added = bystanders.emplace_back(
+        Bystander{array.Name(), file != nullptr ? file->name : array.tensor, WordsOf(array.tensor)});
+    if (file != nullptr) added.words.insert(file->words.begin(), file->words.end());
+    if (!array.opaque) added.layout = array.layout;
+    if (name.role && tables.contains(name.table)) added.role = *name.role;
+  }
+}
+
+// By its name alone, what a file would be in a table's folder.
+ArrayRole RoleOfFile(const fs::path& file) {
+  if (file.filename() == "emb_vector") return &PartFiles::vectors;
+  if (file.filename() == "key") return &PartFiles::ids;
+  if (file.extension() != ".npy") return nullptr;
+  return RoleNamed(ParsePartName(file.stem().string()).stem).value_or(nullptr);
 }
 
 }  // namespace
 
-void Bystanders::AddNotData(const std::vector<fs::path>& entries) {
-  not_data_.insert(not_data_.end(), entries.begin(), entries.end());
-  LookIntoSettings(entries);
+void Bystanders::AddSetAside(const Listing& listing, const fs::path& owner) {
+  not_data_.insert(not_data_.end(), listing.not_data.begin(), listing.not_data.end());
+  for (const fs::path& entry : listing.by_products) {
+    if (Skips(entry)) continue;
+    not_data_.push_back(entry);
+    (owner.empty() ? common_ : by_owner_[owner]).push_back(Closed(entry));
+  }
 }
 
-void Bystanders::LookIntoSettings(const std::vector<fs::path>& entries) {
-  for (const fs::path& file : entries) {
-    if (!IsSettings(file) || MatchesAny(skip_, file.filename().string())) continue;
-    if (const Result<std::string> text = ReadSettings(file); text.ok())
-      settings_[file.parent_path()][file] = ShortListsIn(*text);
+void Bystanders::AddNotes(std::span<const HeaderNote> notes, const fs::path& owner) {
+  for (const auto& [file, key] : notes) {
+    if (MatchesAny(skip_, key)) continue;
+    (owner.empty() ? common_ : by_owner_[owner])
+        .push_back({Cat("the note '", key, "' in the header of ", file), key, WordsOf(key)});
   }
 }
 
@@ -84,21 +211,14 @@ bool Bystanders::Skips(const ArrayFile& tensor) {
 
 Status Bystanders::Refuse(const fs::path& entry) {
   if (Skips(entry)) return {};
-  return Error(
-      Code::kInvalidArgument, ExplainFormat(entry).value_or(RefuseUnread(entry)).message(),
-      ". Sheaf reads IDs from ids.npy and deletes from deleted.npy. To publish without it, give --skip ",
-      entry.filename());
+  return Error(Code::kInvalidArgument, ExplainFormat(entry).value_or(RefuseUnread(entry)).message(),
+               ". Sheaf reads IDs from ids.npy and deletes from deleted.npy. To publish without it, give ",
+               SkipFlag(entry.filename().string()));
 }
 
-void Bystanders::AddTable(const std::string& name) {
-  // Scales can look like a table, but own nothing.
-  const Words words = TellingWords(name);
-  if (!SpeaksOfScales(words)) other_tables_.push_back(words);
-}
-
-void Bystanders::AddTensor(const ArrayFile& tensor, bool of_a_table) {
-  not_chosen_.emplace_back(tensor.tensor);
-  bystanders_.push_back({tensor.Name(), tensor.tensor, WordsOf(tensor.tensor), LayoutOf(tensor), of_a_table});
+void Bystanders::AddTensors(std::span<const Tensor> tensors) {
+  for (const Tensor& tensor : tensors) not_chosen_.emplace_back(tensor.array.tensor);
+  AddEach(tensors, nullptr, common_);
 }
 
 void Bystanders::AddFile(const fs::path& file) {
@@ -113,137 +233,71 @@ void Bystanders::AddFolder(const fs::path& folder) {
 
 Status Bystanders::AddNeighbours(const fs::path& file) {
   SHEAF_ASSIGN(const Listing listing, ListAsItIs(file.has_parent_path() ? file.parent_path() : "."));
-  LookIntoSettings(listing.not_data);
-  for (const fs::path& other : listing.files) {
-    if (other.filename() != file.filename() && !Skips(other)) LookInto(other, "");
+  for (const auto* others : {&listing.files, &listing.by_products}) {
+    for (const fs::path& other : *others) {
+      if (other.filename() != file.filename() && InputIsFile(other) && !Skips(other)) LookInto(other, "");
+    }
   }
   return {};
 }
 
-// `context` has the names of the folders between the input and the file.
-void Bystanders::LookInto(const fs::path& file, const std::string& context) {
-  const std::string name = file.filename().string();
-  const std::string stem = Cat(context, "/", file.stem());
-  Bystander whole{file.string(), name, WordsOf(stem)};
+void Bystanders::LookInto(const fs::path& file, const std::string& top, bool among_vectors) {
+  Bystander whole = Closed(file, top);
+  if (among_vectors) whole.role = RoleOfFile(file);
   if (file.extension() == ".npy") {
     if (const Result<ArrayFile> array = DescribeNpy(file); array.ok()) whole.layout = array->layout;
-    if (whole.layout && whole.layout->columns() > 1 && !IsListOfIds(*whole.layout))
-      AddTable(file.stem().string());
+    if (!among_vectors && whole.layout && CouldBeTable(file.stem().string(), *whole.layout))
+      whole.role = &PartFiles::vectors;
   }
-  const Result<TensorFile> opened =
+  Result<TensorFile> opened =
       IsTensorFile(file) || IsTorchFile(file) ? DescribeTensors(file) : Error(Code::kNotFound, "");
-  if (!opened.ok()) return bystanders_.push_back(std::move(whole));
-
-  const std::vector<Tensor> tensors = NameTensors(opened->arrays);
-  const std::set<std::string> tables = TablesAmong(tensors);
-  for (const Tensor& tensor : tensors) {
-    bystanders_.push_back({tensor.array.Name(), name, WordsOf(Cat(stem, "/", tensor.array.tensor)),
-                           LayoutOf(tensor.array), tensor.name.role && tables.contains(tensor.name.table)});
-  }
+  if (!opened.ok()) return common_.push_back(std::move(whole));
+  std::erase_if(opened->arrays, [&](const ArrayFile& array) { return MatchesAny(skip_, array.tensor); });
+  AddEach(NameTensors(opened->arrays), &whole, common_);
 }
 
-void Bystanders::LookIntoFolder(const fs::path& folder, const std::string& context, int depth) {
+void Bystanders::LookIntoFolder(const fs::path& folder, const std::string& top, int depth) {
   const Result<Listing> listing = ListAsItIs(folder);
-  const bool is_table = listing.ok() && std::ranges::any_of(listing->files, IsTablesOwn);
-  if (is_table || !listing.ok() || depth == kMaxFolderDepth) {
-    const std::string top = context.substr(0, context.find('/'));
-    if (is_table) AddTable(top);
-    return bystanders_.push_back({folder.string(), top, WordsOf(top), std::nullopt, is_table});
-  }
-  LookIntoSettings(listing->not_data);
+  if (!listing.ok() || depth == kMaxFolderDepth) return common_.push_back(Closed(folder, top));
+  const bool is_table =
+      !SpeaksOfIds(WordsOf(top)) && std::ranges::any_of(listing->files, [](const fs::path& file) {
+        return RoleOfFile(file) == &PartFiles::vectors;
+      });
   for (const fs::path& file : listing->files) {
-    if (!Skips(file)) LookInto(file, context);
+    if (!Skips(file)) LookInto(file, top, is_table);
   }
-  for (const fs::path& inner : listing->folders)
-    LookIntoFolder(inner, Cat(context, "/", inner.filename()), depth + 1);
-}
-
-bool Bystanders::IsAnotherTables(const Bystander& other, const Words& chosen) const {
-  const size_t to_beat = Mentions(other.words, chosen) ? chosen.size() : 0;
-  return std::ranges::any_of(other_tables_, [&](const Words& table) {
-    // A table that is only the bystander itself excuses nothing.
-    return table.size() > to_beat && Mentions(other.words, table) && table != TellingWords(other.name);
-  });
-}
-
-std::string_view Bystanders::RoleFor(const Bystander& other, const InputTable& table,
-                                     const std::string& source, bool delta) {
-  const Words own = TellingWords(source);
-  const bool inside = Cat(".", other.name).find(Cat(".", source, ".")) != std::string::npos;
-  const bool named = inside || Mentions(other.words, own) || Mentions(other.words, TellingWords(table.name));
-  // The table may itself be called "user_id".
-  Words rest = other.words;
-  if (named) std::erase_if(rest, [&](const std::string& word) { return own.contains(word); });
-  const bool of_optimizer = HasAnyOf(rest, {"optimizer", "optim", "momentum", "avg", "sum", "step"});
-  const bool integers = other.layout && IsListOfIds(*other.layout);
-
-  const bool quantised = table.shape.dim > 0 && ElementBytes(table.shape.type) == 1;
-  const bool own_buffer =
-      inside && other.layout && !integers && !of_optimizer && !other.name.ends_with(".weight");
-  if (SpeaksOfScales(rest) ? named || (quantised && !other.is_table) : quantised && own_buffer)
-    return kScales;
-
-  if (other.is_table || (!table.numbered && !delta)) return {};
-  const std::string_view role = table.numbered ? kIds : kDeletes;
-  if (!other.layout) return role;
-  // Transformers keeps these two in its checkpoints.
-  if (other.name.ends_with("position_ids") || other.name.ends_with("token_type_ids")) return {};
-  const uint64_t elements = ElementsOf(*other.layout);
-  if (SpeaksOfIds(rest) && other.layout->columns() == 1 && elements > 1) return role;
-  if (!integers || of_optimizer) return {};
-  // A counter, or a few sizes, cannot map a table many times as long.
-  return delta || named || SpeaksOfIds(rest) || elements >= table.rows / 2 ? role : std::string_view();
-}
-
-Status Bystanders::CheckNoneBelongsTo(const InputTable& table, const std::string& source, bool delta) const {
-  for (const Bystander& other : bystanders_) {
-    const std::string_view role = RoleFor(other, table, source, delta);
-    if (role.empty() || IsAnotherTables(other, TellingWords(source))) continue;
-    std::string advice =
-        Cat("save them as ", role == kDeletes ? "deleted" : "ids",
-            ".npy in the table's folder, or as a tensor '", source, role == kDeletes ? ".deleted'" : ".ids'");
-    if (role == kScales) advice = "join them to its rows, or publish them as a table too";
-    if (other.words.contains("mch")) {
-      advice = Cat("it has managed collisions, so save the raw IDs as '", source,
-                   ".ids' and their rows, in the same order, as '", source, ".weight'");
-    }
-    return Error(Code::kInvalidArgument, other.place, " may hold ", role, " of table '", table.name, "'; ",
-                 advice, ". To publish without it, give --skip ", other.name);
+  for (const fs::path& entry : listing->by_products) {
+    if (!is_table && !Skips(entry)) common_.push_back(Closed(entry, top));
   }
-  return {};
+  for (const fs::path& inner : listing->folders) LookIntoFolder(inner, top, depth + 1);
 }
 
-Status Bystanders::CheckSettings(const std::string& table, const std::vector<uint64_t>& numbered, bool delta,
-                                 const fs::path& folder) const {
-  const auto files = settings_.find(folder);
-  if (files == settings_.end()) return {};
-  for (const auto& [file, lists] : files->second) {
-    for (const ShortList& list : lists) {
-      const bool could_be_ids =
-          std::ranges::any_of(numbered, [&](uint64_t rows) { return list.CouldName(rows); });
-      if (!could_be_ids && !(delta && list.of_integers)) continue;
-      return Error(Code::kInvalidArgument, file, " has a list of ", list.length,
-                   list.key.empty() ? "" : Cat(" under '", list.key, "'"), ", which may hold ",
-                   could_be_ids ? kIds : kDeletes, " of table '", table, "'; save them as ",
-                   could_be_ids ? "ids" : "deleted",
-                   ".npy in the table's folder. To publish without it, give --skip ", file.filename());
-    }
+Status Bystanders::CheckNoneBelongsTo(std::span<const ChosenTable> tables, bool delta,
+                                      const std::set<std::string>& read) const {
+  std::string first;
+  std::set<std::string> names;
+  for (const ChosenTable& chosen : tables) {
+    const Suspicion suspicion(chosen, delta);
+    const auto look_at = [&](const std::vector<Bystander>& others) {
+      for (const Bystander& other : others) {
+        if (names.contains(other.name)) continue;
+        const std::optional<std::string> doubt = suspicion.About(other);
+        if (!doubt) continue;
+        if (names.empty()) first = *doubt;
+        names.insert(other.name);
+      }
+    };
+    if (const auto own = by_owner_.find(chosen.folder); own != by_owner_.end()) look_at(own->second);
+    look_at(common_);
   }
-  return {};
+  if (names.empty()) return {};
+  return Error(Code::kInvalidArgument, first, ". To publish without it",
+               names.size() > 1 ? Cat(" and ", names.size() - 1, " more that Sheaf cannot rule out") : "",
+               ", give", FlagsFor(names, read));
 }
 
-std::set<fs::path> Bystanders::FoldersWithSettings() const {
-  std::set<fs::path> folders;
-  for (const auto& [folder, files] : settings_) folders.insert(folder);
-  return folders;
-}
-
-Status Bystanders::CheckSums(const FileWatch& watch) {
-  SHEAF_ASSIGN(const std::vector<fs::path> used, CheckRecordedSums(watch.files(), watch.folders(), skip_));
-  std::erase_if(not_data_, [&](const fs::path& entry) {
-    return IsChecksumFile(entry) && std::ranges::binary_search(used, NormalPath(entry));
-  });
-  return {};
+void Bystanders::MarkUsed(const std::set<fs::path>& normal_paths) {
+  std::erase_if(not_data_, [&](const fs::path& entry) { return normal_paths.contains(NormalPath(entry)); });
 }
 
 std::vector<std::string> Bystanders::Notices() const {

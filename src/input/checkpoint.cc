@@ -9,6 +9,7 @@
 #include "input/distributed_checkpoint.h"
 #include "input/not_data.h"
 #include "input/part_names.h"
+#include "input/tensor_tables.h"
 #include "input/words.h"
 
 namespace sheaf {
@@ -93,18 +94,29 @@ Result<Notes> CheckIndex(const fs::path& path, const std::vector<ArrayFile>& arr
   return notes;
 }
 
-// safetensors' save_model stores a shared tensor once, and notes each other name with the one that it kept.
-void AddTiedNames(const Notes& notes, std::vector<ArrayFile>& arrays) {
+// safetensors' save_model stores shared bytes once, and notes each other name with the one that it kept. The
+// note is the same for the whole tensor, for a slice of it and for its transpose.
+void AddNotes(const std::map<std::string, std::pair<fs::path, std::string>>& notes, Checkpoint& checkpoint) {
+  std::vector<ArrayFile>& arrays = checkpoint.arrays;
   std::multimap<std::string, size_t> stored;
   for (size_t i = 0; i < arrays.size(); ++i) stored.emplace(arrays[i].tensor, i);
-  for (const auto& [name, kept] : notes) {
-    const bool describes =
-        name.find('.') == std::string::npos &&
-        HasAnyOf(WordsOf(name), {"name", "table", "tensor", "model", "format", "description"});
-    if (describes || stored.contains(name)) continue;
+  for (const auto& [name, note] : notes) {
+    const auto& [file, kept] = note;
+    if (!stored.contains(kept)) {
+      if (name != "format" && !name.starts_with("DCP_")) checkpoint.notes.push_back({file, name});
+      continue;
+    }
+    if (stored.contains(name)) continue;
     for (auto [each, end] = stored.equal_range(kept); each != end; ++each) {
       ArrayFile tied = arrays[each->second];
+      const std::string source = ParseTensorName(tied).table;
       tied.tied_to = std::exchange(tied.tensor, name);
+      tied.objection =
+          Cat("is tied to '", kept,
+              "', and the file does not say whether it is all of that tensor or a slice. If it is "
+              "all, give --table ",
+              ParseTensorName(tied).table, "=", source, ", and --table ", source,
+              " for both; otherwise save its clone(). To publish without it, give ", SkipFlag(name));
       arrays.push_back(std::move(tied));
     }
   }
@@ -130,24 +142,25 @@ bool IsTorchCheckpointFile(const fs::path& file) {
   return IsTorchFile(file) || IsTorchIndex(file) || IsDistributedCheckpointFile(file);
 }
 
-Result<std::vector<ArrayFile>> ReadCheckpoint(std::span<const fs::path> files, FileWatch& watch) {
-  SHEAF_ASSIGN(std::vector<ArrayFile> arrays, ReadDistributedCheckpoint(files, watch));
-  Notes notes;
+Result<Checkpoint> ReadCheckpoint(std::span<const fs::path> files, FileWatch& watch) {
+  Checkpoint checkpoint;
+  SHEAF_ASSIGN(checkpoint.arrays, ReadDistributedCheckpoint(files, watch));
+  std::map<std::string, std::pair<fs::path, std::string>> notes;
   for (const fs::path& path : files) {
     SHEAF_TRY(watch.AddFile(path));
     if (!IsTensorFile(path) && !IsTorchFile(path)) continue;
     SHEAF_ASSIGN(TensorFile file, DescribeTensors(path));
     ApplyNotes(file);
-    std::ranges::move(file.arrays, std::back_inserter(arrays));
-    notes.merge(file.notes);
+    std::ranges::move(file.arrays, std::back_inserter(checkpoint.arrays));
+    for (const auto& [key, value] : file.notes) notes.try_emplace(key, path, value);
   }
   for (const fs::path& path : files) {
     if (!IsIndex(path) && !IsTorchIndex(path)) continue;
-    SHEAF_ASSIGN(Notes more, CheckIndex(path, arrays));
-    notes.merge(more);
+    SHEAF_ASSIGN(const Notes more, CheckIndex(path, checkpoint.arrays));
+    for (const auto& [key, value] : more) notes.try_emplace(key, path, value);
   }
-  AddTiedNames(notes, arrays);
-  return arrays;
+  AddNotes(notes, checkpoint);
+  return checkpoint;
 }
 
 }  // namespace sheaf

@@ -18,8 +18,13 @@ bool IsCheckpointFile(const std::filesystem::path& file);
 // A file of torch.save or torch.distributed.checkpoint, or pytorch_model.bin.index.json.
 bool IsTorchCheckpointFile(const std::filesystem::path& file);
 
-// Every tensor of `files`, which are of those two kinds, and one more for each name that is recorded as tied
-// to one. Fails if the files are not as an index says. Adds them all to `watch`.
-Result<std::vector<ArrayFile>> ReadCheckpoint(std::span<const std::filesystem::path> files, FileWatch& watch);
+struct Checkpoint {
+  // Every tensor, and one more, with an objection, for each name that a note ties to one.
+  std::vector<ArrayFile> arrays;
+  std::vector<HeaderNote> notes;  // The other notes.
+};
+
+// `files` are of those two kinds. Fails if they are not as an index says. Adds them all to `watch`.
+Result<Checkpoint> ReadCheckpoint(std::span<const std::filesystem::path> files, FileWatch& watch);
 
 }  // namespace sheaf

@@ -16,7 +16,9 @@ Status FileWatch::AddFile(const fs::path& path) {
 }
 
 Status FileWatch::AddFile(const fs::path& path, const FileStamp& stamp) {
-  return files_.emplace(path, stamp).first->second == stamp ? Status() : ChangedWhileRead(path);
+  const auto [file, is_new] = files_.emplace(path, stamp);
+  if (is_new) return silent_writes_->Watch(path);
+  return file->second == stamp ? Status() : ChangedWhileRead(path);
 }
 
 void FileWatch::AddFolder(const fs::path& path, std::vector<fs::path> entries) {
@@ -46,15 +48,32 @@ Status FileWatch::Check() const {
                  " changed while it was being read: ", differences[0].filename(),
                  " came or went; is it still being written?");
   }
+  WriterSearch writers;
   for (const auto& [path, stamp] : files_) {
     SHEAF_ASSIGN(const auto opened, OpenInputFile(path));
     if (opened->stamp() != stamp) return ChangedWhileRead(path);
-    if (opened->IsOpenForWriting()) {
+    if (writers.Find(path) == WriterSearch::Outcome::kWriter) {
       return Error(Code::kInvalidArgument, path,
                    " is still open for writing; close it, or delete its np.memmap, and publish again");
     }
+    if (without_holes_.contains(path) && HasHole(path)) {
+      return Error(
+          Code::kInvalidArgument, path,
+          " has blocks that were never written, and read as zeros; did its writer die? If the zeros are "
+          "meant, record the file's checksum beside it: sha256sum ",
+          path.filename(), " > ", path.filename(), ".sha256");
+    }
   }
-  return {};
+  // A writer that is gone by now has left its trace by now.
+  return silent_writes_->Check();
+}
+
+std::vector<fs::path> FileWatch::FilesOfUnseenWriters() const {
+  WriterSearch writers;
+  std::vector<fs::path> unseen = files();
+  std::erase_if(unseen,
+                [&](const fs::path& path) { return writers.Find(path) != WriterSearch::Outcome::kUnknown; });
+  return unseen;
 }
 
 }  // namespace sheaf

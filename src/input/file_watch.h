@@ -3,10 +3,13 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
+#include <set>
 #include <vector>
 
 #include "base/status.h"
 #include "input/storage.h"
+#include "input/writers.h"
 
 namespace sheaf {
 
@@ -18,10 +21,14 @@ class FileWatch {
   Status AddFile(const std::filesystem::path& path, const FileStamp& stamp);
   // The folder must go on having these `entries`, apart from what cannot be data. ListFolder calls it.
   void AddFolder(const std::filesystem::path& path, std::vector<std::filesystem::path> entries);
+  // For a file that no checksum vouches for: every block of it must have been written.
+  void RequireNoHole(const std::filesystem::path& path) { without_holes_.insert(path); }
 
   // Fails, naming the file, if anything has changed, or if a process on this machine has one of the files
   // open or mapped for writing.
   Status Check() const;
+  // The files of which Check cannot tell the latter.
+  std::vector<std::filesystem::path> FilesOfUnseenWriters() const;
 
   std::vector<std::filesystem::path> files() const;
   std::vector<std::filesystem::path> folders() const;
@@ -29,6 +36,8 @@ class FileWatch {
  private:
   std::map<std::filesystem::path, FileStamp> files_;
   std::map<std::filesystem::path, std::vector<std::filesystem::path>> folders_;
+  std::set<std::filesystem::path> without_holes_;
+  std::shared_ptr<SilentWrites> silent_writes_ = std::make_shared<SilentWrites>();
 };
 
 }  // namespace sheaf

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "input/export_format.h"
 #include "input/file_digest.h"
 #include "input/listing.h"
 #include "input/version_folder.h"
@@ -17,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMarker = "export.incomplete";
-constexpr std::string_view kSums = "SHA256SUMS";
 constexpr size_t kDataAlignment = 64;
 
 struct TypeNames {
@@ -45,6 +45,7 @@ TypeNames NamesOf(ElementType type) {
 template <class Length>
 std::string Header(std::string_view magic, std::string text, std::string_view ending) {
   const size_t fixed = magic.size() + sizeof(Length) + ending.size();
+  text += kExportMark;
   text.resize(RoundUp(fixed + text.size(), kDataAlignment) - fixed, ' ');
   const auto length = static_cast<Length>(text.size() + ending.size());
   return Cat(magic, AsText(std::as_bytes(std::span(&length, 1))), text, ending);
@@ -66,7 +67,7 @@ class ArrayWriter {
  public:
   // A table whose name a folder cannot have becomes named tensors, in files that `number` tells apart.
   Status Open(const fs::path& folder, const std::string& table, size_t number, const ArraySpec& array) {
-    const bool in_folder = CanNameTableFolder(table) && table != kSums;
+    const bool in_folder = CanNameTableFolder(table) && table != kExportSums && table != kExportMetadata;
     const bool as_npy = in_folder && !array.type.npy.empty();
     name_ = in_folder ? Cat(table, "/", array.role) : Cat(number, "-", array.role);
     name_ += as_npy ? ".npy" : ".safetensors";
@@ -121,7 +122,7 @@ class ArrayWriter {
 
 // The readers' rules for names decide, so a name that they would change is found now and not in a restore.
 Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables) {
-  SHEAF_ASSIGN(const Input input, ScanVersionFolder(folder, {.skip = {std::string(kSums)}}));
+  SHEAF_ASSIGN(const Input input, ScanVersionFolder(folder, {.skip = {std::string(kExportSums)}}));
   for (const TableEntry& table : tables) {
     const auto found = std::ranges::find(input.tables, table.name, &InputTable::name);
     if (found == input.tables.end() || found->shape != table.shape || found->rows != table.rows)
@@ -130,9 +131,24 @@ Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables
   return {};
 }
 
-Status WriteTables(const fs::path& folder, std::string_view title, std::span<const TableEntry> tables,
+// Returns its line of the checksums.
+Result<std::string> WriteMetadata(const fs::path& folder, const Metadata& meta) {
+  const std::string text = ExportMetadataText(meta);
+  SHEAF_TRY(WriteFile(folder / kExportMetadata, text));
+  SHEAF_TRY(Sync(folder / kExportMetadata));
+  FileDigest digest(EVP_sha256());
+  digest.Add(text);
+  return Cat(digest.Hex(), "  ./", kExportMetadata, "\n");
+}
+
+Status WriteTables(const fs::path& folder, const Manifest& version,
                    const std::function<Status(const TableEntry&, const RowSink&)>& fill) {
-  std::string sums = Cat("# ", title, "\n");
+  const std::span<const TableEntry> tables = version.tables;
+  std::string sums = Cat("# Sheaf version ", version.number, "\n");
+  if (!version.meta.empty()) {
+    SHEAF_ASSIGN(const std::string line, WriteMetadata(folder, version.meta));
+    sums += line;
+  }
   for (size_t i = 0; i < tables.size(); ++i) {
     const TableEntry& table = tables[i];
     ArrayWriter ids;
@@ -153,8 +169,8 @@ Status WriteTables(const fs::path& folder, std::string_view title, std::span<con
       sums += line;
     }
   }
-  SHEAF_TRY(WriteFile(folder / kSums, sums));
-  SHEAF_TRY(Sync(folder / kSums));
+  SHEAF_TRY(WriteFile(folder / kExportSums, sums));
+  SHEAF_TRY(Sync(folder / kExportSums));
   SHEAF_TRY(Sync(folder));
   if (rmdir((folder / kMarker).c_str()) != 0) return ErrnoError(Cat("cannot write ", folder));
   SHEAF_TRY(Sync(folder));
@@ -163,7 +179,7 @@ Status WriteTables(const fs::path& folder, std::string_view title, std::span<con
 
 }  // namespace
 
-Status WriteVersionFolder(const fs::path& folder, std::string_view title, std::span<const TableEntry> tables,
+Status WriteVersionFolder(const fs::path& folder, const Manifest& version,
                           const std::function<Status(const TableEntry&, const RowSink&)>& fill) {
   SHEAF_TRY(MakeFolders(folder));
   std::error_code error;
@@ -173,7 +189,7 @@ Status WriteVersionFolder(const fs::path& folder, std::string_view title, std::s
                  : Error(Code::kInvalidArgument, folder, " is not empty; give a new folder");
   }
   Status status = Sync(folder);
-  if (status.ok()) status = WriteTables(folder, title, tables, fill);
+  if (status.ok()) status = WriteTables(folder, version, fill);
   if (status.ok()) return {};
   for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
     if (entry->path().filename() != kMarker) fs::remove_all(entry->path(), error);

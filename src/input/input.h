@@ -13,6 +13,7 @@
 
 #include "base/status.h"
 #include "input/file_watch.h"
+#include "model/model_name.h"
 #include "sheaf/table.h"
 
 namespace sheaf {
@@ -58,6 +59,7 @@ struct Input {
   bool delta = false;  // The tables patch the served ones. Only then may they have deletes.
   std::vector<InputTable> tables;
   std::vector<std::string> drop;  // Served tables to remove.
+  Metadata meta;                  // That of an export. The caller's own takes its place, key by key.
   // The files and folders behind the tables. It is checked again after the last row has been read.
   FileWatch watch;
   // A sentence for each thing that lay beside the tables and was not read.

@@ -8,7 +8,6 @@
 
 #include "input/checkpoint.h"
 #include "input/not_data.h"
-#include "input/tokenizer.h"
 
 namespace sheaf {
 namespace {
@@ -48,22 +47,6 @@ Status Unfinished(const fs::path& sign) {
                " shows that this output is unfinished; wait for its writer, or remove it");
 }
 
-void SetAsideOtherFormats(Listing& listing) {
-  const bool has_model = std::ranges::any_of(listing.files, [](const fs::path& file) {
-    return file.extension() == ".safetensors" && file.filename().string().starts_with("model");
-  });
-  if (!has_model) return;
-  std::ranges::copy_if(listing.files, std::back_inserter(listing.not_data), IsAnotherFormatOfModel);
-  std::erase_if(listing.files, IsAnotherFormatOfModel);
-}
-
-void SetAsideTokenizer(const fs::path& folder, Listing& listing) {
-  const auto is_checkpoint = [](const fs::path& file) { return file.extension() == ".safetensors"; };
-  if (std::ranges::none_of(listing.files, is_checkpoint) || !HasTokenizerOfText(folder)) return;
-  std::ranges::copy_if(listing.files, std::back_inserter(listing.not_data), IsTokenizersFile);
-  std::erase_if(listing.files, IsTokenizersFile);
-}
-
 }  // namespace
 
 Result<Listing> ListAsItIs(const fs::path& folder) {
@@ -74,11 +57,14 @@ Result<Listing> ListAsItIs(const fs::path& folder) {
     if (path.filename() == "_SUCCESS") listing.marked_finished = true;
     const bool not_data = path.filename() == "_temporary" ? EndedBefore(entry, folder / "_SUCCESS")
                                                           : CannotBeData(path, is_folder);
-    (not_data ? listing.not_data : is_folder ? listing.folders : listing.files).push_back(path);
+    if (not_data || IsByProduct(path, is_folder)) {
+      (not_data ? listing.not_data : listing.by_products).push_back(path);
+    } else {
+      (is_folder ? listing.folders : listing.files).push_back(path);
+    }
   }
-  SetAsideOtherFormats(listing);
-  SetAsideTokenizer(folder, listing);
-  for (auto* paths : {&listing.files, &listing.folders, &listing.not_data}) std::ranges::sort(*paths);
+  for (auto* paths : {&listing.files, &listing.folders, &listing.not_data, &listing.by_products})
+    std::ranges::sort(*paths);
   return listing;
 }
 
@@ -95,7 +81,7 @@ Result<Listing> ListFolder(const fs::path& folder, FileWatch& watch) {
 
 bool CanNameTableFolder(const std::string& name) {
   return !name.starts_with('.') && name != "_temporary" && !LooksUnfinished(name) &&
-         !CannotBeData(name, /*is_folder=*/true);
+         !CannotBeData(name, /*is_folder=*/true) && !IsByProduct(name, /*is_folder=*/true);
 }
 
 std::optional<Status> ExplainFormat(const fs::path& file) {
@@ -107,8 +93,8 @@ std::optional<Status> ExplainFormat(const fs::path& file) {
   if (IsTorchCheckpointFile(file)) {
     return Error(
         Code::kInvalidArgument, file,
-        " is a PyTorch checkpoint, which is read only if PATH is that file or its folder, and has no other "
-        "tables");
+        " is a PyTorch checkpoint, which is read only as PATH, or in PATH or a part's folder that has no "
+        "other tables");
   }
   if (IsAnyOf(extension, {".pkl", ".pickle"})) {
     return Error(Code::kInvalidArgument, file,

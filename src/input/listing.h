@@ -17,8 +17,9 @@ struct Listing {
   // Everything that could be data, sorted. Symbolic links are followed.
   std::vector<std::filesystem::path> files;
   std::vector<std::filesystem::path> folders;
-  // The rest, by the list in not_data.h.
+  // The rest, by the lists in not_data.h.
   std::vector<std::filesystem::path> not_data;
+  std::vector<std::filesystem::path> by_products;
   bool marked_finished = false;  // It has a file _SUCCESS.
 };
 

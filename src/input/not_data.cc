@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "input/export_format.h"
 #include "input/recorded_sums.h"
 #include "input/storage.h"
 #include "input/words.h"
@@ -30,34 +31,16 @@ bool IsMarker(const fs::path& file) {
 }
 
 bool IsForPeople(const fs::path& file) {
+  const bool is_text = !file.has_extension() || NameMatches(file, {"*.md", "*.txt", "*.rst"});
+  return (is_text && NameMatches(file.stem(), {"README", "LICEN[CS]E", "NOTICE"})) ||
+         NameMatches(file, {"*.pdf", "*.png", "*.jpg", "*.svg"});
+}
+
+bool IsNotesCodeOrLog(const fs::path& file) {
   if (file.extension() == ".log" && SpeaksOfIds(WordsOf(file.stem().string()))) return false;
-  return NameMatches(file, {"README",
-                            "README.*",
-                            "LICENSE",
-                            "LICENSE.*",
-                            "NOTICE",
-                            "NOTES.txt",
-                            "VERSION",
-                            "VERSION.txt",
-                            "requirements.txt",
-                            "*.md",
-                            "*.rst",
-                            "*.pdf",
-                            "*.html",
-                            "*.png",
-                            "*.jpg",
-                            "*.svg",
-                            "*.py",
-                            "*.ipynb",
-                            "*.sh",
-                            "*.pem",
-                            "*.log",
-                            "log.txt",
-                            "nohup.out",
-                            "slurm-*.out",
-                            "events.out.tfevents.*",
-                            "metrics.csv",
-                            "history.csv"});
+  return NameMatches(file, {"NOTES.txt", "VERSION", "VERSION.txt", "requirements.txt", "*.md", "*.rst",
+                            "*.html", "*.py", "*.ipynb", "*.sh", "*.pem", "*.log", "log.txt", "nohup.out",
+                            "slurm-*.out", "events.out.tfevents.*", "metrics.csv", "history.csv"});
 }
 
 // As Transformers, Accelerate and HugeCTR name it.
@@ -102,15 +85,11 @@ bool SaysSomethingOfRows(const Json& value, const std::string& key, bool named_a
   return false;
 }
 
-}  // namespace
-
-Result<std::string> ReadSettings(const fs::path& file) { return ReadInputText(file, kMaxSettingsBytes); }
-
 bool IsSettings(const fs::path& file) {
   if (!NameMatches(file, {"*.json", "*.yaml", "*.yml", "*.toml", "*.ini", "*.cfg"})) return false;
   const Words words = WordsOf(file.stem().string());
   if (SpeaksOfIds(words) || SpeaksOfScales(words) || words.contains("index")) return false;
-  const Result<std::string> text = ReadSettings(file);
+  const Result<std::string> text = ReadInputText(file, kMaxSettingsBytes);
   if (!text.ok()) return false;
 
   const bool named = NameMatches(file, {"*.toml", "*.ini", "*.cfg"}) ||
@@ -123,6 +102,8 @@ bool IsSettings(const fs::path& file) {
   return (json.is_object() || named) && !SaysSomethingOfRows(json, "", named, 0);
 }
 
+}  // namespace
+
 bool NameMatches(const fs::path& entry, std::initializer_list<const char*> patterns) {
   const std::string name = entry.filename().string();
   return std::ranges::any_of(
@@ -134,18 +115,30 @@ bool MatchesAny(const std::set<std::string>& patterns, const std::string& name) 
       patterns, [&](const std::string& pattern) { return fnmatch(pattern.c_str(), name.c_str(), 0) == 0; });
 }
 
-bool CannotBeData(const fs::path& entry, bool is_folder) {
-  if (is_folder) {
-    return NameMatches(entry, {".git", ".dvc", ".cache", ".hydra", ".ipynb_checkpoints", "__pycache__",
-                               "__MACOSX", "lost+found", "_logs"});
+std::string SkipFlag(std::string_view name, bool and_longer) {
+  const auto is_plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-';
+  };
+  if (!and_longer && !name.empty() && std::ranges::all_of(name, is_plain)) return Cat("--skip ", name);
+  std::string pattern;
+  for (const char c : name) {
+    if (c == '*' || c == '?' || c == '[' || c == '\\') pattern += '\\';
+    pattern += c == '\'' ? std::string(R"('\'')") : std::string(1, c);
   }
-  return IsMarker(entry) || IsChecksumFile(entry) || IsForPeople(entry) || IsTrainersState(entry) ||
-         IsSettings(entry);
+  return Cat("--skip '", pattern, and_longer ? "*'" : "'");
 }
 
-bool IsAnotherFormatOfModel(const fs::path& file) {
-  return NameMatches(file, {"model.pt", "model.pth", "model.ckpt", "model.onnx", "pytorch_model*.bin",
-                            "pytorch_model.bin.index.json", "tf_model.h5", "flax_model.msgpack"});
+bool CannotBeData(const fs::path& entry, bool is_folder) {
+  if (is_folder)
+    return NameMatches(entry,
+                       {".git", ".dvc", ".ipynb_checkpoints", "__pycache__", "__MACOSX", "lost+found"});
+  return IsMarker(entry) || IsChecksumFile(entry) || IsForPeople(entry);
+}
+
+bool IsByProduct(const fs::path& entry, bool is_folder) {
+  if (is_folder) return NameMatches(entry, {".cache", ".hydra", "_logs"});
+  return entry.filename() == kExportMetadata || IsNotesCodeOrLog(entry) || IsTrainersState(entry) ||
+         IsSettings(entry);
 }
 
 bool ListsIntegers(std::string_view text) {

@@ -10,8 +10,8 @@
 
 namespace sheaf {
 
-// The arrays by name, each of them inside the file. Compressed ones are refused, since rows are read in
-// place. Errors do not name the file.
-Result<std::map<std::string, ArrayLayout>> ParseNpz(uint64_t file_bytes, const ReadRange& read);
+// The arrays by name, each of them inside the file, or else why it cannot be read, as with Python objects.
+// Compressed ones fail the whole, since rows are read in place. Errors do not name the file.
+Result<std::map<std::string, Result<ArrayLayout>>> ParseNpz(uint64_t file_bytes, const ReadRange& read);
 
 }  // namespace sheaf

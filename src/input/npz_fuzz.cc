@@ -10,6 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     return sheaf::Result<std::string>(std::string(file.substr(offset, bytes)));
   });
   if (!arrays.ok()) return 0;
-  for (const auto& [name, layout] : *arrays) SHEAF_CHECK(layout.offset + *layout.DataBytes() <= size);
+  for (const auto& [name, layout] : *arrays)
+    SHEAF_CHECK(!layout.ok() || layout->offset + *layout->DataBytes() <= size);
   return 0;
 }

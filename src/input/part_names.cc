@@ -40,10 +40,8 @@ PartName ParsePartName(std::string_view name) {
       name = rest;
     }
   }
-  for (const std::string_view word : {"part", "rank", "shard"}) {
-    if (TakeWord(name, word)) break;
-  }
-  return {.stem = std::string(name), .number = number};
+  const bool has_word = TakeWord(name, "part") || TakeWord(name, "rank") || TakeWord(name, "shard");
+  return {.stem = std::string(name), .number = number, .says_part = has_word || number.count > 0};
 }
 
 Status CheckAllPartsPresent(const std::filesystem::path& folder, std::span<const PartNumber> numbers,

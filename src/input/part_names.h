@@ -23,6 +23,7 @@ struct PartNumber {
 struct PartName {
   std::string stem;
   std::optional<PartNumber> number;
+  bool says_part = false;  // By a total, or by a word such as "rank".
 };
 
 // Splits a name without its extension: "vectors-00003-of-00008" is part 3 of 8 of "vectors"; "ids_3",

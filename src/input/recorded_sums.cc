@@ -5,9 +5,12 @@
 
 #include <algorithm>
 #include <cctype>
+#include <functional>
+#include <map>
 #include <optional>
 #include <sstream>
 
+#include "input/export_format.h"
 #include "input/file_digest.h"
 #include "input/not_data.h"
 #include "input/storage.h"
@@ -40,7 +43,7 @@ const EVP_MD* AlgorithmOf(std::string_view digest) {
 
 // "DIGEST  NAME", "DIGEST *NAME", "DIGEST", or "SHA256 (NAME) = DIGEST".
 std::optional<Entry> ParseLine(std::string line) {
-  line.erase(line.find_last_not_of(" \r") + 1);
+  line.erase(line.find_last_not_of(" \t") + 1).erase(0, line.find_first_not_of(" \t"));
   const size_t end = std::min(line.find_first_of(" \t"), line.size());
   if (AlgorithmOf(line.substr(0, end)) != nullptr) {
     const std::string name = line.substr(std::min(line.find_first_not_of(" \t*", end), line.size()));
@@ -121,108 +124,201 @@ bool HasTheseCrcs(Stream& data, Stream& sums, size_t step) {
   }
 }
 
-bool IsFile(const fs::path& path) {
-  const Result<bool> is_folder = StorageOf(path).IsFolder(path);
-  return is_folder.ok() && !*is_folder;
+bool IsFile(const fs::path& path) { return InputExists(path) && InputIsFile(path); }
+
+// What "day1.sha256" or Hadoop's ".day1.crc" is named after.
+fs::path SubjectOf(const fs::path& record) {
+  const std::string stem = record.stem().string();
+  return record.parent_path() /
+         (record.extension() == ".crc" && stem.starts_with('.') ? stem.substr(1) : stem);
 }
 
+// Files and folders are known by their real paths, whichever way a list or the caller spells them.
 class SumChecker {
  public:
-  SumChecker(const std::vector<fs::path>& files, const std::vector<fs::path>& folders) {
-    for (const fs::path& file : files) files_.insert(NormalPath(file));
-    for (const fs::path& folder : folders) folders_.insert(NormalPath(folder));
+  SumChecker(const std::vector<fs::path>& files, const std::vector<fs::path>& folders,
+             const std::set<std::string>& skip)
+      : skip_(skip) {
+    for (const fs::path& file : files) {
+      files_[RealPath(file)].push_back(file);
+      file_names_.insert(file.filename());
+    }
+    for (const fs::path& folder : folders) folders_.insert(RealPath(folder));
+    for (const fs::path& folder : folders) {
+      if (!folders_.contains(RealPath(NormalPath(folder).parent_path()))) top_ = RealPath(folder);
+    }
+    std::set<fs::path> seen;
+    const auto add_place = [&](const fs::path& place) {
+      if (seen.insert(RealPath(place)).second) places_.push_back(place);
+    };
+    for (const fs::path& folder : folders) add_place(NormalPath(folder));
+    for (const auto* paths : {&files, &folders}) {
+      for (const fs::path& path : *paths) add_place(NormalPath(path).parent_path());
+    }
+    for (const auto* paths : {&files, &folders}) {
+      for (const fs::path& path : *paths) add_place(RealPath(path).parent_path());
+    }
   }
 
-  std::set<fs::path> FindRecords() const {
-    std::set<fs::path> places = folders_;
-    for (const auto* paths : {&files_, &folders_}) {
-      for (const fs::path& path : *paths) places.insert(path.parent_path());
-    }
+  Result<RecordedSums> Run() {
+    SHEAF_ASSIGN(const std::set<fs::path> records, FindRecords());
+    for (const fs::path& record : records) SHEAF_TRY(Advise(record, Check(record)));
+    // Another day's list has the same names, so these only speak for files that no other list has.
+    const std::set<fs::path> vouched = result_.matched;
+    for (const auto& [record, entries] : from_inside_)
+      SHEAF_TRY(Advise(record, CheckFromInside(record, entries, vouched)));
+    return std::move(result_);
+  }
+
+ private:
+  static Status Advise(const fs::path& record, const Status& failure) {
+    if (failure.ok()) return {};
+    return Error(failure.code(), failure.message(), ". To publish without that check, give ",
+                 SkipFlag(record.filename().string()));
+  }
+
+  Result<std::set<fs::path>> FindRecords() {
     std::set<fs::path> records;
-    for (const fs::path& place : places) {
-      // The input's own folders have been listed already, and the others may be closed to us.
+    for (const fs::path& place : places_) {
       const Result<std::vector<StoredEntry>> entries = StorageOf(place).List(place);
-      if (!entries.ok()) continue;
-      for (const StoredEntry& entry : *entries) {
-        if (IsChecksumFile(entry.path) && IsFile(entry.path)) records.insert(entry.path);
+      if (entries.status().code() == Code::kNotFound) continue;  // Such as what is above a bucket.
+      if (entries.status().code() == Code::kPermissionDenied) {
+        result_.notices.push_back(Cat("passed over (may not be listed): any checksums in ", place));
+        continue;
+      }
+      SHEAF_TRY(entries.status());
+      for (const auto& [path, is_folder] : *entries) {
+        if (!is_folder && IsChecksumFile(path) && !MatchesAny(skip_, path.filename())) records.insert(path);
       }
     }
     return records;
   }
 
-  // Says whether the record covers any file that is read.
-  Result<bool> Check(const fs::path& record) const {
-    if (record.extension() == ".crc") {
-      Stream sums(record);
-      const Result<bool> used = CheckCrcs(record, sums);
-      return sums.status().ok() || !Concerns(record) ? used : sums.status();
-    }
-    const Result<std::string> text = ReadInputText(record, kMaxListBytes);
-    if (!text.ok()) return Concerns(record) ? text.status() : Result<bool>(false);
-    std::istringstream lines(*text);
-    return CheckList(record, lines);
-  }
+  bool IsInput(const fs::path& real) const { return files_.contains(real) || folders_.contains(real); }
 
- private:
   // Whether it is certain to be about the input, and not just beside it.
   bool Concerns(const fs::path& record) const {
-    return folders_.contains(record.parent_path()) || files_.contains(fs::path(record).replace_extension());
+    return folders_.contains(RealPath(record.parent_path())) || IsInput(RealPath(SubjectOf(record)));
   }
 
-  Result<bool> CheckCrcs(const fs::path& record, Stream& sums) const {
+  bool IsAboutSomethingElse(const fs::path& record) const {
+    return record.has_extension() && !Concerns(record) && InputExists(SubjectOf(record));
+  }
+
+  Status Check(const fs::path& record) {
+    if (record.extension() == ".crc") return Concerns(record) ? CheckCrcs(record) : Status();
+    Result<std::string> text = ReadInputText(record, kMaxListBytes);
+    if (!text.ok()) return IsAboutSomethingElse(record) ? Status() : text.status();
+    std::ranges::replace(*text, '\0', '\n');
+    std::ranges::replace(*text, '\r', '\n');
+    std::istringstream lines(*text);
+    Status unknown =
+        Error(Code::kInvalidArgument, record, " has a checksum in a form that Sheaf cannot check");
+    const bool concerns = Concerns(record);
+    const bool could_concern = !IsAboutSomethingElse(record);
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with('#')) continue;
+      if (const std::optional<Entry> entry = ParseLine(line)) {
+        SHEAF_TRY(CheckEntry(record, *entry, could_concern && !concerns));
+      } else if ((concerns && HasDigest(line)) || (could_concern && NamesAFile(line))) {
+        return unknown;
+      }
+    }
+    return files_.contains(RealPath(SubjectOf(record))) && !result_.records.contains(record) ? unknown
+                                                                                             : Status();
+  }
+
+  bool NamesAFile(const std::string& line) const {
+    return std::ranges::any_of(file_names_,
+                               [&](const std::string& name) { return line.find(name) != std::string::npos; });
+  }
+
+  Status CheckCrcs(const fs::path& record) {
+    Stream sums(record);
     const bool has_magic = sums.Take(kCrcMagic.size()) == kCrcMagic;
     const uint32_t step = BigEndian(sums.Take(sizeof(uint32_t)));
-    const std::string name = record.stem().string();
-    if (!has_magic || step == 0 || !name.starts_with('.')) return false;  // Hadoop ignores it too.
-    return CheckFile(record, record.parent_path() / name.substr(1),
-                     [&](Stream& data) { return HasTheseCrcs(data, sums, step); });
+    // Hadoop ignores any other, too.
+    if (!has_magic || step == 0 || !record.stem().string().starts_with('.')) return sums.status();
+    const Status checked =
+        CheckFile(record, SubjectOf(record), [&](Stream& data) { return HasTheseCrcs(data, sums, step); });
+    return sums.status().ok() ? checked : sums.status();
   }
 
-  Result<bool> CheckList(const fs::path& record, std::istream& lines) const {
-    bool used = false;
-    for (std::string line; std::getline(lines, line);) {
-      if (line.starts_with('#') || !HasDigest(line)) continue;
-      const std::optional<Entry> entry = ParseLine(line);
-      if (!entry && Concerns(record))
-        return Error(Code::kInvalidArgument, record, " has a checksum in a form that Sheaf cannot check");
-      if (!entry) continue;
-      SHEAF_ASSIGN(const bool checked, CheckFile(record, Find(record, entry->name), [&](Stream& data) {
-                     return HasThisDigest(data, entry->digest);
-                   }));
-      used = used || checked;
-    }
-    return used;
-  }
-
-  // The list may have been made in a folder further up, or before its own was moved.
-  fs::path Find(const fs::path& record, const fs::path& name) const {
-    if (name.empty()) return fs::path(record).replace_extension();
-    const fs::path relative = name.relative_path();
+  // The list may have been made in a folder further up, before its own was moved, or inside the folder that
+  // it is named after.
+  Status CheckEntry(const fs::path& record, const Entry& entry, bool maybe_from_inside) {
+    const fs::path subject = SubjectOf(record);
+    if (entry.name.empty()) return CheckDigest(record, subject, entry);
+    const bool names_folder = folders_.contains(RealPath(subject));
+    std::optional<fs::path> lost;
+    const fs::path relative = entry.name.relative_path().lexically_normal();
     for (auto first = relative.begin(); first != relative.end(); ++first) {
-      fs::path file = record.parent_path();
-      for (auto step = first; step != relative.end(); ++step) file /= *step;
-      if (IsFile(file)) return NormalPath(file);
+      fs::path rest;
+      for (auto step = first; step != relative.end(); ++step) rest /= *step;
+      if (names_folder && IsFile(subject / rest)) return CheckDigest(record, subject / rest, entry);
+      const fs::path file = record.parent_path() / rest;
+      if (IsFile(file)) return CheckDigest(record, file, entry);
+      if (!lost && LiesInInput(file)) lost = file;
     }
-    if (files_.contains(fs::path(record).replace_extension())) return fs::path(record).replace_extension();
-    return NormalPath(record.parent_path() / name);
+    if (files_.contains(RealPath(subject))) return CheckDigest(record, subject, entry);
+    if (lost || names_folder) return CheckDigest(record, lost.value_or(subject / relative), entry);
+    if (maybe_from_inside && !top_.empty()) from_inside_[record].push_back({entry.digest, top_ / relative});
+    return {};
   }
 
-  Result<bool> CheckFile(const fs::path& record, const fs::path& file, const auto& matches) const {
-    if (files_.contains(file)) {
-      Stream data(file);
+  // For a list beside the input whose names fit nothing there, but may have been taken inside it.
+  Status CheckFromInside(const fs::path& record, const std::vector<Entry>& entries,
+                         const std::set<fs::path>& vouched) {
+    const bool adds_something = std::ranges::any_of(entries, [&](const Entry& entry) {
+      const auto file = files_.find(RealPath(entry.name));
+      return file != files_.end() && !vouched.contains(file->second[0]);
+    });
+    if (!adds_something) return {};
+    for (const Entry& entry : entries) SHEAF_TRY(CheckDigest(record, entry.name, entry));
+    return {};
+  }
+
+  bool LiesInInput(const fs::path& file) const {
+    for (fs::path above = RealPath(file); above.has_relative_path();) {
+      above = above.parent_path();
+      if (folders_.contains(above)) return true;
+    }
+    return false;
+  }
+
+  Status CheckDigest(const fs::path& record, const fs::path& file, const Entry& entry) {
+    return CheckFile(record, file, [&](Stream& data) { return HasThisDigest(data, entry.digest); });
+  }
+
+  Status CheckFile(const fs::path& record, const fs::path& file,
+                   const std::function<bool(Stream&)>& matches) {
+    if (const auto read = files_.find(RealPath(file)); read != files_.end()) {
+      Stream data(read->second[0]);
       const bool same = matches(data);
       SHEAF_TRY(data.status());
-      if (same) return true;
-      return Error(Code::kInvalidArgument, file, " does not match its checksums in ", record);
+      if (!same)
+        return Error(Code::kInvalidArgument, NormalPath(file), " does not match its checksums in ", record);
+      result_.records.insert(record);
+      result_.matched.insert(read->second.begin(), read->second.end());
+      return {};
     }
-    const bool belongs = folders_.contains(record.parent_path()) || folders_.contains(file.parent_path());
-    if (!belongs || InputExists(file) || CannotBeData(file, false) || IsAnotherFormatOfModel(file))
-      return false;
-    return Error(Code::kInvalidArgument, file, " is missing, though ", record, " has its checksum");
+    if (!LiesInInput(file) || InputExists(file) || CannotBeData(file, false) ||
+        MatchesAny(skip_, file.filename()))
+      return {};
+    // The lack of an export's metadata would change the version, and that of a log would not.
+    if (IsByProduct(file, false) && file.filename() != kExportMetadata) return {};
+    return Error(Code::kInvalidArgument, NormalPath(file), " is missing, though ", record,
+                 " has its checksum");
   }
 
-  std::set<fs::path> files_;
+  const std::set<std::string>& skip_;
+  std::map<fs::path, std::vector<fs::path>> files_;  // With the caller's names for each.
+  std::set<std::string> file_names_;
   std::set<fs::path> folders_;
+  fs::path top_;  // The folder that holds the others, if there are any.
+  std::vector<fs::path> places_;
+  std::map<fs::path, std::vector<Entry>> from_inside_;
+  RecordedSums result_;
 };
 
 }  // namespace
@@ -233,17 +329,10 @@ bool IsChecksumFile(const fs::path& file) {
                       "MD5SUMS.txt", "SHA*SUMS", "SHA*SUMS.txt", "CHECKSUMS", "CHECKSUMS.txt"});
 }
 
-Result<std::vector<fs::path>> CheckRecordedSums(const std::vector<fs::path>& files,
-                                                const std::vector<fs::path>& folders,
-                                                const std::set<std::string>& skip) {
-  const SumChecker checker(files, folders);
-  std::vector<fs::path> used;
-  for (const fs::path& record : checker.FindRecords()) {
-    if (MatchesAny(skip, record.filename().string())) continue;
-    SHEAF_ASSIGN(const bool covers, checker.Check(record));
-    if (covers) used.push_back(record);
-  }
-  return used;
+Result<RecordedSums> CheckRecordedSums(const std::vector<fs::path>& files,
+                                       const std::vector<fs::path>& folders,
+                                       const std::set<std::string>& skip) {
+  return SumChecker(files, folders, skip).Run();
 }
 
 }  // namespace sheaf

@@ -13,13 +13,21 @@ namespace sheaf {
 
 bool IsChecksumFile(const std::filesystem::path& file);
 
+struct RecordedSums {
+  std::set<std::filesystem::path>
+      records;  // The files of checksums that were used, as NormalPath gives them.
+  std::set<std::filesystem::path> matched;  // The files that have a checksum, as the caller named them.
+  std::vector<std::string> notices;         // About places that are closed to the caller.
+};
+
 // `files` are those that will be read, and `folders` those that are part of the input. Checksums are looked
-// for in the folders and beside both, except in files whose names match a pattern in `skip`.
+// for in the folders and beside both, with links followed or not, except in files whose names match a pattern
+// in `skip`.
 //
-// Reads each of `files` that has a checksum, and fails if it differs. Also fails if a file in `folders` has
-// a checksum, could be data, and is missing. Returns the checksum files that were used.
-Result<std::vector<std::filesystem::path>> CheckRecordedSums(
-    const std::vector<std::filesystem::path>& files, const std::vector<std::filesystem::path>& folders,
-    const std::set<std::string>& skip);
+// Reads each of `files` that has a checksum, and fails if it differs. Also fails if a file under `folders`
+// has a checksum, could be data, and is missing; and if checksums that may be the input's cannot be read.
+Result<RecordedSums> CheckRecordedSums(const std::vector<std::filesystem::path>& files,
+                                       const std::vector<std::filesystem::path>& folders,
+                                       const std::set<std::string>& skip);
 
 }  // namespace sheaf

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <csignal>
 
 #include "base/file.h"
 
@@ -22,11 +21,20 @@ Status CannotRead(const fs::path& path) {
   return Error(Code::kInvalidArgument, path, " is in S3, which only the sheaf command reads");
 }
 
-FileStamp StampFrom(const struct stat& info) {
+int64_t NanosOf(const statx_timestamp& time) {
   constexpr int64_t kNanosPerSecond = 1'000'000'000;
-  return {.identity = Cat(info.st_ino),
-          .bytes = static_cast<uint64_t>(info.st_size),
-          .modified_ns = info.st_mtim.tv_sec * kNanosPerSecond + info.st_mtim.tv_nsec};
+  return time.tv_sec * kNanosPerSecond + time.tv_nsec;
+}
+
+FileStamp StampFrom(const struct statx& info) {
+  return {.identity = Cat(info.stx_ino),
+          .bytes = info.stx_size,
+          .modified_ns = NanosOf(info.stx_mtime),
+          .created_ns = (info.stx_mask & STATX_BTIME) != 0 ? NanosOf(info.stx_btime) : 0};
+}
+
+bool Describe(const Fd& file, struct statx& info) {
+  return statx(file.get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &info) == 0;
 }
 
 class LocalFile final : public InputFile {
@@ -47,20 +55,9 @@ class LocalFile final : public InputFile {
   }
 
   Status CheckUnchanged() override {
-    struct stat info{};
-    if (fstat(file_.get(), &info) != 0) return CannotRead(path());
+    struct statx info{};
+    if (!Describe(file_, info)) return CannotRead(path());
     return StampFrom(info) == stamp() ? Status() : ChangedWhileRead(path());
-  }
-
-  // The kernel refuses a read lease while anyone has the file open or mapped for writing, in any container.
-  // It tells only the file's owner and root, and knows nothing of other machines; stamps must do for the
-  // rest.
-  bool IsOpenForWriting() override {
-    // A writer that opens the file during the lease causes a signal. SIGIO would end the process.
-    if (fcntl(file_.get(), F_SETSIG, SIGURG) != 0) return false;
-    if (fcntl(file_.get(), F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN;
-    fcntl(file_.get(), F_SETLEASE, F_UNLCK);
-    return false;
   }
 
  private:
@@ -72,9 +69,9 @@ class LocalStorage final : public Storage {
   Result<std::unique_ptr<InputFile>> Open(const fs::path& path) override {
     // Without O_NONBLOCK, opening a named pipe would hang before it could be refused.
     Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-    struct stat info{};
-    if (!file.valid() || fstat(file.get(), &info) != 0) return CannotRead(path);
-    if (!S_ISREG(info.st_mode)) return Error(Code::kInvalidArgument, path, " is not a regular file");
+    struct statx info{};
+    if (!file.valid() || !Describe(file, info)) return CannotRead(path);
+    if (!S_ISREG(info.stx_mode)) return Error(Code::kInvalidArgument, path, " is not a regular file");
     return std::unique_ptr<InputFile>(std::make_unique<LocalFile>(path, StampFrom(info), std::move(file)));
   }
 
@@ -85,9 +82,9 @@ class LocalStorage final : public Storage {
   }
 
   Result<int64_t> ModifiedNs(const fs::path& path) override {
-    struct stat info{};
-    if (stat(path.c_str(), &info) != 0) return CannotRead(path);
-    return StampFrom(info).modified_ns;
+    struct statx info{};
+    if (statx(AT_FDCWD, path.c_str(), 0, STATX_MTIME, &info) != 0) return CannotRead(path);
+    return NanosOf(info.stx_mtime);
   }
 
   Result<std::vector<StoredEntry>> List(const fs::path& folder) override {
@@ -97,8 +94,11 @@ class LocalStorage final : public Storage {
       std::error_code broken_link;
       entries.push_back({entry->path(), entry->is_directory(broken_link)});
     }
-    if (error) return Error(Code::kIoError, "cannot list ", folder, ": ", error.message());
-    return entries;
+    if (!error) return entries;
+    return Error(error == std::errc::permission_denied           ? Code::kPermissionDenied
+                 : error == std::errc::no_such_file_or_directory ? Code::kNotFound
+                                                                 : Code::kIoError,
+                 "cannot list ", folder, ": ", error.message());
   }
 
   Status Refresh() override { return {}; }
@@ -161,6 +161,11 @@ Result<std::string> ReadInputText(const fs::path& file, uint64_t most_bytes) {
 
 bool InputExists(const fs::path& path) { return StorageOf(path).IsFolder(path).ok(); }
 
+bool InputIsFile(const fs::path& path) {
+  const Result<bool> is_folder = StorageOf(path).IsFolder(path);
+  return !is_folder.ok() || !*is_folder;
+}
+
 fs::path NormalPath(const fs::path& path) {
   std::error_code error;
   const fs::path normal =
@@ -168,6 +173,13 @@ fs::path NormalPath(const fs::path& path) {
           ? fs::path(Cat(kS3Scheme, fs::path(path.native().substr(kS3Scheme.size())).lexically_normal()))
           : fs::absolute(path, error).lexically_normal();
   return normal.has_filename() ? normal : normal.parent_path();
+}
+
+fs::path RealPath(const fs::path& path) {
+  if (IsInS3(path)) return NormalPath(path);
+  std::error_code error;
+  const fs::path real = fs::weakly_canonical(fs::absolute(path, error), error);
+  return NormalPath(error ? path : real);
 }
 
 Status ChangedWhileRead(const fs::path& path) {

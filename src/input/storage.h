@@ -21,6 +21,7 @@ struct FileStamp {
   std::string identity;  // Its inode, or an object's ETag.
   uint64_t bytes = 0;
   int64_t modified_ns = 0;
+  int64_t created_ns = 0;  // 0 if the storage does not say.
 
   bool operator==(const FileStamp&) const = default;
 };
@@ -39,8 +40,6 @@ class InputFile {
   Result<std::string> ReadText(uint64_t offset, size_t bytes);
   // Fails if anything that was read may be of another state than the stamp's.
   virtual Status CheckUnchanged() = 0;
-  // As far as can be told.
-  virtual bool IsOpenForWriting() = 0;
 
  private:
   std::filesystem::path path_;
@@ -62,6 +61,7 @@ class Storage {
   virtual Result<std::unique_ptr<InputFile>> Open(const std::filesystem::path& file) = 0;
   virtual Result<bool> IsFolder(const std::filesystem::path& path) = 0;
   virtual Result<int64_t> ModifiedNs(const std::filesystem::path& path) = 0;
+  // kPermissionDenied if the folder is closed to the caller.
   virtual Result<std::vector<StoredEntry>> List(const std::filesystem::path& folder) = 0;
   // Answers may come from an earlier listing, until this is called. It fails if the storage has been out of
   // reach, since a reader may have taken that for a file's absence.
@@ -82,8 +82,12 @@ Result<std::unique_ptr<InputFile>> OpenDataFile(const std::filesystem::path& fil
 Result<std::string> ReadInputText(const std::filesystem::path& file, uint64_t most_bytes);
 
 bool InputExists(const std::filesystem::path& path);
+// Whether it is anything but a folder, a broken link included.
+bool InputIsFile(const std::filesystem::path& path);
 // Absolute, with no dots and no final slash.
 std::filesystem::path NormalPath(const std::filesystem::path& path);
+// The same with every link followed, so that one file has one name.
+std::filesystem::path RealPath(const std::filesystem::path& path);
 Status ChangedWhileRead(const std::filesystem::path& path);
 
 }  // namespace sheaf

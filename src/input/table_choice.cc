@@ -32,17 +32,17 @@ std::string ListOfTables(const std::set<std::string>& tables) {
   return text.empty() ? "none" : text;
 }
 
-Result<std::map<std::string, std::string>> ChooseTables(const std::set<std::string>& wanted,
-                                                        const std::set<std::string>& found) {
-  std::map<std::string, std::string> names;
+Result<std::map<std::string, std::set<std::string>>> ChooseTables(const std::set<std::string>& wanted,
+                                                                  const std::set<std::string>& found) {
+  std::map<std::string, std::set<std::string>> names;
   std::set<std::string> taken;
   for (const std::string& choice : wanted) {
     const size_t equals = choice.find('=');
     const std::string name = choice.substr(0, equals);
     SHEAF_ASSIGN(const std::string source, FindSource(choice.substr(equals + 1), found));
-    if (!taken.insert(name).second || !names.emplace(source, name).second) {
-      return Error(Code::kInvalidArgument, "--table ", choice, " repeats a name or a source");
-    }
+    if (!taken.insert(name).second)
+      return Error(Code::kInvalidArgument, "--table ", choice, " repeats a name");
+    names[source].insert(name);
   }
   return names;
 }

@@ -12,9 +12,9 @@ namespace sheaf {
 // For messages: "'a', 'b' and 30 more".
 std::string ListOfTables(const std::set<std::string>& tables);
 
-// From each table's name in the files to its name in Sheaf. Each of `wanted` is "NAME" or "NAME=SOURCE". A
+// From each table's name in the files to its names in Sheaf. Each of `wanted` is "NAME" or "NAME=SOURCE". A
 // source is one of `found`, or the end of just one after a dot, as "user" is of "module.sparse.user".
-Result<std::map<std::string, std::string>> ChooseTables(const std::set<std::string>& wanted,
-                                                        const std::set<std::string>& found);
+Result<std::map<std::string, std::set<std::string>>> ChooseTables(const std::set<std::string>& wanted,
+                                                                  const std::set<std::string>& found);
 
 }  // namespace sheaf

@@ -40,6 +40,8 @@ std::optional<ElementType> StoredType(const Scalar& scalar) {
 }
 
 Result<ElementType> TypeOfVectors(const ArrayFile& vectors, std::optional<ElementType> declared) {
+  if (!vectors.objection.empty())
+    return Error(Code::kInvalidArgument, vectors.Name(), " ", vectors.objection);
   const Scalar& scalar = vectors.layout.scalar;
   if (const std::optional<ElementType> stored = StoredType(scalar)) return *stored;
   const bool raw_bits = NeedsDeclaration(scalar);
@@ -59,8 +61,6 @@ Result<ElementType> TypeOfVectors(const ArrayFile& vectors, std::optional<Elemen
 
 Status CheckVectors(const PartFiles& part) {
   const ArrayFile& vectors = *part.vectors;
-  if (!vectors.objection.empty())
-    return Error(Code::kInvalidArgument, vectors.Name(), " ", vectors.objection);
   const ArrayLayout& layout = vectors.layout;
   if (layout.shape.size() != 2 || layout.columns() == 0) {
     return Error(Code::kInvalidArgument, vectors.Name(), " has shape ", layout.ShapeText(),
@@ -156,6 +156,8 @@ class FileRows final : public RowSource {
 };
 
 }  // namespace
+
+bool IsStored(const Scalar& scalar) { return StoredType(scalar).has_value(); }
 
 bool NeedsDeclaration(const Scalar& scalar) {
   return scalar.kind == ScalarKind::kUntyped || (scalar.is_integer() && scalar.bytes == 2);

@@ -21,6 +21,7 @@ struct PartFiles {
 // Which of a part's arrays something is.
 using ArrayRole = std::optional<ArrayFile> PartFiles::*;
 
+bool IsStored(const Scalar& scalar);
 // Whether vectors of this type can be published only with a declared one.
 bool NeedsDeclaration(const Scalar& scalar);
 

@@ -6,6 +6,7 @@
 
 #include "input/checkpoint.h"
 #include "input/listing.h"
+#include "input/not_data.h"
 #include "input/part_names.h"
 #include "input/tensor_tables.h"
 
@@ -32,7 +33,14 @@ class PartFinder {
       SHEAF_TRY(CheckAllPartsPresent(folder_, std::vector(numbers.begin(), numbers.end()),
                                      marked_finished || listing.marked_finished));
     }
+    // Two complete series, such as of files and of folders, are two exports.
+    std::vector<PartNumber> all;
+    for (const auto& [number, part] : parts_) {
+      if (number) all.push_back(*number);
+    }
+    if (!all.empty()) SHEAF_TRY(CheckAllPartsPresent(folder_, all, /*marked_finished=*/true));
     SHEAF_TRY(CheckWholeOrParts());
+    SHEAF_TRY(CheckNoTraceOfIds());
     for (const fs::path& file : unread_) SHEAF_TRY(bystanders_.Refuse(file));
     std::vector<PartFiles> ordered;
     for (auto& [number, part] : parts_) ordered.push_back(std::move(part));
@@ -56,7 +64,7 @@ class PartFinder {
     SHEAF_ASSIGN(const Listing listing, ListFolder(subfolder, watch_));
     const size_t before = arrays_;
     const PartName name = ParsePartName(subfolder.filename().string());
-    if (name.number && name.stem.empty()) {
+    if (IsPartsFolder(subfolder)) {
       series_["/"].insert(*name.number);
       SHEAF_TRY(AddFiles(listing, name.number));
       unread_.insert(unread_.end(), listing.folders.begin(), listing.folders.end());
@@ -65,31 +73,40 @@ class PartFinder {
     for (const fs::path& file : listing.files) {
       if (std::optional<Status> refusal = ExplainFormat(file)) return *refusal;
     }
-    return Error(Code::kInvalidArgument, subfolder,
-                 " is not a part of its table, which would be named like part-3-of-8");
+    return Error(
+        Code::kInvalidArgument, subfolder,
+        " is not a part of its table, which would be named like part-3-of-8. To publish without it, give ",
+        SkipFlag(subfolder.filename().string()));
   }
 
   // `enclosing` is the number of the part's own folder, if the files are in one.
   Status AddFiles(const Listing& listing, const Number& enclosing) {
-    bystanders_.AddNotData(listing.not_data);
+    bystanders_.AddSetAside(listing, folder_);
+    markers_.insert(markers_.end(), listing.not_data.begin(), listing.not_data.end());
     std::vector<fs::path> files = listing.files;
     std::erase_if(files, [&](const fs::path& file) { return bystanders_.Skips(file); });
     const bool has_raw_vectors =
         std::ranges::any_of(files, [](const fs::path& file) { return file.filename() == "emb_vector"; });
+    // Anywhere else, a PyTorch file is the trainer's own copy of the tables.
+    const bool reads_torch = enclosing && std::ranges::none_of(files, IsTablesOwnFile) &&
+                             std::ranges::none_of(files, IsCheckpointFile);
+    const auto is_read = reads_torch ? IsTorchCheckpointFile : IsCheckpointFile;
     for (const fs::path& file : files) {
       if (file.extension() == ".npy") {
         SHEAF_TRY(AddNpy(file, enclosing));
       } else if (file.filename() == "emb_vector") {
         SHEAF_TRY(AddHugeCtr(file, enclosing));
-      } else if (!IsCheckpointFile(file) && !(has_raw_vectors && file.filename() == "key")) {
+      } else if (!is_read(file) && !(has_raw_vectors && file.filename() == "key")) {
         unread_.push_back(file);
       }
     }
     // Inside a part's folder, the files of one checkpoint are a series of their own.
     if (enclosing) SHEAF_TRY(CheckAllFilesPresent(files));
-    std::erase_if(files, std::not_fn(IsCheckpointFile));
-    SHEAF_ASSIGN(std::vector<ArrayFile> tensors, ReadCheckpoint(files, watch_));
-    for (ArrayFile& tensor : tensors) SHEAF_TRY(AddTensor(std::move(tensor), enclosing));
+    const bool alone = files.size() == 1 && listing.folders.empty();
+    std::erase_if(files, std::not_fn(is_read));
+    SHEAF_ASSIGN(Checkpoint checkpoint, ReadCheckpoint(files, watch_));
+    bystanders_.AddNotes(checkpoint.notes, folder_);
+    for (ArrayFile& tensor : checkpoint.arrays) SHEAF_TRY(AddTensor(std::move(tensor), enclosing, alone));
     return {};
   }
 
@@ -99,19 +116,30 @@ class PartFinder {
     const std::optional<ArrayRole> role = RoleNamed(name.stem);
     if (!role) {
       return Error(Code::kInvalidArgument, file,
-                   " is none of ids.npy, vectors.npy and deleted.npy; rename or remove it");
+                   " is none of ids.npy, vectors.npy and deleted.npy; rename it, or give ",
+                   SkipFlag(file.filename().string()));
     }
     SHEAF_ASSIGN(ArrayFile array, DescribeNpy(file));
     return Add(*role, std::move(array), NumberOf(name, enclosing));
   }
 
-  Status AddTensor(ArrayFile tensor, const Number& enclosing) {
-    const Number number = NumberOf(ParsePartName(tensor.path.stem().string()), enclosing);
-    // The folder names the table, so a tied name adds nothing.
-    if (!tensor.tied_to.empty() || bystanders_.Skips(tensor)) return {};
+  // `alone` says that nothing else in its file's folder could be data.
+  Status AddTensor(ArrayFile tensor, const Number& enclosing, bool alone) {
+    const PartName name = ParsePartName(tensor.path.stem().string());
+    // The digits of "step-1000" number no part. Those of "rows-0" may, though its fellows are yet to come.
+    const bool is_part = !alone || name.says_part || name.stem.empty() || RoleNamed(name.stem) ||
+                         name.number == PartNumber{.index = 0};
+    const Number number = NumberOf(is_part ? name : PartName(), enclosing);
     const std::optional<ArrayRole> role = ParseTensorName(tensor).role;
-    if (!role)
-      return Error(Code::kInvalidArgument, tensor.Name(), " is neither vectors nor named ids or deleted");
+    // The folder names the table, so another name for just the same vectors adds nothing.
+    const bool repeats = !tensor.tied_to.empty() && tensor.objection.empty() && role == &PartFiles::vectors;
+    if (repeats || bystanders_.Skips(tensor)) return {};
+    if (!role || (!tensor.tied_to.empty() && !tensor.objection.empty())) {
+      return Error(Code::kInvalidArgument, tensor.Name(),
+                   role ? " is tied to another tensor, and may be only a slice of it"
+                        : " is neither vectors nor named ids or deleted",
+                   ". To publish without it, give ", SkipFlag(tensor.tensor));
+    }
     return Add(*role, std::move(tensor), number);
   }
 
@@ -150,12 +178,28 @@ class PartFinder {
     return {};
   }
 
+  // What a copy or a writer leaves for each file, such as ._ids.npy or ids.done, outlasts the file.
+  Status CheckNoTraceOfIds() const {
+    if (std::ranges::none_of(parts_,
+                             [](const auto& part) { return part.second.vectors && !part.second.ids; }))
+      return {};
+    for (const fs::path& marker : markers_) {
+      if (!NameMatches(marker, {"ids[-_.]*", ".ids[-_.]*", "._ids[-_.]*"}) || bystanders_.Skips(marker))
+        continue;
+      return Error(Code::kInvalidArgument, marker,
+                   " shows that there was a file of IDs, which is missing. To number the rows from 0, give ",
+                   SkipFlag(marker.filename().string()));
+    }
+    return {};
+  }
+
   fs::path folder_;
   uint32_t dim_;
   FileWatch& watch_;
   Bystanders& bystanders_;
   size_t arrays_ = 0;
   std::vector<fs::path> unread_;
+  std::vector<fs::path> markers_;
   std::map<Number, PartFiles> parts_;
   // Names that differ only in their number. Each such series must be complete.
   std::map<std::string, std::set<PartNumber>> series_;
@@ -175,6 +219,11 @@ Result<std::vector<PartFiles>> PartsOfOneArray(const fs::path& file) {
   }
   SHEAF_ASSIGN(ArrayFile vectors, DescribeNpy(file));
   return std::vector{PartFiles{.vectors = std::move(vectors)}};
+}
+
+bool IsPartsFolder(const fs::path& folder) {
+  const PartName name = ParsePartName(folder.filename().string());
+  return name.number && name.stem.empty();
 }
 
 bool IsTablesOwnFile(const fs::path& file) {

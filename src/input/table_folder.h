@@ -20,6 +20,9 @@ Result<std::vector<PartFiles>> FindParts(const std::filesystem::path& folder, ui
 // A table that is one .npy file, whose row i has ID i.
 Result<std::vector<PartFiles>> PartsOfOneArray(const std::filesystem::path& file);
 
+// Whether it is named like "part-3-of-8".
+bool IsPartsFolder(const std::filesystem::path& folder);
+
 // Whether the name is of a file that belongs inside one table's folder.
 bool IsTablesOwnFile(const std::filesystem::path& file);
 

@@ -101,14 +101,15 @@ std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays) {
 }
 
 Status CheckAllFilesPresent(std::span<const fs::path> files) {
-  std::map<fs::path, std::set<PartNumber>> series;
+  // A PyTorch file cannot stand in for one of another format, since only one of the two kinds is read.
+  std::map<std::pair<fs::path, bool>, std::set<PartNumber>> series;
   for (const fs::path& file : files) {
     const PartName name = NameOfFile(file);
     if ((IsTensorFile(file) || IsTorchFile(file)) && name.number)
-      series[file.parent_path() / name.stem].insert(*name.number);
+      series[{file.parent_path() / name.stem, IsTorchFile(file)}].insert(*name.number);
   }
-  for (const auto& [stem, numbers] : series) {
-    SHEAF_TRY(CheckAllPartsPresent(stem, std::vector(numbers.begin(), numbers.end()), false));
+  for (const auto& [kind, numbers] : series) {
+    SHEAF_TRY(CheckAllPartsPresent(kind.first, std::vector(numbers.begin(), numbers.end()), false));
   }
   return {};
 }

@@ -23,6 +23,7 @@ constexpr size_t kMaxNames = 200'000;
 constexpr size_t kMaxTextBytes = 4096;
 constexpr size_t kLongList = 64;
 constexpr uint64_t kMaxRowStride = 1 << 18;
+constexpr Scalar kPythonFloat{.kind = ScalarKind::kFloat, .bytes = 8};
 constexpr std::string_view kPickleEntry = "/data.pkl";
 
 struct TorchType {
@@ -52,11 +53,28 @@ bool IsNameIn(const Pickled& value, std::string_view module) {
   return value.kind == Kind::kName && value.origin->text.starts_with(module);
 }
 
-// The call that would rebuild a dense tensor, or null.
-const Pickled* AsTensor(const Pickled& value) {
-  const Pickled& call = value.Called().starts_with("_rebuild_parameter") ? value.Item(0) : value;
-  const bool rebuilds = call.Called() == "_rebuild_tensor_v2" || call.Called() == "_rebuild_tensor_v3";
-  return rebuilds && IsNameIn(*call.origin, "torch._utils") ? &call : nullptr;
+// What a pickle has of a dense tensor.
+struct PickledTensor {
+  const Pickled* arguments =
+      nullptr;  // (storage, offset, shape, strides, requires_grad, hooks, [dtype], [flags])
+  bool has_dtype = false;
+  const Pickled* attributes = nullptr;  // Those that Python code gave it, if any.
+};
+
+std::optional<PickledTensor> AsTensor(const Pickled& value) {
+  const bool is_parameter = value.Called().starts_with("_rebuild_parameter");
+  const Pickled& call = is_parameter ? value.Item(0) : value;
+  if (call.Called().empty()) return std::nullopt;
+  // A plain tensor with attributes is rebuilt from (function, class, arguments, attributes).
+  const bool wrapped = call.Called() == "_rebuild_from_type_v2" && call.Item(1).kind == Kind::kName &&
+                       call.Item(1).text == "Tensor" && call.Item(1).origin->text == "torch";
+  const Pickled& function = wrapped ? call.Item(0) : *call.origin;
+  if (!IsNameIn(function, "torch._utils") ||
+      (function.text != "_rebuild_tensor_v2" && function.text != "_rebuild_tensor_v3"))
+    return std::nullopt;
+  return PickledTensor{.arguments = wrapped ? &call.Item(2) : &call,
+                       .has_dtype = function.text.ends_with('3'),
+                       .attributes = wrapped || is_parameter ? &value.Item(3) : nullptr};
 }
 
 // A DTensor or a ShardedTensor.
@@ -85,18 +103,6 @@ std::optional<Children> ChildrenOf(const Pickled& value) {
   if (!value.entries.empty() || value.state == nullptr || value.Called() == "OrderedDict")
     return value.entries;
   return value.state->kind == Kind::kDict ? std::optional(value.state->entries) : std::nullopt;
-}
-
-// Whether it could list IDs, or map them to rows.
-bool IsListLike(const Children& children) {
-  const auto all = [&](auto Children::value_type::* side, Kind kind) {
-    return std::ranges::all_of(children, [&](const auto& child) { return (child.*side)->kind == kind; });
-  };
-  constexpr auto kKeys = &Children::value_type::first;
-  constexpr auto kValues = &Children::value_type::second;
-  if (all(kValues, Kind::kFloat)) return false;
-  if (children.size() >= kLongList || children[0].first == nullptr) return true;
-  return !all(kKeys, Kind::kText) || all(kValues, Kind::kInt) || all(kValues, Kind::kText);
 }
 
 // Sets the order of a tensor of up to two dimensions. False if rows cannot be read in any that is supported.
@@ -129,7 +135,6 @@ struct Contents {
   bool tensor = false;
   bool opaque = false;
   uint64_t values = 0;
-  uint64_t most_in_one = 0;  // of its children
 };
 
 class TorchArchive {
@@ -152,7 +157,7 @@ class TorchArchive {
     SHEAF_ASSIGN(const std::string bytes, ReadEntry("data.pkl"));
     SHEAF_ASSIGN(const Pickle pickle, Pickle::Parse(bytes));
     const Pickled& root = pickle.root();
-    const bool has_keys = root.kind != Kind::kList && AsTensor(root) == nullptr && ContentsOf(root, 0).tensor;
+    const bool has_keys = root.kind != Kind::kList && !AsTensor(root) && ContentsOf(root, 0).tensor;
     SHEAF_TRY(Add(has_keys ? "" : name, root, 0));
     return std::move(arrays_);
   }
@@ -182,7 +187,7 @@ class TorchArchive {
 
   Contents ContentsOf(const Pickled& value, int depth) {
     // What is too deep to tell is left for Add to refuse.
-    if (AsTensor(value) != nullptr || IsSharded(value) || depth > kMaxDepth || ++steps_ > kMaxSteps)
+    if (AsTensor(value) || IsSharded(value) || depth > kMaxDepth || ++steps_ > kMaxSteps)
       return {.tensor = true};
     if (IsPlain(value)) return {.opaque = SaysMoreThanItself("", value), .values = 1};
     const auto [known, is_new] = contents_.emplace(&value, Contents());
@@ -193,7 +198,7 @@ class TorchArchive {
     for (const auto& [key, child] : *children) {
       const Contents one = ContentsOf(*child, depth + 1);
       all = {all.tensor || one.tensor, all.opaque || one.opaque,
-             std::min<uint64_t>(all.values + one.values, UINT32_MAX), std::max(all.most_in_one, one.values)};
+             std::min<uint64_t>(all.values + one.values, UINT32_MAX)};
     }
     return known->second = all;
   }
@@ -202,26 +207,27 @@ class TorchArchive {
     if (++steps_ > kMaxSteps || arrays_.size() > kMaxNames || name.size() > kMaxTextBytes)
       return Error(Code::kTooLarge,
                    "it holds too much besides tensors; save the model's state_dict() by itself");
-    if (const Pickled* tensor = AsTensor(value))
-      return AddTensor(name, *tensor).Within(Cat("tensor '", name, "'"));
+    if (const std::optional<PickledTensor> tensor = AsTensor(value)) {
+      SHEAF_TRY(AddTensor(name, *tensor->arguments, tensor->has_dtype).Within(Cat("tensor '", name, "'")));
+      return tensor->attributes != nullptr ? AddAttributes(name, *tensor->attributes, depth) : Status();
+    }
     if (IsSharded(value)) {
       return Invalid("'", name,
                      "' is one rank's piece of a tensor; save it with torch.distributed.checkpoint");
     }
     if (value.Attribute("_modules").kind != Kind::kNone)
       return Invalid("it holds a pickled model, which only its code can load; save its state_dict()");
-    if (IsPlain(value))
-      return value.kind == Kind::kNone ? Status() : AddOther(name, {}, SaysMoreThanItself(name, value));
+    if (value.kind == Kind::kNone) return {};
+    if (value.kind == Kind::kFloat) return AddOther(name, {.scalar = kPythonFloat});
+    if (IsPlain(value)) return AddOther(name, {}, SaysMoreThanItself(name, value));
 
     const std::optional<Children> children = depth < kMaxDepth ? ChildrenOf(value) : std::nullopt;
     if (!children) return AddOther(name, {}, /*opaque=*/true);
     steps_ += children->size();
     const Contents contents = ContentsOf(value, depth);
-    if (!contents.tensor && children->size() >= kLongList) {
-      const bool floats = !IsListLike(*children);
-      return floats ? AddOther(name, {}, SpeaksOfIds(WordsOf(name)))
-                    : AddOther(name, {contents.values}, contents.opaque);
-    }
+    // Whatever plain values a container has, it could be a list of that many IDs.
+    const ArrayLayout as_list{.scalar = {ScalarKind::kSigned, sizeof(int64_t)}, .shape = {contents.values}};
+    if (!contents.tensor && children->size() >= kLongList) return AddOther(name, as_list, contents.opaque);
     for (size_t i = 0; i < children->size(); ++i) {
       const auto [key, child] = (*children)[i];
       const std::string step = key == nullptr || key->kind == Kind::kNone ? Cat(i)
@@ -230,10 +236,23 @@ class TorchArchive {
                                                                           : Cat(i);
       SHEAF_TRY(Add(name.empty() ? step : Cat(name, ".", step), *child, depth + 1));
     }
-    // A long list may have been split into a few short ones.
-    const bool adds_up = contents.values >= kLongList && contents.values > 2 * contents.most_in_one;
-    if (contents.tensor || !(adds_up || IsListLike(*children))) return {};
-    return AddOther(name, {contents.values}, /*opaque=*/false);
+    // What the keys are, or the order, is lost in the names.
+    const bool is_record = std::ranges::all_of(*children, [](const auto& child) {
+      return child.first != nullptr && child.first->kind == Kind::kText;
+    });
+    return contents.tensor || is_record ? Status() : AddOther(name, as_list);
+  }
+
+  // Flags, such as those of an nn.Buffer, say nothing of any row.
+  Status AddAttributes(const std::string& name, const Pickled& attributes, int depth) {
+    if (attributes.kind == Kind::kNone) return {};
+    if (attributes.kind != Kind::kDict || depth >= kMaxDepth)
+      return AddOther(name + ".__dict__", {}, /*opaque=*/true);
+    for (const auto& [key, value] : attributes.entries) {
+      if (value->kind != Kind::kBool)
+        SHEAF_TRY(Add(Cat(name, ".", key != nullptr ? key->text : ""), *value, depth + 1));
+    }
+    return {};
   }
 
   // An offset of rows, or text that may have a list in it.
@@ -243,17 +262,14 @@ class TorchArchive {
     return value.text.size() > kMaxTextBytes || (value.kind == Kind::kText && ListsIntegers(value.text));
   }
 
-  Status AddOther(const std::string& name, std::vector<uint64_t> shape, bool opaque) {
-    const Scalar scalar = shape.empty() ? Scalar() : Scalar{ScalarKind::kSigned, sizeof(int64_t)};
+  Status AddOther(const std::string& name, ArrayLayout layout, bool opaque = false) {
     return Keep({.tensor = name,
-                 .layout = {.scalar = scalar, .shape = std::move(shape)},
+                 .layout = std::move(layout),
                  .objection = "is a Python value; save it as a dense tensor",
                  .opaque = opaque});
   }
 
-  // The arguments are (storage, offset, shape, strides, requires_grad, hooks, [dtype], [flags]).
-  Status AddTensor(const std::string& name, const Pickled& call) {
-    const bool has_dtype = call.Called().ends_with('3');
+  Status AddTensor(const std::string& name, const Pickled& call, bool has_dtype) {
     const std::optional<uint64_t> first = call.Item(1).Count();
     const auto shape = call.Item(2).Counts();
     const auto strides = call.Item(3).Counts();

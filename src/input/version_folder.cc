@@ -1,11 +1,13 @@
 #include "input/version_folder.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "input/bystanders.h"
 #include "input/checkpoint.h"
+#include "input/export_format.h"
 #include "input/listing.h"
+#include "input/not_data.h"
+#include "input/recorded_sums.h"
 #include "input/table_choice.h"
 #include "input/table_folder.h"
 #include "input/tensor_tables.h"
@@ -18,6 +20,7 @@ namespace fs = std::filesystem;
 
 struct FoundTable {
   std::string source;  // Its name in the files.
+  fs::path folder;     // Its own, if it has one.
   std::vector<PartFiles> parts;
 };
 using PartsByTable = std::map<std::string, FoundTable>;
@@ -32,20 +35,18 @@ class TableFinder {
 
   Result<PartsByTable> Find() {
     SHEAF_TRY(List());
-    if (options_.only.size() == 1 && listing_.folders.empty() &&
-        std::ranges::any_of(listing_.files, IsTablesOwnFile) &&
-        std::ranges::none_of(listing_.files,
-                             [](const fs::path& file) { return file.extension() == ".safetensors"; })) {
+    if (options_.only.size() == 1 && IsOneTable(*options_.only.begin()))
       return OneTable(*options_.only.begin());
-    }
+    SHEAF_TRY(TakeMetadata());
     TakeSkipped();
     SHEAF_TRY(CheckAllFilesPresent(listing_.files));
     const auto is_read = ReadsTorch() ? IsTorchCheckpointFile : IsCheckpointFile;
-    std::vector<fs::path> checkpoint;
-    std::ranges::copy_if(listing_.files, std::back_inserter(checkpoint), is_read);
-    SHEAF_ASSIGN(std::vector<ArrayFile> arrays, ReadCheckpoint(checkpoint, watch_));
-    std::erase_if(arrays, [&](const ArrayFile& array) { return bystanders_.Skips(array); });
-    const std::vector<Tensor> tensors = NameTensors(arrays);
+    std::vector<fs::path> files;
+    std::ranges::copy_if(listing_.files, std::back_inserter(files), is_read);
+    SHEAF_ASSIGN(Checkpoint checkpoint, ReadCheckpoint(files, watch_));
+    bystanders_.AddNotes(checkpoint.notes);
+    std::erase_if(checkpoint.arrays, [&](const ArrayFile& array) { return bystanders_.Skips(array); });
+    const std::vector<Tensor> tensors = NameTensors(checkpoint.arrays);
     std::set<std::string> found = TablesAmong(tensors);
     for (const fs::path& folder : listing_.folders) found.insert(folder.filename().string());
     if (options_.only.empty() || found.empty()) SHEAF_TRY(CheckNoneLoose(found.empty()));
@@ -63,6 +64,8 @@ class TableFinder {
     }
     return std::move(tables_);
   }
+
+  const Metadata& meta() const { return meta_; }
 
  private:
   Status List() {
@@ -87,19 +90,48 @@ class TableFinder {
            std::ranges::none_of(listing_.folders, is_chosen);
   }
 
+  // An export's metadata goes with all of its tables, and so not with a choice among them.
+  Status TakeMetadata() {
+    const fs::path file = path_ / kExportMetadata;
+    if (std::erase(listing_.by_products, file) == 0 || bystanders_.Skips(file)) return {};
+    SHEAF_TRY(watch_.AddFile(file));
+    if (options_.only.empty() && !options_.delta) {
+      SHEAF_ASSIGN(meta_, ReadExportMetadata(file));
+    } else {
+      listing_.not_data.push_back(file);
+    }
+    return {};
+  }
+
   void TakeSkipped() {
-    bystanders_.AddNotData(listing_.not_data);
+    bystanders_.AddSetAside(listing_);
     const auto skips = [&](const fs::path& entry) { return is_folder_ && bystanders_.Skips(entry); };
     std::erase_if(listing_.files, skips);
     std::erase_if(listing_.folders, skips);
   }
 
-  // The path is a table's own folder or array, and not a version folder.
+  // Whether the path is a table's own folder or array, and not a version folder.
+  bool IsOneTable(const std::string& name) const {
+    if (listing_.folders.empty()) {
+      return std::ranges::any_of(listing_.files, IsTablesOwnFile) &&
+             std::ranges::none_of(listing_.files,
+                                  [](const fs::path& file) { return file.extension() == ".safetensors"; });
+    }
+    // Files of named tensors in the folders of ranks could be of any table.
+    const bool has_its_name = NormalPath(path_).filename() == name;
+    return name.find('=') == std::string::npos && std::ranges::none_of(listing_.files, IsCheckpointFile) &&
+           std::ranges::all_of(listing_.folders, [&](const fs::path& folder) {
+             if (!IsPartsFolder(folder) || folder.filename() == name) return false;
+             const Result<Listing> inside = ListAsItIs(folder);
+             return has_its_name || (inside.ok() && std::ranges::any_of(inside->files, IsTablesOwnFile));
+           });
+  }
+
   Result<PartsByTable> OneTable(const std::string& name) {
     if (!is_folder_ && path_.extension() != ".npy") {
       return Error(Code::kInvalidArgument, path_, " is only half of a table; give its folder");
     }
-    tables_[name].source = name;
+    tables_[name] = {.source = name, .folder = path_};
     SHEAF_ASSIGN(tables_[name].parts, is_folder_ ? PartsIn(path_, name) : PartsOfOneArray(path_));
     return std::move(tables_);
   }
@@ -124,33 +156,31 @@ class TableFinder {
   }
 
   bool IsChosen(const std::string& source) const { return names_.empty() || names_.contains(source); }
-  const std::string& NameOf(const std::string& source) const {
-    return names_.empty() ? source : names_.at(source);
+  std::set<std::string> NamesOf(const std::string& source) const {
+    return names_.empty() ? std::set{source} : names_.at(source);
   }
 
   Status AddTensors(const std::vector<Tensor>& tensors) {
     const std::set<std::string> possible = TablesAmong(tensors);
     std::map<std::string, std::vector<Tensor>> by_table;
+    std::vector<Tensor> others;
     for (const Tensor& tensor : tensors) {
+      const ArrayFile& array = tensor.array;
       if (names_.empty() && (!tensor.name.role || tensor.has_namesake)) {
-        return Error(Code::kInvalidArgument, tensor.array.Name(),
-                     tensor.has_namesake ? " is one of several tables with the same short name"
-                                         : " is not a table's vectors, .ids or .deleted",
+        return Error(Code::kInvalidArgument, array.Name(), " ",
+                     tensor.has_namesake       ? "is one of several tables with the same short name"
+                     : array.objection.empty() ? "is not a table's vectors, .ids or .deleted"
+                                               : array.objection,
                      "; choose the tables with --table, from ", ListOfTables(possible));
       }
-      if (tensor.name.role && IsChosen(tensor.name.table)) {
-        by_table[tensor.name.table].push_back(tensor);
-      } else {
-        bystanders_.AddTensor(tensor.array, tensor.name.role && possible.contains(tensor.name.table));
-      }
+      (tensor.name.role && IsChosen(tensor.name.table) ? by_table[tensor.name.table] : others)
+          .push_back(tensor);
     }
-    for (const std::string& table : possible) {
-      if (!IsChosen(table)) bystanders_.AddTable(table);
-    }
+    bystanders_.AddTensors(others);
     for (const auto& [source, members] : by_table) {
       SHEAF_TRY(CheckTiesKeepIds(members, tensors));
-      tables_[NameOf(source)].source = source;
-      SHEAF_ASSIGN(tables_[NameOf(source)].parts, GroupIntoParts(members));
+      SHEAF_ASSIGN(const std::vector<PartFiles> parts, GroupIntoParts(members));
+      for (const std::string& name : NamesOf(source)) tables_[name] = {.source = source, .parts = parts};
     }
     return {};
   }
@@ -162,12 +192,14 @@ class TableFinder {
       return {};
     }
     if (source.starts_with('.')) return bystanders_.Refuse(folder);
-    const auto [table, is_new] = tables_.emplace(NameOf(source), FoundTable{.source = source});
-    if (!is_new) {
-      return Error(Code::kInvalidArgument, "table '", source, "' is both the folder ", folder,
-                   " and a tensor beside it");
+    for (const std::string& name : NamesOf(source)) {
+      const auto [table, is_new] = tables_.emplace(name, FoundTable{.source = source, .folder = folder});
+      if (!is_new) {
+        return Error(Code::kInvalidArgument, "table '", source, "' is both the folder ", folder,
+                     " and a tensor beside it");
+      }
+      SHEAF_ASSIGN(table->second.parts, PartsIn(folder, name));
     }
-    SHEAF_ASSIGN(table->second.parts, PartsIn(folder, table->first));
     return {};
   }
 
@@ -177,8 +209,9 @@ class TableFinder {
   Bystanders& bystanders_;
   bool is_folder_ = false;
   Listing listing_;
-  std::map<std::string, std::string> names_;  // From source to name; empty if every table is chosen.
+  std::map<std::string, std::set<std::string>> names_;  // By source; empty if every table is chosen.
   PartsByTable tables_;
+  Metadata meta_;
 };
 
 Status CheckNamedTablesExist(const fs::path& path, const PartsByTable& found, const FolderOptions& options) {
@@ -279,23 +312,52 @@ Status CheckScalesHaveIds(const std::vector<InputTable>& tables) {
   return {};
 }
 
-// Settings in a table's folder are that table's alone.
-Status CheckSettings(const fs::path& path, const PartsByTable& found, bool delta,
-                     const Bystanders& bystanders) {
-  std::set<fs::path> common_folders = bystanders.FoldersWithSettings();
-  for (const auto& [name, table] : found) common_folders.erase(path / table.source);
+template <class Visit>
+void ForEachArray(const PartsByTable& found, Visit visit) {
   for (const auto& [name, table] : found) {
-    std::vector<uint64_t> numbered;
     for (const PartFiles& part : table.parts) {
-      if (part.vectors && !part.ids && !part.vectors->layout.shape.empty())
-        numbered.push_back(part.vectors->layout.shape[0]);
+      for (const ArrayRole role : {&PartFiles::ids, &PartFiles::vectors, &PartFiles::deleted}) {
+        if (const std::optional<ArrayFile>& array = part.*role) visit(*array);
+      }
     }
-    if (numbered.size() > 1) numbered.push_back(std::reduce(numbered.begin(), numbered.end()));
-    SHEAF_TRY(bystanders.CheckSettings(name, numbered, delta, path / table.source));
-    for (const fs::path& folder : common_folders)
-      SHEAF_TRY(bystanders.CheckSettings(name, numbered, delta, folder));
   }
-  return {};
+}
+
+Status CheckBystanders(const Bystanders& bystanders, const PartsByTable& found, const Input& input) {
+  std::vector<ChosenTable> chosen;
+  std::set<std::string> read;
+  for (const InputTable& table : input.tables) {
+    const auto& [source, folder, parts] = found.at(table.name);
+    chosen.push_back({&table, source, folder, {table.rows}});
+    for (const PartFiles& part : parts) {
+      if (part.vectors) chosen.back().lengths.insert(part.vectors->layout.rows());
+    }
+  }
+  ForEachArray(found, [&](const ArrayFile& array) { read.insert(array.tensor); });
+  for (const auto& paths : {input.watch.files(), input.watch.folders()}) {
+    for (const fs::path& path : paths) read.insert(path.filename());
+  }
+  return bystanders.CheckNoneBelongsTo(chosen, input.delta, read);
+}
+
+// Holds the files to the checksums beside them. Those that have none must show by themselves that they are
+// whole.
+Status CheckSums(const PartsByTable& found, const FolderOptions& options, Bystanders& bystanders,
+                 Input& input) {
+  SHEAF_ASSIGN(const RecordedSums sums,
+               CheckRecordedSums(input.watch.files(), input.watch.folders(), options.skip));
+  bystanders.MarkUsed(sums.records);
+  input.passed_over = sums.notices;
+  const ArrayFile* of_partial_export = nullptr;
+  ForEachArray(found, [&](const ArrayFile& array) {
+    if (sums.matched.contains(array.path)) return;
+    if (array.exported && of_partial_export == nullptr) of_partial_export = &array;
+    if (!array.layout.crc && !array.pieces) input.watch.RequireNoHole(array.path);
+  });
+  if (of_partial_export == nullptr || MatchesAny(options.skip, std::string(kExportSums))) return {};
+  return Error(Code::kInvalidArgument, of_partial_export->path, " is of an export, but no ", kExportSums,
+               " lists it, so the copy may lack files or tables. To publish it all the same, give ",
+               SkipFlag(kExportSums));
 }
 
 }  // namespace
@@ -303,21 +365,21 @@ Status CheckSettings(const fs::path& path, const PartsByTable& found, bool delta
 Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& options) {
   Input input{.delta = options.delta};
   Bystanders bystanders(options.skip);
-  SHEAF_ASSIGN(PartsByTable found, TableFinder(path, options, input.watch, bystanders).Find());
+  TableFinder finder(path, options, input.watch, bystanders);
+  SHEAF_ASSIGN(const PartsByTable found, finder.Find());
   SHEAF_TRY(CheckNamedTablesExist(path, found, options));
   SHEAF_TRY(CheckNoneIsRetyped(found, options));
-  SHEAF_TRY(CheckSettings(path, found, options.delta, bystanders));
-  for (auto& [name, table] : found) {
+  for (const auto& [name, table] : found) {
     SHEAF_TRY(ValidateTableName(name).Within(path.string()));
     SHEAF_TRY(CheckAndWatch(table.parts, input));
-    SHEAF_ASSIGN(input.tables.emplace_back(),
-                 AssembleTable(name, std::move(table.parts), options.types.For(name)));
-    SHEAF_TRY(bystanders.CheckNoneBelongsTo(input.tables.back(), table.source, options.delta));
+    SHEAF_ASSIGN(input.tables.emplace_back(), AssembleTable(name, table.parts, options.types.For(name)));
   }
+  SHEAF_TRY(CheckBystanders(bystanders, found, input));
   SHEAF_TRY(CheckDeclarations(input.tables, options));
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
-  SHEAF_TRY(bystanders.CheckSums(input.watch));
-  input.passed_over = bystanders.Notices();
+  SHEAF_TRY(CheckSums(found, options, bystanders, input));
+  input.meta = finder.meta();
+  std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
   return input;
 }
 

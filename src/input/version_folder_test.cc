@@ -10,6 +10,7 @@ namespace sheaf::test {
 namespace {
 
 using ::testing::AllOf;
+using ::testing::EndsWith;
 using ::testing::HasSubstr;
 
 // Everything that would be published, as "table: id=row -deleted", or else the error.
@@ -52,40 +53,69 @@ TEST(VersionFolderTest, ReadsTablesWithAndWithoutIdsAmongStrayFiles) {
       .Put("a/vectors.npy", PairsNpy("abcd"))
       .Put("b/vectors.npy", PairsNpy("efgh"));
   for (const char* stray :
-       {"_temporary/0/x", ".DS_Store", "README.md", "a/._ids.npy", "a/.vectors.npy.crc", "a/meta.json",
-        "__MACOSX/a/x", ".ipynb_checkpoints/x", "a/optimizer.pt", "_SUCCESS"}) {
+       {"_temporary/0/x", ".DS_Store", "README.md", "a/._ids.npy", "a/.vectors.npy.crc", "LICENSE.txt",
+        "__MACOSX/a/x", ".ipynb_checkpoints/x", "b/loss.png", "_SUCCESS"}) {
     folder.Put(stray, "junk");
   }
   EXPECT_EQ(Contents(folder), "a: 7=ab 18446744073709551615=cd; b: 0=ef 1=gh");
 }
 
-TEST(VersionFolderTest, SettingsThatCannotNameTheRowsArePassedOver) {
-  Folder folder;
-  folder.Put("a/vectors.npy", PairsNpy("abcd"))
-      .Put("b/vectors.npy", PairsNpy("efgh"))
-      .Put("b/ids.npy", IdsNpy({7, 9}))
-      .Put("b/meta.json", R"({"users": [7, 9]})")
-      .Put("config.json", R"({"shape": [2, 2], "betas": [0.9, 0.99], "at": "2027-01-07 12:30:00"})")
-      .Put("hparams.yaml", "seed: 7\nlayers:\n- 512\n- 256\n");
-  EXPECT_EQ(Contents(folder), "a: 0=ab 1=cd; b: 7=ef 9=gh");
-  FolderOptions options{.delta = true};
-  options.only = {"b"};
-  EXPECT_THAT(Contents(folder, options), HasSubstr("may hold deletes"));
-  options.skip = {"meta.json"};
-  EXPECT_EQ(Contents(folder, options), "b: 7=ef 9=gh");
+TEST(VersionFolderTest, AByProductNeedsSkippingOnlyBesideATableThatLacksSomething) {
+  for (const char* name : {"config.json", "hparams.yaml", "map.py", "map.md", "history.csv", "optimizer.pt",
+                           "slot_id", "_logs/x"}) {
+    SCOPED_TRACE(name);
+    const std::string entry = std::filesystem::path(name).begin()->string();
+    const std::string flag = Cat("give --skip ", entry);
+    Folder folder;
+    folder.Put(name, R"({"devices": [901]})").Put("t/vectors.npy", Npy("<f2", "1, 1", "ab"));
+    EXPECT_THAT(Contents(folder), AllOf(HasSubstr("may hold the IDs"), EndsWith(flag)));
+    EXPECT_EQ(Contents(folder, {.skip = {entry}}), "t: 0=ab");
+    EXPECT_EQ(Contents(folder.Put("t/ids.npy", IdsNpy({7}))), "t: 7=ab");
+    EXPECT_THAT(Contents(folder, {.delta = true}), AllOf(HasSubstr("may hold deletes"), EndsWith(flag)));
+    EXPECT_THAT(Contents(folder.Put("t/vectors.npy", PairsNpy("ab"))),
+                AllOf(HasSubstr("may hold the scales"), EndsWith(flag)));
+  }
 }
 
 TEST(VersionFolderTest, AmongManyTablesSettingsConcernOnlyTheirOwn) {
   Folder folder;
-  for (int i = 0; i < 500; ++i)
-    folder.Put(Cat("t", i, "/vectors.npy"), PairsNpy("abcdef")).Put(Cat("t", i, "/meta.json"), "[7, 9]");
+  for (int i = 0; i < 500; ++i) {
+    folder.Put(Cat("t", i, "/vectors.npy"), Npy("<f2", "1, 1", "ab"))
+        .Put(Cat("t", i, "/ids.npy"), IdsNpy({7}))
+        .Put(Cat("t", i, "/meta.json"), "[7, 9]");
+  }
   folder.Put("z/vectors.npy", PairsNpy("abcd"));
   EXPECT_THAT(Contents(folder), HasSubstr("z: 0=ab 1=cd"));
   EXPECT_THAT(Contents(folder.Put("z/meta.json", "[7, 9]")), HasSubstr("of table 'z'"));
 }
 
+TEST(VersionFolderTest, ARefusalHasFlagsThatSkipNothingElse) {
+  Folder folder;
+  const std::string one = Raw<int64_t>({1});
+  folder.Put("it's [1].csv", "")
+      .Put("m.safetensors", Safetensors({{"a.user.weight", "F16", "2,1", "abcd"},
+                                         {"a.step", "I64", "", one},
+                                         {"a.user.count", "I64", "", one},
+                                         {"opt.0", "I64", "", one},
+                                         {"opt.1", "I64", "", one}}));
+  EXPECT_THAT(Contents(folder, {.only = {"user"}}),
+              EndsWith(R"(give --skip a.step --skip a.user.count --skip 'it'\''s \[1].csv' --skip 'opt.*')"));
+  EXPECT_EQ(
+      Contents(folder, {.only = {"user"}, .skip = {"a.step", "a.user.count", R"(it's \[1].csv)", "opt.*"}}),
+      "user: 0=ab 1=cd");
+}
+
+TEST(VersionFolderTest, ATraceOfLostIdsStopsTheNumbering) {
+  for (const char* trace : {"._ids.npy", "ids.done", ".ids.npy.crc"}) {
+    Folder folder;
+    folder.Put("t/vectors.npy", PairsNpy("ab")).Put(Cat("t/", trace), "");
+    EXPECT_THAT(Contents(folder), EndsWith(Cat("--skip ", trace)));
+    EXPECT_EQ(Contents(folder, {.skip = {trace}}), "t: 0=ab");
+  }
+}
+
 TEST(VersionFolderTest, ATablesNameMayStartWithAnUnderscore) {
-  EXPECT_EQ(Contents(Folder().Put("_t/vectors.npy", PairsNpy("ab")).Put("_logs/history", "")), "_t: 0=ab");
+  EXPECT_EQ(Contents(Folder().Put("_t/vectors.npy", PairsNpy("ab")).Put("__pycache__/x", "")), "_t: 0=ab");
 }
 
 TEST(VersionFolderTest, DeletesBelongOnlyInADelta) {
@@ -134,8 +164,9 @@ TEST(VersionFolderTest, UntypedVectorsNeedADeclarationThatNeverConverts) {
   EXPECT_THAT(Contents(folder), HasSubstr("--dtype bfloat16"));
   EXPECT_EQ(Contents(folder, {.types = {.all = ElementType::kBfloat16}}), "brain: 0=ab; float: 0=cdef");
   EXPECT_THAT(Contents(folder, {.types = {.all = ElementType::kFloat32}}), HasSubstr("sizes differ"));
-  EXPECT_THAT(Contents(folder, {.types = {.all = ElementType::kFloat16}, .only = {"float"}}),
-              HasSubstr("never converts"));
+  EXPECT_THAT(
+      Contents(folder, {.types = {.all = ElementType::kFloat16}, .only = {"float"}, .skip = {"brain"}}),
+      HasSubstr("never converts"));
   EXPECT_THAT(Contents(folder, {.types = {.named = {{"brian", ElementType::kBfloat16}}}}),
               HasSubstr("no table 'brian'"));
 }
@@ -203,8 +234,8 @@ TEST(VersionFolderTest, AnyListThatMayBeTheIdsOfAChosenTableIsUsedOrRefused) {
   EXPECT_EQ(beside_user("user.weight_id", "1,1", nine), "user: 9=ab");
   EXPECT_THAT(beside_user("ids", "1", nine), HasSubstr("may hold the IDs"));
   EXPECT_THAT(beside_user("raw_keys", "1,1", nine), HasSubstr("may hold the IDs"));
-  EXPECT_EQ(beside_user("position_ids", "2", nine + nine), "user: 0=ab");
-  EXPECT_EQ(beside_user("norm.num_batches_tracked", "", nine), "user: 0=ab");
+  EXPECT_THAT(beside_user("position_ids", "2", nine + nine), HasSubstr("may hold the IDs"));
+  EXPECT_THAT(beside_user("base", "", nine), HasSubstr("may hold the IDs"));
 }
 
 TEST(VersionFolderTest, AFileOfBareIdsAndVectorsIsTheTableThatItIsNamedAfter) {
@@ -237,32 +268,33 @@ TEST(VersionFolderTest, ATablesOwnFolderOrArrayIsPublishedUnderAGivenName) {
   EXPECT_THAT(Contents(array, {.only = {"t"}}), HasSubstr("may hold the IDs"));
 }
 
-TEST(VersionFolderTest, ATokenizerBesideACheckpointIsPassedOverUnlessItsTokensCouldBeIds) {
-  const auto with = [](const char* name, const char* vocabulary,
-                       const char* config = "tokenizer_config.json") {
-    Folder folder;
-    folder.Put("model.safetensors", Safetensors({{"wte.weight", "U8", "2,2", "abcd"}}))
-        .Put(config, R"({"added_tokens_decoder": {"0": {"content": "[PAD]"}}})")
-        .Put("special_tokens_map.json", R"({"additional_special_tokens": ["<a>"]})")
-        .Put("merges.txt", "t h")
-        .Put(name, vocabulary);
-    const std::string chosen = Contents(folder.path(), {.only = {"wte"}});
-    EXPECT_EQ(Contents(folder.path() + "/model.safetensors").starts_with("wte:"), chosen.starts_with("wte:"));
-    return chosen;
-  };
-  const std::string rows = "wte: 0=ab 1=cd";
-  EXPECT_EQ(with("vocab.txt", "the\n##ing\n"), rows);
-  EXPECT_EQ(with("vocab.json", R"({"the": 0, "ing": 1})"), rows);
-  EXPECT_EQ(with("tokenizer.json", R"({"model": {"vocab": {"the": 0, "ing": 1}}})"), rows);
-  EXPECT_EQ(with("tokenizer.json", R"({"model": {"vocab": [["the", -1.5], ["ing", -2.5]]}})"), rows);
+TEST(VersionFolderTest, ATokenizerMayHoldTheIds) {
+  Folder folder;
+  folder.Put("model.safetensors", Safetensors({{"wte.weight", "F16", "2,1", "abcd"}}))
+      .Put("tokenizer_config.json", "{}")
+      .Put("vocab.txt", "ann\nbo\n");
+  EXPECT_THAT(Contents(folder, {.only = {"wte"}}), EndsWith("--skip tokenizer_config.json --skip vocab.txt"));
+  EXPECT_EQ(Contents(folder, {.only = {"wte"}, .skip = {"tokenizer*", "vocab.txt"}}), "wte: 0=ab 1=cd");
+}
 
-  const auto refused = HasSubstr("may hold the IDs");
-  EXPECT_THAT(with("vocab.txt", "[PAD]\n4711\n"), refused);
-  EXPECT_THAT(with("vocab.json", R"({"item_90": 0, "item_7": 1})"), refused);
-  EXPECT_THAT(with("tokenizer.json", R"({"model": {"vocab": {"90": 0, "7": 1}}})"), refused);
-  EXPECT_THAT(with("tokenizer.json", R"({"model": [90, 7]})"), refused);
-  EXPECT_THAT(with("vocab.json", R"({"ann": 0, "bo": 1})", "config.json"), refused);
-  EXPECT_THAT(with("user2idx.json", R"({"ann": 0, "bo": 1})"), refused);
+TEST(VersionFolderTest, ATableHasOneSeriesOfParts) {
+  const auto with = [](const std::vector<std::string>& names) {
+    Folder folder;
+    for (const std::string& name : names) {
+      folder.Put("t/" + name,
+                 name.ends_with(".npy") ? PairsNpy("ab") : Safetensors({{"vectors", "U8", "1,2", "ab"}}));
+    }
+    return Contents(folder.Put("_SUCCESS", ""));
+  };
+  EXPECT_THAT(with({"vectors-0-of-1.npy", "part-0-of-2/vectors.npy", "part-1-of-2/vectors.npy"}),
+              HasSubstr("disagree"));
+  EXPECT_THAT(with({"a-0-of-1.safetensors", "b-1-of-1.safetensors"}), HasSubstr("there are 1 parts"));
+  EXPECT_THAT(with({"vectors-0.npy", "a-0-of-1.safetensors"}), HasSubstr("disagree"));
+  for (const char* whole : {"step-1000", "rows_fp32", "v2", "2027-01-07"})
+    EXPECT_EQ(with({Cat(whole, ".safetensors")}), "t: 0=ab");
+  for (const char* part : {"rows-part-3", "rank3", "shard_1", "vectors-3", "3", "rows-2-of-2"})
+    EXPECT_THAT(with({Cat(part, ".safetensors")}), HasSubstr("lacks part"));
+  EXPECT_THAT(with({"rows-1.safetensors", "rows-2.safetensors"}), HasSubstr("lacks part 0"));
 }
 
 TEST(VersionFolderTest, ShardedSafetensorsMustAllBeThere) {

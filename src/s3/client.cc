@@ -22,6 +22,7 @@ enum HttpStatus : uint16_t {
   kUnauthorized = 401,
   kForbidden = 403,
   kAbsent = 404,
+  kRequestTimeout = 408,
   kPreconditionFailed = 412,
   kRangeNotSatisfiable = 416,
   kTooManyRequests = 429,
@@ -44,8 +45,8 @@ Status Refusal(const HttpReply& reply) {
     text += Cat(" (the bucket's AWS_REGION is ", region->second, ")");
 
   const int status = reply.status;
-  if (status == kTooManyRequests || (status >= kFirstServerError && status != kNotImplemented) ||
-      code == "RequestTimeout")
+  if (status == kRequestTimeout || status == kTooManyRequests ||
+      (status >= kFirstServerError && status != kNotImplemented) || code == "RequestTimeout")
     return {Code::kUnavailable, text};
   if (status == kUnauthorized || status == kForbidden) return {Code::kPermissionDenied, text};
   return {status == kAbsent ? Code::kNotFound : Code::kInvalidArgument, text};
@@ -153,6 +154,7 @@ Status S3Client::Get(const std::string& url, const std::vector<std::string>& hea
   Random random(RandomSeed());
   for (uint32_t attempt = 1;; ++attempt) {
     SHEAF_TRY(health());
+    if (interrupted_()) return Error(Code::kCancelled, "interrupted");
     Result<HttpReply> reply = GetOnce(url, headers, most_bytes);
     Status status = reply.ok() ? accept(*reply) : reply.status();
     if (status.code() != Code::kUnavailable) return status;
@@ -174,7 +176,7 @@ Result<HttpReply> S3Client::GetOnce(const std::string& url, const std::vector<st
   std::unique_ptr<S3Connection> connection = std::move(idle_.back());
   idle_.pop_back();
   lock.unlock();
-  Result<HttpReply> reply = connection->Get(url, headers, most_bytes);
+  Result<HttpReply> reply = connection->Get(url, headers, most_bytes, interrupted_);
   if (reply.ok()) has_answered_ = true;
   lock.lock();
   idle_.push_back(std::move(connection));

@@ -31,7 +31,9 @@ struct S3Listing {
 // Any thread may call. Errors do not name the path.
 class S3Client {
  public:
-  explicit S3Client(S3Settings settings) : settings_(std::move(settings)) {}
+  // Once `interrupted`, which any thread may ask, says yes, calls fail with kCancelled.
+  S3Client(S3Settings settings, std::function<bool()> interrupted)
+      : settings_(std::move(settings)), interrupted_(std::move(interrupted)) {}
 
   Result<S3Listing> List(const S3Path& folder);
   // Exactly these bytes of the object as it was when `stamp` was listed, or kConflict.
@@ -48,6 +50,7 @@ class S3Client {
                             size_t most_bytes);
 
   const S3Settings settings_;
+  const std::function<bool()> interrupted_;
   std::atomic<bool> has_answered_ = false;
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<S3Connection>> idle_;  // Guarded by mutex_.

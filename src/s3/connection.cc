@@ -11,6 +11,7 @@ namespace sheaf {
 namespace {
 
 // NOLINTBEGIN(google-runtime-int): libcurl's numbers are longs.
+constexpr long kOff = 0;
 constexpr long kOn = 1;
 constexpr long kConnectSeconds = 10;
 constexpr long kStallSeconds = 20;
@@ -18,6 +19,7 @@ constexpr long kStallBytesPerSecond = 1000;
 constexpr long kBufferBytes = 256 << 10;
 using StatusCode = long;
 // NOLINTEND(google-runtime-int)
+constexpr StatusCode kFirstFailure = 300;
 constexpr std::string_view kSha256OfNothing =
     "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 
@@ -76,6 +78,11 @@ size_t TakeHeader(char* bytes, size_t /*one*/, size_t size, void* context) {
   return size;
 }
 
+int Poll(void* interrupted, curl_off_t /*to_get*/, curl_off_t /*got*/, curl_off_t /*to_send*/,
+         curl_off_t /*sent*/) {
+  return (*static_cast<const std::function<bool()>*>(interrupted))() ? 1 : 0;
+}
+
 Code CodeOf(CURLcode failure) {
   switch (failure) {
     case CURLE_URL_MALFORMAT:
@@ -107,7 +114,8 @@ Result<std::unique_ptr<S3Connection>> S3Connection::Open(const S3Settings& setti
       set(CURLOPT_NOSIGNAL, kOn) && set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds) &&
       set(CURLOPT_LOW_SPEED_TIME, kStallSeconds) && set(CURLOPT_LOW_SPEED_LIMIT, kStallBytesPerSecond) &&
       set(CURLOPT_BUFFERSIZE, kBufferBytes) && set(CURLOPT_WRITEFUNCTION, TakeBody) &&
-      set(CURLOPT_HEADERFUNCTION, TakeHeader) &&
+      set(CURLOPT_HEADERFUNCTION, TakeHeader) && set(CURLOPT_XFERINFOFUNCTION, Poll) &&
+      set(CURLOPT_NOPROGRESS, kOff) &&
       (settings.ca_bundle.empty() || set(CURLOPT_CAINFO, settings.ca_bundle.c_str()));
   if (!usable) return lacking;
   return connection;
@@ -116,7 +124,7 @@ Result<std::unique_ptr<S3Connection>> S3Connection::Open(const S3Settings& setti
 S3Connection::~S3Connection() { TheCurl().easy_cleanup(handle_); }
 
 Result<HttpReply> S3Connection::Get(const std::string& url, std::vector<std::string> headers,
-                                    size_t most_bytes) {
+                                    size_t most_bytes, const std::function<bool()>& interrupted) {
   const Curl& curl = TheCurl();
   headers.push_back(Cat("x-amz-content-sha256: ", kSha256OfNothing));
   if (!settings_.session_token.empty())
@@ -130,15 +138,17 @@ Result<HttpReply> S3Connection::Get(const std::string& url, std::vector<std::str
   curl.easy_setopt(handle_, CURLOPT_HTTPHEADER, list);
   curl.easy_setopt(handle_, CURLOPT_WRITEDATA, &transfer);
   curl.easy_setopt(handle_, CURLOPT_HEADERDATA, &transfer);
+  curl.easy_setopt(handle_, CURLOPT_XFERINFODATA, &interrupted);
   curl.easy_setopt(handle_, CURLOPT_ERRORBUFFER, why.data());
   const CURLcode outcome = curl.easy_perform(handle_);
   curl.easy_setopt(handle_, CURLOPT_ERRORBUFFER, nullptr);
   curl.slist_free_all(list);
-  if (outcome == CURLE_WRITE_ERROR) return Error(Code::kTooLarge, "the server sent more than was asked for");
-  if (outcome != CURLE_OK) return Error(CodeOf(outcome), why.data());
-
   StatusCode status = 0;
   curl.easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
+  if (outcome == CURLE_ABORTED_BY_CALLBACK) return Error(Code::kCancelled, "interrupted");
+  if (outcome == CURLE_WRITE_ERROR && status < kFirstFailure)
+    return Error(Code::kTooLarge, "the server sent more than was asked for");
+  if (outcome != CURLE_OK && outcome != CURLE_WRITE_ERROR) return Error(CodeOf(outcome), why.data());
   transfer.reply.status = static_cast<int>(status);
   return std::move(transfer.reply);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -29,8 +30,10 @@ class S3Connection {
   ~S3Connection();
 
   // The URL's query must be sorted and encoded. No redirect is followed. A failure is kUnavailable if another
-  // attempt could succeed, and kTooLarge if the body is longer than `most_bytes`.
-  Result<HttpReply> Get(const std::string& url, std::vector<std::string> headers, size_t most_bytes);
+  // attempt could succeed, kTooLarge if the body of a success is longer than `most_bytes`, and kCancelled
+  // within a second or so of `interrupted` saying yes. The body of an error is cut short.
+  Result<HttpReply> Get(const std::string& url, std::vector<std::string> headers, size_t most_bytes,
+                        const std::function<bool()>& interrupted);
 
  private:
   S3Connection(const S3Settings& settings, void* handle) : settings_(settings), handle_(handle) {}

@@ -56,7 +56,6 @@ class S3File final : public InputFile {
   }
 
   Status CheckUnchanged() override { return {}; }
-  bool IsOpenForWriting() override { return false; }
 
  private:
   struct Block {
@@ -81,8 +80,9 @@ class S3File final : public InputFile {
 
 class S3Storage final : public Storage {
  public:
-  explicit S3Storage(Result<S3Settings> settings)
-      : usable_(settings.status()), client_(settings.ok() ? *std::move(settings) : S3Settings()) {}
+  S3Storage(Result<S3Settings> settings, std::function<bool()> interrupted)
+      : usable_(settings.status()),
+        client_(settings.ok() ? *std::move(settings) : S3Settings(), std::move(interrupted)) {}
 
   Result<std::unique_ptr<InputFile>> Open(const fs::path& file) override {
     SHEAF_ASSIGN(FileStamp stamp, StampOf(file));
@@ -171,8 +171,8 @@ class S3Storage final : public Storage {
 
 }  // namespace
 
-std::unique_ptr<Storage> MakeS3Storage(Result<S3Settings> settings) {
-  return std::make_unique<S3Storage>(std::move(settings));
+std::unique_ptr<Storage> MakeS3Storage(Result<S3Settings> settings, std::function<bool()> interrupted) {
+  return std::make_unique<S3Storage>(std::move(settings), std::move(interrupted));
 }
 
 }  // namespace sheaf

@@ -1,6 +1,7 @@
 // S3 as a place to read a trainer's output from (journal/reading-s3.md).
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "input/storage.h"
@@ -9,7 +10,8 @@
 namespace sheaf {
 
 // A prefix is a folder. Each read names the ETag that was listed, so all of an object's bytes are of one
-// state. If `settings` is an error, so is every use.
-std::unique_ptr<Storage> MakeS3Storage(Result<S3Settings> settings);
+// state. If `settings` is an error, so is every use. Requests end with kCancelled once `interrupted`, which
+// any thread may ask, says yes.
+std::unique_ptr<Storage> MakeS3Storage(Result<S3Settings> settings, std::function<bool()> interrupted);
 
 }  // namespace sheaf

@@ -2,10 +2,11 @@
 
 import hashlib
 import json
+import os
 import shutil
 import tarfile
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import ml_dtypes
@@ -17,6 +18,7 @@ from tests.interfaces.support import SHEAF, Cluster, run
 
 ROWS = np.arange(101 * 6, dtype=np.float32).reshape(101, 6)
 IDS = np.arange(101) * -7
+UNREAD = ["step", "*.ids"]  # Beside a table of the distributed checkpoint that has no IDs.
 POINTER = b"version https://git-lfs.github.com/spec/v1\noid sha256:" + b"a" * 64 + b"\nsize 12345\n"
 
 
@@ -37,10 +39,10 @@ def table(request: pytest.FixtureRequest) -> str:
     return f"t{zlib.crc32(request.node.name.encode())}"
 
 
-def refusal(cluster: Cluster, path: Path, *tables: str) -> str:
+def refusal(cluster: Cluster, path: Path, *tables: str, skip: Sequence[str] = ()) -> str:
     before = cluster.status()["version"]
     with pytest.raises(package.InvalidArgumentError) as refused:
-        package.publish_files(cluster, path, tables=tables)
+        package.publish_files(cluster, path, tables=tables, skip=skip)
     assert cluster.status()["version"] == before
     return str(refused.value)
 
@@ -48,7 +50,7 @@ def refusal(cluster: Cluster, path: Path, *tables: str) -> str:
 def test_pieces_are_placed_by_their_offsets(cluster: Cluster, saved: Path) -> None:
     names = ["by_row", "by_column", "grid", "copied", "uneven", "keyed"]
     choices = [word for name in names for word in ("--table", f"dcp_{name}={name}")]
-    run(SHEAF, "publish", "--cluster", cluster.folder, *choices, saved / "distributed")
+    run(SHEAF, "publish", "--cluster", cluster.folder, *choices, "--skip", "step", saved / "distributed")
     package.verify(cluster, {f"dcp_{name}": (IDS, ROWS) if name == "keyed" else ROWS for name in names})
 
 
@@ -60,7 +62,10 @@ def test_pieces_are_placed_by_their_offsets(cluster: Cluster, saved: Path) -> No
 def test_a_state_dict_is_read_in_place(
     cluster: Cluster, table: str, saved: Path, path: str, source: str
 ) -> None:
-    package.publish_files(cluster, saved / path, tables=[f"{table}={source}"])
+    skip = ["args.*", "epoch", "loss", "optimizer.*"] if path.startswith("training") else []
+    if skip:
+        assert refusal(cluster, saved / path, f"{table}={source}").endswith(f"give skip={skip}")
+    package.publish_files(cluster, saved / path, tables=[f"{table}={source}"], skip=skip)
     package.verify(cluster, {table: ROWS})
 
 
@@ -74,7 +79,7 @@ def test_a_state_dict_with_ids(cluster: Cluster, table: str, saved: Path) -> Non
     [
         ("stepped", "clone().contiguous()"),
         ("with_map", "'extra.lookup') may hold the IDs"),
-        ("with_groups", "'groups') may hold the IDs"),
+        ("with_groups", "'groups.*'"),
         ("with_list", "save it as a dense tensor"),
         ("with_array", "'classes') may hold the IDs"),
         ("with_offset", "'row_offset') may hold the IDs"),
@@ -133,8 +138,33 @@ DAMAGE: dict[str, Callable[[Path], object]] = {
 def test_a_damaged_distributed_checkpoint_is_refused(
     cluster: Cluster, table: str, saved: Path, cause: str
 ) -> None:
-    DAMAGE[cause](saved / "distributed")
-    assert cause in refusal(cluster, saved / "distributed", f"{table}=uneven")
+    DAMAGE[cause](folder := saved / "distributed")
+    for file in folder.glob("*.distcp"):
+        os.utime(file, (0, 0))
+    assert cause in refusal(cluster, folder, f"{table}=uneven", skip=UNREAD)
+
+
+def test_a_piece_of_a_later_save_is_refused(cluster: Cluster, table: str, saved: Path) -> None:
+    folder = saved / "distributed"
+    pieces = sorted(folder.glob("*.distcp"))
+    made = int(run("stat", "--format=%W", *pieces).split()[0])
+
+    def set_time(file: Path, seconds: int) -> None:
+        os.utime(file, (seconds, seconds))
+
+    # Written again in place, however soon. Only a file system that records when a file was made shows that.
+    set_time(folder / ".metadata", finished := 2**32)
+    set_time(pieces[0], finished + (1 if made else 60))
+    assert f"{FIRST} was written after" in refusal(cluster, folder, f"{table}=uneven", skip=UNREAD)
+
+    # A copy that took .metadata first, and was then copied with its times.
+    for seconds, file in enumerate([folder / ".metadata", *pieces]):
+        set_time(file, 1000 + 2 * seconds)
+    package.publish_files(cluster, folder, tables=[f"{table}=uneven"], skip=UNREAD)
+    package.verify(cluster, {table: ROWS})
+    set_time(pieces[0], 1060)
+    set_time(folder / ".metadata", 1010)
+    assert f"{FIRST} was written after" in refusal(cluster, folder, f"{table}=uneven", skip=UNREAD)
 
 
 def test_a_sharded_state_dict_is_held_to_its_index(cluster: Cluster, table: str, saved: Path) -> None:
@@ -163,7 +193,6 @@ def test_byte_order_marks_hide_nothing(cluster: Cluster, table: str, tmp_path: P
     (tmp_path / f"{table}_$folder$").touch()
     digest = hashlib.sha256(vectors.read_bytes()).hexdigest()
     (tmp_path / "SHA256SUMS").write_text(f"{digest}  {table}/vectors.npy\r\n", encoding=encoding)
-    (tmp_path / "run.json").write_text('{"name": "é"}', encoding=encoding)
     package.publish_files(cluster, tmp_path)
     np.save(vectors, ROWS[1:4])
     assert "does not match its checksums" in refusal(cluster, tmp_path)

@@ -8,6 +8,7 @@ from pathlib import Path
 import ml_dtypes
 import numpy as np
 import pytest
+import safetensors.torch
 
 import sheaf as package
 from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, paused, run, running_cluster
@@ -52,6 +53,37 @@ def test_an_export_restores_a_lost_cluster(tmp_path: Path) -> None:
         assert package.verify(new, tables) == 1
         shutil.rmtree(out / "int8")
         assert "int8/ids.npy is missing" in refusal(new, "publish", out)
+
+
+def test_an_export_keeps_its_metadata_and_is_restored_only_whole(cluster: Cluster, tmp_path: Path) -> None:
+    tables = {
+        "plain": VECTORS,
+        "brain": random_bits(9, 2, ml_dtypes.bfloat16),
+        "sheaf-metadata.json": VECTORS,
+    }
+    meta = {"dense": 'weights/"é"\n.pt', "step": "900"}
+    package.publish(cluster, tables, model="exported", meta=meta)
+    sheaf(cluster, "export", "--model", "exported", out := tmp_path / "out")
+
+    def restored(model: str, *flags: str) -> object:
+        sheaf(cluster, "publish", "--model", model, *flags, out)
+        return sheaf(cluster, "versions", "--model", model)[-1]["meta"]
+
+    assert restored("whole") == meta
+    assert restored("relabelled", "--meta", "step=1") == meta | {"step": "1"}
+    assert restored("chosen", "--table", "plain") == {}
+    assert safetensors.torch.load_file(out / "brain" / "vectors.safetensors")["vectors"].shape == (9, 2)
+
+    for lost in (file for file in list(out.rglob("*")) if file.is_file()):
+        lost.rename(tmp_path / "lost")
+        assert re.search("SHA256SUMS|has no vectors", refusal(cluster, "publish", out))
+        (tmp_path / "lost").rename(lost)
+    # The copy has come as far as one file.
+    for name in ("plain/vectors.npy", "brain/vectors.safetensors"):
+        (copy := tmp_path / f"copy-{name[0]}" / name).parent.mkdir(parents=True)
+        shutil.copy(out / name, copy)
+        assert "give --skip SHA256SUMS" in refusal(cluster, "publish", copy.parents[1])
+    sheaf(cluster, "publish", "--model", "partial", "--skip", "SHA256SUMS", copy.parents[1])
 
 
 def test_a_refused_export_leaves_nothing(cluster: Cluster, table: str, tmp_path: Path) -> None:

@@ -58,7 +58,7 @@ def test_a_spark_folder_with_all_its_quirks(
     result = client.lookup({table: [1, -1, -2, 2, 3, 4]}, deadline_ms=DEADLINE_MS)
     assert result[table].ravel().tolist() == list(range(1, 13))
     assert progress[-1] == (6, 6)
-    assert sheaf.verify(cluster, {table: sheaf.ParquetTable(folder)}) == result.version
+    assert sheaf.verify(cluster, {table: sheaf.ParquetTable(folder, expected_rows=6)}) == result.version
 
 
 def test_float16_keeps_its_bits_and_a_file_can_be_a_delta(

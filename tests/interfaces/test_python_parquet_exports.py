@@ -1,7 +1,10 @@
 """Parquet folders as Spark, Databricks, pyarrow, pandas, Dask and Ray leave them, whole or damaged."""
 
+import ast
+import datetime
 import json
 import os
+import re
 import shutil
 import zlib
 from collections.abc import Callable
@@ -142,11 +145,11 @@ S3_MARKER = add("_SUCCESS", json.dumps({"committer": "magic", "filenames": [f"/o
 
 WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
     "spark": (spark, {}),
-    "spark_empty_partition": (lambda folder: spark(folder, [spark_name(1), spark_name(4)]), {}),
+    "spark_empty_partition": (lambda folder: spark(folder, [spark_name(1), spark_name(4)]), COUNTED),
     "spark_appended": (lambda folder: spark(folder, [spark_name(0), spark_name(0, OTHER_JOB)]), {}),
     "spark_files_of_one_task": (lambda folder: spark(folder, [spark_name(0), spark_name(0, file=1)]), {}),
     "spark_partitions": (
-        lambda folder: spark(folder, [f"{day}/{spark_name(0)}" for day in ("_d=1", "_d=2")]),
+        lambda folder: spark(folder, [f"{day}/{spark_name(0)}" for day in ("_day=1", "_day=2")]),
         {},
     ),
     "spark_failed_attempt": (steps(stale("_temporary/0/part-0.parquet"), spark, finished_at(2**32)), {}),
@@ -169,16 +172,13 @@ WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
     "page_checksums": (checksummed_pages, COUNTED),
     "pandas_range_index": (range_index(500, 560, 1, frame()), COUNTED),
     "pandas_falling_index": (range_index(559, 499, -1, frame().sort_by([("id", "descending")])), COUNTED),
-    "plain_columns": (with_columns(title=["x", None], bias=[0.5], grade=["a", "d"], tags=[["delete"]]), {}),
-    "spanish_column": (with_columns(nombre_del_autor=["x"]), {}),
-    "nested_columns": (with_columns(about=[{"year": 1, "by": {"name": "x"}}], nothing=[None]), {}),
-    "words_as_a_column": (with_columns(token=["delete", *map(str, range(ROWS - 1))]), {}),
-    "feed_of_writes_only": (with_columns(_change_type=["insert", "update_postimage"], op=["c", "u"]), {}),
-    "nothing_deleted": (with_columns(is_deleted=[False], deleted_at=pa.nulls(ROWS, pa.date32())), {}),
-    "no_flags": (with_columns(normalised=[True], stars=[0, 1, 2], shard=[0, 1]), {}),
+    "word_in_a_uuid": (lambda folder: spark(folder, [spark_name(0, JOB.replace("0c41", "dead"))]), {}),
+    "word_in_a_hash": (steps(parts("part-0-7dead41c.parquet", "part-1-20571938.parquet"), DONE), {}),
+    "uuid_for_each_part": (lambda folder: spark(folder, [spark_name(0), spark_name(1, OTHER_JOB)]), {}),
+    "unlike_names_counted": (parts("eu.parquet", "us.parquet"), COUNTED),
+    "skipped_partition": (steps(parts("c=eu/a.parquet", "c=us/a.parquet"), DONE), {"skip": ["c"]}),
     "skipped_flag": (with_columns(adult=[True, False]), {"skip": ["adult"]}),
     "skipped_digest": (steps(parts("a.parquet"), DONE, add("a.parquet.md5", "0" * 32)), {"skip": ["*.md5"]}),
-    "codes_with_labels": (with_columns("uint8", title=["x"], clicks=[3]), {}),
     "skipped_by_the_caller": (
         steps(with_columns(op=["d"]), add("vocab.txt"), stale("_old/a.parquet")),
         {"skip": ["op", "*.txt", "_old"]},
@@ -223,24 +223,26 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
     "one_number_twice": (steps(parts(*HUB), stale("train-00001-of-00003-0.parquet")), {}, "two files"),
     "part_beyond_the_count": (steps(parts(*HUB), stale("train.parquet")), {}, "none of the parts"),
     "pandas_index_of_other_rows": (range_index(0, 100, 1, frame()), COUNTED, "range of 100 IDs"),
-    "delta_feed": (with_columns(_change_type=["insert", "update_preimage"]), {}, "update_preimage"),
-    "debezium": (with_columns(**{"__op": ["c", "d"]}), {}, "'__op' has the value 'd'"),
-    "numbered_operations": (with_columns(**{"__$operation": [2, 1]}), {}, "operation"),
-    "feed_under_any_name": (with_columns(what=["I", "U", "D"]), {}, "'what' has the value 'd'"),
-    "state": (with_columns(state=pa.array(["on", "DELETED"] * 30).dictionary_encode()), {}, "'deleted'"),
-    "nested_flag": (with_columns(meta=[{"isDeleted": False}, {"isDeleted": True}]), {}, "meta.isDeleted"),
-    "time_of_deletion": (with_columns(deleted_at=[None, 1_800_000_000]), {}, "deleted_at"),
-    "short_flag": (with_columns(del_flag=[0, 1]), {}, "del_flag"),
-    "history": (with_columns(is_current=[True, False]), {}, "is_current"),
-    "flag_under_any_name": (with_columns(zapped=[False, True]), {}, "'zapped' has only"),
-    "flag_of_integers": (with_columns(sign=[1, -1]), {}, "'sign' has only"),
-    "flag_of_letters": (with_columns(obsolete=["N", "Y"]), {}, "'obsolete' has only"),
-    "flag_or_null": (with_columns(x=[None, True]), {}, "'x' has only"),
-    "flag_in_the_last_part": (with_columns(x=[0] * (ROWS - 20) + [1] * 20), {}, "'x' has only"),
-    "flag_in_folders": (steps(parts("x=0/a.parquet", "x=1/a.parquet"), DONE), {}, "'x' has only"),
-    "numbered_states": (with_columns(status=[1, 2, 3]), {}, "'status' has only"),
+    "spark_lost_middle_part": (steps(spark, lose("*part-00001*")), {}, "part before part-00002"),
+    "spark_lost_first_part": (steps(parts(spark_name(1)), DONE), {}, "part before part-00001"),
+    "spark_lost_part_of_one_job": (
+        steps(parts(*map(spark_name, range(3)), spark_name(0, OTHER_JOB), spark_name(2, OTHER_JOB)), DONE),
+        {},
+        "part before",
+    ),
+    "dataset_gap": (steps(parts("part-0.parquet", "part-2.parquet"), DONE), {}, "part before part-2"),
+    "gap_in_any_names": (steps(parts(RAY[0], RAY[2]), DONE), {}, "part before 7_000002"),
+    "rows_of_another_name": (steps(spark, stale("purged.parquet")), {}, "purged.parquet are not named"),
+    "rows_in_another_folder": (steps(spark, stale(f"purged/{spark_name(0)}")), {}, "purged/.* are not named"),
+    "flag_in_folders": (steps(parts("x=0/a.parquet", "x=1/a.parquet"), DONE), {}, "not be read: 'x'"),
+    "states_in_folders": (steps(parts("state=inactive/a.parquet"), DONE), {}, "not be read: 'state'"),
+    "settings_beside_codes": (
+        steps(with_columns("uint8"), add("config.json", "{}")),
+        {},
+        "may hold the scales",
+    ),
     "wrong_digest": (steps(parts("a.parquet"), DONE, add("MD5SUMS", f"{0:032}  a.parquet")), {}, "MD5SUMS"),
-    "feed_in_folders": (steps(parts("op=u/a.parquet", "op=d/a.parquet"), DONE), {}, "'op' has the value 'd'"),
+    "feed_in_folders": (steps(parts("op=u/a.parquet", "op=d/a.parquet"), DONE), {}, "not be read: 'op'"),
     "scales": (with_columns("float16", row_scale=[0.5]), {}, "row_scale"),
     "scales_under_any_name": (with_columns("uint8", alpha=[0.5]), {}, "alpha"),
     "zero_points": (with_columns("uint8", offset=[128]), {}, "offset"),
@@ -275,6 +277,54 @@ def test_a_doubtful_export_is_refused(
     assert cluster.status()["version"] == version
 
 
+COLUMNS: dict[str, Any] = {
+    "_change_type": ["insert", "update_preimage"],
+    "__op": ["c", "d"],
+    "__$operation": [2, 1],
+    "what": ["I", "U", "D"],
+    "event": [b"insert", b"delete"],
+    "state": pa.array(["active", "inactive"] * 30).dictionary_encode(),
+    "meta": [{"isDeleted": False}, {"isDeleted": True}],
+    "valid_to": [None, datetime.date(2020, 1, 1)],
+    "obsolete": [True],
+    "is_current": [True, False],
+    "label": [0] * (ROWS - 20) + [1] * 20,
+    "status": [1, 2, 3],
+    "tags[]": [["delete"]],
+    "nothing": [None],
+    "norm": pa.array(np.ones(ROWS, np.float16)),
+    "image": pa.FixedShapeTensorArray.from_numpy_ndarray(VECTORS),
+    "written": pa.array(IDS, pa.timestamp("ns")),
+}
+
+
+@pytest.mark.parametrize("name", COLUMNS)
+def test_a_column_that_is_not_read_must_be_skipped(
+    cluster: Cluster, table: str, tmp_path: Path, name: str
+) -> None:
+    with_columns(**{name: COLUMNS[name]})(tmp_path)
+    with pytest.raises(sheaf.InvalidArgumentError, match=re.escape(f"not be read: {name!r}")) as refusal:
+        sheaf.publish_parquet(cluster, {table: tmp_path})
+    skip = ast.literal_eval(str(refusal.value).rpartition("skip=")[2].removesuffix(")"))
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, skip=skip)})
+    sheaf.verify(cluster, {table: (IDS, VECTORS.astype(np.float32))})
+
+
+def test_a_deltas_settings_may_hold_deletes(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    steps(spark, add("meta.json", '{"gone": [7]}'))(tmp_path)
+    sheaf.publish_parquet(cluster, {table: tmp_path})
+    with pytest.raises(sheaf.InvalidArgumentError, match=r"may hold deletes.*skip=\['meta.json'\]"):
+        sheaf.publish_parquet(cluster, {table: tmp_path}, delta=True)
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, skip=["meta.json"])}, delta=True)
+
+
+def test_one_part_of_several_is_not_the_table(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    parts(*HUB)(tmp_path)
+    with pytest.raises(sheaf.InvalidArgumentError, match="only one part"):
+        sheaf.publish_parquet(cluster, {table: tmp_path / HUB[0]})
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path / HUB[0], expected_rows=ROWS // 3)})
+
+
 def test_a_piece_of_a_dataset_is_held_to_the_records_above_it(
     cluster: Cluster, table: str, tmp_path: Path
 ) -> None:
@@ -293,7 +343,9 @@ def test_what_is_passed_over_is_named(
 ) -> None:
     spark(tmp_path, ["day=1/a.parquet"], frame(title=["x"]))
     steps(add("README.md"), add("vocab.txt"))(tmp_path)
-    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, skip=["vocab.*"])}, dry_run=True)
+    sheaf.publish_parquet(
+        cluster, {table: sheaf.ParquetTable(tmp_path, skip=["vocab.*", "title"])}, dry_run=True
+    )
     assert all(name in caplog.text for name in ("README.md", "vocab.txt", "day, title"))
 
 

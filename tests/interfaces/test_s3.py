@@ -3,7 +3,9 @@
 import hashlib
 import itertools
 import re
+import signal
 import subprocess
+import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,7 +16,7 @@ import pytest
 import sheaf as package
 from tests.interfaces.s3_server import BUCKET, HOST, Reply, Store, free_ports, running_store
 from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, run
-from tests.interfaces.test_checkpoints import ROWS, unpack
+from tests.interfaces.test_checkpoints import ROWS, UNREAD, unpack
 
 IDS = np.arange(50_000) * 3
 VECTORS = np.random.default_rng(0).random((len(IDS), 64), np.float32)
@@ -40,9 +42,9 @@ def publish(cluster: Cluster, environment: dict[str, str], *arguments: object) -
     run(SHEAF, "publish", "--cluster", cluster.folder, *arguments, env=environment)
 
 
-def refusal(cluster: Cluster, environment: dict[str, str], url: str) -> str:
+def refusal(cluster: Cluster, environment: dict[str, str], url: str, *flags: str) -> str:
     before = cluster.status()["version"]
-    command = [str(SHEAF), "publish", "--cluster", str(cluster.folder), url]
+    command = [str(SHEAF), "publish", "--cluster", str(cluster.folder), *flags, url]
     done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 1
     assert cluster.status()["version"] == before
@@ -53,7 +55,10 @@ def test_only_the_chosen_pieces_are_fetched(
     cluster: Cluster, store: Store, table: str, tmp_path: Path
 ) -> None:
     root = store.upload(unpack(tmp_path), "day=1/a b+c&é%")
-    publish(cluster, store.environment(), "--table", f"{table}=grid", f"{root}/distributed/")
+    metadata = (tmp_path / "checkpoints" / "distributed" / ".metadata").read_bytes()
+    assert store.send("PUT", "day=1/a b+c&é%/distributed/.metadata", metadata)  # Last, as PyTorch writes it.
+    skips = [word for name in UNREAD for word in ("--skip", name)]
+    publish(cluster, store.environment(), "--table", f"{table}=grid", *skips, f"{root}/distributed/")
     package.verify(cluster, {table: ROWS})
 
     (tmp_path / "two").mkdir()
@@ -112,6 +117,57 @@ def test_faults_are_retried(cluster: Cluster, store: Store, table: str, url: str
     package.verify(cluster, {table: (IDS, VECTORS)})
     with store.relay(lambda *_: Reply(500, {}, b"")) as environment:
         assert "HTTP 500, after 2 attempts" in refusal(cluster, environment | {"AWS_MAX_ATTEMPTS": "2"}, url)
+
+
+@pytest.mark.parametrize(
+    ("failure", "listing", "cause"),
+    [
+        (Reply(403, {}, b""), False, "--skip"),
+        (Reply(400, {}, b""), True, "cannot list"),
+        (Reply(408, {}, b""), False, "does not match"),
+        (Reply(502, {}, bytes(100_000)), False, "does not match"),
+    ],
+    ids=["denied", "not listed", "timed out", "long error page"],
+)
+def test_checksums_beside_the_prefix_are_read_or_fail_the_publish(
+    cluster: Cluster, store: Store, table: str, url: str, failure: Reply, listing: bool, cause: str
+) -> None:
+    assert store.send("PUT", f"{table}/SHA256SUMS", f"{0:064}  {table}/vectors.npy\n".encode())
+    failures = [failure]
+
+    def fail_once(url: str, headers: dict[str, str], forward: Forward) -> Reply:
+        chosen = url.endswith(f"prefix={table}%2F" if listing else "SHA256SUMS")
+        return failures.pop() if chosen and failures else forward()
+
+    with store.relay(fail_once) as environment:
+        assert cause in refusal(cluster, environment, f"{url}/{table}", "--table", table)
+    assert not failures
+
+
+def test_ctrl_c_ends_a_publish_from_a_silent_store(
+    cluster: Cluster, store: Store, table: str, url: str
+) -> None:
+    silent, ended = threading.Event(), threading.Event()
+
+    def fall_silent(url: str, headers: dict[str, str], forward: Forward) -> Reply:
+        start = re.search(r"\d+", headers.get("Range", "0"))
+        if start and int(start[0]) > VECTORS.nbytes / 4:
+            silent.set()
+            ended.wait()
+        return forward()
+
+    with store.relay(fall_silent) as environment:
+        command = [str(SHEAF), "publish", "--cluster", str(cluster.folder), "--key", table, url]
+        environment |= {"AWS_MAX_ATTEMPTS": "1000"}
+        with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as publisher:
+            try:
+                assert silent.wait(PATIENCE_S)
+                publisher.send_signal(signal.SIGINT)
+                assert "interrupted" in publisher.communicate(timeout=PATIENCE_S)[1]
+            finally:
+                publisher.kill()
+                ended.set()
+    assert all(draft["phase"] != "open" for draft in cluster.status()["drafts"])
 
 
 @pytest.mark.parametrize("key", ["vectors.npy", "ids.npy", "deleted.npy"])

@@ -1,6 +1,7 @@
 """Files as NumPy, PyTorch and safetensors really save them, through `sheaf publish` and `sheaf lookup`."""
 
 import json
+import os
 import subprocess
 import zipfile
 from collections.abc import Iterable
@@ -14,6 +15,7 @@ import safetensors.torch
 import torch
 from numpy.typing import NDArray
 
+from sheaf import Client
 from tests.interfaces.support import DEADLINE_MS, PATIENCE_S, SHEAF, Cluster, run
 
 Array = NDArray[Any]
@@ -172,6 +174,15 @@ def test_dry_run_and_verify_follow_a_delta(cluster: Cluster, table: str, tmp_pat
     assert sheaf(cluster, "verify", "--delta", "--through-routers", delta)["matches"]
     assert sheaf(cluster, "verify", "--version", first, full)["matches"]
     assert "differs" in refusal(cluster, "verify", full)
+
+
+def test_a_name_that_is_not_utf8_hides_no_table_from_python(cluster: Cluster, tmp_path: Path) -> None:
+    for name in (b"caf\xe9", b"plain"):
+        save(tmp_path / os.fsdecode(name), vectors=np.zeros((3, 1), np.uint8))
+    words = [SHEAF, "publish", "--cluster", cluster.folder, "--model", "latin", tmp_path]
+    run(*words, errors="replace")
+    with Client(cluster, model="latin") as client:
+        assert sorted(client.describe().tables) == ["caf\ufffd", "plain"]
 
 
 def test_plan_needs_no_cluster(tmp_path: Path) -> None:

@@ -8,9 +8,10 @@ import io
 import json
 import os
 import pickle
+import shlex
 import subprocess
 import zlib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -33,7 +34,8 @@ IDS = np.arange(ROWS)[::-1] * 7 + 1000
 ROW_OF = {int(each): row for row, each in enumerate(IDS)}
 KEYED = {"TABLE/ids.npy": IDS, "TABLE/vectors.npy": VECTORS}
 NUMBERED = {"TABLE/vectors.npy": VECTORS}
-DENSE = {"top.weight": VECTORS[:2], "top.bias": VECTORS[0], "norm.num_batches_tracked": np.array(9)}
+WEIGHTS = {"top.weight": VECTORS[:2], "top.bias": VECTORS[0]}
+DENSE = WEIGHTS | {"norm.num_batches_tracked": np.array(9)}
 MODEL = {"model.safetensors": {"TABLE.weight": VECTORS} | DENSE}
 CONFIG = {"architectures": ["TwoTower"], "layers": [512, 256], "id2label": {"0": "no"}, "pad_token_id": 0}
 FEW = {"TABLE/vectors.npy": VECTORS[:3]}
@@ -57,12 +59,14 @@ class Output:
     path: str = "."
     rows: Any = field(default_factory=lambda: VECTORS)
     keyed: bool = False
+    needs: str = ""  # Further flags, without which it is refused, and which the refusal ends with.
 
     def write(self, folder: Path, table: str) -> list[object]:
         """Returns the command's arguments."""
         for name, content in self.files.items():
             write_file(folder / name.replace("TABLE", table), content, table)
-        return [*self.flags.replace("TABLE", table).split(), folder / self.path.replace("TABLE", table)]
+        flags = shlex.split(f"{self.flags} {self.needs}".replace("TABLE", table))
+        return [*flags, folder / self.path.replace("TABLE", table)]
 
 
 def write_file(file: Path, content: Any, table: str) -> None:
@@ -78,6 +82,14 @@ def write_file(file: Path, content: Any, table: str) -> None:
         notes = json.loads(json.dumps(tensors.pop("notes", None)).replace("TABLE", table))
         if file.suffix == ".npz":
             np.savez(file, **tensors)
+        elif file.suffix == ".pt":
+            torch.save(
+                {
+                    name: torch.tensor(each) if isinstance(each, np.ndarray) else each
+                    for name, each in tensors.items()
+                },
+                file,
+            )
         else:
             safetensors.numpy.save_file({name: each.copy() for name, each in tensors.items()}, file, notes)
     else:
@@ -86,6 +98,12 @@ def write_file(file: Path, content: Any, table: str) -> None:
 
 def sharding(row: int, column: int) -> dict[str, str]:
     return {"DCP_SHARDING_INFO": json.dumps({"TABLE.weight": {"saved_offsets": [row, column]}})}
+
+
+def with_attribute(**attributes: Any) -> torch.Tensor:
+    tensor = torch.nn.Parameter(torch.tensor(VECTORS))
+    vars(tensor).update(attributes)
+    return tensor
 
 
 def digest(array: Any, algorithm: str = "sha256") -> bytes:
@@ -111,21 +129,69 @@ PUBLISHED = {
         | {name: b"PK" for name in ("optimizer.pt", "scheduler.pt", "rng_state_0.pth", "training_args.bin")},
         CHOOSE,
         "config.json",
+        needs="--skip config.json --skip norm.num_batches_tracked --skip optimizer.pt "
+        "--skip pytorch_model.bin --skip rng_state_0.pth --skip scheduler.pt --skip training_args.bin",
     ),
     "settings, metrics and logs": Output(
         NUMBERED
         | {"TABLE/meta.json": {"epoch": 1, "version": 2}, "hparams.yaml": b"lr: 0.1\nlayers:\n- 512\n- 256\n"}
         | {"metrics.json": b'{"loss": NaN}', "train.log": b"step 1", "events.out.tfevents.1.host": b"\0"},
         says="numbered from 0",
+        needs="--skip events.out.tfevents.1.host --skip hparams.yaml --skip meta.json --skip metrics.json "
+        "--skip train.log",
     ),
+    "the same beside a table with IDs": Output(
+        KEYED
+        | {"TABLE/meta.json": {"epoch": 1}, "config.json": CONFIG, "train.log": b"1", "optimizer.pt": b"PK"},
+        says="train.log",
+        keyed=True,
+    ),
+    "markers, a README and a licence": Output(
+        NUMBERED | {"README.md": b"#", "LICENSE": b"", "_SUCCESS": b""}
+    ),
+    "a table among dense weights": Output({"m.safetensors": {"TABLE.weight": VECTORS} | WEIGHTS}, CHOOSE),
+    "a table beside others with their own IDs": Output(
+        NUMBERED
+        | {"a/vectors.npy": VECTORS[:9], "a/ids.npy": IDS[:9], "a/train.log": b""}
+        | {"m.safetensors": {"b.weight": CODES[:7], "b.ids": IDS[:7]}},
+        CHOOSE,
+    ),
+    "a note in the header": Output(
+        {"m.safetensors": {"TABLE": VECTORS, "notes": {"format": "pt", "base": "900"}}}, needs="--skip base"
+    ),
+    "an object in an archive": Output(
+        {"m.npz": {"TABLE": VECTORS, "config": {"lr": 0.1}}}, CHOOSE, needs="--skip config"
+    ),
+    "a table's own folder of parts": Output(
+        {f"TABLE/part-{n}-of-2/vectors.npy": rows for n, rows in enumerate(np.split(VECTORS, 2))},
+        CHOOSE,
+        path="TABLE",
+    ),
+    "PyTorch files in the folders of parts": Output(
+        {f"TABLE/part-{n}-of-2/rows.pt": {"vectors": VECTORS[n::2], "ids": IDS[n::2]} for n in range(2)},
+        keyed=True,
+    ),
+    "files of parts": Output(
+        {
+            f"TABLE/{name}-{n}-of-2.npy": each[n::2]
+            for name, each in (("ids", IDS), ("vectors", VECTORS))
+            for n in range(2)
+        },
+        keyed=True,
+    ),
+    "a buffer": Output({"m.pt": {"TABLE.weight": torch.nn.Buffer(torch.tensor(VECTORS))}}),
     "Hadoop's markers": Output(KEYED | {"TABLE/.ids.npy.crc": b"crc", "_SUCCESS": b""}, keyed=True),
     "a folder of logs beside a chosen table": Output(
-        MODEL | {"runs/a/events.out.tfevents.1": b""}, CHOOSE, "runs"
+        MODEL | {"runs/a/events.out.tfevents.1": b""},
+        CHOOSE,
+        "runs",
+        needs="--skip norm.num_batches_tracked --skip runs",
     ),
     "another table's IDs": Output(
         NUMBERED | {"other/vectors.npy": VECTORS, "other/ids.npy": IDS, "other_ids.csv": IDS},
         CHOOSE,
         "other_ids.csv",
+        needs="--skip other --skip other_ids.csv",
     ),
     "anything beside a chosen table with IDs": Output(
         KEYED | {"train.csv": IDS}, CHOOSE, "train.csv", keyed=True
@@ -140,12 +206,13 @@ PUBLISHED = {
         }
         | {"item_id_map.json": ROW_OF},
         "--table TABLE=user_id",
+        needs="--skip item_id.momentum1 --skip item_id_map.json --skip user_id.momentum1",
     ),
     "a skipped vocabulary": Output(
-        MODEL | {"vocab.json": {"a": 0, "b": 1}}, f"{CHOOSE} --skip vocab.*", "vocab.json"
+        MODEL | {"vocab.json": {"a": 0, "b": 1}}, f"{CHOOSE} --skip vocab.* --skip norm.*", "vocab.json"
     ),
     "one array among others": Output(
-        {"a.npy": VECTORS, "b.npy": CODES, "b_ids.npy": IDS}, CHOOSE, path="a.npy"
+        {"a.npy": VECTORS, "b.npy": CODES, "b_ids.npy": IDS}, CHOOSE, path="a.npy", needs="--skip b_ids.npy"
     ),
     "an archive beside a table's folder": Output(
         {"TABLE.npz": {"ids": IDS, "vectors": VECTORS}, "zTABLE/vectors.npy": CODES}, keyed=True
@@ -165,7 +232,7 @@ PUBLISHED = {
                 "weight_map": {"a.weight": FIRST, "b.weight": SECOND},
             }
         },
-        CHOOSE,
+        "--table TABLE=a",
     ),
     "a distributed checkpoint of whole tensors": Output(
         {"model-00001-of-00001.safetensors": {"TABLE.weight": VECTORS, "notes": sharding(0, 0)}}
@@ -199,9 +266,10 @@ PUBLISHED = {
         },
         CHOOSE,
         rows=CODES,
+        needs="--skip other.weight_scale --skip position_ids --skip TABLE.momentum1",
     ),
     "codes with their scales chosen too": Output(
-        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.weight_scale": SCALES} | DENSE},
+        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.weight_scale": SCALES} | WEIGHTS},
         f"{CHOOSE} --table TABLE.weight_scale",
         rows=CODES,
     ),
@@ -214,8 +282,79 @@ PUBLISHED = {
     ),
 }
 
+KEYED_TENSORS = {"TABLE.weight": VECTORS, "TABLE.ids": IDS}
+DELTA = f"{CHOOSE} --delta"
 REFUSED = {
-    "a few IDs among settings": Output(FEW | {"meta.json": {"users": [7, 90, 4]}}, says="under 'users'"),
+    "deletes of no table": Output(
+        {"m.safetensors": KEYED_TENSORS | {"deleted": IDS[:1]}}, DELTA, "--skip deleted"
+    ),
+    "deletes in an archive of their own": Output(
+        KEYED | {"deleted.npz": {"deleted": IDS[:1]}}, DELTA, "--skip deleted"
+    ),
+    "deletes under a longer name": Output(
+        {"m.npz": KEYED_TENSORS | {"module.TABLE.deleted": IDS[:1]}}, DELTA, "may hold deletes"
+    ),
+    "deletes in the header": Output(
+        {"m.safetensors": KEYED_TENSORS | {"notes": {"gone": "7"}}}, DELTA, "--skip gone"
+    ),
+    "deletes that became floats": Output(
+        {"m.npz": KEYED_TENSORS | {"gone": np.array([7.0, 8.0])}}, DELTA, "--skip gone"
+    ),
+    "deletes as scalar tensors": Output(
+        {"m.pt": KEYED_TENSORS | {"TABLE.deleted": [*torch.tensor(IDS[:2])]}}, DELTA, "may hold deletes"
+    ),
+    "a delta's rows under a longer name": Output(
+        {"m.npz": {"module.TABLE.weight": VECTORS, "module.TABLE.ids": IDS, "TABLE.deleted": IDS[:1] + 1}},
+        DELTA,
+        "--skip module.",
+    ),
+    "IDs as scalar tensors": Output(
+        {"m.pt": {"TABLE.weight": VECTORS, "TABLE.ids": [*torch.tensor(IDS)]}}, CHOOSE, ".ids.*'"
+    ),
+    "IDs as Python's floats": Output(
+        {"m.pt": {"TABLE": VECTORS, "order": (IDS * 1.0).tolist()}}, CHOOSE, "--skip order"
+    ),
+    "IDs as a tensor's attribute": Output(
+        {"m.pt": {"TABLE": with_attribute(order=torch.tensor(IDS))}}, CHOOSE, ".order"
+    ),
+    **{
+        f"IDs as a column of {kind}": Output(
+            {"m.npz": {"TABLE": VECTORS, "order": IDS.astype(kind)[:, None]}}, CHOOSE, "--skip order"
+        )
+        for kind in ("str", "float64", "float32", "int16")
+    },
+    "IDs that two tables share": Output(
+        {"m.npz": {"TABLE": VECTORS, "b": VECTORS, "b.ids": IDS}}, CHOOSE, "--skip b.ids"
+    ),
+    "a first row as a scalar": Output(
+        {"m.npz": {"TABLE": VECTORS, "base": np.array(80)}}, CHOOSE, "--skip base"
+    ),
+    "IDs in the model's other format": Output(
+        {"model.safetensors": {"TABLE.weight": VECTORS}, "model.pt": {"TABLE.ids": IDS}},
+        says="--skip model.pt",
+    ),
+    "a part in another format": Output(
+        {"m-0-of-2.safetensors": KEYED_TENSORS, "m-0-of-2.pt": KEYED_TENSORS, "m-1-of-2.pt": KEYED_TENSORS},
+        CHOOSE,
+        "lacks part",
+    ),
+    "a tied name that describes a table": Output(
+        {"m.safetensors": {"TABLE": VECTORS, "notes": {"viewed_table": "TABLE"}}},
+        says="--table viewed_table=",
+    ),
+    "a tied name that may be a slice": Output(
+        {"m.safetensors": {"fused.weight": VECTORS, "notes": {"TABLE.weight": "fused.weight"}}},
+        CHOOSE,
+        "=fused",
+    ),
+    "a tied name in a table's folder": Output(
+        {"TABLE/m.safetensors": {"fused.weight": VECTORS, "notes": {"TABLE.weight": "fused.weight"}}},
+        says="slice",
+    ),
+    "named tensors in the folders of ranks": Output(
+        {"rank0/m.safetensors": {"other": VECTORS}, "_SUCCESS": b""}, CHOOSE, "no table"
+    ),
+    "a few IDs among settings": Output(FEW | {"meta.json": {"users": [7, 90, 4]}}, says="meta.json"),
     "a few IDs in YAML": Output(FEW | {"meta.yaml": b"dim: 4\nusers:\n- 7\n- 90\n- 4\n"}, says="meta.yaml"),
     "a few names in TOML": Output(FEW | {"a.toml": b'users = ["ann", "bo", "cy"]'}, says="a.toml"),
     "a few IDs in a string": Output(FEW | {"meta.json": {"users": "7,90,4"}}, says="meta.json"),
@@ -252,7 +391,7 @@ REFUSED = {
     ),
     "a label encoder": Output(MODEL | {"encoder.joblib": pickle.dumps(IDS)}, CHOOSE, "encoder.joblib"),
     "a map in a folder of its own": Output(
-        MODEL | {"assets/lookup/part-0.parquet": b"PAR1"}, CHOOSE, "part-0"
+        MODEL | {"assets/lookup/part-0.parquet": b"PAR1"}, CHOOSE, "--skip assets"
     ),
     "IDs in an archive beside the model": Output(MODEL | {"extra.npz": {"order": IDS}}, CHOOSE, "order"),
     "IDs in a buffer": Output({"m.safetensors": {"TABLE.weight": VECTORS, "lut": IDS}}, CHOOSE, "lut"),
@@ -323,7 +462,7 @@ REFUSED = {
         "tied",
     ),
     "codes without their minima": Output(
-        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.lows": SCALES}}, CHOOSE, "scales"
+        {"m.safetensors": {"TABLE.weight": CODES, "TABLE.ids": IDS, "TABLE.lows": SCALES}}, CHOOSE, "scales"
     ),
     "codes without their file of scales": Output(
         {"TABLE/vectors.npy": CODES, "TABLE/ids.npy": IDS, "scales.npy": SCALES}, CHOOSE, "scales.npy"
@@ -343,6 +482,10 @@ REFUSED = {
 
 @pytest.mark.parametrize("output", PUBLISHED.values(), ids=PUBLISHED)
 def test_published(cluster: Cluster, table: str, tmp_path: Path, output: Output) -> None:
+    if output.needs:
+        message = refusal(cluster, "publish", *replace(output, needs="").write(tmp_path, table))
+        asked = message.rpartition(", give ")[2]
+        assert sorted(shlex.split(asked)) == sorted(shlex.split(output.needs.replace("TABLE", table)))
     arguments = output.write(tmp_path, table)
     words = [str(word) for word in (SHEAF, "publish", "--cluster", cluster.folder, *arguments)]
     done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S)
@@ -365,7 +508,9 @@ def test_tied_modules_are_both_served(cluster: Cluster, table: str, tmp_path: Pa
     safetensors.torch.save_model(
         torch.nn.ModuleDict(dict.fromkeys(names, shared)), str(tmp_path / "m.safetensors")
     )
-    sheaf(cluster, "publish", tmp_path)
+    flags = f"--table z{table}={table}, and --table {table}"
+    assert flags in refusal(cluster, "publish", tmp_path)
+    sheaf(cluster, "publish", *flags.replace(", and", "").split(), tmp_path)
     assert [served(cluster, name, range(ROWS)) for name in names] == [VECTORS.tobytes()] * 2
 
 

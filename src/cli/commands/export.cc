@@ -60,7 +60,7 @@ Status RunExport(const ExportFlags& flags) {
       return sink(batch.ids, batch.rows);
     });
   };
-  SHEAF_TRY(WriteVersionFolder(flags.out, Cat("Sheaf version ", manifest.number), manifest.tables, fill));
+  SHEAF_TRY(WriteVersionFolder(flags.out, manifest, fill));
   meter.EndLine();
   if (flags.json) {
     PrintJson(Json::Object({{"version", manifest.number}, {"rows", total}}));

@@ -2,6 +2,7 @@
 
 #include "base/thread.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/publishing.h"
 #include "net/hello.h"
 #include "s3/s3_storage.h"
 
@@ -10,7 +11,7 @@ int main(int argc, char** argv) {
   // Find etcd as every other peer is found. gRPC's own resolver waits for DNS even if /etc/hosts has the
   // name.
   setenv("GRPC_DNS_RESOLVER", "native", 0);
-  sheaf::MountS3(sheaf::MakeS3Storage(sheaf::S3Settings::From(std::getenv)));
+  sheaf::MountS3(sheaf::MakeS3Storage(sheaf::S3Settings::From(std::getenv), sheaf::StopRequested));
 
   sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
   AddClusterCommands(root);

@@ -155,9 +155,11 @@ PublisherOptions StartPublishing(const ClusterFlags& flags) {
   CatchStopSignalsOnce();
   return {.cluster = flags.cluster,
           .on_progress = ReportOnStderr("sent"),
-          .interrupted = [] { return stop_requested.load(); },
+          .interrupted = StopRequested,
           .model = flags.model};
 }
+
+bool StopRequested() { return stop_requested; }
 
 void PrintPublished(const ClusterFlags& flags, const Published& published) {
   if (published.repeated)

@@ -62,6 +62,8 @@ std::function<void(const Progress&)> ReportOnStderr(std::string verb);
 // not slow a ranker on the same machine. SIGINT or SIGTERM makes it clean up and stop; a second one ends the
 // process at once.
 PublisherOptions StartPublishing(const ClusterFlags& flags);
+// Whether such a signal has come. Any thread may ask.
+bool StopRequested();
 
 void PrintPublished(const ClusterFlags& flags, const Published& published);
 

@@ -1,0 +1,28 @@
+// What `sheaf export` writes besides the arrays of a version folder (journal/bug-export-partial-copy.md).
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "model/model_name.h"
+
+namespace sheaf {
+
+// Lists every other file.
+inline constexpr std::string_view kExportSums = "SHA256SUMS";
+// Holds the version's metadata, if it has any.
+inline constexpr std::string_view kExportMetadata = "sheaf-metadata.json";
+// Starts the padding of each array's header, so that any one file of a partial copy asks for the list. To
+// other readers of .npy and safetensors it is only blank space.
+inline constexpr std::string_view kExportMark = " \t \t\t \t\t\t ";
+
+inline bool HasExportMark(std::string_view header) {
+  return header.find(kExportMark) != std::string_view::npos;
+}
+
+std::string ExportMetadataText(const Metadata& meta);
+Result<Metadata> ReadExportMetadata(const std::filesystem::path& file);
+
+}  // namespace sheaf

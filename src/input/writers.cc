@@ -1,0 +1,128 @@
+#include "input/writers.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/fsuid.h>
+#include <sys/inotify.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+#include "input/storage.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+using Outcome = WriterSearch::Outcome;
+
+Fd OpenToRead(const fs::path& file) { return Fd(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)); }
+
+bool LiesOn(const fs::path& file, uint32_t file_system) {
+  struct statfs info{};
+  return statfs(file.c_str(), &info) == 0 && static_cast<uint32_t>(info.f_type) == file_system;
+}
+
+// The kernel refuses a read lease while anyone has the file open or mapped for writing, in any container. It
+// answers only the file's owner and a holder of CAP_LEASE, and knows nothing of other machines.
+Outcome TryLease(const Fd& file) {
+  // A writer that opens the file during the lease causes a signal. SIGIO would end the process.
+  if (fcntl(file.get(), F_SETSIG, SIGURG) != 0) return Outcome::kUnknown;
+  if (fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0)
+    return errno == EAGAIN ? Outcome::kWriter : Outcome::kUnknown;
+  fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  return Outcome::kNone;
+}
+
+// In a container, root has no CAP_LEASE, but may act for any user. That changes only this thread's identity,
+// but the kernel also clears two settings, which the host process may rely on.
+Outcome TryLeaseAs(uid_t owner, const Fd& file) {
+  const int dumpable = prctl(PR_GET_DUMPABLE);
+  int parent_death_signal = 0;
+  prctl(PR_GET_PDEATHSIG, &parent_death_signal);
+  const int own = setfsuid(owner);
+  const Outcome outcome = TryLease(file);
+  setfsuid(static_cast<uid_t>(own));
+  prctl(PR_SET_DUMPABLE, static_cast<uint64_t>(dumpable));
+  prctl(PR_SET_PDEATHSIG, static_cast<uint64_t>(parent_death_signal));
+  return outcome;
+}
+
+}  // namespace
+
+Outcome WriterSearch::Find(const fs::path& file) {
+  if (IsInS3(file)) return Outcome::kNone;
+  const Fd opened = OpenToRead(file);
+  struct stat info{};
+  if (!opened.valid() || fstat(opened.get(), &info) != 0) return Outcome::kUnknown;
+  Outcome outcome = TryLease(opened);
+  if (outcome == Outcome::kUnknown && geteuid() == 0 && info.st_uid != 0)
+    outcome = TryLeaseAs(info.st_uid, opened);
+  // On overlayfs a map keeps open only the file underneath, which a lease does not see.
+  const bool may_miss_maps = outcome == Outcome::kUnknown || LiesOn(file, OVERLAYFS_SUPER_MAGIC);
+  return may_miss_maps && IsMapped(file, info.st_ino) ? Outcome::kWriter : outcome;
+}
+
+bool WriterSearch::IsMapped(const fs::path& file, uint64_t inode) {
+  std::error_code error;
+  if (!maps_) {
+    std::vector<SharedMap>& maps = maps_.emplace();
+    for (fs::directory_iterator process("/proc", error), end; !error && process != end;
+         process.increment(error)) {
+      std::ifstream lines(process->path() / "maps");
+      for (std::string line; std::getline(lines, line);) {
+        std::istringstream fields(line);
+        std::string rights;
+        std::string unused;
+        SharedMap map;
+        std::string path;
+        fields >> unused >> rights;
+        if (!rights.starts_with("rw") || !rights.ends_with('s')) continue;
+        std::getline(fields >> unused >> unused >> map.inode >> std::ws, path);
+        map.path = process->path() / "root" / fs::path(path).relative_path();
+        maps.push_back(std::move(map));
+      }
+    }
+  }
+  // Depending on the kernel, a map shows the inode and the path of the overlay's file or of the one
+  // underneath.
+  const fs::path name = RealPath(file).filename();
+  return std::ranges::any_of(*maps_, [&](const SharedMap& map) {
+    return map.path.filename() == name && (map.inode == inode || fs::equivalent(map.path, file, error));
+  });
+}
+
+bool HasHole(const fs::path& file) {
+  if (IsInS3(file)) return false;
+  const Fd opened = OpenToRead(file);
+  const off_t hole = lseek(opened.get(), 0, SEEK_HOLE);
+  return hole >= 0 && hole < lseek(opened.get(), 0, SEEK_END);
+}
+
+Status SilentWrites::Watch(const fs::path& file) {
+  if (IsInS3(file) || !LiesOn(file, TMPFS_MAGIC)) return {};
+  const std::scoped_lock lock(mutex_);
+  if (!events_.valid()) events_ = Fd(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  const int watch = events_.valid() ? inotify_add_watch(events_.get(), file.c_str(), IN_CLOSE_WRITE) : -1;
+  if (watch < 0) return ErrnoError(Cat("cannot watch ", file, " for changes (see the limits in fs.inotify)"));
+  files_.emplace(watch, file);
+  return {};
+}
+
+Status SilentWrites::Check() {
+  const std::scoped_lock lock(mutex_);
+  inotify_event event{};  // That of a file has no name after it.
+  if (state_.ok() && events_.valid() && read(events_.get(), &event, sizeof event) > 0)
+    state_ = ChangedWhileRead(files_[event.wd]);
+  return state_;
+}
+
+}  // namespace sheaf

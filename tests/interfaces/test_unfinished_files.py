@@ -1,0 +1,86 @@
+"""Files whose writer is still at work, or has died, wherever a trainer may keep them."""
+
+import hashlib
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import sheaf as package
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster
+from tests.interfaces.test_trainer_files import refusal, save, sheaf
+
+VECTORS = np.ones((1000, 4), np.uint8)
+# Maps the file, closes its descriptor, and runs a command.
+MAPPING_WRITER = """
+import ctypes, mmap, os, subprocess, sys
+file = os.open(sys.argv[1], os.O_RDWR)
+size, rights = ctypes.c_size_t(100), mmap.PROT_READ | mmap.PROT_WRITE
+assert ctypes.CDLL(None).mmap(None, size, rights, mmap.MAP_SHARED, file, ctypes.c_long(0)) != -1
+os.close(file)
+sys.exit(subprocess.run(sys.argv[2:]).returncode)
+"""
+
+
+def complaints(*command: object) -> str:
+    words = [str(word) for word in command]
+    return subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S).stderr
+
+
+def test_a_file_that_was_sized_and_not_filled(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    (file := tmp_path / table / "vectors.npy").parent.mkdir()
+    mapped = np.lib.format.open_memmap(file, "w+", np.uint8, (2**20, 16))
+    mapped[:1000] = 1
+    del mapped
+    assert "never written" in refusal(cluster, "publish", tmp_path)
+    file.with_suffix(".npy.sha256").write_text(hashlib.sha256(file.read_bytes()).hexdigest())
+    sheaf(cluster, "publish", "--dry-run", tmp_path)
+
+
+def test_a_file_in_memory_that_changes_through_a_map(cluster: Cluster, table: str) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        save(Path(folder) / table, vectors=VECTORS)
+        version = package.publish_files(cluster, folder)
+
+        def train(sent: int, total: int) -> None:
+            weights = np.load(Path(folder) / table / "vectors.npy", mmap_mode="r+")
+            weights += weights[0, 0]
+
+        with pytest.raises(package.InvalidArgumentError, match="changed while"):
+            package.publish_files(cluster, folder, on_progress=train)
+        assert cluster.status()["version"] == version
+
+
+def test_a_mapped_file_in_a_containers_own_file_system(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    save(tmp_path / "upper" / table, vectors=VECTORS)
+    for name in ("lower", "work", "root"):
+        (tmp_path / name).mkdir()
+    layers = ",".join(f"{name}dir={tmp_path / name}" for name in ("lower", "upper", "work"))
+    mounted = ["unshare", "--mount", "sh", "-c", 'mount -t overlay -o "$1" none "$2" && shift 2 && "$@"']
+    mounted += ["sh", layers, str(root := tmp_path / "root")]
+    if complaints(*mounted, "true"):
+        pytest.skip("NEEDS ROOT, to mount an overlay")
+    publish = [SHEAF, "publish", "--cluster", cluster.folder, "--dry-run", root]
+    assert "still open" not in complaints(*mounted, *publish)
+    writer = [sys.executable, "-c", MAPPING_WRITER, root / table / "vectors.npy"]
+    assert "still open for writing" in complaints(*mounted, *writer, *publish)
+
+
+def test_another_users_open_file(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    def without(*rights: str) -> list[str]:
+        dropped = ",".join(f"-{right}" for right in rights)
+        return ["setpriv", f"--bounding-set={dropped}", f"--inh-caps={dropped}"]
+
+    if os.geteuid() != 0 or complaints(*without("lease"), "true"):
+        pytest.skip("NEEDS ROOT, to give a file away and to drop capabilities")
+    save(tmp_path / table, vectors=VECTORS)
+    os.chown(file := tmp_path / table / "vectors.npy", 1000, 1000)
+    publish = [SHEAF, "publish", "--cluster", cluster.folder, "--dry-run", tmp_path]
+    assert "writing" not in complaints(*without("lease"), *publish)
+    with file.open("ab"):
+        assert "still open for writing" in complaints(*without("lease"), *publish)
+        assert "the check that nobody is writing" in complaints(*without("lease", "setuid"), *publish)
