@@ -108,6 +108,7 @@ def test_a_model_that_is_being_read_is_dropped_only_by_force(cluster: Cluster) -
     assert_refused(cluster.lookup({"user": [1]}, *DEADLINE, *CTR), "not_found", "ctr")
 
     again = {"user": new_rows(range(50))}
-    assert cluster.publish(again, *CTR, "--key", "k") == 3
+    assert_refused(cluster.ask("publish", *CTR, "--key", "k", cluster.folder(rows)), "conflict", "dropped")
+    assert cluster.publish(again, *CTR, "--key", "new") == 3
     cluster.assert_serves(3, again, *CTR)
     cluster.await_health()
