@@ -42,8 +42,11 @@ Status HotList::Validate() const {
 }
 
 HotList HotList::Head(const Manifest& manifest, uint64_t cache_bytes) const {
-  const auto count =
-      static_cast<ptrdiff_t>(Spend(manifest, *this, cache_bytes, [](uint32_t, ChosenId) { return true; }));
+  return First(Spend(manifest, *this, cache_bytes, [](uint32_t, ChosenId) { return true; }));
+}
+
+HotList HotList::First(size_t most) const {
+  const auto count = static_cast<ptrdiff_t>(std::min(most, ids.size()));
   return {.stamp = stamp,
           .settled = settled,
           .tables = tables,

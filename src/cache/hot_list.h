@@ -34,6 +34,8 @@ struct HotList {
   Status Validate() const;
   // The first entries, as many as a cache of that size holds.
   HotList Head(const Manifest& manifest, uint64_t cache_bytes) const;
+  // The first `most` entries, or all if there are fewer.
+  HotList First(size_t most) const;
 };
 
 using HotListPtr = std::shared_ptr<const HotList>;

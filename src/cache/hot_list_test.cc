@@ -23,6 +23,8 @@ TEST(HotList, ACacheIsFilledByBytesWithTheHottestIdsOfTheTablesThatItsVersionHas
   ASSERT_EQ(chosen[1].size(), 1);
   EXPECT_EQ(chosen[1][0].id, 2);
   EXPECT_EQ(list.Head(kManifest, 1000).ids, (std::vector<uint64_t>{1, 2, 3, 4}));
+  EXPECT_EQ(list.First(2).shares.size(), 2);
+  EXPECT_EQ(list.First(9).ids, list.ids);
 }
 
 TEST(HotList, EvenTrafficIsNotWorthACache) {

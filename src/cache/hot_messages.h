@@ -61,6 +61,9 @@ struct WatchHotLists {
 };
 
 struct GetOwnHotList {
+  // Of the reply: 140 MB. A router could not fetch the rows of more before it has to start.
+  static constexpr size_t kMostIds = 10'000'000;
+
   std::string model = kDefaultModelName;
   SHEAF_FIELDS(model)
 };

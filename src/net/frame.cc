@@ -18,11 +18,15 @@ uint32_t HeaderChecksum(const FrameHeader& header) {
 
 }  // namespace
 
-Payload::Payload(Bytes contents) : bytes(std::move(contents)), checksum(Checksum(bytes)) {
-  SHEAF_CHECK(bytes.size() <= kMaxPayloadBytes);
+Payload::Payload(Bytes contents) : bytes(std::move(contents)), checksum(Checksum(bytes)) {}
+
+Status Payload::CheckSize() const {
+  if (bytes.size() <= kMaxPayloadBytes) return {};
+  return Error(Code::kTooLarge, "a message has at most ", kMaxPayloadBytes, " bytes, not ", bytes.size());
 }
 
 FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload, Health health) {
+  SHEAF_CHECK(payload.bytes.size() <= kMaxPayloadBytes);
   FrameHeader header{
       .type = type,
       .code = static_cast<Code>(static_cast<uint16_t>(code) | static_cast<uint16_t>(health) << kHealthShift),

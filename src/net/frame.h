@@ -40,6 +40,9 @@ struct Payload {
   Payload() : Payload(Bytes()) {}
   Payload(Bytes contents);  // NOLINT(google-explicit-constructor)
 
+  // kTooLarge unless a frame can carry it.
+  Status CheckSize() const;
+
   Bytes bytes;
   uint64_t checksum;
 };

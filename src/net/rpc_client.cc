@@ -27,6 +27,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   void Start(const std::string& address, uint16_t type, const Payload& payload, Duration timeout,
              Callback done) {
     if (closed_) return;
+    if (const Status fits = payload.CheckSize(); !fits.ok()) return done(fits);
     SweepLater();
     security_.Refresh();
     const Result<std::shared_ptr<Channel>> found = ChannelTo(address, type);
@@ -97,7 +98,11 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     Connection::Handlers handlers{
         .on_frame = [this, weak](Connection&, Frame frame) { OnReply(*weak.lock(), std::move(frame)); },
         .on_close = [this, weak](const Status& why) { OnClose(*weak.lock(), why); },
-        .on_open = [this, address](Connection&) { failures_.erase(address); }};
+        .on_open =
+            [this, address](const Connection& opened) {
+              failures_.erase(address);
+              if (options_.on_hello) options_.on_hello(address, opened.peer());
+            }};
     if (options_.on_refusal) handlers.on_refusal = std::bind_front(options_.on_refusal, address);
     SHEAF_ASSIGN(channel->connection, Connection::Dial(loop_, address, security_, std::move(handlers),
                                                        {options_.expected, purpose}));

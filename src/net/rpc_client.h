@@ -17,6 +17,8 @@ struct RpcOptions {
   // Optional. It runs on the loop, before the calls to that address fail with kUnavailable, and must not
   // destroy the client.
   std::function<void(const std::string& address, const Refusal&)> on_refusal;
+  // Likewise, when a connection has opened.
+  std::function<void(const std::string& address, const Hello&)> on_hello;
 };
 
 // Calls any number of addresses, over one connection each, opened on demand. Calls to an address leave in

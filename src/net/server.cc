@@ -49,6 +49,7 @@ Responder::Responder(Connection& connection, const Frame& request)
     : loan_(std::make_shared<Loan>(connection, request)) {}
 
 void Responder::Send(const Payload& payload) const {
+  if (const Status fits = payload.CheckSize(); !fits.ok()) return Fail(fits);
   loan_->connection->Send(loan_->header.type, loan_->header.call, payload);
 }
 
@@ -61,7 +62,7 @@ Rights Responder::rights() const { return loan_->rights; }
 
 const ModelScope& Responder::models() const { return loan_->connection->peer_models(); }
 
-const Hello& Responder::peer() const { return loan_->connection->peer(); }
+uint64_t Responder::connection_id() const { return reinterpret_cast<uintptr_t>(loan_->connection.get()); }
 
 std::string Responder::Who() const {
   const std::string& holder = loan_->connection->peer_holder();
@@ -121,6 +122,7 @@ Server::~Server() {
     for (EventLoop* loop : route.loops)
       loop->Call([] {});  // a closed connection's handler may still be running
   }
+  loop_.Call([] {});  // or have been passed on
 }
 
 void Server::Handle(uint16_t type, Rights rights, Handler handler, std::vector<EventLoop*> loops) {
@@ -197,6 +199,11 @@ void Server::Dispatch(Connection& connection, Frame frame) {
   if (frame.header.type == kShardCall && !frame.payload.empty() &&
       !connection.meter().Admit(IdsIn(frame.payload), frame.arrived)) {
     return responder.Fail(connection.meter().OverLimit());
+  }
+  if (route.loops.empty() && EventLoop::Current() != &loop_) {
+    loop_.Post(
+        [&route, payload = std::move(frame.payload), responder] { route.handler(payload, responder); });
+    return;
   }
   route.handler(std::move(frame.payload), std::move(responder));
 }

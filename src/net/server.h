@@ -38,8 +38,8 @@ class Responder {
   Rights rights() const;
   // Those to which the caller's rights apply. The handler must check.
   const ModelScope& models() const;
-  // Only inside the handler, on its thread.
-  const Hello& peer() const;
+  // The same for all requests of one connection, and for no other that is open.
+  uint64_t connection_id() const;
   // "name@host", for the record. Any thread.
   std::string Who() const;
   // Since the request reached this machine, which may be long before it was read.
@@ -54,7 +54,7 @@ class Responder {
 
 // Connections are accepted and authenticated on the server's own loop. Each then moves, for good, to a loop
 // chosen by the purpose in its hello, a message type. So callers keep separate connections for separate kinds
-// of traffic, but a handler must be safe on any of the server's loops.
+// of traffic, but may send any message on any of them.
 class Server {
  public:
   // A message that any right allows is refused beyond this, so that decoding it costs little.
@@ -72,7 +72,8 @@ class Server {
   ~Server();
 
   // Before Listen(). A caller needs one of `rights`. Connections with this type as their purpose are dealt
-  // out over `loops`; with none they stay on the server's own.
+  // out over `loops`, and the handler must be safe on any of the server's loops. With none they stay on the
+  // server's own, and the handler runs only there.
   void Handle(uint16_t type, Rights rights, Handler handler, std::vector<EventLoop*> loops = {});
 
   // The same for an encoded message.

@@ -97,6 +97,34 @@ TEST_P(TransportTest, AnIdleConnectionIsClosedThoughNoOtherCallFollows) {
     ASSERT_LT(Now(), give_up);
 }
 
+TEST(Server, AHandlerWithNoLoopsRunsOnTheServersOwnWhateverTheConnectionsPurpose) {
+  EventLoop own("own");
+  EventLoop other("other");
+  Server server(own, Security::Insecure());
+  const auto say_loop = [&](const Bytes&, const Responder& responder) {
+    responder.Send(Bytes::Copy(AsBytes(EventLoop::Current() == &own ? "own" : "other")));
+  };
+  server.Handle(kEcho, kReadRight, say_loop, {&other});
+  server.Handle(kAdminOnly, kAdminRight, say_loop);
+  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+  BlockingRpc rpc(Security::Insecure());
+  EXPECT_EQ(AsText(*rpc.Call(server.address(), kEcho, {}, kPatience)), "other");
+  EXPECT_EQ(AsText(*rpc.Call(server.address(), kAdminOnly, {}, kPatience)), "own");
+}
+
+TEST(Server, AMessageTooLargeForAFrameFailsItsCallAlone) {
+  const Payload huge = Buffer(kMaxPayloadBytes + 1).Freeze();  // never written, so it takes no memory
+  EventLoop loop("server");
+  Server server(loop, Security::Insecure());
+  server.Handle(kMegabyte, kReadRight,
+                [&](const Bytes&, const Responder& responder) { responder.Send(huge); });
+  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+  BlockingRpc rpc(Security::Insecure());
+  EXPECT_EQ(rpc.Call(server.address(), kMegabyte, {}, kPatience).status().code(), Code::kTooLarge);
+  EXPECT_EQ(rpc.Call(server.address(), kGetMetrics, huge, kPatience).status().code(), Code::kTooLarge);
+  EXPECT_TRUE(rpc.Call(server.address(), kGetMetrics, {}, kPatience).ok());
+}
+
 TEST_P(TransportTest, PipelinedPayloadsOfAnySizeComeBackIntactAndInOrder) {
   const std::vector<size_t> sizes = {0, 1, 7, 8, 16352, 16384, 16385, 100'003, 15 << 20, 3, 9 << 20, 5000, 0};
   std::latch finished(static_cast<ptrdiff_t>(sizes.size()));

@@ -96,13 +96,14 @@ void Router::AddHotListRoutes() {
                                           });
                                         },
                                         {loop});
-  server_->HandleMessage<GetOwnHotList>(kGetOwnHotList, kRouterRight,
-                                        [with](const GetOwnHotList& request, const Responder& responder) {
-                                          with(request.model, responder, [&](ServedModel& model) {
-                                            responder.Reply(*model.engine.cache_upkeep().steady_list());
-                                          });
-                                        },
-                                        {loop});
+  server_->HandleMessage<GetOwnHotList>(
+      kGetOwnHotList, kRouterRight,
+      [with](const GetOwnHotList& request, const Responder& responder) {
+        with(request.model, responder, [&](ServedModel& model) {
+          responder.Reply(model.engine.cache_upkeep().steady_list()->First(GetOwnHotList::kMostIds));
+        });
+      },
+      {loop});
 }
 
 Status Router::WaitUntilConnected(Duration timeout) {
@@ -157,7 +158,7 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   lookup.sections = call.sections;
   lookup.if_current = (header.flags & ShardCallHeader::kIfCurrent) != 0;
   lookup.exact = {.model = header.model, .number = header.number, .identity = header.version};
-  lookup.caller = reinterpret_cast<uintptr_t>(&responder.peer());  // one for each connection
+  lookup.caller = responder.connection_id();
   lookup.patience = header.patience_us * 1us;
   EventLoop::Current()->OfferPatience(lookup.patience);
   Submit(model, std::move(lookup),
