@@ -83,6 +83,11 @@ std::optional<PeerId> HedgedCaller::OnlyPeerOf(const Call& call) {
   return call.candidates[std::countr_zero(call.waiting_on_)];
 }
 
+bool HedgedCaller::IsOutOfReach(const Call& call) const {
+  return std::ranges::none_of(call.candidates.first(call.candidates.size() - call.last_resorts),
+                              [&](PeerId id) { return id < peers_.size() && peers_[id].connected; });
+}
+
 bool HedgedCaller::Admits(Duration allowed, Time now) {
   if (!defences_ || throttle_.Admits(allowed, now)) return true;
   counters_.throttled.Add();

@@ -112,6 +112,9 @@ class HedgedCaller {
   // The peer that the call waits for, if there is exactly one.
   static std::optional<PeerId> OnlyPeerOf(const Call& call);
 
+  // Whether none of its candidates is connected, but for last resorts.
+  bool IsOutOfReach(const Call& call) const;
+
   // Whether to make the calls of one more lookup. See Throttle.
   bool Admits(Duration allowed, Time now);
   bool SeesOverload(Time now) const { return throttle_.SeesOverload(now); }

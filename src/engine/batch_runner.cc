@@ -149,7 +149,10 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   if (newer.required) return StartAgain(batch, newer.number);
   if (batch.lacks_a_shard()) paths_.LeaveLane(batch.path().lane);
   // Perhaps the replicas have moved, or the version has retired.
-  if (now - batch.started() >= kAskForViewInterval || batch.lacks_a_shard()) host_.OnSlowCalls();
+  if (now - batch.started() >= kAskForViewInterval || batch.lacks_a_shard()) {
+    host_.OnSlowCalls();
+    if (batch.CallsAShardOutOfReach()) host_.OnShardOutOfReach();
+  }
   for (const uint32_t shard : batch.TakeCrowdedShards()) paths_.OnCrowded(shard, now);
   const size_t answered_before = answered_.size();
   batch.Settle(now, answered_);

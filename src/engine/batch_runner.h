@@ -23,6 +23,7 @@ class BatchRunner {
     // Lookups wait for a version that nobody has told of, or calls go unanswered.
     virtual void SeekVersion() = 0;
     virtual void OnSlowCalls() = 0;
+    virtual void OnShardOutOfReach() {}
     // The lookup is valid for the version.
     virtual void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) = 0;
     // Lookups that counted for `bytes` have left; those that used nearly all their time, for `late_bytes`.

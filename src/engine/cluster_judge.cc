@@ -10,6 +10,11 @@ void FirstViews::Add(const std::string& address, Source source, View view) {
   offers_.insert_or_assign(address, Offer{source, std::move(view)});
 }
 
+bool FirstViews::RestsOnOneNode() const {
+  return std::ranges::count_if(offers_,
+                               [](const auto& offer) { return offer.second.source != Source::kRouter; }) == 1;
+}
+
 Result<View> FirstViews::Decide() {
   std::map<std::string, Offer> offers = std::exchange(offers_, {});
   const auto is_routers = [](const auto& offer) { return offer.second.source == Source::kRouter; };

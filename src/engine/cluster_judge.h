@@ -17,6 +17,8 @@ class FirstViews {
  public:
   void Add(const std::string& address, Source source, View view);
   bool empty() const { return offers_.empty(); }
+  // One shard node alone may have another cluster's disk.
+  bool RestsOnOneNode() const;
   // Empties it, and gives the newest. Routers may have outlived their cluster, so they count only if nobody
   // else has answered. It is an error if those that count disagree.
   Result<View> Decide();

@@ -20,6 +20,9 @@ constexpr Duration kWaitForFavourite = 100ms;
 // A client that hears this often of a version is a busy one. Those are few, and need not hold a publish up.
 constexpr int kMostNotices = 500;
 constexpr Duration kWaitForStragglers = 200ms;
+constexpr Duration kWaitForSecondOpinion = 1s;
+constexpr Duration kFindInterval = 2s;
+constexpr Duration kUnansweredAfter = 500ms;
 constexpr Duration kCutOffAfter = 1s;
 constexpr Duration kRollCallTime = 500ms;
 constexpr Duration kRollCallInterval = 1s;
@@ -40,12 +43,17 @@ Directory::Directory(Listener& listener, std::unique_ptr<EventLoop> loop, Cluste
       config_(std::move(config)),
       security_(std::move(security)),
       in_router_(in_router),
+      chooses_cluster_(!in_router || config_.model == kDefaultModelName),
       usual_source_(config_.path == LookupPath::kDirect ? Source::kNode : Source::kRouter),
+      moved_seeds_(config_.seeds),
       loop_(std::move(loop)),
       rpc_(*loop_, security_,
            {.expected = AnyOf(Role::kShard, Role::kRouter, Role::kController),
             .idle_timeout = 2 * kClientPollInterval,
-            .on_refusal = std::bind_front(&Directory::OnRefusal, this)}) {
+            .on_refusal = std::bind_front(&Directory::OnRefusal, this),
+            .on_hello = [this](const std::string& address, const Hello& hello) {
+              moved_seeds_.OnHello(address, hello.name);
+            }}) {
   security_.identity().BindToFirstAnswer(false);
 }
 
@@ -64,6 +72,8 @@ Status Directory::outage() const {
 }
 
 bool Directory::IsCutOff(Time now) const { return now - node_answered_at_.load() > kCutOffAfter; }
+
+bool Directory::IsUnanswered(Time now) const { return unanswered_since_.load() < now - kUnansweredAfter; }
 
 Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupted) {
   if (config_.seeds.empty() && config_.routers.empty()) {
@@ -165,6 +175,19 @@ void Directory::Seek() {
   });
 }
 
+void Directory::FindNodes() {
+  if (find_wanted_.exchange(true)) return;
+  loop_->Post([this] {
+    for (const std::string& seed : config_.seeds) Ask(seed);
+    const auto ask_doubted = [this] {
+      for (const std::string& address : moved_seeds_.Doubted(view_ ? *view_ : View())) Ask(address);
+    };
+    ask_doubted();
+    loop_->After(kWaitForStragglers, ask_doubted);
+    loop_->After(kFindInterval, [this] { find_wanted_ = false; });
+  });
+}
+
 // Asking
 
 Source Directory::SourceAt(const std::string& address) const {
@@ -199,8 +222,9 @@ void Directory::Poll() {
     if (const std::vector<std::string> others = Candidates(false); !others.empty())
       Ask(favourite_ = others[random_.Below(others.size())]);
   }
-  const Duration usual = in_router_ || unanswered_since_ < Now() - kWaitForStragglers ? kRouterPollInterval
-                                                                                      : kClientPollInterval;
+  const Duration usual = in_router_ || unanswered_since_.load() < Now() - kWaitForStragglers
+                             ? kRouterPollInterval
+                             : kClientPollInterval;
   loop_->After(view_ ? usual : kSearchInterval, [this] { Poll(); });
 }
 
@@ -214,8 +238,8 @@ void Directory::AskSeveral() {
     }
   };
   // Each further source costs a connection, and thousands of clients meet the same trouble together.
-  const bool in_trouble =
-      unanswered_since_ != kNever && (asking_.empty() || Now() - unanswered_since_ > kWaitForStragglers);
+  const Time since = unanswered_since_;
+  const bool in_trouble = since != kNever && (asking_.empty() || Now() - since > kWaitForStragglers);
   const bool is_first_round = asking_.empty();
   const size_t size = usual_source_ == Source::kRouter ? kRouterPanelSize : kPanelSize;
   const std::vector<std::string> panel = std::exchange(panel_, {});
@@ -240,7 +264,7 @@ void Directory::Ask(const std::string& address) {
     const std::lock_guard lock(mutex_);
     if (!asking_.insert(address).second) return;
   }
-  unanswered_since_ = std::min(unanswered_since_, Now());
+  unanswered_since_ = std::min(unanswered_since_.load(), Now());
   std::erase(panel_, address);  // it regains its place by answering
   GetViewRequest request = encoded_view_ ? encoded_view_->request() : GetViewRequest();
   request.model = config_.model;
@@ -256,11 +280,17 @@ void Directory::Ask(const std::string& address) {
 
 void Directory::OnReply(const std::string& address, Result<GetViewReply> reply) {
   Status status = reply.status();
+  status.ok() ? moved_seeds_.OnAnswer(address) : moved_seeds_.OnFailure(address);
+  if (has_lost_cluster()) {
+    status = Error(Code::kUnavailable, "cluster ", view_->cluster, " is gone: the router has joined another");
+    SetOutage(status);
+  }
   if (status.ok() && reply->view)
     status = Consider(address, std::move(reply->view).value_or(View())).Within(address);
   if (status.ok() && !view_ && first_views_.empty())
     status = Error(Code::kUnavailable, address, " has not joined a cluster yet");
   Remember(address, status.ok());
+  if (view_ && moved_seeds_.MovesFrom(*view_) != moves_) Show(*view_);
   {
     const std::lock_guard lock(mutex_);
     asking_.erase(address);
@@ -299,10 +329,12 @@ Status Directory::Consider(const std::string& address, View view) {
   if (is_bound()) {
     if (view.cluster.empty()) return {};
     if (view.cluster != view_->cluster) return Error(Code::kUnavailable, "it belongs to another cluster");
-    if (GetViewRequest::Knowing(*view_).IsOlderThan(view)) Adopt(std::move(view));
+    // A node that loses the leader releases what the others hold back, so an older catalog can have a higher
+    // mark. What that lacks was not dropped.
+    if (view.published >= view_->published && GetViewRequest::Knowing(*view_).IsOlderThan(view))
+      Adopt(std::move(view));
   } else if (view.mark() > 0) {
-    if (first_views_.empty())
-      first_views_timer_ = loop_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
+    if (first_views_.empty()) AwaitFirstViews();
     first_views_.Add(address, SourceAt(address), std::move(view));
   } else if (!view_ || view != *view_) {
     Adopt(std::move(view));
@@ -310,12 +342,24 @@ Status Directory::Consider(const std::string& address, View view) {
   return {};
 }
 
+void Directory::AwaitFirstViews() {
+  first_views_timer_ = loop_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
+}
+
 void Directory::DecideFirstViews() {
   loop_->Cancel(first_views_timer_);
+  if (first_views_.RestsOnOneNode() && !security_.identity().founded()) {
+    if (second_opinion_by_ == kNever) {
+      second_opinion_by_ = Now() + kWaitForSecondOpinion;
+      for (const std::string& seed : config_.seeds) Ask(seed);
+    }
+    if (!asking_.empty() && Now() < second_opinion_by_) return AwaitFirstViews();
+  }
+  second_opinion_by_ = kNever;
   Result<View> view = first_views_.Decide();
   const Status status = view.status();
   if (status.ok()) {
-    security_.identity().SetFounding(view->cluster);
+    if (chooses_cluster_) security_.identity().SetFounding(view->cluster);
     Adopt(*std::move(view));
   }
   const std::lock_guard lock(mutex_);
@@ -332,10 +376,18 @@ void Directory::Adopt(View view) {
                      view.has_model() ? ": connect again to read the new one of that name" : "");
     SetOutage(dropped_);
   }
-  listener_.OnView(view);
+  Show(view);
   encoded_view_ = view.mark() == 0 ? nullptr : std::make_shared<const EncodedView>(view);
   const std::lock_guard lock(mutex_);
   view_ = std::make_shared<const View>(std::move(view));
+}
+
+void Directory::Show(View view) {
+  moves_ = moved_seeds_.MovesFrom(view);
+  for (NodeInfo& node : view.nodes) {
+    if (const auto move = moves_.find(node.name); move != moves_.end()) node.address = move->second;
+  }
+  listener_.OnView(view);
 }
 
 // Another cluster
@@ -351,7 +403,7 @@ void Directory::OnRefusal(const std::string& address, const Refusal& refusal) {
 void Directory::OnStranger(const std::string& address, const ClusterId& cluster) {
   const Time now = Now();
   // One stranger among sound servers is not worth thousands of clients' calling everyone.
-  const bool worried = in_router_ || (unanswered_since_ != kNever && now - unanswered_since_ > kCutOffAfter);
+  const bool worried = in_router_ || unanswered_since_.load() < now - kCutOffAfter;
   if (!roll_call_ && is_bound() && worried && now >= next_roll_call_) {
     roll_call_.emplace();
     loop_->Post([this] {
@@ -371,9 +423,9 @@ void Directory::FinishRollCall() {
   const Status outage = roll_call.Outage(own);
   // While its own cluster answers, a stranger may stay for long.
   next_roll_call_ = Now() + (outage.ok() ? 10 * kRollCallInterval : kRollCallInterval);
-  SetOutage(outage);
+  if (!has_lost_cluster()) SetOutage(outage);
   const std::optional<ClusterId> successor = roll_call.Successor(own, !config_.controllers.empty());
-  if (!in_router_ || !successor) return;
+  if (!in_router_ || !chooses_cluster_ || !successor) return;
   LogWarning(outage.message(), "; joining it");
   Adopt({.cluster = successor->founding, .model = config_.model});
   security_.identity().SetFounding(successor->founding);

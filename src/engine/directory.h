@@ -13,6 +13,7 @@
 #include "base/random.h"
 #include "config/cluster_config.h"
 #include "engine/cluster_judge.h"
+#include "engine/moved_seeds.h"
 #include "model/caller_messages.h"
 #include "model/encoded_view.h"
 #include "model/read_messages.h"
@@ -25,8 +26,9 @@ namespace sheaf {
 // reaches no node asks the controllers too.
 //
 // The first views with a version bind it to their cluster, and from then on it takes only newer views of that
-// one. If that cluster is gone, a client says so, and a router joins the one made in its place. All methods
-// may be called from any thread.
+// one. If that cluster is gone, a client says so, and a router joins the one made in its place. Of a router's
+// directories, which share one identity, only the default model's chooses a cluster. All methods may be
+// called from any thread.
 class Directory {
  public:
   // Runs on the directory's own thread, before view() or outage() shows the change.
@@ -67,12 +69,18 @@ class Directory {
   // news it goes through all the shard nodes, since a leader that stalls may have told only a few.
   void Seek();
 
+  // A shard has no replica in reach. Asks every seed, unless it lately has, in case one has moved.
+  void FindNodes();
+
   // Null at first.
   std::shared_ptr<const View> view() const;
   // Not ok if the cluster is gone, or the model that it first saw under its name.
   Status outage() const;
   // Whether no shard node has answered lately.
   bool IsCutOff(Time now) const;
+  // Whether it has been asking for a while, and no server has answered.
+  bool IsUnanswered(Time now) const;
+  const EventLoop& loop() const { return *loop_; }
 
  private:
   struct PlannedFetch {
@@ -84,6 +92,9 @@ class Directory {
   void PlanFetch(const std::string& teller);
   void Fetch();
   bool is_bound() const { return view_ && view_->mark() > 0; }
+  bool has_lost_cluster() const {
+    return !chooses_cluster_ && is_bound() && view_->cluster != security_.identity().cluster().founding;
+  }
   bool AllHaveRefused() const;  // needs mutex_
   Source SourceAt(const std::string& address) const;
   std::vector<std::string> Candidates(bool widely) const;
@@ -94,8 +105,10 @@ class Directory {
   void OnReply(const std::string& address, Result<GetViewReply> reply);
   void Remember(const std::string& address, bool answered);
   Status Consider(const std::string& address, View view);
+  void AwaitFirstViews();
   void DecideFirstViews();
   void Adopt(View view);
+  void Show(View view);
   void OnRefusal(const std::string& address, const Refusal& refusal);
   void OnStranger(const std::string& address, const ClusterId& cluster);
   void FinishRollCall();
@@ -105,12 +118,15 @@ class Directory {
   const ClusterConfig config_;
   const Security security_;
   const bool in_router_;
+  const bool chooses_cluster_;
   const Source usual_source_;
   std::atomic<bool> refresh_wanted_ = false;
   std::atomic<bool> seek_wanted_ = false;
   std::atomic<bool> fetch_wanted_ = false;
+  std::atomic<bool> find_wanted_ = false;
   std::atomic<int64_t> notices_left_ = 0;  // until the planned fetch is made early
   std::atomic<Time> node_answered_at_{};
+  std::atomic<Time> unanswered_since_ = kNever;  // by any server of its own cluster
 
   // The loop's thread only.
   Random random_{RandomSeed()};
@@ -126,9 +142,11 @@ class Directory {
   FirstViews first_views_;
   std::shared_ptr<const EncodedView> encoded_view_;  // view_, once it is bound
   EventLoop::Timer first_views_timer_;
+  Time second_opinion_by_ = kNever;  // once it has asked every seed
   std::optional<RollCall> roll_call_;
   Time next_roll_call_;
-  Time unanswered_since_ = kNever;  // by any server of its own cluster
+  MovedSeeds moved_seeds_;
+  MovedSeeds::Moves moves_;  // as the listener knows them
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;

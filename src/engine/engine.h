@@ -62,6 +62,8 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   // Whether a lookup has lately been refused for overload.
   bool IsOverloaded(Time now) const { return now < overloaded_until_.load(std::memory_order_relaxed); }
   std::vector<EventLoop*> loops() const;
+  // If so, the calling thread must not destroy it.
+  bool OwnsThisThread() const { return OwnThread() || EventLoop::Current() == &directory_->loop(); }
 
  private:
   explicit Engine(EngineOptions options);
@@ -77,6 +79,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
 
   void OnNewer(const std::string& address, bool awaited) override { directory_->OnNewer(address, awaited); }
   void SeekVersion() override { directory_->Seek(); }
+  void FindNodes() override { directory_->FindNodes(); }
   void RefreshView() override { directory_->Refresh(); }
   void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) override {
     if (options_.reports_traffic) upkeep_->Sample(lookup, version, now);

@@ -164,6 +164,11 @@ bool PendingBatch::awaits_a_router() const {
   return std::ranges::any_of(calls_, does) || (word_ == Word::kNone && std::ranges::any_of(questions_, does));
 }
 
+bool PendingBatch::CallsAShardOutOfReach() const {
+  const auto does = [&](const Call& call) { return !call.is_routed() && caller_.IsOutOfReach(call); };
+  return std::ranges::any_of(calls_, does) || std::ranges::any_of(questions_, does);
+}
+
 std::optional<PeerId> PendingBatch::LastAwaited() const {
   if (calls_.empty() && questions_.size() == 1) return HedgedCaller::OnlyPeerOf(questions_.front());
   if (!unstarted_.empty() || !questions_.empty()) return std::nullopt;

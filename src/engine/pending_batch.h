@@ -71,6 +71,8 @@ class PendingBatch {
   const VersionRoutes& version() const { return batch_->version(); }
   const Newer& newer() const { return newer_; }
   bool awaits_a_router() const;
+  // One with no connected replica.
+  bool CallsAShardOutOfReach() const;
   // Whose reply is likely to come last, while nothing can be done before it comes.
   std::optional<PeerId> LastAwaited() const;
   bool lacks_a_shard() const { return lacks_a_shard_; }

@@ -19,6 +19,7 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
     virtual void OnNewer(const std::string& address, bool awaited) = 0;
     virtual void SeekVersion() = 0;
     virtual void RefreshView() = 0;
+    virtual void FindNodes() = 0;
     virtual void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) = 0;
     virtual void Release(size_t thread, size_t bytes, size_t late_bytes) = 0;
 
@@ -63,6 +64,7 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
   void OnNewer(const std::string& address, bool awaited) override { host_.OnNewer(address, awaited); }
   void SeekVersion() override { host_.SeekVersion(); }
   void OnSlowCalls() override { host_.RefreshView(); }
+  void OnShardOutOfReach() override { host_.FindNodes(); }
   void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) override {
     host_.Sample(lookup, version, now);
   }

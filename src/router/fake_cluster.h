@@ -24,7 +24,8 @@ inline std::string FakeRow(uint64_t version, std::string_view table, uint64_t id
 
 class FakeNode {
  public:
-  FakeNode() {
+  explicit FakeNode(std::string name = {})
+      : security_(Security::Insecure({.role = Role::kShard, .name = std::move(name)})) {
     server_.Handle(kShardCall, kReadRight,
                    [this](const Bytes& call, const Responder& responder) { OnCall(call, responder); });
     server_.Handle(kGetView, kReadRight, [this](const Bytes&, const Responder& responder) {
@@ -40,6 +41,7 @@ class FakeNode {
       if (hears_news) shown_ = view;
     });
   }
+  void SetFounding(Uid founding) { security_.identity().SetFounding(founding); }
   void SetHealth(Health health) { security_.identity().SetHealth(health); }
   // Keeps the replies to calls of this version, until Release().
   void Hold(uint64_t version) {
@@ -99,7 +101,7 @@ class FakeNode {
   uint64_t held_version_ = 0;
   EventLoop loop_{"fake-node"};
   std::vector<std::pair<Responder, Bytes>> held_;
-  const Security security_ = Security::Insecure({.role = Role::kShard});
+  const Security security_;
   Server server_{loop_, security_};
 };
 

@@ -20,8 +20,8 @@ constexpr Duration kLongestFirstFill = 5s;
 
 }  // namespace
 
-HotListService::HotListService(Engine& engine)
-    : engine_(engine), lists_(loop_, loop_, [this] { AnswerThoseDue(); }) {
+HotListService::HotListService(Engine& engine, std::unique_ptr<EventLoop> loop)
+    : engine_(engine), owned_loop_(std::move(loop)), lists_(loop_, loop_, [this] { AnswerThoseDue(); }) {
   loop_.Post([] { RunInShortTurns(kNiceness); });
 }
 

@@ -13,7 +13,7 @@ namespace sheaf {
 // Whatever readers send, its memory is bounded: about 25 MB for the longest list.
 class HotListService {
  public:
-  explicit HotListService(Engine& engine);
+  HotListService(Engine& engine, std::unique_ptr<EventLoop> loop);
   HotListService(const HotListService&) = delete;
   HotListService& operator=(const HotListService&) = delete;
   // After the server's.
@@ -42,7 +42,8 @@ class HotListService {
   void AnswerThoseDue();
 
   Engine& engine_;
-  EventLoop loop_{"sheaf-hot-list"};
+  const std::unique_ptr<EventLoop> owned_loop_;
+  EventLoop& loop_ = *owned_loop_;
   HotListKeeper lists_;
   Time next_turn_;                // to send a sample
   std::deque<Watcher> watchers_;  // oldest first; they have the same list of surges

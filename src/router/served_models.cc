@@ -17,14 +17,22 @@ constexpr double kLeastShare = 0.005;
 
 }  // namespace
 
-ServedModel::ServedModel(std::unique_ptr<Engine> started, std::string model_name, uint32_t model_serial)
+Result<std::unique_ptr<ServedModel>> ServedModel::Start(const EngineOptions& options,
+                                                        const Security& security, uint32_t serial) {
+  SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("sheaf-hot-list"));
+  SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start(options, security));
+  return std::make_unique<ServedModel>(std::move(engine), std::move(loop), options.cluster.model, serial);
+}
+
+ServedModel::ServedModel(std::unique_ptr<Engine> started, std::unique_ptr<EventLoop> hot_list_loop,
+                         std::string model_name, uint32_t model_serial)
     : name(std::move(model_name)),
       serial(model_serial),
       asked_ids(
           GetCounter(Cat("sheaf_router_model_ids_total{model=\"", name, "\"}"), "IDs asked of a model.")),
       engine(*started),
       owned_engine(std::move(started)),
-      hot_lists(engine),
+      hot_lists(engine, std::move(hot_list_loop)),
       ids_counted(asked_ids.value()),
       cache_share(serial == kDefaultModel ? 1 : 0) {
   engine.cache_upkeep().SetShare(cache_share);
@@ -32,21 +40,22 @@ ServedModel::ServedModel(std::unique_ptr<Engine> started, std::string model_name
 
 Result<std::unique_ptr<ServedModels>> ServedModels::Start(const EngineOptions& options,
                                                           const Security& security) {
-  SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start(options, security));
-  return std::unique_ptr<ServedModels>(new ServedModels(options, security, std::move(engine)));
+  SHEAF_ASSIGN(std::unique_ptr<ServedModel> model, ServedModel::Start(options, security, kDefaultModel));
+  return std::unique_ptr<ServedModels>(new ServedModels(options, security, std::move(model)));
 }
 
-ServedModels::ServedModels(EngineOptions options, Security security, std::unique_ptr<Engine> engine)
-    : options_(std::move(options)),
-      security_(std::move(security)),
-      default_(std::make_unique<ServedModel>(std::move(engine), kDefaultModelName, kDefaultModel)) {}
+ServedModels::ServedModels(EngineOptions options, Security security, std::unique_ptr<ServedModel> model)
+    : options_(std::move(options)), security_(std::move(security)), default_(std::move(model)) {}
 
 bool ServedModels::Match(const View& view) {
+  // A cluster that was made anew uses the same serials.
+  const bool is_same_cluster = std::exchange(cluster_, view.cluster) == view.cluster;
   for (size_t i = named_.size(); i-- > 0;) {
     const auto listed = view.models.find(named_[i]->name);
     // An engine whose first view was an old one may have taken an earlier model of the name for its own.
     const bool is_lost = named_[i]->engine.directory().outage().code() == Code::kNotFound;
-    if (listed != view.models.end() && listed->second == named_[i]->serial && !is_lost) continue;
+    if (is_same_cluster && listed != view.models.end() && listed->second == named_[i]->serial && !is_lost)
+      continue;
     const std::unique_ptr<ServedModel> ended = [&] {
       const std::lock_guard lock(mutex_);
       std::unique_ptr<ServedModel> model = std::move(named_[i]);
@@ -59,16 +68,15 @@ bool ServedModels::Match(const View& view) {
     if (std::ranges::count(named_, serial, &ServedModel::serial) > 0 || Now() < retry_at_) continue;
     EngineOptions options = options_;
     options.cluster.model = name;
-    Result<std::unique_ptr<Engine>> engine = Engine::Start(std::move(options), security_);
-    if (!engine.ok()) {
-      LogWarning("cannot serve the model ", name, ": ", engine.status());
+    Result<std::unique_ptr<ServedModel>> model = ServedModel::Start(options, security_, serial);
+    if (!model.ok()) {
+      LogWarning("cannot serve the model ", name, ": ", model.status());
       retry_at_ = Now() + kRetryPause;
       continue;
     }
-    auto model = std::make_unique<ServedModel>(*std::move(engine), name, serial);
     LogInfo("serving the model ", name);
     const std::lock_guard lock(mutex_);
-    named_.push_back(std::move(model));
+    named_.push_back(*std::move(model));
   }
   return named_.size() == view.models.size();
 }
@@ -114,7 +122,9 @@ Result<Bytes> ServedModels::AnswerView(const GetViewRequest& request) {
   Directory& directory = default_->engine.directory();
   SHEAF_TRY(directory.outage());
   const std::shared_ptr<const View> listing = directory.view();
-  Bytes reply = Encode(GetViewReply());
+  Result<Bytes> reply = Encode(GetViewReply());
+  if (listing && directory.IsCutOff(Now()))
+    reply = Error(Code::kUnavailable, "the router reaches no shard node");
   const bool is_served = With(request.model, [&](ServedModel& model) {
     const std::shared_ptr<const View> view = model.engine.directory().view();
     if (!view || !request.IsOlderThan(*view)) return;

@@ -18,7 +18,11 @@ namespace sheaf {
 
 // Destroying it cancels its lookups, whose callbacks may still use `engine` and `news`.
 struct ServedModel {
-  ServedModel(std::unique_ptr<Engine> started, std::string model_name, uint32_t model_serial);
+  // For the model that the options name. A shortage of threads or descriptors is kNoSpace.
+  static Result<std::unique_ptr<ServedModel>> Start(const EngineOptions& options, const Security& security,
+                                                    uint32_t serial);
+  ServedModel(std::unique_ptr<Engine> started, std::unique_ptr<EventLoop> hot_list_loop,
+              std::string model_name, uint32_t model_serial);
 
   const std::string name;
   const uint32_t serial;
@@ -64,11 +68,11 @@ class ServedModels {
   RouterState Follow();
   // Divides a configured `cache_bytes` among the models by their traffic. Call it every second.
   void ShareCache();
-  // The reply to kGetView.
+  // The reply to kGetView. A router that reaches no node does not say that there is nothing newer.
   Result<Bytes> AnswerView(const GetViewRequest& request);
 
  private:
-  ServedModels(EngineOptions options, Security security, std::unique_ptr<Engine> engine);
+  ServedModels(EngineOptions options, Security security, std::unique_ptr<ServedModel> model);
 
   template <class Key, class Member, class Use>
   bool WithNamed(const Key& key, Member member, const Use& use) {
@@ -83,6 +87,7 @@ class ServedModels {
   const EngineOptions options_;
   const Security security_;
   const std::unique_ptr<ServedModel> default_;
+  Uid cluster_;    // of the named models
   Time retry_at_;  // after an engine could not start
   std::shared_mutex mutex_;
   std::vector<std::unique_ptr<ServedModel>> named_;  // guarded by mutex_; changed only by Follow()

@@ -47,3 +47,19 @@ def test_two_clusters_first_versions_are_never_taken_for_each_other(cluster: Clu
     assert eventually(the_router_has_joined)
     assert eventually(lambda: all(says_it_is_gone(client) for client in clients))
     cluster.assert_serves(1, {"t": new})
+
+
+def test_a_router_with_named_models_joins_the_new_cluster(cluster: Cluster) -> None:
+    models = [("--model", name) for name in ("a", "b", "c", "default")]
+    for model in models:
+        cluster.publish({"t": new_rows(IDS)}, *model)
+
+    erased = cluster.names("etcd", "controller", "shard")
+    cluster.kill(*erased)
+    for name in erased:
+        cluster.wipe(name)
+    cluster.start(*erased)
+    for version, model in enumerate(models, 1):
+        new = {"t": new_rows(IDS)}
+        assert cluster.publish(new, *model) == version
+        cluster.assert_serves(version, new, *model)

@@ -1,0 +1,156 @@
+// Which views a reader takes, and from whom.
+#include "engine/directory.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "router/fake_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr Uid kOld{1, 1};
+constexpr Uid kNew{2, 2};
+
+class LastView final : public Directory::Listener {
+ public:
+  View Get() {
+    const std::lock_guard lock(mutex_);
+    return view_;
+  }
+
+ private:
+  void OnView(const View& view) override {
+    const std::lock_guard lock(mutex_);
+    view_ = view;
+  }
+  void OnOutage(const Status& /*outage*/) override {}
+
+  std::mutex mutex_;
+  View view_;
+};
+
+class DirectoryTest : public testing::Test {
+ protected:
+  void Start(ClusterConfig config, bool in_router = false) {
+    directory_.emplace(listener_, std::make_unique<EventLoop>("view"), std::move(config), security_,
+                       in_router);
+    directory_->Start();
+  }
+  template <class Condition>
+  bool Eventually(Condition condition) {
+    for (const Time give_up = Now() + 20s; Now() < give_up; std::this_thread::sleep_for(5ms)) {
+      if (condition()) return true;
+      directory_->Refresh();
+    }
+    return false;
+  }
+  View ViewOf(const std::string& model, uint32_t serial, uint64_t published, uint64_t released) const {
+    return {.cluster = kOld,
+            .nodes = {{"node", node_.address()}},
+            .model = model,
+            .model_serial = serial,
+            .published = published,
+            .released = released};
+  }
+
+  FakeNode node_{"node"};
+  LastView listener_;
+  const Security security_ = Security::Insecure();
+  std::optional<Directory> directory_;
+};
+
+// A node that loses the leader releases the versions that the others still hold back.
+TEST_F(DirectoryTest, OnlyACatalogThatIsNoOlderProvesThatAModelWasDropped) {
+  node_.SetView(ViewOf("new", 1, /*published=*/3, /*released=*/1));
+  Start({.seeds = {node_.address()}, .model = "new"});
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  node_.SetView(ViewOf("new", kDefaultModel, /*published=*/2, /*released=*/2));
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(directory_->Sync(60s).message(), "");
+  EXPECT_EQ(directory_->view()->published, 3);
+
+  node_.SetView(ViewOf("new", kDefaultModel, /*published=*/3, /*released=*/3));
+  EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
+}
+
+TEST_F(DirectoryTest, ARoutersNamedModelNeitherChoosesANewClusterNorServesOnInIt) {
+  node_.SetView(ViewOf("named", 1, 5, 5));
+  node_.SetFounding(kOld);
+  security_.identity().SetFounding(kOld);
+  Start({.seeds = {node_.address()}, .model = "named"}, /*in_router=*/true);
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+
+  node_.SetView({.model = "named"});
+  node_.SetFounding(kNew);
+  ASSERT_TRUE(Eventually(
+      [&] { return !directory_->outage().ok() || security_.identity().cluster().founding == kNew; }));
+  EXPECT_EQ(security_.identity().cluster().founding, kOld);
+
+  security_.identity().SetFounding(kNew);  // as the default model's directory does
+  for (int i = 0; i < 100; ++i, std::this_thread::sleep_for(10ms)) {
+    directory_->Refresh();
+    ASSERT_THAT(directory_->outage().message(), HasSubstr("is gone"));
+  }
+}
+
+TEST_F(DirectoryTest, AClientAsksTheNodesOnceItsRouterIsCutOffFromThem) {
+  auto routers_node = std::make_unique<FakeNode>();
+  View view = ViewOf(kDefaultModelName, kDefaultModel, 1, 1);
+  node_.SetView(view);
+  View routers_view = view;
+  routers_view.nodes[0].address = routers_node->address();
+  routers_node->SetView(routers_view);
+  const std::unique_ptr<Router> router =
+      *Router::Start({.cluster = {.seeds = {routers_node->address()}}, .router_name = "router"},
+                     Security::Insecure({.role = Role::kRouter}));
+  ASSERT_TRUE(router->WaitUntilConnected(60s).ok() && router->Listen("127.0.0.1:0").ok());
+  Start({.seeds = {node_.address()}, .routers = {router->address()}});
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+
+  routers_node.reset();
+  view.revision.sequence = 2;
+  node_.SetView(view);
+  EXPECT_TRUE(Eventually([&] { return directory_->view()->revision.sequence == 2; }));
+}
+
+TEST_F(DirectoryTest, ASeedThatHasMovedIsCalledWhereItAnswersUntilTheViewChanges) {
+  View view = ViewOf(kDefaultModelName, kDefaultModel, 1, 1);
+  view.nodes[0].address = "127.0.0.1:1";
+  node_.SetView(view);
+  Start({.seeds = {node_.address()}, .path = LookupPath::kDirect});
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  EXPECT_TRUE(Eventually([&] {
+    directory_->FindNodes();
+    return listener_.Get().nodes[0].address == node_.address();
+  }));
+
+  const FakeNode again("node");
+  view.nodes[0].address = again.address();
+  view.revision.sequence = 2;
+  node_.SetView(view);
+  EXPECT_TRUE(Eventually([&] { return listener_.Get().nodes[0].address == again.address(); }));
+}
+
+// The first few that it asks are drawn at random, and most of these are dead.
+TEST_F(DirectoryTest, OneSeedsWordIsCheckedAgainstAllTheOthers) {
+  FakeNode foreign;
+  View view = ViewOf(kDefaultModelName, kDefaultModel, 1, 1);
+  node_.SetView(view);
+  view.cluster = kNew;
+  foreign.SetView(view);
+  std::vector<std::string> seeds = {node_.address(), foreign.address()};
+  for (int host = 1; host < 40; ++host) seeds.push_back(Cat("127.0.0.", host, ":1"));
+  Start({.seeds = seeds});
+  EXPECT_TRUE(Eventually([&] {
+    const Status status = directory_->Sync(10ms);
+    return status.ok() || status.message().find("disagree") != std::string::npos;
+  }));
+  EXPECT_EQ(directory_->view(), nullptr);
+}
+
+}  // namespace
+}  // namespace sheaf
