@@ -123,7 +123,9 @@ class Client : public Reader {
  public:
   // Returns once lookups can be sent. It needs no controller, and works before the first publish.
   static Result<std::unique_ptr<Client>> Connect(const ClientOptions& options);
-  // Waits for callbacks that are running, and fails the other lookups in flight with kCancelled.
+  // Waits for callbacks that are running, and fails the other lookups in flight with kCancelled. If one
+  // of its own callbacks destroys it, as its last owner, that follows on another thread and is not waited
+  // for.
   ~Client() override = default;
 
   // The newest version handed to a caller, or the first floor if that is higher.

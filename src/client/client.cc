@@ -1,5 +1,8 @@
 #include "sheaf/client.h"
 
+#include <thread>
+
+#include "base/log.h"
 #include "base/one_shot.h"
 #include "client/host_code.h"
 #include "client/ordered_lookup.h"
@@ -85,15 +88,29 @@ class SnapshotReader final : public Reader {
 
 class OrderedClient final : public Client {
  public:
-  explicit OrderedClient(uint64_t floor) : gate_(floor) {}
+  explicit OrderedClient(uint64_t floor) : gate_(new VersionGate(floor)) {}
   OrderedClient(const OrderedClient&) = delete;
   OrderedClient& operator=(const OrderedClient&) = delete;
 
   ~OrderedClient() override {
     if (process_.forked()) return;  // It would wait for ever for the parent's threads.
-    const HoldForks hold;
     const UseReserve reserve;
-    delete engine_;
+    const auto end = [engine = engine_, gate = gate_] {
+      const HoldForks hold;
+      const UseReserve own_reserve;
+      delete engine;
+      delete gate;
+    };
+    if (engine_ == nullptr || !engine_->OwnsThisThread()) {
+      end();
+      return;
+    }
+    // A callback was its last owner, and a thread cannot wait for itself.
+    try {
+      std::thread(end).detach();
+    } catch (const std::exception& error) {
+      LogWarning("a destroyed client's threads will stay, idle: ", error.what());
+    }
   }
 
   Status Start(EngineOptions options, const Security& security) {
@@ -106,17 +123,17 @@ class OrderedClient final : public Client {
 
   void LookupAsync(const Request& request, AnswerCallback done) override {
     const UseReserve reserve;
-    if (Admit(process_, done)) LookupInOrder(*engine_, gate_, request, std::move(done));
+    if (Admit(process_, done)) LookupInOrder(*engine_, *gate_, request, std::move(done));
   }
   Result<VersionInfo> Describe() override {
     return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
       SHEAF_TRY(process_.Check());
       SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor()));
-      gate_.AskFor(info.version);
+      gate_->AskFor(info.version);
       return info;
     });
   }
-  uint64_t floor() const override { return gate_.floor(); }
+  uint64_t floor() const override { return gate_->floor(); }
   std::unique_ptr<Reader> Snapshot(uint64_t version) override {
     const UseReserve reserve;  // Its virtual destructor brings it back to the library.
     return std::make_unique<SnapshotReader>(*engine_, process_, version);
@@ -135,8 +152,9 @@ class OrderedClient final : public Client {
 
  private:
   const ProcessGuard process_;
-  VersionGate gate_;
-  Engine* engine_ = nullptr;  // Owned. Callbacks may still use it while it is being destroyed.
+  // Both are owned. Callbacks may still use them while they are being destroyed.
+  VersionGate* const gate_;
+  Engine* engine_ = nullptr;
 };
 
 Result<Outcome> CopyOut(const Answer& answer, const Output& output) {

@@ -350,6 +350,25 @@ TEST_P(ReadPathTest, DestroyingTheClientCancelsEachLookupOnce) {
   EXPECT_EQ(cancelled, 100);
 }
 
+TEST_P(ReadPathTest, ACallbackMayBeTheClientsLastOwner) {
+  const Query query{{"a", {2}}};
+  const auto others = std::make_shared<std::promise<Code>>();
+  cluster_.Publish();
+  for (const auto& node : cluster_.nodes) node->Hold(1);
+  const std::unique_ptr<Reader> held = client_->Snapshot(1);
+  held->LookupAsync(query.request(),
+                    [others](const Answer& answer) { others->set_value(answer.status().code()); });
+
+  std::promise<void> let_go;
+  std::shared_ptr<Client> shared = std::move(client_);
+  Request newer = query.request();
+  newer.min_version = 2;
+  shared->LookupAsync(newer, [shared, alone = let_go.get_future().share()](const Answer&) { alone.wait(); });
+  shared.reset();
+  let_go.set_value();
+  EXPECT_EQ(others->get_future().get(), Code::kCancelled);
+}
+
 TEST_P(ReadPathTest, ACancelledLookupEndsAtOnceAndSparesTheOthers) {
   HoldEverywhere(1);
   std::stop_source stop;
