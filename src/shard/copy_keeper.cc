@@ -29,6 +29,18 @@ bool IsReportable(const Status& failure) {
   return failure.code() == Code::kNoSpace || failure.code() == Code::kIoError;
 }
 
+// CopyReport::written.
+std::vector<uint64_t> CountPatchedRows(ShardStore& store, const SealSpec& spec) {
+  std::vector<uint64_t> counts;
+  for (const SealTable& table : spec.tables) {
+    const std::optional<uint64_t> count =
+        table.action == TableAction::kPatch && spec.draft ? store.CountPatched(*spec.draft, table.name) : 0;
+    if (!count) return {};
+    counts.push_back(*count);
+  }
+  return counts;
+}
+
 }  // namespace
 
 CopyKeeper::CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link,
@@ -50,6 +62,10 @@ void CopyKeeper::Reconcile() {
   duties_ = ListDuties(catalogs_.known(), context_.name());
   std::erase_if(footholds_, [&](const auto& entry) {
     return !held_.contains(entry.first) || SuccessorOf(entry.first, entry.second) == nullptr;
+  });
+  std::erase_if(written_, [&](const auto& entry) {
+    const auto duty = std::ranges::find(duties_, entry.first, &Duty::key);
+    return duty == duties_.end() || duty->draft == nullptr;
   });
   DropUnwanted();
   RejectMismatched();
@@ -272,8 +288,15 @@ void CopyKeeper::Seal(const SealSpec& spec, Effort& effort) {
   if (effort.fetch != nullptr) effort.fetch->Cancel();
   effort.sealing = true;
   context_.host.Compute(
-      Lane::kStore, [&store = store_, spec] { return store.Seal(spec); },
-      [this, key = spec.key](const Result<CopyHandle>& copy) { OnSealed(key, copy); });
+      Lane::kStore,
+      [&store = store_, spec] {
+        Result<CopyHandle> copy = store.Seal(spec);
+        return std::pair(std::move(copy), CountPatchedRows(store, spec));
+      },
+      [this, key = spec.key](auto sealed) {
+        written_[key] = std::move(sealed.second);
+        OnSealed(key, sealed.first);
+      });
 }
 
 void CopyKeeper::OnSealed(const CopyKey& key, const Result<CopyHandle>& copy) {
@@ -389,9 +412,12 @@ CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
   if (IsHeld(duty.key)) {
     report.state = CopyState::kHeld;
     if (duty.draft != nullptr) report.tables = held_.at(duty.key);
+    if (const auto written = written_.find(duty.key); written != written_.end() && duty.draft != nullptr)
+      report.written = written->second;
   } else if (!held_.contains(duty.key)) {
     const Effort& effort = efforts_.at(duty.key);
-    const bool busy = effort.sealing || (effort.fetch != nullptr && effort.fetch->transferring());
+    const bool busy = effort.sealing || (effort.fetch != nullptr && effort.fetch->transferring()) ||
+                      (duty.draft != nullptr && intake_.IsGettingParts({duty.draft->id, duty.key.shard}));
     report.error = effort.failure;
     if (!effort.failure.ok()) {
       report.state = CopyState::kFailed;

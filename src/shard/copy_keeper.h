@@ -120,9 +120,10 @@ class CopyKeeper {
   DeletionGate gate_;
   const Time loaded_at_;
 
-  std::vector<Duty> duties_;                     // most urgent first; they point into the known catalog
-  std::map<CopyKey, std::vector<Digest>> held_;  // with the digests of its tables
-  std::map<CopyKey, Effort> efforts_;            // one stays until its seal or fetch has ended
+  std::vector<Duty> duties_;                          // most urgent first; they point into the known catalog
+  std::map<CopyKey, std::vector<Digest>> held_;       // with the digests of its tables
+  std::map<CopyKey, std::vector<uint64_t>> written_;  // as in a CopyReport, for the candidates that it sealed
+  std::map<CopyKey, Effort> efforts_;                 // one stays until its seal or fetch has ended
   std::map<CopyKey, Manifest> footholds_;  // fetched, and the best base for a current version that is missing
   std::set<CopyKey> wrong_copies_;
   std::set<CopyKey> dropping_;

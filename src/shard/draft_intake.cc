@@ -61,10 +61,13 @@ void DraftIntake::Reconcile() {
   for (const DraftKey& key : ended) Close(key);
 
   for (const DraftRecord& draft : catalog.drafts) {
-    if (draft.state != DraftState::kWriting) continue;
     for (uint32_t shard = 0; shard < draft.holders.size(); ++shard) {
-      if (Lists(draft.holders[shard], context_.name()) && !drafts_.contains({draft.id, shard}))
-        Open(draft, shard);
+      const auto open = drafts_.find({draft.id, shard});
+      if (draft.state == DraftState::kWriting) {
+        if (open == drafts_.end() && Lists(draft.holders[shard], context_.name())) Open(draft, shard);
+      } else if (open != drafts_.end() && !std::exchange(open->second.asks_peers, true)) {
+        AskPeer({.draft = open->first}, 0);
+      }
     }
   }
 }

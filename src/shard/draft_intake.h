@@ -10,6 +10,7 @@
 #include "protocol/write_messages.h"
 #include "shard/catalog_keeper.h"
 #include "shard/draft_inlets.h"
+#include "shard/replay_messages.h"
 
 namespace sheaf {
 
@@ -30,6 +31,13 @@ class DraftIntake {
   // The tallies of all the uploads that a sealing draft lists, unless this node has missed one.
   std::optional<std::vector<WriterTally>> WritersOf(const DraftRecord& draft, uint32_t shard) const;
 
+  // Writers of different parts may each have left a different holder behind, so that none can seal. A node
+  // that has some of a sealing draft's parts therefore gets the others from its peers, which answer with
+  // this.
+  void Replay(const ReplayUpload& request, ReplyTask reply);
+  // Whether a peer is sending it a part.
+  bool IsGettingParts(const DraftKey& key) const;
+
   // Frees the rows of a draft, sealing or later, that the node is going to fetch from a peer instead.
   void Close(const DraftKey& key);
 
@@ -43,10 +51,15 @@ class DraftIntake {
     Status error;
     bool awaits_deletions = false;  // it did not fit, and is opened again once the catalog is stored
     std::map<Uid, std::vector<TableTally>> finished_uploads;
+    bool asks_peers = false;  // AskPeer is under way
+    bool gets_parts = false;  // the last that it asked sent something
   };
 
   void Open(const DraftRecord& draft, uint32_t shard);
   Result<OpenDraft*> FindOpen(const DraftKey& key);
+  void AskPeer(ReplayUpload request, size_t peer);
+  void OnReplayed(const ReplayUpload& request, uint32_t part, size_t peer, ReplayedRows rows);
+  void AskNextPeer(const ReplayUpload& request, size_t peer);
   void OnDiskFailure(const DraftKey& key, const Status& failure);
 
   NodeContext& context_;

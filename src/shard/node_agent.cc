@@ -363,6 +363,11 @@ Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const 
       ReplyWith(reply, holdings_->intake.Finish(std::move(message)));
       return {};
     }
+    case kReplayUpload: {
+      SHEAF_ASSIGN(const auto message, DecodeRequest<ReplayUpload>(request));
+      holdings_->intake.Replay(message, reply);
+      return {};
+    }
     case kFindCopy:
       return AnswerFromMemory(context_.host, *holdings_->store, source_, &CopySource::Offer, request, reply);
     case kKeepCopies: {

@@ -78,7 +78,7 @@ uint64_t Draft::MemoryWith(const std::string& writer, std::optional<uint32_t> pa
 Status Draft::Append(const std::string& writer, std::optional<uint32_t> part, uint64_t sequence,
                      std::span<const RecordBatch> batches) {
   Writer& state = writers_[writer];
-  if (Status written = Write(state, batches); !written.ok()) return Fail(std::move(written));
+  if (Status written = Write(state, sequence, batches); !written.ok()) return Fail(std::move(written));
   state.sequences.insert(sequence);
   record_memory_bytes_ = MemoryWith(writer, part, batches);
   state.memory_bytes += MemoryForBatches(batches);
@@ -86,7 +86,7 @@ Status Draft::Append(const std::string& writer, std::optional<uint32_t> part, ui
   return {};
 }
 
-Status Draft::Write(Writer& writer, std::span<const RecordBatch> batches) {
+Status Draft::Write(Writer& writer, uint64_t sequence, std::span<const RecordBatch> batches) {
   if (std::ranges::all_of(batches, IsEmpty)) return {};
   if (!segment_) {
     SHEAF_ASSIGN(segment_, SegmentWriter::Create(env_, segment_number_, read_soon_));
@@ -99,11 +99,31 @@ Status Draft::Write(Writer& writer, std::span<const RecordBatch> batches) {
     Received& received = writer.tables[batch.table];
     received.tally.Add(batch);
     received.chunks.push_back(chunks[i]);
+    received.sequences.push_back(sequence);
     if (batch.upserts() > 0) received.row_sizes.insert(batch.row_bytes);
     const auto staged = staged_.find(batch.table);
     if (staged != staged_.end() && !staged->second.Add(batch)) RemoveStaged(batch.table);
   }
   return {};
+}
+
+Result<std::optional<std::vector<RecordBatch>>> Draft::ReadBack(const std::string& writer,
+                                                                uint64_t sequence) {
+  std::optional<std::vector<RecordBatch>> batches;
+  if (!Has(writer, sequence)) return batches;
+  if (Status flushed = segment_ ? segment_->Flush() : Status(); !flushed.ok())
+    return Fail(std::move(flushed));
+  batches.emplace();
+  for (const auto& [name, received] : writers_.at(writer).tables) {
+    const uint32_t row_bytes = received.row_sizes.empty() ? 0 : *received.row_sizes.begin();
+    for (size_t i = 0; i < received.chunks.size(); ++i) {
+      if (received.sequences[i] != sequence) continue;
+      SHEAF_ASSIGN(batches->emplace_back(),
+                   SegmentReader::ReadUnfinished(env_, segment_number_, received.chunks[i], row_bytes));
+      batches->back().table = name;
+    }
+  }
+  return batches;
 }
 
 Status Draft::CheckTally(const WriterTally& claimed) const {
@@ -196,6 +216,12 @@ Digest Draft::UpsertsFor(const std::string& table) const {
     if (const auto found = tables.find(table); found != tables.end()) sum += found->second.tally.upserts;
   }
   return sum;
+}
+
+std::optional<uint64_t> Draft::DistinctUpserts(const std::string& table) const {
+  if (const auto found = distinct_upserts_.find(table); found != distinct_upserts_.end())
+    return found->second;
+  return finished() && !layers_.contains(table) ? std::optional<uint64_t>(0) : std::nullopt;
 }
 
 Status Draft::Sync() {

@@ -39,6 +39,9 @@ class Draft {
   Status Append(const std::string& writer, std::optional<uint32_t> part, uint64_t sequence,
                 std::span<const RecordBatch> batches);
 
+  // The records that were appended under this name and number, if any were.
+  Result<std::optional<std::vector<RecordBatch>>> ReadBack(const std::string& writer, uint64_t sequence);
+
   // Checks what arrived against `spec`, and ends the segment with the records that count. It may be repeated
   // with the same writers.
   Status Finish(const SealSpec& spec);
@@ -48,6 +51,10 @@ class Draft {
 
   // After Finish: the sum over that layer's upserts, in which a repeated row counts each time.
   Digest UpsertsFor(const std::string& table) const;
+
+  // After Finish: how many different IDs the table's records upsert. Unknown until a seal has counted them.
+  std::optional<uint64_t> DistinctUpserts(const std::string& table) const;
+  void SetDistinctUpserts(const std::string& table, uint64_t ids) { distinct_upserts_[table] = ids; }
 
   // After Finish: gives up the table's staged rows, if they are exactly the records of its layer.
   std::optional<StagedTable> TakeStaged(const std::string& table);
@@ -72,6 +79,7 @@ class Draft {
     TableTally tally;
     std::set<uint32_t> row_sizes;  // Of its upserts. Seal refuses more than one.
     std::vector<Chunk> chunks;
+    std::vector<uint64_t> sequences;  // Of each chunk.
   };
   struct Writer {
     std::set<uint64_t> sequences;
@@ -79,7 +87,7 @@ class Draft {
     uint64_t memory_bytes = 0;
   };
 
-  Status Write(Writer& writer, std::span<const RecordBatch> batches);
+  Status Write(Writer& writer, uint64_t sequence, std::span<const RecordBatch> batches);
   std::optional<StagedTable> RemoveStaged(const std::string& table);
   Status CheckTally(const WriterTally& claimed) const;
   Result<std::set<std::string>> CountedWriters(const SealSpec& spec) const;
@@ -97,6 +105,7 @@ class Draft {
   uint64_t disk_bytes_ = 0;
   std::optional<std::set<std::string>> counted_;  // Set by Finish, like the layers.
   std::map<std::string, Layer> layers_;
+  std::map<std::string, uint64_t> distinct_upserts_;
   Status failure_;
 };
 

@@ -100,6 +100,19 @@ Result<SegmentReader> SegmentReader::Open(Env& env, const SegmentRef& ref) {
   return reader;
 }
 
+Result<RecordBatch> SegmentReader::ReadUnfinished(Env& env, uint64_t number, const Chunk& chunk,
+                                                  uint32_t row_bytes) {
+  SHEAF_ASSIGN(SegmentReader reader, OpenFile(env, {.number = number}));
+  std::vector<uint64_t> ids(chunk.ids());
+  SHEAF_TRY(reader.ReadIds(chunk, ids.data()));
+  SHEAF_ASSIGN(const std::byte* rows, reader.ReadRows(chunk, row_bytes));
+  const std::span<const uint64_t> all(ids);
+  return RecordBatch{.row_bytes = row_bytes,
+                     .ids = Bytes::Copy(std::as_bytes(all.first(chunk.upserts))),
+                     .rows = Bytes::Copy(ByteSpan(rows, size_t{chunk.upserts} * row_bytes)),
+                     .deleted = Bytes::Copy(std::as_bytes(all.last(chunk.deletes)))};
+}
+
 Result<Buffer> SegmentReader::ReadEncodedIndex(const SegmentRef& ref) {
   SHEAF_ASSIGN(const uint64_t size, file_->Size());
   if (size != ref.file_bytes || ref.index_offset > size) {

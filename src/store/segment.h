@@ -79,6 +79,9 @@ class SegmentWriter {
   // Writes valid batches, and returns a chunk for each, for the index.
   Result<std::vector<Chunk>> Append(std::span<const RecordBatch> batches);
 
+  // Lets SegmentReader::ReadUnfinished see what has been appended.
+  Status Flush() { return file_->Flush(); }
+
   // Ends the file. Chunks that `index` leaves out are never read. The file can be read from now on.
   Result<SegmentRef> Finish(const SegmentIndex& index);
 
@@ -106,6 +109,10 @@ class SegmentReader {
 
   // Fails where Open would, for a segment that has been opened before. It is much cheaper.
   static Status Check(Env& env, const SegmentRef& ref);
+
+  // One chunk of a segment that may have no index yet, as a batch without its table's name.
+  static Result<RecordBatch> ReadUnfinished(Env& env, uint64_t number, const Chunk& chunk,
+                                            uint32_t row_bytes);
 
   // Every chunk lies inside the file and names a writer.
   const SegmentIndex& index() const { return index_; }

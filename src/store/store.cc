@@ -99,6 +99,15 @@ class LocalStore final : public ShardStore {
   Status Append(const DraftKey& key, const std::string& writer, uint64_t sequence,
                 std::span<const RecordBatch> batches, std::optional<uint32_t> part) override;
   Result<CopyHandle> Seal(const SealSpec& spec, std::optional<Conflict>* conflict) override;
+  Result<std::optional<std::vector<RecordBatch>>> ReadBack(const DraftKey& key, const std::string& writer,
+                                                           uint64_t sequence) override {
+    SHEAF_ASSIGN(OpenDraft* const draft, FindDraft(key));
+    return draft->records.ReadBack(writer, sequence);
+  }
+  std::optional<uint64_t> CountPatched(const DraftKey& key, const std::string& table) override {
+    const Result<OpenDraft*> draft = FindDraft(key);
+    return draft.ok() ? (*draft)->records.DistinctUpserts(table) : std::nullopt;
+  }
   void CloseDraft(const DraftKey& key) override;
   void Drop(const CopyKey& key) override;
   Unserved ListUnserved() const override;
@@ -467,6 +476,7 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
     if (sealed.snapshot != nullptr) return sealed;
   }
   SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, patched, std::span(&*layer, 1), tally));
+  draft->SetDistinctUpserts(table.name, builder.upserts());
   return sealed;
 }
 

@@ -105,6 +105,11 @@ class ShardStore {
     return Append(draft, writer, sequence, batches, std::nullopt);
   }
 
+  // The records of one Append to an open draft, for a peer that missed it. Nothing if there was none.
+  virtual Result<std::optional<std::vector<RecordBatch>>> ReadBack(const DraftKey& draft,
+                                                                   const std::string& writer,
+                                                                   uint64_t sequence) = 0;
+
   // Makes the copy `spec.key`. On success it is durable, inherited tables included, and Find returns it. Its
   // tables() hold the digests. If the copy exists already, it is only compared with `spec.tables`.
   //
@@ -120,6 +125,9 @@ class ShardStore {
   // may be sealed again with the same writers, under another key and on another base.
   virtual Result<CopyHandle> Seal(const SealSpec& spec, std::optional<Conflict>* conflict) = 0;
   Result<CopyHandle> Seal(const SealSpec& spec) { return Seal(spec, nullptr); }
+
+  // How many different IDs an open draft upserts in a table that it patches. Nothing before it is sealed.
+  virtual std::optional<uint64_t> CountPatched(const DraftKey& draft, const std::string& table) = 0;
 
   // Forgets a draft, sealed or not, and frees whatever no copy needs. An unknown draft is fine.
   virtual void CloseDraft(const DraftKey& draft) = 0;

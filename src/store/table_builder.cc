@@ -189,7 +189,8 @@ Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot*
   }
   SHEAF_TRY(records.ReadIds());
   SHEAF_TRY(records.Decide());
-  SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, base, records.upserts()));
+  upserts_ = records.upserts();
+  SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, base, upserts_));
   SHEAF_TRY(records.ApplyTo(editor));
   return std::move(editor).Finish();
 }

@@ -28,6 +28,8 @@ class TableBuilder {
                                  const std::optional<Digest>& tally = {});
 
   const std::optional<Conflict>& conflict() const { return conflict_; }
+  // How many different IDs the layers of the last Build upserted.
+  uint64_t upserts() const { return upserts_; }
 
  private:
   Result<SegmentReader*> Reader(const SegmentRef& ref);
@@ -37,6 +39,7 @@ class TableBuilder {
   bool cold_;
   std::map<SegmentRef, SegmentReader> readers_;
   std::optional<Conflict> conflict_;
+  uint64_t upserts_ = 0;
 };
 
 }  // namespace sheaf
