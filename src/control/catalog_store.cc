@@ -58,8 +58,16 @@ Status StatusOfCommit(const KvCommit& commit, std::string_view conflict) {
 
 Result<CatalogStore> CatalogStore::Campaign(KvStore& kv, const std::string& controller,
                                             const std::string& cluster_name) {
+  SHEAF_ASSIGN(CatalogStore store, Stand(kv, cluster_name));
+  SHEAF_TRY(store.Win(controller, cluster_name));
+  return store;
+}
+
+Result<CatalogStore> CatalogStore::Stand(KvStore& kv, const std::string& cluster_name) {
   SHEAF_ASSIGN(const std::optional<KvEntry> leader, kv.Get(kLeaderKey));
-  if (leader) {
+  // A copy of etcd's keys, such as a mirror, has no leases.
+  const bool is_leftover = leader && leader->lease == kNoLease;
+  if (leader && !is_leftover) {
     SHEAF_ASSIGN(const bool overdue, kv.IsLeaseOverdue(leader->lease));
     if (!overdue) return Error(Code::kConflict, leader->value, " leads");
     SHEAF_TRY(kv.RevokeLease(leader->lease));
@@ -67,19 +75,21 @@ Result<CatalogStore> CatalogStore::Campaign(KvStore& kv, const std::string& cont
   SHEAF_TRY(CatalogStore(kv, kNoLease).Read(cluster_name));
   SHEAF_ASSIGN(const LeaseId lease, kv.GrantLease(kLeaderLease));
   CatalogStore store(kv, lease);
-  Status claimed = store.Claim(controller);
-  // From here on, no earlier leader's write can land.
-  if (claimed.ok()) claimed = store.Read(cluster_name);
-  if (!claimed.ok()) {
-    store.Resign();
-    return claimed;
-  }
+  if (is_leftover) store.leader_revision_ = leader->mod_revision;
   return store;
+}
+
+Status CatalogStore::Win(const std::string& controller, const std::string& cluster_name) {
+  Status claimed = Claim(controller);
+  // From here on, no earlier leader's write can land.
+  if (claimed.ok()) claimed = Read(cluster_name);
+  if (!claimed.ok()) Resign();
+  return claimed;
 }
 
 Status CatalogStore::Claim(const std::string& controller) {
   KvTransaction claim;
-  claim.conditions = {{kLeaderKey, 0}};
+  claim.conditions = {{kLeaderKey, leader_revision_}};
   claim.puts = {{kLeaderKey, controller, lease_}, {KeyOfTerm(lease_), "", lease_}};
   const KvCommit commit = kv_->Commit(claim);
   SHEAF_TRY(StatusOfCommit(commit, "another controller won the election"));

@@ -27,13 +27,18 @@ struct EtcdRecord {
 // One controller's right to write the catalog. The lease only decides when another may try: what keeps an old
 // leader harmless is that each write demands its own leader key and its own previous write.
 //
-// Every method blocks on the KvStore, which must outlive this. Renew and Resign may run beside Save.
+// Every method blocks on the KvStore, which must outlive this. Renew and Resign may run beside the rest.
 class CatalogStore {
  public:
   // Becomes the leader and reads the catalog. kConflict if another controller leads. It stays out of the
   // election if the catalog needs a newer release, or names another cluster.
   static Result<CatalogStore> Campaign(KvStore& kv, const std::string& controller,
                                        const std::string& cluster_name = "");
+
+  // Campaign's two halves. The first takes a lease, which a caller can renew throughout the second. That
+  // resigns if it fails.
+  static Result<CatalogStore> Stand(KvStore& kv, const std::string& cluster_name);
+  Status Win(const std::string& controller, const std::string& cluster_name);
 
   // The catalog that `kv` holds now, or null.
   static Result<std::shared_ptr<const Catalog>> Peek(KvStore& kv);
@@ -63,7 +68,7 @@ class CatalogStore {
 
   KvStore* kv_;
   LeaseId lease_;
-  int64_t leader_revision_ = 0;
+  int64_t leader_revision_ = 0;  // until it has won, that of a key which no lease will remove
   int64_t catalog_revision_ = 0;
   int64_t last_revision_ = 0;
   std::map<uint64_t, std::string> records_;  // all that etcd has

@@ -78,5 +78,21 @@ TEST(CatalogStore, ACatalogThatFormat2StoredAsOneValueIsReadAndReplaced) {
   EXPECT_EQ(*ReadCatalogFormat(AsBytes((*cluster.etcd.Get("/sheaf/catalog"))->value)), kCatalogFormat);
 }
 
+TEST(CatalogStore, AMirrorsLeaderKeyAndNotesHaveNoLeaseAndAreIgnored) {
+  FakeKvStore etcd;
+  ASSERT_TRUE(CatalogStore::Campaign(etcd, "gone")->Save(WithSpares(1, 'a')).ok());
+  ASSERT_TRUE(ControllerRoll(etcd).Exchange({.name = "gone"}).ok());
+  KvRange mirror = etcd.Backup();
+  for (KvEntry& entry : mirror.entries) entry.lease = kNoLease;
+  etcd.Restore(mirror);
+
+  CatalogStore first = *CatalogStore::Stand(etcd, "");
+  CatalogStore second = *CatalogStore::Stand(etcd, "");
+  ASSERT_TRUE(first.Win("first", "").ok());
+  EXPECT_EQ(second.Win("second", "").code(), Code::kConflict);
+  EXPECT_EQ(TextOf(first.found()), TextOf(WithSpares(1, 'a')));
+  EXPECT_EQ(ControllerRoll(etcd).Exchange({.name = "first"})->size(), 1U);
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -23,7 +23,8 @@ Result<std::vector<ControllerNote>> ControllerRoll::Exchange(const ControllerNot
   bool is_listed = false;
   for (const KvEntry& entry : listed.entries) {
     Result<ControllerNote> note = Decode<ControllerNote>(AsBytes(entry.value));
-    if (!note.ok() || ClusterId{note->cluster_name, {}}.Contradicts({own.cluster_name, {}})) continue;
+    if (!note.ok() || entry.lease == kNoLease) continue;
+    if (ClusterId{note->cluster_name, {}}.Contradicts({own.cluster_name, {}})) continue;
     if (entry.key == key) {
       is_listed = entry.lease == lease_ && *note == own;
     } else {

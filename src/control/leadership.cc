@@ -61,9 +61,8 @@ void Leadership::SetStanding(const Status& standing) {
 void Leadership::Run() {
   NameThread("election");
   while (true) {
-    Result<CatalogStore> store = CatalogStore::Campaign(kv_, controller_, cluster_name_);
-    SetStanding(store.status());
-    if (store.ok()) Lead(*store);
+    Result<CatalogStore> store = CatalogStore::Stand(kv_, cluster_name_);
+    store.ok() ? Lead(*store) : SetStanding(store.status());
     std::unique_lock lock(mutex_);
     unsaved_.reset();
     const Duration pause = std::exchange(making_way_, false) ? kOthersHeadStart : kCampaignInterval;
@@ -72,28 +71,37 @@ void Leadership::Run() {
 }
 
 void Leadership::Lead(CatalogStore& store) {
-  events_.elected(store.found());
-  // A save can wait long for etcd's disk, and a renewal must not wait behind it.
-  std::thread renewer([&] { RenewUntilDeposed(store); });
-  SaveUntilDeposed(store);
-  events_.deposed();
-  store.Resign();
-  renewer.join();
+  // On a slow etcd, the election or a save can take longer than the lease, so renewals wait for neither.
+  std::jthread renewer([&](const std::stop_token& stop) { Renew(stop, store); });
+  const Status won = store.Win(controller_, cluster_name_);
+  if (won.ok()) {
+    SetStanding(won);
+    events_.elected(store.found());
+    SaveUntilDeposed(store);
+    events_.deposed();
+    renewer.request_stop();
+    store.Resign();
+  } else {
+    renewer = {};
+    SetStanding(won);
+  }
 }
 
-void Leadership::RenewUntilDeposed(const CatalogStore& store) {
+void Leadership::Renew(const std::stop_token& stop, const CatalogStore& store) {
   NameThread("lease");
   Time renewed = Now();
   while (true) {
     {
       std::unique_lock lock(mutex_);
-      if (changed_.wait_for(lock, kRenewInterval, [&] { return stopping_ || !standing_.ok(); })) return;
+      changed_.wait_for(lock, stop, kRenewInterval, [] { return false; });
     }
+    if (stop.stop_requested()) return;
     const Status status = store.Renew();
     if (status.ok()) {
       renewed = Now();
-    } else if (status.code() == Code::kNotLeader || Now() - renewed > kLeaderLease) {
-      return SetStanding(status);
+    } else if (!stop.stop_requested() &&
+               (status.code() == Code::kNotLeader || Now() - renewed > kLeaderLease)) {
+      SetStanding(status);
     }
   }
 }

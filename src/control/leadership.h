@@ -39,7 +39,7 @@ class Leadership {
  private:
   void Run();
   void Lead(CatalogStore& store);
-  void RenewUntilDeposed(const CatalogStore& store);
+  void Renew(const std::stop_token& stop, const CatalogStore& store);
   void SaveUntilDeposed(CatalogStore& store);
   void SetStanding(const Status& standing);
 
@@ -49,7 +49,7 @@ class Leadership {
   const Events events_;
 
   mutable std::mutex mutex_;
-  std::condition_variable changed_;
+  std::condition_variable_any changed_;
   bool stopping_ = false;              // guarded by mutex_
   bool making_way_ = false;            // guarded by mutex_
   Status standing_;                    // guarded by mutex_

@@ -4,6 +4,7 @@
 #include <grpcpp/grpcpp.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <functional>
 #include <future>
@@ -26,6 +27,9 @@ using Channel = std::shared_ptr<grpc::Channel>;
 // A repeatable call tries each member in turn, first briefly, since a paused member must not cost a lease,
 // then more patiently, since a member with a busy disk is slow too.
 constexpr Duration kFirstAttemptTimeout = 400ms;
+// While answers are slow, the first try is this many times as long as they take, so that it can succeed.
+constexpr int kPatienceFactor = 2;
+constexpr int kAnswersRemembered = 8;
 constexpr int kTimeoutsPerPause = 8;  // The pause after each round grows with the timeout.
 constexpr Duration kCallTimeout = 3s;
 
@@ -76,9 +80,11 @@ class Members {
   // Makes a call that is safe to repeat, on one member after another, until one answers.
   Status Retry(const Call& call) {
     const Time give_up = Now() + kCallTimeout;
-    Duration timeout = kFirstAttemptTimeout;
+    Duration timeout = std::clamp(kPatienceFactor * slowest_.load(), kFirstAttemptTimeout, kCallTimeout / 2);
     for (size_t attempt = 1;; ++attempt) {
-      const grpc::Status status = Once(call, std::min(timeout, give_up - Now()));
+      const Time sent = Now();
+      const grpc::Status status = Once(call, std::min(timeout, give_up - sent));
+      if (status.ok()) NoteAnswer(std::min(Now() - sent, timeout));
       if (status.ok() || IsRejection(status)) return FromGrpc(status);
       const bool round_over = attempt % options_.endpoints.size() == 0;
       const Duration pause = round_over ? timeout / kTimeoutsPerPause : 0s;
@@ -146,6 +152,11 @@ class Members {
     return channel_;
   }
 
+  void NoteAnswer(Duration took) {
+    const Duration before = slowest_;
+    slowest_ = std::max(took, before - (before / kAnswersRemembered));
+  }
+
   void Abandon(const Channel& channel) {
     const std::lock_guard lock(mutex_);
     if (channel_ != channel) return;  // Another thread has moved on already.
@@ -155,7 +166,8 @@ class Members {
 
   EtcdOptions options_;
   bool needs_leader_ = true;
-  std::mutex mutex_;  // Guards the three below.
+  std::atomic<Duration> slowest_{};  // Of the recent answers; it fades with each quicker one.
+  std::mutex mutex_;                 // Guards the three below.
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   size_t current_ = 0;
   Channel channel_;

@@ -15,7 +15,7 @@ namespace sheaf {
 
 // An in-memory KvStore for tests and simulation. It owns no thread and reads no clock, so it is
 // deterministic. The same contract tests run against it and against etcd.
-class FakeKvStore final : public KvStore {
+class FakeKvStore : public KvStore {
  public:
   enum class CommitFault : uint8_t {
     kRefuse,       // Not applied; reported as kFailed.
