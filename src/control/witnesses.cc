@@ -80,8 +80,11 @@ std::vector<WitnessId> Pick(const std::vector<Candidate>& candidates, size_t cou
 }
 
 std::vector<WitnessId> PickBest(const Catalog& catalog, const std::vector<Candidate>& candidates) {
-  size_t fewest = std::ranges::count_if(catalog.witnesses,
-                                        [&](const WitnessId& id) { return MayStay(catalog, id.name); });
+  // No replica's silence makes them fewer, but the loss of a seat does.
+  size_t fewest = std::ranges::count_if(catalog.witnesses, [&](const WitnessId& id) {
+    return MayStay(catalog, id.name) &&
+           std::ranges::any_of(catalog.replicas, [&](const auto& names) { return Lists(names, id.name); });
+  });
   fewest = std::min(fewest > 2 && fewest % 2 == 0 ? fewest - 1 : fewest, kMostWitnesses);
 
   std::set<std::string_view> zones;

@@ -25,7 +25,7 @@ bool IsLiveWitness(const Term& term, const Catalog& catalog, const WitnessId& wi
 
 // The witnesses that the catalog should have, sorted: the largest odd number up to nine that leaves spares,
 // and each of three or more zones, a minority; or both of two nodes. Whole shards come first, so that losing
-// one replica of every shard leaves a majority. A silent witness is replaced if it can be, and never just
+// one replica of every shard leaves a majority. A silent replica is replaced if it can be, and never just
 // dropped. Empty if no node will do.
 std::vector<WitnessId> ChooseWitnesses(const Term& term, const Catalog& catalog);
 

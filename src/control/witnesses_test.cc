@@ -54,6 +54,18 @@ TEST(Witnesses, ASilentOneIsReplacedInTimeAndNeverJustDropped) {
   EXPECT_THAT(Witnesses(cluster), ElementsAre("s0r1", "s0r2", "spare"));
 }
 
+TEST(Witnesses, TheSparesThatAShrinkLeavesAreAMinorityAndCanBeStopped) {
+  TestCluster cluster(3);
+  Found(cluster);
+  ASSERT_THAT(cluster.Publish(TestCluster::Rebalance("shrink", 1)), IsVersion(2));
+  cluster.Run(2 * cluster.options.retire_after);
+  EXPECT_THAT(Witnesses(cluster), SizeIs(5));
+  for (auto& [name, node] : cluster.nodes) node.running = name.starts_with("s0");
+  cluster.Run(2 * cluster.options.replace_after);
+  EXPECT_THAT(Witnesses(cluster), ElementsAre("s0r0", "s0r1", "s0r2"));
+  EXPECT_THAT(cluster.Publish(TestCluster::Replace("two")), IsVersion(3));
+}
+
 TEST(Witnesses, ADrainedOneIsReplacedAtOnce) {
   TestCluster cluster(1);
   cluster.AddNode("spare");
