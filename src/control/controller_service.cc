@@ -29,12 +29,12 @@ constexpr std::array<std::pair<uint16_t, Rights>, 18> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
-    {kGetDraft, kPublishRight | kAdminRight},
+    {kGetDraft, kPublishRight},
     {kFinishPart, kPublishRight | kNodeRight},
     {kCommitDraft, kPublishRight},
-    {kCancelDraft, kPublishRight | kAdminRight},
+    {kCancelDraft, kPublishRight},
     {kBeginRebalance, kAdminRight},
-    {kChangeVersion, kPublishRight | kAdminRight},
+    {kChangeVersion, kPublishRight},
     {kDropModel, kAdminRight},
     {kGetStatus, kAnyRight},
     {kCheckStop, kAnyRight},
@@ -67,6 +67,8 @@ ControllerService::ControllerService(EventLoop& loop, const Security& security, 
   server_.emplace(loop, security);
   for (const auto& [type, rights] : kRoutes) {
     server_->Handle(type, rights, [this, type = type](const Bytes& payload, const Responder& responder) {
+      if (type == kBeginRebalance && (responder.rights() & kPublishRight) == 0)
+        return responder.Fail({Code::kPermissionDenied, "a rebalance needs the publish right too"});
       if (type != kBeginDraft && type != kBeginRebalance) return Handle(type, payload, responder);
       SampleTraffic([this, type, payload, responder] { Handle(type, payload, responder); });
     });
