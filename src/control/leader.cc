@@ -6,6 +6,7 @@
 
 #include "control/caller_limits.h"
 #include "control/catalog_feed.h"
+#include "control/commands.h"
 #include "control/fitness.h"
 #include "control/health.h"
 #include "control/history.h"
@@ -13,6 +14,7 @@
 #include "control/models.h"
 #include "control/proof.h"
 #include "control/publication.h"
+#include "control/recovery.h"
 #include "control/retention.h"
 #include "control/witnesses.h"
 
@@ -23,7 +25,6 @@ namespace {
 constexpr Duration kUpkeepInterval = 200ms;
 // Proof takes less, unless witnesses are down.
 constexpr Duration kProofPatience = 5s;
-constexpr uint64_t kHighestNextVersion = uint64_t{1} << 53;  // JSON readers keep numbers exact up to here
 // A lookup waits for the slowest of its nodes, and nodes may share machines, disks and links. So while the
 // cluster is being read, they take a catalog in turns (journal/tracing-a-cut-over.md).
 constexpr Duration kCatalogTurn = 2ms;
@@ -66,9 +67,9 @@ class Leader::Impl {
   }
 
   ~Impl() {
-    const Status deposed(Code::kNotLeader, "this controller has stopped leading");
-    for (const auto& [name, held] : heartbeats_) held.reply(deposed);
-    for (const Call& call : calls_) call.reply(deposed);
+    const std::string deposed = "this controller has stopped leading";
+    for (const auto& [name, held] : heartbeats_) held.reply(Status(Code::kNotLeader, deposed));
+    for (const Call& call : calls_) call.Abandon(deposed);
   }
 
   void Handle(uint16_t type, ByteSpan payload, Time now, const Reply& reply, const ModelScope& scope) {
@@ -84,12 +85,14 @@ class Leader::Impl {
     proof_.Tick();
     if (MayEdit()) {
       if (now >= upkeep_at_) Upkeep();
+      SkipSeenNumbers();
       publication_->Tick();
       if (!term_.catalog.drafts.empty()) MaintainHolders(term_);
       SaveEdits();
     }
     AnswerHeartbeats();
     AnswerCalls();
+    proof_.ReachLeastEpoch();
   }
 
   bool busy() const { return busy_; }
@@ -143,6 +146,12 @@ class Leader::Impl {
     Answer answer;
     Time until;
     Stage stage = kUnsaved;
+    bool is_command = false;
+
+    // A command that has been applied may still be saved, so its caller must not hear that nothing happened.
+    void Abandon(const std::string& why) const {
+      reply(Status(is_command ? Code::kUnavailable : Code::kNotLeader, why));
+    }
   };
 
   template <class Message>
@@ -243,6 +252,7 @@ class Leader::Impl {
       reply(Encode(refusal));
       return {};
     }
+    NoteSeen(heartbeat.seen_by_readers);
     SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
     const Fleet::Node& node = term_.fleet.nodes().at(name);
     const HeartbeatReply nothing_new{.session = node.session};
@@ -311,9 +321,26 @@ class Leader::Impl {
 
   Status OnRouterHeartbeat(RouterHeartbeat heartbeat, const Reply& reply) {
     if (heartbeat.router.name.empty()) return Error(Code::kInvalidArgument, "a router needs a name");
+    NoteSeen(heartbeat.version);
+    NoteSeen(heartbeat.seen_by_readers);
     term_.fleet.OnRouterHeartbeat(std::move(heartbeat));
     reply(Encode(RouterHeartbeatReply{ControllerAddresses()}));
     return {};
+  }
+
+  // Until the founding is settled, the number may be another cluster's.
+  void NoteSeen(uint64_t version) {
+    if (!founding().empty() && IsYetToBeGiven(*term_.in_force, version))
+      seen_by_readers_ = std::max(seen_by_readers_, version);
+  }
+
+  // Anyone who may read can claim a number. So a claim only leaves a gap, and only once in a term. Until
+  // a draft needs a number, an administrator may still choose one.
+  void SkipSeenNumbers() {
+    if (term_.catalog.drafts.empty()) return;
+    if (!IsYetToBeGiven(term_.catalog, seen_by_readers_) || std::exchange(has_skipped_seen_, true)) return;
+    SkipPast(term_, seen_by_readers_);
+    upkeep_unsaved_ = true;
   }
 
   // For readers whose seeds have all been replaced.
@@ -373,7 +400,9 @@ class Leader::Impl {
   Status OnGetStatus(Empty, const Reply& reply) {
     return AfterRollCall(
         [this, scope = scope_] {
-          return Encode(DescribeCluster(term_, *publication_, proof_.Describe(), scope));
+          ClusterStatus status = DescribeCluster(term_, *publication_, proof_.Describe(), scope);
+          status.command_count = term_.in_force ? term_.in_force->command_count : 0;
+          return Encode(status);
         },
         reply);
   }
@@ -404,57 +433,83 @@ class Leader::Impl {
     return {};
   }
 
+  Status CheckWholeScope() const {
+    if (scope_.all()) return {};
+    return {Code::kPermissionDenied,
+            "this acts on the whole cluster, and the certificate covers only some models"};
+  }
+
+  // `apply` edits the catalog, or fails and leaves it as it was.
+  template <class Request>
+  Status Command(const Request& request, const std::function<Status()>& apply, Call::Answer answer,
+                 const Reply& reply) {
+    if (!WasDone(term_.catalog, request.ticket)) {
+      const std::string subject = SubjectOf(request);
+      SHEAF_TRY(CheckNotOvertaken(term_.catalog, request.ticket, subject));
+      if (const Status refusal = apply(); !refusal.ok()) return AnswerOnceSaved(refusal, reply);
+      RecordCommand(term_.catalog, request.ticket, subject);
+    }
+    SHEAF_TRY(Await(std::move(answer), reply));
+    calls_.back().is_command = true;
+    return {};
+  }
+
   Status OnChangeNode(ChangeNode request, const Reply& reply) {
-    SHEAF_TRY(ApplyNodeChange(term_, request));
-    MaintainHolders(term_);
-    return AnswerOnceSaved(Encode(Empty()), reply);
+    SHEAF_TRY(CheckWholeScope());
+    const auto apply = [&]() -> Status {
+      SHEAF_TRY(ApplyNodeChange(term_, request));
+      MaintainHolders(term_);
+      return {};
+    };
+    return Command(request, apply, Just(Encode(Empty())), reply);
   }
 
   Status OnChangeVersion(ChangeVersion request, const Reply& reply) {
-    const Status status = ApplyVersionChange(term_, request, scope_);
-    if (!status.ok()) return AnswerOnceSaved(status, reply);
-    return request.action == VersionAction::kDiscard ? AnswerOnceHeard(reply)
-                                                     : AnswerOnceSaved(Encode(Empty()), reply);
+    return Command(
+        request, [&] { return ApplyVersionChange(term_, request, scope_); },
+        request.action == VersionAction::kDiscard ? OnceHeard() : Just(Encode(Empty())), reply);
   }
 
   Status OnDropModel(DropModel request, const Reply& reply) {
     SHEAF_TRY(scope_.Check(request.model));
-    const Status status = ApplyDrop(term_, request);
-    return status.ok() ? AnswerOnceHeard(reply) : AnswerOnceSaved(status, reply);
+    const auto made = models_made_at_.find(request.model);
+    const Duration age = made != models_made_at_.end() ? term_.now() - made->second : Duration::max();
+    return Command(request, [&] { return ApplyDrop(term_, request, age); }, OnceHeard(), reply);
   }
 
   Status OnKeepVersions(KeepVersions request, const Reply& reply) {
-    SHEAF_ASSIGN(const KeepVersions kept, ChangeKeepVersions(term_, request));
-    return AnswerOnceSaved(Encode(kept), reply);
+    if (!request.count) return AnswerOnceSaved(Encode(*ChangeKeepVersions(term_, request)), reply);
+    SHEAF_TRY(CheckWholeScope());
+    return Command(
+        request, [&] { return ChangeKeepVersions(term_, request).status(); }, Just(Encode(request)), reply);
   }
 
   Status OnLimitCaller(LimitCaller request, const Reply& reply) {
-    SHEAF_TRY(ApplyCallerLimit(term_, request));
-    return AnswerOnceSaved(Encode(Empty()), reply);
+    SHEAF_TRY(CheckWholeScope());
+    return Command(request, [&] { return ApplyCallerLimit(term_, request); }, Just(Encode(Empty())), reply);
   }
 
   Status OnRecover(Recover request, const Reply& reply) {
-    if (request.next_version > kHighestNextVersion)
-      return Error(Code::kInvalidArgument, "the next version can be at most ", kHighestNextVersion);
-    if (!request.accept_loss.empty()) SHEAF_TRY(proof_.AcceptLoss(request.accept_loss));
-    if (!MayEdit()) return Refuse(kRecover, {}, reply);
-    uint64_t& next_number = term_.catalog.next_number;
-    if (request.next_version.value_or(next_number) < next_number) {
-      return Error(Code::kInvalidArgument, "the next version is already ", next_number,
-                   ", and can only rise");
+    SHEAF_TRY(CheckWholeScope());
+    const auto check = [&](const Catalog& catalog) {
+      return CheckRecovery(term_, catalog, proof_.outsiders(), request);
+    };
+    if (!MayEdit()) {
+      const Catalog& found = term_.in_force ? *term_.in_force : term_.catalog;
+      if (!request.accept_loss.empty() && !WasDone(found, request.ticket)) {
+        SHEAF_TRY(CheckNotOvertaken(found, request.ticket, SubjectOf(request)));
+        SHEAF_TRY(check(found));
+        SHEAF_TRY(proof_.AcceptLoss(request.accept_loss, request.seeds));
+      }
+      return Refuse(kRecover, {}, reply);
     }
-    for (const std::string& id : request.discard_histories) {
-      SHEAF_TRY(proof_.DiscardHistory(id));
-      RecordEvent(term_, term_.catalog, {.action = "recover", .detail = Cat("discarded the history ", id)});
-    }
-    if (request.next_version > next_number) {
-      RecordEvent(term_, term_.catalog,
-                  {.action = "recover", .detail = Cat("the next version is ", *request.next_version)});
-      term_.catalog.resumed_at = next_number = *request.next_version;
-      // Readers that outlived a restore hold views of later epochs.
-      epoch_skip_at_ = next_number;
-    }
-    return AnswerOnceSaved(Encode(Empty()), reply);
+    if (term_.catalog.stamp.cluster.empty()) Upkeep();
+    const auto apply = [&]() -> Status {
+      SHEAF_TRY(check(term_.catalog));
+      ApplyRecovery(term_, proof_.outsiders(), request);
+      return {};
+    };
+    return Command(request, apply, Just(Encode(Empty())), reply);
   }
 
   Status Await(Call::Answer answer, const Reply& reply) {
@@ -463,22 +518,24 @@ class Leader::Impl {
     return {};
   }
 
+  static Call::Answer Just(Result<Bytes> answer) {
+    return [answer = std::move(answer)](bool) { return answer; };
+  }
+
   Status AnswerOnceSaved(Result<Bytes> answer, const Reply& reply) {
-    return Await([answer = std::move(answer)](bool) { return answer; }, reply);
+    return Await(Just(std::move(answer)), reply);
   }
 
   // Once the live nodes have the catalog too, so that the caller's next lookup meets the change.
-  Status AnswerOnceHeard(const Reply& reply) {
-    return Await(
-        [this](bool overdue) -> std::optional<Result<Bytes>> {
-          const auto lags = [&](const auto& node) {
-            const Heartbeat* report = term_.fleet.LiveReport(node.first);
-            return report != nullptr && IsNewer(term_.saved->stamp, report->known);
-          };
-          if (!overdue && std::ranges::any_of(term_.fleet.nodes(), lags)) return std::nullopt;
-          return Encode(Empty());
-        },
-        reply);
+  Call::Answer OnceHeard() {
+    return [this](bool overdue) -> std::optional<Result<Bytes>> {
+      const auto lags = [&](const auto& node) {
+        const Heartbeat* report = term_.fleet.LiveReport(node.first);
+        return report != nullptr && IsNewer(term_.saved->stamp, report->known);
+      };
+      if (!overdue && std::ranges::any_of(term_.fleet.nodes(), lags)) return std::nullopt;
+      return Encode(Empty());
+    };
   }
 
   // Answers with the draft's status once it has reached `phase` or a later one.
@@ -497,7 +554,7 @@ class Leader::Impl {
     std::erase_if(calls_, [&](const Call& call) {
       if (call.stage < Call::kSaved) {
         const bool gives_up = !proof_.held() && term_.now() >= call.until;
-        if (gives_up) call.reply(Status(Code::kNotLeader, WhyNotReady()));
+        if (gives_up) call.Abandon(WhyNotReady());
         return gives_up;
       }
       const std::optional<Result<Bytes>> answer = call.answer(term_.now() >= call.until);
@@ -519,9 +576,11 @@ class Leader::Impl {
     for (Call& call : calls_) {
       if (call.stage == Call::kSaving) call.stage = Call::kSaved;
     }
-    if (epoch_skip_at_ && term_.saved->next_number >= *epoch_skip_at_) {
-      epoch_skip_at_.reset();
-      proof_.SkipEpochs();
+    std::erase_if(models_made_at_, [&](const auto& made) { return !last_saved_->HasModel(made.first); });
+    for (const auto& [name, model] : last_saved_->models) {
+      if (before && before->stamp.ballot() == term_.ballot && last_saved_->HasModel(name) &&
+          !before->HasModel(name))
+        models_made_at_[name] = term_.now();
     }
   }
 
@@ -530,7 +589,7 @@ class Leader::Impl {
     publication_.emplace(term_);
     upkeep_at_ = term_.now();
     std::erase_if(calls_, [](const Call& call) {
-      if (call.stage != Call::kReadOnly) call.reply(Status(Code::kNotLeader, DescribeAwaited({})));
+      if (call.stage != Call::kReadOnly) call.Abandon(DescribeAwaited({}));
       return call.stage != Call::kReadOnly;
     });
   }
@@ -566,7 +625,9 @@ class Leader::Impl {
   std::optional<Publication> publication_{term_};
   Proof proof_;
   CatalogFeed feed_;
-  std::optional<uint64_t> epoch_skip_at_;  // once this next number is saved
+  uint64_t seen_by_readers_ = 0;
+  bool has_skipped_seen_ = false;
+  std::map<std::string, Time> models_made_at_;  // those that this leader made
   Retention retention_;
   bool busy_ = true;
   Time upkeep_at_;

@@ -1,6 +1,7 @@
 #include "control/models.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "control/history.h"
@@ -10,11 +11,7 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kRememberedRemovals = 16;
-
-bool WasDone(const Catalog& catalog, const Uid& attempt) {
-  return !attempt.empty() && std::ranges::count(catalog.removals, attempt) > 0;
-}
+constexpr Duration kReadWindow = 60s;  // over which servers report reads
 
 template <class Predicate>
 void Remove(Catalog& catalog, const Uid& attempt, Predicate is_removed) {
@@ -23,8 +20,7 @@ void Remove(Catalog& catalog, const Uid& attempt, Predicate is_removed) {
     catalog.discarded.Add(SerialOf(version.manifest.identity));
     return true;
   });
-  if (catalog.removals.size() >= kRememberedRemovals) catalog.removals.erase(catalog.removals.begin());
-  catalog.removals.push_back(attempt);
+  catalog.removals = {attempt};
 }
 
 Status CheckNotPinned(const VersionRecord& version) {
@@ -46,11 +42,41 @@ Status Discard(Term& term, const VersionRecord& version, const Uid& attempt) {
   return {};
 }
 
+// The servers that may have answered for the model lately, and could not say so.
+std::vector<std::string> ListUnsure(const Term& term, const std::string& model, Duration age) {
+  const auto has_watched = [&](const Vitals& vitals) {
+    return vitals.uptime.value_or(kReadWindow) >= std::min(age, kReadWindow);
+  };
+  std::set<std::string> unsure;
+  for (const VersionRecord& version : term.catalog.versions) {
+    if (version.manifest.model != model) continue;
+    for (const std::string& name : version.holders | std::views::join) {
+      const Heartbeat* report = term.fleet.LiveReport(name);
+      if (report == nullptr || !has_watched(report->vitals)) unsure.insert(name);
+    }
+  }
+  for (const NodeInfo& router : term.catalog.routers) {
+    if (!term.fleet.IsRouterUp(router.name) || !has_watched(term.fleet.routers().at(router.name).last.vitals))
+      unsure.insert(router.name);
+  }
+  return {unsure.begin(), unsure.end()};
+}
+
+Status CheckUnread(const Term& term, const std::string& model, Duration age) {
+  const std::string_view advice = ": to drop it anyway, pass --force";
+  if (term.fleet.WasRead(term.catalog.Model(model).serial))
+    return Error(Code::kConflict, "the model ", model, " was read in the last minute", advice);
+  const std::vector<std::string> unsure = ListUnsure(term, model, age);
+  if (unsure.empty()) return {};
+  return Error(Code::kConflict, "the model ", model, " may have been read in the last minute, from ",
+               unsure.front(), unsure.size() > 1 ? " or another server that is" : ", which is",
+               " silent or has just started", advice);
+}
+
 }  // namespace
 
 Status ApplyVersionChange(Term& term, const ChangeVersion& request, const ModelScope& scope) {
   Catalog& catalog = term.catalog;
-  if (WasDone(catalog, request.ticket.attempt)) return {};
   const auto version = std::ranges::find(catalog.versions, request.number,
                                          [](const VersionRecord& each) { return each.manifest.number; });
   if (version == catalog.versions.end()) {
@@ -68,10 +94,9 @@ Status ApplyVersionChange(Term& term, const ChangeVersion& request, const ModelS
   return {};
 }
 
-Status ApplyDrop(Term& term, const DropModel& request) {
+Status ApplyDrop(Term& term, const DropModel& request, Duration age) {
   Catalog& catalog = term.catalog;
   const std::string& name = request.model;
-  if (WasDone(catalog, request.ticket.attempt)) return {};
   SHEAF_TRY(ValidateModelName(name));
   if (name == kDefaultModelName)
     return Error(Code::kInvalidArgument,
@@ -81,9 +106,7 @@ Status ApplyDrop(Term& term, const DropModel& request) {
   for (const VersionRecord& version : catalog.versions) {
     if (is_its(version)) SHEAF_TRY(CheckNotPinned(version));
   }
-  if (!request.force && term.fleet.WasRead(catalog.Model(name).serial))
-    return Error(Code::kConflict, "the model ", name,
-                 " was read in the last minute: to drop it anyway, pass --force");
+  if (!request.force) SHEAF_TRY(CheckUnread(term, name, age));
 
   // Their outcomes stay, for publishers that wait to hear them, but a new model must not find its keys there.
   for (size_t i = catalog.drafts.size(); i-- > 0;) {

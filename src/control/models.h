@@ -10,7 +10,7 @@ namespace sheaf {
 
 // On failure, these change nothing.
 Status ApplyVersionChange(Term& term, const ChangeVersion& request, const ModelScope& scope);
-Status ApplyDrop(Term& term, const DropModel& request);
+Status ApplyDrop(Term& term, const DropModel& request, Duration age);  // the model is at most that old
 
 // Forgets the models whose first draft has ended without a version.
 void ForgetUnmadeModels(Catalog& catalog);

@@ -143,6 +143,23 @@ TEST_F(ModelsTest, ANameThatIsUsedAgainIsANewModel) {
   EXPECT_NE(Saved().Model("ctr").serial, serial);
 }
 
+TEST_F(ModelsTest, ADropNeedsTheWordOfEveryServerThatMayHaveServedTheModel) {
+  ASSERT_THAT(Publish(In("ctr", Replace("key"))), IsVersion(2));
+  Run(30s);
+  const auto drop = [&] { return Call<Empty>(kDropModel, DropModel{"ctr"}); };
+  FakeNode& node = nodes["s0r0"];
+  node.running = false;
+  Run(3s);
+  EXPECT_THAT(drop(), FailsWith(Code::kConflict, "from s0r0"));
+  node.vitals.uptime = 1s;
+  Restart("s0r0");
+  Run(1s);
+  EXPECT_THAT(drop(), FailsWith(Code::kConflict, "from s0r0"));
+  node.vitals.uptime = 45s;
+  Run(1s);
+  EXPECT_TRUE(drop().ok()) << "it has run for as long as the model has existed";
+}
+
 TEST_F(ModelsTest, MetadataAddsUpUntilEveryTableIsReplaced) {
   const auto publish = [&](BeginDraft request, Metadata meta) {
     request.meta = std::move(meta);

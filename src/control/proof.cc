@@ -7,6 +7,8 @@
 #include "control/history.h"
 #include "control/membership.h"
 #include "control/publication.h"
+#include "control/recovery.h"
+#include "control/repair_note.h"
 #include "control/witnesses.h"
 
 namespace sheaf {
@@ -19,6 +21,8 @@ constexpr Duration kLossGrace = 20s;
 // Proof usually comes sooner, and makes a repair note needless.
 constexpr Duration kFirstNoteDelay = 1s;
 constexpr Duration kNoteInterval = 200ms;
+// Without etcd, another part of the cluster may be accepting a loss too. Each skips a random number of steps.
+constexpr uint32_t kMostStepsAtLoss = 100'000;
 
 bool SameBytes(const Bytes& a, const Bytes& b) { return AsText(a) == AsText(b); }
 
@@ -44,7 +48,11 @@ std::vector<std::string> SeatedNodes(const Catalog& catalog) {
 }  // namespace
 
 Proof::Proof(Term& term, const EtcdRecord& found, Events events)
-    : term_(term), events_(std::move(events)), newest_(found.catalog), lacked_since_(term.now()) {
+    : term_(term),
+      events_(std::move(events)),
+      newest_(found.catalog),
+      in_etcd_(found.catalog),
+      lacked_since_(term.now()) {
   if (newest_) {
     own_cluster_ = newest_->stamp.cluster;
     PutInForce(newest_, Encode(*newest_));
@@ -61,7 +69,9 @@ void Proof::StartOver(uint64_t above_epoch) {
   if (had_saved) events_.started_over();
 }
 
-void Proof::SkipEpochs() { StartOver(term_.ballot.epoch + kSkippedAtLoss); }
+void Proof::ReachLeastEpoch() {
+  if (term_.saved && term_.ballot.epoch < term_.saved->least_epoch) StartOver(term_.saved->least_epoch);
+}
 
 // With etcd lost, the nodes' disks may be of several clusters. Until one is proven, the leader tries the one
 // that most nodes have.
@@ -94,9 +104,25 @@ Uid Proof::SettledFounding() const {
 }
 
 bool Proof::IsAhead(const CatalogStamp& stamp) const {
-  if (stamp.cluster.empty()) return false;
+  if (stamp.cluster.empty() || rivals_.contains(stamp.ballot())) return false;
   return newest_ && stamp.cluster == newest_->stamp.cluster ? IsNewer(stamp, newest_->stamp)
                                                             : Outranks(stamp);
+}
+
+// A history that lacks etcd's catalog displaces it only if an administrator has chosen that one alone. After
+// a restore, the ballots of the abandoned history say nothing.
+bool Proof::IsRival(const Catalog& offered) const {
+  if (!in_etcd_ || in_etcd_->stamp.unwitnessed || offered.stamp.cluster != in_etcd_->stamp.cluster)
+    return false;
+  const Lineage& own = in_etcd_->lineage;
+  return !offered.Follows(in_etcd_->stamp) &&
+         (!offered.lineage.HasBranchBeyond(own) || own.HasBranchBeyond(offered.lineage));
+}
+
+bool Proof::IsEtcdBehind() const {
+  if (!newest_ || newest_->stamp.cluster.empty()) return false;
+  return !in_etcd_ || !newest_->Follows(in_etcd_->stamp) ||
+         (term_.in_force && IsNewer(term_.in_force->stamp, in_etcd_->stamp));
 }
 
 // Whether a node's catalog in force is a better one to hand out, while the leader has made none.
@@ -115,7 +141,10 @@ bool Proof::AwaitsCatalog() const {
 void Proof::Offer(Catalog catalog, bool in_force) {
   const auto offered = std::make_shared<const Catalog>(std::move(catalog));
   const CatalogStamp& stamp = offered->stamp;
-  if (IsAhead(stamp)) {
+  if (IsAhead(stamp) && IsRival(*offered)) {
+    rivals_.insert(stamp.ballot());
+    if (stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
+  } else if (IsAhead(stamp)) {
     term_.Log("a shard node has a newer catalog, at version ", stamp.published);
     // Promises to this ballot still hold, unless it has been used for a save.
     if (term_.saved || pending_ || stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
@@ -145,7 +174,7 @@ Status Proof::Judge(const Heartbeat& heartbeat) const {
                  ClusterId{heartbeat.cluster_name, theirs.cluster}.ToString(), ", and this is ",
                  newest_->cluster().ToString());
   }
-  if (IsNewer(theirs, newest_->stamp) || !IsOtherHistory(*newest_, heartbeat.known, name)) return {};
+  if (IsAhead(theirs) || !IsOtherHistory(*newest_, heartbeat.known, name)) return {};
   return Error(kOtherHistory, name, " is at version ", heartbeat.known.published, " of another history, ",
                HistoryId(heartbeat.known.ballot()));
 }
@@ -178,7 +207,10 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
   };
   term_.fleet.ForgetIf(is_same_process);
   const CatalogStamp& stamp = refusal.code() == kOtherHistory ? heartbeat.known : Allegiance(heartbeat);
-  if (outsiders_.Note(name, {stamp, refusal, may_be_right, term_.now()})) term_.Log(refusal.message());
+  Outsiders::Node outsider{stamp, refusal, may_be_right, term_.now()};
+  for (const CopyReport& copy : heartbeat.copies)
+    outsider.highest_serial = std::max(outsider.highest_serial, SerialOf(copy.identity));
+  if (outsiders_.Note(name, std::move(outsider))) term_.Log(refusal.message());
   // While the leader is only trying a cluster, its word should not take a node out of service.
   if (!may_be_right || refusal.code() == kOtherHistory || !SettledFounding().empty()) reply.refusal = refusal;
   return refusal;
@@ -218,6 +250,15 @@ bool Proof::HaveLiveNodesPromised() const {
   });
 }
 
+// A node with an empty disk or another cluster's has no vote, but it hides nothing.
+bool Proof::HaveAllWitnessesReported() const {
+  return NameWitnesses(*newest_,
+                       [&](const WitnessId& witness) {
+                         return !term_.fleet.IsUp(witness.name) && !outsiders_.nodes().contains(witness.name);
+                       })
+      .empty();
+}
+
 std::vector<std::string> Proof::Awaited() const {
   if (held_ || !newest_) return {};
   if (newest_->stamp.unwitnessed && !newest_->stamp.cluster.empty()) {
@@ -251,9 +292,11 @@ void Proof::UpdateHeld() {
 void Proof::SeekProof() {
   if (epoch_in_etcd_ != term_.ballot.epoch || AwaitsCatalog()) return;
   const bool upgrades = newest_ && newest_->stamp.unwitnessed && !newest_->stamp.cluster.empty();
-  const bool proven = upgrades
-                          ? Awaited().empty()
-                          : !newest_ || HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this));
+  const auto has_promises = [&] {
+    return HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this)) &&
+           (!IsEtcdBehind() || HaveAllWitnessesReported());
+  };
+  const bool proven = upgrades ? Awaited().empty() : !newest_ || has_promises();
   if (!proven) {
     const auto is_lost = [&](const std::string& name) { return Lists(*accepted_loss_, name); };
     if (!accepted_loss_ || !std::ranges::all_of(Awaited(), is_lost)) return;
@@ -262,8 +305,8 @@ void Proof::SeekProof() {
 
   // The found catalog may be a save that never came into force, so it is saved as it is before any edit. A
   // repair note on it only added addresses and holders, and stays.
-  const bool is_noted = newest_ && term_.in_force && !IsNewer(newest_->stamp, term_.in_force->stamp);
-  Catalog catalog = is_noted ? *term_.in_force : newest_ ? *newest_ : Catalog();
+  Catalog catalog = newest_ ? *newest_ : Catalog();
+  if (term_.in_force) MergeRepairNote(*term_.in_force, catalog);
   const CatalogStamp found = catalog.stamp;
   catalog.lineage.Succeed(found);
   catalog.stamp.revision = {term_.ballot.epoch, found.revision.sequence};
@@ -296,10 +339,8 @@ void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
       "an administrator accepted the loss of nodes that may have published this draft, and the "
       "cluster goes on without it");
   while (!catalog.drafts.empty()) AbortDraft(term_, catalog, catalog.drafts.front(), doubt);
-  catalog.lineage.branches.push_back(
-      {found, term_.ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
-  catalog.next_number += kSkippedAtLoss;
-  catalog.next_serial += kSkippedAtLoss;
+  const uint64_t steps = IsEtcdBehind() ? 2 + term_.random.Below(kMostStepsAtLoss) : 1;
+  BranchOff(catalog, found, term_.ballot, catalog.next_number + (steps * kSkippedAtLoss));
   RecordEvent(term_, catalog,
               {.action = "recover",
                .detail = Cat("going on without ", JoinNames(Awaited()), "; the next version is ",
@@ -368,7 +409,15 @@ void Proof::OnWritten() {
   term_.saved = std::exchange(pending_, nullptr);
   saved_bytes_ = pending_bytes_;
   own_cluster_ = term_.saved->stamp.cluster;
+  in_etcd_ = term_.saved;
+  const CatalogHandle before = term_.in_force;
   PutInForce(term_.saved, saved_bytes_);
+  // A note that was made while this save was on its way still holds.
+  if (before && noted_sequence_ > term_.saved->stamp.revision.sequence) {
+    Catalog noted = *term_.saved;
+    MergeRepairNote(*before, noted);
+    PutNoteInForce(std::move(noted));
+  }
   UpdateHeld();
   events_.saved();
 }
@@ -380,7 +429,11 @@ void Proof::NoteRepairs() {
     return;
   Catalog noted = *term_.in_force;
   AddRepairs(term_, noted);
-  if (SameBytes(Encode(noted), in_force_bytes_)) return;
+  if (!SameBytes(Encode(noted), in_force_bytes_)) PutNoteInForce(std::move(noted));
+}
+
+void Proof::PutNoteInForce(Catalog noted) {
+  if (term_.saved) MergeRepairNote(noted, term_.catalog);
   noted_sequence_ =
       std::max({noted_sequence_, noted.stamp.noted.sequence, newest_->stamp.revision.sequence}) + 1;
   noted.stamp.noted = {term_.ballot.epoch, noted_sequence_};
@@ -389,9 +442,23 @@ void Proof::NoteRepairs() {
   PutInForce(std::make_shared<const Catalog>(std::move(noted)), std::move(encoded));
 }
 
-Status Proof::AcceptLoss(const std::vector<std::string>& lost) {
+// The newest catalog that live nodes have may be that of machines which were retired long ago.
+Status Proof::CheckSeeds(const std::vector<std::string>& lost, const std::vector<std::string>& seeds) const {
+  std::vector<std::string> unknown = IsEtcdBehind() ? seeds : std::vector<std::string>();
+  for (const std::string& address : lost) std::erase(unknown, address);
+  for (const auto& [name, member] : newest_->members) std::erase(unknown, member.node.info.address);
+  for (const auto& [name, node] : term_.fleet.nodes()) std::erase(unknown, node.address);
+  if (unknown.empty()) return {};
+  return Error(Code::kConflict, "the newest catalog that can be found is at version ",
+               newest_->stamp.published, ", and the seeds ", JoinNames(unknown),
+               " are not in it and have not reported. They may know a later one: start them, or add these "
+               "addresses to --accept-loss");
+}
+
+Status Proof::AcceptLoss(const std::vector<std::string>& lost, const std::vector<std::string>& seeds) {
   if (held_) return {};
-  Status in_progress(Code::kNotLeader, "the leader is asking the live shard nodes what they know");
+  const std::string asking = "the leader is asking the live shard nodes what they know";
+  Status in_progress(Code::kNotLeader, asking);
   if (LackedFor() < kSyncGrace || term_.now() - ballot_at_ < kSyncGrace) return in_progress;
   if (pending_ && term_.now() < loss_settles_by_) return in_progress;
   std::vector<std::string> unnamed = Awaited();
@@ -401,20 +468,10 @@ Status Proof::AcceptLoss(const std::vector<std::string>& lost) {
     return Error(Code::kInvalidArgument, "the cluster also awaits ", JoinNames(unnamed),
                  ": name every node whose loss you accept");
   }
-  if (!accepted_loss_) SkipEpochs();
+  SHEAF_TRY(CheckSeeds(lost, seeds));
+  if (!accepted_loss_) StartOver(term_.ballot.epoch + kSkippedAtLoss);
   accepted_loss_ = lost;
-  return in_progress;
-}
-
-Status Proof::DiscardHistory(const std::string& id) {
-  std::map<std::string, Ballot>& discarded = term_.catalog.discarded_histories;
-  for (const auto& [name, node] : outsiders_.nodes()) {
-    if (node.refusal.code() == kOtherHistory && HistoryId(node.stamp.ballot()) == id)
-      discarded[name] = node.stamp.ballot();
-  }
-  if (std::ranges::any_of(discarded, [&](const auto& node) { return HistoryId(node.second) == id; }))
-    return {};
-  return Error(Code::kNotFound, "no running node has another history named ", id);
+  return {Code::kUnavailable, asking};
 }
 
 RecoveryStatus Proof::Describe() const {

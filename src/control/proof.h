@@ -7,11 +7,15 @@
 //
 // A save goes to a majority of its witnesses and then to etcd. Only then is it in force. So a majority that
 // has promised, and knows of nothing newer, proves that nothing newer is in force or ever will be.
+//
+// A witness on an old disk has forgotten saves, and only etcd makes up for that. So if etcd is seen to lack a
+// catalog that is in force, proof also needs a report from the node of every witness.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -63,12 +67,11 @@ class Proof {
   // term.in_force, encoded.
   const Bytes& in_force_bytes() const { return in_force_bytes_; }
 
-  // Goes on from the newest catalog that live nodes have. kNotLeader means to ask again.
-  Status AcceptLoss(const std::vector<std::string>& lost);
-  // Starts over with an epoch above any that a lost history can have reached.
-  void SkipEpochs();
-  // Edits term.catalog, so that the nodes of that history give it up.
-  Status DiscardHistory(const std::string& id);
+  // Goes on from the newest catalog that live nodes have. kNotLeader and kUnavailable mean to ask again, and
+  // the second that the loss is being accepted.
+  Status AcceptLoss(const std::vector<std::string>& lost, const std::vector<std::string>& seeds);
+  // Starts over if term.saved asks for a higher epoch.
+  void ReachLeastEpoch();
 
   // The nodes whose absence keeps it from being held.
   std::vector<std::string> Awaited() const;
@@ -81,7 +84,10 @@ class Proof {
   void StartOver(uint64_t above_epoch);
   void Offer(Catalog catalog, bool in_force);
   void PutInForce(CatalogHandle catalog, Bytes encoded);
+  void PutNoteInForce(Catalog noted);
   bool IsAhead(const CatalogStamp& stamp) const;
+  bool IsRival(const Catalog& offered) const;
+  bool IsEtcdBehind() const;
   bool HasNews(const CatalogStamp& known) const;
   bool Outranks(const CatalogStamp& other) const;
   Status Judge(const Heartbeat& heartbeat) const;
@@ -89,6 +95,8 @@ class Proof {
   bool HasPromised(const WitnessId& witness) const;
   bool HasStored(const WitnessId& witness) const;
   bool HaveLiveNodesPromised() const;
+  bool HaveAllWitnessesReported() const;
+  Status CheckSeeds(const std::vector<std::string>& lost, const std::vector<std::string>& seeds) const;
   void SeekProof();
   void GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found);
   void Upgrade(Catalog& catalog, const CatalogStamp& found);
@@ -103,7 +111,9 @@ class Proof {
 
   // The newest catalog found or made, in force or not. Null if there is none.
   CatalogHandle newest_;
-  Uid own_cluster_;  // the one that etcd names, or that has been proven
+  Uid own_cluster_;          // the one that etcd names, or that has been proven
+  CatalogHandle in_etcd_;    // null if it has none
+  std::set<Ballot> rivals_;  // of catalogs that are newer by their stamps, but of another history
 
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;

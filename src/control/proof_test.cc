@@ -257,14 +257,14 @@ TEST(Rebuild, AVersionThatOnlyAnAbsentNodeKnowsToBePublishedIsPublishedAgainAsIt
   cluster.RunUntilProposed(draft);
   cluster.RunUntil([&] { return !cluster.Retained().empty(); });
   for (auto& [name, node] : cluster.nodes) {
-    if (name != "s0r0") cluster.Restart(name);  // Before they have stored the news.
+    if (name != "s1r2") cluster.Restart(name);  // Before they have stored the news.
   }
-  cluster.nodes["s0r0"].running = false;
+  cluster.nodes["s1r2"].running = false;  // It is no witness.
   cluster.etcd.Restore({});
   cluster.Elect();
   cluster.Run(10s);
   ASSERT_THAT(cluster.Retained(), ElementsAre(1));
-  EXPECT_EQ(cluster.Saved().Current()->manifest, cluster.nodes["s0r0"].known.Current()->manifest);
+  EXPECT_EQ(cluster.Saved().Current()->manifest, cluster.nodes["s1r2"].known.Current()->manifest);
 }
 
 TEST(Rebuild, ANodeOfAnotherClusterIsRefusedAndKeepsItsData) {
@@ -300,6 +300,64 @@ TEST(Upgrade, EtcdShutsOutOlderControllersAtOnceAndTheCatalogWaitsForEveryNode) 
   cluster.Run(1s);
   EXPECT_THAT(cluster.GetStatus().recovery.foreign, SizeIs(1));
   EXPECT_FALSE(cluster.Saved().members.contains("late"));
+}
+
+// s0r2 misses version 2. Then s0r0 goes back to its disk from before, and s0r1 is away.
+void StrandAnOldDisk(TestCluster& cluster) {
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const FakeNode old = cluster.nodes["s0r0"];
+  cluster.nodes["s0r2"].running = false;
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  cluster.nodes["s0r1"].running = false;
+  cluster.nodes["s0r0"] = old;
+  cluster.Restart("s0r0");
+  cluster.Restart("s0r2");
+}
+
+TEST(Rebuild, WithEtcdErasedAnOldDiskAndAStaleNodeDoNotOutvoteAnAbsentWitness) {
+  TestCluster cluster(1);
+  StrandAnOldDisk(cluster);
+  cluster.etcd.Restore({});
+  for (int election = 0; election < 2; ++election) {
+    cluster.Elect();
+    cluster.Run(10s);
+    EXPECT_THAT(cluster.GetStatus().recovery.awaited, ElementsAre("s0r1"));
+  }
+  cluster.Restart("s0r1");
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.Publish(Replace("three")), IsVersion(3));
+}
+
+TEST(Rebuild, NorDoTheyWithABackupOfEtcdThatIsOlderThanBoth) {
+  TestCluster cluster(1);
+  ASSERT_TRUE(cluster.Write(Replace("one")).ok());
+  const KvRange backup = cluster.etcd.Backup();
+  StrandAnOldDisk(cluster);
+  cluster.etcd.Restore(backup);
+  cluster.Elect();
+  cluster.Run(10s);
+  EXPECT_THAT(cluster.GetStatus().recovery.awaited, ElementsAre("s0r1"));
+}
+
+TEST(RepairNote, ANewLeaderKeepsBothItsHoldersAndTheFinishedParts) {
+  for (const bool elects : {true, false}) {
+    TestCluster cluster(1);
+    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+    BeginDraft request = Replace("two");
+    request.idle_timeout = 1h;
+    const DraftRef draft = *cluster.Write(request);
+    cluster.nodes["s0r0"].running = cluster.nodes["s0r1"].running = false;
+    cluster.AddNode("spare");
+    cluster.Run(65s);
+    ASSERT_TRUE(cluster.Holds("spare", 1, 0));
+    for (auto& [name, node] : cluster.nodes) node.known = NewsPart(node.known);
+    if (elects) cluster.Elect();
+    cluster.Run(1s);
+    cluster.Restart("s0r1");
+    for (int step = 0; step < 50; ++step, cluster.Step())
+      ASSERT_TRUE(Lists(cluster.nodes["spare"].known.versions[0].holders[0], "spare")) << step;
+    EXPECT_THAT(cluster.Saved().FindDraft(draft.id)->parts, SizeIs(1));
+  }
 }
 
 }  // namespace

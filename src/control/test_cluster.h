@@ -129,9 +129,10 @@ class TestCluster {
   }
 
   template <class Request>
-  Result<Bytes> CallOnce(uint16_t type, const Request& request) {
+  Result<Bytes> CallOnce(uint16_t type, const Request& request, const ModelScope& scope = {}) {
     std::optional<Result<Bytes>> reply;
-    leader_->Handle(type, Encode(request), now, [&](Result<Bytes> answer) { reply = std::move(answer); });
+    leader_->Handle(
+        type, Encode(request), now, [&](Result<Bytes> answer) { reply = std::move(answer); }, {}, scope);
     while (!reply) Step();
     return *std::move(reply);
   }
@@ -142,7 +143,8 @@ class TestCluster {
     for (const Time end = now + kPatience; now < end; Step()) {
       const Result<Bytes> reply = CallOnce(type, request);
       if (reply.ok()) return Decode<Reply>(*reply);
-      if (reply.status().code() != Code::kNotLeader) return reply.status();
+      const Code code = reply.status().code();
+      if (code != Code::kNotLeader && code != Code::kUnavailable) return reply.status();
     }
     return Status(Code::kNotLeader, "the leader never became ready");
   }

@@ -8,7 +8,8 @@ namespace sheaf {
 
 Vitals TakeVitals(const Security& security) {
   security.Refresh();
-  Vitals vitals{.unix_s = time(nullptr)};
+  static const Time first_taken = Now();
+  Vitals vitals{.unix_s = time(nullptr), .uptime = Now() - first_taken};
   for (const Status& check : {CheckLog(), security.CheckExpiry(), security.CheckFiles()}) {
     if (!check.ok()) vitals.troubles.push_back(check.message());
   }

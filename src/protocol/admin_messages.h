@@ -144,15 +144,19 @@ struct RecoveryStatus {
   SHEAF_FIELDS(awaited, witnesses, next_version, other_histories, foreign)
 };
 
-// An administrator's decisions, taken in this order.
+// An administrator's decisions, taken in this order. If one is refused, none is taken.
 struct Recover {
-  // Goes on without these nodes, and without whatever only they know. It must name every awaited node, and
-  // does nothing if none is awaited.
+  // Goes on without these nodes, and without all that is newer than the live nodes' catalog. It must name
+  // every awaited node, and does nothing if none is awaited.
   std::vector<std::string> accept_loss;
-  std::optional<uint64_t> next_version;        // kInvalidArgument if it would lower the next number
+  // kInvalidArgument if it would lower the next number. Beside `accept_loss`, the higher of the two holds.
+  std::optional<uint64_t> next_version;
   std::vector<std::string> discard_histories;  // their running nodes delete that history's copies, and rejoin
   CommandTicket ticket;
-  SHEAF_FIELDS(accept_loss, next_version, discard_histories, ticket)
+  // The caller's. With etcd lost, one that the newest catalog found does not list may know a later one, so it
+  // must report or be named in `accept_loss`.
+  std::vector<std::string> seeds;
+  SHEAF_FIELDS(accept_loss, next_version, discard_histories, ticket, seeds)
 };
 
 struct ClusterStatus {

@@ -320,9 +320,18 @@ struct Event {
   SHEAF_FIELDS(unix_s, who, action, version, detail, model)
 };
 
+// A command that took effect (control/commands.h).
+struct CommandRecord {
+  Uid attempt;
+  uint64_t subject = 0;  // a hash of what it concerns
+  SHEAF_FIELDS(attempt, subject)
+};
+
 struct Catalog {
   uint32_t format = kCatalogFormat;
-  uint32_t level = kLowestLevel;  // a release below it must not read the catalog, or it would drop fields
+  // A release below it must not read the catalog, or it would drop fields. It rises once every member can
+  // read the next. Until then, a copy that has passed through a node may lack all of that level's fields.
+  uint32_t level = kLowestLevel;
   CatalogStamp stamp;
   std::string cluster_name;  // from the first leader whose configuration gave one
 
@@ -356,16 +365,20 @@ struct Catalog {
   std::map<std::string, uint64_t> caller_limits;  // as in the View
   ModelRecord default_model;
   std::map<std::string, ModelRecord> models;  // the others
-  std::vector<Uid> removals;  // the attempts of the last few discards and drops, so that a repeat succeeds
+  std::vector<Uid> removals;  // the attempt of the last discard or drop, which nodes hear of at once
   std::vector<CancelledKey> cancelled_keys;  // recent, oldest first
   // The next number after the last restore or accepted loss. Lower ones may have gone to lost versions.
   uint64_t resumed_at = 0;
+  uint64_t least_epoch = 0;             // after a restore: above any that the lost history can have reached
+  std::vector<CommandRecord> commands;  // recent, oldest first
+  uint64_t command_count = 0;           // of all that there have been
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
                next_serial, discarded, history, used_keys, default_model.fixed_lanes, default_model.traffic,
                default_model.dropped_in, default_model.drops_forgotten_in, tried_keys, keep_versions, events,
                caller_limits, default_model.shard_count, models, removals, default_model.served,
-               default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at)
+               default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
+               commands, command_count)
 
   ClusterId cluster() const { return {cluster_name, stamp.cluster}; }
   // Whether it is, or descends from, the catalog with that stamp.

@@ -109,6 +109,35 @@ Result<Reply> ControlClient::Call(uint16_t type, const Request& request) {
   return Decode<Reply>(reply);
 }
 
+// Each try follows a status. That finds the leader, so a dead standby leaves no doubt; it gives the ticket;
+// and its roll call shows the leader the latest reads, and a node that has just stopped.
+template <class Reply, class Request>
+Result<Reply> ControlClient::Command(uint16_t type, Request request) {
+  request.ticket.attempt = Uid::New();
+  const Time give_up = Now() + options_.patience;
+  bool may_have_acted = false;
+  const auto fail = [&](const Status& why) {
+    if (!may_have_acted)
+      return why.code() == Code::kNotLeader ? Status(Code::kUnavailable, why.message()) : why;
+    return Error(Code::kUnknownOutcome, "the outcome is unknown, and the change may yet be made (",
+                 why.message(), ")");
+  };
+  while (true) {
+    const Result<ClusterStatus> status = GetStatus();
+    if (!status.ok()) return fail(status.status());
+    request.ticket.after = status->command_count;
+    const Result<Bytes> reply = transport_(leader_, type, Encode(request), kCallTimeout);
+    if (reply.ok()) return Decode<Reply>(*reply);
+    if (!IsUnanswered(reply.status())) return fail(reply.status());
+    may_have_acted = may_have_acted || reply.status().code() != Code::kNotLeader;
+    if (options_.interrupted && options_.interrupted())
+      return fail(Error(Code::kCancelled, "interrupted while waiting for a leader"));
+    if (Now() >= give_up) return fail(reply.status());
+    if (reply.status().code() == Code::kDeadlineExceeded) leader_ = (leader_ + 1) % controllers_;
+    std::this_thread::sleep_for(kRetryPause);
+  }
+}
+
 Status ControlClient::Report(const DraftStatus& status) const {
   if (!options_.progress || options_.progress(status)) return {};
   return Error(Code::kCancelled, "interrupted while waiting");
@@ -245,31 +274,28 @@ Result<StopVerdict> ControlClient::CanStop(std::vector<std::string> nodes) {
 }
 
 Result<KeepVersions> ControlClient::Keep(const KeepVersions& request) {
-  return Call<KeepVersions>(kKeepVersions, request);
+  return request.count ? Command<KeepVersions>(kKeepVersions, request)
+                       : Call<KeepVersions>(kKeepVersions, request);
 }
 
 Status ControlClient::Limit(const LimitCaller& request) {
-  return Call<Empty>(kLimitCaller, request).status();
+  return Command<Empty>(kLimitCaller, request).status();
 }
 
 Result<EventList> ControlClient::GetHistory() { return Call<EventList>(kGetHistory, Empty()); }
 
-Status ControlClient::Decide(const Recover& request) { return Call<Empty>(kRecover, request).status(); }
+Status ControlClient::Decide(const Recover& request) { return Command<Empty>(kRecover, request).status(); }
 
 Status ControlClient::Change(uint64_t version, VersionAction action) {
-  return Call<Empty>(kChangeVersion, ChangeVersion{version, action, Uid::New()}).status();
+  return Command<Empty>(kChangeVersion, ChangeVersion{version, action}).status();
 }
 
 Status ControlClient::Drop(const std::string& model, bool force) {
-  // The roll call behind a status shows the leader the nodes' latest reads.
-  if (!force) SHEAF_TRY(GetStatus());
-  return Call<Empty>(kDropModel, DropModel{model, force, Uid::New()}).status();
+  return Command<Empty>(kDropModel, DropModel{model, force}).status();
 }
 
 Status ControlClient::Change(const ChangeNode& request) {
-  // The roll call behind a status shows the leader that a node has just stopped.
-  if (request.action == NodeAction::kForget) SHEAF_TRY(GetStatus());
-  return Call<Empty>(kChangeNode, request).status();
+  return Command<Empty>(kChangeNode, request).status();
 }
 
 }  // namespace sheaf

@@ -65,18 +65,23 @@ class ControlClient {
 
   Result<ClusterStatus> GetStatus();
   Result<StopVerdict> CanStop(std::vector<std::string> nodes);
+  Result<EventList> GetHistory();
+
+  // Commands. After kUnknownOutcome one may take effect, until a later one on the same subject has. After any
+  // other error it never will.
   Status Change(const ChangeNode& request);
   Status Change(uint64_t version, VersionAction action);
   Status Drop(const std::string& model, bool force);
   Status Decide(const Recover& request);
   Result<KeepVersions> Keep(const KeepVersions& request);
   Status Limit(const LimitCaller& request);
-  Result<EventList> GetHistory();
 
  private:
   Result<Bytes> CallLeader(uint16_t type, const Bytes& payload);
   template <class Reply, class Request>
   Result<Reply> Call(uint16_t type, const Request& request);
+  template <class Reply, class Request>
+  Result<Reply> Command(uint16_t type, Request request);
   // Repeats a commit or a cancel until the draft has reached `phase` or a later one.
   template <class Request>
   Result<DraftStatus> AwaitPhase(uint16_t type, const Request& request, DraftPhase phase);

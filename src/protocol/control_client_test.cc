@@ -95,5 +95,18 @@ TEST_F(ControlClientTest, WaitingInTheQueueCostsNoPatience) {
   EXPECT_EQ(Client({queued, Encode(DraftStatus()), queued}).Begin({}).status().code(), Code::kUnavailable);
 }
 
+TEST_F(ControlClientTest, ACommandIsRefusedOnlyIfNoTryCanHaveBeenAccepted) {
+  const Bytes status = Encode(ClusterStatus());
+  const Status silence(Code::kUnavailable, "");
+  const Status refusal(Code::kConflict, "");
+  const auto drop = [&](std::deque<Result<Bytes>> replies) {
+    return Client(std::move(replies), 1h).Drop("m", true).code();
+  };
+  EXPECT_EQ(drop({silence, status, Status(Code::kNotLeader, ""), status, refusal}), Code::kConflict);
+  EXPECT_EQ(drop({status, silence, status, refusal}), Code::kUnknownOutcome);
+  EXPECT_EQ(drop({status, silence, status, Encode(Empty())}), Code::kOk);
+  EXPECT_EQ(Client({}).Drop("m", true).code(), Code::kUnavailable);
+}
+
 }  // namespace
 }  // namespace sheaf

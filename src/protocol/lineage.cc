@@ -63,6 +63,13 @@ bool Lineage::Includes(const CatalogStamp& own, const CatalogStamp& earlier) con
   return leaders.empty() || IsNewer(leaders.front(), earlier);
 }
 
+bool Lineage::HasBranchBeyond(const Lineage& other) const {
+  const auto is_last = [&](const Branch& branch) {
+    return branch.ballot == branches.back().ballot && branch.first_serial == branches.back().first_serial;
+  };
+  return !branches.empty() && std::ranges::none_of(other.branches, is_last);
+}
+
 Uid Lineage::NewIdentity(uint64_t serial, Random& random) const {
   return Marked(branches, {random.Next(), serial});
 }

@@ -55,8 +55,8 @@ constexpr uint64_t SerialOf(const Uid& identity) { return identity.low; }
 
 // What came before a catalog.
 struct Lineage {
-  // A founding, an upgrade from format 1 or an accepted loss: a save that nothing proved to follow the newest
-  // catalog. Whatever lies between `parent` and `ballot` is another history.
+  // A founding, an upgrade from format 1, a restore or an accepted loss: a save that nothing proved to follow
+  // the newest catalog. Whatever lies between `parent` and `ballot` is another history.
   struct Branch {
     CatalogStamp parent;
     Ballot ballot;
@@ -77,6 +77,9 @@ struct Lineage {
   // Whether `earlier` is `own`, the stamp of this lineage's catalog, or led to it. What is older than every
   // remembered leader is taken to have.
   bool Includes(const CatalogStamp& own, const CatalogStamp& earlier) const;
+
+  // Whether an administrator chose to go on from here, after this and `other` had parted.
+  bool HasBranchBeyond(const Lineage& other) const;
 
   // An identity for a version. Part of it is a mark of the branch, since two histories share serials.
   Uid NewIdentity(uint64_t serial, Random& random) const;

@@ -196,7 +196,9 @@ TEST_P(RecoveryTest, NodesThatReturnAfterTheirLossWasAcceptedKeepTheirRowsUntilT
   Wait();
   world_->checker.GiveUpVersionsAfter(1);
   ASSERT_EQ(Decide({.accept_loss = AllBut(stale)}).ToString(), "ok");
-  ASSERT_EQ(Publish(), kSkippedAtLoss + 2);
+  const uint64_t resumed = Publish();
+  ASSERT_GT(resumed, kSkippedAtLoss);
+  ASSERT_EQ(resumed % kSkippedAtLoss, 2);
 
   Start(AllBut(stale));
   Wait();
@@ -204,7 +206,7 @@ TEST_P(RecoveryTest, NodesThatReturnAfterTheirLossWasAcceptedKeepTheirRowsUntilT
   ASSERT_THAT(histories, SizeIs(1));
   EXPECT_EQ(histories[0].version, 2);
   EXPECT_EQ(histories[0].nodes, AllBut(stale));
-  EXPECT_EQ(Publish(), kSkippedAtLoss + 3);
+  EXPECT_EQ(Publish(), resumed + 1);
   Wait();
   for (const std::string& name : AllBut(stale)) {
     EXPECT_TRUE(Keeps(name, second)) << name;

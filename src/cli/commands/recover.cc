@@ -32,6 +32,8 @@ Status RunRecover(const RecoverFlags& flags) {
   if (request.accept_loss.empty() && !flags.more_lost.empty())
     return Error(Code::kInvalidArgument, "names of nodes go after --accept-loss");
   request.accept_loss.insert(request.accept_loss.end(), flags.more_lost.begin(), flags.more_lost.end());
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
+  request.seeds = config.seeds;
   SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
   if (!request.accept_loss.empty() || request.next_version || !request.discard_histories.empty())
     SHEAF_TRY(control->Decide(request));
@@ -66,7 +68,7 @@ void AddRecoverCommand(Command& parent) {
   auto& flags = parent.MakeFlags<RecoverFlags>();
   AddClusterCommand(parent, "recover", "Show which nodes publishes wait for, or go on after a loss", flags)
       .Option("--accept-loss", &flags.request.accept_loss,
-              "Go on without every awaited node, and without any version that only they know")
+              "Go on without every awaited node, and without any version that no live node knows")
       .Option("--next-version", &flags.request.next_version,
               "Raise the next version's number, after a restore")
       .Option("--discard-history", &flags.request.discard_histories,

@@ -1,0 +1,98 @@
+#include "control/recovery.h"
+
+#include <algorithm>
+
+#include "control/history.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kHighestNextVersion = uint64_t{1} << 53;  // JSON readers keep numbers exact up to here
+
+bool IsOfHistory(const Outsiders::Node& node, const std::string& id) {
+  return node.refusal.code() == kOtherHistory && HistoryId(node.stamp.ballot()) == id;
+}
+
+Status CheckHistory(const Catalog& catalog, const Outsiders& outsiders, const std::string& id) {
+  const auto has_it = [&](const auto& node) { return IsOfHistory(node.second, id); };
+  const auto had_it = [&](const auto& node) { return HistoryId(node.second) == id; };
+  if (std::ranges::any_of(outsiders.nodes(), has_it) ||
+      std::ranges::any_of(catalog.discarded_histories, had_it))
+    return {};
+  return Error(Code::kNotFound, "no running node has another history named ", id);
+}
+
+// The number lasts only on witnesses, and a cluster has none until it is founded.
+Status CheckFounding(const Term& term, const Catalog& catalog) {
+  const auto is_up = [&](const std::string& name) { return term.fleet.IsUp(name); };
+  const auto is_whole = [&](const auto& names) { return std::ranges::all_of(names, is_up); };
+  if (!catalog.stamp.cluster.empty() || std::ranges::all_of(catalog.replicas, is_whole)) return {};
+  return Error(Code::kConflict, "the new cluster lacks nodes: start every replica first");
+}
+
+// Readers order views by the highest number published, so those of a lost history would outrank this one's.
+void GoOnAt(Catalog& catalog, uint64_t next_number) {
+  catalog.next_number = next_number;
+  if (catalog.stamp.published > 0 && std::ranges::none_of(catalog.drafts, &DraftRecord::proposed_in))
+    catalog.stamp.published = next_number - 1;
+}
+
+}  // namespace
+
+void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number) {
+  catalog.lineage.branches.push_back(
+      {parent, ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
+  catalog.next_serial += kSkippedAtLoss;
+  GoOnAt(catalog, next_number);
+  catalog.resumed_at = next_number;
+}
+
+Status CheckRecovery(const Term& term, const Catalog& catalog, const Outsiders& outsiders,
+                     const Recover& request) {
+  for (const std::string& id : request.discard_histories) SHEAF_TRY(CheckHistory(catalog, outsiders, id));
+  if (!request.next_version) return {};
+  if (*request.next_version > kHighestNextVersion)
+    return Error(Code::kInvalidArgument, "the next version can be at most ", kHighestNextVersion);
+  if (request.accept_loss.empty() && *request.next_version < catalog.next_number) {
+    return Error(Code::kInvalidArgument, "the next version is already ", catalog.next_number,
+                 ", and can only rise");
+  }
+  return CheckFounding(term, catalog);
+}
+
+void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& request) {
+  Catalog& catalog = term.catalog;
+  for (const std::string& id : request.discard_histories) {
+    for (const auto& [name, node] : outsiders.nodes()) {
+      if (!IsOfHistory(node, id)) continue;
+      catalog.discarded_histories[name] = node.stamp.ballot();
+      // A node keeps a copy whose serial its catalog has yet to give.
+      catalog.next_serial = std::max(catalog.next_serial, node.highest_serial + 1);
+    }
+    RecordEvent(term, catalog, {.action = "recover", .detail = Cat("discarded the history ", id)});
+  }
+  if (!request.next_version || *request.next_version < catalog.next_number) return;
+  if (catalog.stamp.cluster.empty()) {
+    catalog.stamp.cluster = Uid::New(term.random);
+    catalog.resumed_at = catalog.next_number = *request.next_version;
+  } else {
+    BranchOff(catalog, term.saved->stamp, term.ballot, *request.next_version);
+    catalog.least_epoch = term.ballot.epoch + kSkippedAtLoss;
+  }
+  RecordEvent(term, catalog,
+              {.action = "recover", .detail = Cat("the next version is ", catalog.next_number)});
+}
+
+bool IsYetToBeGiven(const Catalog& catalog, uint64_t number) {
+  return number >= catalog.next_number && number - catalog.next_number < kSkippedAtLoss;
+}
+
+void SkipPast(Term& term, uint64_t seen) {
+  term.catalog.next_number += kSkippedAtLoss;
+  RecordEvent(term, term.catalog,
+              {.action = "recover",
+               .detail = Cat("a reader has seen version ", seen, ", which is lost; the next version is ",
+                             term.catalog.next_number)});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,27 @@
+// An administrator's decisions after a restore or a loss. Proof takes the one that needs no proof.
+#pragma once
+
+#include "control/outsiders.h"
+#include "control/term.h"
+#include "protocol/admin_messages.h"
+
+namespace sheaf {
+
+// Sets `catalog` apart from whatever else has followed `parent`, and has it go on at `next_number`.
+void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number);
+
+// Every reason to refuse the next version or the histories to discard. `catalog` is the newest known.
+Status CheckRecovery(const Term& term, const Catalog& catalog, const Outsiders& outsiders,
+                     const Recover& request);
+
+// Edits term.catalog for those two, once CheckRecovery has passed.
+void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& request);
+
+// Whether the catalog would give this number within its next kSkippedAtLoss. If a reader has seen it all the
+// same, every disk has gone back in time.
+bool IsYetToBeGiven(const Catalog& catalog, uint64_t number);
+
+// Edits term.catalog to skip far past such a number, since other readers may have seen higher ones.
+void SkipPast(Term& term, uint64_t seen);
+
+}  // namespace sheaf

@@ -1,0 +1,153 @@
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+
+const std::vector<std::string> kSeated = {"s0r0", "s0r1", "s0r2"};
+
+class Recovery : public ::testing::Test, protected TestCluster {
+ protected:
+  using TestCluster::Run;
+
+  Recovery() : TestCluster(1) {}
+
+  Status Decide(const Recover& request) { return Call<Empty>(kRecover, request).status(); }
+
+  void EraseEtcd() {
+    etcd.Restore({});
+    Elect();
+    Run(5s);
+  }
+
+  void Restore(const std::map<std::string, FakeNode>& snapshot) {
+    for (auto& [name, node] : nodes) node.running = false;
+    for (const std::string& name : kSeated) {
+      nodes[name] = snapshot.at(name);
+      Restart(name);
+    }
+    EraseEtcd();
+  }
+
+  void LeaveOnly(const std::string& survivor) {
+    for (auto& [name, node] : nodes) node.running = name == survivor;
+    Run(5s);
+  }
+};
+
+TEST_F(Recovery, ARefusedArgumentAcceptsNoLossAndALowNextVersionIsNoError) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  LeaveOnly("s0r2");
+  EXPECT_EQ(Decide({.accept_loss = {"s0r0", "s0r1"}, .discard_histories = {"none"}}).code(), Code::kNotFound);
+  Run(5s);
+  EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r0", "s0r1"));
+  EXPECT_TRUE(Decide({.accept_loss = {"s0r0", "s0r1"}, .next_version = 1000}).ok());
+  EXPECT_EQ(Saved().next_number, 1'000'002U);
+}
+
+TEST_F(Recovery, TwoSidesThatAcceptEachOthersLossTakeDifferentNumbers) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  std::set<uint64_t> millions;
+  for (const std::string& side : kSeated) {
+    Restart(side);
+    LeaveOnly(side);
+    if (side != kSeated.front()) EraseEtcd();
+    ASSERT_TRUE(Decide({.accept_loss = GetStatus().recovery.awaited}).ok());
+    millions.insert(Saved().next_number / kSkippedAtLoss);
+    nodes[side].running = false;
+    etcd.Restore({});
+    Elect();
+  }
+  EXPECT_EQ(millions.size(), kSeated.size());
+}
+
+TEST_F(Recovery, WithoutEtcdASeedThatTheCatalogLacksMustReportOrBeNamed) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  LeaveOnly("s0r2");
+  EraseEtcd();
+  Recover request{.accept_loss = {"s0r0", "s0r1"}, .seeds = {"s0r0:1", "s0r2:1", "newer:1"}};
+  EXPECT_THAT(Call<Empty>(kRecover, request), FailsWith(Code::kConflict, "the seeds newer:1 are not in it"));
+  request.accept_loss.emplace_back("newer:1");
+  EXPECT_TRUE(Decide(request).ok());
+}
+
+TEST_F(Recovery, ANewClustersNextVersionOutlastsEtcd) {
+  ASSERT_TRUE(Decide({.next_version = 1000}).ok());
+  EraseEtcd();
+  EXPECT_THAT(Publish(Replace("one")), IsVersion(1000));
+}
+
+TEST_F(Recovery, ASpareOfTheAbandonedHistoryDisplacesNothingAndCanDiscardItsCopies) {
+  FakeNode& spare = AddNode("spare");
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(1s);
+  const std::map<std::string, FakeNode> snapshot = nodes;
+  ASSERT_TRUE(Call<Empty>(kChangeNode, ChangeNode{"s0r0", NodeAction::kDrain}).ok());
+  for (const uint64_t next : {10, 20}) {
+    ASSERT_TRUE(Decide({.next_version = next}).ok());
+    ASSERT_THAT(Publish(Replace(Cat(next))), IsVersion(next));
+  }
+  const Uid abandoned = Saved().Current()->manifest.identity;
+
+  Restore(snapshot);
+  ASSERT_TRUE(Decide({.next_version = 100}).ok());
+  ASSERT_THAT(Publish(Replace("restored")), IsVersion(100));
+  ASSERT_TRUE(IsNewer(spare.known.stamp, Saved().stamp));
+  Restart("spare");
+  Run(5s);
+  ASSERT_THAT(GetStatus().recovery.other_histories,
+              ElementsAre(Field(&OtherHistory::nodes, ElementsAre("spare"))));
+  EXPECT_THAT(Publish(Replace("next")), IsVersion(101));
+
+  EXPECT_TRUE(spare.copies.contains({abandoned, 0}));
+  ASSERT_TRUE(Decide({.discard_histories = {GetStatus().recovery.other_histories[0].id}}).ok());
+  Run(5s);
+  EXPECT_FALSE(spare.copies.contains({abandoned, 0}));
+}
+
+TEST_F(Recovery, ABackupOfEtcdFromAForfeitedHistoryGivesWay) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  nodes["s0r2"].running = false;
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  const KvRange backup = etcd.Backup();
+  LeaveOnly("none");
+  Restart("s0r2");
+  EraseEtcd();
+  ASSERT_TRUE(Decide({.accept_loss = {"s0r0", "s0r1"}}).ok());
+  const uint64_t next = Saved().next_number;
+  etcd.Restore(backup);
+  Elect();
+  Run(5s);
+  EXPECT_EQ(Saved().next_number, next);
+}
+
+TEST_F(Recovery, AfterARestoreTheViewOutranksThoseOfTheLostHistory) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(1s);
+  const std::map<std::string, FakeNode> snapshot = nodes;
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  const GetViewRequest router = GetViewRequest::Knowing(MakeView(Saved()));
+  Restore(snapshot);
+  ASSERT_TRUE(Decide({.next_version = 3}).ok());
+  Elect();
+  Run(1s);
+  EXPECT_TRUE(router.IsOlderThan(MakeView(Saved())));
+  EXPECT_GT(Saved().stamp.revision.epoch, kSkippedAtLoss);
+}
+
+TEST_F(Recovery, ANumberThatARouterHasSeenIsNotGivenAgain) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(1s);
+  const std::map<std::string, FakeNode> snapshot = nodes;
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  Restore(snapshot);
+  router_version = 2;
+  Step();
+  router_version.reset();
+  EXPECT_THAT(Publish(Replace("other")), IsVersion(1'000'002));
+}
+
+}  // namespace
+}  // namespace sheaf
