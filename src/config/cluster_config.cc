@@ -1,6 +1,8 @@
 #include "config/cluster_config.h"
 
+#include <linux/magic.h>
 #include <sys/utsname.h>
+#include <sys/vfs.h>
 
 #include <filesystem>
 #include <fstream>
@@ -31,10 +33,13 @@ std::optional<uint64_t> ReadCacheBytes(const ConfigFile& file) {
   return file.Integer("cache_bytes", 0, 0, kMost);
 }
 
-// Containers have their own host names, but share this.
+// Containers have their own host names, but share this. Empty if it is not the kernel's: LXC and
+// systemd-nspawn mount a random one over it.
 std::string BootId() {
+  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
   std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  struct statfs where{};
+  if (statfs(kPath, &where) == 0 && where.f_type == PROC_SUPER_MAGIC) std::ifstream(kPath) >> id;
   return id;
 }
 

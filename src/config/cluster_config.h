@@ -35,7 +35,7 @@ struct NodeConfig : ClusterConfig {
   std::string advertise;  // where others reach it; by default `listen`
   std::string data_dir;   // empty if absent
   std::string machine;    // by default the host's name
-  std::string boot;       // the running kernel's identity, unless `machine` is given
+  std::string boot;       // the running kernel's identity, unless `machine` is given or it is hidden
   std::string http_listen;
 
   static NodeConfig Read(const ConfigFile& file);

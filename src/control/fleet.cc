@@ -21,14 +21,17 @@ Result<bool> Fleet::OnHeartbeat(Heartbeat heartbeat) {
   }
   Node& node = nodes_[info.name];
   if (node.incarnation != heartbeat.incarnation) {
-    const bool in_use = node.report && IsFresh(node) && node.address != info.address;
-    if (in_use || heartbeat.incarnation == node.previous_incarnation) NoteClash(info, node);
+    // At the same address this is taken for a restart, which must void the last report at once.
+    const bool in_use = IsFresh(node) && (node.contested || (node.report && node.address != info.address));
+    const bool returns = heartbeat.incarnation == node.previous_incarnation;
+    if (in_use || returns) NoteClash(info, node);
     if (in_use) {
       return Error(Code::kConflict, "the name ", info.name, " is in use by the node at ", node.address);
     }
     const Uid previous = node.incarnation;
     node = Node();
     node.previous_incarnation = previous;
+    node.contested = returns;
     node.incarnation = heartbeat.incarnation;
     node.session = random_.Next() | 1;
     node.address = info.address;

@@ -25,6 +25,7 @@ class Fleet {
   struct Node {
     Uid incarnation;
     Uid previous_incarnation;
+    bool contested = false;  // it has spoken since another took its name, so that was no restart
     uint64_t session = 0;
     uint64_t sequence = 0;
     std::string address;

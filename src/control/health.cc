@@ -23,22 +23,42 @@ uint32_t LiveCopies(const Term& term, const VersionRecord& version, uint32_t sha
   });
 }
 
-// An old version that no live node can supply. Nothing that a replica could do would bring it back.
-bool IsBeyondRepair(const Term& term, const VersionRecord& version, uint32_t shard) {
+// An old version whose holders all say that they lack it, or have been silent for longer than `patience`.
+bool IsOutOfReach(const Term& term, const VersionRecord& version, uint32_t shard, Duration patience) {
   const auto may_have_it = [&](const std::string& name) {
     const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
-    return term.fleet.IsExpected(name) && (copy == nullptr || copy->state != CopyState::kLacking);
+    return (term.fleet.IsExpected(name) || term.fleet.SilentFor(name) < patience) &&
+           (copy == nullptr || copy->state != CopyState::kLacking);
   };
   return !Shown(term).IsCurrent(version) && std::ranges::none_of(version.holders[shard], may_have_it);
 }
 
-bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard) {
-  return term.fleet.IsUp(name) &&
-         std::ranges::all_of(Shown(term).versions, [&](const VersionRecord& version) {
-           return shard >= version.holders.size() ||
-                  term.fleet.Holds(name, version.manifest.identity, shard) ||
-                  IsBeyondRepair(term, version, shard);
-         });
+// Nothing that a replica could do would bring it back.
+bool IsBeyondRepair(const Term& term, const VersionRecord& version, uint32_t shard) {
+  return IsOutOfReach(term, version, shard, term.options.replace_after);
+}
+
+// Whether the node's disk may have the copy, however long it has been silent.
+bool MayHold(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard) {
+  if (const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard))
+    return copy->state != CopyState::kLacking;
+  return Lists(version.holders[shard], name);
+}
+
+// No version is excused that one of `leaving` may hold.
+bool IsUpToDate(const Term& term, const std::string& name, uint32_t shard,
+                const std::vector<std::string>& leaving = {}) {
+  const auto is_had_or_excused = [&](const VersionRecord& version) {
+    const auto takes_it_along = [&](const std::string& other) {
+      return MayHold(term, other, version, shard);
+    };
+    return shard >= version.holders.size() || term.fleet.Holds(name, version.manifest.identity, shard) ||
+           (IsBeyondRepair(term, version, shard) && std::ranges::none_of(leaving, takes_it_along));
+  };
+  // A disk that is merely full still has what it stored.
+  const bool is_failing =
+      HasSickDisk(term, name) && term.fleet.LiveReport(name)->disk_failure.code() != Code::kNoSpace;
+  return term.fleet.IsUp(name) && !is_failing && std::ranges::all_of(Shown(term).versions, is_had_or_excused);
 }
 
 std::vector<NodeStatus> DescribeNodes(const Term& term) {
@@ -130,7 +150,7 @@ void AddTroubles(const Term& term, std::vector<std::string>& warnings) {
   for (const auto& [trouble, names] : sufferers) warnings.push_back(Cat(JoinNames(names), ": ", trouble));
   for (const VersionRecord& version : Shown(term).versions) {
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
-      if (!IsBeyondRepair(term, version, shard)) continue;
+      if (!IsOutOfReach(term, version, shard, /*patience=*/{})) continue;
       warnings.push_back(Cat("version ", version.manifest.number,
                              " cannot be read or rolled back to: no live node holds shard ", shard));
       break;
@@ -244,14 +264,16 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request) {
   StopVerdict verdict;
   for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
     const auto has_stopping_holder = [&](const VersionRecord& version) {
-      return shard < version.holders.size() && std::ranges::any_of(version.holders[shard], stops);
+      return shard < version.holders.size() &&
+             std::ranges::any_of(
+                 request.nodes, [&](const std::string& name) { return MayHold(term, name, version, shard); });
     };
     if (std::ranges::none_of(catalog.replicas[shard], stops) &&
         std::ranges::none_of(catalog.versions, has_stopping_holder)) {
       continue;
     }
     const uint32_t left = CountNodes(catalog.replicas[shard], [&](const std::string& name) {
-      return !stops(name) && IsUpToDate(term, name, shard);
+      return !stops(name) && IsUpToDate(term, name, shard, request.nodes);
     });
     if (left < needed) {
       verdict.reasons.push_back(

@@ -52,6 +52,19 @@ void RegisterStrayCopies(const Term& term, Catalog& catalog) {
   }
 }
 
+// A node has returned under another kernel, so those that shared its last one are taken to share this one.
+// Unless one of them is still up under that: then the node has moved.
+void FollowReboot(const Term& term, Catalog& catalog, const std::string& before, const std::string& after) {
+  const auto still_runs = [&](const auto& member) {
+    const Heartbeat* report = term.fleet.LiveReport(member.first);
+    return report != nullptr && report->node.boot == before;
+  };
+  if (before.empty() || after.empty() || std::ranges::any_of(catalog.members, still_runs)) return;
+  for (auto& [name, member] : catalog.members) {
+    if (member.node.boot == before && !term.fleet.IsUp(name)) member.node.boot = after;
+  }
+}
+
 void RegisterRouters(Term& term, Catalog& catalog) {
   std::vector<NodeInfo>& listed = catalog.routers;
   for (const auto& [name, router] : term.fleet.routers()) {
@@ -130,8 +143,8 @@ void ImproveShard(Term& term, uint32_t shard) {
       if (const auto spare = ChooseReplacement(term.catalog, seat, sound))
         Reseat(term, seat, *spare, "has a full or failing disk");
     } else if (may_move) {
-      if (const auto spare = ChooseBetterZone(term.catalog, seat, sound)) {
-        return Reseat(term, seat, *spare, "shares a zone with another replica");
+      if (const auto spare = ChooseBetterPlace(term.catalog, seat, sound)) {
+        return Reseat(term, seat, *spare, "shares a machine or a zone with another replica");
       }
     }
   }
@@ -244,9 +257,14 @@ Status ForgetRouter(Term& term, const std::string& name) {
 void RegisterNodes(const Term& term, Catalog& catalog) {
   for (const auto& [name, node] : term.fleet.nodes()) {
     if (!node.report) continue;
-    NodeDescription& listed = catalog.members[name].node;
+    const auto [member, is_new] = catalog.members.try_emplace(name);
+    NodeDescription& listed = member->second.node;
     if (listed == node.report->node) continue;
-    listed = node.report->node;
+    NodeDescription heard = node.report->node;
+    if (!is_new && !term.fleet.IsUp(name)) heard.boot = listed.boot;  // Its host may have rebooted since.
+    if (listed == heard) continue;
+    const std::string former_boot = std::exchange(listed, std::move(heard)).boot;
+    if (former_boot != listed.boot) FollowReboot(term, catalog, former_boot, listed.boot);
     term.Log("node ", name, " is at ", listed.info.address);
   }
 }

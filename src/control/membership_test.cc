@@ -140,6 +140,84 @@ TEST(Membership, StoppingIsSafeOnlyIfTwoUpToDateReplicasRemain) {
   EXPECT_FALSE(safe({"s1r1"})) << "asked while the dead node's heartbeat is still held";
 }
 
+// The spares have the current version, and cannot get the older one yet.
+void MoveToSparesThatLackVersionOne(TestCluster& cluster) {
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  for (const char* name : {"x", "y", "z"})
+    cluster.AddNode(name).lost = {cluster.Saved().FindVersion(1)->manifest.identity};
+  cluster.Run(1s);
+  for (const char* name : {"s0r0", "s0r1", "s0r2"})
+    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{name, NodeAction::kDrain}).ok());
+  cluster.Run(1s);
+}
+
+TEST(Membership, StoppingIsNeverSafeForSilentNodesThatMayHaveAVersionsLastCopies) {
+  TestCluster cluster(1);
+  MoveToSparesThatLackVersionOne(cluster);
+  const std::vector<std::string> old = {"s0r0", "s0r1", "s0r2"};
+  for (const std::string& name : old) cluster.nodes[name].running = false;
+  cluster.Run(4s);
+  EXPECT_FALSE(cluster.Call<StopVerdict>(kCheckStop, CheckStop{old})->safe);
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 1U);
+  cluster.Run(2min);
+  EXPECT_FALSE(cluster.Call<StopVerdict>(kCheckStop, CheckStop{old})->safe);
+  EXPECT_TRUE(cluster.Call<StopVerdict>(kCheckStop, CheckStop{{"x"}})->safe) << "it has nothing of version 1";
+}
+
+TEST(Membership, AReplicaWhoseDiskFailsIsNoReasonToStopAnother) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.nodes["s0r1"].refusal = Status(Code::kIoError, "Input/output error");
+  cluster.Run(2s);
+  EXPECT_FALSE(cluster.Call<StopVerdict>(kCheckStop, CheckStop{{"s0r0"}})->safe);
+  EXPECT_TRUE(cluster.Call<StopVerdict>(kCheckStop, CheckStop{{"s0r1"}})->safe);
+  EXPECT_EQ(cluster.GetStatus().under_replicated, 1U);
+}
+
+TEST(Membership, AHostThatRebootsIsStillOneMachineBeforeAllItsNodesAreBack) {
+  TestCluster cluster(1);
+  cluster.nodes["s0r0"].description.boot = "before";
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("spare").description.boot = "before";
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(70s);
+  cluster.nodes["s0r0"].running = cluster.nodes["spare"].running = false;
+  cluster.Run(5s);
+  cluster.nodes["spare"].description.boot = "after";
+  cluster.Restart("spare");
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.Saved().replicas[0], ElementsAre("s0r0", "s0r1", "s0r2"));
+}
+
+TEST(Membership, ReplicasThatShareAMachineMoveApartOnceASpareIsElsewhere) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.nodes["s0r2"].description.machine = "s0r0";
+  cluster.nodes["s0r2"].description.wish.reset();
+  cluster.AddNode("neighbour").description.machine = "s0r1";
+  cluster.Run(3s);
+  EXPECT_THAT(cluster.Saved().replicas[0], ElementsAre("s0r0", "s0r1", "s0r2"));
+  cluster.AddNode("spare");
+  cluster.Run(3s);
+  EXPECT_THAT(cluster.Saved().replicas[0], ElementsAre("s0r0", "s0r1", "spare"));
+}
+
+TEST(Membership, ACloneWithALiveNodesNameAndAddressLosesOnceThatNodeSpeaksAgain) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("clone").description = cluster.nodes["s0r0"].description;
+  cluster.nodes["clone"].stalled = true;
+  cluster.Run(3s);
+  const int writes = cluster.writes;
+  for (int look = 0; look < 50; ++look) {
+    cluster.Run(100ms);
+    ASSERT_EQ(cluster.GetStatus().under_replicated, 0U);
+  }
+  EXPECT_EQ(cluster.writes, writes);
+  EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(::testing::HasSubstr("two running nodes")));
+}
+
 TEST(Rebalance, GrowsOntoSparesAndFreesThemWhenTheLastVersionOnThemRetires) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));

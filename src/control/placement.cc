@@ -142,18 +142,18 @@ std::optional<std::string> ChooseReplacement(const Catalog& catalog, Seat seat, 
   return (*best)->info.name;
 }
 
-std::optional<std::string> ChooseBetterZone(const Catalog& catalog, Seat seat, const NodeFilter& usable) {
+std::optional<std::string> ChooseBetterPlace(const Catalog& catalog, Seat seat, const NodeFilter& usable) {
   const NodeDescription& occupant = Occupant(catalog, seat);
   const Nodes neighbours = Neighbours(catalog, seat);
-  const int overlap = OverlapOf(occupant, neighbours).zone;
+  const Overlap overlap = OverlapOf(occupant, neighbours);
   const auto is_elsewhere = [&](const auto& member) {
     return member.second.node.info.zone != occupant.info.zone;
   };
-  if (overlap == 0 || occupant.wish == seat || std::ranges::none_of(catalog.members, is_elsewhere)) {
-    return std::nullopt;
-  }
+  const bool may_improve =
+      overlap.machine > 0 || (overlap.zone > 0 && std::ranges::any_of(catalog.members, is_elsewhere));
+  if (!may_improve || occupant.wish == seat) return std::nullopt;
   return ChooseReplacement(catalog, seat, [&](const std::string& name) {
-    return usable(name) && OverlapOf(catalog.members.at(name).node, neighbours).zone < overlap;
+    return usable(name) && OverlapOf(catalog.members.at(name).node, neighbours) < overlap;
   });
 }
 

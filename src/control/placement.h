@@ -24,8 +24,9 @@ uint32_t FillVacancies(Catalog& catalog, const NodeFilter& usable);
 // now.
 std::optional<std::string> ChooseReplacement(const Catalog& catalog, Seat seat, const NodeFilter& usable);
 
-// A spare that would spread the shard over more zones by taking the seat. A seat that was wished for stays.
-std::optional<std::string> ChooseBetterZone(const Catalog& catalog, Seat seat, const NodeFilter& usable);
+// A spare that would spread the shard over more machines, or else more zones, by taking the seat. A seat that
+// was wished for stays.
+std::optional<std::string> ChooseBetterPlace(const Catalog& catalog, Seat seat, const NodeFilter& usable);
 
 // A node to park a copy of `shard` on, other than its `holders[shard]`. It should fail apart from the holders
 // that are usable, so in order of weight it has another machine, another zone, no seat, few other copies, and

@@ -15,6 +15,7 @@ inline constexpr uint16_t kFindCopy = 901;         // FindCopy -> CopyOffer, or 
 inline constexpr uint16_t kScanCopy = 902;         // ScanCopy -> ScanChunk, or kNotFound
 inline constexpr uint16_t kKeepCopies = 903;       // KeepCopies -> Empty, or kNotFound
 inline constexpr uint16_t kConfirmCopies = 904;    // NodeCopies -> NodeCopies
+inline constexpr uint16_t kGetProcessToken = 910;  // Empty -> ProcessToken; see address_guard.h
 
 inline constexpr Duration kKeepCopiesFor = 10s;
 

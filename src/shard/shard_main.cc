@@ -60,16 +60,26 @@ Status RunShard(const ConfigFile& file) {
                          .threads = static_cast<size_t>(file.Integer("threads", 1, 1, kMaxThreads))};
   if (node.data_dir.empty()) file.Reject("data_dir", "is required");
   if (node.controllers.empty()) file.Reject("controllers", "is required");
+  if (!file.Has("machine") && node.boot.empty())
+    file.Reject("machine",
+                "is required here: this container hides the kernel's boot ID, so its host is unknown");
   SHEAF_TRY(file.Check());
   SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kShard, node.name));
   settings.node.cluster_name = security.identity().cluster().name;
   settings.node.vitals = [security] { return TakeVitals(security); };
 
   PrepareServerProcess();
-  SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, [] { kill(getpid(), SIGTERM); }));
+  SHEAF_ASSIGN(Security guard_security, Security::Load(node.credentials));
+  AddressGuard guard(settings.node.self.info, std::move(guard_security));
+  SHEAF_TRY(guard.Check());
+  settings.guard = &guard;
+  const auto halt = [] { kill(getpid(), SIGTERM); };
+  SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, halt));
+  guard.Watch(halt);
   LogInfo("shard node ", node.name, " listens on ", server->address());
   WaitForStopSignal();
-  return server->Stop();
+  SHEAF_TRY(server->Stop());
+  return guard.Stop();
 }
 
 }  // namespace sheaf

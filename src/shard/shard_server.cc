@@ -103,6 +103,7 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
   while (serving_loops_.size() < settings.threads)
     serving_loops_.push_back(std::make_unique<EventLoop>("serve"));
   AddRoutes();
+  if (settings.guard != nullptr) settings.guard->Route(*server_);
 }
 
 ShardServer::~ShardServer() { std::ignore = Stop(); }

@@ -1,9 +1,10 @@
 """What `status` says of servers that cannot be reached."""
 
+import json
 import re
 
 from tests.checker.service import eventually
-from tests.scenarios.support import Cluster, replicas
+from tests.scenarios.support import Cluster, new_rows, replicas
 
 
 def unreached(cluster: Cluster) -> str:
@@ -42,6 +43,17 @@ def test_status_names_the_servers_that_advertise_a_wrong_address(cluster: Cluste
     rest = {name: processes[name]["http_address"] for name in replicas(1)}
     advertise(cluster, rest)
     await_warning(cluster, wrong | rest, "7 of the 7")
+
+
+def test_without_leader_or_replicas_the_commands_claim_nothing_false(cluster: Cluster) -> None:
+    cluster.publish({"t": new_rows(range(10))})
+    name = cluster.status()["cluster"]
+    cluster.kill(*cluster.names("controller"))
+    assert cluster.status()["cluster"] == name
+    cluster.kill(*cluster.names("shard"))
+    explained = cluster.ask("explain", "t=7")
+    assert explained.code == "unavailable"
+    assert json.loads(explained.out)["agree"] is False
 
 
 def test_a_cluster_that_is_down_says_how_many_seeds_were_tried(cluster: Cluster) -> None:

@@ -17,13 +17,17 @@ struct ExplainFlags : ClusterFlags {
   std::string argument;
 };
 
-// Whether all the replicas that answered gave the same answer.
+bool AnyAnswered(const std::vector<NodeProbe::Reply>& replies) {
+  return std::ranges::any_of(replies, [](const NodeProbe::Reply& reply) { return reply.ok(); });
+}
+
+// Whether some replicas answered, and all of those alike.
 bool Agree(const std::vector<NodeProbe::Reply>& replies) {
   std::vector<std::string> answers;
   for (const NodeProbe::Reply& reply : replies) {
     if (reply.ok()) answers.push_back(*reply ? Hex(**reply) : "");
   }
-  return std::ranges::adjacent_find(answers, std::not_equal_to()) == answers.end();
+  return AnyAnswered(replies) && std::ranges::adjacent_find(answers, std::not_equal_to()) == answers.end();
 }
 
 void Print(const ExplainFlags& flags, const Manifest& manifest, const TableEntry& table, SpelledId id,
@@ -88,6 +92,7 @@ Status RunExplain(const ExplainFlags& flags) {
   }
   const std::vector<NodeProbe::Reply> replies = probe->Ask(manifest, questions);
   Print(flags, manifest, manifest.tables[*table], id, questions, replies);
+  if (!AnyAnswered(replies)) return Error(Code::kUnavailable, "no replica answered");
   return Agree(replies) ? Status() : Error(Code::kCorrupt, "the replicas disagree");
 }
 

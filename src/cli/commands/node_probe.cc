@@ -69,7 +69,9 @@ Result<View> NodeProbe::FetchView() {
     if (!reply.ok()) {
       failure = reply.status().Within(Cat("no seed answers (", calls.size(), " tried)"));
     } else if (reply->view && reply->view->Validate().ok() && reply->view->model == model_ &&
-               (!newest || reply->view->revision > newest->revision)) {
+               (!newest ||
+                GetViewRequest{.known = newest->revision, .known_version = newest->mark()}.IsOlderThan(
+                    *reply->view))) {
       newest = std::move(reply->view);
     }
   }

@@ -1,10 +1,10 @@
 // sheaf drain, undrain, forget, safe-to-stop and keep-versions
-#include <algorithm>
 #include <iostream>
 #include <thread>
 
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
+#include "cli/commands/drain_progress.h"
 #include "cli/json.h"
 
 namespace sheaf {
@@ -23,14 +23,10 @@ struct NodeFlags : ClusterFlags {
 Status AwaitDrained(ControlClient& control, const std::string& name) {
   for (uint32_t reported = 0;; std::this_thread::sleep_for(kPollInterval)) {
     SHEAF_ASSIGN(const ClusterStatus status, control.GetStatus());
-    const auto node =
-        std::ranges::find(status.nodes, name, [](const NodeStatus& each) { return each.node.info.name; });
-    if (node == status.nodes.end()) return {};
-    if (!node->draining) return Error(Code::kCancelled, name, " has been undrained");
-    if (node->copies == 0) return {};
-    if (std::exchange(reported, node->copies) != node->copies) {
-      std::cerr << Cat(name, " has ", node->copies, " copies left to hand over\n");
-    }
+    SHEAF_ASSIGN(const std::optional<uint32_t> left, CopiesLeftToDrain(status, name));
+    if (left == 0) return {};
+    if (left && std::exchange(reported, *left) != *left)
+      std::cerr << Cat(name, " has ", *left, " copies left to hand over\n");
   }
 }
 

@@ -43,14 +43,16 @@ void ProbeHolders(NodeProbe& probe, const View& view, const VersionView& version
 }
 
 Result<ClusterStatus> AskShardNodes(const ClusterConfig& config) {
-  SHEAF_ASSIGN(const auto probe, NodeProbe::Connect(config));
-  SHEAF_ASSIGN(const View view, probe->FetchView());
+  SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
+  NodeProbe probe(config, security);
+  SHEAF_ASSIGN(const View view, probe.FetchView());
   ClusterStatus status{.cluster = view.cluster, .revision = view.revision};
+  status.cluster_name = security.identity().cluster().name;
   for (const VersionView& version : view.versions)
     status.versions.push_back({.manifest = version.manifest, .current = &version == view.Newest()});
   for (const VersionView& version : view.held) status.versions.push_back({.manifest = version.manifest});
   if (view.has_model()) status.models.push_back({.name = view.model, .version = view.newest_number()});
-  if (const VersionView* newest = view.Newest()) ProbeHolders(*probe, view, *newest, status);
+  if (const VersionView* newest = view.Newest()) ProbeHolders(probe, view, *newest, status);
   return status;
 }
 

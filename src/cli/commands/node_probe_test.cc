@@ -1,0 +1,38 @@
+#include "cli/commands/node_probe.h"
+
+#include <gtest/gtest.h>
+
+#include "model/read_messages.h"
+#include "net/server.h"
+
+namespace sheaf {
+namespace {
+
+class Seed {
+ public:
+  Seed(uint64_t published, Revision revision) {
+    const View view{.revision = revision, .published = published, .released = published};
+    server_.Handle(kGetView, kAnyRight,
+                   [view](const Bytes&, const Responder& responder) { responder.Reply(GetViewReply{view}); });
+    SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
+  }
+
+  const std::string& address() const { return server_.address(); }
+
+ private:
+  EventLoop loop_{"seed"};
+  Server server_{loop_, Security::Insecure({.role = Role::kShard, .name = "seed"})};
+};
+
+// A repair note raises a stale node's revision above that of nodes which have a later version.
+TEST(NodeProbe, TakesTheViewWithTheNewestVersionAsReadersDo) {
+  const Seed stale(1, {9, 1});
+  const Seed fresh(2, {3, 1});
+  for (const auto& [first, second] : {std::pair(&stale, &fresh), {&fresh, &stale}}) {
+    NodeProbe probe({.seeds = {first->address(), second->address()}}, Security::Insecure());
+    EXPECT_EQ(probe.FetchView()->mark(), 2U);
+  }
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,48 @@
+// Finds out whether another shard node of the same name answers at the address that this one advertises, as
+// on a cloned machine. A leader cannot tell the two apart, and would count this one's copies although readers
+// never reach it.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "model/view.h"
+#include "net/rpc_client.h"
+#include "net/server.h"
+
+namespace sheaf {
+
+struct ProcessToken {
+  std::string name;
+  uint64_t draw = 0;  // new at each start
+  SHEAF_FIELDS(name, draw)
+};
+
+class AddressGuard {
+ public:
+  // `security` must have an identity of its own, so that an answer binds the node to nothing.
+  AddressGuard(const NodeInfo& self, Security security);
+  AddressGuard(const AddressGuard&) = delete;
+  AddressGuard& operator=(const AddressGuard&) = delete;
+  ~AddressGuard() { loop_.Stop(); }
+
+  // Lets the server answer guards. Before it listens.
+  void Route(Server& server) const;
+  // kConflict if another process answers under this name. An address that is silent proves nothing.
+  Status Check();
+  // Checks from now on. `on_taken` runs at most once, on the guard's thread.
+  void Watch(std::function<void()> on_taken);
+  // What Watch found.
+  Status Stop();
+
+ private:
+  void Ask(std::function<void(Status)> done);
+
+  const std::string address_;
+  const ProcessToken token_;
+  Status found_;  // for the loop's thread, until it has stopped
+  EventLoop loop_{"address"};
+  RpcClient rpc_;
+};
+
+}  // namespace sheaf
