@@ -6,6 +6,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
 #include "cli/text_table.h"
+#include "config/cluster_config.h"
 
 namespace sheaf {
 namespace {
