@@ -21,5 +21,8 @@ short lists and of tokenizers are gone. The words that remain in `bystanders.cc`
 **Cost.** Users add flags for `config.json`, a checkpoint's `epoch`, or an optimizer's state. A float32 list of deletes with a harmless
 name is still taken for a bias.
 
+**On the way.** I scanned 12,000 random layouts with the old code and the new, looking for any that had become accepted. Besides the spelling
+`LICENCE`, that found one kind: scales such as `more/user.lows.npy`, whose own name I had replaced with their folder's. It is refused again.
+
 **Tests.** `AByProductNeedsSkippingOnlyBesideATableThatLacksSomething`, the layouts of `test_trainer_outputs.py`, and
 `test_altered_outputs.py`, which renames and removes each entry of every accepted layout.

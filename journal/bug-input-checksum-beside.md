@@ -11,6 +11,7 @@ parsed fails the publish, unless it is named after something else. Only a folder
 
 **Cost.** A list left from a deleted folder can refuse a good one that has no list of its own, until `--skip` names it.
 
-**On the way.** I first took `SHA256SUMS`, which has no extension to remove, for a list named after an existing file: itself. The new tests showed that.
+**On the way.** I first took `SHA256SUMS`, which has no extension to remove, for a list named after an existing file: itself. The new tests showed that. Trying a list in other
+encodings and line ends found nothing, but an empty one passed; it is now refused, like one that is cut inside a digest.
 
 Tests: `RecordedSumsTest`.

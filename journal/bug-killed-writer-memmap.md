@@ -17,6 +17,6 @@ ask would stop every setup with two users. Neither was built.
 
 **Cost.** A sparse file, or one with runs of zeros on a file system that compresses, needs a checksum. Each file on tmpfs takes an inotify watch.
 
-**What remains.** A writer that died while overwriting a full file, or that has paused on another machine, leaves a file like any other.
+**What remains.** A writer that died while overwriting a full file or inside its last block, or that has paused on another machine, leaves a file like any other.
 
 Tests: `test_unfinished_files.py`.

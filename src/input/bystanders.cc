@@ -54,16 +54,22 @@ class Suspicion {
         table_(*chosen.table),
         delta_(delta),
         own_(TellingWords(chosen.source)),
-        served_(TellingWords(table_.name)) {}
+        served_(TellingWords(table_.name)),
+        ids_(chosen.source + ".ids."),
+        deleted_(chosen.source + ".deleted.") {}
 
   // If it could belong to the table, a sentence that says as what, and how to have it read.
   std::optional<std::string> About(const Bystander& other) const {
     const bool quantised = table_.shape.dim > 0 && ElementBytes(table_.shape.type) == 1;
     const bool incomplete = table_.numbered || delta_;
+    const std::string& source = chosen_.source;
+    if (other.own_name.starts_with(ids_) || other.own_name.starts_with(deleted_))
+      return Cat(other.place, " is a piece of a list of table '", table_.name,
+                 "'; save the list as one tensor");
     if (!quantised && !incomplete && !SpeaksOfScales(other.words)) return std::nullopt;
 
-    const std::string& source = chosen_.source;
-    const bool inside = Cat(".", other.name).find(Cat(".", source, ".")) != std::string::npos;
+    const bool inside =
+        Cat(".", other.name, "/.", other.own_name).find(Cat(".", source, ".")) != std::string::npos;
     const bool named = inside || Mentions(other.words, own_) || Mentions(other.words, served_);
     // The table may itself be called "user_id".
     Words rest = other.words;
@@ -110,8 +116,10 @@ class Suspicion {
 
   bool CouldDecode(const Bystander& other, bool inside) const {
     if (!other.layout) return other.role == nullptr;
-    if (inside && !other.name.ends_with(".weight")) return true;
-    return !other.layout->scalar.is_integer() && HasValueForEachRow(*other.layout);
+    if (inside && !other.own_name.ends_with(".weight")) return true;
+    const ArrayLayout& layout = *other.layout;
+    if (layout.shape.empty()) return HoldsWeights(layout);  // One scale for the whole table.
+    return !layout.scalar.is_integer() && HasValueForEachRow(layout);
   }
 
   const ChosenTable& chosen_;
@@ -119,6 +127,8 @@ class Suspicion {
   bool delta_;
   Words own_;
   Words served_;
+  std::string ids_;  // How the names of the items start, if a Python container has this role.
+  std::string deleted_;
 };
 
 // Names that start alike, as in an optimizer's state, share a pattern, if it matches nothing that is read.
@@ -145,7 +155,7 @@ std::string FlagsFor(const std::set<std::string>& names, const std::set<std::str
 }
 
 Bystander Closed(const fs::path& entry, const std::string& top = "") {
-  return {entry.string(), top.empty() ? entry.filename().string() : top,
+  return {entry.string(), top.empty() ? entry.filename().string() : top, entry.filename().string(),
           WordsOf(Cat(top, "/", entry.stem()))};
 }
 
@@ -162,8 +172,8 @@ void AddEach(std::span<const Tensor> tensors, const Bystander* file, std::vector
     if (name.role == &PartFiles::vectors && CouldBeTable(name.table, array.layout)) tables.insert(name.table);
   }
   for (const auto& [name, array, part, has_namesake] : tensors) {
-    Bystander& added = bystanders.emplace_back(
-        Bystander{array.Name(), file != nullptr ? file->name : array.tensor, WordsOf(array.tensor)});
+    Bystander& added = bystanders.emplace_back(Bystander{
+        array.Name(), file != nullptr ? file->name : array.tensor, array.tensor, WordsOf(array.tensor)});
     if (file != nullptr) added.words.insert(file->words.begin(), file->words.end());
     if (!array.opaque) added.layout = array.layout;
     if (name.role && tables.contains(name.table)) added.role = *name.role;
@@ -193,7 +203,7 @@ void Bystanders::AddNotes(std::span<const HeaderNote> notes, const fs::path& own
   for (const auto& [file, key] : notes) {
     if (MatchesAny(skip_, key)) continue;
     (owner.empty() ? common_ : by_owner_[owner])
-        .push_back({Cat("the note '", key, "' in the header of ", file), key, WordsOf(key)});
+        .push_back({Cat("the note '", key, "' in the header of ", file), key, key, WordsOf(key)});
   }
 }
 
@@ -275,6 +285,7 @@ void Bystanders::LookIntoFolder(const fs::path& folder, const std::string& top, 
 Status Bystanders::CheckNoneBelongsTo(std::span<const ChosenTable> tables, bool delta,
                                       const std::set<std::string>& read) const {
   std::string first;
+  std::string unskippable;
   std::set<std::string> names;
   for (const ChosenTable& chosen : tables) {
     const Suspicion suspicion(chosen, delta);
@@ -283,6 +294,7 @@ Status Bystanders::CheckNoneBelongsTo(std::span<const ChosenTable> tables, bool 
         if (names.contains(other.name)) continue;
         const std::optional<std::string> doubt = suspicion.About(other);
         if (!doubt) continue;
+        if (read.contains(other.name)) unskippable = *doubt;
         if (names.empty()) first = *doubt;
         names.insert(other.name);
       }
@@ -291,6 +303,10 @@ Status Bystanders::CheckNoneBelongsTo(std::span<const ChosenTable> tables, bool 
     look_at(common_);
   }
   if (names.empty()) return {};
+  if (!unskippable.empty()) {
+    return Error(Code::kInvalidArgument, unskippable,
+                 ". To publish without it, rename or remove it: something that is read has the same name");
+  }
   return Error(Code::kInvalidArgument, first, ". To publish without it",
                names.size() > 1 ? Cat(" and ", names.size() - 1, " more that Sheaf cannot rule out") : "",
                ", give", FlagsFor(names, read));

@@ -27,8 +27,9 @@ struct ChosenTable {
 
 // Something that is not read.
 struct Bystander {
-  std::string place;  // For messages.
-  std::string name;   // By which --skip knows it.
+  std::string place;     // For messages.
+  std::string name;      // By which --skip knows it.
+  std::string own_name;  // The tensor's, or else the file's.
   Words words;
   std::optional<ArrayLayout> layout;  // None if Sheaf cannot look into it.
   ArrayRole role = nullptr;           // Set if it is part of another table, which has vectors.

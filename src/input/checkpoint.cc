@@ -109,14 +109,15 @@ void AddNotes(const std::map<std::string, std::pair<fs::path, std::string>>& not
     if (stored.contains(name)) continue;
     for (auto [each, end] = stored.equal_range(kept); each != end; ++each) {
       ArrayFile tied = arrays[each->second];
-      const std::string source = ParseTensorName(tied).table;
+      const TensorName source = ParseTensorName(tied);
       tied.tied_to = std::exchange(tied.tensor, name);
-      tied.objection =
-          Cat("is tied to '", kept,
-              "', and the file does not say whether it is all of that tensor or a slice. If it is "
-              "all, give --table ",
-              ParseTensorName(tied).table, "=", source, ", and --table ", source,
-              " for both; otherwise save its clone(). To publish without it, give ", SkipFlag(name));
+      const std::string if_whole = source.role != &PartFiles::vectors
+                                       ? ""
+                                       : Cat("If it is all, give --table ", ParseTensorName(tied).table, "=",
+                                             source.table, ", and --table ", source.table, " for both. ");
+      tied.objection = Cat(
+          "is tied to '", kept, "', and the file does not say whether it is all of that tensor or a slice. ",
+          if_whole, "Its clone() would be stored by itself. To publish without it, give ", SkipFlag(name));
       arrays.push_back(std::move(tied));
     }
   }

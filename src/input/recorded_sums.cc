@@ -212,20 +212,24 @@ class SumChecker {
     std::ranges::replace(*text, '\0', '\n');
     std::ranges::replace(*text, '\r', '\n');
     std::istringstream lines(*text);
-    Status unknown =
-        Error(Code::kInvalidArgument, record, " has a checksum in a form that Sheaf cannot check");
+    Status unknown = Error(Code::kInvalidArgument, record,
+                           " is cut short, or has checksums in a form that Sheaf cannot check");
     const bool concerns = Concerns(record);
     const bool could_concern = !IsAboutSomethingElse(record);
+    bool has_entries = false;
     for (std::string line; std::getline(lines, line);) {
-      if (line.starts_with('#')) continue;
-      if (const std::optional<Entry> entry = ParseLine(line)) {
+      if (line.empty() || line.starts_with('#')) continue;
+      const std::optional<Entry> entry = ParseLine(line);
+      // A list that was cut short may end in the start of a digest.
+      const bool is_cut = line.find_first_not_of(kHexDigits) == std::string::npos;
+      if (entry && (record.has_extension() || !entry->name.empty())) {
+        has_entries = true;
         SHEAF_TRY(CheckEntry(record, *entry, could_concern && !concerns));
-      } else if ((concerns && HasDigest(line)) || (could_concern && NamesAFile(line))) {
+      } else if ((concerns && (is_cut || HasDigest(line))) || (could_concern && NamesAFile(line))) {
         return unknown;
       }
     }
-    return files_.contains(RealPath(SubjectOf(record))) && !result_.records.contains(record) ? unknown
-                                                                                             : Status();
+    return concerns && !has_entries ? unknown : Status();
   }
 
   bool NamesAFile(const std::string& line) const {

@@ -78,6 +78,14 @@ TEST_F(RecordedSumsTest, AChecksumInAnyFormIsCheckedOrRefused) {
   EXPECT_THAT(Scan("day1"), HasSubstr("cannot check"));
 }
 
+TEST_F(RecordedSumsTest, AListThatIsCutShortIsRefused) {
+  const std::string list = List("");
+  for (const size_t bytes : {size_t{0}, size_t{32}, list.size() / 2 + 9, list.size() / 2 + 40}) {
+    out_.Put("day1/SHA256SUMS", list.substr(0, bytes));
+    EXPECT_THAT(Scan("day1"), HasSubstr("cut short")) << bytes;
+  }
+}
+
 TEST_F(RecordedSumsTest, AListThatCannotBeReadFailsTheScan) {
   fs::create_symlink("nowhere", Path("SHA256SUMS"));
   EXPECT_THAT(Scan("day1"), HasSubstr("--skip SHA256SUMS"));

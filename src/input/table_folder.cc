@@ -125,10 +125,13 @@ class PartFinder {
 
   // `alone` says that nothing else in its file's folder could be data.
   Status AddTensor(ArrayFile tensor, const Number& enclosing, bool alone) {
-    const PartName name = ParsePartName(tensor.path.stem().string());
-    // The digits of "step-1000" number no part. Those of "rows-0" may, though its fellows are yet to come.
+    const std::string stem = tensor.path.stem().string();
+    const PartName name = ParsePartName(stem);
+    // The digits of "step-1000" number no part. Those of "rows-0" and "rows-00003" may, though the other
+    // parts are yet to come.
+    const std::string digits = stem.substr(stem.find_last_not_of("0123456789") + 1);
     const bool is_part = !alone || name.says_part || name.stem.empty() || RoleNamed(name.stem) ||
-                         name.number == PartNumber{.index = 0};
+                         digits == "0" || digits.starts_with("00");
     const Number number = NumberOf(is_part ? name : PartName(), enclosing);
     const std::optional<ArrayRole> role = ParseTensorName(tensor).role;
     // The folder names the table, so another name for just the same vectors adds nothing.
@@ -136,8 +139,9 @@ class PartFinder {
     if (repeats || bystanders_.Skips(tensor)) return {};
     if (!role || (!tensor.tied_to.empty() && !tensor.objection.empty())) {
       return Error(Code::kInvalidArgument, tensor.Name(),
-                   role ? " is tied to another tensor, and may be only a slice of it"
-                        : " is neither vectors nor named ids or deleted",
+                   role                       ? " is tied to another tensor, and may be only a slice of it"
+                   : tensor.objection.empty() ? " is neither vectors nor named ids or deleted"
+                                              : Cat(" ", tensor.objection),
                    ". To publish without it, give ", SkipFlag(tensor.tensor));
     }
     return Add(*role, std::move(tensor), number);

@@ -117,13 +117,16 @@ class TableFinder {
              std::ranges::none_of(listing_.files,
                                   [](const fs::path& file) { return file.extension() == ".safetensors"; });
     }
-    // Files of named tensors in the folders of ranks could be of any table.
+    // Files of named tensors in the folders of ranks could be of any table, and folders "0" and "1" two
+    // tables.
     const bool has_its_name = NormalPath(path_).filename() == name;
     return name.find('=') == std::string::npos && std::ranges::none_of(listing_.files, IsCheckpointFile) &&
            std::ranges::all_of(listing_.folders, [&](const fs::path& folder) {
              if (!IsPartsFolder(folder) || folder.filename() == name) return false;
+             if (has_its_name) return true;
              const Result<Listing> inside = ListAsItIs(folder);
-             return has_its_name || (inside.ok() && std::ranges::any_of(inside->files, IsTablesOwnFile));
+             return (ParsePartName(folder.filename().string()).says_part && inside.ok() &&
+                     std::ranges::any_of(inside->files, IsTablesOwnFile));
            });
   }
 

@@ -105,6 +105,20 @@ TEST(VersionFolderTest, ARefusalHasFlagsThatSkipNothingElse) {
       "user: 0=ab 1=cd");
 }
 
+TEST(VersionFolderTest, NoFlagIsOfferedThatWouldSkipATablesOwnFile) {
+  Folder folder;
+  folder.Put("t/deleted.npy", IdsNpy({1})).Put("deleted.npy", IdsNpy({2}));
+  EXPECT_THAT(Contents(folder, {.delta = true, .only = {"t"}}), HasSubstr("rename or remove it"));
+}
+
+TEST(VersionFolderTest, ScalesMayLieInAFolderOfTheirOwn) {
+  Folder folder;
+  folder.Put("t/ids.npy", IdsNpy({1}))
+      .Put("t/vectors.npy", PairsNpy("ab"))
+      .Put("more/t.lows.npy", Npy("<f2", "2,", "abcd"));
+  EXPECT_THAT(Contents(folder, {.only = {"t"}}), AllOf(HasSubstr("the scales"), EndsWith("--skip more")));
+}
+
 TEST(VersionFolderTest, ATraceOfLostIdsStopsTheNumbering) {
   for (const char* trace : {"._ids.npy", "ids.done", ".ids.npy.crc"}) {
     Folder folder;
@@ -268,6 +282,12 @@ TEST(VersionFolderTest, ATablesOwnFolderOrArrayIsPublishedUnderAGivenName) {
   EXPECT_THAT(Contents(array, {.only = {"t"}}), HasSubstr("may hold the IDs"));
 }
 
+TEST(VersionFolderTest, TablesWithNumbersForNamesAreNotPartsOfAnUnknownOne) {
+  Folder folder;
+  folder.Put("0/vectors.npy", PairsNpy("ab")).Put("1/vectors.npy", PairsNpy("cd")).Put("_SUCCESS", "");
+  EXPECT_THAT(Contents(folder, {.only = {"2"}}), HasSubstr("there is no table '2'"));
+}
+
 TEST(VersionFolderTest, ATokenizerMayHoldTheIds) {
   Folder folder;
   folder.Put("model.safetensors", Safetensors({{"wte.weight", "F16", "2,1", "abcd"}}))
@@ -292,7 +312,7 @@ TEST(VersionFolderTest, ATableHasOneSeriesOfParts) {
   EXPECT_THAT(with({"vectors-0.npy", "a-0-of-1.safetensors"}), HasSubstr("disagree"));
   for (const char* whole : {"step-1000", "rows_fp32", "v2", "2027-01-07"})
     EXPECT_EQ(with({Cat(whole, ".safetensors")}), "t: 0=ab");
-  for (const char* part : {"rows-part-3", "rank3", "shard_1", "vectors-3", "3", "rows-2-of-2"})
+  for (const char* part : {"rows-part-3", "rank3", "shard_1", "vectors-3", "3", "rows-00003", "rows-2-of-2"})
     EXPECT_THAT(with({Cat(part, ".safetensors")}), HasSubstr("lacks part"));
   EXPECT_THAT(with({"rows-1.safetensors", "rows-2.safetensors"}), HasSubstr("lacks part 0"));
 }

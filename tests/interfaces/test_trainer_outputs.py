@@ -301,7 +301,7 @@ REFUSED = {
         {"m.npz": KEYED_TENSORS | {"gone": np.array([7.0, 8.0])}}, DELTA, "--skip gone"
     ),
     "deletes as scalar tensors": Output(
-        {"m.pt": KEYED_TENSORS | {"TABLE.deleted": [*torch.tensor(IDS[:2])]}}, DELTA, "may hold deletes"
+        {"m.pt": KEYED_TENSORS | {"TABLE.deleted": [*torch.tensor(IDS[:2])]}}, DELTA, ".deleted.*'"
     ),
     "a delta's rows under a longer name": Output(
         {"m.npz": {"module.TABLE.weight": VECTORS, "module.TABLE.ids": IDS, "TABLE.deleted": IDS[:1] + 1}},
@@ -323,6 +323,12 @@ REFUSED = {
         )
         for kind in ("str", "float64", "float32", "int16")
     },
+    "deletes in a map beside whole rows": Output(
+        {"m.pt": KEYED_TENSORS | {"TABLE.deleted": {"a": 7}}}, CHOOSE, "piece of a list"
+    ),
+    "codes without their one factor": Output(
+        {"m.pt": {"TABLE": CODES, "TABLE.ids": IDS, "alpha": 0.5}}, CHOOSE, "--skip alpha"
+    ),
     "IDs that two tables share": Output(
         {"m.npz": {"TABLE": VECTORS, "b": VECTORS, "b.ids": IDS}}, CHOOSE, "--skip b.ids"
     ),
