@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "shard/duty.h"
 #include "shard/shard_metrics.h"
 #include "shard/store_values.h"
 
@@ -95,7 +96,8 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
       offer.base.empty() && !request_.bases.empty() ? request_.bases.front() : offer.base;
   const CopyHandle base = store_.Find({base_version, key_.shard});
   scan_ = {.key = key_, .base = offer.base, .max_bytes = context_.options.scan_bytes};
-  spec_ = {.key = key_, .number = request_.manifest.number, .draft = draft_};
+  spec_ = {
+      .key = key_, .number = request_.manifest.number, .draft = draft_, .note = NoteFor(request_.manifest)};
 
   std::vector<ExpectedTable> changed;
   for (const CopyTable& table : offer.tables) {

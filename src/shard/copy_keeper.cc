@@ -19,6 +19,13 @@ constexpr Duration kUnreadListPatience = 1h;
 
 std::string Describe(const CopyKey& key) { return Cat("shard ", key.shard, " of version ", key.version); }
 
+bool Mentions(const Catalog& catalog, const Uid& identity) {
+  return catalog.FindVersion(identity) != nullptr ||
+         std::ranges::any_of(catalog.drafts, [&](const DraftRecord& draft) {
+           return draft.candidate && draft.candidate->manifest.identity == identity;
+         });
+}
+
 // Whether the copy may go because its version has ended, and not just this node's part in it.
 bool IsOver(const Catalog& catalog, std::string_view node, const CopyKey& key) {
   return catalog.FindVersion(key.version) == nullptr && MayDropCopy(catalog, node, key.version, key.shard);
@@ -68,6 +75,7 @@ void CopyKeeper::Reconcile() {
     return duty == duties_.end() || duty->draft == nullptr;
   });
   DropUnwanted();
+  std::erase_if(uncatalogued_, [&](const Manifest& manifest) { return !Holds(manifest.identity); });
   RejectMismatched();
   TendUnserved();
   DropUnlisted();
@@ -91,6 +99,13 @@ void CopyKeeper::Forget(const std::vector<CopyKey>& keys) {
 }
 
 void CopyKeeper::Hold(const Copy& copy) {
+  if (!Holds(copy.key().version) && !Mentions(catalogs_.known(), copy.key().version)) {
+    if (Result<Manifest> manifest = Decode<Manifest>(copy.note());
+        manifest.ok() && manifest->Validate().ok()) {
+      gate_.Learn(*manifest);
+      uncatalogued_.push_back(*std::move(manifest));
+    }
+  }
   held_[copy.key()] = DigestsOf(copy.tables());
   unserved_.copies.erase(copy.key());
   ++store_changes_;
@@ -337,6 +352,11 @@ void CopyKeeper::Fetch(const Duty& duty, Effort& effort) {
                        .bases = VersionsLike(catalogs_.known(), duty)};
   if (request.peers.empty()) return;
   std::erase_if(request.bases, [&](const Uid& version) { return !held_.contains({version, key.shard}); });
+  // The same draft, as it was sealed on another base.
+  for (const auto& [other, tables] : held_) {
+    if (other.shard == key.shard && SerialOf(other.version) == SerialOf(key.version))
+      request.bases.insert(request.bases.begin(), other.version);
+  }
   for (const auto& [foothold, manifest] : footholds_) {
     if (SuccessorOf(foothold, manifest) == &duty && IsFoothold(foothold))
       request.bases.insert(request.bases.begin(), foothold.version);

@@ -66,6 +66,9 @@ class CopyKeeper {
   // Whether the store serves any shard of the version.
   bool Holds(const Uid& version) const;
 
+  // The manifests of the versions that the store serves and the catalog did not list when they were loaded.
+  std::span<const Manifest> uncatalogued() const { return uncatalogued_; }
+
   // Whether the store still serves a copy that was found to differ from the catalog. Setting it aside may
   // have to wait for the store's lane.
   bool has_wrong_copy() const { return !wrong_copies_.empty(); }
@@ -125,6 +128,7 @@ class CopyKeeper {
   std::map<CopyKey, std::vector<uint64_t>> written_;  // as in a CopyReport, for the candidates that it sealed
   std::map<CopyKey, Effort> efforts_;                 // one stays until its seal or fetch has ended
   std::map<CopyKey, Manifest> footholds_;  // fetched, and the best base for a current version that is missing
+  std::vector<Manifest> uncatalogued_;
   std::set<CopyKey> wrong_copies_;
   std::set<CopyKey> dropping_;
   Unserved unserved_;     // as the store last told it

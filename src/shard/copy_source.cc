@@ -46,14 +46,23 @@ bool CopySource::Release(Time now) {
 Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& request) const {
   SHEAF_ASSIGN(const CopyHandle copy, Find(store, request.key));
   CopyOffer offer{.tables = copy->tables()};
+  double most_saved_bytes = -1;
   for (const Uid& version : request.bases) {
     const Result<CopyHandle> base = Find(store, {version, request.key.shard});
     if (!base.ok()) continue;
-    offer.base = version;
-    for (const CopyTable& table : offer.tables) {
-      if (copy->Resembles(**base, table.name)) offer.similar.push_back(table.name);
+    std::vector<std::string> similar;
+    double saved_bytes = 0;
+    for (uint32_t position = 0; position < offer.tables.size(); ++position) {
+      const CopyTable& table = offer.tables[position];
+      const double share = copy->ShareIn(**base, position);
+      if (share <= Copy::kLeastUsefulShare) continue;
+      similar.push_back(table.name);
+      saved_bytes += share * static_cast<double>(MemoryForRows(table.digest.rows, table.row_bytes));
     }
-    break;
+    if (saved_bytes <= most_saved_bytes) continue;
+    most_saved_bytes = saved_bytes;
+    offer.base = version;
+    offer.similar = std::move(similar);
   }
   return offer;
 }

@@ -16,6 +16,10 @@ DeletionGate::DeletionGate(NodeContext& context, const CatalogKeeper& catalogs,
                            std::function<bool(const CopyKey&)> holds, std::function<void()> on_change)
     : context_(context), catalogs_(catalogs), holds_(std::move(holds)), on_change_(std::move(on_change)) {}
 
+void DeletionGate::Learn(const Manifest& manifest) {
+  origins_[manifest.identity] = {manifest.model, !manifest.held};
+}
+
 void DeletionGate::Review(const std::set<CopyKey>& on_disk) {
   const Catalog& catalog = catalogs_.known();
   if (std::exchange(stamp_, catalog.stamp) != catalog.stamp) {
@@ -33,8 +37,7 @@ void DeletionGate::Review(const std::set<CopyKey>& on_disk) {
   for (const DraftRecord& draft : catalog.drafts) {
     if (draft.candidate) origins_.try_emplace(draft.candidate->manifest.identity);
   }
-  for (const VersionRecord& version : catalog.versions)
-    origins_[version.manifest.identity] = {version.manifest.model_serial, !version.manifest.held};
+  for (const VersionRecord& version : catalog.versions) Learn(version.manifest);
 }
 
 bool DeletionGate::Allows(const CopyKey& key) {
@@ -61,7 +64,7 @@ bool DeletionGate::HasSuccessor(const CopyKey& key) {
   if (known && !origin->second.was_current) return true;
   bool all_exist = true;
   for (const VersionRecord* current : catalogs_.known().CurrentVersions()) {
-    if (known && current->manifest.model_serial != origin->second.model_serial) continue;
+    if (known && current->manifest.model != origin->second.model) continue;
     const CopyKey successor{current->manifest.identity, key.shard};
     if (key.shard >= current->holders.size() || holds_(successor)) continue;
     if (CountConfirmed(current->holders[key.shard], successor) == 0) all_exist = false;

@@ -29,6 +29,9 @@ class DeletionGate {
   DeletionGate(NodeContext& context, const CatalogKeeper& catalogs, std::function<bool(const CopyKey&)> holds,
                std::function<void()> on_change);
 
+  // For a copy that may have been published, by what is stored with it.
+  void Learn(const Manifest& manifest);
+
   // Begins a review of the copies that are on the disk.
   void Review(const std::set<CopyKey>& on_disk);
 
@@ -41,9 +44,9 @@ class DeletionGate {
   size_t long_refused() const;
 
  private:
-  // What the catalog last said of a version.
+  // What was last known of a version.
   struct Origin {
-    uint32_t model_serial = kDefaultModel;
+    std::string model;
     bool was_current = false;
   };
 

@@ -25,9 +25,18 @@ std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node) {
   return duties;
 }
 
+Bytes NoteFor(Manifest manifest) {
+  manifest.label.clear();
+  manifest.meta.clear();
+  return Encode(manifest);
+}
+
 SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers) {
   const DraftRecord& draft = *duty.draft;
-  SealSpec spec{.key = duty.key, .number = duty.record->manifest.number, .writers = std::move(writers)};
+  SealSpec spec{.key = duty.key,
+                .number = duty.record->manifest.number,
+                .writers = std::move(writers),
+                .note = NoteFor(duty.record->manifest)};
   if (!draft.base.empty()) spec.base = {draft.base, duty.key.shard};
   if (!spec.writers.empty()) spec.draft = {draft.id, duty.key.shard};
   for (const TableEntry& entry : duty.record->manifest.tables) {

@@ -23,6 +23,9 @@ struct Duty {
 // The most urgent first: the current version, then candidates, then older versions.
 std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node);
 
+// What a copy keeps of its version's manifest, so that it can be served without a catalog.
+Bytes NoteFor(Manifest manifest);
+
 // How a candidate's copy is made from the records of `writers` and the draft's base.
 SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers);
 

@@ -10,6 +10,8 @@ constexpr Duration kHeadStartForControllers = 200ms;
 constexpr Duration kRoundInterval = 1s;
 constexpr Duration kLongestStrangersInterval = 30s;
 constexpr Duration kCompareTimeout = 1s;
+constexpr Duration kWitnessesInterval = 4s;
+constexpr Duration kWitnessesWordLasts = 10s;
 constexpr size_t kNeighboursAsked = 4;
 constexpr size_t kMembersAsked = 4;
 constexpr size_t kSeedsAsked = 3;
@@ -18,8 +20,9 @@ constexpr uint32_t kRoundsBeforeGoingAlone = 2;
 
 }  // namespace
 
-Gossip::Gossip(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link)
-    : context_(context), catalogs_(catalogs), link_(link) {}
+Gossip::Gossip(NodeContext& context, CatalogKeeper& catalogs, const Witness& witness,
+               const ControllerLink& link)
+    : context_(context), catalogs_(catalogs), witness_(witness), link_(link) {}
 
 void Gossip::Start() {
   asked_seeds_ = context_.options.seeds.empty();
@@ -32,7 +35,54 @@ CatalogNews Gossip::Compare(const CatalogNews& news) {
   const CatalogStamp& stamp = catalogs_.known().stamp;
   return {.stamp = stamp,
           .catalog = Supersedes(stamp, news.stamp) ? Encode(catalogs_.known()) : Bytes(),
-          .checksums = catalogs_.checksums()};
+          .checksums = catalogs_.checksums(),
+          .disk = witness_.report().synced.disk};
+}
+
+bool Gossip::up_to_date() const {
+  return corroborated() && (link_.vouched() || context_.host.Now() < vouched_until_ ||
+                            HeardWitnessesWithin(kWitnessesWordLasts));
+}
+
+// A witness whose node answers from another disk knows nothing, but there is no use in waiting for it either.
+bool Gossip::HeardWitnessesWithin(Duration time) const {
+  const Catalog& catalog = catalogs_.known();
+  bool all_answered = true;
+  bool most_know = true;
+  for (const auto* group : {&catalog.witnesses, &catalog.incoming}) {
+    size_t knowing = 0;
+    for (const WitnessId& witness : *group) {
+      const std::optional<Uid> disk = DiskHeardWithin(witness.name, time);
+      all_answered = all_answered && disk.has_value();
+      if (disk == witness.disk) ++knowing;
+    }
+    most_know = most_know && (group->empty() || 2 * knowing > group->size());
+  }
+  return all_answered || most_know;
+}
+
+std::optional<Uid> Gossip::DiskHeardWithin(const std::string& name, Duration time) const {
+  if (name == context_.name()) return witness_.report().synced.disk;
+  const auto member = catalogs_.known().members.find(name);
+  if (member == catalogs_.known().members.end()) return std::nullopt;
+  const auto answer = answers_.find(member->second.node.info.address);
+  if (answer == answers_.end() || context_.host.Now() - answer->second.at >= time) return std::nullopt;
+  return answer->second.disk;
+}
+
+std::set<std::string> Gossip::ChooseWitnesses() const {
+  std::set<std::string> addresses;
+  if (HeardWitnessesWithin(kWitnessesInterval)) return addresses;
+  for (const auto& [name, member] : catalogs_.known().members) {
+    const auto is_among = [&](const std::vector<WitnessId>& group) {
+      return std::ranges::count(group, name, &WitnessId::name) > 0;
+    };
+    if ((is_among(catalogs_.known().witnesses) || is_among(catalogs_.known().incoming)) &&
+        !DiskHeardWithin(name, kWitnessesInterval)) {
+      addresses.insert(member.node.info.address);
+    }
+  }
+  return addresses;
 }
 
 void Gossip::Learn(const CatalogNews& news) {
@@ -71,6 +121,7 @@ bool Gossip::MayJoin(const CatalogNews& news) {
 void Gossip::BeginRound() {
   if (link_.vouched() && !catalogs_.empty()) {
     compared_ = true;
+    vouched_until_ = context_.host.Now() + kWitnessesWordLasts;
     lonely_rounds_ = 0;
     strangers_at_ = {};
     strangers_interval_ = {};
@@ -78,7 +129,8 @@ void Gossip::BeginRound() {
     return;
   }
   const auto round = std::make_shared<Round>();
-  const std::set<std::string> neighbours = ChooseNeighbours();
+  std::set<std::string> neighbours = ChooseNeighbours();
+  neighbours.merge(ChooseWitnesses());
   for (const std::string& address : neighbours) Ask(address, false, round);
   if (context_.host.Now() >= strangers_at_) {
     round->asked_strangers = true;
@@ -104,7 +156,7 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
         context_.host.Call(address, kCompareCatalogs, Encode(ours), kCompareTimeout,
                            [](const Result<Bytes>&) {});
       }
-      NoteAnswer(address, theirs->stamp);
+      NoteAnswer(address, *theirs);
     }
     if (const auto kept = strangers_.find(address); kept != strangers_.end()) {
       const bool slow = theirs.status().code() == Code::kDeadlineExceeded;
@@ -117,11 +169,13 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
       address, kCompareCatalogs, CatalogNews{.stamp = catalogs_.known().stamp}, kCompareTimeout, on_reply);
 }
 
-void Gossip::NoteAnswer(const std::string& address, const CatalogStamp& theirs) {
-  if (theirs.cluster.empty() || theirs.cluster != catalogs_.known().stamp.cluster) return;
+void Gossip::NoteAnswer(const std::string& address, const CatalogNews& theirs) {
+  const Time now = context_.host.Now();
+  std::erase_if(answers_, [&](const auto& entry) { return now - entry.second.at > kWitnessesWordLasts; });
+  if (!Supersedes(theirs.stamp, catalogs_.known().stamp)) answers_[address] = {theirs.disk, now};
+  if (theirs.stamp.cluster.empty() || theirs.stamp.cluster != catalogs_.known().stamp.cluster) return;
   lonely_rounds_ = 0;
-  if (Lists(context_.options.seeds, address))
-    seed_agrees_until_ = context_.host.Now() + 2 * kLongestStrangersInterval;
+  if (Lists(context_.options.seeds, address)) seed_agrees_until_ = now + 2 * kLongestStrangersInterval;
 }
 
 void Gossip::EndRound(const Round& round) {

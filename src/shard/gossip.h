@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -14,7 +15,8 @@ namespace sheaf {
 
 // A node that has a leader to vouch for its catalog sends nothing. One that has none compares catalogs each
 // second with its neighbours, the other holders of its shards, and less and less often with a few strangers:
-// other members, and the seeds. Whichever side is behind takes the other's catalog.
+// other members, and the seeds. It also asks the catalog's witnesses, every few seconds. Whichever side is
+// behind takes the other's catalog.
 //
 // A node that has no version yet takes a peer's cluster for its own only if no seed is of another, and,
 // unless the configuration names the cluster, that catalog has the node at its address.
@@ -23,7 +25,7 @@ namespace sheaf {
 // machines that many handshakes starve the controllers, so that no leader returns to end the gossip.
 class Gossip {
  public:
-  Gossip(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link);
+  Gossip(NodeContext& context, CatalogKeeper& catalogs, const Witness& witness, const ControllerLink& link);
 
   void Start();
 
@@ -37,6 +39,9 @@ class Gossip {
   // Whether a leader with proof, or a peer of its own cluster, has lately had the chance to correct its
   // catalog.
   bool corroborated() const { return link_.vouched() || lonely_rounds_ < kMostLonelyRounds; }
+  // Whether a leader with proof, or most of the catalog's witnesses, have lately had that chance. Other peers
+  // may have missed the same versions.
+  bool up_to_date() const;
   // Whether one of the seeds, which the configuration names, has lately shown itself to be of its cluster.
   bool seed_agrees() const { return context_.host.Now() < seed_agrees_until_; }
 
@@ -50,10 +55,18 @@ class Gossip {
     bool asked_strangers = false;
   };
 
+  struct Answer {
+    Uid disk;
+    Time at;
+  };
+
   void BeginRound();
   void Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round);
   void EndRound(const Round& round);
-  void NoteAnswer(const std::string& address, const CatalogStamp& theirs);
+  void NoteAnswer(const std::string& address, const CatalogNews& theirs);
+  bool HeardWitnessesWithin(Duration time) const;
+  std::optional<Uid> DiskHeardWithin(const std::string& name, Duration time) const;
+  std::set<std::string> ChooseWitnesses() const;
   void Learn(const CatalogNews& news);
   bool MayJoin(const CatalogNews& news);
   std::set<std::string> ChooseNeighbours();
@@ -63,11 +76,14 @@ class Gossip {
 
   NodeContext& context_;
   CatalogKeeper& catalogs_;
+  const Witness& witness_;
   const ControllerLink& link_;
 
   bool compared_ = false;
   uint32_t rounds_ = 0;
   uint32_t lonely_rounds_ = kMostLonelyRounds;  // in a row, in which no peer of its cluster answered
+  Time vouched_until_;
+  std::map<std::string, Answer> answers_;  // the recent ones, by address
   Time seed_agrees_until_;
   Time strangers_at_;
   Duration strangers_interval_{};

@@ -7,8 +7,10 @@
 
 namespace sheaf {
 
-void MissCheck::Learn(const Catalog& catalog, const std::function<bool(const Uid&)>& holds) {
+void MissCheck::Learn(const Catalog& catalog, const std::function<bool(const Uid&)>& holds,
+                      std::span<const Manifest> others) {
   std::map<Uid, const Manifest*> listed;
+  for (const Manifest& manifest : others) listed[manifest.identity] = &manifest;
   for (const VersionRecord& version : catalog.versions) listed[version.manifest.identity] = &version.manifest;
   for (const DraftRecord& draft : catalog.drafts) {
     if (draft.candidate) listed[draft.candidate->manifest.identity] = &draft.candidate->manifest;

@@ -18,9 +18,10 @@ namespace sheaf {
 // A row that is found proves itself. A miss means something only if the version's plan puts the ID here.
 class MissCheck {
  public:
-  // For one thread. Takes the plans of the catalog's versions and candidates. That of a version which has
-  // left the catalog is kept while the node `holds` a copy of it.
-  void Learn(const Catalog& catalog, const std::function<bool(const Uid&)>& holds);
+  // For one thread. Takes the plans of the catalog's versions and candidates, and of `others`. That of a
+  // version which has left the catalog is kept while the node `holds` a copy of it.
+  void Learn(const Catalog& catalog, const std::function<bool(const Uid&)>& holds,
+             std::span<const Manifest> others = {});
 
   // For any thread, with the outcome of copy.Gather. Fails with kInvalidArgument if a missing ID belongs to
   // another shard, and with kVersionUnavailable if one is missing and the version's plan is unknown.

@@ -12,10 +12,12 @@ uint64_t LastUpTo(const std::vector<uint64_t>& numbers, uint64_t most) {
 
 }  // namespace
 
-void ModelIndex::Learn(const Catalog& catalog) {
+void ModelIndex::Learn(const Catalog& catalog, std::span<const Manifest> others) {
   const Index& known = index_.current();
-  if (known.stamp == catalog.stamp) return index_.Reclaim();
+  const auto is_known = [&](const Manifest& manifest) { return known.owners.contains(manifest.identity); };
+  if (known.stamp == catalog.stamp && std::ranges::all_of(others, is_known)) return index_.Reclaim();
   Index next{.stamp = catalog.stamp};
+  for (const Manifest& manifest : others) next.owners[manifest.identity] = manifest.model;
   for (const VersionRecord& version : catalog.versions) {
     const Manifest& manifest = version.manifest;
     next.owners[manifest.identity] = manifest.model;

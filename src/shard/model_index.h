@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,8 @@ class ModelIndex {
     uint64_t required = 0;
   };
 
-  // For one thread.
-  void Learn(const Catalog& catalog);
+  // For one thread. `others` are versions that the node holds and the catalog may lack.
+  void Learn(const Catalog& catalog, std::span<const Manifest> others = {});
   std::set<uint32_t> ReadInLastMinute(Time now) const;
 
   // For any thread. Whether `scope` may have the version or the draft with this identity: kPermissionDenied,

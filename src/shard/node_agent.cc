@@ -30,6 +30,14 @@ Result<LoadedStore> LoadStore(Env& env, const NodeOptions& options, CopySource& 
   return loaded;
 }
 
+const DraftOutcome* LastDisagreement(const Catalog& catalog) {
+  const DraftOutcome* last = nullptr;
+  for (const DraftOutcome& outcome : catalog.history) {
+    if (outcome.error.code() == Code::kCorrupt) last = &outcome;
+  }
+  return last;
+}
+
 template <class Message>
 Result<Message> DecodeRequest(const Bytes& request) {
   Result<Message> message = Decode<Message>(request);
@@ -69,6 +77,7 @@ struct NodeAgent::Holdings {
   Rebalancer rebalancer;
   Upkeep upkeep;
   uint64_t store_changes_seen = 0;
+  Uid checked_after;  // the last draft whose holders disagreed
 };
 
 NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t seed)
@@ -77,7 +86,7 @@ NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t see
       catalogs_(context_, env_, [this] { OnCatalogChanged(); }),
       witness_(context_, env_, [this] { link_.Nudge(); }),
       link_(context_, catalogs_, witness_, [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
-      gossip_(context_, catalogs_, link_) {}
+      gossip_(context_, catalogs_, witness_, link_) {}
 
 NodeAgent::~NodeAgent() = default;
 
@@ -128,7 +137,8 @@ std::optional<Bytes> NodeAgent::TryView(const Bytes& request) const {
 }
 
 void NodeAgent::Declare() {
-  read_path_.models().Learn(catalogs_.known());
+  read_path_.models().Learn(catalogs_.known(), holdings_ != nullptr ? holdings_->copies.uncatalogued()
+                                                                    : std::span<const Manifest>());
   // Before the news of a version, which sends readers for its view.
   if (auto view = MayShowView().ok() ? catalogs_.view() : nullptr; view != view_.current()) {
     view_.Publish(std::move(view));
@@ -138,7 +148,7 @@ void NodeAgent::Declare() {
   belongs ? Tell(catalogs_.current(), std::min(link_.overdue(), catalogs_.known().stamp.published))
           : Tell(0, 0);
   const Health health = !belongs || !gossip_.corroborated() ? Health::kCutOff
-                        : Ready().ok()                      ? Health::kServing
+                        : HoldsCurrent().ok()               ? Health::kServing
                                                             : Health::kBehind;
   context_.host.Declare(shown.published > 0 && !catalogs_.foreign() ? shown.cluster : Uid(), health);
 }
@@ -210,6 +220,8 @@ void NodeAgent::Load() {
         }
         context_.host.Note(Cat("loaded ", loaded->copies.size(), " copies"));
         holdings_ = std::make_unique<Holdings>(*this, std::move(loaded->store), loaded->copies);
+        if (const DraftOutcome* last = LastDisagreement(catalogs_.known()))
+          holdings_->checked_after = last->draft;
         OnDamage(loaded->damage);
         Reconcile();
         holdings_->upkeep.Start();
@@ -222,6 +234,21 @@ void NodeAgent::OnScrubbed(const ScrubProgress& step) {
   ShardMetrics::Get().scrub_passes.Add();
   catalogs_.Scrub();
   witness_.Scrub();
+}
+
+// A delta's digests follow from the rows that it replaces, so one damaged row makes its holders disagree. The
+// draft's next try should not have to wait for the scrub.
+void NodeAgent::CheckMemoryAfterDisagreement() {
+  const Catalog& catalog = catalogs_.known();
+  const DraftOutcome* last = LastDisagreement(catalog);
+  if (last == nullptr || std::exchange(holdings_->checked_after, last->draft) == last->draft) return;
+  std::vector<CopyKey> keys;
+  for (const Duty& duty : ListDuties(catalog, context_.name())) {
+    if (duty.record == catalog.Current(last->model)) keys.push_back(duty.key);
+  }
+  context_.host.Compute(
+      Lane::kStore, [&store = *holdings_->store, keys] { return store.CheckMemory(keys); },
+      [this](const Damage& damage) { OnDamage(damage); });
 }
 
 void NodeAgent::OnDamage(const Damage& damage) {
@@ -237,8 +264,10 @@ void NodeAgent::Reconcile() {
   Holdings& holdings = *holdings_;
   // Deletions go first, so that a new draft finds their memory free.
   holdings.copies.Reconcile();
-  read_path_.misses().Learn(catalogs_.known(), std::bind_front(&CopyKeeper::Holds, &holdings.copies));
+  read_path_.misses().Learn(catalogs_.known(), std::bind_front(&CopyKeeper::Holds, &holdings.copies),
+                            holdings.copies.uncatalogued());
   read_path_.Serve(holdings.copies.has_wrong_copy() ? nullptr : holdings.store.get());
+  CheckMemoryAfterDisagreement();
   holdings.intake.Reconcile();
   holdings.rebalancer.Reconcile();
   holdings.upkeep.SetYielding(!holdings.intake.idle());
@@ -302,13 +331,16 @@ NodeCopies NodeAgent::Confirm(NodeCopies asked) const {
 
 Status NodeAgent::Ready() const {
   SHEAF_TRY(Belongs());
+  if (catalogs_.empty() || !gossip_.has_compared() || gossip_.up_to_date()) return HoldsCurrent();
+  return Error(Code::kUnavailable, "neither a controller nor most of the witnesses can say whether version ",
+               catalogs_.known().stamp.published, " is still the newest");
+}
+
+// As far as the node knows what that is.
+Status NodeAgent::HoldsCurrent() const {
   if (holdings_ == nullptr) return Error(Code::kUnavailable, "loading the data folder");
   if (catalogs_.empty() || !gossip_.has_compared()) {
     return Error(Code::kUnavailable, "waiting for the catalog from a controller or a peer");
-  }
-  if (!gossip_.corroborated()) {
-    return Error(Code::kUnavailable, "no controller or peer can say whether version ",
-                 catalogs_.known().stamp.published, " is still the newest");
   }
   if (!holdings_->copies.Summarize().holds_current) {
     return Error(Code::kUnavailable, "fetching version ", catalogs_.known().stamp.published,

@@ -42,8 +42,9 @@ class NodeAgent {
   // For Lane::kStore. The host may offer it a kWriteRows first, which saves two changes of thread.
   DraftInlets& inlets() { return inlets_; }
 
-  // Ok while a leader or a peer bears out the node's catalog, and it holds all that the current version asks
-  // of it. A node that is alone still serves, since it may be the last, but says that it is cut off.
+  // Ok while a leader or most witnesses bear out the node's catalog, and it holds all that the current
+  // version asks of it. A node that is alone still serves, since it may be the last, but says that it is cut
+  // off.
   Status Ready() const;
 
   // The process at this address would not connect, since it is of another cluster.
@@ -63,11 +64,13 @@ class NodeAgent {
   Status DiskRefusal() const;
   NodeCopies Confirm(NodeCopies asked) const;
   void OnScrubbed(const ScrubProgress& step);
+  void CheckMemoryAfterDisagreement();
   void OnDamage(const Damage& damage);
   void OnCatalogChanged();
   void Reconcile();
   Status Belongs() const;
   Status MayShowView() const;
+  Status HoldsCurrent() const;
   void Declare();
   void Tell(uint64_t newest, uint64_t overdue);
   void KeepDeclaring();

@@ -23,7 +23,8 @@ struct CatalogNews {
   CatalogStamp stamp;                   // of the sender's catalog
   Bytes catalog;                        // that catalog, encoded, if the other side is known to lack it
   std::vector<CopyChecksum> checksums;  // of the sender's duties
-  SHEAF_FIELDS(stamp, catalog, checksums)
+  Uid disk;                             // of the sender's witness record
+  SHEAF_FIELDS(stamp, catalog, checksums, disk)
 };
 
 struct FindCopy {
@@ -34,7 +35,7 @@ struct FindCopy {
 
 struct CopyOffer {
   std::vector<CopyTable> tables;
-  Uid base;                          // the first of the bases that the peer holds too, if any
+  Uid base;                          // of the bases that the peer holds too, the one with most rows in common
   std::vector<std::string> similar;  // tables that are cheaper to send as their differences from the base
   SHEAF_FIELDS(tables, base, similar)
 };

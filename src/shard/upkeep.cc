@@ -80,7 +80,7 @@ void Upkeep::OnMaintained(const Result<bool>& more) {
   if (!store_.usage().damaged) {
     mending_failure_ = {};
   } else if (IsDiskFailure(more.status())) {
-    mending_failure_ = more.status().Within("cannot rewrite a damaged file");
+    mending_failure_ = Error(Code::kIoError, "cannot rewrite a damaged file: ", more.status().message());
   }
   if (failing_) {
     MaintainAfter(kFailurePause);

@@ -18,7 +18,7 @@ size_t ExtentsFor(size_t slots) { return RoundUp(slots, kExtentSlots) / kExtentS
 size_t Arena::LeastGrowth() const { return slots_ * std::min<size_t>(blocks_.size(), 32) / 1024 + 1; }
 
 Status Arena::ReserveSlots(size_t count) {
-  const size_t free = free_slots_.size() + fresh_slots_;
+  const size_t free = FreeSlots();
   if (count <= free) return {};
   const size_t more = std::max(count - free, LeastGrowth());
   SHEAF_ASSIGN(PageHeap::Block block, heap_->Allocate(more * stride()));
@@ -75,7 +75,7 @@ void Arena::GivePage(const Bucket* page) {
 
 bool Arena::IsMostlyFree() const {
   // Deltas that replace every row leave one version's slots free beside those of the retained ones.
-  const size_t free = free_slots_.size() + fresh_slots_;
+  const size_t free = FreeSlots();
   return 5 * free > 3 * slots_ && free * stride() >= kLeastWorthwhileBytes;
 }
 

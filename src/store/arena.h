@@ -1,4 +1,5 @@
-// The memory of one table, from a rebuild through all the deltas that descend from it.
+// The memory of one table, from a rebuild through all the deltas that descend from it. A rebuild that fits
+// nowhere else moves in too.
 #pragma once
 
 #include <cstddef>
@@ -29,6 +30,8 @@ class Arena {
   // slots, which keeps the extents few.
   Status ReserveSlots(size_t count);
   size_t LeastGrowth() const;
+  size_t FreeSlots() const { return free_slots_.size() + fresh_slots_; }
+  size_t UsedSlots() const { return slots_ - FreeSlots(); }
   SlotNumber TakeSlot();
   void GiveSlot(SlotNumber slot) { free_slots_.push_back(slot); }
 

@@ -18,11 +18,13 @@ std::vector<TableView> ViewsOf(std::span<const Snapshot::Handle> snapshots) {
 
 std::string CopyKey::ToString() const { return Cat("shard ", shard, " of ", version); }
 
-Copy::Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots)
+Copy::Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots,
+           Bytes note)
     : key_(key),
       tables_(std::move(tables)),
       snapshots_(std::move(snapshots)),
-      gatherer_(ViewsOf(snapshots_)) {}
+      gatherer_(ViewsOf(snapshots_)),
+      note_(std::move(note)) {}
 
 const std::byte* Copy::Find(uint32_t table, uint64_t id) const { return gatherer_.table(table).Find(id); }
 
@@ -36,24 +38,27 @@ bool Copy::HasTable(std::string_view name, uint32_t row_bytes) const {
   return FindSnapshot(name, row_bytes) != nullptr;
 }
 
-bool Copy::Resembles(const Copy& other, std::string_view name) const {
+double Copy::ShareIn(const Copy& other, uint32_t table) const {
   constexpr size_t kSamples = 128;
-  const auto table = std::ranges::find(tables_, name, &CopyTable::name);
-  const Snapshot* theirs = table != tables_.end() ? other.FindSnapshot(name, table->row_bytes) : nullptr;
-  if (theirs == nullptr) return false;
+  const CopyTable& entry = tables_[table];
+  if (table < other.tables_.size() && other.tables_[table] == entry) return 1;
+  const Snapshot* theirs = other.FindSnapshot(entry.name, entry.row_bytes);
+  if (theirs == nullptr) return 0;
   // A page's rows are a random sample.
-  const Snapshot& mine = *snapshots_[table - tables_.begin()];
+  const Snapshot& mine = *snapshots_[table];
   std::vector<SlotNumber> slots;
   for (size_t position = 0; position < mine.end() && slots.size() < kSamples;) {
     position = mine.ListSlots(position, {}, slots);
   }
-  int64_t balance = 0;
+  double sampled = 0;
+  double shared = 0;
   for (size_t i = 0; i < slots.size(); i += slots.size() / kSamples + 1) {
     const std::byte* slot = mine.view().Slot(slots[i]);
     const std::byte* row = theirs->Find(IdIn(slot));
-    balance += row != nullptr && std::equal(row, row + table->row_bytes, RowIn(slot)) ? 3 : -1;
+    ++sampled;
+    if (row != nullptr && std::equal(row, row + entry.row_bytes, RowIn(slot))) ++shared;
   }
-  return balance > 0;
+  return shared / std::max(sampled, 1.0);
 }
 
 Copy Copy::Select(std::span<const std::string> names) const {

@@ -56,9 +56,13 @@ struct ScanChunk {
 // Immutable, so any thread may use it. Every method works on memory alone, and only Scan takes a lock.
 class Copy {
  public:
-  Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots);
+  Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_ptr<const Snapshot>> snapshots,
+       Bytes note = {});
 
   const CopyKey& key() const { return key_; }
+
+  // The SealSpec's. Empty if an earlier release sealed the copy.
+  const Bytes& note() const { return note_; }
 
   // In the order of the SealSpec.
   const std::vector<CopyTable>& tables() const { return tables_; }
@@ -90,9 +94,11 @@ class Copy {
 
   bool HasTable(std::string_view name, uint32_t row_bytes) const;
 
-  // Whether `other` has a table of this name and shape with a quarter of the same rows, judging by a sample.
-  // If so, a Scan with `other` as its base is shorter than the table.
-  bool Resembles(const Copy& other, std::string_view name) const;
+  // How much of a table `other` has too, from 0 to 1, judging by a sample.
+  double ShareIn(const Copy& other, uint32_t table) const;
+
+  // Above this share, a Scan with `other` as its base is shorter than the table.
+  static constexpr double kLeastUsefulShare = 0.25;
 
   // The named tables alone, in this copy's order, sharing its memory. Whoever drops the result may be the one
   // who frees that memory, so keep it off serving threads.
@@ -108,6 +114,7 @@ class Copy {
   std::vector<CopyTable> tables_;
   std::vector<std::shared_ptr<const Snapshot>> snapshots_;
   Gatherer gatherer_;
+  Bytes note_;
 };
 
 // Keeps a copy's memory alive, even past ShardStore::Drop. Releasing it never frees memory while the store

@@ -51,7 +51,8 @@ struct CopyRecord {
   uint64_t number = 0;
   std::vector<CopyTable> tables;
   std::vector<Chain> chains;  // One for each table.
-  SHEAF_FIELDS(key, number, tables, chains)
+  Bytes note;                 // The SealSpec's.
+  SHEAF_FIELDS(key, number, tables, chains, note)
 };
 
 struct CopyList {
@@ -63,6 +64,11 @@ struct CopyList {
 struct HeldCopy {
   CopyRecord record;
   CopyHandle copy;
+
+  static HeldCopy Of(CopyRecord record, std::vector<std::shared_ptr<const Snapshot>> snapshots) {
+    CopyHandle copy = std::make_shared<Copy>(record.key, record.tables, std::move(snapshots), record.note);
+    return {std::move(record), std::move(copy)};
+  }
 };
 using HeldCopies = std::map<CopyKey, HeldCopy>;
 

@@ -90,9 +90,11 @@ TEST_F(CopyTest, AnyCursorAndAnySizeAreSafe) {
 
 TEST_F(CopyTest, TellsADeltaFromARebuild) {
   ASSERT_OK(node_.Publish(3, 2, {{"t", Fill(TableAction::kReplace, 9, 1000, 16)}}));
-  EXPECT_TRUE(Version(2)->Resembles(*Version(1), "t"));
-  EXPECT_FALSE(Version(3)->Resembles(*Version(2), "t"));
-  EXPECT_FALSE(Version(3)->Resembles(*Version(2), "absent"));
+  const auto t = static_cast<uint32_t>(std::ranges::find(Version(2)->tables(), "t", &CopyTable::name) -
+                                       Version(2)->tables().begin());
+  EXPECT_GT(Version(2)->ShareIn(*Version(1), t), Copy::kLeastUsefulShare);
+  EXPECT_EQ(Version(3)->ShareIn(*Version(2), t), 0);
+  EXPECT_EQ(Version(3)->ShareIn(Version(3)->Select({}), t), 0);
 }
 
 }  // namespace

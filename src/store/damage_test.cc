@@ -181,6 +181,14 @@ TEST_F(DamageTest, AScrubReloadsDamagedMemoryFromDisk) {
   EXPECT_TRUE(node_.ServesAll());
 }
 
+TEST_F(DamageTest, ACheckOfOneCopyMendsItsMemoryAtOnce) {
+  FlipARowInMemory(1);
+  EXPECT_THAT(node_.store->CheckMemory(std::array{Key(3), Key(9)}).findings, IsEmpty());
+  EXPECT_THAT(node_.store->CheckMemory(std::array{Key(2)}).findings,
+              ElementsAre("table 't' is damaged in memory"));
+  EXPECT_TRUE(node_.ServesAll());
+}
+
 TEST_F(DamageTest, AReloadThatFailsForAPassingReasonKeepsTheDiskAndIsRetried) {
   FlipARowInMemory(1);
   node_.env.FailOpens(true);

@@ -36,6 +36,14 @@ class TableLoader {
     return snapshot;
   }
 
+  // Loads what several chains begin with, so that each is built on that, though no copy is left that has it.
+  // If it cannot be read, they fail by themselves.
+  void LoadFork(const Chain& chain, uint32_t row_bytes) {
+    if (loaded_.contains(chain)) return;
+    if (Result<Snapshot::Handle> snapshot = Build(chain, row_bytes); snapshot.ok())
+      loaded_[chain] = *std::move(snapshot);
+  }
+
  private:
   // As a delta on a relative, if one is loaded.
   Result<Snapshot::Handle> Build(const Chain& chain, uint32_t row_bytes) {
@@ -77,11 +85,21 @@ void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copi
     snapshots.emplace_back(record.tables.size());
   }
 
+  std::set<Chain> forks;
+  for (auto place = places.begin(); place != places.end() && std::next(place) != places.end(); ++place) {
+    const Chain& chain = place->first;
+    const size_t common = CommonLayers(chain, std::next(place)->first);
+    if (common > 0 && common < chain.size())
+      forks.emplace(chain.begin(), chain.begin() + static_cast<ptrdiff_t>(common));
+  }
+
   TableLoader loader(env, heap, copies);
   std::set<size_t> lost;
   for (const auto& [chain, place] : places) {
-    if (lost.contains(place.copy)) continue;
     const CopyTable& table = list.copies[place.copy].tables[place.table];
+    while (!forks.empty() && *forks.begin() < chain)
+      loader.LoadFork(forks.extract(forks.begin()).value(), table.row_bytes);
+    if (lost.contains(place.copy)) continue;
     Result<Snapshot::Handle> snapshot = loader.Load(chain, table);
     if (!snapshot.ok()) {
       damage.findings.push_back(Cat("table '", table.name, "': ", snapshot.status().message()));
@@ -96,8 +114,7 @@ void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copi
     if (lost.contains(i)) {
       damage.lost.push_back(record.key);
     } else {
-      copies[record.key] = {record,
-                            std::make_shared<Copy>(record.key, record.tables, std::move(snapshots[i]))};
+      copies[record.key] = HeldCopy::Of(record, std::move(snapshots[i]));
     }
   }
 }

@@ -53,9 +53,7 @@ void Replace(const Replacements& replacements, HeldCopies& copies) {
         snapshot = found->second;
       }
     }
-    if (snapshots != held.copy->snapshots()) {
-      held.copy = std::make_shared<Copy>(key, held.record.tables, std::move(snapshots));
-    }
+    if (snapshots != held.copy->snapshots()) held.copy = HeldCopy::Of(held.record, std::move(snapshots)).copy;
   }
 }
 

@@ -32,6 +32,8 @@ class Scrubber {
   // that its memory can go. The next step has the findings.
   void LetGo(const HeldCopies& copies);
 
+  void SkipFiles() { segments_.clear(); }
+
   // For when all memory is about to be loaded again.
   void RestartTable() { checked_.reset(); }
 

@@ -65,7 +65,10 @@ struct SealSpec {
   // If empty and every replaced or patched table has an `expected` digest, as in a repair, all records count.
   std::vector<WriterTally> writers;
 
-  SHEAF_FIELDS(key, number, base, draft, tables, writers)
+  // Whatever the store's owner wants to keep with the copy.
+  Bytes note;
+
+  SHEAF_FIELDS(key, number, base, draft, tables, writers, note)
 };
 
 // Two records of one draft that disagree about an ID.

@@ -123,6 +123,8 @@ class SegmentReader {
   // The rows are valid until the next call.
   Result<const std::byte*> ReadRows(const Chunk& chunk, uint32_t row_bytes);
 
+  void ReleaseRows() { rows_ = decltype(rows_)(); }
+
   ReadableFile& file() { return *file_; }
 
  private:

@@ -20,9 +20,10 @@ SnapshotEditor::SnapshotEditor(std::shared_ptr<Arena> arena)
     : snapshot_(new Snapshot(std::move(arena))), lock_(snapshot_->arena().mutex()) {}
 
 Result<SnapshotEditor> SnapshotEditor::Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base,
-                                             size_t puts) {
+                                             size_t puts, const Snapshot* host) {
   SHEAF_TRY(CheckRowCount(puts));
-  SnapshotEditor editor(base != nullptr ? base->arena_ : std::make_shared<Arena>(heap, row_bytes));
+  if (base != nullptr) host = base;
+  SnapshotEditor editor(host != nullptr ? host->arena_ : std::make_shared<Arena>(heap, row_bytes));
   SHEAF_TRY(editor.arena().ReserveSlots(puts));
   SHEAF_TRY(base != nullptr ? editor.Fork(*base) : editor.MakeIndex(row_bytes, puts));
   return editor;
@@ -31,16 +32,21 @@ Result<SnapshotEditor> SnapshotEditor::Start(PageHeap& heap, uint32_t row_bytes,
 Status SnapshotEditor::MakeIndex(uint32_t row_bytes, size_t expected_rows) {
   uint32_t depth = 0;
   while (IndexPage::BucketsFor(expected_rows >> depth) > IndexPage::kMostBuckets) ++depth;
-  std::vector<PageRef> pages(size_t{1} << depth);
-  for (PageRef& ref : pages) {
-    SHEAF_ASSIGN(const IndexPage page,
-                 IndexPage::Empty(arena(), IndexPage::BucketsFor(expected_rows >> depth), depth));
-    ref = page.ref();
+  std::vector<PageRef> pages;
+  const auto give_up = [&](const Status& failure) {
+    for (const PageRef page : pages) arena().GivePage(page.data());
+    return failure;
+  };
+  while (pages.size() < size_t{1} << depth) {
+    const Result<IndexPage> page =
+        IndexPage::Empty(arena(), IndexPage::BucketsFor(expected_rows >> depth), depth);
+    if (!page.ok()) return give_up(page.status());
+    pages.push_back(page->ref());
   }
   snapshot_->view_ = {.seed = arena().heap().index_seed(),
                       .row_bytes = row_bytes,
                       .mask = TagMask::For(arena().extents().size())};
-  SHEAF_TRY(SetDirectory(pages));
+  if (const Status status = SetDirectory(pages); !status.ok()) return give_up(status);
   arena().versions().push_back(&view());
   return {};
 }

@@ -15,8 +15,9 @@ namespace sheaf {
 class SnapshotEditor {
  public:
   // Starts from `base`, which must outlive the editor and of which only the directory is copied, or else from
-  // an empty table in a new arena. There is room for `puts` calls of Put.
-  static Result<SnapshotEditor> Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base, size_t puts);
+  // an empty table in the arena of `host`, or in a new one. There is room for `puts` calls of Put.
+  static Result<SnapshotEditor> Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base, size_t puts,
+                                      const Snapshot* host = nullptr);
 
   // Starts from the first `rows` slots of the block, where they stay. Fails with kConflict if an ID is
   // repeated.

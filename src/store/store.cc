@@ -71,6 +71,19 @@ uint64_t IndexBytesToCopy(const HeldCopies& copies, std::span<const ExpectedTabl
   return bytes;
 }
 
+uint64_t FreeSlotBytes(const Snapshot& snapshot) {
+  const std::scoped_lock lock(snapshot.arena().mutex());
+  return snapshot.arena().FreeSlots() * snapshot.arena().stride();
+}
+
+// The version of the table whose arena has the most free slots, or null.
+Snapshot::Handle Roomiest(const HeldCopies& copies, const std::string& table, uint32_t row_bytes) {
+  std::vector<Snapshot::Handle> hosts = SnapshotsNamed(copies, table);
+  std::erase_if(hosts, [&](const Snapshot::Handle& host) { return host->row_bytes() != row_bytes; });
+  if (hosts.empty()) return nullptr;
+  return std::ranges::max(hosts, {}, [](const Snapshot::Handle& host) { return FreeSlotBytes(*host); });
+}
+
 // One table of a copy that is being sealed.
 struct SealedTable {
   Chain chain;
@@ -81,6 +94,9 @@ struct OpenDraft {
   Draft records;
   uint64_t reserved_bytes = 0;    // Its staged tables have taken their part of this from the heap.
   uint64_t index_copy_bytes = 0;  // The part that is for pages which a delta copies.
+  std::map<std::string, ExpectedTable> tables;  // Announced or seen.
+  // Set once the heap alone is too small: what the free slots of those tables can take.
+  uint64_t reused_bytes = 0;
 };
 
 class LocalStore final : public ShardStore {
@@ -118,6 +134,7 @@ class LocalStore final : public ShardStore {
   Result<bool> Maintain() override;
   void Purge() override;
   ScrubProgress Scrub(uint64_t max_bytes) override;
+  Damage CheckMemory(std::span<const CopyKey> keys) override;
 
  private:
   template <class Map>
@@ -130,10 +147,11 @@ class LocalStore final : public ShardStore {
 
   Result<OpenDraft*> FindDraft(const DraftKey& key);
   Status Reserve(OpenDraft& draft, uint64_t bytes);
+  uint64_t ReusableBytes(const OpenDraft& draft) const;
   void Stage(OpenDraft& draft, std::span<const ExpectedTable> expected);
 
   Result<CopyHandle> SealNew(const SealSpec& spec, Draft* draft, std::optional<Conflict>* conflict);
-  Result<SealedTable> SealOne(const SealTable& table, const HeldCopy* base, Draft* draft,
+  Result<SealedTable> SealOne(const SealTable& table, const HeldCopy* base, Draft* draft, bool reuses_slots,
                               TableBuilder& builder) const;
   Status EnsureDurable(const CopyRecord& record);
 
@@ -310,16 +328,30 @@ Result<OpenDraft*> LocalStore::FindDraft(const DraftKey& key) {
 }
 
 Status LocalStore::Reserve(OpenDraft& draft, uint64_t bytes) {
-  if (bytes <= draft.reserved_bytes) return {};
+  const auto more = [&] { return bytes - std::min(bytes, draft.reserved_bytes + draft.reused_bytes); };
+  if (more() == 0) return {};
   directory_.Reclaim();
-  if (!heap_->Admit(bytes - draft.reserved_bytes).ok()) {
+  if (!heap_->Admit(more()).ok()) {
     options_.make_room();
     directory_.Reclaim();
     ReleaseSparePages(copies_);
   }
-  SHEAF_TRY(heap_->Admit(bytes - draft.reserved_bytes));
-  draft.reserved_bytes = bytes;
+  if (!heap_->Admit(more()).ok()) draft.reused_bytes = ReusableBytes(draft);
+  SHEAF_TRY(heap_->Admit(more()));
+  draft.reserved_bytes += more();
   return {};
+}
+
+// Nothing keeps these slots for the draft, so its seal may still find too few.
+uint64_t LocalStore::ReusableBytes(const OpenDraft& draft) const {
+  uint64_t bytes = 0;
+  for (const auto& [name, table] : draft.tables) {
+    const Snapshot::Handle host = Roomiest(copies_, name, table.row_bytes);
+    if (host == nullptr) continue;
+    const uint64_t rows = table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable;
+    bytes += std::min(FreeSlotBytes(*host), rows * host->arena().stride());
+  }
+  return bytes;
 }
 
 // Staged tables have room for the most rows that may come. If that is more than the memory limit allows, the
@@ -342,6 +374,7 @@ Status LocalStore::BeginDraft(const DraftKey& key, uint64_t memory_bytes,
   if (is_new) draft = drafts_.emplace(key, OpenDraft{Draft(env_, NewSegmentNumber())}).first;
   SHEAF_TRY(draft->second.records.failure());
   if (is_new) draft->second.index_copy_bytes = IndexBytesToCopy(copies_, expected);
+  for (const ExpectedTable& table : expected) draft->second.tables.emplace(table.name, table);
   Status reserved = Reserve(draft->second, memory_bytes + draft->second.index_copy_bytes);
   if (reserved.ok() && is_new) Stage(draft->second, expected);
   if (!reserved.ok() && is_new) drafts_.erase(draft);
@@ -357,6 +390,10 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
   for (const RecordBatch& batch : batches) SHEAF_TRY(batch.Validate());
   if (records.finished()) return Error(Code::kConflict, "the draft is sealed and takes no more records");
 
+  for (const RecordBatch& batch : batches) {
+    if (batch.upserts() > 0 && !draft->tables.contains(batch.table))
+      draft->tables[batch.table] = {.name = batch.table, .row_bytes = batch.row_bytes};
+  }
   const uint64_t disk_before = records.disk_bytes();
   Status status = Reserve(*draft, records.MemoryWith(writer, part, batches) + draft->index_copy_bytes);
   const bool has_memory = status.ok();
@@ -415,11 +452,12 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
     SHEAF_TRY(Draft(env_, 0).Finish(spec));  // Refuses tallies of records that cannot have arrived.
   }
 
-  CopyRecord record{.key = spec.key, .number = spec.number};
+  CopyRecord record{.key = spec.key, .number = spec.number, .note = spec.note};
   std::vector<Snapshot::Handle> snapshots;
   TableBuilder builder(env_, *heap_, /*cold=*/false);
+  const bool reuses_slots = draft != nullptr && drafts_.at(*spec.draft).reused_bytes > 0;
   for (const SealTable& table : spec.tables) {
-    Result<SealedTable> sealed = SealOne(table, base, draft, builder);
+    Result<SealedTable> sealed = SealOne(table, base, draft, reuses_slots, builder);
     if (conflict != nullptr) *conflict = builder.conflict();
     if (!sealed.ok()) return sealed.status().Within(Cat("table '", table.name, "'"));
     record.tables.push_back({table.name, table.row_bytes, sealed->snapshot->digest()});
@@ -436,14 +474,13 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
   list.copies.push_back(record);
   SHEAF_TRY(WriteList(list));
   aside_.Remove(spec.key);
-  CopyHandle copy = std::make_shared<Copy>(spec.key, record.tables, std::move(snapshots));
-  copies_[spec.key] = {std::move(record), copy};
+  copies_[spec.key] = HeldCopy::Of(std::move(record), std::move(snapshots));
   Publish();
-  return copy;
+  return copies_[spec.key].copy;
 }
 
 Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* base, Draft* draft,
-                                        TableBuilder& builder) const {
+                                        bool reuses_slots, TableBuilder& builder) const {
   SealedTable sealed;
   if (table.action != TableAction::kReplace) {
     const std::vector<CopyTable>& tables = base->record.tables;
@@ -475,7 +512,9 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
     sealed.snapshot = std::move(*staged).Finish(*heap_, tally);
     if (sealed.snapshot != nullptr) return sealed;
   }
-  SHEAF_ASSIGN(sealed.snapshot, builder.Build(table.row_bytes, patched, std::span(&*layer, 1), tally));
+  const Snapshot::Handle host = reuses_slots ? Roomiest(copies_, table.name, table.row_bytes) : nullptr;
+  SHEAF_ASSIGN(sealed.snapshot,
+               builder.Build(table.row_bytes, patched, std::span(&*layer, 1), tally, host.get()));
   draft->SetDistinctUpserts(table.name, builder.upserts());
   return sealed;
 }
@@ -562,13 +601,13 @@ Result<bool> LocalStore::RestoreStep() {
 }
 
 void LocalStore::Purge() {
-  sweep_goal_ = {.purge_through = last_segment_number_};
+  sweep_goal_.purge_through = last_segment_number_;
   sweep_is_stale_ = true;
   upkeep_due_ = true;
 }
 
 Result<bool> LocalStore::SweepStep() {
-  if (sweep_ && !sweep_->ReadsOnly(SegmentsOf(copies_))) sweep_.reset();
+  if (sweep_) sweep_->KeepTo(SegmentsOf(copies_));
   if (!sweep_) {
     Sweep::Plan plan = Sweep::MakePlan(copies_, sweep_goal_);
     if (plan.walks.empty()) return false;
@@ -582,7 +621,8 @@ Result<bool> LocalStore::SweepStep() {
   if (complete.status().code() == Code::kCorrupt) NoteDamaged(sweep_->source());
   // Smaller segments may still fit, and make room for the larger ones.
   if (status.code() == Code::kNoSpace) sweep_goal_.most_bytes = sweep_->RoomFound();
-  if (status.ok() && found_work) sweep_goal_.most_bytes = SweepGoal().most_bytes;
+  if (status.ok() && (found_work || sweep_goal_.purge_through > 0))
+    sweep_goal_.most_bytes = SweepGoal().most_bytes;
   if (!found_work && !sweep_is_stale_) sweep_goal_.purge_through = 0;
   sweep_.reset();
   SHEAF_TRY(status);
@@ -629,6 +669,22 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   if (memory_suspect_) progress.damage.findings.emplace_back("a compaction found damaged rows in memory");
   if (std::exchange(memory_suspect_, false) || findings.damaged_memory) ReloadFromDisk(progress.damage);
   return progress;
+}
+
+Damage LocalStore::CheckMemory(std::span<const CopyKey> keys) {
+  Scrubber::Findings findings;
+  {
+    HeldCopies chosen;
+    for (const CopyKey& key : keys) {
+      if (copies_.contains(key)) chosen[key] = copies_.at(key);
+    }
+    Scrubber scrubber(env_, chosen);
+    scrubber.SkipFiles();
+    findings = scrubber.Step(scrubber.pass_bytes() + 1, chosen);
+  }
+  Damage damage{.findings = std::move(findings.lines)};
+  if (findings.damaged_memory) ReloadFromDisk(damage);
+  return damage;
 }
 
 // No answer is better than a wrong one, so every copy is withdrawn until it has been read again.

@@ -169,6 +169,9 @@ class ShardStore {
   // Verifies the next `max_bytes` or so of the disk and of memory. A damaged file is rewritten from memory by
   // Maintain, and damaged memory is reloaded from disk at once. A copy that cannot be reloaded is set aside.
   virtual ScrubProgress Scrub(uint64_t max_bytes) = 0;
+
+  // Verifies the memory of these copies at once, with the same outcome. Unknown keys are fine.
+  virtual Damage CheckMemory(std::span<const CopyKey> keys) = 0;
 };
 
 }  // namespace sheaf

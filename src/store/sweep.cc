@@ -18,14 +18,29 @@ constexpr size_t kLeastMergedLayers = 8;
 
 constexpr uint64_t kMostCachedBytes = uint64_t{32} << 20;
 constexpr size_t kSurveyBytesPerId = 32;  // As a step's work is counted.
+constexpr size_t kLeastBytesPerChunk = 4096;
+constexpr size_t kBytesPerIndexByte = 16;
+constexpr size_t kMostReaders = 2 * kMostLayers;
+// A chain's deletes are checked against its parent's rows only if those take at most this many times the
+// bytes.
+constexpr uint64_t kParentPerDeleteByte = 256;
 
-// Versions that have branched count their common rows twice, so this errs towards waiting.
+// The chains count twice the rows that versions have in common, and the arenas count those of versions that
+// readers still hold. So each errs towards waiting.
 bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef>& segments) {
   uint64_t live = 0;
+  std::set<Arena*> arenas;
   for (const TableState& state : states) {
+    arenas.insert(&state.content->arena());
     live +=
         std::min(BytesOf(state.own_layers()), state.content->digest().rows * state.content->view().stride());
   }
+  uint64_t in_memory = 0;
+  for (Arena* arena : arenas) {
+    const std::scoped_lock lock(arena->mutex());
+    in_memory += arena->UsedSlots() * arena->stride();
+  }
+  live = std::min(live, in_memory);
   uint64_t all = 0;
   for (const SegmentRef& segment : segments) all += segment.record_bytes();
   return all >= live + std::max(live / kLivePerDeadByte, kLeastDeadBytes);
@@ -65,17 +80,24 @@ class Sweep::IdSet {
     return key != 0 ? InsertKey(key) : !std::exchange(has_zero_, true);
   }
 
+  bool Contains(uint64_t id) const {
+    const uint64_t key = Mix(id ^ seed_);
+    return key != 0 ? places_[PlaceOf(key)] == key : has_zero_;
+  }
+
  private:
   size_t HomeOf(uint64_t key) const {
     return static_cast<size_t>(static_cast<__uint128_t>(key) * places_.size() >> 64);
   }
 
-  bool InsertKey(uint64_t key) {
+  size_t PlaceOf(uint64_t key) const {
     size_t place = HomeOf(key);
-    for (; places_[place] != 0; place = place + 1 < places_.size() ? place + 1 : 0) {
-      if (places_[place] == key) return false;
-    }
-    places_[place] = key;
+    while (places_[place] != 0 && places_[place] != key) place = place + 1 < places_.size() ? place + 1 : 0;
+    return place;
+  }
+
+  bool InsertKey(uint64_t key) {
+    if (std::exchange(places_[PlaceOf(key)], key) == key) return false;
     ++count_;
     return true;
   }
@@ -126,13 +148,34 @@ Sweep::Sweep(Env& env, uint64_t segment_number, Plan plan, uint64_t seed)
   }
 }
 
-Sweep::~Sweep() {
-  if (reader_) reader_->file().DropCache();
+Sweep::~Sweep() { CloseReaders(); }
+
+void Sweep::CloseReaders() {
+  for (auto& [segment, reader] : readers_) reader.file().DropCache();
+  readers_.clear();
+  reader_ = nullptr;
+  cached_bytes_ = 0;
 }
 
-bool Sweep::ReadsOnly(const std::set<SegmentRef>& segments) const {
-  return std::ranges::all_of(surveys_,
-                             [&](const auto& survey) { return segments.contains(survey.first.segment); });
+void Sweep::KeepTo(const std::set<SegmentRef>& segments) {
+  const size_t known = gone_.size();
+  for (const Plan::Walk& walk : plan_.walks) {
+    for (const Layer& layer : walk.chain) {
+      if (!segments.contains(layer.segment)) gone_.insert(layer.segment);
+    }
+  }
+  if (gone_.size() > known) CloseReaders();  // An open file keeps its space.
+}
+
+bool Sweep::HasGone(std::span<const Layer> layers) const {
+  return std::ranges::any_of(layers, [&](const Layer& layer) { return gone_.contains(layer.segment); });
+}
+
+void Sweep::SkipGroup() {
+  at_ = {at_.group + 1};
+  seen_.reset();
+  upserts_.clear();
+  deletes_.clear();
 }
 
 // What was written says little if it is less than a few chunks.
@@ -145,29 +188,36 @@ uint64_t Sweep::RoomFound() const {
 }
 
 Result<bool> Sweep::Step() {
-  for (size_t work = 0; work < kStepBytes;) {
+  for (work_ = 0; work_ < kStepBytes; work_ += kLeastBytesPerChunk) {
     if (!runs_ && at_.group == plan_.walks.size()) MakeRuns();
     if (runs_ && at_.group == runs_->size()) {
       SHEAF_TRY(FinishSegment());
       ReplaceChains();
       return true;
     }
-    SHEAF_ASSIGN(const size_t more, runs_ ? CopyChunk() : SurveyChunk());
-    work += more;
+    if (HasGone(runs_ ? (*runs_)[at_.group].layers : plan_.walks[at_.group].chain)) {
+      SkipGroup();
+    } else {
+      SHEAF_TRY(runs_ ? CopyChunk() : SurveyChunk());
+    }
   }
   return false;
 }
 
 Result<const SegmentPart*> Sweep::Open(const Layer& layer) {
-  const bool is_open = reader_ && source_ == layer.segment.number;
-  if (reader_ && (!is_open || cached_bytes_ > kMostCachedBytes)) {
-    reader_->file().DropCache();
+  const SegmentRef& segment = layer.segment;
+  if (cached_bytes_ > kMostCachedBytes) {
+    for (auto& [other, reader] : readers_) reader.file().DropCache();
     cached_bytes_ = 0;
   }
-  if (!is_open) {
-    source_ = layer.segment.number;
-    SHEAF_ASSIGN(reader_, SegmentReader::Open(env(), layer.segment));
+  if (std::exchange(source_, segment.number) != segment.number && reader_ != nullptr) reader_->ReleaseRows();
+  if (!readers_.contains(segment)) {
+    if (readers_.size() == kMostReaders) CloseReaders();
+    SHEAF_ASSIGN(SegmentReader reader, SegmentReader::Open(env(), segment));
+    readers_.emplace(segment, std::move(reader));
+    work_ += (segment.file_bytes - segment.index_offset) * kBytesPerIndexByte;
   }
+  reader_ = &readers_.at(segment);
   const auto part = reader_->index().parts.find(layer.part);
   if (part == reader_->index().parts.end() || part->second.chunks.empty()) {
     return Error(Code::kCorrupt, SegmentFileName(source_), " lacks its part '", layer.part, "'");
@@ -194,35 +244,64 @@ bool Sweep::Advance(const SegmentPart& part, size_t layers) {
 }
 
 // A walk goes from the newest layer to the oldest, so the first record that it meets for an ID is the live
-// one.
-Result<size_t> Sweep::SurveyChunk() {
+// one. If some of those are deletes, it then goes up the whole chain to see which of them hide anything.
+Status Sweep::SurveyChunk() {
   const Plan::Walk& walk = plan_.walks[at_.group];
-  const size_t depth = walk.chain.size() - 1 - at_.layer;
+  const size_t down = walk.chain.size() - walk.first;
+  const bool descends = at_.layer < down;
+  const size_t depth = descends ? walk.chain.size() - 1 - at_.layer : at_.layer - down;
   SHEAF_ASSIGN(const SegmentPart* const part, Open(walk.chain[depth]));
-  Survey& survey = surveys_.at(walk.chain[depth]);
-  if (seen_ == nullptr) seen_ = std::make_unique<IdSet>(seed_);
   if (at_.chunk == 0) {
+    if (at_.layer == 0) delete_bytes_ = 0;
+    if (at_.layer == 0 || at_.layer == down) seen_ = std::make_unique<IdSet>(seed_);
     size_t records = 0;
     for (const Chunk& chunk : part->chunks) records += chunk.ids();
-    survey.live.resize(records);
+    if (descends) surveys_.at(walk.chain[depth]).live.resize(records);
     seen_->Reserve(records);
   }
-  const Chunk& chunk = part->chunks[at_.chunk];
-  SHEAF_ASSIGN(const std::span<const uint64_t> ids, ReadIds(chunk));
+  SHEAF_ASSIGN(const std::span<const uint64_t> ids, ReadIds(part->chunks[at_.chunk]));
+  descends ? FindLive(*part, depth, ids) : FindIdleDeletes(*part, depth, ids);
+  const bool turns = delete_bytes_ * kParentPerDeleteByte > BytesOf(std::span(walk.chain).first(walk.first));
+  if (Advance(*part, turns ? down + walk.chain.size() : down)) seen_.reset();
+  work_ += ids.size() * kSurveyBytesPerId;
+  return {};
+}
+
+void Sweep::FindLive(const SegmentPart& part, size_t depth, std::span<const uint64_t> ids) {
+  Survey& survey = surveys_.at(plan_.walks[at_.group].chain[depth]);
+  const size_t upserts = part.chunks[at_.chunk].upserts;
   for (size_t i = 0; i < ids.size(); ++i) {
     if (i + 2 * TableView::kLookAhead < ids.size()) seen_->Expect(ids[i + 2 * TableView::kLookAhead]);
-    const bool is_upsert = i < chunk.upserts;
+    const bool is_upsert = i < upserts;
     if (!seen_->Insert(ids[i]) || (!is_upsert && depth == 0) || survey.live[at_.record + i]) continue;
     survey.live[at_.record + i] = true;
-    survey.live_bytes += sizeof(uint64_t) + (is_upsert ? part->row_bytes : 0);
+    survey.live_bytes += sizeof(uint64_t) + (is_upsert ? part.row_bytes : 0);
+    if (!is_upsert) delete_bytes_ += sizeof(uint64_t);
   }
-  if (Advance(*part, walk.chain.size() - walk.first)) seen_.reset();
-  return ids.size() * kSurveyBytesPerId;
+}
+
+// A dead row still counts, since its segment may stay. Its delete goes in a later sweep.
+void Sweep::FindIdleDeletes(const SegmentPart& part, size_t depth, std::span<const uint64_t> ids) {
+  const Plan::Walk& walk = plan_.walks[at_.group];
+  const size_t upserts = part.chunks[at_.chunk].upserts;
+  for (size_t i = 0; i < upserts; ++i) {
+    if (i + 2 * TableView::kLookAhead < ids.size()) seen_->Expect(ids[i + 2 * TableView::kLookAhead]);
+    seen_->Insert(ids[i]);
+  }
+  if (depth < walk.first) return;
+  Survey& survey = surveys_.at(walk.chain[depth]);
+  for (size_t i = upserts; i < ids.size(); ++i) {
+    if (!survey.live[at_.record + i] || seen_->Contains(ids[i])) continue;
+    survey.live[at_.record + i] = false;
+    survey.live_bytes -= sizeof(uint64_t);
+  }
 }
 
 std::set<SegmentRef> Sweep::ChooseSegments() const {
   std::map<SegmentRef, uint64_t> live_bytes;
-  for (const auto& [layer, survey] : surveys_) live_bytes[layer.segment] += survey.live_bytes;
+  for (const auto& [layer, survey] : surveys_) {
+    if (!gone_.contains(layer.segment)) live_bytes[layer.segment] += survey.live_bytes;
+  }
   uint64_t all_live = 0;
   uint64_t all_dead = 0;
   std::multimap<double, SegmentRef> by_live_share;
@@ -241,9 +320,9 @@ std::set<SegmentRef> Sweep::ChooseSegments() const {
     const bool wanted =
         segment.number <= plan_.goal.purge_through || dead_left > all_live / kLivePerDeadByte / 2;
     // Until the sweep ends, the disk holds what is live, what is dead, and the copies. So only one segment by
-    // itself may take it beyond 1.75 times what is live.
+    // itself, or beside far smaller ones, may take it beyond 1.75 times what is live.
     const bool fits = copied + live <= plan_.goal.most_bytes &&
-                      (chosen.empty() || (copied + live + all_dead) * 4 <= all_live * 3);
+                      (copied <= live / 16 || (copied + live + all_dead) * 4 <= all_live * 3);
     if (!plan_.merges_all && (dead == 0 || !wanted || !fits)) continue;
     chosen.insert(segment);
     copied += live;
@@ -253,6 +332,7 @@ std::set<SegmentRef> Sweep::ChooseSegments() const {
 }
 
 void Sweep::MakeRuns() {
+  std::erase_if(plan_.walks, [&](const Plan::Walk& walk) { return HasGone(walk.chain); });
   const std::set<SegmentRef> chosen = ChooseSegments();
   std::vector<Run>& runs = runs_.emplace();
   std::set<Layer> taken;
@@ -270,7 +350,7 @@ void Sweep::MakeRuns() {
   at_ = {};
 }
 
-Result<size_t> Sweep::CopyChunk() {
+Status Sweep::CopyChunk() {
   const size_t number = at_.group;
   const Run& run = (*runs_)[number];
   const Layer& layer = run.layers[at_.layer];
@@ -293,7 +373,8 @@ Result<size_t> Sweep::CopyChunk() {
     }
   }
   if (Advance(*part, run.layers.size())) SHEAF_TRY(Flush(number, row_bytes));
-  return chunk.bytes(row_bytes);
+  work_ += chunk.bytes(row_bytes);
+  return {};
 }
 
 Status Sweep::Flush(size_t part, uint32_t row_bytes) {
@@ -313,6 +394,7 @@ void Sweep::ReplaceChains() {
     for (const Layer& layer : (*runs_)[number].layers) run_of[layer] = number;
   }
   for (const Plan::Walk& walk : plan_.walks) {
+    if (HasGone(walk.chain)) continue;
     const std::span<const Layer> surveyed = std::span(walk.chain).subspan(walk.first);
     if (std::ranges::none_of(surveyed, [&](const Layer& layer) { return run_of.contains(layer); })) continue;
     Chain chain = Translate({walk.chain.begin(), walk.chain.end() - std::ssize(surveyed)});

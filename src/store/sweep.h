@@ -19,7 +19,8 @@ struct SweepGoal {
   uint64_t most_bytes = std::numeric_limits<uint64_t>::max();  // That the disk has room for.
 };
 
-// A record is dead if every chain with its layer has a newer record of the ID. A sweep first surveys the
+// A record is dead if every chain with its layer has a newer record of the ID, and a delete also if no older
+// layer has a row for it to hide. A sweep first surveys the
 // layers' IDs to find the live ones, then chooses the segments with the largest dead share, and copies their
 // live records. So it costs in proportion to what deltas have changed, and the disk holds little more than
 // twice what is live. It reads only files, so damaged memory cannot reach the disk. If Step fails with
@@ -46,9 +47,12 @@ class Sweep final : public Compaction {
 
   Result<bool> Step() override;
 
-  // The segment that it read last, and whether all that it may read are among `segments`.
+  // The segment that it read last.
   uint64_t source() const { return source_; }
-  bool ReadsOnly(const std::set<SegmentRef>& segments) const;
+
+  // Call it before each step, with the segments that copies use. It gives up the chains that need any other,
+  // since no copy has them any more, and goes on with the rest.
+  void KeepTo(const std::set<SegmentRef>& segments);
 
   // After it has found the disk full: a `most_bytes` for the next try.
   uint64_t RoomFound() const;
@@ -80,10 +84,16 @@ class Sweep final : public Compaction {
   Result<std::span<const uint64_t>> ReadIds(const Chunk& chunk);
   bool Advance(const SegmentPart& part, size_t layers);
 
-  Result<size_t> SurveyChunk();
+  bool HasGone(std::span<const Layer> layers) const;
+  void SkipGroup();
+  void CloseReaders();
+
+  Status SurveyChunk();
+  void FindLive(const SegmentPart& part, size_t depth, std::span<const uint64_t> ids);
+  void FindIdleDeletes(const SegmentPart& part, size_t depth, std::span<const uint64_t> ids);
   std::set<SegmentRef> ChooseSegments() const;
   void MakeRuns();
-  Result<size_t> CopyChunk();
+  Status CopyChunk();
   Status Flush(size_t part, uint32_t row_bytes);
   void ReplaceChains();
 
@@ -93,11 +103,16 @@ class Sweep final : public Compaction {
   std::optional<std::vector<Run>> runs_;  // Once the survey is complete.
   Cursor at_;
 
-  std::optional<SegmentReader> reader_;
+  std::set<SegmentRef> gone_;
+  size_t work_ = 0;  // In this step, counted in bytes.
+
+  std::map<SegmentRef, SegmentReader> readers_;  // A segment may have layers of thousands of tables.
+  SegmentReader* reader_ = nullptr;              // Of `source_`.
   uint64_t source_ = 0;
   uint64_t cached_bytes_ = 0;
   std::vector<uint64_t> ids_;
-  std::unique_ptr<IdSet> seen_;  // In the current walk.
+  std::unique_ptr<IdSet> seen_;  // In the current walk, since it began or turned.
+  uint64_t delete_bytes_ = 0;    // Of the live deletes that it has met.
 
   // The next chunk.
   std::vector<uint64_t> upserts_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <iterator>
 #include <limits>
 
 #include "base/status.h"
@@ -28,7 +27,8 @@ struct Run {
 };
 
 // The records of some layers, newest layer first. The first record with an ID decides what happens to it.
-// Only IDs are held: rows go from the page cache straight to their slots.
+// The IDs are held only until that is decided, and take less memory than the slots and the index will. Rows
+// go from the page cache straight to their slots.
 class Records {
  public:
   Records(const std::optional<Digest>& tally, std::optional<Conflict>& conflict, uint64_t seed)
@@ -65,6 +65,8 @@ class Records {
       if (std::exchange(layer, run.layer) != run.layer) layer_start = run.first;
       SHEAF_TRY(DecideRun(run, layer_start));
     }
+    ids_ = std::vector<uint64_t>();
+    firsts_ = std::vector<uint32_t>();
     return {};
   }
 
@@ -73,12 +75,14 @@ class Records {
 
   Status ApplyTo(SnapshotEditor& editor) {
     if (tally_) editor.digest() += *tally_;
+    std::vector<uint64_t> ids;
     for (const Run& run : runs_) {
-      for (size_t i = run.first + run.chunk->upserts; i < run.first + run.chunk->ids(); ++i) {
-        editor.view().LookAhead(ids_, i);
-        if (fates_[i] == Fate::kDelete) SHEAF_TRY(editor.Erase(ids_[i]));
+      SHEAF_TRY(ReadIdsOf(run, ids));
+      for (size_t i = run.chunk->upserts; i < ids.size(); ++i) {
+        editor.view().LookAhead(ids, i);
+        if (fates_[run.first + i] == Fate::kDelete) SHEAF_TRY(editor.Erase(ids[i]));
       }
-      SHEAF_TRY(PutRows(run, editor));
+      SHEAF_TRY(PutRows(run, ids, editor));
     }
     return {};
   }
@@ -86,19 +90,25 @@ class Records {
  private:
   static constexpr uint32_t kNone = std::numeric_limits<uint32_t>::max();
 
-  Status PutRows(const Run& run, SnapshotEditor& editor) {
+  static Status ReadIdsOf(const Run& run, std::vector<uint64_t>& ids) {
+    ids.resize(run.chunk->ids());
+    return run.reader->ReadIds(*run.chunk, ids.data());
+  }
+
+  Status PutRows(const Run& run, std::span<const uint64_t> ids, SnapshotEditor& editor) {
     const uint32_t row_bytes = editor.view().row_bytes;
     SHEAF_ASSIGN(const std::byte* row, run.reader->ReadRows(*run.chunk, row_bytes));
-    for (size_t i = run.first; i < run.first + run.chunk->upserts; ++i, row += row_bytes) {
-      editor.view().LookAhead(ids_, i);
-      if (fates_[i] == Fate::kUpsert) {
-        SHEAF_TRY(editor.Put(ids_[i], row));
-        if (!tally_) editor.digest().Add(ids_[i], row, row_bytes);
+    for (size_t i = 0; i < run.chunk->upserts; ++i, row += row_bytes) {
+      editor.view().LookAhead(ids, i);
+      const Fate fate = fates_[run.first + i];
+      if (fate == Fate::kUpsert) {
+        SHEAF_TRY(editor.Put(ids[i], row));
+        if (!tally_) editor.digest().Add(ids[i], row, row_bytes);
         continue;
       }
-      if (tally_) editor.digest().Remove(ids_[i], row, row_bytes);
-      if (fates_[i] == Fate::kRepeat && !std::equal(row, row + row_bytes, editor.view().Find(ids_[i]))) {
-        return Refuse(i, "has two different rows");
+      if (tally_) editor.digest().Remove(ids[i], row, row_bytes);
+      if (fate == Fate::kRepeat && !std::equal(row, row + row_bytes, editor.view().Find(ids[i]))) {
+        return Refuse(run, ids[i], "has two different rows");
       }
     }
     return {};
@@ -128,7 +138,7 @@ class Records {
       } else if (first < layer_start) {
         fates_[i] = Fate::kIgnored;
       } else if (fates_[first] != kind) {
-        return Refuse(i, "is both upserted and deleted");
+        return Refuse(run, ids_[i], "is both upserted and deleted");
       } else {
         fates_[i] = kind == Fate::kUpsert ? Fate::kRepeat : Fate::kIgnored;
       }
@@ -136,19 +146,19 @@ class Records {
     return {};
   }
 
-  const Run& RunOf(size_t record) const {
-    return *std::prev(std::ranges::upper_bound(runs_, record, {}, &Run::first));
-  }
-
-  const std::string& WriterOf(size_t record) const {
-    const Run& run = RunOf(record);
+  static const std::string& WriterOf(const Run& run) {
     return run.reader->index().writers[run.chunk->writer];
   }
 
-  Status Refuse(size_t record, std::string_view problem) {
-    const uint64_t id = ids_[record];
-    const Conflict& conflict = conflict_.emplace(
-        Conflict{RunOf(record).layer->part, id, WriterOf(firsts_[PlaceOf(id)]), WriterOf(record)});
+  // `second` has a record of the ID that disagrees with the first.
+  Status Refuse(const Run& second, uint64_t id, std::string_view problem) {
+    const Run* first = runs_.data();
+    for (std::vector<uint64_t> ids; first != &second; ++first) {
+      SHEAF_TRY(ReadIdsOf(*first, ids));
+      if (std::ranges::find(ids, id) != ids.end()) break;
+    }
+    const Conflict& conflict =
+        conflict_.emplace(Conflict{second.layer->part, id, WriterOf(*first), WriterOf(second)});
     return Error(Code::kInvalidArgument, "ID ", id, " ", problem, ", from writers '", conflict.first_writer,
                  "' and '", conflict.second_writer, "'");
   }
@@ -181,7 +191,7 @@ Result<SegmentReader*> TableBuilder::Reader(const SegmentRef& ref) {
 
 Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot* base,
                                              std::span<const Layer> layers,
-                                             const std::optional<Digest>& tally) {
+                                             const std::optional<Digest>& tally, const Snapshot* host) {
   Records records(tally, conflict_, heap_.index_seed());
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
     SHEAF_ASSIGN(SegmentReader * reader, Reader(layer->segment));
@@ -190,7 +200,7 @@ Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot*
   SHEAF_TRY(records.ReadIds());
   SHEAF_TRY(records.Decide());
   upserts_ = records.upserts();
-  SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, base, upserts_));
+  SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, base, upserts_, host));
   SHEAF_TRY(records.ApplyTo(editor));
   return std::move(editor).Finish();
 }

@@ -21,11 +21,12 @@ class TableBuilder {
   TableBuilder& operator=(const TableBuilder&) = delete;
   ~TableBuilder();
 
-  // Applies `layers`, oldest first, to `base` or to an empty table. The result shares the arena of `base`.
+  // Applies `layers`, oldest first, to `base` or to an empty table. The result shares the arena of `base`,
+  // or else that of any `host`.
   // Fails with kInvalidArgument, and sets conflict(), if one layer disagrees with itself about an ID. It
   // saves work to pass `tally`, the sum over every upsert in the layers, repeats included.
   Result<Snapshot::Handle> Build(uint32_t row_bytes, const Snapshot* base, std::span<const Layer> layers,
-                                 const std::optional<Digest>& tally = {});
+                                 const std::optional<Digest>& tally = {}, const Snapshot* host = nullptr);
 
   const std::optional<Conflict>& conflict() const { return conflict_; }
   // How many different IDs the layers of the last Build upserted.

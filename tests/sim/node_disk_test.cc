@@ -14,8 +14,10 @@ class NodeDiskTest : public NodeTest {
  protected:
   void StartLeader() {
     network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
+      if (!leads_) return reply(Status(Code::kNotLeader, "no leader"));
       const Heartbeat heartbeat = *Decode<Heartbeat>(request);
       if (heartbeat.node.info.name == "a") report_ = heartbeat;
+      disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
       HeartbeatReply answer{.session = 1, .promise = Ballot{1, 0}, .vouches = true};
       if (heartbeat.known != control_.catalog.stamp) answer.catalog = Encode(control_.catalog);
       reply(Encode(answer));
@@ -42,7 +44,9 @@ class NodeDiskTest : public NodeTest {
     simulator_.RunFor(kAmpleTime);
   }
 
-  Heartbeat report_;  // the last of a
+  bool leads_ = true;
+  std::map<std::string, Uid> disks_;  // of the witness records
+  Heartbeat report_;                  // the last of a
 };
 
 TEST_F(NodeDiskTest, AReleasedCopyStaysUntilEveryReplicaConfirmsItsOwn) {
@@ -68,8 +72,11 @@ TEST_F(NodeDiskTest, ANodeThatWasReleasedWhileAwayRefillsReplicasThatLostTheirDi
   ReleaseA();
   KillAll();
   for (const size_t node : {1, 2}) WipeAndStart(node);
+  for (const char* replica : {"b", "c"}) network_.Cut(replica, "a");
+  nodes_[0]->Start();
   TellAllAndWait();
-  Restart(0);
+  network_.MendAll();
+  simulator_.RunFor(kAmpleTime);
   EXPECT_EQ(Read(1, version), "101");
   EXPECT_EQ(Read(2, version), "101");
   EXPECT_FALSE(Keeps(version));
@@ -273,6 +280,36 @@ TEST_F(NodeDiskTest, TheSegmentsOfALostListMakeWayForARepairOnceTwoPeersConfirmT
   EXPECT_TRUE(disk().Open("segment-1").ok());
   Restart(2);
   EXPECT_EQ(Read(0, version), "101");
+}
+
+TEST_F(NodeDiskTest, TheLastReplicaAnswersEveryReaderThoughItsCatalogIsDamaged) {
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  KillAll();
+  disk().Corrupt(kCatalogSnapshotFile, 40);
+  Restart(0);
+  EXPECT_EQ(Read(0, version, {1, 10}), "101 missing");
+  const auto read_with = [&](const std::string& model) {
+    return ShowReply(
+        nodes_[0]->agent().read_path().Answer(CallFor(version, {1}), {}, false, ModelScope({model})));
+  };
+  EXPECT_EQ(read_with(kDefaultModelName), "101");
+  EXPECT_EQ(read_with("other"), "permission_denied");
+}
+
+TEST_F(NodeDiskTest, TwoNodesAreReadyWithoutALeaderOnlyOnTheWordOfMostWitnesses) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  control_.catalog.witnesses = {{"b", disks_["b"]}, {"c", disks_["c"]}, {"gone", {9, 9}}};
+  TellAllAndWait();
+  leads_ = false;
+  nodes_[2]->Kill(/*power_cut=*/false);
+  simulator_.RunFor(kAmpleTime);
+  for (const size_t node : {0, 1})
+    EXPECT_THAT(nodes_[node]->agent().Ready().message(), HasSubstr("still the newest"));
+  Restart(2);
+  for (const auto& node : nodes_) EXPECT_EQ(node->agent().Ready().message(), "");
 }
 
 TEST_F(NodeDiskTest, TheScrubMendsTheWitnessRecord) {

@@ -192,6 +192,32 @@ TEST_F(NodeTest, AWipedNodeRecoversFromItsSeedsAndMovesSharedRowsOnce) {
   EXPECT_EQ(BytesFetched(), 1050 * kRecordBytes);
 }
 
+TEST_F(NodeTest, FetchesAVersionAsItsDifferenceFromTheMostSimilarOneNotTheNearest) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(1000, 0));
+  Publish(ChangeKind::kReplace, CountingRows(1000, 5000));
+  TestRows like_the_first = CountingRows(1000, 0);
+  like_the_first[1] = 77;
+  Publish(ChangeKind::kReplace, like_the_first);
+  WipeAndStart(2);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(2, first), "1");
+  EXPECT_EQ(BytesFetched(), 2001 * kRecordBytes);
+}
+
+TEST_F(NodeTest, FetchesNoRowAgainForADraftThatIsSealedASecondTime) {
+  StartNodes();
+  nodes_[2]->Kill(/*power_cut=*/false);
+  const Uid first = Seal(ChangeKind::kReplace, CountingRows(1000, 0));
+  Restart(2);
+  const Uid second{first.high + 1, first.low};
+  control_.catalog.drafts[0].candidate->manifest.identity = second;
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(2, second), "1");
+  EXPECT_EQ(BytesFetched(), 1000 * kRecordBytes);
+}
+
 TEST_F(NodeTest, FetchesTheCurrentVersionBeforeAnOlderOne) {
   options_.repair_bytes_per_s = 500 * kRecordBytes;
   StartNodes();

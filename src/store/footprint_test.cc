@@ -1,0 +1,131 @@
+// A node's memory and disk depend on the versions that it holds, and not on how it came by them.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "store/test_util.h"
+
+namespace sheaf::store_test {
+namespace {
+
+constexpr auto kReplace = TableAction::kReplace;
+constexpr auto kPatch = TableAction::kPatch;
+
+constexpr size_t kRows = 5000;
+constexpr uint32_t kRowBytes = 256;
+
+TEST(Footprint, ARestartLoadsWhatBranchesShareOnceThoughTheyParted) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, kRows * 7 / 10, kRowBytes)}}));
+  for (uint64_t number = 3; number < 8; ++number)
+    ASSERT_OK(node.Publish(number, 2, {{"t", Fill(kPatch, number, 50, kRowBytes, number, 100)}}));
+  node.Drop(2);
+  const uint64_t before = node.store->usage().memory_bytes;
+  node.Restart();
+  EXPECT_TRUE(node.ServesAll());
+  EXPECT_LT(node.store->usage().memory_bytes, before * 11 / 10);
+}
+
+TEST(Footprint, TheSlotsThatLargeDeltasLeftServeDeltasAndRebuilds) {
+  Node node({.memory_limit_bytes = MemoryForRows(kRows, kRowBytes) * 7 / 2});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+  for (uint64_t number = 2; number < 10; ++number) {
+    const TableAction action = number % 4 == 0 ? kReplace : kPatch;
+    ASSERT_OK(node.Publish(number, number - 1, {{"t", Fill(action, number, kRows, kRowBytes, number)}}))
+        << number;
+    node.Drop(number - 2);
+    ASSERT_OK(node.Settle());
+    ASSERT_TRUE(node.ServesAll());
+  }
+  EXPECT_THAT(node.ScrubPass(1 << 20).findings, testing::IsEmpty());
+  EXPECT_EQ(node.Publish(10, 9, {{"other", Fill(kReplace, 1, 2 * kRows, kRowBytes)}}).code(), Code::kNoSpace);
+}
+
+// Version `number` deletes the IDs that the one before added, and adds as many.
+Change Churn(uint64_t number, size_t count, uint32_t row_bytes) {
+  constexpr uint64_t kFirstPassingId = 1'000'000;
+  Change change = Fill(kPatch, number, count, row_bytes, kFirstPassingId + number * count);
+  for (size_t i = 0; i < count; ++i) change.deletes.push_back(kFirstPassingId + (number - 1) * count + i);
+  return change;
+}
+
+TEST(Footprint, DeletesThatHideNothingLeaveTheDiskAlsoBehindAPinnedVersion) {
+  constexpr size_t kStaying = 16'000;
+  constexpr size_t kPassing = 4000;
+  for (const bool pinned : {false, true}) {
+    Node node;
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kStaying, 8)}}));
+    for (uint64_t number = 2; number < 30; ++number) {
+      Change change = Churn(number, kPassing, 8);
+      change.deletes.push_back(number);
+      ASSERT_OK(node.Publish(number, number - 1, {{"t", change}}));
+      if (number > 2 || !pinned) node.Drop(number - 1);
+      ASSERT_OK(node.Settle());
+      ASSERT_LT(node.env.TotalBytes(), (kStaying + kPassing) * 16 * 2) << number;
+    }
+    node.Restart();
+    EXPECT_TRUE(node.ServesAll());
+  }
+}
+
+TEST(Footprint, ASweepEndsThoughASmallTableIsPublishedAtEachOfItsSteps) {
+  constexpr size_t kLongRows = 1500;
+  constexpr uint32_t kLongRowBytes = 8000;
+  for (const TableAction action : {kReplace, kPatch}) {
+    Node node;
+    ASSERT_OK(node.Publish(
+        1, 0, {{"large", Fill(kReplace, 1, kLongRows, kLongRowBytes)}, {"small", Fill(kReplace, 1, 10, 4)}}));
+    uint64_t number = 1;
+    const auto publish = [&](const Changes& changes) {
+      ++number;
+      ASSERT_OK(node.Publish(number, number - 1, changes));
+      node.Drop(number - 1);
+    };
+    for (const size_t rows : {900, 800, 700}) publish({{"large", Fill(kPatch, number, rows, kLongRowBytes)}});
+    for (int step = 0; step < 25; ++step) {
+      publish({{"small", Fill(action, number, 10, 4)}});
+      ASSERT_OK(node.store->Maintain());
+    }
+    EXPECT_LT(node.env.TotalBytes(), kLongRows * kLongRowBytes * 3 / 2);
+    node.Restart();
+    EXPECT_TRUE(node.ServesAll());
+  }
+}
+
+TEST(Footprint, ASweepOfManyTablesReadsEachSegmentsIndexOnce) {
+  constexpr uint64_t kTables = 200;
+  constexpr uint64_t kVersions = 8;
+  Node node;
+  for (uint64_t number = 1; number <= kVersions; ++number) {
+    Changes changes;
+    for (uint64_t table = 0; table < kTables; ++table)
+      changes[Cat("t", table)] = Fill(number == 1 ? kReplace : kPatch, number, number == 1 ? 20 : 10, 64);
+    ASSERT_OK(node.Publish(number, number - 1, changes));
+    node.Drop(number - 1);
+  }
+  // A layer takes one read to survey. Opening its segment for it would add two.
+  node.env.FailReadsAfter(kTables * kVersions * 2);
+  ASSERT_OK(node.Settle());
+  EXPECT_LT(node.Segments().size(), kVersions);
+}
+
+TEST(Footprint, AFullDiskIsSweptThoughEachRefusedDraftAsksForAPurge) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+  uint64_t number = 1;
+  for (; number < 40; ++number) {
+    ASSERT_OK(node.Publish(number + 1, number, {{"t", Churn(number, kRows / 20, kRowBytes)}}));
+    node.Drop(number);
+  }
+  const uint64_t full = node.env.TotalBytes();
+  node.env.SetCapacity(full + kRows / 10 * kRowBytes);
+  for (int round = 0; round < 10; ++round) {
+    node.store->Purge();
+    std::ignore = node.Settle();
+  }
+  EXPECT_LT(node.env.TotalBytes(), full / 2);
+  EXPECT_TRUE(node.ServesAll());
+}
+
+}  // namespace
+}  // namespace sheaf::store_test
