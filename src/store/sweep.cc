@@ -357,6 +357,8 @@ Status Sweep::CopyChunk() {
   SHEAF_ASSIGN(const SegmentPart* const part, Open(layer));
   const Chunk& chunk = part->chunks[at_.chunk];
   const uint32_t row_bytes = part->row_bytes;
+  if (surveys_.at(layer).live_bytes == 0)
+    return Advance(*part, run.layers.size()) ? Flush(number, row_bytes) : Status();
   SHEAF_ASSIGN(const std::span<const uint64_t> ids, ReadIds(chunk));
   SHEAF_ASSIGN(const std::byte* const rows, reader_->ReadRows(chunk, row_bytes));
   const std::vector<bool>& live = surveys_.at(layer).live;
