@@ -5,7 +5,7 @@ same key.
 
 **Cause.** A publisher found its draft by the key alone.
 
-**Fix.** A publisher remembers which draft its `Begin` gave, and opens parts of and commits only that one. A published key records its
+**Fix.** A publisher remembers which draft its `Begin` gave, and opens parts of and commits only that one. A cancel records its
 draft, so an old draft is not told of another's version once its own outcome is forgotten. An interrupted `Begin` cancelled by key, and so
 could end another process's draft: it now names its own attempt.
 
@@ -17,3 +17,5 @@ and one that ends too little is not final.
 `ACallThatWithdrawsEndsOnlyWhatItBegan`.
 
 **Cost.** None measured.
+
+At first each published key recorded its draft. That broke the bound on the catalog's growth in `test_publishing.py`.

@@ -6,11 +6,13 @@
 #include <chrono>
 #include <cstdint>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include "base/fork_gate.h"
 #include "base/status.h"
 #include "gil.h"
+#include "sheaf/writer.h"
 
 namespace sheaf::python {
 
@@ -37,11 +39,21 @@ T ValueOrRaise(Result<T> result) {
   return *std::move(result);
 }
 
+// Raises the pending exception. A note on it tells of a version that the call made, or of an unknown outcome.
+[[noreturn]] void RaisePending(const Status& status, uint64_t version_made);
+
+template <class Outcome>
+uint64_t VersionMade(const Outcome& outcome) {
+  if constexpr (std::is_same_v<Outcome, Result<Published>>) return outcome.ok() ? outcome->version : 0;
+  return 0;
+}
+
 // Returns what `work` does, or raises its failure, or the exception that Interrupted() left pending.
 template <class Work>
 auto RunWithoutGil(Work work) {
   auto result = WithoutGil(work);
-  if (PyErr_Occurred() != nullptr) throw nb::python_error();
+  if (PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0)
+    RaisePending(StatusOf(result), VersionMade(result));
   RaiseIfFailed(StatusOf(result));
   return result;
 }

@@ -20,6 +20,15 @@ void LogNotice(const Progress& progress) {
 
 }  // namespace
 
+void RaisePending(const Status& status, uint64_t version_made) {
+  nb::python_error pending;
+  if (version_made != 0 || status.code() == Code::kUnknownOutcome) {
+    const std::string note = status.ok() ? Cat("version ", version_made, " was published") : status.message();
+    pending.value().attr("add_note")(Text(note));
+  }
+  throw nb::python_error(std::move(pending));
+}
+
 std::function<void(const Progress&)> ReportTo(nb::handle on_progress) {
   return [on_progress, next = Time()](const Progress& progress) mutable {
     LogNotice(progress);

@@ -20,7 +20,11 @@ uint64_t Restore(const Target& target, bool promote, uint64_t to, std::optional<
                            .kind = promote ? DraftKind::kPromotion : DraftKind::kRollback,
                            .base = base,
                            .rollback_to = to};
-  return *WithControl(target, [&](ControlClient& control) { return control.BeginAndCommit(request); });
+  const auto publish = [&](ControlClient& control) -> Result<Published> {
+    SHEAF_ASSIGN(const uint64_t version, control.BeginAndCommit(request));
+    return Published{.version = version};
+  };
+  return WithControl(target, publish)->version;
 }
 
 void Change(const Target& target, uint64_t version, uint8_t action) {

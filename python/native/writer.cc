@@ -14,11 +14,14 @@
 #include <tuple>
 #include <vector>
 
+#include "base/clock.h"
 #include "input/input.h"
 #include "long_calls.h"
 
 namespace sheaf::python {
 namespace {
+
+constexpr Duration kSignalPeriod = 50ms;
 
 // Name, mode, dimension, element type, expected rows, and whether those are an estimate.
 using TableFields = std::tuple<std::string, uint8_t, uint32_t, uint8_t, uint64_t, bool>;
@@ -42,8 +45,11 @@ class Serial {
       RaiseIfFailed(
           {Code::kInvalidArgument, "a signal handler cannot use what the call that it interrupted is using"});
     }
-    return RunWithoutGil([&] {
-      const std::lock_guard lock(mutex_);
+    return RunWithoutGil([&]() -> std::invoke_result_t<Work, Object&> {
+      std::unique_lock lock(mutex_, std::defer_lock);
+      while (!lock.try_lock_for(kSignalPeriod)) {
+        if (Interrupted()) return Error(Code::kCancelled, "interrupted");
+      }
       caller_ = std::this_thread::get_id();
       auto result = work(*object_);
       caller_ = std::thread::id();
@@ -53,7 +59,7 @@ class Serial {
 
  private:
   ProcessGuard guard_;
-  std::mutex mutex_;
+  std::timed_mutex mutex_;
   std::atomic<std::thread::id> caller_;  // the thread that holds mutex_
   std::unique_ptr<Object> object_;       // guarded by mutex_
 };

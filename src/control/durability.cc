@@ -33,8 +33,13 @@ struct DurabilityWatch::Tally {
   std::vector<std::string> awaited;  // the replicas that are pending
 };
 
-Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, const VersionRecord& candidate,
+Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, const DraftRecord& draft,
                                                             uint32_t shard) const {
+  const VersionRecord& candidate = *draft.candidate;
+  // Deltas and rollbacks are too frequent or too urgent to wait for a long repair.
+  const bool outruns_repairs =
+      std::ranges::count(draft.tables, ChangeKind::kReplace, &DraftTable::change) == 0 &&
+      draft.terms.wholes.empty();
   Tally tally;
   for (const std::string& name : candidate.holders[shard]) {
     if (!term.fleet.IsExpected(name)) continue;
@@ -53,7 +58,8 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     const bool sick = HasSickDisk(term, name);
     if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
     if (own) tally.awaited.push_back(name);
-    const bool repairing = state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
+    const bool repairing =
+        outruns_repairs && state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
     ++(repairing ? tally.repairing : own ? tally.own_pending : tally.others_pending);
     if (own && !sick && state == CopyState::kWorking) ++tally.own_working;
     if (own && !sick && copy == nullptr) ++tally.own_unheard;
@@ -120,7 +126,7 @@ Result<bool> DurabilityWatch::Check(const Term& term, DraftRecord& draft) {
   VersionRecord& candidate = *draft.candidate;
   std::vector<Tally> tallies;
   for (uint32_t shard = 0; shard < candidate.holders.size(); ++shard) {
-    SHEAF_ASSIGN(tallies.emplace_back(), CountCopies(term, candidate, shard));
+    SHEAF_ASSIGN(tallies.emplace_back(), CountCopies(term, draft, shard));
   }
   const auto sealed = std::ranges::count_if(
       tallies, [&](const Tally& tally) { return tally.own_held >= Quorum(term.catalog); });

@@ -31,7 +31,7 @@ class DurabilityWatch {
  private:
   struct Tally;
 
-  Result<Tally> CountCopies(const Term& term, const VersionRecord& candidate, uint32_t shard) const;
+  Result<Tally> CountCopies(const Term& term, const DraftRecord& draft, uint32_t shard) const;
   Status CheckHope(const Term& term, const std::vector<Tally>& tallies, Duration& hopeless_for);
   // Returns whether the shard has nothing more to wait for.
   bool SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard, const Tally& tally,

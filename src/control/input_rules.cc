@@ -1,12 +1,14 @@
 #include "control/input_rules.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "control/renamings.h"
+#include "protocol/catalog_changes.h"
 
 namespace sheaf {
 namespace {
@@ -46,13 +48,6 @@ Status CheckNumbering(const Served& served, ChangeKind change, bool allowed) {
       "--allow-numbering");
 }
 
-bool WasRolledBack(const Catalog& catalog, const TableRecord& table) {
-  // Format 1 has no mark on the table, only the recent history.
-  return table.rolled_back || std::ranges::any_of(catalog.history, [&](const DraftOutcome& outcome) {
-           return outcome.number == table.changed_in && outcome.kind == DraftKind::kRollback;
-         });
-}
-
 Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const TableChange& change,
                         const Served& served) {
   const TableShape shape = change.shape.value_or(served.entry.shape);
@@ -61,7 +56,7 @@ Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const
       return Error(Code::kInvalidArgument, "the delta's shape, ", Describe(shape), ", differs from table ",
                    change.name, "'s, ", Describe(served.entry.shape));
     }
-    if (!request.base && WasRolledBack(catalog, served.record)) {
+    if (!request.base && served.record.rolled_back) {
       return Error(Code::kConflict, "version ", served.record.changed_in, " rolled table ", change.name,
                    " back, and this delta may be for the rows that were withdrawn: if it is for the served "
                    "ones, pass --base ",
@@ -103,23 +98,6 @@ std::vector<std::string_view> UntouchedTables(const Catalog& catalog, const Begi
   return untouched;
 }
 
-// The nodes count a replaced table's rows. Only its writers can count a delta's.
-bool WritersCount(const DraftRecord& draft, const std::string& name) {
-  const DraftTable* table = draft.FindTable(name);
-  return table != nullptr && table->change == ChangeKind::kPatch && draft.terms.declared_rows.contains(name);
-}
-
-// Parts that wrote the very same rows count once.
-uint64_t PatchedRows(const DraftRecord& draft, const std::string& name) {
-  std::set<uint64_t> seen;
-  uint64_t rows = 0;
-  for (const auto& [number, part] : draft.parts) {
-    const auto found = part.patched.find(name);
-    if (found != part.patched.end() && seen.insert(found->second.checksum).second) rows += found->second.rows;
-  }
-  return rows;
-}
-
 }  // namespace
 
 Status CheckIntent(const Catalog& catalog, const BeginDraft& request) {
@@ -133,6 +111,18 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request) {
     }
   }
   return added.empty() ? Status() : CheckNewNames(added, UntouchedTables(catalog, request));
+}
+
+void MarkRollbacks(Catalog& catalog) {
+  std::set<uint64_t> rollbacks;
+  for (const DraftOutcome& outcome : catalog.history) {
+    if (outcome.kind == DraftKind::kRollback && outcome.number != 0) rollbacks.insert(outcome.number);
+  }
+  ForEachChecksummed(catalog, [&](VersionRecord& version) {
+    if (version.kind == DraftKind::kRollback) rollbacks.insert(version.manifest.number);
+    for (TableRecord& table : version.tables)
+      table.rolled_back = table.rolled_back || rollbacks.contains(table.changed_in);
+  });
 }
 
 DraftTerms TermsOf(const BeginDraft& request) {
@@ -186,7 +176,6 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord
     const auto given = request.wholes.find(name);
     whole = given == request.wholes.end() ? Digest() : given->second;
   }
-  for (const std::string& name : request.numbered) draft.terms.ids[name] = IdOrigin::kNumbered;
 
   Part part{.upload = request.part.upload,
             .upserts = request.part.upserts,
@@ -194,32 +183,55 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord
             .opened = request.part.opened,
             .rewritten = rewrites};
   if (draft.kind == DraftKind::kPublish) part.input = InputChecksum(request.sent);
-  for (const TableTally& tally : request.sent) {
-    if (WritersCount(draft, tally.table)) part.patched[tally.table] = tally.upserts;
-  }
+  const auto note_origin = [&](const std::string& name, IdOrigin origin) {
+    const DraftTable* table = draft.FindTable(name);
+    if (table == nullptr) return;
+    part.ids.resize(draft.tables.size());
+    part.ids[table - draft.tables.data()] = origin;
+  };
+  for (const TableTally& tally : request.sent) note_origin(tally.table, IdOrigin::kGiven);
+  for (const std::string& name : request.numbered) note_origin(name, IdOrigin::kNumbered);
   draft.parts[request.number] = std::move(part);
   return {};
 }
 
-size_t PartBytes(const DraftRecord& draft) {
-  Part part{.input = 0};
-  for (const auto& [name, rows] : draft.terms.declared_rows) {
-    if (WritersCount(draft, name)) part.patched[name] = {};
+Status SettleIdOrigins(DraftRecord& draft) {
+  for (size_t i = 0; i < draft.tables.size(); ++i) {
+    std::map<IdOrigin, uint32_t> parts;
+    for (const auto& [number, part] : draft.parts) {
+      if (i < part.ids.size() && part.ids[i] != IdOrigin::kUnknown) parts.try_emplace(part.ids[i], number);
+    }
+    const std::string& name = draft.tables[i].entry.name;
+    if (parts.size() > 1) {
+      return Error(Code::kInvalidArgument, "part ", parts[IdOrigin::kNumbered], " has no IDs for table ",
+                   name, ", though part ", parts[IdOrigin::kGiven], " has: write it again with its IDs");
+    }
+    if (!parts.empty()) draft.terms.ids[name] = parts.begin()->first;
   }
-  return sizeof(uint32_t) + Encode(part).size();
+  return {};
+}
+
+size_t PartBytes(const DraftRecord& draft) {
+  return sizeof(uint32_t) + Encode(Part{.input = 0}).size() + draft.tables.size();
+}
+
+bool CountsPatchedRows(const DraftRecord& draft, const std::string& name) {
+  const DraftTable* table = draft.FindTable(name);
+  return table != nullptr && table->change == ChangeKind::kPatch && !draft.terms.wholes.contains(name) &&
+         draft.terms.declared_rows.contains(name);
+}
+
+Status CheckDeclaredRows(const DraftRecord& draft, const std::string& name, uint64_t written) {
+  const auto declared = draft.terms.declared_rows.find(name);
+  if (declared == draft.terms.declared_rows.end() || written == declared->second) return {};
+  return Error(Code::kInvalidArgument, "the draft declared ", declared->second, " rows for table ", name,
+               ", but its parts hold ", written, " different ones");
 }
 
 Status CheckRowCount(const DraftRecord& draft, const DraftTable& table, const TableEntry* before,
                      uint64_t rows) {
-  const std::string& name = table.entry.name;
-  if (const auto declared = draft.terms.declared_rows.find(name);
-      declared != draft.terms.declared_rows.end()) {
-    const uint64_t written = WritersCount(draft, name) ? PatchedRows(draft, name) : rows;
-    if (written != declared->second) {
-      return Error(Code::kInvalidArgument, "the draft declared ", declared->second, " rows for table ", name,
-                   ", but its parts hold ", written, " different ones");
-    }
-  }
+  if (!CountsPatchedRows(draft, table.entry.name))
+    SHEAF_TRY(CheckDeclaredRows(draft, table.entry.name, rows));
   return before == nullptr || draft.allow_shrink ? Status() : CheckRowLoss(*before, rows);
 }
 

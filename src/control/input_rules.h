@@ -13,6 +13,9 @@ namespace sheaf {
 // no IDs or for rows that were rolled back, and a new table that looks like a served one renamed.
 Status CheckIntent(const Catalog& catalog, const BeginDraft& request);
 
+// Format 1 did not mark the tables that were rolled back. This does, while the history still tells.
+void MarkRollbacks(Catalog& catalog);
+
 // What the checks below need to remember of the request.
 DraftTerms TermsOf(const BeginDraft& request);
 
@@ -24,8 +27,15 @@ Status CheckWhole(const DraftRecord& draft, const std::string& table, const Dige
 // Records a finished part in the draft, unless it numbered rows that must have IDs. An attempt that is
 // already there stays if it was opened later or is being committed, and then other rows are kConflict.
 Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft);
+// For a commit: takes from the parts whether each table has IDs. Fails if they disagree.
+Status SettleIdOrigins(DraftRecord& draft);
 // The most that one part of the draft adds to the catalog.
 size_t PartBytes(const DraftRecord& draft);
+
+// Whether the table is a delta with a declared count, which the size of the new table says nothing of.
+bool CountsPatchedRows(const DraftRecord& draft, const std::string& name);
+// Fails if the draft declared another count than the different IDs `written`.
+Status CheckDeclaredRows(const DraftRecord& draft, const std::string& name, uint64_t written);
 
 // Checks a table that the draft writes, once the nodes have counted its `rows`, against the declared count
 // and against `before`, the served table, if there is one.

@@ -1,5 +1,6 @@
 #include "control/input_rules.h"
 
+#include "control/publication.h"
 #include "control/renamings.h"
 #include "control/test_cluster.h"
 
@@ -64,6 +65,35 @@ TEST_F(InputRulesTest, ATableLosesItsIdsOnlyWithAFlagAndThenNeedsNone) {
   EXPECT_THAT(PublishParts(Replace(), {{100, 1}}, {"a"}), IsVersion(5));
 }
 
+TEST_F(InputRulesTest, ThePartsThatCountSayWhetherATableHasIdsAndMustAgree) {
+  BeginDraft request = Replace({"new"});
+  request.parts = 2;
+  const DraftRef ref = *cluster_.Write(request);
+  const auto write = [&](uint32_t part, const std::vector<std::string>& numbered) {
+    const FinishPart finish{ref, part, {.upload = {numbered.size(), part}}, {{"new", {50, 1}, {}}}, numbered};
+    ASSERT_TRUE(cluster_.Call<DraftStatus>(kFinishPart, finish).ok());
+  };
+  write(0, {});
+  write(1, {"new"});
+  EXPECT_THAT(cluster_.Commit(ref), FailsWith(Code::kInvalidArgument, "part 1 has no IDs"));
+  write(1, {});
+  ASSERT_THAT(cluster_.Commit(ref), IsVersion(2));
+  BeginDraft numbered = Replace({"new"});
+  numbered.tables[0].numbered = true;
+  EXPECT_THAT(cluster_.Publish(numbered), FailsWith(Code::kInvalidArgument, "--allow-numbering"));
+}
+
+TEST_F(InputRulesTest, ARollbackOfFormat1OutlastsTheHistory) {
+  ASSERT_THAT(cluster_.Publish(Replace()), IsVersion(2));
+  ASSERT_THAT(cluster_.Publish(TestCluster::Rollback("back", 1)), IsVersion(3));
+  Term term{.random = Random(1), .fleet = Fleet(1, Time()), .catalog = cluster_.Saved()};
+  term.catalog.versions.back().tables[0].rolled_back = false;
+  term.saved = std::make_shared<const Catalog>(term.catalog);
+  Publication(term).OnSaved();
+  term.catalog.history.clear();
+  EXPECT_EQ(CheckIntent(term.catalog, Patch()).code(), Code::kConflict);
+}
+
 TEST_F(InputRulesTest, ATableOfFormat1MayHaveIds) {
   Catalog catalog = cluster_.Saved();
   catalog.versions.back().tables[0].ids = IdOrigin::kUnknown;
@@ -120,9 +150,12 @@ TEST_F(InputRulesTest, ADeltaHasExactlyTheDeclaredRows) {
   BeginDraft request = Patch();
   request.tables[0].exact = true;
   request.tables[0].upserts = 10;
-  EXPECT_THAT(PublishParts(request, {{5, 1}, {}}), FailsWith(Code::kInvalidArgument, "hold 5"));
-  EXPECT_THAT(PublishParts(request, {{5, 1}, {5, 1}}), FailsWith(Code::kInvalidArgument, "hold 5"));
-  EXPECT_THAT(PublishParts(request, {{5, 1}, {5, 2}}), IsVersion(2));
+  const std::vector<Digest> sent = {{5, 1}, {5, 2}};
+  EXPECT_THAT(PublishParts(request, sent), FailsWith(Code::kUnavailable, "has counted"));
+  cluster_.rows_in_next_patch = 4;  // on each of two shards: the parts overlap
+  EXPECT_THAT(PublishParts(request, sent), FailsWith(Code::kInvalidArgument, "hold 8"));
+  cluster_.rows_in_next_patch = 5;
+  EXPECT_THAT(PublishParts(request, {{7, 1}, {5, 2}}), IsVersion(2));
 }
 
 TEST_F(InputRulesTest, ARenamingMayNotLeaveTheOldNameStale) {

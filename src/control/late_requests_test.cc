@@ -151,7 +151,7 @@ TEST_F(LateRequestsTest, OtherOutcomesDoNotEraseACancel) {
   ASSERT_THAT(Publish(Replace("job")), IsVersion(1));
   for (int i = 2; i < 60; ++i) ASSERT_THAT(Publish(Replace(Cat(i))), IsVersion(i));
   EXPECT_THAT(Write(request), FailsWith(Code::kCancelled, ""));
-  EXPECT_THAT(Commit(cancelled), FailsWith(Code::kCancelled, "another draft"));
+  EXPECT_THAT(Commit(cancelled), FailsWith(Code::kCancelled, ""));
 }
 
 TEST_F(LateRequestsTest, AnOpenDraftIsStillOpenAtANewLeaderThatAwaitsANode) {

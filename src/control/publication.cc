@@ -55,6 +55,34 @@ std::string NameParts(const DraftRecord& draft, std::string message) {
   return message;
 }
 
+// Parts may overlap, so only a node that has sealed a shard knows how many different IDs a delta wrote there.
+Status CheckPatchedRows(const Term& term, const DraftRecord& draft) {
+  const VersionRecord& candidate = *draft.candidate;
+  const Manifest& manifest = candidate.manifest;
+  for (size_t table = 0; table < manifest.tables.size(); ++table) {
+    const TableEntry& entry = manifest.tables[table];
+    if (!CountsPatchedRows(draft, entry.name)) continue;
+    const Placement placement(manifest.plan, entry);
+    uint64_t written = 0;
+    for (uint32_t shard = 0; shard < manifest.plan.shards; ++shard) {
+      if (placement.CopyOn(shard) != 0U) continue;
+      std::optional<uint64_t> count;
+      for (const std::string& name : candidate.holders[shard]) {
+        const CopyReport* copy = term.fleet.FindCopy(name, manifest.identity, shard);
+        if (copy != nullptr && copy->written.size() == manifest.tables.size()) count = copy->written[table];
+      }
+      if (!count) {
+        return Error(Code::kUnavailable, "no live node of shard ", shard,
+                     " has counted the rows that were declared for table ", entry.name,
+                     ": they have restarted, or run an older release");
+      }
+      written += *count;
+    }
+    SHEAF_TRY(CheckDeclaredRows(draft, entry.name, written));
+  }
+  return {};
+}
+
 // New models get it too, and the others keep theirs.
 void SetShardCount(Catalog& catalog, const std::string& name, uint32_t shards) {
   for (const VersionRecord* current : catalog.CurrentVersions()) {
@@ -84,8 +112,9 @@ void Close(const Term& term, Catalog& catalog, const DraftRecord& draft, DraftOu
 void AbortDraft(const Term& term, Catalog& catalog, const DraftRecord& draft, const Status& why) {
   catalog.discarded.Add(SerialOf(draft.id));
   term.Log("aborted ", DraftKindName(draft.kind), ' ', draft.id, ": ", why);
+  RememberTry(catalog, draft);  // Format 1 did not when it opened one.
   if (why.code() == Code::kCancelled)
-    RememberCancel(catalog, {.draft = {.key = draft.key, .model = draft.model}, .attempt = draft.attempt});
+    RememberCancel(catalog, {.draft = {draft.id, draft.key, draft.model}, .attempt = draft.attempt});
   DraftOutcome outcome;
   outcome.error = Status(why.code(), NameParts(draft, why.message()).substr(0, kMaxErrorBytes));
   Close(term, catalog, draft, std::move(outcome));
@@ -155,6 +184,7 @@ Status Publication::Commit(const CommitDraft& request) {
   DraftRecord* draft = FindOpen(request.draft);
   if (draft == nullptr || draft->state != DraftState::kWriting) return {};
   if (draft->kind != DraftKind::kRebalance) SHEAF_TRY(CheckParts(*draft));
+  SHEAF_TRY(SettleIdOrigins(*draft));
   draft->commit_requested = true;
   return {};
 }
@@ -170,15 +200,14 @@ Result<std::optional<DraftStatus>> Publication::Cancel(const CancelDraft& reques
   DraftStatus status{.key = ref.key, .model = ref.model, .ticket = term_.NewTicket()};
   // An earlier leader's ticket could be lower than that of an attempt which began before the cancel.
   if (request.attempt.empty() && request.before.ballot != term_.ballot) {
-    if (open == nullptr && !waiting_.contains({ref.model, ref.key}) && !HasCancel(catalog, ref))
-      SHEAF_TRY(Describe(ref));
+    if (open == nullptr && !waiting_.contains({ref.model, ref.key})) SHEAF_TRY(Describe(ref));
     return std::optional(std::move(status));
   }
   if (FindUsedKey(catalog, ref) != nullptr) return std::optional<DraftStatus>();
-  RememberCancel(catalog, request);
   if (open != nullptr &&
       (request.attempt.empty() ? open->asked < request.before : open->attempt == request.attempt))
     AbortDraft(term_, catalog, *open, Cancelled());
+  RememberCancel(catalog, request);
   status.phase = DraftPhase::kAborted;
   status.error = Cancelled();
   return std::optional(std::move(status));
@@ -328,6 +357,7 @@ Status Publication::Propose(DraftRecord& draft) {
   if (now.base != draft.base || now.version.manifest.plan != candidate.manifest.plan)
     return StartSealing(draft);
   SHEAF_ASSIGN(const auto digests, AgreedDigests(term_, candidate));
+  SHEAF_TRY(CheckPatchedRows(term_, draft));
   SHEAF_TRY(SettleDigests(catalog, draft, digests, candidate));
   AssignNumber(catalog, draft, candidate);
   catalog.stamp.proposed = std::max(catalog.stamp.proposed, catalog.next_number++);
@@ -372,10 +402,8 @@ void Publication::OnSaved() {
     return saved.FindDraft(entry.first) == nullptr && term_.catalog.FindDraft(entry.first) == nullptr;
   });
   NoteCurrent();
-  std::map<Uid, Time> decided_at;
-  for (const DraftOutcome& outcome : saved.history)
-    decided_at[outcome.draft] = decided_at_.try_emplace(outcome.draft, term_.now()).first->second;
-  decided_at_ = std::move(decided_at);
+  if (decided_at_.empty() && long_decided_ == 0) MarkRollbacks(term_.catalog);
+  NoteDecisions();
 }
 
 }  // namespace sheaf

@@ -73,6 +73,7 @@ class Publication {
   DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
   std::optional<std::string> AwaitRecord(uint64_t number, bool patient) const;
   std::optional<std::string> AwaitRequirement(uint64_t number) const;
+  void NoteDecisions();
   void NoteCurrent();
   void NoteOverdue();
 
@@ -80,7 +81,9 @@ class Publication {
   std::map<Uid, Progress> progress_;
   // By model and key: when a request was last told to wait.
   std::map<std::pair<std::string, std::string>, Time> waiting_;
-  std::map<Uid, Time> decided_at_;    // when this leader first saved each outcome in the history
+  // When this leader first saved a catalog with each newest number. That also dates any that it had not seen.
+  std::map<uint64_t, Time> decided_at_;
+  uint64_t long_decided_ = 0;         // numbers up to this are no longer in there
   std::pair<uint64_t, Time> newest_;  // the current version, and since when
   uint64_t overdue_ = 0;
   CacheWarming warming_;

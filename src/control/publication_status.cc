@@ -88,20 +88,15 @@ Result<DraftStatus> Publication::DescribeEnded(const DraftRef& ref) const {
       });
   if (outcome != saved.history.rend()) return DescribeOutcome(*outcome);
 
+  DraftOutcome old{.draft = ref.id, .key = ref.key, .model = ref.model};
   const UsedKey* used = FindUsedKey(saved, ref);
-  if (used == nullptr) {
-    return Error(Code::kNotFound, "no recent draft has the ",
-                 ref.key.empty() ? Cat("id ", ref.id) : Cat("key ", ref.key));
-  }
-  DraftOutcome old;
-  old.key = ref.key;
-  old.model = ref.model;
-  old.draft = ref.id;
-  if (ref.id.empty() || used->serial == 0 || used->serial == SerialOf(ref.id)) {
+  if (HasCancel(saved, ref) && (used == nullptr || !ref.id.empty())) {
+    old.error = {Code::kCancelled, "the draft was cancelled"};
+  } else if (used != nullptr) {
     old.number = used->number;
   } else {
-    old.error = Error(Code::kCancelled,
-                      "the draft was not published: another draft with its key made version ", used->number);
+    return Error(Code::kNotFound, "no recent draft has the ",
+                 ref.key.empty() ? Cat("id ", ref.id) : Cat("key ", ref.key));
   }
   return DescribeOutcome(old);
 }
@@ -114,8 +109,10 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.kind = outcome.kind;
   status.model = outcome.model;
   status.hold = outcome.held;
-  const auto decision = decided_at_.find(outcome.draft);
-  const Time decided = decision == decided_at_.end() ? term_.now() - kRouterWarmLimit : decision->second;
+  const auto decision = decided_at_.lower_bound(outcome.number);
+  const Time decided = outcome.number <= long_decided_ || decision == decided_at_.end()
+                           ? term_.now() - kRouterWarmLimit
+                           : decision->second;
   const bool aborted = outcome.number == 0;
   if (auto detail =
           aborted ? std::nullopt : AwaitRecord(outcome.number, term_.now() - decided < kNodeNewsLimit)) {
@@ -147,6 +144,13 @@ std::optional<std::string> Publication::AwaitRequirement(uint64_t number) const 
       return Cat("node ", name, " is moving its clients over");
   }
   return std::nullopt;
+}
+
+void Publication::NoteDecisions() {
+  const uint64_t newest = term_.saved->stamp.published;
+  if (newest > long_decided_) decided_at_.try_emplace(newest, term_.now());
+  while (!decided_at_.empty() && term_.now() - decided_at_.begin()->second >= kRouterWarmLimit)
+    long_decided_ = decided_at_.extract(decided_at_.begin()).key();
 }
 
 void Publication::NoteOverdue() {

@@ -127,6 +127,22 @@ TEST(Publication, DeltasDoNotWaitForALongRepairAndStayWithTheNodeThatIsMakingIt)
   }
 }
 
+TEST(Publication, APublishOfAWholeTableWaitsForAStandInThatIsFetchingTheOthers) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one", {"a", "b"})), IsVersion(1));
+  FakeNode& spare = cluster.AddNode("spare");
+  spare.stalled = spare.repairing = true;
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(5s);
+  const DraftRef draft = *cluster.Write(Replace("two"));
+  cluster.Send(kCommitDraft, CommitDraft{draft});
+  cluster.Run(20s);
+  EXPECT_THAT(cluster.Retained(), ElementsAre(1));
+  spare.stalled = false;
+  ASSERT_THAT(cluster.Commit(draft), IsVersion(2));
+  EXPECT_TRUE(cluster.Holds("spare", 2, 0));
+}
+
 TEST(Publication, SettlesForTwoCopiesWhenThereIsNowhereToPark) {
   TestCluster cluster(1);
   const DraftRef draft = *cluster.Write(Replace("one"));
@@ -388,6 +404,18 @@ TEST(Publication, WaitsForALiveRouterForABoundedTime) {
   cluster.router_version = 1;
   EXPECT_EQ(cluster.Call<DraftStatus>(kCommitDraft, CommitDraft{draft, true})->phase, DraftPhase::kPublished);
   EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+}
+
+TEST(Publication, ABurstOfOtherOutcomesDoesNotEndTheWaitForARouter) {
+  TestCluster cluster(1);
+  cluster.router_version = 0;
+  cluster.Run(1s);
+  const DraftRef draft = *cluster.Write(Replace("one"));
+  ASSERT_EQ(cluster.Call<DraftStatus>(kCommitDraft, CommitDraft{draft, false})->number, 1);
+  for (int i = 0; i < 55; ++i)
+    ASSERT_TRUE(cluster.Call<DraftStatus>(kCancelDraft, *cluster.Write(Replace(Cat(i)))).ok());
+  EXPECT_EQ(cluster.Call<DraftStatus>(kCommitDraft, CommitDraft{draft, true})->phase, DraftPhase::kWarming);
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
 }
 
 TEST(Publication, HoldsAVersionBackUntilALargeCacheIsFilledOrForABoundedTime) {

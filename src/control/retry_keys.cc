@@ -185,16 +185,25 @@ void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t numb
   const uint64_t hash = KeyHash(draft.model, draft.key);
   std::erase_if(catalog.tried_keys, [&](const TriedKey& tried) { return tried.key_hash == hash; });
   Remember(catalog, catalog.used_keys,
-           {hash, number, draft.fingerprint, InputOf(draft), ModelHash(draft.model), SerialOf(draft.id)},
-           kRememberedKeys);
+           {hash, number, draft.fingerprint, InputOf(draft), ModelHash(draft.model)}, kRememberedKeys);
 }
 
 void RememberCancel(Catalog& catalog, const CancelDraft& request) {
   const DraftRef& ref = request.draft;
-  const CancelledKey key{KeyHash(ref.model, ref.key), ModelHash(ref.model), request.attempt, request.before};
-  const auto is_same = [&](const CancelledKey& each) { return each.fields() == key.fields(); };
-  if (std::ranges::none_of(catalog.cancelled_keys, is_same))
-    Remember(catalog, catalog.cancelled_keys, key, kRememberedTries);
+  std::vector<CancelledKey>& keys = catalog.cancelled_keys;
+  CancelledKey key{KeyHash(ref.model, ref.key), ModelHash(ref.model), request.attempt, request.before,
+                   SerialOf(ref.id)};
+  // A repeat adds no record, and nor does a cancel by key that has just ended a draft.
+  const auto covering = std::find_if(keys.rbegin(), keys.rend(), [&](const CancelledKey& each) {
+    return each.key_hash == key.key_hash && key.serial == 0 &&
+           (key.attempt.empty() || key.attempt == each.attempt);
+  });
+  if (covering != keys.rend()) {
+    key = *covering;
+    key.before = std::max(key.before, request.before);
+    keys.erase(std::next(covering).base());
+  }
+  Remember(catalog, keys, key, kRememberedTries);
 }
 
 bool WasCancelled(const Catalog& catalog, const BeginDraft& request) {
@@ -206,7 +215,10 @@ bool WasCancelled(const Catalog& catalog, const BeginDraft& request) {
 }
 
 bool HasCancel(const Catalog& catalog, const DraftRef& ref) {
-  return FindKey(catalog.cancelled_keys, ref.model, ref.key) != nullptr;
+  const uint64_t hash = KeyHash(ref.model, ref.key);
+  return std::ranges::any_of(catalog.cancelled_keys, [&](const CancelledKey& key) {
+    return key.key_hash == hash && (ref.id.empty() || key.serial == SerialOf(ref.id));
+  });
 }
 
 }  // namespace sheaf

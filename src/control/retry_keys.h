@@ -38,7 +38,7 @@ void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t numb
 // Stops the call `request.attempt`, and all with the key that had reached a leader by `request.before`.
 void RememberCancel(Catalog& catalog, const CancelDraft& request);
 bool WasCancelled(const Catalog& catalog, const BeginDraft& request);
-// Whether any attempt with the key was.
+// Whether the draft was, or without an id, any attempt with the key.
 bool HasCancel(const Catalog& catalog, const DraftRef& ref);
 
 }  // namespace sheaf

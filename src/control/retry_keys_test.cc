@@ -1,5 +1,6 @@
 #include "control/retry_keys.h"
 
+#include "control/publication.h"
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -49,6 +50,15 @@ TEST_F(RetryKeysTest, ARetryOfAnAbandonedPublishDoesNotUndoALaterOne) {
   EXPECT_THAT(cluster_.Publish(request_), FailsWith(Code::kConflict, "first tried"));
   request_.base = 2;
   EXPECT_THAT(cluster_.Publish(request_), FailsWith(Code::kConflict, "first tried"));
+}
+
+TEST_F(RetryKeysTest, AnOpenDraftOfFormat1LeavesItsBaseWhenItIsAborted) {
+  ASSERT_TRUE(cluster_.Write(request_).ok());
+  Term term{.random = Random(1), .fleet = Fleet(1, Time()), .catalog = cluster_.Saved()};
+  term.catalog.tried_keys.clear();
+  const DraftRecord draft = term.catalog.drafts[0];
+  AbortDraft(term, term.catalog, draft, {Code::kCancelled, "upgraded"});
+  EXPECT_EQ(BaseOfFirstTry(term.catalog, draft), 1);
 }
 
 TEST_F(RetryKeysTest, ARetryGoesThroughIfOnlyOtherTablesChanged) {

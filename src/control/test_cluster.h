@@ -230,6 +230,7 @@ class TestCluster {
   uint64_t router_filled = 0;
   Traffic router_traffic;
   uint64_t rows_in_next_table = 100;
+  std::optional<uint64_t> rows_in_next_patch;      // on each shard
   std::optional<uint64_t> checksum_of_next_table;  // by default, each draft has other rows
   Time now = Time() + 1h;
   int writes = 0;
@@ -272,6 +273,8 @@ class TestCluster {
       } else if (draft.candidate && Lists(draft.candidate->holders[shard], name)) {
         ReportCopy(node, draft.candidate->manifest.identity, shard, node.refusal, report);
         report.copies.back().tables = Digests(draft, shard, node.checksum_error);
+        if (rows_in_next_patch)
+          report.copies.back().written.assign(draft.candidate->tables.size(), *rows_in_next_patch);
       }
     }
     for (uint32_t part = 0; part < draft.senders.size(); ++part) {

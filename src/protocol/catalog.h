@@ -151,12 +151,13 @@ struct Part {
   Uid upload;
   uint64_t upserts = 0;
   uint64_t deletes = 0;
-  // The controllers' own, from FinishPart: its InputChecksum, and its rows for deltas that declared a count.
+  // The controllers' own, from FinishPart: its InputChecksum.
   std::optional<uint64_t> input;
-  std::map<std::string, Digest> patched;
-  Ticket opened;           // from the DraftStatus on which the attempt began
-  bool rewritten = false;  // the controllers' own: it took another finished attempt's place
-  SHEAF_FIELDS(upload, upserts, deletes, input, patched, opened, rewritten)
+  std::map<std::string, Digest> patched;  // unused; format 2 has it here
+  Ticket opened;                          // from the DraftStatus on which the attempt began
+  bool rewritten = false;                 // the controllers' own: it took another finished attempt's place
+  std::vector<IdOrigin> ids;  // theirs too: of its rows for each of the draft's tables, if it has any
+  SHEAF_FIELDS(upload, upserts, deletes, input, patched, opened, rewritten, ids)
 };
 
 // What a publish said of its rows, by table.
@@ -260,9 +261,8 @@ struct UsedKey {
   uint32_t fingerprint = 0;
   std::optional<uint64_t> input;  // its InputChecksum; format 1 had none
   uint64_t model_hash = 0;        // 0 for the default model
-  uint64_t serial = 0;            // of its draft; format 2 had none
   bool model_dropped = false;
-  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash, serial, model_dropped)
+  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash, model_dropped)
 };
 
 // The retry key of a publish that began and has not been published.
@@ -278,9 +278,10 @@ struct TriedKey {
 struct CancelledKey {
   uint64_t key_hash = 0;
   uint64_t model_hash = 0;
-  Uid attempt;    // it stops this one
-  Ticket before;  // and any that had reached a leader by then
-  SHEAF_FIELDS(key_hash, model_hash, attempt, before)
+  Uid attempt;          // it stops this one
+  Ticket before;        // and any that had reached a leader by then
+  uint64_t serial = 0;  // of the draft that it ended, if any
+  SHEAF_FIELDS(key_hash, model_hash, attempt, before, serial)
 };
 
 // What a rollback needs of a version that may have retired, while another has its rows.

@@ -59,7 +59,7 @@ class DraftIntake {
   Result<OpenDraft*> FindOpen(const DraftKey& key);
   void AskPeer(ReplayUpload request, size_t peer);
   void OnReplayed(const ReplayUpload& request, uint32_t part, size_t peer, ReplayedRows rows);
-  void AskNextPeer(const ReplayUpload& request, size_t peer);
+  void AskNextPeer(const ReplayUpload& request, size_t peer, const Status& why);
   void OnDiskFailure(const DraftKey& key, const Status& failure);
 
   NodeContext& context_;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kReplayTimeout = 3s;
 constexpr Duration kPauseAfterFailure = 200ms;
+constexpr size_t kFailuresLogged = 3;
 
 }  // namespace
 
@@ -54,7 +55,7 @@ void DraftIntake::AskPeer(ReplayUpload request, size_t peer) {
   }
   if (request.upload != missing->second.upload) request = {request.draft, missing->second.upload};
   const auto on_reply = [this, request, part = missing->first, peer](Result<ReplayedRows> rows) {
-    rows.ok() ? OnReplayed(request, part, peer, *std::move(rows)) : AskNextPeer(request, peer);
+    rows.ok() ? OnReplayed(request, part, peer, *std::move(rows)) : AskNextPeer(request, peer, rows.status());
   };
   context_.host.CallMessage<ReplayedRows>(catalog.members.at(peers[peer % peers.size()]).node.info.address,
                                           kReplayUpload, request, kReplayTimeout, on_reply);
@@ -72,7 +73,7 @@ void DraftIntake::OnReplayed(const ReplayUpload& request, uint32_t part, size_t 
   size_t bytes = 0;
   for (const RecordBatch& batch : rows.batches) bytes += SizeOf(batch);
   const auto on_written = [this, request, peer, bytes](const Result<Bytes>& written) {
-    if (!written.ok()) return AskNextPeer(request, peer);
+    if (!written.ok()) return AskNextPeer(request, peer, written.status());
     const ReplayUpload next{request.draft, request.upload, request.sequence + 1};
     context_.host.After(context_.options.BulkTime(bytes), [this, next, peer] { AskPeer(next, peer); });
   };
@@ -80,7 +81,9 @@ void DraftIntake::OnReplayed(const ReplayUpload& request, uint32_t part, size_t 
         on_written);
 }
 
-void DraftIntake::AskNextPeer(const ReplayUpload& request, size_t peer) {
+void DraftIntake::AskNextPeer(const ReplayUpload& request, size_t peer, const Status& why) {
+  if (peer < kFailuresLogged)
+    context_.host.Warn(Cat("cannot get a part of draft ", request.draft, " from a peer: ", why));
   const auto open = drafts_.find(request.draft);
   if (open != drafts_.end() && std::exchange(open->second.gets_parts, false)) on_change_();
   context_.host.After(kPauseAfterFailure, [this, request, peer] { AskPeer(request, peer + 1); });

@@ -9,7 +9,7 @@
 
 namespace sheaf {
 
-inline constexpr uint16_t kReplayUpload = 910;  // ReplayUpload -> ReplayedRows, or kNotFound
+inline constexpr uint16_t kReplayUpload = 905;  // ReplayUpload -> ReplayedRows, or kNotFound
 
 // Asks for one WriteRows of an upload that the peer has in full. Any such peer can send the next.
 struct ReplayUpload {

@@ -12,6 +12,7 @@
 #include "protocol/leader_notice.h"
 #include "protocol/scan_messages.h"
 #include "protocol/write_messages.h"
+#include "shard/replay_messages.h"
 
 namespace sheaf {
 namespace {
@@ -28,7 +29,8 @@ Duration ThreadCpuTime() {
 
 // Rows travel on connections of their own, so that they never delay a heartbeat or a ping.
 bool CarriesRows(uint16_t type) {
-  return type == kWriteRows || type == kFinishUpload || type == kScanCopy || type == kScanTable;
+  return type == kWriteRows || type == kFinishUpload || type == kScanCopy || type == kScanTable ||
+         type == kReplayUpload;
 }
 
 // How WriteRows, FinishUpload and ScanTable begin.
@@ -163,6 +165,7 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kKeepCopies, kNodeRight, {});
   RouteToAgent(kConfirmCopies, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
+  RouteToAgent(kReplayUpload, kNodeRight, {&bulk_loop_});
   RouteToAgent(kScanTable, kPublishRight, {&bulk_loop_});
   // Readers and writers may have connected before the first version, and name its identity anyway.
   server_->AllowUnfounded(
@@ -214,10 +217,11 @@ void ShardServer::Call(const std::string& address, uint16_t type, Bytes request,
   ReplyTask hand_back = [this, done = std::move(done)](Result<Bytes> reply) mutable {
     agent_loop_.Post([done = std::move(done), reply = std::move(reply)] { done(reply); });
   };
-  bulk_loop_.Post([this, address, type, request = std::move(request), timeout,
-                   hand_back = std::move(hand_back)] {
-    (type == kScanCopy ? repair_client_ : upload_client_).Call(address, type, request, timeout, hand_back);
-  });
+  bulk_loop_.Post(
+      [this, address, type, request = std::move(request), timeout, hand_back = std::move(hand_back)] {
+        (type == kScanCopy || type == kReplayUpload ? repair_client_ : upload_client_)
+            .Call(address, type, request, timeout, hand_back);
+      });
 }
 
 void ShardServer::ReleaseSpareMemory() {

@@ -1,6 +1,7 @@
 import contextlib
 import signal
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,7 @@ import pytest
 import torch
 
 import sheaf
-from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run
+from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, paused, run
 
 VECTORS = np.arange(12, dtype=np.float32).reshape(4, 3)
 
@@ -154,6 +155,79 @@ def test_a_signal_interrupts_a_publish_that_waits(cluster: Cluster, client: shea
         signal.signal(signal.SIGALRM, previous)
     draft.cancel()
     assert table not in client.describe().tables
+
+
+def test_the_parts_of_a_delta_must_hold_as_many_different_ids_as_it_declared(
+    cluster: Cluster, table: str
+) -> None:
+    def commit(*parts: list[int]) -> int:
+        draft = sheaf.Draft(cluster, {table: sheaf.Patch(rows=4)}, parts=len(parts))
+        for number, ids in enumerate(parts):
+            with draft.part(number) as part:
+                part.write(table, ids, -VECTORS[ids])
+        return draft.commit()
+
+    first = sheaf.publish(cluster, {table: VECTORS})
+    with pytest.raises(sheaf.InvalidArgumentError, match="hold 3 different"):
+        commit([0, 1], [1, 2])
+    assert commit([0, 1, 1, 2], [2, 3]) > first
+
+
+def commit_until_alarm(draft: sheaf.Draft) -> None:
+    def time_out(*_: object) -> None:
+        raise TimeoutError
+
+    previous = signal.signal(signal.SIGALRM, time_out)
+    try:
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+        draft.commit()
+    finally:
+        signal.alarm(0)
+        signal.signal(signal.SIGALRM, previous)
+
+
+def test_a_signal_handlers_exception_says_that_the_commit_may_have_happened(
+    cluster: Cluster, table: str
+) -> None:
+    draft = sheaf.Draft(cluster, {table: sheaf.Replace(3, "float32")})
+    with draft.part() as part:
+        part.write(table, range(400), np.tile(VECTORS, (100, 1)))
+    with cluster.shard_paused(0), pytest.raises(TimeoutError) as raised:
+        commit_until_alarm(draft)
+    if draft.key not in "".join(getattr(raised.value, "__notes__", [])):
+        with draft.part():  # The signal came before the commit, so the draft is still open.
+            pass
+    draft.commit()
+
+
+def test_a_signal_ends_the_wait_for_a_draft_that_another_thread_is_using(
+    cluster: Cluster, table: str
+) -> None:
+    draft = sheaf.Draft(cluster, {table: sheaf.Replace(3, "float32")}, patience_ms=120_000)
+    with draft.part() as part:
+        part.write(table, range(4), VECTORS)
+    with ThreadPoolExecutor(1) as pool:
+        with paused([process["pid"] for process in cluster.processes("controller")]):
+            other = pool.submit(draft.commit)
+            time.sleep(0.2)
+            with pytest.raises(TimeoutError):
+                commit_until_alarm(draft)
+            assert not other.done()
+        other.result()
+
+
+def test_a_trainer_that_is_short_of_memory_gets_an_exception(cluster: Cluster, table: str) -> None:
+    trainer = """
+import contextlib, resource, sys, numpy as np, sheaf
+tables = {sys.argv[2]: np.ones((200_000, 64), "uint8")}
+sheaf.Client(sys.argv[1]).close()
+used = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+resource.setrlimit(resource.RLIMIT_AS, (used + (int(sys.argv[3]) << 20), resource.RLIM_INFINITY))
+with contextlib.suppress(sheaf.SheafError, MemoryError):
+    sheaf.publish(sys.argv[1], tables, patience_ms=3000)
+"""
+    for megabytes in range(12, 40, 4):
+        run(sys.executable, "-c", trainer, cluster.folder, f"{table}_{megabytes}", megabytes)
 
 
 def test_a_signal_handler_can_cancel_a_commit(cluster: Cluster, client: sheaf.Client, table: str) -> None:

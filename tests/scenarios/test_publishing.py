@@ -103,9 +103,8 @@ def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> 
     row_bytes = 2000 * 256
     assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_disk_bytes") < 4 * row_bytes)
     assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_memory_bytes") < 4 * row_bytes)
-    assert (
-        footprints[1] - footprints[0] < 50 * DELTAS // 2
-    )  # each version leaves its retry key, of 2,000 kept
+    # Each version leaves its retry key, of 2,000 kept, and each cancel a record of 76 bytes, of 1,000 kept.
+    assert footprints[1] - footprints[0] < 50 * DELTAS // 2 + 80 * DELTAS // 20
     cluster.kill(*cluster.processes())
     assert cluster.disk_bytes("shard-0-0") < 4 * row_bytes
     cluster.up()
