@@ -90,10 +90,31 @@ Status CopyFetch::Check(const CopyOffer& offer) const {
   return {};
 }
 
+// Whole tables can be carried even from a version that the peer does not hold.
+Uid CopyFetch::ChooseBase(const CopyOffer& offer) const {
+  const auto saved_bytes = [&](const Uid& version) {
+    const CopyHandle base = store_.Find({version, key_.shard});
+    uint64_t bytes = 0;
+    for (const CopyTable& table : offer.tables) {
+      const CopyTable* held = FindTable(base, table.name);
+      if (held != nullptr && (*held == table || (version == offer.base && Lists(offer.similar, table.name))))
+        bytes += BytesOf(table.digest, table.row_bytes);
+    }
+    return bytes;
+  };
+  Uid best = offer.base;
+  uint64_t most_bytes = saved_bytes(best);
+  for (const Uid& version : request_.bases) {
+    if (const uint64_t bytes = saved_bytes(version); bytes > most_bytes) {
+      best = version;
+      most_bytes = bytes;
+    }
+  }
+  return best;
+}
+
 std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
-  // Whole tables can be carried even from a version that the peer does not hold.
-  const Uid base_version =
-      offer.base.empty() && !request_.bases.empty() ? request_.bases.front() : offer.base;
+  const Uid base_version = ChooseBase(offer);
   const CopyHandle base = store_.Find({base_version, key_.shard});
   scan_ = {.key = key_, .base = offer.base, .max_bytes = context_.options.scan_bytes};
   spec_ = {
@@ -105,7 +126,7 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
     TableAction action = TableAction::kReplace;
     if (held != nullptr && *held == table) {
       action = TableAction::kCarry;
-    } else if (held != nullptr && Lists(offer.similar, table.name)) {
+    } else if (held != nullptr && base_version == offer.base && Lists(offer.similar, table.name)) {
       action = TableAction::kPatch;
       scan_.patched.push_back(table.name);
       changed.push_back({.name = table.name, .row_bytes = table.row_bytes, .patched = true});

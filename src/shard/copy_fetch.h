@@ -61,6 +61,7 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   void Ask(size_t peer, uint32_t attempt);
   void OnAnswer(size_t peer, uint32_t attempt, const Result<CopyOffer>& offer);
   Status Check(const CopyOffer& offer) const;
+  Uid ChooseBase(const CopyOffer& offer) const;
   // Fills in scan_ and spec_, and returns the tables that will come whole.
   std::vector<ExpectedTable> PlanTransfer(const CopyOffer& offer);
   void BeginTransfer(size_t peer, const CopyOffer& offer);

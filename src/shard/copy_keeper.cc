@@ -131,7 +131,12 @@ const Duty* CopyKeeper::SuccessorOf(const CopyKey& key, const Manifest& manifest
 
 bool CopyKeeper::IsFoothold(const CopyKey& key) const {
   if (catalogs_.disk_full() || catalogs_.known().FindVersion(key.version) != nullptr) return false;
-  return footholds_.contains(key) || std::ranges::any_of(efforts_, [&](const auto& entry) {
+  const auto is_head_start_for = [&](const Duty& duty) {
+    return duty.key.shard == key.shard && SerialOf(duty.key.version) == SerialOf(key.version) &&
+           catalogs_.known().IsCurrent(*duty.record) && SuccessorOf(key, duty.record->manifest) != nullptr;
+  };
+  return footholds_.contains(key) || std::ranges::any_of(duties_, is_head_start_for) ||
+         std::ranges::any_of(efforts_, [&](const auto& entry) {
            return entry.second.fetch != nullptr && entry.second.fetch->BuildsOn(key);
          });
 }
@@ -280,7 +285,8 @@ void CopyKeeper::AbandonNeedlessEfforts() {
 void CopyKeeper::Pursue(const Duty& duty, Effort& effort, bool may_fetch) {
   if (effort.sealing) return;
   if (!effort.seal_failed) {
-    if (const std::optional<SealSpec> spec = PlanSeal(duty)) return Seal(*spec, effort);
+    if (const std::optional<SealSpec> spec = PlanSeal(duty)) return Seal(duty.key, *spec, effort);
+    if (const std::optional<SealSpec> spec = PlanHeadStart(duty)) return Seal(duty.key, *spec, effort);
   }
   if (may_fetch && effort.fetch == nullptr && context_.host.Now() >= effort.retry_at &&
       HasTransferSlot(duty.key.shard)) {
@@ -299,7 +305,35 @@ std::optional<SealSpec> CopyKeeper::PlanSeal(const Duty& duty) const {
   return SealSpecFor(duty, *std::move(writers));
 }
 
-void CopyKeeper::Seal(const SealSpec& spec, Effort& effort) {
+// The node has the rows of the tables that the draft replaces, but lacks those that it carries. It seals the
+// former as a candidate of its own, which nobody reads, and the fetch then builds on that.
+std::optional<SealSpec> CopyKeeper::PlanHeadStart(const Duty& duty) {
+  const DraftRecord* draft = duty.draft;
+  if (draft == nullptr || draft->parts.empty() || !SameDraftsCopies(duty.key).empty() ||
+      std::ranges::count(draft->tables, ChangeKind::kPatch, &DraftTable::change) > 0) {
+    return std::nullopt;
+  }
+  std::optional<std::vector<WriterTally>> writers = intake_.WritersOf(*draft, duty.key.shard);
+  if (!writers) return std::nullopt;
+  SealSpec spec = SealSpecFor(duty, *std::move(writers));
+  std::erase_if(spec.tables, [](const SealTable& table) { return table.action == TableAction::kCarry; });
+  spec.key.version = catalogs_.known().lineage.NewIdentity(SerialOf(duty.key.version), context_.random);
+  spec.base.reset();
+  spec.note = {};
+  return spec;
+}
+
+// The versions under which the node holds the same shard of the same draft.
+std::vector<Uid> CopyKeeper::SameDraftsCopies(const CopyKey& key) const {
+  std::vector<Uid> versions;
+  for (const auto& [other, tables] : held_) {
+    if (other.shard == key.shard && SerialOf(other.version) == SerialOf(key.version))
+      versions.push_back(other.version);
+  }
+  return versions;
+}
+
+void CopyKeeper::Seal(const CopyKey& key, const SealSpec& spec, Effort& effort) {
   if (effort.fetch != nullptr) effort.fetch->Cancel();
   effort.sealing = true;
   context_.host.Compute(
@@ -308,7 +342,7 @@ void CopyKeeper::Seal(const SealSpec& spec, Effort& effort) {
         Result<CopyHandle> copy = store.Seal(spec);
         return std::pair(std::move(copy), CountPatchedRows(store, spec));
       },
-      [this, key = spec.key](auto sealed) {
+      [this, key](auto sealed) {
         written_[key] = std::move(sealed.second);
         OnSealed(key, sealed.first);
       });
@@ -352,11 +386,7 @@ void CopyKeeper::Fetch(const Duty& duty, Effort& effort) {
                        .bases = VersionsLike(catalogs_.known(), duty)};
   if (request.peers.empty()) return;
   std::erase_if(request.bases, [&](const Uid& version) { return !held_.contains({version, key.shard}); });
-  // The same draft, as it was sealed on another base.
-  for (const auto& [other, tables] : held_) {
-    if (other.shard == key.shard && SerialOf(other.version) == SerialOf(key.version))
-      request.bases.insert(request.bases.begin(), other.version);
-  }
+  for (const Uid& version : SameDraftsCopies(key)) request.bases.insert(request.bases.begin(), version);
   for (const auto& [foothold, manifest] : footholds_) {
     if (SuccessorOf(foothold, manifest) == &duty && IsFoothold(foothold))
       request.bases.insert(request.bases.begin(), foothold.version);

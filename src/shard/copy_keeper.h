@@ -106,7 +106,9 @@ class CopyKeeper {
 
   void Pursue(const Duty& duty, Effort& effort, bool may_fetch);
   std::optional<SealSpec> PlanSeal(const Duty& duty) const;
-  void Seal(const SealSpec& spec, Effort& effort);
+  std::optional<SealSpec> PlanHeadStart(const Duty& duty);
+  std::vector<Uid> SameDraftsCopies(const CopyKey& key) const;
+  void Seal(const CopyKey& key, const SealSpec& spec, Effort& effort);
   void OnSealed(const CopyKey& key, const Result<CopyHandle>& copy);
 
   bool HasTransferSlot(uint32_t shard) const;

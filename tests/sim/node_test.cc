@@ -218,6 +218,34 @@ TEST_F(NodeTest, FetchesNoRowAgainForADraftThatIsSealedASecondTime) {
   EXPECT_EQ(BytesFetched(), 1000 * kRecordBytes);
 }
 
+TEST_F(NodeTest, ANodeThatLacksTheBaseKeepsTheTableThatItWasSentAndFetchesOnlyTheOther) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  control_.catalog.versions[0].holders = {{"a", "b"}};
+  TellAll();
+  WipeAndStart(2);
+  simulator_.RunFor(kAmpleTime);
+
+  const Uid second = control_.Open(ChangeKind::kReplace, CountingRows(1000, 5000));
+  DraftRecord& draft = control_.catalog.drafts[0];
+  WriteRows rows = control_.Rows();
+  FinishUpload tally = control_.Tally();
+  draft.tables[0].entry.name = rows.batches[0].table = tally.tables[0].table = "large";
+  TellAll();
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    ASSERT_TRUE(Call(node, kWriteRows, Encode(rows)).ok());
+    ASSERT_TRUE(Call(node, kFinishUpload, Encode(tally)).ok());
+  }
+  control_.Seal();
+  draft.base = first;
+  draft.candidate->manifest.tables.push_back(control_.catalog.versions[0].manifest.tables[0]);
+  draft.candidate->tables.push_back(control_.catalog.versions[0].tables[0]);
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(2, second), "5001");
+  EXPECT_EQ(BytesFetched(), 10 * kRecordBytes);
+}
+
 TEST_F(NodeTest, FetchesTheCurrentVersionBeforeAnOlderOne) {
   options_.repair_bytes_per_s = 500 * kRecordBytes;
   StartNodes();
