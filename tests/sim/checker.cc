@@ -8,6 +8,8 @@ namespace sheaf::sim {
 namespace {
 
 constexpr size_t kKeptContents = 2;
+// From the confirmation that allows one to the audit that sees it, with a pause of the node between them.
+constexpr Duration kLongestDeletion = 25s;
 
 uint32_t QuorumOf(const Catalog& catalog) { return std::min<uint32_t>(2, catalog.replica_count); }
 
@@ -271,23 +273,33 @@ void Checker::CheckRows(const Probe& probe, ByteSpan body) {
   }
 }
 
+void Checker::CheckDeletion(const SimNode& node, const CopyKey& key) {
+  if (!released_[node.name()].contains(key))
+    return simulator_.Fail(node.name(), " served ", key, ", which is not on its disk");
+  simulator_.Count("released copies deleted");
+  const auto has_it = [&](const std::unique_ptr<SimNode>& other) {
+    const auto lost = lost_at_.find({other->name(), key});
+    return other->CopiesOnDisk().contains(key) ||
+           (lost != lost_at_.end() && simulator_.now() - lost->second < kLongestDeletion);
+  };
+  if (std::ranges::count_if(nodes_, has_it) < newest_.replica_count)
+    simulator_.Fail(node.name(), " deleted ", key, " while it was short of copies");
+}
+
 void Checker::Audit() {
   std::set<CopyKey> anywhere;
   for (const auto& node : nodes_) {
     std::set<CopyKey>& served = served_[node->name()];
-    std::erase_if(served, [&](const CopyKey& key) {
-      return IsDiscarded(key.version) || released_[node->name()].contains(key);
-    });
+    std::erase_if(served, [&](const CopyKey& key) { return IsDiscarded(key.version); });
     for (const CopyKey& key : keys_) {
       if (!IsDiscarded(key.version) && node->Serves(key)) served.insert(key);
     }
     const std::set<CopyKey> on_disk = node->CopiesOnDisk();
-    for (const CopyKey& key : served) {
-      if (!on_disk.contains(key) && !destroyed_[node->name()].contains(key) &&
-          !released_[node->name()].contains(key)) {
-        simulator_.Fail(node->name(), " served ", key, ", which is not on its disk");
-      }
-    }
+    std::erase_if(served, [&](const CopyKey& key) {
+      if (on_disk.contains(key)) return false;
+      if (!destroyed_[node->name()].contains(key)) CheckDeletion(*node, key);
+      return true;
+    });
     anywhere.insert(on_disk.begin(), on_disk.end());
   }
   for (const auto& [number, version] : versions_) {
@@ -338,6 +350,7 @@ bool Checker::Counts(const std::string& node, const Catalog& catalog) const {
 
 void Checker::OnDestroying(SimNode& node) {
   ever_destroyed_.insert(node.name());
+  for (const CopyKey& key : node.CopiesOnDisk()) lost_at_[{node.name(), key}] = simulator_.now();
   destroyed_[node.name()].merge(node.CopiesOnDisk());
   uint64_t& forgotten = forgotten_[node.name()];
   forgotten = std::max(forgotten, node.CatalogOnDisk().stamp.published);

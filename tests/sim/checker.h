@@ -50,8 +50,8 @@ class Checker {
   // Rows are exact, and an ID is missing only if it has no row.
   void OnReply(const Probe& probe, ByteSpan reply);
 
-  // No node has lost a copy that it served, unless a record let it or a fault did; and some node has each
-  // shard of each retained version.
+  // No node has lost a copy that it served, unless a fault took it, or a record let it go while all other
+  // copies were there; and some node has each shard of each retained version.
   void Audit();
 
   // Whether the node's disk can be destroyed, leaving for each of its copies another listed holder that has
@@ -95,6 +95,7 @@ class Checker {
   }
   void CheckRetention(const Catalog& catalog);
   void NoteRecords(const Catalog& catalog);
+  void CheckDeletion(const SimNode& node, const CopyKey& key);
   void CheckRows(const Probe& probe, ByteSpan body);
 
   Simulator& simulator_;
@@ -115,9 +116,10 @@ class Checker {
   std::set<Uid> given_up_;
   std::set<std::string> foreign_;
   std::set<std::string> ever_destroyed_;
-  std::map<std::string, std::set<CopyKey>> released_;   // by node
-  std::map<std::string, std::set<CopyKey>> served_;     // by node, at the last audit
-  std::map<std::string, std::set<CopyKey>> destroyed_;  // by node
+  std::map<std::string, std::set<CopyKey>> released_;        // by node
+  std::map<std::string, std::set<CopyKey>> served_;          // by node, at the last audit
+  std::map<std::string, std::set<CopyKey>> destroyed_;       // by node
+  std::map<std::pair<std::string, CopyKey>, Time> lost_at_;  // when a fault last took a node's copy
   std::map<std::string, uint64_t> forgotten_;  // by node: the newest version on a disk that was destroyed
 };
 

@@ -60,7 +60,9 @@ std::set<CopyKey> SimNode::CopiesOnDisk() const {
 }
 
 Catalog SimNode::CatalogOnDisk() {
-  Result<Catalog> catalog = ReadStoredCatalog(disk_);
+  MemoryEnv image;
+  image.CopyFrom(disk_);
+  Result<Catalog> catalog = ReadStoredCatalog(image);
   return catalog.ok() ? *std::move(catalog) : Catalog();
 }
 
@@ -90,7 +92,12 @@ void SimNode::ShowCatalog() {
 
 void SimNode::ShowWitnessRecord() {
   if (!on_witnessed) return;
-  const Result<std::string> content = ReadCheckedFile(disk_, Witness::kFileName);
+  Result<std::string> content = ReadCheckedFile(disk_, Witness::kFileName);
+  if (MayReadLater(content.status())) {
+    MemoryEnv image;
+    image.CopyFrom(disk_);
+    content = ReadCheckedFile(image, Witness::kFileName);
+  }
   if (!content.ok()) return;
   const WitnessState state = Decode<Witness::Record>(AsBytes(*content))->state;
   if (std::exchange(witnessed_, state.stored) != state.stored) on_witnessed(state);
