@@ -21,7 +21,7 @@ constexpr std::array<double, 4> kMessageFaultRates = {0, 0, 0.005, 0.04};
 
 }  // namespace
 
-Nemesis::Nemesis(World& world)
+Nemesis::Nemesis(World& world, bool old_disk_meets_lost_etcd)
     : world_(world), simulator_(world.simulator), mean_gap_(simulator_.Between(300ms, 3s)) {
   faults_ = {{"node killed", &Nemesis::KillNode},
              {"node killed while writing", &Nemesis::KillNodeWhileWriting},
@@ -54,6 +54,19 @@ Nemesis::Nemesis(World& world)
   const Fault certain = simulator_.Pick(faults_);
   std::erase_if(faults_, [&](const Fault&) { return !simulator_.Chance(kFaultInUseChance); });
   faults_.push_back(certain);
+  // Nothing shows that a backup of etcd and a disk are equally old, nor that most witnesses have all
+  // forgotten a save. So these runs only erase etcd, and destroy the disk of only one node.
+  if (old_disk_meets_lost_etcd) {
+    std::erase_if(faults_, [](const Fault& fault) {
+      return std::ranges::count(std::array{&Nemesis::RestoreEtcd, &Nemesis::LoseLeaderAndEtcd,
+                                           &Nemesis::ForkEtcd, &Nemesis::StrandTheStale},
+                                fault.inject) > 0;
+    });
+    only_victim_ = &AnyNode();
+    faults_.insert(faults_.end(), {{"etcd lost", &Nemesis::LoseEtcd},
+                                   {"old disk", &Nemesis::RestoreOldDisk},
+                                   {"old disk and etcd lost", &Nemesis::OutvoteWithOldDisk}});
+  }
 }
 
 void Nemesis::Start() {
@@ -302,6 +315,33 @@ void Nemesis::StrandTheStale() {
   });
 }
 
+// Some nodes miss a few saves. Then they and a node whose disk goes back to before those are all that a
+// leader hears, and etcd is empty.
+void Nemesis::OutvoteWithOldDisk() {
+  if (only_victim_ == stranger_) return;
+  const auto backup = std::make_shared<MemoryEnv>();
+  backup->CopyFrom(only_victim_->disk());
+  std::vector<SimNode*> stale;
+  std::vector<SimNode*> others;
+  for (const auto& node : world_.nodes) {
+    if (node.get() != only_victim_) (simulator_.Chance(kStaleShare) ? stale : others).push_back(node.get());
+  }
+  for (SimNode* node : stale) node->Kill(false);
+  simulator_.After(life_, simulator_.Between(0ms, kLongOutage), [=, this] {
+    if (only_victim_ != stranger_ && StopVictim() != nullptr) {
+      only_victim_->disk().CopyFrom(*backup);
+      for (SimNode* node : others) {
+        node->Kill(false);
+        simulator_.After(life_, kShortOutage + Outage(), [node] { node->Start(); });
+      }
+      KillController();
+      LoseEtcd();
+      only_victim_->Start();
+    }
+    for (SimNode* node : stale) node->Start();
+  });
+}
+
 void Nemesis::PlantStrangeDisk() {
   if (stranger_ != nullptr) return;
   stranger_ = StopVictim();
@@ -328,7 +368,7 @@ void Nemesis::RemoveStrangeDisk() {
 }
 
 SimNode* Nemesis::StopVictim() {
-  SimNode& node = AnyNode();
+  SimNode& node = only_victim_ != nullptr ? *only_victim_ : AnyNode();
   if (simulator_.now() - destroyed_at_ < kLeastGapBetweenDestructions || !world_.checker.MayDestroy(node))
     return nullptr;
   destroyed_at_ = simulator_.now();

@@ -19,7 +19,7 @@ namespace sheaf::sim {
 // are then believed.
 class Nemesis {
  public:
-  explicit Nemesis(World& world);
+  Nemesis(World& world, bool old_disk_meets_lost_etcd);
 
   void Start();
   // Ends every fault in force, and injects no more. Dead processes stay dead.
@@ -64,6 +64,7 @@ class Nemesis {
   void LoseLeaderAndEtcd();
   void ForkEtcd();
   void StrandTheStale();
+  void OutvoteWithOldDisk();
   void PlantStrangeDisk();
   void RemoveStrangeDisk();
   void WipeDisk();
@@ -78,6 +79,7 @@ class Nemesis {
 
   bool moved_nodes_ = false;
   Time destroyed_at_;
+  SimNode* only_victim_ = nullptr;  // if set, no other disk is destroyed
   std::map<std::string, MemoryEnv> disk_backups_;
   std::optional<KvRange> etcd_backup_;
   bool etcd_forked_ = false;

@@ -23,7 +23,10 @@ constexpr size_t kMostFilesBesideSegments = 6;
 
 class Run {
  public:
-  Run(uint64_t seed, bool print) : rolls_out_(seed >= kFirstRolloutSeed), world_(seed, print) {
+  Run(uint64_t seed, bool print)
+      : rolls_out_(seed >= kFirstRolloutSeed),
+        world_(seed, print),
+        nemesis_(world_, seed >= kFirstOldDiskSeed) {
     for (const char* model : std::span(kModels).first(rolls_out_ ? kModels.size() : 1))
       readers_.emplace_back(world_, model);
   }
@@ -182,7 +185,7 @@ class Run {
   const bool rolls_out_;
   World world_;
   Simulator& simulator_ = world_.simulator;
-  Nemesis nemesis_{world_};
+  Nemesis nemesis_;
   std::array<Publisher, 2> publishers_ = {Publisher(world_, "alpha", rolls_out_),
                                           Publisher(world_, "beta", rolls_out_)};
   std::deque<Reader> readers_;

@@ -11,6 +11,8 @@ namespace sheaf::sim {
 
 // From this seed on, runs have several models, with holds, promotions, pins, discards and drops.
 inline constexpr uint64_t kFirstRolloutSeed = 1'000'000;
+// From this one on, they also put a node back on an old disk while etcd is erased.
+inline constexpr uint64_t kFirstOldDiskSeed = 2'000'000;
 
 struct RunResult {
   std::string failure;  // empty if every promise held
