@@ -69,5 +69,14 @@ TEST_F(Commands, ThoseOnTheWholeClusterNeedRightsToAllModels) {
   EXPECT_EQ(ask(kKeepVersions, KeepVersions()), Code::kOk);
 }
 
+TEST_F(Commands, SafeToStopNamesNoOtherModelsKey) {
+  ASSERT_TRUE(Write(Replace("secret")).ok());
+  const auto reasons = [&](const ModelScope& scope) {
+    return JoinNames(Decode<StopVerdict>(*CallOnce(kCheckStop, CheckStop{{"s0r0"}}, scope))->reasons);
+  };
+  EXPECT_THAT(reasons({}), ::testing::HasSubstr("key secret"));
+  EXPECT_THAT(reasons({{"search"}}), ::testing::HasSubstr("open publish of another model"));
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -254,7 +254,7 @@ ClusterStatus DescribeCluster(const Term& term, const Publication& publication, 
   return status;
 }
 
-Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request) {
+Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const ModelScope& scope) {
   const Catalog& catalog = Shown(term);
   for (const std::string& name : request.nodes) {
     if (!catalog.members.contains(name)) return Error(Code::kNotFound, "no shard node is named ", name);
@@ -283,8 +283,10 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request) {
   for (const DraftRecord& draft : catalog.drafts) {
     for (const std::string& name : request.nodes) {
       if (!LosesRows(term, draft, name)) continue;
-      verdict.reasons.push_back(Cat(name, " holds rows of the open ", DraftKindName(draft.kind), " with key ",
-                                    draft.key, ": wait for it to end, or cancel it"));
+      verdict.reasons.push_back(
+          Cat(name, " holds rows of the open ", DraftKindName(draft.kind),
+              scope.Covers(draft.model) ? Cat(" with key ", draft.key) : " of another model",
+              ": wait for it to end, or cancel it"));
     }
   }
   // Two witnesses could never spare one, and then only publishes wait.

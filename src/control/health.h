@@ -9,6 +9,6 @@ namespace sheaf {
 
 ClusterStatus DescribeCluster(const Term& term, const Publication& publication, RecoveryStatus recovery,
                               const ModelScope& scope = {});
-Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request);
+Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const ModelScope& scope);
 
 }  // namespace sheaf

@@ -185,7 +185,7 @@ class Leader::Impl {
       if (const Result<DraftRef> ref = Decode<DraftRef>(payload); ref.ok() && Admit(*ref).ok())
         publication_->Touch(*ref);
     }
-    if (HasPicture() && proof_.LackedFor() > kProofPatience) {
+    if (HasPicture() && proof_.LackedFor() > kProofPatience && !proof_.IsAcceptingLoss()) {
       if (type == kBeginDraft || type == kBeginRebalance) {
         reply(Encode(DraftStatus{
             .phase = DraftPhase::kWaiting, .detail = WhyNotReady(), .ticket = term_.NewTicket()}));
@@ -252,7 +252,7 @@ class Leader::Impl {
       reply(Encode(refusal));
       return {};
     }
-    NoteSeen(heartbeat.seen_by_readers);
+    NoteSeen(heartbeat.vitals.seen_by_readers);
     SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
     const Fleet::Node& node = term_.fleet.nodes().at(name);
     const HeartbeatReply nothing_new{.session = node.session};
@@ -322,7 +322,7 @@ class Leader::Impl {
   Status OnRouterHeartbeat(RouterHeartbeat heartbeat, const Reply& reply) {
     if (heartbeat.router.name.empty()) return Error(Code::kInvalidArgument, "a router needs a name");
     NoteSeen(heartbeat.version);
-    NoteSeen(heartbeat.seen_by_readers);
+    NoteSeen(heartbeat.vitals.seen_by_readers);
     term_.fleet.OnRouterHeartbeat(std::move(heartbeat));
     reply(Encode(RouterHeartbeatReply{ControllerAddresses()}));
     return {};
@@ -409,8 +409,8 @@ class Leader::Impl {
 
   Status OnCheckStop(CheckStop request, const Reply& reply) {
     return AfterRollCall(
-        [this, request = std::move(request)]() -> Result<Bytes> {
-          SHEAF_ASSIGN(const StopVerdict verdict, JudgeStop(term_, request));
+        [this, request = std::move(request), scope = scope_]() -> Result<Bytes> {
+          SHEAF_ASSIGN(const StopVerdict verdict, JudgeStop(term_, request, scope));
           return Encode(verdict);
         },
         reply);
@@ -446,7 +446,15 @@ class Leader::Impl {
     if (!WasDone(term_.catalog, request.ticket)) {
       const std::string subject = SubjectOf(request);
       SHEAF_TRY(CheckNotOvertaken(term_.catalog, request.ticket, subject));
+      // A blank catalog may yet give way to the nodes' own, and has no witnesses to outlast etcd. Changes to
+      // its nodes must not fix the seats.
+      const bool founds = term_.catalog.stamp.cluster.empty() && !std::is_same_v<Request, ChangeNode>;
+      if (founds) {
+        Upkeep();
+        SHEAF_TRY(CheckFounding(term_));
+      }
       if (const Status refusal = apply(); !refusal.ok()) return AnswerOnceSaved(refusal, reply);
+      if (founds) term_.catalog.stamp.cluster = Uid::New(term_.random);
       RecordCommand(term_.catalog, request.ticket, subject);
     }
     SHEAF_TRY(Await(std::move(answer), reply));
@@ -492,18 +500,18 @@ class Leader::Impl {
   Status OnRecover(Recover request, const Reply& reply) {
     SHEAF_TRY(CheckWholeScope());
     const auto check = [&](const Catalog& catalog) {
-      return CheckRecovery(term_, catalog, proof_.outsiders(), request);
+      return CheckRecovery(catalog, proof_.outsiders(), request);
     };
     if (!MayEdit()) {
       const Catalog& found = term_.in_force ? *term_.in_force : term_.catalog;
-      if (!request.accept_loss.empty() && !WasDone(found, request.ticket)) {
+      if ((!request.accept_loss.empty() || request.next_version) && !WasDone(found, request.ticket)) {
         SHEAF_TRY(CheckNotOvertaken(found, request.ticket, SubjectOf(request)));
         SHEAF_TRY(check(found));
-        SHEAF_TRY(proof_.AcceptLoss(request.accept_loss, request.seeds));
+        SHEAF_TRY(request.accept_loss.empty() ? proof_.GoOnAfterRestore(*request.next_version)
+                                              : proof_.AcceptLoss(request.accept_loss, request.seeds));
       }
       return Refuse(kRecover, {}, reply);
     }
-    if (term_.catalog.stamp.cluster.empty()) Upkeep();
     const auto apply = [&]() -> Status {
       SHEAF_TRY(check(term_.catalog));
       ApplyRecovery(term_, proof_.outsiders(), request);

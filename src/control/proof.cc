@@ -183,7 +183,8 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
   const std::string& name = heartbeat.node.info.name;
   const ClusterId theirs{heartbeat.cluster_name, Allegiance(heartbeat).cluster};
   const ClusterId configured{term_.options.cluster_name, {}};
-  const bool may_be_right = !theirs.Contradicts(configured);
+  const bool is_stranger = heartbeat.is_stranger && theirs.founding != own_cluster_;
+  const bool may_be_right = !is_stranger && !theirs.Contradicts(configured);
   Status refusal;
   if (may_be_right) {
     for (const auto& [catalog, in_force] :
@@ -193,6 +194,8 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
       Offer(*std::exchange(*catalog, std::nullopt), in_force);
     }
     refusal = Judge(heartbeat);
+  } else if (is_stranger) {
+    refusal = {kOtherCluster, StrangerError(name).message()};
   } else {
     refusal = Error(kOtherCluster, name, " has the disk of cluster ", theirs.ToString(), ", and this is ",
                     configured.ToString());
@@ -322,6 +325,7 @@ void Proof::SeekProof() {
     Upgrade(catalog, found);
   }
   accepted_loss_.reset();
+  restored_next_.reset();
   term_.Log("leading in epoch ", term_.ballot.epoch, ", at version ", catalog.stamp.published);
   if (catalog.stamp.cluster.empty()) DealAllSeats(term_, catalog);
   AdvanceSequence(catalog);
@@ -340,7 +344,9 @@ void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
       "cluster goes on without it");
   while (!catalog.drafts.empty()) AbortDraft(term_, catalog, catalog.drafts.front(), doubt);
   const uint64_t steps = IsEtcdBehind() ? 2 + term_.random.Below(kMostStepsAtLoss) : 1;
-  BranchOff(catalog, found, term_.ballot, catalog.next_number + (steps * kSkippedAtLoss));
+  BranchOff(catalog, found, term_.ballot,
+            restored_next_ ? std::max(*restored_next_, catalog.next_number)
+                           : catalog.next_number + (steps * kSkippedAtLoss));
   RecordEvent(term_, catalog,
               {.action = "recover",
                .detail = Cat("going on without ", JoinNames(Awaited()), "; the next version is ",
@@ -471,7 +477,18 @@ Status Proof::AcceptLoss(const std::vector<std::string>& lost, const std::vector
   SHEAF_TRY(CheckSeeds(lost, seeds));
   if (!accepted_loss_) StartOver(term_.ballot.epoch + kSkippedAtLoss);
   accepted_loss_ = lost;
+  loss_settles_by_ = term_.now() + kLossGrace;
   return {Code::kUnavailable, asking};
+}
+
+Status Proof::GoOnAfterRestore(uint64_t next_version) {
+  const bool lacks_only_reports = !term_.saved && !pending_ && !AwaitsCatalog() && IsEtcdBehind() &&
+                                  !newest_->stamp.unwitnessed &&
+                                  HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this));
+  if (!lacks_only_reports) return {};
+  Status accepted = AcceptLoss(Awaited(), {});
+  if (accepted.code() == Code::kUnavailable) restored_next_ = next_version;
+  return accepted;
 }
 
 RecoveryStatus Proof::Describe() const {

@@ -70,6 +70,10 @@ class Proof {
   // Goes on from the newest catalog that live nodes have. kNotLeader and kUnavailable mean to ask again, and
   // the second that the loss is being accepted.
   Status AcceptLoss(const std::vector<std::string>& lost, const std::vector<std::string>& seeds);
+  // After a restore, goes on at that number without the reports of absent witnesses, if most have promised.
+  // kUnavailable if it is doing so.
+  Status GoOnAfterRestore(uint64_t next_version);
+  bool IsAcceptingLoss() const { return !held_ && term_.now() < loss_settles_by_; }
   // Starts over if term.saved asks for a higher epoch.
   void ReachLeastEpoch();
 
@@ -118,6 +122,7 @@ class Proof {
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;
   std::optional<std::vector<std::string>> accepted_loss_;  // until the next save
+  std::optional<uint64_t> restored_next_;                  // likewise
   Time loss_settles_by_;
 
   CatalogHandle pending_;  // on its way to the witnesses, or to etcd

@@ -22,14 +22,6 @@ Status CheckHistory(const Catalog& catalog, const Outsiders& outsiders, const st
   return Error(Code::kNotFound, "no running node has another history named ", id);
 }
 
-// The number lasts only on witnesses, and a cluster has none until it is founded.
-Status CheckFounding(const Term& term, const Catalog& catalog) {
-  const auto is_up = [&](const std::string& name) { return term.fleet.IsUp(name); };
-  const auto is_whole = [&](const auto& names) { return std::ranges::all_of(names, is_up); };
-  if (!catalog.stamp.cluster.empty() || std::ranges::all_of(catalog.replicas, is_whole)) return {};
-  return Error(Code::kConflict, "the new cluster lacks nodes: start every replica first");
-}
-
 // Readers order views by the highest number published, so those of a lost history would outrank this one's.
 void GoOnAt(Catalog& catalog, uint64_t next_number) {
   catalog.next_number = next_number;
@@ -39,6 +31,14 @@ void GoOnAt(Catalog& catalog, uint64_t next_number) {
 
 }  // namespace
 
+Status CheckFounding(const Term& term) {
+  const auto is_up = [&](const std::string& name) { return term.fleet.IsUp(name); };
+  const auto is_whole = [&](const auto& names) { return std::ranges::all_of(names, is_up); };
+  if (std::ranges::all_of(term.catalog.replicas, is_whole)) return {};
+  return Error(Code::kConflict,
+               "the leader has no catalog yet, and lacks nodes: start the shard nodes first");
+}
+
 void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number) {
   catalog.lineage.branches.push_back(
       {parent, ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
@@ -47,8 +47,7 @@ void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint
   catalog.resumed_at = next_number;
 }
 
-Status CheckRecovery(const Term& term, const Catalog& catalog, const Outsiders& outsiders,
-                     const Recover& request) {
+Status CheckRecovery(const Catalog& catalog, const Outsiders& outsiders, const Recover& request) {
   for (const std::string& id : request.discard_histories) SHEAF_TRY(CheckHistory(catalog, outsiders, id));
   if (!request.next_version) return {};
   if (*request.next_version > kHighestNextVersion)
@@ -57,7 +56,7 @@ Status CheckRecovery(const Term& term, const Catalog& catalog, const Outsiders& 
     return Error(Code::kInvalidArgument, "the next version is already ", catalog.next_number,
                  ", and can only rise");
   }
-  return CheckFounding(term, catalog);
+  return {};
 }
 
 void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& request) {
@@ -73,7 +72,6 @@ void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& reques
   }
   if (!request.next_version || *request.next_version < catalog.next_number) return;
   if (catalog.stamp.cluster.empty()) {
-    catalog.stamp.cluster = Uid::New(term.random);
     catalog.resumed_at = catalog.next_number = *request.next_version;
   } else {
     BranchOff(catalog, term.saved->stamp, term.ballot, *request.next_version);

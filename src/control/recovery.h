@@ -7,12 +7,14 @@
 
 namespace sheaf {
 
+// kConflict unless a blank term.catalog has a live node in every seat.
+Status CheckFounding(const Term& term);
+
 // Sets `catalog` apart from whatever else has followed `parent`, and has it go on at `next_number`.
 void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number);
 
 // Every reason to refuse the next version or the histories to discard. `catalog` is the newest known.
-Status CheckRecovery(const Term& term, const Catalog& catalog, const Outsiders& outsiders,
-                     const Recover& request);
+Status CheckRecovery(const Catalog& catalog, const Outsiders& outsiders, const Recover& request);
 
 // Edits term.catalog for those two, once CheckRecovery has passed.
 void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& request);

@@ -79,6 +79,15 @@ TEST_F(Recovery, ANewClustersNextVersionOutlastsEtcd) {
   EXPECT_THAT(Publish(Replace("one")), IsVersion(1000));
 }
 
+TEST_F(Recovery, ALeaderThatHasHeardNoNodeConfirmsNothing) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  LeaveOnly("none");
+  EraseEtcd();
+  EXPECT_EQ(Decide({.next_version = 1000}).code(), Code::kConflict);
+  EXPECT_THAT(Call<KeepVersions>(kKeepVersions, KeepVersions{5}), FailsWith(Code::kConflict, "lacks nodes"));
+  EXPECT_THAT(Call<Empty>(kChangeVersion, ChangeVersion{1}), FailsWith(Code::kConflict, "lacks nodes"));
+}
+
 TEST_F(Recovery, ASpareOfTheAbandonedHistoryDisplacesNothingAndCanDiscardItsCopies) {
   FakeNode& spare = AddNode("spare");
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
@@ -105,6 +114,26 @@ TEST_F(Recovery, ASpareOfTheAbandonedHistoryDisplacesNothingAndCanDiscardItsCopi
   ASSERT_TRUE(Decide({.discard_histories = {GetStatus().recovery.other_histories[0].id}}).ok());
   Run(5s);
   EXPECT_FALSE(spare.copies.contains({abandoned, 0}));
+}
+
+TEST_F(Recovery, AnAdministratorsNextVersionStandsInForAWitnessThatWasNotRestored) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(1s);
+  const std::map<std::string, FakeNode> snapshot = nodes;
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  nodes["s0r2"].running = false;
+  for (const char* name : {"s0r0", "s0r1"}) {
+    nodes[name] = snapshot.at(name);
+    Restart(name);
+  }
+  EraseEtcd();
+  Run(5s);
+  ASSERT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r2"));
+  ASSERT_TRUE(Decide({.next_version = 100}).ok());
+  EXPECT_THAT(Publish(Replace("restored")), IsVersion(100));
+  Restart("s0r2");
+  Run(1s);
+  EXPECT_THAT(GetStatus().recovery.other_histories, ElementsAre(Field(&OtherHistory::version, 2)));
 }
 
 TEST_F(Recovery, ABackupOfEtcdFromAForfeitedHistoryGivesWay) {

@@ -83,7 +83,8 @@ struct Vitals {
   int64_t unix_s = 0;                 // its wall clock; 0 if unknown
   std::vector<std::string> troubles;  // in words, such as "its log is blocked"
   std::optional<Duration> uptime;     // of the process
-  SHEAF_FIELDS(unix_s, troubles, uptime)
+  uint64_t seen_by_readers = 0;       // the highest version in a view that a caller of its cluster has had
+  SHEAF_FIELDS(unix_s, troubles, uptime, seen_by_readers)
 };
 
 // The leader's answer to a router's heartbeat.
@@ -102,8 +103,7 @@ struct RouterHeartbeat {
   Vitals vitals;
   uint64_t filled = 0;             // as in RouterState
   std::set<uint32_t> read_models;  // the serials of those read in the last minute, but for the default
-  uint64_t seen_by_readers = 0;    // the highest version in a view that it, or a caller of its, has had
-  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled, read_models, seen_by_readers)
+  SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled, read_models)
 };
 
 }  // namespace sheaf

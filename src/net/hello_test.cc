@@ -81,6 +81,16 @@ TEST_F(HelloTest, AnotherFoundingIsRefused) {
               AllOf(HasSubstr(kFirst.ToString()), HasSubstr(kSecond.ToString())));
 }
 
+TEST_F(HelloTest, WhatCallersHaveSeenCountsOnlyWithinOneFounding) {
+  LocalIdentity& identity = node_.identity();
+  identity.NoteSeen(kFirst, 7);
+  identity.NoteSeen(kFirst, 3);
+  identity.NoteSeen({}, 9);
+  EXPECT_EQ(identity.highest_seen(), 7);
+  identity.SetFounding(kSecond);
+  EXPECT_EQ(identity.highest_seen(), 0);
+}
+
 TEST_F(HelloTest, AnUnexpectedRoleIsRefused) {
   const Refusal refusal = RefusalOf({}, AnyOf(Role::kRouter, Role::kController));
   EXPECT_EQ(refusal.kind, Refusal::Kind::kWrongRole);

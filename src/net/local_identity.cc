@@ -25,6 +25,7 @@ void LocalIdentity::Change(Edit edit) {
     const ClusterId before = self_.cluster;
     edit(self_.cluster);
     if (self_.cluster == before) return;
+    highest_seen_ = 0;
     founded_ = !self_.cluster.founding.empty();
     changes_.fetch_add(1, std::memory_order_release);
     observers = observers_;
@@ -36,6 +37,12 @@ void LocalIdentity::Change(Edit edit) {
 
 void LocalIdentity::SetCluster(const ClusterId& cluster) {
   Change([&](ClusterId& own) { own = cluster; });
+}
+
+void LocalIdentity::NoteSeen(const Uid& founding, uint64_t version) {
+  if (version <= highest_seen()) return;
+  const std::lock_guard lock(mutex_);
+  if (founded() && founding == self_.cluster.founding) highest_seen_ = std::max(highest_seen(), version);
 }
 
 void LocalIdentity::SetFounding(Uid founding) {

@@ -42,6 +42,10 @@ class LocalIdentity {
   void SetHealth(Health health) { health_.store(health, std::memory_order_relaxed); }
   Health health() const { return health_.load(std::memory_order_relaxed); }
 
+  // A caller has had a view with this version. Only those with this side's present founding count.
+  void NoteSeen(const Uid& founding, uint64_t version);
+  uint64_t highest_seen() const { return highest_seen_.load(std::memory_order_relaxed); }
+
   // The peers that were refused at the hello in the last few minutes, oldest first, each once.
   std::vector<Refusal> RecentRefusals() const;
 
@@ -63,6 +67,7 @@ class LocalIdentity {
   std::vector<std::weak_ptr<Observer>> observers_;  // guarded by mutex_; the dead are swept out now and then
   size_t sweep_at_ = 0;                             // guarded by mutex_
   std::atomic<uint64_t> changes_ = 0;
+  std::atomic<uint64_t> highest_seen_ = 0;  // written under mutex_
   std::atomic<bool> founded_;
   std::atomic<Health> health_ = Health::kServing;
 };

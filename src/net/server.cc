@@ -1,6 +1,7 @@
 #include "net/server.h"
 
 #include <map>
+#include <sstream>
 
 #include "base/log.h"
 #include "base/metrics.h"
@@ -19,6 +20,28 @@ Callers::Who WhoIs(const Connection& connection, const Hello& hello) {
           .is_server = is_server};
 }
 
+// The series of tables and models are only for those whose rights cover all of them.
+std::string MetricsFor(const ModelScope& scope) {
+  std::string all = RenderMetrics();
+  if (scope.all()) return all;
+  std::string shown;
+  std::istringstream lines(all);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find("table=\"") == std::string::npos && line.find("model=\"") == std::string::npos)
+      shown += line + '\n';
+  }
+  return shown;
+}
+
+// So is the text of another caller's error, which may name any table.
+CallerList WithoutOthersErrors(CallerList list, const std::string& asker) {
+  for (CallerStatus& caller : list.callers) {
+    if (caller.name != asker && !caller.last_error.ok())
+      caller.last_error = {caller.last_error.code(), "the text needs rights to all models"};
+  }
+  return list;
+}
+
 // Of a read call that has not been parsed.
 size_t IdsIn(const Bytes& call) {
   if (call.size() < sizeof(ShardCallHeader)) return 0;
@@ -32,7 +55,8 @@ struct Responder::Loan {
       : connection(lender.shared_from_this()),
         header(request.header),
         arrived(request.arrived),
-        rights(lender.peer_rights()) {
+        rights(lender.peer_rights()),
+        founding(lender.peer().cluster.founding) {
     connection->Borrow(header.payload_bytes);
   }
   Loan(const Loan&) = delete;
@@ -43,6 +67,7 @@ struct Responder::Loan {
   FrameHeader header;
   Time arrived;
   Rights rights;
+  Uid founding;
 };
 
 Responder::Responder(Connection& connection, const Frame& request)
@@ -62,6 +87,8 @@ Rights Responder::rights() const { return loan_->rights; }
 
 const ModelScope& Responder::models() const { return loan_->connection->peer_models(); }
 
+const Uid& Responder::founding() const { return loan_->founding; }
+
 uint64_t Responder::connection_id() const { return reinterpret_cast<uintptr_t>(loan_->connection.get()); }
 
 std::string Responder::Who() const {
@@ -78,7 +105,7 @@ Server::Server(EventLoop& loop, Security security)
   GetGauge("sheaf_release_info" + Label("release", OwnRelease()), "1, for the release that is running.")
       .Set(1);
   Handle(kGetMetrics, kAnyRight, [](const Bytes&, const Responder& responder) {
-    responder.Send(Bytes::Copy(AsBytes(RenderMetrics())));
+    responder.Send(Bytes::Copy(AsBytes(MetricsFor(responder.models()))));
   });
   AddCallerRoutes();
   AllowUnfounded({kGetMetrics, kGetCallers, kReportLookups});
@@ -97,8 +124,13 @@ void Server::AddCallerRoutes() {
       waiting->push_back(responder);
       if (waiting->size() > 1) return;
       loop.After(kCallerWindow, [callers, waiting, mark = callers->MarkNow()] {
-        const Payload list = Encode(callers->ListSince(mark));
-        for (const Responder& asker : std::exchange(*waiting, {})) asker.Send(list);
+        const CallerList list = callers->ListSince(mark);
+        const Payload whole = Encode(list);
+        for (const Responder& asker : std::exchange(*waiting, {})) {
+          asker.models().all()
+              ? asker.Send(whole)
+              : asker.Reply(WithoutOthersErrors(list, asker.loan_->connection->peer_holder()));
+        }
       });
     });
   });

@@ -210,6 +210,17 @@ TEST_P(TransportTest, MetricsAreServed) {
   EXPECT_GE(FindMetric(AsText(*text), "test_total"), 1);
 }
 
+TEST_F(SecuredTest, TheMetricsOfTablesNeedRightsToAllModels) {
+  GetGauge("test_rows" + Label("table", "ads/secret"), "A test.").Set(1);
+  const TestServer server(SecurityOf(certificates_, "node"));
+  for (const std::string name : {"reader", "admin"}) {
+    const Result<Bytes> text =
+        BlockingRpc(SecurityOf(certificates_, name)).Call(server.address(), kGetMetrics, {}, kPatience);
+    ASSERT_TRUE(text.ok());
+    EXPECT_EQ(AsText(*text).find("ads/secret") != std::string::npos, name == "admin");
+  }
+}
+
 // The stalled caller asks for a gigabyte and reads nothing until it is released.
 TEST_P(TransportTest, ACallerThatStopsReadingHoldsLittleAndStallsNobody) {
   constexpr int kCalls = 1000;

@@ -23,6 +23,22 @@ bool IsDiskFailure(const Status& status) {
          (status.code() == Code::kNoSpace && status.message().find(kDiskIsFull) != std::string::npos);
 }
 
+bool IsStranger(const Catalog& catalog, const std::string& cluster_name, const NodeInfo& self,
+                const std::vector<std::string>& seeds) {
+  return cluster_name.empty() && catalog.stamp.published > 0 && !seeds.empty() &&
+         std::ranges::none_of(catalog.members, [&](const auto& member) {
+           const std::string& address = member.second.node.info.address;
+           return address == self.address || Lists(seeds, address);
+         });
+}
+
+Status StrangerError(const std::string& node) {
+  return Error(
+      Code::kUnavailable, node,
+      " has the disk of a cluster at other addresses: give it an empty one, or if this is that cluster, "
+      "give every server a `cluster` name");
+}
+
 std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,
                                         const std::vector<std::string>& second) {
   std::vector<std::string> all;

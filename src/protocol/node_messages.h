@@ -128,11 +128,17 @@ struct Heartbeat {
 
   uint64_t hold_after = 0;        // as it was last told
   uint32_t level = kLowestLevel;  // the highest of a catalog that it can read
-  uint64_t seen_by_readers = 0;   // as in RouterHeartbeat
+  bool is_stranger = false;       // as IsStranger says, and no seed has borne its catalog out
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
-               disk_failing_for, hold_after, level, seen_by_readers)
+               disk_failing_for, hold_after, level, is_stranger)
 };
+
+// Whether a disk with this catalog seems to have come from another cluster: the node's configuration names no
+// cluster, and the catalog has neither its address nor any of its seeds.
+bool IsStranger(const Catalog& catalog, const std::string& cluster_name, const NodeInfo& self,
+                const std::vector<std::string>& seeds);
+Status StrangerError(const std::string& node);
 
 // The addresses of both lists, in order, each once.
 std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,

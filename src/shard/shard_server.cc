@@ -184,6 +184,10 @@ void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLo
     if (type == kWriteRows && EventLoop::Current() == &store_loop_ && agent_.inlets().TryWrite(request)) {
       return responder.Send(Encode(Empty()));
     }
+    if (type == kGetView) {
+      if (const Result<GetViewRequest> asked = Decode<GetViewRequest>(request); asked.ok())
+        security_.identity().NoteSeen(responder.founding(), asked->known_version);
+    }
     // Loading threads take the lock of the agent's queue, so a serving thread keeps away from it.
     if (const std::optional<Bytes> view = type == kGetView ? agent_.TryView(request) : std::nullopt) {
       return responder.Send(*view);

@@ -44,6 +44,34 @@ TEST(RightsTest, EachCommandNeedsItsRight) {
   EXPECT_THAT(RunAs(cluster, reader, "status", {}), Prints(R"({"version": 1,)"));
 }
 
+TEST(RightsTest, TheAdminRightAloneChangesNoVersionOrDraft) {
+  TestCluster cluster({.shards = 1, .routers = 0});
+  ASSERT_OK(cluster->Up());
+  ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xa1)}), Succeeds());
+  ASSERT_THAT(cluster.Run("publish", {"--hold", cluster.WriteVersion(0xb2)}), Succeeds());
+  ASSERT_THAT(Sheaf({"certs", "--dir", cluster->CertsDir(), "--name", "operator", "--right", "admin"}),
+              Succeeds());
+  const std::string admin = Holder("certs/operator");
+  EXPECT_THAT(RunAs(cluster, admin, "discard", {"--version", "2"}), FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, admin, "rebalance", {}), FailsWith("permission_denied"));
+  EXPECT_THAT(cluster.Run("status"), Prints(R"("drafts": [])"));
+}
+
+TEST(RightsTest, ClientsWorksForAnyModelAndHidesOthersErrors) {
+  TestCluster cluster({.shards = 1, .routers = 0});
+  ASSERT_OK(cluster->Up());
+  ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xa1)}), Succeeds());
+  ASSERT_THAT(Sheaf({"certs", "--dir", cluster->CertsDir(), "--name", "search", "--right", "read", "--model",
+                     "search-*"}),
+              Succeeds());
+  ASSERT_THAT(cluster.Run("limit", {"reader", "--ids-per-s", "0"}), Succeeds());
+  ASSERT_TRUE(Eventually([&] {
+    std::ignore = RunAs(cluster, Holder("certs/reader"), "lookup", {"t=1"});
+    return testing::Value(cluster.Run("clients"), Prints(R"("last_error": {)"));
+  }));
+  EXPECT_THAT(RunAs(cluster, Holder("certs/search"), "clients", {}), Prints("needs rights to all models"));
+}
+
 TEST(RightsTest, ACallerWithoutThisClustersCertificateIsRefused) {
   TestCluster cluster({.shards = 1, .routers = 1});
   ASSERT_OK(cluster->Up());
