@@ -91,7 +91,10 @@ groups:
           summary: "Node {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit"
 
       - alert: SheafCorruptionFound
-        expr: increase(sheaf_shard_corruptions_total[1h]) > 0
+        # A counter whose first sample is 1 shows no increase.
+        expr: >-
+          increase(sheaf_shard_corruptions_total[1h]) > 0
+          or time() - (sheaf_shard_last_corruption_timestamp_seconds > 0) < 3600
         labels: {severity: ticket}
         annotations:
           summary: "Node {{ $labels.instance }} found damaged data on its disk"

@@ -154,6 +154,20 @@ tests:
           - exp_labels: {severity: ticket, instance: unlimited}
             exp_annotations: {summary: Node unlimited found damaged data on its disk}
 
+  - name: damage that a node found before its first scrape is noticed for an hour
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_shard_corruptions_total{instance="new"}', values: 1x70}
+      - {series: 'sheaf_shard_last_corruption_timestamp_seconds{instance="new"}', values: 1x70}
+      - {series: 'sheaf_shard_last_corruption_timestamp_seconds{instance="sound"}', values: 0x70}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: SheafCorruptionFound
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: new}
+            exp_annotations: {summary: Node new found damaged data on its disk}
+      - {eval_time: 65m, alertname: SheafCorruptionFound}
+
   - name: a certificate near its end is noticed
     interval: 1m
     input_series:

@@ -32,7 +32,7 @@ Status CatalogKeeper::TakeStored(Result<Catalog> catalog, bool synced) {
   }
   if (catalog.status().code() == Code::kNotFound) return {};
   if (catalog.status().code() == Code::kCorrupt) {
-    ShardMetrics::Get().corruptions.Add();
+    ShardMetrics::Get().CountDamage(1);
     context_.host.Warn(Cat("the stored catalog is damaged, and will be fetched again: ", catalog.status()));
     return {};
   }
@@ -188,7 +188,7 @@ void CatalogKeeper::Scrub() {
       },
       [this](const Status& status) {
         if (status.ok() || status.code() == Code::kOverloaded) return;
-        ShardMetrics::Get().corruptions.Add();
+        ShardMetrics::Get().CountDamage(1);
         context_.host.Warn(Cat("damage: the stored catalog will be written again: ", status));
         damaged_ = true;
         patches_.reset();

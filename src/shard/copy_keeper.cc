@@ -180,7 +180,7 @@ void CopyKeeper::RejectMismatched() {
     const std::optional<uint64_t> expected = duty.checksum();
     if (held == held_.end() || !expected || *expected == ShardChecksum(held->second)) continue;
     context_.host.Warn(Cat(Describe(duty.key), " differs from the catalog's, and will be fetched again"));
-    ShardMetrics::Get().corruptions.Add();
+    ShardMetrics::Get().CountDamage(1);
     wrong_copies_.insert(duty.key);
     held_.erase(held);
     ChangeStore([&store = store_, key = duty.key] { store.Reject(key); },

@@ -253,7 +253,7 @@ void NodeAgent::CheckMemoryAfterDisagreement() {
 
 void NodeAgent::OnDamage(const Damage& damage) {
   for (const std::string& finding : damage.findings) context_.host.Warn(Cat("damage: ", finding));
-  ShardMetrics::Get().corruptions.Add(damage.findings.size());
+  ShardMetrics::Get().CountDamage(damage.findings.size());
   holdings_->copies.Forget(damage.lost);
   damage.lost.empty() ? UpdateMetrics() : Reconcile();
 }

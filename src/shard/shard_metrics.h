@@ -10,6 +10,7 @@ struct ShardMetrics {
   Counter& refused_calls;
   Counter& rows_served;
   Counter& corruptions;
+  Gauge& last_corruption;
   Counter& repairs;
   Counter& repair_bytes;
   Counter& scrub_passes;
@@ -22,6 +23,8 @@ struct ShardMetrics {
   Gauge& disk_bytes;
 
   static const ShardMetrics& Get();
+
+  void CountDamage(uint64_t findings) const;
 };
 
 }  // namespace sheaf

@@ -34,7 +34,7 @@ Status Witness::Take(const Result<Record>& record) {
     return {};
   }
   if (record.status().code() == Code::kCorrupt) {
-    ShardMetrics::Get().corruptions.Add();
+    ShardMetrics::Get().CountDamage(1);
     context_.host.Warn(Cat("the witness record is damaged, so this counts as a new disk: ", record.status()));
   } else if (record.status().code() != Code::kNotFound) {
     return record.status();
@@ -67,7 +67,7 @@ void Witness::Scrub() {
       Lane::kCatalog, [&env = env_] { return ReadRecord(env).status(); },
       [this](const Status& status) {
         if (status.ok() || status.code() == Code::kOverloaded) return;
-        ShardMetrics::Get().corruptions.Add();
+        ShardMetrics::Get().CountDamage(1);
         context_.host.Warn(Cat("damage: the witness record will be written again: ", status));
         Write();
       });
