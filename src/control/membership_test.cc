@@ -87,6 +87,22 @@ TEST(Membership, ASpareReplacesADeadReplicaAfterTheDelay) {
   EXPECT_THAT(cluster.nodes["s0r1"].copies, IsEmpty());
 }
 
+TEST(Membership, AReleasedNodeThatStillHasItsCopyIsListedAgainWhenAReplicaLacksIt) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("spare");
+  cluster.nodes["s0r1"].running = false;
+  cluster.nodes["s0r1"].deletes = false;
+  cluster.Run(65s);
+  cluster.Restart("s0r1");
+  cluster.Run(2s);
+  ASSERT_THAT(cluster.Saved().Current()->released[0], ElementsAre("s0r1"));
+  cluster.nodes["spare"].running = false;
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], ElementsAre("s0r0", "spare", "s0r2", "s0r1"));
+  EXPECT_THAT(cluster.Saved().Current()->released[0], IsEmpty());
+}
+
 TEST(Membership, AShardMovesBackIntoAZoneThatReturns) {
   TestCluster cluster(1);
   for (auto& [name, node] : cluster.nodes) node.description.info.zone = name;

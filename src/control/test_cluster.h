@@ -24,6 +24,7 @@ struct FakeNode {
   bool stalled = false;        // it answers, but makes no copy
   bool stores_catalog = true;  // otherwise its disk lags
   bool repairing = false;      // while stalled, it says that a long repair is the cause
+  bool deletes = true;         // otherwise it keeps, and reports, the copies that it is released from
   bool syncs_witness = true;
   bool sends_catalogs = true;
   bool has_clients = false;
@@ -287,8 +288,9 @@ class TestCluster {
   void StepNode(FakeNode& node) {
     const std::string& name = node.description.info.name;
     if (node.stores_catalog && node.stored.stamp != node.known.stamp) node.stored = node.known;
-    std::erase_if(node.copies,
-                  [&](const auto& copy) { return MayDropCopy(node.stored, name, copy.first, copy.second); });
+    std::erase_if(node.copies, [&](const auto& copy) {
+      return node.deletes && MayDropCopy(node.stored, name, copy.first, copy.second);
+    });
     Heartbeat report;
     report.known = node.known.stamp;
     report.stored = node.stored.stamp;
@@ -306,6 +308,8 @@ class TestCluster {
       for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
         if (Lists(version.holders[shard], name))
           ReportCopy(node, version.manifest.identity, shard, {}, report);
+        if (!node.deletes && Lists(version.released[shard], name))
+          report.copies.push_back({version.manifest.identity, shard, CopyState::kWorking});
       }
     }
     for (const DraftRecord& draft : node.known.drafts) WorkOnDraft(node, draft, report);

@@ -10,6 +10,17 @@
 namespace sheaf {
 namespace {
 
+TEST(GuardedDisk, ShowsAReadThatHasNotReturned) {
+  MemoryEnv folder;
+  GuardedDisk disk(folder);
+  ASSERT_TRUE(WriteCheckedFile(disk, "list", "content").ok());
+  bool shown = false;
+  folder.on_read = [&] { shown = disk.OldestCall().has_value(); };
+  ASSERT_TRUE(ReadCheckedFile(disk, "list").ok());
+  EXPECT_TRUE(shown);
+  EXPECT_FALSE(disk.OldestCall().has_value());
+}
+
 TEST(GuardedDisk, RecordsCanGrowOnADiskThatSomethingElseKeepsFull) {
   MemoryEnv folder;
   ASSERT_TRUE(

@@ -1,6 +1,7 @@
 // A node's memory and disk depend on the versions that it holds, and not on how it came by them.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "store/test_util.h"
 
@@ -24,6 +25,24 @@ TEST(Footprint, ARestartLoadsWhatBranchesShareOnceThoughTheyParted) {
   node.Restart();
   EXPECT_TRUE(node.ServesAll());
   EXPECT_LT(node.store->usage().memory_bytes, before * 11 / 10);
+}
+
+// Slots and indexes come from elsewhere.
+size_t BytesFromMalloc() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+TEST(Footprint, ARestartDoesNotHoldATablesIdsBesideItsRows) {
+  constexpr size_t kShortRows = 200'000;
+  Node source;
+  ASSERT_OK(source.Publish(1, 0, {{"t", Fill(kReplace, 1, kShortRows, 1)}}));
+  Node node;
+  ASSERT_OK(Fetch(source, node, 1, 0, 20'000));
+  node.store.reset();
+  const size_t before = BytesFromMalloc();
+  size_t at_last_read = 0;
+  node.env.on_read = [&] { at_last_read = BytesFromMalloc(); };
+  node.Restart();
+  ASSERT_NE(node.store->Find(Key(1)), nullptr);
+  EXPECT_LT(at_last_read, before + 8 * kShortRows);
 }
 
 TEST(Footprint, TheSlotsThatLargeDeltasLeftServeDeltasAndRebuilds) {

@@ -49,6 +49,7 @@ class MemoryEnv::Reader final : public ReadableFile {
       : env_(env), name_(std::move(name)), inode_(std::move(inode)) {}
 
   Status Read(uint64_t offset, size_t size, void* out) override {
+    if (env_.on_read) env_.on_read();
     const std::scoped_lock lock(env_.mutex_);
     if (env_.reads_left_ == 0) return Error(env_.read_failure_, "cannot read ", name_);
     if (inode_->unreadable) return Error(Code::kIoError, "cannot read ", name_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -52,6 +53,9 @@ class MemoryEnv final : public Env {
 
   // While set, the file that has this name now cannot be read, under any name.
   void FailReadsOf(const std::string& name, bool fail);
+
+  // Each read calls it first, with no lock held. Set it while no file is being read.
+  std::function<void()> on_read;
 
   // Appends fail once all files together would exceed `bytes`. No value means no limit.
   void SetCapacity(std::optional<uint64_t> bytes);
