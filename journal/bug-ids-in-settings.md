@@ -18,8 +18,8 @@ short lists and of tokenizers are gone. The words that remain in `bystanders.cc`
 - Refusing every unread thing beside every table. A whole float table with IDs can lack nothing, so its logs and settings are harmless.
 - Refusing other complete tables too. `--table` would then be useless with a delta of many tables.
 
-**Cost.** Users add flags for `config.json`, a checkpoint's `epoch`, or an optimizer's state. A float32 list of deletes with a harmless
-name is still taken for a bias.
+**Cost.** Users add flags for `config.json`, a checkpoint's `epoch`, or an optimizer's state. In a delta, a bias needs one too: it looks like
+a list of deletes.
 
 **On the way.** I scanned 12,000 random layouts with the old code and the new, looking for any that had become accepted. Besides the spelling
 `LICENCE`, that found one kind: scales such as `more/user.lows.npy`, whose own name I had replaced with their folder's. It is refused again.

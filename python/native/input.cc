@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "input/listing.h"
+#include "input/markers.h"
 #include "input/part_names.h"
 #include "input/recorded_sums.h"
 #include "input/version_folder.h"
@@ -93,7 +94,7 @@ void Scan(Input& self, const Path& path, const std::map<std::string, uint8_t>& t
           std::set<std::string> skip) {
   const FolderOptions options{self.delta, PerTableOf<ElementType>(types), PerTableOf<uint32_t>(dims),
                               std::move(only), std::move(skip)};
-  Input scanned = *RunWithoutGil([&] { return ScanVersionFolder(path, options); });
+  Input scanned = *RunWithoutGil([&] { return ScanVersionFolder(path, options, Interrupted); });
   scanned.drop = std::move(self.drop);
   self = std::move(scanned);
 }
@@ -121,10 +122,15 @@ void Watch(Input& self, const Path& file) {
 
 std::set<Path> CheckSums(Input& self, const Paths& files, const Paths& folders,
                          const std::vector<std::string>& skip) {
-  RecordedSums sums =
-      *RunWithoutGil([&] { return CheckRecordedSums(files, folders, {skip.begin(), skip.end()}); });
+  RecordedSums sums = *RunWithoutGil(
+      [&] { return CheckRecordedSums(files, folders, {skip.begin(), skip.end()}, Interrupted); });
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
   return std::move(sums.records);
+}
+
+void CheckMarkers(const Paths& files, const Paths& folders, const std::vector<std::string>& skip) {
+  std::ignore =
+      RunWithoutGil([&] { return CheckMarkersAreLast(files, folders, {skip.begin(), skip.end()}); });
 }
 
 void PassOver(Input& self, const Paths& entries, const std::string& reason) {
@@ -184,6 +190,7 @@ void BindInput(nb::module_& module) {
       .def("publish", Publish)
       .def("verify", Verify, nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
 
+  module.def("check_markers", CheckMarkers);
   module.def("check_all_parts_present", CheckParts);
   module.def("words_of", [](const Path& name) {
     const Words words = WordsOf(name.native());

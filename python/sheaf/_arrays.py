@@ -119,6 +119,20 @@ def _as_id(value: Any) -> int:
     return number % 2**64
 
 
+def _check_plain(vectors: ArrayLike) -> None:
+    """NumPy would fill the nulls of an Arrow or Polars object, and widen the columns of a mixed frame."""
+    if isinstance(vectors, list | tuple):
+        return
+    types = [vectors.dtype] if hasattr(vectors, "dtype") else list(getattr(vectors, "dtypes", [None]))
+    # TensorFlow's types are not NumPy's, but each stands for one.
+    plain = all(isinstance(each, np.dtype) or hasattr(each, "as_numpy_dtype") for each in types)
+    if not plain or len({*types}) > 1:
+        raise InvalidArgumentError(
+            f"this {type(vectors).__name__} may have nulls or values of several types, and Sheaf converts "
+            "nothing: pass a NumPy array"
+        )
+
+
 def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[np.uint8], int, ElementType]:
     """The bytes of a matrix, little-endian and row by row, with its dimension and element type.
 
@@ -133,6 +147,7 @@ def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[n
         bits = {1: torch.int8, 2: torch.int16}.get(tensor.element_size(), tensor.dtype)
         array = tensor.view(bits).numpy()
     else:
+        _check_plain(vectors)
         array = _as_array(vectors)
         found = array.dtype.name
     if array.ndim != 2:

@@ -2,8 +2,9 @@
 
 import contextlib
 import os
+import threading
 from collections.abc import Generator, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -46,6 +47,7 @@ class ParquetFiles:
         self._others = OtherColumns((table.id_column, table.vector_column), table._skips)
         self.origin = str(table.path)
         self.parts: list[Path] = []  # those with rows
+        self._by_position: list[Path] = []  # those whose IDs are a range
         self.rows = 0
         self.dim = 0
         self.dtype: ElementType = "float32"
@@ -62,17 +64,22 @@ class ParquetFiles:
         check_complete(self._folder, row_groups, counted=table.expected_rows is not None)
         self._check_by_products(opened.delta)
         used = opened.check_sums(self._folder.parts, self._folder.folders, table._patterns())
+        _native.check_markers(self._folder.parts, self._folder.folders, table._patterns())
         unused = [entry for entry in self._folder.not_data if Path(os.path.abspath(entry)) not in used]
         opened.pass_over(unused + self._folder.by_products, "not data")
+        opened.pass_over(self._by_position, "whether the rows are still in the order of their pandas index")
         opened.pass_over(sorted(self._others.names), f"other columns of table {name!r}")
 
     def chunks(self) -> Iterator[Chunk]:
         """Each is decoded while the caller sends the one before."""
-        with contextlib.closing(self._decode()) as decoded, ThreadPoolExecutor(1) as reader:
-            ahead = reader.submit(lambda: next(decoded, None))
-            while (chunk := ahead.result()) is not None:
-                ahead = reader.submit(lambda: next(decoded, None))
-                yield chunk
+        with contextlib.closing(self._decode()) as decoded:
+            ahead = _read_ahead(decoded)
+            try:
+                while (chunk := ahead.result()) is not None:
+                    ahead = _read_ahead(decoded)
+                    yield chunk
+            finally:
+                wait([ahead])
 
     def _check_by_products(self, delta: bool) -> None:
         entries = self._folder.by_products
@@ -120,12 +127,20 @@ class ParquetFiles:
                 f"the index {self._id_column!r} is stored as a range of {len(ids)} IDs, for "
                 f"{file.metadata.num_rows} rows: save it as a column, with index=True"
             )
+        # It also survives when the threads of write_dataset put the batches into another order.
+        if ids is not None and file.metadata.num_row_groups > 1:
+            raise InvalidArgumentError(
+                f"the index {self._id_column!r} is stored only as a range, and nothing shows that the "
+                "row groups are in its order: save it as a column, with index=True"
+            )
         return ids
 
     def _add(self, part: Path, file: Any) -> None:
         schema = file.schema_arrow
         if self._range_index(file) is None:
             _check_id_type(_type_of(schema, self._id_column, "id_column"))
+        else:
+            self._by_position.append(part)
         dtype = self._element_type(_type_of(schema, self._vector_column, "vector_column"))
         if not self.parts:
             first = _lists(next(file.iter_batches(1, columns=[self._vector_column]))[0])
@@ -173,6 +188,23 @@ class ParquetFiles:
         _refuse_nulls(values, "value of the vector", first_row, self.dim)
         vectors: NDArray[Any] = values.to_numpy().astype(self.dtype, copy=False)
         return vectors.reshape(len(column), self.dim)
+
+
+def _read_ahead(chunks: Iterator[Chunk]) -> Future[Chunk | None]:
+    """Not with an executor, which takes no work once the main thread has returned."""
+    ahead: Future[Chunk | None] = Future()
+
+    def read() -> None:
+        try:
+            ahead.set_result(next(chunks, None))
+        except BaseException as error:
+            ahead.set_exception(error)
+
+    try:
+        threading.Thread(target=read).start()
+    except RuntimeError:  # Some releases of Python start no thread by then either.
+        read()
+    return ahead
 
 
 @contextlib.contextmanager

@@ -5,9 +5,9 @@ import itertools
 import json
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -16,8 +16,27 @@ from sheaf import _native
 from sheaf._parquet_folder import ParquetFolder, without_random
 from sheaf.errors import InvalidArgumentError
 
-# The rows and bytes of each row group that has rows.
-RowGroups: TypeAlias = list[tuple[int, int]]
+
+class RowGroup(NamedTuple):
+    """What a footer says of a row group that has rows."""
+
+    rows: int
+    bytes: int
+    packed_bytes: tuple[int, ...]  # of each column
+    ranges: tuple[str, ...]  # the least and greatest value of each column, or "" if they are not recorded
+
+    @classmethod
+    def of(cls, group: Any) -> "RowGroup":
+        columns = [group.column(number) for number in range(group.num_columns)]
+        ranges = (
+            repr((known.min_raw, known.max_raw)) if known is not None and known.has_min_max else ""
+            for known in (column.statistics for column in columns)
+        )
+        packed = (column.total_compressed_size for column in columns)
+        return cls(group.num_rows, group.total_byte_size, tuple(packed), tuple(ranges))
+
+
+RowGroups: TypeAlias = list[RowGroup]
 
 _COUNTED_NAME = re.compile(r"(?P<stem>.*?)(?<!\d)(?P<number>\d{1,9})[-_]?of[-_]?(?P<count>\d{1,9})(?!\d)")
 # Names that count from 0 with no gap.
@@ -34,7 +53,18 @@ _CRC_NAME = re.compile(r"\.(?P<part>[^._].*)\.crc")
 
 def row_groups_of(footer: Any) -> RowGroups:
     groups = map(footer.row_group, range(footer.num_row_groups))
-    return [(group.num_rows, group.total_byte_size) for group in groups if group.num_rows]
+    return [RowGroup.of(group) for group in groups if group.num_rows]
+
+
+def _agree(recorded: Iterable[RowGroup], found: Iterable[RowGroup]) -> bool:
+    """Each day's embeddings have the same sizes, but other values."""
+    return all(
+        one is not None
+        and other is not None
+        and one[:3] == other[:3]
+        and all(a == b for a, b in zip(one.ranges, other.ranges, strict=True) if a and b)
+        for one, other in itertools.zip_longest(sorted(recorded), sorted(found))
+    )
 
 
 def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], counted: bool) -> None:
@@ -96,13 +126,11 @@ def _check_summary(summary: Path, top: Path, row_groups: Mapping[Path, RowGroups
     listed: dict[Path, RowGroups] = collections.defaultdict(list)
     for group in map(footer.row_group, range(footer.num_row_groups)):
         if group.num_rows:
-            listed[base / (group.column(0).file_path or "")].append((group.num_rows, group.total_byte_size))
+            listed[base / (group.column(0).file_path or "")].append(RowGroup.of(group))
 
     if not all(part.is_relative_to(base) and part != base for part in listed):
         # Its writer gave no paths, or those of another place.
-        if base.is_relative_to(top) and sorted(row_groups_of(footer)) != sorted(
-            itertools.chain(*found.values())
-        ):
+        if base.is_relative_to(top) and not _agree(row_groups_of(footer), itertools.chain(*found.values())):
             raise InvalidArgumentError(f"{summary} lists other row groups than the parts have")
         return base == top
     for part in sorted(found.keys() | {part for part in listed if part.is_relative_to(top)}):
@@ -110,7 +138,7 @@ def _check_summary(summary: Path, top: Path, row_groups: Mapping[Path, RowGroups
             raise InvalidArgumentError(f"{part} is not listed in {summary}; is it left from another export?")
         if not part.exists():
             raise InvalidArgumentError(f"{part} is missing, though {summary} lists it")
-        if part in read and sorted(read[part]) != sorted(listed[part]):
+        if part in read and not _agree(listed[part], read[part]):
             raise InvalidArgumentError(
                 f"{part} differs from what {summary} records; is it of another export?"
             )

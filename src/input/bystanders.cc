@@ -111,6 +111,8 @@ class Suspicion {
       const bool is_column = layout.scalar.is_integer() && layout.columns() == 1;
       return other.role == nullptr || is_column || HasValueForEachRow(layout);
     }
+    // Deletes may be of any number.
+    if (delta_ && layout.shape.size() == 1) return true;
     return IsFlat(layout) && (HasValueForEachRow(layout) || SpeaksOfIds(words) || SpeaksOfOffsets(words));
   }
 

@@ -139,6 +139,8 @@ bool IsTensorFile(const fs::path& file) {
 
 bool IsCheckpointFile(const fs::path& file) { return IsTensorFile(file) || IsIndex(file); }
 
+bool IsIndexOfFiles(const fs::path& file) { return IsIndex(file) || IsTorchIndex(file); }
+
 bool IsTorchCheckpointFile(const fs::path& file) {
   return IsTorchFile(file) || IsTorchIndex(file) || IsDistributedCheckpointFile(file);
 }
@@ -156,7 +158,7 @@ Result<Checkpoint> ReadCheckpoint(std::span<const fs::path> files, FileWatch& wa
     for (const auto& [key, value] : file.notes) notes.try_emplace(key, path, value);
   }
   for (const fs::path& path : files) {
-    if (!IsIndex(path) && !IsTorchIndex(path)) continue;
+    if (!IsIndexOfFiles(path)) continue;
     SHEAF_ASSIGN(const Notes more, CheckIndex(path, checkpoint.arrays));
     for (const auto& [key, value] : more) notes.try_emplace(key, path, value);
   }

@@ -15,6 +15,8 @@ namespace sheaf {
 bool IsTensorFile(const std::filesystem::path& file);
 // That, or an index such as model.safetensors.index.json.
 bool IsCheckpointFile(const std::filesystem::path& file);
+// model.safetensors.index.json, pytorch_model.bin.index.json or the like.
+bool IsIndexOfFiles(const std::filesystem::path& file);
 // A file of torch.save or torch.distributed.checkpoint, or pytorch_model.bin.index.json.
 bool IsTorchCheckpointFile(const std::filesystem::path& file);
 

@@ -32,36 +32,6 @@ bool CoverExactly(const std::vector<ArrayPiece>& pieces, const ArrayLayout& whol
   return std::ranges::all_of(corners, [](const auto& corner) { return corner.second == 0; });
 }
 
-// Nothing in the pieces says which save they are of, but .metadata is written last. So a file that is newer
-// is of a later save, unless the folder is a copy, whose files were made one straight after another.
-Status CheckNoneIsOfLaterSave(const fs::path& metadata, const FileStamp& finished,
-                              const std::map<std::string, FileStamp>& files) {
-  constexpr int64_t kLongestPauseNs = 3'000'000'000;
-  constexpr int64_t kSlowestCopyNsPerByte = 100;
-  std::multimap<int64_t, std::pair<std::string, int64_t>> newer;  // By when it was begun.
-  for (const auto& [name, stamp] : files) {
-    if (stamp.modified_ns <= finished.modified_ns) continue;
-    // A copy that keeps the time of the last change is made after that time.
-    const bool known = stamp.created_ns != 0 && stamp.created_ns <= stamp.modified_ns;
-    const int64_t copying =
-        static_cast<int64_t>(std::min<uint64_t>(stamp.bytes, uint64_t{1} << 50)) * kSlowestCopyNsPerByte;
-    const int64_t begun =
-        known ? stamp.created_ns : std::max(finished.modified_ns, stamp.modified_ns - copying);
-    newer.emplace(begun, std::pair(name, stamp.modified_ns));
-  }
-  int64_t busy_until = finished.modified_ns;
-  for (const auto& [begun, file] : newer) {
-    if (begun < finished.modified_ns || begun - kLongestPauseNs > busy_until) {
-      return Invalid(
-          metadata.parent_path() / file.first, " was written after ", metadata,
-          ", so it may be of a later save that did not finish. If the folder is a whole copy of one "
-          "checkpoint, touch .metadata, or upload it again");
-    }
-    busy_until = std::max(busy_until, file.second);
-  }
-  return {};
-}
-
 class MetadataReader {
  public:
   MetadataReader(fs::path path, std::map<std::string, FileStamp> files)
@@ -205,8 +175,8 @@ Result<std::vector<ArrayFile>> ReadDistributedCheckpoint(std::span<const fs::pat
   SHEAF_ASSIGN(const std::string bytes, metadata->ReadText(0, metadata->stamp().bytes));
   const Result<Pickle> pickle = Pickle::Parse(bytes);
   if (!pickle.ok()) return pickle.status().Within(metadata->path().string());
-  SHEAF_ASSIGN(std::vector<ArrayFile> arrays, MetadataReader(metadata->path(), data).Read(pickle->root()));
-  SHEAF_TRY(CheckNoneIsOfLaterSave(metadata->path(), metadata->stamp(), data));
+  SHEAF_ASSIGN(std::vector<ArrayFile> arrays,
+               MetadataReader(metadata->path(), std::move(data)).Read(pickle->root()));
   for (ArrayFile& array : arrays) {
     if (array.path == metadata->path()) array.stamp = metadata->stamp();
   }

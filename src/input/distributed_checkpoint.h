@@ -14,8 +14,7 @@ namespace sheaf {
 bool IsDistributedCheckpointFile(const std::filesystem::path& file);
 
 // Everything in the checkpoint whose files are among `files`, which may be nothing. A tensor that its pieces
-// do not cover exactly gets an objection. Fails if a file is missing, short, or of another checkpoint or
-// save.
+// do not cover exactly gets an objection. Fails if a file is missing, short, or left from another checkpoint.
 Result<std::vector<ArrayFile>> ReadDistributedCheckpoint(std::span<const std::filesystem::path> files,
                                                          FileWatch& watch);
 

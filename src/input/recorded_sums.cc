@@ -10,6 +10,7 @@
 #include <optional>
 #include <sstream>
 
+#include "base/clock.h"
 #include "input/export_format.h"
 #include "input/file_digest.h"
 #include "input/not_data.h"
@@ -20,6 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kPollPeriod = 100ms;
 constexpr size_t kBlockBytes = size_t{256} << 10;
 constexpr uint64_t kMaxListBytes = uint64_t{256} << 20;
 constexpr const char* kHexDigits = "0123456789abcdefABCDEF";
@@ -65,7 +67,9 @@ bool HasDigest(std::string_view line) {
 // Reads a file from its start. After a failure it is at its end.
 class Stream {
  public:
-  explicit Stream(const fs::path& path) : file_(OpenDataFile(path)), status_(file_.status()) {}
+  // `poll` is called before each read, and may fail it.
+  Stream(const fs::path& path, std::function<Status()> poll)
+      : file_(OpenDataFile(path)), poll_(std::move(poll)), status_(file_.status()) {}
 
   const Status& status() const { return status_; }
   bool has_more() const { return status_.ok() && (next_ < block_.size() || read_ < (*file_)->stamp().bytes); }
@@ -84,12 +88,14 @@ class Stream {
  private:
   void Fill() {
     block_.resize(std::min<uint64_t>(kBlockBytes, (*file_)->stamp().bytes - read_));
-    status_ = (*file_)->Read(read_, std::as_writable_bytes(std::span(block_)));
+    status_ = poll_();
+    if (status_.ok()) status_ = (*file_)->Read(read_, std::as_writable_bytes(std::span(block_)));
     read_ += block_.size();
     next_ = 0;
   }
 
   Result<std::unique_ptr<InputFile>> file_;
+  std::function<Status()> poll_;
   Status status_;
   uint64_t read_ = 0;
   std::string block_;
@@ -137,8 +143,8 @@ fs::path SubjectOf(const fs::path& record) {
 class SumChecker {
  public:
   SumChecker(const std::vector<fs::path>& files, const std::vector<fs::path>& folders,
-             const std::set<std::string>& skip)
-      : skip_(skip) {
+             const std::set<std::string>& skip, const std::function<bool()>& interrupted)
+      : skip_(skip), interrupted_(interrupted) {
     for (const fs::path& file : files) {
       files_[RealPath(file)].push_back(file);
       file_names_.insert(file.filename());
@@ -172,9 +178,15 @@ class SumChecker {
 
  private:
   static Status Advise(const fs::path& record, const Status& failure) {
-    if (failure.ok()) return {};
+    if (failure.ok() || failure.code() == Code::kCancelled) return failure;
     return Error(failure.code(), failure.message(), ". To publish without that check, give ",
                  SkipFlag(record.filename().string()));
+  }
+
+  Status Poll() {
+    if (!interrupted_ || Now() < next_poll_) return {};
+    next_poll_ = Now() + kPollPeriod;
+    return interrupted_() ? Error(Code::kCancelled, "interrupted") : Status();
   }
 
   Result<std::set<fs::path>> FindRecords() {
@@ -238,7 +250,7 @@ class SumChecker {
   }
 
   Status CheckCrcs(const fs::path& record) {
-    Stream sums(record);
+    Stream sums(record, [this] { return Poll(); });
     const bool has_magic = sums.Take(kCrcMagic.size()) == kCrcMagic;
     const uint32_t step = BigEndian(sums.Take(sizeof(uint32_t)));
     // Hadoop ignores any other, too.
@@ -297,7 +309,7 @@ class SumChecker {
   Status CheckFile(const fs::path& record, const fs::path& file,
                    const std::function<bool(Stream&)>& matches) {
     if (const auto read = files_.find(RealPath(file)); read != files_.end()) {
-      Stream data(read->second[0]);
+      Stream data(read->second[0], [this] { return Poll(); });
       const bool same = matches(data);
       SHEAF_TRY(data.status());
       if (!same)
@@ -316,6 +328,8 @@ class SumChecker {
   }
 
   const std::set<std::string>& skip_;
+  const std::function<bool()>& interrupted_;
+  Time next_poll_;
   std::map<fs::path, std::vector<fs::path>> files_;  // With the caller's names for each.
   std::set<std::string> file_names_;
   std::set<fs::path> folders_;
@@ -335,8 +349,9 @@ bool IsChecksumFile(const fs::path& file) {
 
 Result<RecordedSums> CheckRecordedSums(const std::vector<fs::path>& files,
                                        const std::vector<fs::path>& folders,
-                                       const std::set<std::string>& skip) {
-  return SumChecker(files, folders, skip).Run();
+                                       const std::set<std::string>& skip,
+                                       const std::function<bool()>& interrupted) {
+  return SumChecker(files, folders, skip, interrupted).Run();
 }
 
 }  // namespace sheaf

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,8 +27,10 @@ struct RecordedSums {
 //
 // Reads each of `files` that has a checksum, and fails if it differs. Also fails if a file under `folders`
 // has a checksum, could be data, and is missing; and if checksums that may be the input's cannot be read.
+// If `interrupted` is set, it is asked several times a second, and a yes fails this with kCancelled.
 Result<RecordedSums> CheckRecordedSums(const std::vector<std::filesystem::path>& files,
                                        const std::vector<std::filesystem::path>& folders,
-                                       const std::set<std::string>& skip);
+                                       const std::set<std::string>& skip,
+                                       const std::function<bool()>& interrupted);
 
 }  // namespace sheaf

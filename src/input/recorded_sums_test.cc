@@ -86,6 +86,11 @@ TEST_F(RecordedSumsTest, AListThatIsCutShortIsRefused) {
   }
 }
 
+TEST_F(RecordedSumsTest, TheCheckCanBeInterrupted) {
+  out_.Put("day1/SHA256SUMS", List(""));
+  EXPECT_EQ(ScanVersionFolder(Path("day1"), {}, [] { return true; }).status().code(), Code::kCancelled);
+}
+
 TEST_F(RecordedSumsTest, AListThatCannotBeReadFailsTheScan) {
   fs::create_symlink("nowhere", Path("SHA256SUMS"));
   EXPECT_THAT(Scan("day1"), HasSubstr("--skip SHA256SUMS"));

@@ -30,7 +30,8 @@ FileStamp StampFrom(const struct statx& info) {
   return {.identity = Cat(info.stx_ino),
           .bytes = info.stx_size,
           .modified_ns = NanosOf(info.stx_mtime),
-          .created_ns = (info.stx_mask & STATX_BTIME) != 0 ? NanosOf(info.stx_btime) : 0};
+          .created_ns = (info.stx_mask & STATX_BTIME) != 0 ? NanosOf(info.stx_btime) : 0,
+          .changed_ns = NanosOf(info.stx_ctime)};
 }
 
 bool Describe(const Fd& file, struct statx& info) {

@@ -22,6 +22,7 @@ struct FileStamp {
   uint64_t bytes = 0;
   int64_t modified_ns = 0;
   int64_t created_ns = 0;  // 0 if the storage does not say.
+  int64_t changed_ns = 0;  // Unlike `modified_ns`, no copy can set it back. 0 in S3.
 
   bool operator==(const FileStamp&) const = default;
 };

@@ -6,6 +6,7 @@
 #include "input/checkpoint.h"
 #include "input/export_format.h"
 #include "input/listing.h"
+#include "input/markers.h"
 #include "input/not_data.h"
 #include "input/recorded_sums.h"
 #include "input/table_choice.h"
@@ -343,19 +344,14 @@ Status CheckBystanders(const Bystanders& bystanders, const PartsByTable& found, 
   return bystanders.CheckNoneBelongsTo(chosen, input.delta, read);
 }
 
-// Holds the files to the checksums beside them. Those that have none must show by themselves that they are
-// whole.
-Status CheckSums(const PartsByTable& found, const FolderOptions& options, Bystanders& bystanders,
-                 Input& input) {
-  SHEAF_ASSIGN(const RecordedSums sums,
-               CheckRecordedSums(input.watch.files(), input.watch.folders(), options.skip));
-  bystanders.MarkUsed(sums.records);
-  input.passed_over = sums.notices;
+// A file that has no checksum must show by itself that it is whole.
+Status CheckFilesWithoutSums(const PartsByTable& found, const RecordedSums& sums,
+                             const FolderOptions& options, FileWatch& watch) {
   const ArrayFile* of_partial_export = nullptr;
   ForEachArray(found, [&](const ArrayFile& array) {
     if (sums.matched.contains(array.path)) return;
     if (array.exported && of_partial_export == nullptr) of_partial_export = &array;
-    if (!array.layout.crc && !array.pieces) input.watch.RequireNoHole(array.path);
+    if (!array.layout.crc && !array.pieces) watch.RequireNoHole(array.path);
   });
   if (of_partial_export == nullptr || MatchesAny(options.skip, std::string(kExportSums))) return {};
   return Error(Code::kInvalidArgument, of_partial_export->path, " is of an export, but no ", kExportSums,
@@ -365,7 +361,8 @@ Status CheckSums(const PartsByTable& found, const FolderOptions& options, Bystan
 
 }  // namespace
 
-Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& options) {
+Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& options,
+                                const std::function<bool()>& interrupted) {
   Input input{.delta = options.delta};
   Bystanders bystanders(options.skip);
   TableFinder finder(path, options, input.watch, bystanders);
@@ -380,7 +377,12 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   SHEAF_TRY(CheckBystanders(bystanders, found, input));
   SHEAF_TRY(CheckDeclarations(input.tables, options));
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
-  SHEAF_TRY(CheckSums(found, options, bystanders, input));
+  SHEAF_ASSIGN(const RecordedSums sums,
+               CheckRecordedSums(input.watch.files(), input.watch.folders(), options.skip, interrupted));
+  bystanders.MarkUsed(sums.records);
+  input.passed_over = sums.notices;
+  SHEAF_TRY(CheckFilesWithoutSums(found, sums, options, input.watch));
+  SHEAF_TRY(CheckMarkersAreLast(input.watch.files(), input.watch.folders(), options.skip));
   input.meta = finder.meta();
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
   return input;

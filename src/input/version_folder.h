@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/status.h"
 #include "input/input.h"
@@ -11,7 +12,9 @@
 namespace sheaf {
 
 // Reads and checks every header under `path`, a folder or one file of tensors, and no rows. The tables are
-// sorted by name, and there is at least one.
-Result<Input> ScanVersionFolder(const std::filesystem::path& path, const FolderOptions& options);
+// sorted by name, and there is at least one. Files that have checksums are read whole, and `interrupted` is
+// asked meanwhile, if it is set.
+Result<Input> ScanVersionFolder(const std::filesystem::path& path, const FolderOptions& options,
+                                const std::function<bool()>& interrupted = {});
 
 }  // namespace sheaf

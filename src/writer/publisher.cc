@@ -58,7 +58,7 @@ class ClusterPublisher final : public Publisher {
                                   const std::vector<std::string>& drop) override {
     Input input;
     if (!path.empty() || drop.empty()) {
-      SHEAF_ASSIGN(input, ScanVersionFolder(path, folder));
+      SHEAF_ASSIGN(input, ScanVersionFolder(path, folder, link_->options().interrupted));
     }
     input.drop = drop;
     return Publish(input, options);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <future>
 #include <random>
+#include <stop_token>
 #include <thread>
 
 #include "base/bytes.h"
@@ -100,15 +102,29 @@ class TableChecker {
     rows_.resize(ids.size() * served_.shape.row_bytes());
     statuses_.resize(ids.size());
     const auto length = static_cast<uint32_t>(ids.size());
-    const Request request{
-        .tables = {&served_.name, 1}, .lengths = {&length, 1}, .ids = ids, .deadline = kLookupDeadline};
+    const std::stop_source stop;
+    const Request request{.tables = {&served_.name, 1},
+                          .lengths = {&length, 1},
+                          .ids = ids,
+                          .deadline = kLookupDeadline,
+                          .cancel = stop.get_token()};
     for (int attempt = 1;; ++attempt) {
-      if (options_.interrupted && options_.interrupted()) return Error(Code::kCancelled, "interrupted");
-      Status status = snapshot_.Lookup(request, Output{.rows = rows_, .statuses = statuses_}).status();
+      if (IsInterrupted()) return Error(Code::kCancelled, "interrupted");
+      const auto outcome = std::make_shared<std::promise<Status>>();
+      std::future<Status> ended = outcome->get_future();
+      snapshot_.LookupAsync(
+          request, Output{.rows = rows_, .statuses = statuses_},
+          [outcome](const Result<Outcome>& result) { outcome->set_value(result.status()); });
+      while (ended.wait_for(kRetryPause) != std::future_status::ready) {
+        if (IsInterrupted()) stop.request_stop();
+      }
+      Status status = ended.get();
       if (!WorthRetrying(status.code()) || attempt == kLookupAttempts) return status;
       std::this_thread::sleep_for(kRetryPause);
     }
   }
+
+  bool IsInterrupted() const { return options_.interrupted && options_.interrupted(); }
 
   void Note(uint64_t& count, uint64_t id, std::string_view what, std::string_view source) {
     ++count;
@@ -172,6 +188,7 @@ Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
                Client::Connect({.cluster = target.cluster,
                                 .path = target.through_routers ? LookupPath::kRouters : LookupPath::kDirect,
                                 .reports_traffic = false,
+                                .interrupted = options.interrupted,
                                 .model = target.model}));
   Verification result{.version = target.version.value_or(0)};
   if (!target.version) {

@@ -31,7 +31,7 @@ struct VerifyOptions {
   uint64_t ids_per_pass = uint64_t{64} << 20;
   // Gets the input's notices, and how many rows and deletes have been checked.
   std::function<void(const Progress&)> on_progress;
-  // Polled between lookups. If it returns true, verifying fails with kCancelled.
+  // Polled several times a second. If it returns true, verifying fails with kCancelled.
   std::function<bool()> interrupted;
 };
 

@@ -80,6 +80,41 @@ TEST(VerifyTest, ADeltaAllowsOtherRowsButNotItsDeletedOnes) {
   EXPECT_EQ(Verify(folder, {{5, "aa"}}, /*delta=*/true).not_deleted, 1);
 }
 
+// Ends a lookup only when it is cancelled, or else at once if it cannot be.
+class SilentSnapshot final : public Reader, Answer {
+ public:
+  void LookupAsync(const Request& request, AnswerCallback done) override {
+    asked = true;
+    if (!request.cancel.stop_possible()) return done(*this);
+    on_cancel_.emplace(request.cancel, [this, done = std::move(done)] {
+      status_ = Error(Code::kCancelled, "cancelled");
+      done(*this);
+    });
+  }
+  Result<VersionInfo> Describe() override { return VersionInfo{.version = 1, .tables = {{"t", kPair, 1}}}; }
+
+  bool asked = false;
+
+ private:
+  const Status& status() const override { return status_; }
+  uint64_t version() const override { return 1; }
+  bool complete() const override { return false; }
+  std::span<const TableShape> shapes() const override { return {}; }
+  size_t row_bytes() const override { return 0; }
+  Result<LookupStats> CopyTo(std::span<std::byte>, std::span<RowStatus>) const override { return status_; }
+
+  Status status_ = Error(Code::kInternal, "it would have waited for its deadline");
+  std::optional<std::stop_callback<std::function<void()>>> on_cancel_;
+};
+
+TEST(VerifyTest, AnInterruptEndsALookupThatIsWaiting) {
+  Folder folder;
+  const Input input = *ScanVersionFolder(folder.Put("t/vectors.npy", PairsNpy("aa")).path(), {});
+  SilentSnapshot snapshot;
+  EXPECT_EQ(VerifyTables(snapshot, input, {.interrupted = [&] { return snapshot.asked; }}).status().code(),
+            Code::kCancelled);
+}
+
 TEST(VerifyTest, AnAbsentTableOrAnotherShapeIsADifference) {
   EXPECT_THAT(Verify(Folder().Put("u/vectors.npy", PairsNpy("aa")), {}).problems,
               ElementsAre(HasSubstr("no such table")));

@@ -152,7 +152,7 @@ def test_a_piece_of_a_later_save_is_refused(cluster: Cluster, table: str, saved:
     def set_time(file: Path, seconds: int) -> None:
         os.utime(file, (seconds, seconds))
 
-    # Written again in place, however soon. Only a file system that records when a file was made shows that.
+    # Written again in place. Only a file system that records when a file was made shows that.
     set_time(folder / ".metadata", finished := 2**32)
     set_time(pieces[0], finished + (1 if made else 60))
     assert f"{FIRST} was written after" in refusal(cluster, folder, f"{table}=uneven", skip=UNREAD)
@@ -165,6 +165,15 @@ def test_a_piece_of_a_later_save_is_refused(cluster: Cluster, table: str, saved:
     set_time(pieces[0], 1060)
     set_time(folder / ".metadata", 1010)
     assert f"{FIRST} was written after" in refusal(cluster, folder, f"{table}=uneven", skip=UNREAD)
+
+
+@pytest.mark.xfail(strict=True, reason="only the times showed it, and the copy has lost them")
+def test_a_plain_copy_of_two_saves_is_refused(cluster: Cluster, table: str, saved: Path) -> None:
+    os.utime(saved / "distributed" / FIRST)
+    (copy := saved / "copy").mkdir()
+    for file in sorted((saved / "distributed").iterdir(), reverse=True):
+        shutil.copyfile(file, copy / file.name)
+    refusal(cluster, copy, f"{table}=keyed")
 
 
 def test_a_sharded_state_dict_is_held_to_its_index(cluster: Cluster, table: str, saved: Path) -> None:

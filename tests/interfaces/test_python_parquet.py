@@ -1,3 +1,5 @@
+import os
+import sys
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -8,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import sheaf
-from tests.interfaces.support import DEADLINE_MS, Cluster
+from tests.interfaces.support import DEADLINE_MS, Cluster, run
 
 FLOATS = pa.list_(pa.float32())
 BAD_PART = "part-00001.snappy.parquet"
@@ -25,6 +27,7 @@ def folder(tmp_path: Path) -> Path:
     """A finished Spark output with one good part."""
     write_part(tmp_path / "part-00000.snappy.parquet", [1, -1], [[1, 2], [3, 4]])
     (tmp_path / "_SUCCESS").touch()
+    os.utime(tmp_path / "_SUCCESS", (2**32, 2**32))  # After whatever a test adds.
     return tmp_path
 
 
@@ -129,3 +132,38 @@ def test_an_incomplete_folder_is_refused(cluster: Cluster, table: str, folder: P
     (folder / "_SUCCESS").unlink()
     refused(folder, "_SUCCESS")
     refused(folder / "absent", "no such")
+
+
+def test_a_thread_publishes_after_the_main_one_has_returned(
+    cluster: Cluster, table: str, folder: Path
+) -> None:
+    program = """
+import sys, threading, sheaf
+def publish():
+    threading.main_thread().join()
+    print(sheaf.publish_parquet(sys.argv[1], {sys.argv[2]: sys.argv[3]}))
+threading.Thread(target=publish).start()
+"""
+    version = run(sys.executable, "-c", program, cluster.folder, table, folder)
+    assert version == f"{sheaf.verify(cluster, {table: sheaf.ParquetTable(folder)})}\n"
+
+
+def test_vectors_that_may_have_nulls_are_refused_in_memory_too(cluster: Cluster, table: str) -> None:
+    class MixedFrame:
+        """As pandas has one."""
+
+        shape = (2, 2)
+        dtypes = (np.dtype(np.int16), np.dtype(np.float32))
+
+        def __getitem__(self, rows: slice) -> "MixedFrame":
+            return self
+
+        def __len__(self) -> int:
+            return 2
+
+        def __array__(self, **options: Any) -> Any:
+            return np.ones(self.shape, np.float32)
+
+    for vectors in (pa.table({"d0": pa.array([1, None], pa.float32())}), MixedFrame()):
+        with pytest.raises(sheaf.InvalidArgumentError, match="nulls or values of several types"):
+            sheaf.publish(cluster, {table: ([1, 2], vectors)})

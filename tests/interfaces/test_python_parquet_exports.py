@@ -103,6 +103,17 @@ def stale(name: str) -> Export:
     return lambda folder: write(folder, [name], pa.table({"id": [1], "vector": [np.ones(4, np.float32)]}))
 
 
+def next_day(name: str) -> Export:
+    """The same IDs, with other values."""
+
+    def export(folder: Path) -> None:
+        rows = pq.read_table(folder / name)
+        vectors = pa.array(list(np.stack(rows["vector"].to_numpy()) + 1))
+        write(folder, [name], rows.set_column(1, "vector", vectors))
+
+    return export
+
+
 def databricks(job: int, committed: bool = True, replaces: int | None = None) -> Export:
     def names(of: int) -> list[str]:
         return [f"part-{task:05}-tid-{of}-{JOB}-{task}-1-c000.snappy.parquet" for task in range(2)]
@@ -119,10 +130,10 @@ def arrow_dataset(folder: Path) -> None:
     write(folder, names, summary=True, row_group_size=5)
 
 
-def range_index(start: int, stop: int, step: int, rows: Any) -> Export:
+def range_index(start: int, stop: int, step: int, rows: Any, **options: Any) -> Export:
     index = {"kind": "range", "name": "id", "start": start, "stop": stop, "step": step}
     described = rows.drop(["id"]).replace_schema_metadata({"pandas": json.dumps({"index_columns": [index]})})
-    return lambda folder: write(folder, ["frame.parquet"], described)
+    return lambda folder: write(folder, ["frame.parquet"], described, **options)
 
 
 def flip_a_value(folder: Path) -> None:
@@ -214,6 +225,17 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
     ),
     "dask_leftover": (steps(stale("part.3.parquet"), parts(*DASK, summary=True)), {}, "not listed"),
     "dask_half_overwritten": (steps(parts(*DASK, summary=True), stale(DASK[0])), {}, "differs from"),
+    "dask_half_overwritten_with_equal_sizes": (
+        steps(parts(*DASK, summary=True), next_day(DASK[0])),
+        {},
+        "differs from",
+    ),
+    "marker_of_an_earlier_run": (steps(parts(*DASK), DONE, finished_at(0)), {}, "was written after"),
+    "pandas_index_of_reordered_groups": (
+        range_index(500, 560, 1, frame(), row_group_size=30),
+        COUNTED,
+        "index=True",
+    ),
     "damaged_summary": (steps(spark, add("_metadata", "PAR1")), {}, "_metadata"),
     "pyarrow_lost_partition": (steps(arrow_dataset, lose("day=2/*")), {}, "is missing"),
     "pyarrow_gap": (steps(arrow_dataset, DONE, lose("_metadata", "day=2/*-1.parquet")), {}, "part before"),
@@ -316,6 +338,13 @@ def test_a_deltas_settings_may_hold_deletes(cluster: Cluster, table: str, tmp_pa
     with pytest.raises(sheaf.InvalidArgumentError, match=r"may hold deletes.*skip=\['meta.json'\]"):
         sheaf.publish_parquet(cluster, {table: tmp_path}, delta=True)
     sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, skip=["meta.json"])}, delta=True)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing in the file shows that its rows have moved")
+def test_a_range_index_of_sorted_rows_is_refused(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    range_index(500, 560, 1, frame().sort_by([("id", "descending")]))(tmp_path)
+    with pytest.raises(sheaf.InvalidArgumentError):
+        sheaf.publish_parquet(cluster, {table: tmp_path / "frame.parquet"}, dry_run=True)
 
 
 def test_one_part_of_several_is_not_the_table(cluster: Cluster, table: str, tmp_path: Path) -> None:

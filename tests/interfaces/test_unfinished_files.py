@@ -41,6 +41,27 @@ def test_a_file_that_was_sized_and_not_filled(cluster: Cluster, table: str, tmp_
     sheaf(cluster, "publish", "--dry-run", tmp_path)
 
 
+@pytest.mark.xfail(strict=True, reason="it looks like a file in which only some rows were trained")
+def test_a_file_whose_writer_died_while_overwriting_it(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    save(tmp_path / table, vectors=VECTORS)
+    np.load(tmp_path / table / "vectors.npy", mmap_mode="r+")[:500] = 2
+    with pytest.raises(package.InvalidArgumentError):
+        package.publish_files(cluster, tmp_path, dry_run=True)
+
+
+def test_a_file_that_is_overwritten_and_keeps_its_time(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    def export(vectors: object) -> None:
+        np.save(tmp_path / table / "vectors.npy", np.asarray(vectors))
+        os.utime(tmp_path / table / "vectors.npy", (0, 0))
+
+    (tmp_path / table).mkdir()
+    export(VECTORS)
+    version = package.publish_files(cluster, tmp_path)
+    with pytest.raises(package.InvalidArgumentError, match="changed while"):
+        package.publish_files(cluster, tmp_path, on_progress=lambda *_: export(VECTORS + 1))
+    assert cluster.status()["version"] == version
+
+
 def test_a_file_in_memory_that_changes_through_a_map(cluster: Cluster, table: str) -> None:
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         save(Path(folder) / table, vectors=VECTORS)

@@ -1,0 +1,59 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "input/test_files.h"
+#include "input/version_folder.h"
+
+namespace sheaf::test {
+namespace {
+
+using ::testing::HasSubstr;
+
+// The times lie before the files were made, as in a copy that has kept them.
+std::string ScanAt(const Folder& folder, const std::map<std::string, time_t>& seconds,
+                   const FolderOptions& options = {}) {
+  for (const auto& [name, at] : seconds) {
+    const std::array<timespec, 2> times = {timespec{.tv_sec = at}, timespec{.tv_sec = at}};
+    SHEAF_CHECK(utimensat(AT_FDCWD, Cat(folder.path(), "/", name).c_str(), times.data(), 0) == 0);
+  }
+  return ScanVersionFolder(folder.path(), options).status().message();
+}
+
+TEST(MarkersTest, AnEarlierRunsMarkerVouchesForNothing) {
+  for (const char* marker : {"_SUCCESS", "t/_SUCCESS"}) {
+    Folder folder;
+    const char* first = "t/vectors-0.npy";
+    const char* second = "t/vectors-1.npy";
+    folder.Put(first, PairsNpy("ab")).Put(second, PairsNpy("cd")).Put(marker, "");
+    EXPECT_EQ(ScanAt(folder, {{first, 10}, {second, 500}, {marker, 500}}), "");
+    EXPECT_THAT(ScanAt(folder, {{first, 900}}), HasSubstr("vectors-0.npy was written after"));
+    EXPECT_THAT(ScanAt(folder, {{second, 901}}), HasSubstr("vectors-0.npy was written after"));
+    EXPECT_EQ(ScanAt(folder, {}, {.skip = {"_SUCCESS"}}), "");
+    // A copy that began with the marker.
+    EXPECT_EQ(ScanAt(folder, {{first, 502}, {second, 504}}), "");
+  }
+}
+
+TEST(MarkersTest, ATablesMarkerSaysNothingOfOtherTables) {
+  Folder folder;
+  folder.Put("t/vectors.npy", PairsNpy("ab")).Put("t/_SUCCESS", "").Put("t2/vectors.npy", PairsNpy("ab"));
+  EXPECT_EQ(ScanAt(folder, {{"t/vectors.npy", 10}, {"t/_SUCCESS", 10}, {"t2/vectors.npy", 900}}), "");
+}
+
+TEST(MarkersTest, TheFilesOfAnIndexMustBeOfOneRun) {
+  Folder folder;
+  const char* index = "model.safetensors.index.json";
+  folder.Put("a.safetensors", Safetensors({{"a", "U8", "1,2", "ab"}}))
+      .Put("b.safetensors", Safetensors({{"b", "U8", "1,2", "cd"}}))
+      .Put(index, R"({"weight_map": {"a": "a.safetensors", "b": "b.safetensors"}})");
+  EXPECT_THAT(ScanAt(folder, {{"a.safetensors", 900}, {"b.safetensors", 10}, {index, 10}}),
+              HasSubstr("a.safetensors was written after"));
+  EXPECT_EQ(ScanAt(folder, {{"b.safetensors", 990}}), "");
+}
+
+}  // namespace
+}  // namespace sheaf::test
