@@ -7,7 +7,7 @@ declare -A groups=(
   [build]="g++ make cmake ninja-build pkg-config mold ccache etcd-server libssl-dev libxxhash-dev
     libcli11-dev nlohmann-json3-dev libtomlplusplus-dev libgrpc++-dev libprotobuf-dev
     protobuf-compiler protobuf-compiler-grpc libgtest-dev libgmock-dev zlib1g-dev
-    libcurl4-openssl-dev libpugixml-dev"
+    libcurl4-openssl-dev libpugixml-dev libnghttp2-dev"
   [test]="git patch curl jq openssl etcd-client iproute2 nftables memcached prometheus chromium
     e2fsprogs libfaketime libeatmydata1"
   [lint]="git clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev llvm-19 shellcheck"

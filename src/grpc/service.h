@@ -1,38 +1,55 @@
 // The router's gRPC service (proto/sheaf/v1/lookup.proto), with reflection and health checks.
 #pragma once
 
-#include <cstdint>
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "grpc/connection.h"
+#include "grpc/lookup_method.h"
 #include "model/view.h"
-#include "net/callers.h"
-#include "net/security.h"
-#include "sheaf/lookup.h"
-#include "sheaf/status.h"
+#include "net/socket.h"
 
 namespace sheaf {
 
-// Each call has a thread of gRPC's to itself, which does the parsing and the encryption, so that the routing
-// threads only copy the rows.
+// It accepts, encrypts and judges certificates with the same code and keys as Sheaf's own port.
 class GrpcService {
  public:
-  // Called from many threads. `exact_version` is 0 unless the caller asked for one.
-  using Lookup = std::function<void(const Request& request, uint64_t exact_version, AnswerCallback done,
-                                    const std::string& model)>;
-  // One for each model. Also called from many threads.
-  using Views = std::function<std::vector<std::shared_ptr<const View>>()>;
+  // The functions are called from many threads.
+  struct Backend {
+    std::shared_ptr<Callers> callers;
+    RouterLookup lookup;
+    std::function<std::vector<std::shared_ptr<const View>>()> views;  // one for each model
+    std::function<Status()> ready;
+  };
 
-  // Callers need a certificate from the credentials' authority and, for lookups, the read right. Health
-  // checks follow `ready`, which is polled from another thread. `security` was loaded from `credentials`.
-  static Result<std::unique_ptr<GrpcService>> Start(const std::string& address,
-                                                    const Credentials& credentials, const Security& security,
-                                                    std::shared_ptr<Callers> callers, Lookup lookup,
-                                                    Views views, std::function<Status()> ready);
-  // Waits for the calls in progress, so whatever `lookup` uses must still be running.
-  virtual ~GrpcService() = default;
+  static Result<std::unique_ptr<GrpcService>> Start(const std::string& address, const Security& security,
+                                                    int threads, const Backend& backend);
+  GrpcService(const GrpcService&) = delete;
+  GrpcService& operator=(const GrpcService&) = delete;
+  // Gives the calls in progress a second. Lookups may end later.
+  ~GrpcService();
+
+  // With the real port.
+  const std::string& address() const { return listener_->address(); }
+
+ private:
+  struct Worker {
+    std::shared_ptr<EventLoop> loop;
+    std::vector<std::weak_ptr<GrpcConnection>> connections;  // for the loop's thread only
+  };
+
+  explicit GrpcService(GrpcSetting setting) : setting_(std::move(setting)) {}
+
+  void OnAccept(Fd socket);
+  // Returns how many were still open.
+  size_t ForEachConnection(void (GrpcConnection::*action)());
+
+  const GrpcSetting setting_;
+  std::vector<Worker> workers_;
+  size_t accepted_ = 0;  // for the first worker's thread only
+  std::unique_ptr<Listener> listener_;
 };
 
 }  // namespace sheaf

@@ -158,7 +158,6 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
   X509_STORE_set_depth(trusted, 0);  // An authority vouches only for what it signed itself.
   for (int i = 0; i < sk_X509_num(authorities.get()); ++i) {
     X509* authority = sk_X509_value(authorities.get(), i);
-    keys.has_root |= IsRoot(authority);
     if (MayBeAncestor(authority, authorities, sk_X509_value(own.get(), 0))) continue;
     if (X509_STORE_add_cert(trusted, authority) != 1) return Unusable(files.ca, TakeTlsError());
     keys.authorities.insert(KeyDigest(authority));

@@ -30,14 +30,13 @@ struct Keys {
   // Only for a server, or a `renewal`, must the certificate be one that its peers would accept.
   static Result<Keys> Load(const Credentials& files, const PemTexts& texts, Role role, bool renewal);
 
-  // For a client that another TLS library has let in: its certificate, then any intermediates.
+  // For a client that is judged again: its certificate, then any intermediates.
   Result<Grant> VerifyClient(std::string_view pem_chain) const;
   bool Trusts(const Grant& peer) const { return authorities.contains(peer.authority); }
 
   std::shared_ptr<ssl_ctx_st> context;
   Grant own;
   std::set<std::string> authorities;  // as in Grant::authority
-  bool has_root = false;              // a self-signed authority, which other TLS libraries require
   uint64_t checksum = 0;              // of the files
 };
 

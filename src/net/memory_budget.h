@@ -15,6 +15,8 @@ class MemoryBudget {
 
   explicit MemoryBudget(size_t bytes) : limit_(bytes) {}
 
+  bool used_up() const { return used_ >= limit_; }
+
   // One holder's part. Not thread-safe. With no budget it takes anything.
   class Share {
    public:

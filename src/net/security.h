@@ -58,7 +58,7 @@ class Security {
   // Fails while the files differ from what is in use, and cannot be taken.
   Status CheckFiles() const;
 
-  // For a client that another TLS library has let in: its certificate, then any intermediates. Not if
+  // For a client that is judged again after its handshake: its certificate, then any intermediates. Not if
   // insecure.
   Result<Grant> VerifyClient(std::string_view pem_chain) const;
 

@@ -287,6 +287,20 @@ TEST_F(SecurityTest, BothSidesOutliveTheCertificatesThatTheyStartedWith) {
   EXPECT_GT(FindMetric(RenderMetrics(), "sheaf_certificate_expiry_timestamp_seconds"), time(nullptr) + 3600);
 }
 
+TEST_F(SecurityTest, OpenConnectionsDoNotOutliveARenewalThatEndsSooner) {
+  const Credentials files = Of({"node"});
+  const Security node = AsShard(files);
+  const auto server = Serve(node);
+  BlockingRpc reader(*Security::Load(Of({"reader"})));
+  ASSERT_TRUE(Ask(reader, *server).ok());
+
+  Forget("node");
+  Sign("node", "ours", {"node"}, 2 * kBriefSeconds);
+  Overwrite(files, Of({"node"}));
+  RefreshUntil(node,
+               [&] { return Ask(reader, *server).status().message().find("expired") != std::string::npos; });
+}
+
 TEST_F(SecurityTest, ARenewalThatWouldNotWorkIsReportedAndNotTaken) {
   Sign("outsider", "sibling", {"node"});
   Sign("next", "ours", {"node"});

@@ -1,6 +1,7 @@
 #include "net/tls_stream.h"
 
 #include <openssl/err.h>
+#include <openssl/pem.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
@@ -34,6 +35,18 @@ void PreferQuickKeyExchange(SSL_CTX* context) {
   ERR_clear_error();
 }
 
+// Sheaf's own clients offer no protocol, and are not asked.
+int ChooseHttp2(SSL* /*ssl*/, const uint8_t** chosen, uint8_t* size, const uint8_t* offered,
+                unsigned offered_size, void* /*data*/) {
+  static constexpr std::array<uint8_t, 3> kHttp2 = {2, 'h', '2'};
+  uint8_t* match = nullptr;
+  if (SSL_select_next_proto(&match, size, kHttp2.data(), kHttp2.size(), offered, offered_size) !=
+      OPENSSL_NPN_NEGOTIATED)
+    return SSL_TLSEXT_ERR_NOACK;
+  *chosen = match;
+  return SSL_TLSEXT_ERR_OK;
+}
+
 void FreeContext(SSL_CTX* context) {
   const HoldForks hold;
   if (!IsOpenSslGone()) SSL_CTX_free(context);
@@ -59,6 +72,7 @@ Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
     return Error(Code::kUnavailable, "cannot set TLS up: ", TakeTlsError());
   }
   PreferQuickKeyExchange(context);
+  SSL_CTX_set_alpn_select_cb(context, ChooseHttp2, nullptr);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -118,6 +132,19 @@ Result<std::unique_ptr<TlsStream>> TlsStream::Start(SSL_CTX* context, bool is_se
   return stream;
 }
 
+Result<std::unique_ptr<TlsStream>> TlsStream::StartForGrpc(SSL_CTX* context) {
+  SHEAF_ASSIGN(std::unique_ptr<TlsStream> stream, Start(context, /*is_server=*/true));
+  SSL* ssl = stream->ssl_;
+  SSL_set_options(ssl, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_clear_mode(ssl, SSL_MODE_NO_AUTO_CHAIN);
+  // Not AES-128, since the wide cipher does only TLS 1.3's records.
+  if (SSL_set_min_proto_version(ssl, TLS1_2_VERSION) != 1 ||
+      SSL_set_cipher_list(ssl, "ECDHE+AESGCM+AES256:ECDHE+CHACHA20") != 1) {
+    return Error(Code::kUnavailable, "TLS: ", TakeTlsError());
+  }
+  return stream;
+}
+
 TlsStream::~TlsStream() {
   if (!IsOpenSslGone()) SSL_free(ssl_);
 }
@@ -142,6 +169,14 @@ Result<bool> TlsStream::Handshake() {
 }
 
 Grant TlsStream::peer() const { return Grant::Of(SSL_get0_verified_chain(ssl_)); }
+
+std::string TlsStream::PeerCertificate() const {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> pem(BIO_new(BIO_s_mem()), BIO_free);
+  if (!pem || PEM_write_bio_X509(pem.get(), SSL_get0_peer_certificate(ssl_)) != 1) throw std::bad_alloc();
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(pem.get(), &text);
+  return {text, size};
+}
 
 // In TLS 1.3 a client's handshake ends before the server has judged it, so the verdict comes as it reads.
 Status TlsStream::Failure() const {
@@ -176,7 +211,8 @@ Status TlsStream::Write(std::span<const ByteSpan> pieces) {
   size_t total = 0;
   for (const ByteSpan piece : pieces) total += piece.size();
   const size_t records = (total / kRecordBytes) + 1;
-  if (records_under_key_ += records; records_under_key_ > kRecordsPerKey) {
+  if (records_under_key_ += records;
+      records_under_key_ > kRecordsPerKey && SSL_version(ssl_) == TLS1_3_VERSION) {
     records_under_key_ = records;
     if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return Failure();
   }

@@ -24,6 +24,8 @@ class TlsStream {
   // With the protocol's settings, and no certificates yet.
   static Result<std::shared_ptr<ssl_ctx_st>> NewContext();
   static Result<std::unique_ptr<TlsStream>> Start(ssl_ctx_st* context, bool is_server);
+  // A server's, for callers with other libraries: they may speak TLS 1.2, and may know only the root.
+  static Result<std::unique_ptr<TlsStream>> StartForGrpc(ssl_ctx_st* context);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
   ~TlsStream();
@@ -37,6 +39,8 @@ class TlsStream {
   Result<bool> Handshake();
   // After the handshake.
   Grant peer() const;
+  // The peer's own certificate, in PEM.
+  std::string PeerCertificate() const;
 
   // False if Read() would need more input.
   bool readable() const;

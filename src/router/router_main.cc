@@ -45,9 +45,11 @@ Status RunRouter(const ConfigFile& file) {
   SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen, {.ready = ready}));
   std::unique_ptr<GrpcService> grpc;
   if (!grpc_listen.empty()) {
-    SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, node.credentials, security, router.callers(),
-                                          std::bind_front(&Router::Lookup, &router),
-                                          std::bind_front(&Router::Views, &router), ready));
+    SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, security, engine.threads,
+                                          {.callers = router.callers(),
+                                           .lookup = std::bind_front(&Router::Lookup, &router),
+                                           .views = std::bind_front(&Router::Views, &router),
+                                           .ready = ready}));
   }
   LogInfo("router ", node.name, " listens on ", router.address());
   WaitForStopSignal();

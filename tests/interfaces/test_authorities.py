@@ -43,7 +43,7 @@ def append(file: Path, more: Path) -> None:
     file.write_text(file.read_text() + more.read_text())
 
 
-def shorten(certs: Path, name: str, scratch: Path) -> None:
+def shorten(certs: Path, name: str, scratch: Path, kept: str = "extendedKeyUsage,subjectAltName") -> None:
     """Signs the same certificate again, to last for BRIEF_S."""
     scratch.mkdir()
     (scratch / "issued").touch()
@@ -52,7 +52,7 @@ def shorten(certs: Path, name: str, scratch: Path) -> None:
         "copy_extensions = copy\ndefault_md = sha256\n[anything]\n"
     )
     pem = certs / f"{name}.pem"
-    request = ["-x509toreq", "-copy_extensions", "copy", "-ext", "extendedKeyUsage,subjectAltName"]
+    request = ["-x509toreq", "-copy_extensions", "copy", "-ext", kept]
     run("openssl", "x509", *request, "-in", pem, "-key", certs / f"{name}.key", "-out", scratch / "request")
     end = time.strftime("%Y%m%d%H%M%SZ", time.gmtime(time.time() + BRIEF_S))
     signer = [
@@ -92,7 +92,7 @@ def test_an_intermediate_authority_admits_no_siblings_reader(tmp_path: Path, mes
         theirs = Caller(cluster, messages, (sibling / "reader.pem", sibling / "reader.key"))
         with ours.channel, theirs.channel:
             assert ours.lookup(("t", [0]), min_version=0).tables[0].rows == ROWS.tobytes()
-            assert theirs.failure(("t", [0]), min_version=0).startswith("PERMISSION_DENIED")
+            assert theirs.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")  # in the handshake
 
         stranger = cluster.folder / "stranger.toml"
         stranger.write_text(
@@ -122,6 +122,44 @@ def test_expiry_ends_a_grpc_readers_lookups_and_a_servers_readiness(tmp_path: Pa
             wait_until(lambda: "expired" in readiness(brief))
             assert readiness(lasting) == "ready"
             assert "expired" in reader.failure(("t", [0]), min_version=0)
+
+
+def test_grpc_keeps_its_keys_while_half_of_a_new_pair_is_in_place(tmp_path: Path, messages: Any) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
+        sheaf.publish(cluster, {"t": ROWS})
+        shutil.copytree(cluster.folder / "certs", tmp_path / "new")
+        (tmp_path / "new" / "router.pem").unlink()
+        run(SHEAF, "certs", "--dir", tmp_path / "new")
+        (tmp_path / "new" / "router.pem").replace(cluster.folder / "certs" / "router.pem")
+        [router] = cluster.processes("router")
+        wait_until(lambda: "still using the certificates" in Path(router["log"]).read_text())
+        time.sleep(2)  # for anything else that might follow the files
+        caller = Caller(cluster, messages, cluster.certificate("reader"))
+        with caller.channel:
+            assert caller.lookup(("t", [0]), min_version=0).complete
+
+
+def test_a_grpc_caller_outlives_the_old_certificate_of_a_renewed_authority(
+    tmp_path: Path, messages: Any
+) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
+        sheaf.publish(cluster, {"t": ROWS})
+        [router] = cluster.processes("router")
+        certs, brief = cluster.folder / "certs", tmp_path / "brief"
+        lasting = (certs / "ca.pem").read_text()
+        caller = Caller(cluster, messages, cluster.certificate("reader"))
+        shutil.copytree(certs, brief)
+        shorten(brief, "ca", tmp_path / "scratch", "basicConstraints,keyUsage")
+        expiry = time.time() + BRIEF_S
+        with caller.channel:
+            for count, authority in enumerate([(brief / "ca.pem").read_text(), lasting], 1):
+                (certs / "next").write_text(authority)
+                (certs / "next").replace(certs / "ca.pem")
+                wait_until(lambda count=count: Path(router["log"]).read_text().count("reloaded ") == count)
+                if count == 1:
+                    assert caller.lookup(("t", [0]), min_version=0).complete
+            time.sleep(max(0, expiry + 1 - time.time()))
+            assert caller.lookup(("t", [0]), min_version=0).complete
 
 
 def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(

@@ -2,11 +2,15 @@
 
 import base64
 import json
+import resource
+import socket
+import ssl
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import grpc
 import numpy as np
 import pytest
 
@@ -16,6 +20,7 @@ from tests.interfaces.support import SHEAF, Cluster, run, running_cluster, wait_
 
 HALVES = np.random.default_rng(3).integers(0, 2**16, (200_000, 16), np.uint16).view(np.float16)
 BYTES = np.array([[1, 2, 3]], np.uint8)
+SETTINGS = 4  # the type of an HTTP/2 frame
 
 
 @pytest.fixture(scope="module")
@@ -111,6 +116,51 @@ def test_a_certificate_of_the_same_authority_for_another_cluster_is_refused(
     caller = Caller(cluster, messages, cluster.certificate("west"))
     with caller.channel:
         assert "for the cluster west" in caller.failure(("bytes", [1]), min_version=0)
+
+
+def test_compressed_requests_are_unpacked_up_to_the_limit(caller: Caller, messages: Any) -> None:
+    lookup = caller.channel.unary_unary("/sheaf.v1.Sheaf/Lookup", None, messages.LookupResponse.FromString)
+    request = caller.request(("halves", [7] * 1000), min_version=0).SerializeToString()
+    for compression in (grpc.Compression.Gzip, grpc.Compression.Deflate):
+        assert (
+            lookup(request, timeout=60, compression=compression).tables[0].rows == HALVES[7].tobytes() * 1000
+        )
+        refusal = lookup.future(bytes(17 << 20), timeout=60, compression=compression).exception()
+        assert (refusal.code().name, "above the limit" in refusal.details()) == ("INVALID_ARGUMENT", True)
+
+
+def test_a_caller_may_speak_tls_1_2(cluster: Cluster) -> None:
+    context = ssl.create_default_context(cafile=cluster.certificate("ca")[0])
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.set_alpn_protocols(["h2"])
+    context.load_cert_chain(*cluster.certificate("reader"))
+    host, port = address_of(cluster).split(":")
+    with context.wrap_socket(socket.create_connection((host, int(port))), server_hostname=host) as stream:
+        assert stream.selected_alpn_protocol() == "h2"
+        stream.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, SETTINGS, 0, 0, 0, 0, 0]))
+        assert stream.recv(9)[3] == SETTINGS
+
+
+def test_health_can_be_watched(caller: Caller) -> None:
+    watch = caller.channel.unary_stream("/grpc.health.v1.Health/Watch")
+    serving, unknown = watch(b"", timeout=60), watch(b"\x0a\x01x", timeout=60)
+    assert b"\x08\x01" in serving
+    assert next(unknown) == b"\x08\x03"
+
+
+def test_callers_are_accepted_again_after_a_shortage_of_descriptors(tmp_path: Path, messages: Any) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
+        sheaf.publish(cluster, {"bytes": BYTES})
+        [router] = cluster.processes("router")
+        host, port = address_of(cluster).split(":")
+        _, most = limits = resource.prlimit(router["pid"], resource.RLIMIT_NOFILE)
+        resource.prlimit(router["pid"], resource.RLIMIT_NOFILE, (3, most))
+        with socket.create_connection((host, int(port))):
+            wait_until(lambda: "Too many open files" in Path(router["log"]).read_text())
+        resource.prlimit(router["pid"], resource.RLIMIT_NOFILE, limits)
+        caller = Caller(cluster, messages, cluster.certificate("reader"))
+        with caller.channel:
+            assert caller.lookup(("bytes", [0]), min_version=0).tables[0].rows == BYTES.tobytes()
 
 
 def test_grpcurl_finds_the_service_by_reflection(cluster: Cluster, version: int) -> None:

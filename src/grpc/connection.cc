@@ -1,0 +1,407 @@
+#include "grpc/connection.h"
+
+#include <nghttp2/nghttp2.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "base/log.h"
+#include "base/out_of_memory.h"
+#include "net/socket.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 30s;
+constexpr Duration kStallCheckPeriod = 250ms;
+constexpr size_t kBytesPerWrite = size_t{256} << 10;
+// Bytes are consumed as they come, so these bound nothing. They only keep a long link full.
+constexpr uint32_t kStreamWindowBytes = 4 << 20;
+constexpr int32_t kConnectionWindowBytes = 16 << 20;
+
+using Fields = std::vector<std::pair<std::string_view, std::string>>;
+
+// nghttp2 copies them when they are submitted.
+std::vector<nghttp2_nv> ToPairs(const Fields& fields) {
+  const auto bytes = [](std::string_view text) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): nghttp2 only reads them
+    return reinterpret_cast<uint8_t*>(const_cast<char*>(text.data()));
+  };
+  std::vector<nghttp2_nv> pairs;
+  for (const auto& [name, value] : fields)
+    pairs.push_back({bytes(name), bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE});
+  return pairs;
+}
+
+Fields ResponseHeaders() {
+  return {{":status", "200"},
+          {"content-type", "application/grpc"},
+          {"grpc-accept-encoding", "identity,deflate,gzip"}};
+}
+
+Fields WithOutcome(Fields fields, GrpcCode code, const std::string& error) {
+  fields.emplace_back("grpc-status", Cat(static_cast<int>(code)));
+  if (!error.empty()) fields.emplace_back("grpc-message", error);
+  return fields;
+}
+
+Status Checked(ssize_t result) {
+  if (result >= 0) return {};
+  return Error(Code::kUnavailable, "HTTP/2: ", nghttp2_strerror(static_cast<int>(result)));
+}
+
+std::string_view TextOf(const uint8_t* data, size_t size) {
+  return {reinterpret_cast<const char*>(data), size};
+}
+
+}  // namespace
+
+struct GrpcConnection::Callbacks {
+  // No exception may pass through nghttp2.
+  template <class Work>
+  static int Run(void* user, const Work& work) {
+    const bool done = RunsWithinMemory([&] { work(*static_cast<GrpcConnection*>(user)); });
+    return done ? 0 : NGHTTP2_ERR_CALLBACK_FAILURE;
+  }
+  template <class Work>
+  static int RunFor(void* user, int32_t id, const Work& work) {
+    return Run(user, [&](GrpcConnection& self) {
+      if (Stream* stream = self.Find(id)) work(self, *stream);
+    });
+  }
+  static bool BeginsCall(const nghttp2_frame& frame) {
+    return frame.hd.type == NGHTTP2_HEADERS && frame.headers.cat == NGHTTP2_HCAT_REQUEST;
+  }
+  static bool IsLast(const nghttp2_frame& frame) {
+    return (frame.hd.type == NGHTTP2_HEADERS || frame.hd.type == NGHTTP2_DATA) &&
+           (frame.hd.flags & NGHTTP2_FLAG_END_STREAM) != 0;
+  }
+
+  static int OnBeginHeaders(nghttp2_session* /*session*/, const nghttp2_frame* frame, void* user) {
+    if (!BeginsCall(*frame)) return 0;
+    return Run(user, [&](GrpcConnection& self) { self.OnNewStream(frame->hd.stream_id); });
+  }
+
+  static int OnHeader(nghttp2_session* /*session*/, const nghttp2_frame* frame, const uint8_t* name,
+                      size_t name_size, const uint8_t* value, size_t value_size, uint8_t /*flags*/,
+                      void* user) {
+    constexpr size_t kLongestPath = 256;
+    if (!BeginsCall(*frame)) return 0;
+    return RunFor(user, frame->hd.stream_id, [&](GrpcConnection& /*self*/, Stream& stream) {
+      if (TextOf(name, name_size) == ":path") stream.path = TextOf(value, value_size).substr(0, kLongestPath);
+      if (TextOf(name, name_size) != "grpc-timeout") return;
+      if (const auto timeout = ParseGrpcTimeout(TextOf(value, value_size)))
+        stream.call.deadline_ = Now() + *timeout;
+    });
+  }
+
+  static int OnFrame(nghttp2_session* /*session*/, const nghttp2_frame* frame, void* user) {
+    return RunFor(user, frame->hd.stream_id, [&](GrpcConnection& self, Stream& stream) {
+      if (BeginsCall(*frame)) self.OnHeaders(stream);
+      if (IsLast(*frame)) self.OnLastByte(stream);
+    });
+  }
+
+  static int OnData(nghttp2_session* /*session*/, uint8_t /*flags*/, int32_t id, const uint8_t* data,
+                    size_t size, void* user) {
+    return RunFor(user, id, [&](GrpcConnection& self, Stream& stream) {
+      self.last_progress_ = self.loop_.turn_began();
+      if (const Status read = self.ReadMessages(stream, TextOf(data, size)); !read.ok())
+        self.Refuse(stream, read);
+    });
+  }
+
+  // A caller that is still sending is told to stop.
+  static int OnSent(nghttp2_session* session, const nghttp2_frame* frame, void* /*user*/) {
+    const int32_t id = frame->hd.stream_id;
+    if (!IsLast(*frame) || nghttp2_session_get_stream_remote_close(session, id) != 0) return 0;
+    return nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, id, NGHTTP2_NO_ERROR);
+  }
+
+  static int OnStreamClosed(nghttp2_session* /*session*/, int32_t id, uint32_t /*error*/, void* user) {
+    return Run(user, [&](GrpcConnection& self) {
+      self.streams_.erase(id);
+      self.order_.OnEnded(id);
+    });
+  }
+
+  static ssize_t ReadReplies(nghttp2_session* session, int32_t id, uint8_t* to, size_t room, uint32_t* flags,
+                             nghttp2_data_source* /*source*/, void* user) {
+    ssize_t result = NGHTTP2_ERR_CALLBACK_FAILURE;
+    RunFor(user, id, [&](GrpcConnection& self, Stream& stream) {
+      size_t size = 0;
+      if (!stream.replies.empty()) {
+        Bytes& next = stream.replies.front().first;
+        size = std::min(room, next.size());
+        std::memcpy(to, next.data(), size);
+        next = next.Slice(size, next.size() - size);
+        if (next.empty()) stream.replies.pop_front();
+        self.last_progress_ = self.loop_.turn_began();
+      }
+      if (stream.finished && stream.replies.empty()) {
+        *flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
+        const Fields trailers = WithOutcome({}, stream.code, stream.error);
+        if (nghttp2_submit_trailer(session, id, ToPairs(trailers).data(), trailers.size()) != 0) return;
+      }
+      result = size > 0 || stream.finished ? static_cast<ssize_t>(size) : ssize_t{NGHTTP2_ERR_DEFERRED};
+    });
+    return result;
+  }
+
+  static Status NewSession(GrpcConnection& self) {
+    nghttp2_session_callbacks* table = nullptr;
+    SHEAF_TRY(Checked(nghttp2_session_callbacks_new(&table)));
+    nghttp2_session_callbacks_set_on_begin_headers_callback(table, OnBeginHeaders);
+    nghttp2_session_callbacks_set_on_header_callback(table, OnHeader);
+    nghttp2_session_callbacks_set_on_frame_recv_callback(table, OnFrame);
+    nghttp2_session_callbacks_set_on_data_chunk_recv_callback(table, OnData);
+    nghttp2_session_callbacks_set_on_frame_send_callback(table, OnSent);
+    nghttp2_session_callbacks_set_on_stream_close_callback(table, OnStreamClosed);
+    const int made = nghttp2_session_server_new(&self.session_, table, &self);
+    nghttp2_session_callbacks_del(table);
+    return Checked(made);
+  }
+};
+
+Result<std::weak_ptr<GrpcConnection>> GrpcConnection::Accept(const std::shared_ptr<EventLoop>& loop,
+                                                             Fd socket, const GrpcSetting& setting) {
+  SHEAF_ASSIGN(GrpcPipe pipe, GrpcPipe::Accept(std::move(socket), setting.security));
+  const std::shared_ptr<GrpcConnection> connection(new GrpcConnection(loop, std::move(pipe), setting));
+  connection->timer_ = loop->After(kHandshakeTimeout, [weak = std::weak_ptr(connection)] {
+    if (const auto late = weak.lock()) late->Close();
+  });
+  SHEAF_TRY(loop->Watch(connection->pipe_.socket().get(), connection->events_, connection));
+  return std::weak_ptr(connection);
+}
+
+GrpcConnection::GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe,
+                               const GrpcSetting& setting)
+    : loop_(*loop),
+      weak_loop_(loop),
+      setting_(setting),
+      pipe_(std::move(pipe)),
+      host_(PeerHost(pipe_.socket())),
+      gate_(setting.security),
+      holdings_(std::make_shared<Holdings>(setting.budget)) {}
+
+GrpcConnection::~GrpcConnection() { nghttp2_session_del(session_); }
+
+void GrpcConnection::Drain() {
+  if (session_ == nullptr) return Close();
+  if (std::exchange(draining_, true)) return;
+  nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session_),
+                        NGHTTP2_NO_ERROR, nullptr, 0);
+  Transmit();
+}
+
+void GrpcConnection::Close() {
+  if (std::exchange(closed_, true)) return;
+  const std::shared_ptr<GrpcConnection> self = shared_from_this();  // the loop may hold the last reference
+  loop_.Cancel(timer_);
+  loop_.Unwatch(pipe_.socket().get());
+  streams_.clear();
+  order_ = {};
+}
+
+// The socket
+
+void GrpcConnection::OnEvents(uint32_t events) {
+  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) {
+    const Status received =
+        UnlessOutOfMemory([&] { return pipe_.Receive(std::bind_front(&GrpcConnection::Take, this)); });
+    if (received.code() == Code::kPermissionDenied)
+      LogWarning("dropped a gRPC caller at ", host_, ": ", received);
+    if (!received.ok()) return Close();
+  }
+  Transmit();
+}
+
+Status GrpcConnection::Take(std::string_view bytes) {
+  if (session_ == nullptr) SHEAF_TRY(StartSession());
+  return Checked(
+      nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
+}
+
+Status GrpcConnection::StartSession() {
+  loop_.Cancel(timer_);
+  gate_.SetCertificate(pipe_.PeerCertificate());
+  SHEAF_TRY(Callbacks::NewSession(*this));
+  const std::array<nghttp2_settings_entry, 2> settings = {
+      {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxCalls},
+       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindowBytes}}};
+  SHEAF_TRY(Checked(nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings.data(), settings.size())));
+  return Checked(
+      nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, kConnectionWindowBytes));
+}
+
+void GrpcConnection::Transmit() {
+  if (closed_) return;
+  if (!UnlessOutOfMemory([&] { return WriteSome(); }).ok()) return Close();
+  const bool has_more =
+      pipe_.has_unsent() || (session_ != nullptr && nghttp2_session_want_write(session_) != 0);
+  if (!has_more && session_ != nullptr && nghttp2_session_want_read(session_) == 0) return Close();
+  const uint32_t wanted = has_more ? EPOLLIN | EPOLLOUT : EPOLLIN;
+  if (std::exchange(events_, wanted) != wanted) loop_.ChangeEvents(pipe_.socket().get(), wanted, *this);
+}
+
+void GrpcConnection::TransmitSoon() {
+  if (std::exchange(transmits_soon_, true)) return;
+  loop_.After({}, [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) {
+      self->transmits_soon_ = false;
+      self->Transmit();
+    }
+  });
+}
+
+// A bounded amount for each turn of the loop, so that no caller can keep it from the others.
+Status GrpcConnection::WriteSome() {
+  SHEAF_TRY(pipe_.Flush());
+  if (session_ == nullptr) return {};
+  std::string output;
+  while (!pipe_.has_unsent() && output.size() < kBytesPerWrite) {
+    const uint8_t* data = nullptr;
+    const ssize_t size = nghttp2_session_mem_send(session_, &data);
+    SHEAF_TRY(Checked(size));
+    if (size == 0) break;
+    output += TextOf(data, size);
+  }
+  if (!output.empty()) SHEAF_TRY(pipe_.Write(output));
+  if (!watches_for_stall_ && AwaitsCaller()) {
+    last_progress_ = Now();
+    WatchForStall();
+  }
+  return {};
+}
+
+bool GrpcConnection::AwaitsCaller() const {
+  return std::ranges::any_of(streams_, [](const auto& entry) {
+    const Stream& stream = entry.second;
+    return !stream.replies.empty() || (stream.reader && stream.reader->buffered() > 0);
+  });
+}
+
+void GrpcConnection::WatchForStall() {
+  watches_for_stall_ = true;
+  timer_ = loop_.After(kStallCheckPeriod, [this] {
+    watches_for_stall_ = false;
+    if (!AwaitsCaller()) return;
+    const Duration patience = setting_.budget->used_up() ? kLongestStallInShortage : kLongestStall;
+    if (loop_.turn_began() - last_progress_ < patience) return WatchForStall();
+    LogWarning("dropped a gRPC caller at ", host_, ", which stalled in the middle of a call");
+    Close();
+  });
+}
+
+// Calls
+
+GrpcConnection::Stream* GrpcConnection::Find(int32_t id) {
+  const auto found = streams_.find(id);
+  return found == streams_.end() ? nullptr : &found->second;
+}
+
+void GrpcConnection::OnNewStream(int32_t id) {
+  GrpcCall& call = streams_.try_emplace(id, holdings_).first->second.call;
+  call.connection_ = weak_from_this();
+  call.loop_ = weak_loop_;
+  call.holdings_ = holdings_;
+  call.id_ = id;
+  call.caller_.host = host_;
+}
+
+void GrpcConnection::OnHeaders(Stream& stream) {
+  const auto method = setting_.methods.find(stream.path);
+  if (method == setting_.methods.end())
+    return Finish(stream, GrpcCode::kUnimplemented, Cat("there is no method ", stream.path));
+  stream.method = &method->second;
+  const Status admitted = gate_.Admit(stream.method->rights, stream.call.caller_.grant);
+  if (!admitted.ok()) return Refuse(stream, admitted);
+  stream.reader.emplace(stream.method->max_request_bytes);
+}
+
+Status GrpcConnection::ReadMessages(Stream& stream, std::string_view bytes) {
+  while (stream.reader && !bytes.empty()) {
+    SHEAF_ASSIGN(const std::optional<std::string> message, stream.reader->Read(bytes));
+    SHEAF_TRY(stream.received.Set(stream.reader->buffered()));
+    if (!message) break;
+    if (!stream.method->takes_many) stream.reader.reset();
+    const Status served = UnlessOutOfMemory([&] { return stream.method->serve(stream.call, *message); });
+    if (!served.ok()) Finish(stream, GrpcCodeOf(served.code()), served.message());
+  }
+  return {};
+}
+
+void GrpcConnection::OnLastByte(Stream& stream) {
+  if (!stream.reader) return;
+  if (stream.method->takes_many && stream.reader->buffered() == 0) return Finish(stream, GrpcCode::kOk, "");
+  Refuse(stream, Error(Code::kInvalidArgument, "the call ended before its request did"));
+}
+
+void GrpcConnection::Refuse(Stream& stream, const Status& why) {
+  if (stream.method->on_refusal) stream.method->on_refusal(stream.call, why);
+  Finish(stream, GrpcCodeOf(why.code()), why.message());
+}
+
+void GrpcConnection::Send(Stream& stream, Bytes framed_message, std::shared_ptr<Holdings::Charge> charge) {
+  if (stream.finished) return;
+  stream.replies.emplace_back(std::move(framed_message), std::move(charge));
+  if (std::exchange(stream.responding, true)) {
+    nghttp2_session_resume_data(session_, stream.call.id());
+    return;
+  }
+  const Fields headers = ResponseHeaders();
+  const nghttp2_data_provider replies{.read_callback = Callbacks::ReadReplies};
+  nghttp2_submit_response(session_, stream.call.id(), ToPairs(headers).data(), headers.size(), &replies);
+}
+
+void GrpcConnection::Finish(Stream& stream, GrpcCode code, std::string_view error) {
+  if (std::exchange(stream.finished, true)) return;
+  stream.code = code;
+  stream.error = EscapeGrpcMessage(error);
+  stream.reader.reset();
+  std::ignore = stream.received.Set(0);
+  if (stream.responding) {
+    nghttp2_session_resume_data(session_, stream.call.id());
+    return;
+  }
+  const Fields headers = WithOutcome(ResponseHeaders(), code, stream.error);
+  nghttp2_submit_response(session_, stream.call.id(), ToPairs(headers).data(), headers.size(), nullptr);
+}
+
+// A method's handle
+
+ReplyOrder* GrpcCall::order() const {
+  const std::shared_ptr<GrpcConnection> connection = connection_.lock();
+  const GrpcConnection::Stream* stream = connection ? connection->Find(id_) : nullptr;
+  return stream != nullptr && !stream->finished ? &connection->order_ : nullptr;
+}
+
+void GrpcCall::Send(const google::protobuf::MessageLite& message) const {
+  Bytes framed = FrameGrpcMessage(message);
+  auto charge = std::make_shared<Holdings::Charge>(holdings_);
+  const Status held = charge->Set(framed.size() + Holdings::kUpkeepBytes);
+  held.ok() ? Send(std::move(framed), std::move(charge)) : Finish(held);
+}
+
+void GrpcCall::Send(Bytes framed_message, std::shared_ptr<Holdings::Charge> charge) const {
+  const std::shared_ptr<GrpcConnection> connection = connection_.lock();
+  GrpcConnection::Stream* stream = connection ? connection->Find(id_) : nullptr;
+  if (stream == nullptr) return;
+  connection->Send(*stream, std::move(framed_message), std::move(charge));
+  connection->TransmitSoon();
+}
+
+void GrpcCall::Finish(const Status& status) const {
+  const std::shared_ptr<GrpcConnection> connection = connection_.lock();
+  GrpcConnection::Stream* stream = connection ? connection->Find(id_) : nullptr;
+  if (stream == nullptr) return;
+  connection->Finish(*stream, GrpcCodeOf(status.code()), status.message());
+  connection->TransmitSoon();
+}
+
+void GrpcCall::Post(EventLoop::Task task) const {
+  if (const std::shared_ptr<EventLoop> loop = loop_.lock()) loop->Post(std::move(task));
+}
+
+}  // namespace sheaf

@@ -1,0 +1,104 @@
+// One gRPC caller's connection. nghttp2 speaks HTTP/2, and this turns its streams into calls.
+//
+// A call is judged by its headers, before any of its request is kept, and each byte of a request or a reply
+// is charged to the connection's holdings. A caller that stops reading or sending in the middle of a call
+// loses the connection, and so everything that it held.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "grpc/call.h"
+#include "grpc/gate.h"
+#include "grpc/pipe.h"
+
+struct nghttp2_session;
+
+namespace sheaf {
+
+// What a server's connections share.
+struct GrpcSetting {
+  Security security;
+  GrpcMethods methods;
+  std::shared_ptr<MemoryBudget> budget;
+};
+
+// Used on its loop only, which keeps it alive until it closes.
+class GrpcConnection final : public EventLoop::Watcher, public std::enable_shared_from_this<GrpcConnection> {
+ public:
+  static constexpr uint32_t kMaxCalls = 1024;  // at once; a caller's library queues the rest
+  static constexpr Duration kLongestStall = 10s;
+  static constexpr Duration kLongestStallInShortage = 1s;  // while the budget is used up
+
+  // `setting` must outlive the connection.
+  static Result<std::weak_ptr<GrpcConnection>> Accept(const std::shared_ptr<EventLoop>& loop, Fd socket,
+                                                      const GrpcSetting& setting);
+  ~GrpcConnection() override;
+
+  // Takes no more calls, and closes when the last has ended.
+  void Drain();
+  void Close();
+
+ private:
+  friend class GrpcCall;
+  struct Callbacks;
+
+  struct Stream {
+    explicit Stream(const std::shared_ptr<Holdings>& holdings) : received(holdings) {}
+
+    GrpcCall call;
+    std::string path;
+    const GrpcMethod* method = nullptr;
+    std::optional<GrpcMessageReader> reader;  // while messages are wanted
+    Holdings::Charge received;
+    std::list<std::pair<Bytes, std::shared_ptr<Holdings::Charge>>> replies;  // what is left of them
+    bool responding = false;  // its response's headers are submitted
+    bool finished = false;
+    GrpcCode code = GrpcCode::kOk;
+    std::string error;
+  };
+
+  GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe, const GrpcSetting& setting);
+
+  void OnEvents(uint32_t events) override;
+  Status Take(std::string_view bytes);
+  Status StartSession();
+  void Transmit();
+  // Never within a method's call, which could then re-enter nghttp2, or lose its stream.
+  void TransmitSoon();
+  Status WriteSome();
+  void WatchForStall();
+  bool AwaitsCaller() const;
+
+  Stream* Find(int32_t id);
+  void OnNewStream(int32_t id);
+  void OnHeaders(Stream& stream);
+  Status ReadMessages(Stream& stream, std::string_view bytes);
+  void OnLastByte(Stream& stream);
+  void Refuse(Stream& stream, const Status& why);
+  void Send(Stream& stream, Bytes framed_message, std::shared_ptr<Holdings::Charge> charge);
+  void Finish(Stream& stream, GrpcCode code, std::string_view error);
+
+  EventLoop& loop_;
+  const std::weak_ptr<EventLoop> weak_loop_;
+  const GrpcSetting& setting_;
+  GrpcPipe pipe_;
+  const std::string host_;
+  GrpcGate gate_;
+  const std::shared_ptr<Holdings> holdings_;
+  nghttp2_session* session_ = nullptr;  // once the handshake is done
+  std::map<int32_t, Stream> streams_;
+  ReplyOrder order_;
+
+  uint32_t events_ = EPOLLIN;
+  EventLoop::Timer timer_;  // for the handshake, and then for stalls
+  bool watches_for_stall_ = false;
+  Time last_progress_;
+  bool transmits_soon_ = false;
+  bool draining_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,29 @@
+// Judges a gRPC connection's certificate anew for each call, by the authorities in force.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "net/security.h"
+
+namespace sheaf {
+
+class GrpcGate {
+ public:
+  explicit GrpcGate(Security security) : security_(std::move(security)) {}
+
+  // After the handshake.
+  void SetCertificate(std::string pem) { certificate_ = std::move(pem); }
+  // Fails unless the caller has one of `rights`. It sets `grant` whenever the certificate is genuine.
+  Status Admit(Rights rights, Grant& grant);
+
+ private:
+  const Security security_;
+  std::string certificate_;
+  // Verifying costs far more than a lookup, so the verdict stands while the keys and the cluster's name do.
+  std::shared_ptr<const Keys> judged_by_;
+  uint64_t judged_at_change_ = 0;
+  Result<Grant> verdict_ = Grant();
+};
+
+}  // namespace sheaf

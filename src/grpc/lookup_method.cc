@@ -1,0 +1,150 @@
+#include "grpc/lookup_method.h"
+
+#include <algorithm>
+
+#include "base/out_of_memory.h"
+#include "grpc/lookup_messages.h"
+
+namespace sheaf {
+namespace {
+
+using std::chrono::microseconds;
+
+// Room for the largest request, so that the limit on IDs speaks first.
+constexpr size_t kMaxRequestBytes = size_t{16} << 20;
+constexpr Duration kLongestDeadline = 10s;
+constexpr Duration kDefaultDeadline = 1s;
+// A partial result is of use only if it arrives, so its lookup gets less than the whole of the call's time.
+constexpr int kPartialPercent = 75;
+
+Time DueTime(const GrpcCall& call, bool allow_partial) {
+  const Time now = Now();
+  if (!call.deadline()) return now + kDefaultDeadline;
+  const Duration left = *call.deadline() - now;
+  return now + std::min(allow_partial ? left / 100 * kPartialPercent : left, kLongestDeadline);
+}
+
+// One call's entry in the account of callers.
+class Tally {
+ public:
+  Tally(std::shared_ptr<Callers> callers, const GrpcCall& call) : callers_(std::move(callers)) {
+    callers_->Join(meter_,
+                   {.name = call.caller().grant.holder, .host = call.caller().host, .release = "grpc"});
+  }
+
+  Status Admit(size_t ids) { return meter_.Admit(ids, Now()) ? Status() : meter_.OverLimit(); }
+  void End(const Status& status, bool complete) {
+    if (!status.ok()) meter_.NoteRefusal(status);
+    LookupReport report{.outcomes = std::vector<uint64_t>(kLookupEndNames.size())};
+    report.outcomes[static_cast<size_t>(EndOf(status, complete))] = 1;
+    callers_->NoteReport(meter_, report);
+  }
+
+ private:
+  std::shared_ptr<Callers> callers_;
+  CallerMeter meter_;
+};
+
+// It is on its connection's thread, except that a routing thread has it from Ask until it posts OnAnswer.
+class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
+ public:
+  PendingLookup(const GrpcCall& call, std::shared_ptr<Callers> callers, RouterLookup router)
+      : call_(call),
+        router_(std::move(router)),
+        tally_(std::move(callers), call),
+        charge_(std::make_shared<Holdings::Charge>(call.holdings())) {}
+
+  void Start(const std::string& message) {
+    const Status admitted = UnlessOutOfMemory([&] { return Admit(message); });
+    admitted.ok() ? Ask() : Fail(admitted);
+  }
+
+ private:
+  Status Admit(const std::string& message) {
+    SHEAF_ASSIGN(lookup_, ParseLookup(message));
+    SHEAF_TRY(call_.caller().grant.models.Check(lookup_.model));
+    SHEAF_TRY(tally_.Admit(lookup_.ids.size()));
+    SHEAF_TRY(ValidateModelName(lookup_.model));
+    if (!lookup_.min_version && !lookup_.exact_version) {
+      return Error(Code::kInvalidArgument,
+                   "set min_version to the highest version that you have seen, or to 0 at first");
+    }
+    if (lookup_.exact_version == 0)
+      return Error(Code::kInvalidArgument, "exact_version is 0, but the first version is 1");
+    due_ = DueTime(call_, lookup_.allow_partial);
+    return charge_->Set(lookup_.bytes() + Holdings::kUpkeepBytes);
+  }
+
+  void Ask() {
+    const auto left = std::chrono::duration_cast<microseconds>(due_ - Now());
+    if (left <= 0us)
+      return Fail(Error(Code::kDeadlineExceeded, "the deadline passed before the lookup began"));
+    floor_ = lookup_.min_version ? std::max(*lookup_.min_version, call_.order()->Floor(lookup_.model)) : 0;
+    const auto take = [self = shared_from_this()](const Answer& answer) {
+      self->answer_ = UnlessOutOfMemory([&] { return self->Copy(answer); });
+      self->call_.Post([self] { self->OnAnswer(); });
+    };
+    router_({lookup_.tables, lookup_.lengths, lookup_.ids, left, floor_, lookup_.allow_partial},
+            lookup_.exact_version.value_or(0), take, lookup_.model);
+  }
+
+  Result<CopiedAnswer> Copy(const Answer& answer) {
+    SHEAF_ASSIGN(const size_t bytes, AnswerBytes(lookup_, answer));
+    SHEAF_TRY(charge_->Set(lookup_.bytes() + Holdings::kUpkeepBytes + bytes));
+    return CopyAnswer(lookup_, answer);
+  }
+
+  void OnAnswer() {
+    const Result<CopiedAnswer> answer = std::exchange(answer_, CopiedAnswer());
+    ReplyOrder* order = call_.order();
+    if (!answer.ok()) {
+      // The cluster has been restored or made anew, and this caller has not asked for what it lost.
+      if (order != nullptr && answer.status().code() == Code::kVersionUnavailable && lookup_.min_version &&
+          floor_ > *lookup_.min_version) {
+        order->ResetFloor(lookup_.model);
+      }
+      return Fail(answer.status());
+    }
+    if (order == nullptr) return Fail(Error(Code::kCancelled, "the caller had gone"));
+    if (lookup_.min_version && answer->version < order->Floor(lookup_.model)) return Ask();
+
+    Result<Bytes> reply = UnlessOutOfMemory([&]() -> Result<Bytes> { return FrameAnswer(lookup_, *answer); });
+    if (!reply.ok()) return Fail(reply.status());
+    tally_.End({}, answer->complete);
+    const auto send = [call = call_, reply = *std::move(reply), charge = charge_] {
+      call.Send(reply, charge);
+      call.Finish({});
+    };
+    lookup_.min_version ? order->Add(lookup_.model, answer->version, call_.id(), send) : send();
+  }
+
+  void Fail(const Status& why) {
+    tally_.End(why, /*complete=*/false);
+    call_.Finish(why);
+  }
+
+  const GrpcCall call_;
+  const RouterLookup router_;
+  Tally tally_;
+  const std::shared_ptr<Holdings::Charge> charge_;
+  GrpcLookup lookup_;
+  Time due_;
+  uint64_t floor_ = 0;
+  Result<CopiedAnswer> answer_ = CopiedAnswer();
+};
+
+}  // namespace
+
+GrpcMethod LookupMethod(std::shared_ptr<Callers> callers, RouterLookup lookup) {
+  return {.serve =
+              [callers, lookup = std::move(lookup)](const GrpcCall& call, const std::string& message) {
+                std::make_shared<PendingLookup>(call, callers, lookup)->Start(message);
+                return Status();
+              },
+          .rights = kReadRight,
+          .max_request_bytes = kMaxRequestBytes,
+          .on_refusal = [callers](const GrpcCall& call,
+                                  const Status& why) { Tally(callers, call).End(why, /*complete=*/false); }};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,21 @@
+// sheaf.v1.Sheaf/Lookup
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "grpc/call.h"
+#include "net/callers.h"
+#include "sheaf/lookup.h"
+
+namespace sheaf {
+
+// Called from many threads. `exact_version` is 0 unless the caller asked for one.
+using RouterLookup = std::function<void(const Request& request, uint64_t exact_version, AnswerCallback done,
+                                        const std::string& model)>;
+
+// A lookup holds no thread while it waits. The routing threads only copy the rows.
+GrpcMethod LookupMethod(std::shared_ptr<Callers> callers, RouterLookup lookup);
+
+}  // namespace sheaf

@@ -1,0 +1,79 @@
+#include "grpc/pipe.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+
+#include "base/status.h"
+#include "net/keyring.h"
+#include "net/socket.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kReadBytes = size_t{256} << 10;
+constexpr size_t kRecordBytes = size_t{16} << 10;
+
+}  // namespace
+
+Result<GrpcPipe> GrpcPipe::Accept(Fd socket, const Security& security) {
+  GrpcPipe pipe;
+  pipe.socket_ = std::move(socket);
+  if (const std::shared_ptr<const Keys> keys = security.keys()) {
+    SHEAF_ASSIGN(pipe.tls_, TlsStream::StartForGrpc(keys->context.get()));
+  }
+  pipe.open_ = pipe.tls_ == nullptr;
+  return pipe;
+}
+
+Status GrpcPipe::Receive(const std::function<Status(std::string_view)>& take) {
+  const Buffer input(open_ ? kReadBytes : kRecordBytes);
+  const ssize_t size = recv(socket_.get(), input.data(), input.size(), 0);
+  if (size == 0) return Error(Code::kUnavailable, "the caller closed the connection");
+  if (size < 0) return errno == EAGAIN || errno == EINTR ? Status() : SocketError();
+  if (!tls_) return take(AsText(input.Share(0, size)));
+  tls_->Feed(input.Share(0, size));
+  const Status decrypted = Decrypt(take);
+  QueueTlsOutput();
+  const Status flushed = Flush();  // also an alert, which tells the caller why it is refused
+  return decrypted.ok() ? flushed : decrypted;
+}
+
+Status GrpcPipe::Decrypt(const std::function<Status(std::string_view)>& take) {
+  if (!open_) {
+    SHEAF_ASSIGN(open_, tls_->Handshake());
+  }
+  const Buffer record(kRecordBytes);
+  while (open_ && tls_->readable()) {
+    SHEAF_ASSIGN(const size_t size, tls_->Read(record.span()));
+    if (size > 0) SHEAF_TRY(take(AsText(record.span().first(size))));
+  }
+  return {};
+}
+
+void GrpcPipe::QueueTlsOutput() {
+  Bytes output = tls_->TakeOutput();
+  if (output.empty()) return;
+  unsent_ = unsent_.empty() ? std::move(output) : Bytes::Copy(AsBytes(Cat(AsText(unsent_), AsText(output))));
+}
+
+Status GrpcPipe::Write(std::string_view text) {
+  if (tls_) {
+    SHEAF_TRY(tls_->Write(std::array{AsBytes(text)}));
+    QueueTlsOutput();
+  } else {
+    unsent_ = Bytes::Copy(AsBytes(text));
+  }
+  return Flush();
+}
+
+Status GrpcPipe::Flush() {
+  if (unsent_.empty()) return {};
+  const ssize_t size = send(socket_.get(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL);
+  if (size < 0) return errno == EAGAIN || errno == EINTR ? Status() : SocketError();
+  unsent_ = std::cmp_equal(size, unsent_.size()) ? Bytes() : unsent_.Slice(size, unsent_.size() - size);
+  return {};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,45 @@
+// An accepted socket that carries plain bytes, through TLS unless the cluster is insecure.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/file.h"
+#include "net/security.h"
+#include "net/tls_stream.h"
+
+namespace sheaf {
+
+// It never blocks. One thread at a time. Any failure is final.
+class GrpcPipe {
+ public:
+  static Result<GrpcPipe> Accept(Fd socket, const Security& security);
+
+  const Fd& socket() const { return socket_; }
+  // Whether the handshake, if there is one, is done.
+  bool open() const { return open_; }
+  // Once open. Empty if insecure.
+  std::string PeerCertificate() const { return tls_ ? tls_->PeerCertificate() : ""; }
+
+  // Reads the socket once, and hands over what that brings.
+  Status Receive(const std::function<Status(std::string_view)>& take);
+  // Once open, and only if nothing is unsent.
+  Status Write(std::string_view text);
+  Status Flush();
+  bool has_unsent() const { return !unsent_.empty(); }
+
+ private:
+  GrpcPipe() = default;
+
+  Status Decrypt(const std::function<Status(std::string_view)>& take);
+  void QueueTlsOutput();
+
+  Fd socket_;
+  std::unique_ptr<TlsStream> tls_;
+  bool open_ = false;
+  Bytes unsent_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,36 @@
+#include "grpc/reply_order.h"
+
+#include <utility>
+#include <vector>
+
+namespace sheaf {
+
+uint64_t ReplyOrder::Floor(const std::string& model) const {
+  const auto found = models_.find(model);
+  return found == models_.end() ? 0 : found->second.floor;
+}
+
+void ReplyOrder::Add(const std::string& model, uint64_t version, int32_t call, std::function<void()> send) {
+  Model& own = models_[model];
+  own.floor = version;
+  const bool is_turn =
+      own.answers.empty() || (own.answers.back().version == version && !own.answers.back().send);
+  places_[call] = {&own, own.answers.insert(own.answers.end(), {version, call, is_turn ? nullptr : send})};
+  if (is_turn) send();
+}
+
+void ReplyOrder::OnEnded(int32_t call) {
+  const auto place = places_.extract(call);
+  if (!place) return;
+  std::list<Answer>& answers = place.mapped().first->answers;
+  answers.erase(place.mapped().second);
+  if (answers.empty() || !answers.back().send) return;
+  std::vector<std::function<void()>> due;
+  for (Answer& answer : answers) {
+    if (answer.version != answers.front().version) break;
+    if (answer.send) due.push_back(std::exchange(answer.send, nullptr));
+  }
+  for (const auto& send : due) send();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,41 @@
+// Keeps one connection's answers from going back a version, although its calls are answered independently.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+
+namespace sheaf {
+
+// Within a model, no answer is sent until every answer of an older version has left whole.
+class ReplyOrder {
+ public:
+  // The newest version that was added.
+  uint64_t Floor(const std::string& model) const;
+  // For a cluster that no longer has that version.
+  void ResetFloor(const std::string& model) { models_[model].floor = 0; }
+
+  // Runs `send` now or within a later OnEnded, unless the call ends first. Not with a version below the
+  // floor.
+  void Add(const std::string& model, uint64_t version, int32_t call, std::function<void()> send);
+  // For any call. Its last byte is on its way, or it is cancelled.
+  void OnEnded(int32_t call);
+
+ private:
+  struct Answer {
+    uint64_t version = 0;
+    int32_t call = 0;
+    std::function<void()> send;  // null once it has run
+  };
+  struct Model {
+    uint64_t floor = 0;
+    std::list<Answer> answers;  // in the order added
+  };
+
+  std::map<std::string, Model> models_;
+  std::map<int32_t, std::pair<Model*, std::list<Answer>::iterator>> places_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,218 @@
+#include "grpc/service.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <condition_variable>
+#include <deque>
+
+#include "grpc/test_caller.h"
+#include "lookup.pb.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr const char* kLookup = "/sheaf.v1.Sheaf/Lookup";
+constexpr const char* kListModels = "/sheaf.v1.Sheaf/ListModels";
+constexpr uint32_t kRowBytes = 64 << 10;
+constexpr size_t kRowsInAMebibyte = 16;
+
+std::string Framed(const google::protobuf::MessageLite& message) {
+  return std::string(AsText(FrameGrpcMessage(message)));
+}
+
+std::string LookupOf(size_t ids) {
+  v1::LookupRequest request;
+  request.set_min_version(0);
+  request.add_tables()->mutable_ids()->Resize(static_cast<int>(ids), 7);
+  return Framed(request);
+}
+
+uint64_t VersionOf(const TestCaller::Call& call) {
+  v1::LookupResponse response;
+  return call.code == GrpcCode::kOk && response.ParseFromString(call.reply.substr(5)) ? response.version()
+                                                                                      : 0;
+}
+
+class FakeAnswer final : public Answer {
+ public:
+  FakeAnswer(Status status, uint64_t version, size_t ids)
+      : status_(std::move(status)), version_(version), ids_(ids) {}
+
+  const Status& status() const override { return status_; }
+  uint64_t version() const override { return version_; }
+  bool complete() const override { return true; }
+  std::span<const TableShape> shapes() const override { return {&shape_, 1}; }
+  size_t row_bytes() const override { return ids_ * kRowBytes; }
+  Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
+    std::memset(rows.data(), 1, rows.size());
+    std::ranges::fill(statuses, RowStatus::kFound);
+    return LookupStats();
+  }
+
+ private:
+  Status status_;
+  uint64_t version_;
+  size_t ids_;
+  TableShape shape_{kRowBytes, ElementType::kUint8};
+};
+
+// Lookups wait until the test answers them.
+class GrpcServiceTest : public testing::Test {
+ protected:
+  struct Asked {
+    size_t ids = 0;
+    uint64_t min_version = 0;
+    AnswerCallback done;
+
+    void Answer(uint64_t version) const { done(FakeAnswer({}, version, ids)); }
+  };
+
+  Asked Next() {
+    std::unique_lock lock(mutex_);
+    SHEAF_CHECK(arrived_.wait_for(lock, 2min, [&] { return !asked_.empty(); }));
+    Asked next = std::move(asked_.front());
+    asked_.pop_front();
+    return next;
+  }
+  const std::string& address() const { return service_->address(); }
+  void Stop() { service_.reset(); }
+
+ private:
+  void OnLookup(const Request& request, uint64_t /*exact*/, AnswerCallback done,
+                const std::string& /*model*/) {
+    const std::lock_guard lock(mutex_);
+    asked_.push_back({request.ids.size(), request.min_version, std::move(done)});
+    arrived_.notify_one();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  std::deque<Asked> asked_;
+  std::unique_ptr<GrpcService> service_ =
+      *GrpcService::Start("127.0.0.1:0", Security::Insecure({.role = Role::kRouter}), 2,
+                          {.callers = std::make_shared<Callers>(),
+                           .lookup = std::bind_front(&GrpcServiceTest::OnLookup, this),
+                           .views = [] { return std::vector<std::shared_ptr<const View>>(); },
+                           .ready = [] { return Status(); }});
+};
+
+TEST_F(GrpcServiceTest, ARequestAboveTheLimitIsRefusedByItsFirstFiveBytes) {
+  TestCaller caller(address());
+  const auto& call = caller.Await(caller.Start(kLookup, std::string("\0\x30\0\0\0", 5), /*ends=*/false));
+  EXPECT_EQ(call.code, GrpcCode::kInvalidArgument);
+  EXPECT_THAT(call.error, HasSubstr("above the limit"));
+  EXPECT_EQ(caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest()))).code, GrpcCode::kOk);
+}
+
+TEST_F(GrpcServiceTest, ACallThatIsNotOneGetsAnError) {
+  TestCaller caller(address());
+  EXPECT_EQ(caller.Await(caller.Start("/no.Such/Method", LookupOf(1))).code, GrpcCode::kUnimplemented);
+  EXPECT_EQ(caller.Await(caller.Start(kLookup, "")).code, GrpcCode::kInvalidArgument);
+  EXPECT_EQ(caller.Await(caller.Start(kLookup, LookupOf(9).substr(0, 20))).code, GrpcCode::kInvalidArgument);
+}
+
+TEST_F(GrpcServiceTest, WaitingLookupsKeepNoOtherCallerOut) {
+  TestCaller patient(address());
+  std::vector<Asked> waiting;
+  for (int connection = 0; connection < 6; ++connection) {
+    TestCaller more(address());
+    for (int call = 0; call < 90; ++call) {
+      more.Start(kLookup, LookupOf(1));
+      waiting.push_back(Next());
+    }
+  }
+  const int32_t id = patient.Start(kLookup, LookupOf(1));
+  Next().Answer(3);
+  EXPECT_EQ(VersionOf(patient.Await(id)), 3U);
+  for (const Asked& abandoned : waiting) abandoned.Answer(3);
+}
+
+TEST_F(GrpcServiceTest, UnreadRepliesAreBoundedAndCostOnlyTheirCaller) {
+  TestCaller stalled(address());
+  std::vector<int32_t> ids;
+  std::vector<Asked> asked;
+  for (int call = 0; call < 4; ++call) {
+    ids.push_back(stalled.Start(kLookup, LookupOf(40 * kRowsInAMebibyte)));
+    asked.push_back(Next());
+  }
+  for (const Asked& each : asked) each.Answer(1);
+  TestCaller other(address());
+  const int32_t id = other.Start(kLookup, LookupOf(kRowsInAMebibyte));
+  Next().Answer(1);
+  EXPECT_EQ(VersionOf(other.Await(id)), 1U);
+  EXPECT_EQ(stalled.Await(ids[2]).code, GrpcCode::kResourceExhausted);
+  EXPECT_EQ(stalled.Await(ids[3]).code, GrpcCode::kResourceExhausted);
+}
+
+TEST_F(GrpcServiceTest, ACallerThatStallsInARequestOrAReplyLosesItsConnection) {
+  TestCaller silent(address());
+  silent.Start(kLookup, LookupOf(100).substr(0, 50), /*ends=*/false);
+  TestCaller deaf(address());
+  const int32_t id = deaf.Start(kLookup, LookupOf(kRowsInAMebibyte));
+  Next().Answer(1);
+  silent.AwaitHangUp();
+  deaf.AwaitHangUp();
+  EXPECT_FALSE(deaf.calls[id].code);
+}
+
+TEST_F(GrpcServiceTest, ASmallNewerAnswerDoesNotOvertakeALargeOlderOne) {
+  TestCaller caller(address());
+  const int32_t large = caller.Start(kLookup, LookupOf(kRowsInAMebibyte));
+  Next().Answer(1);
+  const int32_t small = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(2);
+  EXPECT_EQ(VersionOf(caller.Await(small)), 2U);
+  EXPECT_THAT(caller.ended, ElementsAre(large, small));
+}
+
+TEST_F(GrpcServiceTest, ACancelledOlderAnswerHoldsNothingUp) {
+  TestCaller caller(address());
+  const int32_t large = caller.Start(kLookup, LookupOf(kRowsInAMebibyte));
+  Next().Answer(1);
+  const int32_t small = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(2);
+  caller.Cancel(large);
+  EXPECT_EQ(VersionOf(caller.Await(small)), 2U);
+}
+
+TEST_F(GrpcServiceTest, ALookupThatEndsAfterANewerOneIsRepeated) {
+  TestCaller caller(address());
+  const int32_t slow = caller.Start(kLookup, LookupOf(1));
+  const Asked first = Next();
+  const int32_t quick = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(2);
+  EXPECT_EQ(VersionOf(caller.Await(quick)), 2U);
+  first.Answer(1);
+  const Asked again = Next();
+  EXPECT_EQ(again.min_version, 2U);
+  again.Answer(2);
+  EXPECT_EQ(VersionOf(caller.Await(slow)), 2U);
+}
+
+TEST_F(GrpcServiceTest, AConnectionsFloorGivesWayOnceTheClusterHasLostThatVersion) {
+  TestCaller caller(address());
+  const int32_t before = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(9);
+  EXPECT_EQ(VersionOf(caller.Await(before)), 9U);
+  const int32_t refused = caller.Start(kLookup, LookupOf(1));
+  Next().done(FakeAnswer({Code::kVersionUnavailable, "not published"}, 0, 0));
+  EXPECT_EQ(caller.Await(refused).code, GrpcCode::kFailedPrecondition);
+  caller.Start(kLookup, LookupOf(1));
+  EXPECT_EQ(Next().min_version, 0U);
+}
+
+TEST_F(GrpcServiceTest, ALookupMayEndAfterTheServiceHas) {
+  TestCaller caller(address());
+  const int32_t id = caller.Start(kLookup, LookupOf(1));
+  const Asked late = Next();
+  Stop();
+  late.Answer(1);
+  EXPECT_FALSE(caller.Await(id).code);
+}
+
+}  // namespace
+}  // namespace sheaf

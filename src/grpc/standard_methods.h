@@ -1,0 +1,16 @@
+// The services that gRPC's tools expect of any server.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "grpc/call.h"
+
+namespace sheaf {
+
+// grpc.health.v1.Health, for the server as a whole and for `service`. `ready` is called from many threads.
+void AddHealthMethods(GrpcMethods& methods, const std::string& service, std::function<Status()> ready);
+// Reflection, which lists the services that `methods` has by now.
+void AddReflectionMethods(GrpcMethods& methods);
+
+}  // namespace sheaf

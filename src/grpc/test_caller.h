@@ -1,0 +1,138 @@
+// For tests: a plain-text gRPC caller that sends and reads only when it is told to.
+#pragma once
+
+#include <nghttp2/nghttp2.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "grpc/wire.h"
+#include "net/socket.h"
+
+namespace sheaf {
+
+class TestCaller {
+ public:
+  struct Call {
+    std::string request;  // what is left to send
+    bool ends = true;     // otherwise it stalls there
+    std::string reply;
+    std::optional<GrpcCode> code;
+    std::string error;
+  };
+
+  explicit TestCaller(const std::string& address)
+      : socket_(*StartConnecting(*SocketAddress::Parse(address))) {
+    nghttp2_session_callbacks* table = nullptr;
+    nghttp2_session_callbacks_new(&table);
+    nghttp2_session_callbacks_set_on_header_callback(table, OnHeader);
+    nghttp2_session_callbacks_set_on_data_chunk_recv_callback(table, OnData);
+    nghttp2_session_client_new(&session_, table, this);
+    nghttp2_session_callbacks_del(table);
+    nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, nullptr, 0);
+  }
+  TestCaller(const TestCaller&) = delete;
+  TestCaller& operator=(const TestCaller&) = delete;
+  ~TestCaller() { nghttp2_session_del(session_); }
+
+  int32_t Start(std::string path, std::string request, bool ends = true) {
+    std::vector<std::pair<std::string, std::string>> fields = {{":method", "POST"},
+                                                               {":scheme", "http"},
+                                                               {":authority", "router"},
+                                                               {":path", std::move(path)},
+                                                               {"grpc-timeout", "10S"}};
+    std::vector<nghttp2_nv> pairs;
+    pairs.reserve(fields.size());
+    for (auto& [name, value] : fields) {
+      pairs.push_back({reinterpret_cast<uint8_t*>(name.data()), reinterpret_cast<uint8_t*>(value.data()),
+                       name.size(), value.size(), NGHTTP2_NV_FLAG_NONE});
+    }
+    const nghttp2_data_provider body{.read_callback = ReadRequest};
+    const int32_t id = nghttp2_submit_request(session_, nullptr, pairs.data(), pairs.size(), &body, nullptr);
+    calls[id] = {.request = std::move(request), .ends = ends};
+    Send();
+    return id;
+  }
+
+  void Cancel(int32_t id) {
+    nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, id, NGHTTP2_CANCEL);
+    Send();
+  }
+
+  // Reads and sends until the call has its outcome. Its code is unset if the connection ends first.
+  const Call& Await(int32_t id) {
+    while (!calls.at(id).code && Receive()) Send();
+    return calls.at(id);
+  }
+  // Reads without sending, so the server's windows never open, until the server hangs up.
+  void AwaitHangUp() {
+    for (bool open = true; open;) open = Receive();
+  }
+
+  std::map<int32_t, Call> calls;
+  std::vector<int32_t> ended;  // in the order of their outcomes
+
+ private:
+  void Wait(int16_t event) {
+    pollfd wanted{.fd = socket_.get(), .events = event};
+    SHEAF_CHECK(poll(&wanted, 1, 120'000) == 1);
+  }
+
+  void Send() {
+    const uint8_t* data = nullptr;
+    for (ssize_t size = 0; size > 0 || (size = nghttp2_session_mem_send(session_, &data)) > 0;) {
+      Wait(POLLOUT);
+      const ssize_t sent = send(socket_.get(), data, size, MSG_NOSIGNAL);
+      if (sent < 0) return;
+      data += sent;
+      size -= sent;
+    }
+  }
+
+  bool Receive() {
+    std::vector<uint8_t> input(size_t{64} << 10);
+    Wait(POLLIN);
+    const ssize_t size = recv(socket_.get(), input.data(), input.size(), 0);
+    return size > 0 && nghttp2_session_mem_recv(session_, input.data(), size) == size;
+  }
+
+  static ssize_t ReadRequest(nghttp2_session* /*session*/, int32_t id, uint8_t* to, size_t room,
+                             uint32_t* flags, nghttp2_data_source* /*source*/, void* user) {
+    Call& call = static_cast<TestCaller*>(user)->calls.at(id);
+    if (call.request.empty() && !call.ends) return NGHTTP2_ERR_DEFERRED;
+    const size_t size = call.request.copy(reinterpret_cast<char*>(to), room);
+    call.request.erase(0, size);
+    if (call.request.empty() && call.ends) *flags |= NGHTTP2_DATA_FLAG_EOF;
+    return static_cast<ssize_t>(size);
+  }
+
+  static int OnHeader(nghttp2_session* /*session*/, const nghttp2_frame* frame, const uint8_t* name,
+                      size_t name_size, const uint8_t* value, size_t value_size, uint8_t /*flags*/,
+                      void* user) {
+    auto& self = *static_cast<TestCaller*>(user);
+    Call& call = self.calls.at(frame->hd.stream_id);
+    const std::string field(name, name + name_size);
+    const std::string text(value, value + value_size);
+    if (field == "grpc-message") call.error = text;
+    if (field != "grpc-status") return 0;
+    call.code = static_cast<GrpcCode>(std::stoi(text));
+    self.ended.push_back(frame->hd.stream_id);
+    return 0;
+  }
+
+  static int OnData(nghttp2_session* /*session*/, uint8_t /*flags*/, int32_t id, const uint8_t* data,
+                    size_t size, void* user) {
+    static_cast<TestCaller*>(user)->calls.at(id).reply.append(reinterpret_cast<const char*>(data), size);
+    return 0;
+  }
+
+  Fd socket_;
+  nghttp2_session* session_ = nullptr;
+};
+
+}  // namespace sheaf
