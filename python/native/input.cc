@@ -198,7 +198,6 @@ void BindInput(nb::module_& module) {
     for (const std::string& word : words) result.add(Text(word));
     return result;
   });
-  module.def("speaks_of_scales", [](const Path& name) { return SpeaksOfScales(WordsOf(name.native())); });
 }
 
 }  // namespace sheaf::python

@@ -7,12 +7,14 @@ import re
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from sheaf import _native
 from sheaf._parquet_folder import skip_option
 from sheaf.errors import InvalidArgumentError
 
 # A folder such as `bucket=3` or `date=2027-01-07` only says where its rows lie.
 _PLACE = re.compile(r"_?(year|month|day|date|dt|hour|part|partition|shard|rank|bucket|batch)=\d[\d-]*")
+
+# The notes in which writers describe the columns.
+_SCHEMAS = (b"ARROW:", b"PARQUET:", b"pandas", b"org.apache.spark.")
 
 
 class OtherColumns:
@@ -21,8 +23,11 @@ class OtherColumns:
         self._skips = skips
         self.names: set[str] = set()  # of those that were passed over
 
-    def check(self, file: Any, partition: Mapping[str, str], quantised: bool) -> None:
-        """Looks at one part's columns, and at those that its folders' names give it."""
+    def check(self, file: Any, partition: Mapping[str, str], may_lack: bool) -> None:
+        """Looks at one part's columns, and at those that its folders' names give it.
+
+        `may_lack` says that the rows are a delta's or quantised, so the footer could matter too.
+        """
         others = {*file.schema_arrow.names} - {*self._chosen}
         self.names.update(others, partition)
         others.update(name for name, value in partition.items() if not _PLACE.fullmatch(f"{name}={value}"))
@@ -34,9 +39,9 @@ class OtherColumns:
             )
         keys = [*(file.metadata.metadata or ())]
         keys += (key for field in file.schema_arrow for key in field.metadata or ())
-        for key in (key.decode(errors="replace") for key in keys):
-            if quantised and _native.speaks_of_scales(key) and not self._skips(key):
-                raise InvalidArgumentError(
-                    f"the metadata {key!r} could be the scale of these quantised vectors. "
-                    f"To publish without it, pass {skip_option([key])}"
-                )
+        notes = {key.decode(errors="replace") for key in keys if may_lack and not key.startswith(_SCHEMAS)}
+        if unread := sorted(note for note in notes if not self._skips(note)):
+            raise InvalidArgumentError(
+                f"the metadata {', '.join(map(repr, unread))} could hold deletes, or the scale of quantised "
+                f"vectors. To publish without it, pass {skip_option(unread)}"
+            )

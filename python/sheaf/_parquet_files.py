@@ -40,6 +40,7 @@ class ParquetFiles:
     numbered = False
 
     def __init__(self, name: str, table: "ParquetTable", opened: _native.Input) -> None:
+        self._delta = opened.delta
         self._id_column = table.id_column
         self._vector_column = table.vector_column
         self._narrow_float64 = table.narrow_float64
@@ -62,7 +63,7 @@ class ParquetFiles:
                 f"{table.path}: has {self.rows} rows, not the {table.expected_rows} expected"
             )
         check_complete(self._folder, row_groups, counted=table.expected_rows is not None)
-        self._check_by_products(opened.delta)
+        self._check_by_products()
         used = opened.check_sums(self._folder.parts, self._folder.folders, table._patterns())
         _native.check_markers(self._folder.parts, self._folder.folders, table._patterns())
         unused = [entry for entry in self._folder.not_data if Path(os.path.abspath(entry)) not in used]
@@ -81,10 +82,10 @@ class ParquetFiles:
             finally:
                 wait([ahead])
 
-    def _check_by_products(self, delta: bool) -> None:
+    def _check_by_products(self) -> None:
         entries = self._folder.by_products
-        if entries and (delta or self.dtype in _QUANTISED):
-            what = "deletes: pass them as deleted=" if delta else "the scales of the rows"
+        if entries and (self._delta or self.dtype in _QUANTISED):
+            what = "deletes: pass them as deleted=" if self._delta else "the scales of the rows"
             raise InvalidArgumentError(
                 f"{entries[0]} may hold {what}. "
                 f"To publish without it, pass {skip_option(sorted({entry.name for entry in entries}))}"
@@ -152,7 +153,7 @@ class ParquetFiles:
             raise InvalidArgumentError(
                 f"the vectors are {dtype}, but those of {self.parts[0]} are {self.dtype}"
             )
-        self._others.check(file, self._folder.partition_of(part), quantised=dtype in _QUANTISED)
+        self._others.check(file, self._folder.partition_of(part), may_lack=self._delta or dtype in _QUANTISED)
         self.parts.append(part)
         self.rows += file.metadata.num_rows
 

@@ -40,7 +40,7 @@ class PartFinder {
     }
     if (!all.empty()) SHEAF_TRY(CheckAllPartsPresent(folder_, all, /*marked_finished=*/true));
     SHEAF_TRY(CheckWholeOrParts());
-    SHEAF_TRY(CheckNoTraceOfIds());
+    SHEAF_TRY(CheckNoTraceOfLostFiles());
     for (const fs::path& file : unread_) SHEAF_TRY(bystanders_.Refuse(file));
     std::vector<PartFiles> ordered;
     for (auto& [number, part] : parts_) ordered.push_back(std::move(part));
@@ -183,16 +183,17 @@ class PartFinder {
   }
 
   // What a copy or a writer leaves for each file, such as ._ids.npy or ids.done, outlasts the file.
-  Status CheckNoTraceOfIds() const {
-    if (std::ranges::none_of(parts_,
-                             [](const auto& part) { return part.second.vectors && !part.second.ids; }))
-      return {};
+  Status CheckNoTraceOfLostFiles() const {
     for (const fs::path& marker : markers_) {
-      if (!NameMatches(marker, {"ids[-_.]*", ".ids[-_.]*", "._ids[-_.]*"}) || bystanders_.Skips(marker))
-        continue;
-      return Error(Code::kInvalidArgument, marker,
-                   " shows that there was a file of IDs, which is missing. To number the rows from 0, give ",
-                   SkipFlag(marker.filename().string()));
+      const std::string name = marker.filename().string();
+      const size_t start = std::min(name.find_first_not_of("._"), name.size());
+      const std::string word = name.substr(start, name.find_first_of(".-_", start) - start);
+      const std::optional<ArrayRole> role = RoleNamed(word);
+      if (!role || role == &PartFiles::vectors) continue;
+      const auto has_it = [&](const auto& part) { return (part.second.*(*role)).has_value(); };
+      if (std::ranges::any_of(parts_, has_it) || bystanders_.Skips(marker)) continue;
+      return Error(Code::kInvalidArgument, marker, " is the trace of a file such as ", word,
+                   ".npy, which is missing. To publish without that, give ", SkipFlag(name));
     }
     return {};
   }

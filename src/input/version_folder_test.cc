@@ -128,6 +128,13 @@ TEST(VersionFolderTest, ATraceOfLostIdsStopsTheNumbering) {
   }
 }
 
+TEST(VersionFolderTest, ATraceOfLostDeletesStopsTheDelta) {
+  Folder folder;
+  folder.Put("t/ids.npy", IdsNpy({1})).Put("t/vectors.npy", PairsNpy("ab")).Put("t/deleted.done", "");
+  EXPECT_THAT(Contents(folder, {.delta = true}), EndsWith("--skip deleted.done"));
+  EXPECT_EQ(Contents(folder.Put("t/deleted.npy", IdsNpy({2})), {.delta = true}), "t: 1=ab -2");
+}
+
 TEST(VersionFolderTest, ATablesNameMayStartWithAnUnderscore) {
   EXPECT_EQ(Contents(Folder().Put("_t/vectors.npy", PairsNpy("ab")).Put("__pycache__/x", "")), "_t: 0=ab");
 }

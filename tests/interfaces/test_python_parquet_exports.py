@@ -332,6 +332,14 @@ def test_a_column_that_is_not_read_must_be_skipped(
     sheaf.verify(cluster, {table: (IDS, VECTORS.astype(np.float32))})
 
 
+def test_a_deltas_footer_may_hold_deletes(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    spark(tmp_path, rows=frame().replace_schema_metadata({"gone": "7", "org.apache.spark.version": "4"}))
+    sheaf.publish_parquet(cluster, {table: tmp_path})
+    with pytest.raises(sheaf.InvalidArgumentError, match=r"could hold deletes.*skip=\['gone'\]"):
+        sheaf.publish_parquet(cluster, {table: tmp_path}, delta=True)
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, skip=["gone"])}, delta=True)
+
+
 def test_a_deltas_settings_may_hold_deletes(cluster: Cluster, table: str, tmp_path: Path) -> None:
     steps(spark, add("meta.json", '{"gone": [7]}'))(tmp_path)
     sheaf.publish_parquet(cluster, {table: tmp_path})
