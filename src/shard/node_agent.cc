@@ -59,6 +59,10 @@ Status AnswerFromMemory(NodeHost& host, const ShardStore& store, const CopySourc
   return {};
 }
 
+bool SeemsStranger(const NodeOptions& options, const Catalog& catalog, const Gossip& gossip) {
+  return !gossip.seed_agrees() && IsStranger(catalog, options.cluster_name, options.self.info, options.seeds);
+}
+
 }  // namespace
 
 // The parts that need the store.
@@ -115,6 +119,7 @@ Status NodeAgent::Belongs() const {
                  context_.options.cluster_name, ", but has the disk of cluster ",
                  catalogs_.known().cluster().ToString());
   }
+  if (SeemsStranger(context_.options, catalogs_.known(), gossip_)) return StrangerError(context_.name());
   const Status& refusal = link_.refusal();
   // If the seeds side with the node, it is the controllers that are wrong, and reads must not depend on them.
   if (refusal.code() == kOtherHistory || (!refusal.ok() && !gossip_.seed_agrees()))
@@ -292,6 +297,7 @@ void NodeAgent::UpdateMetrics() const {
 
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.vitals = context_.options.vitals();
+  heartbeat.is_stranger = SeemsStranger(context_.options, catalogs_.known(), gossip_);
   disk_watch_.Describe(heartbeat);
   if (!witness_.unread().ok()) heartbeat.vitals.troubles.push_back(witness_.unread().message());
   heartbeat.required = read_path_.news().required();

@@ -319,6 +319,21 @@ TEST_P(RecoveryTest, AnotherClustersDiskIsNamedAndLeftAloneWithOrWithoutNamesAnd
   EXPECT_EQ(Node(name).CopiesOnDisk(), copies);
 }
 
+TEST_P(RecoveryTest, ANewClusterWithNoNameLeavesADiskFromOtherAddressesAlone) {
+  world_.emplace(GetParam(), /*print=*/false, Shape{.cluster_name = ""});
+  const StrangeDisk strange(GetParam(), "", "elsewhere");
+  Destroy("node0");
+  Node("node0").disk().CopyFrom(strange.disk());
+  world_->checker.SetForeign("node0", true);
+  Start({"node0"});
+  EXPECT_FALSE(world_->simulator.RunUntil(
+      kAmpleTime, [&] { return Node("node0").agent().TryView(Encode(GetViewRequest())).has_value(); }));
+  EXPECT_EQ(GetStatus().version, 0);
+  EXPECT_THAT(GetStatus().recovery.foreign,
+              ElementsAre(testing::Field(&ForeignNode::why, HasSubstr("other addresses"))));
+  EXPECT_TRUE(Node("node1").agent().catalog().stamp.cluster.empty());
+}
+
 TEST_P(RecoveryTest, ABlankNodeTakesNoForeignSeedsCatalog) {
   Found({.shards = 1, .replicas = 3, .cluster_name = ""});
   const Names seated = Seated(0);

@@ -3,13 +3,14 @@
 
 #include <string>
 
+#include "sim/world.h"
 #include "store/memory_env.h"
 
 namespace sheaf::sim {
 
 class StrangeDisk {
  public:
-  StrangeDisk(uint64_t seed, const std::string& cluster_name);
+  StrangeDisk(uint64_t seed, const std::string& cluster_name, const std::string& hosts = Shape().hosts);
 
   const MemoryEnv& disk() const { return disk_; }
   // Whether `other` has exactly this disk's files.

@@ -56,7 +56,7 @@ World::World(uint64_t seed, bool print, const std::optional<Shape>& given)
     controllers.back()->on_written = [this](const Catalog& catalog) { history.OnWritten(catalog); };
   }
   const uint32_t node_count = control.shards * control.replicas + shape.spares;
-  for (uint32_t i = 0; i < node_count; ++i) options.seeds.push_back(Cat("host", i));
+  for (uint32_t i = 0; i < node_count; ++i) options.seeds.push_back(Cat(shape.hosts, i));
   for (uint32_t i = 0; i < node_count; ++i) {
     const std::string name = Cat("node", i);
     options.self = {.info = {.name = name, .address = options.seeds[i], .zone = Cat("zone", i % shape.zones)},

@@ -20,6 +20,7 @@ struct Shape {
   uint32_t zones = 1;
   std::string cluster_name = "simulated";
   Duration replace_after = 5s;
+  std::string hosts = "host";  // how the nodes' addresses begin
 };
 
 struct World {

@@ -1,0 +1,80 @@
+"""Disks that went back in time, or came from another cluster, when nothing that runs can tell."""
+
+import re
+
+import pytest
+
+from tests.checker.service import eventually
+from tests.scenarios.support import Cluster, new_rows, replicas
+
+
+def start_with_one_version(cluster: Cluster) -> None:
+    cluster.up("--shards", 1, "--routers", 0)
+    cluster.publish({"t": new_rows(range(10))})
+
+
+def publish_another(cluster: Cluster) -> int:
+    return cluster.publish({"t": new_rows(range(10))})
+
+
+def back_up(cluster: Cluster, names: list[str]) -> None:
+    cluster.kill(*cluster.processes())
+    for name in names:
+        cluster.back_up(name)
+    cluster.up()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every disk is as it was at the snapshot")
+def test_a_restore_that_no_reader_outlives_reuses_no_number(unstarted: Cluster) -> None:
+    start_with_one_version(unstarted)
+    back_up(unstarted, disks := unstarted.names("etcd", "shard"))
+    seen = publish_another(unstarted)
+
+    unstarted.kill(*unstarted.processes())
+    for name in disks:
+        unstarted.restore(name)
+    unstarted.up()
+
+    assert publish_another(unstarted) > seen
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks as if nothing had been published since"
+)
+def test_etcd_and_a_disk_of_the_same_moment_outvote_no_witness(unstarted: Cluster) -> None:
+    start_with_one_version(unstarted)
+    old, away, stale = replicas(0)
+    unstarted.kill(stale)
+    unstarted.kill(old, *unstarted.control_plane())
+    for name in (disks := [old, *unstarted.names("etcd")]):
+        unstarted.back_up(name)
+    unstarted.start(old, *unstarted.control_plane())
+    seen = publish_another(unstarted)
+
+    unstarted.kill(old, away, *unstarted.control_plane())
+    for name in disks:
+        unstarted.restore(name)
+    unstarted.start(old, stale, *unstarted.control_plane())
+
+    reply = unstarted.ask("publish", unstarted.folder({"t": new_rows(range(10))}))
+    assert reply.code != "ok" or reply.json()["version"] > seen
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the last survivor of a disaster")
+def test_a_cluster_with_no_name_refuses_a_disk_from_its_own_addresses(unstarted: Cluster) -> None:
+    unstarted.up("--shards", 1, "--routers", 0, "--insecure")
+    unstarted.kill(*unstarted.processes())
+    for file in [unstarted.path / "client.toml", *(unstarted.path / "config").iterdir()]:
+        file.write_text(re.sub(r"(?m)^cluster = .*\n", "", file.read_text()))
+    disks = unstarted.names("etcd", "shard")
+    for name in disks:
+        unstarted.wipe(name)
+    unstarted.up()
+    publish_another(unstarted)
+
+    unstarted.kill(*unstarted.processes())
+    for name in set(disks) - {"shard-0-0"}:
+        unstarted.wipe(name)
+    unstarted.start(*unstarted.processes())
+
+    assert not eventually(lambda: unstarted.lookup({"t": [1]}).code == "ok", 10)
