@@ -1,0 +1,11 @@
+# A leader that had heard no node confirmed commands
+
+**Found by** a model tester of the operator's tools. After a restore, `recover --next-version` and `keep-versions` succeeded before the nodes were started, and were lost when the first catalog arrived.
+
+**Cause.** With no catalog, there is nothing to prove, so the leader edited a blank one.
+
+**Fix.** It refuses commands until every seat has a live node, none of which knows a cluster.
+
+**Test.** `Recovery.ALeaderThatHasHeardNoNodeConfirmsNothing`.
+
+**Cost.** Those settings cannot be made before the nodes run.

@@ -1,0 +1,19 @@
+# An old disk outvoted a witness
+
+**Found by** a model tester of the known limits. With etcd erased, a witness on an old disk and one that had missed version 2 made a majority. The next publish was version 2 again.
+
+**Cause.** Paxos assumes that an acceptor never forgets. A restored disk keeps its identity, so only etcd made up for it. The simulation left that pair of faults out.
+
+**Fix.** If etcd is seen to lack a catalog that is in force, proof also needs a report from the node of every witness. A wiped or foreign one counts, since it hides nothing, but has no vote.
+This holds for an erased etcd and for a backup that some node is ahead of. It outlasts a change of leader, since etcd gets no catalog until there is proof.
+
+**What failed.** The rule at first also refused `recover --next-version` after a restore that had left one node out. That command is an administrator's word that the disks went back, so it now needs only a majority.
+
+**Test.** `Rebuild.WithEtcdErasedAnOldDiskAndAStaleNodeDoNotOutvoteAnAbsentWitness`, `NorDoTheyWithABackupOfEtcdThatIsOlderThanBoth`, and the simulation's seeds from 2,000,000.
+`AVersionThatOnlyAnAbsentNodeKnowsToBePublishedIsPublishedAgainAsItWas` now takes away a node that is no witness.
+
+**Cost.** With etcd lost, one dead witness stops publishing until its loss is accepted. Lookups and repairs go on.
+
+**What is left.** If etcd and one disk go back to the same moment, and the witnesses that know better are away, the leader sees exactly what it sees when nothing was published since. It could refuse only by
+awaiting every witness at every election, so that one dead node would stop publishing. The same holds if every witness that had a save has lost it.
+`test_unseen_restores.py` shows it, and is expected to fail.

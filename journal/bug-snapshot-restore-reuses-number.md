@@ -1,0 +1,15 @@
+# A restored cluster gave a seen number to other rows
+
+**Found by** a model tester of unproven claims. Every disk went back to a snapshot, and the hourly publish came before the operator.
+
+**Cause.** Only an administrator raised the number, though running readers knew better.
+
+**Fix.** Servers report the highest version in any view that a caller of their founding has had, and routers their own. If the cluster has yet to give that number, the leader skips 1,000,000 when the next draft begins.
+A floor is no evidence, since a lookup may wait for the next version. Any reader can lie, so a claim only leaves a gap, once in a term.
+
+**What failed.** At first the leader skipped at once. An existing test showed that a running router would then have the operator's lower `--next-version` refused.
+
+**Test.** `Recovery.ANumberThatARouterHasSeenIsNotGivenAgain`, `HelloTest.WhatCallersHaveSeenCountsOnlyWithinOneFounding`.
+
+**What is left.** If no reader or router outlives the restore, or none is heard before the publish, every byte that the cluster can see is as it was at the snapshot. Only the operator can tell it.
+`test_unseen_restores.py` shows it, and is expected to fail.
