@@ -10,6 +10,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kDialTimeout = 5s;
+constexpr Duration kLeastTimeBetweenHurries = 100ms;
 constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
 
 }  // namespace
@@ -146,12 +147,28 @@ void Links::DialLater(PeerId peer, const Status& why) {
   Link& link = links_[peer];
   if (std::exchange(link.failure, why).ok())
     LogWarning(link.ready ? "lost " : "cannot reach ", NameOf(peer), ": ", why.message());
+  if (link.ready) HurryOthers();
   Hang(link);
+  DialAfter(peer, link.backoff.Next(random_));
+}
+
+void Links::DialAfter(PeerId peer, Duration delay) {
+  Link& link = links_[peer];
+  loop_.Cancel(link.timer);
   link.waiting = true;
-  link.timer = loop_.After(link.backoff.Next(random_), [this, peer] {
+  link.timer = loop_.After(delay, [this, peer] {
     links_[peer].waiting = false;
     std::ranges::count(wanted_.all, peer) > 0 ? Dial(peer) : DialAsNeeded();
   });
+}
+
+// In a rolling restart, the peer that has just gone waited for the last one to be back.
+void Links::HurryOthers() {
+  if (Now() - hurried_at_ < kLeastTimeBetweenHurries) return;
+  hurried_at_ = Now();
+  for (PeerId peer = 0; peer < links_.size(); ++peer) {
+    if (links_[peer].waiting) DialAfter(peer, 0ns);
+  }
 }
 
 void Links::Hang(Link& link) {

@@ -75,6 +75,8 @@ class Links final : private HedgedCaller::Transport {
   void OnOpen(PeerId peer);
   void OnFailure(PeerId peer, const Status& why);
   void DialLater(PeerId peer, const Status& why);
+  void DialAfter(PeerId peer, Duration delay);
+  void HurryOthers();
   void Hang(Link& link);
 
   EventLoop& loop_;
@@ -85,6 +87,7 @@ class Links final : private HedgedCaller::Transport {
   std::vector<Link> links_;  // by PeerId
   Wanted wanted_;
   Status last_error_;
+  Time hurried_at_;
   Random random_{RandomSeed()};
 };
 

@@ -1,0 +1,51 @@
+#include "calls/links.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace sheaf {
+namespace {
+
+class IdleOwner final : public Links::Owner {
+  void OnCallerNews() override {}
+};
+
+template <class Condition>
+void Await(Condition condition) {
+  for (const Time give_up = Now() + 60s; !condition(); std::this_thread::sleep_for(1ms))
+    ASSERT_LT(Now(), give_up);
+}
+
+// One peer hangs up on every dial, until the next is seconds away. The other is sound at first.
+TEST(LinksTest, LosingAPeerEndsTheWaitForTheOthers) {
+  constexpr int kManyDials = 10;
+  EventLoop servers("servers");
+  std::atomic<int> dials_of_first = 0;
+  std::atomic<int> dials_of_second = 0;
+  std::shared_ptr<Connection> sound;
+  const auto first = *Listener::Open(servers, "127.0.0.1:0", [&](Fd /*socket*/) { ++dials_of_first; });
+  const auto second = *Listener::Open(servers, "127.0.0.1:0", [&](Fd socket) {
+    if (dials_of_second++ > 0) return;
+    sound =
+        *Connection::Accept(servers, std::move(socket), Security::Insecure({.role = Role::kShard}),
+                            {.on_frame = [](Connection&, const Frame&) {}, .on_close = [](const Status&) {}});
+  });
+
+  EventLoop loop("links");
+  IdleOwner owner;
+  HedgedCaller::Counters counters;
+  std::optional<Links> links;
+  loop.Call([&] {
+    links.emplace(loop, owner, Security::Insecure(), /*defences=*/true, counters);
+    links->Keep({{{"first", first->address()}}, {{"second", second->address()}}}, {.all = {0, 1}});
+  });
+  Await([&] { return dials_of_first >= kManyDials; });
+  servers.Call([&] { sound->Close(); });
+  Await([&] { return dials_of_second >= 5; });
+  EXPECT_GT(dials_of_first, kManyDials);
+  loop.Call([&] { links.reset(); });
+}
+
+}  // namespace
+}  // namespace sheaf
