@@ -1,5 +1,6 @@
 #include "sheaf/client.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/log.h"
@@ -12,6 +13,8 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kDescribeTimeout = 2s;
+// As good as for ever, and it fits in a Duration.
+constexpr std::chrono::milliseconds kLongestConnect = std::chrono::years(100);
 
 // `version` 0 is the newest, which must be at least `floor`.
 Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint64_t floor) {
@@ -201,7 +204,7 @@ Result<std::unique_ptr<Client>> ConnectClient(const ClientOptions& options) {
                        .log = HookFor(options)};
   SHEAF_TRY(WithReserve([&] {
     SHEAF_TRY(client->Start(std::move(engine), security));
-    return client->engine().WaitUntilReady(options.connect_timeout, [&] {
+    return client->engine().WaitUntilReady(std::clamp(options.connect_timeout, 0ms, kLongestConnect), [&] {
       const InHostCode host;
       return options.interrupted && options.interrupted();
     });

@@ -40,6 +40,13 @@ TEST_F(ConnectTest, ItFailsWithoutWaitingOnceEveryServerHasRefused) {
   EXPECT_THAT(Connect(Cat("seeds = ['", newer, "']\n")).message(), HasSubstr("upgrade the older one"));
 }
 
+TEST_F(ConnectTest, ItMayBeWillingToWaitForEver) {
+  const FakeCluster cluster;
+  EXPECT_EQ(Connect(Cat("seeds = ['", cluster.nodes[0]->address(), "']\n"), std::chrono::milliseconds::max())
+                .message(),
+            "");
+}
+
 TEST_F(ConnectTest, StrangersDoNotHideTheOneSeedOfItsOwnCluster) {
   const FakeCluster cluster;
   std::string seeds = Cat("'", cluster.nodes[0]->address(), "',");
