@@ -17,6 +17,14 @@ constexpr uint32_t kBytesWorthAProbe = 16;
 
 static_assert(RowFinder::kMostIds <= kMaxCallIds && kMaxRowBytes <= kMostPartBytes);
 
+// A full batch may have one more lookup than this, of any size. Even then its sources can be numbered: two in
+// the cache for each part, and the calls. Every part but a table's last, and every call but a shard's last,
+// is over three quarters full of rows or of IDs.
+constexpr Demand kFull{.ids = kMaxRequestIds, .row_bytes = size_t{16} << 20};
+constexpr size_t kMostFullParts = ((kFull.ids + kMaxRequestIds) / (RowFinder::kMostIds * 3 / 4)) +
+                                  ((kFull.row_bytes + kMaxAnswerBytes) / (kMostPartBytes * 3 / 4));
+static_assert(1 + (2 * (kMaxTables + kMostFullParts)) + (kMaxShards + 1 + kMostFullParts) < kMaxSources);
+
 uint32_t Microseconds(Duration time) { return static_cast<uint32_t>(time / 1us); }
 
 }  // namespace
@@ -36,6 +44,12 @@ size_t Batch::RowBytes(const TableEntry& table) const {
 }
 
 // Adding
+
+bool Batch::is_full() const {
+  const Demand& wide = demand_[Group::kWide];
+  const Demand& laned = demand_[Group::kLaned];
+  return wide.ids + laned.ids >= kFull.ids || wide.row_bytes + laned.row_bytes >= kFull.row_bytes;
+}
 
 Status Batch::Add(const PendingLookup& lookup) {
   const Request& request = lookup.request;

@@ -47,9 +47,10 @@ class Batch : public std::enable_shared_from_this<Batch> {
   Batch(VersionPtr version, std::shared_ptr<const HotCache> cache, uint16_t flags);
   ~Batch();
 
-  // The lookup must be valid, and is read until Plan() returns. Members are numbered from 0, and a refused
-  // lookup does not become one.
+  // It must not be full. The lookup must be valid, and is read until Plan() returns. Members are numbered
+  // from 0, and a refused lookup does not become one.
   Status Add(const PendingLookup& lookup);
+  bool is_full() const;
   const ByGroup<Demand>& demand() const { return demand_; }
   void Plan(const BatchPath& path);
 

@@ -40,6 +40,7 @@ struct Superseded final : Failure {
 
 PendingLookup::PendingLookup(const Request& asked, Time now, std::function<void(AnswerPtr)> on_answer)
     : request(asked),
+      own_floor(asked.min_version),
       arrived(now),
       deadline(now + std::clamp(asked.deadline, 0us, kLongestDeadline)),
       done(std::move(on_answer)) {}
@@ -71,6 +72,7 @@ Status ValidateRequest(const Request& request) {
     }
   }
   if (request.deadline <= 0us) return Error(Code::kInvalidArgument, "the deadline must be positive");
+  if (request.deadline > kLongestDeadline) return Error(Code::kTooLarge, "a deadline is at most an hour");
   return {};
 }
 

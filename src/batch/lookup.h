@@ -35,6 +35,7 @@ struct PendingLookup {
   bool cancelled() const { return request.cancel.stop_requested(); }
 
   Request request;
+  uint64_t own_floor;  // the caller's min_version, which the request's may come to exceed
   // It is another reader's call to a router. Only that reader can hold back the whole lookup, and so is told
   // of overload.
   bool relayed = false;
@@ -42,6 +43,7 @@ struct PendingLookup {
   std::span<const CallSection> sections;
   Time arrived;
   Time deadline;
+  Time sought_since;  // while it is parked: since when servers have been answering without its version
   // Called exactly once. A successful answer always comes on an event loop's thread.
   std::function<void(AnswerPtr)> done;
   // If it has a number, this version and no other. Without an identity, whichever has that number.

@@ -44,14 +44,30 @@ Result<uint32_t> VersionRoutes::FindTable(std::string_view name) const {
   return Error(Code::kUnknownTable, "unknown table \"", name, "\" in version ", number());
 }
 
+size_t VersionRoutes::RowBytesOf(const PendingLookup& lookup) const {
+  size_t bytes = 0;
+  const auto add = [&](size_t table, size_t ids) {
+    if (table < manifest_.tables.size()) bytes += ids * manifest_.tables[table].shape.row_bytes();
+  };
+  for (const CallSection& section : lookup.sections) add(section.table, section.count);
+  for (size_t i = 0; i < lookup.request.tables.size(); ++i) {
+    if (const auto found = tables_.find(lookup.request.tables[i]); found != tables_.end())
+      add(found->second, lookup.request.lengths[i]);
+  }
+  return bytes;
+}
+
+size_t VersionRoutes::ReplicasOf(uint32_t shard) const {
+  const size_t holders = holders_[shard].size();
+  return replicas_ == 0 ? holders : std::min<size_t>(replicas_, holders);
+}
+
 std::vector<std::vector<PeerId>> VersionRoutes::Preferences(const std::vector<Peer>& peers,
                                                             const std::string& zone, uint64_t turn,
                                                             size_t thread) const {
   std::vector<std::vector<PeerId>> preferences = holders_;
-  for (std::vector<PeerId>& holders : preferences) {
-    const size_t replicas = replicas_ == 0 ? holders.size() : std::min<size_t>(replicas_, holders.size());
-    OrderByPreference(std::span(holders).first(replicas), peers, zone, turn++, thread);
-  }
+  for (uint32_t shard = 0; shard < preferences.size(); ++shard)
+    OrderByPreference(std::span(preferences[shard]).first(ReplicasOf(shard)), peers, zone, turn++, thread);
   return preferences;
 }
 
@@ -74,6 +90,10 @@ std::vector<VersionPtr> Routes::AllVersions() const {
   all.insert(all.end(), versions.begin(), versions.end());
   if (coming) all.push_back(coming);
   return all;
+}
+
+VersionPtr Routes::VersionFor(const PendingLookup& lookup) const {
+  return lookup.exact.number != 0 ? Find(lookup.exact) : Pin(lookup.request.min_version);
 }
 
 std::shared_ptr<const HotCache> Routes::CacheOf(const VersionRoutes& version) const {

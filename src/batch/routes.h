@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "batch/lookup.h"
 #include "calls/peers.h"
 #include "model/view.h"
 
@@ -32,6 +33,10 @@ class VersionRoutes {
                                                uint64_t turn, size_t thread) const;
   // The table's position in the manifest, or kUnknownTable.
   Result<uint32_t> FindTable(std::string_view name) const;
+  // Of the rows that the lookup asks for, in the tables that this version has.
+  size_t RowBytesOf(const PendingLookup& lookup) const;
+  // How many of the shard's holders are replicas. The others have parked copies.
+  size_t ReplicasOf(uint32_t shard) const;
   // Whether it would be made again from these.
   bool Matches(const VersionView& version, const std::vector<PeerId>& peer_of_node) const;
 
@@ -55,6 +60,8 @@ struct Routes {
   // The version for a lookup that needs at least `min_version`: the warm one if it will do, or else the
   // newest.
   VersionPtr Pin(uint64_t min_version) const;
+  // The one that the lookup names, or else the one to pin. Null if there is none.
+  VersionPtr VersionFor(const PendingLookup& lookup) const;
   // Null if there is none.
   std::shared_ptr<const HotCache> CacheOf(const VersionRoutes& version) const;
 

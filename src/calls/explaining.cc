@@ -53,7 +53,7 @@ HedgedCaller::Condition HedgedCaller::ConditionOf(PeerId id, Time now) const {
   const Peer& peer = peers_[id];
   const PeerHealth& health = peer.health;
   const Duration wait = peer.attempts.empty() ? 0ns : now - peer.attempts.front().sent;
-  const Duration quiet = std::min(wait, now - health.heard_at());
+  const Duration quiet = SilenceOf(peer, now);
   if (health.IsSilentAfter(quiet, now))
     return {PeerState::kSilent, Cat("connected, but silent for ", DurationText(quiet))};
 

@@ -110,7 +110,8 @@ void HedgedCaller::OnConnected(PeerId peer, PeerKind kind, Time now) {
 }
 
 void HedgedCaller::OnDisconnected(PeerId peer, const Status& why, Time now) {
-  for (const Attempt& attempt : std::exchange(PeerAt(peer), {}).attempts) {
+  const Time lost_at = PeerAt(peer).connected ? now : peers_[peer].lost_at;
+  for (const Attempt& attempt : std::exchange(peers_[peer], {.lost_at = lost_at}).attempts) {
     if (attempt.call == nullptr) continue;
     attempt.call->waiting_on_ &= ~Bit(attempt.candidate);
     attempt.call->last_refusal_ = Status(Code::kUnavailable, why.message());
@@ -124,6 +125,21 @@ Duration HedgedCaller::LateAfter(const Peer& peer) {
                   latency.mean() + std::max(kLeastLateMargin, kLateDeviations * latency.deviation()));
 }
 
+// For how long it has owed a reply, and given none.
+Duration HedgedCaller::SilenceOf(const Peer& peer, Time now) {
+  return peer.attempts.empty() ? 0ns : now - std::max(peer.health.heard_at(), peer.attempts.front().sent);
+}
+
+bool HedgedCaller::IsHopeless(const Call& call, Time now) {
+  const Duration patience = std::max(kSilence, call.give_up_at_ - call.started_);
+  return call.gives_way && std::ranges::all_of(call.candidates, [&](PeerId id) {
+           const Peer& peer = PeerAt(id);
+           if (!peer.connected) return now - peer.lost_at >= patience && !transport_.FailureOf(id).ok();
+           const Duration silence = SilenceOf(peer, now);
+           return silence >= patience && peer.health.IsSilentAfter(silence, now);
+         });
+}
+
 HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
   const Peer& peer = PeerAt(id);
   if (!peer.connected) return Standing::kOutOfReach;
@@ -133,7 +149,7 @@ HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
     return Standing::kTrusted;
   LookAfter(id, now);
   if (clogged || !peer.connected) return Standing::kOutOfReach;
-  if (peer.health.IsSilentAfter(std::min(wait, now - peer.health.heard_at()), now)) return Standing::kSilent;
+  if (peer.health.IsSilentAfter(SilenceOf(peer, now), now)) return Standing::kSilent;
   return peer.health.says_broken() ? Standing::kSaysBroken : Standing::kDoubted;
 }
 
@@ -144,10 +160,8 @@ void HedgedCaller::LookAfter(PeerId id, Time now) {
   Peer& peer = peers_[id];
   if (peer.attempts.empty()) {
     if (peer.health.TakeProbe(now)) Probe(id, now);
-  } else if (peer.abandoned == peer.attempts.size() &&
-             now - std::max(peer.health.heard_at(), peer.attempts.front().sent) >
-                 kSilenceBeforeReconnecting) {
-    peer = {};
+  } else if (peer.abandoned == peer.attempts.size() && SilenceOf(peer, now) > kSilenceBeforeReconnecting) {
+    peer = {.lost_at = now - SilenceOf(peer, now)};
     transport_.Reconnect(id);
   }
 }
@@ -167,7 +181,9 @@ int HedgedCaller::Choose(const Call& call, Time now) {
   for (uint32_t i = 0; i < call.candidates.size() && best_standing != Standing::kTrusted; ++i) {
     if (i + call.last_resorts == call.candidates.size() && any_in_reach) break;
     Standing standing = StandingOf(call.candidates[i], now);
-    any_in_reach |= standing < Standing::kSilent;
+    const bool lacks_the_rows =
+        (call.ever_refused_by_ & Bit(i)) != 0 && call.last_refusal_.code() == Code::kVersionUnavailable;
+    any_in_reach |= standing < Standing::kSilent && !lacks_the_rows;
     // However healthy it is, it would most likely refuse again.
     if ((call.ever_refused_by_ & Bit(i)) != 0 && standing != Standing::kOutOfReach)
       standing = Standing::kRefused;
@@ -221,13 +237,14 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   call.refused_by_ |= Bit(candidate);
   call.ever_refused_by_ |= Bit(candidate);
   call.last_refusal_ = why;
-  PeerHealth& health = peers_[call.candidates[candidate]].health;
-  if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded) health.OnLapse(now);
+  const PeerId id = call.candidates[candidate];  // and no reference, since peers_ may grow
+  if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded)
+    peers_[id].health.OnLapse(now);
   if (IsFinal(why.code()) || IsOverLimit(why) || (now >= call.give_up_at_ && AllHaveRefused(call)))
     return End(call, why, now);
   if (call.waiting_on_ != 0) return;
   const bool busy = why.code() == Code::kOverloaded || why.code() == Code::kDeadlineExceeded;
-  if (!busy || health.says_broken()) return Advance(call, now);
+  if (!busy || peers_[id].health.says_broken()) return Advance(call, now);
   const int next = defences_ ? Choose(call, now) : -1;
   if (next < 0 || !budget_.Spend()) return End(call, why, now);
   counters_.hedges.Add();
@@ -246,8 +263,11 @@ bool HedgedCaller::AllHaveRefused(const Call& call) {
 void HedgedCaller::Tick(Time now) {
   for (size_t i = active_.size(); i-- > 0;) {
     Call& call = *active_[i];
-    if (now >= call.deadline || (call.waiting_on_ == 0 && now >= call.give_up_at_))
+    if (now >= call.deadline || (call.waiting_on_ == 0 && now >= call.give_up_at_)) {
       End(call, WhyUnanswered(call), now);
+    } else if (IsHopeless(call, now)) {
+      End(call, {Code::kUnavailable, "none has answered for long"}, now);
+    }
   }
   next_tick_ = kNever;
   for (Call* call : active_) {
@@ -289,7 +309,9 @@ void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
 
 // For a call with nothing in flight.
 void HedgedCaller::Advance(Call& call, Time now) {
-  if (const int next = Choose(call, now); next >= 0) return SendTo(call, next, now);
+  const int next = Choose(call, now);
+  if (IsHopeless(call, now)) return Schedule(call, now);
+  if (next >= 0) return SendTo(call, next, now);
   Schedule(call, std::min(now + kRetryInterval, call.give_up_at_));
 }
 

@@ -62,11 +62,15 @@ class HedgedCaller {
     virtual void OnEnd(const Status& outcome) = 0;
 
     std::span<const PeerId> candidates;  // best first
-    size_t last_resorts = 0;  // so many at the end are used only if all the others are out of reach
+    size_t last_resorts =
+        0;  // so many at the end are used only if the others are out of reach, or lack the rows
     Payload payload;
     Time wanted_by;  // hedges leave early enough for this
     Time deadline;
     Siblings* siblings = nullptr;  // optional
+    // It ends once every candidate has been silent or unreachable for as long as it would wait for a
+    // connection, which may have been before it began. This may be set later too.
+    bool gives_way = false;
 
    protected:
     ~Call() = default;
@@ -155,6 +159,7 @@ class HedgedCaller {
     bool connected = false;
     PeerKind kind = PeerKind::kNode;
     PeerHealth health;
+    Time lost_at;                   // if it is not connected: when it last was, and not silent
     size_t abandoned = 0;           // attempts with no call
     std::vector<Attempt> attempts;  // oldest first
   };
@@ -177,6 +182,8 @@ class HedgedCaller {
   int Choose(const Call& call, Time now);
   void LookAfter(PeerId id, Time now);
   void Probe(PeerId id, Time now);
+  static Duration SilenceOf(const Peer& peer, Time now);
+  bool IsHopeless(const Call& call, Time now);
   bool AllHaveRefused(const Call& call);
   void SendTo(Call& call, int candidate, Time now);
   void Advance(Call& call, Time now);

@@ -5,6 +5,7 @@
 #include "base/out_of_memory.h"
 #include "batch/lookup_meter.h"
 #include "calls/delay_text.h"
+#include "model/caller_messages.h"
 
 namespace sheaf {
 namespace {
@@ -20,6 +21,8 @@ constexpr int kGapMemory = 32;
 constexpr Duration kLongestGap = 20ms;
 constexpr size_t kMostQuietBatches = 2;
 constexpr Duration kSlowReportInterval = 1s;
+constexpr Duration kSeparationTime = 5s;
+constexpr Duration kPauseOverLimit = 200ms;
 
 // A large lookup is allowed the time that its rows take.
 bool IsWorthTracing(const PendingLookup& lookup, Time now) {
@@ -27,14 +30,18 @@ bool IsWorthTracing(const PendingLookup& lookup, Time now) {
   return now - lookup.arrived > std::min(generous, (lookup.deadline - lookup.arrived) / 2);
 }
 
+// A server has vouched for the version of a lookup that was superseded.
 Time StopWaitingAt(const PendingLookup& lookup) {
-  return std::min(lookup.deadline, lookup.arrived + kLongestWaitForVersion);
+  return lookup.superseded ? lookup.deadline
+                           : std::min(lookup.deadline, lookup.sought_since + kLongestWaitForVersion);
 }
 
 // 0 if the lookup names none.
 uint64_t NumberOfAnotherModel(const Routes& routes, const PendingLookup& lookup) {
-  const uint64_t number = lookup.exact.number != 0 ? lookup.exact.number : lookup.request.min_version;
-  return !lookup.relayed && std::ranges::binary_search(routes.others, number) ? number : 0;
+  for (const uint64_t number : {lookup.exact.number, lookup.own_floor, lookup.request.min_version}) {
+    if (!lookup.relayed && std::ranges::binary_search(routes.others, number)) return number;
+  }
+  return 0;
 }
 
 uint16_t FlagsOf(const PendingLookup& lookup) {
@@ -67,8 +74,7 @@ void BatchRunner::SetRoutes(std::shared_ptr<const Routes> routes, Time now) {
 void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
   Batches fresh;
   for (PendingLookup& lookup : lookups) {
-    const VersionPtr version =
-        lookup.exact.number != 0 ? routes_->Find(lookup.exact) : routes_->Pin(lookup.request.min_version);
+    const VersionPtr version = routes_->VersionFor(lookup);
     if (!routes_->outage.ok()) {
       Answer(std::move(lookup), FailedAnswer(routes_->outage));
     } else if (lookup.cancelled()) {
@@ -83,18 +89,17 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
                                             "the deadline passed before the lookup could start, after ",
                                             DurationText(now - lookup.arrived), " in this process"));
       Answer(std::move(lookup), std::move(answer));
-    } else if (!lookup.fills_cache && !lookup.relayed && !caller_.Admits(lookup.deadline - now, now)) {
-      Answer(std::move(lookup),
-             FailedAnswer(Error(Code::kOverloaded,
-                                "held back, since the servers have lately been answering too late",
-                                caller_.WhyHeldBack(now))));
+    } else if (lookup.admitted_bytes == 0 && !lookup.fills_cache) {
+      host_.Readmit(std::move(lookup));
+    } else if (Status why = WhyHeldBack(lookup, now); !why.ok()) {
+      Answer(std::move(lookup), FailedAnswer(std::move(why)));
     } else {
       const uint16_t flags = FlagsOf(lookup);
-      auto batch = std::ranges::find_if(fresh, [&](const PendingBatch& open) {
-        return &open.version() == version.get() && open.flags() == flags;
+      const bool goes_alone = now < separate_until_ && !lookup.request.allow_partial;
+      auto batch = goes_alone ? fresh.end() : std::ranges::find_if(fresh, [&](const PendingBatch& open) {
+        return &open.version() == version.get() && open.flags() == flags && open.Suits(lookup, now);
       });
-      const bool is_first = batch == fresh.end();
-      if (is_first) {
+      if (batch == fresh.end()) {
         batch = fresh.emplace(fresh.end(), caller_, paths_, version,
                               lookup.fills_cache ? nullptr : routes_->CacheOf(*version), flags);
       }
@@ -104,6 +109,14 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
   for (PendingBatch& batch : fresh) Launch(batch, now);
   fresh.remove_if([](const PendingBatch& batch) { return batch.empty(); });
   batches_.splice(batches_.end(), fresh);
+}
+
+Status BatchRunner::WhyHeldBack(const PendingLookup& lookup, Time now) {
+  if (lookup.fills_cache || lookup.relayed) return {};
+  if (now < limited_until_) return over_limit_;
+  if (caller_.Admits(lookup.deadline - now, now)) return {};
+  return Error(Code::kOverloaded, "held back, since the servers have lately been answering too late",
+               caller_.WhyHeldBack(now));
 }
 
 template <class Work>
@@ -147,9 +160,11 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   if (newer.number > (routes_->versions.empty() ? 0 : routes_->versions.back()->number()))
     host_.OnNewer((*routes_->peers)[newer.teller].info.address, newer.required);
   if (newer.required) return StartAgain(batch, newer.number);
-  if (batch.lacks_a_shard()) paths_.LeaveLane(batch.path().lane);
+  const std::vector<PendingBatch::LostShard> lost = batch.TakeLostShards();
+  for (const auto& [shard, refused] : lost) paths_.OnShardLost(batch.version(), shard, refused, now);
+  if (ShouldPlanAgain(batch, now)) return StartAgain(batch, 0);
   // Perhaps the replicas have moved, or the version has retired.
-  if (now - batch.started() >= kAskForViewInterval || batch.lacks_a_shard()) {
+  if (now - batch.started() >= kAskForViewInterval || !lost.empty()) {
     host_.OnSlowCalls();
     if (batch.CallsAShardOutOfReach()) host_.OnShardOutOfReach();
   }
@@ -160,6 +175,10 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
     const PendingLookup& lookup = answered.lookup;
     const Code code = answered.answer->status().code();
     if (IsWorthTracing(lookup, now)) ReportSlow(batch, answered, now);
+    if (batch.call_count() > 1 && !lookup.fills_cache && IsOverLimit(answered.answer->status())) {
+      limited_until_ = now + kPauseOverLimit;
+      over_limit_ = answered.answer->status();
+    }
     const bool is_late = code == Code::kOverloaded || code == Code::kDeadlineExceeded;
     if (lookup.fills_cache || (code != Code::kOk && !is_late)) continue;
     const Duration allowed = lookup.deadline - lookup.arrived;
@@ -170,7 +189,19 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   }
   if (batch.empty()) return;
   if (batch.awaits_a_router() && paths_.ShouldLeaveRouters(now)) return StartAgain(batch, 0);
+  batch.GiveWay(host_.OthersWait(now));
   FailIfOutOfMemory(batch, [&] { batch.StartCalls(now); });
+}
+
+bool BatchRunner::ShouldPlanAgain(const PendingBatch& batch, Time now) {
+  const bool router_lacks_shard = (batch.flags() & ShardCallHeader::kAllowPartial) == 0 &&
+                                  batch.WasRefused(/*routed=*/true, Code::kUnavailable);
+  if (router_lacks_shard) separate_until_ = now + kSeparationTime;
+  if (now >= batch.earliest_deadline()) return false;  // that lookup is owed its reason
+  if (router_lacks_shard && batch.waiting() > 1) return true;
+  const bool holders_changed = routes_->Find(batch.version().manifest().id()).get() != &batch.version();
+  return holders_changed &&
+         (batch.WasRefused(/*routed=*/false, Code::kVersionUnavailable) || batch.CallsAShardOutOfReach());
 }
 
 void BatchRunner::ReportSlow(const PendingBatch& batch, const PendingBatch::Answered& answered, Time now) {
@@ -235,9 +266,11 @@ void BatchRunner::Park(PendingLookup lookup, Time now) {
       (newest && std::max(lookup.exact.number, lookup.request.min_version) <= newest->number()) ||
       (lookup.exact.number != 0 && lookup.exact.number <= routes_->released);
   if (hopeless || parked_ids_ > kMaxParkedIds) {
-    AnswerPtr answer = FailedAnswer(NoSuchVersion(lookup));
+    AnswerPtr answer = FailedAnswer(
+        hopeless ? NoSuchVersion(lookup) : Status(Code::kOverloaded, "too many lookups wait for a version"));
     return Answer(std::move(lookup), std::move(answer));
   }
+  if (lookup.sought_since == Time()) lookup.sought_since = now;
   review_parked_at_ = parked_.empty() ? now : std::min(review_parked_at_, StopWaitingAt(lookup));
   parked_ids_ += lookup.request.ids.size() + kParkedOverheadIds;
   parked_.push_back(std::move(lookup));
@@ -246,18 +279,25 @@ void BatchRunner::Park(PendingLookup lookup, Time now) {
 void BatchRunner::ReviewParked(Time now) {
   // Whoever superseded a lookup has been asked already.
   const auto needs_search = [&](const PendingLookup& lookup) {
-    return !lookup.superseded || now - lookup.arrived >= kAskForViewInterval;
+    return !lookup.superseded || now - lookup.sought_since >= kAskForViewInterval;
   };
-  if (std::ranges::any_of(parked_, needs_search)) host_.SeekVersion();
+  if (std::ranges::any_of(parked_, needs_search) || host_.IsUnanswered(now)) host_.SeekVersion();
   review_parked_at_ = now + kAskForViewInterval;
+  const bool is_unanswered = host_.IsUnanswered(now);
   for (PendingLookup& lookup : std::exchange(parked_, {})) {
+    if (is_unanswered) lookup.sought_since = now;
     if (now < StopWaitingAt(lookup) && !lookup.cancelled()) {
       review_parked_at_ = std::min(review_parked_at_, StopWaitingAt(lookup));
       parked_.push_back(std::move(lookup));
       continue;
     }
     parked_ids_ -= lookup.request.ids.size() + kParkedOverheadIds;
-    AnswerPtr answer = lookup.cancelled() ? CancelledAnswer(lookup) : FailedAnswer(NoSuchVersion(lookup));
+    AnswerPtr answer =
+        lookup.cancelled()
+            ? CancelledAnswer(lookup)
+            : FailedAnswer(is_unanswered ? Status(Code::kUnavailable,
+                                                  "the version is not known here, and no server answers")
+                                         : NoSuchVersion(lookup));
     Answer(std::move(lookup), std::move(answer));
   }
 }

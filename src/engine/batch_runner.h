@@ -12,7 +12,7 @@ namespace sheaf {
 
 // Each lookup is pinned to a version, and those of one version and kind become one batch. A lookup whose
 // version is unknown is parked until a newer view comes. One whose version is superseded or retired under it
-// starts again.
+// starts again, and so does one that is stuck while its shard has moved.
 class BatchRunner {
  public:
   // No method may call back into the runner.
@@ -28,6 +28,12 @@ class BatchRunner {
     virtual void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) = 0;
     // Lookups that counted for `bytes` have left; those that used nearly all their time, for `late_bytes`.
     virtual void Release(size_t bytes, size_t late_bytes) = 0;
+    // A lookup has waited for its version, and counts for nothing. It must go through the queue again.
+    virtual void Readmit(PendingLookup lookup) = 0;
+    // Whether no server has answered its requests for a view lately.
+    virtual bool IsUnanswered(Time /*now*/) const { return false; }
+    // Whether lookups are kept waiting by those in flight.
+    virtual bool OthersWait(Time /*now*/) const { return false; }
     // Says where a slow lookup's time went, at most once a second.
     virtual void OnSlowLookup(const std::string& /*trace*/) {}
 
@@ -60,8 +66,10 @@ class BatchRunner {
 
   template <class Work>
   void FailIfOutOfMemory(PendingBatch& batch, const Work& work);
+  Status WhyHeldBack(const PendingLookup& lookup, Time now);
   void Launch(PendingBatch& batch, Time now);
   void Review(PendingBatch& batch, Time now);
+  bool ShouldPlanAgain(const PendingBatch& batch, Time now);
   void ReportSlow(const PendingBatch& batch, const PendingBatch::Answered& answered, Time now);
   void StartAgain(PendingBatch& batch, uint64_t min_version);
   void Park(PendingLookup lookup, Time now);
@@ -83,6 +91,12 @@ class BatchRunner {
   std::vector<PendingLookup> again_;
   std::vector<PendingBatch::Answered> answered_;
   size_t released_bytes_ = 0;
+  // A router fails a whole call for one shard that it lacks, so until then lookups do not share one.
+  Time separate_until_;
+  // A lookup that one shard refuses for a limit has used up the others' for nothing. So until then none
+  // starts.
+  Time limited_until_;
+  Status over_limit_;
 
   std::vector<PendingLookup> parked_;
   size_t parked_ids_ = 0;

@@ -22,12 +22,6 @@ size_t OpenFileLimit() {
   return limit.rlim_cur;
 }
 
-size_t MeanRowBytes(const Manifest& manifest) {
-  size_t total = 0;
-  for (const TableEntry& table : manifest.tables) total += table.shape.row_bytes();
-  return total / std::max<size_t>(manifest.tables.size(), 1);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Engine>> Engine::Start(EngineOptions options, const Security& security) {
@@ -156,17 +150,10 @@ ClientMetrics Engine::Metrics() const {
 // Routes
 
 void Engine::OnView(const View& view) {
-  VersionPtr newest;
-  {
-    const std::lock_guard lock(routes_mutex_);
-    route_maker_.Update(view, routes_);
-    upkeep_->SetRoutes(routes_);
-    ShareRoutes();
-    newest = routes_.Newest();
-  }
-  if (!newest) return;
-  const std::lock_guard lock(queue_mutex_);
-  queue_.SetRowBytes(MeanRowBytes(newest->manifest()));
+  const std::lock_guard lock(routes_mutex_);
+  route_maker_.Update(view, routes_);
+  upkeep_->SetRoutes(routes_);
+  ShareRoutes();
 }
 
 void Engine::OnOutage(const Status& outage) {
@@ -192,6 +179,10 @@ void Engine::OnCaches(const VersionId& warm, CacheKeeper::Caches caches) {
 // Each worker gets the routes before any lookup that is submitted after warm_version_ has changed.
 void Engine::ShareRoutes() {
   const auto shared = std::make_shared<const Routes>(routes_);
+  {
+    const std::lock_guard lock(queue_mutex_);
+    queue_routes_ = shared;
+  }
   for (const auto& worker : workers_) worker->SetRoutes(shared);
   const VersionPtr pinned = shared->Pin(0);
   warm_version_ = pinned ? pinned->number() : 0;
@@ -204,6 +195,10 @@ void Engine::Submit(PendingLookup lookup) {
     if (const Status valid = ValidateRequest(lookup.request); !valid.ok()) return lookup.Fail(valid);
   }
   if (lookup.request.cancel.stop_possible()) MakeCancellable(lookup);
+  Enqueue(std::move(lookup));
+}
+
+void Engine::Enqueue(PendingLookup lookup) {
   std::unique_lock lock(queue_mutex_);
   if (stopping_ || lookup.cancelled()) {
     lock.unlock();
@@ -215,7 +210,9 @@ void Engine::Submit(PendingLookup lookup) {
     lock.unlock();
     return worker.Start({std::move(lookup)});
   }
-  queue_.Add(std::move(lookup));
+  const VersionPtr version = queue_routes_->VersionFor(lookup);
+  const size_t row_bytes = version ? version->RowBytesOf(lookup) : 0;
+  queue_.Add(std::move(lookup), row_bytes);
   const std::optional<size_t> own = OwnThread();
   if (!own) return Decide(std::move(lock));
   // The rest of this turn of the loop may bring more.
@@ -262,6 +259,7 @@ void Engine::Decide(std::unique_lock<std::mutex> lock) {
   const std::optional<size_t> own = OwnThread();
   const Time now = Now();
   LookupQueue::Decisions decisions = queue_.Decide(now, own);
+  is_queue_blocked_.store(decisions.is_blocked, std::memory_order_relaxed);
   // An alarm that is overdue is on a thread that has stalled.
   const bool sets_alarm =
       decisions.decide_again_at != kNever && (decisions.decide_again_at < alarm_at_ || alarm_at_ < now);

@@ -85,6 +85,9 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
     if (options_.reports_traffic) upkeep_->Sample(lookup, version, now);
   }
   void Release(size_t thread, size_t bytes, size_t late_bytes) override;
+  void Enqueue(PendingLookup lookup) override;
+  bool IsUnanswered(Time now) const override { return directory_->IsUnanswered(now); }
+  bool OthersWait(Time now) const override { return is_queue_blocked_ || IsOverloaded(now); }
 
   void MakeCancellable(PendingLookup& lookup);
   std::optional<size_t> OwnThread() const;
@@ -97,18 +100,20 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   Counter refused_;
   std::atomic<uint64_t> warm_version_ = 0;
   std::atomic<Time> overloaded_until_{};
+  std::atomic<bool> is_queue_blocked_ = false;
   VersionId prepared_;  // Its cache is filled. The directory's thread only.
 
   std::mutex routes_mutex_;
   RouteMaker route_maker_;  // guarded by routes_mutex_
   Routes routes_;           // guarded by routes_mutex_
 
-  std::mutex queue_mutex_;
-  LookupQueue queue_;             // guarded by queue_mutex_
-  Time alarm_at_ = kNever;        // guarded by queue_mutex_
-  bool decision_posted_ = false;  // guarded by queue_mutex_
-  size_t fills_ = 0;              // guarded by queue_mutex_
-  bool stopping_ = false;         // guarded by queue_mutex_
+  std::mutex queue_mutex_;  // may be taken under routes_mutex_
+  std::shared_ptr<const Routes> queue_routes_ = std::make_shared<Routes>();  // guarded by queue_mutex_
+  LookupQueue queue_;                                                        // guarded by queue_mutex_
+  Time alarm_at_ = kNever;                                                   // guarded by queue_mutex_
+  bool decision_posted_ = false;                                             // guarded by queue_mutex_
+  size_t fills_ = 0;                                                         // guarded by queue_mutex_
+  bool stopping_ = false;                                                    // guarded by queue_mutex_
 
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<Directory> directory_;

@@ -33,9 +33,9 @@ Time ShedAt(const PendingLookup& lookup) {
 
 LookupQueue::LookupQueue(size_t threads) : thread_bytes_(threads), limit_(kMostThreadBytes * threads) {}
 
-void LookupQueue::Add(PendingLookup lookup) {
+void LookupQueue::Add(PendingLookup lookup, size_t row_bytes) {
   lookup.admitted_bytes = std::min(
-      kMostLookupBytes, kBytesPerLookup + (lookup.request.ids.size() * std::max(row_bytes_, kLeastRowBytes)));
+      kMostLookupBytes, kBytesPerLookup + std::max(row_bytes, lookup.request.ids.size() * kLeastRowBytes));
   const Duration window = std::min(kLongestWindow, (lookup.deadline - lookup.arrived) / kDeadlinePerWindow);
   window_ = std::min(window_, window);
   patience_ = std::min({patience_, window, lookup.patience});
@@ -63,6 +63,7 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
     if (!thread) {
       if (now >= shed_at_ || waiting_bytes_ > kMostWaitingBytes) Shed(now, decisions.refused);
       decisions.decide_again_at = shed_at_;
+      decisions.is_blocked = !waiting_.empty();
       break;
     }
     Time leave_by = last_departure_ + (bytes_in_flight_ > 0 ? window_ : patience_);

@@ -28,13 +28,13 @@ class LookupQueue {
     std::vector<Dispatch> dispatches;
     std::vector<PendingLookup> refused;  // or cancelled
     Time decide_again_at = kNever;
+    bool is_blocked = false;  // lookups wait because of the limit
   };
 
   explicit LookupQueue(size_t threads);
 
-  // What an ID is likely to cost.
-  void SetRowBytes(size_t row_bytes) { row_bytes_ = row_bytes; }
-  void Add(PendingLookup lookup);
+  // `row_bytes` are those of its answer, or 0 if its version is not known yet.
+  void Add(PendingLookup lookup, size_t row_bytes);
   // See BatchRunner::Host.
   void Release(size_t thread, size_t bytes, size_t late_bytes);
   // Some lookup has been cancelled.
@@ -60,7 +60,6 @@ class LookupQueue {
   void Shed(Time now, std::vector<PendingLookup>& refused);
   void ForgetIfEmpty();
 
-  size_t row_bytes_ = 0;
   std::vector<Waiting> waiting_;  // a heap, the earliest turn first
   size_t waiting_bytes_ = 0;
   uint64_t turn_ = 0;                                  // of the last lookup to leave

@@ -15,13 +15,11 @@ size_t BytesOf(const LookupQueue::Dispatch& dispatch) {
 
 class LookupQueueTest : public testing::Test {
  protected:
-  LookupQueueTest() { queue_.SetRowBytes(64); }
-
   LookupQueue::Decisions Offer(std::chrono::microseconds deadline = 12ms, uint64_t caller = 0) {
     PendingLookup lookup({.ids = ids_, .deadline = deadline}, now_, nullptr);
     lookup.caller = caller;
     lookup.patience = patience_;
-    queue_.Add(std::move(lookup));
+    queue_.Add(std::move(lookup), ids_.size() * 64);
     return queue_.Decide(now_);
   }
   void Finish(const LookupQueue::Dispatch& dispatch) {

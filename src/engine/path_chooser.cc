@@ -11,6 +11,11 @@ namespace {
 constexpr size_t kConnectedRouters = 3;
 constexpr size_t kMostRouters = 48;
 constexpr int kBatchesToDecide = 16;
+constexpr Duration kShortestStayInLane = 250ms;
+constexpr Duration kLongestStayInLane = 8s;
+constexpr Duration kLaneMemory = 2 * kLongestStayInLane;
+// A version that has gone leaves the view within this time.
+constexpr Duration kRefusalsToLeaveLane = 1s;
 
 std::atomic<size_t> connections_wanted_in_process = 0;
 
@@ -81,12 +86,14 @@ bool PathChooser::AnyRouterIsUsable(Time now) {
 
 bool PathChooser::IsInReach(const VersionRoutes& version, ShardRange shards, Time now) {
   const std::shared_ptr<const Candidates> candidates = CandidatesOf(version);
-  return std::ranges::all_of(
-      std::span(candidates->by_shard).subspan(shards.first, shards.width),
-      [&](const std::vector<PeerId>& peers) {
-        return std::any_of(peers.begin(), peers.end() - static_cast<ptrdiff_t>(candidates->last_resorts),
-                           [&](PeerId node) { return caller_.IsUsable(node, now); });
-      });
+  // A parked copy does not count: its node may be connected only for a shard of its own, and will let it go.
+  for (uint32_t shard = shards.first; shard < shards.first + shards.width; ++shard) {
+    const std::span peers(candidates->by_shard[shard]);
+    const size_t replicas = std::min(version.ReplicasOf(shard), peers.size() - candidates->last_resorts);
+    if (std::ranges::none_of(peers.first(replicas), [&](PeerId node) { return caller_.IsUsable(node, now); }))
+      return false;
+  }
+  return true;
 }
 
 size_t PathChooser::ConnectionsFor(const VersionRoutes& version, Group group) const {
@@ -134,6 +141,7 @@ void PathChooser::OnCrowded(uint32_t shard, Time now) {
 BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now) {
   const Plan& plan = version.manifest().plan;
   if (options_.all_lanes) ++lanes_passed_;
+  if (now - left_lane_at_ >= kLaneMemory) wanted_changed_ |= std::exchange(keeps_last_lane_, false);
   FollowDetour(version, now);
   if (gathering_ && caller_.SeesOverload(now)) gathering_->OnOverload(now);
   if (gathering_ && gathering_->Advance(now)) ForgetCandidates();
@@ -178,13 +186,23 @@ std::optional<uint32_t> PathChooser::ChooseAny(const VersionRoutes& version, uin
   return may_wait && !routers_serve && is_new(own.first) ? std::optional(own.first) : std::nullopt;
 }
 
-void PathChooser::LeaveLane(uint32_t lane) {
-  const VersionPtr newest = routes_->Newest();
-  if (options_.all_lanes || !newest) return;
-  const Plan& plan = newest->manifest().plan;
-  if (plan.lanes == 1 || OwnLane(plan) != lane) return;
+void PathChooser::OnShardLost(const VersionRoutes& version, uint32_t shard, bool refused, Time now) {
+  const Plan& plan = version.manifest().plan;
+  const ShardRange own = ShardsOf(plan, Group::kLaned, OwnLane(plan));
+  if (options_.all_lanes || plan.lanes == 1 || shard < own.first || shard >= own.first + own.width) return;
+  if (const VersionPtr newest = routes_->Newest();
+      refused && (!newest || newest->identity() != version.identity())) {
+    Time& first = known_.at(version.identity()).first_refusal;
+    first = std::min(first, now);
+    if (now - first < kRefusalsToLeaveLane) return;
+  }
+  const Duration stayed = now - left_lane_at_;
+  if (stayed < least_stay_) return;
+  least_stay_ =
+      std::clamp(stayed < kLaneMemory ? 2 * least_stay_ : 0ns, kShortestStayInLane, kLongestStayInLane);
+  left_lane_at_ = now;
   ++lanes_passed_;
-  wanted_changed_ = true;
+  keeps_last_lane_ = wanted_changed_ = true;
 }
 
 std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes& version) {
@@ -223,10 +241,13 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
     for (const Group group : kGroups) {
       const bool for_detour = wants_all_groups_ && HasTables(known.version->manifest(), group);
       if (!known.called_directly[group] && !for_detour) continue;
-      ShardRange shards = ShardsOf(plan, group, options_.all_lanes ? 0 : OwnLane(plan));
-      if (options_.all_lanes && group == Group::kLaned) shards.width *= plan.lanes;
-      for (const auto& holders : std::span(known.version->holders()).subspan(shards.first, shards.width))
-        wanted.all.insert(wanted.all.end(), holders.begin(), holders.end());
+      for (uint32_t back = 0; back < (options_.all_lanes ? plan.lanes : 1 + uint32_t{keeps_last_lane_});
+           ++back) {
+        const ShardRange shards = ShardsOf(plan, group, (OwnLane(plan) + plan.lanes - back) % plan.lanes);
+        for (const auto& holders : std::span(known.version->holders()).subspan(shards.first, shards.width))
+          wanted.all.insert(wanted.all.end(), holders.begin(), holders.end());
+        if (group == Group::kWide) break;
+      }
     }
   }
   // Ready for the first publish.

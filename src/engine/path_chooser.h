@@ -61,8 +61,9 @@ class PathChooser {
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
   // Whether a routed call should be given up for direct ones.
   bool ShouldLeaveRouters(Time now) { return options_.path == LookupPath::kAuto && !AnyRouterIsUsable(now); }
-  // A shard of the lane cannot be reached.
-  void LeaveLane(uint32_t lane);
+  // A call to the shard has failed: it was `refused`, or no replica was in reach. If the shard is of its own
+  // lane, it may move to the next. It stays longer each time, so that it comes to outwait any handshake.
+  void OnShardLost(const VersionRoutes& version, uint32_t shard, bool refused, Time now);
 
   // If that has changed since it was last asked.
   std::optional<Links::Wanted> TakeWanted();
@@ -72,6 +73,7 @@ class PathChooser {
     VersionPtr version;
     ByGroup<bool> called_directly{};
     std::shared_ptr<const Candidates> candidates;  // made when first needed
+    Time first_refusal = kNever;
   };
   struct ShardRange {
     uint32_t first;
@@ -96,6 +98,9 @@ class PathChooser {
   size_t connected_routers_ = 0;
   ByGroup<int> paid_lately_{};  // batches for which direct calls would have paid, less those for which not
   uint32_t lanes_passed_ = 0;
+  Time left_lane_at_;
+  Duration least_stay_{};
+  bool keeps_last_lane_ = false;               // for the calls that are still out
   std::optional<Detour> detour_;               // for the newest plan, on the automatic path
   std::optional<ReplicaGathering> gathering_;  // of a quiet engine on the automatic path
   bool wants_all_groups_ = false;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kFirstReview = 5ms;
 constexpr Duration kLongestReviewInterval = 100ms;
 constexpr int kDeadlinePerPatience = 12;
+constexpr int kDeadlinePerSpread = 16;
 constexpr int kDeadlinePerQuestion = 4;
 constexpr Duration kLongestDoubt = 5s;
 constexpr size_t kMostBytesAwaited = size_t{8} << 20;
@@ -53,7 +54,7 @@ class PendingBatch::Call final : public HedgedCaller::Call {
     // The version is in the view, so a replica that lacks it is only behind.
     const bool behind = ended.code() == Code::kVersionUnavailable || ended.code() == Code::kCorrupt;
     outcome = behind ? Status(Code::kUnavailable, ended.message()) : ended;
-    owner_.lacks_a_shard_ |= outcome->code() == Code::kUnavailable && !is_routed();
+    if (outcome->code() == Code::kUnavailable && !is_routed()) owner_.lost_shards_.push_back({shard, behind});
     owner_.has_news_ |= !number_ || !ended.ok() || !owner_.unstarted_.empty();
     if (!number_) return;
     owner_.bytes_awaited_ -= owner_.batch_->RowBytesOf(*number_);
@@ -87,6 +88,14 @@ PendingBatch::~PendingBatch() {
   for (Call& question : questions_) caller_.Cancel(question);
 }
 
+bool PendingBatch::Suits(const PendingLookup& lookup, Time now) const {
+  if (batch_->is_full()) return false;
+  if (!lookup.request.allow_partial || lookup.relayed) return true;
+  // A router's partial reply is timed by the latest deadline, and must come before the earliest.
+  const Time earliest = std::min(earliest_deadline_, lookup.deadline);
+  return (std::max(latest_deadline_, lookup.deadline) - earliest) * kDeadlinePerSpread <= earliest - now;
+}
+
 bool PendingBatch::Add(PendingLookup&& lookup) {
   Entry& entry = entries_.emplace_back(std::move(lookup), members_);
   ++waiting_;
@@ -113,6 +122,7 @@ void PendingBatch::Plan(size_t router_turn, Duration patience, Time now) {
       if (calls_[number].is_routed() == routed) unstarted_.push_back(number);
     }
   }
+  GiveWay(/*others_wait=*/false);
   started_ = now;
   if (word_ != Word::kGiven) ask_at_ = now + QuestionInterval(earliest_deadline_ - now);
   AskIfDue(now);
@@ -140,6 +150,10 @@ void PendingBatch::StartCalls(Time now) {
   }
 }
 
+void PendingBatch::GiveWay(bool others_wait) {
+  for (Call& call : calls_) call.gives_way = others_wait || (flags_ & ShardCallHeader::kAllowPartial) != 0;
+}
+
 void PendingBatch::Start(Call& call, Time now) {
   call.wanted_by = earliest_deadline_;
   call.deadline = latest_deadline_;
@@ -162,6 +176,12 @@ void PendingBatch::Hear(const ShardReplyHeader& header, Health health, PeerId pe
 bool PendingBatch::awaits_a_router() const {
   const auto does = [](const Call& call) { return call.is_routed() && call.is_open(); };
   return std::ranges::any_of(calls_, does) || (word_ == Word::kNone && std::ranges::any_of(questions_, does));
+}
+
+bool PendingBatch::WasRefused(bool routed, Code code) const {
+  return std::ranges::any_of(calls_, [&](const Call& call) {
+    return call.is_routed() == routed && !call.is_answered() && HedgedCaller::LastRefusalOf(call) == code;
+  });
 }
 
 bool PendingBatch::CallsAShardOutOfReach() const {

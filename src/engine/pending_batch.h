@@ -35,6 +35,11 @@ class PendingBatch {
     bool required = false;  // the lookups must start again
   };
 
+  struct LostShard {
+    uint32_t shard;
+    bool refused;  // or else out of reach
+  };
+
   // `flags` are those of every call. The caller and the chooser must outlive this.
   PendingBatch(HedgedCaller& caller, PathChooser& paths, VersionPtr version,
                std::shared_ptr<const HotCache> cache, uint16_t flags);
@@ -43,6 +48,8 @@ class PendingBatch {
   // Cancels its calls. Its lookups must have been taken.
   ~PendingBatch();
 
+  // Whether it has room for the lookup, and the lookup would not suffer from the others' deadlines.
+  bool Suits(const PendingLookup& lookup, Time now) const;
   // Whether the version can answer it. If not, Settle() gives the reason, once the version is known to be
   // current.
   bool Add(PendingLookup&& lookup);
@@ -50,6 +57,8 @@ class PendingBatch {
   void Plan(size_t router_turn, Duration patience, Time now);
   // As many as keep the bytes asked for and not yet received within a bound. The routed call goes first.
   void StartCalls(Time now);
+  // While others wait, no call does for a shard that has long been silent. With kAllowPartial none ever does.
+  void GiveWay(bool others_wait);
   // Moves the lookups that have nothing more to wait for to `answered`.
   void Settle(Time now, std::vector<Answered>& answered);
   // Gives away all the lookups that it still has.
@@ -59,11 +68,14 @@ class PendingBatch {
 
   // Those whose replicas have said so since this was last asked.
   std::vector<uint32_t> TakeCrowdedShards() { return std::exchange(crowded_shards_, {}); }
+  // Likewise, those whose calls have failed.
+  std::vector<LostShard> TakeLostShards() { return std::exchange(lost_shards_, {}); }
 
   bool has_news() const { return has_news_; }
   Time review_at() const { return review_at_; }
   bool empty() const { return waiting_ == 0; }
   Time started() const { return started_; }
+  Time earliest_deadline() const { return earliest_deadline_; }
   uint16_t flags() const { return flags_; }
   const BatchPath& path() const { return path_; }
   // The longest that a shard node has kept one of its calls waiting.
@@ -75,7 +87,10 @@ class PendingBatch {
   bool CallsAShardOutOfReach() const;
   // Whose reply is likely to come last, while nothing can be done before it comes.
   std::optional<PeerId> LastAwaited() const;
-  bool lacks_a_shard() const { return lacks_a_shard_; }
+  // Whether a call that has no answer has been refused so, by a router or else by a shard node.
+  bool WasRefused(bool routed, Code code) const;
+  size_t waiting() const { return waiting_; }
+  size_t call_count() const { return batch_->call_count(); }
   const PendingLookup& last_added() const { return entries_.back().lookup; }
 
  private:
@@ -140,7 +155,7 @@ class PendingBatch {
   Time started_;
   Time review_at_;
   bool has_news_ = false;
-  bool lacks_a_shard_ = false;
+  std::vector<LostShard> lost_shards_;
   Newer newer_;
 };
 

@@ -22,6 +22,9 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
     virtual void FindNodes() = 0;
     virtual void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) = 0;
     virtual void Release(size_t thread, size_t bytes, size_t late_bytes) = 0;
+    virtual void Enqueue(PendingLookup lookup) = 0;
+    virtual bool IsUnanswered(Time now) const = 0;
+    virtual bool OthersWait(Time now) const = 0;
 
    protected:
     ~Host() = default;
@@ -69,6 +72,9 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
     host_.Sample(lookup, version, now);
   }
   void Release(size_t bytes, size_t late_bytes) override { host_.Release(thread_, bytes, late_bytes); }
+  void Readmit(PendingLookup lookup) override { host_.Enqueue(std::move(lookup)); }
+  bool IsUnanswered(Time now) const override { return host_.IsUnanswered(now); }
+  bool OthersWait(Time now) const override { return host_.OthersWait(now); }
   void OnSlowLookup(const std::string& trace) override;
 
   void Advance(Time now);

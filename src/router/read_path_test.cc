@@ -197,6 +197,10 @@ TEST_P(ReadPathTest, BadRequestsAreRefusedAndWriteNothing) {
   EXPECT_EQ(cramped.Ask(*client_).status().code(), Code::kInvalidArgument);
   EXPECT_THAT(cramped.rows, Each(kUntouched));
 
+  Query endless{{"a", {2}}};
+  endless.deadline = 1h + 1us;
+  EXPECT_EQ(endless.Ask(*client_).status().code(), Code::kTooLarge);
+
   Query uneven{{"a", {2, 3}}};
   uneven.lengths[0] = 3;
   EXPECT_EQ(uneven.Ask(*client_).status().code(), Code::kInvalidArgument);

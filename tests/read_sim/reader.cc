@@ -33,7 +33,7 @@ Reader::Reader(World& world, const Process& process, std::optional<uint32_t> rou
   std::ranges::sort(routers_, {}, [&](PeerId router) { return Mix((turn_ << 20) + router); });
   const bool only_sparse =
       router_rank && world.scenario.path == LookupPath::kAuto && !world.scenario.plain_plan;
-  queue_.SetRowBytes(kRealRowBytes * kRealRowsPerId[only_sparse ? kSparseTable : kDenseTable]);
+  bytes_per_id_ = kRealRowBytes * kRealRowsPerId[only_sparse ? kSparseTable : kDenseTable];
   Later(0ns, [this] { TakeRoutes(); });
 }
 
@@ -64,7 +64,8 @@ void Reader::TakeRoutes() {
 // Lookups
 
 void Reader::Submit(PendingLookup lookup) {
-  queue_.Add(std::move(lookup));
+  const size_t row_bytes = lookup.request.ids.size() * bytes_per_id_;
+  queue_.Add(std::move(lookup), row_bytes);
   DecideSoon();
 }
 

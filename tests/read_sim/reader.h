@@ -35,6 +35,7 @@ class Reader final : private HedgedCaller::Transport, private BatchRunner::Host 
   void OnSlowCalls() override {}
   void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
   void Release(size_t bytes, size_t late_bytes) override;
+  void Readmit(PendingLookup lookup) override { Submit(std::move(lookup)); }
 
   Time now() const { return process_.machine->now(); }
   // Runs the task on its processor, and then Advance().
@@ -52,6 +53,7 @@ class Reader final : private HedgedCaller::Transport, private BatchRunner::Host 
   std::vector<PeerId> routers_;
   std::vector<Link> links_;  // by PeerId
   uint64_t newest_version_ = 0;
+  size_t bytes_per_id_ = 0;
   bool seeking_ = false;
   bool decision_posted_ = false;
   Time decide_at_ = kNever;

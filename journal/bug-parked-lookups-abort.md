@@ -1,0 +1,16 @@
+# Lookups that waited for a version aborted the router
+
+**Found by** a model tester of the read path. 64 large lookups waited for the next version, and the router died of `source_count() < kMaxSources` when it came.
+
+**Cause.** A parked lookup gives back its share of the limit on bytes in flight, and all that woke started as one batch, past the queue. Nothing bounded a batch, and 32 GiB of rows
+need more calls than a `RowRef` can number.
+
+**Fix.** A woken lookup goes through the queue again. A batch is full at 16 MiB of rows or 500,000 IDs, and a `static_assert` shows that a full batch with one more lookup of the largest
+size can be numbered. That also covers lookups that start again.
+
+**Tests.** `BatchRunnerTest.LookupsThatWaitedForAVersionGoThroughTheQueueAgain`, and `AnyNumberOfTheLargestLookupsCanStartTogether`, which aborted before.
+
+**Cost.** A woken lookup may wait up to 1 ms for company.
+
+**Siblings.** The other `SHEAF_CHECK`s of the read path were read for a caller's way to them, and one was found: [an oversized reply](bug-large-hot-list-abort.md).
+`HedgedCaller::OnRefusal` held a reference into a vector that could grow meanwhile; it now holds the index. No test shows that one.

@@ -1,0 +1,403 @@
+// One thread's lookups, against peers that answer only when told, on a clock that moves only when told.
+#include "engine/batch_runner.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <numeric>
+#include <set>
+
+#include "engine/route_maker.h"
+#include "model/caller_messages.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::IsSupersetOf;
+using ::testing::SizeIs;
+
+// Each shard has one node, whose PeerId is the shard's number. The router comes after them.
+class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, private BatchRunner::Host {
+ protected:
+  static constexpr uint32_t kShards = 4;
+  static constexpr PeerId kRouter = kShards;
+  static constexpr Plan kTwoLanesAndTwoWide{.shards = kShards, .lanes = 2, .wide_shards = 2};
+
+  struct Sent {
+    PeerId peer;
+    uint64_t attempt;
+    Bytes payload;
+  };
+  struct Asked {
+    std::vector<std::string> tables;
+    std::vector<uint32_t> lengths;
+    std::vector<uint64_t> ids;
+    AnswerPtr answer;
+
+    std::optional<Code> code() const {
+      return answer ? std::optional(answer->status().code()) : std::nullopt;
+    }
+  };
+
+  ~BatchRunnerTest() override { runner_.reset(); }
+
+  void Begin(LookupPath path, Plan plan = {.shards = kShards}, uint32_t row_bytes = 8) {
+    paths_.emplace(caller_, PathChooser::Options{.path = path});
+    runner_.emplace(static_cast<BatchRunner::Host&>(*this), caller_, *paths_);
+    plan_ = plan;
+    row_bytes_ = row_bytes;
+    for (uint32_t shard = 0; shard < kShards; ++shard) view_.nodes.push_back({Cat("node-", shard), "node"});
+    view_.routers = {{"router", "router"}};
+    ConnectAll();
+    Publish(1);
+  }
+  void Publish(uint64_t number) {
+    const TableShape shape{row_bytes_, ElementType::kUint8};
+    view_.versions.push_back({.manifest = {.number = number,
+                                           .identity = {1, number},
+                                           .plan = plan_,
+                                           .tables = {{"laned", shape, 0, plan_.split()}, {"wide", shape}}},
+                              .holders = {{0}, {1}, {2}, {3}}});
+    ShowView();
+  }
+  void ShowView() {
+    route_maker_.Update(view_, routes_);
+    runner_->SetRoutes(std::make_shared<const Routes>(routes_), now_);
+    Advance();
+  }
+
+  // It starts at the next Go().
+  Asked& Ask(const std::string& table, size_t ids, Request request) {
+    Asked& asked =
+        asked_.emplace_back(Asked{{table}, {static_cast<uint32_t>(ids)}, std::vector<uint64_t>(ids)});
+    std::iota(asked.ids.begin(), asked.ids.end(), 0);
+    request.tables = asked.tables;
+    request.lengths = asked.lengths;
+    request.ids = asked.ids;
+    PendingLookup& lookup =
+        ready_.emplace_back(request, now_, [&asked](AnswerPtr answer) { asked.answer = std::move(answer); });
+    lookup.if_current = true;
+    return asked;
+  }
+  void Go() {
+    for (PendingLookup& lookup : ready_) lookup.admitted_bytes = 1;
+    runner_->Start(std::exchange(ready_, {}), now_);
+    Advance();
+  }
+  void Wait(Duration time) {
+    const Time until = now_ + time;
+    for (Time next; (next = std::min(caller_.next_tick(), runner_->next_tick())) <= until; Advance())
+      caller_.Tick(now_ = std::max(now_, next));
+    now_ = until;
+  }
+  void Reply(const Sent& to, const Result<Bytes>& reply) {
+    const Bytes payload = reply.ok() ? *reply : Bytes::Copy(AsBytes(reply.status().message()));
+    caller_.OnReply(
+        to.peer, {.header = {.code = reply.status().code(), .call = to.attempt}, .payload = payload}, now_);
+    Advance();
+  }
+  // Every call that is out, and those that follow, but for the silent peer's.
+  void AnswerAll(std::optional<PeerId> silent = std::nullopt) {
+    while (!sent_.empty()) {
+      for (const Sent& sent : std::exchange(sent_, {})) {
+        if (sent.peer == silent) continue;
+        const ShardCallHeader call = HeaderOf(sent);
+        Buffer reply(ShardReplyBytes(size_t{call.id_count} * row_bytes_, call.id_count));
+        std::ranges::fill(reply.span(), static_cast<std::byte>(RowStatus::kFound));
+        *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, 0);
+        Reply(sent, std::move(reply).Freeze());
+      }
+    }
+  }
+  // Afresh, so that calls which the test has left unanswered are not taken for silence.
+  void ConnectAll() {
+    for (PeerId peer = 0; peer <= kRouter; ++peer)
+      caller_.OnConnected(peer, peer == kRouter ? PeerKind::kRouter : PeerKind::kNode, now_);
+  }
+  void Disconnect(PeerId peer) { caller_.OnDisconnected(peer, {Code::kUnavailable, "reset"}, now_); }
+  static ShardCallHeader HeaderOf(const Sent& sent) { return ShardCall::Parse(sent.payload)->header; }
+  PeerId OwnLanesNode() {
+    Ask("laned", 1, {.deadline = 1s});
+    Go();
+    const PeerId node = sent_.back().peer;
+    AnswerAll();
+    return node;
+  }
+
+  Time now_ = Time() + 1h;
+  View view_;
+  std::vector<PendingLookup> ready_;
+  std::vector<Sent> sent_;
+  std::vector<std::vector<PeerId>> wanted_;  // each time that it changed
+  bool is_unanswered_ = false;
+  bool others_wait_ = false;
+
+ private:
+  void Advance() {
+    runner_->Advance(now_);
+    if (const std::optional<Links::Wanted> wanted = paths_->TakeWanted()) wanted_.push_back(wanted->all);
+  }
+  void Send(PeerId peer, uint64_t attempt, const Payload& payload) override {
+    if (!payload.bytes.empty()) sent_.push_back({peer, attempt, payload.bytes});
+  }
+  void Reconnect(PeerId /*peer*/) override {}
+  Status FailureOf(PeerId /*peer*/) const override { return {Code::kUnavailable, "it is gone"}; }
+  void OnNewer(const std::string& /*address*/, bool /*awaited*/) override {}
+  void SeekVersion() override {}
+  void OnSlowCalls() override {}
+  void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
+  void Release(size_t /*bytes*/, size_t /*late_bytes*/) override {}
+  void Readmit(PendingLookup lookup) override { ready_.push_back(std::move(lookup)); }
+  bool IsUnanswered(Time /*now*/) const override { return is_unanswered_; }
+  bool OthersWait(Time /*now*/) const override { return others_wait_; }
+
+  Plan plan_;
+  uint32_t row_bytes_ = 0;
+  RouteMaker route_maker_{"", {}, 1};
+  Routes routes_;
+  std::deque<Asked> asked_;
+  HedgedCaller::Counters counters_;
+  HedgedCaller caller_{*this, /*defences=*/true, counters_};
+  std::optional<PathChooser> paths_;
+  std::optional<BatchRunner> runner_;
+};
+
+// Waiting for a version
+
+TEST_F(BatchRunnerTest, LookupsThatWaitedForAVersionGoThroughTheQueueAgain) {
+  Begin(LookupPath::kDirect);
+  for (int i = 0; i < 3; ++i) Ask("wide", 10, {.deadline = 1s, .min_version = 2});
+  Go();
+  Publish(2);
+  EXPECT_THAT(sent_, SizeIs(0));
+  EXPECT_THAT(ready_, SizeIs(3));
+}
+
+TEST_F(BatchRunnerTest, AnOldLookupThatIsSupersededWaitsForItsVersionUntilItsDeadline) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 60s});
+  Go();
+  Wait(2s);
+  Reply(sent_.front(), ShardCall::Parse(sent_.front().payload)->SupersededReply(2));
+  Wait(5s);
+  ConnectAll();
+  Publish(2);
+  Go();
+  AnswerAll();
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_EQ(asked.answer->version(), 2);
+}
+
+TEST_F(BatchRunnerTest, OnlyServersThatAnswerShowThatAFloorIsNotPublished) {
+  Begin(LookupPath::kDirect);
+  is_unanswered_ = true;
+  const Asked& hasty = Ask("wide", 1, {.deadline = 2s, .min_version = 2});
+  const Asked& patient = Ask("wide", 1, {.deadline = 60s, .min_version = 2});
+  Go();
+  Wait(5s);
+  EXPECT_EQ(hasty.code(), Code::kUnavailable);
+  is_unanswered_ = false;
+  Wait(900ms);
+  EXPECT_EQ(patient.code(), std::nullopt);
+  Wait(200ms);
+  EXPECT_EQ(patient.code(), Code::kVersionUnavailable);
+}
+
+TEST_F(BatchRunnerTest, AnotherModelsVersionIsNoFloorThoughTheClientHasRaisedIt) {
+  Begin(LookupPath::kDirect);
+  view_.others = {2};
+  Publish(3);
+  const Asked& asked = Ask("wide", 1, {.deadline = 1s, .min_version = 2});
+  ready_.back().request.min_version = 3;
+  Go();
+  EXPECT_EQ(asked.code(), Code::kInvalidArgument);
+}
+
+// Sharing a batch
+
+TEST_F(BatchRunnerTest, AnyNumberOfTheLargestLookupsCanStartTogether) {
+  Begin(LookupPath::kRouters, {.shards = kShards}, kMaxRowBytes);
+  for (int i = 0; i < 70; ++i) Ask("wide", kMaxAnswerBytes / kMaxRowBytes, {.deadline = 1s});
+  Go();
+  EXPECT_THAT(sent_, SizeIs(70 * 8));
+}
+
+TEST_F(BatchRunnerTest, ARoutersPartialReplyComesInTimeForEachLookupThatItIsFor) {
+  Begin(LookupPath::kRouters);
+  Ask("wide", 1, {.deadline = 1s, .allow_partial = true});
+  Ask("wide", 10, {.deadline = 200ms, .allow_partial = true});
+  Ask("wide", 100, {.deadline = 205ms, .allow_partial = true});
+  Go();
+  ASSERT_THAT(sent_, SizeIs(2));
+  EXPECT_EQ(HeaderOf(sent_[1]).id_count, 110);
+  EXPECT_LT(HeaderOf(sent_[1]).remaining_us, 200'000);
+}
+
+TEST_F(BatchRunnerTest, LookupsGoSeparatelyWhileARouterLacksAShard) {
+  Begin(LookupPath::kRouters);
+  const Asked& sound = Ask("wide", 1, {.deadline = 1s});
+  Ask("wide", 10, {.deadline = 1s});
+  Go();
+  Wait(400ms);
+  Reply(std::exchange(sent_, {}).at(0), Error(Code::kUnavailable, "replicas of shard 3"));
+  Wait(100ms);
+  std::erase_if(sent_, [](const Sent& sent) { return HeaderOf(sent).id_count != 1; });
+  AnswerAll();
+  EXPECT_EQ(sound.code(), Code::kOk);
+
+  Wait(1min);
+  ConnectAll();
+  sent_.clear();
+  for (int i = 0; i < 2; ++i) Ask("wide", 1, {.deadline = 1s});
+  Go();
+  EXPECT_THAT(sent_, SizeIs(1));
+}
+
+// A silent shard
+
+TEST_F(BatchRunnerTest, ALargePartialLookupGetsAllTheRowsOfTheOtherShards) {
+  Begin(LookupPath::kDirect, {.shards = kShards}, 256);
+  const Asked& asked = Ask("wide", 400'000, {.deadline = 3s, .allow_partial = true});
+  Go();
+  for (int i = 0; i < 300 && !asked.answer; ++i, Wait(10ms)) AnswerAll(/*silent=*/0);
+  ASSERT_EQ(asked.code(), Code::kOk);
+  std::vector<std::byte> rows(asked.answer->row_bytes());
+  std::vector<RowStatus> statuses(asked.ids.size());
+  ASSERT_TRUE(asked.answer->CopyTo(rows, statuses).ok());
+  EXPECT_NEAR(std::ranges::count(statuses, RowStatus::kFound), 300'000, 3000);
+}
+
+TEST_F(BatchRunnerTest, APartialLookupDoesNotWaitForAShardThatHasLongBeenSilent) {
+  Begin(LookupPath::kDirect);
+  const Asked& first = Ask("wide", 100, {.deadline = 1s, .allow_partial = true});
+  Go();
+  AnswerAll(/*silent=*/0);
+  Wait(400ms);
+  EXPECT_EQ(first.code(), std::nullopt);
+  Wait(200ms);
+  const Asked& second = Ask("wide", 100, {.deadline = 1s, .allow_partial = true});
+  Go();
+  AnswerAll(/*silent=*/0);
+  Wait(1ms);
+  ASSERT_EQ(second.code(), Code::kOk);
+  EXPECT_FALSE(second.answer->complete());
+}
+
+TEST_F(BatchRunnerTest, APatientLookupOfASilentShardGivesWayOnlyToOthersThatWait) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 100, {.deadline = 1h});
+  Go();
+  AnswerAll(/*silent=*/0);
+  Wait(10s);
+  EXPECT_EQ(asked.code(), std::nullopt);
+  others_wait_ = true;
+  Wait(200ms);
+  ASSERT_EQ(asked.code(), Code::kUnavailable);
+  EXPECT_THAT(asked.answer->status().message(), HasSubstr("shard 0"));
+}
+
+// Holders that change
+
+TEST_F(BatchRunnerTest, ALookupFollowsItsShardToNewHolders) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+  Go();
+  const Sent first = std::exchange(sent_, {}).at(0);
+  Reply(first, Error(Code::kVersionUnavailable, "not held"));
+  view_.versions[0].holders[first.peer] = {(first.peer + 1) % kShards};
+  ShowView();
+  Wait(50ms);
+  AnswerAll(/*silent=*/first.peer);
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(BatchRunnerTest, ARouterIsAskedWhenTheOnlyHolderInReachLacksTheRows) {
+  Begin(LookupPath::kAuto);
+  Ask("wide", 1, {.deadline = 1s});
+  Go();
+  const Sent first = std::exchange(sent_, {}).at(0);
+  ASSERT_NE(first.peer, kRouter);
+  Reply(first, Error(Code::kVersionUnavailable, "not held"));
+  ASSERT_THAT(sent_, SizeIs(1));
+  EXPECT_EQ(sent_[0].peer, kRouter);
+}
+
+// Lanes
+
+TEST_F(BatchRunnerTest, ADeadWideShardIsNoReasonToLeaveTheLane) {
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  const PeerId own = OwnLanesNode();
+  const Asked& asked = Ask("wide", 1, {.deadline = 100ms});
+  Go();
+  Disconnect(std::exchange(sent_, {}).at(0).peer);
+  Wait(100ms);
+  EXPECT_EQ(asked.code(), Code::kUnavailable);
+  EXPECT_EQ(OwnLanesNode(), own);
+}
+
+TEST_F(BatchRunnerTest, NorIsTheRefusalOfAVersionThatHasJustGone) {
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  Publish(2);
+  const PeerId own = OwnLanesNode();
+  const Asked& asked = Ask("laned", 1, {.deadline = 30ms});
+  ready_.back().exact.number = 1;
+  Go();
+  Reply(std::exchange(sent_, {}).at(0), Error(Code::kVersionUnavailable, "not held"));
+  Wait(30ms);
+  EXPECT_NE(asked.code(), std::nullopt);
+  EXPECT_EQ(OwnLanesNode(), own);
+}
+
+TEST_F(BatchRunnerTest, ALaneThatIsLeftKeepsItsConnectionsForAWhile) {
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  const PeerId own = OwnLanesNode();
+  Disconnect(own);
+  Ask("laned", 1, {.deadline = 100ms});
+  Go();
+  Wait(100ms);
+  sent_.clear();
+  const PeerId next = OwnLanesNode();
+  EXPECT_NE(next, own);
+  EXPECT_THAT(wanted_.back(), IsSupersetOf({own, next}));
+  Wait(1min);
+  OwnLanesNode();
+  EXPECT_THAT(wanted_.back(), testing::Not(Contains(own)));
+}
+
+// So there comes a stay that is long enough for connections to open, however slow the network.
+TEST_F(BatchRunnerTest, ItStaysLongerInEachLaneWhileAllFail) {
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  for (PeerId node = 0; node < kShards; ++node) Disconnect(node);
+  wanted_.clear();
+  for (int i = 0; i < 400; ++i, Wait(10ms)) {
+    Ask("laned", 1, {.deadline = 10ms});
+    Go();
+  }
+  EXPECT_THAT(wanted_, SizeIs(5));
+}
+
+// Limits
+
+TEST_F(BatchRunnerTest, AfterAShardRefusesForALimitTheOthersAreSparedForAWhile) {
+  Begin(LookupPath::kDirect);
+  Ask("wide", 100, {.deadline = 1s});
+  Go();
+  Reply(Sent(sent_.at(0)), OverLimitError("ranker", 10));
+  AnswerAll();
+  Wait(10ms);
+  const Asked& held_back = Ask("wide", 100, {.deadline = 1s});
+  Go();
+  EXPECT_THAT(sent_, SizeIs(0));
+  ASSERT_NE(held_back.answer, nullptr);
+  EXPECT_TRUE(IsOverLimit(held_back.answer->status()));
+  Wait(1s);
+  Ask("wide", 100, {.deadline = 1s});
+  Go();
+  EXPECT_THAT(sent_, SizeIs(kShards));
+}
+
+}  // namespace
+}  // namespace sheaf
