@@ -14,6 +14,7 @@ constexpr Duration kAskForViewInterval = 20ms;
 constexpr Duration kLongestWaitForVersion = 1s;
 constexpr size_t kMaxParkedIds = size_t{8} << 20;
 constexpr size_t kParkedOverheadIds = 100;
+constexpr size_t kMostWokenBytes = size_t{4} << 20;
 // A thread offers a small share of the time between its batches, which slows no caller that waits for one
 // answer before asking for the next.
 constexpr int kGapPerPatience = 6;
@@ -42,6 +43,14 @@ uint64_t NumberOfAnotherModel(const Routes& routes, const PendingLookup& lookup)
     if (!lookup.relayed && std::ranges::binary_search(routes.others, number)) return number;
   }
   return 0;
+}
+
+// A lookup that has waited for its version counts for nothing in the queue's limit. A few have waited enough,
+// and start at once.
+bool HasRoom(const PendingLookup& lookup, const VersionRoutes& version, size_t& woken_bytes) {
+  if (lookup.admitted_bytes > 0 || lookup.fills_cache) return true;
+  woken_bytes += version.RowBytesOf(lookup);
+  return woken_bytes <= kMostWokenBytes;
 }
 
 uint16_t FlagsOf(const PendingLookup& lookup) {
@@ -73,6 +82,7 @@ void BatchRunner::SetRoutes(std::shared_ptr<const Routes> routes, Time now) {
 
 void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
   Batches fresh;
+  size_t woken_bytes = 0;
   for (PendingLookup& lookup : lookups) {
     const VersionPtr version = routes_->VersionFor(lookup);
     if (!routes_->outage.ok()) {
@@ -89,7 +99,7 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
                                             "the deadline passed before the lookup could start, after ",
                                             DurationText(now - lookup.arrived), " in this process"));
       Answer(std::move(lookup), std::move(answer));
-    } else if (lookup.admitted_bytes == 0 && !lookup.fills_cache) {
+    } else if (!HasRoom(lookup, *version, woken_bytes)) {
       host_.Readmit(std::move(lookup));
     } else if (Status why = WhyHeldBack(lookup, now); !why.ok()) {
       Answer(std::move(lookup), FailedAnswer(std::move(why)));

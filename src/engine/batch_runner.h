@@ -28,7 +28,8 @@ class BatchRunner {
     virtual void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) = 0;
     // Lookups that counted for `bytes` have left; those that used nearly all their time, for `late_bytes`.
     virtual void Release(size_t bytes, size_t late_bytes) = 0;
-    // A lookup has waited for its version, and counts for nothing. It must go through the queue again.
+    // A lookup has waited for its version, among many, and counts for nothing. It must go through the queue
+    // again.
     virtual void Readmit(PendingLookup lookup) = 0;
     // Whether no server has answered its requests for a view lately.
     virtual bool IsUnanswered(Time /*now*/) const { return false; }

@@ -167,13 +167,12 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
 
 // Waiting for a version
 
-TEST_F(BatchRunnerTest, LookupsThatWaitedForAVersionGoThroughTheQueueAgain) {
-  Begin(LookupPath::kDirect);
-  for (int i = 0; i < 3; ++i) Ask("wide", 10, {.deadline = 1s, .min_version = 2});
+TEST_F(BatchRunnerTest, OfManyLookupsThatWaitedForAVersionMostGoThroughTheQueueAgain) {
+  Begin(LookupPath::kDirect, {.shards = kShards}, 1024);
+  for (int i = 0; i < 64; ++i) Ask("wide", 1024, {.deadline = 1s, .min_version = 2});
   Go();
   Publish(2);
-  EXPECT_THAT(sent_, SizeIs(0));
-  EXPECT_THAT(ready_, SizeIs(3));
+  EXPECT_THAT(ready_, SizeIs(60));
 }
 
 TEST_F(BatchRunnerTest, AnOldLookupThatIsSupersededWaitsForItsVersionUntilItsDeadline) {
