@@ -24,6 +24,9 @@ Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint
   if (std::ranges::count(view->others, wanted) > 0) return OfAnotherModel(wanted, view->model);
   if (!view->has_model()) return NoSuchModel(view->model);
   const VersionView* found = view->Find(version != 0 ? version : std::max(view->newest_number(), floor));
+  // Of the versions that are coming, a view has only the last.
+  if (found == nullptr && version == 0 && view->coming && view->coming->manifest.number > floor)
+    found = &*view->coming;
   if (found == nullptr || (version == 0 && found->manifest.held)) {
     if (view->versions.empty() && version == 0)
       return Error(Code::kVersionUnavailable, "no version has been published");
@@ -131,7 +134,7 @@ class OrderedClient final : public Client {
   Result<VersionInfo> Describe() override {
     return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
       SHEAF_TRY(process_.Check());
-      SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor()));
+      SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, gate_->newest_seen()));
       gate_->AskFor(info.version);
       return info;
     });

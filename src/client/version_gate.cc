@@ -51,6 +51,11 @@ void VersionGate::AskFor(uint64_t version) {
   newest_seen_ = std::max(newest_seen_, version);
 }
 
+uint64_t VersionGate::newest_seen() {
+  const std::lock_guard lock(mutex_);
+  return newest_seen_;
+}
+
 void VersionGate::Unhold(Place& place) {
   if (std::exchange(place.wake_, nullptr)) held_.erase({place.mark_, &place});
 }

@@ -46,6 +46,8 @@ class VersionGate {
 
   // Lookups that enter from now on ask for this version or a newer one.
   void AskFor(uint64_t version);
+  // What they ask for. It is no lower than the floor.
+  uint64_t newest_seen();
   // It takes no lock, so the child of a fork() may call it.
   uint64_t floor() const { return floor_; }
 

@@ -7,6 +7,11 @@ namespace {
 
 uint64_t NumberOf(const VersionView& version) { return version.manifest.number; }
 
+// Whether it may lack some that came after `number`, or the last that did not.
+bool MayHaveForgotten(const std::vector<uint64_t>& served, uint64_t number) {
+  return served.size() >= View::kMostServed && number < served.front();
+}
+
 Status ValidateEntry(const View& view, const VersionView& version, uint64_t previous, bool held) {
   const Manifest& manifest = version.manifest;
   SHEAF_TRY(manifest.Validate());
@@ -34,7 +39,11 @@ const VersionView* View::Find(uint64_t number) const {
 uint64_t View::ReadyThrough(uint64_t ready) const {
   const auto later = std::ranges::upper_bound(versions, ready, {}, NumberOf);
   if (later == versions.end() && !(coming && NumberOf(*coming) > ready)) return std::max(ready, published);
-  const uint64_t awaited = NumberOf(later != versions.end() ? *later : *coming);
+  uint64_t awaited = NumberOf(later != versions.end() ? *later : *coming);
+  // A hold hides all but the last of the versions after it, and others may have retired.
+  if (MayHaveForgotten(served, ready)) return ready;
+  if (const auto next = std::ranges::upper_bound(served, ready); next != served.end())
+    awaited = std::min(awaited, *next);
   const auto pass = [&](uint64_t number) { ready = number < awaited ? std::max(ready, number) : ready; };
   for (const uint64_t number : others) pass(number);
   for (const VersionView& version : held) pass(NumberOf(version));
@@ -43,9 +52,14 @@ uint64_t View::ReadyThrough(uint64_t ready) const {
 
 void View::HoldAfter(uint64_t number) {
   if (published != 0) released = number;
-  if (newest_number() <= number || versions.size() == 1) return;
+  if (newest_number() <= number || MayHaveForgotten(served, number)) return;
+  const auto after = std::ranges::upper_bound(served, number);
+  const uint64_t was_current = after != served.begin() ? *std::prev(after) : 0;
+  // What is retained from before that, such as a pinned version, has been replaced.
+  const auto stand_in = std::ranges::lower_bound(versions, was_current, {}, NumberOf);
+  if (std::distance(stand_in, versions.end()) <= 1) return;
+  const uint64_t last = std::max(number, NumberOf(*stand_in));
   coming = versions.back();
-  const uint64_t last = std::max(number, NumberOf(versions.front()));
   std::erase_if(versions, [&](const VersionView& version) { return NumberOf(version) > last; });
 }
 
@@ -54,6 +68,7 @@ View View::OfAbsentModel(std::string name) const {
   view.model = std::move(name);
   view.model_serial = kDefaultModel;
   view.models.clear();
+  view.served.clear();
   if (coming) view.others.push_back(NumberOf(*std::exchange(view.coming, std::nullopt)));
   for (auto* list : {&view.versions, &view.held}) {
     for (const VersionView& version : std::exchange(*list, {})) view.others.push_back(NumberOf(version));

@@ -46,6 +46,8 @@ struct VersionView {
 };
 
 struct View {
+  static constexpr size_t kMostServed = 32;
+
   Uid cluster;  // empty until a node has heard from a controller or a peer
   Revision revision;
   std::vector<NodeInfo> nodes;
@@ -61,8 +63,11 @@ struct View {
   uint64_t published = 0;                  // the highest number of any model, retained or not
   uint64_t released = 0;                   // the same, unless later versions are only coming
   std::map<std::string, uint32_t> models;  // only for routers: the serial of each but the default
+  // The last few numbers that have been current in the model, or are coming, in order. Some may have retired.
+  std::vector<uint64_t> served;
+  uint64_t first = 0;  // the number of a named model's first version; 0 if it is not known
   SHEAF_FIELDS(cluster, revision, nodes, routers, versions, caller_limits, coming, model, model_serial, held,
-               others, published, released, models)
+               others, published, released, models, served, first)
 
   // Null if there is none.
   const VersionView* Newest() const { return versions.empty() ? nullptr : &versions.back(); }
@@ -77,7 +82,8 @@ struct View {
   // not have to wait for it.
   uint64_t ReadyThrough(uint64_t ready) const;
   // Leaves out the versions after this one, but for the last, which becomes the coming one. A model's
-  // first version stays, since it has no cache to lose.
+  // first version stays, since it has no cache to lose. So does the next one, if the one before it has
+  // retired.
   void HoldAfter(uint64_t number);
   // What the same catalog shows of a model that does not exist.
   View OfAbsentModel(std::string name) const;

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "protocol/format1.h"
+#include "protocol/served_lately.h"
 
 namespace sheaf {
 namespace {
@@ -222,6 +223,7 @@ View MakeView(const Catalog& catalog, const GetViewRequest& request) {
   View view;
   view.model = request.model;
   view.model_serial = catalog.Model(request.model).serial;
+  view.served = ServedLately(catalog, request.model);
   view.published = view.released = catalog.stamp.published;
   for (const auto& [name, model] : catalog.models) {
     if (request.lists_models && catalog.HasModel(name)) view.models.emplace(name, model.serial);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/served_lately.h"
+
 namespace sheaf {
 namespace {
 
@@ -21,8 +23,11 @@ void ModelIndex::Learn(const Catalog& catalog, std::span<const Manifest> others)
   for (const VersionRecord& version : catalog.versions) {
     const Manifest& manifest = version.manifest;
     next.owners[manifest.identity] = manifest.model;
-    Model& model = next.models[manifest.model_serial];
-    if (!manifest.held) model.numbers.push_back(manifest.number);
+    const auto [entry, is_new] = next.models.try_emplace(manifest.model_serial);
+    std::vector<uint64_t>& numbers = entry->second.numbers;
+    // One that has just retired may be the last that is required.
+    if (is_new) numbers = ServedLately(catalog, manifest.model);
+    if (!manifest.held) numbers.insert(std::ranges::lower_bound(numbers, manifest.number), manifest.number);
   }
   for (auto& [serial, model] : next.models) {
     const auto old = known.models.find(serial);

@@ -37,7 +37,7 @@ class ModelIndex {
 
  private:
   struct Model {
-    std::vector<uint64_t> numbers;  // of its versions that are not held, in order
+    std::vector<uint64_t> numbers;  // of its versions that are not held, and of some retired ones; in order
     std::shared_ptr<ReadMark> reads;
   };
   struct Index {

@@ -43,6 +43,16 @@ TEST_F(ModelIndexTest, NewsIsOfTheCallersModelAndNeverOfAHeldVersion) {
   EXPECT_EQ(std::pair(news_.newest, news_.required), std::pair(5UL, 2UL));
 }
 
+TEST_F(ModelIndexTest, AVersionIsStillRequiredOnceItHasRetired) {
+  Catalog catalog{.stamp = {.published = 7}};
+  for (const uint64_t number : {1, 7})
+    catalog.versions.push_back({.manifest = {.number = number, .identity = IdentityOf(number)}});
+  for (const uint64_t number : {1, 4, 7}) catalog.default_model.served.Add(number);
+  index_.Learn(catalog);
+  ASSERT_EQ(Call(kDefaultModel, 1, {}), Code::kOk);
+  EXPECT_EQ(news_.required, 4);
+}
+
 TEST_F(ModelIndexTest, RightsGoByTheVersionWhateverModelTheCallNames) {
   const ModelScope plain{{kDefaultModelName}};
   EXPECT_EQ(Call(kDefaultModel, 1, plain), Code::kOk);
