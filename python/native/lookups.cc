@@ -53,6 +53,7 @@ class Mailbox {
 
   // (ticket, reply or exception), in the order that they finished.
   nb::list Drain() {
+    if (guard_.forked()) return {};  // an inherited loop still watches it, but the signal is the parent's
     std::vector<std::pair<uint64_t, Reply>> taken;
     {
       const std::lock_guard lock(mutex_);
@@ -69,6 +70,7 @@ class Mailbox {
   }
 
  private:
+  ProcessGuard guard_;
   const int descriptor_;
   std::mutex mutex_;
   std::vector<std::pair<uint64_t, Reply>> replies_;  // guarded by mutex_
@@ -207,6 +209,7 @@ class Connection {
     const auto client = Open();
     Reply reply;
     WithoutGil([&] {
+      const std::stop_callback on_close(closing_.get_token(), [&] { stop.request_stop(); });
       const auto snapshot = version ? client->Snapshot(*version) : nullptr;
       OneShot finished;
       const auto finish = [&](const Answer& answer) { reply.Fill(parsed.query, answer, to.features); };
@@ -252,8 +255,9 @@ class Connection {
   }
 
  private:
-  // A blocking lookup in another thread keeps the client until it has finished.
+  // A blocking lookup in another thread keeps the client until it has been cancelled.
   void Release() {
+    if (!guard_.forked()) closing_.request_stop();
     std::shared_ptr<Client> closing = std::move(client_);
     // It may wait a moment for a router to take its sample.
     if (closing) WithoutGil([&] { closing.reset(); });
@@ -266,6 +270,7 @@ class Connection {
   }
 
   ProcessGuard guard_;
+  std::stop_source closing_;
   QueryParser parser_;
   std::shared_ptr<LogQueue> log_ = std::make_shared<LogQueue>();
   std::shared_ptr<Client> client_;  // guarded by the GIL

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import weakref
 
 from sheaf import _native
@@ -36,6 +37,8 @@ class Inbox:
 
 
 _inboxes: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, Inbox] = weakref.WeakKeyDictionary()
+# A child may go on with its parent's loop, but a mailbox's descriptor must be one process's alone.
+os.register_at_fork(after_in_child=_inboxes.clear)
 
 
 def current_inbox() -> Inbox:

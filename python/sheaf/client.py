@@ -207,7 +207,7 @@ class Client(Reader):
         return Reader(self._connection, version)
 
     def close(self) -> None:
-        """Closes the connections, for the snapshots too. Asynchronous lookups in flight fail."""
+        """Closes the connections, for the snapshots too. Lookups in flight fail."""
         self._connection.close()
 
     def __enter__(self) -> "Client":

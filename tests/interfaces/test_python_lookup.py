@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import gc
 import os
 import threading
@@ -13,6 +14,7 @@ import torch
 
 import sheaf
 from sheaf import RowStatus
+from sheaf._inbox import current_inbox
 from tests.interfaces.support import DEADLINE_MS, Cluster, paused
 
 ROWS = 1000
@@ -309,6 +311,44 @@ def test_after_fork_the_old_client_says_so_and_a_new_one_works(
             os._exit(code)
     assert os.waitpid(child, 0)[1] == 0
     assert client.lookup({"u8": [1]}, deadline_ms=DEADLINE_MS).found("u8").all()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_child_awaits_its_own_lookups_on_the_loop_that_it_inherited(
+    cluster: Cluster, client: sheaf.Client, tables: Tables
+) -> None:
+    async def look_up(reader: sheaf.Client) -> int:
+        assert (await reader.lookup_async({"u8": [1]}, deadline_ms=DEADLINE_MS)).found("u8").all()
+        return current_inbox().mailbox.fileno()
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        parents = loop.run_until_complete(look_up(client))
+        child = os.fork()
+        if child == 0:
+            code = 1
+            try:
+                with sheaf.Client(cluster) as own:
+                    code = int(loop.run_until_complete(look_up(own)) == parents)
+            finally:
+                os._exit(code)
+        assert os.waitpid(child, 0)[1] == 0
+
+
+def test_closing_ends_blocking_and_asynchronous_lookups(cluster: Cluster, tables: Tables) -> None:
+    async def main(own: sheaf.Client) -> list[BaseException | sheaf.LookupResult]:
+        calls = own.metrics().calls
+        blocking = asyncio.create_task(asyncio.to_thread(own.lookup, {"u8": [1]}, deadline_ms=DEADLINE_MS))
+        while own.metrics().calls == calls:
+            await asyncio.sleep(0.01)
+        awaited = asyncio.create_task(own.lookup_async({"u8": [1]}, deadline_ms=DEADLINE_MS))
+        await asyncio.sleep(0)
+        own.close()
+        return list(await asyncio.gather(blocking, awaited, return_exceptions=True))
+
+    own = sheaf.Client(cluster, path="direct", cache_bytes=0)
+    own.lookup({"u8": [1]}, deadline_ms=DEADLINE_MS)
+    with paused([node["pid"] for node in cluster.processes("shard")]):
+        assert [getattr(end, "code", end) for end in asyncio.run(main(own))] == ["cancelled"] * 2
 
 
 def test_the_path_decides_whether_lookups_need_the_routers(cluster: Cluster, table: str) -> None:
