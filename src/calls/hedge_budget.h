@@ -25,6 +25,7 @@ class HedgeBudget {
     tokens_ -= 1;
     return true;
   }
+  void Refund() { tokens_ = std::min(depth_, tokens_ + 1); }
 
  private:
   double depth_ = kLeastDepth;

@@ -37,6 +37,7 @@ void HedgedCaller::Start(Call& call, Time now) {
   call.position_ = active_.size();
   active_.push_back(&call);
   call.started_ = now;
+  call.is_rare_ = now - std::exchange(last_start_, now) >= kSilence;
   call.give_up_at_ = now + std::min(kPatience, (call.deadline - now) / 2);
   counters_.calls.Add();
   const size_t siblings = call.siblings != nullptr ? ++call.siblings->calls - call.siblings->answered : 1;
@@ -227,6 +228,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
     Note(id, latency, status, {}, now);
     return OnRefusal(call, attempt.candidate, status, now);
   }
+  if ((call.paid_for_ & Bit(attempt.candidate)) != 0 && call.waiting_on_ != 0) budget_.Refund();
   if (latency <= late_after) peer.health.OnPromptCall();
   LatencyOf(peer).Add(std::min(latency, 2 * late_after));
   peer.health.OnServed(latency, now);
@@ -337,6 +339,7 @@ void HedgedCaller::Hedge(Call& call, Time now) {
     // A hedge that would come too late only takes time from calls that could still succeed.
     const bool useful = now + (LatencyOf(peers_[call.candidates[next]]).mean() * 3 / 4) < call.deadline;
     if (useful && (all_broken || budget_.Spend())) {
+      if (!all_broken && call.is_rare_) call.paid_for_ |= Bit(next);
       counters_.hedges.Add();
       return SendTo(call, next, now);
     }

@@ -23,7 +23,8 @@ namespace sheaf {
 
 // 1. A call goes to its first candidate that is connected and trusted, or else to the least bad.
 // 2. A straggler, a call that is late while its siblings have been answered, also goes to the next, within a
-//    budget. So does a call that was refused for overload. The late peer is no longer trusted.
+//    budget. So does a call that was refused for overload. The late peer is no longer trusted. A
+//    quiet caller earns few hedges, so it gets back those that win.
 // 3. Leaving a broken peer is free: one that hangs up, refuses, says that it is broken, or leaves a call
 //    unanswered for kSilence with no sign that it is only busy.
 // 4. While replies keep coming too late, only a share of lookups should be made (see Throttle).
@@ -84,6 +85,8 @@ class HedgedCaller {
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
     uint64_t asked_ = 0;
+    uint64_t paid_for_ = 0;  // hedges that are refunded if they win
+    bool is_rare_ = false;   // no other call had started lately
     Time started_;
     Time lonely_until_;  // before this, it is hedged only if its siblings have been answered
     Time act_at_;
@@ -201,6 +204,7 @@ class HedgedCaller {
   std::vector<Peer> peers_;
   std::vector<Call*> active_;
   Time next_tick_ = kNever;
+  Time last_start_;
   uint64_t attempts_made_ = 0;
   std::array<LatencyEstimate, 2> latencies_;  // by PeerKind
   HedgeBudget budget_;

@@ -460,6 +460,21 @@ TEST_F(SavingsTest, AQuietClientLosesNoCallToARouterThatRefusesLateForOverload) 
   EXPECT_EQ(FailuresWithABrokenRouter(1s, Code::kOverloaded), 0);
 }
 
+TEST_F(SavingsTest, AQuietClientDoesNotUseUpItsHedgesOnPausesThatTheyGetItPast) {
+  for (int i = 0; i < 20; ++i) {
+    sent_.clear();
+    Start(100ms);
+    for (int step = 0; step < 500; ++step, Wait(100us)) {
+      for (const Sent& sent : std::exchange(sent_, {})) sent.probe ? Reply(sent) : sent_.push_back(sent);
+      if (sent_.size() > 1) break;
+    }
+    ASSERT_EQ(sent_.size(), 2) << i;
+    Reply(sent_[1]);
+    Reply(sent_[0]);
+    Wait(500ms);
+  }
+}
+
 TEST_F(SavingsTest, RoutersThatAreAllSlowAreNotLeftForFree) { EXPECT_LE(HedgesOf(30, 900ms, 0ms), 9); }
 
 TEST_F(SavingsTest, EvenANewClientCanHedgeAllOfABurst) {

@@ -30,6 +30,8 @@ constexpr double kMostError = 0.25;
 constexpr Duration kRecoveryTime = 700ms;
 // Lookups that are slow by nature look like a queue, so without late answers it ends in any case.
 constexpr Duration kLongestHold = 30s;
+constexpr Duration kLevelTime = 3s;
+constexpr int kLevelPerSwing = 10;
 
 }  // namespace
 
@@ -44,7 +46,7 @@ void Throttle::OnTooLate(Duration latency, Duration allowed, Time now) {
     steered_at_ = queued_at_ = now;
     recent_ = std::max(latency, std::min(allowed, kLongestQueue));
   }
-  late_at_ = now;
+  late_at_ = level_since_ = now;
   allowed_ = allowed;
   Steer(std::max(latency, std::min(allowed, kLongestQueue)), allowed, now);
 }
@@ -58,11 +60,22 @@ void Throttle::Steer(Duration latency, Duration allowed, Time now) {
   if (Seconds(std::min(latency, recent_)) > queued_above_s) queued_at_ = now;
   const double target_s = std::clamp(kTargetOverUsual * Seconds(usual_), kTarget * Seconds(allowed),
                                      kHighestTarget * Seconds(allowed));
+  LearnIfLevel(target_s, now);
   const double error = (target_s - Seconds(latency)) / period_s;
   const double periods = std::min(1.0, Seconds(now - std::exchange(steered_at_, now)) / period_s);
   window_s_ *= 1 + (kGain * periods * std::clamp(error, -kMostError, kMostError));
   window_s_ = std::clamp(window_s_, kLeastShare * Seconds(kPadding), 2 * Seconds(kPadding + allowed));
   EndIfDue(now);
+}
+
+// A latency that sending ever less does not lower is no queue: the network has become slower.
+void Throttle::LearnIfLevel(double target_s, Time now) {
+  if (Seconds(recent_) <= target_s || std::chrono::abs(recent_ - level_) * kLevelPerSwing > level_) {
+    level_ = recent_;
+    level_since_ = now;
+  } else if (now - level_since_ >= kLevelTime) {
+    usual_ = recent_;
+  }
 }
 
 void Throttle::EndIfDue(Time now) {

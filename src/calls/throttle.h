@@ -45,6 +45,7 @@ class Throttle {
   static constexpr int kUsualMemory = 128;  // answers
 
   bool TakeTurn(Time now);
+  void LearnIfLevel(double target_s, Time now);
   void EndIfDue(Time now);
   void Steer(Duration latency, Duration allowed, Time now);
 
@@ -59,6 +60,8 @@ class Throttle {
   double credit_ = 0;
   Time late_at_;
   Duration allowed_{};  // then
+  Duration level_{};    // `recent_` has been close to this, and above the target, since `level_since_`
+  Time level_since_;
   Time steered_at_;
   Time queued_at_;  // when an answer last showed a queue
 };

@@ -37,6 +37,21 @@ TEST(Throttle, ItEndsSoonAfterAStallAlthoughTheNetworkIsSlow) {
   EXPECT_EQ(held_back_of(1000), 0);
 }
 
+TEST(Throttle, ItEndsSoonAfterAStallAlthoughTheNetworkHasOnlyJustBecomeSlow) {
+  Throttle throttle;
+  Time now = Time() + 1h;
+  const auto held_back_of = [&](int lookups, Duration latency) {
+    int held_back = 0;
+    for (int i = 0; i < lookups; ++i, now += 20ms)
+      throttle.Admits(100ms, now) ? throttle.OnAnswered(latency, 100ms, now) : void(++held_back);
+    return held_back;
+  };
+  ASSERT_EQ(held_back_of(150, 1ms) + held_back_of(200, 66ms), 0);
+  for (int i = 0; i < 15; ++i, now += 20ms) throttle.OnTooLate(200ms, 100ms, now);
+  EXPECT_GT(held_back_of(300, 66ms), 0);
+  EXPECT_EQ(held_back_of(1000, 66ms), 0);
+}
+
 // Its lookups take 8 of their 12 ms on an idle cluster, and one in eight is late. A stall comes in its first
 // second.
 TEST(Throttle, ANewReaderOnASlowNetworkStopsHoldingBackAfterAStall) {

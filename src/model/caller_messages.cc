@@ -9,7 +9,7 @@ constexpr std::string_view kOverLimit = " is over the limit that an administrato
 
 Status OverLimitError(std::string_view caller, uint64_t ids_per_s) {
   return Error(Code::kOverloaded, "the caller ", caller, kOverLimit, ids_per_s,
-               " IDs a second at each server: see sheaf clients");
+               " IDs a second at each server, and as many in one call: see sheaf clients");
 }
 
 bool IsOverLimit(const Status& status) {

@@ -43,6 +43,7 @@ bool CallerMeter::Spend(uint64_t ids, Time now) const {
   const uint64_t rate = account_->ids_per_s.load();
   if (rate == 0) return false;
   const Duration cost(ids * Duration(1s).count() / rate);
+  if (cost > kBurst) return false;  // its debt would shut out every process of the name
   Time paid_until = account_->paid_until.load();
   while (paid_until <= now + kBurst) {
     if (account_->paid_until.compare_exchange_weak(paid_until, std::max(paid_until, now) + cost)) return true;

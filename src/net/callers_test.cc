@@ -64,6 +64,13 @@ TEST_F(CallersTest, ALimitIsSharedByANamesConnectionsAndSparesEverybodyElse) {
   EXPECT_TRUE(early.Admit(1'000'000, now_));
 }
 
+TEST_F(CallersTest, ACallOfMoreThanASecondsAllowanceIsRefusedAndLeavesNoDebt) {
+  callers_->SetLimits({{"greedy", 2000}});
+  CallerMeter& meter = Connect({.name = "greedy"});
+  EXPECT_FALSE(meter.Admit(500'000, now_));
+  EXPECT_TRUE(meter.Admit(2000, now_));
+}
+
 TEST_F(CallersTest, AnyNumberOfNamesTakesBoundedRoomAndCannotResetALimit) {
   callers_->SetLimits({{"greedy", 0}});
   for (int i = 0; i < 10'000; ++i) {
