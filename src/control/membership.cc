@@ -1,12 +1,13 @@
 #include "control/membership.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
-#include "control/fitness.h"
 #include "control/history.h"
 #include "control/placement.h"
+#include "control/seating.h"
 
 namespace sheaf {
 namespace {
@@ -22,10 +23,6 @@ NodeFilter UpNodes(const Term& term) {
   return [&term](const std::string& name) { return term.fleet.IsUp(name); };
 }
 
-NodeFilter SoundNodes(const Term& term) {
-  return [&term](const std::string& name) { return term.fleet.IsUp(name) && !HasSickDisk(term, name); };
-}
-
 // A node may hold a copy by a decision that etcd has lost. Listing it leads to its release in the usual way.
 // So is a released node listed again, if it still has its copy and a replica no longer has.
 void RegisterStrayCopies(const Term& term, Catalog& catalog) {
@@ -34,7 +31,7 @@ void RegisterStrayCopies(const Term& term, Catalog& catalog) {
       if (!node.report) continue;
       for (const CopyReport& copy : node.report->copies) {
         if (copy.identity != version.manifest.identity || copy.shard >= version.holders.size() ||
-            Lists(version.holders[copy.shard], name)) {
+            copy.state == CopyState::kLacking || Lists(version.holders[copy.shard], name)) {
           continue;
         }
         const auto holds_it = [&](const std::string& replica) {
@@ -88,20 +85,14 @@ void RegisterRouters(Term& term, Catalog& catalog) {
   });
 }
 
-uint32_t ShardsInUse(const Catalog& catalog) {
-  uint32_t shards = catalog.shard_count;
+// New models get no more shards than some version or draft uses, so that no seats are kept just for them.
+void FitSeatsToPlans(Catalog& catalog) {
+  uint32_t shards = catalog.versions.empty() ? catalog.shard_count : 0;
   for (const VersionRecord& version : catalog.versions)
     shards = std::max(shards, version.manifest.plan.shards);
   for (const DraftRecord& draft : catalog.drafts) shards = std::max(shards, draft.plan.shards);
-  return shards;
-}
-
-void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view why) {
-  std::string& name = term.catalog.replicas[seat.shard][seat.replica];
-  RecordEvent(term, term.catalog,
-              {.action = "move",
-               .detail = Cat(spare, " takes over shard ", seat.shard, " from ", name, ", which ", why)});
-  name = spare;
+  catalog.shard_count = std::min(catalog.shard_count, shards);
+  catalog.replicas.resize(shards, std::vector<std::string>(catalog.replica_count));
 }
 
 // Whether every replica of the shard is up and has the version, by a report that follows the newest saved
@@ -117,37 +108,10 @@ bool ReplicasHold(const Term& term, const Uid& identity, uint32_t shard) {
 }
 
 bool IsSettled(const Term& term, uint32_t shard) {
-  return std::ranges::all_of(term.catalog.versions, [&](const VersionRecord& version) {
-    return shard >= version.holders.size() || ReplicasHold(term, version.manifest.identity, shard);
-  });
-}
-
-void ImproveShard(Term& term, uint32_t shard) {
-  const std::vector<std::string>& names = term.catalog.replicas[shard];
-  const NodeFilter sound = SoundNodes(term);
-  const uint32_t up_count = CountNodes(names, UpNodes(term));
-  if (up_count == 0) return;  // A spare would have nobody to copy from.
-  const bool may_move = up_count == names.size() && IsSettled(term, shard);
-  for (uint32_t replica = 0; replica < names.size(); ++replica) {
-    const Seat seat{shard, replica};
-    if (names[replica].empty()) continue;
-    if (term.fleet.SilentFor(names[replica]) > term.options.replace_after) {
-      if (const auto spare = ChooseReplacement(term.catalog, seat, sound))
-        Reseat(term, seat, *spare, "is silent");
-    } else if (HasSickDisk(term, names[replica])) {
-      // If the other replicas' disks are full too, so would a spare's be.
-      if (term.fleet.LiveReport(names[replica])->disk_failing_for <= term.options.replace_after ||
-          CountNodes(names, sound) < Quorum(term.catalog)) {
-        continue;
-      }
-      if (const auto spare = ChooseReplacement(term.catalog, seat, sound))
-        Reseat(term, seat, *spare, "has a full or failing disk");
-    } else if (may_move) {
-      if (const auto spare = ChooseBetterPlace(term.catalog, seat, sound)) {
-        return Reseat(term, seat, *spare, "shares a machine or a zone with another replica");
-      }
-    }
-  }
+  return std::ranges::all_of(term.catalog.replicas[shard], UpNodes(term)) &&
+         std::ranges::all_of(term.catalog.versions, [&](const VersionRecord& version) {
+           return shard >= version.holders.size() || ReplicasHold(term, version.manifest.identity, shard);
+         });
 }
 
 void ListReplicasFirst(const Catalog& catalog, VersionRecord& version) {
@@ -174,9 +138,14 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
   for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
     const std::vector<std::string>& replicas = term.catalog.replicas[shard];
     std::vector<std::string>& holders = version.holders[shard];
-    if (holders == replicas || !ReplicasHold(term, version.manifest.identity, shard)) continue;
+    if (holders == replicas) continue;
+    const bool is_replicated = ReplicasHold(term, version.manifest.identity, shard);
     std::erase_if(holders, [&](const std::string& name) {
       if (Lists(replicas, name) || NeededByDraft(term.catalog, name, shard)) return false;
+      const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
+      const bool leaves_nothing =
+          term.catalog.members.at(name).draining && copy != nullptr && copy->state == CopyState::kLacking;
+      if (!is_replicated && !leaves_nothing) return false;
       term.Log(name, " may drop shard ", shard, " of version ", version.manifest.number);
       version.released[shard].push_back(name);
       return true;
@@ -205,7 +174,8 @@ void AddStandIn(const Term& term, Catalog& catalog, const Holders& holders, uint
     return;
   }
   const auto is_free = [&](const std::string& name) {
-    return term.fleet.IsUp(name) && (Lists(holders[shard], name) || !HasDuties(catalog, name));
+    return Lists(holders[shard], name) ? term.fleet.IsUp(name)
+                                       : IsFitFor(term, catalog, name, shard) && !HasDuties(catalog, name);
   };
   const std::optional<std::string> spare = ChooseStandIn(catalog, holders, shard, is_free);
   if (!spare) return;
@@ -217,15 +187,34 @@ void AddStandIn(const Term& term, Catalog& catalog, const Holders& holders, uint
   }
 }
 
+Status NoSpare(uint32_t shard, const std::string& name) {
+  return Error(
+      Code::kConflict, "no spare can take shard ", shard, " from ", name,
+      ": start a shard node with enough memory, on a machine that has no other replica of that shard");
+}
+
+// A copy that is parked for a silent replica is handed over only when a spare takes that seat.
+Status CheckParkedCopiesCanMove(const Term& term, const std::string& name) {
+  for (const VersionRecord& version : term.catalog.versions) {
+    for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+      const std::vector<std::string>& replicas = term.catalog.replicas[shard];
+      if (!Lists(version.holders[shard], name) || Lists(replicas, name)) continue;
+      for (uint32_t replica = 0; replica < replicas.size(); ++replica) {
+        const bool is_silent = !replicas[replica].empty() && !term.fleet.IsExpected(replicas[replica]);
+        if (is_silent && !ChooseSuccessor(term, {shard, replica}, name)) return NoSpare(shard, name);
+      }
+    }
+  }
+  return {};
+}
+
 Status Drain(Term& term, const std::string& name) {
+  if (!term.catalog.members.at(name).draining) SHEAF_TRY(CheckParkedCopiesCanMove(term, name));
   const auto seats = SeatsByNode(term.catalog);
   const auto seat = seats.find(name);
   if (seat != seats.end()) {
-    const auto spare = ChooseReplacement(term.catalog, seat->second, UpNodes(term));
-    if (!spare) {
-      return Error(Code::kConflict, "no spare can take shard ", seat->second.shard, " from ", name,
-                   ": start a shard node on a machine that has no other replica of that shard");
-    }
+    const auto spare = ChooseSuccessor(term, seat->second);
+    if (!spare) return NoSpare(seat->second.shard, name);
     Reseat(term, seat->second, *spare, "is draining");
   }
   if (!std::exchange(term.catalog.members.at(name).draining, true))
@@ -281,9 +270,9 @@ void AddRepairs(Term& term, Catalog& catalog) {
   RegisterNodes(term, catalog);
   RegisterStrayCopies(term, catalog);
   RegisterRouters(term, catalog);
-  for (const VersionRecord* current : catalog.CurrentVersions()) {
-    for (uint32_t shard = 0; shard < current->holders.size(); ++shard)
-      AddStandIn(term, catalog, current->holders, shard);
+  for (const VersionRecord& version : std::views::reverse(catalog.versions)) {
+    for (uint32_t shard = 0; shard < version.holders.size(); ++shard)
+      AddStandIn(term, catalog, version.holders, shard);
   }
 }
 
@@ -293,10 +282,11 @@ void MaintainMembers(Term& term) {
   RegisterStrayCopies(term, catalog);
   RegisterRouters(term, catalog);
   if (catalog.stamp.cluster.empty()) return DealAllSeats(term, catalog);
-  catalog.replicas.resize(ShardsInUse(catalog), std::vector<std::string>(catalog.replica_count));
+  FitSeatsToPlans(catalog);
   FillVacancies(catalog, UpNodes(term));
   if (catalog.members.size() <= catalog.replicas.size() * catalog.replica_count) return;  // No spares.
-  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) ImproveShard(term, shard);
+  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard)
+    ImproveSeats(term, shard, IsSettled(term, shard));
 }
 
 void MaintainHolders(Term& term) {

@@ -28,6 +28,8 @@ struct FakeNode {
   bool syncs_witness = true;
   bool sends_catalogs = true;
   bool has_clients = false;
+  uint64_t memory_bytes = 0;
+  uint64_t memory_limit_bytes = 0;
   uint32_t level = kHighestLevel;
   Status refusal;  // of each draft and candidate
   Vitals vitals;
@@ -297,6 +299,8 @@ class TestCluster {
     const uint64_t required = node.is_in_grace ? 0 : node.stored.stamp.published;
     report.required = std::max(required, node.last_reply.overdue);
     report.usage.has_clients = node.has_clients;
+    report.usage.memory_bytes = node.memory_bytes;
+    report.usage.memory_limit_bytes = node.memory_limit_bytes;
     report.vitals = node.vitals;
     report.level = node.level;
     if (IsDiskFailure(node.refusal)) report.disk_failure = node.refusal;

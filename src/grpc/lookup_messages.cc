@@ -97,7 +97,7 @@ Result<CopiedAnswer> Copy(const Answer& answer, size_t id_count) {
 size_t GrpcLookup::bytes() const {
   size_t total =
       (ids.size() * sizeof(uint64_t)) + ((bags.lengths.size() + bags.weights.size()) * sizeof(float));
-  for (const std::string& table : tables) total += sizeof table + table.size();
+  for (const std::string& table : tables) total += sizeof(std::string) + table.size();
   return total + model.size();
 }
 

@@ -1,0 +1,9 @@
+# `drain` waited for a version that nobody had
+
+Found by a model tester of the operator's tools. A lost shard had been published again, and an older retained version could never have it. A holder
+was released only once all replicas had the version, so the drained node stayed listed for it, and `drain` never returned.
+
+**Fix.** A draining node is released from a version that it reports it lacks. That gives up nothing. A silent node is not released in this way, since
+it may have the last copy, so the drain of a dead node still waits until such a version retires.
+
+**Test.** `Seating.ADrainDoesNotWaitForAVersionThatItsNodeLacks`.

@@ -1,0 +1,126 @@
+#include "control/seating.h"
+
+#include <algorithm>
+#include <map>
+
+#include "control/fitness.h"
+#include "control/history.h"
+#include "control/placement.h"
+#include "planner/sizing.h"
+
+namespace sheaf {
+namespace {
+
+bool IsSound(const Term& term, const std::string& name) {
+  return term.fleet.IsUp(name) && !HasSickDisk(term, name);
+}
+
+bool HoldsAll(const Term& term, const Catalog& catalog, const std::string& name, uint32_t shard) {
+  return std::ranges::all_of(catalog.versions, [&](const VersionRecord& version) {
+    return shard >= version.holders.size() || term.fleet.Holds(name, version.manifest.identity, shard);
+  });
+}
+
+// The least among the shard's replicas that have all of it. Nothing if none has.
+std::optional<uint64_t> LeastOfReplicas(const Term& term, const Catalog& catalog, uint32_t shard,
+                                        uint64_t NodeUsage::* figure) {
+  std::optional<uint64_t> least;
+  for (const std::string& name : catalog.replicas[shard]) {
+    const Heartbeat* report = term.fleet.LiveReport(name);
+    if (report != nullptr && HoldsAll(term, catalog, name, shard))
+      least = std::min(least.value_or(report->usage.*figure), report->usage.*figure);
+  }
+  return least;
+}
+
+// Only a replica knows how many rows the versions share. Without one, this is a lower bound.
+uint64_t NeededMemory(const Term& term, const Catalog& catalog, uint32_t shard) {
+  if (const auto used = LeastOfReplicas(term, catalog, shard, &NodeUsage::memory_bytes)) return *used;
+  std::map<std::string, uint64_t> largest;  // by model
+  for (const VersionRecord& version : catalog.versions) {
+    const Manifest& manifest = version.manifest;
+    if (shard < manifest.plan.shards)
+      largest[manifest.model] =
+          std::max(largest[manifest.model], ShardMemory(manifest.plan, manifest.tables, shard));
+  }
+  uint64_t sum = 0;
+  for (const auto& [model, bytes] : largest) sum += bytes;
+  return sum;
+}
+
+// Of a live node.
+bool HasMemory(const Term& term, const std::string& name, uint64_t bytes) {
+  const uint64_t limit = term.fleet.LiveReport(name)->usage.memory_limit_bytes;
+  return limit == 0 || limit >= bytes;
+}
+
+bool IsAsGoodAsReplicas(const Term& term, const std::string& name, uint32_t shard) {
+  return IsFitFor(term, term.catalog, name, shard) &&
+         HasMemory(term, name,
+                   LeastOfReplicas(term, term.catalog, shard, &NodeUsage::memory_limit_bytes).value_or(0));
+}
+
+// Empty if the replica may stay.
+std::string_view WhyUnfit(const Term& term, const std::string& name, uint32_t shard) {
+  if (term.fleet.SilentFor(name) > term.options.replace_after) return "is silent";
+  if (!term.fleet.IsUp(name)) return {};
+  if (!HasSickDisk(term, name))
+    return IsFitFor(term, term.catalog, name, shard) ? "" : "has too little memory";
+  // If the other replicas' disks are full too, so would a spare's be.
+  const auto is_sound = [&](const std::string& other) { return IsSound(term, other); };
+  const bool is_alone = CountNodes(term.catalog.replicas[shard], is_sound) >= Quorum(term.catalog);
+  const bool lasts = term.fleet.LiveReport(name)->disk_failing_for > term.options.replace_after;
+  return is_alone && lasts ? "has a full or failing disk" : "";
+}
+
+}  // namespace
+
+bool IsFitFor(const Term& term, const Catalog& catalog, const std::string& name, uint32_t shard) {
+  return IsSound(term, name) &&
+         (HoldsAll(term, catalog, name, shard) || HasMemory(term, name, NeededMemory(term, catalog, shard)));
+}
+
+std::optional<std::string> ChooseSuccessor(const Term& term, Seat seat, const std::string& except) {
+  const NodeFilter is_fit = [&](const std::string& name) {
+    return name != except && IsFitFor(term, term.catalog, name, seat.shard);
+  };
+  const NodeFilter is_large = [&](const std::string& name) {
+    return name != except && IsAsGoodAsReplicas(term, name, seat.shard);
+  };
+  const NodeFilter has_a_copy = [&](const std::string& name) {
+    return is_large(name) && std::ranges::any_of(term.catalog.versions, [&](const VersionRecord& version) {
+             return term.fleet.Holds(name, version.manifest.identity, seat.shard);
+           });
+  };
+  for (const NodeFilter& suits : {has_a_copy, is_large, is_fit}) {
+    if (auto spare = ChooseReplacement(term.catalog, seat, suits)) return spare;
+  }
+  return std::nullopt;
+}
+
+void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view why) {
+  std::string& name = term.catalog.replicas[seat.shard][seat.replica];
+  RecordEvent(term, term.catalog,
+              {.action = "move",
+               .detail = Cat(spare, " takes over shard ", seat.shard, " from ", name, ", which ", why)});
+  name = spare;
+}
+
+void ImproveSeats(Term& term, uint32_t shard, bool settled) {
+  const std::vector<std::string>& names = term.catalog.replicas[shard];
+  const NodeFilter is_as_good = [&](const std::string& name) {
+    return IsAsGoodAsReplicas(term, name, shard);
+  };
+  for (uint32_t replica = 0; replica < names.size(); ++replica) {
+    const Seat seat{shard, replica};
+    if (names[replica].empty()) continue;
+    if (const std::string_view why = WhyUnfit(term, names[replica], shard); !why.empty()) {
+      if (const auto spare = ChooseSuccessor(term, seat)) Reseat(term, seat, *spare, why);
+    } else if (const auto spare =
+                   settled ? ChooseBetterPlace(term.catalog, seat, is_as_good) : std::nullopt) {
+      return Reseat(term, seat, *spare, "shares a machine or a zone with another replica");
+    }
+  }
+}
+
+}  // namespace sheaf

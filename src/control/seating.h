@@ -1,0 +1,25 @@
+// Which node should have a seat, judged by what the fleet reports now. placement.h has the rules on machines
+// and zones.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "control/term.h"
+
+namespace sheaf {
+
+// Whether the node is up, has a sound disk, and has the memory for the shard's retained versions.
+bool IsFitFor(const Term& term, const Catalog& catalog, const std::string& name, uint32_t shard);
+
+// The best fit spare other than `except`. Those that already hold the shard come first, then those with as
+// much memory as its replicas.
+std::optional<std::string> ChooseSuccessor(const Term& term, Seat seat, const std::string& except = "");
+
+void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view why);
+
+// Moves the seats of replicas that stay silent, stay sick or are too small. If the shard is `settled`, it
+// also moves one that shares a machine or a zone.
+void ImproveSeats(Term& term, uint32_t shard, bool settled);
+
+}  // namespace sheaf

@@ -1,0 +1,131 @@
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::Not;
+using ::testing::SizeIs;
+using ::testing::UnorderedElementsAre;
+
+constexpr uint64_t kMebibyte = 1 << 20;
+
+BeginDraft Replace(const std::string& key) { return TestCluster::Replace(key); }
+
+Result<Empty> Drain(TestCluster& cluster, const std::string& name) {
+  return cluster.Call<Empty>(kChangeNode, ChangeNode{name, NodeAction::kDrain});
+}
+
+void PublishTenMebibytes(TestCluster& cluster) {
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  for (auto& [name, node] : cluster.nodes) {
+    node.memory_bytes = 10 * kMebibyte;
+    node.memory_limit_bytes = 40 * kMebibyte;
+  }
+}
+
+TEST(Seating, ASpareThatIsTooSmallGetsNoSeatAndOneAsLargeAsTheReplicasComesFirst) {
+  TestCluster cluster(1);
+  PublishTenMebibytes(cluster);
+  cluster.AddNode("a-small").memory_limit_bytes = 9 * kMebibyte;
+  cluster.Run(2s);
+  EXPECT_THAT(Drain(cluster, "s0r0"), FailsWith(Code::kConflict, "no spare"));
+  cluster.nodes["s0r0"].running = false;
+  cluster.Run(65s);
+  EXPECT_THAT(cluster.Saved().replicas[0], Contains("s0r0"));
+
+  cluster.Restart("s0r0");
+  cluster.AddNode("b-tight").memory_limit_bytes = 11 * kMebibyte;
+  cluster.AddNode("c-large").memory_limit_bytes = 40 * kMebibyte;
+  cluster.nodes["c-large"].stalled = true;
+  cluster.Run(2s);
+  ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  ASSERT_TRUE(Drain(cluster, "s0r1").ok());
+  EXPECT_THAT(cluster.Saved().replicas[0], ElementsAre("c-large", "b-tight", "s0r2"));
+}
+
+TEST(Seating, AReplicaThatReturnsTooSmallGivesWayToASpareWithRoom) {
+  TestCluster cluster(1);
+  PublishTenMebibytes(cluster);
+  cluster.AddNode("spare").memory_limit_bytes = 40 * kMebibyte;
+  cluster.nodes["s0r1"].stalled = true;
+  cluster.nodes["s0r1"].memory_bytes = 0;
+  cluster.nodes["s0r1"].memory_limit_bytes = 9 * kMebibyte;
+  cluster.Wipe("s0r1");
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.Saved().replicas[0], ElementsAre("s0r0", "spare", "s0r2"));
+}
+
+TEST(Seating, AShardWhoseReplicasAreAllGoneGetsSparesAndAHolderFirst) {
+  TestCluster cluster(4);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("z-parking");
+  cluster.nodes["s3r0"].running = false;
+  cluster.Run(3s);
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  ASSERT_TRUE(cluster.Holds("z-parking", 2, 3));
+  for (const char* name : {"a", "b", "c"}) cluster.AddNode(name);
+  cluster.nodes["s3r1"].running = cluster.nodes["s3r2"].running = false;
+  cluster.Run(70s);
+  EXPECT_THAT(cluster.Saved().replicas[3], UnorderedElementsAre("z-parking", "a", "b"));
+  EXPECT_THAT(cluster.Publish(Replace("three")), IsVersion(3));
+}
+
+TEST(Seating, ADrainDoesNotWaitForAVersionThatItsNodeLacks) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  cluster.AddNode("spare");
+  for (auto& [name, node] : cluster.nodes) node.lost = {cluster.Saved().FindVersion(1)->manifest.identity};
+  cluster.Run(2s);
+  ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  cluster.Run(3s);
+  for (const VersionRecord& version : cluster.Saved().versions)
+    EXPECT_THAT(version.holders[0], ElementsAre("spare", "s0r1", "s0r2"));
+}
+
+TEST(Seating, AStandInIsDrainedOnlyIfAnotherSpareCanTakeTheSilentSeat) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("parking");
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3s);
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  EXPECT_THAT(Drain(cluster, "parking"), FailsWith(Code::kConflict, "no spare"));
+  cluster.AddNode("spare");
+  cluster.Run(2s);
+  ASSERT_TRUE(Drain(cluster, "parking").ok());
+  cluster.Run(65s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("parking")));
+}
+
+TEST(Seating, WithoutProofASpareCopiesAShardThatOnlyAnOlderVersionUses) {
+  TestCluster cluster(2);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  ASSERT_THAT(cluster.Publish(TestCluster::Rebalance("shrink", 1)), IsVersion(3));
+  for (const char* name : {"s0r1", "s0r2", "s1r0", "s1r1"}) cluster.nodes[name].running = false;
+  cluster.Run(5s);
+  for (const char* name : {"a", "b", "c", "d"}) cluster.AddNode(name);
+  cluster.Run(70s);
+  const ClusterStatus status = cluster.GetStatus();
+  ASSERT_FALSE(status.recovery.awaited.empty());
+  for (const VersionStatus& version : status.versions) EXPECT_EQ(version.fewest_copies, 3U);
+}
+
+TEST(Seating, SeatsThatOnlyADroppedModelUsedAreFreed) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  for (const char* name : {"x", "y", "z"}) cluster.AddNode(name);
+  for (BeginDraft request : {Replace("two"), TestCluster::Rebalance("grow", 2)}) {
+    request.model = "trial";
+    ASSERT_TRUE(cluster.Publish(request).ok());
+  }
+  ASSERT_TRUE(cluster.Call<Empty>(kDropModel, DropModel{.model = "trial", .force = true}).ok());
+  cluster.Run(15s);
+  EXPECT_THAT(cluster.Saved().replicas, SizeIs(1));
+}
+
+}  // namespace
+}  // namespace sheaf
