@@ -23,7 +23,9 @@ Only the last was built.
 
 A wrong checksum is damage. A failed call is a failing disk, and a shortage is neither. An unread catalog is given up after 10 s,
 if the disk's probe works and a leader with proof has sent a catalog. An unread witness record also waits for the catalog to change, which
-shows that the other witnesses are a majority. An unread list of copies keeps its segments for an hour, unless the disk is full.
+shows that the other witnesses are a majority. An unread list of copies keeps its segments for an hour, or a minute on a full disk.
+
+Until those 10 s have passed the node neither loads nor witnesses, since the disk may be another cluster's.
 
 The scrub still rewrites a segment that it cannot read. That loses nothing, since the old file goes last.
 
@@ -31,7 +33,13 @@ The scrub still rewrites a segment that it cannot read. That loses nothing, sinc
 
 A node whose catalog cannot be read stores none for 10 s or more, and takes no part in a cluster's first publish.
 
-## Wrong guess
+## Wrong guesses
 
 The scrub at first waited at a segment that it could not open, and so never reached memory. An existing test hung on that. It now goes on to
 memory, and returns to the file.
+
+The simulation then got passing read errors, and found three faults in the first version of this rule:
+
+- A node that read its catalog again, and found it the newest, never stored another: it waited for the retry of a write that was no longer needed.
+- A node loaded and changed another cluster's disk, on a peer's catalog, before it could read its own. It now only probes such a disk.
+- On a full disk, four seconds of errors cost a sound copy, though two peers had confirmed theirs.

@@ -208,6 +208,7 @@ void CatalogKeeper::StoreAfter(Duration delay) {
 }
 
 void CatalogKeeper::Write() {
+  if (!IsDirty()) last_write_ = {};  // The files have been read, and had the newest.
   if (writing_ || !IsDirty() || foreign()) return;
   writing_ = true;
   hurried_ = false;

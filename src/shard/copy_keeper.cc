@@ -14,8 +14,9 @@ constexpr Duration kLongestRetryPause = 2s;
 constexpr Duration kLongRepair = 2s;
 constexpr Duration kFirstReloadPause = 100ms;
 constexpr Duration kLongestReloadPause = 5min;
-// How long a list of copies that cannot be read gets to come back, on a disk that has room for its segments.
+// How long a list of copies that cannot be read gets to come back, and how long on a full disk.
 constexpr Duration kUnreadListPatience = 1h;
+constexpr Duration kLeastUnreadListPatience = 1min;
 
 std::string Describe(const CopyKey& key) { return Cat("shard ", key.shard, " of version ", key.version); }
 
@@ -261,7 +262,8 @@ bool CopyKeeper::MayDropUnlisted() {
   if (catalogs_.known().stamp.published == 0) return false;
   if (!link_.vouched() && (unserved_.unread || !catalogs_.found_at_start())) return false;
   const bool needs_room = catalogs_.disk_full() || DiskRefusal().code() == Code::kNoSpace;
-  if (unserved_.unread && !needs_room && context_.host.Now() - loaded_at_ < kUnreadListPatience) return false;
+  const Duration patience = needs_room ? kLeastUnreadListPatience : kUnreadListPatience;
+  if (unserved_.unread && context_.host.Now() - loaded_at_ < patience) return false;
   bool replaced = true;
   for (const Duty& duty : duties_) {
     if (duty.draft != nullptr || held_.contains(duty.key)) continue;

@@ -95,9 +95,14 @@ NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t see
 NodeAgent::~NodeAgent() = default;
 
 Status NodeAgent::Start() {
-  started_at_ = context_.host.Now();
+  probe_works_since_ = context_.host.Now();
   SHEAF_TRY(catalogs_.Load());
-  SHEAF_TRY(witness_.Load());
+  if (catalogs_.unread().ok()) {
+    SHEAF_TRY(witness_.Load());
+  } else {
+    witness_.Postpone(catalogs_.unread());
+    witness_postponed_ = true;
+  }
   joined_ = catalogs_.known().stamp;
   link_.Start();
   KeepDeclaring();
@@ -189,10 +194,13 @@ Status NodeAgent::DiskRefusal() const {
 // A leader's catalog is as good as the node's own. The witness record is not needed once a catalog has come
 // into force without it.
 void NodeAgent::TendUnreadRecords() {
-  if (!link_.vouched() || catalogs_.empty()) return;
+  if (disk_watch_.last_probe().code() == Code::kIoError) probe_works_since_ = context_.host.Now();
+  const bool had_begun = load_begun_;
+  LoadWhenDue();
+  if (!link_.vouched() || catalogs_.empty() || !had_begun) return;
   const Revision known = catalogs_.known().stamp.revision;
   if (!first_vouched_) first_vouched_ = known;
-  if (context_.host.Now() - started_at_ < kUnreadPatience || !disk_watch_.last_probe().ok()) return;
+  if (!HasWaitedForRecords()) return;
   catalogs_.GiveUpUnread();
   if (known != *first_vouched_) witness_.GiveUpUnread();
 }
@@ -204,10 +212,16 @@ void NodeAgent::OnCatalogChanged() {
   Reconcile();
 }
 
-// Loading changes the folder, which is another cluster's for all that a node with an unread catalog knows.
+bool NodeAgent::HasWaitedForRecords() const {
+  return context_.host.Now() - probe_works_since_ >= kUnreadPatience;
+}
+
+// Loading and witnessing change the folder, which may be another cluster's as long as its catalog is unread.
 void NodeAgent::LoadWhenDue() {
-  if (catalogs_.foreign() || (catalogs_.empty() && !catalogs_.unread().ok())) return;
-  if (!std::exchange(load_begun_, true)) Load();
+  if (catalogs_.foreign() || (!catalogs_.unread().ok() && !HasWaitedForRecords())) return;
+  if (std::exchange(load_begun_, true)) return;
+  if (witness_postponed_) witness_.ReadAgain();
+  Load();
 }
 
 void NodeAgent::Load() {

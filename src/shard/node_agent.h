@@ -58,6 +58,7 @@ class NodeAgent {
  private:
   struct Holdings;
 
+  bool HasWaitedForRecords() const;
   void LoadWhenDue();
   void Load();
   void TendUnreadRecords();
@@ -92,7 +93,8 @@ class NodeAgent {
   ReadMostly<std::shared_ptr<const ShownView>> view_;
   DraftInlets inlets_;
   CopySource source_;
-  Time started_at_;
+  Time probe_works_since_;
+  bool witness_postponed_ = false;
   std::optional<Revision> first_vouched_;  // of the catalogs that it has known since
   bool load_begun_ = false;
   Status load_failure_;

@@ -31,6 +31,10 @@ class Witness {
   // Reads the file, on the calling thread. Fails if it comes from a newer release.
   Status Load();
 
+  // In place of Load: it acts as if the file could not be read, until ReadAgain.
+  void Postpone(Status why) { unread_ = std::move(why); }
+  void ReadAgain();
+
   // Why the file cannot be read. Otherwise ok.
   const Status& unread() const { return unread_; }
   // The other witnesses have shown that they can do without this record, so it may be begun again.
@@ -51,7 +55,6 @@ class Witness {
 
  private:
   Status Take(const Result<Record>& record);
-  void ReadAgain();
   void BeginAgain();
   void Write();
   void OnWritten(const Record& record, const Status& status);

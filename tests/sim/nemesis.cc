@@ -69,6 +69,13 @@ Nemesis::Nemesis(World& world, bool old_disk_meets_lost_etcd)
   }
 }
 
+void Nemesis::AddReadErrors() {
+  fails_reads_ = true;
+  faults_.insert(faults_.end(), {{"reads fail", &Nemesis::FailReads},
+                                 {"reads fail at a start", &Nemesis::FailReadsAtAStart},
+                                 {"all reads fail at a start", &Nemesis::FailAllReadsAtAStart}});
+}
+
 void Nemesis::Start() {
   world_.network.set_weather({.loss = simulator_.Pick(kMessageFaultRates),
                               .lateness = simulator_.Pick(kMessageFaultRates),
@@ -97,6 +104,7 @@ void Nemesis::Stop() {
   for (const auto& node : world_.nodes) {
     node->Reprieve();
     node->disk().FailSyncs(false);
+    node->disk().FailReadsAfter(std::nullopt);
     node->disk().SetCapacity(std::nullopt);
   }
 }
@@ -220,6 +228,26 @@ void Nemesis::FailSyncs() {
   if (!node.running()) return;
   node.disk().FailSyncs(true);
   Later([&node] { node.disk().FailSyncs(false); });
+}
+
+void Nemesis::FailReadsOf(SimNode& node) {
+  constexpr uint32_t kMostSparedReads = 12;
+  node.disk().FailReadsAfter(simulator_.Chance(0.5) ? 0 : simulator_.random().Below(kMostSparedReads));
+  Later([&node] { node.disk().FailReadsAfter(std::nullopt); });
+}
+
+void Nemesis::FailReads() { FailReadsOf(AnyNode()); }
+
+void Nemesis::FailReadsAtAStart() {
+  SimNode& node = AnyNode();
+  node.Kill(simulator_.Chance(0.5));
+  FailReadsOf(node);
+  node.Start();
+}
+
+void Nemesis::FailAllReadsAtAStart() {
+  CutAllPower();
+  for (const auto& node : world_.nodes) FailReadsOf(*node);
 }
 
 void Nemesis::FillDisk() {
@@ -362,6 +390,9 @@ void Nemesis::RemoveStrangeDisk() {
   if (node->running() && node->agent().Ready().ok())
     simulator_.Fail(node->name(), " is ready on a foreign disk");
   node->Kill(false);
+  node->disk().FailReadsAfter(std::nullopt);
+  // A node that cannot read whose disk it has still probes it.
+  if (fails_reads_) std::ignore = node->disk().Remove(GuardedDisk::kProbeFileName);
   if (!strange_disk_->Matches(node->disk())) simulator_.Fail(node->name(), " changed another cluster's disk");
   node->disk().Wipe();
   world_.checker.SetForeign(node->name(), false);

@@ -21,6 +21,9 @@ class Nemesis {
  public:
   Nemesis(World& world, bool old_disk_meets_lost_etcd);
 
+  // Before Start.
+  void AddReadErrors();
+
   void Start();
   // Ends every fault in force, and injects no more. Dead processes stay dead.
   void Stop();
@@ -54,6 +57,10 @@ class Nemesis {
   void Isolate();
   void CutLink();
   void FailSyncs();
+  void FailReads();
+  void FailReadsAtAStart();
+  void FailAllReadsAtAStart();
+  void FailReadsOf(SimNode& node);
   void FillDisk();
   void FillAllDisks();
   void DrainNode();
@@ -77,6 +84,7 @@ class Nemesis {
   std::vector<Fault> faults_;
   Duration mean_gap_;
 
+  bool fails_reads_ = false;
   bool moved_nodes_ = false;
   Time destroyed_at_;
   SimNode* only_victim_ = nullptr;  // if set, no other disk is destroyed

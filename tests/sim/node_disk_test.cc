@@ -133,6 +133,8 @@ TEST_F(NodeDiskTest, ReadErrorsAtAStartCostNothingThoughTheOnlyPeerIsBehind) {
   simulator_.RunFor(3 * kAmpleTime);
   EXPECT_EQ(Read(0, second), "201");
   EXPECT_EQ(Read(2, second), "201");
+  Publish(ChangeKind::kReplace, CountingRows(10, 300));
+  EXPECT_EQ(nodes_[0]->CatalogOnDisk().stamp.published, 3);
 }
 
 TEST_F(NodeDiskTest, ALoneNodeReadsItsCatalogAgain) {

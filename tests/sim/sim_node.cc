@@ -55,6 +55,14 @@ std::set<CopyKey> SimNode::CopiesOnDisk() const {
   image.CopyFrom(disk_);
   const Result<std::unique_ptr<ShardStore>> store = ShardStore::Open(image, {}, nullptr);
   if (!store.ok()) return {};
+  if ((*store)->ListUnserved().unlisted) {
+    (*store)->Reload({});
+    std::vector<CopyKey> recovered;
+    for (const auto& [key, entry] : (*store)->ListUnserved().copies) {
+      if (!entry.rejected) recovered.push_back(key);
+    }
+    (*store)->Reload(recovered);
+  }
   const std::vector<CopyKey> keys = (*store)->List();
   return {keys.begin(), keys.end()};
 }

@@ -26,7 +26,8 @@ class Run {
   Run(uint64_t seed, bool print)
       : rolls_out_(seed >= kFirstRolloutSeed),
         world_(seed, print),
-        nemesis_(world_, seed >= kFirstOldDiskSeed) {
+        nemesis_(world_, seed >= kFirstOldDiskSeed && seed < kFirstReadErrorSeed) {
+    if (seed >= kFirstReadErrorSeed) nemesis_.AddReadErrors();
     for (const char* model : std::span(kModels).first(rolls_out_ ? kModels.size() : 1))
       readers_.emplace_back(world_, model);
   }

@@ -13,6 +13,8 @@ namespace sheaf::sim {
 inline constexpr uint64_t kFirstRolloutSeed = 1'000'000;
 // From this one on, they also put a node back on an old disk while etcd is erased.
 inline constexpr uint64_t kFirstOldDiskSeed = 2'000'000;
+// From this one on, reads fail for a while instead.
+inline constexpr uint64_t kFirstReadErrorSeed = 3'000'000;
 
 struct RunResult {
   std::string failure;  // empty if every promise held
