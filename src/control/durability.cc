@@ -18,6 +18,18 @@ constexpr Duration kHopelessLimit = 10s;
 constexpr Duration kSealLimit = 1h;
 constexpr size_t kMostStandIns = 4;
 
+bool LeavesReplicaBehind(const Status& error) {
+  return IsDiskFailure(error) || error.code() == Code::kNoSpace;
+}
+
+// A drained node has lost its seat, but keeps its copies until the shard's replicas all have theirs.
+bool IsOutgoingReplica(const Catalog& catalog, const std::string& name, uint32_t shard) {
+  const Member& member = catalog.members.at(name);
+  return member.draining && std::ranges::none_of(catalog.replicas[shard], [&](const std::string& seated) {
+           return !seated.empty() && ShareMachine(member.node, catalog.members.at(seated).node);
+         });
+}
+
 }  // namespace
 
 struct DurabilityWatch::Tally {
@@ -28,7 +40,7 @@ struct DurabilityWatch::Tally {
   uint32_t others_held = 0;
   uint32_t others_pending = 0;
   uint32_t repairing = 0;            // will have the copy once a long repair has ended
-  uint32_t own_sick = 0;             // whose disks refused the copy
+  uint32_t own_sick = 0;             // whose disks or memory refused the copy
   Status error;                      // one holder's
   std::vector<std::string> awaited;  // the replicas that are pending
 };
@@ -44,16 +56,17 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
   for (const std::string& name : candidate.holders[shard]) {
     if (!term.fleet.IsExpected(name)) continue;
     const bool own = Lists(term.catalog.replicas[shard], name);
+    const bool counts = own || IsOutgoingReplica(term.catalog, name, shard);
     const CopyReport* copy = term.fleet.FindCopy(name, candidate.manifest.identity, shard);
     const CopyState state = copy == nullptr ? CopyState::kWorking : copy->state;
     if (state == CopyState::kHeld) {
-      ++(own ? tally.own_held : tally.others_held);
+      ++(counts ? tally.own_held : tally.others_held);
       continue;
     }
     if (state == CopyState::kFailed && !copy->error.ok()) {
       tally.error = copy->error.Within(Cat("shard ", shard, " on ", name));
-      if (own && AbortsDraft(term.catalog, copy->error, tally.own_sick)) return tally.error;
-      if (!own || IsDiskFailure(copy->error)) continue;
+      if (own && AbortsDraft(term, shard, copy->error, tally.own_sick)) return tally.error;
+      if (!own || LeavesReplicaBehind(copy->error)) continue;
     }
     const bool sick = HasSickDisk(term, name);
     if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
@@ -61,8 +74,8 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     const bool repairing =
         outruns_repairs && state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
     ++(repairing ? tally.repairing : own ? tally.own_pending : tally.others_pending);
-    if (own && !sick && state == CopyState::kWorking) ++tally.own_working;
-    if (own && !sick && copy == nullptr) ++tally.own_unheard;
+    if (counts && !sick && state == CopyState::kWorking) ++tally.own_working;
+    if (counts && !sick && copy == nullptr) ++tally.own_unheard;
   }
   return tally;
 }
@@ -168,10 +181,13 @@ Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const V
   return shards;
 }
 
-bool AbortsDraft(const Catalog& catalog, const Status& error, uint32_t& sick_replicas) {
-  if (IsDiskFailure(error)) return ++sick_replicas + Quorum(catalog) > catalog.replica_count;
-  return error.code() == Code::kInvalidArgument || error.code() == Code::kNoSpace ||
-         error.code() == Code::kTooLarge;
+bool AbortsDraft(const Term& term, uint32_t shard, const Status& error, uint32_t& sick_replicas) {
+  if (!LeavesReplicaBehind(error))
+    return error.code() == Code::kInvalidArgument || error.code() == Code::kTooLarge;
+  // A replica that is down would most likely lack the memory too, so it is not waited for.
+  const auto is_down = [&](const std::string& name) { return !term.fleet.IsExpected(name); };
+  const uint32_t down = IsDiskFailure(error) ? 0 : CountNodes(term.catalog.replicas[shard], is_down);
+  return ++sick_replicas + down + Quorum(term.catalog) > term.catalog.replica_count;
 }
 
 }  // namespace sheaf

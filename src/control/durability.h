@@ -46,8 +46,8 @@ class DurabilityWatch {
 // The digests of a durable candidate, by shard and table. kCorrupt if two holders of a shard disagree.
 Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const VersionRecord& candidate);
 
-// Whether a replica's failure is the draft's too. A failed disk is, once the shard has too few others;
-// `sick_replicas` counts them. Other failures are repaired from peers.
-bool AbortsDraft(const Catalog& catalog, const Status& error, uint32_t& sick_replicas);
+// Whether a replica's failure is the draft's too. A failed disk or a lack of memory is, once the shard has
+// too few others; `sick_replicas` counts them. Other failures are repaired from peers.
+bool AbortsDraft(const Term& term, uint32_t shard, const Status& error, uint32_t& sick_replicas);
 
 }  // namespace sheaf

@@ -176,7 +176,13 @@ class Leader::Impl {
   bool MayEdit() const { return proof_.held() && !proof_.AwaitsCatalog(); }
 
   std::string WhyNotReady() const {
-    return DescribeAwaited(HasPicture() ? proof_.Awaited() : std::vector<std::string>());
+    const std::vector<std::string> awaited = HasPicture() ? proof_.Awaited() : std::vector<std::string>();
+    std::string why = DescribeAwaited(awaited);
+    for (const std::string& name : awaited) {
+      if (HasSickDisk(term_, name))
+        why += Cat("; ", term_.fleet.LiveReport(name)->disk_failure.Within(name).message());
+    }
+    return why;
   }
 
   // Without proof the leader can tell nobody how a draft stands, so it has them ask again.

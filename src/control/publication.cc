@@ -258,7 +258,7 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
       if (report == nullptr) {
         all_answered = all_answered && !term_.fleet.IsExpected(name);
       } else if (Lists(term_.catalog.replicas[shard], name) &&
-                 AbortsDraft(term_.catalog, report->error, sick_replicas)) {
+                 AbortsDraft(term_, shard, report->error, sick_replicas)) {
         return AdviseOnRoom(term_.catalog, draft, report->error.Within(Cat("shard ", shard, " on ", name)));
       }
     }

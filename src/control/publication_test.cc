@@ -201,8 +201,45 @@ TEST(Publication, ShortOutagesDuringALongSealDoNotAddUp) {
 
 TEST(Publication, AMemoryShortfallIsRefusedBeforeAnyRowIsSent) {
   TestCluster cluster;
-  cluster.nodes["s1r1"].refusal = {Code::kNoSpace, "short by 7 MB"};
+  cluster.nodes["s1r0"].refusal = cluster.nodes["s1r1"].refusal = {Code::kNoSpace, "short by 7 MB"};
   EXPECT_THAT(cluster.Write(Replace("one")), FailsWith(Code::kNoSpace, "s1r1: short by 7 MB"));
+  cluster.nodes["s1r0"].running = false;
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.Write(Replace("one")), FailsWith(Code::kNoSpace, "s1r1: short by 7 MB"));
+}
+
+TEST(Publication, OneReplicaThatIsShortOfMemoryIsLeftBehindAndItsCopyParked) {
+  TestCluster cluster(1);
+  cluster.AddNode("spare");
+  cluster.Run(1s);
+  cluster.nodes["s0r1"].refusal = {Code::kNoSpace, "short by 7 MB"};
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  EXPECT_TRUE(cluster.Holds("spare", 1, 0));
+}
+
+TEST(Publication, ADrainingReplicaCountsUntilItsSpareHasTheRowsUnlessTheyShareAMachine) {
+  for (const bool same_machine : {false, true}) {
+    TestCluster cluster(1);
+    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+    FakeNode& spare = cluster.AddNode("spare");
+    if (same_machine) spare.description.machine = "s0r0";
+    spare.stalled = spare.repairing = true;
+    cluster.Run(1s);
+    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{"s0r0", NodeAction::kDrain}).ok());
+    cluster.nodes["s0r1"].running = false;
+    cluster.Run(3s);
+    EXPECT_EQ(cluster.Publish(Patch("two", "a")).ok(), !same_machine);
+  }
+}
+
+TEST(Publication, ARefusalForWantOfWitnessesNamesTheirDisksFailures) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  for (const char* name : {"s0r0", "s0r1"}) {
+    cluster.nodes[name].syncs_witness = false;
+    cluster.nodes[name].refusal = {Code::kIoError, "cannot sync"};
+  }
+  EXPECT_THAT(cluster.Write(Replace("two")), FailsWith(Code::kUnavailable, "s0r1: cannot sync"));
 }
 
 TEST(Publication, ReplicasThatBuildDifferentRowsAbortTheDraft) {

@@ -12,6 +12,7 @@
 #include "base/fork_gate.h"
 #include "base/hash.h"
 #include "base/log.h"
+#include "base/log_hook.h"
 #include "base/metrics.h"
 #include "base/reserve.h"
 #include "base/status.h"
@@ -128,6 +129,9 @@ Result<std::future<Result<PemTexts>>> StartReading(const Credentials& files) try
   return Error(Code::kNoSpace, "no thread to read the certificates: ", error.what());
 }
 
+// A client's standard error is its host's.
+bool MayLog(Role role) { return role != Role::kClient || thread_log_hook != nullptr; }
+
 }  // namespace
 
 Result<PemTexts> PemTexts::Read(const Credentials& files) {
@@ -224,7 +228,7 @@ void Keyring::Refresh(const std::string& cluster_name, Time now) {
   if (!outcome) return;
   next_look_ = now + kRefreshInterval;
   if (!outcome->ok()) outcome = outcome->Within("still using the certificates that it last loaded");
-  if (!outcome->ok() && trouble().code() != outcome->code()) LogWarning(outcome->message());
+  if (!outcome->ok() && trouble().code() != outcome->code() && MayLog(role_)) LogWarning(outcome->message());
   const std::lock_guard lock(mutex_);
   trouble_ = *std::move(outcome);
 }
@@ -250,7 +254,7 @@ Status Keyring::Take(const PemTexts& texts, const std::string& cluster_name) {
   files.cluster = cluster_name;
   SHEAF_ASSIGN(Keys keys, Keys::Load(files, texts, role_, /*renewal=*/true));
   Adopt(std::move(keys));
-  LogInfo("reloaded ", files_.cert, " and ", files_.ca);
+  if (MayLog(role_)) LogInfo("reloaded ", files_.cert, " and ", files_.ca);
   return {};
 }
 

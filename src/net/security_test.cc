@@ -287,6 +287,17 @@ TEST_F(SecurityTest, BothSidesOutliveTheCertificatesThatTheyStartedWith) {
   EXPECT_GT(FindMetric(RenderMetrics(), "sheaf_certificate_expiry_timestamp_seconds"), time(nullptr) + 3600);
 }
 
+TEST_F(SecurityTest, AClientPrintsNothingOfARenewal) {
+  Sign("first-reader", "ours", {"read"}, 3600);
+  const Credentials files = Of({"first-reader"});
+  const Security reader = *Security::Load(files);
+  const auto first = reader.keys();
+  testing::internal::CaptureStderr();
+  Overwrite(files, Of({"reader"}));
+  RefreshUntil(reader, [&] { return reader.keys() != first; });
+  EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
+}
+
 TEST_F(SecurityTest, OpenConnectionsDoNotOutliveARenewalThatEndsSooner) {
   const Credentials files = Of({"node"});
   const Security node = AsShard(files);

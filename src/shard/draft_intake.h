@@ -10,7 +10,7 @@
 #include "protocol/write_messages.h"
 #include "shard/catalog_keeper.h"
 #include "shard/draft_inlets.h"
-#include "shard/replay_messages.h"
+#include "shard/peer_messages.h"
 
 namespace sheaf {
 

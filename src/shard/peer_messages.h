@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ inline constexpr uint16_t kFindCopy = 901;         // FindCopy -> CopyOffer, or 
 inline constexpr uint16_t kScanCopy = 902;         // ScanCopy -> ScanChunk, or kNotFound
 inline constexpr uint16_t kKeepCopies = 903;       // KeepCopies -> Empty, or kNotFound
 inline constexpr uint16_t kConfirmCopies = 904;    // NodeCopies -> NodeCopies
+inline constexpr uint16_t kReplayUpload = 905;     // ReplayUpload -> ReplayedRows, or kNotFound
 inline constexpr uint16_t kGetProcessToken = 910;  // Empty -> ProcessToken; see address_guard.h
 
 inline constexpr Duration kKeepCopiesFor = 10s;
@@ -64,6 +66,20 @@ struct ScanCopy {
   ScanCursor cursor;
   uint32_t max_bytes = 0;
   SHEAF_FIELDS(key, tables, base, patched, cursor, max_bytes)
+};
+
+// Asks for one WriteRows of an upload that the peer has in full. Any such peer can send the next.
+struct ReplayUpload {
+  CopyKey draft;
+  Uid upload;
+  uint64_t sequence = 0;
+  SHEAF_FIELDS(draft, upload, sequence)
+};
+
+struct ReplayedRows {
+  std::vector<RecordBatch> batches;
+  std::optional<std::vector<TableTally>> tally;  // the writer's, once `sequence` is past its last message
+  SHEAF_FIELDS(batches, tally)
 };
 
 }  // namespace sheaf

@@ -12,7 +12,6 @@
 #include "protocol/leader_notice.h"
 #include "protocol/scan_messages.h"
 #include "protocol/write_messages.h"
-#include "shard/replay_messages.h"
 
 namespace sheaf {
 namespace {
