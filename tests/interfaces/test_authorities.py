@@ -151,13 +151,16 @@ def test_a_grpc_caller_outlives_the_old_certificate_of_a_renewed_authority(
         shutil.copytree(certs, brief)
         shorten(brief, "ca", tmp_path / "scratch", "basicConstraints,keyUsage")
         expiry = time.time() + BRIEF_S
+
+        def install(authority: str, reloads: int) -> None:
+            (certs / "next").write_text(authority)
+            (certs / "next").replace(certs / "ca.pem")
+            wait_until(lambda: Path(router["log"]).read_text().count("reloaded ") == reloads)
+
         with caller.channel:
-            for count, authority in enumerate([(brief / "ca.pem").read_text(), lasting], 1):
-                (certs / "next").write_text(authority)
-                (certs / "next").replace(certs / "ca.pem")
-                wait_until(lambda count=count: Path(router["log"]).read_text().count("reloaded ") == count)
-                if count == 1:
-                    assert caller.lookup(("t", [0]), min_version=0).complete
+            install((brief / "ca.pem").read_text(), 1)
+            assert caller.lookup(("t", [0]), min_version=0).complete
+            install(lasting, 2)
             time.sleep(max(0, expiry + 1 - time.time()))
             assert caller.lookup(("t", [0]), min_version=0).complete
 
