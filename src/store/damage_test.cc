@@ -233,6 +233,20 @@ TEST(Scrub, FindsDamagedMemoryThoughEachVersionRetiresBeforeItsCheckEnds) {
   EXPECT_TRUE(node.ServesAll());
 }
 
+TEST(Scrub, ReloadsOnlyTheDamagedTableSoAnotherOutlivesItsDamagedFile) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"a", Fill(TableAction::kReplace, 1, 8, 4)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"b", Fill(TableAction::kReplace, 2, 8, 4)}}));
+  node.env.Corrupt("segment-1", 20);
+  *const_cast<std::byte*>(node.store->Find(Key(2))->Find(1, 3)) ^= std::byte{1};
+  const CopyHandle untouched = node.store->Find(Key(1));
+  EXPECT_THAT(node.ScrubPass().lost, IsEmpty());
+  EXPECT_EQ(node.store->Find(Key(1)), untouched);
+  ASSERT_OK(node.Settle());
+  EXPECT_THAT(node.Crash(0).findings, IsEmpty());
+  EXPECT_TRUE(node.ServesAll());
+}
+
 TEST(Mending, WritesRowsThatBranchesShareOnceWhicheverIsDroppedMeanwhile) {
   constexpr uint64_t kRows = 6000;
   constexpr uint32_t kRowBytes = 1000;

@@ -12,14 +12,16 @@ namespace {
 // Loads each distinct table once.
 class TableLoader {
  public:
-  TableLoader(Env& env, PageHeap& heap, const HeldCopies& copies)
-      : heap_(heap), builder_(env, heap, /*cold=*/true) {
+  TableLoader(Env& env, PageHeap& heap, const HeldCopies& copies, LoadedTables spared)
+      : heap_(heap), builder_(env, heap, /*cold=*/true), loaded_(std::move(spared)) {
     for (const auto& [key, held] : copies) {
       for (size_t i = 0; i < held.record.chains.size(); ++i) {
         if (!held.record.chains[i].empty()) loaded_[held.record.chains[i]] = held.copy->snapshots()[i];
       }
     }
   }
+
+  bool Has(const Chain& chain) const { return loaded_.contains(chain); }
 
   // Chains must come in sorted order, which puts each after those that it extends.
   Result<Snapshot::Handle> Load(const Chain& chain, const CopyTable& table) {
@@ -39,7 +41,7 @@ class TableLoader {
   // Loads what several chains begin with, so that each is built on that, though no copy is left that has it.
   // If it cannot be read, they fail by themselves.
   void LoadFork(const Chain& chain, uint32_t row_bytes) {
-    if (loaded_.contains(chain)) return;
+    if (Has(chain)) return;
     if (Result<Snapshot::Handle> snapshot = Build(chain, row_bytes); snapshot.ok())
       loaded_[chain] = *std::move(snapshot);
   }
@@ -67,12 +69,13 @@ class TableLoader {
 
   PageHeap& heap_;
   TableBuilder builder_;
-  std::map<Chain, Snapshot::Handle> loaded_;
+  LoadedTables loaded_;
 };
 
 }  // namespace
 
-void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copies, Damage& damage) {
+void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copies, Damage& damage,
+                LoadedTables spared) {
   struct Place {
     size_t copy;
     size_t table;
@@ -85,15 +88,15 @@ void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copi
     snapshots.emplace_back(record.tables.size());
   }
 
+  TableLoader loader(env, heap, copies, std::move(spared));
   std::set<Chain> forks;
   for (auto place = places.begin(); place != places.end() && std::next(place) != places.end(); ++place) {
     const Chain& chain = place->first;
     const size_t common = CommonLayers(chain, std::next(place)->first);
-    if (common > 0 && common < chain.size())
+    if (common > 0 && common < chain.size() && !loader.Has(chain))
       forks.emplace(chain.begin(), chain.begin() + static_cast<ptrdiff_t>(common));
   }
 
-  TableLoader loader(env, heap, copies);
   std::set<size_t> lost;
   for (const auto& [chain, place] : places) {
     const CopyTable& table = list.copies[place.copy].tables[place.table];

@@ -7,8 +7,12 @@
 
 namespace sheaf {
 
+using LoadedTables = std::map<Chain, std::shared_ptr<const Snapshot>>;
+
 // Reads and verifies every copy of `list`, and adds it to `copies`, so that versions share rows as they did
 // before. A copy with a table that is damaged, or cannot be read just now, is added to `damage` instead.
-void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copies, Damage& damage);
+// A table that `copies` or `spared` has is not read.
+void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copies, Damage& damage,
+                LoadedTables spared = {});
 
 }  // namespace sheaf

@@ -115,7 +115,7 @@ void Scrubber::CheckSnapshot(uint64_t max_bytes) {
   }
   if (digest_ != snapshot->digest()) {
     findings_.lines.push_back(Cat("table '", snapshots_.back().table, "' is damaged in memory"));
-    findings_.damaged_memory = true;
+    findings_.damaged_tables.insert(snapshots_.back().table);
   }
   checked_.reset();
   snapshots_.pop_back();

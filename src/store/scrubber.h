@@ -19,7 +19,7 @@ class Scrubber {
   struct Findings {
     std::vector<std::string> lines;
     std::set<uint64_t> damaged_segments;
-    bool damaged_memory = false;
+    std::set<std::string> damaged_tables;  // In memory.
     uint64_t checked_bytes = 0;
   };
 
@@ -34,7 +34,7 @@ class Scrubber {
 
   void SkipFiles() { segments_.clear(); }
 
-  // For when all memory is about to be loaded again.
+  // For when memory is about to be loaded again.
   void RestartTable() { checked_.reset(); }
 
   // What the whole pass reads. Rows that versions share count once for each.

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <iterator>
 #include <map>
 #include <set>
 
@@ -163,9 +164,9 @@ class LocalStore final : public ShardStore {
   }
   Status CommitCompaction(const Compaction& compaction);
   void NoteDamaged(uint64_t segment);
-  void Load(const CopyList& list, Damage& damage);
+  void Load(const CopyList& list, Damage& damage, LoadedTables spared = {});
   void RecoverLostLists();
-  void ReloadFromDisk(Damage& damage);
+  void ReloadFromDisk(const std::set<std::string>& tables, Damage& damage);
 
   CopyList CurrentList() const;
   std::set<SegmentRef> ListedSegments() const;
@@ -254,9 +255,9 @@ Status LocalStore::Recover(Damage& damage) {
 }
 
 // The limit holds only beside a draft, which may be fetching the same rows.
-void LocalStore::Load(const CopyList& list, Damage& damage) {
+void LocalStore::Load(const CopyList& list, Damage& damage, LoadedTables spared) {
   if (drafts_.empty()) heap_->set_limit_bytes(0);
-  LoadCopies(env_, *heap_, list, copies_, damage);
+  LoadCopies(env_, *heap_, list, copies_, damage, std::move(spared));
   heap_->set_limit_bytes(options_.memory_limit_bytes);
   for (const CopyRecord& record : list.copies) {
     if (copies_.contains(record.key)) {
@@ -665,9 +666,13 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   progress.pass_complete = scrubber_->done();
   if (progress.pass_complete) scrubber_.reset();
   for (const uint64_t segment : findings.damaged_segments) NoteDamaged(segment);
+  ReloadFromDisk(findings.damaged_tables, progress.damage);
 
-  if (memory_suspect_) progress.damage.findings.emplace_back("a compaction found damaged rows in memory");
-  if (std::exchange(memory_suspect_, false) || findings.damaged_memory) ReloadFromDisk(progress.damage);
+  if (std::exchange(memory_suspect_, false)) {
+    const Damage found = CheckMemory(List());
+    progress.damage.findings.emplace_back("a compaction found damaged rows in memory");
+    std::ranges::copy(found.lost, std::back_inserter(progress.damage.lost));
+  }
   return progress;
 }
 
@@ -683,20 +688,32 @@ Damage LocalStore::CheckMemory(std::span<const CopyKey> keys) {
     findings = scrubber.Step(scrubber.pass_bytes() + 1, chosen);
   }
   Damage damage{.findings = std::move(findings.lines)};
-  if (findings.damaged_memory) ReloadFromDisk(damage);
+  ReloadFromDisk(findings.damaged_tables, damage);
   return damage;
 }
 
-// No answer is better than a wrong one, so every copy is withdrawn until it has been read again.
-void LocalStore::ReloadFromDisk(Damage& damage) {
-  CopyList list;
-  for (const auto& [key, held] : copies_) list.copies.push_back(held.record);
+// No answer is better than a wrong one, so each copy with one of the tables is withdrawn until that has been
+// read again. Its other tables stay in memory, which may be the only place where they are sound.
+void LocalStore::ReloadFromDisk(const std::set<std::string>& tables, Damage& damage) {
+  if (tables.empty()) return;
   restoration_.reset();
   if (scrubber_) scrubber_->RestartTable();
-  copies_.clear();
+  const auto is_damaged = [&](const CopyTable& table) { return tables.contains(table.name); };
+  CopyList list;
+  LoadedTables spared;
+  for (const auto& [key, held] : copies_) {
+    const CopyRecord& record = held.record;
+    if (std::ranges::none_of(record.tables, is_damaged)) continue;
+    list.copies.push_back(record);
+    for (size_t i = 0; i < record.tables.size(); ++i) {
+      if (!is_damaged(record.tables[i]) && !record.chains[i].empty())
+        spared[record.chains[i]] = held.copy->snapshots()[i];
+    }
+  }
+  for (const CopyRecord& record : list.copies) copies_.erase(record.key);
   Publish();
   directory_.Reclaim();
-  Load(list, damage);
+  Load(list, damage, std::move(spared));
   Tidy();
 }
 
