@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/mutex.h>
 #include <grpcpp/grpcpp.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <atomic>
@@ -17,6 +18,7 @@
 #include "base/status.h"
 #include "base/unchecked_by_tsan.h"
 #include "etcd.grpc.pb.h"
+#include "net/resolver.h"
 
 namespace sheaf {
 namespace {
@@ -47,6 +49,19 @@ Status FromGrpc(const grpc::Status& status) {
   return Error(code, "etcd: ", status.error_message());
 }
 
+// gRPC takes a list of one family only. It connects to an IPv4 address that is written as IPv6 in either way.
+std::string TargetOf(const SocketAddresses& addresses) {
+  const auto is_v4 = [](const SocketAddress& address) { return address.storage.sin6_family == AF_INET; };
+  const bool all_v4 = std::ranges::all_of(addresses, is_v4);
+  std::string list;
+  for (const SocketAddress& address : addresses) {
+    std::string text = address.ToString();
+    if (!all_v4 && is_v4(address)) text = Cat("[::ffff:", text.insert(text.rfind(':'), "]"));
+    list += Cat(list.empty() ? "" : ",", text);
+  }
+  return Cat(all_v4 ? "ipv4:" : "ipv6:", list);
+}
+
 // The connection to whichever member last answered. Thread-safe.
 class Members {
  public:
@@ -72,6 +87,7 @@ class Members {
     auto members = std::make_unique<Members>();
     members->options_ = options;
     SHEAF_ASSIGN(members->credentials_, ReadCredentials(options));
+    for (const std::string& endpoint : options.endpoints) std::ignore = members->AddressesOf(endpoint, 0s);
     return members;
   }
 
@@ -97,10 +113,13 @@ class Members {
   // Sends the call to the current member, and moves on to the next if it gives no answer.
   grpc::Status Once(const Call& call, Duration timeout = kCallTimeout) {
     const UncheckedByTsan in_grpc;
-    const Channel channel = Current();
+    const Time give_up = Now() + timeout;
+    const Result<Channel> current = Current(timeout);
+    if (!current.ok()) return {grpc::UNAVAILABLE, current.status().message()};
+    const Channel& channel = *current;
     grpc::ClientContext context;
     if (needs_leader_) context.AddMetadata("hasleader", "true");  // One that is cut off then fails at once.
-    grpc::Status status = CallWithin(timeout, call, channel, context);
+    grpc::Status status = CallWithin(give_up - Now(), call, channel, context);
     if (!status.ok() && !IsRejection(status)) Abandon(channel);
     return status;
   }
@@ -138,18 +157,43 @@ class Members {
 
   // Each visit to a member gets a new channel. A channel that has failed waits out a back-off, and a
   // connection to a machine that vanished stays open for minutes.
-  Channel Current() {
-    const std::lock_guard lock(mutex_);
+  Result<Channel> Current(Duration timeout) {
+    std::unique_lock lock(mutex_);
+    if (channel_) return channel_;
+    const size_t member = current_;
+    const std::string& endpoint = options_.endpoints[member];
+    lock.unlock();
+    const Result<SocketAddresses> addresses = AddressesOf(endpoint, timeout);
+    lock.lock();
+    if (!channel_ && !addresses.ok()) {
+      if (current_ == member) current_ = (member + 1) % options_.endpoints.size();
+      return addresses.status().Within(endpoint);
+    }
     if (!channel_) {
+      current_ = member;
       if (auto renewed = ReadCredentials(options_); renewed.ok()) credentials_ = *std::move(renewed);
       grpc::ChannelArguments arguments;
       arguments.SetMaxReceiveMessageSize(-1);
       arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
       arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
       arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-      channel_ = grpc::CreateCustomChannel("dns:///" + options_.endpoints[current_], credentials_, arguments);
+      arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, endpoint);  // The name that its certificate must have.
+      channel_ = grpc::CreateCustomChannel(TargetOf(*addresses), credentials_, arguments);
     }
     return channel_;
+  }
+
+  // A look-up may take longer than any attempt, so it goes on by itself, and the last answer is used
+  // meanwhile.
+  Result<SocketAddresses> AddressesOf(const std::string& endpoint, Duration timeout) {
+    if (const Result<SocketAddress> numeric = SocketAddress::Parse(endpoint); numeric.ok())
+      return SocketAddresses{*numeric};
+    const Result<std::shared_ptr<const Fd>> ended = resolver_->Refresh(endpoint);
+    if (ended.ok() && !resolver_->Latest(endpoint).ok()) {
+      pollfd waiting{.fd = (*ended)->get(), .events = POLLIN};
+      poll(&waiting, 1, static_cast<int>(std::max<int64_t>(timeout / 1ms, 0)));
+    }
+    return resolver_->Latest(endpoint);
   }
 
   void NoteAnswer(Duration took) {
@@ -166,6 +210,7 @@ class Members {
 
   EtcdOptions options_;
   bool needs_leader_ = true;
+  const std::shared_ptr<Resolver> resolver_ = std::make_shared<Resolver>();
   std::atomic<Duration> slowest_{};  // Of the recent answers; it fades with each quicker one.
   std::mutex mutex_;                 // Guards the three below.
   std::shared_ptr<grpc::ChannelCredentials> credentials_;

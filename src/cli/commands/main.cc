@@ -8,9 +8,6 @@
 
 int main(int argc, char** argv) {
   sheaf::RaiseOpenFileLimit();  // A publisher or a direct reader connects to every shard node.
-  // Find etcd as every other peer is found. gRPC's own resolver waits for DNS even if /etc/hosts has the
-  // name.
-  setenv("GRPC_DNS_RESOLVER", "native", 0);
   sheaf::MountS3(sheaf::MakeS3Storage(sheaf::S3Settings::From(std::getenv), sheaf::StopRequested));
 
   sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
