@@ -71,7 +71,7 @@ groups:
           summary: "Nothing can be published until witnesses return: {{ $value }} awaited"
 
       - alert: SheafRouterStale
-        expr: sheaf_router_version < scalar(max(sheaf_controller_version))
+        expr: sheaf_router_version < scalar(max(sheaf_controller_model_version))
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -116,7 +116,9 @@ tests:
   - name: a router that misses a cut-over, and a publisher that stops
     interval: 1m
     input_series:
-      - {series: 'sheaf_controller_version{instance="c"}', values: 8x200}
+      - {series: 'sheaf_controller_version{instance="c"}', values: 3x200}
+      - {series: 'sheaf_controller_model_version{instance="c",model="default"}', values: 3x200}
+      - {series: 'sheaf_controller_model_version{instance="c",model="ctr"}', values: 8x200}
       - {series: 'sheaf_controller_last_publish_timestamp_seconds{instance="c"}', values: 60x200}
       - {series: 'sheaf_router_version{instance="r0"}', values: 7 8x199}
       - {series: 'sheaf_router_version{instance="r1"}', values: 7x200}
