@@ -2,7 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -56,7 +58,8 @@ class Responder {
 
 // Connections are accepted and authenticated on the server's own loop. Each then moves, for good, to a loop
 // chosen by the purpose in its hello, a message type. So callers keep separate connections for separate kinds
-// of traffic, but may send any message on any of them.
+// of traffic, but may send any message on any of them. Those that have not yet said hello may hold a quarter
+// of the process's descriptors; beyond that, the oldest are closed.
 class Server {
  public:
   // A message that any right allows is refused beyond this, so that decoding it costs little.
@@ -112,10 +115,13 @@ class Server {
   struct Peer {
     std::weak_ptr<Connection> connection;
     EventLoop* loop = nullptr;
+    std::optional<uint64_t> stranger;  // its key in strangers_, until its hello has come
   };
 
   void AddCallerRoutes();
   void OnAccept(Fd socket);
+  void DropOldestStrangers();
+  void ForgetStranger(Peer& peer);
   EventLoop* ChooseLoop(uint16_t type);
   void Dispatch(Connection& connection, Frame frame);
 
@@ -127,6 +133,8 @@ class Server {
   std::unique_ptr<Listener> listener_;
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
   size_t sweep_at_ = 0;
+  std::map<uint64_t, std::weak_ptr<Connection>> strangers_;  // loop_ only; the oldest first
+  uint64_t accepted_ = 0;                                    // loop_ only
 };
 
 }  // namespace sheaf

@@ -37,7 +37,9 @@ struct TableScanner::ShardScan {
   std::vector<NodeInfo> untried;  // The first is being asked.
   std::future<Result<ScannedRows>> reply;
   Time progressed = Now();
-  int rounds = 0;  // in which every holder failed, since then
+  int rounds = 0;         // in which every holder failed, since then
+  Status refusal;         // the first in this round that would only be repeated
+  bool may_pass = false;  // some other failure in this round
   Digest received;
   bool done = false;
 };
@@ -127,13 +129,20 @@ Status TableScanner::Receive(ShardScan& scan, const Visitor& visit) {
 }
 
 Status TableScanner::MoveOn(ShardScan& scan, const Status& failure) {
-  if (!WorthRetrying(failure.code()) && failure.code() != Code::kNotFound) return failure;
+  if (WorthRetrying(failure.code()) || failure.code() == Code::kNotFound) {
+    scan.may_pass = true;
+  } else if (scan.refusal.ok()) {
+    scan.refusal = failure;
+  }
   failed_nodes_.insert(scan.untried.front().name);
   scan.untried.erase(scan.untried.begin());
   if (!scan.untried.empty()) return {};
+  Status refusal = std::exchange(scan.refusal, {});
+  if (!std::exchange(scan.may_pass, false)) return refusal;
   SHEAF_TRY(Locate());
   if (scan.rounds++ > 0 && Now() - scan.progressed > options_.patience)
-    return Error(Code::kUnavailable, "no replica gives its rows: ", failure.message());
+    return Error(Code::kUnavailable,
+                 "no replica gives its rows: ", (refusal.ok() ? failure : refusal).message());
   std::this_thread::sleep_for(kPause);
   return {};
 }

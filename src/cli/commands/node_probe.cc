@@ -3,7 +3,6 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "model/read_messages.h"
 #include "model/shard_call.h"
 
 namespace sheaf {
@@ -56,27 +55,47 @@ NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
 }
 
 Result<View> NodeProbe::FetchView() {
+  SHEAF_ASSIGN(std::vector<View> views, Fetch({{.model = model_}}));
+  return std::move(views[0]);
+}
+
+Result<std::vector<View>> NodeProbe::FetchAllViews() {
+  SHEAF_ASSIGN(const std::vector<View> listing, Fetch({{.lists_models = true}}));
+  std::vector<GetViewRequest> requests = {{}};
+  for (const auto& [model, serial] : listing[0].models) {
+    if (model != kDefaultModelName) requests.push_back({.model = model});
+  }
+  return requests.size() == 1 ? listing : Fetch(requests);
+}
+
+Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& requests) {
   if (entry_points_.empty())
     return Error(Code::kInvalidArgument, "the configuration lists no seeds or routers");
   std::vector<Call> calls;
-  for (const std::string& address : entry_points_)
-    calls.push_back({address, Encode(GetViewRequest{.model = model_})});
-
-  std::optional<View> newest;
-  Status failure = Error(Code::kUnavailable, "no seed has heard from a controller yet");
-  for (const Result<Bytes>& bytes : CallAll(kGetView, calls)) {
-    Result<GetViewReply> reply = bytes.ok() ? Decode<GetViewReply>(*bytes) : bytes.status();
-    if (!reply.ok()) {
-      failure = reply.status().Within(Cat("no seed answers (", calls.size(), " tried)"));
-    } else if (reply->view && reply->view->Validate().ok() && reply->view->model == model_ &&
-               (!newest ||
-                GetViewRequest{.known = newest->revision, .known_version = newest->mark()}.IsOlderThan(
-                    *reply->view))) {
-      newest = std::move(reply->view);
-    }
+  for (const GetViewRequest& request : requests) {
+    for (const std::string& address : entry_points_) calls.push_back({address, Encode(request)});
   }
-  if (!newest) return failure;
-  return *std::move(newest);
+  const std::vector<Result<Bytes>> replies = CallAll(kGetView, calls);
+  std::vector<View> views;
+  for (const GetViewRequest& request : requests) {
+    std::optional<View> newest;
+    Status failure = Error(Code::kUnavailable, "no seed has heard from a controller yet");
+    for (const Result<Bytes>& bytes :
+         std::span(replies).subspan(views.size() * entry_points_.size(), entry_points_.size())) {
+      Result<GetViewReply> reply = bytes.ok() ? Decode<GetViewReply>(*bytes) : bytes.status();
+      if (!reply.ok()) {
+        failure = reply.status().Within(Cat("no seed answers (", entry_points_.size(), " tried)"));
+      } else if (reply->view && reply->view->Validate().ok() && reply->view->model == request.model &&
+                 (!newest ||
+                  GetViewRequest{.known = newest->revision, .known_version = newest->mark()}.IsOlderThan(
+                      *reply->view))) {
+        newest = std::move(reply->view);
+      }
+    }
+    if (!newest) return failure;
+    views.push_back(*std::move(newest));
+  }
+  return views;
 }
 
 std::vector<NodeProbe::Reply> NodeProbe::Ask(const Manifest& manifest,

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "model/read_messages.h"
 #include "model/view.h"
 #include "net/rpc_client.h"
 
@@ -33,6 +34,8 @@ class NodeProbe {
 
   // The newest view of the configuration's model that any seed or configured router has.
   Result<View> FetchView();
+  // The same for every model. It needs rights to all of them.
+  Result<std::vector<View>> FetchAllViews();
 
   // Asks all at once. The replies are in the questions' order.
   std::vector<Reply> Ask(const Manifest& manifest, const std::vector<Question>& questions);
@@ -43,6 +46,8 @@ class NodeProbe {
     Bytes payload;
   };
 
+  // For each request, the newest view.
+  Result<std::vector<View>> Fetch(const std::vector<GetViewRequest>& requests);
   std::vector<Result<Bytes>> CallAll(uint16_t type, const std::vector<Call>& calls);
 
   std::vector<std::string> entry_points_;

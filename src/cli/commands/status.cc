@@ -205,7 +205,7 @@ void PrintVersionsText(const std::vector<VersionStatus>& versions) {
 }
 
 Status RunStatus(const StatusFlags& flags) {
-  SHEAF_ASSIGN(ClusterStatus status, SurveyCluster(flags.cluster));
+  SHEAF_ASSIGN(ClusterStatus status, SurveyCluster(flags.cluster, std::nullopt));
   // With no leader, the survey has called the nodes itself.
   if (!status.leader.empty()) {
     SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));

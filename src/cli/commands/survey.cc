@@ -1,7 +1,7 @@
 #include "cli/commands/survey.h"
 
 #include <algorithm>
-#include <map>
+#include <set>
 
 #include "cli/commands/node_probe.h"
 #include "protocol/control_client.h"
@@ -11,8 +11,27 @@ namespace {
 
 constexpr Duration kLeaderPatience = 6s;  // a little longer than a change of leader
 
+// A shard counts once, in however many models it is short of replicas.
+struct ShortShards {
+  std::set<size_t> under_replicated;
+  std::set<size_t> unavailable;
+};
+
+void AddNode(NodeStatus node, ClusterStatus& status) {
+  const auto known = std::ranges::find_if(status.nodes, [&](const NodeStatus& each) {
+    return each.node.info.name == node.node.info.name && each.seat->shard == node.seat->shard;
+  });
+  if (known == status.nodes.end()) return status.nodes.push_back(std::move(node));
+  known->up = known->up || node.up;
+  known->copies += node.copies;
+  known->missing_copies += node.missing_copies;
+  known->version = std::max(known->version, node.version);
+  if (known->problem.empty()) known->problem = std::move(node.problem);
+}
+
 // Asks each holder of the version whether it serves its shard, and fills in the nodes and the shard counts.
-void ProbeHolders(NodeProbe& probe, const View& view, const VersionView& version, ClusterStatus& status) {
+void ProbeHolders(NodeProbe& probe, const View& view, const VersionView& version, ClusterStatus& status,
+                  ShortShards& short_shards) {
   std::vector<NodeProbe::Question> questions;
   for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
     for (const uint32_t node : version.holders[shard]) questions.push_back({view.nodes[node], shard});
@@ -25,34 +44,57 @@ void ProbeHolders(NodeProbe& probe, const View& view, const VersionView& version
     const uint32_t shard = questions[i].shard;
     const Status& answer = replies[i].status();
     serving[shard] += answer.ok() ? 1 : 0;
-    status.nodes.push_back({.node = {.info = questions[i].node},
-                            .seat = Seat{shard, asked[shard]++},
-                            .up = answer.ok() || answer.code() == Code::kVersionUnavailable,
-                            .copies = 1,
-                            .missing_copies = answer.ok() ? 0U : 1U,
-                            .version = answer.ok() ? version.manifest.number : 0,
-                            .problem = answer.message()});
+    AddNode({.node = {.info = questions[i].node},
+             .seat = Seat{shard, asked[shard]++},
+             .up = answer.ok() || answer.code() == Code::kVersionUnavailable,
+             .copies = 1,
+             .missing_copies = answer.ok() ? 0U : 1U,
+             .version = answer.ok() ? version.manifest.number : 0,
+             .problem = answer.message()},
+            status);
   }
   for (size_t shard = 0; shard < asked.size(); ++shard) {
-    status.under_replicated += serving[shard] < asked[shard] ? 1 : 0;
-    status.unavailable += serving[shard] == 0 ? 1 : 0;
+    if (serving[shard] < asked[shard]) short_shards.under_replicated.insert(shard);
+    if (serving[shard] == 0) short_shards.unavailable.insert(shard);
   }
-  status.version = version.manifest.number;
-  status.shards = version.manifest.plan.shards;
-  status.replicas = std::ranges::min(asked);
+  const uint32_t replicas = std::ranges::min(asked);
+  status.replicas = status.shards == 0 ? replicas : std::min(status.replicas, replicas);
+  status.shards = std::max(status.shards, version.manifest.plan.shards);
 }
 
-Result<ClusterStatus> AskShardNodes(const ClusterConfig& config) {
+Result<std::vector<View>> FetchViews(NodeProbe& probe, bool of_all_models,
+                                     std::vector<std::string>& warnings) {
+  if (of_all_models) {
+    Result<std::vector<View>> views = probe.FetchAllViews();
+    if (views.status().code() != Code::kPermissionDenied) return views;
+    warnings.emplace_back(
+        "only the default model is shown: with no leader, the others need rights to all models");
+  }
+  SHEAF_ASSIGN(View view, probe.FetchView());
+  return std::vector{std::move(view)};
+}
+
+Result<ClusterStatus> AskShardNodes(const ClusterConfig& config, bool of_all_models) {
   SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
   NodeProbe probe(config, security);
-  SHEAF_ASSIGN(const View view, probe.FetchView());
-  ClusterStatus status{.cluster = view.cluster, .revision = view.revision};
+  ClusterStatus status;
+  SHEAF_ASSIGN(const std::vector<View> views, FetchViews(probe, of_all_models, status.warnings));
+  status.cluster = views[0].cluster;
+  status.revision = views[0].revision;
   status.cluster_name = security.identity().cluster().name;
-  for (const VersionView& version : view.versions)
-    status.versions.push_back({.manifest = version.manifest, .current = &version == view.Newest()});
-  for (const VersionView& version : view.held) status.versions.push_back({.manifest = version.manifest});
-  if (view.has_model()) status.models.push_back({.name = view.model, .version = view.newest_number()});
-  if (const VersionView* newest = view.Newest()) ProbeHolders(probe, view, *newest, status);
+  status.version = views[0].newest_number();
+  ShortShards short_shards;
+  for (const View& view : views) {
+    for (const VersionView& version : view.versions)
+      status.versions.push_back({.manifest = version.manifest, .current = &version == view.Newest()});
+    for (const VersionView& version : view.held) status.versions.push_back({.manifest = version.manifest});
+    if (view.has_model()) status.models.push_back({.name = view.model, .version = view.newest_number()});
+    if (const VersionView* newest = view.Newest()) ProbeHolders(probe, view, *newest, status, short_shards);
+  }
+  std::ranges::sort(status.versions, {},
+                    [](const VersionStatus& version) { return version.manifest.number; });
+  status.under_replicated = static_cast<uint32_t>(short_shards.under_replicated.size());
+  status.unavailable = static_cast<uint32_t>(short_shards.unavailable.size());
   return status;
 }
 
@@ -63,13 +105,13 @@ Result<ClusterStatus> AskLeader(const ClusterConfig& config) {
 
 }  // namespace
 
-Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::string& model) {
-  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(cluster, model));
+Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::optional<std::string>& model) {
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(cluster, model.value_or(kDefaultModelName)));
   Result<ClusterStatus> from_leader = AskLeader(config);
   if (from_leader.ok() || from_leader.status().code() == Code::kPermissionDenied) return from_leader;
 
   const std::string& why = from_leader.status().message();
-  Result<ClusterStatus> from_nodes = AskShardNodes(config);
+  Result<ClusterStatus> from_nodes = AskShardNodes(config, /*of_all_models=*/!model);
   if (!from_nodes.ok()) return Error(from_leader.status().code(), why, "; ", from_nodes.status().message());
   from_nodes->warnings.push_back(
       Cat("this is what the shard nodes say, and nothing can be published: ", why));

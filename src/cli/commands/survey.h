@@ -1,6 +1,7 @@
 // The state of a cluster, from whoever can tell.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "protocol/admin_messages.h"
@@ -9,7 +10,7 @@ namespace sheaf {
 
 // The leading controller's account. If there is none, `leader` is empty, a warning says why, and the rest is
 // pieced together from the shard nodes: the retained versions, and which nodes serve the newest.
-// The shard nodes tell only of `model`.
-Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::string& model = kDefaultModelName);
+// The shard nodes tell only of `model`, if one is given.
+Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::optional<std::string>& model);
 
 }  // namespace sheaf
