@@ -369,6 +369,23 @@ bool Connection::PauseIfCongested() {
   return paused_;
 }
 
+// Otherwise the budget would fall on whoever asks next, and not on those who hold it.
+void Connection::WatchForStall() {
+  constexpr Duration kLongestStall = 2s;
+  loop_->After(kLongestStall, [weak = weak_from_this()] {
+    const std::shared_ptr<Connection> self = weak.lock();
+    if (!self) return;
+    std::unique_lock lock(self->mutex_);
+    self->watches_for_stall_ = !self->unsent_.empty() && self->share_.is_counted();
+    if (!self->watches_for_stall_) return;
+    const bool must_go = !std::exchange(self->has_flushed_, false) && self->share_.is_needed();
+    lock.unlock();
+    if (!must_go) return self->WatchForStall();
+    self->FailUnless(
+        {Code::kOverloaded, "it has read nothing for seconds, and others need the memory of its replies"});
+  });
+}
+
 void Connection::Return(size_t bytes) {
   borrowed_bytes_.fetch_sub(bytes + kLoanOverhead);
   if (!paused_) return;
@@ -441,6 +458,8 @@ void Connection::Queue(Bytes bytes) {
   if (!share_.Hold(awaited_bytes_ + unsent_bytes_ + bytes.size())) return Abort();
   unsent_bytes_ += bytes.size();
   unsent_.push_back(std::move(bytes));
+  if (share_.is_counted() && !std::exchange(watches_for_stall_, true))
+    loop_->Post([self = shared_from_this()] { self->WatchForStall(); });
 }
 
 void Connection::Flush() {
@@ -449,6 +468,7 @@ void Connection::Flush() {
   std::copy_n(unsent_.begin(), count, pieces.begin());
   size_t written = Write(std::span(pieces).first(count));
   unsent_bytes_ -= written;
+  has_flushed_ |= written > 0;
   share_.Hold(awaited_bytes_ + unsent_bytes_);
   while (!unsent_.empty() && written >= unsent_.front().size()) {
     written -= unsent_.front().size();

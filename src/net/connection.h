@@ -49,7 +49,7 @@ class Connection final : public EventLoop::Watcher,
     // Optional: runs the steps of the TLS handshake. Close the connection before destroying it.
     HandshakePacer* pacer = nullptr;
     // Optional: covers a caller's unfinished frame and unread replies, unless it may publish or is a node. A
-    // connection that would overdraw it is closed.
+    // connection that would overdraw it is closed, and so is one that has stopped reading while it is short.
     std::shared_ptr<MemoryBudget> budget;
   };
 
@@ -130,6 +130,7 @@ class Connection final : public EventLoop::Watcher,
   Status Deliver();
   void MoveTo(EventLoop& loop);
   bool PauseIfCongested();
+  void WatchForStall();
   void FailUnless(const Status& status);
   void SendLastWord(std::string_view why);
 
@@ -177,6 +178,8 @@ class Connection final : public EventLoop::Watcher,
   bool closed_ = false;
   bool open_ = false;
   bool watched_ = false;
+  bool watches_for_stall_ = false;
+  bool has_flushed_ = false;  // since it last looked for a stall
   uint32_t events_ = 0;
   std::vector<Outgoing> early_;  // sent before the connection opened
   std::deque<Bytes> unsent_;

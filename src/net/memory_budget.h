@@ -26,6 +26,9 @@ class MemoryBudget {
     ~Share() { Hold(0); }
 
     void Join(std::shared_ptr<MemoryBudget> budget) { budget_ = std::move(budget); }
+    bool is_counted() const { return counted_ > 0; }
+    // Whether it is counted, and half of the budget is gone.
+    bool is_needed() const { return is_counted() && budget_->used_ >= budget_->limit_ / 2; }
     // False, with no change, if this is more than before and the others have used the budget up.
     bool Hold(size_t bytes) {
       const size_t counted = bytes > kFreeBytes ? bytes - kFreeBytes : 0;

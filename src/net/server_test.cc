@@ -246,6 +246,39 @@ TEST_P(TransportTest, ACallerThatStopsReadingHoldsLittleAndStallsNobody) {
   finished.wait();
 }
 
+TEST_F(SecuredTest, ACallerThatHoldsTheReadersBudgetAndReadsNothingIsDropped) {
+  EventLoop serving("serving");
+  EventLoop stalled("stalled");
+  std::promise<void> release;
+  std::promise<Status> dropped;
+  const Connection::Handlers handlers{.on_frame =
+                                          [&](Connection& connection, const Frame& call) {
+                                            std::promise<void> stopped;
+                                            stalled.Post([&] {
+                                              stopped.set_value();
+                                              release.get_future().wait();
+                                            });
+                                            stopped.get_future().wait();
+                                            connection.Send(call.header.type, call.header.call,
+                                                            RandomBytes(32 << 20));
+                                          },
+                                      .on_close = [&](const Status& why) { dropped.set_value(why); },
+                                      .budget = std::make_shared<MemoryBudget>(1 << 20)};
+  const auto listener = *Listener::Open(serving, "127.0.0.1:0", [&](Fd socket) {
+    EXPECT_TRUE(
+        Connection::Accept(serving, std::move(socket), SecurityOf(certificates_, "node"), handlers).ok());
+  });
+  RpcClient client(stalled, SecurityOf(certificates_, "reader"));
+  client.Call(listener->address(), kMegabyte, {}, 10 * kPatience, [](const Result<Bytes>&) {});
+
+  std::future<Status> why = dropped.get_future();
+  EXPECT_EQ(why.wait_for(kPatience), std::future_status::ready);
+  release.set_value();
+  if (!HasFailure()) {
+    EXPECT_THAT(why.get().message(), HasSubstr("read nothing"));
+  }
+}
+
 TEST_F(SecuredTest, TheWrongRightIsRefusedByName) {
   const TestServer server(SecurityOf(certificates_, "node"));
   const Status refusal = BlockingRpc(SecurityOf(certificates_, "publisher"))
