@@ -4,12 +4,14 @@
 
 **Cause.** Paxos assumes that an acceptor never forgets. A restored disk keeps its identity, so only etcd made up for it. The simulation left that pair of faults out.
 
-**Fix.** If etcd is seen to lack a catalog that is in force, proof also needs a report from the node of every witness. A wiped or foreign one counts, since it hides nothing, but has no vote.
+**Fix.** If etcd is seen to lack a catalog that is in force, proof also needs a report from the node of every witness. A wiped or foreign one counts, since it hides nothing, but has no vote. One that cannot read its record, or is refused with a newer catalog, does not count.
 This holds for an erased etcd and for a backup that some node is ahead of. It outlasts a change of leader, since etcd gets no catalog until there is proof.
 
 **What failed.** The rule at first also refused `recover --next-version` after a restore that had left one node out. That command is an administrator's word that the disks went back, so it now needs only a majority.
+Of the first 400 new seeds, one failed: the new fault struck before two spares had ever run, so blank nodes filled every seat and founded a second cluster. That gave way, but a node kept its unpublished copy,
+which it cannot tell from a published one. Nothing can tell such nodes from a new cluster, so the fault now waits until every node has stored a version.
 
-**Test.** `Rebuild.WithEtcdErasedAnOldDiskAndAStaleNodeDoNotOutvoteAnAbsentWitness`, `NorDoTheyWithABackupOfEtcdThatIsOlderThanBoth`, and the simulation's seeds from 2,000,000.
+**Test.** `Rebuild.WithEtcdErasedAnOldDiskAndAStaleNodeDoNotOutvoteAnAbsentWitness`, `NorDoTheyWithABackupOfEtcdThatIsOlderThanBoth`, `NorAWitnessThatIsUpAndCannotShowWhatItKnows`, and the simulation's seeds from 2,000,000.
 `AVersionThatOnlyAnAbsentNodeKnowsToBePublishedIsPublishedAgainAsItWas` now takes away a node that is no witness.
 
 **Cost.** With etcd lost, one dead witness stops publishing until its loss is accepted. Lookups and repairs go on.

@@ -4,8 +4,8 @@
 
 **Cause.** Views are ordered by the highest number published before their epoch, so a higher epoch did not reach them.
 
-**Fix.** A restore or an accepted loss marks every number below the next as published and gone. It does not while a draft has a number, whose publication would take that back.
+**Fix.** A restore or an accepted loss marks every number below the next as published and gone. A draft that already has a lower number is aborted; at first it was left, and could publish below the number given.
 
-**Test.** `Recovery.AfterARestoreTheViewOutranksThoseOfTheLostHistory`.
+**Test.** `Recovery.AfterARestoreTheViewOutranksThoseOfTheLostHistory`, `ADraftThatHasALowerNumberIsNotPublishedAfterTheNextVersionIsSet`.
 
 **Cost.** A skipped number is called retired, though it may never have existed. The first version afterwards does not wait for large caches.

@@ -38,8 +38,11 @@ void Drop(const Target& target, bool force) {
 }
 
 nb::list List(const Target& target) {
-  const ClusterStatus status =
-      *WithControl(target, [](ControlClient& control) { return control.GetStatus(); });
+  const ClusterStatus status = *WithControl(target, [](ControlClient& control) -> Result<ClusterStatus> {
+    SHEAF_ASSIGN(ClusterStatus found, control.GetStatus());
+    SHEAF_TRY(CheckKnowsVersions(found));
+    return found;
+  });
   nb::list models;
   for (const ModelStatus& model : status.models)
     models.append(nb::make_tuple(model.name, model.version, model.meta));

@@ -253,13 +253,18 @@ bool Proof::HaveLiveNodesPromised() const {
   });
 }
 
-// A node with an empty disk or another cluster's has no vote, but it hides nothing.
+// A node with an empty disk or another cluster's has no vote, but it hides nothing. One that cannot read its
+// record may, and so may one that was refused before it could send its catalog.
 bool Proof::HaveAllWitnessesReported() const {
-  return NameWitnesses(*newest_,
-                       [&](const WitnessId& witness) {
-                         return !term_.fleet.IsUp(witness.name) && !outsiders_.nodes().contains(witness.name);
-                       })
-      .empty();
+  const auto may_know_better = [&](const WitnessId& witness) {
+    if (const Heartbeat* report = term_.fleet.LiveReport(witness.name))
+      return report->witness.taken.disk.empty();
+    const auto outsider = outsiders_.nodes().find(witness.name);
+    if (outsider == outsiders_.nodes().end()) return true;
+    const CatalogStamp& stamp = outsider->second.stamp;
+    return stamp.cluster == newest_->stamp.cluster && IsAhead(stamp);
+  };
+  return NameWitnesses(*newest_, may_know_better).empty();
 }
 
 std::vector<std::string> Proof::Awaited() const {
@@ -477,6 +482,7 @@ Status Proof::AcceptLoss(const std::vector<std::string>& lost, const std::vector
   SHEAF_TRY(CheckSeeds(lost, seeds));
   if (!accepted_loss_) StartOver(term_.ballot.epoch + kSkippedAtLoss);
   accepted_loss_ = lost;
+  restored_next_.reset();
   loss_settles_by_ = term_.now() + kLossGrace;
   return {Code::kUnavailable, asking};
 }

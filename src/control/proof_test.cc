@@ -328,6 +328,26 @@ TEST(Rebuild, WithEtcdErasedAnOldDiskAndAStaleNodeDoNotOutvoteAnAbsentWitness) {
   EXPECT_THAT(cluster.Publish(Replace("three")), IsVersion(3));
 }
 
+TEST(Rebuild, NorAWitnessThatIsUpAndCannotShowWhatItKnows) {
+  for (const bool is_refused : {false, true}) {
+    TestCluster cluster(1);
+    StrandAnOldDisk(cluster);
+    cluster.etcd.Restore({});
+    cluster.Elect();
+    cluster.Run(1s);
+    FakeNode& node = cluster.nodes["s0r1"];
+    if (is_refused) {
+      node.level = kLowestLevel;
+    } else {
+      node.witness = {};
+      node.stored = {};
+    }
+    cluster.Restart("s0r1");
+    cluster.Run(10s);
+    EXPECT_THAT(cluster.GetStatus().recovery.awaited, ElementsAre("s0r1")) << is_refused;
+  }
+}
+
 TEST(Rebuild, NorDoTheyWithABackupOfEtcdThatIsOlderThanBoth) {
   TestCluster cluster(1);
   ASSERT_TRUE(cluster.Write(Replace("one")).ok());

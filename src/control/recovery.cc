@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/history.h"
+#include "control/publication.h"
 
 namespace sheaf {
 namespace {
@@ -22,13 +23,6 @@ Status CheckHistory(const Catalog& catalog, const Outsiders& outsiders, const st
   return Error(Code::kNotFound, "no running node has another history named ", id);
 }
 
-// Readers order views by the highest number published, so those of a lost history would outrank this one's.
-void GoOnAt(Catalog& catalog, uint64_t next_number) {
-  catalog.next_number = next_number;
-  if (catalog.stamp.published > 0 && std::ranges::none_of(catalog.drafts, &DraftRecord::proposed_in))
-    catalog.stamp.published = next_number - 1;
-}
-
 }  // namespace
 
 Status CheckFounding(const Term& term) {
@@ -43,8 +37,9 @@ void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint
   catalog.lineage.branches.push_back(
       {parent, ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
   catalog.next_serial += kSkippedAtLoss;
-  GoOnAt(catalog, next_number);
-  catalog.resumed_at = next_number;
+  catalog.resumed_at = catalog.next_number = next_number;
+  // Readers order views by the highest number published, so those of a lost history would outrank this one's.
+  if (catalog.stamp.published > 0) catalog.stamp.published = next_number - 1;
 }
 
 Status CheckRecovery(const Catalog& catalog, const Outsiders& outsiders, const Recover& request) {
@@ -74,6 +69,12 @@ void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& reques
   if (catalog.stamp.cluster.empty()) {
     catalog.resumed_at = catalog.next_number = *request.next_version;
   } else {
+    for (const DraftRecord& draft : std::vector(catalog.drafts)) {
+      if (draft.proposed_in == 0) continue;
+      AbortDraft(term, catalog, draft,
+                 {Code::kUnknownOutcome,
+                  "the cluster was restored, and the lost history may have published this draft"});
+    }
     BranchOff(catalog, term.saved->stamp, term.ballot, *request.next_version);
     catalog.least_epoch = term.ballot.epoch + kSkippedAtLoss;
   }

@@ -10,7 +10,8 @@ namespace sheaf {
 // kConflict unless a blank term.catalog has a live node in every seat.
 Status CheckFounding(const Term& term);
 
-// Sets `catalog` apart from whatever else has followed `parent`, and has it go on at `next_number`.
+// Sets `catalog` apart from whatever else has followed `parent`, and has it go on at `next_number`. No draft
+// may have a number.
 void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number);
 
 // Every reason to refuse the next version or the histories to discard. `catalog` is the newest known.

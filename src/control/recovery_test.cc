@@ -1,4 +1,5 @@
 #include "control/test_cluster.h"
+#include "protocol/control_client.h"
 
 namespace sheaf {
 namespace {
@@ -74,6 +75,7 @@ TEST_F(Recovery, WithoutEtcdASeedThatTheCatalogLacksMustReportOrBeNamed) {
 }
 
 TEST_F(Recovery, ANewClustersNextVersionOutlastsEtcd) {
+  EXPECT_TRUE(CheckKnowsVersions(GetStatus()).ok());
   ASSERT_TRUE(Decide({.next_version = 1000}).ok());
   EraseEtcd();
   EXPECT_THAT(Publish(Replace("one")), IsVersion(1000));
@@ -83,6 +85,7 @@ TEST_F(Recovery, ALeaderThatHasHeardNoNodeConfirmsNothing) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   LeaveOnly("none");
   EraseEtcd();
+  EXPECT_EQ(CheckKnowsVersions(GetStatus()).code(), Code::kUnavailable);
   EXPECT_EQ(Decide({.next_version = 1000}).code(), Code::kConflict);
   EXPECT_THAT(Call<KeepVersions>(kKeepVersions, KeepVersions{5}), FailsWith(Code::kConflict, "lacks nodes"));
   EXPECT_THAT(Call<Empty>(kChangeVersion, ChangeVersion{1}), FailsWith(Code::kConflict, "lacks nodes"));
@@ -164,6 +167,15 @@ TEST_F(Recovery, AfterARestoreTheViewOutranksThoseOfTheLostHistory) {
   Run(1s);
   EXPECT_TRUE(router.IsOlderThan(MakeView(Saved())));
   EXPECT_GT(Saved().stamp.revision.epoch, kSkippedAtLoss);
+}
+
+TEST_F(Recovery, ADraftThatHasALowerNumberIsNotPublishedAfterTheNextVersionIsSet) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  const DraftRef draft = *Write(Replace("two"));
+  RunUntilProposed(draft);
+  ASSERT_TRUE(Decide({.next_version = 100}).ok());
+  EXPECT_THAT(Commit(draft), FailsWith(Code::kUnknownOutcome, "restored"));
+  EXPECT_THAT(Publish(Replace("two")), IsVersion(100));
 }
 
 TEST_F(Recovery, ANumberThatARouterHasSeenIsNotGivenAgain) {

@@ -58,6 +58,11 @@ class Controllers {
 
 }  // namespace
 
+Status CheckKnowsVersions(const ClusterStatus& status) {
+  if (!status.cluster.empty() || status.under_replicated == 0) return {};
+  return {Code::kUnavailable, "the leader has no catalog yet, and lacks nodes: start the shard nodes first"};
+}
+
 Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfig& cluster,
                                                               ControlClientOptions options) {
   if (cluster.controllers.empty())

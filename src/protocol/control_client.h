@@ -25,6 +25,10 @@ struct ControlClientOptions {
   std::string model = kDefaultModelName;
 };
 
+// kUnavailable if the status is a leader's that has no catalog and lacks nodes. It then lists no model or
+// version, though there may be some.
+Status CheckKnowsVersions(const ClusterStatus& status);
+
 // Finds the leader, and repeats a call across timeouts and changes of leader. One thread may call at a time.
 class ControlClient {
  public:

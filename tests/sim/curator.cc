@@ -4,6 +4,7 @@ namespace sheaf::sim {
 namespace {
 
 constexpr Duration kLongestRest = 2s;
+constexpr Duration kPatience = 20s;
 constexpr double kDropChance = 0.1;
 
 }  // namespace
@@ -29,23 +30,27 @@ void Curator::Start() {
 void Curator::Act(const VersionRecord& version) {
   const uint64_t number = version.manifest.number;
   if (version.pinned && (cleans_up_ || world_.simulator.Chance(0.3))) {
-    unpinned_.insert(number);
     world_.checker.ExpectUnpin(number);
     Ask(number, VersionAction::kUnpin);
   } else if (version.manifest.held && (cleans_up_ || world_.simulator.Chance(0.5))) {
     world_.checker.ExpectDiscard(number);
     Ask(number, VersionAction::kDiscard);
-  } else if (!cleans_up_ && !unpinned_.contains(number)) {
+  } else if (!cleans_up_) {
     Ask(number, VersionAction::kPin);
   }
 }
 
 void Curator::Ask(uint64_t number, VersionAction action) {
-  const ChangeVersion request{number, action, Uid::New(world_.simulator.random())};
-  world_.CallLeader(life_, kChangeVersion, Encode(request), [=, this](const Result<Bytes>& reply) {
+  const CommandTicket ticket{Uid::New(world_.simulator.random()), world_.checker.newest().command_count};
+  const ChangeVersion request{number, action, ticket};
+  LifeHandle& command = commands_[number];
+  if (command != nullptr) command->alive = false;
+  command = NewLife(life_->name);
+  world_.simulator.After(life_, kPatience, [command] { command->alive = false; });
+  world_.CallLeader(command, kChangeVersion, Encode(request), [=, this](const Result<Bytes>& reply) {
     if (!reply.ok() || action == VersionAction::kUnpin) return;
     world_.simulator.Count(action == VersionAction::kPin ? "pins" : "discards");
-    if (action == VersionAction::kPin && !unpinned_.contains(number)) world_.checker.OnToldPinned(number);
+    if (action == VersionAction::kPin) world_.checker.OnToldPinned(number);
   });
 }
 

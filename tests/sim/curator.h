@@ -1,7 +1,7 @@
 // Pins, unpins and discards versions at random, and drops a model now and then.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "sim/world.h"
 
@@ -22,7 +22,8 @@ class Curator {
   World& world_;
   LifeHandle life_ = NewLife("curator");
   bool cleans_up_ = false;
-  std::set<uint64_t> unpinned_;  // never pinned again, since a late copy of the unpin could undo that
+  std::map<uint64_t, LifeHandle>
+      commands_;  // the last on each version; copies of earlier ones may yet arrive
 };
 
 }  // namespace sheaf::sim

@@ -36,6 +36,10 @@ Status RunModels(const ModelFlags& flags) {
   for (std::optional<std::vector<ModelStatus>> shown; std::cout.good();
        std::this_thread::sleep_for(kWatchInterval)) {
     SHEAF_ASSIGN(const ClusterStatus status, control->GetStatus());
+    if (const Status known = CheckKnowsVersions(status); !known.ok()) {
+      if (flags.watch) continue;
+      return known;
+    }
     if (std::exchange(shown, status.models) != status.models) PrintModels(status.models, flags.json);
     if (!flags.watch) break;
     std::cout.flush();
