@@ -69,6 +69,7 @@ View View::OfAbsentModel(std::string name) const {
   view.model_serial = kDefaultModel;
   view.models.clear();
   view.served.clear();
+  view.first = 0;
   if (coming) view.others.push_back(NumberOf(*std::exchange(view.coming, std::nullopt)));
   for (auto* list : {&view.versions, &view.held}) {
     for (const VersionView& version : std::exchange(*list, {})) view.others.push_back(NumberOf(version));

@@ -223,6 +223,7 @@ View MakeView(const Catalog& catalog, const GetViewRequest& request) {
   View view;
   view.model = request.model;
   view.model_serial = catalog.Model(request.model).serial;
+  view.first = catalog.Model(request.model).first;
   view.served = ServedLately(catalog, request.model);
   view.published = view.released = catalog.stamp.published;
   for (const auto& [name, model] : catalog.models) {

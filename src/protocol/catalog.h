@@ -306,8 +306,9 @@ struct ModelRecord {
   NumberSet served;                   // the numbers that have been current, less the oldest
   std::vector<ServedVersion> recent;  // oldest first
   uint64_t meta_changed_in = 0;
+  uint64_t first = 0;  // a named model's first number; 0 if an earlier release published it
   SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in, served, recent,
-               meta_changed_in)
+               meta_changed_in, first)
 };
 
 // A change that someone made, for `sheaf history`.
