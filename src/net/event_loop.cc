@@ -13,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/fork_gate.h"
 #include "base/reserve.h"
+#include "base/start_thread.h"
 #include "base/status.h"
 #include "base/thread.h"
 
@@ -46,8 +47,7 @@ EventLoop::EventLoop(const std::string& name)
   if (!epoll_.valid() || !wake_.valid() || !Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET, &wake_)) {
     throw std::system_error(errno, std::generic_category(), "no descriptor for an event loop");
   }
-  const BlockSignals blocked;
-  thread_ = std::thread([this, name] {
+  thread_ = StartThread([this, name] {
     const HoldForks hold(HoldForks::By::kLoop);
     const UseReserve reserve;
     NameThread(name);

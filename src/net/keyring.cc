@@ -15,6 +15,7 @@
 #include "base/log_hook.h"
 #include "base/metrics.h"
 #include "base/reserve.h"
+#include "base/start_thread.h"
 #include "base/status.h"
 #include "base/thread.h"
 #include "net/tls_stream.h"
@@ -122,10 +123,9 @@ Result<std::future<Result<PemTexts>>> StartReading(const Credentials& files) try
     return PemTexts::Read(files);
   });
   std::future<Result<PemTexts>> texts = read.get_future();
-  const BlockSignals blocked;
-  std::thread(std::move(read)).detach();
+  StartThread(std::move(read)).detach();
   return texts;
-} catch (const std::system_error& error) {
+} catch (const std::exception& error) {
   return Error(Code::kNoSpace, "no thread to read the certificates: ", error.what());
 }
 

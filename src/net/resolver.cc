@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/reserve.h"
+#include "base/start_thread.h"
 #include "base/status.h"
 #include "base/thread.h"
 
@@ -19,8 +20,7 @@ Result<std::shared_ptr<const Fd>> Resolver::Refresh(const std::string& address) 
   if (!name.pending) {
     try {
       if (threads_ < kMaxThreads) {
-        const BlockSignals blocked;
-        std::thread([self = shared_from_this()] { self->Work(); }).detach();
+        StartThread([self = shared_from_this()] { self->Work(); }).detach();
         ++threads_;
       }
     } catch (const std::exception& error) {

@@ -1,5 +1,6 @@
 import contextlib
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -224,10 +225,13 @@ sheaf.Client(sys.argv[1]).close()
 used = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
 resource.setrlimit(resource.RLIMIT_AS, (used + (int(sys.argv[3]) << 20), resource.RLIM_INFINITY))
 with contextlib.suppress(sheaf.SheafError, MemoryError):
-    sheaf.publish(sys.argv[1], tables, patience_ms=3000)
+    sheaf.publish(sys.argv[1], tables, key=sys.argv[2], patience_ms=3000)
 """
     for megabytes in range(12, 40, 4):
         run(sys.executable, "-c", trainer, cluster.folder, f"{table}_{megabytes}", megabytes)
+    for draft in cluster.status()["drafts"]:  # It may have lacked the memory to discard its own.
+        cancel = [cluster.program, "draft", "cancel", "--cluster", cluster.folder, "--key", draft["key"]]
+        subprocess.run(cancel, capture_output=True, check=False)
 
 
 def test_a_signal_handler_can_cancel_a_commit(cluster: Cluster, client: sheaf.Client, table: str) -> None:

@@ -1,0 +1,44 @@
+// Starts the library's threads so that they cannot harm their host.
+#pragma once
+
+#include <future>
+#include <thread>
+#include <utility>
+
+#include "base/thread.h"
+
+namespace sheaf {
+
+// A loaded library's thread-local data is allocated when a thread first uses it, and the C library aborts the
+// process if that fails. This is address space that is set aside until then. Throws std::bad_alloc.
+class ThreadRoom {
+ public:
+  ThreadRoom();
+  ThreadRoom(const ThreadRoom&) = delete;
+  ThreadRoom& operator=(const ThreadRoom&) = delete;
+  ~ThreadRoom();
+
+  // On the new thread, before anything else: turns the room into its data.
+  void Use();
+
+ private:
+  void* room_;
+};
+
+// The thread takes none of the host's signals. A shortage throws std::system_error or std::bad_alloc.
+template <class Work>
+std::thread StartThread(Work work) {
+  ThreadRoom room;
+  std::promise<void> started;
+  const std::future<void> has_started = started.get_future();
+  const BlockSignals blocked;
+  std::thread thread([&room, started = std::move(started), work = std::move(work)]() mutable {
+    room.Use();
+    started.set_value();
+    work();
+  });
+  has_started.wait();
+  return thread;
+}
+
+}  // namespace sheaf
