@@ -10,4 +10,4 @@ request with an earlier one. Each model has its own list of cancels; they used t
 **Test.** `LateRequestsTest.ACancelEndsAWaitingAttemptForGoodWithOrWithoutAnEarlierTry`, `ACancelEndsAnAttemptThatBeginsWhileItIsOnItsWay`,
 `ALateCopyOfACancelSparesTheNextAttempt`.
 
-**Cost.** A record in the catalog for each of a model's last 1,000 cancels.
+**Cost.** A record in the catalog for each of a model's last 200 cancels. A waiting caller that is paused for all of those escapes the first.

@@ -36,6 +36,21 @@ TEST(Isolation, EachModelRemembersItsOwnKeysAndTries) {
   EXPECT_LT(catalog.tried_keys.size(), kRememberedKeys);
 }
 
+TEST(Isolation, ARebalanceLeavesTheShardCountOfAModelThatIsOnlyHeldOrOpen) {
+  for (const bool is_held : {true, false}) {
+    TestCluster cluster(2);
+    ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+    BeginDraft first = InOther(TestCluster::Replace("first"));
+    first.hold = is_held;
+    const DraftRef draft = *cluster.Write(first);
+    ASSERT_TRUE(!is_held || cluster.Commit(draft).ok());
+    ASSERT_TRUE(cluster.Publish(TestCluster::Rebalance("shrink", 1)).ok());
+    ASSERT_TRUE(cluster.Commit(draft).ok());
+    ASSERT_THAT(cluster.Publish(InOther(TestCluster::Replace("rebuild"))), IsVersion(4));
+    EXPECT_EQ(cluster.Saved().Current("other")->manifest.plan.shards, 2);
+  }
+}
+
 TEST_F(IsolationTest, OpenDraftsAreCountedByModel) {
   int open = 0;
   while (Write(InOther(Replace(Cat(open)))).ok()) ++open;

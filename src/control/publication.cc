@@ -85,10 +85,12 @@ Status CheckPatchedRows(const Term& term, const DraftRecord& draft) {
 
 // New models get it too, and the others keep theirs.
 void SetShardCount(Catalog& catalog, const std::string& name, uint32_t shards) {
-  for (const VersionRecord* current : catalog.CurrentVersions()) {
-    uint32_t& own = catalog.EditModel(current->manifest.model).shard_count;
+  const auto keep_count = [&](const std::string& model) {
+    uint32_t& own = catalog.EditModel(model).shard_count;
     if (own == 0) own = catalog.shard_count;
-  }
+  };
+  for (const VersionRecord& version : catalog.versions) keep_count(version.manifest.model);
+  for (const DraftRecord& draft : catalog.drafts) keep_count(draft.model);
   catalog.shard_count = catalog.EditModel(name).shard_count = shards;
 }
 
@@ -270,30 +272,39 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
 
 Status Publication::AssignSenders(DraftRecord& draft) {
   const VersionRecord& source = *term_.catalog.FindVersion(draft.source);
-  std::optional<uint32_t> senderless;
+  Status senderless;
   for (uint32_t shard = 0; shard < draft.part_count; ++shard) {
-    const auto holds = [&](const std::string& name) { return term_.fleet.Holds(name, draft.source, shard); };
+    Status why =
+        Error(Code::kUnavailable, "no live node holds shard ", shard, " of version ", source.manifest.number);
+    const auto can_send = [&](const std::string& name) {
+      if (!term_.fleet.Holds(name, draft.source, shard)) return false;
+      for (const DraftReport& failed : term_.fleet.LiveReport(name)->failed_sends) {
+        if (failed.draft != draft.id || failed.shard != shard) continue;
+        why = Error(Code::kUnavailable, "no node can send shard ", shard, ": ",
+                    failed.error.Within(name).message());
+        return false;
+      }
+      return true;
+    };
     const std::vector<std::string>& holders = source.holders[shard];
     std::string& sender = draft.senders[shard];
-    if (draft.parts.contains(shard) || (Lists(holders, sender) && holds(sender))) continue;
-    if (const auto found = std::ranges::find_if(holders, holds); found != holders.end()) {
+    if (draft.parts.contains(shard) || (Lists(holders, sender) && can_send(sender))) continue;
+    if (const auto found = std::ranges::find_if(holders, can_send); found != holders.end()) {
       sender = *found;
     } else {
-      senderless = shard;
+      senderless = std::move(why);
     }
   }
   Progress& progress = ProgressOf(draft);
   if (term_.now() - progress.began > kRebalanceLimit) {
     return Error(Code::kDeadlineExceeded, "the nodes did not send their rows within an hour");
   }
-  if (!senderless) {
+  if (senderless.ok()) {
     progress.senderless_since.reset();
     return {};
   }
   if (!progress.senderless_since) progress.senderless_since = term_.now();
-  if (term_.now() - *progress.senderless_since < kSenderlessLimit) return {};
-  return Error(Code::kUnavailable, "no live node holds shard ", *senderless, " of version ",
-               source.manifest.number);
+  return term_.now() - *progress.senderless_since < kSenderlessLimit ? Status() : senderless;
 }
 
 Status Publication::StartSealing(DraftRecord& draft) {

@@ -352,6 +352,16 @@ TEST(Publication, ANamedBaseGuardsTheTablesThatAreTouched) {
   EXPECT_THAT(on_base("a", 2), IsVersion(6));
 }
 
+TEST(Publication, ARebalancePassesOverSendersThatFailAndEndsIfAllDo) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const Status cut_off(Code::kUnavailable, "cut off");
+  cluster.nodes["s0r0"].send_failure = cluster.nodes["s0r1"].send_failure = cut_off;
+  EXPECT_THAT(cluster.Publish(TestCluster::Rebalance("two")), IsVersion(2));
+  cluster.nodes["s0r2"].send_failure = cut_off;
+  EXPECT_THAT(cluster.Publish(TestCluster::Rebalance("three")), FailsWith(Code::kUnavailable, "cut off"));
+}
+
 TEST(Publication, ADropIsAChangeToItsTableEvenAmongTooManyToRemember) {
   for (const size_t others : {0, 300}) {
     TestCluster cluster(1);

@@ -11,6 +11,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kRememberedTries = 1000;
+// Only a caller that is paused meanwhile needs an old one.
+constexpr size_t kRememberedCancels = 200;
 
 // The bytes that format 1 hashed.
 struct Format1TableChange {
@@ -203,7 +205,7 @@ void RememberCancel(Catalog& catalog, const CancelDraft& request) {
     key.before = std::max(key.before, request.before);
     keys.erase(std::next(covering).base());
   }
-  Remember(catalog, keys, key, kRememberedTries);
+  Remember(catalog, keys, key, kRememberedCancels);
 }
 
 bool WasCancelled(const Catalog& catalog, const BeginDraft& request) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/candidate.h"
+#include "control/durability.h"
 #include "planner/sizing.h"
 
 namespace sheaf {
@@ -16,15 +17,17 @@ Status CheckRoom(const Term& term, const DraftRecord& draft) {
   const Holders& replicas = term.catalog.replicas;
   for (uint32_t shard = 0; shard < std::min<size_t>(draft.plan.shards, replicas.size()); ++shard) {
     const uint64_t needed = ShardMemory(draft.plan, written, shard);
+    uint32_t short_replicas = 0;
     for (const std::string& name : replicas[shard]) {
       const Heartbeat* report = term.fleet.LiveReport(name);
       if (report == nullptr) continue;
       const uint64_t limit = report->usage.memory_limit_bytes;
       const uint64_t room = limit - std::min(limit, report->usage.memory_bytes);
       if (limit == 0 || needed <= room) continue;
-      return Error(Code::kNoSpace, "shard ", shard, " on ", name, ": short of memory by ", needed - room,
-                   " bytes: ", needed, " more are needed, with ", report->usage.memory_bytes,
-                   " in use and a memory_limit_bytes of ", limit);
+      Status refusal = Error(Code::kNoSpace, "shard ", shard, " on ", name, ": short of memory by ",
+                             needed - room, " bytes: ", needed, " more are needed, with ",
+                             report->usage.memory_bytes, " in use and a memory_limit_bytes of ", limit);
+      if (AbortsDraft(term, shard, refusal, short_replicas)) return refusal;
     }
   }
   return {};

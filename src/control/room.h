@@ -12,7 +12,7 @@
 
 namespace sheaf {
 
-// kNoSpace if some live replica could not reserve the draft's rows now.
+// kNoSpace if too many replicas of some shard could not reserve the draft's rows now.
 Status CheckRoom(const Term& term, const DraftRecord& draft);
 
 // Which nodes can park a copy for a draft, and still keep and rebuild their own shards. It adds the memory up

@@ -31,7 +31,8 @@ struct FakeNode {
   uint64_t memory_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   uint32_t level = kHighestLevel;
-  Status refusal;  // of each draft and candidate
+  Status refusal;       // of each draft and candidate
+  Status send_failure;  // of each part of a rebalance
   Vitals vitals;
   Duration disk_failing_for{};
   std::set<Uid> lost;           // versions that it lacks, and cannot fetch
@@ -281,7 +282,9 @@ class TestCluster {
       }
     }
     for (uint32_t part = 0; part < draft.senders.size(); ++part) {
-      if (draft.senders[part] == name && !draft.parts.contains(part) && !node.stalled) {
+      if (!node.send_failure.ok()) {
+        report.failed_sends.push_back({draft.id, part, node.send_failure});
+      } else if (draft.senders[part] == name && !draft.parts.contains(part) && !node.stalled) {
         Send(kFinishPart, FinishPart{{draft.id, ""}, part, {node.incarnation, 1, 0}});
       }
     }

@@ -129,9 +129,11 @@ struct Heartbeat {
   uint64_t hold_after = 0;        // as it was last told
   uint32_t level = kLowestLevel;  // the highest of a catalog that it can read
   bool is_stranger = false;       // as IsStranger says, and no seed has borne its catalog out
+  // The parts of rebalances that it has failed to send several times, with the last error.
+  std::vector<DraftReport> failed_sends;
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
-               disk_failing_for, hold_after, level, is_stranger)
+               disk_failing_for, hold_after, level, is_stranger, failed_sends)
 };
 
 // Whether a disk with this catalog seems to have come from another cluster: the node's configuration names no

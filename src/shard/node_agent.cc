@@ -336,6 +336,7 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
   if (std::string kept = holdings_->copies.DescribeKept(); !kept.empty())
     heartbeat.vitals.troubles.push_back(std::move(kept));
   heartbeat.drafts = holdings_->intake.Reports();
+  heartbeat.failed_sends = holdings_->rebalancer.Failures();
   const StoreUsage usage = holdings_->store->usage();
   heartbeat.usage.memory_bytes = usage.memory_bytes;
   heartbeat.usage.disk_bytes = usage.disk_bytes;

@@ -4,6 +4,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kRestartPause = 1s;
+constexpr uint32_t kFailuresBeforeReport = 3;
 
 }  // namespace
 
@@ -30,6 +31,15 @@ void Rebalancer::Reconcile() {
   }
 }
 
+std::vector<DraftReport> Rebalancer::Failures() const {
+  std::vector<DraftReport> reports;
+  for (const auto& [key, attempt] : attempts_) {
+    if (attempt.failures >= kFailuresBeforeReport)
+      reports.push_back({key.first, key.second, attempt.last_failure});
+  }
+  return reports;
+}
+
 void Rebalancer::Begin(const DraftRecord& draft, uint32_t part) {
   CopyHandle source = copies_.FindHeld({draft.source, part});
   if (source == nullptr) return;
@@ -42,6 +52,9 @@ void Rebalancer::Begin(const DraftRecord& draft, uint32_t part) {
   upload->Start([this, key](const Status& failure) {
     context_.host.Warn(Cat("starting part ", key.second, " of the rebalance again: ", failure));
     uploads_.at(key).reset();
+    Attempt& failed = attempts_.at(key);
+    ++failed.failures;
+    failed.last_failure = failure;
     context_.host.After(kRestartPause, [this, key] {
       uploads_.erase(key);
       Reconcile();

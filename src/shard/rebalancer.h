@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "shard/copy_keeper.h"
 #include "shard/rebalance_upload.h"
@@ -19,6 +20,9 @@ class Rebalancer {
   // Starts and cancels uploads to match the known catalog. One that fails starts again after a pause.
   void Reconcile();
 
+  // For the heartbeat, so that the leader can give those parts to other holders.
+  std::vector<DraftReport> Failures() const;
+
  private:
   using PartKey = std::pair<Uid, uint32_t>;  // the draft, and the shard of its source
 
@@ -27,6 +31,8 @@ class Rebalancer {
   struct Attempt {
     Uid upload;
     std::weak_ptr<const Copy> source;
+    uint32_t failures = 0;
+    Status last_failure;
   };
 
   bool IsDue(const PartKey& key) const;

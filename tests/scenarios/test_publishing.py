@@ -14,6 +14,7 @@ from tests.scenarios.support import EVERY_WAY, Cluster, Table, assert_refused, n
 
 CANCEL_TIMINGS = 25
 DELTAS = 200
+REMEMBERED_CANCELS = 200
 
 
 def test_a_cancel_at_any_moment_is_final_or_loses_openly(cluster: Cluster) -> None:
@@ -86,6 +87,9 @@ def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> 
     cluster.configure({"controller": "retire_after_s = 1"})
     table = new_rows(range(2000), row_bytes=256)
     previous, version = table, cluster.publish({"t": table})
+    for _ in range(REMEMBERED_CANCELS):  # From here on, a cancel must add nothing.
+        cluster.ask("draft begin", "--key", "early", "--delta", "--parts", 1, "t").json()
+        cluster.ask("draft cancel", "--key", "early").json()
     footprints = []
     for step in range(1, DELTAS + 1):
         delta = new_rows(range(step % 10, 2000, 10), row_bytes=256)
@@ -103,8 +107,8 @@ def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> 
     row_bytes = 2000 * 256
     assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_disk_bytes") < 4 * row_bytes)
     assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_memory_bytes") < 4 * row_bytes)
-    # Each version leaves its retry key, of 2,000 kept, and each cancel a record of 76 bytes, of 1,000 kept.
-    assert footprints[1] - footprints[0] < 50 * DELTAS // 2 + 80 * DELTAS // 20
+    # Each version leaves its retry key, of 2,000 kept.
+    assert footprints[1] - footprints[0] < 50 * DELTAS // 2
     cluster.kill(*cluster.processes())
     assert cluster.disk_bytes("shard-0-0") < 4 * row_bytes
     cluster.up()
