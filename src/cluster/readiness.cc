@@ -62,12 +62,17 @@ Status AwaitJoined(const LocalCluster& cluster, const std::vector<std::string>& 
 
 Status AwaitCaughtUp(const LocalCluster& cluster) {
   SHEAF_ASSIGN(const auto control, ConnectToControl(cluster, kStatusPatience));
+  uint64_t unavailable = 0;
   for (const Time give_up = Now() + kCatchUpTimeout; Now() < give_up;
        std::this_thread::sleep_for(kPollInterval)) {
     const Result<ClusterStatus> status = control->GetStatus();
-    if (status.ok() && IsCaughtUp(*status)) break;
+    if (!status.ok()) continue;
+    if (IsCaughtUp(*status)) return {};
+    unavailable = status->unavailable;
   }
-  return {};
+  if (unavailable == 0) return {};
+  return Error(Code::kUnavailable, "the processes are running, but ", unavailable,
+               " of the shards cannot be served yet; sheaf status says why");
 }
 
 }  // namespace sheaf

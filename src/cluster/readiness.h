@@ -16,8 +16,8 @@ Result<std::unique_ptr<ControlClient>> ConnectToControl(const LocalCluster& clus
 Status AwaitJoined(const LocalCluster& cluster, const std::vector<std::string>& names,
                    Duration timeout = 120s);
 
-// Gives nodes that are behind, and routers on an old version, a while to catch up. It is no failure if they
-// do not: there may be no copy left to catch up from.
+// Gives nodes that are behind, and routers on an old version, a while to catch up. It fails only if some
+// shard then has no replica that serves it.
 Status AwaitCaughtUp(const LocalCluster& cluster);
 
 }  // namespace sheaf

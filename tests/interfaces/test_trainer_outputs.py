@@ -301,7 +301,7 @@ REFUSED = {
         {"m.npz": KEYED_TENSORS | {"gone": np.array([7.0, 8.0])}}, DELTA, "--skip gone"
     ),
     "deletes as float32": Output(
-        {"m.npz": KEYED_TENSORS | {"gone": np.float32([7, 8])}}, DELTA, "--skip gone"
+        {"m.npz": KEYED_TENSORS | {"gone": np.array([7, 8], np.float32)}}, DELTA, "--skip gone"
     ),
     "deletes as scalar tensors": Output(
         {"m.pt": KEYED_TENSORS | {"TABLE.deleted": [*torch.tensor(IDS[:2])]}}, DELTA, ".deleted.*'"

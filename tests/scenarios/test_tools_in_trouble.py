@@ -7,7 +7,7 @@ import socket
 from pathlib import Path
 
 from tests.checker.service import finish, spawn
-from tests.scenarios.support import Cluster, new_rows, replicas
+from tests.scenarios.support import Cluster, assert_refused, new_rows, replicas
 
 
 def test_status_without_a_leader_covers_every_model(cluster: Cluster) -> None:
@@ -32,6 +32,15 @@ def test_an_export_goes_on_past_a_replica_that_it_does_not_trust(cluster: Cluste
     cluster.config("shard-0-0").write_text(text)
     cluster.start("shard-0-0")
     assert cluster.ask("export", tmp_path / "backup").json() == {"version": 1, "rows": 100}
+
+
+def test_up_fails_if_a_shard_cannot_be_served(cluster: Cluster) -> None:
+    cluster.publish({"t": new_rows(range(100))})
+    cluster.manage("down").json()
+    for name in replicas(0):
+        for segment in cluster.data(name).glob("segment-*"):
+            segment.unlink()
+    assert_refused(cluster.manage("up"), "unavailable", "1 of the shards cannot be served")
 
 
 def test_idle_sockets_do_not_keep_a_new_reader_out(unstarted: Cluster) -> None:
