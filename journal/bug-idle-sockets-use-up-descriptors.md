@@ -1,7 +1,13 @@
-# Sockets that said nothing shut readers out
+# Silent sockets shut new readers out
 
-Found by a model tester of unproven promises. A server accepted without bound and waited 30 s for each handshake, so 1,100 idle sockets used up a limit
-of 1,024 descriptors. Connections that have not said hello may now hold a quarter of the limit, and beyond that the oldest are closed. With a low limit, some of a
-herd of real callers then have to dial again. This covers Sheaf's own port, and not those for HTTP and gRPC.
+**Found by** a model tester of unproven claims. With 1,024 open files allowed, 1,100 sockets that said nothing kept every new reader from a node.
 
-Test: `test_idle_sockets_do_not_keep_a_new_reader_out`.
+**Cause.** A server accepted without bound, and gave each handshake 30 s.
+
+**Fix.** A connection is closed if it has not opened by the time that a quarter of the file limit in newer ones have come. That holds for
+Sheaf's port and for gRPC's. The HTTP port had a bound already. Refusing the newest instead would have shut the reader out as before. The scrub's part is in
+[the entry on descriptors](bug-descriptor-shortage-counted-as-damage.md).
+
+**Test.** `Lobby.AServerHangsUpOnASilentCallerOnceManyMoreHaveCome`, `Lobby.ClosesTheOldestThatHaveNotOpenedAndNoOthers`.
+
+**Cost.** Under a low limit, some of a very large burst of honest callers have to dial again. Callers with a certificate are still not counted.

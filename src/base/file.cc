@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
@@ -58,6 +59,12 @@ Status MakeFolders(const std::string& path) {
 }
 
 bool PathExists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
+
+size_t OpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
 
 TempDir::TempDir() : path_(std::filesystem::temp_directory_path() / "sheaf-XXXXXX") {
   SHEAF_CHECK(mkdtemp(path_.data()) != nullptr);

@@ -45,6 +45,9 @@ Status MakeFolders(const std::string& path);
 
 bool PathExists(const std::string& path);
 
+// How many descriptors the process may have now.
+size_t OpenFileLimit();
+
 // A new folder under $TMPDIR, removed with its contents on destruction.
 class TempDir {
  public:

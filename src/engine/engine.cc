@@ -1,11 +1,10 @@
 #include "engine/engine.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <system_error>
 #include <thread>
 
+#include "base/file.h"
 #include "base/log.h"
 #include "base/reserve.h"
 #include "base/thread.h"
@@ -15,12 +14,6 @@ namespace {
 
 constexpr Duration kOverloadMemory = 100ms;
 constexpr size_t kFilesPerConnection = 4;  // the rest of the host's descriptors are left to it
-
-size_t OpenFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
-}
 
 }  // namespace
 

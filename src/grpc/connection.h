@@ -40,6 +40,8 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   // Takes no more calls, and closes when the last has ended.
   void Drain();
   void Close();
+  // Whether the handshake is done.
+  bool open() const { return session_ != nullptr; }
 
  private:
   friend class GrpcCall;

@@ -52,7 +52,7 @@ Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& addre
       new GrpcService({security, MethodsOf(backend), std::make_shared<MemoryBudget>(kBudgetBytes)}));
   while (std::ssize(service->workers_) < threads) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("grpc"));
-    service->workers_.push_back({std::move(loop)});
+    service->workers_.push_back({.loop = std::move(loop), .lobby = Lobby<GrpcConnection>(threads)});
   }
   auto listener = Listener::Open(*service->workers_.front().loop, address,
                                  std::bind_front(&GrpcService::OnAccept, service.get()));
@@ -78,6 +78,7 @@ void GrpcService::OnAccept(Fd socket) {
         std::erase_if(connections, [](const auto& weak) { return weak.expired(); });
       SHEAF_ASSIGN(connections.emplace_back(),
                    GrpcConnection::Accept(worker.loop, std::move(*socket), setting_));
+      worker.lobby.Add(connections.back());
       return {};
     });
     if (!accepted.ok()) LogWarning("cannot accept a gRPC caller: ", accepted);

@@ -9,6 +9,7 @@
 #include "grpc/connection.h"
 #include "grpc/lookup_method.h"
 #include "model/view.h"
+#include "net/lobby.h"
 #include "net/socket.h"
 
 namespace sheaf {
@@ -38,6 +39,7 @@ class GrpcService {
   struct Worker {
     std::shared_ptr<EventLoop> loop;
     std::vector<std::weak_ptr<GrpcConnection>> connections;  // for the loop's thread only
+    Lobby<GrpcConnection> lobby;                             // likewise
   };
 
   explicit GrpcService(GrpcSetting setting) : setting_(std::move(setting)) {}

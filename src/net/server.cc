@@ -206,6 +206,7 @@ void Server::OnAccept(Fd socket) {
   const auto accepted = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));
   if (!accepted.ok()) return LogWarning("dropped a caller: ", accepted.status());
   peer->connection = *accepted;
+  lobby_.Add(peer->connection);
   strangers_.emplace(peer->stranger.emplace(++accepted_), *accepted);
   peers_.push_back(std::move(peer));
   DropOldestStrangers();

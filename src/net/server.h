@@ -10,6 +10,7 @@
 
 #include "base/codec.h"
 #include "net/connection.h"
+#include "net/lobby.h"
 
 namespace sheaf {
 
@@ -133,6 +134,7 @@ class Server {
   std::unique_ptr<Listener> listener_;
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
   size_t sweep_at_ = 0;
+  Lobby<Connection> lobby_;                                  // loop_ only
   std::map<uint64_t, std::weak_ptr<Connection>> strangers_;  // loop_ only; the oldest first
   uint64_t accepted_ = 0;                                    // loop_ only
 };
