@@ -13,6 +13,9 @@ constexpr std::chrono::microseconds kLongestDeadline = 1h;
 class Failure : public Answer {
  public:
   explicit Failure(Status status) : status_(std::move(status)) {}
+  Failure(const Failure&) = delete;
+  Failure& operator=(const Failure&) = delete;
+  virtual ~Failure() = default;
 
   const Status& status() const override { return status_; }
   uint64_t version() const override { return 0; }

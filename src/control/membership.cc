@@ -85,12 +85,15 @@ void RegisterRouters(Term& term, Catalog& catalog) {
   });
 }
 
-// New models get no more shards than some version or draft uses, so that no seats are kept just for them.
+// New models get no more shards than some model uses, so that no seats are kept just for them.
 void FitSeatsToPlans(Catalog& catalog) {
   uint32_t shards = catalog.versions.empty() ? catalog.shard_count : 0;
   for (const VersionRecord& version : catalog.versions)
     shards = std::max(shards, version.manifest.plan.shards);
   for (const DraftRecord& draft : catalog.drafts) shards = std::max(shards, draft.plan.shards);
+  // After a rollback, a model's next rebuild may be wider than any of its versions.
+  shards = std::max(shards, catalog.default_model.shard_count);
+  for (const auto& [name, model] : catalog.models) shards = std::max(shards, model.shard_count);
   catalog.shard_count = std::min(catalog.shard_count, shards);
   catalog.replicas.resize(shards, std::vector<std::string>(catalog.replica_count));
 }

@@ -32,7 +32,7 @@ class ModelsTest : public testing::Test, public TestCluster {
   ModelsTest() { EXPECT_THAT(Publish(Replace("first")), IsVersion(1)); }
 
   Result<Empty> Change(uint64_t number, VersionAction action, Uid attempt = {}) {
-    return Call<Empty>(kChangeVersion, ChangeVersion{number, action, attempt});
+    return Call<Empty>(kChangeVersion, ChangeVersion{number, action, {attempt}});
   }
 };
 

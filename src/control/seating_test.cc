@@ -127,5 +127,21 @@ TEST(Seating, SeatsThatOnlyADroppedModelUsedAreFreed) {
   EXPECT_THAT(cluster.Saved().replicas, SizeIs(1));
 }
 
+TEST(Seating, AModelKeepsTheSeatsThatItsNextRebuildWillUse) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("default")), IsVersion(1));
+  for (const char* name : {"x", "y", "z"}) cluster.AddNode(name);
+  for (BeginDraft request :
+       {TestCluster::Replace("good", {"a", "b"}), Replace("bad"), TestCluster::Rebalance("grow", 2),
+        TestCluster::Rollback("back", 2), Replace("part")}) {
+    request.model = "trial";
+    ASSERT_TRUE(cluster.Publish(request).ok());
+  }
+  ASSERT_TRUE(cluster.Publish(TestCluster::Rebalance("other", 1)).ok());
+  cluster.Run(15s);
+  for (const VersionRecord& version : cluster.Saved().versions) ASSERT_EQ(version.manifest.plan.shards, 1U);
+  EXPECT_THAT(cluster.Saved().replicas, SizeIs(2));
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -17,7 +17,7 @@ void Curator::Start() {
     if (cleans_up_) {
       for (const VersionRecord& version : versions) Act(version);
     } else if (simulator.Chance(kDropChance)) {
-      const DropModel drop{kModels.back(), /*force=*/true, Uid::New(simulator.random())};
+      const DropModel drop{kModels.back(), /*force=*/true, {Uid::New(simulator.random())}};
       world_.CallLeader(life_, kDropModel, Encode(drop), [&simulator](const Result<Bytes>& reply) {
         if (reply.ok()) simulator.Count("models dropped");
       });
