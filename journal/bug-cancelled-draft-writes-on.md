@@ -18,4 +18,5 @@ and one that ends too little is not final.
 
 **Cost.** None measured.
 
-At first each published key recorded its draft. That broke the bound on the catalog's growth in `test_publishing.py`.
+At first each published key recorded its draft. That broke the bound on the catalog's growth in `test_publishing.py`. So do the records
+of cancels while their list fills, so that test now fills it before it measures.

@@ -4,7 +4,8 @@
 
 **Cause.** Only the base of a sealing draft was kept.
 
-**Fix.** So is the version that a draft began on.
+**Fix.** So is the version that a draft began on, if it patches a table or names a base. At first every draft kept it, which made an idle
+rebuild hold a further copy of the rows on each node.
 
 **Test.** `Retention.AnOpenDraftKeepsItsBase`.
 

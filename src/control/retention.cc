@@ -28,7 +28,10 @@ std::set<uint64_t> KeepContents(const Catalog& catalog, uint32_t contents) {
     for (const Uid& needed : {draft.source, draft.base}) {
       if (const VersionRecord* version = catalog.FindVersion(needed)) kept.insert(version->manifest.number);
     }
-    if (catalog.FindVersion(draft.began_at) != nullptr) kept.insert(draft.began_at);
+    // A rebuild that names no base builds on nothing.
+    const bool patches = std::ranges::count(draft.tables, ChangeKind::kPatch, &DraftTable::change) > 0;
+    if ((patches || !draft.overtakes_deltas) && catalog.FindVersion(draft.began_at) != nullptr)
+      kept.insert(draft.began_at);
   }
   return kept;
 }

@@ -28,8 +28,11 @@ TEST(Retention, APublishThatChangesNoRowLeavesTheWayBack) {
 TEST(Retention, AnOpenDraftKeepsItsBase) {
   TestCluster cluster(1);
   ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
-  const DraftRef open = *cluster.Write(TestCluster::Replace("open"));
-  for (int i = 2; i <= 4; ++i)
+  const DraftRef open =
+      *cluster.Write({.key = "open", .tables = {{.name = "a", .change = ChangeKind::kPatch}}});
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("2", {"b"})), IsVersion(2));
+  ASSERT_TRUE(cluster.Write(TestCluster::Replace("builds on nothing", {"c"})).ok());
+  for (int i = 3; i <= 4; ++i)
     ASSERT_THAT(cluster.Publish(TestCluster::Replace(Cat(i), {"b"})), IsVersion(i));
   cluster.Run(15s);
   EXPECT_THAT(cluster.Retained(), ElementsAre(1, 3, 4));
