@@ -379,7 +379,8 @@ Status Publication::Propose(DraftRecord& draft) {
 void Publication::Publish(DraftRecord& draft) {
   Catalog& catalog = term_.catalog;
   ModelRecord& model = catalog.EditModel(draft.model);
-  model.serial = draft.candidate->manifest.model_serial;
+  const uint32_t serial = draft.candidate->manifest.model_serial;
+  if (std::exchange(model.serial, serial) != serial) model.first = draft.candidate->manifest.number;
   if (draft.hold) {
     draft.candidate->lanes = draft.lanes;
     draft.candidate->traffic = draft.traffic;

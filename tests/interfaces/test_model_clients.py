@@ -123,6 +123,19 @@ def test_rights_cover_the_models_that_a_certificate_names(cluster: Cluster, tmp_
         assert [(m.name, m.version, dict(m.meta)) for m in listed.models] == [("ads-1", own, {"dense": "d"})]
 
 
+def test_a_floor_from_a_dropped_model_is_not_met_by_the_next_of_its_name(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    old = sheaf.publish(cluster, rows(1), model="remade")
+    run(SHEAF, "drop-model", "--cluster", cluster.folder, "--force", "remade")
+    new = sheaf.publish(cluster, rows(2), model="remade")
+    caller = Caller(cluster, load_messages(tmp_path), cluster.certificate("admin"))
+    with caller.channel:
+        for floor in (0, new):
+            assert caller.lookup(("t", [1]), min_version=floor, model="remade").version == new
+        assert caller.failure(("t", [1]), min_version=old, model="remade").startswith("NOT_FOUND")
+
+
 def test_a_c_program_reads_a_models_metadata(cluster: Cluster, tmp_path: Path) -> None:
     version = sheaf.publish(cluster, rows(8), model="from-c", meta={"dense": "weights.pt"})
     (tmp_path / "main.c").write_text(r"""
