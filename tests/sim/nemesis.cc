@@ -343,8 +343,8 @@ void Nemesis::StrandTheStale() {
   });
 }
 
-// Some nodes miss a few saves. Then they and a node whose disk goes back to before those are all that a
-// leader hears, and etcd is empty.
+// Half of the witnesses miss a few saves. Then they and a node whose disk goes back to before those are all
+// that a leader hears, and etcd is empty.
 void Nemesis::OutvoteWithOldDisk() {
   // Spares that have never heard of the cluster could fill every seat, and found another.
   const auto is_blank = [](const auto& node) { return node->CatalogOnDisk().stamp.published == 0; };
@@ -353,16 +353,20 @@ void Nemesis::OutvoteWithOldDisk() {
   backup->CopyFrom(only_victim_->disk());
   std::vector<SimNode*> stale;
   std::vector<SimNode*> others;
+  const std::vector<WitnessId>& witnesses = world_.checker.newest().witnesses;
   for (const auto& node : world_.nodes) {
-    if (node.get() != only_victim_) (simulator_.Chance(kStaleShare) ? stale : others).push_back(node.get());
+    const bool is_witness = std::ranges::count(witnesses, node->name(), &WitnessId::name) > 0;
+    if (node.get() != only_victim_)
+      (is_witness && stale.size() < witnesses.size() / 2 ? stale : others).push_back(node.get());
   }
   for (SimNode* node : stale) node->Kill(false);
-  simulator_.After(life_, simulator_.Between(0ms, kLongOutage), [=, this] {
+  simulator_.After(life_, kShortOutage + Outage(), [=, this] {
     if (only_victim_ != stranger_ && StopVictim() != nullptr) {
+      simulator_.Count("old disks beside an erased etcd");
       only_victim_->disk().CopyFrom(*backup);
       for (SimNode* node : others) {
         node->Kill(false);
-        simulator_.After(life_, kShortOutage + Outage(), [node] { node->Start(); });
+        simulator_.After(life_, (2 * kShortOutage) + Outage(), [node] { node->Start(); });
       }
       KillController();
       LoseEtcd();
