@@ -8,5 +8,6 @@
 that no live node knows is given up. Going back to the returning history by itself was considered, but helps only until the next publish.
 
 **Test.** `Recovery.WithoutEtcdASeedThatTheCatalogLacksMustReportOrBeNamed`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** A seed that is gone, or is spelled otherwise than its node advertises, must be named as well. Seeds that are as old as the catalog show nothing.

@@ -7,5 +7,6 @@
 **Fix.** `CheckRecovery` runs before any step. Beside a loss, the higher of the two numbers holds.
 
 **Test.** `Recovery.ARefusedArgumentAcceptsNoLossAndALowNextVersionIsNoError`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** None.

@@ -7,5 +7,6 @@
 **Fix.** It refuses commands until every seat has a live node, none of which knows a cluster. Until then `models` and `versions` fail, where they said that nothing was published.
 
 **Test.** `Recovery.ALeaderThatHasHeardNoNodeConfirmsNothing`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** Those settings cannot be made before the nodes run.

@@ -8,5 +8,6 @@
 the history's nodes report.
 
 **Test.** `Recovery.ASpareOfTheAbandonedHistoryDisplacesNothingAndCanDiscardItsCopies`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** None.

@@ -7,5 +7,6 @@
 **Fix.** Every router, and every holder of the model, must be up, and have run for a minute or since the model was made. Servers report their uptime.
 
 **Test.** `ModelsTest.ADropNeedsTheWordOfEveryServerThatMayHaveServedTheModel`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** While such a server is down, and for a minute after, a drop needs `--force`.

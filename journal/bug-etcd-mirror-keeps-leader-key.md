@@ -5,5 +5,6 @@
 **Fix.** A candidate replaces a leader key that has no lease, on the condition that it is unchanged. Controllers' notes without a lease are ignored too.
 
 **Test.** `CatalogStore.AMirrorsLeaderKeyAndNotesHaveNoLeaseAndAreIgnored`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** None.

@@ -7,3 +7,4 @@
 **Fix.** See [Keeping commands in order](ordering-commands.md).
 
 **Test.** `Commands.ALateCopyUndoesNothingWhetherOrNotItsRepeatArrived`, `OnlyTheSameSubjectOvertakes`.
+Seen to fail in a build with the fixes taken out.

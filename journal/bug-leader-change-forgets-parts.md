@@ -9,5 +9,6 @@
 **What failed.** At first a note was merged only into a catalog with its own stamp. The test lost the stand-in all the same; merging into any newer catalog mended that.
 
 **Test.** `RepairNote.ANewLeaderKeepsBothItsHoldersAndTheFinishedParts`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** A very stale note can list a released or forgotten node again.

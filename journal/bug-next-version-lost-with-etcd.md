@@ -7,5 +7,6 @@
 **Fix.** A command founds the cluster too, unless it only concerns nodes.
 
 **Test.** `Recovery.ANewClustersNextVersionOutlastsEtcd`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** The seats are fixed from then on.

@@ -8,5 +8,6 @@
 from a forfeited history, and must give way. `--next-version` always records a branch, with the serials that it skips and the epoch to reach, in one save.
 
 **Test.** `Recovery.ASpareOfTheAbandonedHistoryDisplacesNothingAndCanDiscardItsCopies`, `ABackupOfEtcdFromAForfeitedHistoryGivesWay`.
+The first failed in a build with the fixes taken out; the second guards the exception.
 
 **Cost.** A field in the catalog. If etcd is lost before the leader has met the spare, the higher ballot still wins.

@@ -7,3 +7,4 @@
 **Fix.** Every command is a save: see [Keeping commands in order](ordering-commands.md).
 
 **Test.** `Commands.ADeposedLeaderConfirmsNothingThoughItSeesNoChange`.
+Seen to fail in a build with the fixes taken out.

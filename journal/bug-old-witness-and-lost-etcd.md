@@ -13,6 +13,7 @@ which it cannot tell from a published one. Nothing can tell such nodes from a ne
 
 **Test.** `Rebuild.WithEtcdErasedAnOldDiskAndAStaleNodeDoNotOutvoteAnAbsentWitness`, `NorDoTheyWithABackupOfEtcdThatIsOlderThanBoth`, `NorAWitnessThatIsUpAndCannotShowWhatItKnows`, and the simulation's seeds from 2,000,000.
 `AVersionThatOnlyAnAbsentNodeKnowsToBePublishedIsPublishedAgainAsItWas` now takes away a node that is no witness.
+The three new tests failed in a build with the fixes taken out. At first no seed did, so the fault now picks half of the witnesses, and 11 of 150 fail without the rule.
 
 **Cost.** With etcd lost, one dead witness stops publishing until its loss is accepted. Lookups and repairs go on.
 

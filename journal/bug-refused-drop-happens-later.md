@@ -7,3 +7,4 @@
 **Fix.** Such a command now ends in `unknown_outcome`: see [Keeping commands in order](ordering-commands.md).
 
 **Test.** `Commands.OneThatMayYetBeSavedIsNotToldThatNothingHappened`, `ControlClientTest.ACommandIsRefusedOnlyIfNoTryCanHaveBeenAccepted`.
+Seen to fail in a build with the fixes taken out.

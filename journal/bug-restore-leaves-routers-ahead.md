@@ -7,5 +7,6 @@
 **Fix.** A restore or an accepted loss marks every number below the next as published and gone. A draft that already has a lower number is aborted; at first it was left, and could publish below the number given.
 
 **Test.** `Recovery.AfterARestoreTheViewOutranksThoseOfTheLostHistory`, `ADraftThatHasALowerNumberIsNotPublishedAfterTheNextVersionIsSet`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** A skipped number is called retired, though it may never have existed. The first version afterwards does not wait for large caches.

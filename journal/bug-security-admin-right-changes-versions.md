@@ -7,5 +7,6 @@
 **Fix.** They need `publish`, and a rebalance needs both, as the manual says.
 
 **Test.** `RightsTest.TheAdminRightAloneChangesNoVersionOrDraft`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** None.

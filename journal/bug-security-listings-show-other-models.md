@@ -8,5 +8,6 @@
 `clients` finds the servers through a model that the certificate covers.
 
 **Test.** `RightsTest.ClientsWorksForAnyModelAndHidesOthersErrors`, `Commands.SafeToStopNamesNoOtherModelsKey`, `SecuredTest.TheMetricsOfTablesNeedRightsToAllModels`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** A team sees the text of its other callers' errors only with a certificate for all models, since a server does not know which model an error concerns.

@@ -7,5 +7,6 @@
 **Fix.** `keep-versions --set`, `limit`, `drain`, `undrain`, `forget` and `recover` with a flag need rights to all models.
 
 **Test.** `Commands.ThoseOnTheWholeClusterNeedRightsToAllModels`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** Such administrators lose those commands.

@@ -7,5 +7,6 @@
 **Fix.** That floor counts only witnesses that have a seat. So silent spares leave too, by the usual two saves.
 
 **Test.** `Witnesses.TheSparesThatAShrinkLeavesAreAMinorityAndCanBeStopped`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** None.

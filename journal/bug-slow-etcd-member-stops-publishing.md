@@ -7,5 +7,6 @@
 **Fix.** A call's first try is twice as long as recent answers took, up to 1.5 s. Renewals begin as soon as the lease is granted.
 
 **Test.** `Leadership.RenewsItsLeaseWhileTheElectionLasts`. The timeout was checked only against a real etcd behind a delay.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** Just after slow answers, a paused member takes longer to leave, which can cost an election.

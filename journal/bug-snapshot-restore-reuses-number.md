@@ -10,6 +10,7 @@ A floor is no evidence, since a lookup may wait for the next version. Any reader
 **What failed.** At first the leader skipped at once. An existing test showed that a running router would then have the operator's lower `--next-version` refused.
 
 **Test.** `Recovery.ANumberThatARouterHasSeenIsNotGivenAgain`, `HelloTest.WhatCallersHaveSeenCountsOnlyWithinOneFounding`.
+The first failed in a build with the fixes taken out.
 
 **What is left.** If no reader or router outlives the restore, or none is heard before the publish, every byte that the cluster can see is as it was at the snapshot. Only the operator can tell it.
 `test_unseen_restores.py` shows it, and is expected to fail.

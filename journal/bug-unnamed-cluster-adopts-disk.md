@@ -8,6 +8,7 @@
 It gives no view, and the leader does not take its catalog. Requiring a name was rejected: a wiped node of a running unnamed cluster could no longer come back unaided.
 
 **Test.** `RecoveryTest.ANewClusterWithNoNameLeavesADiskFromOtherAddressesAlone`.
+Seen to fail in a build with the fixes taken out.
 
 **Cost.** The lone survivor of an unnamed cluster that has moved altogether, and lost etcd, needs a name in its configuration.
 

@@ -12,6 +12,7 @@
 #include "cli/commands/survey.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
+#include "protocol/control_client.h"
 #include "config/cluster_config.h"
 
 namespace sheaf {
@@ -218,6 +219,7 @@ Status RunStatus(const StatusFlags& flags) {
 
 Status RunVersions(const ClusterFlags& flags) {
   SHEAF_ASSIGN(ClusterStatus status, SurveyCluster(flags.cluster, flags.model));
+  SHEAF_TRY(CheckKnowsVersions(status));
   if (flags.model != kDefaultModelName &&
       std::ranges::count(status.models, flags.model, &ModelStatus::name) == 0)
     return NoSuchModel(flags.model);
