@@ -8,6 +8,8 @@
 Sheaf's port and for gRPC's. The HTTP port had a bound already. Refusing the newest instead would have shut the reader out as before. The scrub's part is in
 [the entry on descriptors](bug-descriptor-shortage-counted-as-damage.md).
 
-**Test.** `Lobby.AServerHangsUpOnASilentCallerOnceManyMoreHaveCome`, `Lobby.ClosesTheOldestThatHaveNotOpenedAndNoOthers`.
+**Test.** `test_idle_sockets_do_not_keep_a_new_reader_out`, `Lobby.AServerHangsUpOnASilentCallerOnceManyMoreHaveCome`, `Lobby.ClosesTheOldestThatHaveNotOpenedAndNoOthers`.
+
+**On the way.** A first fix counted such connections inside the server, and so left the gRPC port out.
 
 **Cost.** Under a low limit, some of a very large burst of honest callers have to dial again. Callers with a certificate are still not counted.

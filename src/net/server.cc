@@ -1,7 +1,5 @@
 #include "net/server.h"
 
-#include <sys/resource.h>
-
 #include <map>
 #include <sstream>
 
@@ -13,8 +11,6 @@
 
 namespace sheaf {
 namespace {
-
-constexpr rlim_t kDescriptorsPerStranger = 4;
 
 Callers::Who WhoIs(const Connection& connection, const Hello& hello) {
   const bool is_server = hello.role != Role::kClient;
@@ -185,7 +181,6 @@ void Server::OnAccept(Fd socket) {
       .on_frame = [this](Connection& connection, Frame frame) { Dispatch(connection, std::move(frame)); },
       .on_close =
           [this, peer](const Status& why) {
-            ForgetStranger(*peer);
             if (why.code() == Code::kUnavailable) return;
             const std::shared_ptr<Connection> dropped = peer->connection.lock();
             LogWarning("dropped a caller at ", dropped->peer_host(), ": ", why);
@@ -197,32 +192,13 @@ void Server::OnAccept(Fd socket) {
             callers_->NoteRefusedConnection(WhoIs(*peer->connection.lock(), refusal.peer),
                                             {Code::kPermissionDenied, refusal.why});
           },
-      .choose_loop =
-          [this, peer](uint16_t type) {
-            ForgetStranger(*peer);
-            return peer->loop = ChooseLoop(type);
-          },
+      .choose_loop = [this, peer](uint16_t type) { return peer->loop = ChooseLoop(type); },
       .budget = budget_};
   const auto accepted = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));
   if (!accepted.ok()) return LogWarning("dropped a caller: ", accepted.status());
   peer->connection = *accepted;
   lobby_.Add(peer->connection);
-  strangers_.emplace(peer->stranger.emplace(++accepted_), *accepted);
   peers_.push_back(std::move(peer));
-  DropOldestStrangers();
-}
-
-void Server::DropOldestStrangers() {
-  rlimit descriptors{};
-  if (getrlimit(RLIMIT_NOFILE, &descriptors) != 0) return;
-  while (strangers_.size() > std::max<rlim_t>(descriptors.rlim_cur / kDescriptorsPerStranger, 1)) {
-    if (const auto oldest = strangers_.extract(strangers_.begin()).mapped().lock()) oldest->Close();
-  }
-}
-
-// After its hello, this may be called on another loop, and does nothing.
-void Server::ForgetStranger(Peer& peer) {
-  if (peer.stranger) strangers_.erase(*std::exchange(peer.stranger, std::nullopt));
 }
 
 EventLoop* Server::ChooseLoop(uint16_t type) {

@@ -2,9 +2,7 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -116,13 +114,10 @@ class Server {
   struct Peer {
     std::weak_ptr<Connection> connection;
     EventLoop* loop = nullptr;
-    std::optional<uint64_t> stranger;  // its key in strangers_, until its hello has come
   };
 
   void AddCallerRoutes();
   void OnAccept(Fd socket);
-  void DropOldestStrangers();
-  void ForgetStranger(Peer& peer);
   EventLoop* ChooseLoop(uint16_t type);
   void Dispatch(Connection& connection, Frame frame);
 
@@ -134,9 +129,7 @@ class Server {
   std::unique_ptr<Listener> listener_;
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
   size_t sweep_at_ = 0;
-  Lobby<Connection> lobby_;                                  // loop_ only
-  std::map<uint64_t, std::weak_ptr<Connection>> strangers_;  // loop_ only; the oldest first
-  uint64_t accepted_ = 0;                                    // loop_ only
+  Lobby<Connection> lobby_;  // loop_ only
 };
 
 }  // namespace sheaf
