@@ -8,5 +8,6 @@
 
 **Test.** `test_a_floor_from_a_dropped_model_is_not_met_by_the_next_of_its_name`.
 
-**Cost.** An appended field in each. A gRPC caller of a named model must start from `min_version` 0, as the manual says, and not from 1. A caller that sends no floor, and a model that an earlier
-release first published, are not covered.
+**Cost.** An appended field in each. A gRPC caller of a named model must start from `min_version` 0, as the manual says, and not from 1. A new connection that sends no floor, and a model that an earlier
+release first published, are not covered. Nor is a connection that has already read the new model, since its own floor is then the higher. The first form of the test met that, and
+was landed failing for a few minutes.

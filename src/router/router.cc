@@ -32,7 +32,7 @@ Status CheckFloor(const ServedModel& model, uint64_t floor) {
   if (!view) return {Code::kUnavailable, "the router has yet to learn of that model"};
   if (floor >= view->first || std::ranges::binary_search(view->others, floor)) return {};
   return Error(Code::kNotFound, "version ", floor, " is from before the model ", model.name,
-               ": if one of that name was dropped, start again with min_version 0 to read the new one");
+               ": if one of that name was dropped, connect again with min_version 0 to read the new one");
 }
 
 }  // namespace

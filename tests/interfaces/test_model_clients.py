@@ -131,9 +131,9 @@ def test_a_floor_from_a_dropped_model_is_not_met_by_the_next_of_its_name(
     new = sheaf.publish(cluster, rows(2), model="remade")
     caller = Caller(cluster, load_messages(tmp_path), cluster.certificate("admin"))
     with caller.channel:
+        assert caller.failure(("t", [1]), min_version=old, model="remade").startswith("NOT_FOUND")
         for floor in (0, new):
             assert caller.lookup(("t", [1]), min_version=floor, model="remade").version == new
-        assert caller.failure(("t", [1]), min_version=old, model="remade").startswith("NOT_FOUND")
 
 
 def test_a_c_program_reads_a_models_metadata(cluster: Cluster, tmp_path: Path) -> None:
