@@ -81,6 +81,17 @@ def test_publishers_of_different_tables_neither_block_nor_overwrite_each_other(c
     cluster.assert_serves(3, slow | quick)
 
 
+@pytest.mark.xfail(strict=True, reason="the command knows a draft only by its key")
+def test_a_cancelled_jobs_command_cannot_write_into_the_rerun(cluster: Cluster) -> None:
+    begin = ("draft begin", "--key", "job", "--parts", 1, "t=4,float32")
+    cluster.ask(*begin).json()
+    late_rank = ("draft write", "--key", "job", "--part", 0, cluster.folder({"t": new_rows(range(10))}))
+    cluster.ask("draft cancel", "--key", "job").json()
+    cluster.ask(*begin).json()
+
+    assert cluster.ask(*late_rank).code == "cancelled"
+
+
 def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> None:
     cluster = unstarted
     cluster.up("--shards", 1, "--routers", 1)
