@@ -85,7 +85,7 @@ class Leader::Impl {
     proof_.Tick();
     if (MayEdit()) {
       if (now >= upkeep_at_) Upkeep();
-      SkipSeenNumbers();
+      if (!term_.catalog.drafts.empty()) SkipSeenNumbers();
       publication_->Tick();
       if (!term_.catalog.drafts.empty()) MaintainHolders(term_);
       SaveEdits();
@@ -336,15 +336,14 @@ class Leader::Impl {
 
   // Until the founding is settled, the number may be another cluster's.
   void NoteSeen(uint64_t version) {
-    if (!founding().empty() && IsYetToBeGiven(*term_.in_force, version))
+    if (!founding().empty() && version <= kHighestNextVersion)
       seen_by_readers_ = std::max(seen_by_readers_, version);
   }
 
-  // Anyone who may read can claim a number. So a claim only leaves a gap, and only once in a term. Until
-  // a draft needs a number, an administrator may still choose one.
+  // Only for a draft, since until then an administrator may still choose the number. Anyone who may read can
+  // claim a version, so a claim counts only once in a term.
   void SkipSeenNumbers() {
-    if (term_.catalog.drafts.empty()) return;
-    if (!IsYetToBeGiven(term_.catalog, seen_by_readers_) || std::exchange(has_skipped_seen_, true)) return;
+    if (seen_by_readers_ < term_.catalog.next_number || std::exchange(has_skipped_seen_, true)) return;
     SkipPast(term_, seen_by_readers_);
     upkeep_unsaved_ = true;
   }
@@ -368,6 +367,7 @@ class Leader::Impl {
   Status OnBegin(BeginDraft request, const Reply& reply) {
     SHEAF_TRY(scope_.Check(request.model));
     if (term_.catalog.stamp.cluster.empty()) Upkeep();
+    if (!request.dry_run) SkipSeenNumbers();
     const Result<std::optional<DraftStatus>> begun = publication_->Begin(request);
     if (!begun.ok()) return AnswerOnceSaved(begun.status(), reply);
     if (*begun) return AnswerOnceSaved(Encode(**begun), reply);

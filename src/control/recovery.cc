@@ -8,7 +8,8 @@
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kHighestNextVersion = uint64_t{1} << 53;  // JSON readers keep numbers exact up to here
+// Beyond any accepted loss, and yet so little that false claims cannot use up the numbers.
+constexpr uint64_t kFarthestBelieved = uint64_t{1} << 38;
 
 bool IsOfHistory(const Outsiders::Node& node, const std::string& id) {
   return node.refusal.code() == kOtherHistory && HistoryId(node.stamp.ballot()) == id;
@@ -21,6 +22,18 @@ Status CheckHistory(const Catalog& catalog, const Outsiders& outsiders, const st
       std::ranges::any_of(catalog.discarded_histories, had_it))
     return {};
   return Error(Code::kNotFound, "no running node has another history named ", id);
+}
+
+void GoOnAfterRestore(Term& term, uint64_t next_number) {
+  Catalog& catalog = term.catalog;
+  for (const DraftRecord& draft : std::vector(catalog.drafts)) {
+    if (draft.proposed_in == 0) continue;
+    AbortDraft(term, catalog, draft,
+               {Code::kUnknownOutcome,
+                "the cluster was restored, and the lost history may have published this draft"});
+  }
+  BranchOff(catalog, term.saved->stamp, term.ballot, next_number);
+  catalog.least_epoch = term.ballot.epoch + kSkippedAtLoss;
 }
 
 }  // namespace
@@ -69,25 +82,16 @@ void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& reques
   if (catalog.stamp.cluster.empty()) {
     catalog.resumed_at = catalog.next_number = *request.next_version;
   } else {
-    for (const DraftRecord& draft : std::vector(catalog.drafts)) {
-      if (draft.proposed_in == 0) continue;
-      AbortDraft(term, catalog, draft,
-                 {Code::kUnknownOutcome,
-                  "the cluster was restored, and the lost history may have published this draft"});
-    }
-    BranchOff(catalog, term.saved->stamp, term.ballot, *request.next_version);
-    catalog.least_epoch = term.ballot.epoch + kSkippedAtLoss;
+    GoOnAfterRestore(term, *request.next_version);
   }
   RecordEvent(term, catalog,
               {.action = "recover", .detail = Cat("the next version is ", catalog.next_number)});
 }
 
-bool IsYetToBeGiven(const Catalog& catalog, uint64_t number) {
-  return number >= catalog.next_number && number - catalog.next_number < kSkippedAtLoss;
-}
-
 void SkipPast(Term& term, uint64_t seen) {
-  term.catalog.next_number += kSkippedAtLoss;
+  const uint64_t next = term.catalog.next_number;
+  const uint64_t past = std::min(seen, next + kFarthestBelieved) + kSkippedAtLoss;
+  GoOnAfterRestore(term, std::max(next, std::min(past, kHighestNextVersion)));
   RecordEvent(term, term.catalog,
               {.action = "recover",
                .detail = Cat("a reader has seen version ", seen, ", which is lost; the next version is ",

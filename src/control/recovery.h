@@ -7,6 +7,9 @@
 
 namespace sheaf {
 
+inline constexpr uint64_t kHighestNextVersion = uint64_t{1}
+                                                << 53;  // JSON readers keep numbers exact up to here
+
 // kConflict unless a blank term.catalog has a live node in every seat.
 Status CheckFounding(const Term& term);
 
@@ -20,11 +23,8 @@ Status CheckRecovery(const Catalog& catalog, const Outsiders& outsiders, const R
 // Edits term.catalog for those two, once CheckRecovery has passed.
 void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& request);
 
-// Whether the catalog would give this number within its next kSkippedAtLoss. If a reader has seen it all the
-// same, every disk has gone back in time.
-bool IsYetToBeGiven(const Catalog& catalog, uint64_t number);
-
-// Edits term.catalog to skip far past such a number, since other readers may have seen higher ones.
+// A reader has seen a version that term.catalog has yet to make, so every disk has gone back in time. This
+// does what an administrator would, and goes on far past it, since other readers may have seen higher ones.
 void SkipPast(Term& term, uint64_t seen);
 
 }  // namespace sheaf

@@ -178,6 +178,24 @@ TEST_F(Recovery, ADraftThatHasALowerNumberIsNotPublishedAfterTheNextVersionIsSet
   EXPECT_THAT(Publish(Replace("two")), IsVersion(100));
 }
 
+TEST_F(Recovery, AReadersFarNumberIsSkippedTooAndADeltaThenNeedsItsBase) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  nodes["s0r0"].vitals.seen_by_readers = 5'000'003;
+  Run(1s);
+  const BeginDraft delta{.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
+  EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "rows that were lost"));
+  EXPECT_THAT(Publish(Replace("whole")), IsVersion(6'000'003));
+}
+
+TEST_F(Recovery, AFalseClaimCannotUseUpTheNumbers) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  nodes["s0r0"].vitals.seen_by_readers = uint64_t{1} << 52;
+  Run(1s);
+  const uint64_t second = *Publish(Replace("two"));
+  EXPECT_LT(second, uint64_t{1} << 39);
+  EXPECT_THAT(Publish(Replace("three")), IsVersion(second + 1));
+}
+
 TEST_F(Recovery, ANumberThatARouterHasSeenIsNotGivenAgain) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   Run(1s);
