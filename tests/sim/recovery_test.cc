@@ -334,6 +334,25 @@ TEST_P(RecoveryTest, ANewClusterWithNoNameLeavesADiskFromOtherAddressesAlone) {
   EXPECT_TRUE(Node("node1").agent().catalog().stamp.cluster.empty());
 }
 
+TEST_P(RecoveryTest, AReplacedNodeThatReturnsWithTheLastCopyServesItAndRefillsTheShard) {
+  Found({.shards = 4, .replicas = 3, .spares = 1, .zones = 3});
+  const Uid version = world_->checker.newest().Current()->manifest.identity;
+  const std::string replaced = Seated(3)[0];
+  Kill({replaced});
+  Wait();
+  ASSERT_THAT(world_->checker.newest().Current()->released[3], ElementsAre(replaced));
+  const Names lost = Seated(3);
+  for (const std::string& name : lost) Destroy(name);
+  Wait();
+  Start({replaced});
+  Wait();
+  EXPECT_TRUE(Node(replaced).Serves({version, 3}));
+  EXPECT_EQ(GetStatus().unavailable, 0);
+  Start(lost);
+  Wait();
+  EXPECT_EQ(GetStatus().under_replicated, 0);
+}
+
 TEST_P(RecoveryTest, ABlankNodeTakesNoForeignSeedsCatalog) {
   Found({.shards = 1, .replicas = 3, .cluster_name = ""});
   const Names seated = Seated(0);
