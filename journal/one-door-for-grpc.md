@@ -23,6 +23,7 @@ The first three were judged from the testers' reports and from the library's int
 - **Order.** It had seemed that no server could keep replies in order. One that owns the stream can: a connection has a floor for each model, a lookup that ends
   below it is repeated, and a newer answer is sent only once the older ones have left whole. What a caller's threads then do, and calls to several routers, remain
   the caller's to compare. If the cluster loses the connection's floor in a restore, one call fails and the floor is dropped, since that caller never asked for it.
+  At first every lookup was given the connection's floor. That hid the caller's own from the router, which refuses another model's, so now only a repeat has it.
 - **Certificates.** A connection keeps its caller's certificate, and verifies it again whenever the keys change. The root need no longer be in `tls_ca`.
 
 ## Costs

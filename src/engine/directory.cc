@@ -249,7 +249,8 @@ void Directory::AskSeveral() {
   if (!is_bound() && is_first_round && usual_source_ == Source::kRouter)
     ask_some(config_.seeds, kRouterPanelSize);
   if (in_trouble || asking_.empty()) ask_some(Candidates(true), kPanelSize);
-  if (in_trouble && in_router_) ask_some(config_.controllers, kPanelSize);
+  // Thousands of running clients must not all turn to the controllers.
+  if (in_trouble && (in_router_ || !view_)) ask_some(config_.controllers, kPanelSize);
 }
 
 void Directory::AskNextNodes() {

@@ -1,6 +1,7 @@
 #include "grpc/connection.h"
 
 #include <nghttp2/nghttp2.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -150,6 +151,11 @@ struct GrpcConnection::Callbacks {
   }
 
   static Status NewSession(GrpcConnection& self) {
+    nghttp2_option* options = nullptr;
+    SHEAF_TRY(Checked(nghttp2_option_new(&options)));
+    const std::unique_ptr<nghttp2_option, decltype(&nghttp2_option_del)> owner(options, nghttp2_option_del);
+    // Each hedge and missed deadline resets a stream. The holdings bound what cancelled calls can cost.
+    nghttp2_option_set_stream_reset_rate_limit(options, UINT32_MAX, UINT32_MAX);
     nghttp2_session_callbacks* table = nullptr;
     SHEAF_TRY(Checked(nghttp2_session_callbacks_new(&table)));
     nghttp2_session_callbacks_set_on_begin_headers_callback(table, OnBeginHeaders);
@@ -158,7 +164,7 @@ struct GrpcConnection::Callbacks {
     nghttp2_session_callbacks_set_on_data_chunk_recv_callback(table, OnData);
     nghttp2_session_callbacks_set_on_frame_send_callback(table, OnSent);
     nghttp2_session_callbacks_set_on_stream_close_callback(table, OnStreamClosed);
-    const int made = nghttp2_session_server_new(&self.session_, table, &self);
+    const int made = nghttp2_session_server_new2(&self.session_, table, &self, options);
     nghttp2_session_callbacks_del(table);
     return Checked(made);
   }
@@ -189,10 +195,14 @@ GrpcConnection::~GrpcConnection() { nghttp2_session_del(session_); }
 
 void GrpcConnection::Drain() {
   if (session_ == nullptr) return Close();
-  if (std::exchange(draining_, true)) return;
-  nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session_),
-                        NGHTTP2_NO_ERROR, nullptr, 0);
+  GoAwayAfter(nghttp2_session_get_last_proc_stream_id(session_));
   Transmit();
+}
+
+void GrpcConnection::GoAwayAfter(int32_t last_call) {
+  if (last_call >= last_call_) return;
+  last_call_ = last_call;
+  nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE, last_call, NGHTTP2_NO_ERROR, nullptr, 0);
 }
 
 void GrpcConnection::Close() {
@@ -218,6 +228,7 @@ void GrpcConnection::OnEvents(uint32_t events) {
 }
 
 Status GrpcConnection::Take(std::string_view bytes) {
+  if (lingering_) return {};
   if (session_ == nullptr) SHEAF_TRY(StartSession());
   return Checked(
       nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
@@ -236,13 +247,22 @@ Status GrpcConnection::StartSession() {
 }
 
 void GrpcConnection::Transmit() {
-  if (closed_) return;
+  if (closed_ || lingering_) return;
   if (!UnlessOutOfMemory([&] { return WriteSome(); }).ok()) return Close();
   const bool has_more =
       pipe_.has_unsent() || (session_ != nullptr && nghttp2_session_want_write(session_) != 0);
-  if (!has_more && session_ != nullptr && nghttp2_session_want_read(session_) == 0) return Close();
+  if (!has_more && session_ != nullptr && nghttp2_session_want_read(session_) == 0) Linger();
   const uint32_t wanted = has_more ? EPOLLIN | EPOLLOUT : EPOLLIN;
   if (std::exchange(events_, wanted) != wanted) loop_.ChangeEvents(pipe_.socket().get(), wanted, *this);
+}
+
+// The last replies may still be in the kernel. If the socket were closed, the caller's next frame would draw
+// a reset, which discards them.
+void GrpcConnection::Linger() {
+  lingering_ = true;
+  shutdown(pipe_.socket().get(), SHUT_WR);
+  loop_.Cancel(timer_);
+  timer_ = loop_.After(kLongestStall, [this] { Close(); });
 }
 
 void GrpcConnection::TransmitSoon() {
@@ -311,11 +331,15 @@ void GrpcConnection::OnNewStream(int32_t id) {
 }
 
 void GrpcConnection::OnHeaders(Stream& stream) {
+  if (stream.call.id() > last_call_) return;  // The caller is about to hear that it was not taken.
   const auto method = setting_.methods.find(stream.path);
   if (method == setting_.methods.end())
     return Finish(stream, GrpcCode::kUnimplemented, Cat("there is no method ", stream.path));
   stream.method = &method->second;
   const Status admitted = gate_.Admit(stream.method->rights, stream.call.caller_.grant);
+  // Dialling again would bring the caller's new certificate. Its library repeats a call that was not taken.
+  if (gate_.is_disowned()) return GoAwayAfter(std::max(stream.call.id() - 2, 0));
+  if (gate_.is_expiring()) GoAwayAfter(stream.call.id());
   if (!admitted.ok()) return Refuse(stream, admitted);
   stream.reader.emplace(stream.method->max_request_bytes);
 }

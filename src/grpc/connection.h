@@ -67,6 +67,8 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   void OnEvents(uint32_t events) override;
   Status Take(std::string_view bytes);
   Status StartSession();
+  void GoAwayAfter(int32_t last_call);
+  void Linger();
   void Transmit();
   // Never within a method's call, which could then re-enter nghttp2, or lose its stream.
   void TransmitSoon();
@@ -99,7 +101,8 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   bool watches_for_stall_ = false;
   Time last_progress_;
   bool transmits_soon_ = false;
-  bool draining_ = false;
+  int32_t last_call_ = INT32_MAX;  // that will be taken
+  bool lingering_ = false;
   bool closed_ = false;
 };
 

@@ -4,6 +4,11 @@
 #include "net/keyring.h"
 
 namespace sheaf {
+namespace {
+
+constexpr int64_t kNoticeS = 10;
+
+}  // namespace
 
 Status GrpcGate::Admit(Rights rights, Grant& grant) {
   const std::shared_ptr<const Keys> keys = security_.keys();
@@ -13,6 +18,13 @@ Status GrpcGate::Admit(Rights rights, Grant& grant) {
     verdict_ = security_.VerifyClient(certificate_);
     judged_by_ = keys;
     judged_at_change_ = change;
+    if (verdict_.ok()) last_genuine_ = *verdict_;
+  }
+  if (last_genuine_) {
+    const int64_t notice_unix_s = last_genuine_->expires_unix_s - kNoticeS;
+    disowned_ = !verdict_.ok() && !keys->Trusts(*last_genuine_);
+    expiring_ =
+        time(nullptr) >= (began_unix_s_ < notice_unix_s ? notice_unix_s : last_genuine_->expires_unix_s);
   }
   if (!verdict_.ok()) return verdict_.status().Within("the caller's certificate");
   grant = *verdict_;

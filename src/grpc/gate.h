@@ -1,7 +1,9 @@
 // Judges a gRPC connection's certificate anew for each call, by the authorities in force.
 #pragma once
 
+#include <ctime>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "net/security.h"
@@ -16,6 +18,10 @@ class GrpcGate {
   void SetCertificate(std::string pem) { certificate_ = std::move(pem); }
   // Fails unless the caller has one of `rights`. It sets `grant` whenever the certificate is genuine.
   Status Admit(Rights rights, Grant& grant);
+  // As of the last Admit. The certificate was genuine on this connection, and its authority has been removed.
+  bool is_disowned() const { return disowned_; }
+  // As of the last Admit. It has expired, or has come close to that since the connection began.
+  bool is_expiring() const { return expiring_; }
 
  private:
   const Security security_;
@@ -24,6 +30,10 @@ class GrpcGate {
   std::shared_ptr<const Keys> judged_by_;
   uint64_t judged_at_change_ = 0;
   Result<Grant> verdict_ = Grant();
+  const int64_t began_unix_s_ = time(nullptr);
+  std::optional<Grant> last_genuine_;
+  bool disowned_ = false;
+  bool expiring_ = false;
 };
 
 }  // namespace sheaf

@@ -56,7 +56,7 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
 
   void Start(const std::string& message) {
     const Status admitted = UnlessOutOfMemory([&] { return Admit(message); });
-    admitted.ok() ? Ask() : Fail(admitted);
+    admitted.ok() ? Ask(lookup_.min_version.value_or(0)) : Fail(admitted);
   }
 
  private:
@@ -75,11 +75,11 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
     return charge_->Set(lookup_.bytes() + Holdings::kUpkeepBytes);
   }
 
-  void Ask() {
+  void Ask(uint64_t floor) {
     const auto left = std::chrono::duration_cast<microseconds>(due_ - Now());
     if (left <= 0us)
       return Fail(Error(Code::kDeadlineExceeded, "the deadline passed before the lookup began"));
-    floor_ = lookup_.min_version ? std::max(*lookup_.min_version, call_.order()->Floor(lookup_.model)) : 0;
+    floor_ = floor;
     const auto take = [self = shared_from_this()](const Answer& answer) {
       self->answer_ = UnlessOutOfMemory([&] { return self->Copy(answer); });
       self->call_.Post([self] { self->OnAnswer(); });
@@ -106,7 +106,8 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
       return Fail(answer.status());
     }
     if (order == nullptr) return Fail(Error(Code::kCancelled, "the caller had gone"));
-    if (lookup_.min_version && answer->version < order->Floor(lookup_.model)) return Ask();
+    if (const uint64_t floor = order->Floor(lookup_.model); lookup_.min_version && answer->version < floor)
+      return Ask(floor);
 
     Result<Bytes> reply = UnlessOutOfMemory([&]() -> Result<Bytes> { return FrameAnswer(lookup_, *answer); });
     if (!reply.ok()) return Fail(reply.status());

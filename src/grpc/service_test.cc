@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <thread>
 
 #include "grpc/test_caller.h"
 #include "lookup.pb.h"
@@ -199,10 +200,39 @@ TEST_F(GrpcServiceTest, AConnectionsFloorGivesWayOnceTheClusterHasLostThatVersio
   Next().Answer(9);
   EXPECT_EQ(VersionOf(caller.Await(before)), 9U);
   const int32_t refused = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(1);
   Next().done(FakeAnswer({Code::kVersionUnavailable, "not published"}, 0, 0));
   EXPECT_EQ(caller.Await(refused).code, GrpcCode::kFailedPrecondition);
+  const int32_t after = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(1);
+  EXPECT_EQ(VersionOf(caller.Await(after)), 1U);
+}
+
+// The router refuses a floor that is another model's, so it must see the caller's own.
+TEST_F(GrpcServiceTest, AConnectionsFloorDoesNotHideTheCallers) {
+  TestCaller caller(address());
+  const int32_t first = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(9);
+  EXPECT_EQ(VersionOf(caller.Await(first)), 9U);
   caller.Start(kLookup, LookupOf(1));
   EXPECT_EQ(Next().min_version, 0U);
+}
+
+TEST_F(GrpcServiceTest, ACallerMayCancelAsOftenAsItLikes) {
+  TestCaller caller(address());
+  for (int hedge = 0; hedge < 3000; ++hedge) caller.Cancel(caller.Start(kLookup, "", /*ends=*/false));
+  EXPECT_EQ(caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest()))).code, GrpcCode::kOk);
+}
+
+// A reset would discard the replies that are still on their way.
+TEST_F(GrpcServiceTest, AConnectionThatEndsIsNotResetByTheCallersLastFrames) {
+  TestCaller caller(address());
+  caller.SayGoodbye();
+  caller.AwaitHangUp();
+  for (int frame = 0; frame < 20; ++frame) {
+    ASSERT_TRUE(caller.Ping());
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 TEST_F(GrpcServiceTest, ALookupMayEndAfterTheServiceHas) {

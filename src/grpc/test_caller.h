@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -62,6 +63,16 @@ class TestCaller {
   void Cancel(int32_t id) {
     nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, id, NGHTTP2_CANCEL);
     Send();
+  }
+
+  void SayGoodbye() {
+    nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE, 0, NGHTTP2_NO_ERROR, nullptr, 0);
+    Send();
+  }
+  // False once the server has reset the connection.
+  bool Ping() {
+    constexpr std::array<uint8_t, 17> kPing = {0, 0, 8, NGHTTP2_PING};
+    return send(socket_.get(), kPing.data(), kPing.size(), MSG_NOSIGNAL) > 0;
   }
 
   // Reads and sends until the call has its outcome. Its code is unset if the connection ends first.

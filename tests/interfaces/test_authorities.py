@@ -186,6 +186,8 @@ def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
             wait_until(lambda: all(now > then for now, then in zip(reloads(), before, strict=True)))
             time.sleep(REVIEW_S)
 
+        former = Caller(cluster, messages, (old / "reader.pem", old / "reader.key"))
+        assert former.lookup(("t", [0]), min_version=0).complete
         with reading(cluster, {"t": [0]}) as ranker:
             install({"ca.pem": (old / "ca.pem").read_text() + (new / "ca.pem").read_text()})
             install({file.name: file.read_text() for file in new.glob("*.*") if file.stem != "ca"})
@@ -198,6 +200,8 @@ def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
 
         renewed = Caller(cluster, messages, cluster.certificate("reader"))
         leaked = Caller(cluster, messages, (old / "reader.pem", old / "reader.key"))
-        with renewed.channel, leaked.channel:
+        with renewed.channel, leaked.channel, former.channel:
+            # It is made to dial again, which would bring a caller's new certificate.
+            assert former.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")
             assert renewed.lookup(("t", [0]), min_version=0).complete
             assert leaked.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")

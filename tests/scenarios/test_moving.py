@@ -8,12 +8,13 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 import sheaf
 from tests.checker.service import PROGRAMS, eventually
-from tests.scenarios.support import Cluster, new_rows
+from tests.scenarios.support import DEADLINE, Cluster, new_rows, rows_of
 
 Move = Callable[[str], str]
 
@@ -25,6 +26,26 @@ def is_ready(http_address: str) -> bool:
     except (urllib.error.URLError, ConnectionError):
         return False
     return True
+
+
+def test_a_file_whose_seeds_were_all_replaced_still_finds_the_cluster(
+    unstarted: Cluster, tmp_path: Path
+) -> None:
+    cluster = unstarted
+    cluster.up("--shards", 1, "--routers", 0)
+    tables = {"t": new_rows(range(10))}
+    version = cluster.publish(tables)
+    file = cluster.path / "client.toml"
+    text, seeds = file.read_text(), cluster.names("shard")
+    cluster.manage("add", "--spares", 3).json()
+    for name in seeds:
+        cluster.ask("drain", name).json()
+    cluster.await_health()
+    cluster.kill(*seeds)
+    file.write_text(text)
+
+    assert rows_of(cluster.lookup({"t": [7]}, *DEADLINE).json(), "t") == [tables["t"][7]]
+    assert cluster.ask("export", tmp_path / "backup").json()["version"] == version
 
 
 @pytest.fixture

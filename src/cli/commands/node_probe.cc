@@ -50,7 +50,10 @@ Result<std::unique_ptr<NodeProbe>> NodeProbe::Connect(const ClusterConfig& confi
 }
 
 NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
-    : entry_points_(config.seeds), model_(config.model), rpc_(std::move(security)) {
+    : entry_points_(config.seeds),
+      controllers_(config.controllers),
+      model_(config.model),
+      rpc_(std::move(security)) {
   entry_points_.insert(entry_points_.end(), config.routers.begin(), config.routers.end());
 }
 
@@ -71,9 +74,18 @@ Result<std::vector<View>> NodeProbe::FetchAllViews() {
 Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& requests) {
   if (entry_points_.empty())
     return Error(Code::kInvalidArgument, "the configuration lists no seeds or routers");
+  Result<std::vector<View>> views = FetchFrom(entry_points_, requests);
+  if (views.ok() || controllers_.empty()) return views;
+  // The seeds may all have been replaced.
+  Result<std::vector<View>> from_leader = FetchFrom(controllers_, requests);
+  return from_leader.ok() ? std::move(from_leader) : std::move(views);
+}
+
+Result<std::vector<View>> NodeProbe::FetchFrom(const std::vector<std::string>& addresses,
+                                               const std::vector<GetViewRequest>& requests) {
   std::vector<Call> calls;
   for (const GetViewRequest& request : requests) {
-    for (const std::string& address : entry_points_) calls.push_back({address, Encode(request)});
+    for (const std::string& address : addresses) calls.push_back({address, Encode(request)});
   }
   const std::vector<Result<Bytes>> replies = CallAll(kGetView, calls);
   std::vector<View> views;
@@ -81,10 +93,10 @@ Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& re
     std::optional<View> newest;
     Status failure = Error(Code::kUnavailable, "no seed has heard from a controller yet");
     for (const Result<Bytes>& bytes :
-         std::span(replies).subspan(views.size() * entry_points_.size(), entry_points_.size())) {
+         std::span(replies).subspan(views.size() * addresses.size(), addresses.size())) {
       Result<GetViewReply> reply = bytes.ok() ? Decode<GetViewReply>(*bytes) : bytes.status();
       if (!reply.ok()) {
-        failure = reply.status().Within(Cat("no seed answers (", entry_points_.size(), " tried)"));
+        failure = reply.status().Within(Cat("no seed answers (", addresses.size(), " tried)"));
       } else if (reply->view && reply->view->Validate().ok() && reply->view->model == request.model &&
                  (!newest ||
                   GetViewRequest{.known = newest->revision, .known_version = newest->mark()}.IsOlderThan(

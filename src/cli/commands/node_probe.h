@@ -48,9 +48,12 @@ class NodeProbe {
 
   // For each request, the newest view.
   Result<std::vector<View>> Fetch(const std::vector<GetViewRequest>& requests);
+  Result<std::vector<View>> FetchFrom(const std::vector<std::string>& addresses,
+                                      const std::vector<GetViewRequest>& requests);
   std::vector<Result<Bytes>> CallAll(uint16_t type, const std::vector<Call>& calls);
 
   std::vector<std::string> entry_points_;
+  std::vector<std::string> controllers_;
   std::string model_;
   BlockingRpc rpc_;
 };
