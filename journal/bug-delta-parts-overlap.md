@@ -12,4 +12,4 @@ If no live holder of some shard has a count, the commit fails.
 on real nodes.
 
 **Cost.** A delta with an exact count fails with `unavailable` if every holder that sealed some shard from its rows restarts before it is
-proposed, or still runs 6ff5b9c.
+proposed.

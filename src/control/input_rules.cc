@@ -151,7 +151,7 @@ Status CheckWhole(const DraftRecord& draft, const std::string& table, const Dige
                " equal to its input: their checksums differ. Did the input change while it was read?");
 }
 
-Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft) {
+Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contested, DraftRecord& draft) {
   const auto finished = draft.parts.find(request.number);
   const bool rewrites = finished != draft.parts.end();
   if (rewrites) {
@@ -181,7 +181,7 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord
             .upserts = request.part.upserts,
             .deletes = request.part.deletes,
             .opened = request.part.opened,
-            .rewritten = rewrites};
+            .contested = contested || rewrites};
   if (draft.kind == DraftKind::kPublish) part.input = InputChecksum(request.sent);
   const auto note_origin = [&](const std::string& name, IdOrigin origin) {
     const DraftTable* table = draft.FindTable(name);
@@ -191,6 +191,9 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord
   };
   for (const TableTally& tally : request.sent) note_origin(tally.table, IdOrigin::kGiven);
   for (const std::string& name : request.numbered) note_origin(name, IdOrigin::kNumbered);
+  for (const TableTally& tally : request.sent) {
+    if (CountsPatchedRows(draft, tally.table)) part.patched[tally.table] = tally.upserts;
+  }
   draft.parts[request.number] = std::move(part);
   return {};
 }
@@ -212,13 +215,27 @@ Status SettleIdOrigins(DraftRecord& draft) {
 }
 
 size_t PartBytes(const DraftRecord& draft) {
-  return sizeof(uint32_t) + Encode(Part{.input = 0}).size() + draft.tables.size();
+  Part part{.input = 0};
+  for (const auto& [name, rows] : draft.terms.declared_rows) {
+    if (CountsPatchedRows(draft, name)) part.patched[name] = {};
+  }
+  return sizeof(uint32_t) + Encode(part).size() + draft.tables.size();
 }
 
 bool CountsPatchedRows(const DraftRecord& draft, const std::string& name) {
   const DraftTable* table = draft.FindTable(name);
   return table != nullptr && table->change == ChangeKind::kPatch && !draft.terms.wholes.contains(name) &&
          draft.terms.declared_rows.contains(name);
+}
+
+uint64_t RowsSentByWriters(const DraftRecord& draft, const std::string& name) {
+  std::set<uint64_t> seen;
+  uint64_t rows = 0;
+  for (const auto& [number, part] : draft.parts) {
+    const auto found = part.patched.find(name);
+    if (found != part.patched.end() && seen.insert(found->second.checksum).second) rows += found->second.rows;
+  }
+  return rows;
 }
 
 Status CheckDeclaredRows(const DraftRecord& draft, const std::string& name, uint64_t written) {

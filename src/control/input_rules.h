@@ -25,8 +25,9 @@ void PatchWherePossible(const Catalog& catalog, DraftRecord& draft);
 Status CheckWhole(const DraftRecord& draft, const std::string& table, const Digest& digest);
 
 // Records a finished part in the draft, unless it numbered rows that must have IDs. An attempt that is
-// already there stays if it was opened later or is being committed, and then other rows are kConflict.
-Status AcceptPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft);
+// already there stays if it was opened later or is being committed, and then other rows are kConflict. A part
+// is `contested` if another attempt may be under way.
+Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contested, DraftRecord& draft);
 // For a commit: takes from the parts whether each table has IDs. Fails if they disagree.
 Status SettleIdOrigins(DraftRecord& draft);
 // The most that one part of the draft adds to the catalog.
@@ -34,6 +35,8 @@ size_t PartBytes(const DraftRecord& draft);
 
 // Whether the table is a delta with a declared count, which the size of the new table says nothing of.
 bool CountsPatchedRows(const DraftRecord& draft, const std::string& name);
+// For nodes that are yet to be upgraded, and do not count. Only parts with the very same rows count once.
+uint64_t RowsSentByWriters(const DraftRecord& draft, const std::string& name);
 // Fails if the draft declared another count than the different IDs `written`.
 Status CheckDeclaredRows(const DraftRecord& draft, const std::string& name, uint64_t written);
 

@@ -93,6 +93,23 @@ TEST_F(LateRequestsTest, ALateFinishDoesNotFillAPartThatWasLostWithEtcd) {
   EXPECT_THAT(Call<DraftStatus>(kFinishPart, second)->missing_parts, IsEmpty());
 }
 
+TEST_F(LateRequestsTest, AStragglerDoesNotWinBecauseEtcdWasLostOrRestored) {
+  for (const bool erased : {false, true}) {
+    const DraftRef draft = Open(Replace(Cat(erased)));
+    const auto attempt = [&](uint64_t rows_checksum) {
+      EXPECT_TRUE(Call<DraftStatus>(kGetDraft, GetDraft{draft, 0}).ok());
+      return Attempt(draft, rows_checksum);
+    };
+    FinishPart straggler = attempt(1);
+    const KvRange backup = erased ? KvRange() : etcd.Backup();
+    ASSERT_TRUE(Call<DraftStatus>(kFinishPart, attempt(2)).ok());
+    etcd.Restore(backup);
+    Elect();
+    straggler.leader = Call<DraftStatus>(kGetDraft, draft)->ticket.ballot;
+    EXPECT_THAT(Call<DraftStatus>(kFinishPart, straggler), FailsWith(Code::kConflict, "other rows"));
+  }
+}
+
 TEST_F(LateRequestsTest, ACancelEndsAWaitingAttemptForGoodWithOrWithoutAnEarlierTry) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   ASSERT_TRUE(Call<DraftStatus>(kCancelDraft, *Write(Replace("tried"))).ok());

@@ -376,10 +376,10 @@ class Leader::Impl {
 
   Status Admit(const DraftRef& ref) const { return scope_.Check(ModelOfDraft(term_.catalog, ref)); }
 
-  Status OnGetDraft(DraftRef ref, const Reply& reply) {
-    SHEAF_TRY(Admit(ref));
-    publication_->Touch(ref);
-    return AwaitPhase(std::move(ref), DraftPhase::kWaiting, reply);
+  Status OnGetDraft(GetDraft request, const Reply& reply) {
+    SHEAF_TRY(Admit(request.draft));
+    publication_->Touch(request.draft, request.opens_part);
+    return AwaitPhase(std::move(request.draft), DraftPhase::kWaiting, reply);
   }
 
   Status OnFinishPart(FinishPart request, const Reply& reply) {

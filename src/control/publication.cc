@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kRememberedOutcomes = 50;
 constexpr size_t kMaxErrorBytes = 1000;
 constexpr size_t kMostPartsNamed = 10;
+constexpr uint32_t kCountsRowsFromLevel = 3;
 // How long a live node may take to reserve memory before rows are sent without its word.
 constexpr Duration kReservationGrace = 3s;
 constexpr Duration kSenderlessLimit = 10s;
@@ -56,29 +57,38 @@ std::string NameParts(const DraftRecord& draft, std::string message) {
 }
 
 // Parts may overlap, so only a node that has sealed a shard knows how many different IDs a delta wrote there.
-Status CheckPatchedRows(const Term& term, const DraftRecord& draft) {
-  const VersionRecord& candidate = *draft.candidate;
-  const Manifest& manifest = candidate.manifest;
-  for (size_t table = 0; table < manifest.tables.size(); ++table) {
-    const TableEntry& entry = manifest.tables[table];
-    if (!CountsPatchedRows(draft, entry.name)) continue;
-    const Placement placement(manifest.plan, entry);
-    uint64_t written = 0;
-    for (uint32_t shard = 0; shard < manifest.plan.shards; ++shard) {
-      if (placement.CopyOn(shard) != 0U) continue;
-      std::optional<uint64_t> count;
-      for (const std::string& name : candidate.holders[shard]) {
-        const CopyReport* copy = term.fleet.FindCopy(name, manifest.identity, shard);
-        if (copy != nullptr && copy->written.size() == manifest.tables.size()) count = copy->written[table];
-      }
-      if (!count) {
-        return Error(Code::kUnavailable, "no live node of shard ", shard,
-                     " has counted the rows that were declared for table ", entry.name,
-                     ": they have restarted, or run an older release");
-      }
-      written += *count;
+Result<uint64_t> CountPatchedRows(const Term& term, const DraftRecord& draft, size_t table) {
+  const Manifest& manifest = draft.candidate->manifest;
+  const TableEntry& entry = manifest.tables[table];
+  const Placement placement(manifest.plan, entry);
+  uint64_t written = 0;
+  for (uint32_t shard = 0; shard < manifest.plan.shards; ++shard) {
+    if (placement.CopyOn(shard) != 0U) continue;
+    std::optional<uint64_t> count;
+    bool is_upgraded = true;
+    for (const std::string& name : draft.candidate->holders[shard]) {
+      const CopyReport* copy = term.fleet.FindCopy(name, manifest.identity, shard);
+      if (copy == nullptr) continue;
+      if (copy->written.size() == manifest.tables.size()) count = copy->written[table];
+      is_upgraded = is_upgraded && term.fleet.LiveReport(name)->level >= kCountsRowsFromLevel;
     }
-    SHEAF_TRY(CheckDeclaredRows(draft, entry.name, written));
+    if (!count && !is_upgraded) return RowsSentByWriters(draft, entry.name);
+    if (!count) {
+      return Error(Code::kUnavailable, "no live node of shard ", shard,
+                   " has counted the rows that were declared for table ", entry.name,
+                   ": they have restarted");
+    }
+    written += *count;
+  }
+  return written;
+}
+
+Status CheckPatchedRows(const Term& term, const DraftRecord& draft) {
+  const std::vector<TableEntry>& tables = draft.candidate->manifest.tables;
+  for (size_t table = 0; table < tables.size(); ++table) {
+    if (!CountsPatchedRows(draft, tables[table].name)) continue;
+    SHEAF_ASSIGN(const uint64_t written, CountPatchedRows(term, draft, table));
+    SHEAF_TRY(CheckDeclaredRows(draft, tables[table].name, written));
   }
   return {};
 }
@@ -160,12 +170,18 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
     return std::optional(std::move(status));
   }
   SHEAF_ASSIGN(const Uid id, OpenDraft(term_, request, std::move(draft)));
-  ProgressOf(term_.catalog.drafts.back()).reserving = true;
+  const DraftRecord& opened = term_.catalog.drafts.back();
+  ProgressOf(opened).reserving = true;
+  ProgressOf(opened).opens.emplace(opened.part_count);
   term_.Log("began ", DraftKindName(request.kind), ' ', id, " with key ", request.key);
   return std::optional<DraftStatus>();
 }
 
-void Publication::Touch(const DraftRef& ref) { FindOpen(ref); }
+void Publication::Touch(const DraftRef& ref, std::optional<uint32_t> opens_part) {
+  const DraftRecord* draft = FindOpen(ref);
+  if (draft == nullptr || !opens_part || *opens_part >= draft->part_count) return;
+  if (auto& opens = ProgressOf(*draft).opens) ++(*opens)[*opens_part];
+}
 
 Status Publication::Finish(const FinishPart& request) {
   DraftRecord* draft = FindOpen(request.draft);
@@ -178,7 +194,8 @@ Status Publication::Finish(const FinishPart& request) {
   const bool may_be_late =
       opened_under != Ballot() && opened_under != term_.ballot && request.leader != term_.ballot;
   if (may_be_late && !draft->parts.contains(request.number)) return {};
-  return AcceptPart(term_.catalog, request, *draft);
+  const auto& opens = ProgressOf(*draft).opens;
+  return AcceptPart(term_.catalog, request, /*contested=*/!opens || (*opens)[request.number] > 1, *draft);
 }
 
 Status Publication::Commit(const CommitDraft& request) {

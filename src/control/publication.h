@@ -25,7 +25,7 @@ class Publication {
   //
   // Begin returns a status instead if there is no draft to describe: for a dry run, or while it has to wait.
   Result<std::optional<DraftStatus>> Begin(const BeginDraft& request);
-  void Touch(const DraftRef& ref);
+  void Touch(const DraftRef& ref, std::optional<uint32_t> opens_part = std::nullopt);
   Status Finish(const FinishPart& request);
   Status Commit(const CommitDraft& request);
   // It too returns a status if there is no draft to describe.
@@ -51,6 +51,8 @@ class Publication {
     Time touched;
     // The holders have yet to have their say on memory. An earlier leader's draft may already have writers.
     bool reserving = false;
+    // How often each part has been opened. Unknown for an earlier leader's draft.
+    std::optional<std::vector<uint32_t>> opens;
     std::optional<Time> senderless_since;
     std::optional<DurabilityWatch> watch;
   };

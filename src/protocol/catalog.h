@@ -153,11 +153,11 @@ struct Part {
   uint64_t deletes = 0;
   // The controllers' own, from FinishPart: its InputChecksum.
   std::optional<uint64_t> input;
-  std::map<std::string, Digest> patched;  // unused; format 2 has it here
+  std::map<std::string, Digest> patched;  // and its rows for deltas that declared a count
   Ticket opened;                          // from the DraftStatus on which the attempt began
-  bool rewritten = false;                 // the controllers' own: it took another finished attempt's place
+  bool contested = false;                 // the controllers' own: there may be another attempt at the part
   std::vector<IdOrigin> ids;  // theirs too: of its rows for each of the draft's tables, if it has any
-  SHEAF_FIELDS(upload, upserts, deletes, input, patched, opened, rewritten, ids)
+  SHEAF_FIELDS(upload, upserts, deletes, input, patched, opened, contested, ids)
 };
 
 // What a publish said of its rows, by table.

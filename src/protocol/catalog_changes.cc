@@ -28,7 +28,7 @@ std::vector<CopyChecksum> ListChecksums(const Catalog& catalog, Wanted wanted) {
 Catalog NewsPart(Catalog catalog) {
   for (DraftRecord& draft : catalog.drafts) {
     if (draft.kind == DraftKind::kPublish && draft.state == DraftState::kWriting)
-      std::erase_if(draft.parts, [](const auto& part) { return !part.second.rewritten; });
+      std::erase_if(draft.parts, [](const auto& part) { return !part.second.contested; });
     draft.hopeless_for = {};
   }
   return catalog;

@@ -13,8 +13,8 @@
 namespace sheaf {
 
 // The catalog less what no node needs to hear of at once: which parts the publishers have finished, and how
-// long a draft has been hopeless. A save that leaves this as it was keeps the stamp. A rewritten part stays,
-// since a catalog that had its earlier attempt must not pass for the newest.
+// long a draft has been hopeless. A save that leaves this as it was keeps the stamp. A contested part stays,
+// since a catalog that lacks it, or has another attempt, must not pass for the newest.
 Catalog NewsPart(Catalog catalog);
 
 // NewsPart, with every shard checksum unknown. It is the same for all catalogs with one stamp.

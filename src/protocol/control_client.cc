@@ -22,6 +22,8 @@ bool IsUnanswered(const Status& status) {
          status.code() == Code::kDeadlineExceeded;
 }
 
+bool HasEnded(const DraftStatus& status) { return status.idle_timeout == Duration(); }
+
 Status UnknownOutcome(const DraftRef& draft, const Status& why) {
   return Error(Code::kUnknownOutcome, "the outcome is unknown (", why.message(), "); a retry with the key ",
                draft.key, " is safe");
@@ -181,8 +183,8 @@ Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
   }
 }
 
-Result<DraftStatus> ControlClient::Get(const DraftRef& draft) {
-  return Call<DraftStatus>(kGetDraft, InModel(draft));
+Result<DraftStatus> ControlClient::Get(const DraftRef& draft, std::optional<uint32_t> opens_part) {
+  return Call<DraftStatus>(kGetDraft, GetDraft{InModel(draft), opens_part});
 }
 
 DraftRef ControlClient::InModel(DraftRef draft) const {
@@ -202,6 +204,10 @@ Result<DraftStatus> ControlClient::Finish(const FinishPart& request) {
   while (true) {
     SHEAF_ASSIGN(DraftStatus status, Call<DraftStatus>(kFinishPart, own));
     if (status.phase == DraftPhase::kAborted) return status.error;
+    if (HasEnded(status)) {
+      return Error(Code::kConflict, "draft \"", status.key, "\" was published before this attempt at part ",
+                   own.number, " was confirmed, so another may have counted");
+    }
     if (std::ranges::count(status.missing_parts, own.number) == 0) return status;
     own.leader = status.ticket.ballot;
   }
@@ -216,8 +222,7 @@ Result<DraftStatus> ControlClient::AwaitPhase(uint16_t type, const Request& requ
     SHEAF_TRY(Report(status));
     // The leader bounds the life of an open draft. One that has ended waits for nodes, which may never
     // return.
-    const bool has_ended = status.idle_timeout == Duration();
-    if (!has_ended || status.phase != DraftPhase::kCommitting) continue;
+    if (!HasEnded(status) || status.phase != DraftPhase::kCommitting) continue;
     if (!give_up) give_up = Now() + options_.patience;
     if (Now() >= *give_up) return Error(Code::kUnavailable, status.detail);
   }

@@ -47,13 +47,13 @@ class ControlClient {
   Result<DraftStatus> Begin(BeginDraft request);
 
   // The draft's status, whatever it is. A writer calls this well within the idle timeout.
-  Result<DraftStatus> Get(const DraftRef& draft);
+  Result<DraftStatus> Get(const DraftRef& draft, std::optional<uint32_t> opens_part = std::nullopt);
 
   // The same, before a commit or a cancel: an earlier one may have been accepted, so no answer is
   // kUnknownOutcome.
   Result<DraftStatus> GetToEnd(const DraftRef& draft);
 
-  // An aborted draft is returned as its error.
+  // An aborted draft is returned as its error, and a published one as kConflict.
   Result<DraftStatus> Finish(const FinishPart& request);
 
   // Waits for the outcome and returns the version's number. kUnknownOutcome means that the control plane

@@ -52,6 +52,12 @@ TEST_F(ControlClientTest, FindsTheLeaderAndStaysWithIt) {
                                             Pair(1, kCommitDraft)));
 }
 
+TEST_F(ControlClientTest, AFinishThatFindsItsDraftPublishedDoesNotSucceed) {
+  const DraftStatus published{.id = kDraft, .key = "key", .phase = DraftPhase::kPublished, .number = 7};
+  EXPECT_EQ(Client({Encode(published)}).Finish({.draft = {kDraft, "key"}}).status().code(), Code::kConflict);
+  EXPECT_TRUE(Client({InPhase(DraftPhase::kCommitting)}).Finish({.draft = {kDraft, "key"}}).ok());
+}
+
 TEST_F(ControlClientTest, LosingTheControlPlaneDuringACommitIsAnUnknownOutcome) {
   const Status status = Client({InPhase(DraftPhase::kOpen)}).Commit(commit_).status();
   EXPECT_EQ(status.code(), Code::kUnknownOutcome);

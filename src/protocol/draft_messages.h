@@ -19,7 +19,7 @@ namespace sheaf {
 
 // These need the publish right.
 inline constexpr uint16_t kBeginDraft = 110;   // BeginDraft -> DraftStatus; not for a rebalance
-inline constexpr uint16_t kGetDraft = 111;     // DraftRef -> DraftStatus; also keeps the draft alive
+inline constexpr uint16_t kGetDraft = 111;     // GetDraft -> DraftStatus; also keeps the draft alive
 inline constexpr uint16_t kFinishPart = 112;   // FinishPart -> DraftStatus; the node right will do too
 inline constexpr uint16_t kCommitDraft = 113;  // CommitDraft -> DraftStatus
 inline constexpr uint16_t kCancelDraft = 114;  // CancelDraft -> DraftStatus
@@ -103,6 +103,13 @@ struct DraftRef {
   std::string key;
   std::string model = kDefaultModelName;  // of the key
   SHEAF_FIELDS(id, key, model)
+};
+
+// A DraftRef with one more field.
+struct GetDraft {
+  DraftRef draft;
+  std::optional<uint32_t> opens_part;  // the caller begins an attempt at it, on this answer's ticket
+  SHEAF_FIELDS(draft.id, draft.key, draft.model, opens_part)
 };
 
 // Ends the draft `id`, or else what the call `attempt` began or may yet begin. With neither, it ends every

@@ -32,7 +32,7 @@ class ClusterPublisher final : public Publisher {
   }
 
   Result<std::unique_ptr<PartWriter>> OpenPart(const std::string& key, uint32_t part) override {
-    SHEAF_ASSIGN(DraftStatus draft, link_->control().Get(RefOf(key)));
+    SHEAF_ASSIGN(DraftStatus draft, link_->control().Get(RefOf(key), part));
     SHEAF_ASSIGN(std::shared_ptr<ControlLink> own_link,
                  ControlLink::Connect(link_->cluster(), link_->options()));
     SHEAF_ASSIGN(std::unique_ptr<PartWriter> writer,
@@ -70,7 +70,7 @@ class ClusterPublisher final : public Publisher {
     BeginDraft request = MakeBeginRequest(input, options);
     request.attempt = Uid::New();
     begun_.erase(request.key);
-    Result<DraftStatus> draft = link_->control().Begin(request);
+    const Result<DraftStatus> draft = link_->control().Begin(request);
     if (!draft.ok()) {
       if (link_->TakeInterrupted()) (void)Discard({.key = request.key}, request.attempt);
       return draft.status();
@@ -79,8 +79,7 @@ class ClusterPublisher final : public Publisher {
     bool repeated = IsCommitted(draft->phase);
     std::optional<uint64_t> checksum;
     if (!repeated && !input.tables.empty()) {
-      const Result<uint64_t> written =
-          UnlessShort(Code::kNoSpace, [&] { return Upload(*std::move(draft), input); });
+      const Result<uint64_t> written = UnlessShort(Code::kNoSpace, [&] { return Upload(ref, input); });
       // A conflict is another attempt with the same key that got to the commit first, or a cancel that the
       // nodes were still recording. Waiting for the outcome tells which. If the draft is still open, it is a
       // later attempt's now.
@@ -111,7 +110,8 @@ class ClusterPublisher final : public Publisher {
   }
 
   // Returns the InputChecksum of what it sent.
-  Result<uint64_t> Upload(DraftStatus draft, const Input& input) {
+  Result<uint64_t> Upload(const DraftRef& ref, const Input& input) {
+    SHEAF_ASSIGN(DraftStatus draft, link_->control().Get(ref, /*opens_part=*/0));
     SHEAF_ASSIGN(const std::unique_ptr<PartUpload> part, PartUpload::Open(link_, std::move(draft), 0));
     SHEAF_TRY(part->WriteInput(input));
     SHEAF_TRY(part->Finish());
