@@ -1,6 +1,7 @@
 #include "calls/links.h"
 
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
 #include <thread>
 
@@ -23,8 +24,13 @@ TEST(LinksTest, LosingAPeerEndsTheWaitForTheOthers) {
   EventLoop servers("servers");
   std::atomic<int> dials_of_first = 0;
   std::atomic<int> dials_of_second = 0;
+  Fd last_dial;
   std::shared_ptr<Connection> sound;
-  const auto first = *Listener::Open(servers, "127.0.0.1:0", [&](Fd /*socket*/) { ++dials_of_first; });
+  const auto first = *Listener::Open(servers, "127.0.0.1:0", [&](Fd socket) {
+    shutdown(socket.get(), SHUT_WR);
+    if (dials_of_first + 1 == kManyDials) last_dial = std::move(socket);
+    ++dials_of_first;
+  });
   const auto second = *Listener::Open(servers, "127.0.0.1:0", [&](Fd socket) {
     if (dials_of_second++ > 0) return;
     sound =
@@ -41,6 +47,17 @@ TEST(LinksTest, LosingAPeerEndsTheWaitForTheOthers) {
     links->Keep({{{"first", first->address()}}, {{"second", second->address()}}}, {.all = {0, 1}});
   });
   Await([&] { return dials_of_first >= kManyDials; });
+  // A link that is still dialling has no wait to end. It closes its socket as that wait begins.
+  Await([&] {
+    char byte = 0;
+    const ssize_t read = recv(last_dial.get(), &byte, 1, MSG_DONTWAIT);
+    return read == 0 || (read < 0 && errno != EAGAIN);
+  });
+  Await([&] {
+    bool connected = false;
+    loop.Call([&] { connected = links->any_connected(); });
+    return connected;
+  });
   servers.Call([&] { sound->Close(); });
   Await([&] { return dials_of_second >= 5; });
   EXPECT_GT(dials_of_first, kManyDials);
