@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr Duration kStallCheckPeriod = 250ms;
+constexpr size_t kMaxQueuedFrames = size_t{16} * GrpcConnection::kMaxCalls;
 constexpr size_t kBytesPerWrite = size_t{256} << 10;
 // Bytes are consumed as they come, so these bound nothing. They only keep a long link full.
 constexpr uint32_t kStreamWindowBytes = 4 << 20;
@@ -230,6 +231,9 @@ void GrpcConnection::OnEvents(uint32_t events) {
 Status GrpcConnection::Take(std::string_view bytes) {
   if (lingering_) return {};
   if (session_ == nullptr) SHEAF_TRY(StartSession());
+  // Refusals of calls beyond the limit are charged to nobody.
+  if (nghttp2_session_get_outbound_queue_size(session_) > kMaxQueuedFrames)
+    return Error(Code::kOverloaded, "the caller reads nothing");
   return Checked(
       nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
 }

@@ -1,8 +1,10 @@
 #include "grpc/service.h"
 
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <thread>
@@ -23,6 +25,12 @@ constexpr size_t kRowsInAMebibyte = 16;
 
 std::string Framed(const google::protobuf::MessageLite& message) {
   return std::string(AsText(FrameGrpcMessage(message)));
+}
+
+std::string FrameOf(uint8_t type, uint8_t flags, uint32_t stream, std::string_view payload) {
+  const std::array<uint8_t, 5> start = {0, 0, static_cast<uint8_t>(payload.size()), type, flags};
+  const uint32_t id = htonl(stream);
+  return Cat(AsText(std::as_bytes(std::span(start))), AsText(std::as_bytes(std::span(&id, 1))), payload);
 }
 
 std::string LookupOf(size_t ids) {
@@ -230,8 +238,21 @@ TEST_F(GrpcServiceTest, AConnectionThatEndsIsNotResetByTheCallersLastFrames) {
   caller.SayGoodbye();
   caller.AwaitHangUp();
   for (int frame = 0; frame < 20; ++frame) {
-    ASSERT_TRUE(caller.Ping());
+    ASSERT_TRUE(caller.SendRaw(FrameOf(NGHTTP2_PING, NGHTTP2_FLAG_NONE, 0, "8 bytes.")));
     std::this_thread::sleep_for(1ms);
+  }
+}
+
+TEST_F(GrpcServiceTest, RefusalsThatAreNeverReadDoNotPileUp) {
+  TestCaller caller(address());
+  uint32_t id = 1;
+  for (bool open = true; open;) {
+    ASSERT_LT(id, 8'000'000U) << "far more than the kernel's buffers hold";
+    std::string calls;
+    for (int call = 0; call < 1000; ++call, id += 2)
+      calls +=
+          FrameOf(NGHTTP2_HEADERS, NGHTTP2_FLAG_END_HEADERS, id, "\x83\x86\x84\x01\x01r");  // POST http://r/
+    open = caller.SendRaw(calls);
   }
 }
 

@@ -5,7 +5,6 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -70,9 +69,15 @@ class TestCaller {
     Send();
   }
   // False once the server has reset the connection.
-  bool Ping() {
-    constexpr std::array<uint8_t, 17> kPing = {0, 0, 8, NGHTTP2_PING};
-    return send(socket_.get(), kPing.data(), kPing.size(), MSG_NOSIGNAL) > 0;
+  bool SendRaw(std::string_view frames) {
+    Send();
+    while (!frames.empty()) {
+      Wait(POLLOUT);
+      const ssize_t sent = send(socket_.get(), frames.data(), frames.size(), MSG_NOSIGNAL);
+      if (sent < 0) return false;
+      frames.remove_prefix(sent);
+    }
+    return true;
   }
 
   // Reads and sends until the call has its outcome. Its code is unset if the connection ends first.

@@ -1,0 +1,41 @@
+// Usage: host CLUSTER N. malloc fails from the Nth call on during a first connect, and then works again. It
+// exits 0 if it then connects.
+#include <errno.h>
+#include <sheaf/sheaf.h>
+#include <stdatomic.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+void* __libc_malloc(size_t size);
+void* __libc_calloc(size_t count, size_t size);
+void* __libc_realloc(void* old, size_t size);
+
+static const long kNever = 1L << 60;
+static atomic_long calls;
+static atomic_long full_from = 1L << 60;
+
+static int IsFull(void) {
+  if (++calls <= full_from) return 0;
+  errno = ENOMEM;
+  return 1;
+}
+
+void* malloc(size_t size) { return IsFull() ? NULL : __libc_malloc(size); }
+void* calloc(size_t count, size_t size) { return IsFull() ? NULL : __libc_calloc(count, size); }
+void* realloc(void* old, size_t size) { return size != 0 && IsFull() ? NULL : __libc_realloc(old, size); }
+
+static int Connects(const char* cluster, uint32_t patience_ms) {
+  static sheaf_error error;
+  const sheaf_options options = {.cluster = cluster, .connect_timeout_ms = patience_ms};
+  sheaf_client* client = NULL;
+  return sheaf_connect(&options, &client, &error) == SHEAF_OK;
+}
+
+int main(int argc, char** argv) {
+  if (argc != 3) return 2;
+  alarm(60);
+  full_from = calls + atol(argv[2]);
+  Connects(argv[1], 300);
+  full_from = kNever;
+  _exit(Connects(argv[1], 30000) ? 0 : 1);
+}
