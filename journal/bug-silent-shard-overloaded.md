@@ -2,3 +2,5 @@
 
 **Found by** a model tester of the clients. At 100 partial lookups a second, a third were refused on an idle cluster. The cause, the fix and the tests are those of
 [the large partial lookup](bug-partial-large-lookup.md).
+
+**What is left.** 22 to 24 of 600 lookups are still refused, all in the first deadline of the silence. A default client waits 250 ms for the shard, and then tries the routers, which must find it silent for themselves.
