@@ -30,7 +30,7 @@ The first three were judged from the testers' reports and from the library's int
 
 - A new library, linked statically.
 - A certificate from another authority under the same root fails the handshake (`UNAVAILABLE`), where it got `PERMISSION_DENIED`.
-- A connection with 64 MiB of unread replies gets `RESOURCE_EXHAUSTED`. A request above 16 MiB gets `INVALID_ARGUMENT`, as the interface always said.
+- A connection with 256 MiB of unread replies gets `RESOURCE_EXHAUSTED`. A request above 16 MiB gets `INVALID_ARGUMENT`, as the interface always said.
 - One connection is served by one thread, where each call had its own.
 
 The tests in `src/grpc` use the new interface, so they could not be run against the old server. Each bug's outside check failed on it, and passes now.

@@ -157,6 +157,8 @@ struct GrpcConnection::Callbacks {
     const std::unique_ptr<nghttp2_option, decltype(&nghttp2_option_del)> owner(options, nghttp2_option_del);
     // Each hedge and missed deadline resets a stream. The holdings bound what cancelled calls can cost.
     nghttp2_option_set_stream_reset_rate_limit(options, UINT32_MAX, UINT32_MAX);
+    // gRPC's libraries send metadata with a space at either end.
+    nghttp2_option_set_no_rfc9113_leading_and_trailing_ws_validation(options, 1);
     nghttp2_session_callbacks* table = nullptr;
     SHEAF_TRY(Checked(nghttp2_session_callbacks_new(&table)));
     nghttp2_session_callbacks_set_on_begin_headers_callback(table, OnBeginHeaders);
@@ -190,7 +192,7 @@ GrpcConnection::GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe 
       pipe_(std::move(pipe)),
       host_(PeerHost(pipe_.socket())),
       gate_(setting.security),
-      holdings_(std::make_shared<Holdings>(setting.budget)) {}
+      holdings_(std::make_shared<Holdings>(setting.budget, setting.connection_bytes)) {}
 
 GrpcConnection::~GrpcConnection() { nghttp2_session_del(session_); }
 

@@ -23,6 +23,7 @@ struct GrpcSetting {
   Security security;
   GrpcMethods methods;
   std::shared_ptr<MemoryBudget> budget;
+  size_t connection_bytes = 0;
 };
 
 // Used on its loop only, which keeps it alive until it closes.

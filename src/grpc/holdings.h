@@ -8,18 +8,27 @@
 
 #include "base/status.h"
 #include "net/memory_budget.h"
+#include "sheaf/lookup.h"
 
 namespace sheaf {
+
+// Whoever has reached one of these gets no more, but one answer may take them past it.
+struct GrpcMemoryLimits {
+  size_t connection_bytes = size_t{256} << 20;
+  size_t total_bytes = size_t{1} << 30;
+};
+static_assert(GrpcMemoryLimits().connection_bytes + kMaxAnswerBytes < GrpcMemoryLimits().total_bytes,
+              "no connection may shut the others out by itself");
 
 // Any thread may use it.
 class Holdings {
  public:
-  // A connection that holds this much gets no more. One answer may take it past that.
-  static constexpr size_t kMostBytes = size_t{64} << 20;
   // Added for each lookup or reply, so that tiny ones are bounded too.
   static constexpr size_t kUpkeepBytes = 1024;
 
-  explicit Holdings(std::shared_ptr<MemoryBudget> budget) { share_.Join(std::move(budget)); }
+  Holdings(std::shared_ptr<MemoryBudget> budget, size_t most_bytes) : most_bytes_(most_bytes) {
+    share_.Join(std::move(budget));
+  }
 
   // Some of those bytes, until it is destroyed. One thread at a time.
   class Charge {
@@ -44,7 +53,7 @@ class Holdings {
  private:
   Status Change(size_t from, size_t to) {
     const std::lock_guard lock(mutex_);
-    if (to > from && held_ - from >= kMostBytes) {
+    if (to > from && held_ - from >= most_bytes_) {
       return Error(Code::kOverloaded, "this connection has ", held_ >> 20,
                    " MiB of unanswered requests and unread replies");
     }
@@ -54,6 +63,7 @@ class Holdings {
     return {};
   }
 
+  const size_t most_bytes_;
   std::mutex mutex_;
   MemoryBudget::Share share_;  // guarded by mutex_
   size_t held_ = 0;            // guarded by mutex_

@@ -10,7 +10,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kBudgetBytes = size_t{256} << 20;
 constexpr Duration kShutdownPatience = 1s;
 
 void List(const View& view, v1::ListModelsResponse& response) {
@@ -47,9 +46,11 @@ GrpcMethods MethodsOf(const GrpcService::Backend& backend) {
 }  // namespace
 
 Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& address, const Security& security,
-                                                        int threads, const Backend& backend) {
+                                                        int threads, const Backend& backend,
+                                                        GrpcMemoryLimits limits) {
   std::unique_ptr<GrpcService> service(
-      new GrpcService({security, MethodsOf(backend), std::make_shared<MemoryBudget>(kBudgetBytes)}));
+      new GrpcService({security, MethodsOf(backend), std::make_shared<MemoryBudget>(limits.total_bytes),
+                       limits.connection_bytes}));
   while (std::ssize(service->workers_) < threads) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("grpc"));
     service->workers_.push_back({.loop = std::move(loop), .lobby = Lobby<GrpcConnection>(threads)});

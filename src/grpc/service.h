@@ -26,7 +26,8 @@ class GrpcService {
   };
 
   static Result<std::unique_ptr<GrpcService>> Start(const std::string& address, const Security& security,
-                                                    int threads, const Backend& backend);
+                                                    int threads, const Backend& backend,
+                                                    GrpcMemoryLimits limits = {});
   GrpcService(const GrpcService&) = delete;
   GrpcService& operator=(const GrpcService&) = delete;
   // Gives the calls in progress a second. Lookups may end later.

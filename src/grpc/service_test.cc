@@ -106,7 +106,8 @@ class GrpcServiceTest : public testing::Test {
                           {.callers = std::make_shared<Callers>(),
                            .lookup = std::bind_front(&GrpcServiceTest::OnLookup, this),
                            .views = [] { return std::vector<std::shared_ptr<const View>>(); },
-                           .ready = [] { return Status(); }});
+                           .ready = [] { return Status(); }},
+                          {.connection_bytes = 4 << 20, .total_bytes = 16 << 20});
 };
 
 TEST_F(GrpcServiceTest, ARequestAboveTheLimitIsRefusedByItsFirstFiveBytes) {
@@ -145,7 +146,7 @@ TEST_F(GrpcServiceTest, UnreadRepliesAreBoundedAndCostOnlyTheirCaller) {
   std::vector<int32_t> ids;
   std::vector<Asked> asked;
   for (int call = 0; call < 4; ++call) {
-    ids.push_back(stalled.Start(kLookup, LookupOf(40 * kRowsInAMebibyte)));
+    ids.push_back(stalled.Start(kLookup, LookupOf(3 * kRowsInAMebibyte)));
     asked.push_back(Next());
   }
   for (const Asked& each : asked) each.Answer(1);

@@ -41,11 +41,9 @@ class TestCaller {
   ~TestCaller() { nghttp2_session_del(session_); }
 
   int32_t Start(std::string path, std::string request, bool ends = true) {
-    std::vector<std::pair<std::string, std::string>> fields = {{":method", "POST"},
-                                                               {":scheme", "http"},
-                                                               {":authority", "router"},
-                                                               {":path", std::move(path)},
-                                                               {"grpc-timeout", "10S"}};
+    std::vector<std::pair<std::string, std::string>> fields = {
+        {":method", "POST"},        {":scheme", "http"},     {":authority", "router"},
+        {":path", std::move(path)}, {"grpc-timeout", "10S"}, {"note", " gRPC allows spaces at the ends "}};
     std::vector<nghttp2_nv> pairs;
     pairs.reserve(fields.size());
     for (auto& [name, value] : fields) {
