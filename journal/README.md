@@ -19,6 +19,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [pooling](pooling.md) | 2027-01-07 | The reader pools, not the shard nodes. | `src/batch/pooler.h` | Stands |
 | [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands, but OpenSSL does the records again |
 | [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
+| [one-door-for-grpc](one-door-for-grpc.md) | 2027-01-07 | gRPC is served over nghttp2, with Sheaf's own listener and keys. | `src/grpc` | Stands |
 | [routers-or-direct](routers-or-direct.md) | 2027-01-05 | Routers were the default path. | `src/engine/path_chooser.h` | Replaced by [the mixed path](one-read-call.md) |
 | [replica-choice-and-hedging](replica-choice-and-hedging.md) | 2027-01-05 | One replica for each reader, with hedges and steering. | `src/calls` | Rules replaced by [the read policy](read-policy.md) |
 | [overload](overload.md) | 2027-01-05 | The limit on work in flight adapts. | `src/engine/lookup_queue.h` | Revised by [the read policy](read-policy.md) |
@@ -57,6 +58,9 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [private-index-seeds](private-index-seeds.md) | 2027-01-07 | Index hashes are private to a process. | `src/store`, `src/base/perfect_hash.h` | Stands |
 | [sweeping-the-disk](sweeping-the-disk.md) | 2027-01-07 | Compaction copies only live records. | `src/store/sweep.h` | Stands |
 | [setting-copies-aside](setting-copies-aside.md) | 2027-01-07 | A copy that cannot be read is kept. | `src/store/set_aside.h` | Stands |
+| [a-gate-before-deletion](a-gate-before-deletion.md) | 2027-01-07 | A copy goes only when others confirm what replaces it. | `src/shard/deletion_gate.h` | Stands |
+| [failed-reads](failed-reads.md) | 2027-01-07 | Only a wrong checksum is damage. | `src/store`, `src/shard` | Stands |
+| [serving-before-the-checksum](serving-before-the-checksum.md) | 2027-01-07 | A copy may serve before its checksum is known. | `src/shard/copy_keeper.h` | Stands |
 | [repair-by-rows](repair-by-rows.md) | 2027-01-05 | Nodes fetch the rows that they lack, with no orders. | `src/shard/copy_fetch.h` | Stands |
 | [cost-of-a-publish](cost-of-a-publish.md) | 2027-01-05 | Uploaded rows go straight to their slots. | `src/store/staged_table.h` | Stands |
 | [shard-node-threads](shard-node-threads.md) | 2027-01-05 | The agent never touches rows or the disk. | `src/shard/node_host.h` | Stands, with [other priorities](loading-priority.md) |
@@ -72,6 +76,10 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [one-catalog](one-catalog.md) | 2027-01-05 | One catalog, to which each node fits its disk. | `src/protocol/catalog.h`, `src/control` | Stands, sent as [patches](catalog-changes.md) |
 | [catalog-changes](catalog-changes.md) | 2027-01-07 | Only what changed is stored and sent. | `src/control/catalog_store.h`, `src/protocol/catalog_changes.h` | Stands |
 | [witnesses](witnesses.md) | 2027-01-07 | A leader needs proof from witnesses before any change. | `src/control/proof.h` | Stands |
+| [ordering-commands](ordering-commands.md) | 2027-01-07 | Each command is recorded, so a late copy does nothing. | `src/control/commands.h` | Stands |
+| [tickets](tickets.md) | 2027-01-07 | Tickets order the attempts at a draft or a part. | `src/control` | Stands |
+| [level-three](level-three.md) | 2027-01-07 | The level rises without stopping a rolling upgrade. | `src/control/catalog_store.h` | Stands |
+| [publishes-that-look-wrong](publishes-that-look-wrong.md) | 2027-01-07 | Inherited metadata and reruns without a key are no bugs. | `src/control` | Stands |
 | [models](models.md) | 2027-01-07 | Models, holds and pins share one list of versions. | `src/control/models.h` | Stands |
 | [rules-on-input](rules-on-input.md) | 2027-01-07 | The controller checks counts, shapes and retries. | `src/control/input_rules.h` | Stands |
 | [ways-out](ways-out.md) | 2027-01-07 | A sick disk, log, clock or leader is left behind. | `src/control/fitness.h`, `src/shard/guarded_disk.h` | Stands |
@@ -85,7 +93,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
-| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands |
+| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bug-ids-in-settings.md) |
 | [parquet-records](parquet-records.md) | 2027-01-07 | A Parquet folder's own records are obeyed. | `python/sheaf` | Stands |
 | [reading-pytorch](reading-pytorch.md) | 2027-01-07 | Pickles are parsed as data. | `src/input/pickle.h` | Stands |
 | [reading-s3](reading-s3.md) | 2027-01-07 | S3 is a second storage under the same readers. | `src/s3` | Stands |
@@ -111,6 +119,15 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [benchmark-harness](benchmark-harness.md) | 2027-01-05 | Answers are checked afterwards, by digest. | `bench` | Stands, with [other pacing](a-fair-benchmark.md) |
 | [peer-clients](peer-clients.md) | 2027-01-05 | Valkey and memcached get tuned clients. | `bench/peer_clients.h` | Stands |
 | [seeded-workloads](seeded-workloads.md) | 2027-01-07 | A row is a function of a seed. | `bench/seeded_rows.h` | Stands |
+
+## Bugs
+
+Each `bug-NAME.md` tells how one bug was found, its cause, its fix, its test and the wrong guesses on the way. Those with one cause link to one account.
+The README lists [what is still open](../README.md#known-issues).
+
+| Entry | Date | Records |
+|---|---|---|
+| [cost-of-the-fixes](cost-of-the-fixes.md) | 2027-01-07 | What the fixes since `6ff5b9c` changed in speed, formats, protocol and availability |
 
 ## Past measurements
 
