@@ -4,7 +4,7 @@
 
 **Cause.** With no catalog, there is nothing to prove, so the leader edited a blank one.
 
-**Fix.** It refuses commands until every seat has a live node, none of which knows a cluster. Until then `models` and `versions` fail, where they said that nothing was published.
+**Fix.** It confirms no command until every seat has a live node, none of which knows a cluster. Until then `models` and `versions` fail, where they said that nothing was published.
 
 **Test.** `Recovery.ALeaderThatHasHeardNoNodeConfirmsNothing`.
 Seen to fail in a build with the fixes taken out.

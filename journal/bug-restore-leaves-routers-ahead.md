@@ -4,7 +4,7 @@
 
 **Cause.** Views are ordered by the highest number published before their epoch, so a higher epoch did not reach them.
 
-**Fix.** A restore or an accepted loss marks every number below the next as published and gone. A draft that already has a lower number is aborted; at first it was left, and could publish below the number given.
+**Fix.** A restore or an accepted loss marks every number below the next as published and gone. Open drafts are aborted; at first they were left, and one could publish below the number given.
 
 **Test.** `Recovery.AfterARestoreTheViewOutranksThoseOfTheLostHistory`, `ADraftThatHasALowerNumberIsNotPublishedAfterTheNextVersionIsSet`.
 Seen to fail in a build with the fixes taken out.

@@ -284,7 +284,8 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
       table.overtook = old.overtook;
     } else if (draft.kind == DraftKind::kPromotion) {
       const VersionRecord& held = *catalog.FindVersion(draft.source);
-      table.overtook = held.tables[i].overtook || old.changed_in > held.manifest.number ||
+      table.overtook = held.tables[i].overtook || held.manifest.number < catalog.resumed_at ||
+                       old.changed_in > held.manifest.number ||
                        (found == before.end() && LastChange(catalog, draft.model) > held.manifest.number);
     } else {
       table.overtook = written && old.changed_in > draft.began_at;

@@ -85,6 +85,7 @@ class Leader::Impl {
     proof_.Tick();
     if (MayEdit()) {
       if (now >= upkeep_at_) Upkeep();
+      if (early_restore_) ApplyEarlyRestore();
       if (!term_.catalog.drafts.empty()) SkipSeenNumbers();
       publication_->Tick();
       if (!term_.catalog.drafts.empty()) MaintainHolders(term_);
@@ -503,6 +504,31 @@ class Leader::Impl {
     return Command(request, [&] { return ApplyCallerLimit(term_, request); }, Just(Encode(Empty())), reply);
   }
 
+  // Once a restored cluster has proof, it goes on with the snapshot's drafts by itself. So the next version
+  // can be asked for before that, though it cannot be saved or confirmed.
+  Status RestoreEarly(const Recover& request) {
+    early_restore_ = request;
+    if (request.ticket.attempt.empty()) early_restore_->ticket.attempt = Uid::New(term_.random);
+    return {Code::kUnavailable,
+            "this leader will set the next version first of all: start the shard nodes, and then repeat the "
+            "command"};
+  }
+
+  void ApplyEarlyRestore() {
+    const Recover& request = *early_restore_;
+    if (term_.catalog.stamp.cluster.empty()) {
+      if (CheckFounding(term_).ok()) early_restore_.reset();
+    } else if (WasDone(term_.catalog, request.ticket)) {
+      if (WasDone(*term_.saved, request.ticket)) early_restore_.reset();
+    } else if (CheckRecovery(term_.catalog, proof_.outsiders(), request).ok()) {
+      ApplyRecovery(term_, proof_.outsiders(), request);
+      RecordCommand(term_.catalog, request.ticket, SubjectOf(request));
+      upkeep_unsaved_ = true;
+    } else {
+      early_restore_.reset();
+    }
+  }
+
   Status OnRecover(Recover request, const Reply& reply) {
     SHEAF_TRY(CheckWholeScope());
     const auto check = [&](const Catalog& catalog) {
@@ -515,11 +541,17 @@ class Leader::Impl {
         SHEAF_TRY(check(found));
         SHEAF_TRY(request.accept_loss.empty() ? proof_.GoOnAfterRestore(*request.next_version)
                                               : proof_.AcceptLoss(request.accept_loss, request.seeds));
+        if (request.accept_loss.empty()) return RestoreEarly(request);
       }
       return Refuse(kRecover, {}, reply);
     }
+    if (request.next_version && term_.catalog.stamp.cluster.empty() && !CheckFounding(term_).ok()) {
+      SHEAF_TRY(check(term_.catalog));
+      return RestoreEarly(request);
+    }
     const auto apply = [&]() -> Status {
       SHEAF_TRY(check(term_.catalog));
+      early_restore_.reset();
       ApplyRecovery(term_, proof_.outsiders(), request);
       return {};
     };
@@ -641,6 +673,7 @@ class Leader::Impl {
   CatalogFeed feed_;
   uint64_t seen_by_readers_ = 0;
   bool has_skipped_seen_ = false;
+  std::optional<Recover> early_restore_;        // until it is saved
   std::map<std::string, Time> models_made_at_;  // those that this leader made
   Retention retention_;
   bool busy_ = true;

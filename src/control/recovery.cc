@@ -26,12 +26,10 @@ Status CheckHistory(const Catalog& catalog, const Outsiders& outsiders, const st
 
 void GoOnAfterRestore(Term& term, uint64_t next_number) {
   Catalog& catalog = term.catalog;
-  for (const DraftRecord& draft : std::vector(catalog.drafts)) {
-    if (draft.proposed_in == 0) continue;
-    AbortDraft(term, catalog, draft,
-               {Code::kUnknownOutcome,
-                "the cluster was restored, and the lost history may have published this draft"});
-  }
+  const Status doubt(
+      Code::kUnknownOutcome,
+      "the cluster was restored, and the lost history may have published or cancelled this draft");
+  while (!catalog.drafts.empty()) AbortDraft(term, catalog, catalog.drafts.front(), doubt);
   BranchOff(catalog, term.saved->stamp, term.ballot, next_number);
   catalog.least_epoch = term.ballot.epoch + kSkippedAtLoss;
 }

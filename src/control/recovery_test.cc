@@ -86,7 +86,7 @@ TEST_F(Recovery, ALeaderThatHasHeardNoNodeConfirmsNothing) {
   LeaveOnly("none");
   EraseEtcd();
   EXPECT_EQ(CheckKnowsVersions(GetStatus()).code(), Code::kUnavailable);
-  EXPECT_EQ(Decide({.next_version = 1000}).code(), Code::kConflict);
+  EXPECT_EQ(CallOnce(kRecover, Recover{.next_version = 1000}).status().code(), Code::kUnavailable);
   EXPECT_THAT(Call<KeepVersions>(kKeepVersions, KeepVersions{5}), FailsWith(Code::kConflict, "lacks nodes"));
   EXPECT_THAT(Call<Empty>(kChangeVersion, ChangeVersion{1}), FailsWith(Code::kConflict, "lacks nodes"));
 }
@@ -176,6 +176,40 @@ TEST_F(Recovery, ADraftThatHasALowerNumberIsNotPublishedAfterTheNextVersionIsSet
   ASSERT_TRUE(Decide({.next_version = 100}).ok());
   EXPECT_THAT(Commit(draft), FailsWith(Code::kUnknownOutcome, "restored"));
   EXPECT_THAT(Publish(Replace("two")), IsVersion(100));
+}
+
+TEST_F(Recovery, ANextVersionThatIsAskedForBeforeTheNodesStartComesBeforeTheSnapshotsCommit) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  for (const bool erases : {false, true}) {
+    const uint64_t next = Saved().next_number + 100;
+    const DraftRef draft = *Write(Replace(Cat("sealing ", next)));
+    for (auto& [name, node] : nodes) node.stalled = true;
+    Send(kCommitDraft, CommitDraft{draft, true});
+    Run(1s);
+    LeaveOnly("none");
+    if (erases) etcd.Restore({});
+    Elect();
+    Run(5s);
+    EXPECT_EQ(CallOnce(kRecover, Recover{.next_version = next}).status().code(), Code::kUnavailable);
+    for (const std::string& name : kSeated) {
+      nodes[name].stalled = false;
+      Restart(name);
+    }
+    Run(5s);
+    EXPECT_THAT(Retained(), ElementsAre(1));
+    EXPECT_EQ(Saved().next_number, next);
+  }
+}
+
+TEST_F(Recovery, PromotingWhatWasHeldBeforeARestoreLeavesDeltasGuarded) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  BeginDraft held = Replace("held");
+  held.hold = true;
+  ASSERT_THAT(Publish(held), IsVersion(2));
+  ASSERT_TRUE(Decide({.next_version = 100}).ok());
+  ASSERT_THAT(Publish({.key = "promote", .kind = DraftKind::kPromotion, .rollback_to = 2}), IsVersion(100));
+  EXPECT_THAT(Publish({.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}}),
+              FailsWith(Code::kConflict, "pass --base"));
 }
 
 TEST_F(Recovery, AReadersFarNumberIsSkippedTooAndADeltaThenNeedsItsBase) {
