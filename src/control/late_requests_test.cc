@@ -171,6 +171,35 @@ TEST_F(LateRequestsTest, OtherOutcomesDoNotEraseACancel) {
   EXPECT_THAT(Commit(cancelled), FailsWith(Code::kCancelled, ""));
 }
 
+TEST_F(LateRequestsTest, AForgottenDraftIsNeverToldOfAnothersVersion) {
+  const DraftRef loser = *Write(Replace("job"));
+  ASSERT_THAT(Publish(Replace("winner")), IsVersion(1));
+  const DraftRef rerun = *Write(Replace("job", {"b"}));
+  ASSERT_THAT(Commit(rerun), IsVersion(2));
+  for (int i = 0; i < 55; ++i) ASSERT_TRUE(Call<DraftStatus>(kCancelDraft, *Write(Replace(Cat(i)))).ok());
+  EXPECT_THAT(Commit(loser), FailsWith(Code::kConflict, "another draft"));
+  EXPECT_THAT(Commit(rerun), IsVersion(2));
+
+  // Release 6ff5b9c cancels whatever it is told of, and sends no ticket.
+  EXPECT_EQ(Call<DraftStatus>(kCancelDraft, DraftRef{.key = "job"})->number, 2);
+  EXPECT_THAT(Call<DraftStatus>(kGetDraft, DraftRef{.key = "0"}), FailsWith(Code::kNotFound, ""));
+
+  for (int i = 3; i < 5; ++i) ASSERT_THAT(Publish(Replace(Cat("later ", i))), IsVersion(i));
+  Run(15s);
+  EXPECT_THAT(Commit(loser), FailsWith(Code::kUnknownOutcome, "made version 2"));
+}
+
+TEST_F(LateRequestsTest, ALeaderWithNoCatalogConfirmsNoCancel) {
+  ASSERT_THAT(Publish(Replace("job")), IsVersion(1));
+  for (auto& [name, node] : nodes) node.running = false;
+  etcd.Restore({});
+  Elect();
+  Run(10s);
+  ASSERT_EQ(Call<DraftStatus>(kBeginDraft, Replace("job"))->phase, DraftPhase::kWaiting);
+  EXPECT_THAT(Call<DraftStatus>(kCancelDraft, CancelOf("job")),
+              FailsWith(Code::kUnknownOutcome, "no catalog"));
+}
+
 TEST_F(LateRequestsTest, AnOpenDraftIsStillOpenAtANewLeaderThatAwaitsANode) {
   const DraftRef draft = Open(Replace("one"));
   nodes["s0r2"].running = false;

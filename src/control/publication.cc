@@ -216,17 +216,22 @@ Result<std::optional<DraftStatus>> Publication::Cancel(const CancelDraft& reques
     if (open != nullptr) AbortDraft(term_, catalog, *open, Cancelled());
     return std::optional<DraftStatus>();
   }
+  if (FindUsedKey(catalog, ref) != nullptr) return std::optional<DraftStatus>();
   DraftStatus status{.key = ref.key, .model = ref.model, .ticket = term_.NewTicket()};
   // An earlier leader's ticket could be lower than that of an attempt which began before the cancel.
   if (request.attempt.empty() && request.before.ballot != term_.ballot) {
-    if (open == nullptr && !waiting_.contains({ref.model, ref.key})) SHEAF_TRY(Describe(ref));
+    if (open == nullptr && !waiting_.contains({ref.model, ref.key}) && !HasCancel(catalog, ref))
+      SHEAF_TRY(Describe(ref));
     return std::optional(std::move(status));
   }
-  if (FindUsedKey(catalog, ref) != nullptr) return std::optional<DraftStatus>();
   if (open != nullptr &&
       (request.attempt.empty() ? open->asked < request.before : open->attempt == request.attempt))
     AbortDraft(term_, catalog, *open, Cancelled());
   RememberCancel(catalog, request);
+  // It has no witnesses, and may yet give way to the nodes' own, in which the key has a draft or a version.
+  if (catalog.stamp.cluster.empty())
+    return Error(Code::kUnknownOutcome,
+                 "the leader has no catalog yet: cancel again once the shard nodes are up");
   status.phase = DraftPhase::kAborted;
   status.error = Cancelled();
   return std::optional(std::move(status));

@@ -90,13 +90,24 @@ Result<DraftStatus> Publication::DescribeEnded(const DraftRef& ref) const {
 
   DraftOutcome old{.draft = ref.id, .key = ref.key, .model = ref.model};
   const UsedKey* used = FindUsedKey(saved, ref);
-  if (HasCancel(saved, ref) && (used == nullptr || !ref.id.empty())) {
+  if (!ref.id.empty() && HasCancel(saved, ref)) {
     old.error = {Code::kCancelled, "the draft was cancelled"};
-  } else if (used != nullptr) {
-    old.number = used->number;
-  } else {
+    return DescribeOutcome(old);
+  }
+  if (used == nullptr) {
     return Error(Code::kNotFound, "no recent draft has the ",
                  ref.key.empty() ? Cat("id ", ref.id) : Cat("key ", ref.key));
+  }
+  // Only the version itself still says which of the key's drafts made it.
+  const VersionRecord* version = saved.FindVersion(used->number);
+  if (ref.id.empty() || (version != nullptr && SerialOf(version->manifest.identity) == SerialOf(ref.id))) {
+    old.number = used->number;
+  } else if (version != nullptr) {
+    old.error = Error(Code::kConflict, "the draft was aborted, and another draft with its key made version ",
+                      used->number);
+  } else {
+    return Error(Code::kUnknownOutcome, "the key ", ref.key, " made version ", used->number,
+                 ", but it is no longer known whether by this draft");
   }
   return DescribeOutcome(old);
 }
