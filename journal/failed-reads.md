@@ -43,3 +43,7 @@ The simulation then got passing read errors, and found three faults in the first
 - A node that read its catalog again, and found it the newest, never stored another: it waited for the retry of a write that was no longer needed.
 - A node loaded and changed another cluster's disk, on a peer's catalog, before it could read its own. It now only probes such a disk.
 - On a full disk, four seconds of errors cost a sound copy, though two peers had confirmed theirs.
+
+A later seed found an older fault. A lost list was removed without a sync, and then its spare segments. After a power cut the list was back
+without them, and its record hid a sound one in a newer list, whose segment was then deleted. The removal is now synced first:
+`DamageTest.APowerCutBringsBackNoLostListWhoseSegmentsHaveGone`.

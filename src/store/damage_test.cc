@@ -120,6 +120,28 @@ TEST_F(DamageTest, ReadsThatFailFromAnyPointOfAStartCostNothingOnceTheyWorkAgain
   }
 }
 
+// Two lists are lost in turn, and each has version 3 in another segment. A third is lost after they are read.
+TEST_F(DamageTest, APowerCutBringsBackNoLostListWhoseSegmentsHaveGone) {
+  const auto restart_with_read_errors = [&] {
+    node_.env.FailReadsAfter(0);
+    node_.Restart();
+    node_.env.FailReadsAfter(std::nullopt);
+  };
+  for (uint64_t seed = 0; seed < 32; ++seed) {
+    Restore();
+    restart_with_read_errors();
+    ASSERT_OK(node_.Publish(3, 0, {{"t", Fill(TableAction::kReplace, 3, 8, 4)}}));
+    restart_with_read_errors();
+    node_.store->Reload({});
+    node_.store.reset();
+    node_.env.Crash(seed);
+    restart_with_read_errors();
+    Reload();  // The lists, and then their copies.
+    Reload();
+    ASSERT_TRUE(node_.ServesAll()) << seed;
+  }
+}
+
 TEST_F(DamageTest, ACopyWhoseDigestDiffersIsKeptUntilItIsDropped) {
   CopyList list = *ReadCopyList(node_.env);
   ++list.copies.back().tables[0].digest.checksum;

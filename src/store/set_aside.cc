@@ -63,13 +63,15 @@ std::map<uint64_t, CopyList> SetAside::ReadLists() {
   for (const uint64_t number : lists_) {
     Result<CopyList> list = ReadCopyList(env_, Cat(kLostListPrefix, number));
     if (list.status().code() == Code::kCorrupt) unread_lists_.erase(number);
+    if (list.status().code() == Code::kNotFound) readable[number] = {};  // Its removal is not yet durable.
     if (list.ok()) readable[number] = *std::move(list);
   }
   return readable;
 }
 
 void SetAside::RemoveList(uint64_t number) {
-  if (!env_.Remove(Cat(kLostListPrefix, number)).ok()) return;
+  // Its segments may go next, and a list that came back would then hide sound records behind its own.
+  if (!env_.Remove(Cat(kLostListPrefix, number)).ok() || !env_.SyncFolder().ok()) return;
   lists_.erase(number);
   unread_lists_.erase(number);
 }
