@@ -4,7 +4,7 @@ namespace sheaf::sim {
 namespace {
 
 constexpr Duration kLongestRest = 2s;
-constexpr Duration kPatience = 20s;
+constexpr Duration kPatience = 10s;
 constexpr double kDropChance = 0.1;
 
 }  // namespace
@@ -46,12 +46,14 @@ void Curator::Ask(uint64_t number, VersionAction action) {
   LifeHandle& command = commands_[number];
   if (command != nullptr) command->alive = false;
   command = NewLife(life_->name);
-  world_.simulator.After(life_, kPatience, [command] { command->alive = false; });
-  world_.CallLeader(command, kChangeVersion, Encode(request), [=, this](const Result<Bytes>& reply) {
+  const auto done = [=, this](const Result<Bytes>& reply) {
     if (!reply.ok() || action == VersionAction::kUnpin) return;
     world_.simulator.Count(action == VersionAction::kPin ? "pins" : "discards");
     if (action == VersionAction::kPin) world_.checker.OnToldPinned(number);
-  });
+  };
+  // Once each, since a repeat would need a new ticket.
+  for (const auto& controller : world_.controllers)
+    world_.network.Call(command, controller->name(), kChangeVersion, Encode(request), kPatience, done);
 }
 
 }  // namespace sheaf::sim
