@@ -342,10 +342,15 @@ class Leader::Impl {
   }
 
   // Only for a draft, since until then an administrator may still choose the number. Anyone who may read can
-  // claim a version, so a claim counts only once in a term.
+  // claim a version, so after the first in a term, a claim only leaves a gap before a number that is near.
   void SkipSeenNumbers() {
-    if (seen_by_readers_ < term_.catalog.next_number || std::exchange(has_skipped_seen_, true)) return;
-    SkipPast(term_, seen_by_readers_);
+    uint64_t& next = term_.catalog.next_number;
+    if (seen_by_readers_ < next) return;
+    if (!std::exchange(has_skipped_seen_, true)) {
+      SkipPast(term_, seen_by_readers_);
+    } else if (seen_by_readers_ - next < kSkippedAtLoss) {
+      next = seen_by_readers_ + kSkippedAtLoss;
+    }
     upkeep_unsaved_ = true;
   }
 

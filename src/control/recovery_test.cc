@@ -219,6 +219,10 @@ TEST_F(Recovery, AReadersFarNumberIsSkippedTooAndADeltaThenNeedsItsBase) {
   const BeginDraft delta{.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
   EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "rows that were lost"));
   EXPECT_THAT(Publish(Replace("whole")), IsVersion(6'000'003));
+
+  nodes["s0r1"].vitals.seen_by_readers = 6'000'004;
+  Run(1s);
+  EXPECT_THAT(Publish(Replace("after a later reader")), IsVersion(7'000'004));
 }
 
 TEST_F(Recovery, AFalseClaimCannotUseUpTheNumbers) {
