@@ -20,3 +20,6 @@ and one that ends too little is not final.
 
 At first each published key recorded its draft. That broke the bound on the catalog's growth in `test_publishing.py`. So do the records
 of cancels while their list fills, so that test now fills it before it measures.
+
+Both things that are left have a test that is expected to fail: `test_a_cancelled_jobs_command_cannot_write_into_the_rerun`, and
+`test_cancelling_a_discarded_draft_again_spares_the_rerun`.
