@@ -48,10 +48,13 @@ struct PendingLookup {
   std::function<void(AnswerPtr)> done;
   // If it has a number, this version and no other. Without an identity, whichever has that number.
   VersionId exact;
-  bool if_current = false;   // a server must let its version stand; if one requires a newer, it starts again
-  bool superseded = false;   // that has happened, so its min_version exists
-  bool fills_cache = false;  // skips the queue, and is left out of samples and metrics
-  bool checksums = false;    // only with fills_cache: each row is replaced by its RowChecksum
+  bool if_current = false;  // a server must let its version stand; if one requires a newer, it starts again
+  // Its caller names the model in each call, so only its floor shows that it means an earlier one of that
+  // name.
+  bool names_model = false;
+  bool superseded = false;       // that has happened, so its min_version exists
+  bool fills_cache = false;      // skips the queue, and is left out of samples and metrics
+  bool checksums = false;        // only with fills_cache: each row is replaced by its RowChecksum
   LookupMeter* meter = nullptr;  // a client's; without one, it counts in the process's metrics
   uint64_t caller = 0;           // callers take turns
   Duration patience{};           // how long it may wait for company while the engine is idle

@@ -76,6 +76,7 @@ struct Routes {
   bool has_model = true;
   std::vector<uint64_t> others;
   uint64_t released = 0;
+  uint64_t first = 0;
   // Numbers that this engine has seen name two different versions. It serves neither by number again.
   std::vector<uint64_t> reused;
   Status outage;  // why nothing can be served, if the cluster is gone

@@ -37,12 +37,15 @@ Time StopWaitingAt(const PendingLookup& lookup) {
                            : std::min(lookup.deadline, lookup.sought_since + kLongestWaitForVersion);
 }
 
-// 0 if the lookup names none.
-uint64_t NumberOfAnotherModel(const Routes& routes, const PendingLookup& lookup) {
+// Whether the numbers that the lookup names can be this model's.
+Status CheckModel(const Routes& routes, const PendingLookup& lookup) {
+  if (lookup.relayed) return {};
   for (const uint64_t number : {lookup.exact.number, lookup.own_floor, lookup.request.min_version}) {
-    if (!lookup.relayed && std::ranges::binary_search(routes.others, number)) return number;
+    if (std::ranges::binary_search(routes.others, number)) return OfAnotherModel(number, routes.model);
   }
-  return 0;
+  if (!lookup.names_model || lookup.own_floor == 0 || lookup.own_floor >= routes.first) return {};
+  return Error(Code::kNotFound, "version ", lookup.own_floor, " is from before the model ", routes.model,
+               ": if one of that name was dropped, connect again with min_version 0 to read the new one");
 }
 
 // A lookup that has waited for its version counts for nothing in the queue's limit. A few have waited enough,
@@ -90,8 +93,8 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
     } else if (lookup.cancelled()) {
       AnswerPtr answer = CancelledAnswer(lookup);
       Answer(std::move(lookup), std::move(answer));
-    } else if (const uint64_t other = NumberOfAnotherModel(*routes_, lookup); other != 0) {
-      Answer(std::move(lookup), FailedAnswer(OfAnotherModel(other, routes_->model)));
+    } else if (Status foreign = CheckModel(*routes_, lookup); !foreign.ok()) {
+      Answer(std::move(lookup), FailedAnswer(std::move(foreign)));
     } else if (!version) {
       Park(std::move(lookup), now);
     } else if (now >= lookup.deadline) {

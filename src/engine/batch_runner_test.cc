@@ -215,6 +215,16 @@ TEST_F(BatchRunnerTest, AnotherModelsVersionIsNoFloorThoughTheClientHasRaisedIt)
   EXPECT_EQ(asked.code(), Code::kInvalidArgument);
 }
 
+TEST_F(BatchRunnerTest, AFloorFromBeforeTheModelIsRefusedThoughTheLookupCameBeforeItsView) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 1s, .min_version = 2});
+  ready_.back().names_model = true;
+  Go();
+  view_.first = 3;
+  Publish(3);
+  EXPECT_EQ(asked.code(), Code::kNotFound);
+}
+
 // Sharing a batch
 
 TEST_F(BatchRunnerTest, AnyNumberOfTheLargestLookupsCanStartTogether) {

@@ -33,6 +33,7 @@ void RouteMaker::Update(const View& view, Routes& routes) {
   routes.has_model = view.has_model();
   routes.others = view.others;
   routes.released = view.released;
+  routes.first = view.first;
   NoteIdentities(view, routes);
 }
 

@@ -24,17 +24,6 @@ Result<Bytes> ReplyTo(Engine& engine, ByteSpan payload, const Answer& answer) {
                         [&](uint32_t table) { return version->manifest.tables[table].shape.row_bytes(); });
 }
 
-// A caller with no engine names its model in each call. Only its floor shows that it means an earlier one of
-// that name.
-Status CheckFloor(const ServedModel& model, uint64_t floor) {
-  if (floor == 0 || model.serial == kDefaultModel) return {};
-  const std::shared_ptr<const View> view = model.engine.directory().view();
-  if (!view) return {Code::kUnavailable, "the router has yet to learn of that model"};
-  if (floor >= view->first || std::ranges::binary_search(view->others, floor)) return {};
-  return Error(Code::kNotFound, "version ", floor, " is from before the model ", model.name,
-               ": if one of that name was dropped, connect again with min_version 0 to read the new one");
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Router>> Router::Start(const EngineOptions& options, const Security& security) {
@@ -187,10 +176,8 @@ void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallba
   PendingLookup lookup(request, Now(), nullptr);
   lookup.exact.number = exact_version;
   lookup.if_current = exact_version == 0;
-  const auto submit = [&](ServedModel& served) {
-    const Status own = CheckFloor(served, request.min_version);
-    own.ok() ? Submit(served, std::move(lookup), std::move(done)) : done(*FailedAnswer(own));
-  };
+  lookup.names_model = true;
+  const auto submit = [&](ServedModel& served) { Submit(served, std::move(lookup), std::move(done)); };
   if (models_->With(model, submit)) return;
   const std::shared_ptr<const View> view = engine_.directory().view();
   const bool is_absent = view && !view->models.contains(model);
