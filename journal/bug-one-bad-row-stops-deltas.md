@@ -6,6 +6,7 @@
 
 **Fix.** After such an abort each node checks the current version's memory at once, and the damaged one reloads it. **The first try still fails.** Going on with the two that agree needs the leader to discount the third, and is not done.
 
-**Test.** `DamageTest.ACheckOfOneCopyMendsItsMemoryAtOnce`.
+**Test.** `DamageTest.ACheckOfOneCopyMendsItsMemoryAtOnce`, `test_damaged_memory.py`. The first try is an expected failure in
+`tests/bugs/test_damaged_row.py`.
 
 **Cost.** One pass over the version's memory on each node, after such an abort.

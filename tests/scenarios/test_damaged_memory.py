@@ -1,0 +1,44 @@
+"""A bit flips in a running node's memory."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+from tests.scenarios.support import Cluster, Table, new_rows
+
+VICTIM = 77
+SEARCHED_BYTES = 1 << 27  # of each mapping; the rest is only reserved
+
+
+def publish_and_damage(cluster: Cluster, node: str) -> Table:
+    """Publishes the table `t`, and then changes the last byte of the victim's row in the node's memory."""
+    if os.geteuid() != 0:
+        pytest.skip("NEEDS ROOT, to write to a node's memory")
+    table = new_rows(range(1000))
+    cluster.publish({"t": table})
+    cluster.await_health()
+    slot = VICTIM.to_bytes(8, "little") + table[VICTIM]
+    process = Path("/proc", str(cluster.processes()[node]["pid"]))
+    flipped = 0
+    with (process / "mem").open("r+b", buffering=0) as memory:
+        for line in (process / "maps").read_text().splitlines():
+            span, mode, _, _, inode, *_ = line.split()
+            start, end = (int(address, 16) for address in span.split("-"))
+            if (mode, inode) != ("rw-p", "0"):
+                continue
+            with contextlib.suppress(OSError):  # It has been unmapped since.
+                at = os.pread(memory.fileno(), min(end - start, SEARCHED_BYTES), start).find(slot)
+                if at >= 0:
+                    flipped += os.pwrite(memory.fileno(), bytes([slot[-1] ^ 1]), start + at + len(slot) - 1)
+    assert flipped
+    return table
+
+
+def test_a_delta_that_replaces_a_damaged_row_does_not_wait_for_the_scrub(unstarted: Cluster) -> None:
+    cluster, delta = unstarted, new_rows([VICTIM])
+    cluster.up("--shards", 1, "--routers", 1)
+    table = publish_and_damage(cluster, "shard-0-0")
+    assert any(cluster.ask("publish", "--delta", cluster.folder({"t": delta})).code == "ok" for _ in range(3))
+    cluster.assert_serves(cluster.status()["version"], {"t": table | delta})
