@@ -242,7 +242,7 @@ Status GrpcConnection::Take(std::string_view bytes) {
 
 Status GrpcConnection::StartSession() {
   loop_.Cancel(timer_);
-  gate_.SetCertificate(pipe_.PeerCertificate());
+  gate_.SetCertificate(pipe_.PeerCertificate(), pipe_.peer());
   SHEAF_TRY(Callbacks::NewSession(*this));
   const std::array<nghttp2_settings_entry, 2> settings = {
       {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxCalls},

@@ -15,7 +15,10 @@ class GrpcGate {
   explicit GrpcGate(Security security) : security_(std::move(security)) {}
 
   // After the handshake.
-  void SetCertificate(std::string pem) { certificate_ = std::move(pem); }
+  void SetCertificate(std::string pem, std::optional<Grant> as_verified) {
+    certificate_ = std::move(pem);
+    last_genuine_ = std::move(as_verified);
+  }
   // Fails unless the caller has one of `rights`. It sets `grant` whenever the certificate is genuine.
   Status Admit(Rights rights, Grant& grant);
   // As of the last Admit. The certificate was genuine on this connection, and its authority has been removed.

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -22,6 +23,7 @@ class GrpcPipe {
   bool open() const { return open_; }
   // Once open. Empty if insecure.
   std::string PeerCertificate() const { return tls_ ? tls_->PeerCertificate() : ""; }
+  std::optional<Grant> peer() const { return tls_ ? std::optional(tls_->peer()) : std::nullopt; }
 
   // Reads the socket once, and hands over what that brings.
   Status Receive(const std::function<Status(std::string_view)>& take);

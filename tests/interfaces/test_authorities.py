@@ -8,6 +8,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
+import grpc
 import numpy as np
 import pytest
 
@@ -188,6 +189,8 @@ def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
 
         former = Caller(cluster, messages, (old / "reader.pem", old / "reader.key"))
         assert former.lookup(("t", [0]), min_version=0).complete
+        standby = Caller(cluster, messages, (old / "reader.pem", old / "reader.key"))
+        grpc.channel_ready_future(standby.channel).result(60)
         with reading(cluster, {"t": [0]}) as ranker:
             install({"ca.pem": (old / "ca.pem").read_text() + (new / "ca.pem").read_text()})
             install({file.name: file.read_text() for file in new.glob("*.*") if file.stem != "ca"})
@@ -200,8 +203,9 @@ def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
 
         renewed = Caller(cluster, messages, cluster.certificate("reader"))
         leaked = Caller(cluster, messages, (old / "reader.pem", old / "reader.key"))
-        with renewed.channel, leaked.channel, former.channel:
-            # It is made to dial again, which would bring a caller's new certificate.
-            assert former.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")
+        with renewed.channel, leaked.channel, former.channel, standby.channel:
+            # They are made to dial again, which would bring a caller's new certificate.
+            for caller in former, standby:
+                assert caller.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")
             assert renewed.lookup(("t", [0]), min_version=0).complete
             assert leaked.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")
