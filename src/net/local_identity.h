@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "net/hello.h"
+#include "net/pause_watch.h"
 
 namespace sheaf {
 
@@ -40,7 +41,11 @@ class LocalIdentity {
 
   // What every reply on an accepted connection says from now on. It costs one relaxed store.
   void SetHealth(Health health) { health_.store(health, std::memory_order_relaxed); }
-  Health health() const { return health_.load(std::memory_order_relaxed); }
+  Health health() const {
+    return pauses_.IsInDoubt(Now()) ? Health::kCutOff : health_.load(std::memory_order_relaxed);
+  }
+  // A server that beats it says that it is cut off just after a pause.
+  PauseWatch& pauses() { return pauses_; }
 
   // A caller has had a view with this version. Only those with this side's present founding count.
   void NoteSeen(const Uid& founding, uint64_t version);
@@ -70,6 +75,7 @@ class LocalIdentity {
   std::atomic<uint64_t> highest_seen_ = 0;  // written under mutex_
   std::atomic<bool> founded_;
   std::atomic<Health> health_ = Health::kServing;
+  PauseWatch pauses_;
 };
 
 }  // namespace sheaf

@@ -120,6 +120,7 @@ Status ShardServer::Open(const ShardSettings& settings, const Security& security
   agent_loop_.Call([&] {
     status = server_->Listen(settings.listen);
     if (status.ok()) status = agent_.Start();
+    if (status.ok()) WatchForPauses();
   });
   SHEAF_TRY(status);
   // This waits behind the first load, during which the node serves nothing.
@@ -135,6 +136,11 @@ Status ShardServer::Stop() {
     for (EventLoop* loop : {&agent_loop_, &bulk_loop_, &store_loop_, &catalog_loop_}) loop->Stop();
   }
   return halt_cause_;
+}
+
+void ShardServer::WatchForPauses() {
+  security_.identity().pauses().Beat(Now());
+  After(PauseWatch::kBeatInterval, [this] { WatchForPauses(); });
 }
 
 void ShardServer::AddRoutes() {

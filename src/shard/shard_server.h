@@ -48,6 +48,7 @@ class ShardServer final : private NodeHost {
 
   Status Open(const ShardSettings& settings, const Security& security);
   void AddRoutes();
+  void WatchForPauses();
   void RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops);
 
   Time Now() const override;
