@@ -13,4 +13,4 @@ no longer gives rows either, since [it must reach its own nodes](bug-publish-ret
 **Cost.** Connecting takes a second longer when one seed answers and the others are silent.
 
 **What is left.** If every seed that answers is foreign, and the configuration and the certificate name no cluster, the reader has nothing by which to tell. It cannot refuse, since one
-live seed must be enough. A name closes this.
+live seed must be enough. A name closes this. `tests/bugs/test_readers_without_evidence.py` shows it.

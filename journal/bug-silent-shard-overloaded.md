@@ -4,3 +4,4 @@
 [the large partial lookup](bug-partial-large-lookup.md).
 
 **What is left.** 22 to 24 of 600 lookups are still refused, all in the first deadline of the silence. A default client waits 250 ms for the shard, and then tries the routers, which must find it silent for themselves.
+`tests/bugs/test_readers_without_evidence.py` shows it.

@@ -1,0 +1,67 @@
+"""What a reader gets wrong when the only servers that it reaches cannot know better."""
+
+import asyncio
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import sheaf
+from tests.bugs.support import StillBrokenError, must_hold
+from tests.checker.service import eventually
+from tests.interfaces.support import DEADLINE_MS, running_cluster
+from tests.scenarios.support import DEADLINE, Cluster, new_rows, replicas
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a lone survivor must answer")
+def test_a_survivor_that_missed_a_publish_does_not_pass_for_current(unstarted: Cluster) -> None:
+    cluster = unstarted
+    cluster.up("--shards", 1, "--routers", 0)
+    cluster.publish({"t": new_rows(range(10))})
+    cluster.await_health()
+    stale, *others = replicas(0)
+    cluster.kill(stale)
+    version = cluster.publish({"t": new_rows(range(10))})
+    cluster.kill(*others, *cluster.control_plane())
+    cluster.start(stale)
+
+    def passes_for_current() -> bool:
+        reply = cluster.lookup({"t": [1]}, "--direct", *DEADLINE)
+        return reply.code == "ok" and reply.json()["version"] < version
+
+    must_hold(not eventually(passes_for_current), "the version before the publish")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="with no name, nothing tells clusters apart")
+def test_a_reader_does_not_bind_to_the_only_seed_that_answers_if_that_is_foreign(tmp_path: Path) -> None:
+    with running_cluster(tmp_path / "foreign", "--shards", 1, "--routers", 0, "--insecure") as foreign:
+        sheaf.publish(foreign, {"t": np.ones((10, 4), np.uint8)})
+        seed = foreign.processes("shard")[0]["address"]
+        config = tmp_path / "client.toml"
+        config.write_text(f"insecure = true\nseeds = ['127.0.0.1:1', '{seed}']\n")
+        try:
+            with sheaf.Client(config, path="direct") as client:
+                version = client.lookup({"t": [1]}, deadline_ms=DEADLINE_MS).version
+        except sheaf.SheafError:
+            return
+    must_hold(False, f"the other cluster's version {version}")
+
+
+# Not strict: it depends on how many lookups begin before the silence is known.
+@pytest.mark.xfail(strict=False, raises=StillBrokenError, reason="silence takes 250 ms to tell, at each tier")
+def test_the_first_moments_of_a_shards_silence_are_not_taken_for_overload(tmp_path: Path) -> None:
+    async def codes_of_a_second(client: sheaf.Client) -> set[str]:
+        lookups = []
+        for _ in range(100):
+            asked = client.lookup_async({"t": np.arange(4000)}, deadline_ms=500, allow_partial=True)
+            lookups.append(asyncio.ensure_future(asked))
+            await asyncio.sleep(0.01)
+        return {getattr(end, "code", "ok") for end in await asyncio.gather(*lookups, return_exceptions=True)}
+
+    with running_cluster(tmp_path / "cluster", "--shards", 3, "--routers", 2) as cluster:
+        sheaf.publish(cluster, {"t": np.ones((4000, 256), np.uint8)})
+        with sheaf.Client(cluster, cache_bytes=0) as client:
+            asyncio.run(codes_of_a_second(client))  # By now it calls the shards itself.
+            with cluster.shard_paused(0):
+                codes = asyncio.run(codes_of_a_second(client))
+    must_hold("overloaded" not in codes, codes)
