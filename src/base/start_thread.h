@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <memory>
 #include <thread>
 #include <utility>
 
@@ -29,12 +30,13 @@ class ThreadRoom {
 template <class Work>
 std::thread StartThread(Work work) {
   ThreadRoom room;
-  std::promise<void> started;
-  const std::future<void> has_started = started.get_future();
+  // If the thread cannot start, this outlives its future. Breaking a promise allocates, in a destructor.
+  const auto started = std::make_shared<std::promise<void>>();
+  const std::future<void> has_started = started->get_future();
   const BlockSignals blocked;
-  std::thread thread([&room, started = std::move(started), work = std::move(work)]() mutable {
+  std::thread thread([&room, started, work = std::move(work)]() mutable {
     room.Use();
-    started.set_value();
+    started->set_value();
     work();
   });
   has_started.wait();

@@ -117,13 +117,14 @@ Result<Grant> Verify(SSL_CTX* context, const Certificates& chain, const char* pu
 }
 
 Result<std::future<Result<PemTexts>>> StartReading(const Credentials& files) try {
-  std::packaged_task<Result<PemTexts>()> read([files] {
+  // Shared for the reason in StartThread.
+  const auto read = std::make_shared<std::packaged_task<Result<PemTexts>()>>([files] {
     NameThread("sheaf-keys");
     const UseReserve reserve;
     return PemTexts::Read(files);
   });
-  std::future<Result<PemTexts>> texts = read.get_future();
-  StartThread(std::move(read)).detach();
+  std::future<Result<PemTexts>> texts = read->get_future();
+  StartThread([read] { (*read)(); }).detach();
   return texts;
 } catch (const std::exception& error) {
   return Error(Code::kNoSpace, "no thread to read the certificates: ", error.what());

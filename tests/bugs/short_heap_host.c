@@ -1,5 +1,5 @@
-// Usage: host CLUSTER N. malloc fails from the Nth call on during a first connect, and then works again. It
-// exits 0 if it then connects.
+// Usage: host CLUSTER N [later]. malloc fails from the Nth call on during its first connect, or a later one,
+// and then works again. It exits 0 if it then connects.
 #include <errno.h>
 #include <sheaf/sheaf.h>
 #include <stdatomic.h>
@@ -28,12 +28,15 @@ static int Connects(const char* cluster, uint32_t patience_ms) {
   static sheaf_error error;
   const sheaf_options options = {.cluster = cluster, .connect_timeout_ms = patience_ms};
   sheaf_client* client = NULL;
-  return sheaf_connect(&options, &client, &error) == SHEAF_OK;
+  if (sheaf_connect(&options, &client, &error) != SHEAF_OK) return 0;
+  sheaf_close(client);
+  return 1;
 }
 
 int main(int argc, char** argv) {
-  if (argc != 3) return 2;
+  if (argc < 3) return 2;
   alarm(60);
+  if (argc > 3 && !Connects(argv[1], 30000)) return 2;
   full_from = calls + atol(argv[2]);
   Connects(argv[1], 300);
   full_from = kNever;
