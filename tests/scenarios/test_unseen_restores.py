@@ -1,10 +1,12 @@
 """Disks that went back in time, or came from another cluster, when nothing that runs can tell."""
 
 import re
+import signal
+import time
 
 import pytest
 
-from tests.checker.service import eventually
+from tests.checker.service import eventually, finish
 from tests.scenarios.support import Cluster, new_rows, replicas
 
 
@@ -78,3 +80,30 @@ def test_a_cluster_with_no_name_refuses_a_disk_from_its_own_addresses(unstarted:
     unstarted.start(*unstarted.processes())
 
     assert not eventually(lambda: unstarted.lookup({"t": [1]}).code == "ok", 10)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="it looks like a power cut, after which the commit must end")
+def test_a_commit_in_the_snapshots_waits_for_the_operator(unstarted: Cluster) -> None:
+    unstarted.up("--shards", 2, "--routers", 0)
+    publish_another(unstarted)
+    cancelled, kept = ({"t": new_rows(range(10))} for _ in range(2))
+    unstarted.ask("draft begin", "--key", "k", "--parts", 1, "t=4,float32").json()
+    unstarted.ask("draft write", "--key", "k", "--part", 0, unstarted.folder(cancelled)).json()
+    unstarted.signal(signal.SIGSTOP, *(slow := replicas(1, (1, 2))))  # The seal waits for them.
+    commit = unstarted.begin("draft commit", "--key", "k")
+    time.sleep(2)
+    unstarted.signal(signal.SIGSTOP, *(everything := list(unstarted.processes())))
+    for name in (disks := unstarted.names("etcd", "shard")):
+        unstarted.back_up(name)
+    unstarted.signal(signal.SIGCONT, *set(everything) - set(slow))
+    unstarted.ask("draft cancel", "--key", "k")
+    unstarted.signal(signal.SIGCONT, *slow)
+    finish(commit)
+    seen = unstarted.publish(kept)
+
+    unstarted.kill(*everything)
+    for name in disks:
+        unstarted.restore(name)
+    unstarted.up()
+
+    assert not eventually(lambda: unstarted.status()["version"] == seen, 5)
