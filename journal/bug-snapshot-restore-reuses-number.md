@@ -4,10 +4,11 @@
 
 **Cause.** Only an administrator raised the number, though running readers knew better.
 
-**Fix.** Servers report the highest version in any view that a caller of their founding has had, and routers their own. If the cluster has yet to give that number, the leader does what `--next-version` does, 1,000,000 above it, when the next draft begins.
+**Fix.** Servers report the highest version in any view that a caller of their founding has had, a router included. If the cluster has yet to give that number, the leader does what `--next-version` does, 1,000,000 above it, when the next draft begins.
 A floor is no evidence, since a lookup may wait for the next version. Any reader can lie, so a claim counts once in a term, and skips at most 2^38.
 
 **What failed.** At first the leader skipped at once. An existing test showed that a running router would then have the operator's lower `--next-version` refused.
+It also believed the version in a router's heartbeat, and its views of named models. Those can be an erased cluster's, and `test_made_anew.py` then lost a draft to a false restore.
 The first fix also [left deltas unguarded](bug-skip-forgets-lost-deltas.md), and [ignored far numbers](bug-skip-misses-far-number.md).
 
 **Test.** `Recovery.ANumberThatARouterHasSeenIsNotGivenAgain`, `HelloTest.WhatCallersHaveSeenCountsOnlyWithinOneFounding`.

@@ -328,7 +328,6 @@ class Leader::Impl {
 
   Status OnRouterHeartbeat(RouterHeartbeat heartbeat, const Reply& reply) {
     if (heartbeat.router.name.empty()) return Error(Code::kInvalidArgument, "a router needs a name");
-    NoteSeen(heartbeat.version);
     NoteSeen(heartbeat.vitals.seen_by_readers);
     term_.fleet.OnRouterHeartbeat(std::move(heartbeat));
     reply(Encode(RouterHeartbeatReply{ControllerAddresses()}));

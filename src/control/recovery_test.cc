@@ -234,15 +234,21 @@ TEST_F(Recovery, AFalseClaimCannotUseUpTheNumbers) {
   EXPECT_THAT(Publish(Replace("three")), IsVersion(second + 1));
 }
 
+TEST_F(Recovery, AVersionThatARouterKeptFromAnotherClusterShowsNoRestore) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  router_version = 4;
+  Run(1s);
+  EXPECT_THAT(Publish(Replace("two")), IsVersion(2));
+}
+
 TEST_F(Recovery, ANumberThatARouterHasSeenIsNotGivenAgain) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   Run(1s);
   const std::map<std::string, FakeNode> snapshot = nodes;
   ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
   Restore(snapshot);
-  router_version = 2;
-  Step();
-  router_version.reset();
+  nodes["s0r0"].vitals.seen_by_readers = 2;
+  Run(1s);
   EXPECT_THAT(Publish(Replace("other")), IsVersion(1'000'002));
 }
 
