@@ -112,12 +112,20 @@ Result<std::vector<View>> NodeProbe::FetchFrom(const std::vector<std::string>& a
 
 std::vector<NodeProbe::Reply> NodeProbe::Ask(const Manifest& manifest,
                                              const std::vector<Question>& questions) {
+  std::vector<Reply> replies(questions.size(), Status(Code::kDeadlineExceeded, "no answer in time"));
+  std::vector<size_t> asked;
   std::vector<Call> calls;
-  for (const Question& question : questions)
-    calls.push_back({question.node.address, EncodeCall(manifest, question)});
-  std::vector<Reply> replies;
-  for (const Result<Bytes>& bytes : CallAll(kShardCall, calls)) {
-    replies.push_back(bytes.ok() ? DecodeReply(manifest, questions[replies.size()], *bytes) : bytes.status());
+  for (size_t i = 0; i < questions.size(); ++i) {
+    if (silent_.contains(questions[i].node.address)) continue;
+    asked.push_back(i);
+    calls.push_back({questions[i].node.address, EncodeCall(manifest, questions[i])});
+  }
+  const std::vector<Result<Bytes>> answers = CallAll(kShardCall, calls);
+  for (size_t call = 0; call < calls.size(); ++call) {
+    const Result<Bytes>& bytes = answers[call];
+    if (bytes.status().code() == Code::kDeadlineExceeded) silent_.insert(calls[call].address);
+    replies[asked[call]] =
+        bytes.ok() ? DecodeReply(manifest, questions[asked[call]], *bytes) : bytes.status();
   }
   return replies;
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,8 @@ class NodeProbe {
   // The same for every model. It needs rights to all of them.
   Result<std::vector<View>> FetchAllViews();
 
-  // Asks all at once. The replies are in the questions' order.
+  // Asks all at once. The replies are in the questions' order. A node that once gave none in time is not
+  // asked again.
   std::vector<Reply> Ask(const Manifest& manifest, const std::vector<Question>& questions);
 
  private:
@@ -55,6 +57,7 @@ class NodeProbe {
   std::vector<std::string> entry_points_;
   std::vector<std::string> controllers_;
   std::string model_;
+  std::set<std::string> silent_;  // addresses
   BlockingRpc rpc_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
+
 #include "model/read_messages.h"
 #include "net/server.h"
 
@@ -32,6 +34,24 @@ TEST(NodeProbe, TakesTheViewWithTheNewestVersionAsReadersDo) {
     NodeProbe probe({.seeds = {first->address(), second->address()}}, Security::Insecure());
     EXPECT_EQ(probe.FetchView()->mark(), 2U);
   }
+}
+
+TEST(NodeProbe, WaitsForASilentNodeOnlyOnce) {
+  std::atomic<int> calls = 0;
+  EventLoop loop("node");
+  std::vector<Responder> unanswered;
+  Server server(loop, Security::Insecure({.role = Role::kShard, .name = "silent"}));
+  server.Handle(kShardCall, kAnyRight, [&](const Bytes&, const Responder& responder) {
+    ++calls;
+    unanswered.push_back(responder);
+  });
+  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+
+  NodeProbe probe({}, Security::Insecure());
+  for (int model = 0; model < 3; ++model)
+    EXPECT_EQ(probe.Ask({}, {{.node = {.address = server.address()}}})[0].status().code(),
+              Code::kDeadlineExceeded);
+  EXPECT_LE(calls, 1);
 }
 
 }  // namespace
