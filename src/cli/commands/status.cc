@@ -12,8 +12,8 @@
 #include "cli/commands/survey.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
-#include "protocol/control_client.h"
 #include "config/cluster_config.h"
+#include "protocol/control_client.h"
 
 namespace sheaf {
 namespace {
