@@ -22,7 +22,8 @@ void DiskWatch::Tick(const Status& refusal) {
 
   Status failure = disk_.failure();
   const Duration interval = failure.ok() ? kProbeInterval : kProbeIntervalWhileFailing;
-  if (failure.ok()) failure = refusal;
+  // A disk that is only full still counts for what it has stored, so that must not hide anything worse.
+  if (failure.ok() || refusal.code() == Code::kIoError) failure = refusal;
   if (now - oldest_call_since_ >= kStuckAfter)
     failure = Error(Code::kIoError, "a read or write on the disk has not returned for ", Seconds(kStuckAfter),
                     " s");

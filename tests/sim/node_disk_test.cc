@@ -244,6 +244,20 @@ TEST_F(NodeDiskTest, ADamagedFileThatCannotBeRewrittenIsAFailingDisk) {
   EXPECT_TRUE(report_.disk_failure.ok());
 }
 
+TEST_F(NodeDiskTest, AFullDiskDoesNotHideADamagedFile) {
+  options_.scrub_interval = 2s;
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(1000, 100));
+  disk().SetCapacity(0);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(report_.disk_failure.code(), Code::kNoSpace);
+  disk().Corrupt("segment-1", 100);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(report_.disk_failure.code(), Code::kIoError);
+  EXPECT_THAT(report_.disk_failure.message(), HasSubstr("damaged file"));
+}
+
 TEST_F(NodeDiskTest, TheLastReplicaStartsOnADiskThatCannotSync) {
   StartNodes();
   const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
