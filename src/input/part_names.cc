@@ -4,6 +4,8 @@
 #include <charconv>
 #include <vector>
 
+#include "input/words.h"
+
 namespace sheaf {
 namespace {
 
@@ -28,7 +30,40 @@ std::optional<uint32_t> TakeNumber(std::string_view& name) {
   return number;
 }
 
+// The length of the date, as 2027-01-07 or 20270107, with which `text` starts, or 0.
+size_t DateLength(std::string_view text) {
+  if (!text.starts_with("20")) return 0;
+  std::string form(text);
+  std::ranges::replace_if(form, [](char c) { return c >= '0' && c <= '9'; }, '#');
+  std::ranges::replace(form, '_', '-');
+  for (const std::string_view date : {"####-##-##", "########"}) {
+    if (form.starts_with(date) && !form.substr(date.size()).starts_with('#')) return date.size();
+  }
+  return 0;
+}
+
 }  // namespace
+
+bool CouldNumberPart(std::string_view name) {
+  constexpr std::string_view kDigits = "0123456789";
+  for (size_t at = name.find_first_of(kDigits); at != std::string_view::npos;
+       at = name.find_first_of(kDigits)) {
+    std::string_view before = name.substr(0, at);
+    name.remove_prefix(at);
+    if (const size_t date = DateLength(name); date > 0) {
+      name.remove_prefix(date);
+      continue;
+    }
+    DropSeparator(before);
+    if (!HasAnyOf(WordsOf(before.substr(before.find_last_of("-_. ") + 1)),
+                  {"step", "epoch", "iter", "iteration", "day", "v", "version", "dim", "fp", "bf", "float",
+                   "bfloat", "int", "uint"})) {
+      return true;
+    }
+    name.remove_prefix(std::min(name.find_first_not_of(kDigits), name.size()));
+  }
+  return false;
+}
 
 PartName ParsePartName(std::string_view name) {
   const std::optional<uint32_t> last = TakeNumber(name);

@@ -30,6 +30,9 @@ struct PartName {
 // "ids.3", "ids3" and "ids-part-3" are part 3 of "ids"; "part-3" is part 3 of "".
 PartName ParsePartName(std::string_view name);
 
+// False only if each number in the name is plainly something else, as in "step-1000", "v2_fp16" or a date.
+bool CouldNumberPart(std::string_view name);
+
 // Succeeds only if the numbers prove that no part is missing: all N of parts named "of-N" (counted from 0 or
 // from 1), or parts 0, 1, 2... in a folder that its writer `marked_finished`. `numbers` is not empty and has
 // no repeats.

@@ -127,11 +127,7 @@ class PartFinder {
   Status AddTensor(ArrayFile tensor, const Number& enclosing, bool alone) {
     const std::string stem = tensor.path.stem().string();
     const PartName name = ParsePartName(stem);
-    // The digits of "step-1000" number no part. Those of "rows-0" and "rows-00003" may, though the other
-    // parts are yet to come.
-    const std::string digits = stem.substr(stem.find_last_not_of("0123456789") + 1);
-    const bool is_part = !alone || name.says_part || name.stem.empty() || RoleNamed(name.stem) ||
-                         digits == "0" || digits.starts_with("00");
+    const bool is_part = !alone || CouldNumberPart(stem);
     const Number number = NumberOf(is_part ? name : PartName(), enclosing);
     const std::optional<ArrayRole> role = ParseTensorName(tensor).role;
     // The folder names the table, so another name for just the same vectors adds nothing.

@@ -317,9 +317,11 @@ TEST(VersionFolderTest, ATableHasOneSeriesOfParts) {
               HasSubstr("disagree"));
   EXPECT_THAT(with({"a-0-of-1.safetensors", "b-1-of-1.safetensors"}), HasSubstr("there are 1 parts"));
   EXPECT_THAT(with({"vectors-0.npy", "a-0-of-1.safetensors"}), HasSubstr("disagree"));
-  for (const char* whole : {"step-1000", "rows_fp32", "v2", "2027-01-07"})
+  for (const char* whole : {"step-1000", "rows_fp32", "v2", "2027-01-07", "20270107_epoch3.bf16"})
     EXPECT_EQ(with({Cat(whole, ".safetensors")}), "t: 0=ab");
-  for (const char* part : {"rows-part-3", "rank3", "shard_1", "vectors-3", "3", "rows-00003", "rows-2-of-2"})
+  for (const char* part :
+       {"rows-part-3", "rank3", "shard_1", "vectors-3", "3", "rows-00003", "rows-2-of-2", "rows-3", "rows-01",
+        "worker-1", "model-00001-of-00004.fp16", "rank1-step1000", "part-00001-v2", "2027-01-07-1"})
     EXPECT_THAT(with({Cat(part, ".safetensors")}), HasSubstr("lacks part"));
   EXPECT_THAT(with({"rows-1.safetensors", "rows-2.safetensors"}), HasSubstr("lacks part 0"));
 }
