@@ -80,7 +80,7 @@ class Suspicion {
     };
     std::string scales = says("the scales", "join them to its rows, or publish them as a table too");
     if (SpeaksOfScales(rest) && (named || quantised)) return scales;
-    if (incomplete && CouldListIds(other, rest)) {
+    if (incomplete && CouldListIds(other, rest, inside)) {
       const std::string_view list = table_.numbered ? "ids" : "deleted";
       return says(table_.numbered ? "the IDs" : "deletes",
                   other.words.contains("mch")
@@ -98,9 +98,11 @@ class Suspicion {
     return !layout.shape.empty() && IsFlat(layout) && chosen_.lengths.contains(ElementsOf(layout));
   }
 
-  bool CouldListIds(const Bystander& other, const Words& words) const {
+  bool CouldListIds(const Bystander& other, const Words& words, bool inside) const {
     if (other.layout && ElementsOf(*other.layout) == 0) return false;
     if (other.role == &PartFiles::ids || other.role == &PartFiles::deleted) {
+      // It is the table's own, in another file or under a longer name.
+      if (inside && delta_ && other.role == &PartFiles::deleted) return true;
       // Two tables may share one list of IDs, and a table of deletes alone may have lost its rows.
       if (table_.numbered) return !other.layout || HasValueForEachRow(*other.layout);
       return table_.shape.dim == 0;
@@ -121,7 +123,12 @@ class Suspicion {
     if (inside && !other.own_name.ends_with(".weight")) return true;
     const ArrayLayout& layout = *other.layout;
     if (layout.shape.empty()) return HoldsWeights(layout);  // One scale for the whole table.
-    return !layout.scalar.is_integer() && HasValueForEachRow(layout);
+    if (layout.scalar.is_integer()) return false;
+    const bool has_pair_for_each_row =
+        layout.shape.size() == 2 && layout.shape[1] == 2 && chosen_.lengths.contains(layout.shape[0]);
+    const bool has_value_for_each_column = IsFlat(layout) && ElementsOf(layout) == table_.shape.dim;
+    return ElementsOf(layout) == 1 || HasValueForEachRow(layout) || has_pair_for_each_row ||
+           has_value_for_each_column;
   }
 
   const ChosenTable& chosen_;

@@ -225,9 +225,9 @@ class TorchArchive {
     if (!children) return AddOther(name, {}, /*opaque=*/true);
     steps_ += children->size();
     const Contents contents = ContentsOf(value, depth);
-    // Whatever plain values a container has, it could be a list of that many IDs.
+    // Whatever plain values a container has, it could be a list of IDs or of scales.
     const ArrayLayout as_list{.scalar = {ScalarKind::kSigned, sizeof(int64_t)}, .shape = {contents.values}};
-    if (!contents.tensor && children->size() >= kLongList) return AddOther(name, as_list, contents.opaque);
+    if (!contents.tensor && children->size() >= kLongList) return AddOther(name, as_list, /*opaque=*/true);
     for (size_t i = 0; i < children->size(); ++i) {
       const auto [key, child] = (*children)[i];
       const std::string step = key == nullptr || key->kind == Kind::kNone ? Cat(i)
@@ -238,9 +238,13 @@ class TorchArchive {
     }
     // What the keys are, or the order, is lost in the names.
     const bool is_record = std::ranges::all_of(*children, [](const auto& child) {
-      return child.first != nullptr && child.first->kind == Kind::kText;
+      return child.first != nullptr && child.first->kind == Kind::kText && !IsInteger(child.first->text);
     });
-    return contents.tensor || is_record ? Status() : AddOther(name, as_list);
+    const bool has_only_keys = !children->empty() && std::ranges::all_of(*children, [](const auto& child) {
+      return child.second->kind == Kind::kNone;
+    });
+    if (contents.tensor || (is_record && !has_only_keys)) return {};
+    return AddOther(name, as_list, /*opaque=*/true);
   }
 
   // Flags, such as those of an nn.Buffer, say nothing of any row.

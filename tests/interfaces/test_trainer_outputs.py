@@ -272,6 +272,7 @@ PUBLISHED = {
         {"m.safetensors": {"TABLE.weight": CODES, "TABLE.weight_scale": SCALES} | WEIGHTS},
         f"{CHOOSE} --table TABLE.weight_scale",
         rows=CODES,
+        needs="--skip top.bias",
     ),
     "the bits of bfloat16": Output({"TABLE/vectors.npy": BITS.view(np.int16)}, "--dtype bfloat16", rows=BITS),
     "HugeCTR's whole output": Output(
@@ -475,6 +476,30 @@ REFUSED = {
     ),
     "codes without their file of scales": Output(
         {"TABLE/vectors.npy": CODES, "TABLE/ids.npy": IDS, "scales.npy": SCALES}, CHOOSE, "scales.npy"
+    ),
+    **{
+        f"codes without {kind}": Output(
+            {"m.pt": {"TABLE.weight": CODES, "TABLE.ids": IDS, "steps": steps}}, CHOOSE, "--skip steps"
+        )
+        for kind, steps in {
+            "a list of scales": [0.5] * ROWS,
+            "their one scale": np.ones(1, np.float32),
+            "a scale for each column": np.ones(4, np.float32),
+            "a pair for each row": np.ones((ROWS, 2), np.float32),
+        }.items()
+    },
+    **{
+        f"deletes as keys {kind}": Output(
+            {"m.pt": {"TABLE.weight": VECTORS, "TABLE.ids": IDS, "old": old}},
+            f"{CHOOSE} --delta",
+            "--skip old",
+        )
+        for kind, old in {"alone": dict.fromkeys(["ann", "bo"]), "with times": {"900": 1.8e9}}.items()
+    },
+    "deletes in the trainer's own copy": Output(
+        KEYED | {"delta.pt": {"TABLE.weight": VECTORS, "TABLE.ids": IDS, "TABLE.deleted": np.array([7])}},
+        f"{CHOOSE} --delta",
+        "--skip delta.pt",
     ),
     "scales without their table's IDs": Output(
         {"m.safetensors": {"TABLE.weight": CODES, "TABLE.ids": IDS, "TABLE.weight_scale": SCALES}},
