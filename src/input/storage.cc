@@ -184,7 +184,9 @@ fs::path RealPath(const fs::path& path) {
 }
 
 Status ChangedWhileRead(const fs::path& path) {
-  return Error(Code::kInvalidArgument, path, " changed while it was being read; is it still being written?");
+  return Error(Code::kInvalidArgument, path,
+               " changed while it was being read; is it still being written? A new or removed hard link, and "
+               "a new owner or mode, count as changes");
 }
 
 }  // namespace sheaf

@@ -31,6 +31,16 @@ def complaints(*command: object) -> str:
     return subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S).stderr
 
 
+def link_during_upload(cluster: Cluster, table: str, scratch: Path) -> None:
+    def link(*_: object) -> None:
+        (scratch / "snapshot").unlink(missing_ok=True)
+        os.link(scratch / "in" / table / "vectors.npy", scratch / "snapshot")
+
+    save(scratch / "in" / table, vectors=VECTORS)
+    package.publish_files(cluster, scratch / "in")
+    package.publish_files(cluster, scratch / "in", on_progress=link)
+
+
 def test_a_file_that_was_sized_and_not_filled(cluster: Cluster, table: str, tmp_path: Path) -> None:
     (file := tmp_path / table / "vectors.npy").parent.mkdir()
     mapped = np.lib.format.open_memmap(file, "w+", np.uint8, (2**20, 16))
@@ -60,6 +70,16 @@ def test_a_file_that_is_overwritten_and_keeps_its_time(cluster: Cluster, table: 
     with pytest.raises(package.InvalidArgumentError, match="changed while"):
         package.publish_files(cluster, tmp_path, on_progress=lambda *_: export(VECTORS + 1))
     assert cluster.status()["version"] == version
+
+
+@pytest.mark.xfail(strict=True, reason="a new link sets the same time as a write that restores the other")
+def test_a_new_hard_link_does_not_fail_the_upload(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    link_during_upload(cluster, table, tmp_path)
+
+
+def test_the_failure_from_a_new_hard_link_names_it(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    with pytest.raises(package.InvalidArgumentError, match="hard link"):
+        link_during_upload(cluster, table, tmp_path)
 
 
 def test_a_file_in_memory_that_changes_through_a_map(cluster: Cluster, table: str) -> None:
