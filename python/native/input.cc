@@ -120,17 +120,14 @@ void Watch(Input& self, const Path& file) {
   std::ignore = RunWithoutGil([&] { return self.watch.AddFile(file); });
 }
 
-std::set<Path> CheckSums(Input& self, const Paths& files, const Paths& folders,
-                         const std::vector<std::string>& skip) {
+std::set<Path> CheckRecords(Input& self, const Paths& files, const Paths& folders,
+                            const std::vector<std::string>& skip) {
   RecordedSums sums = *RunWithoutGil(
       [&] { return CheckRecordedSums(files, folders, {skip.begin(), skip.end()}, Interrupted); });
+  std::ignore =
+      RunWithoutGil([&] { return CheckMarkersAreLast(files, folders, sums, {skip.begin(), skip.end()}); });
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
   return std::move(sums.records);
-}
-
-void CheckMarkers(const Paths& files, const Paths& folders, const std::vector<std::string>& skip) {
-  std::ignore =
-      RunWithoutGil([&] { return CheckMarkersAreLast(files, folders, {skip.begin(), skip.end()}); });
 }
 
 void PassOver(Input& self, const Paths& entries, const std::string& reason) {
@@ -184,13 +181,12 @@ void BindInput(nb::module_& module) {
       .def("add_table", AddTable)
       .def("list_folder", List)
       .def("watch", Watch)
-      .def("check_sums", CheckSums)
+      .def("check_records", CheckRecords)
       .def("pass_over", PassOver)
       .def("dry_run", Try)
       .def("publish", Publish)
       .def("verify", Verify, nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
 
-  module.def("check_markers", CheckMarkers);
   module.def("check_all_parts_present", CheckParts);
   module.def("words_of", [](const Path& name) {
     const Words words = WordsOf(name.native());

@@ -62,10 +62,9 @@ class ParquetFiles:
             raise InvalidArgumentError(
                 f"{table.path}: has {self.rows} rows, not the {table.expected_rows} expected"
             )
-        check_complete(self._folder, row_groups, counted=table.expected_rows is not None)
+        summaries = check_complete(self._folder, row_groups, counted=table.expected_rows is not None)
         self._check_by_products()
-        used = opened.check_sums(self._folder.parts, self._folder.folders, table._patterns())
-        _native.check_markers(self._folder.parts, self._folder.folders, table._patterns())
+        used = opened.check_records(self._folder.parts + summaries, self._folder.folders, table._patterns())
         unused = [entry for entry in self._folder.not_data if Path(os.path.abspath(entry)) not in used]
         opened.pass_over(unused + self._folder.by_products, "not data")
         opened.pass_over(self._by_position, "whether the rows are still in the order of their pandas index")

@@ -20,7 +20,7 @@ _COMMIT_LOGS = {
 }
 
 _GONE = {"delete", "deleted", "isdeleted", "deletion", "remove", "removed", "tombstone", "tombstoned"}
-_GONE |= {"evict", "evicted", "expired", "gone", "dead"}
+_GONE |= {"evict", "evicted", "expired", "gone", "dead", "del"}
 _RANDOM = re.compile(
     r"(?<![0-9a-z])([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{16,}|(?=\d*[a-f])[0-9a-f]{8,})(?![0-9a-z])",
     re.IGNORECASE,
@@ -37,8 +37,7 @@ def skip_option(names: Iterable[str]) -> str:
 
 
 def _speaks_of_removal(name: str) -> bool:
-    words = _native.words_of(without_random(name))
-    return bool(words & _GONE) or words == {"del"}
+    return bool(_native.words_of(without_random(name)) & _GONE)
 
 
 def _is_parquet(entry: Path) -> bool:

@@ -47,6 +47,7 @@ _GAPLESS_NAMES = (
 )
 _PART = ("part",)
 _PADDED = re.compile(r"00\d+")
+_HEXADECIMAL_NAME = re.compile(r"0000[0-9a-f]{4}\.parquet")  # Polars
 _VOUCH = "pass ParquetTable(path, expected_rows=...)"
 _CRC_NAME = re.compile(r"\.(?P<part>[^._].*)\.crc")
 
@@ -67,22 +68,24 @@ def _agree(recorded: Iterable[RowGroup], found: Iterable[RowGroup]) -> bool:
     )
 
 
-def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], counted: bool) -> None:
+def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], counted: bool) -> list[Path]:
     """Refuses a folder that has lost or gained a part, or that nothing shows to be finished.
 
     `counted` says that it has as many rows as the caller expected.
+    Gives each `_metadata` that lists all the parts.
     """
     if not folder.path.is_dir():
         if not counted and (name := _COUNTED_NAME.match(folder.path.name)) and int(name["count"]) > 1:
             raise InvalidArgumentError(
                 f"{folder.path} is only one part of a table: give the folder of all the parts, or {_VOUCH}"
             )
-        return
-    listed = False  # Whether some record names all the parts.
+        return []
+    listed: list[Path] = []
     finished = counted or (folder.path / "_SUCCESS").exists()
     for record in sorted(folder.records):
         if record.name == "_metadata":
-            listed |= _check_summary(record, folder.path, row_groups)
+            if _check_summary(record, folder.path, row_groups):
+                listed.append(record)
         elif record.name == "_SUCCESS":
             _check_manifest(record)
         elif (crc := _CRC_NAME.fullmatch(record.name)) and not record.with_name(crc["part"]).exists():
@@ -104,6 +107,7 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
             f"{folder.path}: there is no _SUCCESS file, so the job that writes it may not have finished; if "
             f"its writer makes none, {_VOUCH}"
         )
+    return listed
 
 
 def _parent(part: Path) -> Path:
@@ -189,17 +193,43 @@ def _check_gaps(folder: Path, names: list[str], patterns: tuple[re.Pattern[str],
                 )
 
 
+def _lacks_part_before(folder: Path, name: str) -> InvalidArgumentError:
+    return InvalidArgumentError(f"{folder} lacks the part before {name}; if nothing is lost, {_VOUCH}")
+
+
+def _check_inner_numbers(folder: Path, parts: Mapping[str, list[str]]) -> set[str]:
+    """Checks the `n` of names such as `part-{rank}-{n}`. Gives the names that continue such a count."""
+    continuing: set[str] = set()
+    for field in range(1, min(map(len, parts.values()))):
+        groups: dict[tuple[str, ...], dict[str, int]] = collections.defaultdict(dict)
+        for name, numbers in parts.items():
+            groups[tuple(numbers[:field])][name] = int(numbers[field])
+        counted = [set(group.values()) for group in groups.values()]
+        # Otherwise it is the first number that varies, or no count at all, but a time or a job's number.
+        if len(groups) > 1 and any(0 in values and len(values) > 1 for values in counted):
+            for group, values in zip(groups.values(), counted, strict=True):
+                for name, number in group.items():
+                    if number > 0 and number - 1 not in values:
+                        raise _lacks_part_before(folder, name)
+                continuing.update(name for name, number in group.items() if number > 0)
+    return continuing
+
+
 def _check_numbers(folder: Path, names: list[str]) -> None:
     """Any writer's numbers. Spark leaves no file for an empty partition, but a lost file looks the same."""
     series: dict[tuple[str, ...], dict[str, list[str]]] = collections.defaultdict(dict)
+    # Without a letter, the numbers may as well be decimal.
+    hexadecimal = all(map(_HEXADECIMAL_NAME.fullmatch, names)) and not all(
+        name[:8].isdigit() for name in names
+    )
     for name in names:
-        pieces = re.split(r"(\d+)", without_random(name))
+        pieces = re.split(r"(\d+)", f"{int(name[:8], 16):08}" if hexadecimal else without_random(name))
         # Spark's codec, and all else after the number of a part, may differ between its jobs.
-        if pieces[0].rstrip("-_.") == "part":
-            series[_PART][name] = pieces[1:2]
-        else:
-            series[tuple(pieces[::2])][name] = pieces[1::2]
-    for pattern, parts in series.items():
+        series[_PART if pieces[0].rstrip("-_.") == "part" else tuple(pieces[::2])][name] = pieces[1::2]
+    for pattern, every in series.items():
+        continuing = _check_inner_numbers(folder, every)
+        width = 1 if pattern == _PART else None
+        parts = {name: digits[:width] for name, digits in every.items() if name not in continuing}
         fields = list(zip(*parts.values(), strict=False))
         varying = [field for field in fields if len({*field}) > 1]
         # A lone survivor's number does not vary, but it is padded.
@@ -209,9 +239,7 @@ def _check_numbers(folder: Path, names: list[str]) -> None:
         counts = collections.Counter(numbers)
         for number, name in zip(numbers, parts, strict=False):
             if number > 0 and counts[number - 1] < counts[number]:
-                raise InvalidArgumentError(
-                    f"{folder} lacks the part before {name}; if nothing is lost, {_VOUCH}"
-                )
+                raise _lacks_part_before(folder, name)
 
 
 def _check_one_kind(folder: ParquetFolder) -> None:

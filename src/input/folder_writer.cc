@@ -122,10 +122,11 @@ class ArrayWriter {
 
 // The readers' rules for names decide, so a name that they would change is found now and not in a restore.
 Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables) {
-  SHEAF_ASSIGN(const Input input, ScanVersionFolder(folder, {.skip = {std::string(kExportSums)}}));
+  SHEAF_ASSIGN(const std::vector<InputTable> read,
+               TablesInFolder(folder, {.skip = {std::string(kExportSums)}}));
   for (const TableEntry& table : tables) {
-    const auto found = std::ranges::find(input.tables, table.name, &InputTable::name);
-    if (found == input.tables.end() || found->shape != table.shape || found->rows != table.rows)
+    const auto found = std::ranges::find(read, table.name, &InputTable::name);
+    if (found == read.end() || found->shape != table.shape || found->rows != table.rows)
       return Error(Code::kInvalidArgument, "no file can hold a table with the name '", table.name, "'");
   }
   return {};

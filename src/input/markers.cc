@@ -14,77 +14,88 @@ namespace fs = std::filesystem;
 using Stamps = std::map<fs::path, FileStamp>;
 
 constexpr int64_t kLongestPauseNs = 3'000'000'000;
-constexpr int64_t kSlowestCopyNsPerByte = 100;
-constexpr uint64_t kLargestFileBytes = uint64_t{1} << 50;
 
-// A file that is newer than the marker is of a later run, unless the folder is a copy, whose files are made
-// one straight after another, or several at once. Returns the first such file.
-const fs::path* FindLaterFile(const FileStamp& marker, const Stamps& files) {
-  std::multimap<int64_t, const Stamps::value_type*> newer;  // By when it was begun.
-  for (const auto& file : files) {
-    const FileStamp& stamp = file.second;
-    if (stamp.modified_ns <= marker.modified_ns) continue;
-    // A copy that keeps the time of the last change is made after that time.
+// A file that is newer than the marker may be of a later run, unless it was finished straight after the
+// marker or another such file, as in a quick copy. A slow copy looks just like a later run. Returns the first
+// such file.
+const fs::path* FindLaterFile(int64_t marked_ns, const Stamps& files) {
+  std::multimap<int64_t, const fs::path*> newer;
+  for (const auto& [path, stamp] : files) {
+    if (stamp.modified_ns <= marked_ns) continue;
+    // It was there long before the marker. But a copy that keeps the time of the last change is made after
+    // that.
     const bool knows_start = stamp.created_ns != 0 && stamp.created_ns <= stamp.modified_ns;
-    if (knows_start && stamp.created_ns + kLongestPauseNs < marker.modified_ns) return &file.first;
-    const int64_t copying =
-        static_cast<int64_t>(std::min(stamp.bytes, kLargestFileBytes)) * kSlowestCopyNsPerByte;
-    // One that was there before the marker may have been written again at any time since.
-    const bool is_new = knows_start && stamp.created_ns > marker.modified_ns;
-    newer.emplace(is_new ? stamp.created_ns : stamp.modified_ns - copying, &file);
+    if (knows_start && stamp.created_ns + kLongestPauseNs < marked_ns) return &path;
+    newer.emplace(stamp.modified_ns, &path);
   }
-  int64_t busy_until = marker.modified_ns;
-  for (const auto& [begun, file] : newer) {
-    if (begun - kLongestPauseNs > busy_until) return &file->first;
-    busy_until = std::max(busy_until, file->second.modified_ns);
+  int64_t busy_until = marked_ns;
+  for (const auto& [modified_ns, path] : newer) {
+    if (modified_ns - kLongestPauseNs > busy_until) return path;
+    busy_until = modified_ns;
   }
   return nullptr;
 }
 
-Status CheckMarker(const fs::path& marker, const Stamps& all) {
+bool DescribesFiles(const fs::path& file) {
+  return file.filename() == ".metadata" || file.filename() == "_metadata" || IsIndexOfFiles(file);
+}
+
+std::string NameToSkip(const fs::path& marker) {
+  return Cat(marker.filename().string(), DescribesFiles(marker) ? ":time" : "");
+}
+
+Status CheckMarker(const fs::path& marker, const Stamps& all, const RecordedSums& sums) {
   SHEAF_ASSIGN(const auto opened, OpenInputFile(marker));
   const std::string folder = (NormalPath(marker).parent_path() / "").string();
-  const bool covers_subfolders = marker.filename() == "_SUCCESS";
+  const bool covers_subfolders = marker.filename() == "_SUCCESS" || marker.filename() == "_metadata";
   Stamps files;
   for (auto file = all.lower_bound(folder); file != all.end() && file->first.native().starts_with(folder);
        ++file) {
     const bool beside = file->first.native().find('/', folder.size()) == std::string::npos;
     if ((beside || covers_subfolders) && file->first.filename() != marker.filename()) files.insert(*file);
   }
-  // An index names its files, so if all are newer, all are of one later run. A download leaves them so.
-  const auto is_newer = [&](const auto& file) {
-    return file.second.modified_ns > opened->stamp().modified_ns;
+  // Checksums of single files would not do, since a later run writes its own.
+  const auto has_all = [&](const auto& list) {
+    return std::ranges::all_of(files, [&](const auto& file) { return list.second.contains(file.first); });
   };
-  if (IsIndexOfFiles(marker) && std::ranges::all_of(files, is_newer)) return {};
-  const fs::path* later = FindLaterFile(opened->stamp(), files);
-  if (later == nullptr) return {};
+  if (files.empty()) return {};
+  int64_t marked_ns = opened->stamp().modified_ns;
+  // An index is often the same for each run, and left alone. Its files must still be of one run.
+  if (IsIndexOfFiles(marker)) {
+    const auto oldest =
+        std::ranges::min_element(files, {}, [](const auto& file) { return file.second.modified_ns; });
+    marked_ns = std::max(marked_ns, oldest->second.modified_ns);
+  }
+  const fs::path* later = FindLaterFile(marked_ns, files);
+  if (later == nullptr || std::ranges::any_of(sums.lists, has_all)) return {};
   return Error(Code::kInvalidArgument, *later, " was written after ", marker,
-               ", so it may be of a later run that has not finished. If the folder is whole, touch ",
-               marker.filename(), ", or upload it again");
+               ", so it may be of a later run that has not finished; a slow copy looks the same. If the "
+               "folder is whole, touch ",
+               marker.filename(), ", copy the writer's SHA256SUMS along with it, or give ",
+               SkipFlag(NameToSkip(marker)));
 }
 
 }  // namespace
 
 Status CheckMarkersAreLast(const std::vector<fs::path>& files, const std::vector<fs::path>& folders,
-                           const std::set<std::string>& skip) {
+                           const RecordedSums& sums, const std::set<std::string>& skip) {
   std::vector<fs::path> markers;
-  std::ranges::copy_if(files, std::back_inserter(markers), [](const fs::path& file) {
-    return file.filename() == ".metadata" || IsIndexOfFiles(file);
-  });
+  std::ranges::copy_if(files, std::back_inserter(markers), DescribesFiles);
   for (const fs::path& folder : folders) {
     SHEAF_ASSIGN(const std::vector<StoredEntry> entries, StorageOf(folder).List(folder));
     for (const auto& [path, is_folder] : entries) {
-      if (!is_folder && path.filename() == "_SUCCESS" && !MatchesAny(skip, "_SUCCESS"))
-        markers.push_back(path);
+      if (!is_folder && path.filename() == "_SUCCESS") markers.push_back(path);
     }
   }
+  std::erase_if(markers, [&](const fs::path& marker) { return MatchesAny(skip, NameToSkip(marker)); });
   if (markers.empty()) return {};
   Stamps stamps;
   for (const fs::path& file : files) {
+    if (file.filename() == "_metadata") continue;  // It may be made from the parts after their _SUCCESS.
     SHEAF_ASSIGN(const auto opened, OpenInputFile(file));
     stamps.emplace(NormalPath(file), opened->stamp());
   }
-  for (const fs::path& marker : markers) SHEAF_TRY(CheckMarker(marker, stamps));
+  for (const fs::path& marker : markers) SHEAF_TRY(CheckMarker(marker, stamps, sums));
   return {};
 }
 

@@ -8,13 +8,15 @@
 #include <vector>
 
 #include "base/status.h"
+#include "input/recorded_sums.h"
 
 namespace sheaf {
 
 // Fails if one of `files` may be of a later run than a _SUCCESS in one of `folders` above it, or than the
-// .metadata or the index among `files`. Markers whose names match a pattern in `skip` are left out.
+// .metadata, _metadata or index among `files`. A marker is left out if one list in `sums` has all its files,
+// or if a pattern in `skip` matches "_SUCCESS" or, for the others, which must still be read, "NAME:time".
 Status CheckMarkersAreLast(const std::vector<std::filesystem::path>& files,
-                           const std::vector<std::filesystem::path>& folders,
+                           const std::vector<std::filesystem::path>& folders, const RecordedSums& sums,
                            const std::set<std::string>& skip);
 
 }  // namespace sheaf

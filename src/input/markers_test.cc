@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "input/file_digest.h"
 #include "input/test_files.h"
 #include "input/version_folder.h"
 
@@ -52,7 +53,30 @@ TEST(MarkersTest, TheFilesOfAnIndexMustBeOfOneRun) {
       .Put(index, R"({"weight_map": {"a": "a.safetensors", "b": "b.safetensors"}})");
   EXPECT_THAT(ScanAt(folder, {{"a.safetensors", 900}, {"b.safetensors", 10}, {index, 10}}),
               HasSubstr("a.safetensors was written after"));
-  EXPECT_EQ(ScanAt(folder, {{"b.safetensors", 990}}), "");
+  EXPECT_THAT(ScanAt(folder, {{"b.safetensors", 990}}), HasSubstr(Cat(index, ":time")));
+  EXPECT_EQ(ScanAt(folder, {}, {.skip = {Cat(index, ":time")}}), "");
+  EXPECT_EQ(ScanAt(folder, {{"b.safetensors", 901}}), "");
+}
+
+TEST(MarkersTest, ALargeFileIsGivenNoMoreTime) {
+  Folder folder;
+  folder.Put("t/vectors.npy", PairsNpy(std::string(size_t{40} << 20, 'a'))).Put("_SUCCESS", "");
+  EXPECT_THAT(ScanAt(folder, {{"_SUCCESS", 10}, {"t/vectors.npy", 15}}), HasSubstr("give --skip _SUCCESS"));
+}
+
+TEST(MarkersTest, OnlyOneListOfAllTheFilesOutweighsTheirTimes) {
+  FileDigest digest(EVP_sha256());
+  digest.Add(PairsNpy("ab"));
+  const std::string hex = digest.Hex();
+  Folder folder;
+  folder.Put("_SUCCESS", "");
+  for (const char* file : {"t/vectors-0.npy", "t/vectors-1.npy"})
+    folder.Put(file, PairsNpy("ab")).Put(Cat(file, ".sha256"), hex);
+  EXPECT_THAT(ScanAt(folder, {{"_SUCCESS", 10}, {"t/vectors-0.npy", 900}, {"t/vectors-1.npy", 10}}),
+              HasSubstr("written after"));
+  const std::string first = Cat(hex, "  t/vectors-0.npy\n");
+  EXPECT_THAT(ScanAt(folder.Put("SHA256SUMS", first), {}), HasSubstr("written after"));
+  EXPECT_EQ(ScanAt(folder.Put("SHA256SUMS", Cat(first, hex, "  t/vectors-1.npy\n")), {}), "");
 }
 
 }  // namespace

@@ -316,6 +316,9 @@ class SumChecker {
         return Error(Code::kInvalidArgument, NormalPath(file), " does not match its checksums in ", record);
       result_.records.insert(record);
       result_.matched.insert(read->second.begin(), read->second.end());
+      if (RealPath(SubjectOf(record)) != read->first) {
+        for (const fs::path& name : read->second) result_.lists[record].insert(NormalPath(name));
+      }
       return {};
     }
     if (!LiesInInput(file) || InputExists(file) || CannotBeData(file, false) ||

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,7 +19,9 @@ struct RecordedSums {
   std::set<std::filesystem::path>
       records;  // The files of checksums that were used, as NormalPath gives them.
   std::set<std::filesystem::path> matched;  // The files that have a checksum, as the caller named them.
-  std::vector<std::string> notices;         // About places that are closed to the caller.
+  // For each list, its files, as NormalPath gives them. A checksum that is named after its file is no list.
+  std::map<std::filesystem::path, std::set<std::filesystem::path>> lists;
+  std::vector<std::string> notices;  // About places that are closed to the caller.
 };
 
 // `files` are those that will be read, and `folders` those that are part of the input. Checksums are looked

@@ -359,14 +359,10 @@ Status CheckFilesWithoutSums(const PartsByTable& found, const RecordedSums& sums
                SkipFlag(kExportSums));
 }
 
-}  // namespace
-
-Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& options,
-                                const std::function<bool()>& interrupted) {
-  Input input{.delta = options.delta};
-  Bystanders bystanders(options.skip);
+Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& options, Bystanders& bystanders,
+                                 Input& input) {
   TableFinder finder(path, options, input.watch, bystanders);
-  SHEAF_ASSIGN(const PartsByTable found, finder.Find());
+  SHEAF_ASSIGN(PartsByTable found, finder.Find());
   SHEAF_TRY(CheckNamedTablesExist(path, found, options));
   SHEAF_TRY(CheckNoneIsRetyped(found, options));
   for (const auto& [name, table] : found) {
@@ -377,13 +373,30 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   SHEAF_TRY(CheckBystanders(bystanders, found, input));
   SHEAF_TRY(CheckDeclarations(input.tables, options));
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
+  input.meta = finder.meta();
+  return found;
+}
+
+}  // namespace
+
+Result<std::vector<InputTable>> TablesInFolder(const fs::path& path, const FolderOptions& options) {
+  Input input{.delta = options.delta};
+  Bystanders bystanders(options.skip);
+  SHEAF_TRY(ReadHeaders(path, options, bystanders, input).status());
+  return std::move(input.tables);
+}
+
+Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& options,
+                                const std::function<bool()>& interrupted) {
+  Input input{.delta = options.delta};
+  Bystanders bystanders(options.skip);
+  SHEAF_ASSIGN(const PartsByTable found, ReadHeaders(path, options, bystanders, input));
   SHEAF_ASSIGN(const RecordedSums sums,
                CheckRecordedSums(input.watch.files(), input.watch.folders(), options.skip, interrupted));
   bystanders.MarkUsed(sums.records);
   input.passed_over = sums.notices;
   SHEAF_TRY(CheckFilesWithoutSums(found, sums, options, input.watch));
-  SHEAF_TRY(CheckMarkersAreLast(input.watch.files(), input.watch.folders(), options.skip));
-  input.meta = finder.meta();
+  SHEAF_TRY(CheckMarkersAreLast(input.watch.files(), input.watch.folders(), sums, options.skip));
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
   return input;
 }

@@ -17,4 +17,8 @@ namespace sheaf {
 Result<Input> ScanVersionFolder(const std::filesystem::path& path, const FolderOptions& options,
                                 const std::function<bool()>& interrupted = {});
 
+// The tables that a scan would find. It looks at no checksums or markers, so it is no basis for a publish.
+Result<std::vector<InputTable>> TablesInFolder(const std::filesystem::path& path,
+                                               const FolderOptions& options);
+
 }  // namespace sheaf

@@ -86,6 +86,13 @@ def test_an_export_keeps_its_metadata_and_is_restored_only_whole(cluster: Cluste
     sheaf(cluster, "publish", "--model", "partial", "--skip", "SHA256SUMS", copy.parents[1])
 
 
+def test_an_export_ignores_the_checksums_beside_it(cluster: Cluster, tmp_path: Path) -> None:
+    package.publish(cluster, {"t": VECTORS}, model="nightly")
+    (tmp_path / "monday.sha256").write_text(f"{0:064}  t/vectors.npy\n")
+    sheaf(cluster, "export", "--model", "nightly", tmp_path / "tuesday")
+    assert sheaf(cluster, "verify", "--model", "nightly", tmp_path / "tuesday")["matches"]
+
+
 def test_a_refused_export_leaves_nothing(cluster: Cluster, table: str, tmp_path: Path) -> None:
     package.publish(cluster, {table: VECTORS})
     (tmp_path / "keep").write_text("mine")

@@ -94,8 +94,8 @@ def lose(*patterns: str) -> Export:
     return export
 
 
-def finished_at(seconds: int) -> Export:
-    return lambda folder: os.utime(folder / "_SUCCESS", (seconds, seconds))
+def finished_at(seconds: int, marker: str = "_SUCCESS") -> Export:
+    return lambda folder: os.utime(folder / marker, (seconds, seconds))
 
 
 def stale(name: str) -> Export:
@@ -151,6 +151,8 @@ def checksummed_pages(folder: Path) -> None:
 DASK = [f"part.{number}.parquet" for number in range(3)]
 RAY = [f"7_{number:06}_000000.parquet" for number in range(3)]
 HUB = [f"train-{number:05}-of-00003-9f2c41d07be3a655.parquet" for number in range(3)]
+POLARS = [f"{number:08x}.parquet" for number in range(20)]
+RANKS = [f"part-{rank}-{file}.parquet" for rank in range(2) for file in range(3)]
 DONE = add("_SUCCESS")
 S3_MARKER = add("_SUCCESS", json.dumps({"committer": "magic", "filenames": [f"/out/{name}" for name in RAY]}))
 
@@ -172,6 +174,12 @@ WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
     "dask_with_summary": (parts(*DASK, summary=True), {}),
     "dask_counted": (parts(*DASK), COUNTED),
     "dask_partitions": (parts("day=1/part.0.parquet", "day=2/part.1.parquet", summary=True), {}),
+    "polars": (steps(parts(*POLARS), DONE), {}),
+    "ranks_with_unequal_files": (steps(parts(RANKS[0], *RANKS[3:]), DONE), {}),
+    "skipped_time_of_a_summary": (
+        steps(parts(*DASK, summary=True), finished_at(0, "_metadata")),
+        {"skip": ["_metadata:time"]},
+    ),
     "ray_counted": (parts(*RAY), COUNTED),
     "pyarrow_dataset": (arrow_dataset, {}),
     "summary_of_schema_alone": (
@@ -253,6 +261,18 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
         "part before",
     ),
     "dataset_gap": (steps(parts("part-0.parquet", "part-2.parquet"), DONE), {}, "part before part-2"),
+    "gap_in_hexadecimal": (steps(parts(*POLARS[:15]), DONE, lose(POLARS[11])), {}, "part before 0000000c"),
+    "gap_in_a_second_number": (steps(parts(*RANKS), DONE, lose(RANKS[4])), {}, "part before part-1-2"),
+    "deletes_named_like_the_rows": (
+        steps(parts("rows_new/part-0.parquet", "rows_del/part-0.parquet"), DONE),
+        {},
+        "deleted rows",
+    ),
+    "summary_of_an_earlier_run": (
+        steps(parts(*DASK, summary=True), finished_at(0, "_metadata")),
+        {},
+        "was written after",
+    ),
     "gap_in_any_names": (steps(parts(RAY[0], RAY[2]), DONE), {}, "part before 7_000002"),
     "rows_of_another_name": (steps(spark, stale("purged.parquet")), {}, "purged.parquet are not named"),
     "rows_in_another_folder": (steps(spark, stale(f"purged/{spark_name(0)}")), {}, "purged/.* are not named"),
