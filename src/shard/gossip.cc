@@ -36,8 +36,11 @@ CatalogNews Gossip::Compare(const CatalogNews& news) {
   return {.stamp = stamp,
           .catalog = Supersedes(stamp, news.stamp) ? Encode(catalogs_.known()) : Bytes(),
           .checksums = catalogs_.checksums(),
-          .disk = witness_.report().synced.disk};
+          .disk = witness_.report().synced.disk,
+          .in_doubt = IsInDoubt()};
 }
+
+bool Gossip::IsInDoubt() const { return !catalogs_.unread().ok() || !witness_.unread().ok(); }
 
 bool Gossip::up_to_date() const {
   return corroborated() && (link_.vouched() || context_.host.Now() < vouched_until_ ||
@@ -62,7 +65,8 @@ bool Gossip::HeardWitnessesWithin(Duration time) const {
 }
 
 std::optional<Uid> Gossip::DiskHeardWithin(const std::string& name, Duration time) const {
-  if (name == context_.name()) return witness_.report().synced.disk;
+  if (name == context_.name())
+    return IsInDoubt() ? std::nullopt : std::optional(witness_.report().synced.disk);
   const auto member = catalogs_.known().members.find(name);
   if (member == catalogs_.known().members.end()) return std::nullopt;
   const auto answer = answers_.find(member->second.node.info.address);
@@ -172,7 +176,8 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
 void Gossip::NoteAnswer(const std::string& address, const CatalogNews& theirs) {
   const Time now = context_.host.Now();
   std::erase_if(answers_, [&](const auto& entry) { return now - entry.second.at > kWitnessesWordLasts; });
-  if (!Supersedes(theirs.stamp, catalogs_.known().stamp)) answers_[address] = {theirs.disk, now};
+  if (!theirs.in_doubt && !Supersedes(theirs.stamp, catalogs_.known().stamp))
+    answers_[address] = {theirs.disk, now};
   if (theirs.stamp.cluster.empty() || theirs.stamp.cluster != catalogs_.known().stamp.cluster) return;
   lonely_rounds_ = 0;
   if (Lists(context_.options.seeds, address)) seed_agrees_until_ = now + 2 * kLongestStrangersInterval;

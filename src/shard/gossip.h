@@ -64,6 +64,7 @@ class Gossip {
   void Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round);
   void EndRound(const Round& round);
   void NoteAnswer(const std::string& address, const CatalogNews& theirs);
+  bool IsInDoubt() const;
   bool HeardWitnessesWithin(Duration time) const;
   std::optional<Uid> DiskHeardWithin(const std::string& name, Duration time) const;
   std::set<std::string> ChooseWitnesses() const;

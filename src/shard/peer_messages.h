@@ -26,7 +26,8 @@ struct CatalogNews {
   Bytes catalog;                        // that catalog, encoded, if the other side is known to lack it
   std::vector<CopyChecksum> checksums;  // of the sender's duties
   Uid disk;                             // of the sender's witness record
-  SHEAF_FIELDS(stamp, catalog, checksums, disk)
+  bool in_doubt = false;                // it has yet to read its catalog or its witness record
+  SHEAF_FIELDS(stamp, catalog, checksums, disk, in_doubt)
 };
 
 struct FindCopy {

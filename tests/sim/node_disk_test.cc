@@ -328,6 +328,22 @@ TEST_F(NodeDiskTest, TwoNodesAreReadyWithoutALeaderOnlyOnTheWordOfMostWitnesses)
   for (const auto& node : nodes_) EXPECT_EQ(node->agent().Ready().message(), "");
 }
 
+TEST_F(NodeDiskTest, WitnessesThatCannotReadTheirDisksMakeNoNodeReady) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  control_.catalog.witnesses = {{"a", disks_["a"]}, {"b", disks_["b"]}, {"c", disks_["c"]}};
+  TellAllAndWait();
+  leads_ = false;
+  KillAll();
+  for (const size_t node : {1, 2}) nodes_[node]->disk().FailReadsAfter(0);
+  for (const size_t node : {1, 2, 0}) Restart(node);
+  EXPECT_THAT(nodes_[0]->agent().Ready().message(), HasSubstr("still the newest"));
+  nodes_[1]->disk().FailReadsAfter(std::nullopt);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(nodes_[0]->agent().Ready().message(), "");
+}
+
 TEST_F(NodeDiskTest, TheScrubMendsTheWitnessRecord) {
   options_.scrub_interval = 2s;
   StartLeader();
