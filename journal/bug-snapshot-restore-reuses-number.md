@@ -9,6 +9,7 @@ A floor is no evidence, since a lookup may wait for the next version. Any reader
 
 **What failed.** At first the leader skipped at once. An existing test showed that a running router would then have the operator's lower `--next-version` refused.
 It also believed the version in a router's heartbeat, and its views of named models. Those can be an erased cluster's, and `test_made_anew.py` then lost a draft to a false restore.
+Leaving those two out was a guess, and that test still failed 4 of 16 runs on a busy machine. A claim was credited to the founding of the connection that it came on, and a router can change clusters with a request already queued. A claim now names its view's own founding, all the way to the leader. So clients of earlier releases give no evidence.
 The first fix also [left deltas unguarded](bug-skip-forgets-lost-deltas.md), and [ignored far numbers](bug-skip-misses-far-number.md).
 
 **Test.** `Recovery.ANumberThatARouterHasSeenIsNotGivenAgain`, `HelloTest.WhatCallersHaveSeenCountsOnlyWithinOneFounding`.

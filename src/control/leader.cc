@@ -259,7 +259,7 @@ class Leader::Impl {
       reply(Encode(refusal));
       return {};
     }
-    NoteSeen(heartbeat.vitals.seen_by_readers);
+    NoteSeen(heartbeat.vitals);
     SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
     const Fleet::Node& node = term_.fleet.nodes().at(name);
     const HeartbeatReply nothing_new{.session = node.session};
@@ -328,16 +328,15 @@ class Leader::Impl {
 
   Status OnRouterHeartbeat(RouterHeartbeat heartbeat, const Reply& reply) {
     if (heartbeat.router.name.empty()) return Error(Code::kInvalidArgument, "a router needs a name");
-    NoteSeen(heartbeat.vitals.seen_by_readers);
+    NoteSeen(heartbeat.vitals);
     term_.fleet.OnRouterHeartbeat(std::move(heartbeat));
     reply(Encode(RouterHeartbeatReply{ControllerAddresses()}));
     return {};
   }
 
-  // Until the founding is settled, the number may be another cluster's.
-  void NoteSeen(uint64_t version) {
-    if (!founding().empty() && version <= kHighestNextVersion)
-      seen_by_readers_ = std::max(seen_by_readers_, version);
+  void NoteSeen(const Vitals& vitals) {
+    if (!founding().empty() && vitals.seen_in == founding() && vitals.seen_by_readers <= kHighestNextVersion)
+      seen_by_readers_ = std::max(seen_by_readers_, vitals.seen_by_readers);
   }
 
   // Only for a draft, since until then an administrator may still choose the number. Anyone who may read can

@@ -214,20 +214,20 @@ TEST_F(Recovery, PromotingWhatWasHeldBeforeARestoreLeavesDeltasGuarded) {
 
 TEST_F(Recovery, AReadersFarNumberIsSkippedTooAndADeltaThenNeedsItsBase) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  nodes["s0r0"].vitals.seen_by_readers = 5'000'003;
+  nodes["s0r0"].vitals = {.seen_by_readers = 5'000'003, .seen_in = nodes["s0r0"].known.stamp.cluster};
   Run(1s);
   const BeginDraft delta{.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
   EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "rows that were lost"));
   EXPECT_THAT(Publish(Replace("whole")), IsVersion(6'000'003));
 
-  nodes["s0r1"].vitals.seen_by_readers = 6'000'004;
+  nodes["s0r1"].vitals = {.seen_by_readers = 6'000'004, .seen_in = nodes["s0r1"].known.stamp.cluster};
   Run(1s);
   EXPECT_THAT(Publish(Replace("after a later reader")), IsVersion(7'000'004));
 }
 
 TEST_F(Recovery, AFalseClaimCannotUseUpTheNumbers) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  nodes["s0r0"].vitals.seen_by_readers = uint64_t{1} << 52;
+  nodes["s0r0"].vitals = {.seen_by_readers = uint64_t{1} << 52, .seen_in = nodes["s0r0"].known.stamp.cluster};
   Run(1s);
   const uint64_t second = *Publish(Replace("two"));
   EXPECT_LT(second, uint64_t{1} << 39);
@@ -237,6 +237,7 @@ TEST_F(Recovery, AFalseClaimCannotUseUpTheNumbers) {
 TEST_F(Recovery, AVersionThatARouterKeptFromAnotherClusterShowsNoRestore) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   router_version = 4;
+  nodes["s0r0"].vitals = {.seen_by_readers = 4, .seen_in = {7, 7}};
   Run(1s);
   EXPECT_THAT(Publish(Replace("two")), IsVersion(2));
 }
@@ -247,7 +248,7 @@ TEST_F(Recovery, ANumberThatARouterHasSeenIsNotGivenAgain) {
   const std::map<std::string, FakeNode> snapshot = nodes;
   ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
   Restore(snapshot);
-  nodes["s0r0"].vitals.seen_by_readers = 2;
+  nodes["s0r0"].vitals = {.seen_by_readers = 2, .seen_in = nodes["s0r0"].known.stamp.cluster};
   Run(1s);
   EXPECT_THAT(Publish(Replace("other")), IsVersion(1'000'002));
 }

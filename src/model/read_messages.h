@@ -32,10 +32,14 @@ struct GetViewRequest {
   std::optional<Outline> base;  // of the known view, to be sent a patch (model/encoded_view.h)
   std::string model = kDefaultModelName;
   bool lists_models = false;  // needs rights to all of them
-  SHEAF_FIELDS(known, known_version, base, model, lists_models)
+  Uid known_cluster;          // the known view's founding, which the caller's connection may no longer have
+  SHEAF_FIELDS(known, known_version, base, model, lists_models, known_cluster)
 
   static GetViewRequest Knowing(const View& view) {
-    return {.known = view.revision, .known_version = view.mark(), .model = view.model};
+    return {.known = view.revision,
+            .known_version = view.mark(),
+            .model = view.model,
+            .known_cluster = view.cluster};
   }
 
   Status CheckScope(const ModelScope& scope) const {
@@ -83,8 +87,9 @@ struct Vitals {
   int64_t unix_s = 0;                 // its wall clock; 0 if unknown
   std::vector<std::string> troubles;  // in words, such as "its log is blocked"
   std::optional<Duration> uptime;     // of the process
-  uint64_t seen_by_readers = 0;       // the highest version in a view that a caller of its cluster has had
-  SHEAF_FIELDS(unix_s, troubles, uptime, seen_by_readers)
+  uint64_t seen_by_readers = 0;       // the highest version that a caller has had in a view of `seen_in`
+  Uid seen_in;                        // a founding
+  SHEAF_FIELDS(unix_s, troubles, uptime, seen_by_readers, seen_in)
 };
 
 // The leader's answer to a router's heartbeat.

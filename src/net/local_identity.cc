@@ -45,6 +45,11 @@ void LocalIdentity::NoteSeen(const Uid& founding, uint64_t version) {
   if (founded() && founding == self_.cluster.founding) highest_seen_ = std::max(highest_seen(), version);
 }
 
+std::pair<Uid, uint64_t> LocalIdentity::Seen() const {
+  const std::lock_guard lock(mutex_);
+  return {self_.cluster.founding, highest_seen()};
+}
+
 void LocalIdentity::SetFounding(Uid founding) {
   Change([&](ClusterId& own) { own.founding = founding; });
 }

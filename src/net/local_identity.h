@@ -47,9 +47,12 @@ class LocalIdentity {
   // A server that beats it says that it is cut off just after a pause.
   PauseWatch& pauses() { return pauses_; }
 
-  // A caller has had a view with this version. Only those with this side's present founding count.
+  // A caller has had a view with this founding and version. Only those with this side's present founding
+  // count.
   void NoteSeen(const Uid& founding, uint64_t version);
   uint64_t highest_seen() const { return highest_seen_.load(std::memory_order_relaxed); }
+  // The same, with the founding that it belongs to.
+  std::pair<Uid, uint64_t> Seen() const;
 
   // The peers that were refused at the hello in the last few minutes, oldest first, each once.
   std::vector<Refusal> RecentRefusals() const;

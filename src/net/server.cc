@@ -55,8 +55,7 @@ struct Responder::Loan {
       : connection(lender.shared_from_this()),
         header(request.header),
         arrived(request.arrived),
-        rights(lender.peer_rights()),
-        founding(lender.peer().cluster.founding) {
+        rights(lender.peer_rights()) {
     connection->Borrow(header.payload_bytes);
   }
   Loan(const Loan&) = delete;
@@ -67,7 +66,6 @@ struct Responder::Loan {
   FrameHeader header;
   Time arrived;
   Rights rights;
-  Uid founding;
 };
 
 Responder::Responder(Connection& connection, const Frame& request)
@@ -86,8 +84,6 @@ void Responder::Fail(const Status& error) const {
 Rights Responder::rights() const { return loan_->rights; }
 
 const ModelScope& Responder::models() const { return loan_->connection->peer_models(); }
-
-const Uid& Responder::founding() const { return loan_->founding; }
 
 uint64_t Responder::connection_id() const { return reinterpret_cast<uintptr_t>(loan_->connection.get()); }
 

@@ -39,8 +39,6 @@ class Responder {
   Rights rights() const;
   // Those to which the caller's rights apply. The handler must check.
   const ModelScope& models() const;
-  // The caller's, when it sent the request.
-  const Uid& founding() const;
   // The same for all requests of one connection, and for no other that is open.
   uint64_t connection_id() const;
   // "name@host", for the record. Any thread.

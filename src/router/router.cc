@@ -43,7 +43,7 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
       engine_.loops());
   server_->HandleMessage<GetViewRequest>(
       kGetView, kAnyRight, [this](const GetViewRequest& request, const Responder& responder) {
-        security_.identity().NoteSeen(responder.founding(), request.known_version);
+        security_.identity().NoteSeen(request.known_cluster, request.known_version);
         const Status allowed = request.CheckScope(responder.models());
         const Result<Bytes> reply = allowed.ok() ? models_->AnswerView(request) : allowed;
         reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());

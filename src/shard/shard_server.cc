@@ -190,10 +190,8 @@ void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLo
       return responder.Send(Encode(Empty()));
     }
     if (type == kGetView) {
-      // A router that has joined another cluster may still have the old one's views of named models.
-      const Result<GetViewRequest> asked = Decode<GetViewRequest>(request);
-      if (asked.ok() && (asked->model == kDefaultModelName || (responder.rights() & kRouterRight) == 0))
-        security_.identity().NoteSeen(responder.founding(), asked->known_version);
+      if (const Result<GetViewRequest> asked = Decode<GetViewRequest>(request); asked.ok())
+        security_.identity().NoteSeen(asked->known_cluster, asked->known_version);
     }
     // Loading threads take the lock of the agent's queue, so a serving thread keeps away from it.
     if (const std::optional<Bytes> view = type == kGetView ? agent_.TryView(request) : std::nullopt) {
