@@ -198,20 +198,21 @@ def _lacks_part_before(folder: Path, name: str) -> InvalidArgumentError:
 
 
 def _check_inner_numbers(folder: Path, parts: Mapping[str, list[str]]) -> set[str]:
-    """Checks the `n` of names such as `part-{rank}-{n}`. Gives the names that continue such a count."""
+    """Checks `n` in names such as `part-{rank}-{n}`. Gives those that continue one of several counts."""
     continuing: set[str] = set()
     for field in range(1, min(map(len, parts.values()))):
         groups: dict[tuple[str, ...], dict[str, int]] = collections.defaultdict(dict)
         for name, numbers in parts.items():
             groups[tuple(numbers[:field])][name] = int(numbers[field])
         counted = [set(group.values()) for group in groups.values()]
-        # Otherwise it is the first number that varies, or no count at all, but a time or a job's number.
-        if len(groups) > 1 and any(0 in values and len(values) > 1 for values in counted):
+        # Otherwise it is no count at all, but a time or a job's number.
+        if any(0 in values and len(values) > 1 for values in counted):
             for group, values in zip(groups.values(), counted, strict=True):
                 for name, number in group.items():
                     if number > 0 and number - 1 not in values:
                         raise _lacks_part_before(folder, name)
-                continuing.update(name for name, number in group.items() if number > 0)
+                if len(groups) > 1:
+                    continuing.update(name for name, number in group.items() if number > 0)
     return continuing
 
 

@@ -262,6 +262,7 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
     ),
     "dataset_gap": (steps(parts("part-0.parquet", "part-2.parquet"), DONE), {}, "part before part-2"),
     "gap_in_hexadecimal": (steps(parts(*POLARS[:15]), DONE, lose(POLARS[11])), {}, "part before 0000000c"),
+    "gap_in_the_only_rank": (steps(parts(RANKS[0], RANKS[2]), DONE), {}, "part before part-0-2"),
     "gap_in_a_second_number": (steps(parts(*RANKS), DONE, lose(RANKS[4])), {}, "part before part-1-2"),
     "deletes_named_like_the_rows": (
         steps(parts("rows_new/part-0.parquet", "rows_del/part-0.parquet"), DONE),
