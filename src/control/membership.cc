@@ -219,6 +219,14 @@ Status Drain(Term& term, const std::string& name) {
     const auto spare = ChooseSuccessor(term, seat->second);
     if (!spare) return NoSpare(seat->second.shard, name);
     Reseat(term, seat->second, *spare, "is draining");
+  } else if (term.catalog.stamp.cluster.empty()) {
+    // Until the first draft, a node that is away has no seat, though it may be needed for one.
+    const size_t others = std::ranges::count_if(term.catalog.members, [&](const auto& member) {
+      return member.first != name && !member.second.draining;
+    });
+    if (others < term.catalog.replicas.size() * term.catalog.replica_count)
+      return Error(Code::kConflict, "no spare can take the seat that ", name,
+                   " would have: start another shard node");
   }
   if (!std::exchange(term.catalog.members.at(name).draining, true))
     RecordEvent(term, term.catalog, {.action = "drain", .detail = name});

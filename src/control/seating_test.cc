@@ -100,6 +100,16 @@ TEST(Seating, AStandInIsDrainedOnlyIfAnotherSpareCanTakeTheSilentSeat) {
   EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("parking")));
 }
 
+TEST(Seating, ANewClusterCannotDrainANodeThatItsSeatsWillNeed) {
+  TestCluster cluster(1);
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(15s);
+  EXPECT_THAT(Drain(cluster, "s0r2"), FailsWith(Code::kConflict, "no spare"));
+  cluster.Restart("s0r2");
+  cluster.Run(2s);
+  EXPECT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+}
+
 TEST(Seating, WithoutProofASpareCopiesAShardThatOnlyAnOlderVersionUses) {
   TestCluster cluster(2);
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
