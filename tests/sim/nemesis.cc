@@ -346,9 +346,7 @@ void Nemesis::StrandTheStale() {
 // Half of the witnesses miss a few saves. Then they and a node whose disk goes back to before those are all
 // that a leader hears, and etcd is empty.
 void Nemesis::OutvoteWithOldDisk() {
-  // Spares that have never heard of the cluster could fill every seat, and found another.
-  const auto is_blank = [](const auto& node) { return node->CatalogOnDisk().stamp.published == 0; };
-  if (only_victim_ == stranger_ || std::ranges::any_of(world_.nodes, is_blank)) return;
+  if (only_victim_ == stranger_) return;
   const auto backup = std::make_shared<MemoryEnv>();
   backup->CopyFrom(only_victim_->disk());
   std::vector<SimNode*> stale;
