@@ -2,6 +2,32 @@
 
 Each bug's own entry has the reason. All were kept whatever they cost.
 
+## Speed
+
+`6ff5b9c` and `b42d6e3` ran alternately, three times each, on an otherwise idle Zen 3 machine with 32 processors. No answer was wrong, and no run was void. The
+commits after `b42d6e3` were not timed.
+
+```sh
+sheaf-bench generate kestrel kestrel
+sheaf-bench run kestrel --rate 1000
+taskset -c 0-23 sheaf-bench run kestrel --insecure --client-cores 10 --router-cores 2 --rankers 102 --rate 8000 --stop-early
+```
+
+| | `6ff5b9c` | `b42d6e3` |
+|---|---|---|
+| 1,000/s with TLS: the gate | Passed three times | Passed three times |
+| The same: p99, ms | 5.3; 4.7; 4.9 | 4.7; 4.7; 5.0 |
+| The same: CPU for a request, us | 4,551; 4,002; 4,255 | 4,167; 4,022; 4,708 |
+| 8,000/s: the gate | Passed; **failed**; passed | **Failed**; passed; **failed** |
+| The same: on time in the worst cut-over, % | 99.33; 98.31; 99.27 | 96.46; 99.81; 97.04 |
+| A full publish to an idle 60 x 3 cluster, ms | 3,276; 3,534; 4,120 | 3,512; 3,466; 3,792 |
+| The delta after it, ms | 583; 685; 571 | 661; 693; 726 |
+| `cluster up`, ms | 2,501; 3,734; 2,332 | 3,213; 3,324; 3,231 |
+
+A delta is probably about 0.1 s slower. The new code's misses at 8,000/s were more and deeper, but three runs cannot tell that from noise. The first failure of each
+commit had the most stolen CPU, 0.20 and 0.27 cores. Memory was not touched beforehand, as it was for [the headline figure](../docs/performance.md), and neither
+commit came near that. gRPC's new server was not timed.
+
 ## Formats and protocol
 
 | Change | Entry |
