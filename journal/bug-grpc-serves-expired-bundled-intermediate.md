@@ -4,4 +4,4 @@
 
 **Cause.** That fix changed what a process thinks of itself, but not the chain that it sends.
 
-**Fix.** Each bundled authority is replaced by its latest renewal in `tls_ca`. **Test.** `SecurityTest.AServerShowsTheRenewalOfAnAuthorityThatIsBundled`.
+**Fix.** Each bundled authority is replaced by its latest renewal in `tls_ca`. **Test.** `ShownChainTest.HasTheRenewalByTheSameRoot`.

@@ -4,4 +4,4 @@
 
 **Cause.** Any later certificate with the same name and key counted as a renewal, so routers showed one that led to a root which their callers lacked.
 
-**Fix.** What is shown must keep its issuer. **Test.** `SecurityTest.AServerShowsTheRenewalOfAnAuthorityThatIsBundled`.
+**Fix.** What is shown must keep its issuer. **Test.** `ShownChainTest.StaysUnderItsRootAndItsEndIsExported`.

@@ -32,6 +32,7 @@ using Certificates = std::unique_ptr<STACK_OF(X509), FreeCertificates>;
 constexpr Duration kReadPatience = 20ms;
 constexpr Duration kHungAfter = 5s;
 constexpr Duration kWarnEvery = 6h;
+constexpr int64_t kReplaceAheadSeconds = 5;  // of a bundled authority's end: several looks at the files
 
 std::unique_ptr<BIO, decltype(&BIO_free)> Open(std::string_view pem) {
   return {BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free};
@@ -101,20 +102,31 @@ bool Outlasts(const X509* other, const X509* authority, int64_t now_unix_s) {
          ASN1_TIME_compare(X509_get0_notAfter(other), X509_get0_notAfter(authority)) > 0;
 }
 
-bool HaveOneIssuer(X509* one, X509* other) {
+// A name proves nothing, since a root's successor may keep it.
+bool HaveOneIssuer(X509* one, X509* other, const Certificates& own, const Certificates& authorities) {
+  if (X509_issuer_name_cmp(one, other) != 0) return false;
   const ASN1_OCTET_STRING* key = X509_get0_authority_key_id(one);
   const ASN1_OCTET_STRING* other_key = X509_get0_authority_key_id(other);
-  return X509_issuer_name_cmp(one, other) == 0 &&
-         (key == nullptr || other_key == nullptr || ASN1_OCTET_STRING_cmp(key, other_key) == 0);
+  if (key != nullptr && other_key != nullptr) return ASN1_OCTET_STRING_cmp(key, other_key) == 0;
+  const auto signed_both = [&](X509* issuer) {
+    return X509_verify(one, X509_get0_pubkey(issuer)) == 1 &&
+           X509_verify(other, X509_get0_pubkey(issuer)) == 1;
+  };
+  const bool found = Any(own, signed_both) || Any(authorities, signed_both);
+  ERR_clear_error();
+  return found;
 }
+
+constexpr auto kAnyRenewal = [](X509* /*renewal*/) { return true; };
 
 // Replaces `issuer`, which the caller owns, by its latest renewal in `others`. A later one need not fit: a
 // holder may name its issuer's serial number.
-void TakeRenewal(X509*& issuer, X509* holder, const Certificates& others, bool under_any_root) {
+template <class Predicate>
+void TakeRenewal(X509*& issuer, X509* holder, const Certificates& others, Predicate is_wanted) {
   for (int i = 0; i < sk_X509_num(others.get()); ++i) {
     X509* other = sk_X509_value(others.get(), i);
     if (Outlasts(other, issuer, time(nullptr)) && Signed(other, holder) && X509_check_ca(other) != 0 &&
-        (under_any_root || HaveOneIssuer(other, issuer)) && X509_up_ref(other) == 1)
+        is_wanted(other) && X509_up_ref(other) == 1)
       X509_free(std::exchange(issuer, other));
   }
 }
@@ -124,15 +136,20 @@ void TakeRenewal(X509*& issuer, X509* holder, const Certificates& others, bool u
 int FindLatestIssuer(X509** issuer, X509_STORE_CTX* check, X509* holder) {
   if (const int found = X509_STORE_CTX_get1_issuer(issuer, check, holder); found != 1) return found;
   TakeRenewal(*issuer, holder, Certificates(X509_STORE_CTX_get1_certs(check, X509_get_issuer_name(holder))),
-              /*under_any_root=*/true);
+              kAnyRenewal);
   return 1;
 }
 
-// A caller that holds only the root relies on the chain that it is shown.
-void RenewBundle(const Certificates& chain, const Certificates& authorities) {
+// A caller that holds only the root relies on the chain that it is shown. So the chain stays under that root
+// for as long as it is of any use.
+void RenewBundle(const Certificates& chain, const Certificates& authorities, int64_t now_unix_s) {
   for (int i = 1; i < sk_X509_num(chain.get()); ++i) {
     X509* issuer = sk_X509_value(chain.get(), i);
-    TakeRenewal(issuer, sk_X509_value(chain.get(), i - 1), authorities, /*under_any_root=*/false);
+    X509* holder = sk_X509_value(chain.get(), i - 1);
+    TakeRenewal(issuer, holder, authorities,
+                [&](X509* renewal) { return HaveOneIssuer(renewal, issuer, chain, authorities); });
+    if (UnixSecondsOf(X509_get0_notAfter(issuer)) - kReplaceAheadSeconds <= now_unix_s)
+      TakeRenewal(issuer, holder, authorities, kAnyRenewal);
     sk_X509_set(chain.get(), i, issuer);
   }
 }
@@ -211,7 +228,7 @@ void ExportEnds(const Keys& keys) {
   ExpiredCertificates().Add(0);
   GetGauge("sheaf_certificate_expiry_timestamp_seconds",
            "When this server's certificate, or its authority's, expires.")
-      .Set(static_cast<double>(keys.own.expires_unix_s));
+      .Set(static_cast<double>(std::min(keys.own.expires_unix_s, keys.shown_end_unix_s)));
   int64_t next_end_unix_s = INT64_MAX;
   for (const auto& [authority, end_unix_s] : keys.ends->unix_s) {
     if (end_unix_s > time(nullptr)) next_end_unix_s = std::min(next_end_unix_s, end_unix_s);
@@ -272,9 +289,15 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
     end_unix_s = std::max(end_unix_s, ChainEnd(authority, own, authorities));
   }
 
-  RenewBundle(own, authorities);
+  RenewBundle(own, authorities, now_unix_s);
   SHEAF_TRY(UseOwn(context, own, files, texts));
   const int64_t chain_end_unix_s = ChainEnd(sk_X509_value(own.get(), 0), own, authorities);
+  if (const int64_t shown_end_unix_s = ChainEnd(sk_X509_value(own.get(), 0), own, {});
+      role == Role::kRouter && shown_end_unix_s < chain_end_unix_s) {
+    keys.shown_end_unix_s = shown_end_unix_s;
+    if (shown_end_unix_s - kReplaceAheadSeconds > now_unix_s)
+      keys.reload_unix_s = std::min(keys.reload_unix_s, shown_end_unix_s - kReplaceAheadSeconds);
+  }
   keys.own = Grant::Of(own.get());
   keys.own.expires_unix_s = chain_end_unix_s;  // What is bundled with it may have been renewed.
   if (const Status valid = keys.own.CheckExpiry(); !valid.ok())

@@ -46,9 +46,10 @@ struct Keys {
   std::shared_ptr<AuthorityEnds> ends = std::make_shared<AuthorityEnds>();
   std::shared_ptr<ssl_ctx_st> context;  // A handshake with it reads `ends`, so it must hold the keys.
   Grant own;
-  std::set<std::string> authorities;  // as in Grant::authority
-  uint64_t checksum = 0;              // of the files
-  int64_t reload_unix_s = INT64_MAX;  // when an authority in them begins
+  std::set<std::string> authorities;     // as in Grant::authority
+  uint64_t checksum = 0;                 // of the files
+  int64_t reload_unix_s = INT64_MAX;     // when an authority in them begins, or must replace a bundled one
+  int64_t shown_end_unix_s = INT64_MAX;  // of the chain that gRPC callers see, if it ends before `own`
 };
 
 // Any thread may call anything.

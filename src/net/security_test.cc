@@ -91,6 +91,16 @@ class SecurityTest : public testing::Test {
     ASSERT_GT(X509_sign(certificate, holders_.at(issuer).key.get(), EVP_sha256()), 0);
   }
 
+  void NameIssuersKey(const std::string& name, const std::string& issuer) {
+    X509* certificate = holders_.at(name).certificate.get();
+    const std::unique_ptr<AUTHORITY_KEYID, decltype(&AUTHORITY_KEYID_free)> id(AUTHORITY_KEYID_new(),
+                                                                               AUTHORITY_KEYID_free);
+    id->keyid = ASN1_OCTET_STRING_new();
+    ASN1_STRING_set(id->keyid, issuer.data(), static_cast<int>(issuer.size()));
+    ASSERT_EQ(X509_add1_ext_i2d(certificate, NID_authority_key_identifier, id.get(), 0, 0), 1);
+    ASSERT_GT(X509_sign(certificate, holders_.at(issuer).key.get(), EVP_sha256()), 0);
+  }
+
   void Forget(const std::string& name) { holders_.erase(name); }
 
   std::string Pem(const std::vector<std::string>& names) {
@@ -431,27 +441,61 @@ TEST_F(SecondRootTest, OnceItHasEndedTheNextEndIsExported) {
   }
 }
 
-TEST_F(SecurityTest, AServerShowsTheRenewalOfAnAuthorityThatIsBundled) {
-  Renew("ours", "brief ours", -kDay, 3600);
-  const auto shows_a_later_one = [&](const Names& trusted) {
-    const Security node = AsShard(Of({"node", "brief ours"}, trusted));
+// A router whose `tls_cert` has its authority too, for gRPC callers that hold only a root.
+class ShownChainTest : public SecondRootTest {
+ protected:
+  ShownChainTest() {
+    Sign("router", "ours", {"router"});
+    Renew("ours", "brief ours", -kDay, 3600);
+    Renew("ours", "under next", -kDay, kDay, "next");
+  }
+
+  Security Router(const Names& trusted) {
+    return *Security::LoadForServer(Of({"router", "brief ours"}, trusted), Role::kRouter, "r");
+  }
+  static bool ShowsTheRenewal(const Security& router) {
     STACK_OF(X509)* shown = nullptr;
-    SSL_CTX_get0_chain_certs(node.keys()->context.get(), &shown);
+    SSL_CTX_get0_chain_certs(router.keys()->context.get(), &shown);
     EXPECT_EQ(sk_X509_num(shown), 1);
     time_t later = time(nullptr) + 7200;
     return X509_cmp_time(X509_get0_notAfter(sk_X509_value(shown, 0)), &later) > 0;
-  };
-  EXPECT_TRUE(shows_a_later_one({"brief ours", "ours"}));
-  Sign("next", "next");
-  Renew("ours", "under another root", -kDay, kDay, "next");
-  EXPECT_FALSE(shows_a_later_one({"brief ours", "under another root"}));
+  }
+  static bool Warns() {
+    return FindMetric(RenderMetrics(), "sheaf_certificate_expiry_timestamp_seconds") < time(nullptr) + 7200;
+  }
+};
+
+TEST_F(ShownChainTest, HasTheRenewalByTheSameRoot) {
+  EXPECT_TRUE(ShowsTheRenewal(Router({"brief ours", "ours", "root"})));
+  EXPECT_FALSE(Warns());
 }
 
-TEST_F(SecondRootTest, KnownGapARenewalUnderItHidesTheEndOfTheChainThatIsShown) {
-  Renew("ours", "brief ours", -kDay, 3600);
-  Renew("ours", "under it", -kDay, kDay, "next");
-  const Security node = AsShard(Of({"node", "brief ours"}, {"brief ours", "under it"}));
-  EXPECT_GT(node.keys()->own.expires_unix_s, time(nullptr) + 7200);
+TEST_F(ShownChainTest, HasTheRenewalThatNamesTheSameRootsKey) {
+  NameIssuersKey("ours", "root");
+  NameIssuersKey("brief ours", "root");
+  EXPECT_TRUE(ShowsTheRenewal(Router({"brief ours", "ours"})));
+  EXPECT_FALSE(Warns());
+}
+
+TEST_F(ShownChainTest, StaysUnderItsRootAndItsEndIsExported) {
+  EXPECT_FALSE(ShowsTheRenewal(Router({"brief ours", "under next"})));
+  EXPECT_TRUE(Warns());
+}
+
+TEST_F(ShownChainTest, IsNotMovedToAnotherRootOfTheSameName) {
+  Renew("root", "first root", -kDay, kDay);
+  Forget("root");
+  Sign("root", "root");
+  Renew("ours", "under its namesake", -kDay, kDay);
+  EXPECT_FALSE(ShowsTheRenewal(Router({"brief ours", "first root", "under its namesake", "root"})));
+  EXPECT_FALSE(ShowsTheRenewal(Router({"brief ours", "under its namesake"})));
+}
+
+TEST_F(ShownChainTest, HasAnyRenewalOnceItEnds) {
+  Renew("ours", "brief ours", -kDay, 2 * kBriefSeconds);
+  for (const Security& router : {Router({"brief ours", "under next"}), Router({"brief ours", "ours"})})
+    RefreshUntil(router, [&] { return ShowsTheRenewal(router); });
+  EXPECT_FALSE(Warns());
 }
 
 TEST_F(SecondRootTest, ARenewalAlsoReplacesWhatIsBundledWithACertificate) {
