@@ -26,17 +26,24 @@ The same reader had a whole answer within 0.7 s of each.
 
 1. A call with no connected candidate gave up after half of its time, or 1.5 s. That is meant for servers that are down, but it also ended calls whose
    handshakes were only slow, though the manual says that a lookup that allows no part waits for a silent shard until its deadline.
-2. A call that gives way, as one that allows a part does, ends once all replicas have been silent for that long. Their silence counts from the dial, which may be before the call.
+2. A call that gives way, as one that allows a part does, ended once all replicas had been silent for that long. Their silence counted from the dial, which may be before the call.
 
-**The fix** is for the first. A call that does not give way, and that no server has refused, waits until its deadline while a candidate's first dial is under way.
-`NewCallerTest` shows it. So do real processes: with one shard paused from before a direct client connects until 2 s into a 3 s lookup,
-the lookup failed after 1.5 s, and is now whole after 2 s. With `allow_partial` it still comes back in part after 1.3 s. The hour was not repeated under that load.
+**The fix** is one rule for both. While a candidate's first dial is under way, a call waits until its deadline, unless that holds something up.
+Then the dial counts as silence, as before. There are three such cases: the call is a router's, other lookups are queued, or it belongs to a large partial lookup that has calls yet to send.
 
-**Its cost.** For the 5.25 s that a first dial may take, such a lookup of a shard that is really silent fails at its deadline, not halfway.
-A router that has just started tells its callers of the shard that much later.
+| Option | Outcome |
+|---|---|
+| Only calls that do not give way wait, in routers too | Built first. It left the second cause, and [defeated gRPC's retries](bug-first-dial-defeats-grpc-retry.md). |
+| Count silence from the call's start | Rejected: a connection whose first two packets are lost takes 3 s, which is over the 1.5 s. |
+| Always wait | Rejected: a reader cannot tell a slow handshake from a paused node, and waiting for one [uses up the others' room](bug-partial-large-lookup.md). |
+| Wait unless it holds something up | Chosen. |
 
-**What is left** is the second, which `NewCallerTest.KnownGapACallThatGivesWayTakesSlowHandshakesForASilentShard` pins. A reader cannot tell a slow handshake from a paused node.
-Counting from the call's start was considered, and not tried: beside a paused shard, a new router or client would hold each lookup for half of its time, for five seconds,
-which is how [a silent shard blocked a router](bug-silent-shard-blocks-router.md). The checker is unchanged, and can fail so again under such a load.
+**Tests.** `NewCallerTest` and `SlowFirstDialTest`. On real processes, one shard was paused from before its first dial until 2.6 s into a 3 s lookup with `allow_partial`.
+A direct client got a part after 1.3 s, and an `auto` client with paused routers after 1.7 s. Both now get all rows after 2.6 s.
+
+**Its cost.** For the 5.25 s that a first dial may take, a client's lookups of a shard that is really silent fail, or come back in part, at their deadline, and not halfway or at once.
+So does a lookup that every other server refuses, while one is silent to its first dial.
+
+**What is left.** In the three cases above, connections that take over 1.5 s, or half of a deadline, still pass for a silent shard.
 
 **Wrong guesses.** The wait between dials and the rarer probes of a refusing server were suspected. Neither applies before a first connection.

@@ -154,15 +154,17 @@ bool HedgedCaller::IsLongLost(PeerId id, const Call& call, Time now) {
 
 bool HedgedCaller::IsHopeless(const Call& call, Time now) {
   return call.gives_way &&
-         std::ranges::all_of(call.candidates, [&](PeerId id) { return IsLongLost(id, call, now); });
+         std::ranges::all_of(call.candidates, [&](PeerId id) { return IsLongLost(id, call, now); }) &&
+         !AwaitsAFirstDial(call);
 }
 
-// A peer that is slow to greet has not failed, and is waited for like one that is slow to reply.
+bool HedgedCaller::AwaitsAFirstDial(const Call& call) {
+  return call.awaits_first_dials &&
+         std::ranges::any_of(call.candidates, [&](PeerId id) { return PeerAt(id).in_first_dial; });
+}
+
 Time HedgedCaller::StopsWaitingForAPeerAt(const Call& call) {
-  const bool waits =
-      !call.gives_way && call.ever_refused_by_ == 0 &&
-      std::ranges::any_of(call.candidates, [&](PeerId id) { return PeerAt(id).in_first_dial; });
-  return waits ? call.deadline : call.give_up_at_;
+  return AwaitsAFirstDial(call) ? call.deadline : call.give_up_at_;
 }
 
 HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
@@ -308,7 +310,8 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   const PeerId id = call.candidates[candidate];  // and no reference, since peers_ may grow
   if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded)
     peers_[id].health.OnLapse(now);
-  if (IsFinal(why.code()) || IsOverLimit(why) || (now >= call.give_up_at_ && AllHaveRefused(call)))
+  if (IsFinal(why.code()) || IsOverLimit(why) ||
+      (now >= StopsWaitingForAPeerAt(call) && AllHaveRefused(call)))
     return End(call, why, now);
   if (call.waiting_on_ != 0) return;
   const bool busy = why.code() == Code::kOverloaded || why.code() == Code::kDeadlineExceeded;

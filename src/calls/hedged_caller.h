@@ -75,6 +75,9 @@ class HedgedCaller {
     // It ends once every candidate has been silent or unreachable for as long as it would wait for a
     // connection, which may have been before it began. This may be set later too.
     bool gives_way = false;
+    // While a candidate's first dial is under way, it neither gives way nor gives up before its deadline: a
+    // peer that is slow to greet has not failed. This may be changed later too.
+    bool awaits_first_dials = false;
     // For Accept() to set: the best reply that it has taken lacks rows. The call will end well in any case.
     bool has_only_part = false;
 
@@ -210,6 +213,7 @@ class HedgedCaller {
   static Duration SilenceOf(const Peer& peer, Time now);
   bool IsLongLost(PeerId id, const Call& call, Time now);
   bool IsHopeless(const Call& call, Time now);
+  bool AwaitsAFirstDial(const Call& call);
   Time StopsWaitingForAPeerAt(const Call& call);
   bool AnyMayDoBetter(const Call& call, Time now);
   bool EndIfPartMustDo(Call& call, Time now);

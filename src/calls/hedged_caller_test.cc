@@ -55,6 +55,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     call.candidates = peers_;
     call.last_resorts = last_resorts_;
     call.siblings = siblings;
+    call.awaits_first_dials = true;
     call.payload = Bytes::Copy(AsBytes("call"));
     call.wanted_by = call.deadline = now_ + deadline;
     caller_.Start(call, now_);
@@ -159,7 +160,7 @@ TEST_F(NewCallerTest, StopsWaitingOnceOthersAreQueuedOrEveryDialHasFailed) {
   const TestCall& call = Start(3s);
   TestCall& in_the_way = Start(3s);
   Wait(2s);
-  in_the_way.gives_way = true;
+  in_the_way.awaits_first_dials = false;
   Wait(20ms);
   EXPECT_EQ(in_the_way.outcome, Code::kUnavailable);
   EXPECT_FALSE(call.outcome);
@@ -168,15 +169,26 @@ TEST_F(NewCallerTest, StopsWaitingOnceOthersAreQueuedOrEveryDialHasFailed) {
   EXPECT_EQ(call.outcome, Code::kUnavailable);
 }
 
-// Pins an open bug, and fails once that is fixed. See journal/bug-slow-first-connections.md.
-TEST_F(NewCallerTest, KnownGapACallThatGivesWayTakesSlowHandshakesForASilentShard) {
+TEST_F(NewCallerTest, ACallThatGivesWayDoesNotTakeSlowHandshakesForASilentShard) {
   Wait(1500ms);
   TestCall& call = Start(3s);
   call.gives_way = true;
-  Wait(50ms);
+  Wait(2900ms);
   caller_.OnConnected(3, PeerKind::kNode, now_);
-  EXPECT_THAT(Destinations(), IsEmpty());
-  EXPECT_EQ(call.outcome, Code::kUnavailable);
+  ASSERT_THAT(Destinations(), ElementsAre(3));
+  Reply(sent_.back());
+  EXPECT_EQ(call.outcome, Code::kOk);
+}
+
+TEST_F(NewCallerTest, OnePeersRefusalDoesNotEndTheWaitForAnothersHandshake) {
+  caller_.OnConnected(3, PeerKind::kNode, now_);
+  const TestCall& call = Start(3s);
+  Wait(2s);
+  Reply(sent_.front(), Code::kVersionUnavailable);
+  caller_.OnConnected(4, PeerKind::kNode, now_);
+  ASSERT_THAT(Destinations(), ElementsAre(3, 4));
+  Reply(sent_.back());
+  EXPECT_EQ(call.outcome, Code::kOk);
 }
 
 TEST_F(HedgedCallerTest, AvoidsALatePeerUntilItAnswersAProbePromptly) {

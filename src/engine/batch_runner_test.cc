@@ -47,7 +47,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   ~BatchRunnerTest() override { runner_.reset(); }
 
   void Begin(LookupPath path, Plan plan = {.shards = kShards}, uint32_t row_bytes = 8) {
-    paths_.emplace(caller_, PathChooser::Options{.path = path});
+    paths_.emplace(caller_, PathChooser::Options{.path = path, .in_router = in_router_});
     runner_.emplace(static_cast<BatchRunner::Host&>(*this), caller_, *paths_);
     plan_ = plan;
     row_bytes_ = row_bytes;
@@ -163,6 +163,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
     caller_.OnConnected(peer, peer >= kRouter ? PeerKind::kRouter : PeerKind::kNode, now_);
   }
   void Disconnect(PeerId peer) { caller_.OnDisconnected(peer, {Code::kUnavailable, "reset"}, now_); }
+  void DialForTheFirstTime(PeerId peer) { caller_.OnFirstDial(peer, now_); }
   PeerState StateOf(PeerId peer) const { return caller_.ConditionOf(peer, now_).state; }
   static ShardCallHeader HeaderOf(const Sent& sent) { return ShardCall::Parse(sent.payload)->header; }
   PeerId OwnLanesNode() {
@@ -183,6 +184,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   bool is_unanswered_ = false;
   Time answered_ask_left_ = kNever;
   bool others_wait_ = false;
+  bool in_router_ = false;
   std::optional<PeerId> being_dialled_;
   std::optional<PeerId> cut_off_;
 
@@ -371,6 +373,52 @@ TEST_F(BatchRunnerTest, APatientLookupOfASilentShardGivesWayOnlyToOthersThatWait
   Wait(200ms);
   ASSERT_EQ(asked.code(), Code::kUnavailable);
   EXPECT_THAT(asked.answer->status().message(), HasSubstr("shard 0"));
+}
+
+// Shard 0's node has not greeted in two seconds.
+class SlowFirstDialTest : public BatchRunnerTest {
+ protected:
+  const Asked& AskMeanwhile(size_t ids, bool allow_partial) {
+    Begin(LookupPath::kDirect, {.shards = kShards}, 256);
+    DialForTheFirstTime(0);
+    Wait(2s);
+    const Asked& asked = Ask("wide", ids, {.deadline = 3s, .allow_partial = allow_partial});
+    Go();
+    return asked;
+  }
+};
+
+TEST_F(SlowFirstDialTest, AClientsPartialLookupIsWholeIfTheNodeGreetsInTime) {
+  const Asked& asked = AskMeanwhile(100, /*allow_partial=*/true);
+  HearOnlyFromNodesFor(2900ms);
+  Connect(0);
+  AnswerAll();
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.answer->complete());
+}
+
+TEST_F(SlowFirstDialTest, ALargePartialLookupStillGetsAllTheRowsOfTheOtherShards) {
+  const Asked& asked = AskMeanwhile(400'000, /*allow_partial=*/true);
+  HearOnlyFromNodesFor(3s);
+  ASSERT_EQ(asked.code(), Code::kOk);
+  std::vector<std::byte> rows(asked.answer->row_bytes());
+  std::vector<RowStatus> statuses(asked.ids.size());
+  ASSERT_TRUE(asked.answer->CopyTo(rows, statuses).ok());
+  EXPECT_NEAR(std::ranges::count(statuses, RowStatus::kFound), 300'000, 3000);
+}
+
+TEST_F(SlowFirstDialTest, ALookupGivesWayToOthersThatWait) {
+  const Asked& asked = AskMeanwhile(100, /*allow_partial=*/false);
+  others_wait_ = true;
+  HearOnlyFromNodesFor(200ms);
+  EXPECT_EQ(asked.code(), Code::kUnavailable);
+}
+
+TEST_F(SlowFirstDialTest, ARouterLeavesItsCallerTimeToAskAnother) {
+  in_router_ = true;
+  const Asked& asked = AskMeanwhile(100, /*allow_partial=*/false);
+  HearOnlyFromNodesFor(1500ms);
+  EXPECT_EQ(asked.code(), Code::kUnavailable);
 }
 
 // A router that lacks a shard

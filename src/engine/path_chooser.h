@@ -39,6 +39,7 @@ class PathChooser {
     size_t most_connections = SIZE_MAX;  // that it opens only because that is cheaper than routers
     size_t most_in_process = SIZE_MAX;   // that all of the process's choosers may want, for a detour to begin
     bool all_lanes = false;              // a busy engine uses them in turn; a quiet one keeps to one
+    bool in_router = false;              // whose callers have other routers to turn to
     double row_weight = 1;               // above 1 where small rows stand for larger ones, as in a simulation
   };
 
@@ -54,6 +55,8 @@ class PathChooser {
   PathChooser(const PathChooser&) = delete;
   PathChooser& operator=(const PathChooser&) = delete;
   ~PathChooser();
+
+  bool in_router() const { return options_.in_router; }
 
   void SetRoutes(std::shared_ptr<const Routes> routes);
   // The version must be one of the routes'.

@@ -35,7 +35,9 @@ class PendingBatch::Call final : public HedgedCaller::Call {
  public:
   // Without a number it is a question.
   Call(PendingBatch& owner, uint32_t to, std::optional<uint32_t> number)
-      : shard(to), owner_(owner), number_(number) {}
+      : shard(to), owner_(owner), number_(number) {
+    awaits_first_dials = !owner.paths_.in_router();
+  }
 
   Status Accept(Frame reply, PeerId peer) override {
     SHEAF_ASSIGN(const ShardReplyHeader header, Take(std::move(reply.payload)));
@@ -148,13 +150,13 @@ void PendingBatch::Plan(size_t router_turn, Duration patience, Time now) {
   calls_.reserve(batch_->call_count());
   for (uint32_t number = 0; number < batch_->call_count(); ++number)
     Address(calls_.emplace_back(*this, batch_->ShardOf(number), number), router_turn + number);
+  GiveWay(/*others_wait=*/false);  // while none counts as held back
   unstarted_.reserve(calls_.size());
   for (const bool routed : {false, true}) {
     for (uint32_t number = calls_.size(); number-- > 0;) {
       if (calls_[number].is_routed() == routed) unstarted_.push_back(number);
     }
   }
-  GiveWay(/*others_wait=*/false);
   started_ = now;
   if (word_ != Word::kGiven) ask_at_ = now + QuestionInterval(earliest_deadline_ - now);
   AskIfDue(now);
@@ -183,7 +185,12 @@ void PendingBatch::StartCalls(Time now) {
 }
 
 void PendingBatch::GiveWay(bool others_wait) {
-  for (Call& call : calls_) call.gives_way = others_wait || (flags_ & ShardCallHeader::kAllowPartial) != 0;
+  const bool allows_partial = (flags_ & ShardCallHeader::kAllowPartial) != 0;
+  const bool is_in_the_way = others_wait || (allows_partial && !unstarted_.empty());
+  for (Call& call : calls_) {
+    call.gives_way = others_wait || allows_partial;
+    call.awaits_first_dials = !is_in_the_way && !paths_.in_router();
+  }
 }
 
 void PendingBatch::Start(Call& call, Time now) {

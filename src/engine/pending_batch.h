@@ -58,6 +58,7 @@ class PendingBatch {
   // As many as keep the bytes asked for and not yet received within a bound. The routed call goes first.
   void StartCalls(Time now);
   // While others wait, no call does for a shard that has long been silent. With kAllowPartial none ever does.
+  // A client's calls wait for first dials all the same, unless that holds up other lookups or rows.
   void GiveWay(bool others_wait);
   // While connections are made that would let it start again, its lookups keep waiting.
   void AwaitNodes(bool awaits) { awaits_nodes_ = awaits; }
