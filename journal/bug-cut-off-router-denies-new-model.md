@@ -6,6 +6,6 @@
 
 **Fix.** With no leader, the denial becomes `UNAVAILABLE` if the caller names a version that the router has not heard of, or if the router is in doubt.
 
-**Left.** A router learns of its doubt from lookups. After a second with none, it denies a new model to a caller whose floor is 0.
+A router with no lookups [learns of its doubt from its polls](bug-idle-router-lists-stale-models.md).
 
 **Test.** `test_a_caller_that_knows_of_something_new_is_sent_to_another_router`.

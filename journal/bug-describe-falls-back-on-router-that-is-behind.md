@@ -4,6 +4,6 @@
 
 **Cause.** If the empty lookup failed, any server's view would do.
 
-**Fix.** A lookup that finds no server is repeated for 2 s, by when it goes round the routers. Then `Describe()` fails. A view alone still does in a callback, or if the lookup is refused for another reason, such as a limit.
+**Fix.** A lookup that finds no server is repeated for 2 s, by when it goes round the routers. Then `Describe()` fails. In a callback, or if the lookup is refused for another reason, such as a limit, it goes by views, with [a second opinion](bug-describe-trusts-cut-off-router.md) if they are in doubt.
 
 **Test.** `test_describing.py`.

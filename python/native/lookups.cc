@@ -19,6 +19,7 @@
 #include "base/reserve.h"
 #include "base/status.h"
 #include "bindings.h"
+#include "client/describe.h"
 #include "destinations.h"
 #include "log_queue.h"
 #include "long_calls.h"
@@ -188,8 +189,8 @@ class Connection {
 
   nb::tuple Describe(std::optional<uint64_t> version) const {
     const auto client = Open();
-    const VersionInfo info = ValueOrRaise(
-        WithoutGil([&] { return version ? client->Snapshot(*version)->Describe() : client->Describe(); }));
+    const VersionInfo info = *RunWithoutGil(
+        [&] { return DescribeUnless(version ? *client->Snapshot(*version) : *client, Interrupted); });
     nb::list tables;
     for (const TableInfo& table : info.tables) {
       tables.append(

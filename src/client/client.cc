@@ -1,11 +1,13 @@
 #include "sheaf/client.h"
 
 #include <algorithm>
+#include <stop_token>
 #include <thread>
 
 #include "base/log.h"
 #include "base/one_shot.h"
 #include "client/calls_under_way.h"
+#include "client/describe.h"
 #include "client/host_code.h"
 #include "client/ordered_lookup.h"
 #include "engine/engine.h"
@@ -15,14 +17,30 @@ namespace {
 
 constexpr std::chrono::seconds kDescribeTimeout = 2s;
 constexpr Duration kDescribeRound = 250ms;
+constexpr Duration kInterruptPoll = 50ms;
 // As good as for ever, and it fits in a Duration.
 constexpr std::chrono::milliseconds kLongestConnect = std::chrono::years(100);
 
+using InterruptHook = std::function<bool()>;
+
+class InterruptibleReader {
+ public:
+  virtual Result<VersionInfo> DescribeUnless(const InterruptHook& interrupted) = 0;
+
+ protected:
+  ~InterruptibleReader() = default;
+};
+
+Status Heed(const InterruptHook& interrupted) {
+  return interrupted && interrupted() ? Status(Code::kCancelled, "interrupted") : Status();
+}
+
 // Whether a server has answered a request that left after this began. Each round may turn to other servers.
-Result<bool> HearAServer(Directory& directory) {
+Result<bool> HearAServer(Directory& directory, const InterruptHook& interrupted) {
   const Time began = Now();
   for (; Now() < began + kDescribeTimeout; std::this_thread::sleep_for(10ms)) {
-    SHEAF_TRY(WithReserve([&] { return directory.Sync(kDescribeRound); }));
+    SHEAF_TRY(Heed(interrupted));
+    SHEAF_TRY(WithReserve([&] { return directory.Sync(kDescribeRound, interrupted); }));
     if (directory.HasHeardSince(began)) return true;
   }
   return false;
@@ -50,37 +68,49 @@ Result<VersionInfo> DescribeVersion(const Directory& directory, uint64_t version
 }
 
 // The version that a lookup of no IDs reads, with any second opinion that this takes.
-Result<uint64_t> LookUpNothing(Engine& engine) {
+Result<uint64_t> LookUpNothing(Engine& engine, const InterruptHook& interrupted) {
   Result<uint64_t> version = uint64_t{0};
   OneShot finished;
+  const std::stop_source stop;
   {
     const UseReserve reserve;
-    PendingLookup lookup({.deadline = kDescribeTimeout}, Now(), [&](const AnswerPtr& answer) {
-      version = answer->status().ok() ? Result<uint64_t>(answer->version()) : answer->status();
-      finished.Fire();
-    });
+    PendingLookup lookup(
+        {.deadline = kDescribeTimeout, .cancel = stop.get_token()}, Now(), [&](const AnswerPtr& answer) {
+          version = answer->status().ok() ? Result<uint64_t>(answer->version()) : answer->status();
+          finished.Fire();
+        });
     lookup.if_current = lookup.fills_cache = lookup.checksums = true;
     engine.Submit(std::move(lookup));
+  }
+  while (interrupted && !stop.stop_requested()) {
+    if (finished.WaitFor(kInterruptPoll)) return version;
+    if (interrupted()) stop.request_stop();
   }
   finished.Wait();
   return version;
 }
 
 // Brings the view up to date, and gives the least number that the newest version has.
-Result<uint64_t> AskForCurrent(Engine& engine) {
+Result<uint64_t> AskForCurrent(Engine& engine, const InterruptHook& interrupted) {
+  const Time began = Now();
+  Directory& directory = engine.directory();
   const Status unheard(Code::kUnavailable, "no server has said which version is the newest");
   uint64_t current = 0;
   // A callback cannot wait for a lookup. A second lookup may go round routers that failed the first.
-  for (const Time end = Now() + kDescribeTimeout; !engine.OwnsThisThread();
-       std::this_thread::sleep_for(50ms)) {
-    const Result<uint64_t> read = LookUpNothing(engine);
+  for (; !engine.OwnsThisThread(); std::this_thread::sleep_for(50ms)) {
+    const Result<uint64_t> read = LookUpNothing(engine, interrupted);
+    SHEAF_TRY(Heed(interrupted));
     if (read.ok()) current = *read;
     if (read.status().code() != Code::kUnavailable && read.status().code() != Code::kDeadlineExceeded) break;
-    SHEAF_TRY(WithReserve([&] { return engine.directory().outage(); }));
-    if (Now() >= end) return unheard;
+    SHEAF_TRY(WithReserve([&] { return directory.outage(); }));
+    if (Now() >= began + kDescribeTimeout)
+      return Error(unheard.code(), unheard.message(), ": ", read.status().message());
   }
-  SHEAF_ASSIGN(const bool has_heard, HearAServer(engine.directory()));
-  if (current == 0 && !has_heard) return unheard;
+  SHEAF_ASSIGN(const bool has_heard, HearAServer(directory, interrupted));
+  if (current != 0) return current;
+  if (!has_heard) return unheard;
+  SHEAF_TRY(WithReserve([&] { return directory.SeekSecondOpinion(began, kNever, interrupted); }));
+  if (directory.IsInDoubtSince(began) && !directory.view()->has_model()) return unheard;
   return current;
 }
 
@@ -95,7 +125,7 @@ bool Admit(const ProcessGuard& process, const AnswerCallback& done) {
   return false;
 }
 
-class SnapshotReader final : public Reader {
+class SnapshotReader final : public Reader, public InterruptibleReader {
  public:
   SnapshotReader(Engine& engine, CallsUnderWay& calls, ProcessGuard process, uint64_t version)
       : engine_(engine), calls_(calls), process_(process), version_(version) {}
@@ -118,11 +148,12 @@ class SnapshotReader final : public Reader {
     engine_.Submit(std::move(lookup));
   }
 
-  Result<VersionInfo> Describe() override {
+  Result<VersionInfo> Describe() override { return DescribeUnless({}); }
+  Result<VersionInfo> DescribeUnless(const InterruptHook& interrupted) override {
     return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
       SHEAF_TRY(process_.Check());
       SHEAF_TRY(Check(0));
-      SHEAF_TRY(HearAServer(engine_.directory()).status());
+      SHEAF_TRY(HearAServer(engine_.directory(), interrupted).status());
       return DescribeVersion(engine_.directory(), version_, 0);
     });
   }
@@ -141,7 +172,7 @@ class SnapshotReader final : public Reader {
   uint64_t version_;
 };
 
-class OrderedClient final : public Client {
+class OrderedClient final : public Client, public InterruptibleReader {
  public:
   explicit OrderedClient(uint64_t floor) : gate_(new VersionGate(floor)) {}
   OrderedClient(const OrderedClient&) = delete;
@@ -183,10 +214,11 @@ class OrderedClient final : public Client {
     const UseReserve reserve;
     if (Admit(process_, done)) LookupInOrder(*engine_, *gate_, request, std::move(done));
   }
-  Result<VersionInfo> Describe() override {
+  Result<VersionInfo> Describe() override { return DescribeUnless({}); }
+  Result<VersionInfo> DescribeUnless(const InterruptHook& interrupted) override {
     return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
       SHEAF_TRY(process_.Check());
-      SHEAF_ASSIGN(const uint64_t current, AskForCurrent(*engine_));
+      SHEAF_ASSIGN(const uint64_t current, AskForCurrent(*engine_, interrupted));
       const uint64_t floor = std::max(current, gate_->newest_seen());
       SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor));
       gate_->AskFor(info.version);
@@ -275,6 +307,17 @@ Result<std::unique_ptr<Client>> ConnectClient(const ClientOptions& options) {
 Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
   if (IsHeapFull()) return Status(Code::kNoSpace, "out of memory");
   return UnlessOutOfMemory([&] { return ConnectClient(options); });
+}
+
+Result<VersionInfo> DescribeUnless(Reader& reader, const std::function<bool()>& interrupted) {
+  auto* const waits = dynamic_cast<InterruptibleReader*>(&reader);
+  if (waits == nullptr || !interrupted) return reader.Describe();
+  bool was_interrupted = false;
+  return waits->DescribeUnless([&] {
+    const InHostCode host;
+    was_interrupted = was_interrupted || interrupted();
+    return was_interrupted;
+  });
 }
 
 void Reader::LookupAsync(const Request& request, Output output, std::function<void(Result<Outcome>)> done) {

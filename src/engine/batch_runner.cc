@@ -325,6 +325,9 @@ void BatchRunner::ReviewParked(Time now) {
     const bool is_unheard = is_unanswered || (!lookup.superseded && !host_.HasHeardSince(lookup.arrived));
     Status why = NoSuchVersion(lookup);
     if (is_unheard) why = Error(Code::kUnavailable, "no server answers; when one last did, ", why.message());
+    if (why.code() == Code::kNotFound && host_.IsInDoubtSince(lookup.arrived))
+      why =
+          Error(Code::kUnavailable, "the servers that answer are cut off, and by their word ", why.message());
     AnswerPtr answer = lookup.cancelled() ? CancelledAnswer(lookup) : FailedAnswer(why);
     Answer(std::move(lookup), std::move(answer));
   }

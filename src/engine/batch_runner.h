@@ -35,6 +35,8 @@ class BatchRunner {
     virtual bool IsUnanswered(Time /*now*/) const { return false; }
     // Whether a server has answered a request for a view that left at `moment` or later.
     virtual bool HasHeardSince(Time /*moment*/) const { return true; }
+    // As for Directory.
+    virtual bool IsInDoubtSince(Time /*moment*/) const { return false; }
     // Whether lookups are kept waiting by those in flight.
     virtual bool OthersWait(Time /*now*/) const { return false; }
     // Says where a slow lookup's time went, at most once a second.

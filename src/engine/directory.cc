@@ -53,9 +53,9 @@ Directory::Directory(Listener& listener, std::unique_ptr<EventLoop> loop, Cluste
            {.expected = AnyOf(Role::kShard, Role::kRouter, Role::kController),
             .idle_timeout = 2 * kClientPollInterval,
             .on_refusal = std::bind_front(&Directory::OnRefusal, this),
-            .on_hello = [this](const std::string& address, const Hello& hello) {
-              moved_seeds_.OnHello(address, hello.name);
-            }}) {
+            .on_hello = [this](const std::string& address,
+                               const Hello& hello) { moved_seeds_.OnHello(address, hello.name); },
+            .on_health = [this](const std::string&, Health health) { last_health_ = health; }}) {
   security_.identity().BindToFirstAnswer(false);
 }
 
@@ -74,6 +74,8 @@ Status Directory::outage() const {
 }
 
 bool Directory::IsCutOff(Time now) const { return now - node_answered_at_.load() > kCutOffAfter; }
+
+bool Directory::IsInDoubt(Time now) const { return IsInDoubtSince(now - kCutOffAfter); }
 
 bool Directory::IsUnanswered(Time now) const { return unanswered_since_.load() < now - kUnansweredAfter; }
 
@@ -103,7 +105,11 @@ Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupte
   if (had_view)
     changed_.wait_until(lock, std::min(deadline, Now() + kWaitForStragglers),
                         [&] { return asking_.empty(); });
-  if (view_) return outage_;
+  if (view_) {
+    lock.unlock();
+    SHEAF_TRY(BindToModel(deadline, interrupted));
+    return outage();
+  }
   if (denied()) return last_error_;
   if (AllHaveRefused()) {
     const auto& [address, why] = *refusals_.begin();
@@ -111,6 +117,26 @@ Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupte
   }
   return Error(Code::kUnavailable, "cannot reach the cluster", last_error_.ok() ? "" : ": ",
                last_error_.message());
+}
+
+// A server that is cut off may know only an earlier model of the name.
+Status Directory::BindToModel(Time deadline, const std::function<bool()>& interrupted) {
+  if (keeps_model_) return {};
+  if (view()->model_serial != kDefaultModel) SHEAF_TRY(SeekSecondOpinion(Time(), deadline, interrupted));
+  loop_->Call([this] { keeps_model_ = true; });
+  return {};
+}
+
+Status Directory::SeekSecondOpinion(Time moment, Time deadline, const std::function<bool()>& interrupted) {
+  const Time end = std::min(deadline, Now() + kWaitForSecondOpinion);
+  while (IsInDoubtSince(moment) && Now() < end) {
+    if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
+    loop_->Post([this] { AskNextNodes(); });
+    std::unique_lock lock(mutex_);
+    changed_.wait_until(lock, std::min(end, Now() + kSearchInterval),
+                        [&] { return !IsInDoubtSince(moment); });
+  }
+  return {};
 }
 
 bool Directory::AllHaveRefused() const {
@@ -224,6 +250,7 @@ void Directory::Poll() {
     if (const std::optional<LookupReport> report = listener_.TakeReport())
       rpc_.Call(favourite_, kReportLookups, Encode(*report), kCallTimeout, [](const Result<Bytes>&) {});
   }
+  if (wants_better_favourite_ && is_bound()) AskNextNodes();
   if (++polls_ % kPollsPerFavourite == 0 && is_bound()) {
     if (const std::vector<std::string> others = Candidates(false); !others.empty())
       Ask(favourite_ = others[random_.Below(others.size())]);
@@ -335,10 +362,16 @@ void Directory::Remember(const std::string& address, Time asked_at, bool answere
     answered_ask_left_ = std::max(answered_ask_left_.load(), asked_at);
   }
   if (answered && source == Source::kNode) node_answered_at_ = Now();
+  const bool doubts = answered && MayBeStale(last_health_);
+  if (doubts) doubted_ask_left_ = std::max(doubted_ask_left_.load(), asked_at);
+  if (answered && !doubts && source != Source::kRouter)
+    vouched_ask_left_ = std::max(vouched_ask_left_.load(), asked_at);
 
   const bool has_no_routers = view_ && view_->routers.empty() && config_.routers.empty();
   if (answered && (source == usual_source_ || (source == Source::kNode && has_no_routers))) {
-    if (favourite_.empty()) favourite_ = address;
+    if (favourite_.empty() || (wants_better_favourite_ && !doubts)) favourite_ = address;
+    // A router speaks from its view. A client's lookups seek their own second opinions.
+    if (favourite_ == address) wants_better_favourite_ = doubts && in_router_;
     panel_.push_back(address);
     if (panel_.size() > (source == Source::kRouter ? kRouterPanelSize : kPanelSize))
       panel_.erase(panel_.begin());
@@ -367,6 +400,7 @@ Status Directory::Consider(const std::string& address, View view) {
 }
 
 void Directory::AwaitFirstViews() {
+  weighs_first_views_ = true;
   first_views_timer_ = loop_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
 }
 
@@ -386,6 +420,7 @@ void Directory::DecideFirstViews() {
     if (chooses_cluster_) security_.identity().SetFounding(view->cluster);
     Adopt(*std::move(view));
   }
+  weighs_first_views_ = false;
   const std::lock_guard lock(mutex_);
   if (status.ok()) ++answers_;
   if (!status.ok()) last_error_ = status;
@@ -394,7 +429,7 @@ void Directory::DecideFirstViews() {
 
 void Directory::Adopt(View view) {
   seeks_without_news_ = 0;
-  if (model_serial_ == kDefaultModel) model_serial_ = view.model_serial;
+  if (model_serial_ == kDefaultModel || !keeps_model_) model_serial_ = view.model_serial;
   if (view.model_serial != model_serial_) {
     dropped_ = Error(Code::kNotFound, "the model ", config_.model, " was dropped",
                      view.has_model() ? ": connect again to read the new one of that name" : "");

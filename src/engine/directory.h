@@ -56,8 +56,12 @@ class Directory {
 
   // Asks several sources, and waits for them: for all of them, or briefly once one has given a view. Fails if
   // there is still no view at the timeout, or once every configured address has refused its hello.
-  // `interrupted`, if set, is polled under no lock, and ends the wait with kCancelled.
+  // `interrupted`, if set, is polled under no lock, and ends the wait with kCancelled. A client's model is
+  // the one that has the name when the first of these ends, or else the next to have it.
   Status Sync(Duration timeout, const std::function<bool()>& interrupted = {});
+  // Goes through the nodes while IsInDoubtSince(moment), for a second at most. It needs a view, and fails
+  // only if `interrupted`.
+  Status SeekSecondOpinion(Time moment, Time deadline, const std::function<bool()>& interrupted);
   // Asks several sources, unless it just has.
   void Refresh();
   // The server at `address` has a newer view. Unless that is `awaited`, thousands of clients may have heard
@@ -74,14 +78,21 @@ class Directory {
 
   // Null at first.
   std::shared_ptr<const View> view() const;
-  // Not ok if the cluster is gone, or the model that it first saw under its name.
+  // Not ok if the cluster is gone, or its model.
   Status outage() const;
   // Whether no shard node has answered lately.
   bool IsCutOff(Time now) const;
   // Whether it has been asking for a while, and no server has answered.
   bool IsUnanswered(Time now) const;
-  // Whether a server has answered a request that left at `moment` or later.
-  bool HasHeardSince(Time moment) const { return answered_ask_left_.load() >= moment; }
+  // Whether a server has answered a request that left at `moment` or later, and the view has its news.
+  bool HasHeardSince(Time moment) const {
+    return answered_ask_left_.load() >= moment && !weighs_first_views_;
+  }
+  // Whether some server has answered such a request with a word that may be stale, and no node with a better.
+  bool IsInDoubtSince(Time moment) const {
+    return doubted_ask_left_.load() >= moment && vouched_ask_left_.load() < moment;
+  }
+  bool IsInDoubt(Time now) const;  // the same, of late
   const EventLoop& loop() const { return *loop_; }
 
  private:
@@ -98,6 +109,7 @@ class Directory {
   bool has_lost_cluster() const {
     return !chooses_cluster_ && is_bound() && view_->cluster != security_.identity().cluster().founding;
   }
+  Status BindToModel(Time deadline, const std::function<bool()>& interrupted);
   bool AllHaveRefused() const;  // needs mutex_
   Source SourceAt(const std::string& address) const;
   std::vector<std::string> Candidates(bool widely) const;
@@ -132,14 +144,20 @@ class Directory {
   std::atomic<Time> node_answered_at_{};
   std::atomic<Time> unanswered_since_ = kNever;  // by any server of its own cluster
   std::atomic<Time> answered_ask_left_{};
+  std::atomic<Time> doubted_ask_left_ = Time::min();
+  std::atomic<Time> vouched_ask_left_ = Time::min();
+  std::atomic<bool> weighs_first_views_ = false;
+  std::atomic<bool> keeps_model_ = in_router_;  // written by the loop's thread
 
   // The loop's thread only.
   Random random_{RandomSeed()};
   std::string favourite_;           // empty after it failed
   std::vector<std::string> panel_;  // asked together; kept while they answer, to keep their connections
+  bool wants_better_favourite_ = false;
   std::optional<PlannedFetch> planned_fetch_;
   Time switch_at_;
-  uint32_t model_serial_ = kDefaultModel;  // the first that a view gave
+  uint32_t model_serial_ = kDefaultModel;  // once there is one and it keeps_model_, for good
+  Health last_health_ = Health::kServing;  // of the reply in hand
   Status dropped_;                         // why the model cannot be read again
   const double turn_ = random_.Fraction();
   Time asked_controllers_at_ = Time::min();

@@ -88,6 +88,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   void Enqueue(PendingLookup lookup) override;
   bool IsUnanswered(Time now) const override { return directory_->IsUnanswered(now); }
   bool HasHeardSince(Time moment) const override { return directory_->HasHeardSince(moment); }
+  bool IsInDoubtSince(Time moment) const override { return directory_->IsInDoubtSince(moment); }
   bool OthersWait(Time now) const override { return is_queue_blocked_ || IsOverloaded(now); }
 
   void MakeCancellable(PendingLookup& lookup);

@@ -26,6 +26,7 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
     virtual void Enqueue(PendingLookup lookup) = 0;
     virtual bool IsUnanswered(Time now) const = 0;
     virtual bool HasHeardSince(Time moment) const = 0;
+    virtual bool IsInDoubtSince(Time moment) const = 0;
     virtual bool OthersWait(Time now) const = 0;
 
    protected:
@@ -77,6 +78,7 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
   void Readmit(PendingLookup lookup) override { host_.Enqueue(std::move(lookup)); }
   bool IsUnanswered(Time now) const override { return host_.IsUnanswered(now); }
   bool HasHeardSince(Time moment) const override { return host_.HasHeardSince(moment); }
+  bool IsInDoubtSince(Time moment) const override { return host_.IsInDoubtSince(moment); }
   bool OthersWait(Time now) const override { return host_.OthersWait(now); }
   void OnSlowLookup(const std::string& trace) override;
 

@@ -21,10 +21,12 @@ void List(const View& view, v1::ListModelsResponse& response) {
     model.mutable_meta()->insert(newest->manifest.meta.begin(), newest->manifest.meta.end());
 }
 
-Status ListModels(const GrpcService::Backend& backend, const GrpcCall& call, const std::string& /*message*/) {
+Status ListModels(const GrpcService::Backend& backend, const Security& security, const GrpcCall& call,
+                  const std::string& /*message*/) {
   const std::vector<std::shared_ptr<const View>> views = backend.views();
   if (views.empty()) SHEAF_TRY(backend.ready());
   v1::ListModelsResponse response;
+  response.set_in_doubt(MayBeStale(security.identity().health()));
   for (const std::shared_ptr<const View>& view : views) {
     if (call.caller().grant.models.Covers(view->model)) List(*view, response);
   }
@@ -36,7 +38,7 @@ Status ListModels(const GrpcService::Backend& backend, const GrpcCall& call, con
 GrpcMethods MethodsOf(const GrpcService::Backend& backend, const Security& security) {
   GrpcMethods methods;
   methods["/sheaf.v1.Sheaf/Lookup"] = LookupMethod(backend.callers, security, backend.lookup);
-  methods["/sheaf.v1.Sheaf/ListModels"] = {.serve = std::bind_front(ListModels, backend),
+  methods["/sheaf.v1.Sheaf/ListModels"] = {.serve = std::bind_front(ListModels, backend, security),
                                            .rights = kReadRight};
   AddHealthMethods(methods, "sheaf.v1.Sheaf", backend.ready);
   AddReflectionMethods(methods);

@@ -122,6 +122,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     channel.silent_since.reset();
     if (!channel.calls.contains(frame.header.call)) return;
     const Status status = frame.status();
+    if (status.ok() && options_.on_health) options_.on_health(channel.address, frame.health);
     Finish(frame.header.call, status.ok() ? Result<Bytes>(std::move(frame.payload)) : status);
   }
 

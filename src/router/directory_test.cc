@@ -77,14 +77,53 @@ TEST_F(DirectoryTest, OnlyACatalogThatIsNoOlderProvesThatAModelWasDropped) {
   EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
 }
 
-// It fails once the bug is fixed.
-TEST_F(DirectoryTest, KnownGapAStaleSeedMakesAReaderThatHasReadNothingTakeARemadeModelForDropped) {
+TEST_F(DirectoryTest, AStaleSeedDoesNotBindANewReaderToAModelThatWasDropped) {
   FakeNode seed;
   seed.SetView(ViewOf("remade", 1, 1, 1));
+  seed.SetHealth(Health::kCutOff);
   node_.SetView(ViewOf("remade", 2, 2, 2));
+  const Time makes_do_at = Now() + 1s;
   Start({.seeds = {seed.address()}, .model = "remade"});
-  ASSERT_TRUE(Eventually([&] { return listener_.Get().model_serial == 2; }));
-  EXPECT_EQ(directory_->outage().code(), Code::kNotFound);
+  const Status connected = directory_->Sync(60s);
+  if (Now() >= makes_do_at) return;  // which only a stalled machine reaches
+  ASSERT_EQ(connected.message(), "");
+  ASSERT_EQ(directory_->view()->model_serial, 2);
+
+  node_.SetView(ViewOf("remade", 3, 3, 3));
+  EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
+}
+
+TEST_F(DirectoryTest, ANewReaderThatReachesOnlyACutOffNodeKeepsToThatNodesModel) {
+  node_.SetView(ViewOf("remade", 1, 1, 1));
+  node_.SetHealth(Health::kCutOff);
+  Start({.seeds = {node_.address()}, .model = "remade"});
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  node_.SetView(ViewOf("remade", 2, 2, 2));
+  EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
+}
+
+// A seed that is slow keeps the reader weighing the first view that has a version.
+TEST_F(DirectoryTest, AnAnswerIsNotHeardUntilItsNewsIsInTheView) {
+  EventLoop loop("slow");
+  std::vector<Fd> accepted;
+  auto slow = *Listener::Open(loop, "127.0.0.1:0", [&](Fd socket) { accepted.push_back(std::move(socket)); });
+  node_.SetView(ViewOf("new", 1, 1, 1));
+  const Time published = Now();
+  Start({.seeds = {node_.address(), slow->address()}, .model = "new"});
+  ASSERT_TRUE(Eventually([&] { return directory_->HasHeardSince(published); }));
+  EXPECT_EQ(listener_.Get().published, 1);
+}
+
+TEST_F(DirectoryTest, ARouterThatHasOnlyTheNameOfAModelDoesNotSayThatThereIsNoNews) {
+  View listing = ViewOf(kDefaultModelName, kDefaultModel, 2, 2);
+  listing.models["new"] = 1;
+  node_.SetView(listing);  // which is of no use to the model's own engine
+  const auto models = *ServedModels::Start({.cluster = {.seeds = {node_.address()}}, .router_name = "router"},
+                                           Security::Insecure({.role = Role::kRouter}));
+  ASSERT_TRUE(models->default_model().engine.directory().Sync(60s).ok());
+  EXPECT_EQ(models->AnswerView({.known_version = 1, .model = "new"}).status().code(), Code::kUnavailable);
+  models->Follow();
+  EXPECT_EQ(models->AnswerView({.known_version = 1, .model = "new"}).status().code(), Code::kUnavailable);
 }
 
 TEST_F(DirectoryTest, ASeekThatComesJustAfterAnotherIsPutOffAndNotDropped) {

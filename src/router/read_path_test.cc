@@ -530,6 +530,23 @@ TEST(Routers, OneWithNoLeaseDeniesAModelOnlyOnANodesWord) {
   EXPECT_EQ(ask(), Code::kUnavailable);
 }
 
+TEST(Routers, AnIdleOneLeavesCutOffNodesForOneThatHasNews) {
+  FakeCluster cluster;
+  Router& router = cluster.AddRouter("idle", /*cache=*/false);
+  for (size_t i = 1; i < cluster.nodes.size(); ++i) {
+    cluster.nodes[i]->hears_news = false;
+    cluster.nodes[i]->SetHealth(Health::kCutOff);
+  }
+  // By chance alone it would poll that node for two seconds in each minute.
+  const Time give_up = Now() + 60s;
+  for (uint64_t version = 2; version <= 20; ++version) {
+    cluster.Publish();
+    while (router.Views().front()->newest_number() < version && Now() < give_up)
+      std::this_thread::sleep_for(5ms);
+    ASSERT_EQ(router.Views().front()->newest_number(), version);
+  }
+}
+
 TEST(Paths, AClientThatNobodyAnswersDescribesOnlyAVersionThatIsNamed) {
   FakeCluster cluster;
   const std::unique_ptr<Client> client = cluster.Connect({.direct = true});
@@ -561,6 +578,34 @@ TEST(Paths, DescribeTakesASecondOpinionAsLookupsDo) {
     const Time makes_do_at = Now() + 1500ms;  // which only a stalled machine reaches
     EXPECT_TRUE(client->Describe()->version == 2 || Now() > makes_do_at);
   }
+}
+
+TEST(Paths, DescribeTakesASecondOpinionInACallbackToo) {
+  FakeCluster cluster;
+  std::vector<std::unique_ptr<Client>> clients(4);
+  for (auto& client : clients) client = cluster.Connect({.direct = true, .cache = false});
+  for (size_t i = 1; i < cluster.nodes.size(); ++i) {
+    cluster.nodes[i]->hears_news = false;
+    cluster.nodes[i]->SetHealth(Health::kCutOff);
+  }
+  uint64_t newest = 1;
+  for (const auto& client : clients) {
+    Query query{{"a", {7}}};
+    client->Snapshot(1)->Lookup(query.request(), [&](const Answer&) {
+      cluster.Publish();
+      const Time makes_do_at = Now() + 1s;  // which only a stalled machine reaches
+      const Result<VersionInfo> described = client->Describe();
+      ++newest;
+      EXPECT_TRUE((described.ok() && described->version == newest) || Now() > makes_do_at);
+    });
+  }
+}
+
+TEST(Paths, DescribeSaysWhyItsLookupFailed) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client = cluster.Connect({.path = LookupPath::kRouters});
+  cluster.routers.clear();
+  EXPECT_THAT(client->Describe().status().message(), HasSubstr("which version is the newest: "));
 }
 
 TEST(Paths, AnIdleClientsCachedLookupGetsTheVersionThatTheNodesRequire) {

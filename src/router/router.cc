@@ -285,6 +285,7 @@ void Router::UpdateHealth() {
   Health health = engine_.IsOverloaded(now) ? Health::kOverloaded : Health::kServing;
   if (directory.IsCutOff(now) || lease_.is_stale()) health = Health::kCutOff;
   if (!directory.view()) health = Health::kBehind;
+  if (!lease_.Holds(now) && directory.IsInDoubt(now)) security_.identity().doubted_at() = now;
   security_.identity().SetHealth(health);
   if (const std::shared_ptr<const View> view = directory.view()) callers_->SetLimits(view->caller_limits);
   for (NamedLookup& named : TakeThoseOfUnknownModels()) Dispatch(std::move(named));

@@ -128,8 +128,10 @@ Result<Bytes> ServedModels::AnswerView(const GetViewRequest& request) {
   Result<Bytes> reply = Encode(GetViewReply());
   if (listing && directory.IsCutOff(Now()))
     reply = Error(Code::kUnavailable, "the router reaches no shard node");
+  bool is_learning = listing && listing->models.contains(request.model);
   const bool is_served = With(request.model, [&](ServedModel& model) {
     const std::shared_ptr<const View> view = model.engine.directory().view();
+    is_learning = is_learning && (!view || (!view->has_model() && view->published < listing->published));
     if (!view || !request.IsOlderThan(*view)) return;
     if (request.lists_models) return void(reply = Encode(GetViewReply{*view}));
     if (model.encoded_view.first != view) {
@@ -140,8 +142,8 @@ Result<Bytes> ServedModels::AnswerView(const GetViewRequest& request) {
     }
     reply = model.encoded_view.second->Answer(request);
   });
-  if (is_served || !listing || listing->models.contains(request.model) || !request.IsOlderThan(*listing))
-    return reply;
+  if (is_learning) return Error(Code::kUnavailable, "the router has yet to learn of that model");
+  if (is_served || !listing || !request.IsOlderThan(*listing)) return reply;
   return Encode(GetViewReply{listing->OfAbsentModel(request.model)});
 }
 

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/hash.h"
+#include "client/describe.h"
 #include "input/conflict.h"
 #include "writer/retry.h"
 
@@ -154,7 +155,7 @@ Result<std::vector<TableVerdict>> VerifyTables(Reader& snapshot, const Input& in
   }
   Progress progress;
   for (const InputTable& table : input.tables) progress.total += table.rows + table.deletes;
-  SHEAF_ASSIGN(const VersionInfo version, snapshot.Describe());
+  SHEAF_ASSIGN(const VersionInfo version, DescribeUnless(snapshot, options.interrupted));
   std::vector<TableVerdict> verdicts;
   for (const InputTable& files : input.tables) {
     const auto served = std::ranges::find(version.tables, files.name, &TableInfo::name);
@@ -192,7 +193,7 @@ Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
                                 .model = target.model}));
   Verification result{.version = target.version.value_or(0)};
   if (!target.version) {
-    SHEAF_ASSIGN(const VersionInfo newest, client->Describe());
+    SHEAF_ASSIGN(const VersionInfo newest, DescribeUnless(*client, options.interrupted));
     result.version = newest.version;
   }
   SHEAF_ASSIGN(result.tables, VerifyTables(*client->Snapshot(result.version), input, options));

@@ -52,6 +52,11 @@ class Caller:
     ) -> Any:
         return self.send(self.request(*tables, **fields), timeout)
 
+    def list_models(self) -> Any:
+        return self.channel.unary_unary(
+            "/sheaf.v1.Sheaf/ListModels", response_deserializer=self._messages.ListModelsResponse.FromString
+        )(b"", timeout=DEADLINE_MS / 1000)
+
     def failure(self, *tables: tuple[str, Any], **fields: Any) -> str:
         """How a lookup fails: "CODE: message"."""
         try:

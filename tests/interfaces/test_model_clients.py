@@ -119,9 +119,7 @@ def test_rights_cover_the_models_that_a_certificate_names(cluster: Cluster, tmp_
         assert caller.failure(("t", [1]), min_version=0).startswith("PERMISSION_DENIED")
         assert caller.failure(("t", [1]), min_version=0, model="ads-2").startswith("NOT_FOUND")
         assert caller.failure(("t", [1]), exact_version=theirs, model="ads-1").startswith("INVALID_ARGUMENT")
-        listed = caller.channel.unary_unary(
-            "/sheaf.v1.Sheaf/ListModels", response_deserializer=messages.ListModelsResponse.FromString
-        )(b"")
+        listed = caller.list_models()
         assert [(m.name, m.version, dict(m.meta)) for m in listed.models] == [("ads-1", own, {"dense": "d"})]
 
 

@@ -1,9 +1,11 @@
-"""The only router is cut off with one replica, while idle clients reach every server."""
+"""Describing the newest version while servers are cut off or paused."""
 
+import signal
 import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import sheaf
 from tests.interfaces.cuts import cut, output_in_own_network
@@ -18,6 +20,7 @@ def describe(client: sheaf.Client) -> str:
 
 
 def describe_after_two_publishes(folder: Path, model: str) -> list[str]:
+    """The only router is cut off with one replica, while idle clients reach every server."""
     tables = {"t": np.zeros((10, 4), np.uint8)}
     with running_cluster(folder / "cluster", "--shards", 2, "--routers", 1) as cluster:
         sheaf.publish(cluster, tables)
@@ -43,6 +46,32 @@ def test_no_client_describes_a_version_that_only_it_and_not_the_router_had_seen(
 
 def test_a_new_model_is_sought_beyond_the_router(tmp_path: Path) -> None:
     assert described(tmp_path, "new").count("3") >= 3
+
+
+@pytest.mark.parametrize("snapshot", [False, True])
+def test_a_signal_ends_the_wait(tmp_path: Path, snapshot: bool) -> None:
+    """The second signal is sent only once the first has been handled, which must be during the call."""
+
+    def on_first(*_: object) -> None:
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        signal.setitimer(signal.ITIMER_REAL, 0.02)
+
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 0) as cluster:
+        version = sheaf.publish(cluster, {"t": np.zeros((10, 4), np.uint8)})
+        with sheaf.Client(cluster) as client, cluster.shard_paused(0):
+            reader = client.snapshot(version) if snapshot else client
+
+            def wait() -> None:
+                signal.setitimer(signal.ITIMER_REAL, 0.02)
+                reader.describe()
+
+            previous = signal.signal(signal.SIGALRM, on_first)
+            try:
+                with pytest.raises(KeyboardInterrupt):
+                    wait()
+            finally:
+                signal.alarm(0)
+                signal.signal(signal.SIGALRM, previous)
 
 
 if __name__ == "__main__":
