@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/catalog_store.h"
 #include "model/version_news.h"
 
 namespace sheaf {
@@ -111,6 +112,21 @@ Duration Fleet::SilentFor(const std::string& name) const {
   if (IsExpected(name)) return {};
   const auto found = nodes_.find(name);
   return now_ - (found == nodes_.end() ? started_ : found->second.last_contact);
+}
+
+Duration Fleet::LeaseOf(const std::string& name) const {
+  return kNodeLease + (WasHeard(name) ? 0ms : kDeposedLeaderLingers);
+}
+
+Lessees Fleet::FindLessees(const std::function<bool(const std::string&, uint64_t)>& counts) const {
+  Lessees lessees;
+  for (const auto& [peer, node] : nodes_) {
+    if (!node.report || now_ - node.reported >= kPeerLease) continue;
+    for (const auto& [name, version] : node.report->leased) {
+      if (counts(peer, version)) lessees.names.insert(name);
+    }
+  }
+  return lessees;
 }
 
 const CopyReport* Fleet::FindCopy(const std::string& name, const Uid& identity, uint32_t shard) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -20,6 +21,13 @@ inline constexpr Duration kSilenceGrace = 1s;
 // How long nodes get to find a new leader.
 inline constexpr Duration kElectionGrace = kHeartbeatTimeout + kSilenceGrace;
 inline constexpr Duration kRouterSilence = 3s;
+
+// Nodes that may be relying on a peer's answer. Valid until the next heartbeat.
+struct Lessees {
+  std::set<std::string_view> names;
+
+  bool Has(std::string_view name) const { return names.contains(name) || names.contains(kAnyNode); }
+};
 
 class Fleet {
  public:
@@ -82,6 +90,10 @@ class Fleet {
   bool IsExpected(const std::string& name) const;
   // Zero while it is expected. For a node that this leader never heard, the time since the election.
   Duration SilentFor(const std::string& name) const;
+  // For how much of that time it may rely on the answer of this leader, or of the one before.
+  Duration LeaseOf(const std::string& name) const;
+  // Those whom some peer reports to have a lease that `counts`, by that peer and the lease's version.
+  Lessees FindLessees(const std::function<bool(const std::string& peer, uint64_t version)>& counts) const;
 
   // Null if the node is silent or does not mention it.
   const CopyReport* FindCopy(const std::string& name, const Uid& identity, uint32_t shard) const;

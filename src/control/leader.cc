@@ -16,6 +16,7 @@
 #include "control/proof.h"
 #include "control/publication.h"
 #include "control/recovery.h"
+#include "control/removal_wait.h"
 #include "control/retention.h"
 #include "control/witnesses.h"
 
@@ -32,6 +33,8 @@ constexpr Duration kProofPatience = 5s;
 // cluster is being read, they take a catalog in turns (journal/tracing-a-cut-over.md).
 constexpr Duration kCatalogTurn = 2ms;
 constexpr Duration kLongestCatalogRound = 400ms;
+// A caller that repeats a drop or a discard after longer than this waits anew.
+constexpr Duration kRemovalRemembered = 60s;
 
 constexpr const char* kLeaseInDoubt =
     "this controller has not renewed its lease in etcd, so another may lead";
@@ -548,14 +551,14 @@ class Leader::Impl {
   Status OnChangeVersion(ChangeVersion request, const Reply& reply) {
     return Command(
         request, [&] { return ApplyVersionChange(term_, request, scope_); },
-        request.action == VersionAction::kDiscard ? OnceHeard() : Just(Encode(Empty())), reply);
+        request.action == VersionAction::kDiscard ? OnceHeard(request.ticket) : Just(Encode(Empty())), reply);
   }
 
   Status OnDropModel(DropModel request, const Reply& reply) {
     SHEAF_TRY(scope_.Check(request.model));
     const auto made = models_made_at_.find(request.model);
     const Duration age = made != models_made_at_.end() ? term_.now() - made->second : Duration::max();
-    return Command(request, [&] { return ApplyDrop(term_, request, age); }, OnceHeard(), reply);
+    return Command(request, [&] { return ApplyDrop(term_, request, age); }, OnceHeard(request.ticket), reply);
   }
 
   Status OnKeepVersions(KeepVersions request, const Reply& reply) {
@@ -649,17 +652,31 @@ class Leader::Impl {
     return Await(Just(std::move(answer)), reply);
   }
 
-  // Once the live nodes and routers have the catalog too, so that the caller's next lookup meets the change.
-  Call::Answer OnceHeard() {
-    return [this, until = std::optional<Time>()](bool) mutable -> std::optional<Result<Bytes>> {
-      if (!until) until = publication_->RequireView();
+  std::shared_ptr<RemovalWait> WaitOf(const Uid& attempt) {
+    std::erase_if(removals_, [&](const auto& removal) {
+      return removal.first.empty() || term_.now() - removal.second->began() > kRemovalRemembered;
+    });
+    return removals_.try_emplace(attempt, std::make_shared<RemovalWait>(term_)).first->second;
+  }
+
+  // Once the nodes and routers have the catalog too, or no lease, so that the caller's next lookup meets the
+  // change. A node's lease can outlast a call, and the caller then repeats it.
+  Call::Answer OnceHeard(const CommandTicket& ticket) {
+    return [this, attempt = ticket.attempt, wait = std::shared_ptr<RemovalWait>(),
+            until = Time()](bool) mutable -> std::optional<Result<Bytes>> {
+      if (wait == nullptr) {
+        wait = WaitOf(attempt);
+        until = publication_->RequireView();
+      }
+      const std::optional<std::string> awaited = wait->AwaitedNode(term_, proof_.held());
       const auto lags = [&](const auto& node) {
         const Heartbeat* report = term_.fleet.LiveReport(node.first);
         return report != nullptr && IsNewer(term_.saved->stamp, report->known);
       };
       const bool is_unheard =
-          publication_->RoutersLackView() || std::ranges::any_of(term_.fleet.nodes(), lags);
-      if (is_unheard && term_.now() < *until) return std::nullopt;
+          awaited || publication_->RoutersLackView() || std::ranges::any_of(term_.fleet.nodes(), lags);
+      if (is_unheard && term_.now() < until) return std::nullopt;
+      if (awaited) return Error(Code::kUnavailable, "node ", *awaited, " may not have heard of it yet");
       return Encode(Empty());
     };
   }
@@ -770,8 +787,9 @@ class Leader::Impl {
   uint64_t first_published_ = 0;          // in the catalog that this ballot began with
   std::optional<Recover> early_restore_;  // until it is saved
   std::string early_restorer_;
-  std::optional<uint64_t> asked_next_;          // by the last recovery that this leader applied
-  std::map<std::string, Time> models_made_at_;  // those that this leader made
+  std::optional<uint64_t> asked_next_;                    // by the last recovery that this leader applied
+  std::map<std::string, Time> models_made_at_;            // those that this leader made
+  std::map<Uid, std::shared_ptr<RemovalWait>> removals_;  // by attempt
   Retention retention_;
   bool busy_ = true;
   Time upkeep_at_;

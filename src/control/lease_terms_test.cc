@@ -173,5 +173,70 @@ TEST_F(LeaseTermsTest, ADropOrADiscardWaitsForARoutersViewOrOutlastsItsLease) {
   Elect();  // It may still hold the call.
 }
 
+class RemovalTest : public testing::TestWithParam<uint16_t>, public TestCluster {
+ protected:
+  using TestCluster::Run;
+
+  RemovalTest() : TestCluster(1) {
+    BeginDraft held = Replace("one");
+    held.model = "ctr";
+    held.hold = true;
+    EXPECT_THAT(Publish(held), IsVersion(1));
+    Run(10s);
+  }
+
+  Status RemoveOnce() {
+    const CommandTicket ticket{.attempt = {1, 1}};
+    return GetParam() == kDropModel
+               ? CallOnce(kDropModel, DropModel{"ctr", true, ticket}).status()
+               : CallOnce(kChangeVersion, ChangeVersion{1, VersionAction::kDiscard, ticket}).status();
+  }
+
+  // On the fake clock, for a caller that repeats the command as ControlClient does.
+  Duration TimeToRemove() {
+    const Time asked = now;
+    while (now - asked < 20s && !RemoveOnce().ok()) Step();
+    EXPECT_LT(now - asked, 15s);
+    return now - asked;
+  }
+};
+
+TEST_P(RemovalTest, ItOutwaitsTheLeaseOfANodeThatHasJustFallenSilent) {
+  nodes["s0r0"].running = false;
+  EXPECT_GT(TimeToRemove(), kNodeLease);
+}
+
+TEST_P(RemovalTest, ItDoesNotWaitForANodeWhoseLeaseHasEnded) {
+  nodes["s0r0"].running = false;
+  nodes["s0r1"].leased = {{"s0r2", 1}, {"no member", 1}};
+  Run(10s);
+  EXPECT_LT(TimeToRemove(), 500ms);
+}
+
+TEST_P(RemovalTest, ItOutwaitsTheLeasesThatPeersGaveBeforeTheyKnewAndNoLaterOnes) {
+  nodes["s0r0"].running = false;
+  nodes["s0r1"].leased = {{"s0r0", 1}};
+  Run(10s);
+  EXPECT_THAT(TimeToRemove(), testing::AllOf(testing::Gt(kPeerLease), testing::Lt(kPeerLease + 500ms)));
+}
+
+TEST_P(RemovalTest, ItOutwaitsTheLeaseThatAnOldLeaderMayStillGive) {
+  nodes["s0r0"].running = false;
+  Elect();
+  EXPECT_GT(TimeToRemove(), kNodeLease + kDeposedLeaderLingers);
+}
+
+TEST_P(RemovalTest, ItIsNotConfirmedIfMostWitnessesWereLostBeforeTheyHeardThatItIsInForce) {
+  nodes["s0r0"].running = false;
+  Run(10s);
+  nodes["s0r1"].is_misfit = true;
+  EXPECT_EQ(RemoveOnce().code(), Code::kUnavailable);
+  nodes["s0r1"].running = false;
+  Run(1s);
+  for (const Time end = now + 20s; now < end; Step()) ASSERT_FALSE(RemoveOnce().ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(DropAndDiscard, RemovalTest, testing::Values(kDropModel, kChangeVersion));
+
 }  // namespace
 }  // namespace sheaf

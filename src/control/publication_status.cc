@@ -1,9 +1,7 @@
 // What callers are told about drafts. A version is confirmed only once two replicas of each shard know it.
 #include <algorithm>
 #include <ranges>
-#include <set>
 
-#include "control/catalog_store.h"
 #include "control/fitness.h"
 #include "control/publication.h"
 #include "control/retry_keys.h"
@@ -23,18 +21,6 @@ static_assert(PauseWatch::kShortestPause + PauseWatch::kBeatInterval <= kNodeLea
 
 bool Names(const DraftRef& ref, const Uid& id, const std::string& key, const std::string& model) {
   return ref.id.empty() ? key == ref.key && model == ref.model : id == ref.id;
-}
-
-// The nodes that may call a version below `number` current on the strength of a peer's answer.
-std::set<std::string_view> LeasedBelow(const Fleet& fleet, uint64_t number) {
-  std::set<std::string_view> names;
-  for (const auto& [peer, node] : fleet.nodes()) {
-    if (!node.report || fleet.now() - node.reported >= kPeerLease) continue;
-    for (const auto& [name, version] : node.report->leased) {
-      if (version < number) names.insert(name);
-    }
-  }
-  return names;
 }
 
 }  // namespace
@@ -170,10 +156,10 @@ std::optional<std::string> Publication::AwaitRequirement(uint64_t number) const 
   }
   // Callers are heard only while most witnesses are, and those are awaited here. So any lease from most
   // witnesses is in their reports, or came with the version.
-  const std::set<std::string_view> leased = LeasedBelow(term_.fleet, number);
+  const Lessees leased =
+      term_.fleet.FindLessees([&](const std::string&, uint64_t version) { return version < number; });
   for (const auto& [name, member] : term_.saved->members) {
-    const Duration lease = kNodeLease + (term_.fleet.WasHeard(name) ? 0ms : kDeposedLeaderLingers);
-    if (term_.fleet.SilentFor(name) > lease && !leased.contains(name) && !leased.contains(kAnyNode)) continue;
+    if (term_.fleet.SilentFor(name) > term_.fleet.LeaseOf(name) && !leased.Has(name)) continue;
     const Heartbeat* report = term_.fleet.LiveReport(name);
     if (report == nullptr || report->required < number)
       return Cat("node ", name, " is moving its clients over");

@@ -5,10 +5,8 @@ import sys
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import sheaf
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.cuts import cut, output_in_own_network
 from tests.interfaces.support import DEADLINE_MS, running_cluster
 
@@ -28,10 +26,9 @@ def count_answers_after_the_drop(folder: Path) -> int:
         return answers
 
 
-@pytest.mark.xfail(strict=False, raises=StillBrokenError, reason="a race with the node's gossip")
 def test_nobody_reads_it_once_the_drop_has_returned(tmp_path: Path) -> None:
-    answers = int(output_in_own_network("tests.bugs.test_drop_skips_leaderless_node", tmp_path))
-    must_hold(answers == 0, f"{answers} readers got its rows")
+    answers = int(output_in_own_network("tests.scenarios.test_drop_beside_leaderless_node", tmp_path))
+    assert answers == 0, f"{answers} readers got its rows"
 
 
 if __name__ == "__main__":

@@ -1,0 +1,39 @@
+#include "control/removal_wait.h"
+
+#include <algorithm>
+
+#include "control/catalog_store.h"
+
+namespace sheaf {
+namespace {
+
+// A node that takes no catalog, such as for its disk, goes on answering its peers with an old one.
+constexpr Duration kLongestWait = kNodeLease + kDeposedLeaderLingers + kPeerLease;
+
+}  // namespace
+
+std::optional<std::string> RemovalWait::AwaitedNode(const Term& term, bool has_proof) {
+  const Fleet& fleet = term.fleet;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.report && !IsNewer(stamp_, node.report->known)) {
+      known_since_.try_emplace(name, term.now());
+    } else {
+      known_since_.erase(name);
+    }
+  }
+  // A removal raises no version's number. But each lease that a peer gives once it knows comes with the news.
+  const Duration waited = term.now() - began_;
+  const Lessees leased = fleet.FindLessees([&](const std::string& peer, uint64_t) {
+    const auto known = known_since_.find(peer);
+    return waited < kLongestWait && (known == known_since_.end() || term.now() - known->second < kPeerLease);
+  });
+  for (const auto& [name, member] : term.saved->members) {
+    if (fleet.IsUp(name) && known_since_.contains(name)) continue;
+    // Without proof, most witnesses may be giving leases that the leader does not hear of.
+    if (!has_proof || leased.Has(name) || std::max(fleet.SilentFor(name), waited) <= fleet.LeaseOf(name))
+      return name;
+  }
+  return std::nullopt;
+}
+
+}  // namespace sheaf
