@@ -4,4 +4,5 @@
 [the large partial lookup](bug-partial-large-lookup.md).
 
 **What is left.** 22 to 24 of 600 lookups are still refused, all in the first deadline of the silence. A default client waits 250 ms for the shard, and then tries the routers, which must find it silent for themselves.
+On a busy machine it is more: 34 to 99 under a load of about 60 on 32 cores.
 `tests/bugs/test_readers_without_evidence.py` shows it.
