@@ -85,7 +85,8 @@ const Reach::Node* Reach::Find(const std::string& name, const Fleet& fleet) cons
 
 bool Reach::IsUnreached(const std::string& name, const Fleet& fleet) const {
   const Node* node = Find(name, fleet);
-  return answers_ > 0 && node != nullptr && node->misses >= kMissesThatCount;
+  return node != nullptr && node->misses >= kMissesThatCount &&
+         (answers_ > 0 || fleet.LiveReport(name)->misses_are_faults);
 }
 
 std::optional<Duration> Reach::UnreachedFor(const std::string& name, const Fleet& fleet) const {
@@ -95,10 +96,10 @@ std::optional<Duration> Reach::UnreachedFor(const std::string& name, const Fleet
 }
 
 bool Reach::Answers(const std::string& name, const Fleet& fleet) const {
-  if (!fleet.IsUp(name)) return false;
+  if (!fleet.IsUp(name) || IsUnreached(name, fleet)) return false;
   if (answers_ == 0 || fleet.nodes().at(name).process == 0) return true;
   const Node* node = Find(name, fleet);
-  return node != nullptr && node->has_answered && node->misses < kMissesThatCount;
+  return node != nullptr && node->has_answered;
 }
 
 std::string Reach::DescribeUnreached(const Fleet& fleet) const {

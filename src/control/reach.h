@@ -28,7 +28,7 @@ class Reach {
   void OnRouterCalled(const std::string& name, bool answered);
 
   // A leader may be allowed to call no node at all, so these hold nothing against one until some node has
-  // answered. Whether the node's process has failed several calls in a row.
+  // answered, or its own report rules that out. Whether the node's process has failed several calls in a row.
   bool IsUnreached(const std::string& name, const Fleet& fleet) const;
   // For how long an unreached node has been failing calls while others answer, so that the fault is its own.
   std::optional<Duration> UnreachedFor(const std::string& name, const Fleet& fleet) const;

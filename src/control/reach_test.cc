@@ -159,9 +159,27 @@ TEST_F(UnreachedNode, IsNoCopyThoughNoOtherAnswersEither) {
   EXPECT_EQ(GetStatus().under_replicated, 0U);
 }
 
-// It fails once the bug is fixed.
-TEST_F(UnreachedNode, KnownGapIsACopyAgainToANewLeaderThatReachesNobody) {
-  for (auto& [name, node] : nodes) node.takes_calls = false;
+TEST_F(UnreachedNode, IsNoCopyToANewLeaderThatReachesNobody) {
+  const Holders seats = Saved().replicas;
+  for (auto& [name, node] : nodes) {
+    node.takes_calls = false;
+    node.misses_are_faults = true;
+  }
+  Elect();
+  Run(options.replace_after + 1min);
+  EXPECT_EQ(GetStatus().unavailable, 1U);
+  EXPECT_EQ(GetStatus().under_replicated, 1U);
+  EXPECT_FALSE(MayStop("s0r1"));
+  EXPECT_EQ(Saved().replicas, seats);
+  for (auto& [name, node] : nodes) node.takes_calls = true;
+  Run(3s);
+  EXPECT_EQ(GetStatus().under_replicated, 0U);
+  EXPECT_TRUE(MayStop("s0r1"));
+}
+
+// Each reaches itself, and no leader has called its process. It fails once the bug is fixed.
+TEST_F(UnreachedNode, KnownGapIsACopyAgainToANewLeaderIfAllStartedBehindAFirewall) {
+  for (const auto& [name, node] : nodes) RestartBehindFirewall(name);
   Run(40s);
   ASSERT_EQ(GetStatus().unavailable, 1U);
   Elect();

@@ -29,6 +29,7 @@ struct FakeNode {
   bool sends_catalogs = true;
   bool has_clients = false;
   bool takes_calls = true;
+  bool misses_are_faults = false;
   bool is_misfit = false;  // its disk rules out every catalog
   uint64_t memory_bytes = 0;
   uint64_t memory_limit_bytes = 0;
@@ -332,6 +333,7 @@ class TestCluster {
     report.vitals = node.vitals;
     if (node.known.stamp.cluster.empty()) report.unheard_seeds = node.unheard_seeds;
     report.level = node.level;
+    report.misses_are_faults = node.misses_are_faults;
     if (IsDiskFailure(node.refusal)) report.disk_failure = node.refusal;
     report.disk_failing_for = node.disk_failing_for;
     report.hold_after = node.last_reply.hold_after.value_or(0);

@@ -148,10 +148,12 @@ struct Heartbeat {
   uint64_t process = 0;                    // the draw of its ProcessToken, or 0 from an older release
   CatalogStamp ruled_out;  // of the last catalog that it refused because its disk has another's records
   LeasedVersions leased;   // to the peers that it has answered within kPeerLease
+  // A leader has called this process, or it cannot call itself at the address that it advertises.
+  bool misses_are_faults = false;
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, is_stranger, failed_sends, unheard_seeds, process,
-               ruled_out, leased)
+               ruled_out, leased, misses_are_faults)
 };
 
 // Whether a disk with this catalog seems to have come from another cluster: the node's configuration names no

@@ -8,7 +8,8 @@
 
 namespace sheaf {
 
-inline constexpr uint16_t kGetProcessToken = 910;  // Empty -> ProcessToken; needs the controller right
+// Empty from a leader, or a node's own ProcessToken -> ProcessToken. It needs the controller right.
+inline constexpr uint16_t kGetProcessToken = 910;
 
 struct ProcessToken {
   std::string name;

@@ -19,31 +19,36 @@ AddressGuard::AddressGuard(const NodeInfo& self, Security security)
 
 void AddressGuard::Route(Server& server) const {
   server.Handle(kGetProcessToken, kControllerRight,
-                [token = token_](const Bytes&, const Responder& responder) { responder.Reply(token); });
+                [token = token_, called = called_by_leader_](const Bytes& asker, const Responder& responder) {
+                  const Result<ProcessToken> theirs = Decode<ProcessToken>(asker);
+                  if (theirs.ok() && theirs->name.empty()) *called = true;
+                  responder.Reply(token);
+                });
   server.AllowUnfounded({kGetProcessToken});
 }
 
-void AddressGuard::Ask(std::function<void(Status)> done) {
-  rpc_.CallMessage<ProcessToken>(
-      address_, kGetProcessToken, Empty(), kPatience,
-      [this, done = std::move(done)](const Result<ProcessToken>& token) {
-        if (!token.ok() || token->name != token_.name || token->draw == token_.draw) return done({});
-        done(Error(Code::kConflict, "another node named ", token_.name, " already answers at ", address_,
-                   ": give this one a name and an `advertise` of its own"));
-      });
+void AddressGuard::Ask(std::function<void(const Result<ProcessToken>&)> done) {
+  rpc_.CallMessage<ProcessToken>(address_, kGetProcessToken, token_, kPatience, std::move(done));
+}
+
+Status AddressGuard::Judge(const Result<ProcessToken>& answer) const {
+  if (!answer.ok() || answer->name != token_.name || answer->draw == token_.draw) return {};
+  return Error(Code::kConflict, "another node named ", token_.name, " already answers at ", address_,
+               ": give this one a name and an `advertise` of its own");
 }
 
 Status AddressGuard::Check() {
   const auto verdict = std::make_shared<std::promise<Status>>();
-  std::future<Status> answer = verdict->get_future();
-  Ask([verdict](Status status) { verdict->set_value(std::move(status)); });
-  return answer.get();
+  std::future<Status> judged = verdict->get_future();
+  Ask([this, verdict](const Result<ProcessToken>& answer) { verdict->set_value(Judge(answer)); });
+  return judged.get();
 }
 
 void AddressGuard::Watch(std::function<void()> on_taken) {
-  Ask([this, on_taken = std::move(on_taken)](const Status& status) {
-    found_ = status;
-    if (!status.ok()) return on_taken();
+  Ask([this, on_taken = std::move(on_taken)](const Result<ProcessToken>& answer) {
+    missed_itself_ = !answer.ok() || answer->draw != token_.draw;
+    found_ = Judge(answer);
+    if (!found_.ok()) return on_taken();
     loop_.After(kInterval, [this, on_taken] { Watch(on_taken); });
   });
 }

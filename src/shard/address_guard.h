@@ -3,7 +3,9 @@
 // called the address itself (control/reach.h).
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "model/view.h"
@@ -32,11 +34,19 @@ class AddressGuard {
   // What Watch found.
   Status Stop();
 
+  // Whether a leader has called this process, or Watch's last call did not reach it. Then a leader's missed
+  // calls are not explained by a firewall that has always kept controllers out. For any thread.
+  bool MissesAreFaults() const { return *called_by_leader_ || missed_itself_; }
+
  private:
-  void Ask(std::function<void(Status)> done);
+  void Ask(std::function<void(const Result<ProcessToken>&)> done);
+  Status Judge(const Result<ProcessToken>& answer) const;
 
   const std::string address_;
   const ProcessToken token_;
+  // Shared with the server, which may outlive this.
+  const std::shared_ptr<std::atomic<bool>> called_by_leader_ = std::make_shared<std::atomic<bool>>();
+  std::atomic<bool> missed_itself_ = false;
   Status found_;  // for the loop's thread, until it has stopped
   EventLoop loop_{"address"};
   RpcClient rpc_;

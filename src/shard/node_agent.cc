@@ -353,6 +353,7 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.vitals = context_.options.vitals();
   heartbeat.is_stranger = SeemsStranger(context_.options, catalogs_.known(), gossip_);
   heartbeat.unheard_seeds = seeds_.Unheard();
+  heartbeat.misses_are_faults = context_.options.misses_are_faults();
   disk_watch_.Describe(heartbeat);
   if (!witness_.unread().ok()) heartbeat.vitals.troubles.push_back(witness_.unread().message());
   if (!catalogs_.unread().ok() && env_.read_only()) {

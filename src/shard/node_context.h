@@ -26,6 +26,7 @@ struct NodeOptions {
   Duration scrub_interval = 1h;                       // one pass over all of the node's disk and memory
   uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
   std::function<Vitals()> vitals = [] { return Vitals(); };
+  std::function<bool()> misses_are_faults = [] { return false; };  // as AddressGuard says
 
   // The least time that a bulk copy takes for this much, so that lookups pass it.
   Duration BulkTime(uint64_t bytes) const {

@@ -74,6 +74,7 @@ Status RunShard(const ConfigFile& file) {
   SHEAF_TRY(guard.Check());
   settings.guard = &guard;
   settings.node.process = guard.draw();
+  settings.node.misses_are_faults = [&guard] { return guard.MissesAreFaults(); };
   const auto halt = [] { kill(getpid(), SIGTERM); };
   SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, halt));
   guard.Watch(halt);

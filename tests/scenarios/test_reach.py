@@ -53,6 +53,20 @@ def test_status_names_the_servers_that_advertise_a_wrong_address(cluster: Cluste
     assert eventually(leader_warns), cluster.status()
 
 
+def test_a_new_leader_too_counts_shards_that_nobody_reaches_as_unavailable(cluster: Cluster) -> None:
+    cluster.publish({"t": new_rows(range(10))})
+    processes = cluster.processes()
+    cluster.kill(*cluster.names("controller"))
+    advertise(cluster, {name: processes[name]["http_address"] for name in cluster.names("shard")})
+    cluster.start(*cluster.names("controller"))
+
+    def is_counted() -> bool:
+        reply = cluster.ask("status")
+        return "6 running servers do not answer the leader" in reply.out and reply.json()["unavailable"] == 2
+
+    assert eventually(is_counted), cluster.ask("status")
+
+
 def test_without_leader_or_replicas_the_commands_claim_nothing_false(cluster: Cluster) -> None:
     cluster.publish({"t": new_rows(range(10))})
     name = cluster.status()["cluster"]
