@@ -135,6 +135,16 @@ TEST_F(Recovery, EmptyNodesFoundNoClusterUntilEverySeedHasReported) {
   EXPECT_EQ(GetStatus().version, 1U);
 }
 
+TEST_F(Recovery, SparesThatSawASeedEmptyLongAgoDoNotExcuseItForOtherNodes) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  ReplaceAllButTheSeeds();
+  for (auto& [name, node] : nodes) node.unheard_seeds.clear();
+  Wipe("s0r0");
+  nodes.at("s0r0").unheard_seeds = {"s0r1:1"};
+  Run(1min);
+  EXPECT_THAT(Publish(Replace("two")).status().message(), HasSubstr("s0r1:1 may have one"));
+}
+
 TEST_F(Recovery, ANodeThatDiedBeforeItSentItsCatalogIsAwaitedThoughItIsNoSeed) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   for (const char* name : {"new0", "new1", "new2"}) AddNode(name);
