@@ -9,7 +9,7 @@ declare -A groups=(
     protobuf-compiler protobuf-compiler-grpc libgtest-dev libgmock-dev zlib1g-dev
     libcurl4-openssl-dev libpugixml-dev libnghttp2-dev"
   [test]="git patch curl jq openssl etcd-client iproute2 nftables memcached prometheus chromium
-    e2fsprogs libfaketime libeatmydata1"
+    e2fsprogs libfaketime libeatmydata1 strace"
   [lint]="git clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev llvm-19 shellcheck"
   [python]="git python3-dev python3-venv"
   [package]="dpkg-dev file python3-numpy systemd"
