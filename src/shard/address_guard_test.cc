@@ -41,8 +41,9 @@ TEST_F(AddressGuardTest, OnlyALeadersCallShowsThatControllersMayCall) {
   std::promise<bool> answered;
   std::future<bool> was_answered = answered.get_future();
   RpcClient leader(loop_, Security::Insecure(), {.expected = AnyOf(Role::kShard)});
-  leader.CallMessage<ProcessToken>(server_.address(), kGetProcessToken, Empty(), 1min,
-                                   [&](const Result<ProcessToken>& token) { answered.set_value(token.ok()); });
+  leader.CallMessage<ProcessToken>(
+      server_.address(), kGetProcessToken, Empty(), 1min,
+      [&](const Result<ProcessToken>& token) { answered.set_value(token.ok()); });
   ASSERT_TRUE(was_answered.get());
   EXPECT_TRUE(guard_.MissesAreFaults());
 }
@@ -52,7 +53,8 @@ TEST_F(AddressGuardTest, ANodeWhoseAddressLeadsElsewhereSaysSo) {
   ASSERT_TRUE(astray.Check().ok());
   EXPECT_FALSE(astray.MissesAreFaults());  // It does not listen yet.
   astray.Watch([] {});
-  for (const Time end = Now() + 1min; !astray.MissesAreFaults(); std::this_thread::sleep_for(1ms)) ASSERT_LT(Now(), end);
+  for (const Time end = Now() + 1min; !astray.MissesAreFaults(); std::this_thread::sleep_for(1ms))
+    ASSERT_LT(Now(), end);
 }
 
 }  // namespace
