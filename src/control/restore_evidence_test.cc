@@ -1,6 +1,8 @@
 // What the leader makes of readers, routers and nodes that outlived a restore. Each KnownGap test pins an
 // open bug, and fails once that is fixed.
+#include "control/input_rules.h"
 #include "control/test_cluster.h"
+#include "model/caller_messages.h"
 
 namespace sheaf {
 namespace {
@@ -64,6 +66,22 @@ class RestoreEvidence : public ::testing::Test, protected TestCluster {
     snapshot.erase("spare0");
     snapshot.erase("spare1");
     return snapshot;
+  }
+
+  void PassThroughOlderLeader() {
+    Run(2s);
+    Catalog stripped = Saved();
+    stripped.resumed_at = 0;
+    etcd.Restore({});
+    CatalogStore older = *CatalogStore::Campaign(etcd, "older");
+    ASSERT_TRUE(older.Save({stripped.stamp.revision.epoch, std::make_shared<const Catalog>(stripped)}).ok());
+    older.Resign();
+    Elect();
+    Run(5s);
+  }
+
+  static BeginDraft DeltaWithoutBase() {
+    return {.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
   }
 
   void ExpectWarning(const std::string& part) {
@@ -296,6 +314,17 @@ TEST_F(RestoreEvidence, ASpareThatKnowsOfALowerCountToKeepRetiresNoRestoredVersi
   EXPECT_THAT(Retained(), ::testing::ElementsAre(1, 2, 3, 4, 5));
 }
 
+TEST_F(RestoreEvidence, KnownGapASpareBringsALaterLimitOnACallerIntoARestore) {
+  const std::map<std::string, FakeNode> snapshot = SnapshotWithoutTwoSpares();
+  const KvRange backup = etcd.Backup();
+  ASSERT_TRUE(Call<Empty>(kLimitCaller, LimitCaller{"ranker", 5}).ok());
+  Run(2s);
+  BeginRestore(snapshot, backup);
+  StartInTurn({"spare0", "spare1", "s0r0", "s0r1", "s0r2"});
+  ASSERT_EQ(Saved().next_number, 1000U);
+  EXPECT_TRUE(Saved().caller_limits.contains("ranker"));
+}
+
 TEST_F(RestoreEvidence, BlankNodesFoundNoClusterWhileTheirSeedIsRefused) {
   SnapshotWithoutTwoSpares();
   BeginRestore({}, {});
@@ -417,24 +446,93 @@ TEST_F(RestoreEvidence, ARestoreGoesOnAboveAViewThatOnlyNodesHaveBeenShown) {
 TEST_F(RestoreEvidence, TheGuardOnDeltasOutlastsALeaderOfAnOlderRelease) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   ASSERT_TRUE(GoOnAt(1000).ok());
-  const auto pass_through_older_leader = [&] {
-    Run(2s);
-    Catalog stripped = Saved();
-    stripped.resumed_at = 0;
-    etcd.Restore({});
-    CatalogStore older = *CatalogStore::Campaign(etcd, "older");
-    ASSERT_TRUE(older.Save({stripped.stamp.revision.epoch, std::make_shared<const Catalog>(stripped)}).ok());
-    older.Resign();
-    Elect();
-    Run(5s);
-  };
   BeginDraft delta{.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
-  pass_through_older_leader();
+  PassThroughOlderLeader();
   EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "rows that were lost"));
   ASSERT_THAT(Publish(Replace("two")), IsVersion(1000));
-  pass_through_older_leader();
+  PassThroughOlderLeader();
   delta.key = "next";
   EXPECT_THAT(Publish(delta), IsVersion(1001));
+}
+
+// It reads any catalog below the highest level, and applies the same rule to the fields that it knows.
+TEST_F(RestoreEvidence, KnownGapTheOlderLeaderItselfTakesADeltaThatNeedsABase) {
+  for (auto& [name, node] : nodes) node.level = 2;
+  Run(2s);
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  ASSERT_TRUE(GoOnAt(1000).ok());
+  Run(2s);
+  Catalog catalog = Saved();
+  ASSERT_EQ(CheckIntent(catalog, DeltaWithoutBase()).code(), Code::kConflict);
+  EXPECT_EQ(catalog.level, 2U);
+  catalog.resumed_at = 0;
+  EXPECT_TRUE(CheckIntent(catalog, DeltaWithoutBase()).ok());
+}
+
+TEST_F(RestoreEvidence, KnownGapItErasesTheGuardForGoodOnceTheRestoredVersionsHaveRetired) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  ASSERT_TRUE(GoOnAt(1000).ok());
+  for (const char* key : {"two", "three"}) ASSERT_TRUE(Publish(Replace(key, {"b"})).ok());
+  Run(2 * options.retire_after);
+  ASSERT_THAT(Retained(), ::testing::ElementsAre(1000, 1001));
+  ASSERT_THAT(Publish(DeltaWithoutBase()), FailsWith(Code::kConflict, "rows that were lost"));
+  PassThroughOlderLeader();
+  EXPECT_THAT(Publish(DeltaWithoutBase()), IsVersion(1002));
+}
+
+// A controller looks for a restore every 400 ms, and nothing holds the leader's answers until then.
+TEST_F(RestoreEvidence, KnownGapALeaderThatOutlivesARestoreSendsAnEarlyNodeTheLostCatalog) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(2s);
+  const std::map<std::string, FakeNode> snapshot = nodes;
+  const KvRange backup = etcd.Backup();
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  Run(2s);
+  for (const bool outlives : {true, false}) {
+    for (auto& [name, node] : nodes) {
+      node = snapshot.at(name);
+      node.running = false;
+    }
+    etcd.Restore(backup);
+    if (!outlives) Elect();
+    Restart("s0r0");
+    Run(300ms);
+    EXPECT_EQ(nodes["s0r0"].stored.stamp.published, outlives ? 2U : 1U);
+  }
+}
+
+TEST_F(RestoreEvidence, KnownGapTwoLossesThatAreAcceptedOnOneBackupOfEtcdTakeTheSameNumber) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(2s);
+  const KvRange backup = etcd.Backup();
+  for (const auto& [survivor, other] : {std::pair("s0r0", "s0r1"), std::pair("s0r1", "s0r0")}) {
+    for (auto& [name, node] : nodes) node.running = false;
+    etcd.Restore(backup);
+    Elect();
+    Restart(survivor);
+    for (const char* spare : {"a", "b"}) AddNode(Cat(survivor, spare));
+    Run(5s);
+    ASSERT_TRUE(Call<Empty>(kRecover, Recover{.accept_loss = {other, "s0r2"}}).ok());
+    Run(2 * options.replace_after);
+    EXPECT_THAT(Publish(Replace(survivor)), IsVersion(1'000'002));
+  }
+}
+
+TEST_F(RestoreEvidence, KnownGapADeltaNeedsNoBaseIfOnlyAGrpcCallersFloorShowsTheRestore) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  nodes["s0r0"].vitals.named_by_readers = 5;
+  Elect();
+  Run(2s);
+  EXPECT_THAT(Publish(DeltaWithoutBase()), IsVersion(1'000'005));
+}
+
+TEST_F(RestoreEvidence, KnownGapAnotherCallersAbsurdFloorHidesThatOne) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  nodes["s0r0"].vitals.named_by_readers = 5;
+  nodes["s0r1"].vitals.named_by_readers = 5'000'000;
+  Elect();
+  Run(2s);
+  EXPECT_THAT(Publish(Replace("two")), IsVersion(2));
 }
 
 TEST_F(RestoreEvidence, AReadersLostVersionStillCountsOnceAHigherOneIsPublished) {

@@ -190,6 +190,21 @@ TEST(Seating, ALeaderThatHasLostItsCatalogConfirmsNoUndrain) {
               FailsWith(Code::kConflict, "no catalog"));
 }
 
+TEST(Seating, KnownGapADrainFromBeforeTheFirstPublishIsLostWithEtcd) {
+  for (const bool is_lost : {false, true}) {
+    TestCluster cluster(1);
+    cluster.AddNode("spare");
+    cluster.Run(1s);
+    ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+    cluster.Run(5s);
+    if (is_lost) cluster.etcd.Restore({});
+    cluster.Elect();
+    cluster.Run(5s);
+    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+    EXPECT_EQ(cluster.Holds("s0r0", 1, 0), is_lost);
+  }
+}
+
 TEST(Seating, WithoutProofASpareCopiesAShardThatOnlyAnOlderVersionUses) {
   TestCluster cluster(2);
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
@@ -418,6 +433,18 @@ TEST(Drain, WaitsUntilTheSuccessorHasStoredItsSeat) {
 
   spare.stores_catalog = true;
   cluster.Run(3s);
+  EXPECT_FALSE(cluster.Holds("s0r0", 1, 0));
+}
+
+TEST(Drain, KnownGapANewLeaderDoesNotWaitForThat) {
+  TestCluster cluster(1);
+  FakeNode& spare = cluster.AddNode("spare");
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.Run(2s);
+  spare.stores_catalog = false;
+  ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  cluster.Elect();
+  cluster.Run(5s);
   EXPECT_FALSE(cluster.Holds("s0r0", 1, 0));
 }
 

@@ -1,7 +1,10 @@
 #include "net/resolver.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <future>
 #include <thread>
 
@@ -32,6 +35,33 @@ TEST(Resolver, AForkWaitsForALookupAndTheEndOfItsThread) {
   const Time gives_up_at = Now() + kForkWaitsForResolver;
   AwaitLoopTurns();  // as fork() does
   EXPECT_TRUE(ended || Now() >= gives_up_at);
+}
+
+// The flag stands for that lock. The child should either find it free, or be refused.
+TEST(Resolver, KnownGapAChildIsLetWorkWithTheLockOfAStalledLookup) {
+  static std::atomic<bool> locked;
+  std::promise<void> forked;
+  const auto resolver = std::make_shared<Resolver>(
+      [has_forked = forked.get_future().share()](const std::string&) -> Result<SocketAddresses> {
+        locked = true;
+        has_forked.wait_for(60s);
+        locked = false;
+        return SocketAddresses();
+      });
+  ASSERT_TRUE(resolver->Refresh("name:1").ok());
+  while (!locked) std::this_thread::sleep_for(1ms);
+  const pid_t child = fork();
+  if (child == 0) {
+    // A signal, since a sanitizer may change an exit code for the threads that a child has lost.
+    if (locked && ProcessGuard().Check().ok()) kill(getpid(), SIGKILL);
+    _exit(0);
+  }
+  forked.set_value();
+  while (!resolver->Latest("name:1").ok()) std::this_thread::sleep_for(1ms);
+  ASSERT_GT(child, 0);
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_TRUE(testing::KilledBySignal(SIGKILL)(status));
 }
 
 TEST(Resolver, LoopsRunWhileAForkWaitsForIt) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
 
 #include <numeric>
 
@@ -157,6 +158,20 @@ TEST(FlippedBit, InEitherVersionEndsAScanOfTheirDifference) {
     }
   }
   EXPECT_FALSE(copy->Scan({}, 1000, base.get()).damaged);
+}
+
+TEST(FlippedBit, KnownGapInAnIndexCrashesTheSamplingForAPeersOffer) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const TwoVersions node;
+  const CopyHandle base = node.store->Find(Key(1));
+  const CopyHandle copy = node.store->Find(Key(2));
+  ASSERT_GT(copy->ShareIn(*base, 0), 0);
+  const auto sample_damaged = [&] {
+    prctl(PR_SET_DUMPABLE, 0);
+    Flip(reinterpret_cast<const std::byte*>(&base->snapshots()[0]->view().directory), 55);
+    return copy->ShareIn(*base, 0);
+  };
+  EXPECT_DEATH(sample_damaged(), "");
 }
 
 // One delta replaces or deletes every row. The other only adds, until the index is built anew.

@@ -1,5 +1,7 @@
+import signal
 import socket
 import subprocess
+import sys
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -7,17 +9,18 @@ from pathlib import Path
 import pytest
 
 from tests.bugs.support import StillBrokenError, must_hold
+from tests.interfaces.support import ENVIRONMENT
 from tests.interfaces.test_hosts import build
 from tests.scenarios.support import Cluster, new_rows
 
 
-def exit_codes(cluster: Cluster, scratch: Path, allocations: Iterable[int], *before: str) -> set[int]:
+def exit_codes(cluster: Cluster, scratch: Path, allocations: Iterable[int], *before: str, environment: dict[str, str] | None = None) -> set[int]:
     cluster.publish({"t": new_rows(range(10))})
     host = build(scratch / "host", Path(__file__).with_name("short_heap_host.c"))
 
     def exit_code(count: int) -> int:
         return subprocess.run(
-            [host, cluster.path / "client.toml", str(count), *before], check=False
+            [host, cluster.path / "client.toml", str(count), *before], env=environment, check=False
         ).returncode
 
     assert exit_code(10**9) == 0
@@ -42,6 +45,39 @@ def test_so_does_one_that_has_used_openssl_before(cluster: Cluster, tmp_path: Pa
 
 def test_a_later_connect_survives_a_shortage_at_any_point(cluster: Cluster, tmp_path: Path) -> None:
     assert exit_codes(cluster, tmp_path, range(0, 24_000, 400), "later") == {0}
+
+
+# Not strict: it takes a release of OpenSSL that recurses, as the Python environment's 3.6 does.
+@pytest.mark.xfail(strict=False, raises=StillBrokenError, reason="the room is free before OpenSSL uses it")
+def test_so_does_one_whose_new_thread_loses_its_room(cluster: Cluster, tmp_path: Path) -> None:
+    openssl = {"LD_PRELOAD": f"{sys.prefix}/lib/libcrypto.so.3 {sys.prefix}/lib/libssl.so.3"}
+    codes = exit_codes(cluster, tmp_path, range(3), "room", environment=openssl)
+    must_hold(-signal.SIGSEGV not in codes, codes)
+    assert codes == {0}
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the room is free before glibc uses it")
+def test_nor_does_that_end_a_host_that_loaded_the_library_late(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.publish({"t": new_rows(range(10))})
+    source = Path(__file__).with_name("short_heap_host.c")
+    heap = build(tmp_path / "heap.so", source, "-shared", "-fPIC", "-Wl,-z,lazy", library="c")
+    host = """
+import ctypes, os, sys, sheaf
+sheaf.Client(sys.argv[1]).close()
+ctypes.c_long.in_dll(ctypes.CDLL(None), "calls_after_room").value = 0
+try:
+    sheaf.Client(sys.argv[1])
+finally:
+    os._exit(0)
+"""
+    done = subprocess.run(
+        [sys.executable, "-c", host, cluster.path],
+        env=ENVIRONMENT | {"LD_PRELOAD": str(heap)},
+        capture_output=True,
+        check=False,
+    )
+    must_hold(b"cannot allocate memory for thread-local data" not in done.stderr, done.stderr)
+    assert done.returncode == 0, done.stderr
 
 
 def test_openssl_refuses_an_allocator_once_a_connect_has_failed(cluster: Cluster, tmp_path: Path) -> None:

@@ -22,6 +22,7 @@ import safetensors.numpy
 import safetensors.torch
 import torch
 
+from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster
 from tests.interfaces.test_trainer_files import random_bits, refusal, served, sheaf
 
@@ -698,6 +699,19 @@ def test_a_lost_first_file_with_a_bare_number_is_noticed(
 ) -> None:
     Output({"model-1.npz": KEYED_TENSORS, "_SUCCESS": b""}).write(tmp_path, table)
     assert "lacks part" in refusal(cluster, "publish", "--dry-run", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can look the same")
+@pytest.mark.parametrize("stems", [("model-0", "model-2"), ("model-rank0", "model-rank1")], ids=["middle", "last"])
+def test_so_is_a_later_one_that_had_other_tables(
+    cluster: Cluster, table: str, tmp_path: Path, stems: tuple[str, ...]
+) -> None:
+    for number, stem in enumerate(stems):
+        safetensors.torch.save_file({f"{table}_{number}.weight": torch.tensor(VECTORS)}, tmp_path / f"{stem}.safetensors")
+    (tmp_path / "_SUCCESS").touch()
+    command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", tmp_path]
+    done = subprocess.run(command, capture_output=True, check=False)
+    must_hold(done.returncode != 0, done.stdout)
 
 
 def test_tied_modules_are_both_served(cluster: Cluster, table: str, tmp_path: Path) -> None:

@@ -20,6 +20,7 @@ class NodeDiskTest : public NodeTest {
       if (heartbeat.node.info.name == "a") report_ = heartbeat;
       disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
       HeartbeatReply answer{.session = 1, .promise = Ballot{1, 0}, .vouches = true, .held_ms = 0};
+      if (is_older_release_) answer.held_ms.reset();
       if (heartbeat.known != control_.catalog.stamp) answer.catalog = Encode(control_.catalog);
       if (heartbeat.node.info.name != "a" || journey_ == 0ms) return reply(Encode(answer));
       leads_ = false;
@@ -53,7 +54,16 @@ class NodeDiskTest : public NodeTest {
     simulator_.RunFor(kAmpleTime);
   }
 
+  void LeaveAWithOnlyTheLeader() {
+    StartLeader();
+    StartNodes();
+    Publish(ChangeKind::kReplace, CountingRows(10, 100));
+    TellAllAndWait();
+    for (const size_t peer : {1, 2}) nodes_[peer]->Kill(/*power_cut=*/false);
+  }
+
   bool leads_ = true;
+  bool is_older_release_ = false;     // the leader does not say how long it held a heartbeat
   Duration journey_{};                // if set, the next answer to a takes this long, and is the last
   std::map<std::string, Uid> disks_;  // of the witness records
   Heartbeat report_;                  // the last of a
@@ -204,16 +214,34 @@ TEST_F(NodeDiskTest, ANodeSaysThatItIsCutOffWithinItsLeaseButNotIfItHasPeers) {
 }
 
 TEST_F(NodeDiskTest, ANodesLeaseCountsFromWhenTheLeaderAnswered) {
-  StartLeader();
-  StartNodes();
-  Publish(ChangeKind::kReplace, CountingRows(10, 100));
-  TellAllAndWait();
-  for (const size_t peer : {1, 2}) nodes_[peer]->Kill(/*power_cut=*/false);
+  LeaveAWithOnlyTheLeader();
   journey_ = kHeartbeatTimeout - 100ms;
   while (leads_) simulator_.RunFor(1ms);
   simulator_.RunFor(kHeartbeatTimeout);
   EXPECT_EQ(nodes_[0]->health(), Health::kServing);
   simulator_.RunFor(kNodeLease - kHeartbeatTimeout);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+}
+
+TEST_F(NodeDiskTest, AnOlderLeadersHeldAnswerGivesAWholeLeaseAndNoMore) {
+  is_older_release_ = true;
+  LeaveAWithOnlyTheLeader();
+  journey_ = kHeartbeatHold;
+  while (leads_) simulator_.RunFor(1ms);
+  simulator_.RunFor(kHeartbeatHold + kHeartbeatTimeout);
+  EXPECT_EQ(nodes_[0]->health(), Health::kServing);
+  simulator_.RunFor(kNodeLease - kHeartbeatTimeout);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+}
+
+TEST_F(NodeDiskTest, KnownGapItsLateAnswerPassesForAHeldOneAndOutlastsTheLease) {
+  is_older_release_ = true;
+  LeaveAWithOnlyTheLeader();
+  journey_ = kHeartbeatTimeout - 100ms;
+  while (leads_) simulator_.RunFor(1ms);
+  simulator_.RunFor(kNodeLease);
+  EXPECT_EQ(nodes_[0]->health(), Health::kServing);
+  simulator_.RunFor(kHeartbeatHold);
   EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
 }
 
@@ -420,6 +448,21 @@ TEST_F(NodeDiskTest, ACopyOfARetiredVersionShowsThatADiskWithNoUsableCatalogIsTh
   }
 }
 
+TEST_F(NodeDiskTest, KnownGapAnUnmarkedOneDoesNotAndItsNodeStaysBehind) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  nodes_[0]->Kill(/*power_cut=*/false);
+  const Uid version = PublishMarked(200);
+  control_.RetireOldest();
+  TellAllAndWait();
+  disk().FailReadsOf(kCatalogSnapshotFile, true);
+  Restart(0);
+  TellAllAndWait();
+  ASSERT_EQ(Read(1, version), "201");
+  EXPECT_NE(Read(0, version), "201");
+}
+
 TEST_F(NodeDiskTest, RecordsThatNeverReadAgainAreReplacedOnceALeaderDoesWithoutThem) {
   StartLeader();
   StartNodes();
@@ -584,6 +627,17 @@ TEST_F(NodeDiskTest, TheLastReplicaAnswersEveryReaderThoughItsCatalogIsDamaged) 
   };
   EXPECT_EQ(read_with(kDefaultModelName), "101");
   EXPECT_EQ(read_with("other"), "permission_denied");
+}
+
+TEST_F(NodeDiskTest, KnownGapButItGivesANewReaderNoView) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  KillAll();
+  Restart(0);
+  ASSERT_TRUE(Call(0, kGetView, Encode(GetViewRequest())).ok());
+  disk().Corrupt(kCatalogSnapshotFile, 40);
+  Restart(0);
+  EXPECT_EQ(Call(0, kGetView, Encode(GetViewRequest())).status().code(), Code::kUnavailable);
 }
 
 TEST_F(NodeDiskTest, TwoNodesAreReadyWithoutALeaderOnlyOnTheWordOfMostWitnesses) {
