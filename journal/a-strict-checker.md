@@ -35,6 +35,6 @@ fixed requests would leave the shards untested.
 
 **What the faults do not show.** A router that vouches without a lease was planted, and missed in eight runs. That takes a router that clients reach and nodes do
 not, during a publish, with no node disturbed. The patch was not kept. "One witness is taken for proof" was missed too, since a lost etcd now makes the leader await
-every witness's node, so that patch and the wiped disk's now remove both guards. They show as a leader that awaits nobody, and no longer as a reused number.
+every witness's node, so that patch and the wiped disk's now remove both guards. They then showed only as a leader that awaits nobody, until [the reused number was put back](changed-tests-reviewed.md#the-planted-bugs).
 
 The stricter rules found [three ways in which an owed lookup gave up](bug-owed-lookups-give-up.md).

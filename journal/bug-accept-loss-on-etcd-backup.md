@@ -8,6 +8,6 @@
 
 **Cost.** An administrator whose `seeds` are out of date must add those addresses to the command. The refusal lists them.
 
-**Not changed.** With etcd seemingly intact the skip is exactly 1,000,000, as promised. Two losses accepted from one backup therefore take the same numbers; the manual lists that.
+**Not changed.** With etcd seemingly intact the skip is exactly 1,000,000, as promised. Two losses accepted from one backup therefore take the same numbers; the manual lists that. `RestoreEvidence.KnownGapTwoLosses…` pins it.
 
 **Test.** `Recovery.SoMustOneThatEtcdLacksSinceItMayBeABackup`.

@@ -8,6 +8,6 @@ has it as a spare, so `undrain` succeeds. When the others return with their cata
 **Fix.** They have the check, and still found nothing. Undoing a drain of the blank catalog itself stays allowed, since a new cluster may need that node. A leader
 that has a catalog but no proof already refused both commands.
 
-**Left.** A catalog has no witnesses until the cluster is founded, so a drain from before that is lost with etcd. No node has rows then.
+**Left.** A catalog has no witnesses until the cluster is founded, so a drain from before that is lost with etcd. No node has rows then. `Seating.KnownGapADrainFromBefore…` pins it.
 
 **Test.** `Seating.ALeaderThatHasLostItsCatalogConfirmsNoUndrain`.

@@ -9,4 +9,4 @@ became late, and were cancelled in turn.
 
 **Cost.** With thousands waiting, a cancel can take 50 ms longer.
 
-**Test.** `MergedTask.RequestsShareARunUnlessItHasBegun` fails if each request posts. That the engine uses it shows only as speed, in the tester's script.
+**Test.** `MergedTask.RequestsShareARunUnlessItHasBegun` fails if each request posts. `SparesAnEngineATaskForEachCancel` fails if either the threads or the queue get a task for each.

@@ -10,6 +10,6 @@
 
 **Cost.** When a seat moves, each node's write of the catalog comes sooner, and a drain waits for one of them.
 
-**What is left.** A new leader does not know which seats have just moved. The spare's write would have to outlast both its copying and the election.
+**What is left.** A new leader does not know which seats have just moved. The spare's write would have to outlast both its copying and the election. `Drain.KnownGapANewLeaderDoesNotWaitForThat` pins it.
 
 **Tests.** `NodeTest.StoresAtOnceThatItHasBecomeAHolder` and `Drain.WaitsUntilTheSuccessorHasStoredItsSeat`.

@@ -7,4 +7,4 @@ outside `draft write`, files that say `part`, `rank` or `shard` must count from 
 
 **What remains.** A lone `model-1` or `model-rank1` passes, since its number may be a step or a size. So do gaps among bare numbers, and a lost last rank.
 
-Tests: `InputRulesTest.NorMayItsPartsBecomeTables`, and "a lost ... rank in PATH" in `test_trainer_outputs.py`, where `test_a_lost_first_file_with_a_bare_number_is_noticed` is expected to fail.
+Tests: `InputRulesTest.NorMayItsPartsBecomeTables`, and "a lost ... rank in PATH" in `test_trainer_outputs.py`, where `test_a_lost_first_file_with_a_bare_number_is_noticed` and the next are expected to fail.

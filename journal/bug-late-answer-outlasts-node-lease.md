@@ -16,6 +16,6 @@ for the journey. An older leader does not say, and is taken to have held it for 
 | The answer says how long it was held | Chosen. |
 
 **Cost.** Nine bytes in each answer. Nothing else changes for round trips under 150 ms. With round trips over about 0.8 s, a node needs
-the witnesses' answers so as not to say that it is cut off. The bug remains until both the node and the leader are upgraded.
+the witnesses' answers so as not to say that it is cut off. The bug remains until both the node and the leader are upgraded. `NodeDiskTest.KnownGapItsLateAnswer…` pins that.
 
 **Test.** `NodeDiskTest.ANodesLeaseCountsFromWhenTheLeaderAnswered`, `LeaseTermsTest.AnAnswerSaysHowLongTheHeartbeatWasHeld`, and the tester's check on real processes.

@@ -10,6 +10,6 @@
 
 **Cost.** A restore that needs such a spare's vote takes `--accept-loss`.
 
-**Left as it is.** Later limits on callers still come in. They delete nothing and can be set again, while a refusal can hold up the restore.
+**Left as it is.** Later limits on callers still come in. They delete nothing and can be set again, while a refusal can hold up the restore. `RestoreEvidence.KnownGapASpareBrings…` pins it.
 
 **Test.** `RestoreEvidence.ASpareThatKnowsOfALowerCountToKeepRetiresNoRestoredVersion`.

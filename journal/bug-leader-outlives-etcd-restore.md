@@ -15,6 +15,6 @@ The manual now also says to stop the controllers.
 
 **Cost.** A thread, and 2.5 small reads of etcd a second.
 
-**What is left.** A node that reports before the first read has ended still gets the remembered catalog. That takes running controllers, and nodes that start with etcd, both against the manual.
+**What is left.** A node that reports before the first read has ended still gets the remembered catalog. That takes running controllers, and nodes that start with etcd, both against the manual. `RestoreEvidence.KnownGapALeaderThatOutlives…` pins it.
 
 **Test.** `Leadership.AnIdleLeaderStepsDownOnceEtcdHasGoneBack`.

@@ -10,6 +10,6 @@
 
 **Cost.** After an upgrade, a delta needs `--base` if a version from before an earlier release's recovery is retained and the table has not changed since.
 
-**What is left.** The older controller takes such a delta while it leads. A table is not guarded if every version from before the recovery that had it is retired.
+**What is left.** The older controller takes such a delta while it leads. A table is not guarded if every version from before the recovery that had it is retired. `KnownGapTheOlderLeaderItself…` and the next in `RestoreEvidence` pin both, with today's rule on a catalog that lacks the field. The first was also shown with the programs of `6ff5b9c`.
 
 **Test.** `RestoreEvidence.TheGuardOnDeltasOutlastsALeaderOfAnOlderRelease`.

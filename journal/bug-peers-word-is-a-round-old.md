@@ -16,7 +16,7 @@ A witness that has restarted has forgotten whom it answered, and lists all nodes
 
 **Cost.** While a node has only its peers, a publish waits for two rounds of its gossip and a heartbeat, or for the lease to end. On one shard of three replicas, it took 1.9 s instead of 0.2 s. If a node is silent, no publish returns within 4.25 s of a witness's restart. Heartbeats and gossip have one more field each, which earlier releases skip.
 
-**Left.** During an upgrade, the bug remains until the leader, the node and the witnesses all have the fix. Mixed with nodes or controllers of `6ff5b9c`, clusters published and stayed ready.
+**Left.** During an upgrade, the bug remains until the leader, the node and the witnesses all have the fix. `RecoveryTest.KnownGapItIsStale…` pins it, with heartbeats that list no leases. Mixed with nodes or controllers of `6ff5b9c`, clusters published and stayed ready.
 
 **Checked.** In the 12 s after the leader was killed, and the 12 s after all controllers were, 6,560 lookups took 9 ms at most, and every node stayed ready.
 

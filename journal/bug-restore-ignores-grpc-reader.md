@@ -6,7 +6,7 @@
 
 **Fix.** Such numbers now reach the leader too, as weaker evidence: they are passed over [as a publisher's base is](bug-restore-ignores-publishers-base.md), and abort nothing. A floor that was only waiting is met by the higher number as well.
 
-**What is left.** The deltas after such a skip need no base, and one caller's absurd floor hides the others' on its router.
+**What is left.** The deltas after such a skip need no base, and one caller's absurd floor hides the others', on any router. `KnownGapADeltaNeedsNoBase…` and the next in `RestoreEvidence` pin both.
 
 **Test.** `Recovery.AFloorThatNamesNoFoundingIsPassedOverButAbortsNothing`, and the tester's check on real processes.
 

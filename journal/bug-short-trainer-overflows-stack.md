@@ -8,4 +8,7 @@ Debian's 3.0 does not. We have no stack of the original crash, so that it was th
 
 **Fix.** Each loop makes OpenSSL's state for its thread as it starts, in the room that `StartThread` sets aside.
 
-**Left.** Another thread of the host can take that room first. **Test.** `SecurityTest.ALoopNeedsNoMemoryForItsFirstUseOfOpenSsl`.
+**Left.** Another thread of the host can take that room first. If the host loaded the library late, as Python does, glibc then ends it for want of thread-local data.
+`test_so_does_one_whose_new_thread_loses_its_room` and the next are expected to fail. The first passes with Debian's OpenSSL.
+
+**Test.** `SecurityTest.ALoopNeedsNoMemoryForItsFirstUseOfOpenSsl`.

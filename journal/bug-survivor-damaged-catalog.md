@@ -4,7 +4,7 @@
 
 **Cause.** Only the catalog said which IDs belong to a shard, and whose model a version is.
 
-**Fix.** Each copy keeps its manifest in the list of copies. The witness record also has a catalog, but only on nine nodes. New readers still get no view from such a node, which cannot know what is current.
+**Fix.** Each copy keeps its manifest in the list of copies. The witness record also has a catalog, but only on nine nodes. New readers still get no view from such a node, which cannot know what is current. `NodeDiskTest.KnownGapButItGivesANewReaderNoView` pins that.
 
 **Test.** `NodeDiskTest.TheLastReplicaAnswersEveryReaderThoughItsCatalogIsDamaged`.
 

@@ -28,7 +28,7 @@ Another model, which had written none of them, read what each had lost. Four thi
 | `checker/history.py`, `retention.py`, `answers.py` | Rules for the default model, and the excuse for a cancelled retry | They hold for the model under test, with fewer excuses. |
 | `checker/publishers.py` | A cancel that overtakes a retry | Its outcome was excused. Every other choice is still drawn, from more numbers. |
 | `checker/reader.cc`, `readers.py`, `workload.py`, `read_log.*`, `record.py` | 32-bit hashes, and a fixed buffer | Wider hashes and rows. Deadlines, threads and lives are the same. A quarter of the patient lookups allow a part, which counts as a failure. |
-| The checker's other files | `--lenient`, and signatures | Nothing eased. The planted patches were not judged. |
+| The checker's other files | `--lenient`, and signatures | Nothing eased. The planted patches are [below](#the-planted-bugs). |
 | `sim/checker.*` | Excuses for released copies and dropped models | Stricter. A version's twin now counts as [the same content](rules-on-input.md). The one new excuse for a lost shard is for a new step that destroys it. |
 | `sim/curator.*`, `nemesis.*`, `network.*`, `publisher.cc`, `simulation.cc`, `world.*` and the rest | Never pinning again; never an old disk with a lost etcd | More faults. No seed or limit went, though new draws change what each seed does. |
 | `sim/node_test.cc` | Its fixture | Moved unchanged to `test_nodes.h`. |
@@ -68,4 +68,21 @@ Model testers who wrote neither form read these.
 | `MarkersTest.APatternForSettingsDoesNotSkipAnIndex` | `model*` must be refused. | Stricter; accepting it was wrong. |
 | The simulation's blackout | It spares the last disk that knows of a save. | Slightly eased, and rightly: the failing seed was replayed, and lay within a stated limit. |
 | Two fakes of etcd in `leadership_test.cc` | They answer the read that confirms a lease. | As strict: three mutants fail them. Three mutants of the confirmation itself pass, so it is thinly tested. |
-| `NodeDiskTest`'s leader | It says how long it held a heartbeat. | As strict, but it no longer stands for an older leader. |
+| `NodeDiskTest`'s leader | It says how long it held a heartbeat. | As strict, but it no longer stands for an older leader. `AnOlderLeadersHeldAnswer…` now does, and fails if the lease is shorter or longer. |
+
+## The planted bugs
+
+A model that wrote none of these read their changes since `6ff5b9c`. Each line that a patch or a mutant replaces occurs once in its file, so none lands in the wrong place.
+
+| What | Change | Verdict |
+|---|---|---|
+| `minority-taken-for-proof`, `wiped-disk-vouches` | They had to show a number used twice, and then only a leader that awaits nobody. | **Eased**: no planted bug was left for the rule `numbered`. In two runs of each, versions were lost but no number was reused, since callers' evidence now makes the leader skip. The patches now take out that skip too, and have their old rule and symptom. Each was caught in its first run. |
+| `plant.py` | Runs side by side, and no `strict` | As strict: the same seeds, times and match. What `strict` switched on is now always judged. |
+| Five patches to the cache, the batch and the retry keys | Refitted | The same bugs, by reading. The cache's wrong status gets a matching check, or it would only be a miss. |
+| `written-under-older-version` | It overwrites only rows of the same parity. | Harder to catch. The node would refuse the others. |
+| `copies-not-recorded`, `passed-floor-ignored`, `stale-answer-handed-over` | They run with [the drills](planted-bugs.md). | The same bugs, rules and symptoms, and `make test` has the drills too. They no longer show that random faults alone find these. |
+| Three mutants of the simulation | Refitted | The same bugs. Each was run and caught: the unsynced record by 24 of 25 seeds, the newer catalog by 1 of 300, and the skip by a scripted test. |
+| `plant_bugs.py` | Other seeds, and it stops at a catch. | Stricter: it fails on a miss, where it only reported. There are still 1,000 seeds. |
+| `tests/interfaces/cuts.py` | Two tests' helpers moved there. | The same cuts, order, skip and assertions. |
+
+The three rules that were put back in the checker were each taken out again. Each time its own test in `test_rules.py` failed, and no other.

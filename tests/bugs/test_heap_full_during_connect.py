@@ -14,7 +14,13 @@ from tests.interfaces.test_hosts import build
 from tests.scenarios.support import Cluster, new_rows
 
 
-def exit_codes(cluster: Cluster, scratch: Path, allocations: Iterable[int], *before: str, environment: dict[str, str] | None = None) -> set[int]:
+def exit_codes(
+    cluster: Cluster,
+    scratch: Path,
+    allocations: Iterable[int],
+    *before: str,
+    environment: dict[str, str] | None = None,
+) -> set[int]:
     cluster.publish({"t": new_rows(range(10))})
     host = build(scratch / "host", Path(__file__).with_name("short_heap_host.c"))
 

@@ -702,15 +702,19 @@ def test_a_lost_first_file_with_a_bare_number_is_noticed(
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can look the same")
-@pytest.mark.parametrize("stems", [("model-0", "model-2"), ("model-rank0", "model-rank1")], ids=["middle", "last"])
+@pytest.mark.parametrize(
+    "stems", [("model-0", "model-2"), ("model-rank0", "model-rank1")], ids=["middle", "last"]
+)
 def test_so_is_a_later_one_that_had_other_tables(
     cluster: Cluster, table: str, tmp_path: Path, stems: tuple[str, ...]
 ) -> None:
     for number, stem in enumerate(stems):
-        safetensors.torch.save_file({f"{table}_{number}.weight": torch.tensor(VECTORS)}, tmp_path / f"{stem}.safetensors")
+        safetensors.torch.save_file(
+            {f"{table}_{number}.weight": torch.tensor(VECTORS)}, tmp_path / f"{stem}.safetensors"
+        )
     (tmp_path / "_SUCCESS").touch()
     command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", tmp_path]
-    done = subprocess.run(command, capture_output=True, check=False)
+    done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
     must_hold(done.returncode != 0, done.stdout)
 
 
