@@ -97,6 +97,11 @@ bool HedgedCaller::AllJustSaidBroken(const Call& call, Time now) const {
   });
 }
 
+bool HedgedCaller::HasANewCandidate(const Call& call, Time now) const {
+  return std::ranges::any_of(call.candidates,
+                             [&](PeerId id) { return id < peers_.size() && now < peers_[id].new_until; });
+}
+
 bool HedgedCaller::IsOutOfReach(const Call& call) const {
   return std::ranges::none_of(call.candidates.first(call.candidates.size() - call.last_resorts),
                               [&](PeerId id) { return id < peers_.size() && peers_[id].connected; });
@@ -116,7 +121,8 @@ HedgedCaller::Peer& HedgedCaller::PeerAt(PeerId peer) {
 }
 
 void HedgedCaller::OnConnected(PeerId peer, PeerKind kind, Time now) {
-  PeerAt(peer) = {.connected = true, .kind = kind};
+  const Time new_until = PeerAt(peer).new_until;
+  peers_[peer] = {.connected = true, .kind = kind, .new_until = new_until};
   peers_[peer].health.OnWord(Health::kServing, now);
   for (Call* call : active_) {
     if (call->waiting_on_ == 0) Advance(*call, now);
@@ -243,6 +249,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   if (found == peer.attempts.end()) return;
   const Attempt attempt = *found;
   peer.attempts.erase(found);
+  peer.new_until = {};
   peer.health.OnWord(frame.health, now);
   const Duration latency = now - attempt.sent;
   const Duration late_after = LateAfter(peer);

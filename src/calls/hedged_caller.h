@@ -118,7 +118,9 @@ class HedgedCaller {
   void Cancel(Call& call);
 
   // A peer that has not failed is being dialled. It has been out of reach only from now.
-  void OnFirstDial(PeerId peer, Time now) { PeerAt(peer) = {.in_first_dial = true, .lost_at = now}; }
+  void OnFirstDial(PeerId peer, Time now) {
+    PeerAt(peer) = {.in_first_dial = true, .new_until = now + kSilence, .lost_at = now};
+  }
   void OnConnected(PeerId peer, PeerKind kind, Time now);
   void OnDisconnected(PeerId peer, const Status& why, Time now);
   void OnReply(PeerId peer, Frame frame, Time now);
@@ -133,6 +135,8 @@ class HedgedCaller {
   bool AwaitsAHealthyPeer(const Call& call) const;
   // Whether each of its candidates has lately said that it is broken.
   bool AllJustSaidBroken(const Call& call, Time now) const;
+  // Whether one of them was first dialled too lately to count as silent, and has neither failed nor replied.
+  bool HasANewCandidate(const Call& call, Time now) const;
 
   // Whether none of its candidates is connected, but for last resorts.
   bool IsOutOfReach(const Call& call) const;
@@ -187,6 +191,7 @@ class HedgedCaller {
     bool in_first_dial = false;
     PeerKind kind = PeerKind::kNode;
     PeerHealth health;
+    Time new_until;                 // from a first dial, unless it fails or the peer replies
     Time lost_at;                   // if it is not connected: when it last was, and not silent
     size_t abandoned = 0;           // attempts with no call
     std::vector<Attempt> attempts;  // oldest first

@@ -889,6 +889,68 @@ TEST_F(BatchRunnerTest, AfterItsOnlyRoutersDoubtALookupWaitsForANodeThatIsBeingD
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
+// The only router has doubted a lookup, and node 2 is being dialled for a second opinion.
+class DialledOpinionTest : public BatchRunnerTest {
+ protected:
+  const Asked& AskAndBeDoubted(Request request) {
+    Begin(LookupPath::kAuto);
+    for (PeerId node = 0; node < kShards; ++node) Disconnect(node);
+    being_dialled_ = 2;
+    const Asked& asked = Ask("wide", 1, request);
+    Go();
+    AnswerAllInDoubt();
+    DialForTheFirstTime(2);
+    return asked;
+  }
+};
+
+TEST_F(DialledOpinionTest, ALookupWithNoTimeForTheHandshakeFails) {
+  const Asked& asked = AskAndBeDoubted({.deadline = 12ms});
+  Wait(12ms);
+  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+}
+
+TEST_F(DialledOpinionTest, SoDoesAPartialOneWithNoTimeLeftForTheReply) {
+  const Asked& asked = AskAndBeDoubted({.deadline = 12ms, .allow_partial = true});
+  Wait(5ms);
+  Connect(2);
+  Wait(7ms);
+  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+}
+
+TEST_F(DialledOpinionTest, AndOneWhoseDoubtComesTooLateForAQuestion) {
+  Begin(LookupPath::kAuto);
+  const Asked& asked = Ask("wide", 1, {.deadline = 12ms});
+  Go();
+  now_ += 12ms;
+  AnswerAllInDoubt();
+  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+}
+
+TEST_F(DialledOpinionTest, TheDoubtedWordWillDoOnceTheDialHasFailed) {
+  const Asked& asked = AskAndBeDoubted({.deadline = 100ms});
+  Disconnect(2);
+  Wait(99ms);
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(DialledOpinionTest, OrTheNodeDoubtsToo) {
+  const Asked& asked = AskAndBeDoubted({.deadline = 100ms});
+  Connect(2);
+  AnswerAllInDoubt();
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(DialledOpinionTest, OrTheDialHasMetWithSilence) {
+  AskAndBeDoubted({.deadline = 12ms});
+  Wait(HedgedCaller::kSilence);
+  const Asked& later = Ask("wide", 1, {.deadline = 100ms});
+  Go();
+  AnswerAllInDoubt();
+  Wait(99ms);
+  EXPECT_EQ(later.code(), Code::kOk);
+}
+
 TEST_F(CutOffNodeTest, AQuestionDoesNotWaitForOneThatHasDoubtedAlready) {
   CacheIdZero();
   const Asked& asked = Ask("wide", 1, {.deadline = 1s});

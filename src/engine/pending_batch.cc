@@ -368,6 +368,15 @@ Time PendingBatch::DoubtEnd(Time deadline) const {
   return doubted_at_ + std::min((deadline - doubted_at_) / 8 * 7, kLongestDoubt);
 }
 
+// A handshake can outlast a short deadline, which does not show that only cut-off servers are in reach. A
+// router passes the doubt on instead.
+bool PendingBatch::IsDiallingForAnOpinion(Time now) const {
+  if (word_ != Word::kDoubted || paths_.in_router() || now - HedgedCaller::kSilence >= doubted_at_)
+    return false;
+  return std::ranges::any_of(questions_,
+                             [&](const Call& call) { return caller_.HasANewCandidate(call, now); });
+}
+
 // Whether a better word than it has may yet come.
 bool PendingBatch::AwaitsWord(Time deadline, Time now) const {
   if (word_ == Word::kGiven) return false;
@@ -383,9 +392,13 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   const PendingLookup& lookup = entry.lookup;
   if (lookup.cancelled()) return CancelledAnswer(lookup);
   const bool has_time = now < lookup.deadline;
-  if (has_time && (awaits_nodes_ || AwaitsWord(lookup.deadline, now))) return nullptr;
+  const bool is_dialling = IsDiallingForAnOpinion(now);
+  if (has_time && (awaits_nodes_ || is_dialling || AwaitsWord(lookup.deadline, now))) return nullptr;
+  const bool is_too_late_to_ask =
+      word_ == Word::kDoubted && !paths_.in_router() && doubted_at_ >= lookup.deadline;
+  const bool has_word = word_ != Word::kNone && !is_dialling && !is_too_late_to_ask;
   if (!entry.refusal.ok())
-    return word_ != Word::kNone ? FailedAnswer(entry.refusal) : Failure(lookup, WhyUnconfirmed(now));
+    return has_word ? FailedAnswer(entry.refusal) : Failure(lookup, WhyUnconfirmed(now));
 
   const Call* lacking = nullptr;
   if (calls_answered_ < calls_.size()) {
@@ -398,9 +411,9 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
     });
   }
   if (lacking != nullptr && lacking->is_open() && has_time) return nullptr;
-  const bool may_be_partial = lookup.request.allow_partial && (word_ != Word::kNone || !lookup.relayed);
+  const bool may_be_partial = lookup.request.allow_partial && (has_word || !lookup.relayed);
   if (lacking != nullptr && !may_be_partial) return Failure(lookup, Explain(*lacking, now));
-  if (word_ != Word::kNone) return batch_->AnswerOf(entry.member);
+  if (has_word) return batch_->AnswerOf(entry.member);
   return lacking != nullptr ? batch_->EmptyAnswerOf(entry.member) : Failure(lookup, WhyUnconfirmed(now));
 }
 
@@ -412,9 +425,11 @@ AnswerPtr PendingBatch::Failure(const PendingLookup& lookup, const Status& why) 
 }
 
 Status PendingBatch::WhyUnconfirmed(Time now) const {
-  const Status why = !questions_.empty() ? Explain(questions_.front(), now)
-                     : !calls_.empty()   ? Explain(calls_.front(), now)
-                                         : Status(Code::kUnavailable, "none can be reached");
+  const Status why = word_ == Word::kDoubted
+                         ? Status(Code::kDeadlineExceeded, "only a cut-off server answered in time")
+                     : !questions_.empty() ? Explain(questions_.front(), now)
+                     : !calls_.empty()     ? Explain(calls_.front(), now)
+                                           : Status(Code::kUnavailable, "none can be reached");
   return {why.code(),
           Cat(why.message(), "; so no server has said that version ", version().number(), " is current")};
 }

@@ -20,7 +20,7 @@ namespace sheaf {
 // With kIfCurrent, an answer also needs a server's word that the version is current, which any reply gives. A
 // lookup that needs no call gets it by a question, a call for no rows. That goes to one shard after another
 // until one answers; if none does, the lookup fails. A node that says that it is cut off is believed only
-// if questions soon find nobody better.
+// if questions soon find nobody better, and not while a client has only just dialled another.
 class PendingBatch {
  public:
   struct Answered {
@@ -123,6 +123,7 @@ class PendingBatch {
   Call* AddQuestion(Time now);
   bool NeedsQuestion(const Entry& entry) const;
   Time DoubtEnd(Time deadline) const;
+  bool IsDiallingForAnOpinion(Time now) const;
   bool AwaitsWord(Time deadline, Time now) const;
   // Null if it should wait.
   AnswerPtr AnswerOf(const Entry& entry, Time now);
