@@ -1,13 +1,25 @@
-# One etcd member that is 450 ms late stops all publishing
+# One etcd member that was 450 ms late stopped all publishing
 
-**Open.** **Found by** a model tester, who lengthened the delay in [an earlier bug's check](bug-slow-etcd-member-stops-publishing.md).
-With the packets of etcd's leader 450 ms late, etcd takes a write in 1 s, yet nothing is published in 70 s.
-Publishes also fail if every member's `fdatasync` takes 900 ms, though not at 800 ms.
+**Found by** a model tester, who lengthened the delay in [an earlier bug's check](bug-slow-etcd-member-stops-publishing.md).
+With the packets of etcd's leader 450 ms late, etcd took a write in 1 s, yet nothing was published in 70 s.
 
-**Cause,** from reading the code. A call through a follower takes 900 ms, so tries of 400 and 800 ms fail. Each miss gives up the connection,
-and the next try must also fit a handshake.
+**Cause.** The controllers' calls then take from 0.4 to 2.5 s. Tries grew longer only after a success, and no first try had more than 1.5 s.
+Each miss gave up the connection, so the next try also had to fit a handshake.
 
-**Tried.** Later calls began with longer tries once every member had timed out. That was not enough, and was undone.
-Keeping a member's connection through a timeout has not been tried.
+**Fix.** After a call whose tries have all run out, the next gives its whole 3 s to one try. If that fails too, tries are brief again. Slow answers can keep them at 3 s.
 
-**Test.** `tests/bugs/test_late_etcd_member.py`, expected to fail.
+| Tried | Result at 450 ms |
+|---|---|
+| Longer first tries once every member has timed out | Not enough, and undone. The guess was that a call takes 900 ms. |
+| Always 1.5 s | No publish. |
+| Always 3 s | Publishes, but one paused member would outlast the 2 s lease. |
+| The fix | 30 publishes of 30. With the leading controller killed as well, 6 of 6, in 17 to 35 s with retries. |
+
+**Cost.** After every member has been silent for 3 s, one that stays silent can delay the next leader by 3 s more. After a pause of 4 s, the next publish took about 5 s, where it had taken under 3 s.
+With one or two members paused, it took as long as before.
+
+**Open.** Nothing is published if etcd's leader is 700 ms late. Publishes also fail if every member's `fdatasync` takes 900 ms, even with tries of 3 s, though not at 800 ms.
+Longer calls and a longer lease have not been tried: they would slow every failover, and the waits that keep a deposed leader harmless depend on the lease.
+
+**Tests.** `tests/scenarios/test_slow_etcd.py` fails without the fix. `tests/bugs/test_late_etcd_member.py` and `tests/bugs/test_slow_etcd_disks.py` are expected to fail.
+The first of those keeps its mark at 450 ms, where it passes with little time to spare.

@@ -93,10 +93,12 @@ class Members {
 
   void DoWithoutLeader() { needs_leader_ = false; }
 
-  // Makes a call that is safe to repeat, on one member after another, until one answers.
+  // Makes a call that is safe to repeat, on one member after another, until one answers. If all its tries
+  // were cut short, the next call gives its whole time to one. If that fails too, tries are brief again.
   Status Retry(const Call& call) {
     const Time give_up = Now() + kCallTimeout;
-    Duration timeout = std::clamp(kPatienceFactor * slowest_.load(), kFirstAttemptTimeout, kCallTimeout / 2);
+    Duration timeout = std::clamp(kPatienceFactor * slowest_.load(), kFirstAttemptTimeout, kCallTimeout);
+    bool may_be_slow = timeout < kCallTimeout;
     for (size_t attempt = 1;; ++attempt) {
       const Time sent = Now();
       const grpc::Status status = Once(call, std::min(timeout, give_up - sent));
@@ -104,7 +106,11 @@ class Members {
       if (status.ok() || IsRejection(status)) return FromGrpc(status);
       const bool round_over = attempt % options_.endpoints.size() == 0;
       const Duration pause = round_over ? timeout / kTimeoutsPerPause : 0s;
-      if (Now() + pause >= give_up) return FromGrpc(status);
+      may_be_slow = may_be_slow && status.error_code() == grpc::DEADLINE_EXCEEDED;
+      if (Now() + pause >= give_up) {
+        slowest_ = may_be_slow ? kCallTimeout / kPatienceFactor : 0s;
+        return FromGrpc(status);
+      }
       std::this_thread::sleep_for(pause);
       if (round_over) timeout *= 2;
     }
