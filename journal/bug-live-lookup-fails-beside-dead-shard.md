@@ -9,4 +9,4 @@ would then answer late in place of refusing, and holding back depends on those r
 
 **Test.** `BatchRunnerTest.LookupsGoSeparatelyWhileARouterLacksAShard`.
 
-**Cost.** More calls while a shard is down. For the first second in which a shard is silent and not dead, a router's refusal says `deadline_exceeded`, and neighbours still fail together.
+**Cost.** More calls while a shard is down. For the first second in which a shard is silent and not dead, a router's refusal says `deadline_exceeded`, and neighbours still fail together. `BatchRunnerTest.KnownGapTheyFailTogether…` pins that.

@@ -82,6 +82,10 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
     routes_.caches = {std::make_shared<HotCache>(manifest.identity, parts, 1)};
     ShowView();
   }
+  void FlipACachedBitOfWide() {
+    const CachedRows::Index& index = routes_.caches.front()->table(1).large;
+    index.rows[size_t{index.hash.Slot(KeyOf(0, TableSalt("wide")))} * row_bytes_] ^= std::byte{1};
+  }
 
   // It starts at the next Go().
   Asked& Ask(const std::string& table, size_t ids, Request request) {
@@ -330,6 +334,20 @@ TEST_F(BatchRunnerTest, LookupsGoSeparatelyWhileARouterLacksAShard) {
   for (int i = 0; i < 2; ++i) Ask("wide", 1, {.deadline = 1s});
   Go();
   EXPECT_THAT(sent_, SizeIs(1));
+}
+
+TEST_F(BatchRunnerTest, KnownGapTheyFailTogetherUntilItHasFoundTheShardSilent) {
+  Begin(LookupPath::kRouters);
+  const Asked& sound = Ask("wide", 1, {.deadline = 500ms});
+  Ask("wide", 10, {.deadline = 500ms});
+  Go();
+  Wait(400ms);
+  Reply(std::exchange(sent_, {}).at(0), Error(Code::kDeadlineExceeded, "replicas of shard 3"));
+  for (int i = 0; i < 100; ++i, Wait(1ms)) {
+    std::erase_if(sent_, [](const Sent& sent) { return HeaderOf(sent).id_count != 1; });
+    AnswerAll();
+  }
+  EXPECT_EQ(sound.code(), Code::kDeadlineExceeded);
 }
 
 // A silent shard
@@ -735,6 +753,15 @@ TEST_F(PartlyCachedTest, AnotherShardIsAskedForTheWord) {
   AnswerAll(silent);
   Wait(750ms);
   ExpectAnswer(RowStatus::kFound, std::byte{'x'});
+}
+
+TEST_F(PartlyCachedTest, KnownGapABitThatFlipsInTheCacheWhileTheLookupWaitsIsServed) {
+  const PeerId silent = sent_.at(0).peer;
+  Wait(250ms);
+  FlipACachedBitOfWide();
+  AnswerAll(silent);
+  Wait(750ms);
+  ExpectAnswer(RowStatus::kFound, std::byte{'y'});
 }
 
 // Every shard is on the nodes 0 and 1. The first is cut off, and answers at once.
