@@ -153,8 +153,16 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
     return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
       SHEAF_TRY(process_.Check());
       SHEAF_TRY(Check(0));
-      SHEAF_TRY(HearAServer(engine_.directory(), interrupted).status());
-      return DescribeVersion(engine_.directory(), version_, 0);
+      Directory& directory = engine_.directory();
+      const Time began = Now();
+      SHEAF_ASSIGN(const bool has_heard, HearAServer(directory, interrupted));
+      if (has_heard && directory.view()->Find(version_) == nullptr)
+        SHEAF_TRY(WithReserve([&] { return directory.SeekSecondOpinion(began, kNever, interrupted); }));
+      const bool is_sure = has_heard && !directory.IsInDoubtSince(began);
+      Result<VersionInfo> info = DescribeVersion(directory, version_, 0);
+      if (is_sure || info.status().code() != Code::kVersionUnavailable) return info;
+      return Error(Code::kUnavailable, "no server that is up to date has said whether version ", version_,
+                   " is retained");
     });
   }
 

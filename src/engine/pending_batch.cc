@@ -46,7 +46,8 @@ class PendingBatch::Call final : public HedgedCaller::Call {
     const bool is_part = IsPart(header);
     if (is_part && reply.health != Health::kServing && reply.health != Health::kInDoubt)
       return {Code::kUnavailable, "the router cannot reach the shards"};
-    if (!number_ && MayBeStale(reply.health) && owner_.caller_.AwaitsAHealthyPeer(*this))
+    if (!number_ && owner_.wants_current() && MayBeStale(reply.health) &&
+        owner_.caller_.AwaitsAHealthyPeer(*this))
       return {Code::kUnavailable, "it is cut off, and another may know better"};
     has_only_part = is_part;
     return {};
@@ -115,7 +116,7 @@ PendingBatch::PendingBatch(HedgedCaller& caller, PathChooser& paths, VersionPtr 
       paths_(paths),
       flags_(flags),
       batch_(std::make_shared<Batch>(std::move(version), std::move(cache), flags)),
-      word_((flags & ShardCallHeader::kIfCurrent) != 0 ? Word::kNone : Word::kGiven) {}
+      word_(wants_current() || !paths.in_router() ? Word::kNone : Word::kGiven) {}
 
 PendingBatch::~PendingBatch() {
   for (Call& call : calls_) caller_.Cancel(call);
@@ -209,7 +210,7 @@ void PendingBatch::Hear(const ShardReplyHeader& header, Health health, PeerId pe
     has_news_ |= required || newer_.number == 0;
     newer_ = {.number = header.newest_version, .teller = peer, .required = required};
   }
-  word_ = std::max(word_, MayBeStale(health) ? Word::kDoubted : Word::kGiven);
+  word_ = std::max(word_, wants_current() && MayBeStale(health) ? Word::kDoubted : Word::kGiven);
   if (word_ == Word::kDoubted) doubters_.push_back(peer);
 }
 
@@ -430,8 +431,8 @@ Status PendingBatch::WhyUnconfirmed(Time now) const {
                      : !questions_.empty() ? Explain(questions_.front(), now)
                      : !calls_.empty()     ? Explain(calls_.front(), now)
                                            : Status(Code::kUnavailable, "none can be reached");
-  return {why.code(),
-          Cat(why.message(), "; so no server has said that version ", version().number(), " is current")};
+  return {why.code(), Cat(why.message(), "; so no server has said that version ", version().number(),
+                          wants_current() ? " is current" : " is retained")};
 }
 
 Status PendingBatch::Explain(const Call& call, Time now) const {

@@ -112,7 +112,8 @@ class PendingBatch {
     Status refusal;
   };
 
-  // What servers have said of whether the version is current, from least to most.
+  // What servers have said of whether the version is current, from least to most. For a snapshot, any server
+  // will do that retains the version, and it thereby sees that the model is read. A router is such a server.
   enum class Word : uint8_t { kNone, kDoubted, kGiven };
 
   void Address(Call& call, size_t router_turn);
@@ -124,6 +125,7 @@ class PendingBatch {
   bool NeedsQuestion(const Entry& entry) const;
   Time DoubtEnd(Time deadline) const;
   bool IsDiallingForAnOpinion(Time now) const;
+  bool wants_current() const { return (flags_ & ShardCallHeader::kIfCurrent) != 0; }
   bool AwaitsWord(Time deadline, Time now) const;
   // Null if it should wait.
   AnswerPtr AnswerOf(const Entry& entry, Time now);

@@ -423,6 +423,20 @@ TEST_P(ReadPathTest, ALookupAfterDescribeIsNoOlder) {
   }
 }
 
+// Servers refuse to drop a model only if they see it read, and only they know that it has been dropped.
+TEST(Paths, ACachedSnapshotStillAsksAServer) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client = cluster.Connect({.direct = true});
+  const std::unique_ptr<Reader> snapshot = client->Snapshot(1);
+  Query hot{{"a", {7}}};
+  Await([&] { return hot.Ask(*snapshot)->stats.cached_ids == 1; });
+  for (const auto& node : cluster.nodes) node->SetHealth(Health::kCutOff);
+  EXPECT_EQ(hot.Ask(*snapshot).status().message(), "");
+  for (const auto& node : cluster.nodes) node->refuses = true;
+  hot.deadline = 500ms;
+  EXPECT_THAT(hot.Ask(*snapshot).status().message(), HasSubstr("that version 1 is retained"));
+}
+
 // The rows may be of a version that a publish has since replaced.
 TEST_P(ReadPathTest, ACachedLookupFailsIfNoNodeWillSayThatItsVersionIsCurrent) {
   Query hot{{"a", {7}}};
@@ -553,6 +567,7 @@ TEST(Paths, AClientThatNobodyAnswersDescribesOnlyAVersionThatIsNamed) {
   for (auto& node : cluster.nodes) node.reset();
   EXPECT_EQ(client->Describe().status().code(), Code::kUnavailable);
   EXPECT_EQ(client->Snapshot(1)->Describe()->version, 1);
+  EXPECT_EQ(client->Snapshot(2)->Describe().status().code(), Code::kUnavailable);
 }
 
 TEST(Paths, DescribeGoesRoundASilentRouter) {
@@ -599,6 +614,19 @@ TEST(Paths, DescribeTakesASecondOpinionInACallbackToo) {
       EXPECT_TRUE((described.ok() && described->version == newest) || Now() > makes_do_at);
     });
   }
+}
+
+TEST(Paths, ASnapshotsVersionIsNotDeniedOnTheWordOfCutOffNodes) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client = cluster.Connect({.direct = true, .cache = false});
+  cluster.routers.clear();
+  EXPECT_EQ(client->Snapshot(2)->Describe().status().code(), Code::kVersionUnavailable);
+  for (const auto& node : cluster.nodes) {
+    node->hears_news = false;
+    node->SetHealth(Health::kCutOff);
+  }
+  cluster.Publish();
+  EXPECT_EQ(client->Snapshot(2)->Describe().status().code(), Code::kUnavailable);
 }
 
 TEST(Paths, DescribeSaysWhyItsLookupFailed) {
