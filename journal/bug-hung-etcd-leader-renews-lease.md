@@ -18,4 +18,4 @@ and the last good read was sent. It resigns if the key is not its own, or once r
 **Cost.** 2.5 more reads a second. While etcd's reads take over 0.8 s each, the leader at times refuses commands, which callers retry,
 and gives routers no lease. Before, only slow renewals did that.
 
-**Test.** `Leadership.RenewalsWithoutAQuorumKeepNobodyLeading`, and the tester's check on real processes.
+**Tests.** `Leadership.RenewalsWithoutAQuorumKeepNobodyLeading`, `ConfirmationTest`, and the tester's check on real processes.

@@ -95,6 +95,101 @@ TEST(Leadership, RenewalsWithoutAQuorumKeepNobodyLeading) {
   EXPECT_LE(leadership.lease_end(), lost_at + kLeaderLease);
 }
 
+// One term, in which the test says how etcd answers each renewal, and each read of the leader's key.
+class ConfirmationTest : public testing::Test, private FakeKvStore {
+ protected:
+  // Where the lease stood when the leader was deposed.
+  Time RunTerm() {
+    std::promise<Time> lease_end;
+    std::promise<const Leadership*> made;
+    std::once_flag once;
+    const auto elected = [&](const EtcdRecord&) {
+      std::call_once(once, [&] {
+        const std::lock_guard lock(term_mutex_);
+        elected_at_ = Now();
+        leads_ = true;
+      });
+    };
+    const auto deposed = [&] {
+      const std::lock_guard lock(term_mutex_);
+      if (std::exchange(leads_, false)) lease_end.set_value(made.get_future().get()->lease_end());
+    };
+    std::future<Time> ended = lease_end.get_future();
+    const Leadership leadership(*this, "controller", "", {elected, [] {}, deposed});
+    made.set_value(&leadership);
+    return ended.wait_for(60s) == std::future_status::ready ? ended.get() : kNever;
+  }
+
+  // Until so many more calls have begun, or the term is over.
+  void AwaitMore(const std::atomic<int>& calls, int more) {
+    for (const int enough = calls + more; calls < enough && Leads();) std::this_thread::sleep_for(10ms);
+  }
+
+  std::function<Result<bool>()> has_key_;
+  std::function<bool()> renews_ = [] { return true; };
+  std::atomic<int> reads_ = 0;
+  std::atomic<int> renewals_ = 0;
+  Time elected_at_;
+
+ private:
+  bool Leads() {
+    const std::lock_guard lock(term_mutex_);
+    return leads_;
+  }
+
+  Result<std::optional<KvEntry>> Get(const std::string& key) override {
+    if (key == "/sheaf/leader" && Leads()) {
+      ++reads_;
+      SHEAF_ASSIGN(const bool has_key, has_key_());
+      if (!has_key) return std::optional<KvEntry>();
+    }
+    return FakeKvStore::Get(key);
+  }
+
+  Result<bool> RenewLease(LeaseId /*lease*/) override {
+    ++renewals_;
+    return !Leads() || renews_();
+  }
+
+  std::mutex term_mutex_;
+  bool leads_ = false;  // guarded by term_mutex_
+};
+
+TEST_F(ConfirmationTest, AQuorumWithoutTheLeadersKeyEndsTheTermThoughRenewalsSucceed) {
+  has_key_ = [] { return false; };
+  const Time lease_end = RunTerm();
+  EXPECT_LE(lease_end, elected_at_ + kLeaderLease);
+  EXPECT_LE(reads_, 1);
+}
+
+TEST_F(ConfirmationTest, ASlowReadConfirmsOnlyTheMomentAtWhichItWasSent) {
+  Time read_at;
+  has_key_ = [&] {
+    if (reads_ > 1) return false;
+    read_at = Now();
+    AwaitMore(renewals_, 3);
+    return true;
+  };
+  const Time lease_end = RunTerm();
+  EXPECT_LE(lease_end, read_at + kLeaderLease);
+}
+
+TEST_F(ConfirmationTest, ARenewalThatWasSentWithoutAQuorumIsNotRedeemedByALaterRead) {
+  // The first to arrive late may have been sent in time, but the second was not.
+  std::atomic<int> late_renewals = 0;
+  renews_ = [&] {
+    if (Now() <= elected_at_ + kLeaderLease || ++late_renewals <= 2) return true;
+    AwaitMore(reads_, 2);
+    return false;
+  };
+  has_key_ = [&]() -> Result<bool> {
+    if (late_renewals <= 2) return Error(Code::kUnavailable, "no quorum");
+    return true;
+  };
+  const Time lease_end = RunTerm();
+  EXPECT_LE(lease_end, elected_at_ + (2 * kLeaderLease));
+}
+
 TEST(Leadership, OnceItHasSavedACatalogItDeposesAnOlderLeaderOfAnErasedEtcd) {
   FakeKvStore etcd;
   std::array<std::promise<void>, 2> elected;

@@ -1,4 +1,4 @@
-// What a leader asks of routers before a command returns.
+// What a leader asks of routers and nodes before a command returns.
 #include "control/test_cluster.h"
 #include "model/version_news.h"
 

@@ -3,6 +3,7 @@
 The promise has one limit: a publish waits only for the shard nodes that its leader hears. So an older version
 is excused only while some node could have vouched for it: one that was out of touch during the publish, or
 has had its disk spoiled since; that is neither dead nor paused; and that no status has yet shown to be back.
+A node that has lost only the leader is not out of touch, since its peers tell it and the publish waits.
 After a publish with the routers and the control plane undisturbed, not even that excuses a reader that has
 routers.
 An answer in which every ID is unavailable has read no version.
@@ -30,7 +31,7 @@ LONG_STALL_S = 2.0
 
 @dataclass(frozen=True)
 class Absence:
-    """In which the leader may not have heard a node."""
+    """In which a node may have had neither the leader nor most witnesses."""
 
     start: float
     end: float
@@ -52,9 +53,11 @@ def _absences(record: Record, obligations: Obligations) -> dict[str, list[Absenc
     routers = {router["name"] for event in statuses for router in event["status"]["routers"]}
     absences: dict[str, list[Absence]] = defaultdict(list)
 
-    def add(node: str, start: float, lifted: float, forgets: bool) -> None:
+    leaderless: list[tuple[str, Absence]] = []
+
+    def until_heard(node: str, start: float, lifted: float, forgets: bool = False) -> Absence:
         end = next((end for asked, end in heard[node] if asked > lifted + obligations.skew_s), math.inf)
-        absences[node].append(Absence(start - obligations.skew_s, end, forgets))
+        return Absence(start - obligations.skew_s, end, forgets)
 
     for fault, lifted in obligations.faults:
         harm, targets = fault.get("harm"), set(fault["targets"])
@@ -62,11 +65,19 @@ def _absences(record: Record, obligations: Obligations) -> dict[str, list[Absenc
             name for name in targets - routers - heard.keys() if not re.search("-reader|etcd", name)
         }
         for node in heard:
-            if node in targets or (controllers and harm in (None, Harm.NETWORK)):
-                add(node, fault["time"], lifted, node in targets and harm in (None, Harm.DISK))
+            if (node in targets and harm != Harm.LEADERLESS) or (controllers and harm is None):
+                forgets = node in targets and harm in (None, Harm.DISK)
+                absences[node].append(until_heard(node, fault["time"], lifted, forgets))
+            elif node in targets or (controllers and harm == Harm.NETWORK):
+                leaderless.append((node, until_heard(node, fault["time"], lifted)))
     for start, end in _long_stalls(obligations):
         for node in heard:
-            add(node, start, end, forgets=False)
+            absences[node].append(until_heard(node, start, end))
+    # Any node that is away may be a witness.
+    away = [each for its in absences.values() for each in its]
+    for node, absence in leaderless:
+        if any(each.start <= absence.end and absence.start <= each.end + CATCH_UP_S for each in away):
+            absences[node].append(absence)
     return absences
 
 

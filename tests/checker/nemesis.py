@@ -449,12 +449,14 @@ class Nemesis:
 
     # Faults of the network. A cut between a reader and a server counts against the server alone.
 
-    def _cut(self, kind: str, targets: list[str], rules: list[tuple[str, str, str, int]]) -> None:
+    def _cut(
+        self, kind: str, targets: list[str], rules: list[tuple[str, str, str, int]], harm: Harm = Harm.NETWORK
+    ) -> None:
         """Each rule is a verb, a sender, a receiver and an amount."""
         assert self._network
         pids: dict[str, object] = {**self._pids(), "any": "any"}
         if rules := [rule for rule in rules if rule[1] in pids and rule[2] in pids]:
-            self._note(kind, *targets, harm=Harm.NETWORK)
+            self._note(kind, *targets, harm=harm)
             for verb, sender, receiver, amount in rules:
                 self._network.order(verb, "round", pids[sender], pids[receiver], amount)
 
@@ -470,7 +472,9 @@ class Nemesis:
         pairs = [(name, other) for other in others if other != name and other not in self._spared]
         if self._random.random() < 0.5:
             pairs = [(receiver, sender) for sender, receiver in pairs]
-        self._cut(f"cut one way: {pairs[:1]} and the like,", [name], [("drop", *pair, 100) for pair in pairs])
+        harm = Harm.LEADERLESS if name in self._nodes and others == self._controllers else Harm.NETWORK
+        rules = [("drop", *pair, 100) for pair in pairs]
+        self._cut(f"cut one way: {pairs[:1]} and the like,", [name], rules, harm)
 
     def _degrade(self) -> None:
         name = self._victim()

@@ -72,6 +72,7 @@ class Harm(enum.StrEnum):
     """The most that a fault does to its targets. One that does not say may do all of it."""
 
     PROCESS = "process"  # stops them for a while
+    LEADERLESS = "leaderless"  # cuts them off from the controllers alone
     NETWORK = "network"  # lets them run on, out of touch
     DISK = "disk"  # makes them forget
 

@@ -44,7 +44,8 @@ def test_a_part_must_be_fresh_if_it_tells_of_one_id(sketch: Sketch, lacking: sli
     [
         (Harm.NETWORK, NODE, 9, 30, True),
         (Harm.PROCESS, NODE, 9, 19, True),
-        (Harm.NETWORK, "controller-0", 9, 30, True),
+        (Harm.NETWORK, "controller-0", 9, 30, False),  # The nodes still have each other.
+        (Harm.LEADERLESS, NODE, 9, 30, False),
         (Harm.DISK, NODE, 15, 30, True),
         (Harm.NETWORK, NODE, 15, 30, False),  # It had been told.
         (Harm.NETWORK, NODE, 9, 12, False),  # It is long back.
@@ -61,6 +62,18 @@ def test_only_a_node_that_missed_the_publish_excuses_an_older_version(
     sketch.fault(harm, start, end, target)
     sketch.read(1, at=20)
     assert sketch.broken() == only("fresh", not excuses)
+
+
+@pytest.mark.parametrize(("harm", "target"), [(Harm.LEADERLESS, NODE), (Harm.NETWORK, "controller-0")])
+def test_a_node_that_may_have_lost_the_witnesses_as_well_as_the_leader_excuses_it(
+    sketch: Sketch, harm: Harm, target: str
+) -> None:
+    sketch.publish(2, at=10)
+    sketch.fault(harm, 9, 30, target)
+    sketch.fault(Harm.PROCESS, 9, 30, NODES[1])
+    sketch.log.add("silent", time=30, name=NODES[1], start=9.1)
+    sketch.read(1, at=20)
+    assert sketch.broken() == set()
 
 
 @pytest.mark.parametrize("path", ["routers", "auto", GRPC])

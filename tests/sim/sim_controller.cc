@@ -55,6 +55,7 @@ void SimController::TendLease() {
   leader_ = std::make_unique<Leader>(options_, store_->found(), simulator_.random().Next(), simulator_.now());
   ++terms_;
   renewed_at_ = simulator_.now();
+  leader_->SetLeaseEnd(renewed_at_ + kLeaderLease);
   tick_at_ = kNever;
   TickAfter(0ms);
 }
@@ -66,6 +67,7 @@ void SimController::TickAfter(Duration delay) {
   simulator_.After(life_, delay, [this, when] {
     if (leader_ == nullptr || tick_at_ != when) return;
     tick_at_ = kNever;
+    leader_->SetLeaseEnd(renewed_at_ + kLeaderLease);
     leader_->Tick(simulator_.now());
     TickAfter(leader_->busy() ? kBusyTickInterval : Leader::kTickInterval);
     const std::optional<EtcdRecord> write = leader_->TakeWrite();
