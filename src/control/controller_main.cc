@@ -52,7 +52,8 @@ void CheckEtcdCertificate(const EtcdOptions& etcd, std::vector<std::string>& tro
   if (etcd.insecure) return;
   const Result<Security> loaded =
       Security::Load({.ca = etcd.ca_path, .cert = etcd.cert_path, .key = etcd.key_path});
-  if (!loaded.ok()) return;
+  if (!loaded.ok())
+    return troubles.push_back(Cat("its files for etcd are not taken: ", loaded.status().message()));
   const int64_t end_unix_s = loaded->keys()->own.expires_unix_s;
   GetGauge("sheaf_etcd_certificate_expiry_timestamp_seconds",
            "When this controller's certificate for etcd, or its authority's, expires.")

@@ -18,6 +18,7 @@
 #include "base/status.h"
 #include "base/unchecked_by_tsan.h"
 #include "etcd.grpc.pb.h"
+#include "net/keyring.h"
 #include "net/resolver.h"
 
 namespace sheaf {
@@ -67,17 +68,19 @@ class Members {
  public:
   using Call = std::function<grpc::Status(const Channel&, grpc::ClientContext&)>;
 
-  static Result<std::shared_ptr<grpc::ChannelCredentials>> ReadCredentials(const EtcdOptions& options) {
+  static Result<std::shared_ptr<grpc::ChannelCredentials>> ReadCredentials(const EtcdOptions& options,
+                                                                           bool renewal) {
     if (options.insecure) return grpc::InsecureChannelCredentials();
     if (options.ca_path.empty() || options.cert_path.empty() || options.key_path.empty()) {
       return Error(Code::kInvalidArgument,
                    "etcd_ca, etcd_cert and etcd_key are required unless insecure = true");
     }
-    grpc::SslCredentialsOptions tls;
-    SHEAF_ASSIGN(tls.pem_root_certs, ReadFile(options.ca_path));
-    SHEAF_ASSIGN(tls.pem_cert_chain, ReadFile(options.cert_path));
-    SHEAF_ASSIGN(tls.pem_private_key, ReadFile(options.key_path));
-    return grpc::SslCredentials(tls);
+    const Credentials files{.ca = options.ca_path, .cert = options.cert_path, .key = options.key_path};
+    SHEAF_ASSIGN(const PemTexts texts, PemTexts::Read(files));
+    // Not as Sheaf's own renewals: etcd may trust another authority than the one that signed its members.
+    if (renewal) SHEAF_TRY(Keys::Load(files, texts, Role::kClient, /*renewal=*/false).status());
+    return grpc::SslCredentials(
+        {.pem_root_certs = texts.ca, .pem_private_key = texts.key, .pem_cert_chain = texts.cert});
   }
 
   static Result<std::unique_ptr<Members>> Create(const EtcdOptions& options) {
@@ -86,7 +89,7 @@ class Members {
     if (options.endpoints.empty()) return Error(Code::kInvalidArgument, "no etcd member is configured");
     auto members = std::make_unique<Members>();
     members->options_ = options;
-    SHEAF_ASSIGN(members->credentials_, ReadCredentials(options));
+    SHEAF_ASSIGN(members->credentials_, ReadCredentials(options, /*renewal=*/false));
     for (const std::string& endpoint : options.endpoints) std::ignore = members->AddressesOf(endpoint, 0s);
     return members;
   }
@@ -177,7 +180,8 @@ class Members {
     }
     if (!channel_) {
       current_ = member;
-      if (auto renewed = ReadCredentials(options_); renewed.ok()) credentials_ = *std::move(renewed);
+      if (auto renewed = ReadCredentials(options_, /*renewal=*/true); renewed.ok())
+        credentials_ = *std::move(renewed);
       grpc::ChannelArguments arguments;
       arguments.SetMaxReceiveMessageSize(-1);
       arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);

@@ -2,6 +2,7 @@
 #include <openssl/crypto.h>
 
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "base/clock.h"
@@ -199,6 +200,20 @@ TEST(EtcdTest, OnlyAControllersCertificateIsLetIn) {
     }
   }
   EXPECT_TRUE(etcd.MemberHas(0, "first"));
+}
+
+TEST(EtcdTest, HalfOfARenewedPairIsNotTaken) {
+  Etcd etcd;
+  const TempDir other;
+  ASSERT_OK(MakeClusterCertificates(other.path()));
+  std::filesystem::copy_file(CertificateFilesOf(other.path() + "/etcd", "controller").key,
+                             etcd.cluster.Etcd().key_path, std::filesystem::copy_options::overwrite_existing);
+  for (const std::string& member : etcd.cluster.Names(ProcessRole::kEtcd)) {
+    ASSERT_OK(etcd.cluster->Signal(member, SIGSTOP));
+    EXPECT_TRUE(etcd.Writes("without " + member));
+    ASSERT_OK(etcd.cluster->Signal(member, SIGCONT));
+    if (HasFailure()) break;
+  }
 }
 
 TEST(EtcdRelease, ThoseBelowTheMakersAdviceAreUnsafe) {

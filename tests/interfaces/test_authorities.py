@@ -285,3 +285,10 @@ def test_a_controller_says_that_its_certificate_for_etcd_ends_soon(tmp_path: Pat
             float(line.split()[-1]) for line in lines if line.startswith("sheaf_etcd_certificate_expiry")
         )
         assert end < time.time() + 3 * 86_400
+
+
+def test_status_warns_of_half_a_pair_for_etcd(tmp_path: Path) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 0) as cluster:
+        certs = cluster.folder / "certs"
+        (certs / "etcd" / "controller.key").write_bytes((certs / "admin.key").read_bytes())
+        wait_until(lambda: "controller.key" in str(cluster.status()["warnings"]))
