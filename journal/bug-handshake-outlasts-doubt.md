@@ -17,4 +17,6 @@ It did the same with a doubt that it read only after the deadline, when nobody c
 
 **Left.** The cut-off server is still believed if a handshake takes over 250 ms, or a connected server is late, and the deadline is near.
 
+**A mistake.** The first form gave such a partial lookup an empty answer, which is only for a batch with no reply, and so stopped the client. The outside checker caught that.
+
 **Tests.** `DialledOpinionTest`.

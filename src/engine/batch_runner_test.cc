@@ -954,6 +954,25 @@ TEST_F(DialledOpinionTest, AndOneWhoseDoubtComesTooLateForAQuestion) {
   EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
 }
 
+TEST_F(DialledOpinionTest, AndAPartialOneThatHasOnlySomeOfItsRows) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 100, {.deadline = 12ms, .allow_partial = true});
+  Go();
+  now_ += 12ms;
+  AnswerAllInDoubt(/*silent=*/2);
+  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+}
+
+TEST_F(DialledOpinionTest, ADoubtCountsFromItsArrivalThoughAnotherCallIsStillOut) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 100, {.deadline = 4ms, .allow_partial = true});
+  Go();
+  AnswerAllInDoubt(/*silent=*/2);
+  now_ += 4ms;
+  Wait(0ms);
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
 TEST_F(DialledOpinionTest, TheDoubtedWordWillDoOnceTheDialHasFailed) {
   const Asked& asked = AskAndBeDoubted({.deadline = 100ms});
   Disconnect(2);

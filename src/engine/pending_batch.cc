@@ -212,6 +212,7 @@ void PendingBatch::Hear(const ShardReplyHeader& header, Health health, PeerId pe
   }
   word_ = std::max(word_, wants_current() && MayBeStale(health) ? Word::kDoubted : Word::kGiven);
   if (word_ == Word::kDoubted) doubters_.push_back(peer);
+  has_news_ |= word_ == Word::kDoubted && doubted_at_ == kNever;
 }
 
 bool PendingBatch::awaits_a_router() const {
@@ -415,7 +416,8 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   const bool may_be_partial = lookup.request.allow_partial && (has_word || !lookup.relayed);
   if (lacking != nullptr && !may_be_partial) return Failure(lookup, Explain(*lacking, now));
   if (has_word) return batch_->AnswerOf(entry.member);
-  return lacking != nullptr ? batch_->EmptyAnswerOf(entry.member) : Failure(lookup, WhyUnconfirmed(now));
+  if (lacking != nullptr && word_ == Word::kNone) return batch_->EmptyAnswerOf(entry.member);
+  return Failure(lookup, WhyUnconfirmed(now));
 }
 
 // Saying why
