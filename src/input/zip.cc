@@ -26,6 +26,7 @@ struct Record {
 };
 
 constexpr Record kEnd{"PK\5\6", 22};
+constexpr Field<uint16_t> kEndEntries{10};
 constexpr Field<uint32_t> kEndDirectoryBytes{12};
 constexpr Field<uint32_t> kEndDirectoryAt{16};
 
@@ -33,6 +34,7 @@ constexpr Field<uint32_t> kEndDirectoryAt{16};
 constexpr Record kLocator{"PK\6\7", 20};
 constexpr Field<uint64_t> kLocatorEndAt{8};
 constexpr Record kWideEnd{"PK\6\6", 56};
+constexpr Field<uint64_t> kWideEndEntries{32};
 constexpr Field<uint64_t> kWideEndDirectoryBytes{40};
 constexpr Field<uint64_t> kWideEndDirectoryAt{48};
 
@@ -81,12 +83,13 @@ Result<uint64_t> Widen(uint64_t value, std::string_view& wide) {
   return value;
 }
 
-Result<ZipEntry> ParseEntry(std::string_view entry, std::string_view extra) {
+Result<ZipEntry> ParseEntry(std::string_view entry, std::string_view name, std::string_view extra) {
   std::string_view wide = WideValues(extra);
   SHEAF_TRY(Widen(kEntryFullBytes.In(entry), wide));
   SHEAF_ASSIGN(const uint64_t bytes, Widen(kEntryStoredBytes.In(entry), wide));
   SHEAF_ASSIGN(const uint64_t header_at, Widen(kEntryHeaderAt.In(entry), wide));
-  return ZipEntry{header_at, bytes, static_cast<uint32_t>(kEntryCrc.In(entry)), kEntryMethod.In(entry) != 0};
+  return ZipEntry{std::string(name), header_at, bytes, static_cast<uint32_t>(kEntryCrc.In(entry)),
+                  kEntryMethod.In(entry) != 0};
 }
 
 }  // namespace
@@ -98,7 +101,7 @@ Result<std::string> ZipArchive::Read(uint64_t at, std::string_view signature, si
   return record;
 }
 
-Result<std::string> ZipArchive::Directory() const {
+Result<ZipArchive::Directory> ZipArchive::ReadDirectory() const {
   // One read takes in the locator, if there is one.
   const size_t tail_bytes = std::min<uint64_t>(file_bytes_, kLocator.bytes + kEnd.bytes);
   SHEAF_ASSIGN(const std::string tail, read_(file_bytes_ - tail_bytes, tail_bytes));
@@ -107,36 +110,46 @@ Result<std::string> ZipArchive::Directory() const {
   if (!end.starts_with(kEnd.signature)) return Damaged();
   uint64_t at = kEndDirectoryAt.In(end);
   uint64_t bytes = kEndDirectoryBytes.In(end);
+  uint64_t entries = kEndEntries.In(end);
   if (tail.starts_with(kLocator.signature)) {
     SHEAF_ASSIGN(const std::string wide_end,
                  Read(kLocatorEndAt.In(tail), kWideEnd.signature, kWideEnd.bytes));
     at = kWideEndDirectoryAt.In(wide_end);
     bytes = kWideEndDirectoryBytes.In(wide_end);
+    entries = kWideEndEntries.In(wide_end);
   }
   if (bytes > kMaxDirectoryBytes) return Damaged();
-  return Read(at, "", bytes);
+  SHEAF_ASSIGN(std::string directory, Read(at, "", bytes));
+  return Directory{std::move(directory), entries};
 }
 
 Result<std::map<std::string, ZipEntry>> ZipArchive::Entries() const {
-  SHEAF_ASSIGN(const std::string directory, Directory());
+  SHEAF_ASSIGN(const Directory directory, ReadDirectory());
   std::map<std::string, ZipEntry> entries;
-  for (std::string_view entry = directory; !entry.empty();) {
+  for (std::string_view entry = directory.bytes; !entry.empty();) {
     if (entry.size() < kEntry.bytes || !entry.starts_with(kEntry.signature)) return Damaged();
     const size_t extra_at = kEntry.bytes + kEntryNameBytes.In(entry);
     const size_t next = extra_at + kEntryExtraBytes.In(entry) + kEntryCommentBytes.In(entry);
     if (next > entry.size()) return Damaged();
     const std::string_view name = entry.substr(kEntry.bytes, kEntryNameBytes.In(entry));
     SHEAF_ASSIGN(const ZipEntry parsed,
-                 ParseEntry(entry, entry.substr(extra_at, kEntryExtraBytes.In(entry))));
+                 ParseEntry(entry, name, entry.substr(extra_at, kEntryExtraBytes.In(entry))));
     if (!entries.emplace(name, parsed).second)
       return Error(Code::kInvalidArgument, "it has two entries named '", name, "'");
     entry.remove_prefix(next);
+  }
+  if (entries.size() < directory.least_entries) {
+    return Error(Code::kInvalidArgument, "it is damaged: its directory lists ", entries.size(), " of ",
+                 directory.least_entries, " entries");
   }
   return entries;
 }
 
 Result<RecordedCrc> ZipArchive::Locate(const ZipEntry& entry) const {
-  SHEAF_ASSIGN(const std::string header, Read(entry.header_at, kHeader.signature, kHeader.bytes));
+  SHEAF_ASSIGN(const std::string header,
+               Read(entry.header_at, kHeader.signature, kHeader.bytes + entry.name.size()));
+  if (kHeaderNameBytes.In(header) != entry.name.size() || !header.ends_with(entry.name))
+    return Error(Code::kInvalidArgument, "it is damaged: the entry '", entry.name, "' has two names");
   const uint64_t at =
       entry.header_at + kHeader.bytes + kHeaderNameBytes.In(header) + kHeaderExtraBytes.In(header);
   if (!Holds(at, entry.bytes)) return Damaged();

@@ -16,6 +16,7 @@ namespace sheaf {
 using ReadRange = std::function<Result<std::string>(uint64_t offset, size_t bytes)>;
 
 struct ZipEntry {
+  std::string name;
   uint64_t header_at = 0;
   uint64_t bytes = 0;
   uint32_t crc = 0;
@@ -30,14 +31,19 @@ class ZipArchive {
 
   // By name.
   Result<std::map<std::string, ZipEntry>> Entries() const;
-  // Where its bytes lie, inside the file.
+  // Where its bytes lie, inside the file. No checksum covers a name, so its two copies must agree.
   Result<RecordedCrc> Locate(const ZipEntry& entry) const;
 
  private:
+  struct Directory {
+    std::string bytes;
+    uint64_t least_entries = 0;  // Some writers let a 16-bit count wrap around.
+  };
+
   // An offset before the file's start has wrapped around, and fails too.
   bool Holds(uint64_t at, uint64_t bytes) const { return at <= file_bytes_ && bytes <= file_bytes_ - at; }
   Result<std::string> Read(uint64_t at, std::string_view signature, size_t bytes) const;
-  Result<std::string> Directory() const;
+  Result<Directory> ReadDirectory() const;
 
   uint64_t file_bytes_;
   const ReadRange& read_;

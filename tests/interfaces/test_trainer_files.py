@@ -122,6 +122,26 @@ def test_npz_files(
     assert sheaf(cluster, "verify", tmp_path)["matches"]
 
 
+@pytest.mark.parametrize("zip64_limit", [zipfile.ZIP64_LIMIT, 10], ids=["small", "as if over 4 GB"])
+@pytest.mark.parametrize("cause", ["lists 1 of 2 entries", "has two names"])
+def test_a_damaged_zip_directory_is_refused(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, zip64_limit: int, cause: str
+) -> None:
+    monkeypatch.setattr(zipfile, "ZIP64_LIMIT", zip64_limit)
+    vectors = random_bits(3, 4, np.float16)
+    np.savez(file := tmp_path / "model.npz", zipped0=vectors, zipped2=vectors)
+    with zipfile.ZipFile(file) as archive:
+        last = archive.infolist()[-1]
+    data = bytearray(file.read_bytes())
+    name = data.rindex(b"zipped0")
+    if "names" in cause:
+        data[name + len("zipped")] ^= 1
+    else:
+        data[name - 14] = 46 + len(last.filename) + len(last.extra)  # Its comment covers the next entry.
+    file.write_bytes(data)
+    assert cause in refusal(cluster, "publish", file)
+
+
 def test_hugectr_files(cluster: Cluster, table: str, tmp_path: Path) -> None:
     ids, vectors = np.array([9, -3, 2**62]), random_bits(3, 4, np.float32)
     (tmp_path / table).mkdir()
