@@ -17,7 +17,8 @@ from sheaf import _native
 from sheaf._arrays import ElementType, as_ids
 from sheaf._parquet_columns import OtherColumns
 from sheaf._parquet_folder import ParquetFolder, skip_option
-from sheaf._parquet_records import RowGroups, check_complete, row_groups_of
+from sheaf._parquet_footer import RowGroups, row_groups_of
+from sheaf._parquet_records import check_complete
 from sheaf._sources import Chunk
 from sheaf.errors import InvalidArgumentError
 
@@ -56,11 +57,15 @@ class ParquetFiles:
         self.dim = 0
         self.dtype: ElementType = "float32"
         row_groups: dict[Path, RowGroups] = {}
+        has_summary = any(record.name == "_metadata" for record in self._folder.records)
         for part in self._folder.parts:
             with _opened(part) as file:
-                row_groups[part] = row_groups_of(file.metadata)
+                if has_summary:
+                    row_groups[part] = row_groups_of(part)
                 if file.metadata.num_rows > 0:
                     self._add(part, file)
+                elif rows := sum(file.metadata.row_group(n).num_rows for n in range(file.num_row_groups)):
+                    raise _miscounted(file, rows)
                 elif self._delta:
                     self._others.check_notes(file)
         if table.expected_rows not in (None, self.rows):
@@ -113,6 +118,8 @@ class ParquetFiles:
                     vectors = self._vectors(_lists(batch[self._vector_column]), first_row)
                     yield str(part), ids, vectors.view(np.uint8)
                     first_row += len(batch)
+                if first_row != file.metadata.num_rows:
+                    raise _miscounted(file, first_row)
 
     def _range_index(self, file: Any) -> range | None:
         """The IDs, if they are an index that pandas has stored as a range and not as a column."""
@@ -152,7 +159,9 @@ class ParquetFiles:
             self._by_position.append(part)
         dtype = self._element_type(_type_of(schema, self._vector_column, "vector_column"))
         if not self.parts:
-            first = _lists(next(file.iter_batches(1, columns=[self._vector_column]))[0])
+            if (batch := next(file.iter_batches(1, columns=[self._vector_column]), None)) is None:
+                raise _miscounted(file, 0)
+            first = _lists(batch[0])
             _refuse_nulls(first, "vector", 0)
             self.origin, self.dim, self.dtype = str(part), len(first[0]), dtype
             if self.dim == 0:
@@ -224,8 +233,12 @@ def _opened(part: Path) -> Iterator[Any]:
             part, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
         ) as file:
             yield file
-    except (InvalidArgumentError, pa.ArrowException, OSError) as error:
+    except (InvalidArgumentError, pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InvalidArgumentError(f"{part}: {error}") from None
+
+
+def _miscounted(file: Any, rows: int) -> InvalidArgumentError:
+    return InvalidArgumentError(f"it is damaged: its footer counts {file.metadata.num_rows} rows, not {rows}")
 
 
 def _type_of(schema: Any, column: str, keyword: str) -> Any:

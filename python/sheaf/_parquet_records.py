@@ -7,36 +7,14 @@ import os
 import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple, TypeAlias
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from sheaf import _native
 from sheaf._parquet_folder import ParquetFolder, without_random
+from sheaf._parquet_footer import RowGroup, RowGroups, row_groups_of
 from sheaf.errors import InvalidArgumentError
-
-
-class RowGroup(NamedTuple):
-    """What a footer says of a row group that has rows."""
-
-    rows: int
-    bytes: int
-    packed_bytes: tuple[int, ...]  # of each column
-    ranges: tuple[str, ...]  # the least and greatest value of each column, or "" if they are not recorded
-
-    @classmethod
-    def of(cls, group: Any) -> "RowGroup":
-        columns = [group.column(number) for number in range(group.num_columns)]
-        ranges = (
-            repr((known.min_raw, known.max_raw)) if known is not None and known.has_min_max else ""
-            for known in (column.statistics for column in columns)
-        )
-        packed = (column.total_compressed_size for column in columns)
-        return cls(group.num_rows, group.total_byte_size, tuple(packed), tuple(ranges))
-
-
-RowGroups: TypeAlias = list[RowGroup]
 
 _COUNTED_NAME = re.compile(r"(?P<stem>.*?)(?<!\d)(?P<number>\d{1,9})[-_]?of[-_]?(?P<count>\d{1,9})(?!\d)")
 # Names that count from 0 with no gap.
@@ -60,11 +38,6 @@ _VOUCH = "pass ParquetTable(path, expected_rows=...)"
 _CRC_NAME = re.compile(r"\.(?P<part>[^._].*)\.crc")
 
 
-def row_groups_of(footer: Any) -> RowGroups:
-    groups = map(footer.row_group, range(footer.num_row_groups))
-    return [RowGroup.of(group) for group in groups if group.num_rows]
-
-
 def _agree(recorded: Iterable[RowGroup], found: Iterable[RowGroup]) -> bool:
     """Each day's embeddings have the same sizes, but other values."""
     return all(
@@ -79,7 +52,7 @@ def _agree(recorded: Iterable[RowGroup], found: Iterable[RowGroup]) -> bool:
 def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], counted: bool) -> list[Path]:
     """Refuses a folder that has lost or gained a part, or that nothing shows to be finished.
 
-    `counted` says that it has as many rows as the caller expected.
+    `counted` says that it has as many rows as the caller expected. Only a `_metadata` needs `row_groups`.
     Gives each `_metadata` that lists all the parts.
     """
     name = _COUNTED_NAME.match(Path(os.path.abspath(folder.path)).name)
@@ -137,22 +110,21 @@ def _check_summary(summary: Path, top: Path, row_groups: Mapping[Path, RowGroups
     if summary.stat().st_size == 0:
         return False
     try:
-        footer = pq.read_metadata(summary)
-    except (pa.ArrowException, OSError) as error:
+        if pq.read_metadata(summary).num_rows == 0:
+            return False  # It has only the schema.
+        recorded = row_groups_of(summary)
+    except (InvalidArgumentError, pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InvalidArgumentError(f"{summary}: {error}") from None
-    if footer.num_rows == 0:
-        return False  # It has only the schema.
     base, top = Path(os.path.abspath(summary.parent)), Path(os.path.abspath(top))
     read = {Path(os.path.abspath(part)): groups for part, groups in row_groups.items()}
     found = {part: groups for part, groups in read.items() if groups and part.is_relative_to(base)}
     listed: dict[Path, RowGroups] = collections.defaultdict(list)
-    for group in map(footer.row_group, range(footer.num_row_groups)):
-        if group.num_rows:
-            listed[base / (group.column(0).file_path or "")].append(RowGroup.of(group))
+    for group in recorded:
+        listed[base / group.path].append(group)
 
     if not all(part.is_relative_to(base) and part != base for part in listed):
         # Its writer gave no paths, or those of another place.
-        if base.is_relative_to(top) and not _agree(row_groups_of(footer), itertools.chain(*found.values())):
+        if base.is_relative_to(top) and not _agree(recorded, itertools.chain(*found.values())):
             raise InvalidArgumentError(f"{summary} lists other row groups than the parts have")
         return base == top
     for part in sorted(found.keys() | {part for part in listed if part.is_relative_to(top)}):

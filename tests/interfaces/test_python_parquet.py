@@ -120,6 +120,49 @@ def test_an_empty_or_truncated_file_is_refused(cluster: Cluster, table: str, fol
         sheaf.publish_parquet(cluster, {table: folder})
 
 
+@pytest.mark.parametrize(
+    ("damaged", "summarised"), [(BAD_PART, False), (BAD_PART, True), ("_metadata", True)]
+)
+def test_a_damaged_column_in_a_footer_does_not_end_the_process(
+    cluster: Cluster, table: str, tmp_path: Path, damaged: str, summarised: bool
+) -> None:
+    program = """
+import os, pathlib, sys, sheaf
+file = pathlib.Path(sys.argv[3])
+sound, written, refusals = file.read_bytes(), file.stat().st_mtime_ns, 0
+tables = {sys.argv[2]: sheaf.ParquetTable(file.parent, expected_rows=2)}
+name = sound.index(b"\\x18\\x02id")
+for bit in range(8 * (name - 1), 8 * (name + 4)):
+    data = bytearray(sound)
+    data[bit // 8] ^= 1 << bit % 8
+    file.write_bytes(data)
+    os.utime(file, ns=(written, written))
+    try:
+        sheaf.verify(sys.argv[1], tables)
+    except sheaf.InvalidArgumentError as error:
+        assert file.name in str(error), error
+        refusals += 1
+print(refusals)
+"""
+    footers: list[Any] = []
+    write_part(tmp_path / BAD_PART, [1, 2], [[1, 2], [3, 4]], metadata_collector=footers)
+    if summarised:
+        footers[0].set_file_path(BAD_PART)
+        footers[0].write_metadata_file(tmp_path / "_metadata")
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, expected_rows=2)})
+    assert int(run(sys.executable, "-c", program, cluster.folder, table, tmp_path / damaged)) > 0
+
+
+def test_a_part_whose_count_is_damaged_is_not_taken_as_empty(
+    cluster: Cluster, table: str, folder: Path
+) -> None:
+    write_part(part := folder / BAD_PART, [2, 3], [[5, 6], [7, 8]])
+    part.write_bytes(part.read_bytes().replace(b"\x16\x04\x19\x1c", b"\x16\x00\x19\x1c"))
+    assert pq.read_metadata(part).num_rows == 0
+    with pytest.raises(sheaf.InvalidArgumentError, match=f"{BAD_PART}: it is damaged"):
+        sheaf.publish_parquet(cluster, {table: folder})
+
+
 def test_an_incomplete_folder_is_refused(cluster: Cluster, table: str, folder: Path) -> None:
     def refused(source: sheaf.ParquetTable | Path, cause: str) -> None:
         with pytest.raises(sheaf.InvalidArgumentError, match=cause):
