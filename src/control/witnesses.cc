@@ -1,21 +1,24 @@
 #include "control/witnesses.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 #include <utility>
+
+#include "control/placement.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kMostWitnesses = 9;
-constexpr size_t kFewestZonesToOutlastOne = 3;
 
 struct Candidate {
   WitnessId id;
-  std::string zone;
+  const NodeDescription* node = nullptr;
   bool spare = false;
 };
+
+// What may have only a minority of the witnesses.
+enum class Spread : uint8_t { kZone, kMachine, kNone };
 
 bool IsMajority(const std::vector<WitnessId>& group, const WitnessFilter& passes) {
   return group.empty() || 2 * std::ranges::count_if(group, passes) > std::ssize(group);
@@ -45,7 +48,7 @@ std::optional<WitnessId> Usable(const Term& term, const Catalog& catalog, const 
 std::vector<Candidate> ListCandidates(const Term& term, const Catalog& catalog) {
   const auto add = [&](const std::string& name, bool spare, std::vector<Candidate>& list) {
     if (auto id = Usable(term, catalog, name))
-      list.push_back({*std::move(id), catalog.members.at(name).node.info.zone, spare});
+      list.push_back({*std::move(id), &catalog.members.at(name).node, spare});
   };
   std::vector<Candidate> best;
   std::vector<Candidate> rest;
@@ -63,16 +66,24 @@ std::vector<Candidate> ListCandidates(const Term& term, const Catalog& catalog) 
   return best;
 }
 
+bool FailTogether(Spread spread, const NodeDescription& a, const NodeDescription& b) {
+  if (spread == Spread::kZone) return a.info.zone == b.info.zone;
+  return spread == Spread::kMachine && ShareMachine(a, b);
+}
+
 // Up to `count` of them.
-std::vector<WitnessId> Pick(const std::vector<Candidate>& candidates, size_t count, size_t most_in_zone,
+std::vector<WitnessId> Pick(const std::vector<Candidate>& candidates, size_t count, Spread spread,
                             size_t most_spares) {
   std::vector<WitnessId> picked;
-  std::map<std::string_view, size_t> in_zone;
+  std::vector<const NodeDescription*> nodes;
   size_t spares = 0;
   for (const Candidate& candidate : candidates) {
     if (picked.size() == count) break;
-    if (in_zone[candidate.zone] == most_in_zone || (candidate.spare && spares == most_spares)) continue;
-    ++in_zone[candidate.zone];
+    const size_t beside = std::ranges::count_if(
+        nodes, [&](const NodeDescription* other) { return FailTogether(spread, *candidate.node, *other); });
+    if ((spread != Spread::kNone && beside >= count / 2) || (candidate.spare && spares == most_spares))
+      continue;
+    nodes.push_back(candidate.node);
     spares += candidate.spare ? 1 : 0;
     picked.push_back(candidate.id);
   }
@@ -87,17 +98,16 @@ std::vector<WitnessId> PickBest(const Catalog& catalog, const std::vector<Candid
   });
   fewest = std::min(fewest > 2 && fewest % 2 == 0 ? fewest - 1 : fewest, kMostWitnesses);
 
-  std::set<std::string_view> zones;
-  for (const auto& [name, member] : catalog.members) zones.insert(member.node.info.zone);
-  for (const bool by_zone : {zones.size() >= kFewestZonesToOutlastOne, false}) {
+  // Fewer than three zones, or machines, cannot each have a minority.
+  for (const Spread spread : {Spread::kZone, Spread::kMachine, Spread::kNone}) {
     for (size_t count = kMostWitnesses; count >= std::max<size_t>(fewest, 3); count -= 2) {
-      std::vector<WitnessId> picked = Pick(candidates, count, by_zone ? count / 2 : count, count / 2);
+      std::vector<WitnessId> picked = Pick(candidates, count, spread, count / 2);
       if (picked.size() == count) return picked;
     }
   }
   const auto seated = static_cast<size_t>(std::ranges::count(candidates, false, &Candidate::spare));
   const size_t count = std::max(fewest, std::clamp<size_t>(seated, 1, 2));
-  std::vector<WitnessId> picked = Pick(candidates, count, count, count);
+  std::vector<WitnessId> picked = Pick(candidates, count, Spread::kNone, count);
   for (const WitnessId& silent : catalog.witnesses) {
     const bool is_picked = std::ranges::find(picked, silent.name, &WitnessId::name) != picked.end();
     if (picked.size() < count && !is_picked && MayStay(catalog, silent.name)) picked.push_back(silent);

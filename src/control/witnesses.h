@@ -24,9 +24,9 @@ const WitnessState* LiveWitness(const Term& term, const Catalog& catalog, const 
 bool IsLiveWitness(const Term& term, const Catalog& catalog, const WitnessId& witness);
 
 // The witnesses that the catalog should have, sorted: the largest odd number up to nine that leaves spares,
-// and each of three or more zones, a minority; or both of two nodes. Whole shards come first, so that losing
-// one replica of every shard leaves a majority. A silent replica is replaced if it can be, and never just
-// dropped. Empty if no node will do.
+// and each of three or more zones, or else machines, a minority; or both of two nodes. Whole shards come
+// first, so that losing one replica of every shard leaves a majority. A silent replica is replaced if it can
+// be, and never just dropped. Empty if no node will do.
 std::vector<WitnessId> ChooseWitnesses(const Term& term, const Catalog& catalog);
 
 // Takes a change of witnesses one step further in term.catalog, which must have term.saved's.

@@ -43,6 +43,26 @@ TEST(Witnesses, OutlastAZoneThatHasTheFirstShardsToItself) {
   EXPECT_THAT(cluster.GetStatus().recovery.awaited, IsEmpty());
 }
 
+TEST(Witnesses, OutlastAnyOfThreeMachinesThatHaveAReplicaAndTwoSpares) {
+  for (const std::string dead : {"s0r0", "s0r1", "s0r2"}) {
+    TestCluster cluster(1);
+    for (int i = 0; i < 6; ++i) cluster.AddNode(Cat("spare", i)).description.machine = Cat("s0r", i / 2);
+    Found(cluster);
+    EXPECT_THAT(Witnesses(cluster), SizeIs(5));
+    for (auto& [name, node] : cluster.nodes) node.running = node.description.machine != dead;
+    cluster.Run(5s);
+    EXPECT_THAT(cluster.Publish(TestCluster::Replace("two")), IsVersion(2)) << dead;
+  }
+}
+
+TEST(Witnesses, AreNoFewerOnOneMachine) {
+  TestCluster cluster(1);
+  for (int i = 0; i < 2; ++i) cluster.AddNode(Cat("spare", i));
+  for (auto& [name, node] : cluster.nodes) node.description.machine = "only";
+  Found(cluster);
+  EXPECT_THAT(Witnesses(cluster), SizeIs(5));
+}
+
 TEST(Witnesses, ASilentOneIsReplacedInTimeAndNeverJustDropped) {
   TestCluster cluster(1);
   Found(cluster);
