@@ -4,6 +4,6 @@
 
 **Cause.** A seal had one base for all its tables.
 
-**Fix.** A table is carried from any of the node's copies that has its digest. Tables that are only similar are still patched on one base.
+**Fix.** A table is carried from any of the node's copies that has its digest. Tables that are only similar were [a bug of their own](bug-drain-hangs-beside-pin-and-hold.md).
 
-**Test.** `NodeTest.ARepairFetchesNoTableThatAnyOfTheNodesCopiesHas`.
+**Test.** `TwoTableRepairTest.FetchesNoTableThatAnyOfTheNodesCopiesHas`.

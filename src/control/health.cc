@@ -74,6 +74,10 @@ std::string HeldUpBy(const Term& term, const VersionRecord& version, uint32_t sh
     if (const auto unreached_for = term.reach.UnreachedFor(name, term.fleet))
       return *unreached_for > patience;
     if (HasSickDisk(term, name)) return term.fleet.LiveReport(name)->disk_failing_for > patience;
+    const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
+    if (copy != nullptr && copy->error.code() == Code::kNoSpace &&
+        copy->short_of_space_for.value_or(Duration::max()) > patience)
+      return true;
     return !IsFitFor(term, Shown(term), name, shard);
   };
   std::string stuck;
@@ -126,7 +130,7 @@ std::vector<NodeStatus> DescribeNodes(const Term& term) {
       for (const std::string& name : version.holders[shard]) {
         NodeStatus& node = by_name[name];
         ++node.copies;
-        if (node.draining) node.held_up_by = HeldUpBy(term, version, shard);
+        if (node.draining && node.held_up_by.empty()) node.held_up_by = HeldUpBy(term, version, shard);
         if (term.fleet.Holds(name, version.manifest.identity, shard)) {
           node.version = version.manifest.number;
         } else if (!IsBeyondRepair(term, version, shard)) {
@@ -184,6 +188,19 @@ std::vector<RouterStatus> DescribeRouters(const Term& term) {
   return routers;
 }
 
+// A sick disk has a warning of its own.
+std::vector<std::string> HoldersWithoutRoom(const Term& term, const VersionRecord& version) {
+  std::set<std::string> names;
+  for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+    for (const std::string& name : version.holders[shard]) {
+      const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
+      if (copy != nullptr && copy->error.code() == Code::kNoSpace && !HasSickDisk(term, name))
+        names.insert(name);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
 void AddTroubles(const Term& term, std::vector<std::string>& warnings) {
   std::map<std::string, std::vector<std::string>> sufferers;
   for (const auto& [name, troubles] : FindTroubles(term)) {
@@ -191,6 +208,8 @@ void AddTroubles(const Term& term, std::vector<std::string>& warnings) {
   }
   for (const auto& [trouble, names] : sufferers) warnings.push_back(Cat(JoinNames(names), ": ", trouble));
   for (const VersionRecord& version : Shown(term).versions) {
+    if (const std::vector<std::string> names = HoldersWithoutRoom(term, version); !names.empty())
+      warnings.push_back(Cat(JoinNames(names), ": no room for a copy of version ", version.manifest.number));
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
       if (!IsOutOfReach(term, version, shard, /*patience=*/{})) continue;
       warnings.push_back(Cat("version ", version.manifest.number,

@@ -133,6 +133,26 @@ TEST(Seating, StatusNamesTheSpareWhoseFullDiskADrainWaitsFor) {
   EXPECT_EQ(StatusOf(cluster, "s0r0").held_up_by, "spare");
 }
 
+TEST(Seating, StatusNamesTheSpareThatKeepsFindingNoRoomForAnOldVersion) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  std::optional<Duration>& short_for =
+      cluster.AddNode("spare").short_of_memory_for[cluster.Saved().versions[0].manifest.identity];
+  cluster.Run(3s);
+  ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  short_for = 3s;
+  cluster.Run(3s);
+  EXPECT_THAT(cluster.GetStatus().warnings, Contains("spare: no room for a copy of version 1"));
+  EXPECT_EQ(StatusOf(cluster, "s0r0").held_up_by, "");
+  short_for.reset();
+  cluster.Run(3s);
+  EXPECT_EQ(StatusOf(cluster, "s0r0").held_up_by, "spare") << "an older release does not say for how long";
+  short_for = 1h;
+  cluster.Run(3s);
+  EXPECT_EQ(StatusOf(cluster, "s0r0").held_up_by, "spare");
+}
+
 TEST(Seating, AnOldCatalogDoesNotShowThatASilentNodeIsSafeToStop) {
   TestCluster cluster(1);
   cluster.AddNode("spare");

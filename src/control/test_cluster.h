@@ -40,8 +40,9 @@ struct FakeNode {
   std::vector<std::string> unheard_seeds;
   LeasedVersions leased;
   Duration disk_failing_for{};
-  std::set<Uid> lost;           // versions that it lacks, and cannot fetch
-  uint64_t checksum_error = 0;  // added to each digest that it reports
+  std::map<Uid, std::optional<Duration>> short_of_memory_for;  // by version
+  std::set<Uid> lost;                                          // versions that it lacks, and cannot fetch
+  uint64_t checksum_error = 0;                                 // added to each digest that it reports
 
   Catalog known;
   Catalog stored;
@@ -285,6 +286,13 @@ class TestCluster {
   static void ReportCopy(FakeNode& node, const Uid& identity, uint32_t shard, const Status& refusal,
                          Heartbeat& report) {
     if (node.lost.contains(identity)) return report.copies.push_back({identity, shard, CopyState::kLacking});
+    if (const auto found = node.short_of_memory_for.find(identity); found != node.short_of_memory_for.end()) {
+      return report.copies.push_back({.identity = identity,
+                                      .shard = shard,
+                                      .state = CopyState::kFailed,
+                                      .error = {Code::kNoSpace, "short of memory"},
+                                      .short_of_space_for = found->second});
+    }
     if (!node.stalled && refusal.ok()) node.copies.emplace(identity, shard);
     const CopyState unheld = refusal.ok() ? CopyState::kWorking : CopyState::kFailed;
     report.copies.push_back(

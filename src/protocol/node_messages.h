@@ -62,7 +62,10 @@ struct CopyReport {
   std::vector<Digest> tables;  // only for a held candidate; in the manifest's order
   // Beside those, if the node sealed it from a draft's rows: how many different IDs they wrote in each table.
   std::vector<uint64_t> written;
-  SHEAF_FIELDS(identity, shard, state, error, tables, written)
+  // From the first fetch that found no room to the latest. Zero while another is under way. Older releases
+  // do not say.
+  std::optional<Duration> short_of_space_for;
+  SHEAF_FIELDS(identity, shard, state, error, tables, written, short_of_space_for)
 };
 
 // One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it

@@ -33,6 +33,13 @@ uint64_t BytesOf(const Digest& digest, uint32_t row_bytes) {
   return digest.rows * (sizeof(uint64_t) + row_bytes);
 }
 
+// The version from which the table is best sent as a difference. Empty if there is none.
+Uid BaseFor(const CopyOffer& offer, const std::string& table) {
+  if (const auto nearer = offer.nearer_bases.find(table); nearer != offer.nearer_bases.end())
+    return nearer->second;
+  return Lists(offer.similar, table) ? offer.base : Uid();
+}
+
 }  // namespace
 
 CopyFetch::CopyFetch(NodeContext& context, ShardStore& store, FetchRequest request, Events events)
@@ -95,28 +102,6 @@ Status CopyFetch::Check(const CopyOffer& offer) const {
 }
 
 // Whole tables can be carried even from a version that the peer does not hold.
-Uid CopyFetch::ChooseBase(const CopyOffer& offer) const {
-  const auto saved_bytes = [&](const Uid& version) {
-    const CopyHandle base = store_.Find({version, key_.shard});
-    uint64_t bytes = 0;
-    for (const CopyTable& table : offer.tables) {
-      const CopyTable* held = FindTable(base, table.name);
-      if (held != nullptr && (*held == table || (version == offer.base && Lists(offer.similar, table.name))))
-        bytes += BytesOf(table.digest, table.row_bytes);
-    }
-    return bytes;
-  };
-  Uid best = offer.base;
-  uint64_t most_bytes = saved_bytes(best);
-  for (const Uid& version : request_.bases) {
-    if (const uint64_t bytes = saved_bytes(version); bytes > most_bytes) {
-      best = version;
-      most_bytes = bytes;
-    }
-  }
-  return best;
-}
-
 std::optional<CopyKey> CopyFetch::FindLender(const CopyTable& table) const {
   for (const Uid& version : request_.bases) {
     const CopyHandle copy = store_.Find({version, key_.shard});
@@ -131,10 +116,13 @@ bool CopyFetch::BuildsOn(const CopyKey& key) const {
   return transferring_ && (spec_.base == key || std::ranges::any_of(spec_.tables, is_lent));
 }
 
+ScanCopy& CopyFetch::ScanOn(const Uid& base) {
+  if (const auto scan = std::ranges::find(scans_, base, &ScanCopy::base); scan != scans_.end()) return *scan;
+  return scans_.emplace_back(ScanCopy{.key = key_, .base = base, .max_bytes = context_.options.scan_bytes});
+}
+
 std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
-  const Uid base_version = ChooseBase(offer);
-  const CopyHandle base = store_.Find({base_version, key_.shard});
-  scan_ = {.key = key_, .base = offer.base, .max_bytes = context_.options.scan_bytes};
+  const CopyHandle base = store_.Find({offer.base, key_.shard});
   spec_ = {
       .key = key_, .number = request_.manifest.number, .draft = draft_, .note = NoteFor(request_.manifest)};
 
@@ -143,18 +131,22 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
     const CopyTable* held = FindTable(base, table.name);
     TableAction action = TableAction::kReplace;
     const bool is_in_base = held != nullptr && *held == table;
-    const std::optional<CopyKey> lender = is_in_base ? std::nullopt : FindLender(table);
+    std::optional<CopyKey> lender = is_in_base ? std::nullopt : FindLender(table);
+    const CopyHandle similar = store_.Find({BaseFor(offer, table.name), key_.shard});
     if (is_in_base || lender) {
       action = TableAction::kCarry;
-    } else if (held != nullptr && base_version == offer.base && Lists(offer.similar, table.name)) {
+    } else if (FindTable(similar, table.name) != nullptr) {
       action = TableAction::kPatch;
-      scan_.patched.push_back(table.name);
+      if (base == nullptr || similar->key() != base->key()) lender = similar->key();
+      ScanCopy& scan = ScanOn(similar->key().version);
+      scan.tables.push_back(table.name);
+      scan.patched.push_back(table.name);
       changed.push_back({.name = table.name, .row_bytes = table.row_bytes, .patched = true});
     } else {
+      ScanOn(offer.base).tables.push_back(table.name);
       changed.push_back({table.name, table.row_bytes, table.digest.rows, table.digest.rows});
       whole_bytes_ += BytesOf(table.digest, table.row_bytes);
     }
-    if (action != TableAction::kCarry) scan_.tables.push_back(table.name);
     if (action != TableAction::kReplace && !lender) spec_.base = base->key();
     spec_.tables.push_back({.name = table.name,
                             .row_bytes = table.row_bytes,
@@ -171,7 +163,7 @@ void CopyFetch::BeginTransfer(const CopyOffer& offer) {
   began_at_ = context_.host.Now();
   std::vector<ExpectedTable> changed = PlanTransfer(offer);
   RemindPeers();
-  if (scan_.tables.empty()) {
+  if (scans_.empty()) {
     spec_.draft.reset();
     return Seal();
   }
@@ -192,7 +184,9 @@ void CopyFetch::RemindPeers() {
   if (finished_) return;
   if (cancelled_ && resting_) return Finish(Cancelled());
   KeepCopies keep{{key_}};
-  if (!scan_.patched.empty()) keep.keys.push_back({scan_.base, key_.shard});
+  for (const ScanCopy& scan : scans_) {
+    if (!scan.patched.empty()) keep.keys.push_back({scan.base, key_.shard});
+  }
   const std::optional<Uid> successor = events_.successor();
   const auto self = shared_from_this();
   for (const std::string& peer : request_.peers) {
@@ -231,7 +225,7 @@ void CopyFetch::RequestChunk() {
   if (finished_) return;
   if (cancelled_) return Finish(Cancelled());
   context_.host.CallMessage<ScanChunk>(
-      request_.peers[peer_], kScanCopy, scan_, kFirstChunkTimeout * (1 + failures_),
+      request_.peers[peer_], kScanCopy, scans_.back(), kFirstChunkTimeout * (1 + failures_),
       [self = shared_from_this(), asked_at = context_.host.Now()](Result<ScanChunk> chunk) {
         self->OnChunk(asked_at, std::move(chunk));
       });
@@ -246,13 +240,14 @@ void CopyFetch::OnChunk(Time asked_at, Result<ScanChunk> chunk) {
     return RequestChunk();
   }
   failures_ = 0;
-  scan_.cursor = chunk->next;
+  scans_.back().cursor = chunk->next;
+  if (chunk->done) scans_.pop_back();
   uint64_t bytes = 0;
   for (const RecordBatch& batch : chunk->batches) bytes += SizeOf(batch);
   ShardMetrics::Get().repair_bytes.Add(bytes);
   const Time next_at = asked_at + context_.options.BulkTime(bytes);
   fetched_bytes_ += bytes;
-  const bool last = chunk->done;
+  const bool last = scans_.empty();
 
   context_.host.Compute(
       Lane::kStore,

@@ -25,8 +25,8 @@ struct FetchRequest {
 //
 // The search asks every peer for a while. It takes the first offer from one that holds all the bases, or once
 // each has been tried, that of the one that holds most: what comes whole shares no memory with a base.
-// The transfer moves rows, not files, and only those that differ from a version that both sides hold; if the
-// peer fails, it goes on with the next.
+// The transfer moves rows, not files, and of each table only those that differ from a version that both sides
+// hold; if the peer fails, it goes on with the next.
 // The rows enter an ordinary draft, so nothing is served or counts as durable until the seal has matched
 // every table with its digest.
 //
@@ -63,9 +63,9 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   void Ask(size_t peer, uint32_t attempt);
   void OnAnswer(size_t peer, uint32_t attempt, const Result<CopyOffer>& offer);
   Status Check(const CopyOffer& offer) const;
-  Uid ChooseBase(const CopyOffer& offer) const;
   std::optional<CopyKey> FindLender(const CopyTable& table) const;
-  // Fills in scan_ and spec_, and returns the tables that will come whole.
+  ScanCopy& ScanOn(const Uid& base);
+  // Fills in scans_ and spec_, and returns the tables that will come whole.
   std::vector<ExpectedTable> PlanTransfer(const CopyOffer& offer);
   void BeginTransfer(const CopyOffer& offer);
   void RemindPeers();
@@ -97,8 +97,8 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   uint64_t whole_bytes_ = 0;  // of the tables that come whole
   uint64_t fetched_bytes_ = 0;
   Time began_at_;
-  Time kept_until_;  // by the last peer that promised to
-  ScanCopy scan_;
+  Time kept_until_;              // by the last peer that promised to
+  std::vector<ScanCopy> scans_;  // still to finish, one for each base; the last is under way
   SealSpec spec_;
 };
 

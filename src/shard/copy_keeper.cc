@@ -445,6 +445,10 @@ void CopyKeeper::OnFetched(const CopyKey& key, const Result<CopyHandle>& copy) {
     Hold(**copy);
   } else if (const Status& failure = copy.status(); failure.code() != Code::kCancelled) {
     if (IsReportable(failure)) effort.failure = failure;
+    if (failure.code() == Code::kNoSpace) {
+      if (!effort.first_short_of_space) effort.first_short_of_space = context_.host.Now();
+      effort.short_of_space_for = context_.host.Now() - *effort.first_short_of_space;
+    }
     if (effort.retry_pause < kLongestRetryPause)
       context_.host.Warn(Cat("cannot fetch ", Describe(key), ": ", failure));
     RetryLater(effort);
@@ -492,6 +496,7 @@ CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
     const bool busy = effort.sealing || (effort.fetch != nullptr && effort.fetch->transferring()) ||
                       (duty.draft != nullptr && intake_.IsGettingParts({duty.draft->id, duty.key.shard}));
     report.error = effort.failure;
+    report.short_of_space_for = busy ? Duration() : effort.short_of_space_for;
     const auto aside = unserved_.copies.find(duty.key);
     const bool may_be_on_disk = aside != unserved_.copies.end() ? !aside->second.rejected : unserved_.unread;
     if (!effort.failure.ok()) {

@@ -84,6 +84,8 @@ class CopyKeeper {
     bool twin_tried = false;  // since the last fetch
     std::shared_ptr<CopyFetch> fetch;
     Status failure;  // one that the controller should hear of
+    std::optional<Time> first_short_of_space;
+    Duration short_of_space_for{};
     Time retry_at;
     Duration retry_pause{};
   };

@@ -48,6 +48,11 @@ Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& req
   SHEAF_ASSIGN(const CopyHandle copy, Find(store, request.key));
   CopyOffer offer{.tables = copy->tables()};
   double most_saved_bytes = -1;
+  struct Nearest {
+    double share = 0;
+    std::vector<Uid> bases;
+  };
+  std::map<std::string, Nearest> nearest;
   for (const Uid& version : request.bases) {
     const Result<CopyHandle> base = Find(store, {version, request.key.shard});
     if (!base.ok()) {
@@ -61,12 +66,18 @@ Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& req
       const double share = copy->ShareIn(**base, position);
       if (share <= Copy::kLeastUsefulShare) continue;
       similar.push_back(table.name);
+      Nearest& best = nearest[table.name];
+      if (share > best.share) best = {.share = share};
+      if (share == best.share) best.bases.push_back(version);
       saved_bytes += share * static_cast<double>(MemoryForRows(table.digest.rows, table.row_bytes));
     }
     if (saved_bytes <= most_saved_bytes) continue;
     most_saved_bytes = saved_bytes;
     offer.base = version;
     offer.similar = std::move(similar);
+  }
+  for (const auto& [table, best] : nearest) {
+    if (std::ranges::count(best.bases, offer.base) == 0) offer.nearer_bases[table] = best.bases.front();
   }
   return offer;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -42,7 +43,8 @@ struct CopyOffer {
   Uid base;                          // of the bases that the peer holds too, the one with most rows in common
   std::vector<std::string> similar;  // tables that are cheaper to send as their differences from the base
   uint32_t lacked_bases = 0;         // how many of the bases the peer does not hold
-  SHEAF_FIELDS(tables, base, similar, lacked_bases)
+  std::map<std::string, Uid> nearer_bases;  // by table, where another base has more of its rows
+  SHEAF_FIELDS(tables, base, similar, lacked_bases, nearer_bases)
 };
 
 // Asks the peer to go on offering these for kKeepCopiesFor, even if they retire meanwhile. It does so from

@@ -60,6 +60,15 @@ Status CheckOutcome(const SealSpec& spec, const std::vector<CopyTable>& tables) 
   return {};
 }
 
+std::vector<CopyKey> BasesOf(const SealSpec& spec) {
+  std::set<CopyKey> bases;
+  if (spec.base) bases.insert(*spec.base);
+  for (const SealTable& table : spec.tables) {
+    if (table.lender) bases.insert(*table.lender);
+  }
+  return {bases.begin(), bases.end()};
+}
+
 // A patch of unknown size may touch every page.
 uint64_t IndexBytesToCopy(const HeldCopies& copies, std::span<const ExpectedTable> expected) {
   uint64_t bytes = 0;
@@ -436,7 +445,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
   Tidy();
   Draft* const records = draft != nullptr ? &draft->records : nullptr;
   Result<CopyHandle> copy = SealNew(spec, records, conflict);
-  if (copy.status().code() == Code::kCorrupt && spec.base && MendMemory({&*spec.base, 1})) {
+  if (copy.status().code() == Code::kCorrupt && MendMemory(BasesOf(spec))) {
     check_due_ = true;
     copy = SealNew(spec, records, conflict);
   }
@@ -690,7 +699,7 @@ Damage LocalStore::CheckMemory(std::span<const CopyKey> keys) {
   if (std::exchange(memory_suspect_, false)) {
     unreported_.findings.emplace_back("a compaction found damaged rows in memory");
     MendMemory(List());
-  } else if (!keys.empty()) {
+  } else {
     MendMemory(keys);
   }
   check_due_ = false;
@@ -701,6 +710,7 @@ Damage LocalStore::CheckMemory(std::span<const CopyKey> keys) {
 
 // Returns whether it had to reload a table.
 bool LocalStore::MendMemory(std::span<const CopyKey> keys) {
+  if (keys.empty()) return false;
   Scrubber::Findings findings;
   {
     HeldCopies chosen;

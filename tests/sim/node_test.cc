@@ -785,37 +785,59 @@ TEST_F(NodeTest, AVersionWithTheRowsOfOneThatTheNodeHoldsNeedsNoPeer) {
   EXPECT_EQ(Read(0, same), "101");
 }
 
-TEST_F(NodeTest, ARepairFetchesNoTableThatAnyOfTheNodesCopiesHas) {
-  // The first version shares one table with each of the others, which are fetched before it.
-  const std::vector<std::array<uint64_t, 2>> seeds = {{1, 2}, {1, 3}, {4, 2}};
-  store_test::Node source;
-  for (uint64_t number = 1; number <= seeds.size(); ++number) {
-    const auto fill = [&](size_t table) {
-      return store_test::Fill(TableAction::kReplace, seeds[number - 1][table], 100, 8);
-    };
-    ASSERT_OK(source.Publish(number, 0, {{"table", fill(0)}, {"table2", fill(1)}}));
-    control_.Open(ChangeKind::kReplace, CountingRows(100, 0));
-    control_.Seal();
-    control_.Publish();
-    VersionRecord& version = control_.catalog.versions.back();
-    const std::vector<Digest> digests = DigestsOf(source.store->Find(store_test::Key(number))->tables());
-    version.manifest.identity = store_test::Key(number).version;
-    version.manifest.tables.push_back(version.manifest.tables[0]);
-    version.manifest.tables[1].name = "table2";
-    version.tables = {{digests[0]}, {digests[1]}};
-    version.shard_checksums = {ShardChecksum(digests)};
+class TwoTableRepairTest : public NodeTest {
+ protected:
+  static store_test::Change Whole(uint64_t seed) {
+    return store_test::Fill(TableAction::kReplace, seed, 100, 8);
   }
-  StartNodes();
-  for (const auto& node : nodes_) node->Kill(/*power_cut=*/false);
-  nodes_[1]->disk().CopyFrom(source.env);
-  for (const size_t node : {0, 1}) nodes_[node]->Start();
-  TellAll();
-  simulator_.RunFor(kAmpleTime);
-  EXPECT_EQ(BytesFetched(), 4 * 100 * kRecordBytes);
-  nodes_[1]->Kill(/*power_cut=*/false);
-  Restart(0);
-  for (uint64_t number = 1; number <= seeds.size(); ++number)
-    EXPECT_TRUE(nodes_[0]->Serves(store_test::Key(number)));
+  static store_test::Change OneRow(uint64_t seed) {
+    return store_test::Fill(TableAction::kPatch, seed, 1, 8);
+  }
+
+  // An empty node fetches all of the source's versions, newest first, and serves them after a restart.
+  void ExpectRepairToFetch(uint64_t records) {
+    for (const auto& [number, model] : source_.models) {
+      control_.Open(ChangeKind::kReplace, CountingRows(100, 0));
+      control_.Seal();
+      control_.Publish();
+      VersionRecord& version = control_.catalog.versions.back();
+      const std::vector<Digest> digests = DigestsOf(source_.store->Find(store_test::Key(number))->tables());
+      version.manifest.identity = store_test::Key(number).version;
+      version.manifest.tables.push_back(version.manifest.tables[0]);
+      version.manifest.tables[1].name = "table2";
+      version.tables = {{digests[0]}, {digests[1]}};
+      version.shard_checksums = {ShardChecksum(digests)};
+    }
+    StartNodes();
+    for (const auto& node : nodes_) node->Kill(/*power_cut=*/false);
+    nodes_[1]->disk().CopyFrom(source_.env);
+    for (const size_t node : {0, 1}) nodes_[node]->Start();
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    EXPECT_EQ(BytesFetched(), records * kRecordBytes);
+    nodes_[1]->Kill(/*power_cut=*/false);
+    Restart(0);
+    for (const auto& [number, model] : source_.models)
+      EXPECT_TRUE(nodes_[0]->Serves(store_test::Key(number)));
+  }
+
+  store_test::Node source_;
+};
+
+TEST_F(TwoTableRepairTest, FetchesNoTableThatAnyOfTheNodesCopiesHas) {
+  // The first version shares one table with each of the others.
+  ASSERT_OK(source_.Publish(1, 0, {{"table", Whole(1)}, {"table2", Whole(2)}}));
+  ASSERT_OK(source_.Publish(2, 0, {{"table", Whole(1)}, {"table2", Whole(3)}}));
+  ASSERT_OK(source_.Publish(3, 0, {{"table", Whole(4)}, {"table2", Whole(2)}}));
+  ExpectRepairToFetch(400);
+}
+
+TEST_F(TwoTableRepairTest, PatchesEachTableOnTheCopyThatIsNearestToIt) {
+  // The first version shares all but a row of one table with each of the others.
+  ASSERT_OK(source_.Publish(1, 0, {{"table", Whole(1)}, {"table2", Whole(2)}}));
+  ASSERT_OK(source_.Publish(2, 1, {{"table", OneRow(5)}, {"table2", Whole(3)}}));
+  ASSERT_OK(source_.Publish(3, 1, {{"table", Whole(4)}, {"table2", OneRow(6)}}));
+  ExpectRepairToFetch(402);
 }
 
 }  // namespace
