@@ -95,11 +95,8 @@ int64_t UnixSecondsOf(const ASN1_TIME* moment) {
   return timegm(&parts);
 }
 
-// Whether `other` is the same authority, has begun, and ends later.
-bool Outlasts(const X509* other, const X509* authority, int64_t now_unix_s) {
-  return X509_subject_name_cmp(other, authority) == 0 && KeyDigest(other) == KeyDigest(authority) &&
-         UnixSecondsOf(X509_get0_notBefore(other)) <= now_unix_s &&
-         ASN1_TIME_compare(X509_get0_notAfter(other), X509_get0_notAfter(authority)) > 0;
+bool EndsLater(X509* one, X509* other) {
+  return ASN1_TIME_compare(X509_get0_notAfter(one), X509_get0_notAfter(other)) > 0;
 }
 
 // A name proves nothing, since a root's successor may keep it.
@@ -117,41 +114,30 @@ bool HaveOneIssuer(X509* one, X509* other, const Certificates& own, const Certif
   return found;
 }
 
-constexpr auto kAnyRenewal = [](X509* /*renewal*/) { return true; };
-
-// Replaces `issuer`, which the caller owns, by its latest renewal in `others`. A later one need not fit: a
-// holder may name its issuer's serial number.
-template <class Predicate>
-void TakeRenewal(X509*& issuer, X509* holder, const Certificates& others, Predicate is_wanted) {
+// Exchanges `issuer`, which the caller owns, for its best renewal in `others` that has begun. Not each need
+// fit: a holder may name its issuer's serial number.
+template <class IsBetter>
+X509* Renewed(X509* issuer, X509* holder, const Certificates& others, IsBetter is_better) {
+  X509* best = issuer;
   for (int i = 0; i < sk_X509_num(others.get()); ++i) {
     X509* other = sk_X509_value(others.get(), i);
-    if (Outlasts(other, issuer, time(nullptr)) && Signed(other, holder) && X509_check_ca(other) != 0 &&
-        is_wanted(other) && X509_up_ref(other) == 1)
-      X509_free(std::exchange(issuer, other));
+    if (X509_subject_name_cmp(other, issuer) == 0 && KeyDigest(other) == KeyDigest(issuer) &&
+        UnixSecondsOf(X509_get0_notBefore(other)) <= time(nullptr) && is_better(other, best) &&
+        Signed(other, holder) && X509_check_ca(other) != 0)
+      best = other;
   }
+  if (best == issuer || X509_up_ref(best) != 1) return issuer;
+  X509_free(issuer);
+  return best;
 }
 
 // OpenSSL takes the first certificate of an authority that fits, and the holder's grant would end with that
 // one.
 int FindLatestIssuer(X509** issuer, X509_STORE_CTX* check, X509* holder) {
   if (const int found = X509_STORE_CTX_get1_issuer(issuer, check, holder); found != 1) return found;
-  TakeRenewal(*issuer, holder, Certificates(X509_STORE_CTX_get1_certs(check, X509_get_issuer_name(holder))),
-              kAnyRenewal);
+  *issuer = Renewed(*issuer, holder,
+                    Certificates(X509_STORE_CTX_get1_certs(check, X509_get_issuer_name(holder))), EndsLater);
   return 1;
-}
-
-// A caller that holds only the root relies on the chain that it is shown. So the chain stays under that root
-// for as long as it is of any use.
-void RenewBundle(const Certificates& chain, const Certificates& authorities, int64_t now_unix_s) {
-  for (int i = 1; i < sk_X509_num(chain.get()); ++i) {
-    X509* issuer = sk_X509_value(chain.get(), i);
-    X509* holder = sk_X509_value(chain.get(), i - 1);
-    TakeRenewal(issuer, holder, authorities,
-                [&](X509* renewal) { return HaveOneIssuer(renewal, issuer, chain, authorities); });
-    if (UnixSecondsOf(X509_get0_notAfter(issuer)) - kReplaceAheadSeconds <= now_unix_s)
-      TakeRenewal(issuer, holder, authorities, kAnyRenewal);
-    sk_X509_set(chain.get(), i, issuer);
-  }
 }
 
 // When the last way from `holder` up to a root ends, as far as these files show one.
@@ -167,6 +153,37 @@ int64_t ChainEnd(X509* holder, const Certificates& own, const Certificates& auth
     }
   }
   return std::min(end_unix_s, above.value_or(end_unix_s));
+}
+
+// A caller that holds only the root relies on the chain that it is shown. So the chain stays under that root
+// for as long as it is of any use.
+void RenewBundle(const Certificates& chain, const Certificates& authorities, int64_t now_unix_s) {
+  const auto outlives_its_end = [&](X509* renewal, X509* shown) {
+    const int64_t end_unix_s = ChainEnd(shown, chain, authorities);
+    return end_unix_s - kReplaceAheadSeconds <= now_unix_s &&
+           ChainEnd(renewal, chain, authorities) > end_unix_s;
+  };
+  const auto is_later_from_its_issuer = [&](X509* renewal, X509* shown) {
+    return EndsLater(renewal, shown) && HaveOneIssuer(renewal, shown, chain, authorities);
+  };
+  for (int i = 1; i < sk_X509_num(chain.get()); ++i) {
+    const auto renew = [&](const auto& rule) {
+      sk_X509_set(
+          chain.get(), i,
+          Renewed(sk_X509_value(chain.get(), i), sk_X509_value(chain.get(), i - 1), authorities, rule));
+    };
+    renew(is_later_from_its_issuer);
+    renew(outlives_its_end);
+  }
+}
+
+// For a caller that knows no renewal of what is in `chain`.
+int64_t ShownEnd(const Certificates& chain, const Certificates& authorities) {
+  const auto at = [&](int i) { return sk_X509_value(chain.get(), i); };
+  int64_t end_unix_s = INT64_MAX;
+  for (int i = 1; i < sk_X509_num(chain.get()) && Signed(at(i), at(i - 1)); ++i)
+    end_unix_s = std::min(end_unix_s, ChainEnd(at(i), chain, authorities));
+  return end_unix_s;
 }
 
 int VerifyInHandshake(X509_STORE_CTX* check, void* ends) try {
@@ -292,7 +309,7 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
   RenewBundle(own, authorities, now_unix_s);
   SHEAF_TRY(UseOwn(context, own, files, texts));
   const int64_t chain_end_unix_s = ChainEnd(sk_X509_value(own.get(), 0), own, authorities);
-  if (const int64_t shown_end_unix_s = ChainEnd(sk_X509_value(own.get(), 0), own, {});
+  if (const int64_t shown_end_unix_s = ShownEnd(own, authorities);
       role == Role::kRouter && shown_end_unix_s < chain_end_unix_s) {
     keys.shown_end_unix_s = shown_end_unix_s;
     if (shown_end_unix_s - kReplaceAheadSeconds > now_unix_s)

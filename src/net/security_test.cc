@@ -453,12 +453,15 @@ class ShownChainTest : public SecondRootTest {
   Security Router(const Names& trusted) {
     return *Security::LoadForServer(Of({"router", "brief ours"}, trusted), Role::kRouter, "r");
   }
-  static bool ShowsTheRenewal(const Security& router) {
+  static X509* Shown(const Security& router) {
     STACK_OF(X509)* shown = nullptr;
     SSL_CTX_get0_chain_certs(router.keys()->context.get(), &shown);
     EXPECT_EQ(sk_X509_num(shown), 1);
+    return sk_X509_value(shown, 0);
+  }
+  static bool ShowsTheRenewal(const Security& router) {
     time_t later = time(nullptr) + 7200;
-    return X509_cmp_time(X509_get0_notAfter(sk_X509_value(shown, 0)), &later) > 0;
+    return X509_cmp_time(X509_get0_notAfter(Shown(router)), &later) > 0;
   }
   static bool Warns() {
     return FindMetric(RenderMetrics(), "sheaf_certificate_expiry_timestamp_seconds") < time(nullptr) + 7200;
@@ -489,6 +492,19 @@ TEST_F(ShownChainTest, IsNotMovedToAnotherRootOfTheSameName) {
   Renew("ours", "under its namesake", -kDay, kDay);
   EXPECT_FALSE(ShowsTheRenewal(Router({"brief ours", "first root", "under its namesake", "root"})));
   EXPECT_FALSE(ShowsTheRenewal(Router({"brief ours", "under its namesake"})));
+}
+
+TEST_F(ShownChainTest, EndsWithItsRoot) {
+  Renew("ours", "brief ours", -kDay, 2 * kDay);
+  Renew("root", "brief root", -kDay, 3600);
+  const auto shown_issuer = [&](const std::string& root) {
+    const Security router = Router({"brief ours", root, "under next", "next"});
+    return X509_issuer_name_hash(Shown(router));
+  };
+  const auto before_the_end = shown_issuer("brief root");
+  EXPECT_TRUE(Warns());
+  EXPECT_NE(shown_issuer("past root"), before_the_end);
+  EXPECT_FALSE(Warns());
 }
 
 TEST_F(ShownChainTest, HasAnyRenewalOnceItEnds) {
