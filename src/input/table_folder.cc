@@ -127,6 +127,7 @@ class PartFinder {
                    SkipFlag(file.filename().string()));
     }
     SHEAF_ASSIGN(ArrayFile array, DescribeNpy(file));
+    if (enclosing && name.number && name.number->count > 1) series_[name.stem].insert(*name.number);
     return Add(*role, std::move(array), NumberOf(name, enclosing));
   }
 

@@ -37,6 +37,29 @@ Status CheckIsNoPart(const fs::path& folder, const std::set<std::string>& skip, 
                ". If it is whole, give ", SkipFlag(NameToSkipPart(folder)));
 }
 
+// PATH may be one part by its own name, by its folder's, or by its fellows.
+Status CheckIsWhole(const fs::path& path, const FileWatch& read, const std::set<std::string>& skip) {
+  constexpr std::string_view kAdvice = "publish the folder of all the parts";
+  SHEAF_TRY(CheckIsNoPart(path, skip, kAdvice));
+  if (std::ranges::count(read.files(), path) == 0) return {};
+  const fs::path folder = NormalPath(path).parent_path();
+  SHEAF_TRY(CheckIsNoPart(folder, skip, kAdvice));
+  const PartName name = ParsePartName(path.stem().string());
+  if (!name.number || !RoleNamed(name.stem) || !CouldNumberPart(path.stem().string()) ||
+      NamesRecord(skip, NameToSkipPart(path)))
+    return {};
+  SHEAF_ASSIGN(const Listing beside, ListAsItIs(folder));
+  for (const fs::path& file : beside.files) {
+    const PartName other = ParsePartName(file.stem().string());
+    if (file.extension() == path.extension() && other.stem == name.stem && other.number &&
+        other.number != name.number) {
+      return Error(Code::kInvalidArgument, path, " is only one part, beside ", file.filename(), "; ", kAdvice,
+                   ". If it is whole, give ", SkipFlag(NameToSkipPart(path)));
+    }
+  }
+  return {};
+}
+
 // Files such as "rank1" and "model-shard-2" say that they are parts, even with no total. But a lone
 // "item_rank64" may be anything.
 Status CheckNoRankIsLost(const fs::path& path, const FileWatch& read, const std::set<std::string>& skip) {
@@ -460,7 +483,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   Bystanders bystanders(options.skip);
   SHEAF_ASSIGN(const PartsByTable found, ReadHeaders(path, options, bystanders, input));
   if (extent == Extent::kWhole) {
-    SHEAF_TRY(CheckIsNoPart(path, options.skip, "publish the folder of all the parts"));
+    SHEAF_TRY(CheckIsWhole(path, input.watch, options.skip));
     SHEAF_TRY(CheckNoRankIsLost(path, input.watch, options.skip));
   }
   SHEAF_ASSIGN(const RecordedSums sums,

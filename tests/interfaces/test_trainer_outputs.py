@@ -397,6 +397,15 @@ REFUSED = {
         {f"part-{n}-of-2/vectors.npy": VECTORS for n in range(2)}, says="name it with --table"
     ),
     "one part's folder": Output({"part-0-of-2/vectors.npy": VECTORS}, CHOOSE, "only one part", "part-0-of-2"),
+    "a file in one part's folder": Output(
+        {"part-1-of-2/vectors.npy": VECTORS}, CHOOSE, "only one part", "part-1-of-2/vectors.npy"
+    ),
+    "one of two files with no total": Output(
+        {"vectors-0.npy": VECTORS, "vectors-1.npy": VECTORS}, CHOOSE, "only one part", "vectors-1.npy"
+    ),
+    "a total inside the folder of the only rank that is left": Output(
+        {"TABLE/rank0/vectors-0-of-2.npy": VECTORS, "_SUCCESS": b""}, says="lacks part 1"
+    ),
     "a lost first rank in PATH": Output({"rank1.npz": KEYED_TENSORS, "_SUCCESS": b""}, says="lacks part 0"),
     "a lost middle rank in PATH": Output(
         {"m-rank0.npz": KEYED_TENSORS, "m-rank2.npz": {"other": VECTORS}}, says="lacks part 1"
