@@ -149,6 +149,8 @@ class HedgedCaller {
   bool SeesOverload(Time now) const { return throttle_.SeesOverload(now); }
   // Whether the peer is connected and not broken. If it is broken, this also keeps it under watch.
   bool IsUsable(PeerId peer, Time now);
+  // Whether it is connected and not silent, whatever it says of itself.
+  bool Answers(PeerId peer, Time now) { return StandingOf(peer, now) <= Standing::kSaysBroken; }
   // Whether it is usable, or is taken for broken only by a word that is no longer fresh.
   bool MayBeUsable(PeerId peer, Time now);
   // Probes all the peers that have given such a word, so that they need not be asked one by one.

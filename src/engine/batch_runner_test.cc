@@ -835,6 +835,23 @@ TEST_F(CutOffNodeTest, KnownGapItsLastWordStaysInTheMetricsHoweverOld) {
               UnorderedElementsAre(PeerState::kServing, PeerState::kUnhealthy));
 }
 
+TEST_F(BatchRunnerTest, ACachedLookupFindsTheLoneSurvivorWhicheverThatIs) {
+  Begin(LookupPath::kAuto);
+  CacheIdZero();
+  for (PeerId survivor = 0; survivor <= kRouter; ++survivor) {
+    for (PeerId peer = 0; peer <= kRouter; ++peer) Disconnect(peer);
+    Connect(survivor);
+    // The first reply tells the caller that the survivor is cut off.
+    for (int lookup = 0; lookup < 2; ++lookup) {
+      const Asked& asked = Ask("wide", 1, {.deadline = 12ms});
+      Go();
+      AnswerAllInDoubt();
+      Wait(12ms);
+      EXPECT_EQ(asked.code(), Code::kOk) << survivor;
+    }
+  }
+}
+
 TEST_F(BatchRunnerTest, ACachedLookupAsksOneRouterAfterAnotherWhileTheyDoubt) {
   Begin(LookupPath::kRouters);
   view_.routers = {{"router", "router"}, {"second", "second"}, {"third", "third"}};
