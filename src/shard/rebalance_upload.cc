@@ -88,7 +88,8 @@ RebalanceUpload::RebalanceUpload(NodeContext& context, const CatalogKeeper& cata
   }
 }
 
-void RebalanceUpload::Start(std::function<void(const Status&)> on_failure) {
+void RebalanceUpload::Start(uint32_t fewest_holders, std::function<void(const Status&)> on_failure) {
+  fewest_holders_ = fewest_holders;
   on_failure_ = std::move(on_failure);
   Scan();
   PingSlowTargets();
@@ -158,9 +159,11 @@ void RebalanceUpload::GiveUp(Target& target, const Status& failure) {
   const uint32_t shard = target.queue.front().shard;
   target.queue.clear();
   target.failure = failure.Within(target.node);
-  if (std::ranges::none_of(targets_[shard], [](const Target& other) { return other.failure.ok(); })) {
-    return Fail(target.failure.Within(Cat("no holder of shard ", shard, " takes rows")));
-  }
+  const auto left =
+      std::ranges::count_if(targets_[shard], [](const Target& other) { return other.failure.ok(); });
+  if (left == 0) return Fail(target.failure.Within(Cat("no holder of shard ", shard, " takes rows")));
+  if (left < fewest_holders_)
+    return Fail(target.failure.Within(Cat("too few holders of shard ", shard, " take rows")));
   OnTargetIdle();
 }
 

@@ -24,8 +24,8 @@ class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
                   const DraftRecord& draft, Uid upload, CopyHandle source);
 
   // Runs until it is cancelled, telling the controller again and again once it has sent everything. If some
-  // shard loses all its holders, it stops and calls `on_failure`.
-  void Start(std::function<void(const Status&)> on_failure);
+  // shard's holders fall below `fewest_holders`, it stops and calls `on_failure`.
+  void Start(uint32_t fewest_holders, std::function<void(const Status&)> on_failure);
   void Cancel() { stopped_ = true; }
 
  private:
@@ -66,6 +66,7 @@ class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
   const CatalogKeeper& catalogs_;
   const ControllerLink& link_;
   std::function<void(const Status&)> on_failure_;
+  uint32_t fewest_holders_ = 1;
 
   FinishPart finish_;
   std::shared_ptr<Splitter> splitter_;        // used on the memory lane only

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRestartPause = 1s;
 constexpr uint32_t kFailuresBeforeReport = 3;
+// For the leader to name another sender. It ends a rebalance that has had none for 10 s.
+constexpr Duration kHandOverPause = 4s;
 
 }  // namespace
 
@@ -36,8 +38,7 @@ void Rebalancer::Reconcile() {
 std::vector<DraftReport> Rebalancer::Failures() const {
   std::vector<DraftReport> reports;
   for (const auto& [key, attempt] : attempts_) {
-    if (attempt.failures >= kFailuresBeforeReport)
-      reports.push_back({key.first, key.second, attempt.last_failure});
+    if (attempt.is_reported) reports.push_back({key.first, key.second, attempt.last_failure});
   }
   return reports;
 }
@@ -51,17 +52,21 @@ void Rebalancer::Begin(const DraftRecord& draft, uint32_t part) {
   const auto upload =
       std::make_shared<RebalanceUpload>(context_, catalogs_, link_, draft, attempt.upload, std::move(source));
   uploads_[key] = upload;
-  upload->Start([this, key, copy = CopyKey{draft.source, part}](const Status& failure) {
+  if (attempt.failures == kFailuresBeforeReport) attempt.is_reported = false;
+  const bool needs_two = attempt.failures < kFailuresBeforeReport && catalogs_.known().replica_count > 1;
+  upload->Start(needs_two ? 2 : 1, [this, key, copy = CopyKey{draft.source, part}](const Status& failure) {
     if (failure.code() == Code::kCorrupt) std::ignore = reads_.NoteDamaged(copy);
     context_.host.Warn(Cat("starting part ", key.second, " of the rebalance again: ", failure));
     uploads_.at(key).reset();
     Attempt& failed = attempts_.at(key);
     ++failed.failures;
     failed.last_failure = failure;
-    context_.host.After(kRestartPause, [this, key] {
-      uploads_.erase(key);
-      Reconcile();
-    });
+    failed.is_reported = failed.failures >= kFailuresBeforeReport;
+    context_.host.After(failed.failures == kFailuresBeforeReport ? kHandOverPause : kRestartPause,
+                        [this, key] {
+                          uploads_.erase(key);
+                          Reconcile();
+                        });
   });
 }
 

@@ -21,7 +21,9 @@ class Rebalancer {
   // Starts and cancels uploads to match the known catalog. One that fails starts again after a pause.
   void Reconcile();
 
-  // For the heartbeat, so that the leader can give those parts to other holders.
+  // For the heartbeat, so that the leader can give those parts to other holders. Reaching only one holder of
+  // a shard is a failure too. But if the leader leaves the part here, one is enough: the others may fetch
+  // from it.
   std::vector<DraftReport> Failures() const;
 
  private:
@@ -34,6 +36,7 @@ class Rebalancer {
     std::weak_ptr<const Copy> source;
     uint32_t failures = 0;
     Status last_failure;
+    bool is_reported = false;
   };
 
   bool IsDue(const PartKey& key) const;

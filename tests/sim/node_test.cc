@@ -1,5 +1,6 @@
 // Scripted situations for the node agent.
 #include "model/read_messages.h"
+#include "protocol/draft_messages.h"
 #include "protocol/leader_notice.h"
 #include "shard/store_values.h"
 #include "sim/test_nodes.h"
@@ -588,6 +589,42 @@ TEST_F(NodeTest, ARebalanceThatKeepsFailingStoresItsRowsOnce) {
   network_.MendAll();
   simulator_.RunFor(kAmpleTime);
   EXPECT_EQ((nodes_[1]->disk().TotalBytes() - before) / (1000 * kRecordBytes), 1U);
+}
+
+class SenderTest : public NodeTest {
+ protected:
+  // What the sender "a" tells a leader that never replaces it, without repeats.
+  std::vector<std::string> RebalanceCutFrom(const std::vector<std::string>& peers) {
+    StartNodes();
+    const Uid source = Publish(ChangeKind::kReplace, CountingRows(1000, 100));
+    network_.Listen("nobody", life_, [this](uint16_t type, const Bytes& request, const ReplyTask& reply) {
+      if (type == kFinishPart) heard_.emplace_back("finished");
+      if (type == kHeartbeat && !Decode<Heartbeat>(request)->failed_sends.empty())
+        heard_.emplace_back("failed");
+      reply(Encode(HeartbeatReply{.session = 1}));
+    });
+    simulator_.RunFor(kAmpleTime);
+    control_.Open(ChangeKind::kReplace, CountingRows(1000, 100));
+    DraftRecord& draft = control_.catalog.drafts.front();
+    draft.kind = DraftKind::kRebalance;
+    draft.source = source;
+    draft.senders = {"a"};
+    for (const std::string& peer : peers) network_.Cut("a", peer);
+    TellAll();
+    simulator_.RunFor(3 * kAmpleTime);
+    heard_.erase(std::ranges::unique(heard_).begin(), heard_.end());
+    return heard_;
+  }
+
+  std::vector<std::string> heard_;
+};
+
+TEST_F(SenderTest, OneThatReachesOnlyItselfAsksToBeReplacedAndGoesOnIfItIsNot) {
+  EXPECT_THAT(RebalanceCutFrom({"b", "c"}), testing::ElementsAre("failed", "finished"));
+}
+
+TEST_F(SenderTest, OneSilentHolderIsNoFailure) {
+  EXPECT_THAT(RebalanceCutFrom({"c"}), testing::ElementsAre("finished"));
 }
 
 TEST_F(NodeTest, TheScrubMendsRottenFilesWithNoPeer) {
