@@ -141,7 +141,8 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
       ScanCopy& scan = ScanOn(similar->key().version);
       scan.tables.push_back(table.name);
       scan.patched.push_back(table.name);
-      changed.push_back({.name = table.name, .row_bytes = table.row_bytes, .patched = true});
+      changed.push_back(
+          {.name = table.name, .row_bytes = table.row_bytes, .patched = true, .base = similar->key()});
     } else {
       ScanOn(offer.base).tables.push_back(table.name);
       changed.push_back({table.name, table.row_bytes, table.digest.rows, table.digest.rows});

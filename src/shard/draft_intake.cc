@@ -20,7 +20,21 @@ struct Expectation {
   std::vector<ExpectedTable> tables;
 };
 
-Expectation Expect(const DraftRecord& draft, uint32_t shard) {
+// The model's current copy or, on a node that is behind, the latest that it has. Empty if it has none.
+CopyKey LikelyBase(const Catalog& catalog, const ShardStore& store, const std::string& model,
+                   uint32_t shard) {
+  CopyKey base;
+  const VersionRecord* current = catalog.Current(model);
+  for (const VersionRecord& version : catalog.versions) {
+    const CopyKey key{version.manifest.identity, shard};
+    if (version.manifest.model != model || store.Find(key) == nullptr) continue;
+    base = key;
+    if (&version == current) break;
+  }
+  return base;
+}
+
+Expectation Expect(const DraftRecord& draft, uint32_t shard, const CopyKey& base) {
   Expectation expectation;
   for (const DraftTable& table : draft.tables) {
     const Placement placement(draft.plan, table.entry);
@@ -36,7 +50,8 @@ Expectation Expect(const DraftRecord& draft, uint32_t shard) {
                                   .row_bytes = row_bytes,
                                   .fewest_rows = rows - std::min(rows, 2 * spare),
                                   .most_rows = rows + spare,
-                                  .patched = patched});
+                                  .patched = patched,
+                                  .base = base});
   }
   return expectation;
 }
@@ -76,9 +91,10 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   const DraftKey key{draft.id, shard};
   const auto inlet = std::make_shared<DraftInlet>(store_, draft);
   drafts_[key] = {.inlet = inlet};
+  const CopyKey base = LikelyBase(catalogs_.known(), store_, draft.model, shard);
   context_.host.Compute(
       Lane::kStore,
-      [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard)] {
+      [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard, base)] {
         inlets.Open(key, inlet);
         return inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables);
       },

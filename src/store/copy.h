@@ -113,10 +113,10 @@ class Copy {
 
   // For the store: the tables' contents, in the order of tables().
   const std::vector<std::shared_ptr<const Snapshot>>& snapshots() const { return snapshots_; }
-
- private:
+  // Null if the copy has no such table.
   const Snapshot* FindSnapshot(std::string_view name, uint32_t row_bytes) const;
 
+ private:
   CopyKey key_;
   std::vector<CopyTable> tables_;
   std::vector<std::shared_ptr<const Snapshot>> snapshots_;

@@ -114,7 +114,7 @@ class History {
   // Two writers share the records, perhaps with some overlap. A third, which died, sent other rows. The
   // tables' sizes are announced with room for both.
   Status Send(const DraftKey& draft, const Changes& changes, SealSpec& spec) {
-    std::vector<ExpectedTable> expected = Announce(changes);
+    std::vector<ExpectedTable> expected = Announce(changes, spec.base.value_or(CopyKey()));
     for (ExpectedTable& table : expected) table.most_rows += random_.Below(3 * kIdRange);
     SHEAF_TRY(node_.store->BeginDraft(draft, 0, expected));
     const uint64_t classes = Chance(50) ? 3 : 2;

@@ -23,6 +23,7 @@ struct ExpectedTable {
   uint64_t fewest_rows = 0;
   uint64_t most_rows = 0;
   bool patched = false;  // Otherwise it is replaced.
+  CopyKey base{};        // If patched: the copy whose index the reservation is sized from.
 };
 
 enum class TableAction : uint8_t {

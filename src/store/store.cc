@@ -73,10 +73,10 @@ std::vector<CopyKey> BasesOf(const SealSpec& spec) {
 uint64_t IndexBytesToCopy(const HeldCopies& copies, std::span<const ExpectedTable> expected) {
   uint64_t bytes = 0;
   for (const ExpectedTable& table : expected) {
-    if (!table.patched) continue;
-    const std::vector<Snapshot::Handle> bases = SnapshotsNamed(copies, table.name);
-    if (!bases.empty())
-      bytes += bases.front()->IndexBytesToCopy(table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable);
+    const auto held = copies.find(table.base);
+    if (!table.patched || held == copies.end()) continue;
+    if (const Snapshot* base = held->second.copy->FindSnapshot(table.name, table.row_bytes))
+      bytes += base->IndexBytesToCopy(table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable);
   }
   return bytes;
 }

@@ -279,10 +279,24 @@ TEST(Store, ADeltasReservationCoversItsCopiesOfPages) {
   Node node;
   ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 20'000, 8)}}));
   const Changes delta = {{"t", Fill(kPatch, 2, 200, 8)}};
-  ASSERT_OK(node.store->BeginDraft(Key(2), MemoryForRows(200, 8), Announce(delta)));
+  ASSERT_OK(node.store->BeginDraft(Key(2), MemoryForRows(200, 8), Announce(delta, Key(1))));
   const StoreUsage before = node.store->usage();
   ASSERT_OK(node.Publish(2, 1, delta));
   EXPECT_LE(node.store->usage().memory_bytes, before.memory_bytes + before.reserved_bytes);
+}
+
+TEST(Store, ADeltasReservationIgnoresANewerTableOfTheSameName) {
+  for (const auto& [own_rows, other_rows] : {std::pair(100, 20'000), std::pair(20'000, 100)}) {
+    Node node;
+    const auto expected = Announce({{"t", Fill(kPatch, 3, 100, 8)}}, Key(1));
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, own_rows, 8)}}));
+    ASSERT_OK(node.store->BeginDraft(Key(3), 0, expected));
+    const uint64_t alone = node.store->usage().reserved_bytes;
+    node.store->CloseDraft(Key(3));
+    ASSERT_OK(node.Publish(2, 0, {{"t", Fill(kReplace, 2, other_rows, 8)}}));
+    ASSERT_OK(node.store->BeginDraft(Key(4), 0, expected));
+    EXPECT_EQ(node.store->usage().reserved_bytes, alone);
+  }
 }
 
 TEST(Store, ATableThatLosesMostOfItsRowsGivesTheirMemoryBack) {

@@ -92,11 +92,11 @@ inline std::vector<SealTable> SealTables(const Model& outcome, const Changes& ch
 }
 
 // The tables, with their exact sizes.
-inline std::vector<ExpectedTable> Announce(const Changes& changes) {
+inline std::vector<ExpectedTable> Announce(const Changes& changes, const CopyKey& base) {
   std::vector<ExpectedTable> expected;
   for (const auto& [name, change] : changes) {
     const size_t rows = change.upserts.size();
-    expected.push_back({name, change.row_bytes, rows, rows, change.action == TableAction::kPatch});
+    expected.push_back({name, change.row_bytes, rows, rows, change.action == TableAction::kPatch, base});
   }
   return expected;
 }
@@ -167,7 +167,7 @@ class Node {
                         Key(number),
                         SealTables(outcome, changes),
                         {Tally("writer", batches)}};
-    Status status = store->BeginDraft(Key(number), 0, Announce(changes));
+    Status status = store->BeginDraft(Key(number), 0, Announce(changes, Key(base)));
     if (status.ok()) status = store->Append(Key(number), "writer", 0, batches);
     if (status.ok()) status = store->Seal(spec).status();
     store->CloseDraft(Key(number));

@@ -18,3 +18,15 @@ def test_one_models_held_versions_leave_room_for_anothers_rebuild(unstarted: Clu
     rebuild = unstarted.ask("publish", unstarted.folder({"t": new_rows(range(2000), 4096)}))
     assert rebuild.code in ("ok", "no_space")
     must_hold(rebuild.code == "ok", rebuild.err)
+
+
+def test_a_diff_needs_no_room_for_another_models_table_of_the_same_name(unstarted: Cluster) -> None:
+    unstarted.up("--shards", 1, "--routers", 0)
+    small, changed = (unstarted.folder({"t": new_rows(range(100), 4)}) for _ in range(2))
+    large = unstarted.folder({"t": new_rows(range(1_000_000), 4)})
+    assert unstarted.ask("publish", "--model", "small", small).code == "ok"
+    assert unstarted.ask("publish", "--model", "large", large).code == "ok"
+    used = max(node["memory_bytes"] for node in unstarted.status()["nodes"])
+    unstarted.configure({"shard": f"memory_limit_bytes = {used + 4_000_000}"})
+    diff = unstarted.ask("publish", "--model", "small", "--diff", changed)
+    assert diff.code == "ok", diff.err

@@ -85,7 +85,8 @@ class Node {
   Duration Publish(std::span<const uint64_t> ids, TableAction action) {
     cpu_ = {};
     const CopyKey key = Key(++newest_);
-    const ExpectedTable expected{"t", row_bytes_, ids.size(), ids.size(), action == TableAction::kPatch};
+    const ExpectedTable expected{
+        "t", row_bytes_, ids.size(), ids.size(), action == TableAction::kPatch, Key(newest_ - 1)};
     Timed([&] {
       SHEAF_CHECK(store_->BeginDraft(key, MemoryForRows(ids.size(), row_bytes_), {&expected, 1}).ok());
     });
