@@ -1,6 +1,7 @@
 #include "control/room.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "control/candidate.h"
@@ -8,12 +9,20 @@
 #include "planner/sizing.h"
 
 namespace sheaf {
+namespace {
 
-Status CheckRoom(const Term& term, const DraftRecord& draft) {
+std::vector<TableEntry> WrittenTables(const DraftRecord& draft) {
   std::vector<TableEntry> written;
   for (const DraftTable& table : draft.tables) {
     if (table.change != ChangeKind::kDrop) written.push_back(table.entry);
   }
+  return written;
+}
+
+}  // namespace
+
+Status CheckRoom(const Term& term, const DraftRecord& draft) {
+  const std::vector<TableEntry> written = WrittenTables(draft);
   const Holders& replicas = term.catalog.replicas;
   for (uint32_t shard = 0; shard < std::min<size_t>(draft.plan.shards, replicas.size()); ++shard) {
     const uint64_t needed = ShardMemory(draft.plan, written, shard);
@@ -48,8 +57,16 @@ void ParkingRoom::Survey() {
   for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
     for (const std::string& name : catalog.replicas[shard]) loads_[name].seat = shard;
   }
+  set_aside_.resize(shares_.size());
+  std::set<uint64_t> contents;
   for (const VersionRecord& version : catalog.versions) {
-    add(version.manifest);
+    const Manifest& manifest = version.manifest;
+    add(manifest);
+    const bool stays_held = manifest.held && version.promoted_as == 0 && manifest.identity != draft_.source;
+    if ((version.pinned || stays_held) && contents.insert(version.content).second) {
+      for (uint32_t shard = 0; shard < std::min<size_t>(manifest.plan.shards, shares_.size()); ++shard)
+        set_aside_[shard] += ShardMemory(manifest.plan, manifest.tables, shard);
+    }
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
       for (const std::string& name : version.holders[shard]) {
         if (Load& load = loads_[name]; load.seat != shard) ++load.parked[shard];
@@ -69,9 +86,16 @@ bool ParkingRoom::Has(const std::string& node, uint32_t shard) {
 
   // Versions are counted as if they shared no rows.
   const uint32_t kept = std::max(term_.catalog.keep_versions, term_.options.keep_contents);
-  uint64_t bytes = (kept + 1) * shares_[*load.seat] + shares_[shard];
+  uint64_t bytes = kept * shares_[*load.seat];
   for (const auto& [other, versions] : load.parked) bytes += std::min(versions, kept) * shares_[other];
-  return bytes <= report->usage.memory_limit_bytes;
+  // Pinned and held ones often do, so they count only as far as the node's memory bears out.
+  uint64_t with_draft = report->usage.memory_bytes;
+  const bool sealed =
+      draft_.candidate && term_.fleet.Holds(node, draft_.candidate->manifest.identity, *load.seat);
+  if (!sealed && *load.seat < draft_.plan.shards)
+    with_draft += ShardMemory(draft_.plan, WrittenTables(draft_), *load.seat);
+  bytes = std::clamp(with_draft, bytes, bytes + set_aside_[*load.seat]);
+  return bytes + shares_[*load.seat] + shares_[shard] <= report->usage.memory_limit_bytes;
 }
 
 }  // namespace sheaf

@@ -33,7 +33,8 @@ class ParkingRoom {
 
   const Term& term_;
   const DraftRecord& draft_;
-  std::vector<uint64_t> shares_;  // by shard: the sum of each model's largest version or draft
+  std::vector<uint64_t> shares_;     // by shard: the sum of each model's largest version or draft
+  std::vector<uint64_t> set_aside_;  // by shard: the sum of the pinned and held contents
   std::map<std::string, Load> loads_;
 };
 

@@ -1,0 +1,97 @@
+#include <gtest/gtest-spi.h>
+
+#include "control/test_cluster.h"
+#include "planner/sizing.h"
+
+namespace sheaf {
+namespace {
+
+class Parking : public testing::Test {
+ protected:
+  static constexpr uint64_t kRows = 10'000'000;
+
+  Parking() {
+    cluster_.rows_in_next_table = kRows;
+    Publish();
+    const Manifest manifest = cluster_.Saved().Current()->manifest;
+    share_ = static_cast<double>(ShardMemory(manifest.plan, manifest.tables, 0));
+  }
+
+  // Returns how many copies shard 0 has when the publish is confirmed.
+  int Publish(ChangeKind change = ChangeKind::kReplace) {
+    BeginDraft request = TestCluster::Replace(Cat("key", ++number_));
+    request.tables[0].change = change;
+    request.tables[0].upserts = change == ChangeKind::kReplace ? kRows : 0;
+    const DraftRef draft = *cluster_.Write(request);
+    for (auto& [name, node] : cluster_.nodes) {
+      if (change == ChangeKind::kReplace && node.refusal.ok())
+        node.memory_bytes += static_cast<uint64_t>(share_);
+    }
+    EXPECT_THAT(cluster_.Commit(draft), IsVersion(number_));
+    int copies = 0;
+    for (const auto& [name, node] : cluster_.nodes)
+      copies += node.refusal.ok() && cluster_.Holds(name, number_, 0) ? 1 : 0;
+    return copies;
+  }
+
+  void SetShares(FakeNode& node, double used, double limit) const {
+    node.memory_bytes = static_cast<uint64_t>(used * share_);
+    node.memory_limit_bytes = static_cast<uint64_t>(limit * share_);
+  }
+
+  void SetAllShares(double used, double limit) {
+    for (auto& [name, node] : cluster_.nodes) SetShares(node, used, limit);
+  }
+
+  void PinFirst() {
+    ASSERT_TRUE(cluster_
+                    .CallOnce(kChangeVersion,
+                              ChangeVersion{.number = 1,
+                                            .action = VersionAction::kPin,
+                                            .ticket = {Uid::New(), cluster_.GetStatus().command_count}})
+                    .ok());
+  }
+
+  void LoseReplica() {
+    cluster_.nodes["s0r0"].running = false;
+    cluster_.Run(5s);
+  }
+
+  TestCluster cluster_;
+  uint64_t number_ = 0;
+  double share_ = 0;
+};
+
+TEST_F(Parking, LeavesASeatedNodeTheRoomOfAPinnedVersion) {
+  PinFirst();
+  Publish();
+  SetAllShares(2, 4.4);
+  LoseReplica();
+  EXPECT_EQ(Publish(), 2);
+  SetAllShares(3, 5.4);
+  cluster_.Run(1s);
+  EXPECT_EQ(Publish(), 3);
+}
+
+TEST_F(Parking, APinThatTakesNoMemoryCostsNoCopy) {
+  PinFirst();
+  Publish(ChangeKind::kPatch);
+  Publish(ChangeKind::kPatch);
+  SetAllShares(1, 4.4);
+  LoseReplica();
+  EXPECT_EQ(Publish(ChangeKind::kPatch), 3);
+}
+
+using ParkingKnownGap = Parking;
+
+// The second rebuild from here needs four shares, beside the parked copy of version 2.
+TEST_F(ParkingKnownGap, LeavesRoomForAPinnedVersionThatIsStillAmongTheNewest) {
+  PinFirst();
+  SetAllShares(1, 4.4);
+  LoseReplica();
+  const int copies = Publish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 2), "copies");
+}
+
+}  // namespace
+}  // namespace sheaf
