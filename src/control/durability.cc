@@ -23,12 +23,17 @@ bool LeavesReplicaBehind(const Status& error) {
   return IsDiskFailure(error) || error.code() == Code::kNoSpace;
 }
 
-// A drained node has lost its seat, but keeps its copies until the shard's replicas all have theirs.
-bool IsOutgoingReplica(const Catalog& catalog, const std::string& name, uint32_t shard) {
-  const Member& member = catalog.members.at(name);
-  return member.draining && std::ranges::none_of(catalog.replicas[shard], [&](const std::string& seated) {
-           return !seated.empty() && ShareMachine(member.node, catalog.members.at(seated).node);
-         });
+// Such a node has lost its seat, but keeps its copies until the shard's replicas all have theirs.
+bool IsOutgoingReplica(const Term& term, const std::string& name, uint32_t shard) {
+  return term.catalog.members.at(name).draining ||
+         (term.unseated.contains({name, shard}) && !term.reach.UnreachedFor(name, term.fleet));
+}
+
+bool SharesMachineWithAny(const Catalog& catalog, const std::string& name,
+                          const std::vector<std::string>& others) {
+  return std::ranges::any_of(others, [&](const std::string& other) {
+    return !other.empty() && ShareMachine(catalog.members.at(name).node, catalog.members.at(other).node);
+  });
 }
 
 }  // namespace
@@ -55,14 +60,17 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
       (draft.kind == DraftKind::kPublish && draft.terms.wholes.empty() &&
        std::ranges::count(draft.tables, ChangeKind::kReplace, &DraftTable::change) == 0);
   Tally tally;
+  std::vector<std::string> counted = term.catalog.replicas[shard];
   for (const std::string& name : candidate.holders[shard]) {
     if (!term.fleet.IsExpected(name)) continue;
     const bool own = Lists(term.catalog.replicas[shard], name);
-    const bool counts = own || IsOutgoingReplica(term.catalog, name, shard);
+    const bool counts =
+        own || (IsOutgoingReplica(term, name, shard) && !SharesMachineWithAny(term.catalog, name, counted));
     const CopyReport* copy = term.fleet.FindCopy(name, candidate.manifest.identity, shard);
     const CopyState state = copy == nullptr ? CopyState::kWorking : copy->state;
     if (state == CopyState::kHeld) {
       ++(counts ? tally.own_held : tally.others_held);
+      if (counts && !own) counted.push_back(name);
       continue;
     }
     if (state == CopyState::kFailed && !copy->error.ok()) {
@@ -73,10 +81,10 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     const bool sick = HasSickDisk(term, name);
     if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
     if (own) tally.awaited.push_back(name);
-    const bool repairing =
-        outruns_repairs && state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
+    const bool fetches_base = state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
+    const bool repairing = outruns_repairs && fetches_base;
     ++(repairing ? tally.repairing : own ? tally.own_pending : tally.others_pending);
-    if (counts && !sick && state == CopyState::kWorking) ++tally.own_working;
+    if (counts && !sick && (state == CopyState::kWorking || fetches_base)) ++tally.own_working;
     if (counts && !sick && copy == nullptr) ++tally.own_unheard;
   }
   return tally;
@@ -118,8 +126,12 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   // A further stand-in would need the whole shard too.
   const uint32_t held = tally.own_held + tally.others_held + tally.repairing;
   if (awaited_replicas > 0) detail_ = Cat("waiting for ", JoinNames(tally.awaited), " of shard ", shard);
+  unparked_.erase(shard);
   if (held + awaited_replicas >= wanted) return awaited_replicas == 0;
-  if (waited > std::max(kParkingLimit, 4 * took)) return true;
+  if (waited > std::max(unparked_before_.contains(shard) ? kLagGrace : kParkingLimit, 4 * took)) {
+    unparked_.insert(shard);
+    return true;
+  }
 
   std::vector<std::string>& holders = candidate.holders[shard];
   bool parking = tally.others_pending > 0;
@@ -135,6 +147,12 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   }
   if (parking) detail_ = Cat("parking a copy of shard ", shard);
   return !parking && awaited_replicas == 0;
+}
+
+void DurabilityWatch::Restart(Time now) {
+  DurabilityWatch next(now);
+  next.unparked_before_ = std::move(unparked_);
+  *this = std::move(next);
 }
 
 // A leader that is paused or has no proof asks nobody for a copy, so that time runs against no limit.

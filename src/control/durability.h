@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,7 @@
 namespace sheaf {
 
 // Watches one candidate. It is durable when, for every shard:
-//   - at least two of the shard's own replicas hold it;
+//   - at least two of the shard's own replicas hold it, counting those whose seats are being moved;
 //   - so does every other live replica, unless its disk refused it or it has lagged for a grace period; and
 //   - a copy is parked for each replica that does not, unless no node will take one.
 // A holder that is in a long repair of the candidate's base is neither waited for nor stood in for.
@@ -24,6 +25,9 @@ class DurabilityWatch {
   // Whether the draft's candidate is durable now, or why the draft must be aborted. Adds stand-ins to its
   // holders, and keeps `hopeless_for`.
   Result<bool> Check(const Term& term, DraftRecord& draft);
+
+  // For the same draft's next candidate. A third copy that was awaited in vain gets only a short grace.
+  void Restart(Time now);
 
   // What the last Check was waiting for.
   const std::string& detail() const { return detail_; }
@@ -42,6 +46,8 @@ class DurabilityWatch {
   Time checked_at_;
   std::optional<Time> quorum_at_;       // when every shard first had two copies
   std::optional<Time> hopeless_since_;  // for the time that is not yet in the draft's record
+  std::set<uint32_t> unparked_;         // the shards whose wait for a third copy has run out
+  std::set<uint32_t> unparked_before_;  // the same, for the previous candidate
   std::string detail_;
 };
 

@@ -159,6 +159,13 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
   }
 }
 
+bool IsReleased(const Catalog& catalog, const std::string& name, uint32_t shard) {
+  return !NeededByDraft(catalog, name, shard) &&
+         std::ranges::none_of(catalog.versions, [&](const VersionRecord& version) {
+           return shard < version.holders.size() && Lists(version.holders[shard], name);
+         });
+}
+
 bool HasDuties(const Catalog& catalog, const std::string& name) {
   const auto among = [&](const Holders& holders) {
     return std::ranges::any_of(holders, [&](const auto& names) { return Lists(names, name); });
@@ -323,6 +330,8 @@ void MaintainHolders(Term& term) {
     ListReplicasFirst(term.catalog, version);
     ReleaseExtraHolders(term, version);
   }
+  std::erase_if(term.unseated,
+                [&](const auto& entry) { return IsReleased(term.catalog, entry.first, entry.second); });
 }
 
 Status ApplyNodeChange(Term& term, const ChangeNode& request) {

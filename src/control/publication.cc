@@ -360,7 +360,11 @@ Status Publication::StartSealing(DraftRecord& draft) {
   draft.candidate = std::move(candidate);
   draft.base = composed.base;
   if (draft.state == DraftState::kWriting) draft.state = DraftState::kSealing;
-  ProgressOf(draft).watch.emplace(term_.now());
+  if (auto& watch = ProgressOf(draft).watch) {
+    watch->Restart(term_.now());
+  } else {
+    watch.emplace(term_.now());
+  }
   return {};
 }
 

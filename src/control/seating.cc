@@ -171,6 +171,7 @@ void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view wh
   RecordEvent(term, term.catalog,
               {.action = "move",
                .detail = Cat(spare, " takes over shard ", seat.shard, " from ", name, ", which ", why)});
+  term.unseated.emplace(name, seat.shard);
   term.takeovers.erase(name);
   term.takeovers[spare] = {term.now(), term.catalog.stamp};
   name = spare;

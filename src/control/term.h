@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "control/controller_roll.h"
 #include "control/fleet.h"
@@ -38,6 +39,8 @@ struct Term {
   uint64_t seen_by_readers = 0;               // the highest version that any server has said so of
   std::vector<std::string> awaited_seeds;     // as FindAwaitedSeeds last said
   std::map<std::string, Takeover> takeovers;  // by the node that took the seat
+  // The nodes that this leader has unseated, each with its shard, until they are released from it.
+  std::set<std::pair<std::string, uint32_t>> unseated;
 
   int64_t unix_s = 0;
   std::string caller;                       // whose message is being handled, if anyone's

@@ -285,7 +285,9 @@ class TestCluster {
 
   static void ReportCopy(FakeNode& node, const Uid& identity, uint32_t shard, const Status& refusal,
                          Heartbeat& report) {
-    if (node.lost.contains(identity)) return report.copies.push_back({identity, shard, CopyState::kLacking});
+    const Status delay = node.repairing ? Status(Code::kUnavailable, "still fetching") : Status();
+    if (node.lost.contains(identity))
+      return report.copies.push_back({identity, shard, CopyState::kLacking, delay});
     if (const auto found = node.short_of_memory_for.find(identity); found != node.short_of_memory_for.end()) {
       return report.copies.push_back({.identity = identity,
                                       .shard = shard,
@@ -297,8 +299,7 @@ class TestCluster {
     const CopyState unheld = refusal.ok() ? CopyState::kWorking : CopyState::kFailed;
     report.copies.push_back(
         {identity, shard, node.copies.contains({identity, shard}) ? CopyState::kHeld : unheld, refusal, {}});
-    if (node.repairing && report.copies.back().state == CopyState::kWorking)
-      report.copies.back().error = Status(Code::kUnavailable, "still fetching");
+    if (report.copies.back().state == CopyState::kWorking) report.copies.back().error = delay;
   }
 
   void WorkOnDraft(FakeNode& node, const DraftRecord& draft, Heartbeat& report) {
