@@ -6,7 +6,7 @@ With the packets of etcd's leader 450 ms late, etcd took a write in 1 s, yet not
 **Cause.** The controllers' calls then take from 0.4 to 2.5 s. Tries grew longer only after a success, and no first try had more than 1.5 s.
 Each miss gave up the connection, so the next try also had to fit a handshake.
 
-**Fix.** After a call whose tries have all run out, the next gives its whole 3 s to one try. If that fails too, tries are brief again. Slow answers can keep them at 3 s.
+**Fix.** After a failed call in which [a try has run out](bug-dead-member-wipes-etcd-patience.md), the next gives its whole 3 s to one try. If that fails too, tries are brief again. Slow answers can keep them at 3 s.
 
 | Tried | Result at 450 ms |
 |---|---|

@@ -96,12 +96,15 @@ class Members {
 
   void DoWithoutLeader() { needs_leader_ = false; }
 
-  // Makes a call that is safe to repeat, on one member after another, until one answers. If all its tries
-  // were cut short, the next call gives its whole time to one. If that fails too, tries are brief again.
+  // Makes a call that is safe to repeat, on one member after another, until one answers. If it fails and a
+  // try was cut short, the next call gives its whole time to one. If that fails too, tries are brief again.
   Status Retry(const Call& call) {
     const Time give_up = Now() + kCallTimeout;
-    Duration timeout = std::clamp(kPatienceFactor * slowest_.load(), kFirstAttemptTimeout, kCallTimeout);
-    bool may_be_slow = timeout < kCallTimeout;
+    Duration timeout =
+        needs_whole_time_ ? kCallTimeout
+                          : std::clamp(kPatienceFactor * slowest_.load(), kFirstAttemptTimeout, kCallTimeout);
+    const bool is_brief = timeout < kCallTimeout;
+    bool was_cut_short = false;
     for (size_t attempt = 1;; ++attempt) {
       const Time sent = Now();
       const grpc::Status status = Once(call, std::min(timeout, give_up - sent));
@@ -109,9 +112,10 @@ class Members {
       if (status.ok() || IsRejection(status)) return FromGrpc(status);
       const bool round_over = attempt % options_.endpoints.size() == 0;
       const Duration pause = round_over ? timeout / kTimeoutsPerPause : 0s;
-      may_be_slow = may_be_slow && status.error_code() == grpc::DEADLINE_EXCEEDED;
+      was_cut_short |= status.error_code() == grpc::DEADLINE_EXCEEDED;
       if (Now() + pause >= give_up) {
-        slowest_ = may_be_slow ? kCallTimeout / kPatienceFactor : 0s;
+        needs_whole_time_ = is_brief && was_cut_short;
+        slowest_ = std::min(slowest_.load(), kCallTimeout / 2 / kPatienceFactor);
         return FromGrpc(status);
       }
       std::this_thread::sleep_for(pause);
@@ -207,6 +211,7 @@ class Members {
   }
 
   void NoteAnswer(Duration took) {
+    needs_whole_time_ = false;
     const Duration before = slowest_;
     slowest_ = std::max(took, before - (before / kAnswersRemembered));
   }
@@ -221,6 +226,7 @@ class Members {
   EtcdOptions options_;
   bool needs_leader_ = true;
   const std::shared_ptr<Resolver> resolver_ = std::make_shared<Resolver>();
+  std::atomic<bool> needs_whole_time_ = false;
   std::atomic<Duration> slowest_{};  // Of the recent answers; it fades with each quicker one.
   std::mutex mutex_;                 // Guards the three below.
   std::shared_ptr<grpc::ChannelCredentials> credentials_;

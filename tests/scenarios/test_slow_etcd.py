@@ -9,6 +9,8 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
+import pytest
+
 from tests.checker.service import eventually
 from tests.scenarios.support import Cluster, new_rows
 
@@ -38,12 +40,18 @@ def slow_way_to(address: str) -> Iterator[str]:
             server.shutdown()
 
 
-def test_a_leader_is_elected_though_no_member_answers_a_brief_try(cluster: Cluster) -> None:
+@pytest.mark.parametrize("one_is_down", [False, True])
+def test_a_leader_is_elected_though_no_member_answers_a_brief_try(
+    cluster: Cluster, one_is_down: bool
+) -> None:
     controllers = cluster.names("controller")
     members = [cluster.processes()[name]["address"] for name in cluster.names("etcd")]
     cluster.kill(*controllers)
     with ExitStack() as relays:
         slow = [relays.enter_context(slow_way_to(member)) for member in members]
+        if one_is_down:
+            cluster.kill(cluster.names("etcd")[2])
+            slow[2] = members[2]
         for config in map(cluster.config, controllers):
             text, count = re.subn(r"(?m)^etcd = \[[^]]*\]", f"etcd = {slow}", config.read_text())
             assert count == 1
