@@ -598,6 +598,8 @@ class Leader::Impl {
       RecordCommand(term_.catalog, request.ticket, SubjectOf(request));
       upkeep_unsaved_ = true;
     } else {
+      // A router's version may have made the leader go past it already.
+      asked_next_ = request.next_version;
       early_restore_.reset();
     }
   }

@@ -97,6 +97,26 @@ class RestoreEvidence : public ::testing::Test, protected TestCluster {
   }
 };
 
+TEST_F(RestoreEvidence, TheCommandCanBeRepeatedThoughTheSnapshotsFollowAnEarlierOne) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  ASSERT_TRUE(GoOnAt(100).ok());
+  Run(2s);
+  const std::map<std::string, FakeNode> snapshot = nodes;
+  const auto backup = etcd.Backup();
+  ASSERT_THAT(Publish(Replace("lost")), IsVersion(100));
+  LeaveRouterOn(MakeView(Saved()));
+  nodes = snapshot;
+  for (auto& [name, node] : nodes) node.running = false;
+  etcd.Restore(backup);
+  Elect();
+  Run(5s);
+  EXPECT_EQ(CallOnce(kRecover, Recover{.next_version = 200}).status().code(), Code::kUnavailable);
+  for (const auto& [name, node] : snapshot) Restart(name);
+  Run(5s);
+  EXPECT_EQ(GoOnAt(200).message(), "");
+  EXPECT_GE(Saved().next_number, 200U);
+}
+
 TEST_F(RestoreEvidence, ARestoreOutranksTheViewThatAnEarlierRecoveryLeftWithARouter) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   Run(1s);
