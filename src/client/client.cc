@@ -160,7 +160,8 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
         SHEAF_TRY(WithReserve([&] { return directory.SeekSecondOpinion(began, kNever, interrupted); }));
       const bool is_sure = has_heard && !directory.IsInDoubtSince(began);
       Result<VersionInfo> info = DescribeVersion(directory, version_, 0);
-      if (is_sure || info.status().code() != Code::kVersionUnavailable) return info;
+      const Code code = info.status().code();
+      if (is_sure || (code != Code::kVersionUnavailable && code != Code::kNotFound)) return info;
       return Error(Code::kUnavailable, "no server that is up to date has said whether version ", version_,
                    " is retained");
     });
