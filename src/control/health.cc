@@ -26,19 +26,19 @@ uint32_t LiveCopies(const Term& term, const VersionRecord& version, uint32_t sha
   });
 }
 
-// An old version whose holders all say that they lack it, or have been silent for longer than `patience`.
-bool IsOutOfReach(const Term& term, const VersionRecord& version, uint32_t shard, Duration patience) {
+// Its holders all say that they lack it, or have been silent for longer than `patience`.
+bool IsLost(const Term& term, const VersionRecord& version, uint32_t shard, Duration patience) {
   const auto may_have_it = [&](const std::string& name) {
     const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
     return (term.fleet.IsExpected(name) || term.fleet.SilentFor(name) < patience) &&
            (copy == nullptr || copy->state != CopyState::kLacking);
   };
-  return !Shown(term).IsCurrent(version) && std::ranges::none_of(version.holders[shard], may_have_it);
+  return std::ranges::none_of(version.holders[shard], may_have_it);
 }
 
-// Nothing that a replica could do would bring it back.
+// An old version that nothing a replica could do would bring back.
 bool IsBeyondRepair(const Term& term, const VersionRecord& version, uint32_t shard) {
-  return IsOutOfReach(term, version, shard, term.options.replace_after);
+  return !Shown(term).IsCurrent(version) && IsLost(term, version, shard, term.options.replace_after);
 }
 
 // Whether the node's disk may have the copy, however long it has been silent.
@@ -133,7 +133,8 @@ std::vector<NodeStatus> DescribeNodes(const Term& term) {
         if (node.draining && node.held_up_by.empty()) node.held_up_by = HeldUpBy(term, version, shard);
         if (term.fleet.Holds(name, version.manifest.identity, shard)) {
           node.version = version.manifest.number;
-        } else if (!IsBeyondRepair(term, version, shard)) {
+        } else if (node.draining && !node.up ? !IsLost(term, version, shard, term.options.replace_after)
+                                             : !IsBeyondRepair(term, version, shard)) {
           ++node.missing_copies;
         }
       }
@@ -210,8 +211,10 @@ void AddTroubles(const Term& term, std::vector<std::string>& warnings) {
   for (const VersionRecord& version : Shown(term).versions) {
     if (const std::vector<std::string> names = HoldersWithoutRoom(term, version); !names.empty())
       warnings.push_back(Cat(JoinNames(names), ": no room for a copy of version ", version.manifest.number));
+    // Until then, it is enough that a current version's shard counts as unavailable.
+    const Duration patience = Shown(term).IsCurrent(version) ? term.options.replace_after : Duration();
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
-      if (!IsOutOfReach(term, version, shard, /*patience=*/{})) continue;
+      if (!IsLost(term, version, shard, patience)) continue;
       warnings.push_back(Cat("version ", version.manifest.number,
                              " cannot be read or rolled back to: no live node holds shard ", shard));
       break;

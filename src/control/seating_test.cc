@@ -92,6 +92,21 @@ NodeStatus StatusOf(TestCluster& cluster, const std::string& name) {
   return *std::ranges::find(nodes, name, [](const NodeStatus& node) { return node.node.info.name; });
 }
 
+TEST(Seating, TheDrainOfADeadNodeDoesNotWaitForACurrentVersionThatIsLost) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.nodes["s0r0"].running = false;
+  cluster.AddNode("spare");
+  for (auto& [name, node] : cluster.nodes) node.lost = {cluster.Saved().FindVersion(1)->manifest.identity};
+  cluster.Run(2s);
+  ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  cluster.Run(cluster.options.replace_after + 10s);
+  EXPECT_EQ(StatusOf(cluster, "s0r0").copies, 1U);
+  EXPECT_EQ(StatusOf(cluster, "s0r0").missing_copies, 0U);
+  EXPECT_THAT(cluster.GetStatus().warnings,
+              testing::Contains(testing::HasSubstr("version 1 cannot be read")));
+}
+
 TEST(Seating, ANodeIsNotDrainedWhileItHoldsADraft) {
   TestCluster cluster(1);
   const DraftRef draft = *cluster.Write(Replace("one"));

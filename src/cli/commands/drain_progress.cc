@@ -23,7 +23,7 @@ Result<std::optional<uint32_t>> CopiesLeftToDrain(const ClusterStatus& status, c
     if (node->up || node->copies == 0 || node->missing_copies > 0) return std::optional(node->copies);
     return Error(Code::kUnknownOutcome, name, " is down, and its disk may have the last copies of ",
                  node->copies,
-                 " older versions, which `sheaf status` names. All else has moved: start it to hand those "
+                 " versions, which `sheaf status` names. All else has moved: start it to hand those "
                  "over, or let them retire");
   }
   if (status.cluster.empty() || !status.recovery.awaited.empty()) return std::optional<uint32_t>();

@@ -1,0 +1,7 @@
+# The manual's only remedy for full nodes was refused on full nodes
+
+**Found by** a model tester. At 92% of the limit, `rebalance --shards 2` got a clean `no_space`.
+
+**Cause.** A rebalance is a new version, so each old node holds its new share beside the kept ones. The refusal is right, and the advice was wrong.
+
+**Fix.** The manual says to make room first. No code changed, so there is no new test, and the tester's script still gets its refusal.
