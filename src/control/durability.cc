@@ -18,6 +18,8 @@ constexpr Duration kHopelessLimit = 10s;
 constexpr Duration kSealLimit = 1h;
 constexpr Duration kLongestCheckGap = 2s;
 constexpr size_t kMostStandIns = 4;
+// So many that refused are not counted among those. Each stays a holder, and so takes room in the catalog.
+constexpr uint32_t kMostRefusals = 12;
 
 bool LeavesReplicaBehind(const Status& error) {
   return IsDiskFailure(error) || error.code() == Code::kNoSpace;
@@ -45,6 +47,7 @@ struct DurabilityWatch::Tally {
   uint32_t own_pending = 0;  // live, and not yet counted
   uint32_t others_held = 0;
   uint32_t others_pending = 0;
+  uint32_t others_refused = 0;
   uint32_t repairing = 0;            // will have the copy once a long repair has ended
   uint32_t own_sick = 0;             // whose disks or memory refused the copy
   Status error;                      // one holder's
@@ -76,6 +79,7 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     if (state == CopyState::kFailed && !copy->error.ok()) {
       tally.error = copy->error.Within(Cat("shard ", shard, " on ", name));
       if (own && AbortsDraft(term, shard, copy->error, tally.own_sick)) return tally.error;
+      if (!own) ++tally.others_refused;
       if (!own || LeavesReplicaBehind(copy->error)) continue;
     }
     const bool sick = HasSickDisk(term, name);
@@ -134,12 +138,19 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   }
 
   std::vector<std::string>& holders = candidate.holders[shard];
+  const size_t most_holders = wanted + kMostStandIns + std::min(tally.others_refused, kMostRefusals);
   bool parking = tally.others_pending > 0;
-  if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < wanted + kMostStandIns) {
+  if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < most_holders) {
     const auto usable = [&](const std::string& name) {
       return term.fleet.IsUp(name) && !HasSickDisk(term, name) && room.Has(name, shard);
     };
-    if (auto stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, usable)) {
+    const auto promising = [&](const std::string& name) {
+      return usable(name) && (Lists(holders, name) || !room.LooksFull(name, shard));
+    };
+    std::optional<std::string> stand_in;
+    if (tally.others_refused > 0) stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, promising);
+    if (!stand_in) stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, usable);
+    if (stand_in) {
       term.Log("parking a copy of shard ", shard, " on ", *stand_in);
       holders.push_back(*std::move(stand_in));
       parking = true;

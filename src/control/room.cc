@@ -98,4 +98,12 @@ bool ParkingRoom::Has(const std::string& node, uint32_t shard) {
   return bytes + shares_[*load.seat] + shares_[shard] <= report->usage.memory_limit_bytes;
 }
 
+bool ParkingRoom::LooksFull(const std::string& node, uint32_t shard) const {
+  const Heartbeat* report = term_.fleet.LiveReport(node);
+  if (report == nullptr || report->usage.memory_limit_bytes == 0) return false;
+  const Manifest& manifest = draft_.candidate->manifest;
+  return report->usage.memory_bytes + ShardMemory(manifest.plan, manifest.tables, shard) >
+         report->usage.memory_limit_bytes;
+}
+
 }  // namespace sheaf

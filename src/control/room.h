@@ -22,6 +22,9 @@ class ParkingRoom {
   ParkingRoom(const Term& term, const DraftRecord& draft) : term_(term), draft_(draft) {}
 
   bool Has(const std::string& node, uint32_t shard);
+  // Whether the node last reported too little free memory for the shard of the draft's candidate, which must
+  // exist.
+  bool LooksFull(const std::string& node, uint32_t shard) const;
 
  private:
   struct Load {

@@ -43,6 +43,14 @@ class Parking : public testing::Test {
     for (auto& [name, node] : cluster_.nodes) SetShares(node, used, limit);
   }
 
+  void AddSparesThatRefuse(int count, double used) {
+    for (int i = 0; i < count; ++i) {
+      FakeNode& spare = cluster_.AddNode(Cat("spare", i));
+      spare.refusal = {Code::kNoSpace, "short of memory by 7 bytes"};
+      SetShares(spare, used, 3);
+    }
+  }
+
   void PinFirst() {
     ASSERT_TRUE(cluster_
                     .CallOnce(kChangeVersion,
@@ -61,6 +69,18 @@ class Parking : public testing::Test {
   uint64_t number_ = 0;
   double share_ = 0;
 };
+
+TEST_F(Parking, SparesThatRefuseDoNotUseUpTheTries) {
+  AddSparesThatRefuse(6, /*used=*/0);
+  LoseReplica();
+  EXPECT_EQ(Publish(), 3);
+}
+
+TEST_F(Parking, ANodeWithRoomIsFoundBehindManyFullSpares) {
+  AddSparesThatRefuse(30, /*used=*/2.5);
+  LoseReplica();
+  EXPECT_EQ(Publish(), 3);
+}
 
 TEST_F(Parking, LeavesASeatedNodeTheRoomOfAPinnedVersion) {
   PinFirst();
@@ -83,6 +103,13 @@ TEST_F(Parking, APinThatTakesNoMemoryCostsNoCopy) {
 }
 
 using ParkingKnownGap = Parking;
+
+TEST_F(ParkingKnownGap, GoesOnAfterSixteenRefusalsByNodesThatReportRoom) {
+  AddSparesThatRefuse(16, /*used=*/0);
+  LoseReplica();
+  const int copies = Publish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 3), "copies");
+}
 
 // The second rebuild from here needs four shares, beside the parked copy of version 2.
 TEST_F(ParkingKnownGap, LeavesRoomForAPinnedVersionThatIsStillAmongTheNewest) {
