@@ -75,7 +75,7 @@ Status RunController(const ConfigFile& file) {
   options.cluster_name = security.identity().cluster().name;
   SHEAF_ASSIGN(const std::unique_ptr<KvStore> etcd, ConnectToEtcd(etcd_options));
   options.check_etcd = [etcd_options] {
-    std::vector<std::string> troubles = FindUnsafeEtcdMembers(etcd_options);
+    std::vector<std::string> troubles = FindEtcdTroubles(etcd_options);
     CheckEtcdCertificate(etcd_options, troubles);
     return troubles;
   };

@@ -133,7 +133,7 @@ class Members {
     grpc::ClientContext context;
     if (needs_leader_) context.AddMetadata("hasleader", "true");  // One that is cut off then fails at once.
     grpc::Status status = CallWithin(give_up - Now(), call, channel, context);
-    if (!status.ok() && !IsRejection(status)) Abandon(channel);
+    status.ok() || IsRejection(status) ? Keep(channel) : Abandon(channel);
     return status;
   }
 
@@ -184,15 +184,18 @@ class Members {
     }
     if (!channel_) {
       current_ = member;
-      if (auto renewed = ReadCredentials(options_, /*renewal=*/true); renewed.ok())
-        credentials_ = *std::move(renewed);
+      // Only etcd can say whether it takes the files. So rounds with them and with what last worked
+      // alternate.
+      const bool tries_files = (failed_visits_ / options_.endpoints.size()) % 2 == 0;
+      auto renewed = ReadCredentials(options_, /*renewal=*/true);
+      in_use_ = tries_files && renewed.ok() ? *std::move(renewed) : credentials_;
       grpc::ChannelArguments arguments;
       arguments.SetMaxReceiveMessageSize(-1);
       arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
       arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
       arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
       arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, endpoint);  // The name that its certificate must have.
-      channel_ = grpc::CreateCustomChannel(TargetOf(*addresses), credentials_, arguments);
+      channel_ = grpc::CreateCustomChannel(TargetOf(*addresses), in_use_, arguments);
     }
     return channel_;
   }
@@ -216,10 +219,18 @@ class Members {
     slowest_ = std::max(took, before - (before / kAnswersRemembered));
   }
 
+  void Keep(const Channel& channel) {
+    const std::lock_guard lock(mutex_);
+    if (channel_ != channel) return;
+    credentials_ = in_use_;
+    failed_visits_ = 0;
+  }
+
   void Abandon(const Channel& channel) {
     const std::lock_guard lock(mutex_);
     if (channel_ != channel) return;  // Another thread has moved on already.
     channel_ = nullptr;
+    ++failed_visits_;
     current_ = (current_ + 1) % options_.endpoints.size();
   }
 
@@ -228,8 +239,10 @@ class Members {
   const std::shared_ptr<Resolver> resolver_ = std::make_shared<Resolver>();
   std::atomic<bool> needs_whole_time_ = false;
   std::atomic<Duration> slowest_{};  // Of the recent answers; it fades with each quicker one.
-  std::mutex mutex_;                 // Guards the three below.
-  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  std::mutex mutex_;                 // Guards those below.
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;  // The last that worked, or the first.
+  std::shared_ptr<grpc::ChannelCredentials> in_use_;
+  size_t failed_visits_ = 0;
   size_t current_ = 0;
   Channel channel_;
 };
@@ -385,8 +398,9 @@ bool IsUnsafeEtcdRelease(const std::string& release) {
   return is_before("3.4.22") || (!is_before("3.5.0") && is_before("3.5.6"));
 }
 
-std::vector<std::string> FindUnsafeEtcdMembers(const EtcdOptions& options) {
+std::vector<std::string> FindEtcdTroubles(const EtcdOptions& options) {
   std::vector<std::string> findings;
+  bool all_refuse = !options.insecure;
   for (const std::string& endpoint : options.endpoints) {
     EtcdOptions one = options;
     one.endpoints = {endpoint};
@@ -395,12 +409,16 @@ std::vector<std::string> FindUnsafeEtcdMembers(const EtcdOptions& options) {
     const auto ask = [&](const Channel& channel, grpc::ClientContext& context) {
       return pb::Maintenance::Stub(channel).Status(&context, {}, &response);
     };
-    if (member.ok() && (*member)->Once(ask, kFirstAttemptTimeout).ok() &&
-        IsUnsafeEtcdRelease(response.version())) {
+    const grpc::StatusCode code =
+        member.ok() ? (*member)->Once(ask, kFirstAttemptTimeout).error_code() : grpc::UNKNOWN;
+    all_refuse = all_refuse && code == grpc::UNAVAILABLE;
+    if (code == grpc::OK && IsUnsafeEtcdRelease(response.version())) {
       findings.push_back(Cat("etcd at ", endpoint, " is release ", response.version(),
                              ", which can lose commits: upgrade it to at least 3.4.22, or 3.5.6"));
     }
   }
+  if (all_refuse)
+    findings.emplace_back("etcd refuses new connections: check etcd_ca, etcd_cert and etcd_key");
   return findings;
 }
 

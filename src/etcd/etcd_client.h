@@ -26,8 +26,8 @@ Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options);
 
 // Whether a release such as "3.5.2" is older than its makers advise: some of those lose or garble commits.
 bool IsUnsafeEtcdRelease(const std::string& release);
-// Those of the endpoints that answer and run such a release, in words. It blocks for a few seconds at most.
-std::vector<std::string> FindUnsafeEtcdMembers(const EtcdOptions& options);
+// Which endpoints run such a release, or that all refuse a connection. It blocks for a few seconds at most.
+std::vector<std::string> FindEtcdTroubles(const EtcdOptions& options);
 
 struct EtcdMember {
   uint64_t id = 0;

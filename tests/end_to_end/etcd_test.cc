@@ -124,13 +124,19 @@ TEST(KvStoreTest, EtcdKeepsTheContract) {
   CheckLeases(*etcd.store, [] {});
 }
 
-TEST(EtcdTest, WritesGoOnWithAnyOneMemberPausedAndFailForCertainWithoutAQuorum) {
-  Etcd etcd;
+// This takes a new connection.
+void WriteWithoutEachMember(Etcd& etcd) {
   for (const std::string& member : etcd.cluster.Names(ProcessRole::kEtcd)) {
     ASSERT_OK(etcd.cluster->Signal(member, SIGSTOP));
     EXPECT_TRUE(etcd.Writes("without " + member));
     ASSERT_OK(etcd.cluster->Signal(member, SIGCONT));
+    if (testing::Test::HasFailure()) return;
   }
+}
+
+TEST(EtcdTest, WritesGoOnWithAnyOneMemberPausedAndFailForCertainWithoutAQuorum) {
+  Etcd etcd;
+  WriteWithoutEachMember(etcd);
   ASSERT_OK(etcd.cluster->Kill({"etcd-0", "etcd-1"}));
   EXPECT_EQ(etcd.store->Commit(Put("never", "")).outcome, KvOutcome::kFailed);
   ASSERT_OK(etcd.cluster->Start({"etcd-0"}));
@@ -202,18 +208,26 @@ TEST(EtcdTest, OnlyAControllersCertificateIsLetIn) {
   EXPECT_TRUE(etcd.MemberHas(0, "first"));
 }
 
+void Overwrite(const std::string& path, const std::string& with) {
+  std::filesystem::copy_file(with, path, std::filesystem::copy_options::overwrite_existing);
+}
+
 TEST(EtcdTest, HalfOfARenewedPairIsNotTaken) {
   Etcd etcd;
-  const TempDir other;
-  ASSERT_OK(MakeClusterCertificates(other.path()));
-  std::filesystem::copy_file(CertificateFilesOf(other.path() + "/etcd", "controller").key,
-                             etcd.cluster.Etcd().key_path, std::filesystem::copy_options::overwrite_existing);
-  for (const std::string& member : etcd.cluster.Names(ProcessRole::kEtcd)) {
-    ASSERT_OK(etcd.cluster->Signal(member, SIGSTOP));
-    EXPECT_TRUE(etcd.Writes("without " + member));
-    ASSERT_OK(etcd.cluster->Signal(member, SIGCONT));
-    if (HasFailure()) break;
-  }
+  Overwrite(etcd.cluster.Etcd().key_path, CertificateFilesOf(etcd.cluster->CertsDir(), "controller").key);
+  WriteWithoutEachMember(etcd);
+}
+
+TEST(EtcdTest, APairThatEtcdRefusesIsReportedAndGivesWayToTheLastThatWorked) {
+  Etcd etcd;
+  const CertificateFiles wrong = CertificateFilesOf(etcd.cluster->CertsDir(), "controller");
+  Overwrite(etcd.cluster.Etcd().key_path, wrong.key);
+  Overwrite(etcd.cluster.Etcd().cert_path, wrong.cert);
+  WriteWithoutEachMember(etcd);
+  EXPECT_TRUE(Eventually([&] {
+    const std::vector<std::string> findings = FindEtcdTroubles(etcd.cluster.Etcd());
+    return !findings.empty() && findings.back().find("etcd_cert") != std::string::npos;
+  }));
 }
 
 TEST(EtcdRelease, ThoseBelowTheMakersAdviceAreUnsafe) {
