@@ -69,6 +69,8 @@ Model testers who wrote neither form read these.
 | The simulation's blackout | It spares the last disk that knows of a save. | Slightly eased, and rightly: the failing seed was replayed, and lay within a stated limit. |
 | Two fakes of etcd in `leadership_test.cc` | They answer the read that confirms a lease. | As strict: three mutants fail them. Three mutants of the confirmation itself pass, so it is thinly tested. |
 | `NodeDiskTest`'s leader | It says how long it held a heartbeat. | As strict, but it no longer stands for an older leader. `AnOlderLeadersHeldAnswer…` now does, and fails if the lease is shorter or longer. |
+| `NewCallerTest.StopsWaitingOnceOthersAreQueued…` | It sets the call's new flag itself. | As strict, since `SlowFirstDialTest` covers what sets it. |
+| The pins of slow first connections and of the stale seed | They became passing tests. | Stricter. But the stale seed's passes unseen if the search takes its whole second, as on a stalled machine. |
 
 ## The planted bugs
 

@@ -66,6 +66,7 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 | A command and a publish each make one more call. | [ordering-commands](ordering-commands.md) |
 | `catalog-log` gains a stamp. Heartbeats and gossip name the nodes that a peer has answered. A status names nodes that still ask their seeds. A gRPC response has `in_doubt`. | [the log](bug-upgrade-drops-catalog-log.md), [peers](bug-peers-word-is-a-round-old.md), [seeds](bug-new-cluster-awaits-stopped-seed.md), [gRPC](bug-grpc-doubting-router-serves-stale.md) |
 | A heartbeat's reply says how long it was held. New models' serials are random. An export's `SHA256SUMS` counts its files. The leader reads etcd five more times a second. | [leases](bug-late-answer-outlasts-node-lease.md), [serials](bug-restores-share-model-serials.md), [exports](bug-export-list-cut-with-its-table.md), [etcd](bug-hung-etcd-leader-renews-lease.md) |
+| Heartbeats say whether a node has been called, and for how long a copy has lacked room. An offer has a base for each table. `ListModels` has `in_doubt`. | [reach](bug-new-leader-hides-unreached.md), [repairs](bug-drain-hangs-beside-pin-and-hold.md), [models](bug-idle-router-lists-stale-models.md) |
 
 ## Availability
 
@@ -73,7 +74,7 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 - With etcd lost, one dead witness stops publishing until an administrator acts. With no leader and most witnesses down, no node is ready, though all serve.
 - Disk space returns a round trip later, and not while a replica is down or sick. An unreadable catalog delays a node's start by 10 s.
 - A publish that replaces a table waits up to 30 s for a stand-in. An open delta keeps its base retained.
-- A publish just after a node falls silent takes up to 3.25 s to return, and behind a router that never fills a large cache, 23 s. A drop or a discard can take 2 s.
+- A publish just after a node falls silent takes up to 3.25 s to return, and behind a router that never fills a large cache, 23 s. A drop or a discard takes 3 to 5 s beside a silent node, and 9 s with an election too.
 - Gossip starts after 1.25 s without a leader, not 2.5 s, and the leader makes a handshake with each node every 30 s. Neither was measured at scale.
 - A new cluster waits for all of its nodes' seeds. A cold start with a witness down waits 3 s more for proof.
 - A node whose catalog is unreadable, and whose disk shows no owner, stays out until it is given an empty one. The drain of a node whose last copy is damaged waits until that version retires.
@@ -84,4 +85,7 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 - A connect takes 1 s longer if only one seed answers.
 - Beside a node that has lost only the leader, a publish takes 1.9 s, not 0.2 s. A leader answers commands only within its lease, so renewals of over 0.8 s should delay them. With etcd delayed or lossy, a tester saw 12 to 19% fewer publishes, in four runs each, probably since the lease needs a quorum.
 - `Describe()` makes one more call, and fails if nobody answers. `export`, `explain` and `clients` take 2 s longer beside a silent node. Draining a whole shard takes up to 4 s longer.
+- A wholly cached snapshot lookup takes a round trip. A client that is cut off with its zone loses lookups with short deadlines for 250 ms, once.
+- For 5 s after first dialling a silent server, a client's partial lookups end at their deadline. With two replicas of each shard paused, a tester's `sheaf lookup` took 5.6 s, against 0.2 s.
+- After all of etcd was silent, a member that stays so can delay the next leader by 3 s.
 - Many layouts of input need `--skip`. The changelog lists them.
