@@ -189,8 +189,9 @@ class Connection {
 
   nb::tuple Describe(std::optional<uint64_t> version) const {
     const auto client = Open();
+    const auto ended = [this] { return Interrupted() || closing_.stop_requested(); };
     const VersionInfo info = *RunWithoutGil(
-        [&] { return DescribeUnless(version ? *client->Snapshot(*version) : *client, Interrupted); });
+        [&] { return DescribeUnless(version ? *client->Snapshot(*version) : *client, ended); });
     nb::list tables;
     for (const TableInfo& table : info.tables) {
       tables.append(
@@ -256,7 +257,7 @@ class Connection {
   }
 
  private:
-  // A blocking lookup in another thread keeps the client until it has been cancelled.
+  // A blocking lookup or Describe() in another thread keeps the client until it has been cancelled.
   void Release() {
     if (!guard_.forked()) closing_.request_stop();
     std::shared_ptr<Client> closing = std::move(client_);

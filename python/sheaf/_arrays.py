@@ -32,9 +32,13 @@ def about(subject: object) -> Iterator[None]:
         raise InvalidArgumentError(f"{subject}: {error}") from None
 
 
-def _as_array(value: ArrayLike) -> NDArray[Any]:
+def _refuse_masked(value: ArrayLike) -> None:
     if is_masked(value) or (isinstance(value, list | tuple) and any(map(is_masked, value))):
         raise InvalidArgumentError("the array has masked values, and Sheaf has no nulls")
+
+
+def _as_array(value: ArrayLike) -> NDArray[Any]:
+    _refuse_masked(value)
     # It is a method in Polars. NumPy would fill the nulls in, for a dictionary column with other values.
     nulls = getattr(value, "null_count", 0)
     if isinstance(count := nulls() if callable(nulls) else nulls, int) and count:
@@ -76,7 +80,18 @@ def as_weights(weights: ArrayLike) -> NDArray[np.float32]:
         raise InvalidArgumentError(f"they must be a vector, not of the shape {array.shape}")
     if not (isinstance(weights, np.ndarray | list | tuple) or _is_tensor(weights)) and np.isnan(array).any():
         raise InvalidArgumentError("a NaN in them may stand for a null, and Sheaf has no nulls")
-    return np.ascontiguousarray(array, np.float32)
+    return as_float32(array)
+
+
+def as_float32(values: NDArray[Any]) -> NDArray[np.float32]:
+    """A contiguous array, with each value rounded. One that would become infinite is refused."""
+    if values.itemsize <= np.dtype(np.float32).itemsize:
+        return np.ascontiguousarray(values, np.float32)
+    with np.errstate(over="ignore"):
+        rounded = np.ascontiguousarray(values, np.float32)
+    if (infinite := np.isinf(rounded)).any() and (lost := infinite & np.isfinite(values)).any():
+        raise InvalidArgumentError(f"{values.flat[lost.argmax()]!s} is too large for float32")
+    return rounded
 
 
 def element_type_number(name: str) -> int:
@@ -120,6 +135,8 @@ def _as_id(value: Any) -> int:
     # A list of bools is a mask, and its IDs would be 0 and 1.
     if isinstance(value, bool) or (_is_tensor(value) and str(value.dtype) == "torch.bool"):
         raise InvalidArgumentError("IDs must be integers, not bool")
+    if isinstance(value, np.ndarray):
+        _refuse_masked(value)
     try:
         number = operator.index(value)
     except TypeError:

@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from sheaf import _native
-from sheaf._arrays import ElementType, as_ids
+from sheaf._arrays import ElementType, as_float32, as_ids
 from sheaf._parquet_columns import OtherColumns
 from sheaf._parquet_folder import ParquetFolder, skip_option
 from sheaf._parquet_footer import RowGroups, row_groups_of
@@ -204,7 +204,9 @@ class ParquetFiles:
             )
         values = column.flatten()
         _refuse_nulls(values, "value of the vector", first_row, self.dim)
-        vectors: NDArray[Any] = values.to_numpy().astype(self.dtype, copy=False)
+        vectors: NDArray[Any] = values.to_numpy()
+        if vectors.dtype == np.float64:
+            vectors = as_float32(vectors)
         return vectors.reshape(len(column), self.dim)
 
 

@@ -204,7 +204,7 @@ Status CheckMarkersBeside(const fs::path& path, const std::vector<Stamps>& table
   for (const fs::path& place : std::set{NormalPath(path).parent_path(), RealPath(path).parent_path()}) {
     const Result<std::vector<fs::path>> markers = FindMarkers({}, {place});
     const Code code = markers.status().code();
-    if (code == Code::kNotFound || code == Code::kPermissionDenied) continue;
+    if ((code == Code::kNotFound && !IsInS3(place)) || code == Code::kPermissionDenied) continue;
     SHEAF_TRY(markers.status());
     for (const fs::path& marker : *markers) {
       if (NamesRecord(skip, NameToSkip(marker)) || !InputExists(marker)) continue;

@@ -198,7 +198,8 @@ class SumChecker {
     std::set<fs::path> records;
     for (const fs::path& place : places_) {
       const Result<std::vector<fs::path>> entries = StorageOf(place).ListFiles(place);
-      if (entries.status().code() == Code::kNotFound) continue;  // Such as what is above a bucket.
+      // Such as what is above a bucket. S3 lists even an empty prefix, so its 404 is a failure.
+      if (entries.status().code() == Code::kNotFound && !IsInS3(place)) continue;
       if (entries.status().code() == Code::kPermissionDenied) {
         result_.notices.push_back(Cat("passed over (may not be listed): any checksums in ", place));
         continue;

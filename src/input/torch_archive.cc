@@ -151,10 +151,7 @@ class TorchArchive {
     has_crcs_ = pickled->second.crc != 0;  // PyTorch can be told to write none.
     if (entries_.contains(folder_ + "/constants.pkl"))
       return Invalid("it is TorchScript; save the model's state_dict()");
-    if (entries_.contains(folder_ + "/byteorder")) {
-      SHEAF_ASSIGN(const std::string order, ReadEntry("byteorder"));
-      big_endian_ = order == "big";
-    }
+    SHEAF_ASSIGN(big_endian_, IsBigEndian());
     SHEAF_ASSIGN(const std::string bytes, ReadEntry("data.pkl"));
     SHEAF_ASSIGN(const Pickle pickle, Pickle::Parse(bytes));
     const Pickled& root = pickle.root();
@@ -164,6 +161,18 @@ class TorchArchive {
   }
 
  private:
+  Result<bool> IsBigEndian() {
+    if (entries_.contains(folder_ + "/byteorder")) {
+      SHEAF_ASSIGN(const std::string order, ReadEntry("byteorder"));
+      return order == "big";
+    }
+    // Older releases of PyTorch write no such entry, but it may also be here under a damaged name.
+    for (const auto& [name, entry] : entries_) {
+      if (!name.starts_with(folder_ + "/data")) SHEAF_TRY(zip_.Locate(entry));
+    }
+    return false;
+  }
+
   Result<RecordedCrc> Locate(const std::string& name) {
     if (const auto known = located_.find(name); known != located_.end()) return known->second;
     const auto entry = entries_.find(Cat(folder_, "/", name));

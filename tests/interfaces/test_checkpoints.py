@@ -1,10 +1,12 @@
 """Checkpoints that real PyTorch wrote (make_checkpoints.py), and files that only stand in for data."""
 
 import hashlib
+import io
 import json
 import os
 import shutil
 import tarfile
+import zipfile
 import zlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -68,6 +70,17 @@ def test_a_state_dict_is_read_in_place(
         assert refusal(cluster, saved / path, f"{table}={source}").endswith(f"give skip={skip}")
     package.publish_files(cluster, saved / path, tables=[f"{table}={source}"], skip=skip)
     package.verify(cluster, {table: ROWS})
+
+
+def test_a_damaged_name_does_not_hide_the_byte_order(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    torch.save({table: torch.from_numpy(ROWS.byteswap())}, native := io.BytesIO())
+    with zipfile.ZipFile(native) as source, zipfile.ZipFile(file := tmp_path / "model.pt", "w") as archive:
+        for name in source.namelist():
+            archive.writestr(name, b"big" if name.endswith("/byteorder") else source.read(name))
+    package.publish_files(cluster, file)
+    package.verify(cluster, {table: ROWS})
+    file.write_bytes(b"cyteorder".join(file.read_bytes().rsplit(b"byteorder", 1)))
+    assert "has two names" in refusal(cluster, file)
 
 
 def test_a_state_dict_with_ids(cluster: Cluster, table: str, saved: Path) -> None:

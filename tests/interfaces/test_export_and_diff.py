@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -12,7 +13,7 @@ import pytest
 import safetensors.torch
 
 import sheaf as package
-from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, paused, run, running_cluster
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, paused, run, running_cluster, wait_until
 from tests.interfaces.test_trainer_files import random_bits, refusal, save, sheaf
 
 IDS = np.arange(-500, 500) * 3
@@ -166,6 +167,24 @@ def test_a_refused_export_leaves_nothing(cluster: Cluster, table: str, tmp_path:
         done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S)
         assert "permission_denied" in done.stderr
     assert sorted(path.name for path in tmp_path.rglob("*")) == ["keep", "out"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes count only lookups as reads")
+def test_a_model_is_not_dropped_while_it_is_exported(cluster: Cluster, tmp_path: Path) -> None:
+    package.publish(cluster, {f"t{number}": VECTORS for number in range(100)}, model="leaving")
+    words = [SHEAF, "export", "--cluster", cluster.folder, "--model", "leaving", tmp_path]
+    refused = ""
+    with subprocess.Popen([str(word) for word in words]) as export:
+        wait_until(lambda: len(list(tmp_path.iterdir())) > 1)
+        export.send_signal(signal.SIGSTOP)
+        try:
+            package.publish(cluster, {"t0": VECTORS}, model="leaving")  # The nodes report during a publish.
+            package.drop_model(cluster, "leaving")
+        except package.ConflictError as error:
+            refused = str(error)
+        finally:
+            export.send_signal(signal.SIGCONT)
+    assert "was read" in refused
 
 
 def test_a_diff_sends_only_what_changed(cluster: Cluster, table: str, tmp_path: Path) -> None:

@@ -107,6 +107,7 @@ def test_bad_pooling_is_refused(client: sheaf.Client) -> None:
         ({"weights": [1.0]}, "1 weights for 2 values"),
         ({"weights": [[1.0, 2.0]]}, "must be a vector"),
         ({"weights": np.ma.masked_array([1.0, 100.0], [False, True])}, "weights: the array has masked"),
+        ({"weights": [1.0, 1e300]}, "too large for float32"),
         ({"weights": [1.0, np.ma.masked]}, "weights: the array has masked"),
         ({"weights": [1.0, None]}, "weights: .*not object"),
         ({"weights": ["1", "2"]}, "weights: .*numbers"),

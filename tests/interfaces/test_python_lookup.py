@@ -3,6 +3,7 @@ import contextlib
 import gc
 import os
 import threading
+import time
 import types
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -151,6 +152,16 @@ def test_a_mask_is_not_taken_for_ids(cluster: Cluster, client: sheaf.Client, tab
         client.lookup({table: mask}, deadline_ms=DEADLINE_MS)
     with pytest.raises(sheaf.InvalidArgumentError, match="not bool"):
         sheaf.publish(cluster, deleted={table: mask}, delta=True, dry_run=True)
+
+
+@pytest.mark.parametrize("masked", [np.ma.masked, np.ma.masked_array(1, True)], ids=["constant", "integer"])
+def test_a_masked_scalar_is_no_id(
+    cluster: Cluster, client: sheaf.Client, tables: Tables, masked: Any
+) -> None:
+    with pytest.raises(sheaf.InvalidArgumentError, match="masked values"):
+        client.lookup({"u8": [7, masked]}, deadline_ms=DEADLINE_MS)
+    with pytest.raises(sheaf.InvalidArgumentError, match="masked values"):
+        sheaf.publish(cluster, deleted={"u8": [7, masked]}, delta=True, dry_run=True)
 
 
 def test_tensors_share_the_results_memory_and_outlive_it(client: sheaf.Client, tables: Tables) -> None:
@@ -358,6 +369,28 @@ def test_closing_ends_blocking_and_asynchronous_lookups(cluster: Cluster, tables
     own.lookup({"u8": [1]}, deadline_ms=DEADLINE_MS)
     with paused([node["pid"] for node in cluster.processes("shard")]):
         assert [getattr(end, "code", end) for end in asyncio.run(main(own))] == ["cancelled"] * 2
+
+
+def test_closing_ends_a_describe_and_the_lookups_beside_it(cluster: Cluster, tables: Tables) -> None:
+    async def main(own: sheaf.Client) -> None:
+        calls, began = own.metrics().calls, time.monotonic()
+        describing = asyncio.create_task(asyncio.to_thread(own.describe))
+        while own.metrics().calls == calls and not describing.done():
+            await asyncio.sleep(0.01)
+        awaited = asyncio.create_task(own.lookup_async({"u8": [1]}, deadline_ms=DEADLINE_MS))
+        await asyncio.sleep(0)
+        own.close()
+        # After a stall, describe() may have given up by itself.
+        stalled = time.monotonic() - began > 1
+        ends = await asyncio.gather(describing, awaited, return_exceptions=True)
+        described, looked_up = (getattr(end, "code", end) for end in ends)
+        assert described == "cancelled" or (stalled and described == "unavailable")
+        assert looked_up == "cancelled"
+
+    own = sheaf.Client(cluster, path="direct", cache_bytes=0)
+    own.lookup({"u8": range(ROWS)}, deadline_ms=DEADLINE_MS)
+    with paused([node["pid"] for node in cluster.processes("shard")]):
+        asyncio.run(main(own))
 
 
 def test_the_path_decides_whether_lookups_need_the_routers(cluster: Cluster, table: str) -> None:

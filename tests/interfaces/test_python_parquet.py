@@ -86,6 +86,17 @@ def test_float64_is_narrowed_only_when_asked(
     assert client.lookup({table: [1]}, deadline_ms=DEADLINE_MS)[table][0, 0] == np.float32(0.1)
 
 
+def test_narrowing_makes_no_infinity(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    source = {table: sheaf.ParquetTable(path := tmp_path / "doubles.parquet", narrow_float64=True)}
+    fitting = [np.inf, np.nan, 1e-300, 3.4028235e38]
+    write_part(path, [1, 2], pa.array([fitting, [0, 0, -1e300, 0]]))
+    with pytest.raises(sheaf.InvalidArgumentError, match=r"doubles.parquet: -1e\+300 is too large"):
+        sheaf.publish_parquet(cluster, source)
+    write_part(path, [1], pa.array([fitting]))
+    sheaf.publish_parquet(cluster, source)
+    sheaf.verify(cluster, {table: ([1], np.array([fitting], np.float32))})
+
+
 @pytest.mark.parametrize(
     ("ids", "vectors", "cause"),
     [

@@ -146,10 +146,11 @@ def test_faults_are_retried(cluster: Cluster, store: Store, table: str, url: str
     [
         (Reply(403, {}, b""), False, "--skip"),
         (Reply(400, {}, b""), True, "cannot list"),
+        (Reply(404, {}, b""), True, "cannot list"),
         (Reply(408, {}, b""), False, "does not match"),
         (Reply(502, {}, bytes(100_000)), False, "does not match"),
     ],
-    ids=["denied", "not listed", "timed out", "long error page"],
+    ids=["denied", "not listed", "not found", "timed out", "long error page"],
 )
 def test_checksums_beside_the_prefix_are_read_or_fail_the_publish(
     cluster: Cluster, store: Store, table: str, url: str, failure: Reply, listing: bool, cause: str
