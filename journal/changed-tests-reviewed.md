@@ -71,6 +71,8 @@ Model testers who wrote neither form read these.
 | `NodeDiskTest`'s leader | It says how long it held a heartbeat. | As strict, but it no longer stands for an older leader. `AnOlderLeadersHeldAnswer…` now does, and fails if the lease is shorter or longer. |
 | `NewCallerTest.StopsWaitingOnceOthersAreQueued…` | It sets the call's new flag itself. | As strict, since `SlowFirstDialTest` covers what sets it. |
 | The pins of slow first connections and of the stale seed | They became passing tests. | Stricter. But the stale seed's passes unseen if the search takes its whole second, as on a stalled machine. |
+| The pins of the leaderless node's drop and of the new leader's reach | They became passing tests. | Stricter. |
+| `ShownChainTest` | A renewal with no proof of its issuer need only be shown near the old one's end. | Eased on purpose: the old form required [the guess that was the bug](bug-same-name-root-cuts-off-grpc-callers.md). |
 
 ## The planted bugs
 
@@ -78,7 +80,7 @@ A model that wrote none of these read their changes since `6ff5b9c`. Each line t
 
 | What | Change | Verdict |
 |---|---|---|
-| `minority-taken-for-proof`, `wiped-disk-vouches` | They had to show a number used twice, and then only a leader that awaits nobody. | **Eased**: no planted bug was left for the rule `numbered`. In two runs of each, versions were lost but no number was reused, since callers' evidence now makes the leader skip. The patches now take out that skip too, and have their old rule and symptom. Each was caught in its first run. |
+| `minority-taken-for-proof`, `wiped-disk-vouches` | They had to show a number used twice, and then only a leader that awaits nobody. | **Eased**: no planted bug was left for the rule `numbered`. In two runs of each, versions were lost but no number was reused, since callers' evidence now makes the leader skip. The patches now take out that skip too, and have their old rule and symptom. Each was caught in its first run. A third model found this stricter, but notes that no patch now expects the leader that awaits nobody. |
 | `plant.py` | Runs side by side, and no `strict` | As strict: the same seeds, times and match. What `strict` switched on is now always judged. |
 | Five patches to the cache, the batch and the retry keys | Refitted | The same bugs, by reading. The cache's wrong status gets a matching check, or it would only be a miss. |
 | `written-under-older-version` | It overwrites only rows of the same parity. | Harder to catch. The node would refuse the others. |

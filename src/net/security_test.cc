@@ -483,6 +483,8 @@ TEST_F(ShownChainTest, HasTheRenewalThatNamesTheSameRootsKey) {
 TEST_F(ShownChainTest, StaysUnderItsRootAndItsEndIsExported) {
   EXPECT_FALSE(ShowsTheRenewal(Router({"brief ours", "under next"})));
   EXPECT_TRUE(Warns());
+  AsShard(Of({"node", "brief ours"}, {"brief ours", "under next"}));
+  EXPECT_FALSE(Warns()) << "a node's callers trust its signer itself";
 }
 
 TEST_F(ShownChainTest, IsNotMovedToAnotherRootOfTheSameName) {
