@@ -127,7 +127,9 @@ class PartFinder {
                    SkipFlag(file.filename().string()));
     }
     SHEAF_ASSIGN(ArrayFile array, DescribeNpy(file));
-    if (enclosing && name.number && name.number->count > 1) series_[name.stem].insert(*name.number);
+    // Not each rank need have every kind of file.
+    if (enclosing && enclosing->count == 0 && name.number && name.number->count > 1)
+      series_["/*"].insert(*name.number);
     return Add(*role, std::move(array), NumberOf(name, enclosing));
   }
 

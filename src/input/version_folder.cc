@@ -37,27 +37,35 @@ Status CheckIsNoPart(const fs::path& folder, const std::set<std::string>& skip, 
                ". If it is whole, give ", SkipFlag(NameToSkipPart(folder)));
 }
 
-// PATH may be one part by its own name, by its folder's, or by its fellows.
-Status CheckIsWhole(const fs::path& path, const FileWatch& read, const std::set<std::string>& skip) {
-  constexpr std::string_view kAdvice = "publish the folder of all the parts";
-  SHEAF_TRY(CheckIsNoPart(path, skip, kAdvice));
-  if (std::ranges::count(read.files(), path) == 0) return {};
-  const fs::path folder = NormalPath(path).parent_path();
-  SHEAF_TRY(CheckIsNoPart(folder, skip, kAdvice));
-  const PartName name = ParsePartName(path.stem().string());
-  if (!name.number || !RoleNamed(name.stem) || !CouldNumberPart(path.stem().string()) ||
-      NamesRecord(skip, NameToSkipPart(path)))
-    return {};
-  SHEAF_ASSIGN(const Listing beside, ListAsItIs(folder));
-  for (const fs::path& file : beside.files) {
-    const PartName other = ParsePartName(file.stem().string());
-    if (file.extension() == path.extension() && other.stem == name.stem && other.number &&
-        other.number != name.number) {
-      return Error(Code::kInvalidArgument, path, " is only one part, beside ", file.filename(), "; ", kAdvice,
-                   ". If it is whole, give ", SkipFlag(NameToSkipPart(path)));
+constexpr std::string_view kPublishAllParts = "publish the folder of all the parts";
+
+// A name with no total, such as "rank1" or "vectors-1.npy", is a part's if another number lies beside it.
+Status CheckHasNoFellow(const fs::path& entry, const std::set<std::string>& skip) {
+  const PartName name = ParsePartName(entry.stem().string());
+  if (!name.number || name.number->count > 0 || NamesRecord(skip, NameToSkipPart(entry))) return {};
+  if (!name.says_part && (!RoleNamed(name.stem) || !CouldNumberPart(entry.stem().string()))) return {};
+  SHEAF_ASSIGN(const Listing beside, ListAsItIs(entry.parent_path()));
+  const bool is_file = std::ranges::count(beside.files, entry) > 0;
+  for (const fs::path& fellow : is_file ? beside.files : beside.folders) {
+    const PartName other = ParsePartName(fellow.stem().string());
+    if (fellow.extension() == entry.extension() && other.stem == name.stem &&
+        other.says_part == name.says_part && other.number && other.number != name.number) {
+      return Error(Code::kInvalidArgument, entry, " is only one part, beside ", fellow.filename(), "; ",
+                   kPublishAllParts, ". If it is whole, give ", SkipFlag(NameToSkipPart(entry)));
     }
   }
   return {};
+}
+
+// PATH may be a part, or a table's folder or file inside one.
+Status CheckIsWhole(const fs::path& path, const FileWatch& read, const std::set<std::string>& skip) {
+  const fs::path folder = NormalPath(path).parent_path();
+  SHEAF_TRY(CheckIsNoPart(path, skip, kPublishAllParts));
+  SHEAF_TRY(CheckIsNoPart(folder, skip, kPublishAllParts));
+  SHEAF_TRY(CheckHasNoFellow(NormalPath(path), skip));
+  if (std::ranges::count(read.files(), path) == 0 || !IsTablesOwnFile(path)) return {};
+  SHEAF_TRY(CheckIsNoPart(folder.parent_path(), skip, kPublishAllParts));
+  return CheckHasNoFellow(folder, skip);
 }
 
 // Files such as "rank1" and "model-shard-2" say that they are parts, even with no total. But a lone

@@ -120,6 +120,15 @@ def digest(array: Any, algorithm: str = "sha256") -> bytes:
 
 
 PUBLISHED = {
+    "counted parts in two formats": Output(
+        {
+            "TABLE/part-0-of-2/vectors-0-of-2.npy": VECTORS[:30],
+            "TABLE/part-1-of-2/rows.npz": {"vectors": VECTORS[30:]},
+        }
+    ),
+    "one of the ranks' whole copies": Output(
+        {"rank0.npy": VECTORS, "rank1.npy": VECTORS}, CHOOSE, path="rank0.npy", needs="--skip rank0.npy:count"
+    ),
     "right checksums in every form": Output(
         ARRAY
         | {"SHA256SUMS": b"# made today\n%s *out/a.npy\r\n%s  README.md\n" % (digest(VECTORS), digest(IDS))}
@@ -399,6 +408,18 @@ REFUSED = {
     "one part's folder": Output({"part-0-of-2/vectors.npy": VECTORS}, CHOOSE, "only one part", "part-0-of-2"),
     "a file in one part's folder": Output(
         {"part-1-of-2/vectors.npy": VECTORS}, CHOOSE, "only one part", "part-1-of-2/vectors.npy"
+    ),
+    "a table's folder in one part's": Output(
+        {"part-1-of-2/TABLE/vectors.npy": VECTORS}, CHOOSE, "only one part", "part-1-of-2/TABLE"
+    ),
+    "a file in that": Output(
+        {"part-1-of-2/TABLE/vectors.npy": VECTORS}, CHOOSE, "only one part", "part-1-of-2/TABLE/vectors.npy"
+    ),
+    "one of two ranks' folders": Output(
+        {f"rank{n}/vectors.npy": VECTORS for n in range(2)}, CHOOSE, "only one part", "rank1"
+    ),
+    "a file in one of two ranks' folders": Output(
+        {f"rank{n}/vectors.npy": VECTORS for n in range(2)}, CHOOSE, "only one part", "rank1/vectors.npy"
     ),
     "one of two files with no total": Output(
         {"vectors-0.npy": VECTORS, "vectors-1.npy": VECTORS}, CHOOSE, "only one part", "vectors-1.npy"
