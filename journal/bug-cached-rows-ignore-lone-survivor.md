@@ -4,4 +4,4 @@
 
 **Cause.** A wholly cached lookup asks one server. `ChooseAny` took only a healthy one, and otherwise the lane's first shard, which was dead. A survivor says that it is cut off, so it never counts as healthy.
 
-**Fix.** Before that, it takes any node or router that answers. **Test.** `BatchRunnerTest.ACachedLookupFindsTheLoneSurvivorWhicheverThatIs`.
+**Fix.** Before that, it takes any node that answers. **Test.** `BatchRunnerTest.ACachedLookupFindsTheLoneSurvivorWhicheverThatIs`.

@@ -845,8 +845,13 @@ TEST_F(BatchRunnerTest, ACachedLookupFindsTheLoneSurvivorWhicheverThatIs) {
     for (int lookup = 0; lookup < 2; ++lookup) {
       const Asked& asked = Ask("wide", 1, {.deadline = 12ms});
       Go();
+      // Only what was sent at once is answered, and only after the batch has been reviewed.
+      const std::vector<Sent> first = sent_;
+      Wait(6ms);
+      cut_off_ = survivor;
+      for (const Sent& sent : first) Answer(sent);
+      Wait(6ms);
       AnswerAllInDoubt();
-      Wait(12ms);
       EXPECT_EQ(asked.code(), Code::kOk) << survivor;
     }
   }

@@ -229,16 +229,13 @@ std::optional<uint32_t> PathChooser::ChooseAny(const VersionRoutes& version, uin
   const ShardRange own = ShardsOf(plan, group, lane);
   const auto suits = [&](uint32_t shard) { return is_new(shard) && IsInReach(version, {shard, 1}, now); };
   if (const std::optional<uint32_t> shard = FindShard(plan, own, suits)) return shard;
-  // Survivors say that they are cut off.
-  const auto any_answers = [&](std::span<const PeerId> peers) {
-    return std::ranges::any_of(peers, [&](PeerId peer) { return caller_.Answers(peer, now); });
-  };
+  // Survivors say that they are cut off. A router that says so is any shard's last resort.
+  const auto answers = [&](PeerId node) { return caller_.Answers(node, now); };
   const std::shared_ptr<const Candidates> candidates = CandidatesOf(version);
   const auto survives = [&](uint32_t shard) {
-    return is_new(shard) && any_answers(ReplicasAmong(*candidates, version, shard));
+    return is_new(shard) && std::ranges::any_of(ReplicasAmong(*candidates, version, shard), answers);
   };
   if (const std::optional<uint32_t> shard = FindShard(plan, own, survives)) return shard;
-  if (is_new(kAnyShard) && any_answers(routers_)) return kAnyShard;
   return !routers_serve && is_new(own.first) ? std::optional(own.first) : std::nullopt;
 }
 
