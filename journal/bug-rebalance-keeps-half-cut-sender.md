@@ -6,8 +6,8 @@ each rebalance ended with "shard 0 has 1 durable replicas".
 **Cause.** The leader picks the first holder as the sender, and a sender failed only if no holder of a shard took rows. It always reaches
 itself, so it finished the part on one node, from which the others could not fetch.
 
-**Fix.** A sender also fails when it is left with one holder of a shard, and its third failure passes the part on. If the part is still its own
-4 s later, it withdraws the report and settles for one holder.
+**Fix.** A sender also fails when it is left with one holder of a shard, and its third failure passes the part on. It withdraws the report
+4 s later, and settles for one holder if the part is still its own or [comes back](bug-rebalance-passed-to-worse-sender.md).
 
 **Rejected.** Always to demand two holders. That would end rebalances that succeed because the second replica fetches from the first.
 

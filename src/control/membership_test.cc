@@ -262,6 +262,21 @@ TEST(Rebalance, ExcludesOtherDraftsAndOutlivesItsSender) {
   EXPECT_THAT(cluster.Commit(rebalance), IsVersion(2));
 }
 
+TEST(Rebalance, TriesEveryHolderBeforeItReturnsToOneThatFailed) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  for (auto& [name, node] : cluster.nodes) node.stalled = true;
+  ASSERT_TRUE(cluster.Write(TestCluster::Rebalance("move")).ok());
+  cluster.Run(1s);
+  for (const char* sender : {"s0r0", "s0r1", "s0r2", "s0r0"}) {
+    ASSERT_EQ(cluster.Saved().drafts[0].senders[0], sender);
+    cluster.nodes[sender].send_failure = Status(Code::kUnavailable, "cut off");
+    cluster.Run(1s);
+    cluster.nodes[sender].send_failure = {};
+    cluster.Run(1s);
+  }
+}
+
 TEST(Rebalance, NeedsItsOwnMessageWhichHasTheAdminRight) {
   TestCluster cluster;
   EXPECT_THAT(cluster.Call<DraftStatus>(kBeginDraft, TestCluster::Rebalance("move")),

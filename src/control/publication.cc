@@ -323,7 +323,10 @@ Status Publication::AssignSenders(DraftRecord& draft) {
     const std::vector<std::string>& holders = source.holders[shard];
     std::string& sender = draft.senders[shard];
     if (draft.parts.contains(shard) || (Lists(holders, sender) && can_send(sender))) continue;
-    if (const auto found = std::ranges::find_if(holders, can_send); found != holders.end()) {
+    // In turn, so that every holder is tried before one that failed gets the part again.
+    std::vector<std::string> turns = holders;
+    std::ranges::rotate(turns, std::ranges::find(turns, sender));
+    if (const auto found = std::ranges::find_if(turns, can_send); found != turns.end()) {
       sender = *found;
     } else {
       senderless = std::move(why);

@@ -52,7 +52,6 @@ void Rebalancer::Begin(const DraftRecord& draft, uint32_t part) {
   const auto upload =
       std::make_shared<RebalanceUpload>(context_, catalogs_, link_, draft, attempt.upload, std::move(source));
   uploads_[key] = upload;
-  if (attempt.failures == kFailuresBeforeReport) attempt.is_reported = false;
   const bool needs_two = attempt.failures < kFailuresBeforeReport && catalogs_.known().replica_count > 1;
   upload->Start(needs_two ? 2 : 1, [this, key, copy = CopyKey{draft.source, part}](const Status& failure) {
     if (failure.code() == Code::kCorrupt) std::ignore = reads_.NoteDamaged(copy);
@@ -63,11 +62,17 @@ void Rebalancer::Begin(const DraftRecord& draft, uint32_t part) {
     failed.last_failure = failure;
     failed.is_reported = failed.failures >= kFailuresBeforeReport;
     context_.host.After(failed.failures == kFailuresBeforeReport ? kHandOverPause : kRestartPause,
-                        [this, key] {
-                          uploads_.erase(key);
-                          Reconcile();
-                        });
+                        [this, key] { EndPause(key); });
   });
+}
+
+void Rebalancer::EndPause(const PartKey& key) {
+  // A report is withdrawn only once, so that a rebalance that no node can send ends.
+  const auto attempt = attempts_.find(key);
+  if (attempt != attempts_.end() && attempt->second.failures == kFailuresBeforeReport)
+    attempt->second.is_reported = false;
+  uploads_.erase(key);
+  Reconcile();
 }
 
 }  // namespace sheaf

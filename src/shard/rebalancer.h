@@ -22,8 +22,8 @@ class Rebalancer {
   void Reconcile();
 
   // For the heartbeat, so that the leader can give those parts to other holders. Reaching only one holder of
-  // a shard is a failure too. But if the leader leaves the part here, one is enough: the others may fetch
-  // from it.
+  // a shard is a failure too. But the first report is withdrawn after a pause, and if the part stays here or
+  // comes back, one holder is enough: the others may fetch from it.
   std::vector<DraftReport> Failures() const;
 
  private:
@@ -41,6 +41,7 @@ class Rebalancer {
 
   bool IsDue(const PartKey& key) const;
   void Begin(const DraftRecord& draft, uint32_t part);
+  void EndPause(const PartKey& key);
 
   NodeContext& context_;
   const CatalogKeeper& catalogs_;

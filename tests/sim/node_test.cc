@@ -593,8 +593,7 @@ TEST_F(NodeTest, ARebalanceThatKeepsFailingStoresItsRowsOnce) {
 
 class SenderTest : public NodeTest {
  protected:
-  // What the sender "a" tells a leader that never replaces it, without repeats.
-  std::vector<std::string> RebalanceCutFrom(const std::vector<std::string>& peers) {
+  void BeginCutFrom(const std::vector<std::string>& peers) {
     StartNodes();
     const Uid source = Publish(ChangeKind::kReplace, CountingRows(1000, 100));
     network_.Listen("nobody", life_, [this](uint16_t type, const Bytes& request, const ReplyTask& reply) {
@@ -611,6 +610,11 @@ class SenderTest : public NodeTest {
     draft.senders = {"a"};
     for (const std::string& peer : peers) network_.Cut("a", peer);
     TellAll();
+  }
+
+  // What the sender "a" tells a leader that never replaces it, without repeats.
+  std::vector<std::string> RebalanceCutFrom(const std::vector<std::string>& peers) {
+    BeginCutFrom(peers);
     simulator_.RunFor(3 * kAmpleTime);
     heard_.erase(std::ranges::unique(heard_).begin(), heard_.end());
     return heard_;
@@ -621,6 +625,23 @@ class SenderTest : public NodeTest {
 
 TEST_F(SenderTest, OneThatReachesOnlyItselfAsksToBeReplacedAndGoesOnIfItIsNot) {
   EXPECT_THAT(RebalanceCutFrom({"b", "c"}), testing::ElementsAre("failed", "finished"));
+}
+
+TEST_F(SenderTest, OneThatWasReplacedOffersToSendAgain) {
+  BeginCutFrom({"b", "c"});
+  for (Duration waited{}; heard_.empty() && waited < 3 * kAmpleTime; waited += 100ms)
+    simulator_.RunFor(100ms);
+  ASSERT_THAT(heard_, testing::Contains("failed"));
+  const auto heard_with_sender = [&](const std::string& sender) {
+    control_.catalog.drafts.front().senders = {sender};
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    heard_.clear();
+    simulator_.RunFor(kAmpleTime);
+    return heard_;
+  };
+  EXPECT_THAT(heard_with_sender("gone"), testing::IsEmpty());
+  EXPECT_THAT(heard_with_sender("a"), testing::Contains("finished"));
 }
 
 TEST_F(SenderTest, OneSilentHolderIsNoFailure) {
