@@ -19,8 +19,11 @@ std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node) {
   for (const DraftRecord& draft : catalog.drafts) {
     if (draft.candidate) add(*draft.candidate, &draft);
   }
-  for (auto older = catalog.versions.rbegin(); older != catalog.versions.rend(); ++older) {
-    if (!catalog.IsCurrent(*older)) add(*older, nullptr);
+  // A held version is nearest to its parent, so it takes the least room if that comes first.
+  for (const bool held : {false, true}) {
+    for (auto older = catalog.versions.rbegin(); older != catalog.versions.rend(); ++older) {
+      if (!catalog.IsCurrent(*older) && older->manifest.held == held) add(*older, nullptr);
+    }
   }
   return duties;
 }

@@ -21,7 +21,7 @@ struct Duty {
   std::optional<uint64_t> checksum() const;
 };
 
-// The most urgent first: the current version, then candidates, then older versions.
+// The most urgent first: the current version, then candidates, then older versions, then held ones.
 std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node);
 
 // What a copy keeps of its version's manifest, so that it can be served without a catalog.

@@ -852,8 +852,8 @@ class TwoTableRepairTest : public NodeTest {
     return store_test::Fill(TableAction::kPatch, seed, 1, 8);
   }
 
-  // An empty node fetches all of the source's versions, newest first, and serves them after a restart.
-  void ExpectRepairToFetch(uint64_t records) {
+  // An empty node fetches all of the source's versions, and serves them after a restart.
+  void ExpectRepairToFetch(uint64_t records, uint64_t held = 0) {
     for (const auto& [number, model] : source_.models) {
       control_.Open(ChangeKind::kReplace, CountingRows(100, 0));
       control_.Seal();
@@ -863,6 +863,7 @@ class TwoTableRepairTest : public NodeTest {
       version.manifest.identity = store_test::Key(number).version;
       version.manifest.tables.push_back(version.manifest.tables[0]);
       version.manifest.tables[1].name = "table2";
+      version.manifest.held = number == held;
       version.tables = {{digests[0]}, {digests[1]}};
       version.shard_checksums = {ShardChecksum(digests)};
     }
@@ -896,6 +897,14 @@ TEST_F(TwoTableRepairTest, PatchesEachTableOnTheCopyThatIsNearestToIt) {
   ASSERT_OK(source_.Publish(2, 1, {{"table", OneRow(5)}, {"table2", Whole(3)}}));
   ASSERT_OK(source_.Publish(3, 1, {{"table", Whole(4)}, {"table2", OneRow(6)}}));
   ExpectRepairToFetch(402);
+}
+
+TEST_F(TwoTableRepairTest, PatchesAHeldDeltaOnItsParent) {
+  ASSERT_OK(source_.Publish(1, 0, {{"table", Whole(1)}, {"table2", Whole(2)}}));
+  const auto twenty_from = [](uint64_t id) { return store_test::Fill(TableAction::kPatch, 7, 20, 8, id); };
+  ASSERT_OK(source_.Publish(2, 1, {{"table", twenty_from(0)}, {"table2", twenty_from(0)}}));
+  ASSERT_OK(source_.Publish(3, 1, {{"table", twenty_from(50)}, {"table2", twenty_from(50)}}));
+  ExpectRepairToFetch(200 + 40 + 40, /*held=*/2);
 }
 
 }  // namespace
