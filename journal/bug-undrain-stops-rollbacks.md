@@ -6,13 +6,12 @@
 reports the candidate as lacking, which the leader took for hopeless.
 
 **Fix.** The leader remembers whom it has unseated, until they are released, and counts them while they answer at their addresses. They are
-released from a version only once every replica holds it. Two on one machine count once. A replica that is fetching the base is awaited.
+released from a version only once every replica holds it. Two on one machine count once. The failure's message names repair as a cause.
 
 **Not chosen.** Counting every holder would let a parked copy be one of the two. Recording former seats in the catalog changes its format.
+Awaiting a replica that is fetching the base was tried and undone: [it blocked rebuilds](bug-waiting-delta-blocks-rebuild.md).
 
 **Tests.** `Durability.*` in `src/control/durability_test.cc`.
 
-**Cost.** A publish whose second replica is in a long repair waits for it, for up to an hour, where it failed after 10 s.
-
-**Open.** A new leader knows only of the replicas that are draining, so without them a publish waits for a successor's copy:
+**Open.** A new leader knows only of the replicas that are draining, so without them deltas and rollbacks fail until a successor has its copy:
 `KnownGap.ANewLeaderCountsOutgoingReplicasThatAreNotDraining`.

@@ -85,10 +85,10 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     const bool sick = HasSickDisk(term, name);
     if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
     if (own) tally.awaited.push_back(name);
-    const bool fetches_base = state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
-    const bool repairing = outruns_repairs && fetches_base;
+    const bool repairing =
+        outruns_repairs && state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
     ++(repairing ? tally.repairing : own ? tally.own_pending : tally.others_pending);
-    if (counts && !sick && (state == CopyState::kWorking || fetches_base)) ++tally.own_working;
+    if (counts && !sick && state == CopyState::kWorking) ++tally.own_working;
     if (counts && !sick && copy == nullptr) ++tally.own_unheard;
   }
   return tally;
@@ -117,7 +117,8 @@ Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& ta
   hopeless_for = std::min(hopeless_for + elapsed, kHopelessLimit);
   if (hopeless_for < kHopelessLimit) return {};
   return Error(Code::kUnavailable, "shard ", stuck - tallies.begin(), " has ", stuck->own_held,
-               " durable replicas, and a publish needs ", quorum, ": the others are down or lost the rows",
+               " durable replicas, and a publish needs ", quorum,
+               ": the others are down, lost the rows or are still being repaired",
                stuck->error.ok() ? "" : Cat(" (", stuck->error.message(), ')'));
 }
 

@@ -100,7 +100,7 @@ TEST(Durability, ACopyThatIsParkedOnAReleasedReplicaIsNotOneOfTheTwo) {
   EXPECT_THAT(cluster.Saved().FindDraft(draft.id)->candidate->holders[0], Contains("s0r0"));
 }
 
-TEST(Durability, ASecondReplicaThatMustFirstFetchTheBaseIsAwaited) {
+TEST(Durability, ADeltaWhoseSecondReplicaIsInALongRepairFailsAndLetsARebuildBegin) {
   Cluster cluster;
   FakeNode& repairer = cluster.nodes["s0r1"];
   repairer.stalled = repairer.repairing = true;
@@ -109,9 +109,9 @@ TEST(Durability, ASecondReplicaThatMustFirstFetchTheBaseIsAwaited) {
   repairer.lost = {cluster.Saved().FindDraft(draft.id)->candidate->manifest.identity};
   cluster.Run(40s);
   EXPECT_THAT(cluster.Retained(), Not(Contains(3)));
-  repairer.lost.clear();
   repairer.stalled = false;
-  EXPECT_THAT(cluster.Commit(draft), IsVersion(3));
+  EXPECT_THAT(cluster.Publish(Cluster::Replace("whole", {"b"})), IsVersion(3));
+  EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kUnavailable, "still being repaired"));
 }
 
 TEST(Durability, ASecondSealAwaitsAThirdCopyUnlessTheFirstDidSoInVain) {
