@@ -68,28 +68,19 @@ class Members {
  public:
   using Call = std::function<grpc::Status(const Channel&, grpc::ClientContext&)>;
 
-  static Result<std::shared_ptr<grpc::ChannelCredentials>> ReadCredentials(const EtcdOptions& options,
-                                                                           bool renewal) {
-    if (options.insecure) return grpc::InsecureChannelCredentials();
-    if (options.ca_path.empty() || options.cert_path.empty() || options.key_path.empty()) {
-      return Error(Code::kInvalidArgument,
-                   "etcd_ca, etcd_cert and etcd_key are required unless insecure = true");
-    }
-    const Credentials files{.ca = options.ca_path, .cert = options.cert_path, .key = options.key_path};
-    SHEAF_ASSIGN(const PemTexts texts, PemTexts::Read(files));
-    // Not as Sheaf's own renewals: etcd may trust another authority than the one that signed its members.
-    if (renewal) SHEAF_TRY(Keys::Load(files, texts, Role::kClient, /*renewal=*/false).status());
-    return grpc::SslCredentials(
-        {.pem_root_certs = texts.ca, .pem_private_key = texts.key, .pem_cert_chain = texts.cert});
-  }
-
   static Result<std::unique_ptr<Members>> Create(const EtcdOptions& options) {
     // Debian builds Abseil with deadlock detection on, which slows every lock inside gRPC.
     absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
     if (options.endpoints.empty()) return Error(Code::kInvalidArgument, "no etcd member is configured");
     auto members = std::make_unique<Members>();
     members->options_ = options;
-    SHEAF_ASSIGN(members->credentials_, ReadCredentials(options, /*renewal=*/false));
+    if (!options.insecure) {
+      if (options.ca_path.empty() || options.cert_path.empty() || options.key_path.empty()) {
+        return Error(Code::kInvalidArgument,
+                     "etcd_ca, etcd_cert and etcd_key are required unless insecure = true");
+      }
+      SHEAF_ASSIGN(members->proven_, PemTexts::Read(members->files()));
+    }
     for (const std::string& endpoint : options.endpoints) std::ignore = members->AddressesOf(endpoint, 0s);
     return members;
   }
@@ -168,6 +159,30 @@ class Members {
                                                   : status;
   }
 
+  Credentials files() const {
+    return {.ca = options_.ca_path, .cert = options_.cert_path, .key = options_.key_path};
+  }
+
+  // Only etcd can say whether it takes a pair. So rounds with the files' and with the last that worked
+  // alternate. Needs the mutex.
+  std::shared_ptr<grpc::ChannelCredentials> NextCredentials() {
+    if (options_.insecure) return grpc::InsecureChannelCredentials();
+    // Not as Sheaf's own renewals: etcd may trust another authority than the one that signed its members.
+    const auto loads = [&](const PemTexts& texts) {
+      return Keys::Load(files(), texts, Role::kClient, /*renewal=*/false).ok();
+    };
+    if (const Result<std::string> ca = ReadFile(options_.ca_path);
+        ca.ok() && loads({*ca, proven_.cert, proven_.key}))
+      proven_.ca = *ca;
+    in_use_ = proven_;
+    if (Result<PemTexts> read = PemTexts::Read(files()); read.ok() && loads(*read)) {
+      in_use_.ca = read->ca;
+      if ((failed_visits_ / options_.endpoints.size()) % 2 == 0) in_use_ = *std::move(read);
+    }
+    return grpc::SslCredentials(
+        {.pem_root_certs = in_use_.ca, .pem_private_key = in_use_.key, .pem_cert_chain = in_use_.cert});
+  }
+
   // Each visit to a member gets a new channel. A channel that has failed waits out a back-off, and a
   // connection to a machine that vanished stays open for minutes.
   Result<Channel> Current(Duration timeout) {
@@ -184,18 +199,13 @@ class Members {
     }
     if (!channel_) {
       current_ = member;
-      // Only etcd can say whether it takes the files. So rounds with them and with what last worked
-      // alternate.
-      const bool tries_files = (failed_visits_ / options_.endpoints.size()) % 2 == 0;
-      auto renewed = ReadCredentials(options_, /*renewal=*/true);
-      in_use_ = tries_files && renewed.ok() ? *std::move(renewed) : credentials_;
       grpc::ChannelArguments arguments;
       arguments.SetMaxReceiveMessageSize(-1);
       arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
       arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
       arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
       arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, endpoint);  // The name that its certificate must have.
-      channel_ = grpc::CreateCustomChannel(TargetOf(*addresses), in_use_, arguments);
+      channel_ = grpc::CreateCustomChannel(TargetOf(*addresses), NextCredentials(), arguments);
     }
     return channel_;
   }
@@ -222,7 +232,7 @@ class Members {
   void Keep(const Channel& channel) {
     const std::lock_guard lock(mutex_);
     if (channel_ != channel) return;
-    credentials_ = in_use_;
+    proven_ = in_use_;
     failed_visits_ = 0;
   }
 
@@ -240,8 +250,8 @@ class Members {
   std::atomic<bool> needs_whole_time_ = false;
   std::atomic<Duration> slowest_{};  // Of the recent answers; it fades with each quicker one.
   std::mutex mutex_;                 // Guards those below.
-  std::shared_ptr<grpc::ChannelCredentials> credentials_;  // The last that worked, or the first.
-  std::shared_ptr<grpc::ChannelCredentials> in_use_;
+  PemTexts proven_;                  // The last pair that worked, or the first, with the latest authorities.
+  PemTexts in_use_;
   size_t failed_visits_ = 0;
   size_t current_ = 0;
   Channel channel_;

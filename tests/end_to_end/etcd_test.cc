@@ -230,6 +230,21 @@ TEST(EtcdTest, APairThatEtcdRefusesIsReportedAndGivesWayToTheLastThatWorked) {
   }));
 }
 
+TEST(EtcdTest, AnAuthorityThatWasRemovedIsNotFallenBackOn) {
+  Etcd etcd;
+  Overwrite(etcd.cluster.Etcd().ca_path + ".own", etcd.cluster.Etcd().ca_path);
+  EtcdOptions options = etcd.cluster.Etcd();
+  options.ca_path += ".own";
+  const std::unique_ptr<KvStore> store = *ConnectToEtcd(options);
+  ASSERT_TRUE(Eventually([&] { return store->Get("first").ok(); }));
+  Overwrite(options.ca_path, etcd.cluster->CertsDir() / "ca.pem");
+  ASSERT_OK(etcd.cluster->Kill(etcd.cluster.Names(ProcessRole::kEtcd)));
+  EXPECT_FALSE(store->Get("first").ok());
+  ASSERT_OK(etcd.cluster->Start(etcd.cluster.Names(ProcessRole::kEtcd)));
+  ASSERT_TRUE(etcd.Writes("second"));
+  EXPECT_FALSE(store->Get("first").ok());
+}
+
 TEST(EtcdRelease, ThoseBelowTheMakersAdviceAreUnsafe) {
   for (const char* release : {"3.3.27", "3.4.3", "3.4.21", "3.5.0", "3.5.5"})
     EXPECT_TRUE(IsUnsafeEtcdRelease(release));
