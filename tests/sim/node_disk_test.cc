@@ -287,6 +287,29 @@ TEST_F(NodeDiskTest, ANodeWithNoLeaderSaysThatItIsCutOffUntilItsHungDiskLetsItSh
   EXPECT_EQ(nodes_[0]->health(), Health::kServing);
 }
 
+TEST_F(NodeDiskTest, SoDoesOneThatLearnsOfItFromTheLeaderThatEndsItsAbsence) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  Seal(ChangeKind::kReplace, CountingRows(10, 200));
+  nodes_[0]->Hang(Lane::kCatalog, kAmpleTime);
+  const VersionNews& news = nodes_[1]->agent().read_path().news();
+  const ShardCall call{.header = {.flags = ShardCallHeader::kIfCurrent, .number = 1}};
+  bool gave_grace = false;
+  for (Duration time{}; time < 5s; time += 10ms) {
+    simulator_.After(life_, time, [&] { gave_grace |= !news.Supersedes(call) && news.newest() == 2; });
+  }
+  simulator_.RunFor(1s);
+  control_.Publish();
+  std::ignore = control_.News();  // which gives the catalog its next revision
+  StartLeader();
+  simulator_.RunFor(kAmpleTime / 2);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+  EXPECT_EQ(news.required(), 2);
+  EXPECT_FALSE(gave_grace);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(nodes_[0]->health(), Health::kServing);
+}
+
 TEST_F(NodeDiskTest, ANodeWithNoLeaderGivesItsClientsNoGrace) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 100));
