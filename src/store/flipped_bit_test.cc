@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sys/prctl.h>
 
+#include <csignal>
 #include <numeric>
 
 #include "store/staged_table.h"
@@ -168,6 +169,8 @@ TEST(FlippedBit, KnownGapInAnIndexCrashesTheSamplingForAPeersOffer) {
   ASSERT_GT(copy->ShareIn(*base, 0), 0);
   const auto sample_damaged = [&] {
     prctl(PR_SET_DUMPABLE, 0);
+    for (const int fault : {SIGSEGV, SIGBUS})
+      std::ignore = std::signal(fault, SIG_DFL);  // or a sanitizer reports it
     Flip(reinterpret_cast<const std::byte*>(&base->snapshots()[0]->view().directory), 55);
     return copy->ShareIn(*base, 0);
   };
