@@ -177,12 +177,16 @@ void RenewBundle(const Certificates& chain, const Certificates& authorities, int
   }
 }
 
-// For a caller that knows no renewal of what is in `chain`.
+// For a caller that holds only roots.
 int64_t ShownEnd(const Certificates& chain, const Certificates& authorities) {
   const auto at = [&](int i) { return sk_X509_value(chain.get(), i); };
+  const Certificates roots(X509_chain_up_ref(authorities.get()));
+  for (int i = sk_X509_num(roots.get()); i-- > 0;) {
+    if (!IsRoot(sk_X509_value(roots.get(), i))) X509_free(sk_X509_delete(roots.get(), i));
+  }
   int64_t end_unix_s = INT64_MAX;
   for (int i = 1; i < sk_X509_num(chain.get()) && Signed(at(i), at(i - 1)); ++i)
-    end_unix_s = std::min(end_unix_s, ChainEnd(at(i), chain, authorities));
+    end_unix_s = std::min(end_unix_s, ChainEnd(at(i), chain, roots));
   return end_unix_s;
 }
 

@@ -509,6 +509,14 @@ TEST_F(ShownChainTest, EndsWithItsRoot) {
   EXPECT_FALSE(Warns());
 }
 
+TEST_F(ShownChainTest, GainsNothingByACrossCertificateThatItLacks) {
+  Renew("ours", "brief ours", -kDay, kDay);
+  Renew("root", "brief root", -kDay, 3600);
+  Renew("root", "crossed", -kDay, kDay, "next");
+  Router({"brief ours", "brief root", "crossed", "next"});
+  EXPECT_TRUE(Warns());
+}
+
 TEST_F(ShownChainTest, HasAnyRenewalOnceItEnds) {
   Renew("ours", "brief ours", -kDay, 2 * kBriefSeconds);
   for (const Security& router : {Router({"brief ours", "under next"}), Router({"brief ours", "ours"})})
