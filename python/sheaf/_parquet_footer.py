@@ -2,6 +2,7 @@
 
 import io
 import os
+from operator import index
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
@@ -52,9 +53,9 @@ def _row_group(group: _Struct) -> RowGroup:
     chunks = group[_GROUP_COLUMNS]
     columns = [chunk.get(_CHUNK_COLUMN, {}) for chunk in chunks]
     return RowGroup(
-        group[_GROUP_ROWS],
-        group[_GROUP_BYTES],
-        tuple(column.get(_COLUMN_PACKED_BYTES, 0) for column in columns),
+        index(group[_GROUP_ROWS]),
+        index(group[_GROUP_BYTES]),
+        tuple(index(column.get(_COLUMN_PACKED_BYTES, 0)) for column in columns),
         tuple(_range(column.get(_COLUMN_STATISTICS, {})) for column in columns),
         chunks[0].get(_CHUNK_PATH, b"").decode(),
     )

@@ -128,7 +128,7 @@ class PartFinder {
     }
     SHEAF_ASSIGN(ArrayFile array, DescribeNpy(file));
     // Not each rank need have every kind of file.
-    if (enclosing && enclosing->count == 0 && name.number && name.number->count > 1)
+    if (enclosing && name.number != enclosing && name.number && name.number->count > 1)
       series_["/*"].insert(*name.number);
     return Add(*role, std::move(array), NumberOf(name, enclosing));
   }

@@ -40,15 +40,20 @@ Status CheckIsNoPart(const fs::path& folder, const std::set<std::string>& skip, 
 constexpr std::string_view kPublishAllParts = "publish the folder of all the parts";
 
 // A name with no total, such as "rank1" or "vectors-1.npy", is a part's if another number lies beside it.
-Status CheckHasNoFellow(const fs::path& entry, const std::set<std::string>& skip) {
-  const PartName name = ParsePartName(entry.stem().string());
+Status CheckHasNoFellow(const fs::path& entry, bool is_file, const std::set<std::string>& skip) {
+  const auto name_of = [&](const fs::path& each) {
+    std::string text = is_file ? each.stem() : each.filename();
+    std::ranges::replace(text, '=', '-');
+    return text;
+  };
+  const PartName name = ParsePartName(name_of(entry));
   if (!name.number || name.number->count > 0 || NamesRecord(skip, NameToSkipPart(entry))) return {};
-  if (!name.says_part && (!RoleNamed(name.stem) || !CouldNumberPart(entry.stem().string()))) return {};
-  SHEAF_ASSIGN(const Listing beside, ListAsItIs(entry.parent_path()));
-  const bool is_file = std::ranges::count(beside.files, entry) > 0;
-  for (const fs::path& fellow : is_file ? beside.files : beside.folders) {
-    const PartName other = ParsePartName(fellow.stem().string());
-    if (fellow.extension() == entry.extension() && other.stem == name.stem &&
+  if (!name.says_part && (!RoleNamed(name.stem) || !CouldNumberPart(name_of(entry)))) return {};
+  const Result<Listing> beside = ListAsItIs(entry.parent_path());
+  if (!beside.ok()) return beside.status().code() == Code::kPermissionDenied ? Status() : beside.status();
+  for (const fs::path& fellow : is_file ? beside->files : beside->folders) {
+    const PartName other = ParsePartName(name_of(fellow));
+    if ((!is_file || fellow.extension() == entry.extension()) && other.stem == name.stem &&
         other.says_part == name.says_part && other.number && other.number != name.number) {
       return Error(Code::kInvalidArgument, entry, " is only one part, beside ", fellow.filename(), "; ",
                    kPublishAllParts, ". If it is whole, give ", SkipFlag(NameToSkipPart(entry)));
@@ -59,13 +64,18 @@ Status CheckHasNoFellow(const fs::path& entry, const std::set<std::string>& skip
 
 // PATH may be a part, or a table's folder or file inside one.
 Status CheckIsWhole(const fs::path& path, const FileWatch& read, const std::set<std::string>& skip) {
-  const fs::path folder = NormalPath(path).parent_path();
+  const fs::path entry = NormalPath(path);
+  const fs::path folder = entry.parent_path();
+  const bool is_file = std::ranges::count(read.files(), path) > 0;
   SHEAF_TRY(CheckIsNoPart(path, skip, kPublishAllParts));
   SHEAF_TRY(CheckIsNoPart(folder, skip, kPublishAllParts));
-  SHEAF_TRY(CheckHasNoFellow(NormalPath(path), skip));
-  if (std::ranges::count(read.files(), path) == 0 || !IsTablesOwnFile(path)) return {};
-  SHEAF_TRY(CheckIsNoPart(folder.parent_path(), skip, kPublishAllParts));
-  return CheckHasNoFellow(folder, skip);
+  SHEAF_TRY(CheckHasNoFellow(entry, is_file, skip));
+  const bool is_one_table = std::ranges::any_of(read.files(), [&](const fs::path& file) {
+    return IsTablesOwnFile(file) && (file == path || NormalPath(file).parent_path() == entry);
+  });
+  if (!is_one_table) return {};
+  if (is_file) SHEAF_TRY(CheckIsNoPart(folder.parent_path(), skip, kPublishAllParts));
+  return CheckHasNoFellow(folder, /*is_file=*/false, skip);
 }
 
 // Files such as "rank1" and "model-shard-2" say that they are parts, even with no total. But a lone

@@ -164,6 +164,20 @@ print(refusals)
     assert int(run(sys.executable, "-c", program, cluster.folder, table, tmp_path / damaged)) > 0
 
 
+def test_a_size_of_another_type_in_the_summary_is_refused(
+    cluster: Cluster, table: str, tmp_path: Path
+) -> None:
+    footers: list[Any] = []
+    write_part(tmp_path / BAD_PART, [1, 2], [[1, 2], [3, 4]], metadata_collector=footers, row_group_size=1)
+    footers[0].set_file_path(BAD_PART)
+    footers[0].write_metadata_file(summary := tmp_path / "_metadata")
+    doubled = 2 * footers[0].row_group(0).column(0).total_compressed_size
+    size_then_offset = bytes([0x16, doubled & 0x7F | 0x80, doubled >> 7, 0x26])
+    summary.write_bytes(summary.read_bytes().replace(size_then_offset, b"\x18\x01x\x26", 1))
+    with pytest.raises(sheaf.InvalidArgumentError, match="_metadata: its footer is damaged"):
+        sheaf.publish_parquet(cluster, {table: tmp_path})
+
+
 def test_a_part_whose_count_is_damaged_is_not_taken_as_empty(
     cluster: Cluster, table: str, folder: Path
 ) -> None:

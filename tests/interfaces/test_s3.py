@@ -167,6 +167,20 @@ def test_checksums_beside_the_prefix_are_read_or_fail_the_publish(
     assert not failures
 
 
+def test_a_prefix_that_is_named_like_a_rank_needs_no_right_to_list_its_parent(
+    cluster: Cluster, store: Store, table: str, tmp_path: Path
+) -> None:
+    np.save(tmp_path / "vectors.npy", VECTORS[:10])
+    url = store.upload(tmp_path, f"{table}/als_rank64")
+
+    def deny_the_parent(url: str, headers: dict[str, str], forward: Forward) -> Reply:
+        return Reply(403, {}, b"") if url.endswith(f"prefix={table}%2F") else forward()
+
+    with store.relay(deny_the_parent) as environment:
+        publish(cluster, environment, "--table", table, url)
+    package.verify(cluster, {table: VECTORS[:10]})
+
+
 def test_the_bytes_that_are_uploaded_are_those_that_matched_their_checksum(
     cluster: Cluster, store: Store, table: str, url: str, tmp_path: Path
 ) -> None:

@@ -421,6 +421,15 @@ REFUSED = {
     "a file in one of two ranks' folders": Output(
         {f"rank{n}/vectors.npy": VECTORS for n in range(2)}, CHOOSE, "only one part", "rank1/vectors.npy"
     ),
+    "a table in one of two ranks' folders": Output(
+        {f"rank={n}/TABLE/vectors.npy": VECTORS for n in range(2)}, CHOOSE, "only one part", "rank=1/TABLE"
+    ),
+    "a rank's folder with a dot": Output(
+        {f"model.rank{n}/vectors.npy": VECTORS for n in range(2)}, CHOOSE, "only one part", "model.rank1"
+    ),
+    "another total inside counted folders": Output(
+        {f"TABLE/rank-{n}-of-2/vectors-{n}-of-4.npy": VECTORS for n in range(2)}, says="lacks part 2"
+    ),
     "one of two files with no total": Output(
         {"vectors-0.npy": VECTORS, "vectors-1.npy": VECTORS}, CHOOSE, "only one part", "vectors-1.npy"
     ),
