@@ -172,8 +172,9 @@ def test_a_size_of_another_type_in_the_summary_is_refused(
     footers[0].set_file_path(BAD_PART)
     footers[0].write_metadata_file(summary := tmp_path / "_metadata")
     doubled = 2 * footers[0].row_group(0).column(0).total_compressed_size
-    size_then_offset = bytes([0x16, doubled & 0x7F | 0x80, doubled >> 7, 0x26])
-    summary.write_bytes(summary.read_bytes().replace(size_then_offset, b"\x18\x01x\x26", 1))
+    size = bytes([0x16, doubled & 0x7F | 0x80, doubled >> 7])
+    again_as_text = b"\x08\x0e\x01x"  # which pyarrow passes over
+    summary.write_bytes(summary.read_bytes().replace(size + b"\x26", size + again_as_text + b"\x26", 1))
     with pytest.raises(sheaf.InvalidArgumentError, match="_metadata: its footer is damaged"):
         sheaf.publish_parquet(cluster, {table: tmp_path})
 
