@@ -5,3 +5,6 @@
 **Cause.** Older versions came newest first. So the held one was patched on its sibling, and took both deltas' rows, before their parent came.
 
 **Fix.** Held versions come last. **Test.** `TwoTableRepairTest.PatchesAHeldDeltaOnItsParent`. Its first form passed without the fix, since one delta's rows lay within the other's.
+
+**Open.** A table that shares a quarter of its rows or less with any base comes whole, so after one delta of 86% a spare with 5% to spare never fills.
+Patching at any share was not tried: it would also patch each rebuild that has a few equal rows, which takes longer. `KnownGapFetchesATableWholeIfADeltaHasChangedMostOfIt` pins it.

@@ -73,6 +73,7 @@ Model testers who wrote neither form read these.
 | The pins of slow first connections and of the stale seed | They became passing tests. | Stricter. But the stale seed's passes unseen if the search takes its whole second, as on a stalled machine. |
 | The pins of the leaderless node's drop and of the new leader's reach | They became passing tests. | Stricter. |
 | `ShownChainTest` | A renewal with no proof of its issuer need only be shown near the old one's end. | Eased on purpose: the old form required [the guess that was the bug](bug-same-name-root-cuts-off-grpc-callers.md). |
+| `TwoTableRepairTest`, and the store's `Announce()` | A shared fixture, and a named base | As strict. No test in C++ shows that a node names the right base. |
 
 ## The planted bugs
 

@@ -174,7 +174,8 @@ def test_a_size_of_another_type_in_the_summary_is_refused(
     doubled = 2 * footers[0].row_group(0).column(0).total_compressed_size
     size = bytes([0x16, doubled & 0x7F | 0x80, doubled >> 7])
     again_as_text = b"\x08\x0e\x01x"  # which pyarrow passes over
-    summary.write_bytes(summary.read_bytes().replace(size + b"\x26", size + again_as_text + b"\x26", 1))
+    footer = summary.read_bytes()[4:-8].replace(size + b"\x26", size + again_as_text + b"\x26", 1)
+    summary.write_bytes(b"PAR1" + footer + len(footer).to_bytes(4, "little") + b"PAR1")
     with pytest.raises(sheaf.InvalidArgumentError, match="_metadata: its footer is damaged"):
         sheaf.publish_parquet(cluster, {table: tmp_path})
 
