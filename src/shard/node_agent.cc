@@ -161,18 +161,14 @@ void NodeAgent::Declare() {
   const bool belongs = Belongs().ok();
   const uint64_t known = catalogs_.known().stamp.published;
   const uint64_t overdue = std::min(link_.overdue(), known);
-  // What a leader's first word brings, an earlier leader may have confirmed long ago.
+  // A publish may have returned without this node, until a leader's first word with proof.
   const bool was_vouched = std::exchange(was_vouched_, link_.vouched());
-  if ((link_.vouched() && !was_vouched) || known < known_on_return_) known_on_return_ = known;
+  if (!was_vouched || !link_.vouched() || known < known_without_leader_) known_without_leader_ = known;
   // No leader would wait for the end of a grace that it cannot hear of.
-  belongs ? Tell(catalogs_.current(),
-                 std::max(overdue, link_.vouched() ? std::min(known_on_return_, catalogs_.current())
-                                                   : catalogs_.current()))
+  belongs ? Tell(catalogs_.current(), std::max(overdue, std::min(known_without_leader_, catalogs_.current())))
           : Tell(0, 0);
-  // A publish may have returned without this node, whose disk keeps it from telling readers so.
-  if (!link_.in_contact() || known < known_without_leader_) known_without_leader_ = known;
-  const bool withholds =
-      std::max(shown.published, overdue) < std::max(known_without_leader_, known_on_return_);
+  // Its disk may keep it from telling readers of that publish.
+  const bool withholds = std::max(shown.published, overdue) < known_without_leader_;
   const Health health = !belongs || withholds || gossip_.cut_off() ? Health::kCutOff
                         : HoldsCurrent().ok()                      ? Health::kServing
                                                                    : Health::kBehind;

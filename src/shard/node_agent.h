@@ -107,7 +107,6 @@ class NodeAgent {
   bool witness_postponed_ = false;
   std::optional<Revision> first_vouched_;  // of the catalogs that it has known since
   uint64_t known_without_leader_ = 0;      // the newest version, when it last had none
-  uint64_t known_on_return_ = 0;           // and when one last began to vouch
   bool was_vouched_ = false;
   bool load_begun_ = false;
   Status load_failure_;

@@ -19,7 +19,7 @@ class NodeDiskTest : public NodeTest {
       const Heartbeat heartbeat = *Decode<Heartbeat>(request);
       if (heartbeat.node.info.name == "a") report_ = heartbeat;
       disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
-      HeartbeatReply answer{.session = 1, .promise = Ballot{1, 0}, .vouches = true, .held_ms = 0};
+      HeartbeatReply answer{.session = 1, .promise = Ballot{1, 0}, .vouches = has_proof_, .held_ms = 0};
       if (is_older_release_) answer.held_ms.reset();
       if (heartbeat.known != control_.catalog.stamp) answer.catalog = Encode(control_.catalog);
       if (heartbeat.node.info.name != "a" || journey_ == 0ms) return reply(Encode(answer));
@@ -63,6 +63,7 @@ class NodeDiskTest : public NodeTest {
   }
 
   bool leads_ = true;
+  bool has_proof_ = true;
   bool is_older_release_ = false;     // the leader does not say how long it held a heartbeat
   Duration journey_{};                // if set, the next answer to a takes this long, and is the last
   std::map<std::string, Uid> disks_;  // of the witness records
@@ -306,6 +307,22 @@ TEST_F(NodeDiskTest, SoDoesOneThatLearnsOfItFromTheLeaderThatEndsItsAbsence) {
   EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
   EXPECT_EQ(news.required(), 2);
   EXPECT_FALSE(gave_grace);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(nodes_[0]->health(), Health::kServing);
+}
+
+TEST_F(NodeDiskTest, SoDoesOneThatLearnsOfItFromALeaderWithoutProof) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  Seal(ChangeKind::kReplace, CountingRows(10, 200));
+  nodes_[0]->Hang(Lane::kCatalog, kAmpleTime);
+  control_.Publish();
+  std::ignore = control_.News();
+  has_proof_ = false;
+  StartLeader();
+  simulator_.RunFor(kAmpleTime / 2);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+  EXPECT_EQ(nodes_[1]->health(), Health::kServing);
   simulator_.RunFor(kAmpleTime);
   EXPECT_EQ(nodes_[0]->health(), Health::kServing);
 }
