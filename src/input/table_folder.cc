@@ -33,6 +33,7 @@ class PartFinder {
     for (const fs::path& subfolder : listing.folders) SHEAF_TRY(AddPartFolder(subfolder));
     if (parts_.empty()) return NoData(folder_, listing);
 
+    if (counts_differ_) series_["/*"] = counted_in_folders_;
     for (const auto& [name, numbers] : series_) {
       SHEAF_TRY(CheckAllPartsPresent(folder_, std::vector(numbers.begin(), numbers.end()),
                                      marked_finished || listing.marked_finished));
@@ -127,9 +128,10 @@ class PartFinder {
                    SkipFlag(file.filename().string()));
     }
     SHEAF_ASSIGN(ArrayFile array, DescribeNpy(file));
-    // Not each rank need have every kind of file.
-    if (enclosing && name.number != enclosing && name.number && name.number->count > 1)
-      series_["/*"].insert(*name.number);
+    if (enclosing && name.number && name.number->count > 1) {
+      counted_in_folders_.insert(*name.number);
+      counts_differ_ |= name.number != enclosing;
+    }
     return Add(*role, std::move(array), NumberOf(name, enclosing));
   }
 
@@ -264,6 +266,10 @@ class PartFinder {
   std::map<Number, PartFiles> parts_;
   // Names that differ only in their number. Each such series must be complete.
   std::map<std::string, std::set<PartNumber>> series_;
+  // Of files in parts' folders. They are one series, since a rank may lack a kind, or none if they only
+  // repeat the folders' numbers.
+  std::set<PartNumber> counted_in_folders_;
+  bool counts_differ_ = false;
 };
 
 }  // namespace

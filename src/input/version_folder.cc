@@ -41,10 +41,13 @@ constexpr std::string_view kPublishAllParts = "publish the folder of all the par
 
 // A name with no total, such as "rank1" or "vectors-1.npy", is a part's if another number lies beside it.
 Status CheckHasNoFellow(const fs::path& entry, bool is_file, const std::set<std::string>& skip) {
-  const auto name_of = [&](const fs::path& each) {
-    std::string text = is_file ? each.stem() : each.filename();
+  const auto plain = [](std::string text) {
     std::ranges::replace(text, '=', '-');
     return text;
+  };
+  const bool has_suffix = is_file || !ParsePartName(plain(entry.filename())).number;
+  const auto name_of = [&](const fs::path& each) {
+    return plain(has_suffix ? each.stem() : each.filename());
   };
   const PartName name = ParsePartName(name_of(entry));
   if (!name.number || name.number->count > 0 || NamesRecord(skip, NameToSkipPart(entry))) return {};
@@ -53,7 +56,7 @@ Status CheckHasNoFellow(const fs::path& entry, bool is_file, const std::set<std:
   if (!beside.ok()) return beside.status().code() == Code::kPermissionDenied ? Status() : beside.status();
   for (const fs::path& fellow : is_file ? beside->files : beside->folders) {
     const PartName other = ParsePartName(name_of(fellow));
-    if ((!is_file || fellow.extension() == entry.extension()) && other.stem == name.stem &&
+    if ((!has_suffix || fellow.extension() == entry.extension()) && other.stem == name.stem &&
         other.says_part == name.says_part && other.number && other.number != name.number) {
       return Error(Code::kInvalidArgument, entry, " is only one part, beside ", fellow.filename(), "; ",
                    kPublishAllParts, ". If it is whole, give ", SkipFlag(NameToSkipPart(entry)));

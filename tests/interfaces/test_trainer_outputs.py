@@ -120,6 +120,14 @@ def digest(array: Any, algorithm: str = "sha256") -> bytes:
 
 
 PUBLISHED = {
+    "counted files in other ranks' folders": Output(
+        {
+            f"TABLE/rank-{rank}-of-3/vectors-{n}-of-3.npy": VECTORS[30 * rank :][:30]
+            for rank, n in enumerate((0, 2, 1))
+        }
+        | {f"TABLE/rank-{rank}-of-3/ids.npy": IDS[30 * rank :][:30] for rank in range(3)},
+        keyed=True,
+    ),
     "counted parts in two formats": Output(
         {
             "TABLE/part-0-of-2/vectors-0-of-2.npy": VECTORS[:30],
@@ -429,6 +437,9 @@ REFUSED = {
     ),
     "another total inside counted folders": Output(
         {f"TABLE/rank-{n}-of-2/vectors-{n}-of-4.npy": VECTORS for n in range(2)}, says="lacks part 2"
+    ),
+    "a rank's folder with a suffix": Output(
+        {f"rank{n}.ckpt/vectors.npy": VECTORS for n in range(2)}, CHOOSE, "only one part", "rank1.ckpt"
     ),
     "one of two files with no total": Output(
         {"vectors-0.npy": VECTORS, "vectors-1.npy": VECTORS}, CHOOSE, "only one part", "vectors-1.npy"
@@ -753,6 +764,20 @@ def test_so_is_a_later_one_that_had_other_tables(
         )
     (tmp_path / "_SUCCESS").touch()
     command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", tmp_path]
+    done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
+    must_hold(done.returncode != 0, done.stdout)
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can be named so")
+@pytest.mark.parametrize(
+    ("file", "path"),
+    [("model-{}-of-2/vectors.npy", "model-1-of-2"), ("rank{}/TABLE/vectors.npy", "rank1/TABLE/vectors.npy")],
+)
+def test_any_path_that_is_one_part_is_refused(
+    cluster: Cluster, table: str, tmp_path: Path, file: str, path: str
+) -> None:
+    arguments = Output({file.format(n): VECTORS for n in range(2)}, CHOOSE, path=path).write(tmp_path, table)
+    command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", *arguments]
     done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
     must_hold(done.returncode != 0, done.stdout)
 

@@ -1,0 +1,8 @@
+# `rank1.ckpt` was taken for a whole table
+
+**Found by** a model tester. [A fix](bug-input-table-inside-one-part.md) that gained `model.rank1`, by reading a folder's whole name, had lost this.
+
+**Fix.** A folder whose name does not end in a number is read without its suffix. **Test.** "a rank's folder with a suffix", in `tests/interfaces/test_trainer_outputs.py`.
+
+**Open.** `model-1-of-2`, `rank1/t.npz` and `rank1/t/vectors.npy` still pass, and `test_any_path_that_is_one_part_is_refused` is expected to fail.
+Whole outputs have such names too, as `epoch-1-of-2` does. Of four rounds of these rules, three refused some sound input, so they were not widened again.
