@@ -52,6 +52,16 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 | A full publish to an idle cluster, s | 3.3; 3.2; 3.5 | 3.4; 3.8; 4.0 |
 | The median of three deltas, s | 0.69; 0.70; 0.71 | 0.72; 0.72; 0.83 |
 
+`21924a3` ran likewise. One run of each commit was void, since the host withheld 1.64 and 0.49 cores.
+
+| | `6ff5b9c` | `21924a3` |
+|---|---|---|
+| The gate | Passed; **failed, void**; passed | **Failed, void**; passed; passed |
+| On time, % | 99.99; 99.30; 99.78 | 96.63; 100; 100 |
+| p99, ms | 4.8; 11.1; 6.1 | over the deadline; 4.7; 4.5 |
+| A full publish to an idle cluster, s | 3.1; 3.0; 3.3 | 3.3; 3.2; 3.2 |
+| The median of three deltas, s | 0.65; 0.76; 0.66 | 0.95; 0.72; 0.72 |
+
 ## Formats and protocol
 
 | Change | Entry |

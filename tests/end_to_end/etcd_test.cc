@@ -220,6 +220,8 @@ TEST(EtcdTest, HalfOfARenewedPairIsNotTaken) {
 
 TEST(EtcdTest, APairThatEtcdRefusesIsReportedAndGivesWayToTheLastThatWorked) {
   Etcd etcd;
+  for (const std::string& trouble : FindEtcdTroubles(etcd.cluster.Etcd()))
+    EXPECT_EQ(trouble.find("etcd_cert"), std::string::npos);
   const CertificateFiles wrong = CertificateFilesOf(etcd.cluster->CertsDir(), "controller");
   Overwrite(etcd.cluster.Etcd().key_path, wrong.key);
   Overwrite(etcd.cluster.Etcd().cert_path, wrong.cert);
