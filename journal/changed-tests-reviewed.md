@@ -74,6 +74,7 @@ Model testers who wrote neither form read these.
 | The pins of the leaderless node's drop and of the new leader's reach | They became passing tests. | Stricter. |
 | `ShownChainTest` | A renewal with no proof of its issuer need only be shown near the old one's end. | Eased on purpose: the old form required [the guess that was the bug](bug-same-name-root-cuts-off-grpc-callers.md). |
 | `TwoTableRepairTest`, and the store's `Announce()` | A shared fixture, and a named base | As strict. No test in C++ shows that a node names the right base. |
+| `Durability.ADeltaWhoseSecondReplicaIsInALongRepair…` | It demands a failure, where it demanded a wait. | Rightly replaced: [the wait was a bug](bug-waiting-delta-blocks-rebuild.md). |
 | The checker's freshness, and the simulation's leases | A node that has lost only the leader is no longer excused. | Stricter. |
 | `EtcdTest.HalfOfARenewedPairIsNotTaken` | A shared helper | The same assertions, but the fallback on the last pair would now pass it without the check of the files. |
 

@@ -771,12 +771,17 @@ def test_so_is_a_later_one_that_had_other_tables(
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can be named so")
 @pytest.mark.parametrize(
     ("file", "path"),
-    [("model-{}-of-2/vectors.npy", "model-1-of-2"), ("rank{}/TABLE/vectors.npy", "rank1/TABLE/vectors.npy")],
+    [
+        ("model-{}-of-2/vectors.npy", "model-1-of-2"),
+        ("rank{}/model.safetensors", "rank1/model.safetensors"),
+        ("rank{}/TABLE/vectors.npy", "rank1/TABLE/vectors.npy"),
+    ],
 )
 def test_any_path_that_is_one_part_is_refused(
     cluster: Cluster, table: str, tmp_path: Path, file: str, path: str
 ) -> None:
-    arguments = Output({file.format(n): VECTORS for n in range(2)}, CHOOSE, path=path).write(tmp_path, table)
+    rows = VECTORS if file.endswith(".npy") else {"TABLE.weight": VECTORS}
+    arguments = Output({file.format(n): rows for n in range(2)}, CHOOSE, path=path).write(tmp_path, table)
     command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", *arguments]
     done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
     must_hold(done.returncode != 0, done.stdout)
