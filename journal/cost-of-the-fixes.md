@@ -81,7 +81,7 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 ## Availability
 
 - A reader that reaches no node fails, even with every row cached. A publish within 2 s of a router's death waits out that router's lease.
-- With etcd lost, one dead witness stops publishing until an administrator acts. With no leader and most witnesses down, no node is ready, though all serve.
+- With etcd lost, one dead witness stops publishing until an administrator acts. With most witnesses down, and no leader that has proof, no node is ready, though all serve.
 - Disk space returns a round trip later, and not while a replica is down or sick. An unreadable catalog delays a node's start by 10 s.
 - A publish that replaces a table waits up to 30 s for a stand-in. An open delta keeps its base retained.
 - A publish just after a node falls silent takes up to 3.25 s to return, and behind a router that never fills a large cache, 23 s. A drop or a discard takes 3 to 5 s beside a silent node, and 9 s with an election too.

@@ -110,7 +110,7 @@ bool Gossip::IsCorroborated() const {
 bool Gossip::up_to_date() const { return IsCorroborated() && IsBorneOut(); }
 
 bool Gossip::cut_off() const {
-  return !IsCorroborated() || (!link_.in_contact() && !HeardWitnessesWithin(ControllerLink::kContactTimeout));
+  return !IsCorroborated() || (!link_.vouched() && !HeardWitnessesWithin(ControllerLink::kContactTimeout));
 }
 
 bool Gossip::IsBorneOut() const {

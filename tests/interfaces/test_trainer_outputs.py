@@ -773,6 +773,7 @@ def test_so_is_a_later_one_that_had_other_tables(
     ("file", "path"),
     [
         ("model-{}-of-2/vectors.npy", "model-1-of-2"),
+        ("rank{}.step100/vectors.npy", "rank1.step100"),
         ("rank{}/model.safetensors", "rank1/model.safetensors"),
         ("rank{}/TABLE/vectors.npy", "rank1/TABLE/vectors.npy"),
     ],

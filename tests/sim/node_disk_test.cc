@@ -267,6 +267,11 @@ TEST_F(NodeDiskTest, NodesThatAreCutOffTogetherSaySoWithinTheirLeaseButNotWithMo
     simulator_.RunFor(50ms);
   }
   EXPECT_TRUE(Call(0, kGetView, Encode(GetViewRequest())).ok()) << "they may be the last";
+  has_proof_ = false;
+  leads_ = true;
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff) << "a leader without proof knows no better";
+  leads_ = false;
   network_.MendAll();
   simulator_.RunFor(kAmpleTime);
   for (const auto& node : nodes_) EXPECT_EQ(node->health(), Health::kServing);
