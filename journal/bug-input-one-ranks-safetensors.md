@@ -6,4 +6,4 @@
 
 **Open.** No fix was tried. Ranks that train copies of one model save whole checkpoints under the same names, and [each widening of these rules](bug-input-rank-folder-with-suffix.md) has needed another fix.
 
-**Test.** `test_any_path_that_is_one_part_is_refused`, in `tests/interfaces/test_trainer_outputs.py`, is expected to fail.
+**Test.** `test_no_path_is_taken_for_more_than_it_is`, in `tests/interfaces/test_trainer_outputs.py`, is expected to fail.

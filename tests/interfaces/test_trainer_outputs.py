@@ -778,7 +778,7 @@ def test_so_is_a_later_one_that_had_other_tables(
         ("rank{}/TABLE/vectors.npy", "rank1/TABLE/vectors.npy"),
     ],
 )
-def test_any_path_that_is_one_part_is_refused(
+def test_no_path_is_taken_for_more_than_it_is(
     cluster: Cluster, table: str, tmp_path: Path, file: str, path: str
 ) -> None:
     rows = VECTORS if file.endswith(".npy") else {"TABLE.weight": VECTORS}
