@@ -15,3 +15,7 @@ speed. Nor can one router order the answers of several. So such a caller must co
 
 **Tests.** `GrpcServiceTest.ASmallNewerAnswerDoesNotOvertakeALargeOlderOne` and `ALookupThatEndsAfterANewerOneIsRepeated`.
 `tests/bugs/test_grpc_goes_back.py` is expected to fail now and then.
+
+**A model tester tried to refute this, and could not.** It read the code, and did not repeat the capture of frames. The floor is checked and the answer queued in
+one step, and a newer answer is released only when every older stream has closed. A router could also await a `PING`'s acknowledgement between versions, or allow one
+stream at a time. Neither was built. They might make the race rarer, but show only what the library has read, not what the program has taken.

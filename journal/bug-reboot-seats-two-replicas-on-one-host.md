@@ -13,3 +13,6 @@ set-up which [container-boot-id](bug-container-boot-id.md) requires to be refuse
 name to the ID and mounts `/proc/sys/kernel/domainname` there, which is on procfs. Its steps, times and verdict are the same.
 
 **Tests.** `Membership.AHostThatRebootsIsStillOneMachineBeforeAllItsNodesAreBack` and `ReplicasThatShareAMachineMoveApartOnceASpareIsElsewhere`.
+
+**A second reader, also a model, agrees.** Both outside checks start three nodes, each with its own host name and a random file over the boot ID. One requires a
+publish to succeed, and the other forbids it. The replacement is `tests/scenarios/test_rebooted_host.py`. It fails with the programs of 6ff5b9c, and passed three runs of three with the fix.
