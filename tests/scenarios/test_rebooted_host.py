@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from uuid import UUID, uuid4
 
-from tests.checker.service import PROGRAMS
+from tests.checker.service import PROGRAMS, eventually
 from tests.scenarios.namespaces import run_in_namespaces, set_up_namespaces
 from tests.scenarios.support import Cluster, new_rows
 
@@ -47,8 +47,9 @@ def reboot_beside_a_dead_replica(scratch: Path) -> None:
     start(replica, host)
     start(other, uuid4())
     start(dead, uuid4())
+    assert eventually(lambda: seated() == {replica, other, dead})
+    start(spare, host)  # The first publish waits for every seed.
     cluster.publish({"t": new_rows(range(20_000), 4)})
-    start(spare, host)
     cluster.kill(dead)
     time.sleep(22)  # The dead node's seat is now free for the taking.
     assert seated() == {replica, other, dead}
