@@ -42,7 +42,11 @@ TEST(MergedTask, SparesAnEngineATaskForEachCancel) {
   };
   const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   const std::unique_ptr<Engine> engine = *Engine::Start({}, Security::Insecure());  // It knows no server.
-  for (size_t i = 0; i < kLookups; ++i) engine->Submit({request, Now(), count});
+  for (size_t i = 0; i < kLookups; ++i) {
+    PendingLookup lookup(request, Now(), count);
+    lookup.superseded = true;  // Any other would stop waiting for a version after a second.
+    engine->Submit(std::move(lookup));
+  }
   engine->loops().front()->Call([&] {
     const size_t before = heap_bytes();
     stop.request_stop();
