@@ -25,6 +25,15 @@ constexpr size_t kLargestBurst = 64;
 
 uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
 
+template <class Header>
+bool HasFlag(ByteSpan message, uint16_t flag) {
+  return message.size() >= sizeof(Header) && (Load<Header>(message.data()).flags & flag) != 0;
+}
+
+bool AsksIfCurrent(const Payload& call) {
+  return HasFlag<ShardCallHeader>(call.bytes, ShardCallHeader::kIfCurrent);
+}
+
 }  // namespace
 
 bool HedgedCaller::IsFinal(Code code) {
@@ -91,10 +100,9 @@ bool HedgedCaller::AwaitsAHealthyPeer(const Call& call) const {
   return false;
 }
 
-bool HedgedCaller::AllJustSaidBroken(const Call& call, Time now) const {
-  return std::ranges::all_of(call.candidates, [&](PeerId id) {
-    return id < peers_.size() && peers_[id].health.says_broken() && !peers_[id].health.MayHaveMended(now);
-  });
+bool HedgedCaller::NoneMayKnowBetter(const Call& call, Time now) const {
+  return std::ranges::all_of(
+      call.candidates, [&](PeerId id) { return id < peers_.size() && HasNothingToAdd(peers_[id], now); });
 }
 
 bool HedgedCaller::HasANewCandidate(const Call& call, Time now) const {
@@ -188,10 +196,24 @@ HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
 
 bool HedgedCaller::IsUsable(PeerId peer, Time now) { return StandingOf(peer, now) <= Standing::kDoubted; }
 
-bool HedgedCaller::MayBeUsable(PeerId peer, Time now) {
-  const Standing standing = StandingOf(peer, now);
-  return standing == Standing::kSaysBroken ? peers_[peer].health.MayHaveMended(now)
-                                           : standing <= Standing::kDoubted;
+// Of one that says that it is broken. A router that is cut off or behind would only hold the question.
+bool HedgedCaller::CanGiveAnOpinion(const Peer& peer) {
+  return peer.kind == PeerKind::kNode || peer.health.said() == Health::kInDoubt;
+}
+
+bool HedgedCaller::HasNothingToAdd(const Peer& peer, Time now) {
+  if (!peer.health.says_broken()) return false;
+  return CanGiveAnOpinion(peer) ? peer.health.JustKnewNoBetter(now) : !peer.health.MayHaveMended(now);
+}
+
+bool HedgedCaller::MayKnowBetter(PeerId peer, Time now) {
+  return Answers(peer, now) && !HasNothingToAdd(peers_[peer], now);
+}
+
+bool HedgedCaller::NeedsSounding(PeerId id, Time now) {
+  const Peer& peer = PeerAt(id);
+  return peer.connected && peer.health.says_broken() && CanGiveAnOpinion(peer) &&
+         !peer.health.JustKnewNoBetter(now) && std::ranges::none_of(peer.attempts, &Attempt::asks_if_current);
 }
 
 void HedgedCaller::RenewOldWords(Time now) {
@@ -212,11 +234,15 @@ void HedgedCaller::LookAfter(PeerId id, Time now) {
   }
 }
 
-void HedgedCaller::Probe(PeerId id, Time now) {
-  peers_[id].attempts.push_back(
-      {.id = ++attempts_made_, .call = nullptr, .candidate = 0, .probe = true, .sent = now});
+void HedgedCaller::Probe(PeerId id, Time now, const Payload& question) {
+  peers_[id].attempts.push_back({.id = ++attempts_made_,
+                                 .call = nullptr,
+                                 .candidate = 0,
+                                 .probe = true,
+                                 .asks_if_current = AsksIfCurrent(question),
+                                 .sent = now});
   ++peers_[id].abandoned;
-  transport_.Send(id, attempts_made_, {});
+  transport_.Send(id, attempts_made_, question);
 }
 
 // The best candidate that the call has not tried, or -1.
@@ -251,6 +277,11 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   peer.attempts.erase(found);
   peer.new_until = {};
   peer.health.OnWord(frame.health, now);
+  if (attempt.asks_if_current) {
+    const bool knows_better = frame.header.code == Code::kOk &&
+                              HasFlag<ShardReplyHeader>(frame.payload, ShardReplyHeader::kSuperseded);
+    peer.health.OnOpinion(knows_better, now);
+  }
   const Duration latency = now - attempt.sent;
   const Duration late_after = LateAfter(peer);
   if (frame.header.code == Code::kOverloaded) peer.health.OnShed(latency);
@@ -373,6 +404,7 @@ void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
                            .call = &call,
                            .candidate = static_cast<uint32_t>(candidate),
                            .probe = false,
+                           .asks_if_current = AsksIfCurrent(call.payload),
                            .sent = now});
   call.waiting_on_ |= Bit(candidate);
   call.asked_ |= Bit(candidate);

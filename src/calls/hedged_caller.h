@@ -133,8 +133,8 @@ class HedgedCaller {
 
   // Whether it waits for a peer that does not say that it is broken. Accept() may ask this.
   bool AwaitsAHealthyPeer(const Call& call) const;
-  // Whether each of its candidates has lately said that it is broken.
-  bool AllJustSaidBroken(const Call& call, Time now) const;
+  // Whether each of its candidates says that it is broken, and has lately shown that it knows no better.
+  bool NoneMayKnowBetter(const Call& call, Time now) const;
   // Whether one of them was first dialled too lately to count as silent, and has neither failed nor replied.
   bool HasANewCandidate(const Call& call, Time now) const;
 
@@ -151,10 +151,14 @@ class HedgedCaller {
   bool IsUsable(PeerId peer, Time now);
   // Whether it is connected and not silent, whatever it says of itself.
   bool Answers(PeerId peer, Time now) { return StandingOf(peer, now) <= Standing::kSaysBroken; }
-  // Whether it is usable, or is taken for broken only by a word that is no longer fresh.
-  bool MayBeUsable(PeerId peer, Time now);
-  // Probes all the peers that have given such a word, so that they need not be asked one by one.
+  // Whether it is usable, or says that it is broken but has not lately shown that it knows no newer version.
+  bool MayKnowBetter(PeerId peer, Time now);
+  // Probes all the peers whose word that they are broken is no longer fresh.
   void RenewOldWords(Time now);
+  // Broken peers are sounded all at once, so that calls need not go to them one by one. That is a probe with
+  // a `question`, after whose reply MayKnowBetter() holds only if the peer has mended or does know better.
+  bool NeedsSounding(PeerId id, Time now);
+  void Sound(PeerId peer, const Payload& question, Time now) { Probe(peer, now, question); }
   // Whether it is not connected, and no dial has failed or been slow yet.
   bool MayConnectSoon(PeerId peer) { return !PeerAt(peer).connected && transport_.FailureOf(peer).ok(); }
 
@@ -185,6 +189,7 @@ class HedgedCaller {
     Call* call;  // null for a probe, or once the call is over
     uint32_t candidate;
     bool probe;
+    bool asks_if_current;
     Time sent;
     Time due = kNever;  // if its call got no answer: the throttle hears of a reply after this
   };
@@ -216,7 +221,9 @@ class HedgedCaller {
   Standing StandingOf(PeerId id, Time now);
   int Choose(const Call& call, Time now);
   void LookAfter(PeerId id, Time now);
-  void Probe(PeerId id, Time now);
+  void Probe(PeerId id, Time now, const Payload& question = {});
+  static bool CanGiveAnOpinion(const Peer& peer);
+  static bool HasNothingToAdd(const Peer& peer, Time now);
   static Duration SilenceOf(const Peer& peer, Time now);
   bool IsLongLost(PeerId id, const Call& call, Time now);
   bool IsHopeless(const Call& call, Time now);

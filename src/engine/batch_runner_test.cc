@@ -114,7 +114,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   void Reply(const Sent& to, const Result<Bytes>& reply) {
     const Bytes payload = reply.ok() ? *reply : Bytes::Copy(AsBytes(reply.status().message()));
     Frame frame{.header = {.code = reply.status().code(), .call = to.attempt}, .payload = payload};
-    if (to.peer == cut_off_) frame.health = Health::kCutOff;
+    if (to.peer == cut_off_) frame.health = to.peer < kRouter ? Health::kCutOff : routers_word_;
     caller_.OnReply(to.peer, std::move(frame), now_);
     Advance();
   }
@@ -191,6 +191,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   bool in_router_ = false;
   std::optional<PeerId> being_dialled_;
   std::optional<PeerId> cut_off_;
+  Health routers_word_ = Health::kCutOff;  // if that is a router
 
  private:
   void Advance() {
@@ -936,6 +937,89 @@ TEST_F(BatchRunnerTest, AfterItsOnlyRoutersDoubtALookupWaitsForANodeThatIsBeingD
   EXPECT_EQ(asked.code(), std::nullopt);
   AnswerAll();
   EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+// Every node, or else every router, has long said that it may be stale. One of them may know of version 2.
+class AllInDoubtTest : public BatchRunnerTest, public testing::WithParamInterface<LookupPath> {
+ protected:
+  AllInDoubtTest() {
+    Begin(GetParam());
+    view_.routers = {{"router", "router"}, {"second", "second"}, {"third", "third"}, {"fourth", "fourth"}};
+    ShowView();
+    routers_word_ = Health::kInDoubt;
+    std::iota(servers_.begin(), servers_.end(), GetParam() == LookupPath::kDirect ? 0 : kRouter);
+    for (const PeerId server : servers_) Connect(server);
+    HearAllAndFallQuiet();
+  }
+  void HearAllAndFallQuiet() {
+    LookUp();
+    while (!sent_.empty() || !probes_.empty()) RoundTrip();
+    Wait(2s);
+  }
+  const Asked& LookUp() {
+    const Asked& asked = Ask("wide", 1, {.deadline = 100ms});
+    Go();
+    return asked;
+  }
+  // Probes are answered first, and then the calls from last to first.
+  void RoundTrip(std::optional<PeerId> knows_better = std::nullopt) {
+    std::vector<Sent> out = std::exchange(sent_, {});
+    std::ranges::move(std::exchange(probes_, {}), std::back_inserter(out));
+    std::ranges::reverse(out);
+    for (const Sent& sent : out) {
+      cut_off_ = sent.peer;
+      if (sent.payload.empty()) {
+        Reply(sent, Bytes());
+      } else if (sent.peer == knows_better) {
+        Reply(sent, ShardCall::Parse(sent.payload)->SupersededReply(2));
+      } else {
+        Answer(sent);
+      }
+    }
+  }
+  void ExpectToLearnFrom(PeerId server) {
+    const Asked& asked = LookUp();
+    while (!sent_.empty() || !probes_.empty()) RoundTrip(server);
+    Wait(100ms);
+    ASSERT_TRUE(asked.answer);
+    EXPECT_THAT(asked.answer->status().message(), HasSubstr("version 2 is new")) << server;
+  }
+
+  std::array<PeerId, kShards> servers_{};
+};
+
+INSTANTIATE_TEST_SUITE_P(, AllInDoubtTest, testing::Values(LookupPath::kDirect, LookupPath::kRouters));
+
+TEST_P(AllInDoubtTest, EachLookupHearsTheOneThatKnowsBetterWhicheverThatIs) {
+  for (const PeerId server : servers_) {
+    ExpectToLearnFrom(server);
+    ExpectToLearnFrom(server);
+    HearAllAndFallQuiet();
+  }
+}
+
+TEST_P(AllInDoubtTest, AReplyForASnapshotIsNoOpinion) {
+  for (const PeerId server : servers_) {
+    for (size_t turn = 0; turn < servers_.size(); ++turn) {
+      Ask("wide", 100, {.deadline = 100ms});
+      ready_.back().if_current = false;
+      Go();
+      RoundTrip();
+    }
+    ExpectToLearnFrom(server);
+    HearAllAndFallQuiet();
+  }
+}
+
+TEST_P(AllInDoubtTest, TheyAreAskedAllAtOnceAndThenLeftAlone) {
+  const Asked& first = LookUp();
+  RoundTrip();
+  RoundTrip();
+  EXPECT_EQ(first.code(), Code::kOk);
+  const Asked& second = LookUp();
+  RoundTrip();
+  EXPECT_EQ(second.code(), Code::kOk);
+  EXPECT_THAT(sent_, SizeIs(0));
 }
 
 // The only router has doubted a lookup, and node 2 is being dialled for a second opinion.

@@ -249,7 +249,7 @@ std::optional<PathChooser::SecondOpinion> PathChooser::ChooseSecondOpinion(const
   const auto choose = [&](uint32_t shard, std::span<const PeerId> peers, bool are_dialled) {
     if (std::ranges::count(asked, shard) > 0) return false;
     std::ranges::copy_if(peers, std::back_inserter(chosen), [&](PeerId peer) {
-      return (caller_.MayBeUsable(peer, now) || (are_dialled && caller_.MayConnectSoon(peer))) &&
+      return (caller_.MayKnowBetter(peer, now) || (are_dialled && caller_.MayConnectSoon(peer))) &&
              std::ranges::count(doubters, peer) == 0;
     });
     return !chosen.empty();

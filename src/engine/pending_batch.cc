@@ -337,6 +337,20 @@ void PendingBatch::AskIfDue(Time now) {
   const uint32_t shard = question->shard;
   question->payload = batch_->EncodeQuestion(shard, TimeFor(shard, latest_deadline_ - now), patience_);
   Start(*question, now);
+  if (word_ == Word::kDoubted) SoundDoubters(now);
+}
+
+void PendingBatch::SoundDoubters(Time now) {
+  const auto sound = [&](uint32_t shard, std::span<const PeerId> peers) {
+    for (const PeerId peer : peers) {
+      if (!caller_.NeedsSounding(peer, now)) continue;
+      caller_.Sound(peer, batch_->EncodeQuestion(shard, TimeFor(shard, HedgedCaller::kSilence), patience_),
+                    now);
+    }
+  };
+  sound(kAnyShard, candidates_->routers.front());
+  for (uint32_t shard = 0; shard < candidates_->by_shard.size(); ++shard)
+    sound(shard, std::span(version().holders()[shard]).first(version().ReplicasOf(shard)));
 }
 
 PendingBatch::Call* PendingBatch::AddQuestion(Time now) {
@@ -385,7 +399,7 @@ bool PendingBatch::AwaitsWord(Time deadline, Time now) const {
   if (word_ == Word::kNone)
     return std::ranges::any_of(questions_, &Call::is_open) || calls_ended_ < calls_.size();
   const auto may_know_better = [&](const Call& question) {
-    return question.is_open() && !(question.is_routed() && caller_.AllJustSaidBroken(question, now));
+    return question.is_open() && !(question.is_routed() && caller_.NoneMayKnowBetter(question, now));
   };
   return std::ranges::any_of(questions_, may_know_better) && now < DoubtEnd(deadline);
 }

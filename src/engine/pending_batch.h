@@ -122,6 +122,7 @@ class PendingBatch {
   void AskIfDue(Time now);
   // To somebody who has not been asked. Null if there is nobody.
   Call* AddQuestion(Time now);
+  void SoundDoubters(Time now);
   bool NeedsQuestion(const Entry& entry) const;
   Time DoubtEnd(Time deadline) const;
   bool IsDiallingForAnOpinion(Time now) const;
