@@ -169,6 +169,40 @@ TEST_F(DamageTest, ARejectedCopyStaysAsideThroughARestartUntilASoundOneReplacesI
   EXPECT_TRUE(node_.ServesAll());
 }
 
+TEST_F(DamageTest, ACopyThatIsSetAsideOutlastsAReplacementThatFailsAtAnyStep) {
+  bool failed = true;
+  for (uint64_t steps = 0; failed; ++steps) {
+    Restore();
+    node_.Restart();
+    node_.store->Unload(Key(3));
+    node_.env.FailOnceAfter(steps);
+    failed = !node_.Publish(3, 0, {{"t", Fill(TableAction::kReplace, 3, 8, 4)}}).ok();
+    node_.env.FailAfter(std::nullopt);
+    node_.Restart();
+    ASSERT_TRUE(node_.ServesAll()) << steps;
+  }
+}
+
+TEST_F(DamageTest, ReplacementsThatKeepFailingDoNotFillTheDisk) {
+  const Changes rows = {{"t", Fill(TableAction::kReplace, 3, 8, 4)}};
+  for (uint64_t attempt = 0; attempt < 1600; ++attempt) {
+    node_.store->Unload(Key(3));
+    for (const uint64_t steps : {attempt / 40, attempt % 40}) {
+      node_.env.FailOnceAfter(steps);
+      if (node_.Publish(3, 0, rows).ok()) break;
+      ASSERT_LE(node_.Segments().size(), 4);
+    }
+    node_.env.FailAfter(std::nullopt);
+    ASSERT_OK(node_.Settle());
+  }
+  node_.store->Unload(Key(3));
+  for (uint64_t bytes = node_.env.TotalBytes();; ++bytes) {
+    node_.env.SetCapacity(bytes);
+    if (node_.Publish(3, 0, rows).ok()) break;
+    ASSERT_EQ(node_.Segments().size(), 3);
+  }
+}
+
 TEST_F(DamageTest, ANewerFormatIsRefusedAndLeftAlone) {
   const std::array<uint64_t, 2> format_and_checksum = {2, Checksum("future", 2)};
   node_.store.reset();

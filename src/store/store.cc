@@ -185,6 +185,7 @@ class LocalStore final : public ShardStore {
   CopyList CurrentList() const;
   std::set<SegmentRef> ListedSegments() const;
   Status WriteList(const CopyList& list);
+  Status WriteListWith(const CopyRecord& record);
   uint64_t NewSegmentNumber();
   void Publish();
   void Tidy();
@@ -492,10 +493,7 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
     SHEAF_TRY(draft->Sync());
   }
 
-  CopyList list = CurrentList();
-  std::erase_if(list.copies, [&](const CopyRecord& aside) { return aside.key == spec.key; });
-  list.copies.push_back(record);
-  SHEAF_TRY(WriteList(list));
+  SHEAF_TRY(WriteListWith(record));
   aside_.Remove(spec.key);
   copies_[spec.key] = HeldCopy::Of(std::move(record), std::move(snapshots));
   Publish();
@@ -793,6 +791,23 @@ Status LocalStore::WriteList(const CopyList& list) {
   list_stale_ = false;
   doubtful_segments_.clear();
   return {};
+}
+
+// After a failure the disk may name `record` in place of a copy that is set aside, so the segments of both
+// stay. Only one try is in doubt at a time, and none on a full disk, which needs their room for the list.
+Status LocalStore::WriteListWith(const CopyRecord& record) {
+  CopyList list = CurrentList();
+  const bool replaces = aside_.copies().contains(record.key);
+  if (replaces && !doubtful_segments_.empty()) {
+    SHEAF_TRY(WriteList(list));
+  }
+  std::erase_if(list.copies, [&](const CopyRecord& aside) { return aside.key == record.key; });
+  list.copies.push_back(record);
+  Status written = WriteList(list);
+  if (replaces && !written.ok() && written.code() != Code::kNoSpace) {
+    for (const SegmentRef& ref : SegmentsOf(record)) doubtful_segments_.insert(ref.number);
+  }
+  return written;
 }
 
 uint64_t LocalStore::NewSegmentNumber() {
