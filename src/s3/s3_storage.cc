@@ -126,6 +126,7 @@ class S3Storage final : public Storage {
 
   // A policy often allows listing a prefix but not its parent, so that is asked last.
   Result<bool> IsFolder(const fs::path& path) override {
+    SHEAF_TRY(CheckSlashes(path));
     if (IsListedObject(path)) return false;
     SHEAF_ASSIGN(const Listed inside, ListOnce(path));
     if (inside->exists) return true;
@@ -186,6 +187,17 @@ class S3Storage final : public Storage {
     Result<S3Listing> listing = client_.List(Split(normal));
     if (!listing.ok()) return listing.status().Within(Cat("cannot list ", folder));
     return listings_[normal] = std::make_shared<const S3Listing>(*std::move(listing));
+  }
+
+  // Two slashes are read as one, as on a disk, unless keys with both may exist.
+  Status CheckSlashes(const fs::path& path) {
+    const size_t at = path.native().find("//", kS3Scheme.size());
+    if (at == std::string::npos) return {};
+    const Result<Listed> above = ListOnce(path.native().substr(0, at));
+    if (above.ok() && !(*above)->folders.contains("")) return {};
+    const Status why =
+        above.ok() ? Error(Code::kInvalidArgument, "keys with those cannot be read") : above.status();
+    return why.Within(Cat(path, " has two slashes in a row"));
   }
 
   bool IsListedObject(const fs::path& path) {

@@ -118,7 +118,10 @@ def test_an_odd_key_matters_only_inside_the_path(
 
     with store.relay(add_empty_step) as environment:
         publish(cluster, environment, url)
+        doubled = f"{url}//{table}", "--table", table
+        publish(cluster, environment, *doubled)
         odd_prefixes.add(f"{table}/")
+        assert "two slashes" in refusal(cluster, environment, *doubled)
         assert "no file could have" in refusal(cluster, environment, url)
 
 
