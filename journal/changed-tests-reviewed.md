@@ -76,7 +76,10 @@ Model testers who wrote neither form read these.
 | `TwoTableRepairTest`, and the store's `Announce()` | A shared fixture, and a named base | As strict. No test in C++ shows that a node names the right base. |
 | `Durability.ADeltaWhoseSecondReplicaIsInALongRepair…` | It demands a failure, where it demanded a wait. | Rightly replaced: [the wait was a bug](bug-waiting-delta-blocks-rebuild.md). |
 | The checker's freshness, and the simulation's leases | A node that has lost only the leader is no longer excused. | Stricter. |
-| `EtcdTest.HalfOfARenewedPairIsNotTaken` | A shared helper | The same assertions, but the fallback on the last pair would now pass it without the check of the files. |
+| `EtcdTest.HalfOfARenewedPairIsNotTaken` | A shared helper | **Eased** by a later fix: with the check of the files taken out, the fallback on the last pair passed it. Its client now has too many members to end a round, and that mutant fails. |
+| `EtcdTest.APairThatEtcdRefuses…` | The warning must be absent at first. | Stricter. |
+| `test_a_size_of_another_type_in_the_summary_is_refused` | The edited footer gets its true length. | Stricter: a wrong length can no longer be the reason for the refusal. |
+| `NodeDiskTest.NodesThatAreCutOffTogether…`, and its leader | A leader without proof comes and goes before the links are mended. | Stricter. The last step still has no leader, and the other tests' leader still vouches. |
 
 ## The planted bugs
 

@@ -214,6 +214,10 @@ void Overwrite(const std::string& path, const std::string& with) {
 
 TEST(EtcdTest, HalfOfARenewedPairIsNotTaken) {
   Etcd etcd;
+  // After a round of failures the client would go back to the old pair anyway, so no round may end.
+  EtcdOptions options = etcd.cluster.Etcd();
+  for (size_t i = 0; i < 300'000; ++i) options.endpoints.push_back(options.endpoints[i]);
+  etcd.store = *ConnectToEtcd(options);
   Overwrite(etcd.cluster.Etcd().key_path, CertificateFilesOf(etcd.cluster->CertsDir(), "controller").key);
   WriteWithoutEachMember(etcd);
 }
