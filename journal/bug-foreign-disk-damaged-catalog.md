@@ -10,6 +10,6 @@ Copies rule a catalog out only if none of them could be of any history of its cl
 **Not chosen.** Holding the folder read-only until the owner is proven, as for a catalog that cannot be read. A cluster's own node would then be no witness until it was sent a catalog,
 and the leader may need that witness to prove one.
 
-**Left.** Until it is offered a catalog, the node tends the disk, unless its witness record has another cluster's name. A disk with neither record counts as empty.
+**Left.** Until it is offered a catalog, the node tends the disk, unless its witness record has another cluster's name. A disk with neither record counts as empty, which `NodeDiskTest.KnownGapItIsTakenOver…` pins.
 
 **Test.** `NodeDiskTest.AnotherClustersDiskIsNotChangedThoughItsCatalogIsDamagedOrGone`.

@@ -4,4 +4,7 @@
 
 **Cause.** A rebalance is a new version, so each old node holds its new share beside the kept ones. The refusal is right, and the advice was wrong.
 
-**Fix.** The manual says to make room first. No code changed, so there is no new test, and the tester's script still gets its refusal.
+**Fix.** The manual says to make room first. No code changed, and the tester's script still gets its refusal.
+
+**Open.** Full nodes cannot be relieved by spares alone. That needs a new share that uses the old one's rows in place, or whole new sets of nodes, and neither is a small change.
+`tests/bugs/test_full_cluster.py` is expected to fail, and passes with a higher limit.

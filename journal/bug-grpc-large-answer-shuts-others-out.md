@@ -7,7 +7,7 @@ lookups of 1 MB got `RESOURCE_EXHAUSTED`. A burst of 100 such lookups on one cha
 answer is one message of up to 512 MiB, which could use the whole budget.
 
 **Fix.** A connection may hold 256 MiB, and the port 1 GiB. Even with the largest answer on top, one connection stays below that. Two or more together can still
-fill it, for as long as they keep reading.
+fill it, for as long as they keep reading. `Holdings.KnownGap…` pins that.
 
 **Test.** A static assertion in `src/grpc/holdings.h` holds that inequality, which the old figures fail. `GrpcServiceTest.UnreadRepliesAreBoundedAndCostOnlyTheirCaller`
 has the behaviour, at a smaller scale.

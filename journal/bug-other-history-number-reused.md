@@ -9,6 +9,6 @@
 **Fix.** Such a node's highest number, published or proposed, counts as a claim. Discarding the history applies it at once, since nothing shows it afterwards.
 
 **Not done.** If that node is a witness which returns after the leader's first save, its version stays shut out, though nothing has been published since. Adopting it would undo the commands confirmed
-meanwhile, and the other nodes take no catalog that does not descend from theirs.
+meanwhile, and the other nodes take no catalog that does not descend from theirs. `Recovery.KnownGapAWitnessThatReturns…` pins that.
 
 **Test.** `Recovery.ANumberThatANodeOfAnotherHistoryHasIsNotGivenAgain`.

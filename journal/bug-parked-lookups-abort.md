@@ -17,4 +17,4 @@ misses that figure too, in 1 of 8 runs of `sheaf-read-sim` with 20 rankers. That
 **Cost.** None for ordinary traffic.
 
 **Siblings.** The other `SHEAF_CHECK`s of the read path were read for a caller's way to them, and one was found: [an oversized reply](bug-large-hot-list-abort.md).
-`HedgedCaller::OnRefusal` held a reference into a vector that could grow meanwhile; it now holds the index. No test shows that one.
+`HedgedCaller::OnRefusal` held a reference into a vector that could grow meanwhile; it now holds the index. With the reference put back, `HedgedCallerTest.ALateRefusalMayBeTheFirstToMeetACandidate` reads freed memory under AddressSanitizer.

@@ -8,4 +8,4 @@
 
 **Test.** `Recovery.AReadersFarNumberIsSkippedTooAndADeltaThenNeedsItsBase`. The tester's check showed the failure; this test was not run without the fix.
 
-**What is left.** A number that is given before its reader speaks is reused.
+**What is left.** A number that is given before its reader speaks is reused. `Recovery.KnownGapANumberIsGivenAgain…` pins that.

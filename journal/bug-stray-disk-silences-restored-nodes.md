@@ -12,6 +12,6 @@ That peer in turn gives no view and is not ready, unless a leader or its own wit
 
 **Wrong guesses.** Ignoring any other history while most witnesses agree would keep a forfeited majority in service after an accepted loss. Comparing `resumed_at` fails during an upgrade, when older nodes drop that field.
 
-**What is left.** If `--next-version` was below the stray's numbers, its higher ballot still wins until a leader returns.
+**What is left.** If `--next-version` was below the stray's numbers, its higher ballot still wins until a leader returns. `TwoHistoriesTest.KnownGap…` pins that.
 
 **Test.** `TwoHistoriesTest.TheOneWithLowerNumbersFallsSilentWhateverItsBallot`.

@@ -25,7 +25,7 @@ class Replace:
 
     Given how many different IDs all parts will write as `rows`, a version that does not fit is refused before
     the upload, and the table can be placed for a lower fan-out. A commit with another count fails, unless
-    `rows_are_estimate`.
+    `rows_are_estimate`. 0 means unknown.
     """
 
     dim: int

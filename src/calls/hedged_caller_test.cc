@@ -117,6 +117,21 @@ TEST_F(HedgedCallerTest, APromptReplyNeedsNoHedge) {
   EXPECT_THAT(Destinations(), ElementsAre(0));
 }
 
+// The table of peers grows while the refusal is handled, which AddressSanitizer watches.
+TEST_F(HedgedCallerTest, ALateRefusalMayBeTheFirstToMeetACandidate) {
+  peers_ = {0, 1000};
+  const TestCall& call = Start();
+  now_ += 7ms;
+  Reply(sent_[0], Code::kOverloaded);
+  EXPECT_EQ(call.outcome, Code::kOverloaded);
+
+  peers_ = {1, 5000, 2};
+  Start();
+  now_ += 7ms;
+  Reply(sent_.back(), Code::kOverloaded);
+  EXPECT_THAT(Destinations(), ElementsAre(0, 1, 2));
+}
+
 TEST_F(HedgedCallerTest, TriesAllThreeWithinTheDeadlineAndIgnoresTheLosers) {
   const TestCall& call = Start();
   Wait(8ms);

@@ -87,6 +87,17 @@ TEST(CatalogStore, AMissingRecordIsDamageAndNotAnEmptyEtcd) {
   EXPECT_THAT(CatalogStore::Peek(etcd), FailsWith(Code::kCorrupt, "is missing"));
 }
 
+TEST(CatalogStore, KnownGapNobodyLeadsThenUntilEtcdIsErased) {
+  FakeKvStore etcd;
+  CatalogStore first = *CatalogStore::Campaign(etcd, "first");
+  ASSERT_TRUE(first.Save(WithSpares(50, 'a')).ok());
+  first.Resign();
+  etcd.Commit({.deletes = {etcd.List("/sheaf/catalog/")->entries.front().key}});
+  EXPECT_THAT(CatalogStore::Campaign(etcd, "second"), FailsWith(Code::kCorrupt, "is missing"));
+  etcd.Restore({});
+  EXPECT_TRUE(CatalogStore::Campaign(etcd, "second").ok());
+}
+
 TEST(CatalogStore, ACatalogThatFormat2StoredAsOneValueIsReadAndReplaced) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(TestCluster::Replace("one")), IsVersion(1));

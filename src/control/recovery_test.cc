@@ -62,6 +62,22 @@ class Recovery : public ::testing::Test, protected TestCluster {
     EraseEtcd();
   }
 
+  // etcd and s0r0 go back to version 1, s0r2 never left it, and s0r1 is away.
+  void OutvoteTheWitnessOfVersion2() {
+    ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+    nodes["s0r2"].running = false;
+    Run(2s);
+    const FakeNode old_disk = nodes["s0r0"];
+    const auto old_etcd = etcd.Backup();
+    ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+    nodes["s0r1"].running = false;
+    nodes["s0r0"] = old_disk;
+    for (const char* name : {"s0r0", "s0r2"}) Restart(name);
+    etcd.Restore(old_etcd);
+    Elect();
+    Run(1s);
+  }
+
   // Empty nodes that have the seated ones for seeds fill every seat, and etcd is lost.
   void ReplaceAllButTheSeeds() {
     for (auto& [name, node] : nodes) node.running = false;
@@ -380,6 +396,27 @@ TEST_F(Recovery, AReadersFarNumberIsSkippedTooAndADeltaThenNeedsItsBase) {
   EXPECT_THAT(Publish(Replace("after a later reader")), IsVersion(7'000'004));
 }
 
+TEST_F(Recovery, KnownGapANumberIsGivenAgainIfItsReaderSpeaksTooLate) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(1s);
+  const std::map<std::string, FakeNode> snapshot = nodes;
+  for (const char* key : {"lost", "other"}) {
+    Restore(snapshot);
+    nodes["s0r0"].vitals = {.seen_by_readers = 2, .seen_in = nodes["s0r0"].known.stamp.cluster};
+    Run(1s);
+    EXPECT_THAT(Publish(Replace(key)), IsVersion(2 + kSkippedAtLoss));
+  }
+}
+
+TEST_F(Recovery, KnownGapAWitnessThatReturnsAfterTheFirstSaveDoesNotBringItsVersionBack) {
+  OutvoteTheWitnessOfVersion2();
+  Run(1min);
+  Restart("s0r1");
+  Run(1min);
+  EXPECT_EQ(GetStatus().version, 1U);
+  EXPECT_EQ(GetStatus().recovery.other_histories.size(), 1U);
+}
+
 TEST_F(Recovery, AFalseClaimAbortsNoDraft) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   const DraftRef draft = *Write(Replace("two"));
@@ -417,19 +454,8 @@ TEST_F(Recovery, AVersionThatARouterKeptFromAnotherClusterShowsNoRestore) {
 }
 
 TEST_F(Recovery, AVersionThatReadersHaveSeenIsAwaitedWhileAWitnessIsAway) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  nodes["s0r2"].running = false;
-  Run(2s);
-  const FakeNode old_disk = nodes["s0r0"];
-  const auto old_etcd = etcd.Backup();
-  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
-  nodes["s0r1"].running = false;
-  nodes["s0r0"] = old_disk;
-  for (const char* name : {"s0r0", "s0r2"}) Restart(name);
-  etcd.Restore(old_etcd);
-  Elect();
-  Run(1s);
-  nodes["s0r2"].vitals = {.seen_by_readers = 2, .seen_in = old_disk.known.stamp.cluster};
+  OutvoteTheWitnessOfVersion2();
+  nodes["s0r2"].vitals = {.seen_by_readers = 2, .seen_in = nodes["s0r2"].known.stamp.cluster};
   Run(1min);
   EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r1"));
   EXPECT_FALSE(Publish(Replace("other", {"b"})).ok());

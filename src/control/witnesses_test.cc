@@ -74,6 +74,20 @@ TEST(Witnesses, ASilentOneIsReplacedInTimeAndNeverJustDropped) {
   EXPECT_THAT(Witnesses(cluster), ElementsAre("s0r1", "s0r2", "spare"));
 }
 
+TEST(Witnesses, TheSparesOfACancelledGrowthCanBeStopped) {
+  TestCluster cluster(1);
+  for (int i = 0; i < 6; ++i) cluster.AddNode(Cat("spare", i));
+  Found(cluster);
+  const DraftRef growth = *cluster.Write(TestCluster::Rebalance("grow", 3));
+  cluster.Run(5s);
+  ASSERT_TRUE(cluster.Call<DraftStatus>(kCancelDraft, CancelDraft{growth}).ok());
+  cluster.Run(5s);
+  EXPECT_THAT(Witnesses(cluster), SizeIs(5));
+  for (auto& [name, node] : cluster.nodes) node.running = name.starts_with("s0");
+  cluster.Run(5s);
+  EXPECT_TRUE(cluster.Publish(TestCluster::Replace("two")).ok());
+}
+
 TEST(Witnesses, TheSparesThatAShrinkLeavesAreAMinorityAndCanBeStopped) {
   TestCluster cluster(3);
   Found(cluster);

@@ -160,6 +160,19 @@ TEST_F(GrpcServiceTest, UnreadRepliesAreBoundedAndCostOnlyTheirCaller) {
   EXPECT_EQ(stalled.Await(ids[3]).code, GrpcCode::kResourceExhausted);
 }
 
+TEST(Holdings, KnownGapTwoConnectionsWithTheLargestAnswersShutAThirdOut) {
+  const GrpcMemoryLimits limits;
+  const auto budget = std::make_shared<MemoryBudget>(limits.total_bytes);
+  const auto connect = [&] { return std::make_shared<Holdings>(budget, limits.connection_bytes); };
+  Holdings::Charge first(connect());
+  Holdings::Charge second(connect());
+  const auto small_answer = [&] { return Holdings::Charge(connect()).Set(4 << 20).code(); };
+  ASSERT_TRUE(first.Set(kMaxAnswerBytes + (4 << 20)).ok());
+  EXPECT_EQ(small_answer(), Code::kOk);
+  ASSERT_TRUE(second.Set(kMaxAnswerBytes + (4 << 20)).ok());
+  EXPECT_EQ(small_answer(), Code::kOverloaded);
+}
+
 TEST_F(GrpcServiceTest, ACallerThatStallsInARequestOrAReplyLosesItsConnection) {
   TestCaller silent(address());
   silent.Start(kLookup, LookupOf(100).substr(0, 50), /*ends=*/false);

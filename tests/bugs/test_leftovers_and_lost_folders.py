@@ -2,7 +2,10 @@
 
 import os
 from collections.abc import Callable, Iterator
+from hashlib import sha256
 from pathlib import Path
+from typing import Any
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -104,3 +107,46 @@ def test_a_lost_ranks_folder_is_missed(shared: Cluster, tmp_path: Path, name: st
         is_refused(lambda: sheaf.publish_parquet(shared, {f"short{lost}": tmp_path})),
         "a table without that rank",
     )
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="other writers name whole exports so")
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["part-00000-{a}-c000", "part-00001-{a}-c000", "part-00000-{b}-c000"],
+        ["part-1-{b}-0", "part-1-{b}-1", "part-0-{a}-0"],
+    ],
+    ids=["job", "rank"],
+)
+def test_the_first_of_two_parts_with_one_uuid_is_missed(
+    shared: Cluster, tmp_path: Path, names: list[str]
+) -> None:
+    (folder := tmp_path / "out").mkdir()
+    files = [folder / f"{name.format(a=UUID(int=10), b=UUID(int=11))}.parquet" for name in names]
+    for row_id, file in enumerate(files):
+        write_part(tmp_path / str(row_id), row_id).rename(file)
+    (folder / "_SUCCESS").touch()
+    table = f"uuid{len(names[0])}"
+    sheaf.publish_parquet(shared, {table: folder})
+    files[0].unlink()
+    must_hold(is_refused(lambda: sheaf.publish_parquet(shared, {table: folder})), "a table without that part")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals the output of a smaller job")
+def test_a_table_that_is_lost_with_the_end_of_its_list_is_missed(shared: Cluster, tmp_path: Path) -> None:
+    save(tmp_path / "listed", new_rows([1]))
+    lines = [
+        f"{sha256(file.read_bytes()).hexdigest()}  listed/{file.name}\n" for file in tmp_path.glob("*/*")
+    ]
+    (sums := tmp_path / "SHA256SUMS").write_text("".join([*lines, f"{0:064}  lost/vectors.npy\n"]))
+    assert is_refused(lambda: sheaf.publish_files(shared, tmp_path))
+    sums.write_text("".join(lines))
+    must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "a version without that table")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a module's own IDs can be named so")
+def test_another_tables_ids_of_the_same_length_are_not_taken(shared: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "user").mkdir()
+    tensors: dict[str, Any] = {"emb.weight": np.ones((2, 4), np.float32), "item.ids": np.array([7, 9])}
+    np.savez(tmp_path / "user" / "m.npz", **tensors)
+    must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "users' rows under items' IDs")

@@ -452,6 +452,18 @@ TEST_F(NodeDiskTest, AnotherClustersDiskIsNotChangedThoughItsCatalogIsDamagedOrG
   }
 }
 
+TEST_F(NodeDiskTest, KnownGapItIsTakenOverIfItsListAndWitnessRecordAreDamagedToo) {
+  StartLeader();
+  StartNodes();
+  const Uid ours = PublishMarked(100);
+  nodes_[0]->Kill(/*power_cut=*/false);
+  disk().CopyFrom(StrangeDisk(1, "theirs").disk());
+  for (const char* file : {kCatalogSnapshotFile, Witness::kFileName, "copies"}) disk().Corrupt(file, 40);
+  nodes_[0]->Start();
+  TellAllAndWait();
+  EXPECT_TRUE(Keeps(ours));
+}
+
 TEST_F(NodeDiskTest, ADiskWithADamagedCatalogIsNotTakenForEmptyWhileItsOtherRecordsCannotBeRead) {
   StartLeader();
   StartNodes();
@@ -628,6 +640,26 @@ TEST_F(NodeDiskTest, TheLastReplicaStartsOnADiskThatCannotSync) {
   simulator_.RunFor(kAmpleTime);
   EXPECT_EQ(Read(0, version, {1, 10}), "101 missing");
   EXPECT_TRUE(Call(0, kGetView, Encode(GetViewRequest())).ok());
+}
+
+// Another program takes whatever room is freed.
+TEST_F(NodeDiskTest, KnownGapALoneSurvivorWhoseDiskStayedFullNamesAVersionThatItHasDeleted) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  const Uid second = Seal(ChangeKind::kReplace, CountingRows(10, 200));
+  disk().SetCapacity(0);
+  control_.Publish();
+  TellAllAndWait();
+  control_.RetireOldest();
+  TellAllAndWait();
+  for (const auto& node : nodes_) node->Kill(/*power_cut=*/false);
+  nodes_[0]->Start();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp.published, 1);
+  EXPECT_EQ(Read(0, first), "version_unavailable");
+  TellAllAndWait();
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp.published, 2);
+  EXPECT_EQ(Read(0, second), "201");
 }
 
 TEST_F(NodeDiskTest, ARetirementFreesTheMemoryOfANodeWhoseDiskFails) {

@@ -179,7 +179,7 @@ TEST_F(NodeTest, ANodeThatWasAwayShowsNoViewUntilItHasAskedItsPeers) {
 class TwoHistoriesTest : public NodeTest {
  protected:
   // The stray has gone on in epoch 9. The others were restored, and go on in epoch 5 with higher numbers.
-  void Part(size_t stray) {
+  void Part(size_t stray, uint64_t strays_version = 1) {
     for (const NodeInfo& info : infos_) control_.catalog.witnesses.push_back({info.name, {1, 1}});
     StartNodes();
     Publish(ChangeKind::kReplace, CountingRows(10, 100));
@@ -192,7 +192,7 @@ class TwoHistoriesTest : public NodeTest {
       control_.catalog = snapshot;
       control_.catalog.lineage.Succeed(snapshot.stamp);
       control_.catalog.stamp.revision.epoch = is_stray ? 9 : 5;
-      control_.catalog.stamp.published = is_stray ? 1 : 999;
+      control_.catalog.stamp.published = is_stray ? strays_version : 999;
       control_.catalog.next_number = control_.catalog.stamp.published + 1;
       TellAll();
       simulator_.RunFor(kAmpleTime);
@@ -208,6 +208,15 @@ TEST_F(TwoHistoriesTest, TheOneWithLowerNumbersFallsSilentWhateverItsBallot) {
   EXPECT_TRUE(Call(0, kGetView, request).ok());
   EXPECT_TRUE(Call(1, kGetView, request).ok());
   EXPECT_EQ(Call(2, kGetView, request).status().code(), Code::kUnavailable);
+}
+
+TEST_F(TwoHistoriesTest, KnownGapTheStrayPrevailsIfTheRestoreWentOnBelowItsNumbers) {
+  Part(2, /*strays_version=*/2000);
+  nodes_[2]->Start();
+  simulator_.RunFor(kAmpleTime);
+  const Bytes request = Encode(GetViewRequest());
+  EXPECT_EQ(Call(0, kGetView, request).status().code(), Code::kUnavailable);
+  EXPECT_TRUE(Call(2, kGetView, request).ok());
 }
 
 TEST_F(TwoHistoriesTest, AWipedNodeJoinsTheOneWithHigherNumbersWhicheverSeedAnswersLast) {

@@ -367,6 +367,27 @@ TEST_P(RecoveryTest, ANewClusterWithNoNameLeavesADiskFromOtherAddressesAlone) {
   EXPECT_TRUE(Node("node1").agent().catalog().stamp.cluster.empty());
 }
 
+TEST_P(RecoveryTest, KnownGapASpareThatReachesNoPeerKeepsItsSeatThoughAnotherIsFree) {
+  Found({.shards = 1, .replicas = 3, .spares = 2});
+  const Names replicas = Seated(0);
+  const Names spares = AllBut(replicas);
+  const auto cut_off = [&](const std::string& spare) {
+    for (const std::string& peer : replicas) world_->network.Cut(spare, peer);
+  };
+  std::ranges::for_each(spares, cut_off);
+  Kill({replicas[0]});
+  Wait();
+  const std::string successor = Seated(0)[0];
+  ASSERT_TRUE(Lists(spares, successor));
+  world_->network.MendAll();
+  cut_off(successor);
+  world_->simulator.RunFor(5min);
+  EXPECT_EQ(GetStatus().under_replicated, 1);
+  world_->network.MendAll();
+  Wait();
+  EXPECT_EQ(GetStatus().under_replicated, 0);
+}
+
 TEST_P(RecoveryTest, AReplacedNodeThatReturnsWithTheLastCopyServesItAndRefillsTheShard) {
   Found({.shards = 4, .replicas = 3, .spares = 1, .zones = 3});
   const Uid version = world_->checker.newest().Current()->manifest.identity;
