@@ -13,7 +13,7 @@ A model tester also showed it for one node that lost its peers 40 s after the le
 |---|---|
 | Use the rule for readiness: most witnesses within 10 s | Rejected: a publish waits only 3.25 s for a silent node. |
 | Most witnesses within the 2.5 s that a leader's word lasts | Chosen. No leader can publish without most witnesses, so one of them would know. |
-| Ask that of a node whose leader answers, but has no proof | Rejected: such a leader publishes nothing, and keeps others from leading. Every node would be in doubt whenever most witnesses are down. |
+| Ask that of a node whose leader answers, but has no proof | Rejected: such a leader publishes nothing, and keeps others from leading. Every node would be in doubt whenever most witnesses are down. [It proved necessary](bug-unproved-leader-ends-pairs-cut-off.md). |
 | A flag in the router's reply | Rejected: the client's second question would go to the same router. Its health makes the client choose another. |
 | The router says that it is cut off | Rejected: clients drop such a router's partial answers, since it reaches no shard. This one does. |
 | Refuse to answer | Rejected, as for a lone survivor: these may be the last replicas. |

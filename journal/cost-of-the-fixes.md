@@ -95,7 +95,7 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 - A connect takes 1 s longer if only one seed answers.
 - Beside a node that has lost only the leader, a publish takes 1.9 s, not 0.2 s. A leader answers commands only within its lease, so renewals of over 0.8 s should delay them. With etcd delayed or lossy, a tester saw 12 to 19% fewer publishes, in four runs each, probably since the lease needs a quorum.
 - `Describe()` makes one more call, and fails if nobody answers. `export`, `explain` and `clients` take 2 s longer beside a silent node. Draining a whole shard takes up to 4 s longer.
-- A wholly cached snapshot lookup takes a round trip. A client that is cut off with its zone loses lookups with short deadlines for 250 ms, once.
+- A wholly cached snapshot lookup takes a round trip. A running client loses lookups with short deadlines for 250 ms, once, if its routers fall into doubt beside a silent node: when it is cut off with its zone, or most witnesses are silent and no leader has proof. A new client then takes 260 ms longer to connect.
 - For 5 s after first dialling a silent server, a client's partial lookups end at their deadline. With two replicas of each shard paused, a tester's `sheaf lookup` took 5.6 s, against 0.2 s.
 - After all of etcd was silent, a member that stays so can delay the next leader by 3 s.
 - Many layouts of input need `--skip`. The changelog lists them.

@@ -99,7 +99,13 @@ Status Engine::WaitUntilReady(Duration timeout, const std::function<bool()>& int
   const bool only_routers = options_.cluster.path == LookupPath::kRouters;
   const ptrdiff_t nodes =
       options_.cluster.path == LookupPath::kDirect ? std::ssize(directory_->view()->nodes) : 0;
-  const Time patient_until = std::min(deadline, Now() + 200ms + (kWaitPerNode * nodes));
+  Duration patience = 200ms + (kWaitPerNode * nodes);
+  // Lookups will then need second opinions, and fail while a first dial is too young to count as silence.
+  if (directory_->IsInDoubtSince(Time())) {
+    for (const auto& worker : workers_) worker->PrepareForSecondOpinions();
+    patience = std::max<Duration>(patience, HedgedCaller::kSilence + 10ms);
+  }
+  const Time patient_until = std::min(deadline, Now() + patience);
   for (const auto& worker : workers_) {
     for (;; std::this_thread::sleep_for(1ms)) {
       if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");

@@ -276,6 +276,13 @@ std::optional<PathChooser::SecondOpinion> PathChooser::ChooseSecondOpinion(const
   return found ? std::optional(SecondOpinion{*found, chosen}) : from_routers();
 }
 
+void PathChooser::PrepareForSecondOpinions() {
+  const VersionPtr newest = routes_->Newest();
+  if (options_.path != LookupPath::kAuto || !newest) return;
+  const Group group = GroupForQuestions(newest->manifest());
+  if (IsAffordable(*newest, group)) Want(*newest, group);
+}
+
 void PathChooser::OnShardLost(const VersionRoutes& version, uint32_t shard, bool refused, Time now) {
   const Plan& plan = version.manifest().plan;
   const ShardRange own = ShardsOf(plan, Group::kLaned, OwnLane(plan));

@@ -74,6 +74,8 @@ class PathChooser {
                                                    std::span<const uint32_t> asked,
                                                    std::span<const PeerId> doubters, bool routers_first,
                                                    Time now);
+  // Wants the nodes that ChooseSecondOpinion() would, for the newest version, if they are affordable.
+  void PrepareForSecondOpinions();
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
   // Whether a routed call should be given up for direct ones.
   bool ShouldLeaveRouters(Time now) { return options_.path == LookupPath::kAuto && !AnyRouterIsUsable(now); }

@@ -77,6 +77,14 @@ void Worker::Tick() {
   Advance(now);
 }
 
+void Worker::PrepareForSecondOpinions() {
+  loop_->Call([this] {
+    if (!parts_) return;
+    parts_->paths.PrepareForSecondOpinions();
+    Advance(Now());
+  });
+}
+
 Worker::Progress Worker::progress() {
   Progress progress{};
   loop_->Call([&] {

@@ -56,6 +56,8 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
   void Start(std::vector<PendingLookup> lookups);
   // Some lookup has been cancelled.
   void ReviewAll() { review_.Request(*loop_); }
+  // See PathChooser. The dials have begun when this returns.
+  void PrepareForSecondOpinions();
   Progress progress();
   std::vector<PeerMetrics> PeerStates();
   // Cancels its lookups, and any that it is given later.

@@ -580,6 +580,18 @@ TEST(Paths, DescribeGoesRoundASilentRouter) {
   wake.set_value();
 }
 
+TEST(Paths, AClientDialsTheNodesAsItConnectsOnlyIfAllAreInDoubt) {
+  FakeCluster cluster;
+  const auto nodes_dialled = [&] {
+    const auto client = cluster.Connect({.cache = false});
+    return std::ranges::count(client->Metrics()->peers, false, &PeerMetrics::is_router);
+  };
+  // On a stalled machine, a client may connect before any node has answered it.
+  Await([&] { return nodes_dialled() == 0; });
+  for (const auto& node : cluster.nodes) node->SetHealth(Health::kCutOff);
+  Await([&] { return nodes_dialled() == std::ssize(cluster.nodes); });
+}
+
 TEST(Paths, DescribeTakesASecondOpinionAsLookupsDo) {
   FakeCluster cluster;
   std::vector<std::unique_ptr<Client>> clients(4);
