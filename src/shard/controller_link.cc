@@ -158,12 +158,13 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
 bool ControllerLink::Obey(const HeartbeatReply& reply) {
   if (catalogs_.foreign()) return false;
   if (reply.overdue != 0) overdue_ = reply.overdue;
-  const bool held = reply.hold_after && catalogs_.HoldAfter(*reply.hold_after);
   const Bytes to_witness =
       reply.to_witness_patch ? catalogs_.Patched(*reply.to_witness_patch) : reply.to_witness;
   const bool adopted = reply.catalog_patch ? catalogs_.Offer(*reply.catalog_patch, reply.checksums)
                                            : !reply.catalog.empty() && catalogs_.Offer(reply.catalog);
   catalogs_.Learn(reply.checksums);
+  // After the catalog: at its first change, the node takes what it knows for all that the leader vouches for.
+  const bool held = reply.hold_after && catalogs_.HoldAfter(*reply.hold_after);
   const bool promised = reply.promise && witness_.Promise(*reply.promise);
   const bool stored = !to_witness.empty() && witness_.Store(to_witness, catalogs_.known().stamp);
   return held || adopted || promised || stored;
