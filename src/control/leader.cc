@@ -66,6 +66,10 @@ void RaiseLevel(Term& term) {
 std::vector<std::string> AcceptedLoss(const Recover& request) { return request.accept_loss; }
 std::vector<std::string> AcceptedLoss(const auto&) { return {}; }
 
+bool IsRemoval(const ChangeVersion& request) { return request.action == VersionAction::kDiscard; }
+bool IsRemoval(const DropModel&) { return true; }
+bool IsRemoval(const auto&) { return false; }
+
 }  // namespace
 
 class Leader::Impl {
@@ -526,7 +530,12 @@ class Leader::Impl {
         Upkeep();
         SHEAF_TRY(CheckFounding(term_, AcceptedLoss(request)));
       }
-      if (const Status refusal = apply(); !refusal.ok()) return AnswerOnceSaved(refusal, reply);
+      if (const Status refusal = apply(); !refusal.ok()) {
+        // To whoever runs an interrupted removal again, this is its confirmation.
+        const std::vector<Uid>& earlier = term_.catalog.removals;
+        const bool is_gone = IsRemoval(request) && refusal.code() == Code::kNotFound && !earlier.empty();
+        return Await(is_gone ? OnceHeard(earlier.back(), refusal) : Just(refusal), reply);
+      }
       if (founds) {
         term_.catalog.stamp.cluster = Uid::New(term_.random);
         term_.awaited_seeds.clear();
@@ -551,14 +560,15 @@ class Leader::Impl {
   Status OnChangeVersion(ChangeVersion request, const Reply& reply) {
     return Command(
         request, [&] { return ApplyVersionChange(term_, request, scope_); },
-        request.action == VersionAction::kDiscard ? OnceHeard(request.ticket) : Just(Encode(Empty())), reply);
+        IsRemoval(request) ? OnceHeard(request.ticket.attempt) : Just(Encode(Empty())), reply);
   }
 
   Status OnDropModel(DropModel request, const Reply& reply) {
     SHEAF_TRY(scope_.Check(request.model));
     const auto made = models_made_at_.find(request.model);
     const Duration age = made != models_made_at_.end() ? term_.now() - made->second : Duration::max();
-    return Command(request, [&] { return ApplyDrop(term_, request, age); }, OnceHeard(request.ticket), reply);
+    return Command(
+        request, [&] { return ApplyDrop(term_, request, age); }, OnceHeard(request.ticket.attempt), reply);
   }
 
   Status OnKeepVersions(KeepVersions request, const Reply& reply) {
@@ -663,8 +673,8 @@ class Leader::Impl {
 
   // Once the nodes and routers have the catalog too, or no lease, so that the caller's next lookup meets the
   // change. A node's lease can outlast a call, and the caller then repeats it.
-  Call::Answer OnceHeard(const CommandTicket& ticket) {
-    return [this, attempt = ticket.attempt, wait = std::shared_ptr<RemovalWait>(),
+  Call::Answer OnceHeard(const Uid& attempt, Result<Bytes> answer = Encode(Empty())) {
+    return [this, attempt, answer = std::move(answer), wait = std::shared_ptr<RemovalWait>(),
             until = Time()](bool) mutable -> std::optional<Result<Bytes>> {
       if (wait == nullptr) {
         wait = WaitOf(attempt);
@@ -678,8 +688,10 @@ class Leader::Impl {
       const bool is_unheard =
           awaited || publication_->RoutersLackView() || std::ranges::any_of(term_.fleet.nodes(), lags);
       if (is_unheard && term_.now() < until) return std::nullopt;
-      if (awaited) return Error(Code::kUnavailable, "node ", *awaited, " may not have heard of it yet");
-      return Encode(Empty());
+      if (!awaited) return answer;
+      // Either has the caller ask again, but only kNotLeader tells it that its own command did nothing.
+      return Error(answer.ok() ? Code::kUnavailable : Code::kNotLeader, "node ", *awaited,
+                   " may not have heard of it yet");
     };
   }
 

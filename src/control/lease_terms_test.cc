@@ -185,8 +185,7 @@ class RemovalTest : public testing::TestWithParam<uint16_t>, public TestCluster 
     Run(10s);
   }
 
-  Status RemoveOnce() {
-    const CommandTicket ticket{.attempt = {1, 1}};
+  Status RemoveOnce(const CommandTicket& ticket = {.attempt = {1, 1}}) {
     return GetParam() == kDropModel
                ? CallOnce(kDropModel, DropModel{"ctr", true, ticket}).status()
                : CallOnce(kChangeVersion, ChangeVersion{1, VersionAction::kDiscard, ticket}).status();
@@ -198,6 +197,15 @@ class RemovalTest : public testing::TestWithParam<uint16_t>, public TestCluster 
     while (now - asked < 20s && !RemoveOnce().ok()) Step();
     EXPECT_LT(now - asked, 15s);
     return now - asked;
+  }
+
+  // For a caller with another ticket, which asks again for as long as it is told that nothing happened.
+  Code RemoveAgain() {
+    for (const Time end = now + 20s; now < end; Step()) {
+      const Code code = RemoveOnce({.attempt = {2, 2}}).code();
+      if (code != Code::kNotLeader) return code;
+    }
+    return Code::kUnknownOutcome;
   }
 };
 
@@ -234,6 +242,26 @@ TEST_P(RemovalTest, ItIsNotConfirmedIfMostWitnessesWereLostBeforeTheyHeardThatIt
   nodes["s0r1"].running = false;
   Run(1s);
   for (const Time end = now + 20s; now < end; Step()) ASSERT_FALSE(RemoveOnce().ok());
+}
+
+TEST_P(RemovalTest, AnotherCallerIsNotToldThatItIsGoneAnySooner) {
+  nodes["s0r0"].running = false;
+  const Time asked = now;
+  ASSERT_EQ(RemoveOnce().code(), Code::kUnavailable);
+  EXPECT_EQ(RemoveAgain(), Code::kNotFound);
+  EXPECT_GT(now - asked, kNodeLease);
+  const Time heard = now;
+  EXPECT_EQ(RemoveAgain(), Code::kNotFound);
+  EXPECT_LT(now - heard, 500ms);
+}
+
+TEST_P(RemovalTest, NorByANewLeader) {
+  nodes["s0r0"].running = false;
+  ASSERT_EQ(RemoveOnce().code(), Code::kUnavailable);
+  const Time deposed = now;
+  Elect();
+  EXPECT_EQ(RemoveAgain(), Code::kNotFound);
+  EXPECT_GT(now - deposed, kNodeLease + kDeposedLeaderLingers);
 }
 
 INSTANTIATE_TEST_SUITE_P(DropAndDiscard, RemovalTest, testing::Values(kDropModel, kChangeVersion));
