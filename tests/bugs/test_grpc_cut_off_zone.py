@@ -11,7 +11,7 @@ import pytest
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.cuts import cut, output_in_own_network
-from tests.interfaces.grpc_caller import Caller, load_messages
+from tests.interfaces.grpc_caller import Caller, exit_without_clean_up, load_messages
 from tests.interfaces.support import running_cluster
 
 
@@ -58,3 +58,4 @@ def test_a_caller_that_ignores_the_doubt_gets_no_older_version(told: Any) -> Non
 
 if __name__ == "__main__":
     print(json.dumps(ask_the_zone(Path(sys.argv[1]))))
+    exit_without_clean_up()

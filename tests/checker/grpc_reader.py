@@ -19,7 +19,7 @@ import numpy as np
 from tests.checker import workload
 from tests.checker.record import READ, Code, Flag, Style
 from tests.checker.service import LocalCluster
-from tests.interfaces.grpc_caller import load_messages
+from tests.interfaces.grpc_caller import exit_without_clean_up, load_messages
 
 DEADLINE_S = 3
 REST_S = 1.0  # of a router that has failed, while there are others
@@ -135,3 +135,4 @@ def main() -> None:
 
 if __name__ == "__main__":
     main()
+    exit_without_clean_up()

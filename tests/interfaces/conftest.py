@@ -7,9 +7,9 @@ import sheaf
 from tests.interfaces.support import Cluster, running_cluster
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """Shared by the tests, each of which uses tables of its own."""
+    """Shared by one file's tests, each of which uses tables of its own."""
     with running_cluster(
         tmp_path_factory.mktemp("shared") / "cluster", "--shards", 2, "--routers", 2
     ) as started:

@@ -1,8 +1,10 @@
 """Calls a router's gRPC service through grpcio."""
 
 import importlib.util
+import os
+import sys
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import grpc
 
@@ -18,6 +20,12 @@ def load_messages(folder: Path) -> Any:
     module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
     return module
+
+
+def exit_without_clean_up() -> NoReturn:
+    """grpcio's threads can crash a program if they end while its exit frees OpenSSL's state."""
+    sys.stdout.flush()
+    os._exit(0)
 
 
 def address_of(cluster: Cluster) -> str:

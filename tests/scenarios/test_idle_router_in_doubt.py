@@ -11,7 +11,7 @@ import pytest
 
 import sheaf
 from tests.interfaces.cuts import cut, output_in_own_network
-from tests.interfaces.grpc_caller import Caller, load_messages
+from tests.interfaces.grpc_caller import Caller, exit_without_clean_up, load_messages
 from tests.interfaces.support import running_cluster
 from tests.scenarios.test_describing import describe
 
@@ -62,3 +62,4 @@ def test_a_client_in_the_zone_does_not_deny_the_model(told: Any) -> None:
 
 if __name__ == "__main__":
     print(json.dumps(ask_the_zone(Path(sys.argv[1]))))
+    exit_without_clean_up()
