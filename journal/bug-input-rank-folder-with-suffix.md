@@ -4,5 +4,4 @@
 
 **Fix.** A folder whose name does not end in a number is read without its suffix. **Test.** "a rank's folder with a suffix", in `tests/interfaces/test_trainer_outputs.py`.
 
-**Open.** `model-1-of-2`, `rank1/t.npz` and `rank1/t/vectors.npy` still pass, and `test_no_path_is_taken_for_more_than_it_is` is expected to fail.
-Whole outputs have such names too, as `epoch-1-of-2` does. Of four rounds of these rules, three refused some sound input, so they were not widened again.
+`model-1-of-2`, `rank1/t.npz` and `rank1/t/vectors.npy` needed [more evidence than names](bug-input-one-ranks-safetensors.md), since whole outputs have such names too.

@@ -109,6 +109,27 @@ PartName ParseCountedName(std::string_view name) {
   return {.stem = std::string(name)};
 }
 
+std::vector<PartName> PartsNamedIn(std::string name) {
+  std::ranges::replace(name, '=', '-');
+  std::vector<PartName> parts;
+  for (size_t end = name.size(); end > 0; --end) {
+    if (IsInteger(name.substr(end, 1))) continue;
+    const std::string start = name.substr(0, end);
+    PartName part = ParsePartName(start);
+    if (!part.says_part) continue;
+    const std::string numbering = start.substr(part.stem.size());
+    const bool has_word = HasAnyOf(WordsOf(numbering), {"part", "rank", "shard"}) &&
+                          HasAnyOf(WordsOf(start), {"part", "rank", "shard"});
+    const bool counts_wholes =
+        MayNumberSave(Cat(part.stem, "-", part.number->index)) ||
+        HasAnyOf(LabelOf(part.stem), {"fold", "trial", "run", "seed", "round", "stage", "phase", "attempt"});
+    if (has_word ? !CouldNumberPart(numbering) : part.number->count < 2 || counts_wholes) continue;
+    part.stem += Cat("/", part.number->count, "/", WithoutDigits(name.substr(end)));
+    parts.push_back(std::move(part));
+  }
+  return parts;
+}
+
 std::optional<std::string> NameToSkipCount(const std::filesystem::path& file) {
   if (ParsePartName(file.stem().string()).number.value_or(PartNumber()).count > 0) return std::nullopt;
   return Cat(file.filename(), ":count");

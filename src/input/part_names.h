@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 
@@ -36,6 +37,11 @@ bool NamesOneOfSeveralParts(std::string_view name);
 // Only by "3-of-8", anywhere in the name: "model-3-of-8.fp16" is part 3 of 8 of "model.fp16", and "model-2"
 // may as well be a model's own name.
 PartName ParseCountedName(std::string_view name);
+
+// Each number, anywhere in the name, that a word of its own or a total says is a part's: the 1 of
+// "rank1.step100" or "model-1-of-2", but not of "pagerank1" or "epoch-1-of-2". The stem, which a series
+// shares, is "BEFORE/TOTAL/AFTER".
+std::vector<PartName> PartsNamedIn(std::string name);
 
 // If the file's count is not the end of its name, the pattern by which the caller may say that it counts no
 // files.

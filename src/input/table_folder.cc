@@ -45,6 +45,7 @@ class PartFinder {
     }
     if (!all.empty()) SHEAF_TRY(CheckAllPartsPresent(folder_, all, /*marked_finished=*/true));
     SHEAF_TRY(CheckAllFilesPresent(own_files_, bystanders_.patterns()));
+    SHEAF_TRY(CheckFilesOwnNumbers());
     SHEAF_TRY(CheckWholeOrParts());
     SHEAF_TRY(CheckNamesFit());
     SHEAF_TRY(CheckNoTraceOfLostFiles());
@@ -175,6 +176,37 @@ class PartFinder {
   Status Add(ArrayRole role, ArrayFile array, const Number& number) {
     ++arrays_;
     return AddToPart(parts_[number], role, std::move(array));
+  }
+
+  // In parts' folders, files are paired by their folder. Their own numbers must not say otherwise.
+  Status CheckFilesOwnNumbers() const {
+    const auto number_of = [](const std::optional<ArrayFile>& array) -> Number {
+      if (!array || array->path.extension() != ".npy") return std::nullopt;
+      const Number number = ParsePartName(array->path.stem().string()).number;
+      return number && number->count > 1 ? number : std::nullopt;
+    };
+    std::map<PartNumber, const ArrayFile*> rows;
+    Status repeat;
+    std::set<PartNumber> own;
+    for (const auto& [folder, part] : parts_) {
+      const Number ids = number_of(part.ids);
+      const Number vectors = number_of(part.vectors);
+      if (ids && vectors && ids != vectors) {
+        return Error(Code::kInvalidArgument, part.ids->Name(), " and ", part.vectors->Name(),
+                     " share a folder, but are named as different parts");
+      }
+      if (const Number number = vectors ? vectors : ids ? ids : number_of(part.deleted)) own.insert(*number);
+      if (vectors && !part.ids && rows.upper_bound(*vectors) != rows.end()) {
+        return Error(Code::kInvalidArgument, part.vectors->Name(), " and ", rows.rbegin()->second->Name(),
+                     " are numbered in another order than their folders, and no IDs say which comes first");
+      }
+      if (!vectors || rows.emplace(*vectors, &*part.vectors).second) continue;
+      repeat = Error(Code::kInvalidArgument, rows.at(*vectors)->Name(), " and ", part.vectors->Name(),
+                     " are both the same part of one table");
+      if (!part.ids) return repeat;
+    }
+    // With IDs, ranks may hold copies of a part, unless a copy has taken another part's place.
+    return std::ranges::includes(own, counted_in_folders_) ? Status() : repeat;
   }
 
   // A whole vectors.npy beside numbered ones is usually left over from an earlier export.

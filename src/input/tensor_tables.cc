@@ -1,11 +1,11 @@
 #include "input/tensor_tables.h"
 
 #include <algorithm>
-#include <cctype>
 #include <numeric>
 
 #include "input/checkpoint.h"
 #include "input/not_data.h"
+#include "input/words.h"
 
 namespace sheaf {
 namespace {
@@ -51,11 +51,6 @@ void SeparateNamesakes(std::vector<Tensor>& tensors) {
     tensor.has_namesake = modules[tensor.name.table].size() > 1;
     if (tensor.has_namesake) tensor.name.table = tensor.name.module;
   }
-}
-
-std::string WithoutDigits(std::string name) {
-  std::erase_if(name, [](unsigned char c) { return std::isdigit(c) != 0; });
-  return name;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "input/listing.h"
 #include "input/markers.h"
 #include "input/not_data.h"
+#include "input/partial_paths.h"
 #include "input/recorded_sums.h"
 #include "input/table_choice.h"
 #include "input/table_folder.h"
@@ -27,80 +28,6 @@ struct FoundTable {
 using PartsByTable = std::map<std::string, FoundTable>;
 
 constexpr std::string_view kLayout = "the layout is PATH/<table>/ids.npy and PATH/<table>/vectors.npy";
-
-std::string NameToSkipPart(const fs::path& entry) { return Cat(NormalPath(entry).filename(), ":count"); }
-
-Status CheckIsNoPart(const fs::path& folder, const std::set<std::string>& skip, std::string_view advice) {
-  const fs::path name = NormalPath(folder).filename();
-  if (!NamesOneOfSeveralParts(name.native()) || NamesRecord(skip, NameToSkipPart(folder))) return {};
-  return Error(Code::kInvalidArgument, folder, " is named as only one part; ", advice,
-               ". If it is whole, give ", SkipFlag(NameToSkipPart(folder)));
-}
-
-constexpr std::string_view kPublishAllParts = "publish the folder of all the parts";
-
-// A name with no total, such as "rank1" or "vectors-1.npy", is a part's if another number lies beside it.
-Status CheckHasNoFellow(const fs::path& entry, bool is_file, const std::set<std::string>& skip) {
-  const auto plain = [](std::string text) {
-    std::ranges::replace(text, '=', '-');
-    return text;
-  };
-  const bool has_suffix = is_file || !ParsePartName(plain(entry.filename())).number;
-  const auto name_of = [&](const fs::path& each) {
-    return plain(has_suffix ? each.stem() : each.filename());
-  };
-  const PartName name = ParsePartName(name_of(entry));
-  if (!name.number || name.number->count > 0 || NamesRecord(skip, NameToSkipPart(entry))) return {};
-  if (!name.says_part && (!RoleNamed(name.stem) || !CouldNumberPart(name_of(entry)))) return {};
-  const Result<Listing> beside = ListAsItIs(entry.parent_path());
-  if (!beside.ok()) return beside.status().code() == Code::kPermissionDenied ? Status() : beside.status();
-  for (const fs::path& fellow : is_file ? beside->files : beside->folders) {
-    const PartName other = ParsePartName(name_of(fellow));
-    if ((!has_suffix || fellow.extension() == entry.extension()) && other.stem == name.stem &&
-        other.says_part == name.says_part && other.number && other.number != name.number) {
-      return Error(Code::kInvalidArgument, entry, " is only one part, beside ", fellow.filename(), "; ",
-                   kPublishAllParts, ". If it is whole, give ", SkipFlag(NameToSkipPart(entry)));
-    }
-  }
-  return {};
-}
-
-// PATH may be a part, or a table's folder or file inside one.
-Status CheckIsWhole(const fs::path& path, const FileWatch& read, const std::set<std::string>& skip) {
-  const fs::path entry = NormalPath(path);
-  const fs::path folder = entry.parent_path();
-  const bool is_file = std::ranges::count(read.files(), path) > 0;
-  SHEAF_TRY(CheckIsNoPart(path, skip, kPublishAllParts));
-  SHEAF_TRY(CheckIsNoPart(folder, skip, kPublishAllParts));
-  SHEAF_TRY(CheckHasNoFellow(entry, is_file, skip));
-  const bool is_one_table = std::ranges::any_of(read.files(), [&](const fs::path& file) {
-    return IsTablesOwnFile(file) && (file == path || NormalPath(file).parent_path() == entry);
-  });
-  if (!is_one_table) return {};
-  if (is_file) SHEAF_TRY(CheckIsNoPart(folder.parent_path(), skip, kPublishAllParts));
-  return CheckHasNoFellow(folder, /*is_file=*/false, skip);
-}
-
-// Files such as "rank1" and "model-shard-2" say that they are parts, even with no total. But a lone
-// "item_rank64" may be anything.
-Status CheckNoRankIsLost(const fs::path& path, const FileWatch& read, const std::set<std::string>& skip) {
-  std::map<std::string, std::map<uint32_t, fs::path>> series;
-  for (const fs::path& file : read.files()) {
-    const PartName name = ParsePartName(file.stem().string());
-    const bool in_path = file == path || NormalPath(file).parent_path() == NormalPath(path);
-    if (in_path && name.says_part && name.number->count == 0) series[name.stem][name.number->index] = file;
-  }
-  for (const auto& [stem, files] : series) {
-    const std::string way_on = NameToSkipPart(files.rbegin()->second);
-    if ((files.size() == 1 && !stem.empty()) || NamesRecord(skip, way_on)) continue;
-    std::vector<PartNumber> numbers;
-    for (const auto& [index, file] : files) numbers.push_back({.index = index});
-    const Status whole = CheckAllPartsPresent(path, numbers, /*marked_finished=*/true);
-    if (!whole.ok())
-      return Error(whole.code(), whole.message(), ". If no file is missing, give ", SkipFlag(way_on));
-  }
-  return {};
-}
 
 // Sorts everything under one path into tables and bystanders.
 class TableFinder {
@@ -435,6 +362,16 @@ std::vector<std::map<fs::path, FileStamp>> FilesOfEach(const PartsByTable& found
   return tables;
 }
 
+// One for each table. A rank's own delta, with IDs, is right without the others'.
+std::set<fs::path> FilesThatMustBeWhole(const PartsByTable& found, const Input& input) {
+  std::set<fs::path> files;
+  for (const InputTable& table : input.tables) {
+    const std::optional<ArrayFile>& vectors = found.at(table.name).parts.back().vectors;
+    if (vectors && (!input.delta || table.numbered)) files.insert(NormalPath(vectors->path));
+  }
+  return files;
+}
+
 Status CheckBystanders(const fs::path& path, const Bystanders& bystanders, const PartsByTable& found,
                        const Input& input) {
   std::vector<ChosenTable> chosen;
@@ -506,6 +443,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   if (extent == Extent::kWhole) {
     SHEAF_TRY(CheckIsWhole(path, input.watch, options.skip));
     SHEAF_TRY(CheckNoRankIsLost(path, input.watch, options.skip));
+    SHEAF_TRY(CheckNoOtherRankHas(FilesThatMustBeWhole(found, input), path, options.skip));
   }
   SHEAF_ASSIGN(const RecordedSums sums,
                CheckRecordedSums(input.watch.files(), input.watch.folders(), options.skip, interrupted));

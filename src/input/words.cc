@@ -35,6 +35,11 @@ bool IsInteger(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, [](unsigned char c) { return std::isdigit(c) != 0; });
 }
 
+std::string WithoutDigits(std::string name) {
+  std::erase_if(name, [](unsigned char c) { return std::isdigit(c) != 0; });
+  return name;
+}
+
 bool SpeaksOfIds(const Words& words) {
   return HasAnyOf(words, {"id", "uid", "idx", "key", "vocab", "vocabulary", "mapping", "delete", "deleted",
                           "deletion", "remove", "removed", "evicted", "tombstone"});

@@ -18,6 +18,8 @@ bool HasAnyOf(const Words& words, std::initializer_list<std::string_view> wanted
 // In decimal, with or without a minus sign.
 bool IsInteger(std::string_view text);
 
+std::string WithoutDigits(std::string name);
+
 // These only ever add a refusal. Nothing is passed over for the lack of such a word alone.
 bool SpeaksOfIds(const Words& words);
 bool SpeaksOfOffsets(const Words& words);

@@ -119,7 +119,44 @@ def digest(array: Any, algorithm: str = "sha256") -> bytes:
     return hashlib.new(algorithm, saved.getvalue()).hexdigest().encode()
 
 
+def one_of(file: str, path: str, numbers: tuple[int, ...] = (0, 1), says: str = "") -> Output:
+    """The file is saved for each number, and the path has the last."""
+    rows = VECTORS if file.endswith(".npy") else {"TABLE.weight": VECTORS}
+    return Output({file.format(n): rows for n in numbers}, CHOOSE, says, path.format(numbers[-1]))
+
+
+def in_ranks(*folders: str) -> dict[str, Any]:
+    """Each rank's files, as "ids-0 vectors-0", which hold that half of the table."""
+    arrays = {"ids": IDS, "vectors": VECTORS, "deleted": IDS + 1}
+    return {
+        f"TABLE/rank-{rank}-of-{len(folders)}/{kind}-{half}-of-2.npy": np.split(arrays[kind], 2)[int(half)]
+        for rank, names in enumerate(folders)
+        for kind, half in (name.split("-") for name in names.split())
+    }
+
+
 PUBLISHED = {
+    "ranks with copies of the parts": Output(
+        in_ranks(*["ids-0 vectors-0", "ids-1 vectors-1"] * 2), keyed=True
+    ),
+    **{
+        f"one of several models like {name}": one_of(f"{name}/m.npz", f"{name}/m.npz", numbers)
+        for name, numbers in {
+            "rank{}": (8, 16),
+            "lora_rank{}": (1, 4, 2),
+            "pagerank{}": (0, 1),
+            "rank_{}": (20270107, 20270108),
+            "rank0.step{}": (0, 1),
+            "epoch-{}-of-2": (1, 2),
+            "fold_{}_of_2": (0, 1),
+        }.items()
+    },
+    "a model that only one rank saves": Output(
+        {"rank0/m.npz": {"TABLE.weight": VECTORS}, "rank1/rng.npz": {"state": IDS}}, path="rank0/m.npz"
+    ),
+    "a whole checkpoint that is saved by each rank": replace(
+        one_of("rank{}/m.npz", "rank{}/m.npz"), needs="--skip rank1:count"
+    ),
     "counted files in other ranks' folders": Output(
         {
             f"TABLE/rank-{rank}-of-3/vectors-{n}-of-3.npy": VECTORS[30 * rank :][:30]
@@ -440,6 +477,33 @@ REFUSED = {
     ),
     "a rank's folder with a suffix": Output(
         {f"rank{n}.ckpt/vectors.npy": VECTORS for n in range(2)}, CHOOSE, "only one part", "rank1.ckpt"
+    ),
+    **{
+        f"{path} of {file}": one_of(file, path, says="only one part")
+        for file, path in [
+            ("model-{}-of-2/vectors.npy", "model-1-of-2"),
+            ("rank{}.step100/vectors.npy", "rank1.step100"),
+            ("rank{0}_gpu{0}/vectors.npy", "rank1_gpu1"),
+            ("rank{}.fp16.safetensors", "rank1.fp16.safetensors"),
+            ("rank{}/model.safetensors", "rank1/model.safetensors"),
+            ("rank{0}/model_{0}.pt", "rank1/model_1.pt"),
+            ("rank{}/TABLE/model.npz", "rank1/TABLE"),
+            ("rank{}/TABLE/vectors.npy", "rank1/TABLE/vectors.npy"),
+            ("rank={}/out/TABLE/vectors.npy", "rank=1/out"),
+            ("part-{}-of-2/TABLE/model.safetensors", "part-1-of-2/TABLE/model.safetensors"),
+        ]
+    },
+    "one of a second machine's ranks": one_of("rank{}/m.npz", "rank{}/m.npz", (8, 9), "only one part"),
+    "repeated vectors under whole IDs": Output(
+        in_ranks("ids-0 vectors-0", "ids-1 vectors-0"), says="different parts"
+    ),
+    "vectors in each other's folders": Output(
+        in_ranks("ids-0 vectors-1", "ids-1 vectors-0"), says="different parts"
+    ),
+    "repeated vectors without IDs": Output(in_ranks("vectors-0", "vectors-0", "vectors-1"), says="same part"),
+    "files and folders in different orders": Output(in_ranks("vectors-1", "vectors-0"), says="another order"),
+    "repeated rows beside whole deletes": Output(
+        in_ranks("ids-0 vectors-0 deleted-0", "ids-0 vectors-0 deleted-1"), "--delta", "same part"
     ),
     "one of two files with no total": Output(
         {"vectors-0.npy": VECTORS, "vectors-1.npy": VECTORS}, CHOOSE, "only one part", "vectors-1.npy"
@@ -769,23 +833,23 @@ def test_so_is_a_later_one_that_had_other_tables(
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can be named so")
-@pytest.mark.parametrize(
-    ("file", "path"),
-    [
-        ("model-{}-of-2/vectors.npy", "model-1-of-2"),
-        ("rank{}.step100/vectors.npy", "rank1.step100"),
-        ("rank{}/model.safetensors", "rank1/model.safetensors"),
-        ("rank{}/TABLE/vectors.npy", "rank1/TABLE/vectors.npy"),
-    ],
-)
+@pytest.mark.parametrize("file", ["gpu{}/vectors.npy", "rank{}/out/TABLE/vectors.npy"])
 def test_no_path_is_taken_for_more_than_it_is(
-    cluster: Cluster, table: str, tmp_path: Path, file: str, path: str
+    cluster: Cluster, table: str, tmp_path: Path, file: str
 ) -> None:
-    rows = VECTORS if file.endswith(".npy") else {"TABLE.weight": VECTORS}
-    arguments = Output({file.format(n): rows for n in range(2)}, CHOOSE, path=path).write(tmp_path, table)
+    arguments = one_of(file, file).write(tmp_path, table)
     command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", *arguments]
     done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
     must_hold(done.returncode != 0, done.stdout)
+
+
+def test_each_rank_may_publish_its_own_delta(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    sheaf(cluster, "publish", *Output(KEYED).write(tmp_path / "base", table))
+    files = {f"rank{n}/m.npz": {"TABLE.weight": VECTORS[:1], "TABLE.ids": np.array([n])} for n in range(2)}
+    Output(files).write(tmp_path, table)
+    for file in files:
+        sheaf(cluster, "publish", "--delta", tmp_path / file)
+    assert served(cluster, table, range(2)) == VECTORS[0].tobytes() * 2
 
 
 def test_tied_modules_are_both_served(cluster: Cluster, table: str, tmp_path: Path) -> None:
