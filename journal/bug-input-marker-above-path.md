@@ -8,6 +8,6 @@ Holding it to the whole rule would refuse sound input: a table or file that is a
 
 **Cost.** A table that keeps its `ids.npy`, below a marker that is not renewed, needs a `touch` or `--skip _SUCCESS`.
 
-**What remains.** A marker further up, or older than all of the table's files, says nothing. So none does for a PATH that is one file. `tests/bugs/test_leftovers_and_lost_folders.py` shows both.
+**What remains.** A marker more than [two levels up](bug-input-marker-two-levels-up.md), or older than all of the table's files, says nothing. So none does for a PATH that is one file. `tests/bugs/test_leftovers_and_lost_folders.py` shows both.
 
 Tests: `MarkersTest.AMarkerBesideThePathMustNotComeBetweenATablesFiles` and `test_a_marker_beside_the_folder_shows_two_saves`.

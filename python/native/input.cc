@@ -222,6 +222,9 @@ void BindInput(nb::module_& module) {
       .def("verify", Verify, nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
 
   module.def("check_all_parts_present", CheckParts);
+  module.def("check_delta_has_no_old_table", [](const std::vector<FilesAndSkip>& tables) {
+    std::ignore = RunWithoutGil([&] { return CheckDeltaHasNoOldTable(tables); });
+  });
   module.def("has_hole", HasHole);
   module.def("names_record", [](const std::vector<std::string>& skip, const Path& name) {
     return NamesRecord({skip.begin(), skip.end()}, name.native());

@@ -77,6 +77,8 @@ class ParquetFiles:
         may_have_leftovers = self._delta and not summaries and table.expected_rows is None
         files, skip = self._folder.parts + summaries, set(table._patterns())
         used = opened.check_records(self._folder.path, files, self._folder.folders, skip, may_have_leftovers)
+        # An old table has its own `_metadata`, but hardly the rows that the caller expects.
+        self.dated = self._folder.parts, skip if self.rows and table.expected_rows is None else {"*:time"}
         unused = [entry for entry in self._folder.not_data if Path(os.path.abspath(entry)) not in used]
         opened.pass_over(unused + self._folder.by_products, "not data")
         opened.pass_over(self._by_position, "whether the rows are still in the order of their pandas index")

@@ -24,7 +24,7 @@ _GAPLESS_NAMES = (
     re.compile(r"(?P<stem>[0-9a-f]{32})-(?P<number>\d+)\.parquet"),  # pyarrow's write_to_dataset
     _SPARK_NAME,  # one task's files
 )
-_NUMBERED_FOLDER = re.compile(r"(part|rank|shard)[-_.]?\d+")
+_NUMBERED_FOLDER = re.compile(r"((part|rank|shard)[-_.]?|rank=)\d+")
 # These may also be a column's values or dates, so they count only beside a 0.
 _STEM_OF_A_SERIES = re.compile(
     r"(part|partition|rank|shard|worker)=|([^=]*[a-zA-Z])?[a-zA-Z][-_.]?|[^=]*[a-zA-Z]\d{1,2}_|"

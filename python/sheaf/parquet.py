@@ -4,10 +4,13 @@ import dataclasses
 import fnmatch
 import os
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 from sheaf import _native
 from sheaf._forks import NO_FORK
-from sheaf._sources import Source
+
+if TYPE_CHECKING:
+    from sheaf._parquet_files import ParquetFiles
 
 
 @dataclasses.dataclass(frozen=True)
@@ -24,7 +27,7 @@ class ParquetTable:
     # Shell patterns for the names of the files, folders and columns that are not to be read.
     skip: Sequence[str] = ()
 
-    def _open(self, name: str, opened: _native.Input) -> Source:
+    def _open(self, name: str, opened: _native.Input) -> "ParquetFiles":
         try:
             with NO_FORK:
                 from sheaf._parquet_files import ParquetFiles

@@ -93,12 +93,16 @@ def open_input(
     opened = _native.Input(delta, drop)
     types = _declared_types(tables, dtype)
     sources: dict[str, Source] = {name: NoRows() for name in deleted or {}}
+    dated = []
     for name, table in tables.items():
         if isinstance(table, ParquetTable):
-            sources[name] = table._open(name, opened)
+            sources[name] = files = table._open(name, opened)
+            dated.append(files.dated)
         else:
             sources[name] = Arrays(name, table, types.get(name))
             Arrays.check_files(table, opened)
+    if delta:
+        _native.check_delta_has_no_old_table(dated)
     for name, source in sorted(sources.items()):
         if source.rows == 0 and not delta:
             raise InvalidArgumentError(f"{source.origin} has no rows")

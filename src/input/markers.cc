@@ -1,6 +1,7 @@
 #include "input/markers.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 
 #include "input/checkpoint.h"
@@ -71,6 +72,8 @@ const fs::path* FindEarlierFile(const Stamps& files, bool across_partitions = fa
   // Other partitions' times may bridge a pause within one.
   return across_partitions ? FindEarlierFile(files) : nullptr;
 }
+
+std::string NameToSkipTime(const fs::path& file) { return Cat(file.filename(), ":time"); }
 
 std::string NameToSkip(const fs::path& marker) {
   return Cat(marker.filename().string(), DescribesFiles(marker) ? ":time" : "");
@@ -151,8 +154,7 @@ Status CheckMarker(const fs::path& marker, const Stamps& all, const RecordedSums
 
 Status CheckNoneIsEarlier(Stamps files, const RecordedSums& sums, const std::set<std::string>& skip,
                           bool is_delta) {
-  const auto name_to_skip = [](const fs::path& file) { return Cat(file.filename(), ":time"); };
-  std::erase_if(files, [&](const auto& file) { return NamesRecord(skip, name_to_skip(file.first)); });
+  std::erase_if(files, [&](const auto& file) { return NamesRecord(skip, NameToSkipTime(file.first)); });
   const fs::path* earlier = FindEarlierFile(files, is_delta);
   if (earlier == nullptr || OneListHasAll(sums, files)) return {};
   Stamps others = files;
@@ -161,7 +163,23 @@ Status CheckNoneIsEarlier(Stamps files, const RecordedSums& sums, const std::set
       Code::kInvalidArgument, *earlier, " was written long before other files of its ",
       is_delta ? "delta" : "table", ", so it may be of an earlier save. If the folder is whole, ",
       is_delta ? "" : "create a file _SUCCESS there, or ", "give ",
-      FindEarlierFile(others, is_delta) == nullptr ? SkipFlag(name_to_skip(*earlier)) : "--skip '*:time'");
+      FindEarlierFile(others, is_delta) == nullptr ? SkipFlag(NameToSkipTime(*earlier)) : "--skip '*:time'");
+}
+
+// A job may keep a table's own folder one level further down, as in "out/tables/user". That level is listed
+// only if a marker could have come between the table's files.
+std::set<fs::path> PlacesOfJobsMarker(const fs::path& path, const std::vector<Stamps>& tables) {
+  std::set<int64_t> times;
+  for (const auto& [file, stamp] : tables.size() == 1 ? tables[0] : Stamps()) {
+    if (file.parent_path() == NormalPath(path)) times.insert(stamp.modified_ns);
+  }
+  const bool has_pause = !times.empty() && *times.rbegin() - *times.begin() > kLongestPauseNs;
+  std::set<fs::path> places;
+  for (const fs::path& beside : {NormalPath(path).parent_path(), RealPath(path).parent_path()}) {
+    places.insert(beside);
+    if (has_pause && IsInS3(beside.parent_path()) == IsInS3(path)) places.insert(beside.parent_path());
+  }
+  return places;
 }
 
 }  // namespace
@@ -199,9 +217,40 @@ Status CheckDeltaHasNoLeftovers(const std::vector<Stamps>& tables, const Recorde
   return CheckNoneIsEarlier(std::move(all), sums, skip, /*is_delta=*/true);
 }
 
+Status CheckDeltaHasNoOldTable(const std::vector<FilesAndSkip>& tables) {
+  struct Table {
+    int64_t last_ns;
+    const fs::path* last;
+    const std::set<std::string>* skip;
+  };
+  std::multimap<int64_t, Table> by_start;
+  for (const auto& [files, skip] : tables) {
+    std::map<int64_t, const fs::path*> times;
+    for (const fs::path& file : files) {
+      SHEAF_ASSIGN(const int64_t modified_ns, StorageOf(file).ModifiedNs(file));
+      times.emplace(modified_ns, &file);
+    }
+    if (!times.empty())
+      by_start.emplace(times.begin()->first, Table{times.rbegin()->first, times.rbegin()->second, &skip});
+  }
+  const fs::path* doubted = nullptr;
+  int64_t busy_until = std::numeric_limits<int64_t>::min();
+  for (const auto& [start_ns, table] : by_start) {
+    if (doubted != nullptr && start_ns - kLongestPauseInASaveNs > busy_until) {
+      return Error(
+          Code::kInvalidArgument, *doubted,
+          " was written long before another table of its delta, so it may be of an earlier one. If it "
+          "is not, pass ParquetTable(path, skip=['*:time']) for its table");
+    }
+    busy_until = std::max(busy_until, table.last_ns);
+    if (!NamesRecord(*table.skip, NameToSkipTime(*table.last))) doubted = table.last;
+  }
+  return {};
+}
+
 Status CheckMarkersBeside(const fs::path& path, const std::vector<Stamps>& tables, const FileWatch& input,
                           const RecordedSums& sums, const std::set<std::string>& skip) {
-  for (const fs::path& place : std::set{NormalPath(path).parent_path(), RealPath(path).parent_path()}) {
+  for (const fs::path& place : PlacesOfJobsMarker(path, tables)) {
     const Result<std::vector<fs::path>> markers = FindMarkers({}, {place});
     const Code code = markers.status().code();
     if ((code == Code::kNotFound && !IsInS3(place)) || code == Code::kPermissionDenied) continue;

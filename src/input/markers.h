@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -33,8 +34,14 @@ Status CheckUnmarkedTables(const std::vector<std::map<std::filesystem::path, Fil
 Status CheckDeltaHasNoLeftovers(const std::vector<std::map<std::filesystem::path, FileStamp>>& tables,
                                 const RecordedSums& sums, const std::set<std::string>& skip);
 
-// Fails if a marker in the folder above `path` was written between the files of a table that has no marker or
-// list of its own. One that is older than them all may be about something else.
+// For Parquet, where each table has its own `skip`. Fails if a whole table was written long before another,
+// unless it skips the "NAME:time" of its last file.
+using FilesAndSkip = std::pair<std::vector<std::filesystem::path>, std::set<std::string>>;
+Status CheckDeltaHasNoOldTable(const std::vector<FilesAndSkip>& tables);
+
+// Fails if a marker in the folder above `path`, or two above a table's own folder, was written between the
+// files of a table that has no marker or list of its own. One that is older than them all may be about
+// something else.
 Status CheckMarkersBeside(const std::filesystem::path& path,
                           const std::vector<std::map<std::filesystem::path, FileStamp>>& tables,
                           const FileWatch& input, const RecordedSums& sums,

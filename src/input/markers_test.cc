@@ -147,6 +147,19 @@ TEST(MarkersTest, AMarkerBesideThePathMustNotComeBetweenATablesFiles) {
   EXPECT_EQ(scan(100, 200), "");
 }
 
+TEST(MarkersTest, NorMayOneThatIsTwoLevelsAboveATablesOwnFolder) {
+  Folder folder;
+  folder.Put("all/t/ids.npy", IdsNpy({7})).Put("all/t/vectors.npy", PairsNpy("ab")).Put("_SUCCESS", "");
+  const auto scan = [&](time_t ids, time_t vectors, const std::set<std::string>& skip = {}) -> std::string {
+    ScanAt(folder, {{"all/t/ids.npy", ids}, {"all/t/vectors.npy", vectors}, {"_SUCCESS", 100}});
+    return ScanVersionFolder(Cat(folder.path(), "/all/t"), {.only = {"t"}, .skip = skip}).status().message();
+  };
+  EXPECT_EQ(scan(10, 100), "");
+  EXPECT_EQ(scan(200, 300), "");
+  EXPECT_THAT(scan(100, 200), HasSubstr("vectors.npy was written after"));
+  EXPECT_EQ(scan(100, 200, {"_SUCCESS"}), "");
+}
+
 TEST(MarkersTest, ANewNameOrModeDoesNotMakeAMarkerACopy) {
   Folder folder;
   Touch(folder.Put("t/vectors.npy", PairsNpy("ab")).Put("u/vectors.npy", PairsNpy("ab")), "_SUCCESS");

@@ -136,16 +136,21 @@ Status CheckNoOtherRankHas(const std::set<fs::path>& files, const fs::path& path
 }
 
 Status CheckNoRankIsLost(const fs::path& path, const FileWatch& read, const std::set<std::string>& skip) {
-  std::map<std::string, std::map<uint32_t, fs::path>> series;
+  std::map<std::pair<std::string, bool>, std::map<uint32_t, fs::path>> series;
   for (const fs::path& file : read.files()) {
     const PartName name = ParsePartName(file.stem().string());
     const bool in_path = file == path || NormalPath(file).parent_path() == NormalPath(path);
-    if (in_path && name.says_part && name.number->count == 0) series[name.stem][name.number->index] = file;
+    if (!in_path || !name.number || name.number->count > 0) continue;
+    // "cat_0" and "cat_2" may be named after their tables, but "model-0" and "model-2" are not.
+    if (name.says_part || name.stem == "model")
+      series[{name.stem, name.says_part}][name.number->index] = file;
   }
-  for (const auto& [stem, files] : series) {
+  for (const auto& [kind, files] : series) {
+    const auto& [stem, says_part] = kind;
     const std::string way_on = NameToSkipPart(files.rbegin()->second);
     if ((files.size() == 1 && !stem.empty()) || NamesRecord(skip, way_on)) continue;
     std::vector<PartNumber> numbers;
+    if (!says_part && !files.contains(0)) numbers.push_back({.index = 0});  // They may count from 1.
     for (const auto& [index, file] : files) numbers.push_back({.index = index});
     const Status whole = CheckAllPartsPresent(path, numbers, /*marked_finished=*/true);
     if (!whole.ok())

@@ -47,11 +47,14 @@ def write_part(folder: Path, row_id: int) -> Path:
     return folder / "a.parquet"
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a marker that far up may be another job's")
-def test_a_marker_two_levels_up_shows_that_a_save_died_between_vectors_and_ids(
-    shared: Cluster, tmp_path: Path
+TOO_FAR = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the marker may be another job's")
+
+
+@pytest.mark.parametrize("between", ["tables", pytest.param("model/tables", marks=TOO_FAR)])
+def test_a_marker_further_up_shows_that_a_save_died_between_vectors_and_ids(
+    shared: Cluster, tmp_path: Path, between: str
 ) -> None:
-    save(folder := tmp_path / "tables" / "deep", new_rows([1, 2]))
+    save(folder := tmp_path / between / "deep", new_rows([1, 2]))
     sheaf.publish_files(shared, folder, tables=["deep"])
     make_old(folder / "ids.npy", tmp_path / "_SUCCESS")
     must_hold(
@@ -83,7 +86,6 @@ def test_a_delta_of_nothing_but_a_leftover_is_refused(shared: Cluster, tmp_path:
     )
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="Parquet tables are judged one by one")
 def test_a_parquet_deltas_old_table_is_refused(shared: Cluster, tmp_path: Path) -> None:
     tables = {name: write_part(tmp_path / name, 1) for name in ("fresh", "stale")}
     sheaf.publish_parquet(shared, tables)
@@ -96,7 +98,7 @@ def test_a_parquet_deltas_old_table_is_refused(shared: Cluster, tmp_path: Path) 
 @pytest.mark.xfail(
     strict=True, raises=StillBrokenError, reason="sound folders are named like those that remain"
 )
-@pytest.mark.parametrize(("name", "lost"), [("rank={}", 0), ("tp{}_pp0", 1)])
+@pytest.mark.parametrize(("name", "lost"), [("shard={}", 0), ("tp{}_pp0", 1)])
 def test_a_lost_ranks_folder_is_missed(shared: Cluster, tmp_path: Path, name: str, lost: int) -> None:
     parts = [write_part(tmp_path / name.format(rank), rank) for rank in range(3)]
     (tmp_path / "_SUCCESS").touch()

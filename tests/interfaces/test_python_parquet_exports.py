@@ -485,6 +485,30 @@ def test_other_partitions_do_not_hide_it(cluster: Cluster, table: str, tmp_path:
         sheaf.publish_parquet(cluster, {table: tmp_path}, delta=True)
 
 
+def test_a_deltas_old_table_is_refused(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    def publish(delta: bool = True, **options: Any) -> None:
+        old = sheaf.ParquetTable(tmp_path / "old", **options)
+        sheaf.publish_parquet(cluster, {table: old, f"other_{table}": tmp_path / "new"}, delta=delta)
+
+    for name, minutes in {"old": (20, 40, 60), "new": (91, 92, 93)}.items():
+        times = (finished_at(60 * at, file) for at, file in zip(minutes, DASK, strict=True))
+        steps(parts(*DASK), *times, DONE)(tmp_path / name)
+    publish(delta=False)
+    with pytest.raises(sheaf.InvalidArgumentError, match=r"old/.*long before another table"):
+        publish()
+    publish(skip=["*:time"])
+    publish(expected_rows=ROWS)
+    finished_at(60 * 89, DASK[0])(tmp_path / "new")
+    publish()
+
+
+def test_the_first_ranks_partition_is_missed(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    steps(parts("rank=1/a.parquet", "rank=2/a.parquet"), DONE)(tmp_path)
+    with pytest.raises(sheaf.InvalidArgumentError, match="lacks the part before rank=1"):
+        sheaf.publish_parquet(cluster, {table: tmp_path})
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, expected_rows=ROWS)})
+
+
 def test_folders_with_a_second_number_are_no_series(cluster: Cluster, table: str, tmp_path: Path) -> None:
     steps(parts(*(f"rank{rank}_gpu{rank % 2}/a.parquet" for rank in range(3))), DONE)(tmp_path)
     assert sheaf.publish_parquet(cluster, {table: tmp_path})

@@ -151,6 +151,9 @@ PUBLISHED = {
             "fold_{}_of_2": (0, 1),
         }.items()
     },
+    "a model's files that count from 1": Output(
+        {"model-1.npz": {"TABLE.weight": VECTORS}, "model-2.npz": WEIGHTS}, CHOOSE
+    ),
     "a model that only one rank saves": Output(
         {"rank0/m.npz": {"TABLE.weight": VECTORS}, "rank1/rng.npz": {"state": IDS}}, path="rank0/m.npz"
     ),
@@ -515,6 +518,9 @@ REFUSED = {
     "a lost middle rank in PATH": Output(
         {"m-rank0.npz": KEYED_TENSORS, "m-rank2.npz": {"other": VECTORS}}, says="lacks part 1"
     ),
+    "a lost middle file of a model": Output(
+        {"model-0.npz": KEYED_TENSORS, "model-2.npz": {"other": VECTORS}}, says="lacks part 1"
+    ),
     "checksums that another pattern fits": Output(
         KEYED | {"TABLE/export.log": b"done", "TABLE/export.sha256": f"{0:064}  vectors.npy".encode()},
         "--skip 'export.*'",
@@ -817,7 +823,7 @@ def test_a_lost_first_file_with_a_bare_number_is_noticed(
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can look the same")
 @pytest.mark.parametrize(
-    "stems", [("model-0", "model-2"), ("model-rank0", "model-rank1")], ids=["middle", "last"]
+    "stems", [("emb-0", "emb-2"), ("model-rank0", "model-rank1")], ids=["middle", "last"]
 )
 def test_so_is_a_later_one_that_had_other_tables(
     cluster: Cluster, table: str, tmp_path: Path, stems: tuple[str, ...]
