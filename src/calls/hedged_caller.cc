@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "model/caller_messages.h"
+#include "model/refusals.h"
 
 namespace sheaf {
 namespace {
@@ -277,11 +278,11 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   peer.attempts.erase(found);
   peer.new_until = {};
   peer.health.OnWord(frame.health, now);
-  if (attempt.asks_if_current) {
-    const bool knows_better = frame.header.code == Code::kOk &&
-                              HasFlag<ShardReplyHeader>(frame.payload, ShardReplyHeader::kSuperseded);
-    peer.health.OnOpinion(knows_better, now);
-  }
+  const bool is_refusal = frame.header.code != Code::kOk;
+  const bool is_removed = is_refusal && TellsOfRemoval(frame.status(), frame.health);
+  const bool is_superseded =
+      !is_refusal && HasFlag<ShardReplyHeader>(frame.payload, ShardReplyHeader::kSuperseded);
+  if (attempt.asks_if_current) peer.health.OnOpinion(is_removed || is_superseded, now);
   const Duration latency = now - attempt.sent;
   const Duration late_after = LateAfter(peer);
   if (frame.header.code == Code::kOverloaded) peer.health.OnShed(latency);
@@ -302,6 +303,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   Call& call = *attempt.call;
   call.waiting_on_ &= ~Bit(attempt.candidate);
   Status status = frame.status();
+  if (is_removed) call.OnRemoved(status, id);
   if (status.ok()) status = call.Accept(std::move(frame), id);
   if (!status.ok()) {
     Note(id, latency, status, {}, now);

@@ -61,8 +61,9 @@ class HedgedCaller {
   // Owned by the user, who must keep it in place until it has ended or been cancelled.
   class Call {
    public:
-    // Takes a reply, or rejects it, which counts as a refusal. Neither method may call the HedgedCaller.
+    // Takes a reply, or rejects it, which counts as a refusal. No method may call the HedgedCaller.
     virtual Status Accept(Frame reply, PeerId peer) = 0;
+    virtual void OnRemoved(const Status& /*refusal*/, PeerId /*peer*/) {}  // see TellsOfRemoval()
     virtual void OnEnd(const Status& outcome) = 0;
 
     std::span<const PeerId> candidates;  // best first

@@ -174,6 +174,8 @@ void BatchRunner::Review(PendingBatch& batch, Time now) {
   if (newer.number > (routes_->versions.empty() ? 0 : routes_->versions.back()->number()))
     host_.OnNewer((*routes_->peers)[newer.teller].info.address, newer.required);
   if (newer.required) return StartAgain(batch, newer.number);
+  if (const std::optional<PeerId> teller = batch.TakeOverruler())
+    host_.OnNewer((*routes_->peers)[*teller].info.address, /*awaited=*/true);
   const std::vector<PendingBatch::LostShard> lost = batch.TakeLostShards();
   for (const auto& [shard, refused] : lost) paths_.OnShardLost(batch.version(), shard, refused, now);
   const PathChooser::Reach way_round = WayRoundRouters(batch, now);

@@ -11,6 +11,7 @@
 
 #include "engine/route_maker.h"
 #include "model/caller_messages.h"
+#include "model/refusals.h"
 
 namespace sheaf {
 namespace {
@@ -185,6 +186,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   std::vector<Sent> probes_;
   std::vector<std::vector<PeerId>> wanted_;  // each time that it changed
   int views_asked_ = 0;
+  std::string teller_;  // the last that was asked for its view
   bool is_unanswered_ = false;
   Time answered_ask_left_ = kNever;
   bool others_wait_ = false;
@@ -205,7 +207,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   Status FailureOf(PeerId peer) const override {
     return peer == being_dialled_ ? Status() : Status(Code::kUnavailable, "it is gone");
   }
-  void OnNewer(const std::string& /*address*/, bool /*awaited*/) override {}
+  void OnNewer(const std::string& address, bool /*awaited*/) override { teller_ = address; }
   void SeekVersion() override {}
   void OnSlowCalls() override { ++views_asked_; }
   void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
@@ -793,6 +795,57 @@ TEST_F(CutOffNodeTest, ItsWordMustDoOnlyNearEachLookupsOwnDeadline) {
   EXPECT_EQ(patient.code(), Code::kOk);
 }
 
+TEST_F(CutOffNodeTest, AnotherOverrulesItByTellingOfARemovalButNotByLackingTheCopy) {
+  const auto outcome_if_refused = [&](const Status& refusal, PeerId first) {
+    ConnectAll();
+    Disconnect(1 - first);
+    const Asked& asked = Ask("wide", 1, {.deadline = 12ms});
+    Go();
+    Connect(1 - first);
+    for (int step = 0; step < 12; ++step, Wait(1ms)) {
+      for (const Sent& sent : std::exchange(sent_, {})) sent.peer == 0 ? Answer(sent) : Reply(sent, refusal);
+    }
+    return asked.code();
+  };
+  for (const PeerId first : {0, 1}) {
+    teller_.clear();
+    EXPECT_EQ(outcome_if_refused({Code::kVersionUnavailable, "this node does not hold it"}, first),
+              Code::kOk);
+    EXPECT_EQ(outcome_if_refused(RemovedError(1), first), Code::kVersionUnavailable);
+    EXPECT_EQ(teller_, "node");
+  }
+}
+
+TEST_F(BatchRunnerTest, ARouterThatLacksTheModelOverrulesAnotherOnlyIfItIsSoundItself) {
+  Begin(LookupPath::kRouters);
+  view_.routers = {{"router", "router"}, {"second", "second"}};
+  ShowView();
+  routers_word_ = Health::kInDoubt;
+  for (const bool is_sound : {false, true}) {
+    Connect(kRouter);
+    Connect(kRouter + 1);
+    const Asked& asked = Ask("wide", 1, {.deadline = 12ms, .allow_partial = true});
+    Go();
+    cut_off_ = sent_.at(0).peer;
+    Answer(std::exchange(sent_, {}).at(0));
+    if (!is_sound) cut_off_ = sent_.at(0).peer;
+    Reply(std::exchange(sent_, {}).at(0), UnservedModelError());
+    Wait(12ms);
+    sent_.clear();
+    EXPECT_EQ(asked.code(), is_sound ? Code::kVersionUnavailable : Code::kOk);
+  }
+}
+
+TEST_F(CutOffNodeTest, KnownGapASnapshotAsksNoOtherWhetherItsVersionWasRemoved) {
+  Disconnect(1);
+  const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+  ready_.back().if_current = false;
+  Go();
+  Connect(1);
+  Answer(std::exchange(sent_, {}).at(0));
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
 TEST_F(CutOffNodeTest, AnotherThatSaidSoOnlyEarlierIsAskedAgain) {
   const auto look_up = [&] {
     const Asked& asked = Ask("wide", 1, {.deadline = 1s});
@@ -971,7 +1024,8 @@ class AllInDoubtTest : public BatchRunnerTest, public testing::WithParamInterfac
       if (sent.payload.empty()) {
         Reply(sent, Bytes());
       } else if (sent.peer == knows_better) {
-        Reply(sent, ShardCall::Parse(sent.payload)->SupersededReply(2));
+        is_removed_ ? Reply(sent, RemovedError(1))
+                    : Reply(sent, ShardCall::Parse(sent.payload)->SupersededReply(2));
       } else {
         Answer(sent);
       }
@@ -982,10 +1036,12 @@ class AllInDoubtTest : public BatchRunnerTest, public testing::WithParamInterfac
     while (!sent_.empty() || !probes_.empty()) RoundTrip(server);
     Wait(100ms);
     ASSERT_TRUE(asked.answer);
-    EXPECT_THAT(asked.answer->status().message(), HasSubstr("version 2 is new")) << server;
+    EXPECT_THAT(asked.answer->status().message(), HasSubstr(is_removed_ ? "removed" : "version 2 is new"))
+        << server;
   }
 
   std::array<PeerId, kShards> servers_{};
+  bool is_removed_ = false;  // what the one knows instead
 };
 
 INSTANTIATE_TEST_SUITE_P(, AllInDoubtTest, testing::Values(LookupPath::kDirect, LookupPath::kRouters));
@@ -993,6 +1049,14 @@ INSTANTIATE_TEST_SUITE_P(, AllInDoubtTest, testing::Values(LookupPath::kDirect, 
 TEST_P(AllInDoubtTest, EachLookupHearsTheOneThatKnowsBetterWhicheverThatIs) {
   for (const PeerId server : servers_) {
     ExpectToLearnFrom(server);
+    ExpectToLearnFrom(server);
+    HearAllAndFallQuiet();
+  }
+}
+
+TEST_P(AllInDoubtTest, OrTheOneThatKnowsOfARemoval) {
+  is_removed_ = true;
+  for (const PeerId server : servers_) {
     ExpectToLearnFrom(server);
     HearAllAndFallQuiet();
   }

@@ -53,6 +53,12 @@ class PendingBatch::Call final : public HedgedCaller::Call {
     return {};
   }
 
+  void OnRemoved(const Status& refusal, PeerId peer) override {
+    owner_.removal_ = refusal;
+    owner_.overruler_ = peer;
+    owner_.has_news_ |= owner_.IsOverruled();
+  }
+
   // Only once nothing better can be waited for, since a batch that has given an answer replaces no reply.
   void UsePart() {
     // If it is refused, all of the call's rows are unavailable.
@@ -410,6 +416,7 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   const bool has_time = now < lookup.deadline;
   const bool is_dialling = IsDiallingForAnOpinion(now);
   if (has_time && (awaits_nodes_ || is_dialling || AwaitsWord(lookup.deadline, now))) return nullptr;
+  if (IsOverruled()) return now < DoubtEnd(lookup.deadline) ? nullptr : FailedAnswer(removal_);
   const bool is_too_late_to_ask =
       word_ == Word::kDoubted && !paths_.in_router() && doubted_at_ >= lookup.deadline;
   const bool has_word = word_ != Word::kNone && !is_dialling && !is_too_late_to_ask;

@@ -20,7 +20,8 @@ namespace sheaf {
 // With kIfCurrent, an answer also needs a server's word that the version is current, which any reply gives. A
 // lookup that needs no call gets it by a question, a call for no rows. That goes to one shard after another
 // until one answers; if none does, the lookup fails. A node that says that it is cut off is believed only
-// if questions soon find nobody better, and not while a client has only just dialled another.
+// if questions soon find nobody better, and not while a client has only just dialled another. Nor is it once
+// another has said that the version was removed: lookups then wait for the view that shows that, or fail.
 class PendingBatch {
  public:
   struct Answered {
@@ -73,6 +74,10 @@ class PendingBatch {
   std::vector<uint32_t> TakeCrowdedShards() { return std::exchange(crowded_shards_, {}); }
   // Likewise, those whose calls have failed.
   std::vector<LostShard> TakeLostShards() { return std::exchange(lost_shards_, {}); }
+  // Who has overruled a cut-off server by telling of a removal, and so has a newer view. It is given once.
+  std::optional<PeerId> TakeOverruler() {
+    return IsOverruled() ? std::exchange(overruler_, {}) : std::nullopt;
+  }
 
   bool has_news() const { return has_news_; }
   Time review_at() const { return review_at_; }
@@ -126,6 +131,7 @@ class PendingBatch {
   bool NeedsQuestion(const Entry& entry) const;
   Time DoubtEnd(Time deadline) const;
   bool IsDiallingForAnOpinion(Time now) const;
+  bool IsOverruled() const { return word_ == Word::kDoubted && !removal_.ok(); }
   bool wants_current() const { return (flags_ & ShardCallHeader::kIfCurrent) != 0; }
   bool AwaitsWord(Time deadline, Time now) const;
   // Null if it should wait.
@@ -168,6 +174,8 @@ class PendingBatch {
   Time ask_at_ = kNever;  // the next question
   Time doubted_at_ = kNever;
   std::vector<PeerId> doubters_;
+  Status removal_;  // a refusal that told of one
+  std::optional<PeerId> overruler_;
   size_t bytes_awaited_ = 0;
   size_t calls_ended_ = 0;
   size_t calls_answered_ = 0;

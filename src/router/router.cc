@@ -1,6 +1,7 @@
 #include "router/router.h"
 
 #include "base/out_of_memory.h"
+#include "model/refusals.h"
 #include "net/callers.h"
 #include "net/vitals.h"
 #include "protocol/leader_notice.h"
@@ -154,7 +155,7 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
                     [&](ServedModel& model) { Relay(model, *call, std::move(payload), responder); }))
     return;
   engine_.directory().Refresh();
-  responder.Fail({Code::kVersionUnavailable, "the model was dropped, or the router has yet to learn of it"});
+  responder.Fail(UnservedModelError());
 }
 
 // An engine knows only its own model's versions, so a call that names the wrong model gets nothing.

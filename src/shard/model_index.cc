@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/refusals.h"
 #include "protocol/served_lately.h"
 
 namespace sheaf {
@@ -63,9 +64,9 @@ Status ModelIndex::Admit(const ShardCallHeader& call, const ModelScope& scope, N
   return index_.Read([&](const Index& index) {
     Status admitted = index.Admit(call.version, scope);
     const auto model = index.models.find(call.model);
-    if (admitted.ok() && index.discarded.Contains(SerialOf(call.version)) &&
+    if (admitted.code() != Code::kPermissionDenied && index.discarded.Contains(SerialOf(call.version)) &&
         (model == index.models.end() || !std::ranges::binary_search(model->second.numbers, call.number)))
-      admitted = Error(Code::kVersionUnavailable, "version ", call.number, " has been removed");
+      admitted = RemovedError(call.number);
     if (model == index.models.end()) {
       news = {};
       return admitted;

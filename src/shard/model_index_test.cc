@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "model/refusals.h"
+
 namespace sheaf {
 namespace {
 
@@ -72,6 +74,9 @@ TEST_F(ModelIndexTest, ADiscardOrADropEndsReadsAtOnce) {
   index_.Learn(catalog);
   EXPECT_EQ(Call(kCtr, 7, {}), Code::kVersionUnavailable);
   EXPECT_EQ(Call(kCtr + 1, 8, {}), Code::kOk) << "a copy may be newer than the catalog";
+  const ShardCallHeader call{.model = kCtr, .number = 7, .version = IdentityOf(7)};
+  EXPECT_TRUE(TellsOfRemoval(index_.Admit(call, {{"ctr"}}, news_), Health::kServing))
+      << "to its own reader too";
 }
 
 TEST_F(ModelIndexTest, RightsGoByTheVersionWhateverModelTheCallNames) {

@@ -1,0 +1,18 @@
+// The refusals of a shard call that tell a reader of a removal. They are told by their text, which earlier
+// servers send too.
+#pragma once
+
+#include "model/identity.h"
+#include "sheaf/status.h"
+
+namespace sheaf {
+
+// A node's, for a version that was discarded or whose model was dropped.
+Status RemovedError(uint64_t version);
+// A router's, which cannot tell a model that was dropped from one that is new.
+Status UnservedModelError();
+
+// Whether a refusal outranks the word of a server that is cut off. Merely lacking a copy does not.
+bool TellsOfRemoval(const Status& refusal, Health refuser);
+
+}  // namespace sheaf
