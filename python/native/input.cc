@@ -23,6 +23,7 @@
 #include "input/markers.h"
 #include "input/not_data.h"
 #include "input/part_names.h"
+#include "input/partial_paths.h"
 #include "input/recorded_sums.h"
 #include "input/version_folder.h"
 #include "input/words.h"
@@ -202,6 +203,23 @@ void CheckParts(const Path& folder, const std::vector<std::pair<uint32_t, uint32
   RaiseIfFailed(CheckAllPartsPresent(folder, numbers, /*marked_finished=*/true));
 }
 
+void CheckOtherRanks(const Paths& parts, const Path& path, const std::set<std::string>& skip) {
+  std::set<Path> folders;
+  std::set<Path> one_of_each;
+  for (const Path& part : parts) {
+    if (folders.insert(part.parent_path()).second) one_of_each.insert(NormalPath(part));
+  }
+  std::ignore = RunWithoutGil([&] { return CheckNoOtherRankHas(one_of_each, path, skip); });
+}
+
+std::vector<std::pair<uint32_t, uint32_t>> TotalsIn(const Path& name) {
+  std::vector<std::pair<uint32_t, uint32_t>> totals;
+  for (const PartName& part : PartsNamedIn(name)) {
+    if (part.number->count > 1) totals.emplace_back(part.number->index, part.number->count);
+  }
+  return totals;
+}
+
 }  // namespace
 
 void BindInput(nb::module_& module) {
@@ -225,6 +243,8 @@ void BindInput(nb::module_& module) {
   module.def("check_delta_has_no_old_table", [](const std::vector<FilesAndSkip>& tables) {
     std::ignore = RunWithoutGil([&] { return CheckDeltaHasNoOldTable(tables); });
   });
+  module.def("check_no_other_rank_has", CheckOtherRanks);
+  module.def("totals_in", TotalsIn);
   module.def("has_hole", HasHole);
   module.def("names_record", [](const std::vector<std::string>& skip, const Path& name) {
     return NamesRecord({skip.begin(), skip.end()}, name.native());

@@ -18,7 +18,7 @@ from sheaf._arrays import ElementType, as_float32, as_ids
 from sheaf._parquet_columns import OtherColumns
 from sheaf._parquet_folder import ParquetFolder, skip_option
 from sheaf._parquet_footer import RowGroups, row_groups_of
-from sheaf._parquet_records import check_complete
+from sheaf._parquet_records import check_complete, check_is_of_all_ranks
 from sheaf._sources import Chunk
 from sheaf.errors import InvalidArgumentError
 
@@ -76,6 +76,8 @@ class ParquetFiles:
         self._check_by_products()
         may_have_leftovers = self._delta and not summaries and table.expected_rows is None
         files, skip = self._folder.parts + summaries, set(table._patterns())
+        if not self._delta and table.expected_rows is None:
+            check_is_of_all_ranks(self._folder, skip)
         used = opened.check_records(self._folder.path, files, self._folder.folders, skip, may_have_leftovers)
         # An old table has its own `_metadata`, but hardly the rows that the caller expects.
         self.dated = self._folder.parts, skip if self.rows and table.expected_rows is None else {"*:time"}

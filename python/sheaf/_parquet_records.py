@@ -29,6 +29,11 @@ _NUMBERED_FOLDER = re.compile(r"((part|rank|shard)[-_.]?|rank=)\d+")
 _STEM_OF_A_SERIES = re.compile(
     r"(part|partition|rank|shard|worker)=|([^=]*[a-zA-Z])?[a-zA-Z][-_.]?|[^=]*[a-zA-Z]\d{1,2}_|"
 )
+# After another word, a larger number may be a size, as in `als_rank64`.
+_ONE_WRITER = re.compile(
+    r"(?P<word>^(part|rank|shard|worker)|(?<=[-_.])rank(?=[-_.]?0*[01](?!\d)))"
+    r"[-_.=]?(?P<number>\d{1,5})(?![\da-z]|[-_]of[-_]?\d|(?<=20\d\d)([-_]\d\d){2})"
+)
 _PART_WORD = re.compile(r"((part|rank|shard)[-_.]?)?")
 _UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _PART = ("part",)
@@ -80,7 +85,8 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
         names = [part.name for part in parts]
         stems = _check_counts(parent, names, may_repeat=counted or bool(listed))
         # Each of several ranks may count its own files.
-        finished |= len(stems) == 1 and len(names) == len(folder.parts) and parent == folder.path
+        counts_all = len(stems) == 1 and not _ONE_WRITER.search(stems[0])
+        finished |= counts_all and len(names) == len(folder.parts) and parent == folder.path
         if not counted:
             # Dask numbers a partitioned dataset's files across all its folders.
             whole = parent == folder.path and "=" not in parent.name
@@ -92,6 +98,7 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
                 _check_each_job(parent, names)
     if not (counted or listed):
         _check_inner_folders(folder)
+        _check_lone_writer(folder)
         _check_one_kind(folder)
     if not (finished or listed):
         raise InvalidArgumentError(
@@ -99,6 +106,13 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
             f"its writer makes none, {_VOUCH}"
         )
     return listed
+
+
+def check_is_of_all_ranks(folder: ParquetFolder, skip: set[str]) -> None:
+    try:
+        _native.check_no_other_rank_has(folder.parts, folder.path, skip)
+    except InvalidArgumentError as error:
+        raise InvalidArgumentError(f"{error}, or {_VOUCH}") from None
 
 
 def _parent(part: Path) -> Path:
@@ -162,7 +176,13 @@ def _check_counts(folder: Path, names: list[str], *, may_repeat: bool = False) -
             raise InvalidArgumentError(f"{folder} has two files for {match[0]}; is one of another export?")
         else:
             series[match["stem"]].add(number)
-    for numbers in series.values():
+    # As in `rank-0-of-2-part-0-of-4`.
+    inner: dict[int, set[tuple[int, int]]] = collections.defaultdict(set)
+    for name in names:
+        if not may_repeat and (match := _COUNTED_NAME.match(name)):
+            for place, number in enumerate(_native.totals_in(name[match.end() :])):
+                inner[place].add(number)
+    for numbers in (*series.values(), *inner.values()):
         _native.check_all_parts_present(folder, sorted(numbers))
     if series and uncounted:
         raise InvalidArgumentError(
@@ -276,6 +296,23 @@ def _check_inner_folders(folder: ParquetFolder) -> None:
         raise InvalidArgumentError(
             f"{emptied[-1]} has no part, as if a copy had died; if nothing is lost, {_VOUCH}"
         )
+
+
+def _check_lone_writer(folder: ParquetFolder) -> None:
+    """One rank's number shows no gap if it is the only one. The path may ask for just that rank."""
+
+    def writers(names: Iterable[str]) -> dict[tuple[str, int], str]:
+        matches = ((_ONE_WRITER.search(without_random(name)), name) for name in names)
+        return {(match["word"], int(match["number"])): name for match, name in matches if match}
+
+    steps = (step for part in folder.parts for step in part.relative_to(folder.path).parts)
+    found = writers(step for step in steps if "=" not in step)
+    asked = writers(Path(os.path.abspath(folder.path)).parts[-2:])
+    counts = collections.Counter(word for word, _ in found)
+    for (word, number), name in found.items():
+        # Workers are often counted from 1.
+        if counts[word] == 1 and number > (word == "worker") and (word, number) not in asked:
+            raise _lacks_part_before(folder.path, name)
 
 
 def _check_one_kind(folder: ParquetFolder) -> None:

@@ -72,7 +72,8 @@ std::vector<fs::path> FellowsAmong(const std::vector<fs::path>& entries, const P
   return fellows;
 }
 
-// Whether `fellow` has a file where `entry` has `file`, and named like it but for numbers.
+// Whether `fellow` has a file where `entry` has `file`, and named like it but for numbers. Parquet's
+// writers put random letters into names too.
 Result<bool> HasTwin(const fs::path& fellow, const fs::path& entry, const fs::path& file) {
   if (file == entry) return true;
   const fs::path place = (fellow / file.lexically_relative(entry)).parent_path();
@@ -81,6 +82,7 @@ Result<bool> HasTwin(const fs::path& fellow, const fs::path& entry, const fs::pa
   if (ShowsNothing(others.status())) return false;
   SHEAF_TRY(others.status());
   return std::ranges::any_of(*others, [&](const fs::path& other) {
+    if (file.extension() == ".parquet") return other.extension() == file.extension();
     return WithoutDigits(other.filename()) == WithoutDigits(file.filename());
   });
 }
@@ -98,6 +100,13 @@ Status CheckNoFellowHas(const std::set<fs::path>& files, const fs::path& entry) 
     }
   }
   return {};
+}
+
+Status CheckNoneIsMissing(const fs::path& folder, std::span<const PartNumber> numbers,
+                          const std::string& way_on) {
+  const Status whole = CheckAllPartsPresent(folder, numbers, /*marked_finished=*/true);
+  if (whole.ok()) return {};
+  return Error(whole.code(), whole.message(), ". If no file is missing, give ", SkipFlag(way_on));
 }
 
 }  // namespace
@@ -152,9 +161,26 @@ Status CheckNoRankIsLost(const fs::path& path, const FileWatch& read, const std:
     std::vector<PartNumber> numbers;
     if (!says_part && !files.contains(0)) numbers.push_back({.index = 0});  // They may count from 1.
     for (const auto& [index, file] : files) numbers.push_back({.index = index});
-    const Status whole = CheckAllPartsPresent(path, numbers, /*marked_finished=*/true);
-    if (!whole.ok())
-      return Error(whole.code(), whole.message(), ". If no file is missing, give ", SkipFlag(way_on));
+    SHEAF_TRY(CheckNoneIsMissing(path, numbers, way_on));
+  }
+  return {};
+}
+
+Status CheckOuterTotals(const FileWatch& read, const std::set<std::string>& skip) {
+  std::map<std::pair<fs::path, std::string>, std::map<PartNumber, fs::path>> series;
+  for (const fs::path& file : read.files()) {
+    fs::path folder = NormalPath(file).parent_path();
+    if (IsPartsFolder(folder)) folder = folder.parent_path();
+    for (const PartName& name : PartsNamedIn(ParseCountedName(file.stem().string()).stem)) {
+      if (name.number->count > 1) series[{folder, name.stem}].emplace(*name.number, file);
+    }
+  }
+  for (const auto& [kind, files] : series) {
+    const std::string way_on = NameToSkipPart(files.begin()->second);
+    if (NamesRecord(skip, way_on)) continue;
+    std::vector<PartNumber> numbers;
+    for (const auto& [number, file] : files) numbers.push_back(number);
+    SHEAF_TRY(CheckNoneIsMissing(kind.first, numbers, way_on));
   }
   return {};
 }

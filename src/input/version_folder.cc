@@ -443,6 +443,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   if (extent == Extent::kWhole) {
     SHEAF_TRY(CheckIsWhole(path, input.watch, options.skip));
     SHEAF_TRY(CheckNoRankIsLost(path, input.watch, options.skip));
+    SHEAF_TRY(CheckOuterTotals(input.watch, options.skip));
     SHEAF_TRY(CheckNoOtherRankHas(FilesThatMustBeWhole(found, input), path, options.skip));
   }
   SHEAF_ASSIGN(const RecordedSums sums,

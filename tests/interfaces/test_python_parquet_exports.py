@@ -236,6 +236,13 @@ WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
         parts(*(f"part-{rank}-of-2-{file}.parquet" for rank in range(2) for file in range(2))),
         COUNTED,
     ),
+    "size_that_is_called_a_rank": (parts(*(f"als_rank64-{n}-of-2.parquet" for n in range(2))), {}),
+    "ranks_named_in_their_folders": (
+        steps(parts(*(f"rank={n}/rank{n}.parquet" for n in range(2))), DONE),
+        {},
+    ),
+    "two_totals": (parts(*(f"rank-{n}-of-2-shard-{n}-of-2.parquet" for n in range(2))), {}),
+    "total_of_epochs": (parts(*(f"part-{n}-of-2-epoch-3-of-9.parquet" for n in range(2))), {}),
     "shards_from_one": (steps(parts("shard=1/a.parquet", "shard=2/a.parquet"), DONE), {}),
     "ray_counted": (parts(*RAY), COUNTED),
     "pyarrow_dataset": (arrow_dataset, {}),
@@ -342,6 +349,21 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
         "is missing",
     ),
     "ranks_that_count_their_files_unfinished": (parts(*COUNTED_RANKS), {}, "no _SUCCESS"),
+    "first_rank_alone_unfinished": (parts(*COUNTED_RANKS[:2]), {}, "no _SUCCESS"),
+    **{
+        f"only_{name}": (steps(parts(name.format(0), name.format(1)), DONE), {}, "part before")
+        for name in (
+            "rank1-{}-of-2.parquet",
+            "emb_rank1-{}.parquet",
+            "shard3-{}.parquet",
+            "rank1/part-{}.parquet",
+        )
+    },
+    "second_total_unmet": (
+        parts(*(f"rank-{n}-of-2-part-0-of-2.parquet" for n in range(2))),
+        {},
+        "lacks part 1",
+    ),
     "lost_rank_that_counts_its_files": (
         steps(parts(*COUNTED_RANKS), DONE, lose("rank1*")),
         {},
@@ -524,6 +546,21 @@ def test_a_marker_beside_the_folder_shows_two_saves(cluster: Cluster, table: str
     sheaf.publish_parquet(
         cluster, {table: sheaf.ParquetTable(tmp_path / "t", expected_rows=ROWS, skip=["_SUCCESS"])}
     )
+
+
+@pytest.mark.parametrize(
+    "path", ["rank-{}-of-2/t", f"rank-{{}}-of-2/t/{spark_name(0)}", "rank{}", "rank{}/t"]
+)
+def test_what_one_rank_wrote_is_no_table(cluster: Cluster, table: str, tmp_path: Path, path: str) -> None:
+    for rank, job in enumerate((OTHER_JOB, JOB)):
+        steps(parts(f"t/{spark_name(0, job)}"), add("t/_SUCCESS"), DONE)(
+            tmp_path / path.format(rank).split("/")[0]
+        )
+    own = tmp_path / path.format(1)
+    with pytest.raises(sheaf.InvalidArgumentError, match=r"only one part.*expected_rows"):
+        sheaf.publish_parquet(cluster, {table: own})
+    sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(own, expected_rows=ROWS)})
+    sheaf.publish_parquet(cluster, {table: own}, delta=True)
 
 
 def test_one_parts_folder_is_no_table(cluster: Cluster, table: str, tmp_path: Path) -> None:

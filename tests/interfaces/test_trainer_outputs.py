@@ -154,6 +154,12 @@ PUBLISHED = {
     "a model's files that count from 1": Output(
         {"model-1.npz": {"TABLE.weight": VECTORS}, "model-2.npz": WEIGHTS}, CHOOSE
     ),
+    **{
+        f"two totals like {name}": Output(
+            {f"TABLE/{name.format(n)}.npz": {"vectors": half} for n, half in enumerate(np.split(VECTORS, 2))}
+        )
+        for name in ("fold-1-of-5-part-{}-of-2", "rank-{0}-of-2/rank-{0}-of-2-part-0-of-1")
+    },
     "a model that only one rank saves": Output(
         {"rank0/m.npz": {"TABLE.weight": VECTORS}, "rank1/rng.npz": {"state": IDS}}, path="rank0/m.npz"
     ),
@@ -517,6 +523,9 @@ REFUSED = {
     "a lost first rank in PATH": Output({"rank1.npz": KEYED_TENSORS, "_SUCCESS": b""}, says="lacks part 0"),
     "a lost middle rank in PATH": Output(
         {"m-rank0.npz": KEYED_TENSORS, "m-rank2.npz": {"other": VECTORS}}, says="lacks part 1"
+    ),
+    "an unmet first total": Output(
+        {f"TABLE/rank-1-of-2-part-{n}-of-2.npz": {"vectors": VECTORS} for n in range(2)}, says="lacks part 0"
     ),
     "a lost middle file of a model": Output(
         {"model-0.npz": KEYED_TENSORS, "model-2.npz": {"other": VECTORS}}, says="lacks part 1"
