@@ -282,7 +282,8 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   const bool is_removed = is_refusal && TellsOfRemoval(frame.status(), frame.health);
   const bool is_superseded =
       !is_refusal && HasFlag<ShardReplyHeader>(frame.payload, ShardReplyHeader::kSuperseded);
-  if (attempt.asks_if_current) peer.health.OnOpinion(is_removed || is_superseded, now);
+  if (attempt.asks_if_current && (!is_refusal || !IsOverLimit(frame.status())))
+    peer.health.OnOpinion(is_removed || is_superseded, now);
   const Duration latency = now - attempt.sent;
   const Duration late_after = LateAfter(peer);
   if (frame.header.code == Code::kOverloaded) peer.health.OnShed(latency);

@@ -836,6 +836,18 @@ TEST_F(BatchRunnerTest, ARouterThatLacksTheModelOverrulesAnotherOnlyIfItIsSoundI
   }
 }
 
+TEST_F(CutOffNodeTest, ItsWordWillNotDoIfAnotherRefusesTheQuestionForALimitOrOverload) {
+  for (const Status& refusal : {OverLimitError("ranker", 10), Status(Code::kOverloaded, "too much work")}) {
+    Disconnect(1);
+    const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+    Go();
+    Connect(1);
+    Answer(std::exchange(sent_, {}).at(0));
+    while (!sent_.empty()) Reply(std::exchange(sent_, {}).at(0), refusal);
+    EXPECT_EQ(asked.code(), Code::kOverloaded);
+  }
+}
+
 TEST_F(CutOffNodeTest, KnownGapASnapshotAsksNoOtherWhetherItsVersionWasRemoved) {
   Disconnect(1);
   const Asked& asked = Ask("wide", 1, {.deadline = 1s});
@@ -1024,8 +1036,8 @@ class AllInDoubtTest : public BatchRunnerTest, public testing::WithParamInterfac
       if (sent.payload.empty()) {
         Reply(sent, Bytes());
       } else if (sent.peer == knows_better) {
-        is_removed_ ? Reply(sent, RemovedError(1))
-                    : Reply(sent, ShardCall::Parse(sent.payload)->SupersededReply(2));
+        !refusal_.ok() ? Reply(sent, refusal_)
+                       : Reply(sent, ShardCall::Parse(sent.payload)->SupersededReply(2));
       } else {
         Answer(sent);
       }
@@ -1036,12 +1048,13 @@ class AllInDoubtTest : public BatchRunnerTest, public testing::WithParamInterfac
     while (!sent_.empty() || !probes_.empty()) RoundTrip(server);
     Wait(100ms);
     ASSERT_TRUE(asked.answer);
-    EXPECT_THAT(asked.answer->status().message(), HasSubstr(is_removed_ ? "removed" : "version 2 is new"))
+    EXPECT_THAT(asked.answer->status().message(),
+                HasSubstr(refusal_.ok() ? "version 2 is new" : refusal_.message()))
         << server;
   }
 
   std::array<PeerId, kShards> servers_{};
-  bool is_removed_ = false;  // what the one knows instead
+  Status refusal_;  // what the one says instead
 };
 
 INSTANTIATE_TEST_SUITE_P(, AllInDoubtTest, testing::Values(LookupPath::kDirect, LookupPath::kRouters));
@@ -1055,7 +1068,15 @@ TEST_P(AllInDoubtTest, EachLookupHearsTheOneThatKnowsBetterWhicheverThatIs) {
 }
 
 TEST_P(AllInDoubtTest, OrTheOneThatKnowsOfARemoval) {
-  is_removed_ = true;
+  refusal_ = RemovedError(1);
+  for (const PeerId server : servers_) {
+    ExpectToLearnFrom(server);
+    HearAllAndFallQuiet();
+  }
+}
+
+TEST_P(AllInDoubtTest, ARefusalForALimitIsNoOpinion) {
+  refusal_ = OverLimitError("ranker", 10);
   for (const PeerId server : servers_) {
     ExpectToLearnFrom(server);
     HearAllAndFallQuiet();

@@ -80,6 +80,7 @@ class PendingBatch::Call final : public HedgedCaller::Call {
 
   bool is_open() const { return !outcome; }
   bool is_answered() const { return outcome && outcome->ok(); }
+  bool was_shed() const { return outcome && outcome->code() == Code::kOverloaded; }
   bool is_routed() const { return shard == kAnyShard; }
   std::string whom() const { return is_routed() ? "through routers" : Cat("replicas of shard ", shard); }
 
@@ -417,6 +418,11 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   const bool is_dialling = IsDiallingForAnOpinion(now);
   if (has_time && (awaits_nodes_ || is_dialling || AwaitsWord(lookup.deadline, now))) return nullptr;
   if (IsOverruled()) return now < DoubtEnd(lookup.deadline) ? nullptr : FailedAnswer(removal_);
+  if (word_ == Word::kDoubted) {
+    // Whoever shed a question is in reach, and may know better.
+    const auto shed = std::ranges::find_if(questions_, &Call::was_shed);
+    if (shed != questions_.end()) return Failure(lookup, Explain(*shed, now));
+  }
   const bool is_too_late_to_ask =
       word_ == Word::kDoubted && !paths_.in_router() && doubted_at_ >= lookup.deadline;
   const bool has_word = word_ != Word::kNone && !is_dialling && !is_too_late_to_ask;
