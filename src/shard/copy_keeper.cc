@@ -342,7 +342,7 @@ std::optional<SealSpec> CopyKeeper::PlanTwin(const Duty& duty) const {
       spec.tables.push_back({table.name, table.row_bytes, TableAction::kCarry, table.digest});
     return spec;
   }
-  return std::nullopt;
+  return SealSpecIfEmpty(duty);
 }
 
 // The versions under which the node holds the same shard of the same draft.

@@ -58,6 +58,17 @@ SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers) {
   return spec;
 }
 
+std::optional<SealSpec> SealSpecIfEmpty(const Duty& duty) {
+  const Manifest& manifest = duty.record->manifest;
+  if (duty.checksum() != ShardChecksum(std::vector<Digest>(manifest.tables.size()))) return std::nullopt;
+  SealSpec spec{.key = duty.key, .number = manifest.number, .note = NoteFor(manifest)};
+  for (const TableEntry& table : manifest.tables) {
+    spec.tables.push_back(
+        {table.name, static_cast<uint32_t>(table.shape.row_bytes()), TableAction::kReplace, Digest()});
+  }
+  return spec;
+}
+
 std::vector<std::string> PeersFor(const Catalog& catalog, const Duty& duty, std::string_view node) {
   std::vector<std::string> addresses;
   for (const Holders* group : {&duty.record->holders, &duty.record->released}) {

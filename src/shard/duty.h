@@ -33,6 +33,9 @@ bool AreTablesOf(std::span<const CopyTable> tables, const Manifest& manifest);
 // How a candidate's copy is made from the records of `writers` and the draft's base.
 SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers);
 
+// How a published copy is made from nothing, if its checksum shows that it has no rows.
+std::optional<SealSpec> SealSpecIfEmpty(const Duty& duty);
+
 // The addresses of the other nodes that may have the copy.
 std::vector<std::string> PeersFor(const Catalog& catalog, const Duty& duty, std::string_view node);
 

@@ -371,6 +371,19 @@ TEST_F(NodeTest, AWipedNodeRecoversFromItsSeedsAndMovesSharedRowsOnce) {
   EXPECT_EQ(BytesFetched(), 1050 * kRecordBytes);
 }
 
+TEST_F(NodeTest, AWipedNodeNeedsNoPeerForACopyWithoutRows) {
+  StartNodes();
+  const Uid full = Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  const Uid empty = Publish(ChangeKind::kReplace, {});
+  const std::string missing = Read(0, empty);
+  ASSERT_NE(missing, kRefused);
+  for (const size_t node : {0, 1, 2}) WipeAndStart(node);
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Read(0, empty), missing);
+  EXPECT_EQ(Read(0, full), kRefused);
+}
+
 TEST_F(NodeTest, FetchesAVersionAsItsDifferenceFromTheMostSimilarOneNotTheNearest) {
   StartNodes();
   const Uid first = Publish(ChangeKind::kReplace, CountingRows(1000, 0));
