@@ -57,6 +57,18 @@ TEST(RightsTest, TheAdminRightAloneChangesNoVersionOrDraft) {
   EXPECT_THAT(cluster.Run("status"), Prints(R"("drafts": [])"));
 }
 
+TEST(RightsTest, WithNoLeaderStatusDoesNotTakeARefusalOfItsCallerForAnOutage) {
+  TestCluster cluster({.shards = 1, .routers = 0});
+  ASSERT_OK(cluster->Up());
+  ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xa1)}), Succeeds());
+  ASSERT_THAT(Sheaf({"certs", "--dir", cluster->CertsDir(), "--name", "operator", "--right", "admin"}),
+              Succeeds());
+  ASSERT_OK(cluster->Stop({"controller-0", "controller-1", "controller-2"}));
+  const ProgramOutput status = RunAs(cluster, Holder("certs/operator"), "status", {});
+  EXPECT_THAT(status, Prints(R"("unavailable": 0)"));
+  EXPECT_THAT(status, Prints("its copies were not checked"));
+}
+
 TEST(RightsTest, ClientsWorksForAnyModelAndHidesOthersErrors) {
   TestCluster cluster({.shards = 1, .routers = 0});
   ASSERT_OK(cluster->Up());
