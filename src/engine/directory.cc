@@ -442,10 +442,7 @@ void Directory::Adopt(View view) {
 }
 
 void Directory::Show(View view) {
-  moves_ = moved_seeds_.MovesFrom(view);
-  for (NodeInfo& node : view.nodes) {
-    if (const auto move = moves_.find(node.name); move != moves_.end()) node.address = move->second;
-  }
+  moves_ = moved_seeds_.Move(view);
   listener_.OnView(view);
 }
 

@@ -31,4 +31,12 @@ MovedSeeds::Moves MovedSeeds::MovesFrom(const View& view) const {
   return moves;
 }
 
+MovedSeeds::Moves MovedSeeds::Move(View& view) const {
+  Moves moves = MovesFrom(view);
+  for (NodeInfo& node : view.nodes) {
+    if (const auto move = moves.find(node.name); move != moves.end()) node.address = move->second;
+  }
+  return moves;
+}
+
 }  // namespace sheaf

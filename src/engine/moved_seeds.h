@@ -26,6 +26,8 @@ class MovedSeeds {
   // The view's addresses of the nodes that seeds have named. Ask them, to learn if they work.
   std::vector<std::string> Doubted(const View& view) const;
   Moves MovesFrom(const View& view) const;
+  // Makes those moves in the view.
+  Moves Move(View& view) const;
 
  private:
   const std::vector<std::string> seeds_;

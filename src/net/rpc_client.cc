@@ -41,6 +41,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     calls_[id] = {.channel = channel,
                   .done = std::move(done),
                   .sent = Now(),
+                  .timeout = timeout,
                   .yields_until = Now() + timeout / 2,
                   .timer = loop_.After(timeout, [this, id] { TimeOut(id); })};
     channel->connection->Send(type, id, payload);
@@ -89,6 +90,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     std::shared_ptr<Channel> channel;
     Callback done;
     Time sent;
+    Duration timeout;
     Time yields_until;
     EventLoop::Timer timer;
   };
@@ -146,7 +148,13 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   }
 
   void TimeOut(uint64_t id) {
-    const PendingCall& call = calls_.at(id);
+    PendingCall& call = calls_.at(id);
+    if (options_.waits_while_receiving && options_.waits_while_receiving()) {
+      if (const Time due = call.channel->connection->last_arrival() + call.timeout; Now() < due) {
+        call.timer = loop_.At(due, [this, id] { TimeOut(id); });
+        return;
+      }
+    }
     if (call.channel->last_heard < call.sent && !IsOnlySlow(*call.channel)) Retire(*call.channel);
     Finish(id, Error(Code::kDeadlineExceeded, call.channel->address, " did not answer in time"));
   }

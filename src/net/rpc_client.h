@@ -26,6 +26,9 @@ struct RpcOptions {
   // the loop, and must not use the client.
   std::function<bool(const std::string& address)> may_yield;
   std::shared_ptr<PathMemory> paths;  // Optional, with `may_yield`.
+  // Optional, for large replies. While it holds, a call times out only after its connection has received
+  // nothing for that long. It runs on the loop.
+  std::function<bool()> waits_while_receiving;
 };
 
 // Calls any number of addresses, over one connection each, opened on demand. Calls to an address leave in

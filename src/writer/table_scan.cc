@@ -45,16 +45,20 @@ struct TableScanner::ShardScan {
 };
 
 TableScanner::TableScanner(Security security, Options options)
-    : options_(std::move(options)), rpc_(std::move(security), {.expected = AnyOf(Role::kShard)}) {}
+    : options_(std::move(options)),
+      rpc_(std::move(security), {.expected = AnyOf(Role::kShard), .waits_while_receiving = [this] {
+                                   return waits_for_slow_replies_.load();
+                                 }}) {}
 
 Status TableScanner::Locate() {
-  SHEAF_ASSIGN(version_, options_.locate());
-  SHEAF_TRY(version_.manifest.Validate());
-  if (version_.holders.size() == version_.manifest.plan.shards &&
-      std::ranges::none_of(version_.holders, &std::vector<NodeInfo>::empty)) {
-    return {};
+  SHEAF_ASSIGN(HeldVersion found, options_.locate());
+  SHEAF_TRY(found.manifest.Validate());
+  if (found.holders.size() != found.manifest.plan.shards ||
+      std::ranges::any_of(found.holders, &std::vector<NodeInfo>::empty)) {
+    return Error(Code::kUnavailable, "some shard of version ", found.manifest.number, " has no node");
   }
-  return Error(Code::kUnavailable, "some shard of version ", version_.manifest.number, " has no node");
+  version_ = std::move(found);
+  return {};
 }
 
 Status TableScanner::Scan(const std::string& table, Content content, const Visitor& visit) {
@@ -139,7 +143,8 @@ Status TableScanner::MoveOn(ShardScan& scan, const Status& failure) {
   if (!scan.untried.empty()) return {};
   Status refusal = std::exchange(scan.refusal, {});
   if (!std::exchange(scan.may_pass, false)) return refusal;
-  SHEAF_TRY(Locate());
+  waits_for_slow_replies_ = true;
+  if (Status located = Locate(); !located.ok() && !WorthRetrying(located.code())) return located;
   if (scan.rounds++ > 0 && Now() - scan.progressed > options_.patience)
     return Error(Code::kUnavailable,
                  "no replica gives its rows: ", (refusal.ok() ? failure : refusal).message());

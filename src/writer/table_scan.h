@@ -1,6 +1,7 @@
 // Reads every row of a served table from the shard nodes, in memory that does not grow with the table.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <set>
 #include <string>
@@ -47,6 +48,9 @@ class TableScanner {
   Options options_;
   HeldVersion version_;
   std::set<std::string> failed_nodes_;  // They are asked last.
+  // Until some shard's holders have all failed, a late one is left for another. Then it may be this side's
+  // link that is slow, and asking again would only add to its queue.
+  std::atomic<bool> waits_for_slow_replies_ = false;
   BlockingRpc rpc_;
 };
 

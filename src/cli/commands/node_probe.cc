@@ -58,9 +58,16 @@ Result<std::unique_ptr<NodeProbe>> NodeProbe::Connect(const ClusterConfig& confi
 
 NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
     : entry_points_(config.seeds),
+      routers_(config.routers),
       controllers_(config.controllers),
       model_(config.model),
-      rpc_(std::move(security)) {
+      security_(std::move(security)),
+      moved_seeds_(config.seeds),
+      rpc_(security_, {.on_hello = [this](const std::string& address, const Hello& hello) {
+             const std::lock_guard lock(mutex_);
+             hellos_[address] = hello;
+           }}) {
+  security_.identity().BindToFirstAnswer(false);
   entry_points_.insert(entry_points_.end(), config.routers.begin(), config.routers.end());
 }
 
@@ -88,21 +95,27 @@ Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& re
     for (size_t i = 0; others.ok() && i < requests.size(); ++i) {
       if (IsOlder((*views)[i], (*others)[i])) (*views)[i] = std::move((*others)[i]);
     }
+    for (View& view : *views) moved_seeds_.Move(view);
     return views;
   }
-  // The seeds may all have been replaced.
+  // The seeds may all have been replaced, or disagree.
   Result<std::vector<View>> from_leader = FetchFrom(controllers_, requests);
   return from_leader.ok() ? std::move(from_leader) : std::move(views);
 }
 
 std::vector<std::string> NodeProbe::SomeOtherNodes(const View& view) const {
+  const auto is_worth_asking = [&](const std::string& address) {
+    return std::ranges::count(entry_points_, address) == 0 && !silent_.contains(address);
+  };
   std::vector<std::string> others;
   for (const NodeInfo& node : view.nodes) {
-    if (std::ranges::count(entry_points_, node.address) == 0 && !silent_.contains(node.address))
-      others.push_back(node.address);
+    if (is_worth_asking(node.address)) others.push_back(node.address);
   }
   std::ranges::shuffle(others, std::mt19937_64(RandomSeed()));
   others.resize(std::min(others.size(), kSecondOpinions));
+  for (const std::string& address : moved_seeds_.Doubted(view)) {
+    if (is_worth_asking(address) && std::ranges::count(others, address) == 0) others.push_back(address);
+  }
   return others;
 }
 
@@ -115,22 +128,54 @@ Result<std::vector<View>> NodeProbe::FetchFrom(const std::vector<std::string>& a
   const std::vector<Result<Bytes>> replies = CallAll(kGetView, calls);
   std::vector<View> views;
   for (const GetViewRequest& request : requests) {
-    std::optional<View> newest;
+    std::map<std::string, View> offers;
     Status failure = Error(Code::kUnavailable, "no seed has heard from a controller yet");
-    for (const Result<Bytes>& bytes :
-         std::span(replies).subspan(views.size() * addresses.size(), addresses.size())) {
+    for (size_t i = 0; i < addresses.size(); ++i) {
+      const Result<Bytes>& bytes = replies[(views.size() * addresses.size()) + i];
+      bytes.ok() ? moved_seeds_.OnAnswer(addresses[i]) : moved_seeds_.OnFailure(addresses[i]);
       Result<GetViewReply> reply = bytes.ok() ? Decode<GetViewReply>(*bytes) : bytes.status();
       if (!reply.ok()) {
         failure = reply.status().Within(Cat("no seed answers (", addresses.size(), " tried)"));
-      } else if (reply->view && reply->view->Validate().ok() && reply->view->model == request.model &&
-                 (!newest || IsOlder(*newest, *reply->view))) {
-        newest = std::move(reply->view);
+      } else if (std::optional<View>& view = reply->view;
+                 view && view->Validate().ok() && view->model == request.model) {
+        offers[addresses[i]] = *std::move(view);
       }
     }
-    if (!newest) return failure;
-    views.push_back(*std::move(newest));
+    SHEAF_TRY(Bind(offers));
+    NoteHellos();
+    if (offers.empty()) return failure;
+    views.push_back(
+        std::move(std::ranges::max_element(offers, IsOlder, &decltype(offers)::value_type::second)->second));
   }
   return views;
+}
+
+Status NodeProbe::Bind(std::map<std::string, View>& offers) {
+  LocalIdentity& identity = security_.identity();
+  FirstViews first;
+  for (const auto& [address, view] : offers) {
+    if (identity.founded() || view.cluster.empty()) continue;
+    first.Add(address, std::ranges::count(routers_, address) > 0 ? Source::kRouter : Source::kNode, view);
+  }
+  if (!first.empty()) {
+    SHEAF_ASSIGN(const View chosen, first.Decide());
+    identity.SetFounding(chosen.cluster);
+  }
+  std::erase_if(
+      offers, [own = identity.cluster().founding](const auto& offer) { return offer.second.cluster != own; });
+  return {};
+}
+
+void NodeProbe::NoteHellos() {
+  ClusterId own = security_.identity().cluster();
+  std::unique_lock lock(mutex_);
+  for (const auto& [address, hello] : hellos_) {
+    if (own.Contradicts(hello.cluster)) continue;
+    moved_seeds_.OnHello(address, hello.name);
+    if (own.name.empty() && hello.cluster.founding == own.founding) own.name = hello.cluster.name;
+  }
+  lock.unlock();
+  security_.identity().SetCluster(own);
 }
 
 std::vector<NodeProbe::Reply> NodeProbe::Ask(const Manifest& manifest,

@@ -2,13 +2,17 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "engine/cluster_judge.h"
+#include "engine/moved_seeds.h"
 #include "model/read_messages.h"
 #include "model/view.h"
 #include "net/rpc_client.h"
@@ -33,7 +37,8 @@ class NodeProbe {
   static Result<std::unique_ptr<NodeProbe>> Connect(const ClusterConfig& config);
   NodeProbe(const ClusterConfig& config, Security security);
 
-  // The newest view of the configuration's model that any seed or configured router has.
+  // The newest view of the configuration's model that any seed or configured router has. The first
+  // binds `security` to its cluster, by a reader's rules. A seed that has moved has its new address there.
   Result<View> FetchView();
   // The same for every model. It needs rights to all of them.
   Result<std::vector<View>> FetchAllViews();
@@ -52,13 +57,21 @@ class NodeProbe {
   Result<std::vector<View>> Fetch(const std::vector<GetViewRequest>& requests);
   Result<std::vector<View>> FetchFrom(const std::vector<std::string>& addresses,
                                       const std::vector<GetViewRequest>& requests);
+  // Unless it is bound already. Either way, it takes other clusters' views out of `offers`.
+  Status Bind(std::map<std::string, View>& offers);
+  void NoteHellos();
   std::vector<std::string> SomeOtherNodes(const View& view) const;
   std::vector<Result<Bytes>> CallAll(uint16_t type, const std::vector<Call>& calls);
 
   std::vector<std::string> entry_points_;
+  std::vector<std::string> routers_;
   std::vector<std::string> controllers_;
   std::string model_;
   std::set<std::string> silent_;  // addresses
+  Security security_;
+  MovedSeeds moved_seeds_;
+  std::mutex mutex_;
+  std::map<std::string, Hello> hellos_;  // by address; guarded by mutex_
   BlockingRpc rpc_;
 };
 

@@ -1,5 +1,6 @@
 #include "cli/commands/node_probe.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -12,20 +13,68 @@ namespace {
 
 class Seed {
  public:
-  Seed(uint64_t published, Revision revision, std::vector<NodeInfo> nodes = {}) {
-    View view{.revision = revision, .published = published, .released = published};
-    view.nodes = std::move(nodes);
+  explicit Seed(const View& view, Role role = Role::kShard)
+      : server_(loop_,
+                Security::Insecure(
+                    {.cluster = {.name = "ads", .founding = view.cluster}, .role = role, .name = "seed"})) {
     server_.Handle(kGetView, kAnyRight,
                    [view](const Bytes&, const Responder& responder) { responder.Reply(GetViewReply{view}); });
+    server_.AllowUnfounded({kGetView});
     SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
+  }
+  Seed(uint64_t published, Revision revision, std::vector<NodeInfo> nodes = {})
+      : Seed(ViewOf({}, published, revision, std::move(nodes))) {}
+
+  static View ViewOf(Uid cluster, uint64_t published, Revision revision = {1, 1},
+                     std::vector<NodeInfo> nodes = {}) {
+    View view{.revision = revision, .published = published, .released = published};
+    view.cluster = cluster;
+    view.nodes = std::move(nodes);
+    return view;
   }
 
   const std::string& address() const { return server_.address(); }
 
  private:
   EventLoop loop_{"seed"};
-  Server server_{loop_, Security::Insecure({.role = Role::kShard, .name = "seed"})};
+  Server server_;
 };
+
+constexpr Uid kOwn{1, 1};
+constexpr Uid kForeign{2, 2};
+
+TEST(NodeProbe, DoesNotChooseBetweenSeedsOfTwoClustersUnlessAControllerDoes) {
+  const Seed own(Seed::ViewOf(kOwn, 1));
+  const Seed foreign(Seed::ViewOf(kForeign, 3));
+  ClusterConfig config{.seeds = {foreign.address(), own.address()}};
+  EXPECT_THAT(NodeProbe(config, Security::Insecure()).FetchView().status().message(),
+              testing::HasSubstr("the seeds disagree"));
+  const Seed leader(Seed::ViewOf(kOwn, 1), Role::kController);
+  config.controllers = {leader.address()};
+  EXPECT_EQ(NodeProbe(config, Security::Insecure()).FetchView()->cluster, kOwn);
+}
+
+TEST(NodeProbe, BindsToItsSeedsClusterAndNotToThatOfALeftoverRouter) {
+  const Seed own(Seed::ViewOf(kOwn, 1));
+  const Seed leftover(Seed::ViewOf(kForeign, 3), Role::kRouter);
+  const Seed fresher(Seed::ViewOf(kOwn, 2), Role::kRouter);
+  for (int i = 0; i < 50; ++i) {  // Any of them may greet first.
+    const Security security = Security::Insecure();
+    NodeProbe probe({.seeds = {own.address()}, .routers = {leftover.address(), fresher.address()}}, security);
+    ASSERT_EQ(probe.FetchView()->mark(), 2U);
+    ASSERT_EQ(security.identity().cluster(), (ClusterId{.name = "ads", .founding = kOwn}));
+  }
+}
+
+TEST(NodeProbe, GivesANodeItsSeedsAddressOnlyIfTheViewsDoesNotLeadToIt) {
+  const Seed same_node(Seed::ViewOf(kOwn, 1));
+  const Seed stranger(Seed::ViewOf(kForeign, 1));
+  for (const Seed* listed : {&same_node, &stranger}) {
+    const Seed seed(Seed::ViewOf(kOwn, 2, {2, 1}, {{.name = "seed", .address = listed->address()}}));
+    NodeProbe probe({.seeds = {seed.address()}}, Security::Insecure());
+    EXPECT_EQ(probe.FetchView()->nodes.at(0).address, (listed == &stranger ? seed : same_node).address());
+  }
+}
 
 // A repair note raises a stale node's revision above that of nodes which have a later version.
 TEST(NodeProbe, TakesTheViewWithTheNewestVersionAsReadersDo) {

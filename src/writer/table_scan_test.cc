@@ -1,0 +1,72 @@
+#include "writer/table_scan.h"
+
+#include <gtest/gtest.h>
+
+#include "net/server.h"
+#include "protocol/scan_messages.h"
+
+namespace sheaf {
+namespace {
+
+// One holder of an empty table. It answers nothing by itself.
+class TableScanTest : public testing::Test {
+ protected:
+  TableScanTest() {
+    server_.Handle(kScanTable, kAnyRight, [this](const Bytes&, const Responder& responder) {
+      calls_.push_back(responder);
+      last_called_ = Now();
+    });
+    SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
+  }
+
+  // `act` runs on the holder's loop, several times a second.
+  Status Scan(const std::function<void()>& act) {
+    const HeldVersion held{.manifest = {.plan = {.shards = 1}, .tables = {{"t", {8, ElementType::kUint8}}}},
+                           .holders = {{{.name = "node", .address = server_.address()}}}};
+    bool located = false;
+    const auto locate = [&]() -> Result<HeldVersion> {
+      if (std::exchange(located, true)) SHEAF_TRY(later_views_);
+      return held;
+    };
+    const auto poll = [&] {
+      loop_.Call(act);
+      return Status();
+    };
+    TableScanner scanner(Security::Insecure(), {.locate = locate, .poll = poll});
+    return scanner.Scan("t", TableScanner::Content::kRows, [](const RecordBatch&) { return Status(); });
+  }
+
+  EventLoop loop_{"node"};
+  std::vector<Responder> calls_;
+  Time last_called_;
+  Status later_views_;
+  Server server_{loop_, Security::Insecure({.role = Role::kShard, .name = "node"})};
+};
+
+// The second call's timeout is 4 s. Repeats of the first one's late reply stand for a slow link's trickle.
+TEST_F(TableScanTest, OnceEveryHolderHasBeenLateItWaitsWhileBytesArrive) {
+  const Status scanned = Scan([&] {
+    if (calls_.size() < 2) return;
+    calls_[Now() - last_called_ > 5s ? 1 : 0].Reply(ScannedRows{.records = {.table = "t", .row_bytes = 8}});
+  });
+  EXPECT_TRUE(scanned.ok()) << scanned.message();
+}
+
+TEST_F(TableScanTest, AnOutageOfTheSeedsTooIsOutwaitedButARetiredVersionIsNot) {
+  const auto fail_once = [&] {
+    if (calls_.size() == 1) calls_[0].Fail({Code::kUnavailable, "restarting"});
+    if (calls_.size() == 2) calls_[1].Reply(ScannedRows{.records = {.table = "t", .row_bytes = 8}});
+  };
+  later_views_ = {Code::kUnavailable, "no seed answers"};
+  EXPECT_EQ(Scan(fail_once).code(), Code::kOk);
+  loop_.Call([&] { calls_.clear(); });
+  later_views_ = {Code::kVersionUnavailable, "retired"};
+  EXPECT_EQ(Scan(fail_once).code(), Code::kVersionUnavailable);
+}
+
+TEST_F(TableScanTest, ASilentHolderIsGivenUp) {
+  EXPECT_EQ(Scan([] {}).code(), Code::kUnavailable);
+}
+
+}  // namespace
+}  // namespace sheaf
