@@ -166,6 +166,16 @@ Status CheckNoRankIsLost(const fs::path& path, const FileWatch& read, const std:
   return {};
 }
 
+Status CheckNameHasNoTotal(const fs::path& folder, const std::set<std::string>& skip) {
+  const auto has_total = [](const PartName& name) { return name.number->count > 1; };
+  if (std::ranges::none_of(PartsNamedIn(folder.filename()), has_total) ||
+      NamesRecord(skip, NameToSkipPart(folder)))
+    return {};
+  return Error(
+      Code::kInvalidArgument, folder, " is named as only one part, and would become a table of its own; ",
+      "put parts in PATH/<table>/part-3-of-8. If it is whole, give ", SkipFlag(NameToSkipPart(folder)));
+}
+
 Status CheckOuterTotals(const FileWatch& read, const std::set<std::string>& skip) {
   std::map<std::pair<fs::path, std::string>, std::map<PartNumber, fs::path>> series;
   for (const fs::path& file : read.files()) {

@@ -30,6 +30,9 @@ Status CheckNoOtherRankHas(const std::set<std::filesystem::path>& files, const s
 Status CheckNoRankIsLost(const std::filesystem::path& path, const FileWatch& read,
                          const std::set<std::string>& skip);
 
+// Fails if a folder that gives a table its name is named like "user-1-of-2".
+Status CheckNameHasNoTotal(const std::filesystem::path& folder, const std::set<std::string>& skip);
+
 // The readers go by a name's last total. Fails if another, as in "rank-1-of-2-part-0-of-4", is not met.
 Status CheckOuterTotals(const FileWatch& read, const std::set<std::string>& skip);
 

@@ -451,6 +451,10 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   bystanders.MarkUsed(sums.records);
   input.passed_over = sums.notices;
   input.is_export |= sums.of_export;
+  // Otherwise the names are known to be tables'.
+  if (extent == Extent::kWhole && options.only.empty() && !input.is_export) {
+    for (const auto& [name, table] : found) SHEAF_TRY(CheckNameHasNoTotal(table.folder, options.skip));
+  }
   SHEAF_TRY(CheckFilesWithoutSums(found, sums, options, input.watch));
   SHEAF_TRY(CheckMarkersAreLast(input.watch.files(), input.watch.folders(), sums, options.skip));
   const auto tables = FilesOfEach(found);

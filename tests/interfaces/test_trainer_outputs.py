@@ -858,6 +858,30 @@ def test_no_path_is_taken_for_more_than_it_is(
     must_hold(done.returncode != 0, done.stdout)
 
 
+def test_counted_folders_become_tables_only_if_asked(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    Output({f"TABLE-{n}-of-2/vectors.npy": VECTORS for n in range(2)}).write(out := tmp_path / "out", table)
+    assert "only one part" in refusal(cluster, "publish", "--model", table, out)
+    sheaf(cluster, "publish", "--model", table, "--table", f"{table}-1-of-2", out)
+    sheaf(cluster, "publish", "--model", table, "--allow-similar-names", "--skip", "*:count", out)
+    sheaf(cluster, "export", "--model", table, tmp_path / "export")
+    sheaf(cluster, "publish", "--model", table, tmp_path / "export")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="each rank may have lost one of two files")
+def test_a_total_of_tensor_files_may_count_across_folders(
+    cluster: Cluster, table: str, tmp_path: Path
+) -> None:
+    halves = enumerate(np.split(VECTORS, 2))
+    Output({f"TABLE/rank{n}/rows-{n}-of-2.safetensors": {"vectors": half} for n, half in halves}).write(
+        tmp_path, table
+    )
+    (tmp_path / "_SUCCESS").touch()
+    command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", tmp_path]
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
+    assert done.returncode == 0 or "lacks part" in done.stderr
+    must_hold(done.returncode == 0, done.stderr)
+
+
 def test_each_rank_may_publish_its_own_delta(cluster: Cluster, table: str, tmp_path: Path) -> None:
     sheaf(cluster, "publish", *Output(KEYED).write(tmp_path / "base", table))
     files = {f"rank{n}/m.npz": {"TABLE.weight": VECTORS[:1], "TABLE.ids": np.array([n])} for n in range(2)}
