@@ -17,9 +17,11 @@ A router cannot tell a dropped model from a new one, so its refusal counts only 
 
 **Cost.** Such a lookup can fail with `version_unavailable`, before the next gets `not_found`. So can one of a new model, if a healthy router has yet to learn of it and only cut-off servers answer.
 
-**Left.** A snapshot takes no second opinion, so a cut-off replica can give it the exact rows of its discarded or dropped version until the client's view is renewed: for 14 s in the tester's run.
-No fix was built. It would make every snapshot lookup and cache fill ask around, and at times fail, whenever only survivors are left. `KnownGapASnapshotAsksNoOtherWhetherItsVersionWasRemoved` pins it.
+**Snapshots** took no second opinion at all, so a cut-off replica gave one its discarded version for up to 14 s. A client's snapshot lookups now ask too, at the same cost as other lookups. Cache fills and routers do not.
+That mended only the direct path: a router knows no discards, and calls the version retired. A healthy router's "retired" now counts as well.
+
+**Left.** A snapshot asks only servers that say that they are healthy. What the others have said is remembered only for the current version, so each lookup would have to ask them all. `KnownGapASnapshotDoesNotAskAnotherThatIsCutOffToo` pins it.
 And as after a rollback, a doubted word [must still do near the deadline](bug-doubted-word-wins-before-deadline.md) if the others are late.
 
 **Tests.** `CutOffNodeTest.AnotherOverrulesItByTellingOfARemovalButNotByLackingTheCopy`, `BatchRunnerTest.ARouterThatLacksTheModelOverrulesAnotherOnlyIfItIsSoundItself`,
-`AllInDoubtTest.OrTheOneThatKnowsOfARemoval` and `ModelIndexTest.ADiscardOrADropEndsReadsAtOnce`.
+`CutOffNodeTest.ASnapshotAsksAHealthyOneWhetherItsVersionWasRemoved`, `AllInDoubtTest.OrTheOneThatKnowsOfARemoval` and `ModelIndexTest.ADiscardOrADropEndsReadsAtOnce`.

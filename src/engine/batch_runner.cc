@@ -6,6 +6,7 @@
 #include "batch/lookup_meter.h"
 #include "calls/delay_text.h"
 #include "model/caller_messages.h"
+#include "model/refusals.h"
 
 namespace sheaf {
 namespace {
@@ -356,9 +357,8 @@ Status BatchRunner::NoSuchVersion(const PendingLookup& lookup) const {
   if (lookup.exact.number == 0 && std::ranges::count(routes_->held, wanted, &VersionRoutes::number) > 0)
     return Error(Code::kVersionUnavailable, "version ", wanted,
                  " is held, so it meets no floor; the newest is ", newest);
-  return Error(Code::kVersionUnavailable, "version ", wanted,
-               wanted <= std::max(newest, routes_->released) ? " is retired" : " is not published",
-               "; the newest is ", newest);
+  if (wanted <= std::max(newest, routes_->released)) return RetiredError(wanted, newest);
+  return Error(Code::kVersionUnavailable, "version ", wanted, " is not published; the newest is ", newest);
 }
 
 }  // namespace sheaf

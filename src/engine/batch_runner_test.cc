@@ -848,13 +848,37 @@ TEST_F(CutOffNodeTest, ItsWordWillNotDoIfAnotherRefusesTheQuestionForALimitOrOve
   }
 }
 
-TEST_F(CutOffNodeTest, KnownGapASnapshotAsksNoOtherWhetherItsVersionWasRemoved) {
-  Disconnect(1);
+TEST_F(CutOffNodeTest, ASnapshotAsksAHealthyOneWhetherItsVersionWasRemoved) {
+  const auto read_from_it = [&]() -> const Asked& {
+    Disconnect(1);
+    const Asked& asked = Ask("wide", 1, {.deadline = 12ms});
+    ready_.back().if_current = false;
+    Go();
+    Connect(1);
+    Answer(std::exchange(sent_, {}).at(0));
+    return asked;
+  };
+  const Asked& retained = read_from_it();
+  ASSERT_EQ(retained.code(), std::nullopt);
+  AnswerAll();
+  EXPECT_EQ(retained.code(), Code::kOk);
+  for (const Status& refusal : {RemovedError(1), RetiredError(1, 2)}) {
+    const Asked& removed = read_from_it();
+    for (int step = 0; step < 12; ++step, Wait(1ms)) {
+      for (const Sent& sent : std::exchange(sent_, {})) Reply(sent, refusal);
+    }
+    EXPECT_EQ(removed.code(), Code::kVersionUnavailable) << refusal.message();
+  }
+}
+
+TEST_F(CutOffNodeTest, KnownGapASnapshotDoesNotAskAnotherThatIsCutOffToo) {
+  Ask("wide", 1, {.deadline = 1s});
+  Go();
+  AnswerAllInDoubt();
   const Asked& asked = Ask("wide", 1, {.deadline = 1s});
   ready_.back().if_current = false;
   Go();
-  Connect(1);
-  Answer(std::exchange(sent_, {}).at(0));
+  EXPECT_THAT(AnswerAllInDoubt(), SizeIs(1));
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 

@@ -243,13 +243,14 @@ std::optional<PathChooser::SecondOpinion> PathChooser::ChooseSecondOpinion(const
                                                                            uint32_t lane,
                                                                            std::span<const uint32_t> asked,
                                                                            std::span<const PeerId> doubters,
-                                                                           bool routers_first, Time now) {
+                                                                           Whom whom, Time now) {
   caller_.RenewOldWords(now);
   std::vector<PeerId> chosen;
   const auto choose = [&](uint32_t shard, std::span<const PeerId> peers, bool are_dialled) {
     if (std::ranges::count(asked, shard) > 0) return false;
     std::ranges::copy_if(peers, std::back_inserter(chosen), [&](PeerId peer) {
-      return (caller_.MayKnowBetter(peer, now) || (are_dialled && caller_.MayConnectSoon(peer))) &&
+      const bool counts = whom.only_healthy ? caller_.IsUsable(peer, now) : caller_.MayKnowBetter(peer, now);
+      return (counts || (are_dialled && caller_.MayConnectSoon(peer))) &&
              std::ranges::count(doubters, peer) == 0;
     });
     return !chosen.empty();
@@ -260,7 +261,7 @@ std::optional<PathChooser::SecondOpinion> PathChooser::ChooseSecondOpinion(const
                                                              : std::nullopt;
   };
   if (options_.path == LookupPath::kRouters) return from_routers();
-  if (routers_first) {
+  if (whom.routers_first) {
     if (std::optional<SecondOpinion> opinion = from_routers()) return opinion;
   }
 

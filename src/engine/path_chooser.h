@@ -69,11 +69,14 @@ class PathChooser {
   // reach or worth waiting for.
   std::optional<uint32_t> ChooseAny(const VersionRoutes& version, uint32_t lane,
                                     std::span<const uint32_t> asked, Time now);
+  struct Whom {
+    bool routers_first = false;
+    bool only_healthy = false;
+  };
   // Likewise, who may know better than the `doubters`, which have said that they are cut off.
   std::optional<SecondOpinion> ChooseSecondOpinion(const VersionRoutes& version, uint32_t lane,
                                                    std::span<const uint32_t> asked,
-                                                   std::span<const PeerId> doubters, bool routers_first,
-                                                   Time now);
+                                                   std::span<const PeerId> doubters, Whom whom, Time now);
   // Wants the nodes that ChooseSecondOpinion() would, for the newest version, if they are affordable.
   void PrepareForSecondOpinions();
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);

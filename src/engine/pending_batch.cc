@@ -46,7 +46,7 @@ class PendingBatch::Call final : public HedgedCaller::Call {
     const bool is_part = IsPart(header);
     if (is_part && reply.health != Health::kServing && reply.health != Health::kInDoubt)
       return {Code::kUnavailable, "the router cannot reach the shards"};
-    if (!number_ && owner_.wants_current() && MayBeStale(reply.health) &&
+    if (!number_ && owner_.heeds_doubt_ && MayBeStale(reply.health) &&
         owner_.caller_.AwaitsAHealthyPeer(*this))
       return {Code::kUnavailable, "it is cut off, and another may know better"};
     has_only_part = is_part;
@@ -141,6 +141,7 @@ bool PendingBatch::Suits(const PendingLookup& lookup, Time now) const {
 bool PendingBatch::Add(PendingLookup&& lookup) {
   Entry& entry = entries_.emplace_back(std::move(lookup), members_);
   ++waiting_;
+  heeds_doubt_ |= wants_current() || (!paths_.in_router() && !entry.lookup.fills_cache);
   earliest_deadline_ = std::min(earliest_deadline_, entry.lookup.deadline);
   latest_deadline_ = std::max(latest_deadline_, entry.lookup.deadline);
   entry.refusal = batch_->Add(entry.lookup);
@@ -217,7 +218,7 @@ void PendingBatch::Hear(const ShardReplyHeader& header, Health health, PeerId pe
     has_news_ |= required || newer_.number == 0;
     newer_ = {.number = header.newest_version, .teller = peer, .required = required};
   }
-  word_ = std::max(word_, wants_current() && MayBeStale(health) ? Word::kDoubted : Word::kGiven);
+  word_ = std::max(word_, heeds_doubt_ && MayBeStale(health) ? Word::kDoubted : Word::kGiven);
   if (word_ == Word::kDoubted) doubters_.push_back(peer);
   has_news_ |= word_ == Word::kDoubted && doubted_at_ == kNever;
 }
@@ -344,7 +345,7 @@ void PendingBatch::AskIfDue(Time now) {
   const uint32_t shard = question->shard;
   question->payload = batch_->EncodeQuestion(shard, TimeFor(shard, latest_deadline_ - now), patience_);
   Start(*question, now);
-  if (word_ == Word::kDoubted) SoundDoubters(now);
+  if (word_ == Word::kDoubted && wants_current()) SoundDoubters(now);
 }
 
 void PendingBatch::SoundDoubters(Time now) {
@@ -377,7 +378,9 @@ PendingBatch::Call* PendingBatch::AddQuestion(Time now) {
   }
   // Routers and nodes take turns, so that many of one kind cannot use up the time.
   const bool routers_first = questions_.empty() || !questions_.back().is_routed();
-  auto opinion = paths_.ChooseSecondOpinion(version(), path_.lane, asked, doubters_, routers_first, now);
+  auto opinion =
+      paths_.ChooseSecondOpinion(version(), path_.lane, asked, doubters_,
+                                 {.routers_first = routers_first, .only_healthy = !wants_current()}, now);
   if (!opinion) return nullptr;
   Call& question = questions_.emplace_back(*this, opinion->shard, std::nullopt);
   question.chosen = std::move(opinion->peers);

@@ -167,6 +167,7 @@ class PendingBatch {
   std::vector<Call> calls_;          // as numbered by the batch
   std::vector<uint32_t> unstarted_;  // the next is last
   HedgedCaller::Siblings siblings_;
+  bool heeds_doubt_ = false;  // A snapshot does too, since its version may have been removed.
   Word word_;
   std::list<Call> questions_;
   HedgedCaller::Siblings later_questions_{.reported = true};  // they say nothing of overload

@@ -9,6 +9,8 @@ namespace sheaf {
 
 // A node's, for a version that was discarded or whose model was dropped.
 Status RemovedError(uint64_t version);
+// A reader's, so also a router's, whose view is past the version and lacks it.
+Status RetiredError(uint64_t version, uint64_t newest);
 // A router's, which cannot tell a model that was dropped from one that is new.
 Status UnservedModelError();
 
