@@ -185,9 +185,11 @@ bool HasJustMoved(const Term& term, uint32_t shard) {
 }
 
 bool IsStoringSeat(const Term& term, const std::string& name) {
-  const auto moved = term.takeovers.find(name);
   const Heartbeat* report = term.fleet.LiveReport(name);
-  return moved != term.takeovers.end() && report != nullptr && report->stored != report->known &&
+  if (report == nullptr) return false;
+  if (report->storing_seat) return true;
+  const auto moved = term.takeovers.find(name);
+  return moved != term.takeovers.end() && report->stored != report->known &&
          !IsNewer(report->stored, moved->second.after);
 }
 

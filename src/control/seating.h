@@ -31,7 +31,8 @@ void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view wh
 // Whether all of the shard's seats have moved so lately that a reader may know of none of its replicas.
 bool HasJustMoved(const Term& term, uint32_t shard);
 
-// Whether the node knows that it has taken over a seat in this term, but a restart would make it forget.
+// Whether the node knows that it has taken over a seat, but a restart would make it forget. Of an older
+// release's node, only the leader that moved the seat can tell.
 bool IsStoringSeat(const Term& term, const std::string& name);
 
 // Moves the seats of replicas that stay silent, stay sick or are too small. If the shard is `settled`, it

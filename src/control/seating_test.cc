@@ -471,16 +471,36 @@ TEST(Drain, WaitsUntilTheSuccessorHasStoredItsSeat) {
   EXPECT_FALSE(cluster.Holds("s0r0", 1, 0));
 }
 
-TEST(Drain, KnownGapANewLeaderDoesNotWaitForThat) {
+TEST(Drain, ANewLeaderWaitsForThatToo) {
   TestCluster cluster(1);
   FakeNode& spare = cluster.AddNode("spare");
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
   cluster.Run(2s);
   spare.stores_catalog = false;
   ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  cluster.nodes["s0r1"].stores_catalog = false;
   cluster.Elect();
   cluster.Run(5s);
-  EXPECT_FALSE(cluster.Holds("s0r0", 1, 0));
+  ASSERT_TRUE(cluster.Holds("spare", 1, 0));
+  EXPECT_TRUE(cluster.Holds("s0r0", 1, 0));
+
+  spare.stores_catalog = true;
+  cluster.Run(3s);
+  EXPECT_FALSE(cluster.Holds("s0r0", 1, 0)) << "an old replica's disk holds nothing up";
+}
+
+TEST(Drain, KnownGapOnlyTheLeaderThatSeatedAnOlderReleasesNodeWaitsForIt) {
+  for (const bool leader_stays : {true, false}) {
+    TestCluster cluster(1);
+    FakeNode& spare = cluster.AddNode("spare");
+    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+    cluster.Run(2s);
+    spare.stores_catalog = spare.tells_of_seat = false;
+    ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+    if (!leader_stays) cluster.Elect();
+    cluster.Run(5s);
+    EXPECT_EQ(cluster.Holds("s0r0", 1, 0), leader_stays);
+  }
 }
 
 }  // namespace

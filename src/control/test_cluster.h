@@ -23,6 +23,7 @@ struct FakeNode {
   bool is_in_grace = false;    // it requires a version only when told to
   bool stalled = false;        // it answers, but makes no copy
   bool stores_catalog = true;  // otherwise its disk lags
+  bool tells_of_seat = true;   // that it has yet to store one
   bool repairing = false;      // while stalled, it says that a long repair is the cause
   bool deletes = true;         // otherwise it keeps, and reports, the copies that it is released from
   bool syncs_witness = true;
@@ -332,6 +333,7 @@ class TestCluster {
     Heartbeat report;
     report.known = node.known.stamp;
     report.stored = node.stored.stamp;
+    report.storing_seat = node.tells_of_seat && HasUnstoredSeat(node.known, node.stored, name);
     report.ruled_out = node.ruled_out;
     const uint64_t required = node.is_in_grace ? 0 : node.stored.stamp.published;
     report.required = std::max(required, node.last_reply.overdue);

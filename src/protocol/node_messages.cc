@@ -23,6 +23,15 @@ bool IsDiskFailure(const Status& status) {
          (status.code() == Code::kNoSpace && status.message().find(kDiskIsFull) != std::string::npos);
 }
 
+bool HasUnstoredSeat(const Catalog& known, const Catalog& stored, std::string_view node) {
+  if (known.stamp == stored.stamp) return false;
+  for (size_t shard = 0; shard < known.replicas.size(); ++shard) {
+    if (Lists(known.replicas[shard], node))
+      return shard >= stored.replicas.size() || !Lists(stored.replicas[shard], node);
+  }
+  return false;
+}
+
 bool IsStranger(const Catalog& catalog, const std::string& cluster_name, const NodeInfo& self,
                 const std::vector<std::string>& seeds) {
   return cluster_name.empty() && catalog.stamp.published > 0 && !seeds.empty() &&

@@ -153,11 +153,15 @@ struct Heartbeat {
   LeasedVersions leased;   // to the peers that it has answered within kPeerLease
   // A leader has called this process, or it cannot call itself at the address that it advertises.
   bool misses_are_faults = false;
+  bool storing_seat = false;  // as HasUnstoredSeat says; an older release never says so
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, is_stranger, failed_sends, unheard_seeds, process,
-               ruled_out, leased, misses_are_faults)
+               ruled_out, leased, misses_are_faults, storing_seat)
 };
+
+// Whether the node knows of a seat of its own that a restart would make it forget.
+bool HasUnstoredSeat(const Catalog& known, const Catalog& stored, std::string_view node);
 
 // Whether a disk with this catalog seems to have come from another cluster: the node's configuration names no
 // cluster, and the catalog has neither its address nor any of its seeds.

@@ -91,6 +91,7 @@ Heartbeat ControllerLink::Compose() const {
   heartbeat.hold_after = catalogs_.hold_after();
   heartbeat.ruled_out = catalogs_.ruled_out();
   heartbeat.process = context_.options.process;
+  heartbeat.storing_seat = HasUnstoredSeat(catalogs_.known(), catalogs_.stored(), context_.name());
   describe_(heartbeat);
   return heartbeat;
 }

@@ -86,6 +86,22 @@ TEST_F(NodeDiskTest, AReleasedCopyStaysUntilEveryReplicaConfirmsItsOwn) {
   EXPECT_THAT(report_.vitals.troubles, IsEmpty());
 }
 
+TEST_F(NodeDiskTest, ANodeSaysThatItHasYetToStoreItsSeat) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  ReleaseA();
+  TellAllAndWait();
+  disk().FailSyncs(true);
+  control_.catalog.versions.back().holders = control_.catalog.replicas = {{"a", "b"}};
+  control_.catalog.versions.back().released = {{"c"}};
+  TellAllAndWait();
+  EXPECT_TRUE(report_.storing_seat);
+  disk().FailSyncs(false);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_FALSE(report_.storing_seat);
+}
+
 TEST_F(NodeDiskTest, ANodeThatWasReleasedWhileAwayRefillsReplicasThatLostTheirDisks) {
   StartNodes();
   const Uid version = Publish(ChangeKind::kReplace, CountingRows(10, 100));
