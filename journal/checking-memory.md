@@ -59,3 +59,18 @@ sheaf-bench run k --shards 8 --rate 2000 --calm --duration 6 --insecure
 
 The gather takes a quarter to two fifths longer, and the store's CPU for a staged rebuild doubles, since its rows are summed a second time. The medians for a whole request rose by up to 4%,
 which is within these runs' spread. A cluster near its limit was not timed.
+
+## The second check of a cached row
+
+It was timed three times each way, alternately, on an overloaded machine, so the figures are rough. The first two rows are one thread's CPU at `-O2` to plan, answer and copy
+2,000 IDs, all among 500,000 cached rows. The others are from the `dev` preset, with `--scale 0.02` and `sheaf-bench run k --shards 2 --rate 1000 --calm --duration 6 --insecure`; 30% of IDs were cached.
+
+| | One check | Two |
+|---|---|---|
+| Rows of 64 B: ns an ID | 32; 45; 40 | 56; 65; 54 |
+| Rows of 256 B | 61; 65; 65 | 94; 82; 80 |
+| CPU for a request: clients, us | 379; 323; 343 | 439; 428; 336 |
+| Routers, us | 106; 82; 102 | 107; 107; 83 |
+| p99, ms | 6.7; 5.7; 6.2 | 5.9; 7.5; 7.2 |
+
+A cached ID costs about 20 ns more, and a client up to a quarter more CPU. The first form did not prefetch, and took 153 to 265 ns for a row of 256 B. A cluster near its limit was not timed.

@@ -57,6 +57,8 @@ LookupStats Batch::Member::Counted(LookupStats stats) const {
 
 AnswerPtr Batch::AnswerOf(size_t member) {
   Member& asker = *members_[member];
+  if (!asker.gets_no_rows && !CachedRowsAreSound(member))
+    return FailedAnswer({Code::kUnavailable, "a cached row was damaged in memory: try again"});
   any_answer_given_ = true;
   if (calls_answered_ < calls_.size() || any_partial_reply_) {
     for (const Call& call : calls_) asker.lacking.push_back(call.reply.empty());
@@ -82,6 +84,18 @@ bool Batch::HasCachedRows(size_t member) const {
 size_t Batch::CachedIn(const Piece& piece) const {
   if (parts_[piece.part].cache_source == 0) return 0;
   return CountBelow({RefsOf(piece), piece.count}, first_call_source_);
+}
+
+bool Batch::CachedRowsAreSound(size_t member) const {
+  return std::ranges::all_of(PiecesOf(member), [&](const Piece& piece) {
+    const Part& part = parts_[piece.part];
+    if (part.cache_source == 0) return true;
+    const HotCache::Table& cached = cache_->table(part.table);
+    const std::span refs(RefsOf(piece), piece.count);
+    RowFinder& finder = RowFinder::OfThisThread();
+    return finder.AreSound(cached.large, part.cache_source, refs) &&
+           finder.AreSound(cached.small, part.cache_source + 1, refs);
+  });
 }
 
 void Batch::SetDelays(size_t member, const RouterDelays& delays) { members_[member]->delays = delays; }

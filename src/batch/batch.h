@@ -69,7 +69,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   template <class Visit>
   bool AnyCallOf(size_t member, Visit visit) const;
   // Once for each member. Rows of calls that have no reply yet are marked unavailable. The answer keeps the
-  // batch alive.
+  // batch alive. It is kUnavailable if one of its cached rows has been damaged since Plan().
   AnswerPtr AnswerOf(size_t member);
   // In its place, while no call has a reply, and the member needs one: the cache's rows are unavailable too.
   AnswerPtr EmptyAnswerOf(size_t member);
@@ -139,6 +139,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
                          : RefsOf(piece)[index];
   }
   size_t CachedIn(const Piece& piece) const;
+  bool CachedRowsAreSound(size_t member) const;
   RowStatus StatusOf(const Member& asker, RowRef ref) const;
   void CopyVerbatim(const Member& asker, const Piece& piece, std::byte* rows, size_t stride,
                     RowStatus* statuses) const;

@@ -87,6 +87,27 @@ TEST_F(BatchTest, ALargeLookupIsSplitIntoCallsThatServersAcceptAndOnlyUnanswered
   EXPECT_EQ(std::ranges::count(StatusesOf(*answer), kUnavailable), 10);
 }
 
+TEST_F(BatchTest, ACachedRowThatIsDamagedWhileItsLookupWaitsFailsOnlyThatLookup) {
+  const VersionPtr version = MakeVersion();
+  const std::vector<uint64_t> ids = {1, 2};
+  for (const bool is_small : {false, true}) {
+    const auto rows = *CachedRows::Reserve(version->manifest().tables[0], std::span(ids).first(1));
+    rows->Put(1, {kFound, AsBytes("\1")});
+    std::vector<HotCache::Parts> parts(1);
+    (is_small ? parts[0].small : parts[0].large) = rows;
+    batch_ = std::make_shared<Batch>(version, std::make_shared<HotCache>(version->identity(), parts, 1), 0);
+    for (const uint32_t length : {2, 1}) {
+      const Request request{.tables = tables_, .lengths = {&length, 1}, .ids = std::span(ids).last(length)};
+      ASSERT_TRUE(batch_->Add(PendingLookup(request, Time(), nullptr)).ok());
+    }
+    batch_->Plan({});
+    rows->index().rows[rows->index().hash.Slot(KeyOf(1, TableSalt("t")))] ^= std::byte{4};
+    Reply(0);
+    EXPECT_EQ(batch_->AnswerOf(0)->status().code(), Code::kUnavailable);
+    EXPECT_THAT(StatusesOf(*batch_->AnswerOf(1)), ElementsAre(kFound));
+  }
+}
+
 // The checksum of a zeroed row is not zero, so only its status tells that an ID has no row.
 TEST_F(BatchTest, AReplyOfChecksumsKeepsEachStatus) {
   batch_ = std::make_shared<Batch>(MakeVersion(), nullptr,

@@ -70,6 +70,24 @@ void RowFinder::Find(const Target& target, std::span<const uint64_t> ids, RowRef
   AssignToCalls(target, std::span(misses_).first(SelectMisses(target, ids.size(), refs)), refs);
 }
 
+bool RowFinder::AreSound(const CachedRows::Index& part, uint32_t source, std::span<const RowRef> refs) {
+  if (part.keys == nullptr) return true;
+  if (hits_.size() < refs.size()) hits_.resize(refs.size());
+  size_t held = 0;
+  for (const RowRef ref : refs) {
+    hits_[held] = OffsetOf(ref);
+    held += SourceOf(ref) == source ? 1 : 0;
+  }
+  for (size_t i = 0; i < held; ++i) {
+    if (i + kHitsAhead < held) {
+      PrefetchEntry(part, hits_[i + kHitsAhead]);
+      sheaf::Prefetch<Cache::kFirst>(part.keys + hits_[i + kHitsAhead]);
+    }
+    if (!part.IsSound(hits_[i], part.keys[hits_[i]])) return false;
+  }
+  return true;
+}
+
 size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __restrict refs) {
   uint32_t* __restrict misses = misses_.data();
   const auto [large, small] = target.cache != nullptr ? *target.cache : HotCache::Table();

@@ -48,6 +48,8 @@ class RowFinder {
   void Prefetch() const;
   // Finds a place for each of `ids`, which are at most kMostIds.
   void Find(const Target& target, std::span<const uint64_t> ids, RowRef* refs);
+  // Whether those of `refs` that it found in this part of the cache are still undamaged.
+  bool AreSound(const CachedRows::Index& part, uint32_t source, std::span<const RowRef> refs);
 
  private:
   size_t SelectMisses(const Target& target, size_t count, RowRef* refs);

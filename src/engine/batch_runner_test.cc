@@ -731,6 +731,7 @@ class PartlyCachedTest : public BatchRunnerTest {
     asked_ = &Ask("wide", 2, {.deadline = 1s, .allow_partial = true});
     Go();
   }
+  auto code() const { return asked_->code(); }
   void ExpectAnswer(RowStatus of_cached_id, std::byte its_bytes) {
     ASSERT_EQ(asked_->code(), Code::kOk);
     std::vector<std::byte> rows(asked_->answer->row_bytes());
@@ -758,13 +759,13 @@ TEST_F(PartlyCachedTest, AnotherShardIsAskedForTheWord) {
   ExpectAnswer(RowStatus::kFound, std::byte{'x'});
 }
 
-TEST_F(PartlyCachedTest, KnownGapABitThatFlipsInTheCacheWhileTheLookupWaitsIsServed) {
+TEST_F(PartlyCachedTest, ABitThatFlipsInTheCacheWhileTheLookupWaitsIsNotServed) {
   const PeerId silent = sent_.at(0).peer;
   Wait(250ms);
   FlipACachedBitOfWide();
   AnswerAll(silent);
   Wait(750ms);
-  ExpectAnswer(RowStatus::kFound, std::byte{'y'});
+  EXPECT_EQ(code(), Code::kUnavailable);
 }
 
 // Every shard is on the nodes 0 and 1. The first is cut off, and answers at once.
