@@ -9,5 +9,7 @@
 **Cost.** An administrator whose `seeds` are out of date must add those addresses to the command. The refusal lists them.
 
 **Not changed.** With etcd seemingly intact the skip is exactly 1,000,000, as promised. Two losses accepted from one backup therefore take the same numbers; the manual lists that. `RestoreEvidence.KnownGapTwoLosses…` pins it.
+Drawing a multiple in every case, as with etcd lost, was tried in `Proof::GoOnAfterLoss`. That pin then fails, and so do three tests of the control plane that hold the promised skip.
+It was left out because it changes that promise, not because it cannot work.
 
 **Test.** `Recovery.SoMustOneThatEtcdLacksSinceItMayBeABackup`.

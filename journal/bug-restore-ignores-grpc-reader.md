@@ -8,6 +8,9 @@
 
 **What is left.** The deltas after such a skip need no base, and one caller's absurd floor hides the others', on any router. `KnownGapADeltaNeedsNoBase…` and the next in `RestoreEvidence` pin both.
 
+Having the leader try each server's number, and not only the highest, was built and left out. It ends the pinned case, and breaks no other test of the control plane. But a router reports only its highest,
+so an absurd caller that uses every router would still hide the rest. Servers would have to report several numbers, which was not tried.
+
 **Test.** `Recovery.AFloorThatNamesNoFoundingIsPassedOverButAbortsNothing`, and the tester's check on real processes.
 
 **Without the fix** in the leader, that test fails. Without the line in the gRPC service it passes, and
