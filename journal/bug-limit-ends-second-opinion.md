@@ -6,7 +6,7 @@
 A refusal for overload did the same. [The first fix for refused questions](bug-limited-caller-stale.md) covered only a lookup with no word at all.
 
 **Fix.** Such a lookup fails with that `overloaded`, unless another server vouches for the version. Nor does a refusal for a limit show that an unhealthy server [knows no better](bug-doubted-fresh-nodes-go-unasked.md).
-Answering questions whatever the limit stays rejected, since a limit of 0 must refuse everything.
+By itself that [starved the caller](bug-limit-starves-survivors-reader.md), so servers now answer questions under any limit but 0.
 
 **Cost.** While only cut-off servers give rows, a lookup that has them can still fail for overload or a limit, even with `allow_partial`.
 

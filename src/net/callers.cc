@@ -42,6 +42,7 @@ CallerMeter::~CallerMeter() {
 bool CallerMeter::Spend(uint64_t ids, Time now) const {
   const uint64_t rate = account_->ids_per_s.load();
   if (rate == 0) return false;
+  if (ids == 0) return true;  // or a lookup that one server has admitted could get no second opinion
   const Duration cost(ids * Duration(1s).count() / rate);
   if (cost > kBurst) return false;  // its debt would shut out every process of the name
   Time paid_until = account_->paid_until.load();

@@ -71,6 +71,14 @@ TEST_F(CallersTest, ACallOfMoreThanASecondsAllowanceIsRefusedAndLeavesNoDebt) {
   EXPECT_TRUE(meter.Admit(2000, now_));
 }
 
+TEST_F(CallersTest, ACallerInDebtMayStillAskWhetherItsVersionIsCurrent) {
+  callers_->SetLimits({{"greedy", 1000}});
+  CallerMeter& meter = Connect({.name = "greedy"});
+  ASSERT_TRUE(meter.Admit(1000, now_) && meter.Admit(1000, now_));
+  ASSERT_FALSE(meter.Admit(1, now_));
+  EXPECT_TRUE(meter.Admit(0, now_));
+}
+
 TEST_F(CallersTest, AnyNumberOfNamesTakesBoundedRoomAndCannotResetALimit) {
   callers_->SetLimits({{"greedy", 0}});
   for (int i = 0; i < 10'000; ++i) {
