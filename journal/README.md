@@ -134,6 +134,8 @@ The README lists [what is still open](../README.md#known-issues).
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 2027-01-07 | What the fixes since `6ff5b9c` changed in speed, formats, protocol and availability |
 | [eased-tests](eased-tests.md), [input-tests-reviewed](input-tests-reviewed.md), [changed-tests-reviewed](changed-tests-reviewed.md) | 2027-01-07 | The verdict on each test that was eased after it failed |
 | [suspected-outages](suspected-outages.md) | 2027-01-07 | Outages that were suspected, and what came of each |
+| [suspected-losses](suspected-losses.md), [leads-audited](leads-audited.md) | 2027-01-08 | Which suspicions of a loss or a wrong answer were tried, and which were not |
+| [tests-on-a-stalled-machine](tests-on-a-stalled-machine.md) | 2027-01-08 | How to find the tests that race a timer |
 | [new-exceptions](new-exceptions.md) | 2027-01-08 | Why each exception that the guarantees have gained stays |
 | [planted-bugs](planted-bugs.md) | 2027-01-08 | Two planted bugs got past random faults, so fixed drills bring their moments about |
 | [what-callers-can-sway](what-callers-can-sway.md) | 2027-01-07 | Whether one caller's reports or one model's cache can harm the others |

@@ -77,6 +77,7 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 | `catalog-log` gains a stamp. Heartbeats and gossip name the nodes that a peer has answered. A status names nodes that still ask their seeds. A gRPC response has `in_doubt`. | [the log](bug-upgrade-drops-catalog-log.md), [peers](bug-peers-word-is-a-round-old.md), [seeds](bug-new-cluster-awaits-stopped-seed.md), [gRPC](bug-grpc-doubting-router-serves-stale.md) |
 | A heartbeat's reply says how long it was held. New models' serials are random. An export's `SHA256SUMS` counts its files. The leader reads etcd five more times a second. | [leases](bug-late-answer-outlasts-node-lease.md), [serials](bug-restores-share-model-serials.md), [exports](bug-export-list-cut-with-its-table.md), [etcd](bug-hung-etcd-leader-renews-lease.md) |
 | Heartbeats say whether a node has been called, and for how long a copy has lacked room. An offer has a base for each table. `ListModels` has `in_doubt`. | [reach](bug-new-leader-hides-unreached.md), [repairs](bug-drain-hangs-beside-pin-and-hold.md), [models](bug-idle-router-lists-stale-models.md) |
+| Heartbeats say whether a node has yet to store its seat. Cached rows are verified a second time, when their lookup is answered. | [checking-memory](checking-memory.md) has the time that takes |
 
 ## Availability
 
@@ -98,4 +99,6 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 - A wholly cached snapshot lookup takes a round trip. A running client loses lookups with short deadlines for 250 ms, once, if its routers fall into doubt beside a silent node: when it is cut off with its zone, or most witnesses are silent and no leader has proof. A new client then takes 260 ms longer to connect.
 - For 5 s after first dialling a silent server, a client's partial lookups end at their deadline. With two replicas of each shard paused, a tester's `sheaf lookup` took 5.6 s, against 0.2 s.
 - After all of etcd was silent, a member that stays so can delay the next leader by 3 s.
+- After a cut-off server's answer, a [snapshot asks another too](bug-drop-gets-no-second-opinion.md), and any lookup [fails if the other is overloaded](bug-limit-ends-second-opinion.md).
+- A mistyped drop or discard [can wait like a real one](bug-second-drop-says-gone-early.md).
 - Many layouts of input need `--skip`. The changelog lists them.
