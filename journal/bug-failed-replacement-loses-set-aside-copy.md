@@ -8,8 +8,8 @@ After a restart it had neither the old segment nor the new. With the peers' disk
 **Fix.** Both stay until a list has been written, as after a compaction.
 
 **Wrong guess.** That keeping the segment of every failed try would do. Those would pile up, and on a full disk take the room that the list needs. So the next try first settles the last one,
-and a try that found the disk full keeps nothing. A folder's sync that fails with `ENOSPC` is therefore not covered; no test shows that.
+and a try that fails before the rename keeps nothing. The first fix took `ENOSPC` for the sign of that, but a folder's sync can fail with it too. Now the step that failed decides.
 
 **Cost.** One more segment on a failing disk.
 
-**Tests.** `DamageTest.ACopyThatIsSetAsideOutlastsAReplacementThatFailsAtAnyStep`, which fails without the fix, and the next for the bound.
+**Tests.** `DamageTest.ACopyThatIsSetAsideOutlastsAReplacementThatFailsAtAnyStep` and `AndOneThatFindsTheDiskFullAtAnyStep`, which fail without the fix, and the next for the bound.

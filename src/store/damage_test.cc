@@ -40,6 +40,20 @@ class DamageTest : public testing::Test {
     *const_cast<std::byte*>(node_.store->Find(Key(number))->Find(0, 3)) ^= std::byte{1};
   }
 
+  void FailAReplacementAtEachStep(Code code) {
+    bool failed = true;
+    for (uint64_t steps = 0; failed; ++steps) {
+      Restore();
+      node_.Restart();
+      node_.store->Unload(Key(3));
+      node_.env.FailOnceAfter(steps, code);
+      failed = !node_.Publish(3, 0, {{"t", Fill(TableAction::kReplace, 3, 8, 4)}}).ok();
+      node_.env.FailAfter(std::nullopt);
+      node_.Restart();
+      ASSERT_TRUE(node_.ServesAll()) << steps;
+    }
+  }
+
   Node node_;
   MemoryEnv backup_;
 };
@@ -170,18 +184,10 @@ TEST_F(DamageTest, ARejectedCopyStaysAsideThroughARestartUntilASoundOneReplacesI
 }
 
 TEST_F(DamageTest, ACopyThatIsSetAsideOutlastsAReplacementThatFailsAtAnyStep) {
-  bool failed = true;
-  for (uint64_t steps = 0; failed; ++steps) {
-    Restore();
-    node_.Restart();
-    node_.store->Unload(Key(3));
-    node_.env.FailOnceAfter(steps);
-    failed = !node_.Publish(3, 0, {{"t", Fill(TableAction::kReplace, 3, 8, 4)}}).ok();
-    node_.env.FailAfter(std::nullopt);
-    node_.Restart();
-    ASSERT_TRUE(node_.ServesAll()) << steps;
-  }
+  FailAReplacementAtEachStep(Code::kIoError);
 }
+
+TEST_F(DamageTest, AndOneThatFindsTheDiskFullAtAnyStep) { FailAReplacementAtEachStep(Code::kNoSpace); }
 
 TEST_F(DamageTest, ReplacementsThatKeepFailingDoNotFillTheDisk) {
   const Changes rows = {{"t", Fill(TableAction::kReplace, 3, 8, 4)}};

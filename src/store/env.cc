@@ -24,12 +24,21 @@ Status WriteAndSync(Env& env, const std::string& name, std::string_view content)
   return file->Sync();
 }
 
+std::string StagedName(const std::string& name) { return name + ".new"; }
+
 }  // namespace
 
 Status WriteCheckedFile(Env& env, const std::string& name, std::string_view content) {
-  const std::string temporary = name + ".new";
-  SHEAF_TRY(WriteAndSync(env, temporary, content));
-  SHEAF_TRY(env.Rename(temporary, name));
+  SHEAF_TRY(StageCheckedFile(env, name, content));
+  return CommitCheckedFile(env, name);
+}
+
+Status StageCheckedFile(Env& env, const std::string& name, std::string_view content) {
+  return WriteAndSync(env, StagedName(name), content);
+}
+
+Status CommitCheckedFile(Env& env, const std::string& name) {
+  SHEAF_TRY(env.Rename(StagedName(name), name));
   return env.SyncFolder();
 }
 

@@ -86,6 +86,10 @@ Result<std::unique_ptr<Env>> OpenDiskEnv(const std::string& path);
 // After a failure or a crash the file holds the old content or the new.
 Status WriteCheckedFile(Env& env, const std::string& name, std::string_view content);
 
+// Its two halves. Only the second can change what `name` holds.
+Status StageCheckedFile(Env& env, const std::string& name, std::string_view content);
+Status CommitCheckedFile(Env& env, const std::string& name);
+
 // Returns what WriteCheckedFile wrote. Fails with kNotFound if the file is absent, and with kCorrupt if it
 // is damaged, and with kInvalidArgument if a newer release wrote it.
 Result<std::string> ReadCheckedFile(Env& env, const std::string& name);

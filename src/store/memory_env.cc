@@ -84,7 +84,7 @@ void MemoryEnv::FolderChange::ApplyTo(Folder& folder) const {
 Status MemoryEnv::AdmitChangeLocked() {
   if (changes_left_ == 0) {
     if (fail_once_) changes_left_.reset();
-    return Error(Code::kIoError, "the simulated disk has failed");
+    return Error(fail_once_.value_or(Code::kIoError), "the simulated disk has failed");
   }
   if (changes_left_) --*changes_left_;
   return {};
@@ -187,13 +187,13 @@ void MemoryEnv::CopyFrom(const MemoryEnv& other) {
 void MemoryEnv::FailAfter(std::optional<uint64_t> changes) {
   const std::scoped_lock lock(mutex_);
   changes_left_ = changes;
-  fail_once_ = false;
+  fail_once_.reset();
 }
 
-void MemoryEnv::FailOnceAfter(uint64_t changes) {
+void MemoryEnv::FailOnceAfter(uint64_t changes, Code code) {
   const std::scoped_lock lock(mutex_);
   changes_left_ = changes;
-  fail_once_ = true;
+  fail_once_ = code;
 }
 
 void MemoryEnv::FailOpens(bool fail) {

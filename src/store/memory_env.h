@@ -39,8 +39,8 @@ class MemoryEnv final : public Env {
   // effect, as if the process had died there. No value ends the fault.
   void FailAfter(std::optional<uint64_t> changes);
 
-  // The same, but only one change fails.
-  void FailOnceAfter(uint64_t changes);
+  // The same, but only one change fails, with `code`.
+  void FailOnceAfter(uint64_t changes, Code code = Code::kIoError);
 
   // While set, syncs of files and of the folder fail, and a file's unsynced bytes will not survive a crash.
   void FailSyncs(bool fail);
@@ -101,7 +101,7 @@ class MemoryEnv final : public Env {
   std::optional<uint64_t> capacity_bytes_;
   std::optional<uint64_t> reads_left_;
   Code read_failure_ = Code::kIoError;
-  bool fail_once_ = false;
+  std::optional<Code> fail_once_;
   bool fail_syncs_ = false;
   bool fail_opens_ = false;
 };

@@ -184,7 +184,7 @@ class LocalStore final : public ShardStore {
 
   CopyList CurrentList() const;
   std::set<SegmentRef> ListedSegments() const;
-  Status WriteList(const CopyList& list);
+  Status WriteList(const CopyList& list, const CopyRecord* replacement = nullptr);
   Status WriteListWith(const CopyRecord& record);
   uint64_t NewSegmentNumber();
   void Publish();
@@ -785,16 +785,21 @@ std::set<SegmentRef> LocalStore::ListedSegments() const {
   return segments;
 }
 
-Status LocalStore::WriteList(const CopyList& list) {
+// After a late failure the disk may name `replacement` in place of a copy that is set aside, so the segments
+// of both stay. An early one keeps nothing, since a full disk needs that room for the list.
+Status LocalStore::WriteList(const CopyList& list, const CopyRecord* replacement) {
   list_stale_ = true;
-  SHEAF_TRY(WriteCheckedFile(env_, kCopyListFileName, AsText(Encode(list))));
+  SHEAF_TRY(StageCheckedFile(env_, kCopyListFileName, AsText(Encode(list))));
+  if (replacement != nullptr) {
+    for (const SegmentRef& ref : SegmentsOf(*replacement)) doubtful_segments_.insert(ref.number);
+  }
+  SHEAF_TRY(CommitCheckedFile(env_, kCopyListFileName));
   list_stale_ = false;
   doubtful_segments_.clear();
   return {};
 }
 
-// After a failure the disk may name `record` in place of a copy that is set aside, so the segments of both
-// stay. Only one try is in doubt at a time, and none on a full disk, which needs their room for the list.
+// Only one try at a replacement is in doubt at a time, or their segments would pile up.
 Status LocalStore::WriteListWith(const CopyRecord& record) {
   CopyList list = CurrentList();
   const bool replaces = aside_.copies().contains(record.key);
@@ -803,11 +808,7 @@ Status LocalStore::WriteListWith(const CopyRecord& record) {
   }
   std::erase_if(list.copies, [&](const CopyRecord& aside) { return aside.key == record.key; });
   list.copies.push_back(record);
-  Status written = WriteList(list);
-  if (replaces && !written.ok() && written.code() != Code::kNoSpace) {
-    for (const SegmentRef& ref : SegmentsOf(record)) doubtful_segments_.insert(ref.number);
-  }
-  return written;
+  return WriteList(list, replaces ? &record : nullptr);
 }
 
 uint64_t LocalStore::NewSegmentNumber() {
