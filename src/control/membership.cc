@@ -89,12 +89,23 @@ void RegisterRouters(Term& term, Catalog& catalog) {
 // New models get no more shards than some model uses, so that no seats are kept just for them.
 void FitSeatsToPlans(Catalog& catalog) {
   uint32_t shards = catalog.versions.empty() ? catalog.shard_count : 0;
-  for (const VersionRecord& version : catalog.versions)
+  std::set<std::string_view> in_use;
+  for (const VersionRecord& version : catalog.versions) {
     shards = std::max(shards, version.manifest.plan.shards);
-  for (const DraftRecord& draft : catalog.drafts) shards = std::max(shards, draft.plan.shards);
-  // After a rollback, a model's next rebuild may be wider than any of its versions.
-  shards = std::max(shards, catalog.default_model.shard_count);
-  for (const auto& [name, model] : catalog.models) shards = std::max(shards, model.shard_count);
+    in_use.insert(version.manifest.model);
+  }
+  for (const DraftRecord& draft : catalog.drafts) {
+    shards = std::max(shards, draft.plan.shards);
+    in_use.insert(draft.model);
+  }
+  // After a rollback, a model's next rebuild may be wider than any of its versions. One with neither a
+  // version nor a draft starts again as a new model does.
+  const auto fit = [&](std::string_view name, uint32_t& own_count) {
+    if (!in_use.contains(name)) own_count = 0;
+    shards = std::max(shards, own_count);
+  };
+  fit(kDefaultModelName, catalog.default_model.shard_count);
+  for (auto& [name, model] : catalog.models) fit(name, model.shard_count);
   catalog.shard_count = std::min(catalog.shard_count, shards);
   catalog.replicas.resize(shards, std::vector<std::string>(catalog.replica_count));
 }

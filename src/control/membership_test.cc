@@ -341,5 +341,25 @@ TEST(Rebalance, StatusAsksForOneThatPaysAndARebuildLeavesThePlanAlone) {
   EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(::testing::HasSubstr("run sheaf rebalance")));
 }
 
+TEST(Membership, AModelWithNoVersionLeftKeepsNoSeats) {
+  for (const char* model : {"default", "trial"}) {
+    TestCluster cluster(2);
+    const auto publish = [&](BeginDraft request, const char* name, bool hold = false) {
+      request.model = name;
+      request.hold = hold;
+      ASSERT_TRUE(cluster.Publish(request).ok()) << request.key;
+    };
+    publish(TestCluster::Replace("one"), "ctr");
+    publish(TestCluster::Replace("held"), model, /*hold=*/true);
+    publish(TestCluster::Rebalance("shrink", 1), "ctr");
+    ASSERT_TRUE(cluster.CallOnce(kChangeVersion, ChangeVersion{2, VersionAction::kDiscard}).ok());
+    for (const char* key : {"two", "three"}) publish(TestCluster::Replace(key), "ctr");
+    cluster.Run(15s);
+    EXPECT_THAT(cluster.Saved().replicas, SizeIs(1)) << model;
+    publish(TestCluster::Replace("anew"), model);
+    EXPECT_EQ(cluster.Saved().Current(model)->manifest.plan.shards, 1U) << model;
+  }
+}
+
 }  // namespace
 }  // namespace sheaf
