@@ -80,6 +80,14 @@ Model testers who wrote neither form read these.
 | `EtcdTest.APairThatEtcdRefuses…` | The warning must be absent at first. | Stricter. |
 | `test_a_size_of_another_type_in_the_summary_is_refused` | The edited footer gets its true length. | Stricter: a wrong length can no longer be the reason for the refusal. |
 | `NodeDiskTest.NodesThatAreCutOffTogether…`, and its leader | A leader without proof comes and goes before the links are mended. | Stricter. The last step still has no leader, and the other tests' leader still vouches. |
+| `EtcdTest.HalfOfARenewedPairIsNotTaken`, again | Its client lists the members 100,000 times over. | Stricter, by reading: the same faults and assertions, and the fallback needs a whole round of failures. |
+| `test_an_odd_key_matters_only_inside_the_path` | It also tries a path with two slashes. | Stricter: both old steps remain, with the same listings. |
+| `Recovery.AVersionThatReadersHaveSeenIsAwaited…`, `TwoHistoriesTest` | A shared set-up, and a parameter | As strict: the same steps in the same order, the same cluster's ID, and the old value as the default. |
+| `RemovalTest` | The ticket is a parameter. | As strict: the default is the old ticket. |
+| `test_it_denies_the_model_only_on_a_servers_word` | It asks once the servers have stopped. | As strict: the same servers and errors. One that still ran could rightly deny the model. |
+| The interface tests' `cluster` | One for each file | The same assertions. A file no longer meets the tables of other files, which was left to chance. |
+| Three programs that call gRPC | They exit without cleaning up. | As strict: an exception still comes first, and the reader's records are unbuffered and closed. They would no longer show a crash of Sheaf's own module at exit, which was not their subject. |
+| `MergedTask.SparesAnEngineATaskForEachCancel` | Its lookups wait until their deadline. | As strict: the same count and bound on the heap, and every lookup must still end as cancelled. |
 
 ## The planted bugs
 
