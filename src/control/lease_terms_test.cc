@@ -145,6 +145,74 @@ TEST_F(LeaseTermsTest, AndOnceAHoldThatOutlastedALossOfProofHasEnded) {
   EXPECT_EQ(Call<DraftStatus>(kGetDraft, draft)->phase, DraftPhase::kWarming);
 }
 
+// Three of five witnesses store a catalog, and then vouch for each other without hearing that it is in force.
+class FarWitnessesTest : public testing::TestWithParam<Duration>, public TestCluster {
+ protected:
+  using TestCluster::Run;
+
+  static constexpr std::array kFar = {"s0r2", "x", "y"};
+
+  FarWitnessesTest() : TestCluster(1) {
+    for (const char* name : {"x", "y"}) AddNode(name);
+    BeginDraft named = Replace("one");
+    named.model = "ctr";
+    EXPECT_THAT(Publish(named), IsVersion(1));
+    Run(20s);
+    EXPECT_EQ(Saved().witnesses.size(), 5U);
+  }
+
+  void Part(bool are_heard) {
+    const Catalog before = nodes["x"].known;
+    for (const Time began = now; now - began < GetParam();) {
+      Step();
+      for (const std::string name : kFar) {
+        nodes[name].known = before;
+        nodes[name].leased = {{"s0r2", 1}};
+        nodes[name].running = now - began < 200ms || (are_heard && name != "s0r2");
+      }
+    }
+  }
+
+  void BringBackTheSpares() {
+    for (const char* name : {"x", "y"}) Restart(name);
+  }
+
+  void ExpectAPublishToOutwaitTheirLeases(bool are_heard) {
+    const DraftRef draft = *Write(Replace("two"));
+    RunUntilProposed(draft);
+    Part(are_heard);
+    ASSERT_EQ(nodes["x"].known.stamp.published, 1U);
+    ASSERT_EQ(nodes["s0r0"].stored.stamp.published, 2U);
+    BringBackTheSpares();
+    Run(3s);
+    EXPECT_EQ(Call<DraftStatus>(kGetDraft, draft)->phase, DraftPhase::kWarming);
+    for (const char* name : kFar) nodes[name].leased = {};
+    Run(kPeerLease);
+    EXPECT_EQ(Call<DraftStatus>(kGetDraft, draft)->phase, DraftPhase::kPublished);
+  }
+};
+
+TEST_P(FarWitnessesTest, APublishOutwaitsTheirLeasesOnceProofIsBack) {
+  ExpectAPublishToOutwaitTheirLeases(/*are_heard=*/false);
+}
+
+TEST_P(FarWitnessesTest, AndIfTheLeaderHeardTheSparesAllAlong) {
+  ExpectAPublishToOutwaitTheirLeases(/*are_heard=*/true);
+}
+
+TEST_P(FarWitnessesTest, SoDoesADrop) {
+  const DropModel drop{"ctr", true, {.attempt = {1, 1}}};
+  Send(kDropModel, drop);
+  Part(/*are_heard=*/false);
+  ASSERT_FALSE(nodes["s0r0"].known.HasModel("ctr"));
+  BringBackTheSpares();
+  const Time healed = now;
+  RunUntil([&] { return CallOnce(kDropModel, drop).ok(); });
+  EXPECT_THAT(now - healed, testing::AllOf(testing::Gt(kPeerLease), testing::Lt(kPeerLease + 1s)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Partitions, FarWitnessesTest, testing::Values(13s, 20s));
+
 TEST_F(LeaseTermsTest, ADropOrADiscardWaitsForARoutersViewOrOutlastsItsLease) {
   router_version = 3;
   BeginDraft named = Replace("two");

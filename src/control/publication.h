@@ -92,6 +92,7 @@ class Publication {
   std::map<std::pair<std::string, std::string>, Time> waiting_;
   // When this leader first saved a catalog with each newest number. That also dates any that it had not seen.
   std::map<uint64_t, Time> decided_at_;
+  Time decisions_noted_at_;
   uint64_t long_decided_ = 0;               // numbers up to this are no longer in there
   std::map<uint64_t, Time> current_since_;  // of the versions that are not overdue yet
   uint64_t overdue_ = 0;

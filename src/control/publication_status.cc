@@ -1,10 +1,12 @@
 // What callers are told about drafts. A version is confirmed only once two replicas of each shard know it.
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "control/fitness.h"
 #include "control/publication.h"
 #include "control/retry_keys.h"
+#include "control/witnesses.h"
 #include "model/version_news.h"
 #include "net/pause_watch.h"
 
@@ -16,11 +18,21 @@ constexpr Duration kOverdueAfter = VersionNews::kLongestGrace + 1s;
 constexpr Duration kNodeNewsLimit = 3s;
 // A router that lags for longer has no lease any more.
 constexpr Duration kRouterWarmLimit = 15s;
+// A leader that is paused or has no proof does not see what holds readers back.
+constexpr Duration kLongestNoteGap = 2s;
 // A node that was paused for less wakes with no doubt of its version.
 static_assert(PauseWatch::kShortestPause + PauseWatch::kBeatInterval <= kNodeLease);
 
 bool Names(const DraftRef& ref, const Uid& id, const std::string& key, const std::string& model) {
   return ref.id.empty() ? key == ref.key && model == ref.model : id == ref.id;
+}
+
+// Until then they can give new leases on an older version.
+bool MostWitnessesKnow(const Term& term, uint64_t number) {
+  return HasMajority(*term.saved, [&](const WitnessId& witness) {
+    const Heartbeat* report = term.fleet.LiveReport(witness.name);
+    return report != nullptr && report->known.published >= number;
+  });
 }
 
 }  // namespace
@@ -170,9 +182,12 @@ std::optional<std::string> Publication::AwaitRequirement(uint64_t number) const 
 void Publication::NoteDecisions() {
   const uint64_t newest = term_.saved->stamp.published;
   if (newest > long_decided_) decided_at_.try_emplace(newest, term_.now());
+  const bool was_watching = term_.now() - std::exchange(decisions_noted_at_, term_.now()) <= kLongestNoteGap;
   // Readers cannot begin to move before the nodes have heard, and have ceased to hold the version back.
   for (auto& [number, since] : std::views::reverse(decided_at_)) {
-    if (number <= warming_.current() && !AwaitRecord(number, /*patient=*/false)) break;
+    if (was_watching && number <= warming_.current() && MostWitnessesKnow(term_, number) &&
+        !AwaitRecord(number, /*patient=*/false))
+      break;
     since = term_.now();
   }
   while (!decided_at_.empty() && term_.now() - decided_at_.begin()->second >= kRouterWarmLimit)

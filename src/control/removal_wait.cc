@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "control/catalog_store.h"
+#include "control/witnesses.h"
 
 namespace sheaf {
 namespace {
 
-// A node that takes no catalog, such as for its disk, goes on answering its peers with an old one.
+// A node that takes no catalog, such as for its disk, goes on answering its peers with an old one. This
+// counts from when most witnesses know, since until then such answers can add up to a new lease.
 constexpr Duration kLongestWait = kNodeLease + kDeposedLeaderLingers + kPeerLease;
 
 }  // namespace
@@ -21,12 +23,19 @@ std::optional<std::string> RemovalWait::AwaitedNode(const Term& term, bool has_p
       known_since_.erase(name);
     }
   }
+  if (!HasMajority(*term.saved,
+                   [&](const WitnessId& witness) { return known_since_.contains(witness.name); })) {
+    widely_known_since_.reset();
+  } else if (!widely_known_since_) {
+    widely_known_since_ = term.now();
+  }
+  const bool is_patient = !widely_known_since_ || term.now() - *widely_known_since_ < kLongestWait;
   // A removal raises no version's number. But each lease that a peer gives once it knows comes with the news.
-  const Duration waited = term.now() - began_;
   const Lessees leased = fleet.FindLessees([&](const std::string& peer, uint64_t) {
     const auto known = known_since_.find(peer);
-    return waited < kLongestWait && (known == known_since_.end() || term.now() - known->second < kPeerLease);
+    return is_patient && (known == known_since_.end() || term.now() - known->second < kPeerLease);
   });
+  const Duration waited = term.now() - began_;
   for (const auto& [name, member] : term.saved->members) {
     if (fleet.IsUp(name) && known_since_.contains(name)) continue;
     // Without proof, most witnesses may be giving leases that the leader does not hear of.

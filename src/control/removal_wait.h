@@ -24,6 +24,7 @@ class RemovalWait {
   CatalogStamp stamp_;
   Time began_;
   std::map<std::string, Time> known_since_;  // by the nodes whose last report has the removal
+  std::optional<Time> widely_known_since_;   // by most witnesses
 };
 
 }  // namespace sheaf
