@@ -191,13 +191,16 @@ class S3Storage final : public Storage {
 
   // Two slashes are read as one, as on a disk, unless keys with both may exist.
   Status CheckSlashes(const fs::path& path) {
-    const size_t at = path.native().find("//", kS3Scheme.size());
-    if (at == std::string::npos) return {};
-    const Result<Listed> above = ListOnce(path.native().substr(0, at));
-    if (above.ok() && !(*above)->folders.contains("")) return {};
-    const Status why =
-        above.ok() ? Error(Code::kInvalidArgument, "keys with those cannot be read") : above.status();
-    return why.Within(Cat(path, " has two slashes in a row"));
+    const std::string& text = path.native();
+    for (size_t at = text.find("//", kS3Scheme.size()); at != std::string::npos;
+         at = text.find("//", at + 2)) {
+      const Result<Listed> above = ListOnce(text.substr(0, at));
+      if (above.ok() && !(*above)->folders.contains("")) continue;
+      const Status why =
+          above.ok() ? Error(Code::kInvalidArgument, "keys with those cannot be read") : above.status();
+      return why.Within(Cat(path, " has two slashes in a row"));
+    }
+    return {};
   }
 
   bool IsListedObject(const fs::path& path) {

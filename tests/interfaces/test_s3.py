@@ -123,6 +123,9 @@ def test_an_odd_key_matters_only_inside_the_path(
         odd_prefixes.add(f"{table}/")
         assert "two slashes" in refusal(cluster, environment, *doubled)
         assert "no file could have" in refusal(cluster, environment, url)
+        odd_prefixes.remove("")
+        twice = "//".join(url.rsplit("/", 1)) + f"//{table}"
+        assert "two slashes" in refusal(cluster, environment, twice, "--table", table)
 
 
 def test_faults_are_retried(cluster: Cluster, store: Store, table: str, url: str) -> None:
