@@ -166,20 +166,31 @@ Status CheckNoneIsEarlier(Stamps files, const RecordedSums& sums, const std::set
       FindEarlierFile(others, is_delta) == nullptr ? SkipFlag(NameToSkipTime(*earlier)) : "--skip '*:time'");
 }
 
+Result<std::vector<fs::path>> MarkersOutsidePath(const fs::path& place) {
+  Result<std::vector<fs::path>> markers = FindMarkers({}, {place});
+  const Code code = markers.status().code();
+  if ((code == Code::kNotFound && !IsInS3(place)) || code == Code::kPermissionDenied)
+    return std::vector<fs::path>();
+  return markers;
+}
+
 // A job may keep a table's own folder one level further down, as in "out/tables/user". That level is listed
-// only if a marker could have come between the table's files.
-std::set<fs::path> PlacesOfJobsMarker(const fs::path& path, const std::vector<Stamps>& tables) {
+// only if the nearer has no marker, and one could have come between the table's files.
+Result<std::set<fs::path>> FindJobsMarkers(const fs::path& path, const std::vector<Stamps>& tables) {
   std::set<int64_t> times;
   for (const auto& [file, stamp] : tables.size() == 1 ? tables[0] : Stamps()) {
     if (file.parent_path() == NormalPath(path)) times.insert(stamp.modified_ns);
   }
   const bool has_pause = !times.empty() && *times.rbegin() - *times.begin() > kLongestPauseNs;
-  std::set<fs::path> places;
+  std::set<fs::path> markers;
   for (const fs::path& beside : {NormalPath(path).parent_path(), RealPath(path).parent_path()}) {
-    places.insert(beside);
-    if (has_pause && IsInS3(beside.parent_path()) == IsInS3(path)) places.insert(beside.parent_path());
+    SHEAF_ASSIGN(std::vector<fs::path> nearest, MarkersOutsidePath(beside));
+    if (nearest.empty() && has_pause && IsInS3(beside.parent_path()) == IsInS3(path)) {
+      SHEAF_ASSIGN(nearest, MarkersOutsidePath(beside.parent_path()));
+    }
+    markers.insert(nearest.begin(), nearest.end());
   }
-  return places;
+  return markers;
 }
 
 }  // namespace
@@ -250,21 +261,16 @@ Status CheckDeltaHasNoOldTable(const std::vector<FilesAndSkip>& tables) {
 
 Status CheckMarkersBeside(const fs::path& path, const std::vector<Stamps>& tables, const FileWatch& input,
                           const RecordedSums& sums, const std::set<std::string>& skip) {
-  for (const fs::path& place : PlacesOfJobsMarker(path, tables)) {
-    const Result<std::vector<fs::path>> markers = FindMarkers({}, {place});
-    const Code code = markers.status().code();
-    if ((code == Code::kNotFound && !IsInS3(place)) || code == Code::kPermissionDenied) continue;
-    SHEAF_TRY(markers.status());
-    for (const fs::path& marker : *markers) {
-      if (NamesRecord(skip, NameToSkip(marker)) || !InputExists(marker)) continue;
-      SHEAF_ASSIGN(const int64_t marked_ns, StorageOf(marker).ModifiedNs(marker));
-      const auto is_older = [&](const auto& file) { return file.second.modified_ns <= marked_ns; };
-      for (const Stamps& files : tables) {
-        const fs::path* later = FindLaterFile(marked_ns, files);
-        if (later == nullptr || std::ranges::none_of(files, is_older) || OneListHasAll(sums, files)) continue;
-        SHEAF_ASSIGN(const bool marked, IsMarked(files, input));
-        if (!marked) return RefuseUnder(marker, WrittenAfter(*later, marker));
-      }
+  SHEAF_ASSIGN(const std::set<fs::path> markers, FindJobsMarkers(path, tables));
+  for (const fs::path& marker : markers) {
+    if (NamesRecord(skip, NameToSkip(marker)) || !InputExists(marker)) continue;
+    SHEAF_ASSIGN(const int64_t marked_ns, StorageOf(marker).ModifiedNs(marker));
+    const auto is_older = [&](const auto& file) { return file.second.modified_ns <= marked_ns; };
+    for (const Stamps& files : tables) {
+      const fs::path* later = FindLaterFile(marked_ns, files);
+      if (later == nullptr || std::ranges::none_of(files, is_older) || OneListHasAll(sums, files)) continue;
+      SHEAF_ASSIGN(const bool marked, IsMarked(files, input));
+      if (!marked) return RefuseUnder(marker, WrittenAfter(*later, marker));
     }
   }
   return {};

@@ -160,6 +160,19 @@ TEST(MarkersTest, NorMayOneThatIsTwoLevelsAboveATablesOwnFolder) {
   EXPECT_EQ(scan(100, 200, {"_SUCCESS"}), "");
 }
 
+TEST(MarkersTest, OnlyTheNearerMarkerIsTheJobs) {
+  Folder folder;
+  folder.Put("all/t/ids.npy", IdsNpy({7})).Put("all/t/vectors.npy", PairsNpy("ab"));
+  folder.Put("_SUCCESS", "").Put("all/_SUCCESS", "");
+  const auto scan = [&](time_t near, time_t far) -> std::string {
+    ScanAt(folder,
+           {{"all/t/ids.npy", 100}, {"all/t/vectors.npy", 200}, {"all/_SUCCESS", near}, {"_SUCCESS", far}});
+    return ScanVersionFolder(Cat(folder.path(), "/all/t"), {.only = {"t"}}).status().message();
+  };
+  EXPECT_EQ(scan(300, 150), "");
+  EXPECT_THAT(scan(150, 300), HasSubstr("vectors.npy was written after"));
+}
+
 TEST(MarkersTest, ANewNameOrModeDoesNotMakeAMarkerACopy) {
   Folder folder;
   Touch(folder.Put("t/vectors.npy", PairsNpy("ab")).Put("u/vectors.npy", PairsNpy("ab")), "_SUCCESS");
