@@ -25,7 +25,7 @@ def assert_serves_all(cluster: Cluster, versions: dict[int, Tables]) -> None:
 
 
 @pytest.mark.parametrize("survivor", [0, 1, 2])
-def test_one_replica_of_each_shard_serves_every_version_without_the_control_plane(
+def test_one_replica_per_shard_serves_every_version_without_the_control_plane(
     cluster: Cluster, survivor: int
 ) -> None:
     versions = publish_two(cluster)
