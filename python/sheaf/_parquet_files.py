@@ -72,7 +72,9 @@ class ParquetFiles:
             raise InvalidArgumentError(
                 f"{table.path}: has {self.rows} rows, not the {table.expected_rows} expected"
             )
-        summaries = check_complete(self._folder, row_groups, counted=table.expected_rows is not None)
+        summaries = check_complete(
+            self._folder, row_groups, counted=table.expected_rows is not None, delta=self._delta
+        )
         self._check_by_products()
         may_have_leftovers = self._delta and not summaries and table.expected_rows is None
         files, skip = self._folder.parts + summaries, set(table._patterns())

@@ -24,7 +24,8 @@ _GAPLESS_NAMES = (
     re.compile(r"(?P<stem>[0-9a-f]{32})-(?P<number>\d+)\.parquet"),  # pyarrow's write_to_dataset
     _SPARK_NAME,  # one task's files
 )
-_NUMBERED_FOLDER = re.compile(r"((part|rank|shard)[-_.]?|rank=)\d+")
+_NUMBERED_FOLDER = re.compile(r"(part|rank|shard)[-_.]?\d+")
+_RANK_PARTITION = re.compile(r"rank=(\d+)")
 # These may also be a column's values or dates, so they count only beside a 0.
 _STEM_OF_A_SERIES = re.compile(
     r"(part|partition|rank|shard|worker)=|([^=]*[a-zA-Z])?[a-zA-Z][-_.]?|[^=]*[a-zA-Z]\d{1,2}_|"
@@ -54,11 +55,13 @@ def _agree(recorded: Iterable[RowGroup], found: Iterable[RowGroup]) -> bool:
     )
 
 
-def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], counted: bool) -> list[Path]:
+def check_complete(
+    folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], counted: bool, delta: bool
+) -> list[Path]:
     """Refuses a folder that has lost or gained a part, or that nothing shows to be finished.
 
     `counted` says that it has as many rows as the caller expected. Only a `_metadata` needs `row_groups`.
-    Gives each `_metadata` that lists all the parts.
+    A `delta` may be one rank's own. Gives each `_metadata` that lists all the parts.
     """
     name = _COUNTED_NAME.match(Path(os.path.abspath(folder.path)).name)
     # A folder may as well be one of several epochs or folds.
@@ -83,9 +86,9 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
             raise InvalidArgumentError(f"{record.parent} lacks {crc['part']}, whose .crc file is there")
     for parent, parts in itertools.groupby(sorted(folder.parts, key=_parent), _parent):
         names = [part.name for part in parts]
-        stems = _check_counts(parent, names, may_repeat=counted or bool(listed))
+        stems = _check_counts(parent, names, may_repeat=counted or bool(listed), delta=delta)
         # Each of several ranks may count its own files.
-        counts_all = len(stems) == 1 and not _ONE_WRITER.search(stems[0])
+        counts_all = len(stems) == 1 and (delta or not _ONE_WRITER.search(stems[0]))
         finished |= counts_all and len(names) == len(folder.parts) and parent == folder.path
         if not counted:
             # Dask numbers a partitioned dataset's files across all its folders.
@@ -98,7 +101,9 @@ def check_complete(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], 
                 _check_each_job(parent, names)
     if not (counted or listed):
         _check_inner_folders(folder)
-        _check_lone_writer(folder)
+        _check_rank_partitions(folder, delta)
+        if not delta:
+            _check_lone_writer(folder)
         _check_one_kind(folder)
     if not (finished or listed):
         raise InvalidArgumentError(
@@ -163,7 +168,9 @@ def _check_manifest(marker: Path) -> None:
         raise InvalidArgumentError(f"{marker.parent} lacks {min(lost)}, which {marker.name} lists")
 
 
-def _check_counts(folder: Path, names: list[str], *, may_repeat: bool = False) -> list[str]:
+def _check_counts(
+    folder: Path, names: list[str], *, may_repeat: bool = False, delta: bool = False
+) -> list[str]:
     """Checks names such as `train-00003-of-00008.parquet`, and gives what stands before their numbers."""
     series: dict[str, set[tuple[int, int]]] = collections.defaultdict(set)
     uncounted = []
@@ -178,9 +185,11 @@ def _check_counts(folder: Path, names: list[str], *, may_repeat: bool = False) -
             series[match["stem"]].add(number)
     # As in `rank-0-of-2-part-0-of-4`.
     inner: dict[int, set[tuple[int, int]]] = collections.defaultdict(set)
-    for name in names:
-        if not may_repeat and (match := _COUNTED_NAME.match(name)):
-            for place, number in enumerate(_native.totals_in(name[match.end() :])):
+    endings = {name[match.end() :] for name in names if (match := _COUNTED_NAME.match(name))}
+    for ending in endings:
+        is_ranks_own = delta and len(endings) == 1 and ending[1:].startswith("rank")
+        if not (may_repeat or is_ranks_own):
+            for place, number in enumerate(_native.totals_in(ending)):
                 inner[place].add(number)
     for numbers in (*series.values(), *inner.values()):
         _native.check_all_parts_present(folder, sorted(numbers))
@@ -298,6 +307,20 @@ def _check_inner_folders(folder: ParquetFolder) -> None:
         )
 
 
+def _check_rank_partitions(folder: ParquetFolder, delta: bool) -> None:
+    """Ranks count from 0 in each folder, or across several. A lone `rank=64` may be a size."""
+    ranks: dict[Path, dict[int, str]] = collections.defaultdict(dict)
+    for each in sorted(set(folder.folders) - {folder.path}):
+        if match := _RANK_PARTITION.fullmatch(each.name):
+            ranks[each.parent][int(match[1])] = each.name
+    counts = collections.Counter(itertools.chain(*ranks.values()))
+    for parent, names in ranks.items():
+        for number, name in names.items():
+            is_series = len(names) > 1 or (number == 1 and not delta)
+            if is_series and number > 0 and number - 1 not in names and counts[number - 1] < counts[number]:
+                raise _lacks_part_before(parent, name)
+
+
 def _check_lone_writer(folder: ParquetFolder) -> None:
     """One rank's number shows no gap if it is the only one. The path may ask for just that rank."""
 
@@ -309,9 +332,11 @@ def _check_lone_writer(folder: ParquetFolder) -> None:
     found = writers(step for step in steps if "=" not in step)
     asked = writers(Path(os.path.abspath(folder.path)).parts[-2:])
     counts = collections.Counter(word for word, _ in found)
+    committed = {part.name for part in folder.committed}
     for (word, number), name in found.items():
+        is_meant = (word, number) in asked or name in committed
         # Workers are often counted from 1.
-        if counts[word] == 1 and number > (word == "worker") and (word, number) not in asked:
+        if counts[word] == 1 and number > (word == "worker") and not is_meant:
             raise _lacks_part_before(folder.path, name)
 
 

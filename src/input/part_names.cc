@@ -52,6 +52,29 @@ bool CountsSaves(const Words& label) {
   return HasAnyOf(label, {"step", "epoch", "iter", "iteration", "day", "v", "version"});
 }
 
+// What the parts of a series have in common before their numbers: all but where each ran, as in
+// "host1_rank1".
+std::string SharedStart(std::string_view before) {
+  std::string shared;
+  for (const char c : before) {
+    if (c < '0' || c > '9' || !HasAnyOf(LabelOf(shared), {"host", "node", "gpu", "worker"})) shared += c;
+  }
+  return shared;
+}
+
+// What the parts of a series have in common after their numbers. Other digits may differ, as in "rank1_gpu1",
+// but not those that go on as a version's do, as in "rank-1.0.3".
+std::string SharedEnding(const std::string& after) {
+  const size_t end = std::min(after.find_first_not_of(".0123456789"), after.size());
+  return after.substr(0, end) + WithoutDigits(after.substr(end));
+}
+
+// As after the number of "rank_7d" or "rank_10k.npz".
+bool StartsWithUnit(std::string_view after) {
+  const std::string_view word = after.substr(0, after.find_first_of("-_."));
+  return word.size() == 1 && word.find_first_of("dhkmw") == 0;
+}
+
 }  // namespace
 
 bool CouldNumberPart(std::string_view name) {
@@ -116,7 +139,8 @@ std::vector<PartName> PartsNamedIn(std::string name) {
     if (IsInteger(name.substr(end, 1))) continue;
     const std::string start = name.substr(0, end);
     PartName part = ParsePartName(start);
-    if (!part.says_part) continue;
+    const std::string after = name.substr(end);
+    if (!part.says_part || (part.number->count == 0 && StartsWithUnit(after))) continue;
     const std::string numbering = start.substr(part.stem.size());
     const bool has_word = HasAnyOf(WordsOf(numbering), {"part", "rank", "shard"}) &&
                           HasAnyOf(WordsOf(start), {"part", "rank", "shard"});
@@ -124,7 +148,8 @@ std::vector<PartName> PartsNamedIn(std::string name) {
         MayNumberSave(Cat(part.stem, "-", part.number->index)) ||
         HasAnyOf(LabelOf(part.stem), {"fold", "trial", "run", "seed", "round", "stage", "phase", "attempt"});
     if (has_word ? !CouldNumberPart(numbering) : part.number->count < 2 || counts_wholes) continue;
-    part.stem += Cat("/", part.number->count, "/", WithoutDigits(name.substr(end)));
+    part.stem = Cat(SharedStart(part.stem), "/", part.number->count, "/",
+                    part.number->count > 0 ? WithoutDigits(after) : SharedEnding(after));
     parts.push_back(std::move(part));
   }
   return parts;

@@ -56,8 +56,9 @@ bool ShowsNothing(const Status& listed) {
          listed.code() == Code::kInvalidArgument;
 }
 
-// None if the numbers are sizes, as in "rank8" and "rank16".
+// None if the numbers are sizes, as in "rank8" and "rank16", or start with a year, as in "part=202701".
 std::vector<fs::path> FellowsAmong(const std::vector<fs::path>& entries, const PartName& name) {
+  constexpr uint32_t kFirstYear = 2000;
   std::vector<fs::path> fellows;
   bool is_series = name.number->count > 0;
   for (const fs::path& entry : entries) {
@@ -65,16 +66,28 @@ std::vector<fs::path> FellowsAmong(const std::vector<fs::path>& entries, const P
       if (other.stem != name.stem || other.number == name.number) continue;
       fellows.push_back(entry);
       const auto [low, high] = std::minmax(name.number->index, other.number->index);
-      is_series |= low == 0 || (name.stem.starts_with('/') && high - low == 1);
+      is_series |= low == 0 || (name.stem.starts_with('/') && high - low == 1 && high < kFirstYear);
     }
   }
   if (!is_series) fellows.clear();
   return fellows;
 }
 
+// As "user.parquet" and "item-0.parquet" do. A hexadecimal number is no word.
+bool StartWithDifferentWords(const fs::path& one, const fs::path& other) {
+  const auto first_of = [](const fs::path& file) {
+    const std::string name = file.filename();
+    return name.substr(0, name.find_first_of("-_."));
+  };
+  const auto is_word = [](const std::string& text) {
+    return text == WithoutDigits(text) && text.find_first_not_of("abcdefABCDEF") != std::string::npos;
+  };
+  return first_of(one) != first_of(other) && is_word(first_of(one)) && is_word(first_of(other));
+}
+
 // Whether `fellow` has a file where `entry` has `file`, and named like it but for numbers. Parquet's
-// writers put random letters into names too.
-Result<bool> HasTwin(const fs::path& fellow, const fs::path& entry, const fs::path& file) {
+// writers put random letters into names too, so only the first word counts, and only if the file is PATH.
+Result<bool> HasTwin(const fs::path& fellow, const fs::path& entry, const fs::path& file, bool is_path) {
   if (file == entry) return true;
   const fs::path place = (fellow / file.lexically_relative(entry)).parent_path();
   if (!IsInS3(place) && InputIsFile(place)) return false;
@@ -82,19 +95,20 @@ Result<bool> HasTwin(const fs::path& fellow, const fs::path& entry, const fs::pa
   if (ShowsNothing(others.status())) return false;
   SHEAF_TRY(others.status());
   return std::ranges::any_of(*others, [&](const fs::path& other) {
-    if (file.extension() == ".parquet") return other.extension() == file.extension();
+    if (file.extension() == ".parquet")
+      return other.extension() == file.extension() && !(is_path && StartWithDifferentWords(file, other));
     return WithoutDigits(other.filename()) == WithoutDigits(file.filename());
   });
 }
 
-Status CheckNoFellowHas(const std::set<fs::path>& files, const fs::path& entry) {
+Status CheckNoFellowHas(const std::set<fs::path>& files, const fs::path& entry, bool path_is_file) {
   for (const PartName& name : PartsNamedIn(entry.filename())) {
     const Result<Listing> beside = ListAsItIs(entry.parent_path());
     if (!beside.ok()) return ShowsNothing(beside.status()) ? Status() : beside.status();
     for (const fs::path& fellow :
          FellowsAmong(files.contains(entry) ? beside->files : beside->folders, name)) {
       for (const fs::path& file : files) {
-        SHEAF_ASSIGN(const bool has_twin, HasTwin(fellow, entry, file));
+        SHEAF_ASSIGN(const bool has_twin, HasTwin(fellow, entry, file, path_is_file));
         if (has_twin) return OnlyOnePart(entry, fellow);
       }
     }
@@ -137,9 +151,10 @@ Status CheckNoOtherRankHas(const std::set<fs::path>& files, const fs::path& path
                            const std::set<std::string>& skip) {
   if (files.empty()) return {};
   fs::path entry = NormalPath(path);
-  for (int left = files.contains(entry) ? 3 : 2; left > 0; --left, entry = entry.parent_path()) {
+  const bool is_file = files.contains(entry);
+  for (int left = is_file ? 3 : 2; left > 0; --left, entry = entry.parent_path()) {
     SHEAF_TRY(CheckIsNoPart(entry, skip, kPublishAllParts));
-    if (!NamesRecord(skip, NameToSkipPart(entry))) SHEAF_TRY(CheckNoFellowHas(files, entry));
+    if (!NamesRecord(skip, NameToSkipPart(entry))) SHEAF_TRY(CheckNoFellowHas(files, entry, is_file));
   }
   return {};
 }
@@ -158,6 +173,7 @@ Status CheckNoRankIsLost(const fs::path& path, const FileWatch& read, const std:
     const auto& [stem, says_part] = kind;
     const std::string way_on = NameToSkipPart(files.rbegin()->second);
     if ((files.size() == 1 && !stem.empty()) || NamesRecord(skip, way_on)) continue;
+    if (!says_part && files.begin()->first > 2) continue;  // Sizes or dates, as in "model_64".
     std::vector<PartNumber> numbers;
     if (!says_part && !files.contains(0)) numbers.push_back({.index = 0});  // They may count from 1.
     for (const auto& [index, file] : files) numbers.push_back({.index = index});
@@ -176,7 +192,7 @@ Status CheckNameHasNoTotal(const fs::path& folder, const std::set<std::string>& 
       "put parts in PATH/<table>/part-3-of-8. If it is whole, give ", SkipFlag(NameToSkipPart(folder)));
 }
 
-Status CheckOuterTotals(const FileWatch& read, const std::set<std::string>& skip) {
+Status CheckOuterTotals(const FileWatch& read, const std::set<std::string>& skip, bool may_be_one_ranks) {
   std::map<std::pair<fs::path, std::string>, std::map<PartNumber, fs::path>> series;
   for (const fs::path& file : read.files()) {
     fs::path folder = NormalPath(file).parent_path();
@@ -187,7 +203,7 @@ Status CheckOuterTotals(const FileWatch& read, const std::set<std::string>& skip
   }
   for (const auto& [kind, files] : series) {
     const std::string way_on = NameToSkipPart(files.begin()->second);
-    if (NamesRecord(skip, way_on)) continue;
+    if ((may_be_one_ranks && files.size() == 1) || NamesRecord(skip, way_on)) continue;
     std::vector<PartNumber> numbers;
     for (const auto& [number, file] : files) numbers.push_back(number);
     SHEAF_TRY(CheckNoneIsMissing(kind.first, numbers, way_on));

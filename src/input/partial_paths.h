@@ -34,6 +34,7 @@ Status CheckNoRankIsLost(const std::filesystem::path& path, const FileWatch& rea
 Status CheckNameHasNoTotal(const std::filesystem::path& folder, const std::set<std::string>& skip);
 
 // The readers go by a name's last total. Fails if another, as in "rank-1-of-2-part-0-of-4", is not met.
-Status CheckOuterTotals(const FileWatch& read, const std::set<std::string>& skip);
+// If the input `may_be_one_ranks`, one number that all of a table's files share is enough.
+Status CheckOuterTotals(const FileWatch& read, const std::set<std::string>& skip, bool may_be_one_ranks);
 
 }  // namespace sheaf

@@ -178,11 +178,23 @@ class PartFinder {
     return AddToPart(parts_[number], role, std::move(array));
   }
 
+  static Number NumberInName(const std::optional<ArrayFile>& array) {
+    if (!array || array->path.extension() != ".npy") return std::nullopt;
+    return ParsePartName(array->path.stem().string()).number;
+  }
+
+  // With no total, a number that is too high for a part may be a size, as in "vectors_128".
+  bool AreOfDifferentParts(const Number& ids, const Number& vectors, const Number& folder) const {
+    if (!ids || !vectors || ids->count == 1 || vectors->count == 1) return false;
+    if (ids->count > 0 && vectors->count > 0) return ids != vectors;
+    const size_t parts = std::max<size_t>(parts_.size(), folder.value_or(PartNumber()).count);
+    return ids->index != vectors->index && std::max(ids->index, vectors->index) <= parts;
+  }
+
   // In parts' folders, files are paired by their folder. Their own numbers must not say otherwise.
   Status CheckFilesOwnNumbers() const {
     const auto number_of = [](const std::optional<ArrayFile>& array) -> Number {
-      if (!array || array->path.extension() != ".npy") return std::nullopt;
-      const Number number = ParsePartName(array->path.stem().string()).number;
+      const Number number = NumberInName(array);
       return number && number->count > 1 ? number : std::nullopt;
     };
     std::map<PartNumber, const ArrayFile*> rows;
@@ -191,7 +203,8 @@ class PartFinder {
     for (const auto& [folder, part] : parts_) {
       const Number ids = number_of(part.ids);
       const Number vectors = number_of(part.vectors);
-      if (ids && vectors && ids != vectors) {
+      if (part.ids && part.vectors &&
+          AreOfDifferentParts(NumberInName(part.ids), NumberInName(part.vectors), folder)) {
         return Error(Code::kInvalidArgument, part.ids->Name(), " and ", part.vectors->Name(),
                      " share a folder, but are named as different parts");
       }

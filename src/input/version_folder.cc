@@ -443,8 +443,10 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   if (extent == Extent::kWhole) {
     SHEAF_TRY(CheckIsWhole(path, input.watch, options.skip));
     SHEAF_TRY(CheckNoRankIsLost(path, input.watch, options.skip));
-    SHEAF_TRY(CheckOuterTotals(input.watch, options.skip));
-    SHEAF_TRY(CheckNoOtherRankHas(FilesThatMustBeWhole(found, input), path, options.skip));
+    const bool may_be_one_ranks = input.delta && std::ranges::none_of(input.tables, &InputTable::numbered);
+    SHEAF_TRY(CheckOuterTotals(input.watch, options.skip, may_be_one_ranks));
+    if (!input.is_export)
+      SHEAF_TRY(CheckNoOtherRankHas(FilesThatMustBeWhole(found, input), path, options.skip));
   }
   SHEAF_ASSIGN(const RecordedSums sums,
                CheckRecordedSums(input.watch.files(), input.watch.folders(), options.skip, interrupted));

@@ -241,6 +241,8 @@ WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
         steps(parts(*(f"rank={n}/rank{n}.parquet" for n in range(2))), DONE),
         {},
     ),
+    "global_ranks": (steps(parts(*(f"shard={n // 2}/rank={n}/a.parquet" for n in range(4))), DONE), {}),
+    "partition_for_a_size": (steps(parts("rank=64/a.parquet"), DONE), {}),
     "two_totals": (parts(*(f"rank-{n}-of-2-shard-{n}-of-2.parquet" for n in range(2))), {}),
     "total_of_epochs": (parts(*(f"part-{n}-of-2-epoch-3-of-9.parquet" for n in range(2))), {}),
     "shards_from_one": (steps(parts("shard=1/a.parquet", "shard=2/a.parquet"), DONE), {}),
@@ -359,6 +361,12 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
             "rank1/part-{}.parquet",
         )
     },
+    "lost_first_of_two_partitions": (steps(parts("rank=1/a.parquet"), DONE), {}, "part before rank=1"),
+    "lost_first_of_one_day": (
+        steps(parts(*(f"day={n // 3}/rank={n % 3}/a.parquet" for n in range(1, 6))), DONE),
+        {},
+        "part before rank=1",
+    ),
     "second_total_unmet": (
         parts(*(f"rank-{n}-of-2-part-0-of-2.parquet" for n in range(2))),
         {},
@@ -561,6 +569,59 @@ def test_what_one_rank_wrote_is_no_table(cluster: Cluster, table: str, tmp_path:
         sheaf.publish_parquet(cluster, {table: own})
     sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(own, expected_rows=ROWS)})
     sheaf.publish_parquet(cluster, {table: own}, delta=True)
+
+
+@pytest.mark.parametrize(
+    "export",
+    [
+        *(steps(parts(name), DONE) for name in ("rank1-0.parquet", "emb_rank1.parquet", "rank=1/a.parquet")),
+        parts("rank1-0-of-1.parquet"),
+        parts("part-0-of-1-rank-1-of-2.parquet"),
+    ],
+)
+def test_a_delta_may_be_one_writers_own(cluster: Cluster, table: str, tmp_path: Path, export: Export) -> None:
+    spark(tmp_path / "base")
+    sheaf.publish_parquet(cluster, {table: tmp_path / "base"})
+    export(tmp_path / "delta")
+    assert sheaf.publish_parquet(cluster, {table: tmp_path / "delta"}, delta=True)
+
+
+def test_a_commit_vouches_for_its_only_file(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    name = f"part-00003-tid-7-{JOB}-5-1.c000.snappy.parquet"
+    steps(parts(name), DONE)(tmp_path)
+    (tmp_path / "_committed_7").write_text(json.dumps({"added": [name]}))
+    assert sheaf.publish_parquet(cluster, {table: tmp_path})
+
+
+def test_each_writer_may_have_its_own_table(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    write(tmp_path, ["rank0/user.parquet", "rank1/item.parquet"])
+    assert sheaf.publish_parquet(cluster, {table: tmp_path / "rank0/user.parquet"})
+    other = tmp_path / "rank1/item.parquet"
+    for name in ("user-b", JOB, "fadedcab"):
+        other = other.rename(other.with_stem(name))
+        with pytest.raises(sheaf.InvalidArgumentError, match="only one part"):
+            sheaf.publish_parquet(cluster, {table: tmp_path / "rank0/user.parquet"})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a whole table can be named so")
+@pytest.mark.parametrize(
+    ("names", "path"),
+    [
+        (["rank0/north.parquet", "rank1/south.parquet"], "rank1/south.parquet"),
+        (["rank0/bucket=0/a.parquet", "rank1/bucket=1/a.parquet"], "rank1"),
+        ([f"rank0-{OTHER_JOB}.parquet", f"rank1-{JOB}.parquet"], f"rank1-{JOB}.parquet"),
+        (["emb_shard1-0-of-2.parquet", "emb_shard1-1-of-2.parquet"], "."),
+        (["rank=2/a.parquet"], "."),
+    ],
+)
+def test_no_name_hides_other_writers(
+    cluster: Cluster, table: str, tmp_path: Path, names: list[str], path: str
+) -> None:
+    write(tmp_path, names)
+    if (tmp_path / path).is_dir():
+        DONE(tmp_path / path)
+    with pytest.raises(sheaf.InvalidArgumentError):
+        sheaf.publish_parquet(cluster, {table: tmp_path / path})
 
 
 def test_one_parts_folder_is_no_table(cluster: Cluster, table: str, tmp_path: Path) -> None:

@@ -146,11 +146,27 @@ PUBLISHED = {
             "lora_rank{}": (1, 4, 2),
             "pagerank{}": (0, 1),
             "rank_{}": (20270107, 20270108),
+            "rank_{}-01-01": (2026, 2027),
+            "part={}": (2027010812, 2027010813),
+            "run{0}_rank{0}": (0, 1),
+            "rank_{}d": (1, 2),
+            "ctr-rank-{0}.{0}.3": (0, 1),
             "rank0.step{}": (0, 1),
             "epoch-{}-of-2": (1, 2),
             "fold_{}_of_2": (0, 1),
         }.items()
     },
+    "a model's files that are named for sizes": Output(
+        {"model_64.npz": {"TABLE.weight": VECTORS}, "model_128.npz": WEIGHTS}, CHOOSE
+    ),
+    "sizes in the names of a part's files": Output(
+        {
+            f"TABLE/rank-{n}-of-2/{name}.npy": np.split(array, 2)[n]
+            for n in range(2)
+            for name, array in {f"ids-{n}": IDS, "vectors_128": VECTORS}.items()
+        },
+        keyed=True,
+    ),
     "a model's files that count from 1": Output(
         {"model-1.npz": {"TABLE.weight": VECTORS}, "model-2.npz": WEIGHTS}, CHOOSE
     ),
@@ -492,6 +508,8 @@ REFUSED = {
         for file, path in [
             ("model-{}-of-2/vectors.npy", "model-1-of-2"),
             ("rank{}.step100/vectors.npy", "rank1.step100"),
+            ("host{0}_rank{0}/TABLE/vectors.npy", "host1_rank1"),
+            ("rank{}.100/m.npz", "rank1.100/m.npz"),
             ("rank{0}_gpu{0}/vectors.npy", "rank1_gpu1"),
             ("rank{}.fp16.safetensors", "rank1.fp16.safetensors"),
             ("rank{}/model.safetensors", "rank1/model.safetensors"),
@@ -505,6 +523,26 @@ REFUSED = {
     "one of a second machine's ranks": one_of("rank{}/m.npz", "rank{}/m.npz", (8, 9), "only one part"),
     "repeated vectors under whole IDs": Output(
         in_ranks("ids-0 vectors-0", "ids-1 vectors-0"), says="different parts"
+    ),
+    **{
+        f"ids-1{total} beside vectors-0": Output(
+            {
+                f"TABLE/rank-{n}-of-2/{name}.npy": np.split(array, 2)[n]
+                for n in range(2)
+                for name, array in {f"ids-{n}{total}": IDS, "vectors-0": VECTORS}.items()
+            },
+            says="different parts",
+        )
+        for total in ("", "-of-2")
+    },
+    "one of thousands of ranks": one_of("rank{}/m.npz", "rank{}/m.npz", (0, 2027), "only one part"),
+    "a delta with only some ranks": Output(
+        {
+            f"TABLE/part-{n}-of-2/rank-{n}-of-3-part-0-of-1.npz": {"ids": IDS + n, "vectors": VECTORS}
+            for n in range(2)
+        },
+        "--delta",
+        "lacks part 2",
     ),
     "vectors in each other's folders": Output(
         in_ranks("ids-0 vectors-1", "ids-1 vectors-0"), says="different parts"
@@ -832,7 +870,9 @@ def test_a_lost_first_file_with_a_bare_number_is_noticed(
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can look the same")
 @pytest.mark.parametrize(
-    "stems", [("emb-0", "emb-2"), ("model-rank0", "model-rank1")], ids=["middle", "last"]
+    "stems",
+    [("emb-0", "emb-2"), ("model-rank0", "model-rank1"), ("model-3", "model-4")],
+    ids=["middle", "last", "several"],
 )
 def test_so_is_a_later_one_that_had_other_tables(
     cluster: Cluster, table: str, tmp_path: Path, stems: tuple[str, ...]
@@ -848,11 +888,19 @@ def test_so_is_a_later_one_that_had_other_tables(
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can be named so")
-@pytest.mark.parametrize("file", ["gpu{}/vectors.npy", "rank{}/out/TABLE/vectors.npy"])
+@pytest.mark.parametrize(
+    ("file", "first"),
+    [
+        ("gpu{}/vectors.npy", 0),
+        ("rank{}/out/TABLE/vectors.npy", 0),
+        ("rank{0}.{0}/m.npz", 0),
+        ("rank{}/m.npz", 2026),
+    ],
+)
 def test_no_path_is_taken_for_more_than_it_is(
-    cluster: Cluster, table: str, tmp_path: Path, file: str
+    cluster: Cluster, table: str, tmp_path: Path, file: str, first: int
 ) -> None:
-    arguments = one_of(file, file).write(tmp_path, table)
+    arguments = one_of(file, file, (first, first + 1)).write(tmp_path, table)
     command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", *arguments]
     done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
     must_hold(done.returncode != 0, done.stdout)
@@ -882,6 +930,15 @@ def test_a_total_of_tensor_files_may_count_across_folders(
     must_hold(done.returncode == 0, done.stderr)
 
 
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="only the path as it is given is judged")
+def test_nor_is_a_link_to_what_one_writer_saved(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    one_of("rank{}/TABLE/vectors.npy", "rank1").write(tmp_path, table)
+    (link := tmp_path / "latest").symlink_to("rank1")
+    command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", link]
+    done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
+    must_hold(done.returncode != 0, done.stdout)
+
+
 def test_each_rank_may_publish_its_own_delta(cluster: Cluster, table: str, tmp_path: Path) -> None:
     sheaf(cluster, "publish", *Output(KEYED).write(tmp_path / "base", table))
     files = {f"rank{n}/m.npz": {"TABLE.weight": VECTORS[:1], "TABLE.ids": np.array([n])} for n in range(2)}
@@ -889,6 +946,21 @@ def test_each_rank_may_publish_its_own_delta(cluster: Cluster, table: str, tmp_p
     for file in files:
         sheaf(cluster, "publish", "--delta", tmp_path / file)
     assert served(cluster, table, range(2)) == VECTORS[0].tobytes() * 2
+
+
+def test_so_it_may_under_two_totals(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    sheaf(cluster, "publish", *Output(KEYED).write(tmp_path / "base", table))
+    files = {"TABLE/rank-1-of-2-part-0-of-1.npz": {"vectors": VECTORS[:1], "ids": np.array([1])}}
+    sheaf(cluster, "publish", *Output(files, "--delta").write(tmp_path / "delta", table))
+    assert served(cluster, table, [1]) == VECTORS[0].tobytes()
+
+
+def test_an_export_is_whole_wherever_it_lies(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    sheaf(cluster, "publish", *Output(KEYED).write(tmp_path / "base", table))
+    for name in ("rank0.backup1", "rank1.backup2"):
+        sheaf(cluster, "export", tmp_path / name)
+    sheaf(cluster, "publish", "--table", table, tmp_path / "rank1.backup2")
+    assert served(cluster, table, IDS) == VECTORS.tobytes()
 
 
 def test_tied_modules_are_both_served(cluster: Cluster, table: str, tmp_path: Path) -> None:
