@@ -10,3 +10,7 @@
 
 **Wrong guesses.** pytest numbers its folders, so one whose name ends in `rank` or `shard` can look like a part. But only tests of one file share such a name, and a file runs in order
 on one worker, so chance has no part in it. A worker's exit code does not count once it has reported its tests.
+
+**Left.** Four tests failed in the same three minutes, when about a dozen ran on 8 shared cores and the load average passed 300. `sheaf explain` and a connect got no answer in time,
+a commit found no leader because etcd did not answer, and the checker saw late and refused lookups in 37 stalls. None had a wrong answer. Their limits were not changed.
+`test_lookups_stay_on_time_while_an_upload_fills_the_links` also depends on the machine's speed, but did not fail.
