@@ -4,6 +4,6 @@
 
 **Cause.** A node made a published copy only from a peer's, or from an equal one of its own, even if it was empty.
 
-**Fix.** It seals the copy from nothing if the catalog's checksum is that of empty tables. That also covers a shard on which the plan puts no table, or no row. An unknown checksum equals nothing.
+**Fix.** It seals the copy from nothing if the catalog's checksum is that of empty tables. That also covers a shard on which the plan puts no table, or no row. An unknown checksum equals nothing. A node that holds a retired copy [must not do so](bug-empty-successor-deletes-restored-rows.md).
 
 **Test.** `NodeTest.AWipedNodeNeedsNoPeerForACopyWithoutRows`.

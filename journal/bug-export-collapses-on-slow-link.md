@@ -10,6 +10,6 @@
 | Double the timeout at each round | Rejected. Each round that fails adds 48 MiB to the queue. |
 | Wait while bytes arrive, once all of some shard's holders have failed | Chosen. |
 
-**Cost.** One round is still wasted: that export takes 46 s and 115 MB, where 21 s would do. After such a round, a slow replica is not left for a faster one.
+**Cost.** One round is still wasted: that export takes 46 s and 115 MB, where 21 s would do. At first it also [stayed on a slow replica](bug-export-sticks-to-slow-replica.md).
 
 **Tests.** `TableScanTest.OnceEveryHolderHasBeenLateItWaitsWhileBytesArrive`. `ASilentHolderIsGivenUp` guards against an endless wait, and passes without the fix.

@@ -4,7 +4,7 @@
 
 **Cause.** Without a leader, `status` sends each holder a read of no rows. It took a refusal of the caller for the node's death.
 
-**Fix.** Such a node is up. Its copies are not counted as missing, and a warning says that they were not checked. `permission_denied` counts only if the caller's own certificate lacks `read`, since a node's expired certificate gives the same code.
+**Fix.** Such a node is up. Its copies are not counted as missing, and a warning says that they were not checked. `permission_denied` counts only [after a hello](bug-leaderless-status-calls-strangers-up.md).
 Letting any right make that read would check the copies too, but would put an exception into the check of rights.
 
 **Test.** `RightsTest.WithNoLeaderStatusDoesNotTakeARefusalOfItsCallerForAnOutage`.

@@ -342,7 +342,11 @@ std::optional<SealSpec> CopyKeeper::PlanTwin(const Duty& duty) const {
       spec.tables.push_back({table.name, table.row_bytes, TableAction::kCarry, table.digest});
     return spec;
   }
-  return SealSpecIfEmpty(duty);
+  // The gate would take it for a successor that has survived, and let restored rows go.
+  const auto is_retired = [&](const auto& held) {
+    return held.first.shard == duty.key.shard && catalogs_.known().FindVersion(held.first.version) == nullptr;
+  };
+  return std::ranges::any_of(held_, is_retired) ? std::nullopt : SealSpecIfEmpty(duty);
 }
 
 // The versions under which the node holds the same shard of the same draft.

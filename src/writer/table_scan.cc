@@ -16,6 +16,8 @@ constexpr Duration kShortestTimeout = 2s;
 constexpr Duration kSortingPerRow = 1us;  // A node sorts its IDs for the first chunk, at low priority.
 constexpr Duration kPause = 200ms;
 
+using TimedReply = std::pair<Result<ScannedRows>, Duration>;
+
 Digest DigestOf(const RecordBatch& records, bool checksums_only) {
   if (!checksums_only) {
     TableTally tally;
@@ -35,7 +37,7 @@ struct TableScanner::ShardScan {
   uint32_t row_bytes = 0;
   Duration timeout{};
   std::vector<NodeInfo> untried;  // The first is being asked.
-  std::future<Result<ScannedRows>> reply;
+  std::future<TimedReply> reply;
   Time progressed = Now();
   int rounds = 0;         // in which every holder failed, since then
   Status refusal;         // the first in this round that would only be repeated
@@ -99,22 +101,25 @@ void TableScanner::Ask(ShardScan& scan) {
   if (scan.untried.empty()) {
     // After a rebalance there may be fewer shards. The node then refuses, or its digest differs.
     scan.untried = version_.holders[scan.request.shard % version_.holders.size()];
-    std::ranges::stable_partition(scan.untried,
-                                  [&](const NodeInfo& node) { return !failed_nodes_.contains(node.name); });
+    std::ranges::stable_sort(scan.untried, {}, [&](const NodeInfo& node) {
+      return std::pair(failed_nodes_.contains(node.name), !prompt_nodes_.contains(node.name));
+    });
   }
   scan.request.version = version_.manifest.identity;
-  const auto promise = std::make_shared<std::promise<Result<ScannedRows>>>();
+  const auto promise = std::make_shared<std::promise<TimedReply>>();
   scan.reply = promise->get_future();
-  rpc_.async().CallMessage<ScannedRows>(
-      scan.untried.front().address, kScanTable, scan.request, scan.timeout * (1 + scan.rounds),
-      [promise](Result<ScannedRows> reply) { promise->set_value(std::move(reply)); });
+  rpc_.async().CallMessage<ScannedRows>(scan.untried.front().address, kScanTable, scan.request,
+                                        scan.timeout * (1 + scan.rounds),
+                                        [promise, asked = Now()](Result<ScannedRows> reply) {
+                                          promise->set_value({std::move(reply), Now() - asked});
+                                        });
 }
 
 Status TableScanner::Receive(ShardScan& scan, const Visitor& visit) {
   do {
     SHEAF_TRY(options_.poll());
   } while (scan.reply.wait_for(kPause) != std::future_status::ready);
-  const Result<ScannedRows> reply = scan.reply.get();
+  const auto [reply, took] = scan.reply.get();
   if (!reply.ok()) return MoveOn(scan, reply.status());
 
   const RecordBatch& records = reply->records;
@@ -129,6 +134,12 @@ Status TableScanner::Receive(ShardScan& scan, const Visitor& visit) {
   SHEAF_TRY(visit(records));
   scan.progressed = Now();
   scan.rounds = 0;
+  if (took <= scan.timeout) {
+    prompt_nodes_.insert(scan.untried.front().name);
+  } else {
+    prompt_nodes_.erase(scan.untried.front().name);
+    std::ranges::rotate(scan.untried, scan.untried.begin() + 1);
+  }
   return {};
 }
 

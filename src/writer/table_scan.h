@@ -48,6 +48,7 @@ class TableScanner {
   Options options_;
   HeldVersion version_;
   std::set<std::string> failed_nodes_;  // They are asked last.
+  std::set<std::string> prompt_nodes_;  // Their last rows came in time, so they go first among equals.
   // Until some shard's holders have all failed, a late one is left for another. Then it may be this side's
   // link that is slow, and asking again would only add to its queue.
   std::atomic<bool> waits_for_slow_replies_ = false;

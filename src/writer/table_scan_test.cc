@@ -21,8 +21,9 @@ class TableScanTest : public testing::Test {
 
   // `act` runs on the holder's loop, several times a second.
   Status Scan(const std::function<void()>& act) {
-    const HeldVersion held{.manifest = {.plan = {.shards = 1}, .tables = {{"t", {8, ElementType::kUint8}}}},
-                           .holders = {{{.name = "node", .address = server_.address()}}}};
+    HeldVersion held{.manifest = {.plan = {.shards = 1}, .tables = {{"t", {8, ElementType::kUint8}}}},
+                     .holders = {{{.name = "node", .address = server_.address()}}}};
+    std::ranges::copy(other_holders_, std::back_inserter(held.holders[0]));
     bool located = false;
     const auto locate = [&]() -> Result<HeldVersion> {
       if (std::exchange(located, true)) SHEAF_TRY(later_views_);
@@ -40,6 +41,7 @@ class TableScanTest : public testing::Test {
   std::vector<Responder> calls_;
   Time last_called_;
   Status later_views_;
+  std::vector<NodeInfo> other_holders_;
   Server server_{loop_, Security::Insecure({.role = Role::kShard, .name = "node"})};
 };
 
@@ -50,6 +52,24 @@ TEST_F(TableScanTest, OnceEveryHolderHasBeenLateItWaitsWhileBytesArrive) {
     calls_[Now() - last_called_ > 5s ? 1 : 0].Reply(ScannedRows{.records = {.table = "t", .row_bytes = 8}});
   });
   EXPECT_TRUE(scanned.ok()) << scanned.message();
+}
+
+TEST_F(TableScanTest, AfterSuchAWaitItTurnsToAnotherHolder) {
+  std::atomic<int> others_calls = 0;
+  Server other(loop_, Security::Insecure({.role = Role::kShard, .name = "other"}));
+  const ScannedRows last{.records = {.table = "t", .row_bytes = 8}};
+  other.Handle(kScanTable, kAnyRight, [&](const Bytes&, const Responder& responder) {
+    ++others_calls == 1 ? responder.Fail({Code::kUnavailable, "restarting"}) : responder.Reply(last);
+  });
+  ASSERT_TRUE(other.Listen("127.0.0.1:0").ok());
+  other_holders_ = {{.name = "other", .address = other.address()}};
+  const Status scanned = Scan([&] {
+    const ScannedRows first{.records = last.records, .next = Bytes::Copy(AsBytes(std::string("more")))};
+    if (calls_.size() == 2) calls_[Now() - last_called_ > 3s ? 1 : 0].Reply(first);
+    if (calls_.size() > 2) calls_.back().Reply(last);
+  });
+  EXPECT_TRUE(scanned.ok()) << scanned.message();
+  EXPECT_EQ(others_calls, 2);
 }
 
 TEST_F(TableScanTest, AnOutageOfTheSeedsTooIsOutwaitedButARetiredVersionIsNot) {

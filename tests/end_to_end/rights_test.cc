@@ -1,4 +1,5 @@
 // Who is let in, and to do what. etcd's side of this is in etcd_test.cc.
+#include "net/server.h"
 #include "pki/certificates.h"
 #include "test_cluster.h"
 
@@ -67,6 +68,17 @@ TEST(RightsTest, WithNoLeaderStatusDoesNotTakeARefusalOfItsCallerForAnOutage) {
   const ProgramOutput status = RunAs(cluster, Holder("certs/operator"), "status", {});
   EXPECT_THAT(status, Prints(R"("unavailable": 0)"));
   EXPECT_THAT(status, Prints("its copies were not checked"));
+
+  const std::string wrong = cluster.dir() + "/wrong";
+  ASSERT_THAT(Sheaf({"certs", "--dir", wrong}), Succeeds());
+  ASSERT_OK(cluster->Stop({"shard-0-2"}));
+  EventLoop loop("stranger");
+  Server stranger(loop,
+                  *Security::LoadForServer(
+                      {.ca = wrong + "/ca.pem", .cert = wrong + "/node.pem", .key = wrong + "/node.key"},
+                      Role::kShard, "shard-0-2"));
+  ASSERT_OK(stranger.Listen(cluster->Find("shard-0-2")->address()));
+  EXPECT_THAT(RunAs(cluster, Holder("certs/operator"), "status", {}), Prints(R"("under_replicated": 1)"));
 }
 
 TEST(RightsTest, ClientsWorksForAnyModelAndHidesOthersErrors) {

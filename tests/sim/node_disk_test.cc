@@ -130,6 +130,20 @@ TEST_F(NodeDiskTest, ANodeWithADamagedCatalogKeepsTheLastCopyThatAnOldOneRelease
   EXPECT_TRUE(Keeps(version));
 }
 
+TEST_F(NodeDiskTest, ARestoredNodeDoesNotReplaceARetiredCopyByOneMadeFromNothing) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  MemoryEnv snapshot;
+  snapshot.CopyFrom(disk());
+  Publish(ChangeKind::kReplace, {});
+  control_.RetireOldest();
+  KillAll();
+  disk().CopyFrom(snapshot);
+  Restart(0);
+  TellAllAndWait();
+  EXPECT_TRUE(Keeps(first));
+}
+
 TEST_F(NodeDiskTest, ARestoredNodeKeepsARetiredCopyUntilSomeNodeHoldsTheCurrentVersion) {
   StartNodes();
   const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));

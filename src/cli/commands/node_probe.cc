@@ -197,6 +197,11 @@ std::vector<NodeProbe::Reply> NodeProbe::Ask(const Manifest& manifest,
   return replies;
 }
 
+bool NodeProbe::HasGreeted(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  return hellos_.contains(address);
+}
+
 std::vector<Result<Bytes>> NodeProbe::CallAll(uint16_t type, const std::vector<Call>& calls) {
   std::mutex mutex;
   std::condition_variable finished;

@@ -46,6 +46,8 @@ class NodeProbe {
   // Asks all at once. The replies are in the questions' order. A node that once gave none in time is not
   // asked again.
   std::vector<Reply> Ask(const Manifest& manifest, const std::vector<Question>& questions);
+  // If not, a `permission_denied` from there was the handshake's.
+  bool HasGreeted(const std::string& address);
 
  private:
   struct Call {

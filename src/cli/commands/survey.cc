@@ -4,7 +4,6 @@
 #include <set>
 
 #include "cli/commands/node_probe.h"
-#include "net/keyring.h"
 #include "protocol/control_client.h"
 
 namespace sheaf {
@@ -33,8 +32,8 @@ void AddNode(NodeStatus node, ClusterStatus& status) {
 }
 
 // Asks each holder of the version whether it serves its shard, and fills in the nodes and the shard counts.
-void ProbeHolders(NodeProbe& probe, bool may_read, const View& view, const VersionView& version,
-                  ClusterStatus& status, ShortShards& short_shards) {
+void ProbeHolders(NodeProbe& probe, const View& view, const VersionView& version, ClusterStatus& status,
+                  ShortShards& short_shards) {
   std::vector<NodeProbe::Question> questions;
   for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
     for (const uint32_t node : version.holders[shard]) questions.push_back({view.nodes[node], shard});
@@ -47,7 +46,8 @@ void ProbeHolders(NodeProbe& probe, bool may_read, const View& view, const Versi
     const uint32_t shard = questions[i].shard;
     const Status& answer = replies[i].status();
     const bool refuses_caller =
-        answer.code() == Code::kOverloaded || (answer.code() == Code::kPermissionDenied && !may_read);
+        answer.code() == Code::kOverloaded ||
+        (answer.code() == Code::kPermissionDenied && probe.HasGreeted(questions[i].node.address));
     if (refuses_caller && !Lists(status.warnings, kUncheckedWarning))
       status.warnings.emplace_back(kUncheckedWarning);
     serving[shard] += answer.ok() || refuses_caller ? 1 : 0;
@@ -90,16 +90,13 @@ Result<ClusterStatus> AskShardNodes(const ClusterConfig& config, bool of_all_mod
   status.revision = views[0].revision;
   status.cluster_name = security.identity().cluster().name;
   status.version = views[0].newest_number();
-  const auto keys = security.keys();
-  const bool may_read = !keys || (keys->own.rights & kReadRight) != 0;
   ShortShards short_shards;
   for (const View& view : views) {
     for (const VersionView& version : view.versions)
       status.versions.push_back({.manifest = version.manifest, .current = &version == view.Newest()});
     for (const VersionView& version : view.held) status.versions.push_back({.manifest = version.manifest});
     if (view.has_model()) status.models.push_back({.name = view.model, .version = view.newest_number()});
-    if (const VersionView* newest = view.Newest())
-      ProbeHolders(probe, may_read, view, *newest, status, short_shards);
+    if (const VersionView* newest = view.Newest()) ProbeHolders(probe, view, *newest, status, short_shards);
   }
   std::ranges::sort(status.versions, {},
                     [](const VersionStatus& version) { return version.manifest.number; });
