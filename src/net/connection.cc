@@ -422,9 +422,9 @@ void Connection::UpdateEvents() {
 
 // Sending
 
-void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code code) {
-  const Health health = accepted_ ? security_.identity().health() : Health::kServing;
-  Outgoing frame{.header = MakeFrameHeader(type, call, code, payload, health), .payload = payload.bytes};
+void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code code, bool was_cut_off) {
+  const Health word = was_cut_off ? Health::kCutOff : health();
+  Outgoing frame{.header = MakeFrameHeader(type, call, code, payload, word), .payload = payload.bytes};
   const std::lock_guard lock(mutex_);
   if (closed_) return;
   if (open_) {
@@ -435,9 +435,9 @@ void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code
   early_.push_back(std::move(frame));
 }
 
-void Connection::SendError(uint16_t type, uint64_t call, const Status& error) {
+void Connection::SendError(uint16_t type, uint64_t call, const Status& error, bool was_cut_off) {
   SHEAF_CHECK(!error.ok());
-  Send(type, call, Bytes::Copy(AsBytes(error.message())), error.code());
+  Send(type, call, Bytes::Copy(AsBytes(error.message())), error.code(), was_cut_off);
 }
 
 void Connection::Transmit(const Outgoing& frame) try {

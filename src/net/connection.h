@@ -67,8 +67,11 @@ class Connection final : public EventLoop::Watcher,
   ~Connection() override;
 
   // Any thread. Frames leave in order, once the connection is open; after it has closed they are dropped.
-  void Send(uint16_t type, uint64_t call, const Payload& payload, Code code = Code::kOk);
-  void SendError(uint16_t type, uint64_t call, const Status& error);
+  // A reply carries health(), unless the server `was_cut_off` when it began to answer.
+  void Send(uint16_t type, uint64_t call, const Payload& payload, Code code = Code::kOk,
+            bool was_cut_off = false);
+  void SendError(uint16_t type, uint64_t call, const Status& error, bool was_cut_off = false);
+  Health health() const { return accepted_ ? security_.identity().health() : Health::kServing; }
   size_t unsent_bytes() const { return unsent_bytes_.load(std::memory_order_relaxed); }
   // Counts a received payload towards back-pressure, from a handler, until it is returned from any thread.
   void Borrow(size_t bytes) { borrowed_bytes_.fetch_add(bytes + kLoanOverhead); }

@@ -7,6 +7,7 @@
 #include <array>
 #include <future>
 
+#include "model/read_messages.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
 #include "pki/certificates.h"
@@ -158,6 +159,35 @@ TEST_F(HelloTest, AnswersAndErrorsCarryHealth) {
     EXPECT_EQ(frame.health, Health::kBehind);
     EXPECT_EQ(frame.header.code, code);
     caller_loop_.Call([] {});
+  }
+}
+
+TEST_F(HelloTest, AServerThatHealsDuringALookupDoesNotVouchForIt) {
+  for (const Status& outcome : {Status(), Status(Code::kNotFound, "no such table")}) {
+    Server server(work_loop_, node_);
+    server.Handle(kShardCall, kAnyRight, [&](const Bytes&, const Responder& responder) {
+      node_.identity().SetHealth(Health::kServing);
+      responder.Reply(outcome);
+    });
+    server.AllowUnfounded({kShardCall});
+    ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+    node_.identity().SetHealth(Health::kCutOff);
+    std::array<std::promise<Frame>, 2> replies;
+    std::shared_ptr<Connection> connection;
+    const auto keep = [&](Connection&, const Frame& frame) {
+      replies.at(frame.header.call - 1).set_value(frame);
+    };
+    caller_loop_.Call([&] {
+      connection =
+          *Connection::Dial(caller_loop_, server.address(), Security::Insecure(),
+                            {.on_frame = keep, .on_close = [](const Status&) {}}, {kAnyRole, kShardCall});
+    });
+    for (const uint64_t call : {1, 2}) connection->Send(kShardCall, call, {});
+    const Frame first = replies[0].get_future().get();
+    EXPECT_EQ(first.header.code, outcome.code());
+    EXPECT_EQ(first.health, Health::kCutOff);
+    EXPECT_EQ(replies[1].get_future().get().health, Health::kServing);
+    caller_loop_.Call([&] { connection->Close(); });
   }
 }
 

@@ -40,8 +40,8 @@ class LocalIdentity {
   // is for clients and routers, unless they turn it off to decide for themselves.
   void BindToFirstAnswer(bool bind);
 
-  // What every reply on an accepted connection says from now on. It costs one relaxed store.
-  void SetHealth(Health health) { health_.store(health, std::memory_order_relaxed); }
+  // What every reply on an accepted connection says from now on. It costs one store.
+  void SetHealth(Health health) { health_.store(health, std::memory_order_release); }
   // Until the next SetHealth(). It never hides a worse word, since callers believe an overloaded server.
   void NoteOverload();
   // When a router last had only the word of nodes that are cut off. Its replies say so for a while after.

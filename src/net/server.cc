@@ -55,7 +55,8 @@ struct Responder::Loan {
       : connection(lender.shared_from_this()),
         header(request.header),
         arrived(request.arrived),
-        rights(lender.peer_rights()) {
+        rights(lender.peer_rights()),
+        was_cut_off(header.type == kShardCall && lender.health() == Health::kCutOff) {
     connection->Borrow(header.payload_bytes);
   }
   Loan(const Loan&) = delete;
@@ -66,6 +67,7 @@ struct Responder::Loan {
   FrameHeader header;
   Time arrived;
   Rights rights;
+  bool was_cut_off;  // A server that heals during a lookup may have read stale rows.
 };
 
 Responder::Responder(Connection& connection, const Frame& request)
@@ -73,12 +75,12 @@ Responder::Responder(Connection& connection, const Frame& request)
 
 void Responder::Send(const Payload& payload) const {
   if (const Status fits = payload.CheckSize(); !fits.ok()) return Fail(fits);
-  loan_->connection->Send(loan_->header.type, loan_->header.call, payload);
+  loan_->connection->Send(loan_->header.type, loan_->header.call, payload, Code::kOk, loan_->was_cut_off);
 }
 
 void Responder::Fail(const Status& error) const {
   if (loan_->header.type == kShardCall) loan_->connection->meter().NoteRefusal(error);
-  loan_->connection->SendError(loan_->header.type, loan_->header.call, error);
+  loan_->connection->SendError(loan_->header.type, loan_->header.call, error, loan_->was_cut_off);
 }
 
 Rights Responder::rights() const { return loan_->rights; }
