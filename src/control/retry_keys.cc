@@ -86,9 +86,8 @@ Status AlreadyOpen(const std::string& key, std::string_view difference) {
                difference, "): use a new key, or cancel that draft");
 }
 
-}  // namespace
-
-uint32_t Fingerprint(const BeginDraft& request) {
+// What earlier releases stored for a rebalance too.
+uint32_t FingerprintWithoutLanes(const BeginDraft& request) {
   uint64_t sum =
       Checksum(Cat("kind=", DraftKindName(request.kind), " to=", request.rollback_to,
                    " shards=", request.shards, " parts=", request.parts, " base=", NumberText(request.base)));
@@ -104,6 +103,14 @@ uint32_t Fingerprint(const BeginDraft& request) {
   return static_cast<uint32_t>(sum);
 }
 
+}  // namespace
+
+uint32_t Fingerprint(const BeginDraft& request) {
+  uint64_t sum = FingerprintWithoutLanes(request);
+  if (request.kind == DraftKind::kRebalance) sum += Checksum(Cat("lanes=", NumberText(request.lanes)));
+  return static_cast<uint32_t>(sum);
+}
+
 uint32_t Format1Fingerprint(const BeginDraft& request) {
   uint64_t sum = Checksum(Cat(DraftKindName(request.kind), ' ', request.rollback_to, ' ', request.shards));
   for (const TableChange& table : request.tables) {
@@ -115,9 +122,9 @@ uint32_t Format1Fingerprint(const BeginDraft& request) {
 
 Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request) {
   constexpr std::string_view kDifference =
-      "other tables, row counts or parts, or another base, hold or metadata";
+      "other tables, row counts, parts, shards or lanes, or another base, hold or metadata";
   const auto matches = [&](uint32_t stored) {
-    return stored == Fingerprint(request) ||
+    return stored == Fingerprint(request) || stored == FingerprintWithoutLanes(request) ||
            (!request.hold && request.meta.empty() && stored == Format1Fingerprint(request));
   };
   const UsedKey* used = FindKey(catalog.used_keys, request.model, request.key);

@@ -29,6 +29,37 @@ TEST_F(RetryKeysTest, AnotherBaseOrPartCountIsAnotherRequest) {
   EXPECT_THAT(cluster_.Publish(request_), FailsWith(Code::kConflict, "already made version 2"));
 }
 
+TEST_F(RetryKeysTest, ARebalanceToOtherLanesIsAnotherRequest) {
+  const std::vector<std::optional<uint32_t>> choices = {std::nullopt, 0, 1, 2};
+  BeginDraft request{.key = "key", .kind = DraftKind::kRebalance};
+  for (const auto& first : choices) {
+    request.lanes = first;
+    Catalog catalog;
+    RememberPublished(catalog, {.key = request.key, .fingerprint = Fingerprint(request)}, 1);
+    for (const auto& second : choices) {
+      request.lanes = second;
+      EXPECT_EQ(IsRetry(catalog, request).status().code(), first == second ? Code::kOk : Code::kConflict);
+    }
+  }
+}
+
+TEST_F(RetryKeysTest, ARebalancesKeyThatWasStoredWithoutLanesStillMatches) {
+  const BeginDraft request{.key = "key", .kind = DraftKind::kRebalance, .lanes = 2};
+  const uint64_t stored = Checksum(std::string_view("kind=rebalance to=0 shards=0 parts=1 base=none"));
+  Catalog catalog;
+  RememberPublished(catalog, {.key = request.key, .fingerprint = static_cast<uint32_t>(stored)}, 1);
+  EXPECT_TRUE(IsRetry(catalog, request).ok());
+}
+
+// Open: journal/bug-interrupted-rebalance-blocks-publish.md.
+TEST_F(RetryKeysTest, KnownGapARebalanceThatIsLeftBeforeItsCommitBlocksPublishes) {
+  const BeginDraft rebalance{.key = "left", .kind = DraftKind::kRebalance};
+  ASSERT_TRUE(cluster_.Write(rebalance).ok());
+  EXPECT_THAT(cluster_.Write(request_), FailsWith(Code::kUnavailable, "key left must end"));
+  cluster_.Run(kDefaultIdleTimeout + 1s);
+  EXPECT_THAT(cluster_.Publish(request_), IsVersion(2));
+}
+
 TEST_F(RetryKeysTest, ACommitOfOtherRowsFailsBeforeAndAfterThePublish) {
   const DraftRef ref = *cluster_.Write(request_);
   const std::vector<TableTally> sent = {{"a", {100, 7}, {}}};
