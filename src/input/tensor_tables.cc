@@ -79,7 +79,7 @@ TensorName ParseTensorName(const ArrayFile& tensor) {
   if ((role || last == "weight") && dot != std::string_view::npos) table = table.substr(0, dot);
   if (!role && tensor.layout.shape.size() == 2) role = &PartFiles::vectors;
   const std::string_view module = table;
-  if (const size_t at = table.rfind(kTorchRecPrefix); at != std::string_view::npos) {
+  if (const size_t at = table.rfind(kTorchRecPrefix); at != std::string_view::npos && !tensor.exported) {
     table.remove_prefix(at + kTorchRecPrefix.size());
   }
   return {.table = std::string(table), .module = std::string(module), .role = role};
