@@ -21,6 +21,13 @@ void LogNotice(const Progress& progress) {
 }  // namespace
 
 void RaisePending(const Status& status, uint64_t version_made) {
+  // Before Python 3.12, one that was raised from C, as Ctrl-C's is, has no instance yet.
+  PyObject* type = nullptr;
+  PyObject* value = nullptr;
+  PyObject* traceback = nullptr;
+  PyErr_Fetch(&type, &value, &traceback);
+  PyErr_NormalizeException(&type, &value, &traceback);
+  PyErr_Restore(type, value, traceback);
   nb::python_error pending;
   if (version_made != 0 || status.code() == Code::kUnknownOutcome) {
     const std::string note = status.ok() ? Cat("version ", version_made, " was published") : status.message();

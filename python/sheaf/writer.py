@@ -202,7 +202,7 @@ class Draft:
             [native_table(*table) for table in tables.items()], parts, fields
         )
         self.key = key
-        # The version that an earlier attempt with this key made. Nothing written now is used then.
+        # The version that an earlier attempt with this key made. `part` raises ConflictError then.
         self.published = published
 
     @contextlib.contextmanager

@@ -212,6 +212,25 @@ def test_a_signal_handlers_exception_says_that_the_commit_may_have_happened(
     draft.commit()
 
 
+def test_ctrl_c_during_a_commit_raises_keyboard_interrupt(cluster: Cluster, table: str) -> None:
+    draft = sheaf.Draft(cluster, {table: sheaf.Replace(3, "float32")})
+    with draft.part() as part:
+        part.write(table, range(400), np.tile(VECTORS, (100, 1)))
+    previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
+
+    def commit() -> None:
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+        draft.commit()
+
+    try:
+        with cluster.shard_paused(0), pytest.raises(KeyboardInterrupt):
+            commit()
+    finally:
+        signal.alarm(0)
+        signal.signal(signal.SIGALRM, previous)
+    draft.commit()
+
+
 def test_a_signal_ends_the_wait_for_a_draft_that_another_thread_is_using(
     cluster: Cluster, table: str
 ) -> None:
