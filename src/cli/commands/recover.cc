@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <iostream>
+#include <thread>
 
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
@@ -55,6 +56,19 @@ Result<std::vector<std::string>> NameSeeds(const ClusterConfig& config, ControlC
   return seeds;
 }
 
+// After a restore the leader takes a new ballot, and awaits even live witnesses until they have answered it.
+Result<ClusterStatus> SettledStatus(ControlClient& control) {
+  const Time give_up = Now() + 15s;
+  while (true) {
+    SHEAF_ASSIGN(ClusterStatus status, control.GetStatusAfterChange());
+    const auto will_answer = [&](const NodeStatus& each) {
+      return each.up && Lists(status.recovery.awaited, each.node.info.name);
+    };
+    if (std::ranges::none_of(status.nodes, will_answer) || Now() >= give_up) return status;
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
 Status RunRecover(const RecoverFlags& flags) {
   Recover request = flags.request;
   if (request.accept_loss.empty() && !flags.more_lost.empty())
@@ -68,7 +82,7 @@ Status RunRecover(const RecoverFlags& flags) {
   const bool decides =
       !request.accept_loss.empty() || request.next_version || !request.discard_histories.empty();
   if (decides) SHEAF_TRY(control->Decide(request));
-  SHEAF_ASSIGN(const ClusterStatus status, decides ? control->GetStatusAfterChange() : control->GetStatus());
+  SHEAF_ASSIGN(const ClusterStatus status, decides ? SettledStatus(*control) : control->GetStatus());
   if (const Status known = CheckKnowsVersions(status); !known.ok())
     std::cerr << Cat("warning: versions may exist that are not shown: ", known.message(), "\n");
   if (flags.json) {
