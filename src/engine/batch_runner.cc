@@ -118,6 +118,7 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
         batch = fresh.emplace(fresh.end(), caller_, paths_, version,
                               lookup.fills_cache ? nullptr : routes_->CacheOf(*version), flags);
       }
+      if (lookup.if_retained) batch->RequireWord();
       if (batch->Add(std::move(lookup))) host_.Sample(batch->last_added(), *version, now);
     }
   }

@@ -278,10 +278,11 @@ std::optional<PathChooser::SecondOpinion> PathChooser::ChooseSecondOpinion(const
 }
 
 void PathChooser::PrepareForSecondOpinions() {
-  const VersionPtr newest = routes_->Newest();
-  if (options_.path != LookupPath::kAuto || !newest) return;
-  const Group group = GroupForQuestions(newest->manifest());
-  if (IsAffordable(*newest, group)) Want(*newest, group);
+  if (options_.path != LookupPath::kAuto) return;
+  for (const VersionPtr& version : routes_->AllVersions()) {
+    const Group group = GroupForQuestions(version->manifest());
+    if (IsAffordable(*version, group)) Want(*version, group);
+  }
 }
 
 void PathChooser::OnShardLost(const VersionRoutes& version, uint32_t shard, bool refused, Time now) {

@@ -77,7 +77,7 @@ class PathChooser {
   std::optional<SecondOpinion> ChooseSecondOpinion(const VersionRoutes& version, uint32_t lane,
                                                    std::span<const uint32_t> asked,
                                                    std::span<const PeerId> doubters, Whom whom, Time now);
-  // Wants the nodes that ChooseSecondOpinion() would, for the newest version, if they are affordable.
+  // Wants the nodes that ChooseSecondOpinion() would, for each version, if they are affordable.
   void PrepareForSecondOpinions();
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
   // Whether a routed call should be given up for direct ones.

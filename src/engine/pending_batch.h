@@ -54,6 +54,11 @@ class PendingBatch {
   // Whether the version can answer it. If not, Settle() gives the reason, once the version is known to be
   // current.
   bool Add(PendingLookup&& lookup);
+  // Before Plan(). Makes a router's batch wait for a node's word, as a client's does.
+  void RequireWord() {
+    word_ = Word::kNone;
+    heeds_doubt_ = true;
+  }
   // `patience` is what its calls offer, if their deadline allows.
   void Plan(size_t router_turn, Duration patience, Time now);
   // As many as keep the bytes asked for and not yet received within a bound. The routed call goes first.

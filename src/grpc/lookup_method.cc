@@ -126,7 +126,7 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
     if (const uint64_t floor = order->Floor(lookup_.model); lookup_.min_version && answer->version < floor)
       return Ask(floor);
 
-    const bool in_doubt = !lookup_.exact_version && MayBeStale(security_.identity().health());
+    const bool in_doubt = MayBeStale(security_.identity().health());
     Result<Bytes> reply = UnlessOutOfMemory(
         [&]() -> Result<Bytes> { return FrameAnswer(lookup_, *answer, cluster, in_doubt); });
     if (!reply.ok()) return Fail(reply.status());

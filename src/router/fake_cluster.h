@@ -144,6 +144,13 @@ class FakeCluster {
     Announce();
   }
 
+  void HoldTheOnlyVersion() {
+    view_.held = std::exchange(view_.versions, {});
+    view_.held.front().manifest.held = true;
+    view_.published = view_.released = 1;
+    Announce();
+  }
+
   void RetireOldest() {
     view_.versions.erase(view_.versions.begin());
     Announce();

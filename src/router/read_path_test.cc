@@ -544,6 +544,23 @@ TEST(Routers, OneWithNoLeaseDeniesAModelOnlyOnANodesWord) {
   EXPECT_EQ(ask(), Code::kUnavailable);
 }
 
+TEST(Routers, OneWithNoLeaseVouchesForASnapshotsVersionOnlyOnANodesWord) {
+  FakeCluster cluster;
+  Router& router = cluster.AddRouter();
+  Query no_ids{{"a", {}}};
+  no_ids.deadline = 1s;
+  const auto ask = [&] {
+    const auto code = std::make_shared<std::promise<Code>>();
+    router.Lookup(
+        no_ids.request(), 1, [code](const Answer& answer) { code->set_value(answer.status().code()); },
+        kDefaultModelName);
+    return code->get_future().get();
+  };
+  Await([&] { return ask() == Code::kOk; });
+  for (const auto& node : cluster.nodes) node->refuses = true;
+  EXPECT_NE(ask(), Code::kOk);
+}
+
 TEST(Routers, AnIdleOneLeavesCutOffNodesForOneThatHasNews) {
   FakeCluster cluster;
   Router& router = cluster.AddRouter("idle", /*cache=*/false);
@@ -590,6 +607,17 @@ TEST(Paths, AClientDialsTheNodesAsItConnectsOnlyIfAllAreInDoubt) {
   Await([&] { return nodes_dialled() == 0; });
   for (const auto& node : cluster.nodes) node->SetHealth(Health::kCutOff);
   Await([&] { return nodes_dialled() == std::ssize(cluster.nodes); });
+}
+
+TEST(Paths, ItDialsThemForAHeldVersionToo) {
+  FakeCluster cluster;
+  cluster.HoldTheOnlyVersion();
+  for (const auto& node : cluster.nodes) node->SetHealth(Health::kCutOff);
+  Await([&] {
+    const auto client = cluster.Connect({.cache = false});
+    return std::ranges::count(client->Metrics()->peers, false, &PeerMetrics::is_router) ==
+           std::ssize(cluster.nodes);
+  });
 }
 
 TEST(Paths, DescribeTakesASecondOpinionAsLookupsDo) {

@@ -259,7 +259,8 @@ std::vector<Router::NamedLookup> Router::TakeThoseOfUnknownModels() {
 
 void Router::Submit(ServedModel& model, PendingLookup lookup, AnswerCallback done) {
   if (lookup.if_current && lease_.is_stale()) return done(*FailedAnswer(Stale()));
-  lookup.if_current = lookup.if_current && !KnowsWhatIsCurrent(model, Now());
+  lookup.if_retained = !KnowsWhatIsCurrent(model, Now());
+  lookup.if_current = lookup.if_current && lookup.if_retained;
   model.asked_ids.Add(lookup.request.ids.size());
   lookup.done = [this, start = lookup.arrived, done = std::move(done)](const AnswerPtr& answer) {
     done(*answer);

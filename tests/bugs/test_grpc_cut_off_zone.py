@@ -34,7 +34,8 @@ def ask_the_zone(folder: Path) -> dict[str, Any]:
             refusals += [caller.failure(("t", [1]), min_version=other, model="other")]
             refusals += [caller.failure(("new", [1]), min_version=old)]
             answer = caller.lookup(("t", [1]), min_version=old)
-            return {"refusals": refusals, "stale": answer.version < new, "in_doubt": answer.in_doubt}
+            in_doubt = [answer.in_doubt, caller.lookup(("t", [1]), exact_version=old).in_doubt]
+            return {"refusals": refusals, "stale": answer.version < new, "in_doubt": in_doubt}
 
 
 @pytest.fixture(scope="module")
@@ -48,7 +49,7 @@ def test_a_caller_that_knows_of_something_new_is_sent_to_another_router(told: An
 
 
 def test_the_answer_says_that_it_is_in_doubt(told: Any) -> None:
-    assert told["in_doubt"]
+    assert told["in_doubt"] == [True, True]
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="they may be the last survivors")
