@@ -1014,6 +1014,96 @@ TEST_F(BatchRunnerTest, NoSecondOpinionIsAwaitedFromARouterThatTellsAProbeThatIt
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
+TEST_F(BatchRunnerTest, ARouterThatShedsAQuestionLateFailsTheLookupUnlessItIsInDoubtItself) {
+  Begin(LookupPath::kAuto);
+  routers_word_ = Health::kInDoubt;
+  const auto outcome = [&](const Status& refusal, bool is_in_doubt) {
+    ConnectAll();
+    Disconnect(kRouter);
+    const Asked& asked = Ask("wide", 1, {.deadline = 30ms});
+    Go();
+    Connect(kRouter);
+    cut_off_ = sent_.at(0).peer;
+    Answer(std::exchange(sent_, {}).at(0));
+    const Sent question = std::exchange(sent_, {}).at(0);
+    EXPECT_EQ(question.peer, kRouter);
+    for (int step = 0; step < 20; ++step, Wait(1ms)) AnswerAllInDoubt();
+    cut_off_ = is_in_doubt ? kRouter : 0;
+    Reply(question, refusal);
+    AnswerAllInDoubt();
+    return asked.code();
+  };
+  EXPECT_EQ(outcome({Code::kOverloaded, "too much work"}, true), Code::kOk);
+  EXPECT_EQ(outcome({Code::kOverloaded, "too much work"}, false), Code::kOverloaded);
+  EXPECT_EQ(outcome(OverLimitError("ranker", 0), true), Code::kOverloaded);
+}
+
+TEST_F(BatchRunnerTest, AShardThatShedItsCallIsStillAskedForASecondOpinion) {
+  Begin(LookupPath::kDirect);
+  cut_off_ = 0;
+  for (const bool is_reversed : {false, true}) {
+    for (const Status& refusal : {OverLimitError("ranker", 10), Status(Code::kOverloaded, "too much work")}) {
+      ConnectAll();
+      const Asked& asked = Ask("wide", 100, {.deadline = 100ms, .allow_partial = true});
+      Go();
+      if (is_reversed) std::ranges::reverse(sent_);
+      for (const Sent& sent : std::exchange(sent_, {})) sent.peer == 0 ? Answer(sent) : Reply(sent, refusal);
+      ASSERT_EQ(asked.code(), std::nullopt);
+      const Sent question = std::exchange(sent_, {}).at(0);
+      Reply(question, ShardCall::Parse(question.payload)->SupersededReply(2));
+      Wait(10s);
+      ASSERT_TRUE(asked.answer);
+      EXPECT_THAT(asked.answer->status().message(), HasSubstr("version 2 is new"));
+    }
+  }
+}
+
+TEST_F(BatchRunnerTest, AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLookup) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+  Go();
+  cut_off_ = sent_.at(0).peer;
+  Answer(std::exchange(sent_, {}).at(0));
+  cut_off_ = sent_.at(0).peer;
+  Reply(std::exchange(sent_, {}).at(0), Status(Code::kVersionUnavailable, "this node does not hold it"));
+  Wait(5ms);
+  EXPECT_EQ(asked.code(), std::nullopt);
+  EXPECT_THAT(AnswerAllInDoubt(), SizeIs(kShards - 2));
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(BatchRunnerTest, KnownGapALookupDoesNotAwaitTheOpinionOfAShardThatItsBatchCalls) {
+  Begin(LookupPath::kDirect);
+  Ask("wide", 1, {.deadline = 1s});
+  Go();
+  const PeerId holder = sent_.at(0).peer;
+  AnswerAll();
+  cut_off_ = holder;
+  const Asked& narrow = Ask("wide", 1, {.deadline = 1s});
+  Ask("wide", 100, {.deadline = 1s});
+  Go();
+  for (const Sent& sent : std::exchange(sent_, {})) {
+    if (sent.peer == holder) Answer(sent);
+  }
+  EXPECT_EQ(narrow.code(), Code::kOk) << "on the word of the one that is cut off";
+}
+
+TEST_F(BatchRunnerTest, KnownGapARouterInDoubtCannotTellOfADrop) {
+  Begin(LookupPath::kRouters);
+  view_.routers = {{"router", "router"}, {"second", "second"}};
+  ShowView();
+  Connect(kRouter + 1);
+  routers_word_ = Health::kInDoubt;
+  const Asked& asked = Ask("wide", 1, {.deadline = 3s});
+  Go();
+  cut_off_ = sent_.at(0).peer;
+  Answer(std::exchange(sent_, {}).at(0));
+  cut_off_ = sent_.at(0).peer;
+  Reply(std::exchange(sent_, {}).at(0), UnservedModelError());
+  Wait(5ms);
+  EXPECT_EQ(asked.code(), Code::kOk) << "with the rows of the router that missed the drop";
+}
+
 TEST_F(BatchRunnerTest, AfterItsOnlyRoutersDoubtALookupWaitsForANodeThatIsBeingDialled) {
   Begin(LookupPath::kAuto);
   for (PeerId node = 0; node < kShards; ++node) Disconnect(node);

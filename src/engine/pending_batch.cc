@@ -364,6 +364,7 @@ void PendingBatch::SoundDoubters(Time now) {
 PendingBatch::Call* PendingBatch::AddQuestion(Time now) {
   std::vector<uint32_t> asked;
   for (const Call& call : calls_) {
+    if (word_ == Word::kDoubted && call.was_shed()) continue;  // a question may still be answered
     if (!call.is_routed() && !call.is_answered()) asked.push_back(call.shard);
   }
   for (const Call& question : questions_) {
@@ -409,7 +410,10 @@ bool PendingBatch::AwaitsWord(Time deadline, Time now) const {
   if (word_ == Word::kNone)
     return std::ranges::any_of(questions_, &Call::is_open) || calls_ended_ < calls_.size();
   const auto may_know_better = [&](const Call& question) {
-    return question.is_open() && !(question.is_routed() && caller_.NoneMayKnowBetter(question, now));
+    // A router holds a question while it lacks a shard, and a node that lacks the copy keeps refusing it.
+    const bool may_linger =
+        question.is_routed() || HedgedCaller::LastRefusalOf(question) == Code::kVersionUnavailable;
+    return question.is_open() && !(may_linger && caller_.NoneMayKnowBetter(question, now));
   };
   return std::ranges::any_of(questions_, may_know_better) && now < DoubtEnd(deadline);
 }
@@ -422,8 +426,12 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   if (has_time && (awaits_nodes_ || is_dialling || AwaitsWord(lookup.deadline, now))) return nullptr;
   if (IsOverruled()) return now < DoubtEnd(lookup.deadline) ? nullptr : FailedAnswer(removal_);
   if (word_ == Word::kDoubted) {
-    // Whoever shed a question is in reach, and may know better.
-    const auto shed = std::ranges::find_if(questions_, &Call::was_shed);
+    // Whoever shed a question is in reach, and may know better. But a router looks at the version before it
+    // queues a call, though only after the caller's limit.
+    const auto shed = std::ranges::find_if(questions_, [&](const Call& question) {
+      return question.was_shed() && (!question.is_routed() || IsOverLimit(*question.outcome) ||
+                                     !caller_.NoneMayKnowBetter(question, now));
+    });
     if (shed != questions_.end()) return Failure(lookup, Explain(*shed, now));
   }
   const bool is_too_late_to_ask =

@@ -1,5 +1,5 @@
-// The refusals of a shard call that tell a reader of a removal. They are told by their text, which earlier
-// servers send too.
+// The refusals of a shard call that tell a reader of a removal. They are told by their text. Nodes of
+// release 6ff5b9c never send RemovedError(), so they cannot overrule a server that is cut off.
 #pragma once
 
 #include "model/identity.h"
