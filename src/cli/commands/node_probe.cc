@@ -73,6 +73,9 @@ NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
 
 Result<View> NodeProbe::FetchView() {
   SHEAF_ASSIGN(std::vector<View> views, Fetch({{.model = model_}}));
+  if (views[0].mark() < mark_)
+    return Error(Code::kUnavailable, "the nodes that answer have yet to hear of version ", mark_);
+  mark_ = views[0].mark();
   return std::move(views[0]);
 }
 

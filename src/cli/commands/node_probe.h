@@ -69,6 +69,7 @@ class NodeProbe {
   std::vector<std::string> routers_;
   std::vector<std::string> controllers_;
   std::string model_;
+  uint64_t mark_ = 0;             // of the last view that FetchView() gave
   std::set<std::string> silent_;  // addresses
   Security security_;
   MovedSeeds moved_seeds_;

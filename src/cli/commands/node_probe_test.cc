@@ -94,6 +94,15 @@ TEST(NodeProbe, AsksOtherNodesThanItsSeedsForANewerView) {
   EXPECT_EQ(probe.FetchAllViews()->front().mark(), 2U);
 }
 
+TEST(NodeProbe, AViewFromBeforeOneThatItHasGivenIsNoAnswer) {
+  const Seed lagging(1, {1, 1});
+  auto survivor = std::make_unique<Seed>(2, Revision{2, 1});
+  NodeProbe probe({.seeds = {lagging.address(), survivor->address()}}, Security::Insecure());
+  ASSERT_EQ(probe.FetchView()->mark(), 2U);
+  survivor.reset();
+  EXPECT_EQ(probe.FetchView().status().code(), Code::kUnavailable);
+}
+
 TEST(NodeProbe, WaitsForASilentNodeOnlyOnce) {
   std::atomic<int> calls = 0;
   EventLoop loop("node");
