@@ -62,6 +62,15 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 | A full publish to an idle cluster, s | 3.1; 3.0; 3.3 | 3.3; 3.2; 3.2 |
 | The median of three deltas, s | 0.65; 0.76; 0.66 | 0.95; 0.72; 0.72 |
 
+`36575de`, which verifies cached rows twice, ran without the publishes. The first pair was void, since the host withheld 0.47 and 0.67 cores.
+
+| | `6ff5b9c` | `36575de` |
+|---|---|---|
+| The gate | Passed, void; passed; passed | **Failed, void**; passed; passed |
+| On time, % | 99.90; 100; 100 | 99.82; 100; 99.99 |
+| p99, ms | 7.7; 4.5; 4.8 | 8.9; 5.2; 5.1 |
+| Clients' CPU for a request, us | 792; 654; 708 | 875; 759; 766 |
+
 ## Formats and protocol
 
 | Change | Entry |

@@ -10,11 +10,11 @@ import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import running_cluster
 
-FIRST_LEADER = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the first leader is believed")
+ONLY_LEADER = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a lone leader is believed")
 
 
-@pytest.mark.parametrize("lists_foreign", [False, pytest.param(True, marks=FIRST_LEADER)])
-def test_a_publish_does_not_go_to_a_foreign_leader(tmp_path: Path, lists_foreign: bool) -> None:
+@pytest.mark.parametrize("whose", ["own", "both", pytest.param("foreign", marks=ONLY_LEADER)])
+def test_a_publish_does_not_go_to_a_foreign_leader(tmp_path: Path, whose: str) -> None:
     options = "--shards", 1, "--routers", 0, "--insecure"
     tables = {"t": np.ones((10, 4), np.uint8)}
     with (
@@ -23,11 +23,11 @@ def test_a_publish_does_not_go_to_a_foreign_leader(tmp_path: Path, lists_foreign
     ):
         sheaf.publish(own, tables)
         before = sheaf.publish(foreign, tables)
-        listed = [foreign, own] if lists_foreign else [own]
+        listed = {"own": [own], "both": [foreign, own], "foreign": [foreign]}[whose]
         addresses = [each["address"] for cluster in listed for each in cluster.processes("controller")]
         seeds = [each["address"] for each in own.processes("shard")]
         config = tmp_path / "client.toml"
         config.write_text(f"insecure = true\nseeds = {seeds}\ncontrollers = {addresses}\n")
-        with contextlib.suppress(sheaf.SheafError) if lists_foreign else contextlib.nullcontext():
+        with contextlib.suppress(sheaf.SheafError) if whose == "foreign" else contextlib.nullcontext():
             sheaf.publish(config, tables)
         must_hold(sheaf.publish(foreign, tables) == before + 1, "a version in the other cluster")

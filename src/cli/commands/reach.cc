@@ -1,62 +1,20 @@
 #include "cli/commands/reach.h"
 
 #include <algorithm>
-#include <condition_variable>
-#include <mutex>
-#include <utility>
 #include <vector>
 
-#include "net/connection.h"
+#include "net/greeting.h"
 
 namespace sheaf {
 namespace {
 
 constexpr Duration kPatience = 2s;
-constexpr Duration kPatiencePerServer = 2ms;  // one thread makes all the handshakes
 constexpr size_t kMostNamed = 10;
-
-// For each address, who answers there.
-std::vector<Result<Hello>> GreetAll(const std::vector<std::string>& servers, const Security& security) {
-  std::mutex mutex;
-  std::condition_variable finished;
-  size_t pending = servers.size();
-  std::vector<Result<Hello>> outcomes(servers.size(), Status(Code::kDeadlineExceeded, "no answer in time"));
-  const auto settle = [&](size_t i, Result<Hello> outcome) {
-    const std::lock_guard lock(mutex);
-    outcomes[i] = std::move(outcome);
-    if (--pending == 0) finished.notify_one();
-  };
-
-  EventLoop loop("reach");
-  std::vector<std::shared_ptr<Connection>> connections;
-  loop.Call([&] {
-    for (size_t i = 0; i < servers.size(); ++i) {
-      const auto on_open = [&, i](Connection& connection) {
-        settle(i, connection.peer());
-        connection.Close();
-      };
-      const auto dialled = Connection::Dial(loop, servers[i], security,
-                                            {.on_frame = [](Connection&, const Frame&) {},
-                                             .on_close = [&, i](const Status& why) { settle(i, why); },
-                                             .on_open = on_open});
-      dialled.ok() ? connections.push_back(*dialled) : settle(i, dialled.status());
-    }
-  });
-  {
-    std::unique_lock lock(mutex);
-    finished.wait_for(lock, kPatience + kPatiencePerServer * static_cast<int64_t>(servers.size()),
-                      [&] { return pending == 0; });
-  }
-  loop.Call([&] {
-    for (const auto& connection : std::exchange(connections, {})) connection->Close();
-  });
-  return outcomes;
-}
 
 }  // namespace
 
 std::vector<std::string> NameThoseThatAnswer(std::vector<std::string> addresses, const Security& security) {
-  const std::vector<Result<Hello>> hellos = GreetAll(addresses, security);
+  const std::vector<Result<Hello>> hellos = GreetAll(addresses, security, kPatience);
   for (size_t i = 0; i < addresses.size(); ++i) {
     if (hellos[i].ok()) addresses[i] = hellos[i]->name;
   }
@@ -73,7 +31,7 @@ std::optional<std::string> CheckReach(const ClusterStatus& status, const Securit
   }
   std::vector<std::string> addresses(servers.size());
   std::ranges::transform(servers, addresses.begin(), &NodeInfo::address);
-  const std::vector<Result<Hello>> hellos = GreetAll(addresses, security);
+  const std::vector<Result<Hello>> hellos = GreetAll(addresses, security, kPatience);
 
   size_t missed = 0;
   std::string names;
