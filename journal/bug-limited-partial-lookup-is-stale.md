@@ -9,6 +9,7 @@ Failing every such lookup instead would have starved a limited caller among surv
 
 **Cost.** One more call. If that is shed too, the lookup fails with `overloaded` where it got a part.
 
-**Left.** A shard whose call is still open counts as asked too. A lookup that shares a batch with that call, and does not need it, makes do without that shard's opinion.
+**A sibling.** A shard that still owed the batch a reply was asked no question either, and a lookup that did not need its rows did not wait for it. It now waits as it would for a question, unless that shard is silent.
+Sending the question anyway was rejected, since an overloaded node could shed it, and so fail a lookup that has its rows.
 
-**Tests.** `BatchRunnerTest.AShardThatShedItsCallIsStillAskedForASecondOpinion`, and `KnownGapALookupDoesNotAwaitTheOpinionOfAShardThatItsBatchCalls` for what is left.
+**Tests.** `BatchRunnerTest.AShardThatShedItsCallIsStillAskedForASecondOpinion` and `ALookupAwaitsTheOpinionOfAShardThatItsBatchCalls`.

@@ -154,6 +154,10 @@ class HedgedCaller {
   bool Answers(PeerId peer, Time now) { return StandingOf(peer, now) <= Standing::kSaysBroken; }
   // Whether it is usable, or says that it is broken but has not lately shown that it knows no newer version.
   bool MayKnowBetter(PeerId peer, Time now);
+  // Whether it is usable, or is taken for broken only by a word that is no longer fresh.
+  bool MayBeUsable(PeerId peer, Time now) {
+    return IsUsable(peer, now) || (Answers(peer, now) && peers_[peer].health.MayHaveMended(now));
+  }
   // Probes all the peers whose word that they are broken is no longer fresh.
   void RenewOldWords(Time now);
   // Broken peers are sounded all at once, so that calls need not go to them one by one. That is a probe with

@@ -872,6 +872,17 @@ TEST_F(CutOffNodeTest, ASnapshotAsksAHealthyOneWhetherItsVersionWasRemoved) {
   }
 }
 
+TEST_F(CutOffNodeTest, ASnapshotAlsoAsksOneThatSaidSoOnlyEarlier) {
+  Ask("wide", 1, {.deadline = 1s});
+  Go();
+  AnswerAllInDoubt();
+  Wait(300ms);
+  Ask("wide", 1, {.deadline = 1s});
+  ready_.back().if_current = false;
+  Go();
+  EXPECT_THAT(AnswerAllInDoubt(), UnorderedElementsAre(0, 1));
+}
+
 TEST_F(CutOffNodeTest, KnownGapASnapshotDoesNotAskAnotherThatIsCutOffToo) {
   Ask("wide", 1, {.deadline = 1s});
   Go();
@@ -1072,7 +1083,7 @@ TEST_F(BatchRunnerTest, AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLooku
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
-TEST_F(BatchRunnerTest, KnownGapALookupDoesNotAwaitTheOpinionOfAShardThatItsBatchCalls) {
+TEST_F(BatchRunnerTest, ALookupAwaitsTheOpinionOfAShardThatItsBatchCalls) {
   Begin(LookupPath::kDirect);
   Ask("wide", 1, {.deadline = 1s});
   Go();
@@ -1082,13 +1093,16 @@ TEST_F(BatchRunnerTest, KnownGapALookupDoesNotAwaitTheOpinionOfAShardThatItsBatc
   const Asked& narrow = Ask("wide", 1, {.deadline = 1s});
   Ask("wide", 100, {.deadline = 1s});
   Go();
-  for (const Sent& sent : std::exchange(sent_, {})) {
-    if (sent.peer == holder) Answer(sent);
-  }
-  EXPECT_EQ(narrow.code(), Code::kOk) << "on the word of the one that is cut off";
+  const std::vector<Sent> calls = std::exchange(sent_, {});
+  Answer(*std::ranges::find(calls, holder, &Sent::peer));
+  Wait(10ms);
+  EXPECT_EQ(narrow.code(), std::nullopt);
+  Answer(*std::ranges::find(calls, (holder + 1) % kShards, &Sent::peer));
+  Wait(20ms);
+  EXPECT_EQ(narrow.code(), Code::kOk);
 }
 
-TEST_F(BatchRunnerTest, KnownGapARouterInDoubtCannotTellOfADrop) {
+TEST_F(BatchRunnerTest, KnownGapARouterInDoubtThatNeverServedTheModelCannotTellOfItsDrop) {
   Begin(LookupPath::kRouters);
   view_.routers = {{"router", "router"}, {"second", "second"}};
   ShowView();

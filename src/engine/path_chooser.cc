@@ -249,7 +249,8 @@ std::optional<PathChooser::SecondOpinion> PathChooser::ChooseSecondOpinion(const
   const auto choose = [&](uint32_t shard, std::span<const PeerId> peers, bool are_dialled) {
     if (std::ranges::count(asked, shard) > 0) return false;
     std::ranges::copy_if(peers, std::back_inserter(chosen), [&](PeerId peer) {
-      const bool counts = whom.only_healthy ? caller_.IsUsable(peer, now) : caller_.MayKnowBetter(peer, now);
+      const bool counts =
+          whom.only_healthy ? caller_.MayBeUsable(peer, now) : caller_.MayKnowBetter(peer, now);
       return (counts || (are_dialled && caller_.MayConnectSoon(peer))) &&
              std::ranges::count(doubters, peer) == 0;
     });

@@ -418,6 +418,15 @@ bool PendingBatch::AwaitsWord(Time deadline, Time now) const {
   return std::ranges::any_of(questions_, may_know_better) && now < DoubtEnd(deadline);
 }
 
+// Such a shard is asked no question, since its reply will do as well.
+bool PendingBatch::CallsOneThatMayKnowBetter(Time now) const {
+  return std::ranges::any_of(calls_, [&](const Call& call) {
+    return call.is_open() && !call.is_routed() && std::ranges::any_of(call.candidates, [&](PeerId peer) {
+             return caller_.MayKnowBetter(peer, now);
+           });
+  });
+}
+
 AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   const PendingLookup& lookup = entry.lookup;
   if (lookup.cancelled()) return CancelledAnswer(lookup);
@@ -426,6 +435,7 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
   if (has_time && (awaits_nodes_ || is_dialling || AwaitsWord(lookup.deadline, now))) return nullptr;
   if (IsOverruled()) return now < DoubtEnd(lookup.deadline) ? nullptr : FailedAnswer(removal_);
   if (word_ == Word::kDoubted) {
+    if (now < DoubtEnd(lookup.deadline) && CallsOneThatMayKnowBetter(now)) return nullptr;
     // Whoever shed a question is in reach, and may know better. But a router looks at the version before it
     // queues a call, though only after the caller's limit.
     const auto shed = std::ranges::find_if(questions_, [&](const Call& question) {

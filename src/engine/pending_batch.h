@@ -136,6 +136,7 @@ class PendingBatch {
   bool NeedsQuestion(const Entry& entry) const;
   Time DoubtEnd(Time deadline) const;
   bool IsDiallingForAnOpinion(Time now) const;
+  bool CallsOneThatMayKnowBetter(Time now) const;
   bool IsOverruled() const { return word_ == Word::kDoubted && !removal_.ok(); }
   bool wants_current() const { return (flags_ & ShardCallHeader::kIfCurrent) != 0; }
   bool AwaitsWord(Time deadline, Time now) const;

@@ -7,11 +7,11 @@
 
 namespace sheaf {
 
-// A node's, for a version that was discarded or whose model was dropped.
+// For a version that was discarded or whose model was dropped.
 Status RemovedError(uint64_t version);
 // A reader's, so also a router's, whose view is past the version and lacks it.
 Status RetiredError(uint64_t version, uint64_t newest);
-// A router's, which cannot tell a model that was dropped from one that is new.
+// A router's, for a model that it has never served, which may be new.
 Status UnservedModelError();
 
 // Whether a refusal outranks the word of a server that is cut off. Merely lacking a copy does not.

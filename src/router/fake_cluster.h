@@ -151,6 +151,13 @@ class FakeCluster {
     Announce();
   }
 
+  // Nodes only list it, and have no view of it.
+  void ListModel(const std::string& name, std::optional<uint32_t> serial) {
+    view_.models.erase(name);
+    if (serial) view_.models[name] = *serial;
+    Announce();
+  }
+
   void RetireOldest() {
     view_.versions.erase(view_.versions.begin());
     Announce();

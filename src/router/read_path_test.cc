@@ -6,6 +6,8 @@
 #include <numeric>
 #include <thread>
 
+#include "model/refusals.h"
+#include "net/rpc_client.h"
 #include "router/fake_cluster.h"
 
 namespace sheaf {
@@ -559,6 +561,30 @@ TEST(Routers, OneWithNoLeaseVouchesForASnapshotsVersionOnlyOnANodesWord) {
   Await([&] { return ask() == Code::kOk; });
   for (const auto& node : cluster.nodes) node->refuses = true;
   EXPECT_NE(ask(), Code::kOk);
+}
+
+TEST(Routers, OneThatSawADropTellsOfItEvenInDoubt) {
+  FakeCluster cluster;
+  Router& router = cluster.AddRouter();
+  const Security security = Security::Insecure({.cluster = {.founding = router.Views().front()->cluster}});
+  BlockingRpc rpc(security);
+  const auto ask = [&] {
+    const ShardCallHeader call{
+        .model = 7, .number = 1, .version = {1, 1}, .shard = kAnyShard, .remaining_us = 100'000};
+    return rpc.Call(router.address(), kShardCall, Bytes::Copy(std::as_bytes(std::span(&call, 1))), 60s)
+        .status();
+  };
+  const auto tells = [](const Status& refusal) { return TellsOfRemoval(refusal, Health::kInDoubt); };
+  ASSERT_EQ(ask().message(), UnservedModelError().message());
+  for (int restores = 0; restores < 2; ++restores) {
+    cluster.ListModel("ctr", 7);
+    Await([&] {
+      const Status served = ask();
+      return !tells(served) && served.message() != UnservedModelError().message();
+    });
+    cluster.ListModel("ctr", std::nullopt);
+    Await([&] { return tells(ask()); });
+  }
 }
 
 TEST(Routers, AnIdleOneLeavesCutOffNodesForOneThatHasNews) {

@@ -155,7 +155,7 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
                     [&](ServedModel& model) { Relay(model, *call, std::move(payload), responder); }))
     return;
   engine_.directory().Refresh();
-  responder.Fail(UnservedModelError());
+  responder.Fail(models_->WasDropped(header.model) ? RemovedError(header.number) : UnservedModelError());
 }
 
 // An engine knows only its own model's versions, so a call that names the wrong model gets nothing.

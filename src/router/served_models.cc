@@ -10,6 +10,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kRetryPause = 5s;
+constexpr size_t kMostDropsKept = 64;
 constexpr double kTrafficKeptEachSecond = 0.8;
 // A new share rebuilds a cache, so it must differ by this much, or be the start of a model's traffic.
 constexpr double kLeastShareChange = 0.1;
@@ -50,6 +51,15 @@ ServedModels::ServedModels(EngineOptions options, Security security, std::unique
 bool ServedModels::Match(const View& view) {
   // A cluster that was made anew uses the same serials.
   const bool is_same_cluster = std::exchange(cluster_, view.cluster) == view.cluster;
+  // A restore can bring a model back.
+  const auto may_live = [&](uint32_t serial) {
+    return !is_same_cluster ||
+           std::ranges::any_of(view.models, [&](const auto& model) { return model.second == serial; });
+  };
+  if (std::ranges::any_of(dropped_, may_live)) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(dropped_, may_live);
+  }
   for (size_t i = named_.size(); i-- > 0;) {
     const auto listed = view.models.find(named_[i]->name);
     // An engine whose first view was an old one may have taken an earlier model of the name for its own.
@@ -60,6 +70,8 @@ bool ServedModels::Match(const View& view) {
       const std::lock_guard lock(mutex_);
       std::unique_ptr<ServedModel> model = std::move(named_[i]);
       named_.erase(named_.begin() + static_cast<ptrdiff_t>(i));
+      if (!may_live(model->serial)) dropped_.push_back(model->serial);
+      if (dropped_.size() > kMostDropsKept) dropped_.erase(dropped_.begin());
       return model;
     }();
     LogInfo("no longer serving the model ", ended->name);

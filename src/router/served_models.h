@@ -61,6 +61,11 @@ class ServedModels {
     for (const auto& model : named_) use(*model);
   }
   ServedModel& default_model() { return *default_; }
+  // Whether it is one of the last models that this router served until they were dropped.
+  bool WasDropped(uint32_t serial) {
+    const std::shared_lock lock(mutex_);
+    return std::ranges::count(dropped_, serial) > 0;
+  }
 
   // The rest is for one thread.
   //
@@ -91,6 +96,7 @@ class ServedModels {
   Time retry_at_;  // after an engine could not start
   std::shared_mutex mutex_;
   std::vector<std::unique_ptr<ServedModel>> named_;  // guarded by mutex_; changed only by Follow()
+  std::vector<uint32_t> dropped_;                    // serials, oldest first; likewise
 };
 
 }  // namespace sheaf
