@@ -9,4 +9,4 @@ The lookup stops waiting once each candidate says that it is unhealthy and has j
 
 **Left.** A node that lacks its copy and says that it is healthy is still waited for. The tester also saw clients whose every lookup was slow, which is not explained.
 
-**Test.** `BatchRunnerTest.AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLookup`.
+**Test.** `RefusedOpinionTest.AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLookup`.

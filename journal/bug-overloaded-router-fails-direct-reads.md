@@ -10,4 +10,4 @@ Letting questions skip the router's queue was not tried: nothing would bound the
 
 **Cost.** The router has not asked its nodes, one of which may know better and be out of the client's reach. A quiet client still waits for that router, for up to seven eighths of its time.
 
-**Test.** `BatchRunnerTest.ARouterThatShedsAQuestionLateFailsTheLookupUnlessItIsInDoubtItself`.
+**Test.** `RefusedOpinionTest.ARouterThatShedsAQuestionLateFailsTheLookupUnlessItIsInDoubtItself`.

@@ -101,6 +101,12 @@ bool HedgedCaller::AwaitsAHealthyPeer(const Call& call) const {
   return false;
 }
 
+bool HedgedCaller::AllJustSaidBroken(const Call& call, Time now) const {
+  return std::ranges::all_of(call.candidates, [&](PeerId id) {
+    return id < peers_.size() && peers_[id].health.says_broken() && !peers_[id].health.MayHaveMended(now);
+  });
+}
+
 bool HedgedCaller::NoneMayKnowBetter(const Call& call, Time now) const {
   return std::ranges::all_of(
       call.candidates, [&](PeerId id) { return id < peers_.size() && HasNothingToAdd(peers_[id], now); });

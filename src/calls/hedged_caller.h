@@ -134,6 +134,8 @@ class HedgedCaller {
 
   // Whether it waits for a peer that does not say that it is broken. Accept() may ask this.
   bool AwaitsAHealthyPeer(const Call& call) const;
+  // Whether each of its candidates has lately said that it is broken.
+  bool AllJustSaidBroken(const Call& call, Time now) const;
   // Whether each of its candidates says that it is broken, and has lately shown that it knows no better.
   bool NoneMayKnowBetter(const Call& call, Time now) const;
   // Whether one of them was first dialled too lately to count as silent, and has neither failed nor replied.

@@ -1025,13 +1025,17 @@ TEST_F(BatchRunnerTest, NoSecondOpinionIsAwaitedFromARouterThatTellsAProbeThatIt
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
-TEST_F(BatchRunnerTest, ARouterThatShedsAQuestionLateFailsTheLookupUnlessItIsInDoubtItself) {
+class RefusedOpinionTest : public BatchRunnerTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(SnapshotOrCurrent, RefusedOpinionTest, testing::Bool());
+
+TEST_P(RefusedOpinionTest, ARouterThatShedsAQuestionLateFailsTheLookupUnlessItIsInDoubtItself) {
   Begin(LookupPath::kAuto);
   routers_word_ = Health::kInDoubt;
   const auto outcome = [&](const Status& refusal, bool is_in_doubt) {
     ConnectAll();
     Disconnect(kRouter);
     const Asked& asked = Ask("wide", 1, {.deadline = 30ms});
+    ready_.back().if_current = GetParam();
     Go();
     Connect(kRouter);
     cut_off_ = sent_.at(0).peer;
@@ -1069,9 +1073,10 @@ TEST_F(BatchRunnerTest, AShardThatShedItsCallIsStillAskedForASecondOpinion) {
   }
 }
 
-TEST_F(BatchRunnerTest, AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLookup) {
+TEST_P(RefusedOpinionTest, AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLookup) {
   Begin(LookupPath::kDirect);
   const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+  ready_.back().if_current = GetParam();
   Go();
   cut_off_ = sent_.at(0).peer;
   Answer(std::exchange(sent_, {}).at(0));
@@ -1099,6 +1104,25 @@ TEST_F(BatchRunnerTest, ALookupAwaitsTheOpinionOfAShardThatItsBatchCalls) {
   EXPECT_EQ(narrow.code(), std::nullopt);
   Answer(*std::ranges::find(calls, (holder + 1) % kShards, &Sent::peer));
   Wait(20ms);
+  EXPECT_EQ(narrow.code(), Code::kOk);
+}
+
+TEST_F(BatchRunnerTest, ASnapshotDoesNotAwaitSuchAShardIfThatIsCutOffToo) {
+  Begin(LookupPath::kDirect);
+  const auto ask = [&](size_t ids) -> const Asked& {
+    const Asked& asked = Ask("wide", ids, {.deadline = 1s});
+    ready_.back().if_current = false;
+    return asked;
+  };
+  ask(1);
+  Go();
+  const PeerId holder = AnswerAllInDoubt().at(0);
+  cut_off_ = holder;
+  const Asked& narrow = ask(1);
+  ask(100);
+  Go();
+  Answer(Sent(*std::ranges::find(sent_, holder, &Sent::peer)));
+  Wait(10ms);
   EXPECT_EQ(narrow.code(), Code::kOk);
 }
 

@@ -404,6 +404,12 @@ bool PendingBatch::IsDiallingForAnOpinion(Time now) const {
                              [&](const Call& call) { return caller_.HasANewCandidate(call, now); });
 }
 
+// A snapshot seeks no opinion from a server that is unhealthy.
+bool PendingBatch::NoneMayKnowBetter(const Call& question, Time now) const {
+  return wants_current() ? caller_.NoneMayKnowBetter(question, now)
+                         : caller_.AllJustSaidBroken(question, now);
+}
+
 // Whether a better word than it has may yet come.
 bool PendingBatch::AwaitsWord(Time deadline, Time now) const {
   if (word_ == Word::kGiven) return false;
@@ -413,7 +419,7 @@ bool PendingBatch::AwaitsWord(Time deadline, Time now) const {
     // A router holds a question while it lacks a shard, and a node that lacks the copy keeps refusing it.
     const bool may_linger =
         question.is_routed() || HedgedCaller::LastRefusalOf(question) == Code::kVersionUnavailable;
-    return question.is_open() && !(may_linger && caller_.NoneMayKnowBetter(question, now));
+    return question.is_open() && !(may_linger && NoneMayKnowBetter(question, now));
   };
   return std::ranges::any_of(questions_, may_know_better) && now < DoubtEnd(deadline);
 }
@@ -422,7 +428,7 @@ bool PendingBatch::AwaitsWord(Time deadline, Time now) const {
 bool PendingBatch::CallsOneThatMayKnowBetter(Time now) const {
   return std::ranges::any_of(calls_, [&](const Call& call) {
     return call.is_open() && !call.is_routed() && std::ranges::any_of(call.candidates, [&](PeerId peer) {
-             return caller_.MayKnowBetter(peer, now);
+             return wants_current() ? caller_.MayKnowBetter(peer, now) : caller_.IsUsable(peer, now);
            });
   });
 }
@@ -439,8 +445,8 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
     // Whoever shed a question is in reach, and may know better. But a router looks at the version before it
     // queues a call, though only after the caller's limit.
     const auto shed = std::ranges::find_if(questions_, [&](const Call& question) {
-      return question.was_shed() && (!question.is_routed() || IsOverLimit(*question.outcome) ||
-                                     !caller_.NoneMayKnowBetter(question, now));
+      return question.was_shed() &&
+             (!question.is_routed() || IsOverLimit(*question.outcome) || !NoneMayKnowBetter(question, now));
     });
     if (shed != questions_.end()) return Failure(lookup, Explain(*shed, now));
   }

@@ -137,6 +137,7 @@ class PendingBatch {
   Time DoubtEnd(Time deadline) const;
   bool IsDiallingForAnOpinion(Time now) const;
   bool CallsOneThatMayKnowBetter(Time now) const;
+  bool NoneMayKnowBetter(const Call& question, Time now) const;
   bool IsOverruled() const { return word_ == Word::kDoubted && !removal_.ok(); }
   bool wants_current() const { return (flags_ & ShardCallHeader::kIfCurrent) != 0; }
   bool AwaitsWord(Time deadline, Time now) const;
