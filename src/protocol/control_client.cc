@@ -1,6 +1,7 @@
 #include "protocol/control_client.h"
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -30,11 +31,11 @@ Status UnknownOutcome(const DraftRef& draft, const Status& why) {
                draft.key, " is safe");
 }
 
-std::set<Uid> FoundingsAt(const std::vector<std::string>& addresses, const Security& security) {
+std::map<Uid, ClusterId> FoundingsAt(const std::vector<std::string>& addresses, const Security& security) {
   constexpr Duration kPatience = 2s;
-  std::set<Uid> foundings;
+  std::map<Uid, ClusterId> foundings;
   for (const Result<Hello>& hello : GreetAll(addresses, security, kPatience)) {
-    if (hello.ok() && !hello->cluster.founding.empty()) foundings.insert(hello->cluster.founding);
+    if (hello.ok() && !hello->cluster.founding.empty()) foundings[hello->cluster.founding] = hello->cluster;
   }
   return foundings;
 }
@@ -44,16 +45,16 @@ Status ChooseAmongClusters(const ClusterConfig& cluster, const Security& securit
   LocalIdentity& identity = security.identity();
   if (!identity.cluster().name.empty() || cluster.controllers.size() < 2) return {};
   identity.BindToFirstAnswer(false);
-  std::set<Uid> led = FoundingsAt(cluster.controllers, security);
+  auto led = FoundingsAt(cluster.controllers, security);
   if (led.size() > 1) {
-    const std::set<Uid> seeded = FoundingsAt(cluster.seeds, security);
-    std::erase_if(led, [&](const Uid& founding) { return !seeded.contains(founding); });
+    const auto seeded = FoundingsAt(cluster.seeds, security);
+    std::erase_if(led, [&](const auto& each) { return !seeded.contains(each.first); });
     if (led.size() != 1) {
       return Error(Code::kUnavailable,
                    "the controllers are of several clusters, and the seeds do not show which is meant");
     }
   }
-  led.empty() ? identity.BindToFirstAnswer(true) : identity.SetFounding(*led.begin());
+  led.empty() ? identity.BindToFirstAnswer(true) : identity.SetCluster(led.begin()->second);
   return {};
 }
 

@@ -585,6 +585,8 @@ TEST(Routers, OneThatSawADropTellsOfItEvenInDoubt) {
     cluster.ListModel("ctr", std::nullopt);
     Await([&] { return tells(ask()); });
   }
+  for (auto& node : cluster.nodes) node.reset();  // It would now miss a restore.
+  Await([&] { return !tells(ask()); });
 }
 
 TEST(Routers, AnIdleOneLeavesCutOffNodesForOneThatHasNews) {

@@ -155,7 +155,9 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
                     [&](ServedModel& model) { Relay(model, *call, std::move(payload), responder); }))
     return;
   engine_.directory().Refresh();
-  responder.Fail(models_->WasDropped(header.model) ? RemovedError(header.number) : UnservedModelError());
+  // One that reaches no node may have missed a restore.
+  const bool is_gone = models_->WasDropped(header.model) && !engine_.directory().IsCutOff(Now());
+  responder.Fail(is_gone ? RemovedError(header.number) : UnservedModelError());
 }
 
 // An engine knows only its own model's versions, so a call that names the wrong model gets nothing.

@@ -97,14 +97,17 @@ Status TableScanner::Scan(const std::string& table, Content content, const Visit
   return Error(Code::kCorrupt, "the nodes gave ", rows, " of the ", entry.rows, " rows of table ", table);
 }
 
+std::vector<NodeInfo> TableScanner::HoldersOf(uint32_t shard) const {
+  // After a rebalance there may be fewer shards. The node then refuses, or its digest differs.
+  std::vector<NodeInfo> holders = version_.holders[shard % version_.holders.size()];
+  std::ranges::stable_sort(holders, {}, [&](const NodeInfo& node) {
+    return std::pair(failed_nodes_.contains(node.name), !prompt_nodes_.contains(node.name));
+  });
+  return holders;
+}
+
 void TableScanner::Ask(ShardScan& scan) {
-  if (scan.untried.empty()) {
-    // After a rebalance there may be fewer shards. The node then refuses, or its digest differs.
-    scan.untried = version_.holders[scan.request.shard % version_.holders.size()];
-    std::ranges::stable_sort(scan.untried, {}, [&](const NodeInfo& node) {
-      return std::pair(failed_nodes_.contains(node.name), !prompt_nodes_.contains(node.name));
-    });
-  }
+  if (scan.untried.empty()) scan.untried = HoldersOf(scan.request.shard);
   scan.request.version = version_.manifest.identity;
   const auto promise = std::make_shared<std::promise<TimedReply>>();
   scan.reply = promise->get_future();
@@ -137,8 +140,10 @@ Status TableScanner::Receive(ShardScan& scan, const Visitor& visit) {
   if (took <= scan.timeout) {
     prompt_nodes_.insert(scan.untried.front().name);
   } else {
-    prompt_nodes_.erase(scan.untried.front().name);
-    std::ranges::rotate(scan.untried, scan.untried.begin() + 1);
+    const std::string late = scan.untried.front().name;
+    prompt_nodes_.erase(late);
+    scan.untried = HoldersOf(scan.request.shard);
+    std::ranges::stable_partition(scan.untried, [&](const NodeInfo& node) { return node.name != late; });
   }
   return {};
 }

@@ -40,6 +40,7 @@ class TableScanner {
   struct ShardScan;
 
   Status Locate();
+  std::vector<NodeInfo> HoldersOf(uint32_t shard) const;  // the likeliest first
   void Ask(ShardScan& scan);
   // Waits for one reply, and visits it if it came.
   Status Receive(ShardScan& scan, const Visitor& visit);

@@ -23,7 +23,7 @@ class TableScanTest : public testing::Test {
   Status Scan(const std::function<void()>& act) {
     HeldVersion held{.manifest = {.plan = {.shards = 1}, .tables = {{"t", {8, ElementType::kUint8}}}},
                      .holders = {{{.name = "node", .address = server_.address()}}}};
-    std::ranges::copy(other_holders_, std::back_inserter(held.holders[0]));
+    held.holders[0].insert(held.holders[0].begin(), other_holders_.begin(), other_holders_.end());
     bool located = false;
     const auto locate = [&]() -> Result<HeldVersion> {
       if (std::exchange(located, true)) SHEAF_TRY(later_views_);
@@ -59,7 +59,7 @@ TEST_F(TableScanTest, AfterSuchAWaitItTurnsToAnotherHolder) {
   Server other(loop_, Security::Insecure({.role = Role::kShard, .name = "other"}));
   const ScannedRows last{.records = {.table = "t", .row_bytes = 8}};
   other.Handle(kScanTable, kAnyRight, [&](const Bytes&, const Responder& responder) {
-    ++others_calls == 1 ? responder.Fail({Code::kUnavailable, "restarting"}) : responder.Reply(last);
+    ++others_calls <= 2 ? responder.Fail({Code::kUnavailable, "restarting"}) : responder.Reply(last);
   });
   ASSERT_TRUE(other.Listen("127.0.0.1:0").ok());
   other_holders_ = {{.name = "other", .address = other.address()}};
@@ -69,7 +69,7 @@ TEST_F(TableScanTest, AfterSuchAWaitItTurnsToAnotherHolder) {
     if (calls_.size() > 2) calls_.back().Reply(last);
   });
   EXPECT_TRUE(scanned.ok()) << scanned.message();
-  EXPECT_EQ(others_calls, 2);
+  EXPECT_EQ(others_calls, 3);
 }
 
 TEST_F(TableScanTest, AnOutageOfTheSeedsTooIsOutwaitedButARetiredVersionIsNot) {
