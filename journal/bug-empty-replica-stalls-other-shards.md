@@ -7,6 +7,6 @@
 **Fix.** A node looks for a newer version and a removal before it looks for its copy, so that refusal is its opinion.
 The lookup stops waiting once each candidate says that it is unhealthy and has just shown that it knows no better, as it does with routers. A new question would pass those over too.
 
-**Left.** A node that lacks its copy and says that it is healthy is still waited for. The tester also saw clients whose every lookup was slow, which is not explained.
+**Left.** A node that lacks its copy and says that it is healthy is still waited for. So is any such node by [a wholly cached lookup](bug-empty-replica-stalls-cached-lookups.md).
 
 **Test.** `RefusedOpinionTest.AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLookup`.

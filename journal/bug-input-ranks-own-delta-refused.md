@@ -4,7 +4,7 @@
 
 **Cause.** The rules on [a lone rank](bug-parquet-lone-rank-is-whole.md) and on [a second total](bug-input-two-totals-in-name.md) ran for deltas too, though a delta with IDs is right without the other ranks'.
 
-**Fix.** Such a delta is exempt if it names just one rank. One that names several must still have them all.
+**Fix.** Such a delta is exempt if it names just one rank. A table that names several must still have them all.
 
 **Cost.** A delta that has lost all its ranks but one looks the same, and passes.
 

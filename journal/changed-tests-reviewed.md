@@ -105,3 +105,8 @@ A model that wrote none of these read their changes since `6ff5b9c`. Each line t
 | `tests/interfaces/cuts.py` | Two tests' helpers moved there. | The same cuts, order, skip and assertions. |
 
 The three rules that were put back in the checker were each taken out again. Each time its own test in `test_rules.py` failed, and no other.
+
+## Read by the fixes' testers
+
+Each model that attacked one of these commits also read the existing tests that it changed. None found one weaker: `34cdffa`, `cfffe5e`, `39f5b7b`, `c623fab`, `2bdac5f`, `abc062f`, `c39001a`, `e56df97`,
+`628632a`, `05f6741`, `3d0ce3d` and `a7107b5`. Most turn a pin of a bug into a test of its fix, and pin what is left.

@@ -109,5 +109,7 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 - For 5 s after first dialling a silent server, a client's partial lookups end at their deadline. With two replicas of each shard paused, a tester's `sheaf lookup` took 5.6 s, against 0.2 s.
 - After all of etcd was silent, a member that stays so can delay the next leader by 3 s.
 - After a cut-off server's answer, a [snapshot asks another too](bug-drop-gets-no-second-opinion.md), and any lookup [fails if the other is overloaded](bug-limit-ends-second-opinion.md).
+- With no leader, a router asks a node about a snapshot's version. Beside lookups of a dead shard, a tester's took 150 to 300 ms, against 9.
+- With no cluster name, each connection to the controllers takes 2 s longer beside a silent one. A draft of four parts took 10 s, against 0.15.
 - A mistyped drop or discard [can wait like a real one](bug-second-drop-says-gone-early.md).
 - Many layouts of input need `--skip`. The changelog lists them.

@@ -1088,6 +1088,24 @@ TEST_P(RefusedOpinionTest, AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLo
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
+TEST_F(BatchRunnerTest, KnownGapItHoldsUpACachedLookupThatAsksItFirst) {
+  Begin(LookupPath::kDirect);
+  CacheIdZero();
+  const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+  Go();
+  cut_off_ = sent_.at(0).peer;
+  const auto run = [&](Duration time) {
+    for (const Time until = now_ + time; now_ < until; Wait(1ms)) {
+      for (const Sent& sent : std::exchange(sent_, {}))
+        sent.peer == cut_off_ ? Reply(sent, Status(Code::kVersionUnavailable, "not held")) : Answer(sent);
+    }
+  };
+  run(200ms);
+  EXPECT_EQ(asked.code(), std::nullopt);
+  run(100ms);
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
 TEST_F(BatchRunnerTest, ALookupAwaitsTheOpinionOfAShardThatItsBatchCalls) {
   Begin(LookupPath::kDirect);
   Ask("wide", 1, {.deadline = 1s});
