@@ -95,7 +95,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [files-that-look-whole](files-that-look-whole.md) | 2027-01-07 | Which damaged inputs leave evidence, and which cannot be told from sound ones. | `src/input` | Stands |
-| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bug-ids-in-settings.md) |
+| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bugs/ids-in-settings.md) |
 | [parquet-records](parquet-records.md) | 2027-01-07 | A Parquet folder's own records are obeyed. | `python/sheaf` | Stands |
 | [reading-pytorch](reading-pytorch.md) | 2027-01-07 | Pickles are parsed as data. | `src/input/pickle.h` | Stands |
 | [reading-s3](reading-s3.md) | 2027-01-07 | S3 is a second storage under the same readers. | `src/s3` | Stands |
@@ -126,8 +126,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 ## Bugs
 
-Each `bug-NAME.md` tells how one bug was found, its cause, its fix, its test and the wrong guesses on the way. Those with one cause link to one account.
-The README lists [what is still open](../README.md#known-issues).
+Each file in [bugs/](bugs/) tells how one bug was found, its cause, its fix, its test and the wrong guesses on the way. Those with one cause link to one account.
+The manual lists [what is still open](../docs/reference/known-issues.md).
 
 | Entry | Date | Records |
 |---|---|---|
@@ -143,7 +143,7 @@ The README lists [what is still open](../README.md#known-issues).
 
 ## Past measurements
 
-These decide nothing. [Performance](../docs/performance.md) and [scaling](../docs/scaling.md) have the current figures.
+These decide nothing. [Performance](../docs/reference/performance.md) and [scaling](../docs/reference/scaling.md) have the current figures.
 
 | Entry | Date | Records |
 |---|---|---|

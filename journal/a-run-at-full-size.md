@@ -1,6 +1,6 @@
 # A run at full size
 
-2027-01-07. Code: `bench/machines`, `src/writer/shard_upload.h`. [The manual](../docs/scaling.md) has the figures, and
+2027-01-07. Code: `bench/machines`, `src/writer/shard_upload.h`. [The manual](../docs/reference/scaling.md) has the figures, and
 `bench/results/2027-01-07-machines-*.txt` every report.
 
 ## Fitting it on the machines

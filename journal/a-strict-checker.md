@@ -12,7 +12,7 @@
 A stall is 0.4 s. For a while it was 50 ms, and a moment with over six runnable tasks a core counted too, since an owed lookup had failed at a load of about 300.
 A second model, which had written neither form, judged that unsound, and put 0.4 s back:
 
-- Both widenings answered a failing test, and that failure may have been one of [the bugs](bug-owed-lookups-give-up.md) that the rule then found.
+- Both widenings answered a failing test, and that failure may have been one of [the bugs](bugs/owed-lookups-give-up.md) that the rule then found.
 - Each stall excuses the next 2 s too. In ten runs at a load of 110 to 190 on 32 cores, 20,361 of 136,265 lookups were still owed, and in two runs none. The tests
   had been changed to accept that.
 - The count of tasks includes the service's own, so a spinning server would excuse itself. And 50 ms explains no failure of a lookup with 3 s.
@@ -37,4 +37,4 @@ fixed requests would leave the shards untested.
 not, during a publish, with no node disturbed. The patch was not kept. "One witness is taken for proof" was missed too, since a lost etcd now makes the leader await
 every witness's node, so that patch and the wiped disk's now remove both guards. They then showed only as a leader that awaits nobody, until [the reused number was put back](changed-tests-reviewed.md#the-planted-bugs).
 
-The stricter rules found [three ways in which an owed lookup gave up](bug-owed-lookups-give-up.md).
+The stricter rules found [three ways in which an owed lookup gave up](bugs/owed-lookups-give-up.md).

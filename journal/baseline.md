@@ -27,5 +27,5 @@ and for 20 to 55 s in the others, which were shorter.
 | p99 at 1,000 requests/s through routers with TLS, ms | 8.7, 9.2, late | 5.7, 5.7, 5.3 |
 
 The gain in rate, 1.2 times by the medians, is much less than on a quieter host. An earlier attempt, in which processors
-waited for 134 to 328 s in each run, gave rates from 143 to 32,715 and said nothing. [Performance](../docs/performance.md)
+waited for 134 to 328 s in each run, gave rates from 143 to 32,715 and said nothing. [Performance](../docs/reference/performance.md)
 has today's figures.

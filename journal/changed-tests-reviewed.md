@@ -4,14 +4,14 @@ A model that had written neither form compared each with the code that it tests.
 
 | Test | Change | Judgement |
 |---|---|---|
-| `NodeDiskTest.RecordsThatNeverReadAgainAreReplacedOnceALeaderDoesWithoutThem` | It had three unreadable records. It is now two tests, with two each. | Every assertion is kept, and each record is still replaced in one of them. The old case demanded a write to a disk whose owner is unknown, which was [a bug](bug-foreign-disk-changed.md), so the old test was wrong. One thing is no longer shown: that a node whose three records never read again still gets ready and serves from its own cluster's peers. |
+| `NodeDiskTest.RecordsThatNeverReadAgainAreReplacedOnceALeaderDoesWithoutThem` | It had three unreadable records. It is now two tests, with two each. | Every assertion is kept, and each record is still replaced in one of them. The old case demanded a write to a disk whose owner is unknown, which was [a bug](bugs/foreign-disk-changed.md), so the old test was wrong. One thing is no longer shown: that a node whose three records never read again still gets ready and serves from its own cluster's peers. |
 | `DamageTest.AScrubChecksTablesThatWereMovedAfterItsPassBegan` | The row is damaged after the move, not before. | As strict for what it names. The pass still begins before the move, the move is still asserted, and a scrub that skipped the table or read its old place would find nothing. It no longer covers a table that is damaged before a move. |
 | `CachedRows.TakesLittleMoreMemoryThanItsRows` | The bound grew by 4 bytes a slot. | A wider bound, by about 1.6% of the rows. That is exactly the new array of checks, [a recorded cost](checking-memory.md), so the slack for all else is the same. The slots are counted by the object under test, but a spare one costs 269 bytes and earns 4. |
 | The checker's rule on freshness | It passes over an answer in which every ID is unavailable. | The promise was narrowed for such an answer, which tells nothing of any ID. As strict for all others. |
 | The simulation's `LeaveALastCopy` | It first waits 4 s. | The old form was wrong, since a command can be that late. As strict. |
 | The simulation's rule on deletions | It also goes by a catalog that the node has not stored. | The old form was wrong for a full disk. The first new form excused any disk, and was narrowed to full ones. |
 | `World::GetStatus`, `Checker::OnWritten` | No status from a paused controller, and keys from saved outcomes. | Both old forms misread the cluster. No bound or rule changed. |
-| `NodeTest.ARestoreOrAMoveIsTakenOnlyFromAPeerThatTheNodeAsked` | It became `RecoveredCallerTest`. | Only its half on recoveries was wrong. Dropping the half on one moved address [let a bug in](bug-staggered-copy-takes-over.md), and that is back. |
+| `NodeTest.ARestoreOrAMoveIsTakenOnlyFromAPeerThatTheNodeAsked` | It became `RecoveredCallerTest`. | Only its half on recoveries was wrong. Dropping the half on one moved address [let a bug in](bugs/staggered-copy-takes-over.md), and that is back. |
 | `NodesThatHaveReplacedAllThoseInEtcdsSnapshotAreHeard` | It became a `KnownGap` test. | Weaker, with reason: the leader cannot tell that case from one that loses rows. |
 
 [The checker's excuse for a stall](a-strict-checker.md) was judged too, and narrowed.
@@ -37,7 +37,7 @@ Another model, which had written none of them, read what each had lost. Four thi
 | `test_moving.py` | That a moved router gets IDs | **Eased** to a connection. Put back for the path `routers`, which it had. The rest is stricter. |
 | `damage_test.cc` | Damage before a move | **Eased** by the loss of that case. It is back as `DamageFromBeforeAMoveIsStillFound`. |
 | `membership_test.cc` | A router that can lag | The old line passes, and is back. |
-| `publication_test.cc` | The time of a publish beside a dead node; a refusal for one small replica | The old bound holds up to the commit, and the further wait is [a fix's cost](bug-node-just-cut-off.md). The refusal was [a bug](bug-one-small-replica-stops-publish.md). |
+| `publication_test.cc` | The time of a publish beside a dead node; a refusal for one small replica | The old bound holds up to the commit, and the further wait is [a fix's cost](bugs/node-just-cut-off.md). The refusal was [a bug](bugs/one-small-replica-stops-publish.md). |
 | `proof_test.cc` | An absent witness | The old form was wrong: with etcd erased, every witness must be awaited. `WithEtcdErased…` has that case. |
 | `retry_keys_test.cc`, `models_test.cc`, `test_models.py`, `input_rules_test.cc` | Keys that were taken again; a count by the writers | Each demanded a bug. Their successors demand a refusal. |
 | `sim/recovery_test.cc` | The exact number after a loss | Two sides of a partition must now differ. It is still exact but for the million. |
@@ -47,7 +47,7 @@ Another model, which had written none of them, read what each had lost. Four thi
 
 The case of three unreadable records, above, was run: such a node is not ready, and refuses lookups. That is a cost of leaving a disk of unknown ownership unchanged.
 
-`RecordedSumsTest.APatternForNotesDoesNotSkipAList` no longer expects `--skip '*SUMS.txt'` to skip `SHA256SUMS.txt`. That follows [a change of the rule](bug-input-skip-txt-drops-checksums.md), and the new form is stricter: seven patterns must leave the wrong checksum refused, where one had to, and `*S.txt` is of the dropped case's shape. The exact name must still skip the list, and a right list must still pass. The cost is a refusal that gives the name, and the changelog has it.
+`RecordedSumsTest.APatternForNotesDoesNotSkipAList` no longer expects `--skip '*SUMS.txt'` to skip `SHA256SUMS.txt`. That follows [a change of the rule](bugs/input-skip-txt-drops-checksums.md), and the new form is stricter: seven patterns must leave the wrong checksum refused, where one had to, and `*S.txt` is of the dropped case's shape. The exact name must still skip the list, and a right list must still pass. The cost is a refusal that gives the name, and the changelog has it.
 
 ## Three tests of the leader
 
@@ -55,8 +55,8 @@ A model that wrote neither form read these, and ran each.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `UnreachedNode.IsNotBlamedForATimeInWhichTheLeaderReachedNobody` | It no longer expects a healthy status while no node takes calls. | That line demanded [a bug](bug-all-unreached-look-healthy.md). `IsNoCopyThoughNoOtherAnswersEither` asserts the opposite, and `CountsIfTheLeaderMayCallNone` has the old line where it still holds. The check on seats is kept, and fails if misses are blamed while no other node answers. |
-| `NewShards.TakeEveryLargeSpareThoughThoseAreTooFew` | It was a `KnownGap` test, which expected both small spares. | The old form pinned [a bug](bug-rebalance-seats-middling-spares.md). The setup is the same, and it now demands both large spares. It fails if the better tiers are not used first. |
+| `UnreachedNode.IsNotBlamedForATimeInWhichTheLeaderReachedNobody` | It no longer expects a healthy status while no node takes calls. | That line demanded [a bug](bugs/all-unreached-look-healthy.md). `IsNoCopyThoughNoOtherAnswersEither` asserts the opposite, and `CountsIfTheLeaderMayCallNone` has the old line where it still holds. The check on seats is kept, and fails if misses are blamed while no other node answers. |
+| `NewShards.TakeEveryLargeSpareThoughThoseAreTooFew` | It was a `KnownGap` test, which expected both small spares. | The old form pinned [a bug](bugs/rebalance-seats-middling-spares.md). The setup is the same, and it now demands both large spares. It fails if the better tiers are not used first. |
 | `Publication.ADraftThatWouldOutgrowTheCatalogIsRefusedAtItsBeginning` | More than 8 drafts, then more than 2, and now exactly 7. | Right, and bounded on both sides. The eighth is refused at 17,074,580 bytes, with its version and a rollback, against the documented 16,777,216. So the first form cannot hold within the limit, and the second was loose. |
 
 Model testers who wrote neither form read these.
@@ -72,9 +72,9 @@ Model testers who wrote neither form read these.
 | `NewCallerTest.StopsWaitingOnceOthersAreQueued…` | It sets the call's new flag itself. | As strict, since `SlowFirstDialTest` covers what sets it. |
 | The pins of slow first connections and of the stale seed | They became passing tests. | Stricter. But the stale seed's passes unseen if the search takes its whole second, as on a stalled machine. |
 | The pins of the leaderless node's drop and of the new leader's reach | They became passing tests. | Stricter. |
-| `ShownChainTest` | A renewal with no proof of its issuer need only be shown near the old one's end. | Eased on purpose: the old form required [the guess that was the bug](bug-same-name-root-cuts-off-grpc-callers.md). |
+| `ShownChainTest` | A renewal with no proof of its issuer need only be shown near the old one's end. | Eased on purpose: the old form required [the guess that was the bug](bugs/same-name-root-cuts-off-grpc-callers.md). |
 | `TwoTableRepairTest`, and the store's `Announce()` | A shared fixture, and a named base | As strict. No test in C++ shows that a node names the right base. |
-| `Durability.ADeltaWhoseSecondReplicaIsInALongRepair…` | It demands a failure, where it demanded a wait. | Rightly replaced: [the wait was a bug](bug-waiting-delta-blocks-rebuild.md). |
+| `Durability.ADeltaWhoseSecondReplicaIsInALongRepair…` | It demands a failure, where it demanded a wait. | Rightly replaced: [the wait was a bug](bugs/waiting-delta-blocks-rebuild.md). |
 | The checker's freshness, and the simulation's leases | A node that has lost only the leader is no longer excused. | Stricter. |
 | `EtcdTest.HalfOfARenewedPairIsNotTaken` | A shared helper | **Eased** by a later fix: with the check of the files taken out, the fallback on the last pair passed it. Its client now has too many members to end a round, and that mutant fails. |
 | `EtcdTest.APairThatEtcdRefuses…` | The warning must be absent at first. | Stricter. |

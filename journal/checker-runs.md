@@ -29,7 +29,7 @@ be held to freshness: 3 to 68 in a run.
   got the version before, for up to 0.8 s. It now waits about 3 s, and otherwise says `unknown_outcome`. Waiting the full 15 s would hold up Ctrl-C.
   The runs at `1e2cfda` have the fix, and held 37 publishes to freshness.
 - **Healing.** The disaster with stale nodes wipes one disk of each shard. There were five shards, and all five disks were among the nine
-  witnesses. So the leader had no proof and awaited them, [as documented](../docs/recovery.md), and reads went on. The check was wrong: it assumed that
+  witnesses. So the leader had no proof and awaited them, [as documented](../docs/operate/recovery.md), and reads went on. The check was wrong: it assumed that
   no administrator is ever needed, which holds only up to four shards. The run was ended by hand with one
   publish unresolved, so its record also shows a version that no publisher was told of.
 
@@ -48,7 +48,7 @@ All were of format 1, before the checker had its [disasters](checking-recovery.m
 **No run broke a promise or any other rule.** The first two columns are the commands of `make check`, with 12 minutes of
 faults in place of its hour. The third is `make check-hosts`. Those three shared 24 cores of an AMD EPYC virtual machine.
 
-| | Faults | Live operations | [Emulated hosts](../docs/scaling.md#faults-on-emulated-hosts) | [11 machines](scaling-at-d8e12f5.md#the-promises-on-separate-machines) |
+| | Faults | Live operations | [Emulated hosts](../docs/reference/scaling.md#faults-on-emulated-hosts) | [11 machines](scaling-at-d8e12f5.md#the-promises-on-separate-machines) |
 |---|---|---|---|---|
 | Commit | `5bcb459` | `5bcb459` | `5bcb459` | `0aefe36` |
 | Length | 12 minutes | All 27 operations | 3 minutes | 21 minutes |
@@ -69,7 +69,7 @@ The power cuts of all hosts hit segments of about 10 MB, which are written past 
 147 MiB, each replica alone then served every row.
 
 At `acb8028`, 40 minutes with 2,034 faults broke no rule, and none of 564,870 owed lookups failed; 10,000 seeds of
-[the simulation](../docs/simulation.md) passed too. Its other two runs each found a bug, and
+[the simulation](../docs/internals/simulation.md) passed too. Its other two runs each found a bug, and
 [both are fixed](outside-checker.md#clocks-that-go-back). At `bb83948`, the checker caught all 11 planted bugs.
 
 ## A zone is cut off
@@ -87,6 +87,6 @@ rankers went on. **All four runs passed the gate at a deadline of 100 ms, and no
 The max rate is the highest probe of 6 s that passed. It rose once [a slow rankers' machine](outside-checker.md#the-loss-of-a-zone)
 was replaced. The probes have the workload's pauses, but no publishes.
 
-The runs used [`machine.py`](../docs/benchmark.md#separate-machines), `kestrel` at `--scale 0.1`, 45 x 3 shards and TLS, on 31
+The runs used [`machine.py`](../docs/reference/benchmark.md#separate-machines), `kestrel` at `--scale 0.1`, 45 x 3 shards and TLS, on 31
 [virtual machines](scaling-at-d8e12f5.md#separate-machines) of uneven speed, joined by tunnels. Each zone had three shard machines of 4 cores,
 four routers of 3, a control machine of 2, and two machines of 4 with 8 rankers each. One more ran the publisher's ranker.

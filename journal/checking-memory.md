@@ -4,7 +4,7 @@
 
 ## Problem
 
-A flipped bit in a node or a cache [became a wrong answer](bug-damaged-row-is-served.md). Only the hourly scrub looked for it.
+A flipped bit in a node or a cache [became a wrong answer](bugs/damaged-row-is-served.md). Only the hourly scrub looked for it.
 
 ## Options
 

@@ -24,7 +24,7 @@ taskset -c 0-23 sheaf-bench run kestrel --insecure --client-cores 10 --router-co
 | `cluster up`, ms | 2,501; 3,734; 2,332 | 3,213; 3,324; 3,231 |
 
 A delta is probably about 0.1 s slower. The new code's misses at 8,000/s were more and deeper, but three runs cannot tell that from noise. The first failure of each
-commit had the most stolen CPU, 0.20 and 0.27 cores. Memory was not touched beforehand, as it was for [the headline figure](../docs/performance.md), and neither
+commit had the most stolen CPU, 0.20 and 0.27 cores. Memory was not touched beforehand, as it was for [the headline figure](../docs/reference/performance.md), and neither
 commit came near that. gRPC's new server was not timed.
 
 The run at 1,000/s was repeated in the same way with `9a44b16`, which has [the checks of memory](checking-memory.md#cost) and paced uploads.
@@ -76,16 +76,16 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 | Change | Entry |
 |---|---|
 | The level is 3. The catalog gains tickets, commands, cancels, served numbers and their metadata: at most about 7 KiB, and 210 KB for each model. | [level-three](level-three.md), [tickets](tickets.md), [ordering-commands](ordering-commands.md) |
-| Each record in a node's `copies` ends with its manifest. | [survivor-damaged-catalog](bug-survivor-damaged-catalog.md) |
-| Nodes have new calls to confirm copies, to replay an upload and to recognise themselves. Views gain two fields. | [a-gate-before-deletion](a-gate-before-deletion.md), [copied-config-twin](bug-copied-config-twin.md) |
-| An export's files are marked in their headers' padding, and it has a file of metadata. | [export-partial-copy](bug-export-partial-copy.md) |
-| Heartbeats carry unheard seeds, a process's token and named numbers; routers' carry a revision, and their replies a lease. Drafts say whether they are reruns or exports. A shard call can be refused with `corrupt`. | [founding](bug-blank-nodes-found-second-cluster.md), [clones](bug-clone-answers-itself.md), [leases](bug-router-trusts-cut-off-node.md), [checking-memory](checking-memory.md) |
-| A finished part says whether it is an export's. Servers report the eight versions below the highest that a reader has seen. A router's frames can say that it is in doubt. gRPC has a `cluster` field each way. | [exports](bug-old-export-takes-baseless-delta.md), [claims](bug-refused-base-still-disarms-restore.md), [doubt](bug-cut-off-together.md), [gRPC](bug-grpc-remade-cluster-same-number.md) |
-| Heartbeats name a catalog that the disk rules out, an offer of a copy says which bases the peer lacks, and a leader's notice lists its witnesses' disks. | [misfits](bug-misfit-disk-delays-publishes.md), [repairs](bug-repair-from-peer-without-base.md), [copies of a cluster](bug-restore-drill-takes-over-live-cluster.md) |
+| Each record in a node's `copies` ends with its manifest. | [survivor-damaged-catalog](bugs/survivor-damaged-catalog.md) |
+| Nodes have new calls to confirm copies, to replay an upload and to recognise themselves. Views gain two fields. | [a-gate-before-deletion](a-gate-before-deletion.md), [copied-config-twin](bugs/copied-config-twin.md) |
+| An export's files are marked in their headers' padding, and it has a file of metadata. | [export-partial-copy](bugs/export-partial-copy.md) |
+| Heartbeats carry unheard seeds, a process's token and named numbers; routers' carry a revision, and their replies a lease. Drafts say whether they are reruns or exports. A shard call can be refused with `corrupt`. | [founding](bugs/blank-nodes-found-second-cluster.md), [clones](bugs/clone-answers-itself.md), [leases](bugs/router-trusts-cut-off-node.md), [checking-memory](checking-memory.md) |
+| A finished part says whether it is an export's. Servers report the eight versions below the highest that a reader has seen. A router's frames can say that it is in doubt. gRPC has a `cluster` field each way. | [exports](bugs/old-export-takes-baseless-delta.md), [claims](bugs/refused-base-still-disarms-restore.md), [doubt](bugs/cut-off-together.md), [gRPC](bugs/grpc-remade-cluster-same-number.md) |
+| Heartbeats name a catalog that the disk rules out, an offer of a copy says which bases the peer lacks, and a leader's notice lists its witnesses' disks. | [misfits](bugs/misfit-disk-delays-publishes.md), [repairs](bugs/repair-from-peer-without-base.md), [copies of a cluster](bugs/restore-drill-takes-over-live-cluster.md) |
 | A command and a publish each make one more call. | [ordering-commands](ordering-commands.md) |
-| `catalog-log` gains a stamp. Heartbeats and gossip name the nodes that a peer has answered. A status names nodes that still ask their seeds. A gRPC response has `in_doubt`. | [the log](bug-upgrade-drops-catalog-log.md), [peers](bug-peers-word-is-a-round-old.md), [seeds](bug-new-cluster-awaits-stopped-seed.md), [gRPC](bug-grpc-doubting-router-serves-stale.md) |
-| A heartbeat's reply says how long it was held. New models' serials are random. An export's `SHA256SUMS` counts its files. The leader reads etcd five more times a second. | [leases](bug-late-answer-outlasts-node-lease.md), [serials](bug-restores-share-model-serials.md), [exports](bug-export-list-cut-with-its-table.md), [etcd](bug-hung-etcd-leader-renews-lease.md) |
-| Heartbeats say whether a node has been called, and for how long a copy has lacked room. An offer has a base for each table. `ListModels` has `in_doubt`. | [reach](bug-new-leader-hides-unreached.md), [repairs](bug-drain-hangs-beside-pin-and-hold.md), [models](bug-idle-router-lists-stale-models.md) |
+| `catalog-log` gains a stamp. Heartbeats and gossip name the nodes that a peer has answered. A status names nodes that still ask their seeds. A gRPC response has `in_doubt`. | [the log](bugs/upgrade-drops-catalog-log.md), [peers](bugs/peers-word-is-a-round-old.md), [seeds](bugs/new-cluster-awaits-stopped-seed.md), [gRPC](bugs/grpc-doubting-router-serves-stale.md) |
+| A heartbeat's reply says how long it was held. New models' serials are random. An export's `SHA256SUMS` counts its files. The leader reads etcd five more times a second. | [leases](bugs/late-answer-outlasts-node-lease.md), [serials](bugs/restores-share-model-serials.md), [exports](bugs/export-list-cut-with-its-table.md), [etcd](bugs/hung-etcd-leader-renews-lease.md) |
+| Heartbeats say whether a node has been called, and for how long a copy has lacked room. An offer has a base for each table. `ListModels` has `in_doubt`. | [reach](bugs/new-leader-hides-unreached.md), [repairs](bugs/drain-hangs-beside-pin-and-hold.md), [models](bugs/idle-router-lists-stale-models.md) |
 | Heartbeats say whether a node has yet to store its seat. Cached rows are verified a second time, when their lookup is answered. | [checking-memory](checking-memory.md) has the time that takes |
 
 ## Availability
@@ -100,7 +100,7 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 - A node whose catalog is unreadable, and whose disk shows no owner, stays out until it is given an empty one. The drain of a node whose last copy is damaged waits until that version retires.
 - With a node down at an election, the first publishes wait 6.75 s.
 - With no leader, each node calls up to nine witnesses every second. With most witnesses down too, lookups succeed, but may spend seven eighths of their deadline asking around.
-- An upload that fills a link is [paced](bug-uploads-crowd-out-lookups.md), and takes [up to twice as long](bug-pace-crawls-beside-bursts.md).
+- An upload that fills a link is [paced](bugs/uploads-crowd-out-lookups.md), and takes [up to twice as long](bugs/pace-crawls-beside-bursts.md).
 - A repair waits up to 2 s for a silent peer if no other has its bases. A leader that reaches only some nodes takes the others for broken.
 - A connect takes 1 s longer if only one seed answers.
 - Beside a node that has lost only the leader, a publish takes 1.9 s, not 0.2 s. A leader answers commands only within its lease, so renewals of over 0.8 s should delay them. With etcd delayed or lossy, a tester saw 12 to 19% fewer publishes, in four runs each, probably since the lease needs a quorum.
@@ -108,8 +108,8 @@ commits failed: 77% were on time, and 75% for `6ff5b9c`.
 - A wholly cached snapshot lookup takes a round trip. A running client loses lookups with short deadlines for 250 ms, once, if its routers fall into doubt beside a silent node: when it is cut off with its zone, or most witnesses are silent and no leader has proof. A new client then takes 260 ms longer to connect.
 - For 5 s after first dialling a silent server, a client's partial lookups end at their deadline. With two replicas of each shard paused, a tester's `sheaf lookup` took 5.6 s, against 0.2 s.
 - After all of etcd was silent, a member that stays so can delay the next leader by 3 s.
-- After a cut-off server's answer, a [snapshot asks another too](bug-drop-gets-no-second-opinion.md), and any lookup [fails if the other is overloaded](bug-limit-ends-second-opinion.md).
+- After a cut-off server's answer, a [snapshot asks another too](bugs/drop-gets-no-second-opinion.md), and any lookup [fails if the other is overloaded](bugs/limit-ends-second-opinion.md).
 - With no leader, a router asks a node about a snapshot's version. Beside lookups of a dead shard, a tester's took 150 to 300 ms, against 9.
 - With no cluster name, each connection to the controllers takes 2 s longer beside a silent one. A draft of four parts took 10 s, against 0.15.
-- A mistyped drop or discard [can wait like a real one](bug-second-drop-says-gone-early.md).
+- A mistyped drop or discard [can wait like a real one](bugs/second-drop-says-gone-early.md).
 - Many layouts of input need `--skip`. The changelog lists them.

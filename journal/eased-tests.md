@@ -7,13 +7,13 @@ A model that wrote neither form judged each. "Run" means that the old form was p
 | Test | Old form | Verdict | Now |
 |---|---|---|---|
 | Routers move in turn (a25d437) | A publish and a lookup right after each move, on both paths | Run: it passes. | The old form, and the client must connect to every successor. |
-| All routers move (a25d437, 3a8992d) | Tolerated `unavailable`, and then lost the default path | Run: it hid [a bug](bug-lookup-outlives-moved-routers.md). On the default path it wrongly counted IDs, which one shard takes directly. | The first lookup must succeed, on both paths. |
+| All routers move (a25d437, 3a8992d) | Tolerated `unavailable`, and then lost the default path | Run: it hid [a bug](bugs/lookup-outlives-moved-routers.md). On the default path it wrongly counted IDs, which one shard takes directly. | The first lookup must succeed, on both paths. |
 | A signal cancels a commit (34907a6) | Signals on seeing `committing` | Run: it was wrong. Pausing a whole shard also pauses witnesses, and that phase never showed. The timer that replaced it therefore never tested that phase. | The old form, with two replicas paused. |
 | Cached and fetched rows mix (34d8d3e) | One lookup | Read: it was wrong, since a hedge may reach a router that lacks the ID. | Unchanged. Every try checks every row and status, and one must mix, so it is as strict. |
 | The throttle (c6b50b7) | One timely answer for each late one | It was wrong: holding back begins when *most* are late, and half is not most. | 1, 5, 9 and 10 timely answers for ten late ones. Only the last holds nothing back. |
 | Reading with `--routed` (53bc917) | No flag | Read: not eased. No flag meant routers until that commit, and these tests read a router's counters. The others gained a third path. | Unchanged. |
 | Every peer is far behind | Stays for 500 ms with peers whose probes take 300 ms | Read: it contradicts the promise that a call leaves a silent peer within 300 ms. No reply comes before then to tell the two apart. | A further test: with calls and probes all 300 or 700 ms late, hedges are within the budget once replies come. |
-| Hedges for an overloaded router (fad7840) | At most 10 a minute, and failed calls were not counted | Run: 12, which was [a bug](bug-overloaded-router-retried-too-soon.md). | At most 10, and no failure. |
+| Hedges for an overloaded router (fad7840) | At most 10 a minute, and failed calls were not counted | Run: 12, which was [a bug](bugs/overloaded-router-retried-too-soon.md). | At most 10, and no failure. |
 | Open drafts at the catalog's limit (bd69bdc) | More than 8 | Run: it was wrong. Each draft takes 1.26 MB, and its version 0.78 MB more, so nine need 18.3 MB, which is over the documented 16 MiB. Eight and a rollback need 17.07 MB. d8e12f5 refused the first. | Exactly 7, which also catches a limit that admits too much. |
 | The store's memory under deltas | 1.28 times the rows | Read: that was the bound for overlays. Each version now has an index, and the test derives its bound from that and holds the manual to it. It is a cost of the design. | Unchanged. |
 | The planner's ratios (4aefa9c) | 1.25, and 2 for a later table | Read: the objective changed, and the test holds the limits that the manual states. The fullest shard's bound implies one on the rows stored. | Unchanged. |

@@ -25,7 +25,7 @@ A wrong checksum is damage. A failed call is a failing disk, and a shortage is n
 if the disk's probe works and a leader with proof has sent a catalog. An unread witness record also waits for the catalog to change, which
 shows that the other witnesses are a majority. An unread list of copies keeps its segments for an hour, or a minute on a full disk.
 
-The disk may be another cluster's, so [it is read-only until another record shows whose it is](bug-foreign-disk-changed.md).
+The disk may be another cluster's, so [it is read-only until another record shows whose it is](bugs/foreign-disk-changed.md).
 
 The scrub still rewrites a segment that it cannot read. That loses nothing, since the old file goes last.
 

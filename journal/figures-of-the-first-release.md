@@ -4,7 +4,7 @@
 
 These were the manual's figures at `d8e12f5`, taken with that commit's harness and against the targets of the time. They do not describe today's
 product. The headline was for one busy client, which no ranker is, and the harness [has since been made stricter](a-fair-benchmark.md).
-[Performance](../docs/performance.md) has today's figures, with `d8e12f5` measured again beside them.
+[Performance](../docs/reference/performance.md) has today's figures, with `d8e12f5` measured again beside them.
 
 ## Summary
 
@@ -31,7 +31,7 @@ machine, a request's CPU moved between 200 and 380 us within half an hour, so co
 
 Sheaf has 60 shards x 3 replicas, and plain text unless a row says TLS. Its one busy client has 12 cores. Valkey has 20
 servers and 4 client cores, [the best settings that we found](peer-clients.md), and no replicas, faults or
-publishes. [The benchmark](../docs/benchmark.md) defines the gate. A *full run* lasts 60 s, and for Sheaf has all the trouble. A
+publishes. [The benchmark](../docs/reference/benchmark.md) defines the gate. A *full run* lasts 60 s, and for Sheaf has all the trouble. A
 *probe* lasts 2 s, has only the pauses, and is optimistic. Each ratio is of Sheaf's best full run to Valkey's best probe in the same round.
 
 Runs have the read path of `acb8028` unless they say otherwise; [the later changes](a-slow-network.md) were not measured against Valkey.
@@ -136,7 +136,7 @@ Direct mode on Zen 5; the range of three rounds.
 ## Memory and publishing
 
 Two runs of `bench/publishing.py kestrel --insecure`, on an idle cluster on Zen 5, with d8e12f5. Today's layout
-[takes more memory](../docs/storage-format.md#memory), and misses the first two targets at 64 B a row.
+[takes more memory](../docs/internals/storage-format.md#memory), and misses the first two targets at 64 B a row.
 
 | | Measured | Target |
 |---|---|---|
@@ -146,7 +146,7 @@ Two runs of `bench/publishing.py kestrel --insecure`, on an idle cluster on Zen 
 | Memory from the 4th delta to the 24th, with those of the last 10 s retained | 6.6 to 7.7 GB; 5.5 GB at rest, against 4.9 GB fresh | Level |
 | Disk from the 4th delta to the 24th | 5.2 to 9.3 GB, between compactions; 4.3 GB fresh | Level |
 | Publishing 20 million rows | 3.6 and 3.7 s, 1.72 and 1.96 x the disk's time | 2 x |
-| A 5% delta | 0.38 to 0.71 s; typically 0.14 and 0.15 of that. Just after many lookups, [clients get 0.6 s more](../docs/control-plane.md#cut-overs) to move over. | A fifth |
+| A 5% delta | 0.38 to 0.71 s; typically 0.14 and 0.15 of that. Just after many lookups, [clients get 0.6 s more](../docs/internals/control-plane.md#cut-overs) to move over. | A fifth |
 | The publisher's memory | 112 and 117 MB for 20 million rows, and 104 to 121 MB for a million | Does not grow with the table |
 
 ## Interfaces
@@ -164,7 +164,7 @@ of C++'s.
 | Python, dict, then each `result[table]` | 1.14 x; 1.21 x | 1.02 x; 1.12 x | 0.91 x; 0.84 x |
 | Python, asyncio | 1.27 x; 1.46 x | 1.05 x; 1.26 x | 0.93 x; 0.86 x |
 | Python, dict of tensors, `tensor()` | 1.23 x; 1.36 x | 1.21 x; 1.67 x | 0.97 x; 0.91 x |
-| [gRPC](../docs/grpc.md), from grpcio | 3.4 x; 4.2 x | 2.4 x; 4.3 x | 3.1 x; 3.1 x |
+| [gRPC](../docs/use/grpc.md), from grpcio | 3.4 x; 4.2 x | 2.4 x; 4.3 x | 3.1 x; 3.1 x |
 | `sheaf lookup --json`, a whole process | 15 ms; 14 ms | 24 ms; 21 ms | 214 ms; 173 ms |
 
 - asyncio adds about 20 µs of CPU time to a lookup, for the turns of its loop.

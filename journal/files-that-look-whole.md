@@ -4,11 +4,11 @@
 
 | Case | Evidence that is now used | The good input that it otherwise equals |
 |---|---|---|
-| A lost `ids.npy` | A list of checksums, [even a cut one](bug-input-list-cut-at-a-line.md); a marker; other parts' IDs; the served table's IDs | A new table of `vectors.npy` alone |
+| A lost `ids.npy` | A list of checksums, [even a cut one](bugs/input-list-cut-at-a-line.md); a marker; other parts' IDs; the served table's IDs | A new table of `vectors.npy` alone |
 | A lost `deleted.npy` | The first two | A delta without deletes |
 | A lost last Parquet part | `.crc`, `_metadata`, commits, totals in names, `expected_rows` | The output of a job with one task fewer |
-| A writer that died or is elsewhere | Holes, [reserved blocks](bug-input-reserved-blocks-once-read.md), CRCs, [also those of 0](bug-input-torch-skip-data.md) | A file in which only some rows were trained |
-| Two saves, copied without their times | A list of checksums; [the headers' notes](bug-input-parts-with-other-notes.md) | One save in which some parts did not change |
+| A writer that died or is elsewhere | Holes, [reserved blocks](bugs/input-reserved-blocks-once-read.md), CRCs, [also those of 0](bugs/input-torch-skip-data.md) | A file in which only some rows were trained |
+| Two saves, copied without their times | A list of checksums; [the headers' notes](bugs/input-parts-with-other-notes.md) | One save in which some parts did not change |
 | A sorted file with a pandas range | A wrong length, several row groups, and now an order that the footer records | A frame that pandas saved with those rows in that order |
 
 **Numbering a new table only on the user's word** would close the first. But `vectors.npy` alone, and a state dict, are the commonest clean inputs, and the released manual publishes them with no flag. A flag that

@@ -1,6 +1,6 @@
 # A drill of eight incidents
 
-2027-01-07, at `fa86fe0`. Pages: `docs/incidents.md`, `docs/monitoring.md`.
+2027-01-07, at `fa86fe0`. Pages: `docs/operate/incidents.md`, `docs/operate/monitoring.md`.
 
 One model caused a different fault in each of eight small clusters, without reading the incident page. Another had only the manual, the clusters and a user's complaint.
 

@@ -1,7 +1,7 @@
 # Read everything, or refuse it
 
 2027-01-07. This replaces the choice in [reading-trainer-files.md](reading-trainer-files.md). Its rules for settings, tokenizers
-and `--table` were replaced in turn by [bug-ids-in-settings.md](bug-ids-in-settings.md).
+and `--table` were replaced in turn by [bug-ids-in-settings.md](bugs/ids-in-settings.md).
 
 ## The problem
 
@@ -63,4 +63,4 @@ words are now taken out first.
 Checksums in separate files were at first passed over, so a damaged file was published beside the proof of its damage, and a
 table that had lost `ids.npy` was numbered from 0. They are now checked in a pass of their own (`recorded_sums.cc`): a digest
 needs the bytes in file order, which parts, tensors and Parquet's columns are not read in. Only input that has checksums pays,
-and the cost was not measured. A list did not have to name every file, [which hid a cut](bug-input-list-cut-at-a-line.md).
+and the cost was not measured. A list did not have to name every file, [which hid a cut](bugs/input-list-cut-at-a-line.md).

@@ -5,7 +5,7 @@
 | Test | Finding |
 |---|---|
 | `test_a_spark_folder_with_all_its_quirks` | Its `verify` had gained `expected_rows`, because its parts' numbers had gaps in each folder. The gaps were not its subject. It is renumbered, and verifies without the count again. |
-| `spark_empty_partition` | It rightly needs the count, since [a lost part looks the same](bug-spark-lost-middle-part.md). That it is refused without one is now tested too. |
+| `spark_empty_partition` | It rightly needs the count, since [a lost part looks the same](bugs/spark-lost-middle-part.md). That it is refused without one is now tested too. |
 | "a few IDs among settings" | It had come to check only the file's name. The key is no longer read, so it cannot be named, but the reason is checked again. |
 | "a map in a folder of its own" | It had come to check only the flag, because a counter in its model was refused first. So was every case with that model, whatever else it held. They now have a model that needs no flag, and this one names the file again. |
 | `with_groups` | It had come to check only the flag. It checks the value and the reason again. |

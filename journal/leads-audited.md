@@ -9,12 +9,12 @@ It matched most to an entry or to a test by name, without rerunning the case, an
 
 | Lead | How | Result |
 |---|---|---|
-| A folder's sync fails while a copy is replaced | Real nodes, and a test | **Lost a copy.** [Fixed](bug-failed-replacement-loses-set-aside-copy.md). |
-| Two slashes in an S3 path | The real command | **Wrong rows.** [Fixed](bug-s3-two-slashes.md). |
-| `OnRefusal` reads freed memory | AddressSanitizer | Real, and [already fixed](bug-parked-lookups-abort.md). It now has a test. |
-| A full disk deletes before its catalog is stored | Simulation | An outage. [Open](bug-full-disk-survivor-names-deleted-version.md). |
-| A spare reaches no peer | Real nodes | Two copies. [Open](bug-cut-off-spare-keeps-its-seat.md). |
-| A record is missing from etcd | Real controllers | No publishing. [Open](bug-missing-record-stops-elections.md). |
+| A folder's sync fails while a copy is replaced | Real nodes, and a test | **Lost a copy.** [Fixed](bugs/failed-replacement-loses-set-aside-copy.md). |
+| Two slashes in an S3 path | The real command | **Wrong rows.** [Fixed](bugs/s3-two-slashes.md). |
+| `OnRefusal` reads freed memory | AddressSanitizer | Real, and [already fixed](bugs/parked-lookups-abort.md). It now has a test. |
+| A full disk deletes before its catalog is stored | Simulation | An outage. [Open](bugs/full-disk-survivor-names-deleted-version.md). |
+| A spare reaches no peer | Real nodes | Two copies. [Open](bugs/cut-off-spare-keeps-its-seat.md). |
+| A record is missing from etcd | Real controllers | No publishing. [Open](bugs/missing-record-stops-elections.md). |
 | A declared count of 0 | A real draft | It means unknown, which the manual now says. The rows were right. |
 | Rows without IDs after an export's restore | The real command | Refused, with the flag that lifts it. |
 | Readiness and `cluster restart` go by the default model | Real routers, with only a named model | Held: 2,256 lookups of 2,256, and not ready once the nodes were gone. |
@@ -27,16 +27,16 @@ It matched most to an entry or to a test by name, without rerunning the case, an
 
 | Leads about | Where |
 |---|---|
-| Values taken for markers | [cache-unavailable-as-zero](bug-cache-unavailable-as-zero.md), [descriptor-shortage-counted-as-damage](bug-descriptor-shortage-counted-as-damage.md), [new-model-taken-for-dropped](bug-new-model-taken-for-dropped.md), [masked-weights-are-pooled](bug-masked-weights-are-pooled.md) |
-| Copies | [returning-node-deletes-last-copy](bug-returning-node-deletes-last-copy.md), [whole-table-settles-for-two](bug-whole-table-settles-for-two.md), [drain-believes-blank-leader](bug-drain-believes-blank-leader.md), [drain-before-the-first-draft](bug-drain-before-the-first-draft.md), [small-spare-takes-seat](bug-small-spare-takes-seat.md), [drains-stop-deltas](bug-drains-stop-deltas.md), `Membership.ReplicasThatShareAMachine…` |
-| The leader's memory | [leader-change-forgets-parts](bug-leader-change-forgets-parts.md), [restore-leaves-routers-ahead](bug-restore-leaves-routers-ahead.md), [restore-publishes-before-operator](bug-restore-publishes-before-operator.md), `LateRequestsTest.ACommittedRebalance…` and `ARewrittenPartOutlasts…` |
-| Commands and versions | [late-unpin-undoes-pin](bug-late-unpin-undoes-pin.md), [accept-loss-then-fails](bug-accept-loss-then-fails.md), [delta-parts-overlap](bug-delta-parts-overlap.md), [old-key-other-rows](bug-old-key-other-rows.md), `LateRequestsTest.ACallThatWithdraws…`, `ServedTest` |
-| Silence taken for yes | [limited-caller-stale](bug-limited-caller-stale.md), [partial-answer-is-stale](bug-partial-answer-is-stale.md), [cut-off-describe-is-stale](bug-cut-off-describe-is-stale.md), [drop-skips-leaderless-node](bug-drop-skips-leaderless-node.md), [export-takes-older-view](bug-export-takes-older-view.md), [export-stops-at-damaged-replica](bug-export-stops-at-damaged-replica.md) |
-| Input | [The input rule](input-rule.md), [s3-error-drops-checksum](bug-s3-error-drops-checksum.md), [other-format-hides-tables](bug-other-format-hides-tables.md), [parquet-binary-change-column](bug-parquet-binary-change-column.md), [parquet-range-index-reordered](bug-parquet-range-index-reordered.md), [input-share-has-no-lease](bug-input-share-has-no-lease.md), [table-name-not-utf8](bug-table-name-not-utf8.md) |
-| Lookups | [parked-lookups-abort](bug-parked-lookups-abort.md), [large-hot-list-abort](bug-large-hot-list-abort.md), [superseded-patient-lookup](bug-superseded-patient-lookup.md), [other-models-floor](bug-other-models-floor.md), [lane-hang-up](bug-lane-hang-up.md), [cancels-wedge-client](bug-cancels-wedge-client.md), [close-leaves-lookups](bug-close-leaves-lookups.md), `ThreeRoutersTest.TheWholeReplyCounts…` |
-| Models | [publish-alert-misses-model](bug-publish-alert-misses-model.md), [full-catalog-retires-other-model](bug-full-catalog-retires-other-model.md), [rollback-waits-for-second-seal](bug-rollback-waits-for-second-seal.md), `Store.ADeltasReservationIgnores…`, `LateRequestsTest.OtherOutcomesDoNotEraseACancel` |
-| The store | [reload-discards-sound-tables](bug-reload-discards-sound-tables.md), [reload-refuses-all-reads](bug-reload-refuses-all-reads.md), [sweep-stuck-on-unreadable-segment](bug-sweep-stuck-on-unreadable-segment.md), [mending-multiplies-the-table](bug-mending-multiplies-the-table.md), [hung-read-goes-unnamed](bug-hung-read-goes-unnamed.md), [lost-list-fills-disk](bug-lost-list-fills-disk.md), [big-deltas-wedge-memory](bug-big-deltas-wedge-memory.md), `DamageTest.AScrubRewritesASegmentThatCannotBeRead` |
-| Threads and certificates | [view-on-lookup-connection](bug-view-on-lookup-connection.md), [writer-prints](bug-writer-prints.md), [leader-expired-keeps-lead](bug-leader-expired-keeps-lead.md), [certificates-expire-unannounced](bug-certificates-expire-unannounced.md), `SecuredTest.TheMetricsOfTablesNeedRightsToAllModels` |
+| Values taken for markers | [cache-unavailable-as-zero](bugs/cache-unavailable-as-zero.md), [descriptor-shortage-counted-as-damage](bugs/descriptor-shortage-counted-as-damage.md), [new-model-taken-for-dropped](bugs/new-model-taken-for-dropped.md), [masked-weights-are-pooled](bugs/masked-weights-are-pooled.md) |
+| Copies | [returning-node-deletes-last-copy](bugs/returning-node-deletes-last-copy.md), [whole-table-settles-for-two](bugs/whole-table-settles-for-two.md), [drain-believes-blank-leader](bugs/drain-believes-blank-leader.md), [drain-before-the-first-draft](bugs/drain-before-the-first-draft.md), [small-spare-takes-seat](bugs/small-spare-takes-seat.md), [drains-stop-deltas](bugs/drains-stop-deltas.md), `Membership.ReplicasThatShareAMachine…` |
+| The leader's memory | [leader-change-forgets-parts](bugs/leader-change-forgets-parts.md), [restore-leaves-routers-ahead](bugs/restore-leaves-routers-ahead.md), [restore-publishes-before-operator](bugs/restore-publishes-before-operator.md), `LateRequestsTest.ACommittedRebalance…` and `ARewrittenPartOutlasts…` |
+| Commands and versions | [late-unpin-undoes-pin](bugs/late-unpin-undoes-pin.md), [accept-loss-then-fails](bugs/accept-loss-then-fails.md), [delta-parts-overlap](bugs/delta-parts-overlap.md), [old-key-other-rows](bugs/old-key-other-rows.md), `LateRequestsTest.ACallThatWithdraws…`, `ServedTest` |
+| Silence taken for yes | [limited-caller-stale](bugs/limited-caller-stale.md), [partial-answer-is-stale](bugs/partial-answer-is-stale.md), [cut-off-describe-is-stale](bugs/cut-off-describe-is-stale.md), [drop-skips-leaderless-node](bugs/drop-skips-leaderless-node.md), [export-takes-older-view](bugs/export-takes-older-view.md), [export-stops-at-damaged-replica](bugs/export-stops-at-damaged-replica.md) |
+| Input | [The input rule](input-rule.md), [s3-error-drops-checksum](bugs/s3-error-drops-checksum.md), [other-format-hides-tables](bugs/other-format-hides-tables.md), [parquet-binary-change-column](bugs/parquet-binary-change-column.md), [parquet-range-index-reordered](bugs/parquet-range-index-reordered.md), [input-share-has-no-lease](bugs/input-share-has-no-lease.md), [table-name-not-utf8](bugs/table-name-not-utf8.md) |
+| Lookups | [parked-lookups-abort](bugs/parked-lookups-abort.md), [large-hot-list-abort](bugs/large-hot-list-abort.md), [superseded-patient-lookup](bugs/superseded-patient-lookup.md), [other-models-floor](bugs/other-models-floor.md), [lane-hang-up](bugs/lane-hang-up.md), [cancels-wedge-client](bugs/cancels-wedge-client.md), [close-leaves-lookups](bugs/close-leaves-lookups.md), `ThreeRoutersTest.TheWholeReplyCounts…` |
+| Models | [publish-alert-misses-model](bugs/publish-alert-misses-model.md), [full-catalog-retires-other-model](bugs/full-catalog-retires-other-model.md), [rollback-waits-for-second-seal](bugs/rollback-waits-for-second-seal.md), `Store.ADeltasReservationIgnores…`, `LateRequestsTest.OtherOutcomesDoNotEraseACancel` |
+| The store | [reload-discards-sound-tables](bugs/reload-discards-sound-tables.md), [reload-refuses-all-reads](bugs/reload-refuses-all-reads.md), [sweep-stuck-on-unreadable-segment](bugs/sweep-stuck-on-unreadable-segment.md), [mending-multiplies-the-table](bugs/mending-multiplies-the-table.md), [hung-read-goes-unnamed](bugs/hung-read-goes-unnamed.md), [lost-list-fills-disk](bugs/lost-list-fills-disk.md), [big-deltas-wedge-memory](bugs/big-deltas-wedge-memory.md), `DamageTest.AScrubRewritesASegmentThatCannotBeRead` |
+| Threads and certificates | [view-on-lookup-connection](bugs/view-on-lookup-connection.md), [writer-prints](bugs/writer-prints.md), [leader-expired-keeps-lead](bugs/leader-expired-keeps-lead.md), [certificates-expire-unannounced](bugs/certificates-expire-unannounced.md), `SecuredTest.TheMetricsOfTablesNeedRightsToAllModels` |
 | Hosts with BoringSSL, the expiry of cached rows, and long overload | `test_hosts.py`, `CacheKeeper`, [overload](overload.md) |
 | Power cuts on three shards and on etcd's disks | [The checker's runs](checker-runs.md), on earlier code |
 

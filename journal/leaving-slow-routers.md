@@ -1,6 +1,6 @@
 # Leaving slow routers
 
-2027-01-07. Code: `src/engine/detour.cc`. The rule is in [the manual](../docs/read-policy.md#paths).
+2027-01-07. Code: `src/engine/detour.cc`. The rule is in [the manual](../docs/internals/read-policy.md#paths).
 
 ## The problem
 

@@ -64,8 +64,8 @@ trip of 2 ms or more, which is far slower than a data centre's network. It also 
 | 3 | 2 | etcd and a controller |
 | 1 | 4 | The publisher, and a ranker of 2 requests/s |
 
-- The workload has `--scale 0.1`: 2 million rows, and requests of the full size. A rebalance gave [3 lanes of 10 shards](../docs/publishing.md#placement), and 30 wide ones.
-- A *full run* lasts 60 s, with all of [the benchmark's trouble](../docs/benchmark.md#the-standard-workloads): 240 replica pauses, six router pauses, a wide shard's replica
+- The workload has `--scale 0.1`: 2 million rows, and requests of the full size. A rebalance gave [3 lanes of 10 shards](../docs/use/publishing.md#placement), and 30 wide ones.
+- A *full run* lasts 60 s, with all of [the benchmark's trouble](../docs/reference/benchmark.md#the-standard-workloads): 240 replica pauses, six router pauses, a wide shard's replica
   killed for 30 s, a laned one's isolated for 3 s, three deltas and a rebuild. The victims are not aimed at the busiest replica. A *probe* has only the pauses.
 - *Screened* machines are those of 109 that lost least time to their hosts in 10 s of the same load, before the series.
 - The *bare network* is `experiments/bare-network`, which sends the mixed path's messages over plain TCP for 15 to 30 s, just before or after a run.
@@ -88,11 +88,11 @@ three of the six, and in two of those the bare network had a bad spell.
 | `8f47ff5` | Unscreened | 97.93% | 97.65% | 6.0 | 98.76% | 5.2 | 1.7 |
 
 In the second row, over half of the misses were lookups that a client refused, having taken late replies for overload. Clients now
-[allow for a slow network](../docs/read-policy.md#overload) in judging that, which [a later series](a-run-at-full-size.md#the-stand-in-again) measured.
+[allow for a slow network](../docs/internals/read-policy.md#overload) in judging that, which [a later series](a-run-at-full-size.md#the-stand-in-again) measured.
 
 Deltas were published in 1.1 to 1.4 s, and the rebuild in about 2 s. Every ranker had each within 5 s.
 
-The other [paths](../docs/client.md#paths), at the same rate on screened machines:
+The other [paths](../docs/use/client.md#paths), at the same rate on screened machines:
 
 | Plan | `path` | Run | Commit | On time | p50, ms |
 |---|---|---|---|---|---|
@@ -122,7 +122,7 @@ the whole machines used about three times as much.
 | | 24,000 | Probe | `1937410` | Failed | 75.4% | 31.5 | 11.8 | 0.73, 0.11, 0.68 |
 
 A busier router merges more, so a request gets cheaper as the rate grows. Beyond the highest rate, about 18,000 requests/s stayed on time.
-[The read policy](../docs/read-policy.md#the-simulation) has simulated overload from 2,500 rankers.
+[The read policy](../docs/internals/read-policy.md#the-simulation) has simulated overload from 2,500 rankers.
 
 The sizing model's costs come from the full run at 12,000 requests/s. A shard node's part for rows, 0.2 ms at 64 B and 0.8 ms at 256 B, is taken from
 [the last release's fit](scaling-at-d8e12f5.md#capacity-model) over two row sizes. The rest is put down to calls.

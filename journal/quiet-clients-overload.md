@@ -73,7 +73,7 @@ that knowledge, or stop answering probes when they reach no shard. Neither was t
 
 ## Results
 
-The final figures were in `docs/scaling.md` at `d8e12f5`. On the way, three alternating rounds at 10,000 offered gave:
+The final figures were in `docs/reference/scaling.md` at `d8e12f5`. On the way, three alternating rounds at 10,000 offered gave:
 
 | | 12 ms | 100 ms | 1 s |
 |---|---|---|---|

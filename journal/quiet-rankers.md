@@ -7,7 +7,7 @@ switches are in `experiments/wake-ups`.
 
 On the mixed path a `kestrel` lookup makes 11 calls. The first profile had a quarter of the client's time in waking shard threads, and
 the rest spread flat. A ranker that works for 0.5 ms in every 10 finds its sockets, buffers and tables out of every cache. The aim was
-4 times Valkey's rate. **[Full runs](../docs/performance.md) reached 1.1 times, as `d8e12f5` does.** The probes below pass at about 13,000.
+4 times Valkey's rate. **[Full runs](../docs/reference/performance.md) reached 1.1 times, as `d8e12f5` does.** The probes below pass at about 13,000.
 
 ## Method
 

@@ -1,6 +1,6 @@
 # A read policy of a few rules, judged by simulation
 
-2027-01-07. Code: `src/calls`, `src/engine/lookup_queue.cc`, `tests/read_sim`. The rules are in [the manual](../docs/read-policy.md).
+2027-01-07. Code: `src/calls`, `src/engine/lookup_queue.cc`, `tests/read_sim`. The rules are in [the manual](../docs/internals/read-policy.md).
 
 ## The problem
 

@@ -38,7 +38,7 @@ The harness read the status of the first controller that believed it led. That o
 The first guess was a shard with no rows, as in seed 969, but it had 17 in one version and 104 in the other.
 The harness now takes no status from a paused controller (`Simulation.TakesNoStatusFromAPausedController`). The bound is unchanged, and the wait for full replication can no longer end on such a controller's word either.
 
-**2374** was [a bug in repair](bug-repair-from-peer-without-base.md).
+**2374** was [a bug in repair](bugs/repair-from-peer-without-base.md).
 
 ## A version that no save listed
 
@@ -49,7 +49,7 @@ It now looks among the saved outcomes. The key and the number must still match, 
 ## A blackout that wiped the last record
 
 2000869 was a fault of the harness: a draft's serial was free again. Five saves were on two of three witnesses. One of those went back to an old disk as etcd was erased, and the leader rightly awaited the other.
-Then the blackout wiped that one. Nothing was left that knew of the saves, which is [a stated limit](../docs/recovery.md#limits). The faults kept to one node's disk for that reason, and the blackout did not.
+Then the blackout wiped that one. Nothing was left that knew of the saves, which is [a stated limit](../docs/operate/recovery.md#limits). The faults kept to one node's disk for that reason, and the blackout did not.
 It now spares a disk in just that case, which came up once in 4,000 seeds (`Simulation.ABlackoutSparesTheLastRecordOfASave`). No rule changed.
 
 ## Wrong guesses

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Performs each live operation of docs/operations.md on a local cluster, each during a benchmark run of its own
+# Performs each live operation of docs/operate/operations.md on a local cluster, each during a benchmark run of its own
 # that checks every answer. Fails if an operation fails or a run misses the gate, so use a quiet machine.
 # Usage: [SHARDS=8] [SCALE=0.05] [RATE=1000] [DEADLINE_MS=12] [OPERATIONS="add_nodes grow"] \
 #   scripts/operations-under-load.sh [BENCH FLAG...]

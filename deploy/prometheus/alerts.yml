@@ -1,4 +1,4 @@
-# Alert rules for one Sheaf cluster, scraped under the job name "sheaf". docs/monitoring.md says what to do
+# Alert rules for one Sheaf cluster, scraped under the job name "sheaf". docs/operate/monitoring.md says what to do
 # about each.
 groups:
   - name: sheaf

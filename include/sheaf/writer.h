@@ -131,7 +131,7 @@ struct PerTable {
   }
 };
 
-// How to read a version folder or a safetensors file; docs/publishing.md lists the layouts.
+// How to read a version folder or a safetensors file; docs/use/publishing.md lists the layouts.
 struct FolderOptions {
   // Whether the tables patch the served ones. Only then may they have deletes.
   bool delta = false;

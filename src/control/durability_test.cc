@@ -135,7 +135,7 @@ TEST(KnownGap, ANewLeaderCountsOutgoingReplicasThatAreNotDraining) {
   cluster.UnseatTwo();
   cluster.Elect();
   cluster.CommitFor(Cluster::Rollback("back", 1), 20s);
-  // Open, so this is expected to fail: journal/bug-undrain-stops-rollbacks.md.
+  // Open, so this is expected to fail: journal/bugs/undrain-stops-rollbacks.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster.Retained(), Contains(3)), "Retained");
 }
 

@@ -158,7 +158,7 @@ TEST(Publication, ADeltaDuringALongRepairHasThreeCopies) {
   cluster.Run(5s);
   ASSERT_THAT(cluster.Publish({.key = "two", .tables = {{.name = "a", .change = ChangeKind::kPatch}}}),
               IsVersion(2));
-  // Open, so this is expected to fail: journal/bug-whole-table-settles-for-two.md.
+  // Open, so this is expected to fail: journal/bugs/whole-table-settles-for-two.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.Holds("spare", 2, 0)), "spare");
 }
 

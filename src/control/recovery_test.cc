@@ -422,7 +422,7 @@ TEST_F(Recovery, AFalseClaimAbortsNoDraft) {
   const DraftRef draft = *Write(Replace("two"));
   nodes["s0r0"].vitals = {.seen_by_readers = 5, .seen_in = nodes["s0r0"].known.stamp.cluster};
   Run(1s);
-  // Open, so this is expected to fail: journal/bug-skip-forgets-lost-deltas.md.
+  // Open, so this is expected to fail: journal/bugs/skip-forgets-lost-deltas.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Commit(draft).status().message(), ""), "the cluster was restored");
 }
 
@@ -432,7 +432,7 @@ TEST_F(Recovery, AFalseClaimDoesNotStopPublishingWhileAWitnessIsAway) {
   nodes["s0r0"].vitals = {.seen_by_readers = 5, .seen_in = nodes["s0r0"].known.stamp.cluster};
   Elect();
   Run(1min);
-  // Open, so this is expected to fail: journal/bug-claim-forfeits-absent-witness.md.
+  // Open, so this is expected to fail: journal/bugs/claim-forfeits-absent-witness.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre()), "s0r2");
 }
 
@@ -592,7 +592,7 @@ TEST_F(Recovery, WithTheNewerFieldsLostACancelStillStopsALateRequest) {
   ASSERT_FALSE(Publish(late).ok());
   LoseEtcdAndNewerFields();
   ASSERT_THAT(Publish(Replace("other", {"b"})), IsVersion(2));
-  // Open, so this is expected to fail: journal/bug-upgrade-loses-fields-through-old-node.md.
+  // Open, so this is expected to fail: journal/bugs/upgrade-loses-fields-through-old-node.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Publish(late).ok()), "Publish(late)");
 }
 

@@ -51,7 +51,7 @@ TEST_F(RetryKeysTest, ARebalancesKeyThatWasStoredWithoutLanesStillMatches) {
   EXPECT_TRUE(IsRetry(catalog, request).ok());
 }
 
-// Open: journal/bug-interrupted-rebalance-blocks-publish.md.
+// Open: journal/bugs/interrupted-rebalance-blocks-publish.md.
 TEST_F(RetryKeysTest, KnownGapARebalanceThatIsLeftBeforeItsCommitBlocksPublishes) {
   const BeginDraft rebalance{.key = "left", .kind = DraftKind::kRebalance};
   ASSERT_TRUE(cluster_.Write(rebalance).ok());
@@ -113,7 +113,7 @@ TEST_F(RetryKeysTest, AKeyOfFormat1SucceedsAgainOnlyIfItsTablesProveTheRowsEqual
   EXPECT_EQ(repeat({served.rows, served.checksum + 1}).code(), Code::kConflict);
   catalog.versions.clear();
   EXPECT_EQ(repeat(served).code(), Code::kConflict);
-  // Open, so this is expected to fail: journal/bug-old-key-other-rows.md.
+  // Open, so this is expected to fail: journal/bugs/old-key-other-rows.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat(served).message(), ""), "under an earlier release");
 }
 

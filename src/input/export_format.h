@@ -1,4 +1,4 @@
-// What `sheaf export` writes besides the arrays of a version folder (journal/bug-export-partial-copy.md).
+// What `sheaf export` writes besides the arrays of a version folder (journal/bugs/export-partial-copy.md).
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,5 @@
 // A record that a writer makes last, such as _SUCCESS, vouches only for files that were written before it
-// (journal/bug-checkpoint-half-overwritten.md).
+// (journal/bugs/checkpoint-half-overwritten.md).
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,5 @@
 // A trainer's output: a folder with a subfolder for each table, safetensors files of named tables, or both.
-// docs/publishing.md lists the layouts.
+// docs/use/publishing.md lists the layouts.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// What Linux shows of the writers of a file, beyond its size and time (journal/bug-killed-writer-memmap.md).
+// What Linux shows of the writers of a file, beyond its size and time (journal/bugs/killed-writer-memmap.md).
 // An object in S3 has none: it appears whole.
 #pragma once
 

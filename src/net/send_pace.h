@@ -6,7 +6,7 @@
 // One sender cannot tell a queue that it shares with its like from a delay that yielding will not shorten. So
 // all that have met a delay slow down together, for a lull in every few seconds of the wall clock, and accept
 // the delay that stays through two lulls. If their clocks differ, they accept more and yield less.
-// See journal/bug-uploads-crowd-out-lookups.md.
+// See journal/bugs/uploads-crowd-out-lookups.md.
 #pragma once
 
 #include <cstdint>

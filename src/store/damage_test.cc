@@ -377,7 +377,7 @@ TEST(Sweeping, MendsASegmentThatItCannotReadButNoneForAFailedWrite) {
   EXPECT_TRUE(node.ServesAll());
 }
 
-// Open, so this is expected to fail: journal/bug-set-aside-keeps-deleted-rows.md.
+// Open, so this is expected to fail: journal/bugs/set-aside-keeps-deleted-rows.md.
 TEST_F(DamageTest, APurgeRemovesTheDeletedRowsOfACopyThatIsSetAside) {
   node_.Drop(1);
   node_.env.Corrupt("segment-2", 20);

@@ -258,7 +258,7 @@ TEST(FlippedBit, IsMendedAlsoWithNoRoomForTheTableTwice) {
 TEST(FlippedBit, ThatAnotherHidesWithdrawsTheCopyOnceTheScrubFindsIt) {
   TwoVersions node;
   for (const size_t bit : {0, 1}) Flip(node.store->Find(Key(2))->Find(0, 0), bit);
-  // Open, so this is expected to fail: journal/bug-damaged-row-is-served.md.
+  // Open, so this is expected to fail: journal/bugs/damaged-row-is-served.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(node.AskFor(2, IdsBelow(1)), Outcome::kWrong), "kWrong");
   node.env.on_read = [&] { EXPECT_EQ(node.store->Find(Key(2)), nullptr); };
   node.store->CheckMemory(std::array{Key(2)});

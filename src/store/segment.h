@@ -3,7 +3,8 @@
 //   header | chunk | chunk | ... | index          chunk: upserted IDs | deleted IDs | rows
 //
 // The list of copies holds the index's place and checksum, and the index holds each chunk's, so a file that
-// is damaged, or is not the one that was written, is noticed. docs/storage-format.md has the details.
+// is damaged, or is not the one that was written, is noticed. docs/internals/storage-format.md has the
+// details.
 #pragma once
 
 #include <compare>

@@ -1,4 +1,5 @@
-// Everything that one shard node keeps, on disk and in memory. docs/storage-format.md describes the files.
+// Everything that one shard node keeps, on disk and in memory. docs/internals/storage-format.md describes the
+// files.
 //
 //   BeginDraft -> Append ... -> Seal (again, for another base) -> CloseDraft       Seal -> Find ... -> Drop
 //

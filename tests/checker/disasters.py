@@ -1,7 +1,7 @@
 """Faults of several steps, which chance would never put in the right order. Each starts from full health.
 
 None destroys what promise 3 needs, or gets an administrator unless it wipes most of the witnesses
-(journal/bug-most-witnesses-wiped.md).
+(journal/bugs/most-witnesses-wiped.md).
 """
 
 import itertools

@@ -1,4 +1,4 @@
-"""Performs the live operations of docs/operations.md on a local cluster, one at a time, with no other fault.
+"""Performs the live operations of docs/operate/operations.md one at a time, with no other fault.
 
 Each must succeed, and every lookup made meanwhile is owed, whatever the status says.
 """

@@ -13,7 +13,7 @@ import pytest
 
 from tests.interfaces.support import BUILD, PATIENCE_S, ROOT, SHEAF, run
 
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")])
 BLOCK = re.compile(r"^(<!-- run -->\n+)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 COMMAND = re.compile(r"(?:^|[(|&;]) *(?:\S*/)?(sheaf(?:-bench)?) +([a-z][^\n|#;&)]*)", re.MULTILINE)
 
@@ -68,7 +68,7 @@ def anchors(page: Path) -> set[str]:
 
 def test_links_resolve() -> None:
     broken = []
-    for page in [*PAGES, *ROOT.glob("journal/*.md"), *ROOT.glob("experiments/**/*.md")]:
+    for page in [*PAGES, *ROOT.glob("journal/**/*.md"), *ROOT.glob("experiments/**/*.md")]:
         for path, anchor in re.findall(r"\]\(([^)#:]*)(?:#([^)]*))?\)", prose(page)):
             target = page.parent / path if path else page
             if not target.exists() or (anchor and anchor not in anchors(target)):

@@ -43,7 +43,7 @@ def test_every_role_is_ready_and_exports_what_the_alerts_and_the_manual_name(
         metrics = get(address, "/metrics")
         run("promtool", "check", "metrics", input=metrics)
         exported |= set(re.findall(r"\bsheaf_\w+", metrics))
-    for source in (ALERTS / "alerts.yml", ROOT / "docs" / "monitoring.md"):
+    for source in (ALERTS / "alerts.yml", ROOT / "docs/operate/monitoring.md"):
         assert set(re.findall(r"\bsheaf_\w+", source.read_text())) - exported == set()
 
 

@@ -1,4 +1,4 @@
-// What docs/read-policy.md promises. These runs are too long for the sanitizers.
+// What docs/internals/read-policy.md promises. These runs are too long for the sanitizers.
 #include <gtest/gtest.h>
 
 #include "base/text.h"

@@ -103,7 +103,8 @@ class Run {
     Await("with no controller", [&] { return FindUnservedDuty(best.stamp.published); });
   }
 
-  // Whether it alone could show a leader that another disk is old. See the limits in docs/recovery.md.
+  // Whether it alone could show a leader that another disk is old. See the limits in
+  // docs/operate/recovery.md.
   bool IsLastToKnow(const SimNode& node) {
     const auto knows_less = [&](const auto& other) {
       return other.get() == &node || IsNewer(node.witnessed(), other->witnessed());

@@ -1,3 +1,0 @@
-# A publish crawled on a path with an uneven delay
-
-**Found by** a model tester of the pacing of uploads. [One account](bug-pace-crawls-beside-bursts.md) has the cause, the fix and the test.

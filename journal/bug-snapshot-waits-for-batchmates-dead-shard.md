@@ -1,3 +1,0 @@
-# Among survivors, a snapshot waited for another lookup's dead shard
-
-**Found by** a model tester. Lookups took half of their deadline. The cause, the fix and the tests are those of [overloaded-router-fails-snapshots](bug-overloaded-router-fails-snapshots.md).

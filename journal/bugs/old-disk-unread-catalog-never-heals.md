@@ -1,0 +1,14 @@
+# A node with an old disk and an unreadable catalog never caught up
+
+**Found by** a model that attacked [the fix for foreign disks](foreign-disk-changed.md), which caused it.
+
+**How it showed.** A node that is no witness was down until its versions had retired, and then could not read `catalog`. It kept its folder read-only for good, and `status` did not say why.
+
+**Cause.** Only a copy of a version that was still listed showed whose disk it was.
+
+**Fix.** A version's identity bears a mark of 24 bits from the branch that made it, and that outlives the listing. `Lineage::Made` alone would not do, since it passes any identity
+of format 1. While nothing shows the owner, `status` says so, and what to do.
+
+**Left.** Retired copies from format 1 have no mark, and show nothing. `NodeDiskTest.KnownGapAnUnmarkedOne…` pins it.
+
+**Test.** `NodeDiskTest.ACopyOfARetiredVersionShowsThatADiskWithNoUsableCatalogIsTheClustersOwn`.
