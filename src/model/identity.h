@@ -11,7 +11,7 @@ namespace sheaf {
 
 // A level numbers the protocol and the stored records together. Peers talk if their ranges overlap.
 inline constexpr uint32_t kLowestLevel = 2;
-inline constexpr uint32_t kHighestLevel = 3;
+inline constexpr uint32_t kHighestLevel = 4;
 
 struct ClusterId {
   std::string name;  // from the configuration; empty if it gives none

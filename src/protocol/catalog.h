@@ -393,6 +393,8 @@ struct Catalog {
   bool NeverMade(uint64_t number) const {
     return number >= next_number || (passed_from <= number && number < passed_to);
   }
+  // Until then an older server may drop the highest level's fields, so nothing may rely on them.
+  bool IsUpgraded() const { return level >= kHighestLevel; }
   ClusterId cluster() const { return {cluster_name, stamp.cluster}; }
   // Whether it is, or descends from, the catalog with that stamp.
   bool Follows(const CatalogStamp& earlier) const { return lineage.Includes(stamp, earlier); }
