@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "etcd/kv_store.h"
+#include "model/identity.h"
 
 namespace sheaf {
 
@@ -13,10 +14,11 @@ struct ControllerNote {
   std::string name;
   std::string address;
   std::string cluster_name;
-  std::vector<std::string> troubles;  // in words, for `status`
-  bool unfit = false;                 // by its clock it may refuse sound certificates
-  std::vector<std::string> strays;    // shard nodes that keep calling it, and so do not reach the leader
-  SHEAF_FIELDS(name, address, cluster_name, troubles, unfit, strays)
+  std::vector<std::string> troubles;    // in words, for `status`
+  bool unfit = false;                   // by its clock it may refuse sound certificates
+  std::vector<std::string> strays;      // shard nodes that keep calling it, and so do not reach the leader
+  uint32_t level = kLowestServerLevel;  // its highest
+  SHEAF_FIELDS(name, address, cluster_name, troubles, unfit, strays, level)
 
   bool operator==(const ControllerNote&) const = default;
 };

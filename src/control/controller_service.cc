@@ -120,8 +120,10 @@ Status ControllerService::Listen(const std::string& address) {
     UpdateMetrics();
     leadership_.emplace(kv_, options_.name, options_.cluster_name, std::move(events));
   });
-  const ControllerNote own{
-      .name = options_.name, .address = AdvertisedAddress(), .cluster_name = options_.cluster_name};
+  const ControllerNote own{.name = options_.name,
+                           .address = AdvertisedAddress(),
+                           .cluster_name = options_.cluster_name,
+                           .level = kHighestLevel};
   roll_keeper_ = std::jthread([this, own](const std::stop_token& stop) { KeepRoll(stop, own); });
   return {};
 }

@@ -11,6 +11,7 @@
 #include "control/founding.h"
 #include "control/health.h"
 #include "control/history.h"
+#include "control/levels.h"
 #include "control/membership.h"
 #include "control/models.h"
 #include "control/proof.h"
@@ -50,17 +51,6 @@ Catalog NewCatalog(const ControlOptions& options) {
   catalog.shard_count = options.shards;
   catalog.replica_count = options.replicas;
   return catalog;
-}
-
-// A node that is away may come back with the release that it had.
-void RaiseLevel(Term& term) {
-  const auto is_upgraded = [&](const auto& member) {
-    const Heartbeat* report = term.fleet.LiveReport(member.first);
-    return report != nullptr && report->level >= kHighestLevel;
-  };
-  Catalog& catalog = term.catalog;
-  if (!catalog.stamp.cluster.empty() && std::ranges::all_of(catalog.members, is_upgraded))
-    catalog.level = kHighestLevel;
 }
 
 std::vector<std::string> AcceptedLoss(const Recover& request) { return request.accept_loss; }

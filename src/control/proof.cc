@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "control/history.h"
-#include "control/lost_fields.h"
+#include "control/levels.h"
 #include "control/membership.h"
 #include "control/publication.h"
 #include "control/recovery.h"
@@ -161,18 +161,10 @@ bool Proof::HasNews(const CatalogStamp& known) const {
   return !term_.in_force || Supersedes(known, term_.in_force->stamp);
 }
 
-// A witness's record is as a leader sent it, and a node of the highest level passes on all of that.
-bool Proof::HasWholeCopy(const Heartbeat& report) const {
-  const CatalogStamp& stored = report.witness.synced.stored;
-  return may_lack_fields_ && report.level >= kHighestLevel && stored.cluster == newest_->stamp.cluster &&
-         !IsNewer(stored, newest_->stamp) && !IsNewer(newest_->stamp, stored);
-}
-
 bool Proof::AwaitsCatalog() const {
   return std::ranges::any_of(term_.fleet.nodes(), [&](const auto& node) {
     const Heartbeat* report = term_.fleet.LiveReport(node.first);
-    return report != nullptr &&
-           (IsAhead(report->known) || IsAhead(report->witness.synced.stored) || HasWholeCopy(*report));
+    return report != nullptr && (IsAhead(report->known) || IsAhead(report->witness.synced.stored));
   });
 }
 
@@ -187,7 +179,6 @@ void Proof::Offer(Catalog catalog, bool in_force) {
     // Promises to this ballot still hold, unless it has been used for a save.
     if (term_.saved || pending_ || stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
     newest_ = offered;
-    may_lack_fields_ = offered->level < kHighestLevel;
     if (term_.in_force && !newest_->Follows(term_.in_force->stamp)) PutInForce(nullptr, {});
     term_.fleet.ForgetIf([this](const Heartbeat& report) { return !Judge(report).ok(); });
   }
@@ -237,12 +228,6 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
       if (!catalog->has_value()) continue;
       SHEAF_TRY((*catalog)->Validate());
       Offer(**catalog, in_force);
-      if (!in_force && (*catalog)->stamp == heartbeat.witness.synced.stored && HasWholeCopy(heartbeat)) {
-        Catalog whole = **catalog;
-        AddChecksums(KnownChecksums(*newest_), whole);
-        newest_ = std::make_shared<const Catalog>(std::move(whole));
-        may_lack_fields_ = false;
-      }
       catalog->reset();
     }
     refusal = Judge(heartbeat);
@@ -274,7 +259,7 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
 bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
   const WitnessReport& witness = report.witness;
   reply.send_catalog = IsAhead(report.known) || HasNews(report.known);
-  reply.send_witnessed = IsAhead(witness.synced.stored) || HasWholeCopy(report);
+  reply.send_witnessed = IsAhead(witness.synced.stored);
   // etcd's word is not enough, since it may have been restored.
   reply.vouches = term_.saved && !IsAhead(report.known);
   if (epoch_in_etcd_ == term_.ballot.epoch && witness.taken.promised < term_.ballot)
@@ -377,9 +362,7 @@ void Proof::SeekProof() {
   // repair note on it only added addresses and holders, and stays.
   Catalog catalog = newest_ ? *newest_ : Catalog();
   if (term_.in_force) MergeRepairNote(*term_.in_force, catalog);
-  if (may_lack_fields_ && !upgrades)
-    RecoverLostFields(term_, in_etcd_ && catalog.Follows(in_etcd_->stamp) ? *in_etcd_ : Catalog(), catalog);
-  RecoverGuardOnDeltas(catalog);
+  UpgradeStored(catalog);
   const CatalogStamp found = catalog.stamp;
   catalog.lineage.Succeed(found);
   catalog.stamp.revision = {term_.ballot.epoch, found.revision.sequence};
@@ -463,7 +446,6 @@ bool Proof::Save() {
 void Proof::Send(Catalog catalog) {
   SHEAF_CHECK(catalog.Validate().ok());
   newest_ = pending_ = std::make_shared<const Catalog>(std::move(catalog));
-  may_lack_fields_ = false;
   pending_bytes_ = Encode(*pending_);
   pending_since_ = term_.now();
 }
@@ -570,8 +552,6 @@ std::optional<HeartbeatReply> Proof::RefuseIfNotRestored(const Heartbeat& heartb
     }
   } else if (is_judged) {
     if (Lists(SeatedNodes(shown->second), node.name)) return std::nullopt;
-  } else if (heartbeat.level < kHighestLevel && !has_catalog && !heartbeat.copies.empty()) {
-    return std::nullopt;  // An older release sends no catalog while it is refused.
   }
   const std::string why =
       Cat(node.name, " may have been left out of the restore, and waits for the nodes that have seats. ",

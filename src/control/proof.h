@@ -100,7 +100,6 @@ class Proof {
   bool IsOfCopy(const Catalog& offered) const;
   bool IsEtcdBehind() const;
   bool HasNews(const CatalogStamp& known) const;
-  bool HasWholeCopy(const Heartbeat& report) const;
   bool Outranks(const CatalogStamp& other) const;
   Status Judge(const Heartbeat& heartbeat) const;
 
@@ -125,10 +124,9 @@ class Proof {
 
   // The newest catalog found or made, in force or not. Null if there is none.
   CatalogHandle newest_;
-  bool may_lack_fields_ = false;  // it may have passed through a node of a lower level
-  Uid own_cluster_;               // the one that etcd names, or that has been proven
-  CatalogHandle in_etcd_;         // null if it has none
-  std::set<Ballot> rivals_;       // of catalogs that are newer by their stamps, but of another history
+  Uid own_cluster_;          // the one that etcd names, or that has been proven
+  CatalogHandle in_etcd_;    // null if it has none
+  std::set<Ballot> rivals_;  // of catalogs that are newer by their stamps, but of another history
 
   std::map<Uid, Catalog> shown_in_restore_;  // by the incarnation of a node that was asked for it
 

@@ -111,7 +111,7 @@ class TestCluster {
       if (node.running) StepNode(node);
     }
     if (router_version) {
-      RouterHeartbeat heartbeat;
+      RouterHeartbeat heartbeat{.level = kHighestLevel};
       heartbeat.router = {"router", "router:1", ""};
       heartbeat.version = *router_version;
       heartbeat.filled = router_filled;

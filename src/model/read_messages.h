@@ -119,12 +119,13 @@ struct RouterHeartbeat {
   uint64_t p50_us = 0;
   uint64_t p99_us = 0;
   Vitals vitals;
-  uint64_t filled = 0;             // as in RouterState
-  std::set<uint32_t> read_models;  // the serials of those read in the last minute, but for the default
-  Revision revision;               // as in RouterState
-  uint64_t process = 0;            // as in RouterState
+  uint64_t filled = 0;                  // as in RouterState
+  std::set<uint32_t> read_models;       // the serials of those read in the last minute, but for the default
+  Revision revision;                    // as in RouterState
+  uint64_t process = 0;                 // as in RouterState
+  uint32_t level = kLowestServerLevel;  // its highest
   SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled, read_models, revision,
-               process)
+               process, level)
 };
 
 }  // namespace sheaf

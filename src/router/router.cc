@@ -317,6 +317,7 @@ void Router::Beat() {
   const RouterState state = models_->Follow();
   models_->ShareCache();
   RouterHeartbeat heartbeat = metrics_.Summarise(state.version, Now());
+  heartbeat.level = kHighestLevel;
   heartbeat.router = self_;
   heartbeat.filled = state.filled;
   heartbeat.revision = state.revision;

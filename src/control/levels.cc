@@ -1,0 +1,74 @@
+#include "control/levels.h"
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+namespace sheaf {
+namespace {
+
+struct Laggards {
+  std::vector<std::string> older;
+  std::vector<std::string> away;  // members, which may come back with the release that they had
+
+  bool empty() const { return older.empty() && away.empty(); }
+};
+
+Laggards FindLaggards(const Term& term) {
+  Laggards found;
+  for (const auto& [name, node] : term.fleet.nodes()) {
+    const Heartbeat* report = term.fleet.LiveReport(name);
+    if (report != nullptr && report->level < kHighestLevel) found.older.push_back(name);
+  }
+  for (const auto& [name, router] : term.fleet.routers()) {
+    if (term.fleet.IsRouterUp(name) && router.last.level < kHighestLevel) found.older.push_back(name);
+  }
+  for (const ControllerNote& note : term.controllers) {
+    if (note.level < kHighestLevel) found.older.push_back(note.name);
+  }
+  if (!term.saved || term.saved->stamp.cluster.empty()) return found;
+  for (const auto& [name, member] : term.catalog.members) {
+    if (!term.fleet.IsUp(name)) found.away.push_back(name);
+  }
+  for (const NodeInfo& router : term.catalog.routers) {
+    if (!term.fleet.IsRouterUp(router.name)) found.away.push_back(router.name);
+  }
+  return found;
+}
+
+// Level 2 has no `resumed_at`. Puts it above the versions that are from before the last recovery.
+void RecoverGuardOnDeltas(Catalog& catalog) {
+  if (catalog.resumed_at != 0) return;
+  for (const Lineage::Branch& branch : catalog.lineage.branches) {
+    if (branch.first_skipped == branch.first_serial) continue;
+    for (const VersionRecord& version : catalog.versions) {
+      if (SerialOf(version.manifest.identity) < branch.first_serial)
+        catalog.resumed_at = std::max(catalog.resumed_at, version.manifest.number + 1);
+    }
+  }
+}
+
+}  // namespace
+
+void RaiseLevel(Term& term) {
+  Catalog& catalog = term.catalog;
+  // A blank catalog may yet give way to one that older nodes have.
+  if (catalog.IsUpgraded() || catalog.stamp.cluster.empty() || !FindLaggards(term).empty()) return;
+  catalog.level = kHighestLevel;
+}
+
+Status CheckUpgraded(const Term& term, std::string_view what) {
+  if (term.catalog.IsUpgraded()) return {};
+  const Laggards laggards = FindLaggards(term);
+  if (laggards.empty()) return {};  // The save that follows raises the level.
+  std::string why = Cat(what, " must wait until every server runs this release");
+  if (!laggards.older.empty()) why += Cat("; upgrade ", JoinNames(laggards.older));
+  if (!laggards.away.empty()) why += Cat("; start or forget ", JoinNames(laggards.away));
+  return {Code::kConflict, why};
+}
+
+void UpgradeStored(Catalog& catalog) {
+  if (catalog.level < kLowestServerLevel) RecoverGuardOnDeltas(catalog);
+}
+
+}  // namespace sheaf
