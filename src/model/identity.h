@@ -1,8 +1,10 @@
 // What makes two clusters, or two versions, the same. Numbers only put versions in order.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/codec.h"
 #include "base/random.h"
@@ -18,7 +20,13 @@ inline constexpr uint32_t kHighestLevel = 4;
 struct ClusterId {
   std::string name;  // from the configuration; empty if it gives none
   Uid founding;      // drawn when the first draft begins, and kept with the data; empty until known
-  SHEAF_FIELDS(name, founding)
+  // The foundings of the clusters that it was restored from, oldest first: the first, and the last few.
+  std::vector<Uid> ancestors;
+  SHEAF_FIELDS(name, founding, ancestors)
+
+  // The founding that it shares with every cluster of the same descent. They share one series of numbers too.
+  const Uid& origin() const { return ancestors.empty() ? founding : ancestors.front(); }
+  bool DescendsFrom(const Uid& other) const { return std::ranges::count(ancestors, other) > 0; }
 
   // Whether the two are known to be different clusters. An empty part contradicts nothing.
   bool Contradicts(const ClusterId& other) const {

@@ -11,6 +11,7 @@ Hello Connection::OwnHello() const {
   Hello hello = security_.identity().hello();
   hello.intent = intent_;
   hello.release = OwnRelease();
+  hello.in_doubt = MayBeStale(security_.identity().health());
   return hello;
 }
 

@@ -39,11 +39,12 @@ struct Hello {
   uint32_t lowest_level = kLowestLevel;
   uint32_t highest_level = kHighestLevel;
   Role role = Role::kClient;
-  std::string name;     // empty for a client
-  DialIntent intent;    // a server's is the default
-  std::string refusal;  // if set, the sender is hanging up, and this is why
-  std::string release;  // only shown to people
-  SHEAF_FIELDS(cluster, lowest_level, highest_level, role, name, intent, refusal, release)
+  std::string name;       // empty for a client
+  DialIntent intent;      // a server's is the default
+  std::string refusal;    // if set, the sender is hanging up, and this is why
+  std::string release;    // only shown to people
+  bool in_doubt = false;  // its health MayBeStale
+  SHEAF_FIELDS(cluster, lowest_level, highest_level, role, name, intent, refusal, release, in_doubt)
 
   // "shard node shard-0-1", "a client"
   std::string Who() const;

@@ -17,6 +17,11 @@ Hello LocalIdentity::hello() const {
   return self_;
 }
 
+Uid LocalIdentity::origin() const {
+  const std::lock_guard lock(mutex_);
+  return self_.cluster.origin();
+}
+
 template <class Edit>
 void LocalIdentity::Change(Edit edit) {
   std::vector<std::weak_ptr<Observer>> observers;
@@ -74,15 +79,15 @@ std::pair<Uid, uint64_t> LocalIdentity::Seen() const {
   return {self_.cluster.founding, highest_seen()};
 }
 
-void LocalIdentity::SetFounding(Uid founding) {
-  Change([&](ClusterId& own) { own.founding = founding; });
+void LocalIdentity::SetFounding(Uid founding, std::vector<Uid> ancestors) {
+  Change([&](ClusterId& own) { own = {own.name, founding, std::move(ancestors)}; });
 }
 
 void LocalIdentity::NoteAnswer(const ClusterId& answer) {
   Change([&](ClusterId& own) {
     if (!binds_ || own.Contradicts(answer)) return;
     if (own.name.empty()) own.name = answer.name;
-    if (own.founding.empty()) own.founding = answer.founding;
+    if (own.founding.empty()) own = {own.name, answer.founding, answer.ancestors};
   });
 }
 

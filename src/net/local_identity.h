@@ -30,11 +30,12 @@ class LocalIdentity {
 
   Hello hello() const;
   ClusterId cluster() const { return hello().cluster; }
+  Uid origin() const;  // of cluster()
   bool founded() const { return founded_.load(std::memory_order_relaxed); }
   // Connections whose peer contradicts the new value end: once this returns, none of them sends a frame or
   // begins to hand one over. The other peers are told before any later frame.
   void SetCluster(const ClusterId& cluster);
-  void SetFounding(Uid founding);
+  void SetFounding(Uid founding, std::vector<Uid> ancestors = {});
 
   // Whether the first server that knows what this side does not, the name or the founding, settles it. So it
   // is for clients and routers, unless they turn it off to decide for themselves.

@@ -230,6 +230,7 @@ View MakeView(const Catalog& catalog, const GetViewRequest& request) {
     if (request.lists_models && catalog.HasModel(name)) view.models.emplace(name, model.serial);
   }
   view.cluster = catalog.stamp.cluster;
+  view.ancestors = catalog.ancestors;
   view.revision = catalog.stamp.view_revision();
   view.routers = catalog.routers;
   view.caller_limits = catalog.caller_limits;

@@ -381,13 +381,17 @@ struct Catalog {
   // The last numbers that were skipped on a caller's word alone, from the first up to the second.
   uint64_t passed_from = 0;
   uint64_t passed_to = 0;
+  // These three are a restore's (control/restore.h).
+  Uid awaited_founding;        // of a blank catalog: the only one that may take its place
+  std::vector<Uid> ancestors;  // as in ClusterId
+  bool just_restored = false;  // no leader has saved it since it got its founding
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
                next_serial, discarded, history, used_keys, default_model.fixed_lanes, default_model.traffic,
                default_model.dropped_in, default_model.drops_forgotten_in, tried_keys, keep_versions, events,
                caller_limits, default_model.shard_count, models, removals, default_model.served,
                default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
-               commands, command_count, passed_from, passed_to)
+               commands, command_count, passed_from, passed_to, awaited_founding, ancestors, just_restored)
 
   // Whether a version with this number can only be of a history that the cluster has not yet left behind.
   bool NeverMade(uint64_t number) const {
@@ -395,7 +399,7 @@ struct Catalog {
   }
   // Until then an older server may drop the highest level's fields, so nothing may rely on them.
   bool IsUpgraded() const { return level >= kHighestLevel; }
-  ClusterId cluster() const { return {cluster_name, stamp.cluster}; }
+  ClusterId cluster() const { return {cluster_name, stamp.cluster, ancestors}; }
   // Whether it is, or descends from, the catalog with that stamp.
   bool Follows(const CatalogStamp& earlier) const { return lineage.Includes(stamp, earlier); }
   bool HasWitness(const WitnessId& witness) const;
