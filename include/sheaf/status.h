@@ -43,13 +43,25 @@ enum class Code : uint16_t {
 // "deadline_exceeded" and the like.
 std::string_view CodeName(Code code);
 
+// Tells apart failures that share a code. The numbers travel on the wire, in four bits, and never change.
+enum class Reason : uint8_t {
+  kNone = 0,
+  kOverLimit = 1,      // kOverloaded: the caller is over the limit that an administrator has set for it
+  kRemoved = 2,        // kVersionUnavailable: it was discarded, or its model was dropped
+  kRetired = 3,        // kVersionUnavailable: it is older than those that are retained
+  kUnservedModel = 4,  // kVersionUnavailable: a router has never served its model
+  kDiskFull = 5,       // kNoSpace: a node lacks disk, and not memory
+};
+
 class [[nodiscard]] Status {
  public:
   Status() = default;
-  Status(Code code, std::string message) : code_(code), message_(std::move(message)) {}
+  Status(Code code, std::string message, Reason reason = Reason::kNone)
+      : code_(code), reason_(reason), message_(std::move(message)) {}
 
   bool ok() const { return code_ == Code::kOk; }
   Code code() const { return code_; }
+  Reason reason() const { return reason_; }
   const std::string& message() const { return message_; }
 
   // "code: message", or "ok".
@@ -59,6 +71,7 @@ class [[nodiscard]] Status {
 
  private:
   Code code_ = Code::kOk;
+  Reason reason_ = Reason::kNone;
   std::string message_;
 };
 

@@ -55,7 +55,7 @@ std::string_view CodeName(Code code) {
 std::string Status::ToString() const { return ok() ? "ok" : Cat(CodeName(code_), ": ", message_); }
 
 Status Status::Within(std::string_view context) const {
-  return ok() ? *this : Error(code_, context, ": ", message_);
+  return ok() ? *this : Reworded(*this, context, ": ", message_);
 }
 
 Status ErrnoError(std::string_view what) {

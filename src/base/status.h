@@ -15,6 +15,12 @@ Status Error(Code code, const Parts&... parts) {
   return {code, Cat(parts...)};
 }
 
+// The same failure in other words.
+template <class... Parts>
+Status Reworded(const Status& failure, const Parts&... parts) {
+  return {failure.code(), Cat(parts...), failure.reason()};
+}
+
 // `what`, then the text of errno. A full disk is kNoSpace, an absent file kNotFound, anything else kIoError.
 Status ErrnoError(std::string_view what);
 

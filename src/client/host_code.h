@@ -21,7 +21,7 @@ Status WithReserve(const Work& work) {
       const UseReserve reserve;
       return work();
     }();
-    return Status(status.code(), status.message());
+    return Status(status.code(), status.message(), status.reason());
   });
 }
 

@@ -22,7 +22,7 @@ constexpr size_t kMostStandIns = 4;
 constexpr uint32_t kMostRefusals = 12;
 
 bool LeavesReplicaBehind(const Status& error) {
-  return IsDiskFailure(error) || error.code() == Code::kNoSpace;
+  return error.code() == Code::kIoError || error.code() == Code::kNoSpace;
 }
 
 // Such a node has lost its seat, but keeps its copies until the shard's replicas all have theirs.
@@ -78,7 +78,8 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     }
     if (state == CopyState::kFailed && !copy->error.ok()) {
       tally.error = copy->error.Within(Cat("shard ", shard, " on ", name));
-      if (own && AbortsDraft(term, shard, copy->error, tally.own_sick)) return tally.error;
+      if (own && AbortsDraft(term, shard, copy->error, copy->is_disk_failure, tally.own_sick))
+        return tally.error;
       if (!own) ++tally.others_refused;
       if (!own || LeavesReplicaBehind(copy->error)) continue;
     }
@@ -222,12 +223,14 @@ Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const V
   return shards;
 }
 
-bool AbortsDraft(const Term& term, uint32_t shard, const Status& error, uint32_t& sick_replicas) {
+bool AbortsDraft(const Term& term, uint32_t shard, const Status& error, bool is_disk_failure,
+                 uint32_t& sick_replicas) {
   if (!LeavesReplicaBehind(error))
     return error.code() == Code::kInvalidArgument || error.code() == Code::kTooLarge;
   // A replica that is down would most likely lack the memory too, so it is not waited for.
   const auto is_down = [&](const std::string& name) { return !term.fleet.IsExpected(name); };
-  const uint32_t down = IsDiskFailure(error) ? 0 : CountNodes(term.catalog.replicas[shard], is_down);
+  const bool lacks_memory = error.code() == Code::kNoSpace && !is_disk_failure;
+  const uint32_t down = lacks_memory ? CountNodes(term.catalog.replicas[shard], is_down) : 0;
   return ++sick_replicas + down + Quorum(term.catalog) > term.catalog.replica_count;
 }
 

@@ -56,6 +56,7 @@ Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const V
 
 // Whether a replica's failure is the draft's too. A failed disk or a lack of memory is, once the shard has
 // too few others; `sick_replicas` counts them. Other failures are repaired from peers.
-bool AbortsDraft(const Term& term, uint32_t shard, const Status& error, uint32_t& sick_replicas);
+bool AbortsDraft(const Term& term, uint32_t shard, const Status& error, bool is_disk_failure,
+                 uint32_t& sick_replicas);
 
 }  // namespace sheaf

@@ -75,8 +75,7 @@ std::string HeldUpBy(const Term& term, const VersionRecord& version, uint32_t sh
       return *unreached_for > patience;
     if (HasSickDisk(term, name)) return term.fleet.LiveReport(name)->disk_failing_for > patience;
     const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
-    if (copy != nullptr && copy->error.code() == Code::kNoSpace &&
-        copy->short_of_space_for.value_or(Duration::max()) > patience)
+    if (copy != nullptr && copy->error.code() == Code::kNoSpace && copy->short_of_space_for > patience)
       return true;
     return !IsFitFor(term, Shown(term), name, shard);
   };

@@ -231,16 +231,6 @@ bool CountsPatchedRows(const DraftRecord& draft, const std::string& name) {
          draft.terms.declared_rows.contains(name);
 }
 
-uint64_t RowsSentByWriters(const DraftRecord& draft, const std::string& name) {
-  std::set<uint64_t> seen;
-  uint64_t rows = 0;
-  for (const auto& [number, part] : draft.parts) {
-    const auto found = part.patched.find(name);
-    if (found != part.patched.end() && seen.insert(found->second.checksum).second) rows += found->second.rows;
-  }
-  return rows;
-}
-
 Status CheckDeclaredRows(const DraftRecord& draft, const std::string& name, uint64_t written) {
   const auto declared = draft.terms.declared_rows.find(name);
   if (declared == draft.terms.declared_rows.end() || written == declared->second) return {};

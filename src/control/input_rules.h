@@ -35,8 +35,6 @@ size_t PartBytes(const DraftRecord& draft);
 
 // Whether the table is a delta with a declared count, which the size of the new table says nothing of.
 bool CountsPatchedRows(const DraftRecord& draft, const std::string& name);
-// For nodes that are yet to be upgraded, and do not count. Only parts with the very same rows count once.
-uint64_t RowsSentByWriters(const DraftRecord& draft, const std::string& name);
 // Fails if the draft declared another count than the different IDs `written`.
 Status CheckDeclaredRows(const DraftRecord& draft, const std::string& name, uint64_t written);
 

@@ -158,24 +158,6 @@ TEST_F(InputRulesTest, ADeltaHasExactlyTheDeclaredRows) {
   EXPECT_THAT(PublishParts(request, {{7, 1}, {5, 2}}), IsVersion(2));
 }
 
-TEST(InputRules, UntilTheNodesAreUpgradedTheWritersCountADelta) {
-  TestCluster cluster(1);
-  for (auto& [name, node] : cluster.nodes) node.level = 2;
-  cluster.Run(2s);
-  ASSERT_THAT(cluster.Publish(TestCluster::Replace("one")), IsVersion(1));
-  const auto publish = [&](uint64_t rows) {
-    const DraftRef ref = *cluster.Write(
-        {.key = Cat(rows),
-         .tables = {{.name = "a", .change = ChangeKind::kPatch, .upserts = 10, .exact = true}}});
-    EXPECT_TRUE(
-        cluster.Call<DraftStatus>(kFinishPart, FinishPart{ref, 0, {.upload = {1, 1}}, {{"a", {rows, 1}, {}}}})
-            .ok());
-    return cluster.Commit(ref);
-  };
-  EXPECT_THAT(publish(9), FailsWith(Code::kInvalidArgument, "hold 9"));
-  EXPECT_THAT(publish(10), IsVersion(2));
-}
-
 TEST_F(InputRulesTest, ARenamingMayNotLeaveTheOldNameStale) {
   BeginDraft request = Replace({"module.a"});
   EXPECT_THAT(cluster_.Publish(request), FailsWith(Code::kInvalidArgument, "--allow-similar-names"));

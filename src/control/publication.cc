@@ -17,7 +17,6 @@ namespace {
 constexpr size_t kRememberedOutcomes = 50;
 constexpr size_t kMaxErrorBytes = 1000;
 constexpr size_t kMostPartsNamed = 10;
-constexpr uint32_t kCountsRowsFromLevel = 3;
 // How long a live node may take to reserve memory before rows are sent without its word.
 constexpr Duration kReservationGrace = 3s;
 constexpr Duration kSenderlessLimit = 10s;
@@ -65,14 +64,11 @@ Result<uint64_t> CountPatchedRows(const Term& term, const DraftRecord& draft, si
   for (uint32_t shard = 0; shard < manifest.plan.shards; ++shard) {
     if (placement.CopyOn(shard) != 0U) continue;
     std::optional<uint64_t> count;
-    bool is_upgraded = true;
     for (const std::string& name : draft.candidate->holders[shard]) {
       const CopyReport* copy = term.fleet.FindCopy(name, manifest.identity, shard);
       if (copy == nullptr) continue;
       if (copy->written.size() == manifest.tables.size()) count = copy->written[table];
-      is_upgraded = is_upgraded && term.fleet.LiveReport(name)->level >= kCountsRowsFromLevel;
     }
-    if (!count && !is_upgraded) return RowsSentByWriters(draft, entry.name);
     if (!count) {
       return Error(Code::kUnavailable, "no live node of shard ", shard,
                    " has counted the rows that were declared for table ", entry.name,
@@ -294,7 +290,7 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
       if (report == nullptr) {
         all_answered = all_answered && !term_.fleet.IsExpected(name);
       } else if (Lists(term_.catalog.replicas[shard], name) &&
-                 AbortsDraft(term_, shard, report->error, sick_replicas)) {
+                 AbortsDraft(term_, shard, report->error, report->is_disk_failure, sick_replicas)) {
         return AdviseOnRoom(term_.catalog, draft, report->error.Within(Cat("shard ", shard, " on ", name)));
       }
     }

@@ -36,7 +36,7 @@ Status CheckRoom(const Term& term, const DraftRecord& draft) {
       Status refusal = Error(Code::kNoSpace, "shard ", shard, " on ", name, ": short of memory by ",
                              needed - room, " bytes: ", needed, " more are needed, with ",
                              report->usage.memory_bytes, " in use and a memory_limit_bytes of ", limit);
-      if (AbortsDraft(term, shard, refusal, short_replicas)) return refusal;
+      if (AbortsDraft(term, shard, refusal, /*is_disk_failure=*/false, short_replicas)) return refusal;
     }
   }
   return {};

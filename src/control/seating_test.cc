@@ -140,7 +140,7 @@ TEST(Seating, StatusNamesTheSpareWhoseFullDiskADrainWaitsFor) {
   cluster.Run(3s);
   ASSERT_TRUE(Drain(cluster, "s0r0").ok());
   cluster.Run(3s);
-  cluster.nodes["spare"].refusal = {Code::kNoSpace, "the disk is full"};
+  cluster.nodes["spare"].refusal = {Code::kNoSpace, "the disk is full", Reason::kDiskFull};
   cluster.Run(3s);
   EXPECT_EQ(StatusOf(cluster, "s0r0").held_up_by, "");
   cluster.nodes["spare"].disk_failing_for = 1h;
@@ -461,7 +461,7 @@ TEST(Drain, WaitsUntilTheSuccessorHasStoredItsSeat) {
   ASSERT_TRUE(cluster.Holds("spare", 1, 0));
   EXPECT_TRUE(cluster.Holds("s0r0", 1, 0));
 
-  spare.refusal = {Code::kNoSpace, "the disk is full"};
+  spare.refusal = {Code::kNoSpace, "the disk is full", Reason::kDiskFull};
   spare.disk_failing_for = 1h;
   cluster.Run(3s);
   EXPECT_THAT(cluster.GetStatus().nodes, Contains(testing::Field(&NodeStatus::held_up_by, "spare")));
@@ -487,20 +487,6 @@ TEST(Drain, ANewLeaderWaitsForThatToo) {
   spare.stores_catalog = true;
   cluster.Run(3s);
   EXPECT_FALSE(cluster.Holds("s0r0", 1, 0)) << "an old replica's disk holds nothing up";
-}
-
-TEST(Drain, KnownGapOnlyTheLeaderThatSeatedAnOlderReleasesNodeWaitsForIt) {
-  for (const bool leader_stays : {true, false}) {
-    TestCluster cluster(1);
-    FakeNode& spare = cluster.AddNode("spare");
-    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
-    cluster.Run(2s);
-    spare.stores_catalog = spare.tells_of_seat = false;
-    ASSERT_TRUE(Drain(cluster, "s0r0").ok());
-    if (!leader_stays) cluster.Elect();
-    cluster.Run(5s);
-    EXPECT_EQ(cluster.Holds("s0r0", 1, 0), leader_stays);
-  }
 }
 
 }  // namespace

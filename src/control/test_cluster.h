@@ -23,7 +23,6 @@ struct FakeNode {
   bool is_in_grace = false;    // it requires a version only when told to
   bool stalled = false;        // it answers, but makes no copy
   bool stores_catalog = true;  // otherwise its disk lags
-  bool tells_of_seat = true;   // that it has yet to store one
   bool repairing = false;      // while stalled, it says that a long repair is the cause
   bool deletes = true;         // otherwise it keeps, and reports, the copies that it is released from
   bool syncs_witness = true;
@@ -298,8 +297,14 @@ class TestCluster {
     }
     if (!node.stalled && refusal.ok()) node.copies.emplace(identity, shard);
     const CopyState unheld = refusal.ok() ? CopyState::kWorking : CopyState::kFailed;
-    report.copies.push_back(
-        {identity, shard, node.copies.contains({identity, shard}) ? CopyState::kHeld : unheld, refusal, {}});
+    report.copies.push_back({identity,
+                             shard,
+                             node.copies.contains({identity, shard}) ? CopyState::kHeld : unheld,
+                             refusal,
+                             {},
+                             {},
+                             {},
+                             IsDiskFailure(refusal)});
     if (report.copies.back().state == CopyState::kWorking) report.copies.back().error = delay;
   }
 
@@ -307,7 +312,7 @@ class TestCluster {
     const std::string& name = node.description.info.name;
     for (uint32_t shard = 0; shard < draft.plan.shards; ++shard) {
       if (!draft.candidate && Lists(draft.holders[shard], name)) {
-        report.drafts.push_back({draft.id, shard, node.refusal, 0});
+        report.drafts.push_back({draft.id, shard, node.refusal, 0, IsDiskFailure(node.refusal)});
       } else if (draft.candidate && Lists(draft.candidate->holders[shard], name)) {
         ReportCopy(node, draft.candidate->manifest.identity, shard, node.refusal, report);
         report.copies.back().tables = Digests(draft, shard, node.checksum_error);
@@ -333,7 +338,7 @@ class TestCluster {
     Heartbeat report;
     report.known = node.known.stamp;
     report.stored = node.stored.stamp;
-    report.storing_seat = node.tells_of_seat && HasUnstoredSeat(node.known, node.stored, name);
+    report.storing_seat = HasUnstoredSeat(node.known, node.stored, name);
     report.ruled_out = node.ruled_out;
     const uint64_t required = node.is_in_grace ? 0 : node.stored.stamp.published;
     report.required = std::max(required, node.last_reply.overdue);

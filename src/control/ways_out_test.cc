@@ -54,7 +54,7 @@ TEST(WaysOut, OneSickDiskIsLeftBehindNamedAndReplacedButTwoAreAnError) {
   TestCluster cluster(1);
   cluster.AddNode("spare");
   ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
-  const Status full(Code::kNoSpace, std::string(kDiskIsFull));
+  const Status full(Code::kNoSpace, "the disk is full", Reason::kDiskFull);
   cluster.nodes["s0r1"].refusal = full;
   ASSERT_THAT(cluster.Publish(TestCluster::Replace("2")), IsVersion(2));
   ASSERT_THAT(cluster.Publish(TestCluster::Rollback("back", 1)), IsVersion(3));

@@ -10,6 +10,7 @@ namespace sheaf {
 namespace {
 
 constexpr int kHealthShift = 8;
+constexpr int kReasonShift = 12;
 
 uint32_t HeaderChecksum(const FrameHeader& header) {
   return static_cast<uint32_t>(
@@ -25,11 +26,13 @@ Status Payload::CheckSize() const {
   return Error(Code::kTooLarge, "a message has at most ", kMaxPayloadBytes, " bytes, not ", bytes.size());
 }
 
-FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload, Health health) {
+FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload, Health health,
+                            Reason reason) {
   SHEAF_CHECK(payload.bytes.size() <= kMaxPayloadBytes);
   FrameHeader header{
       .type = type,
-      .code = static_cast<Code>(static_cast<uint16_t>(code) | static_cast<uint16_t>(health) << kHealthShift),
+      .code = static_cast<Code>(static_cast<uint16_t>(code) | static_cast<uint16_t>(health) << kHealthShift |
+                                static_cast<uint16_t>(reason) << kReasonShift),
       .call = call,
       .payload_checksum = payload.checksum,
       .payload_bytes = static_cast<uint32_t>(payload.bytes.size())};
@@ -38,7 +41,7 @@ FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Paylo
 }
 
 Status Frame::status() const {
-  return header.code == Code::kOk ? Status() : Status(header.code, std::string(AsText(payload)));
+  return header.code == Code::kOk ? Status() : Status(header.code, std::string(AsText(payload)), reason);
 }
 
 std::span<std::byte> FrameReader::Space(size_t at_least) {
@@ -84,8 +87,10 @@ Result<std::optional<Frame>> FrameReader::Take(const FrameHeader& header) {
 
   Frame frame{.header = header, .payload = buffer_.Share(start_ + sizeof header, header.payload_bytes)};
   if (Checksum(frame.payload) != header.payload_checksum) return Error(Code::kCorrupt, "damaged frame");
-  frame.health = static_cast<Health>(static_cast<uint16_t>(header.code) >> kHealthShift);
-  frame.header.code = static_cast<Code>(static_cast<uint8_t>(header.code));
+  const auto packed = static_cast<uint16_t>(header.code);
+  frame.health = static_cast<Health>((packed % (1U << kReasonShift)) >> kHealthShift);
+  frame.reason = static_cast<Reason>(packed >> kReasonShift);
+  frame.header.code = static_cast<Code>(static_cast<uint8_t>(packed));
   start_ += std::exchange(needed_, 0);
   if (start_ == end_) {
     // A frame keeps its whole block alive, so small frames should not come in large blocks for long.

@@ -48,15 +48,16 @@ struct Payload {
 };
 
 FrameHeader MakeFrameHeader(uint16_t type, uint64_t call, Code code, const Payload& payload,
-                            Health health = Health::kServing);
+                            Health health = Health::kServing, Reason reason = Reason::kNone);
 
 struct Frame {
   FrameHeader header;
   Bytes payload;   // verified, and 8-byte aligned
   Time arrived{};  // at this machine, on an accepted connection
-  // What the server said of itself. It travels in the high byte of the code, which is cleared on receipt.
-  // Any value but kServing, a later release's too, means unhealthy.
+  // These two travel in the high byte of the code, which is cleared on receipt.
+  // What the server said of itself. Any value but kServing, a later release's too, means unhealthy.
   Health health = Health::kServing;
+  Reason reason = Reason::kNone;
 
   // The error that the frame carries, or ok.
   Status status() const;

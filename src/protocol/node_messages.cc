@@ -19,8 +19,7 @@ bool WitnessState::Store(const Catalog& catalog, const std::string& node, const 
 }
 
 bool IsDiskFailure(const Status& status) {
-  return status.code() == Code::kIoError ||
-         (status.code() == Code::kNoSpace && status.message().find(kDiskIsFull) != std::string::npos);
+  return status.code() == Code::kIoError || status.reason() == Reason::kDiskFull;
 }
 
 bool HasUnstoredSeat(const Catalog& known, const Catalog& stored, std::string_view node) {

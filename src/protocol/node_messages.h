@@ -36,8 +36,7 @@ using LeasedVersions = std::map<std::string, uint64_t>;
 // Stands for those that a witness may have answered before it restarted.
 inline constexpr const char* kAnyNode = "";
 
-// A full disk and a shortage of memory are both kNoSpace. The message of the first contains this.
-inline constexpr std::string_view kDiskIsFull = "the disk is full";
+// Whether the disk is full or failing.
 bool IsDiskFailure(const Status& status);
 
 enum class CopyState : uint8_t {
@@ -62,10 +61,10 @@ struct CopyReport {
   std::vector<Digest> tables;  // only for a held candidate; in the manifest's order
   // Beside those, if the node sealed it from a draft's rows: how many different IDs they wrote in each table.
   std::vector<uint64_t> written;
-  // From the first fetch that found no room to the latest. Zero while another is under way. Older releases
-  // do not say.
+  // From the first fetch that found no room to the latest. Zero while another is under way.
   std::optional<Duration> short_of_space_for;
-  SHEAF_FIELDS(identity, shard, state, error, tables, written, short_of_space_for)
+  bool is_disk_failure = false;  // of `error`, whose reason is not encoded
+  SHEAF_FIELDS(identity, shard, state, error, tables, written, short_of_space_for, is_disk_failure)
 };
 
 // One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it
@@ -75,8 +74,9 @@ struct DraftReport {
   Uid draft;
   uint32_t shard = 0;
   Status error;
-  uint64_t received_rows = 0;  // for display; a change in it alone is no reason for an early heartbeat
-  SHEAF_FIELDS(draft, shard, error, received_rows)
+  uint64_t received_rows = 0;    // for display; a change in it alone is no reason for an early heartbeat
+  bool is_disk_failure = false;  // as in CopyReport
+  SHEAF_FIELDS(draft, shard, error, received_rows, is_disk_failure)
 };
 
 // For display; a change is no reason for an early heartbeat.
@@ -142,18 +142,18 @@ struct Heartbeat {
   Status disk_failure;  // ok unless the disk is full, failing or stuck
   Duration disk_failing_for{};
 
-  uint64_t hold_after = 0;        // as it was last told
-  uint32_t level = kLowestLevel;  // the highest of a catalog that it can read
-  bool is_stranger = false;       // as IsStranger says, and no seed has borne its catalog out
+  uint64_t hold_after = 0;              // as it was last told
+  uint32_t level = kLowestServerLevel;  // the highest of a catalog that it can read
+  bool is_stranger = false;             // as IsStranger says, and no seed has borne its catalog out
   // The parts of rebalances that it has failed to send several times, with the last error.
   std::vector<DraftReport> failed_sends;
   std::vector<std::string> unheard_seeds;  // while it has no cluster: those that may have one
-  uint64_t process = 0;                    // the draw of its ProcessToken, or 0 from an older release
+  uint64_t process = 0;                    // the draw of its ProcessToken, or 0 if it has none
   CatalogStamp ruled_out;  // of the last catalog that it refused because its disk has another's records
   LeasedVersions leased;   // to the peers that it has answered within kPeerLease
   // A leader has called this process, or it cannot call itself at the address that it advertises.
   bool misses_are_faults = false;
-  bool storing_seat = false;  // as HasUnstoredSeat says; an older release never says so
+  bool storing_seat = false;  // as HasUnstoredSeat says
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, is_stranger, failed_sends, unheard_seeds, process,
@@ -200,7 +200,7 @@ struct HeartbeatReply {
   std::vector<std::string> controllers;  // the addresses of those that are running
   // Readers are shown later versions only as coming. 0 ends that; without a value, the last word stands.
   std::optional<uint64_t> hold_after;
-  // How long the leader had the heartbeat. Older releases do not say.
+  // How long the leader had the heartbeat.
   std::optional<uint64_t> held_ms;
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
                catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms)

@@ -128,8 +128,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
   const Time now = context_.host.Now();
   failures_ = 0;
   const Duration took = now - sent_at;
-  const std::chrono::milliseconds held(
-      std::min<uint64_t>(reply.held_ms.value_or(kHeartbeatHold / 1ms), took / 1ms));
+  const std::chrono::milliseconds held(std::min<uint64_t>(reply.held_ms.value_or(0), took / 1ms));
   const std::optional<Time> given_at = std::min<Time>(now, sent_at + held + kJourneyAllowed);
   if (reply.refusal.ok()) heard_at_ = std::max(heard_at_, given_at);
   if (reply.vouches) vouched_at_ = std::max(vouched_at_, given_at);

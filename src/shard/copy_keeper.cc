@@ -500,6 +500,7 @@ CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
     const bool busy = effort.sealing || (effort.fetch != nullptr && effort.fetch->transferring()) ||
                       (duty.draft != nullptr && intake_.IsGettingParts({duty.draft->id, duty.key.shard}));
     report.error = effort.failure;
+    report.is_disk_failure = IsDiskFailure(effort.failure);
     report.short_of_space_for = busy ? Duration() : effort.short_of_space_for;
     const auto aside = unserved_.copies.find(duty.key);
     const bool may_be_on_disk = aside != unserved_.copies.end() ? !aside->second.rejected : unserved_.unread;

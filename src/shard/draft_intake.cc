@@ -199,7 +199,8 @@ std::vector<DraftReport> DraftIntake::Reports() const {
     reports.push_back({.draft = key.version,
                        .shard = key.shard,
                        .error = open.error,
-                       .received_rows = open.inlet->received_rows});
+                       .received_rows = open.inlet->received_rows,
+                       .is_disk_failure = IsDiskFailure(open.error)});
   }
   return reports;
 }

@@ -31,7 +31,8 @@ Status GuardedDisk::Watch(Call call) {
   calls_.insert(number);
   lock.unlock();
   Status status = call();
-  if (status.code() == Code::kNoSpace) status = status.Within(kDiskIsFull);
+  if (status.code() == Code::kNoSpace)
+    status = {Code::kNoSpace, Cat("the disk is full: ", status.message()), Reason::kDiskFull};
   lock.lock();
   calls_.erase(number);
   if (IsDiskFailure(status)) failure_ = status;

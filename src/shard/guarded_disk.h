@@ -17,7 +17,7 @@ namespace sheaf {
 // room file gives way to it, and then takes back what it can. So rows, and other programs, never get that
 // space.
 //
-// A write that fails for lack of space says kDiskIsFull. Thread-safe. It must outlive its open files.
+// A write that fails for lack of space has Reason::kDiskFull. Thread-safe. It must outlive its open files.
 class GuardedDisk final : public Env {
  public:
   static constexpr const char* kRoomFileName = "witness-room";

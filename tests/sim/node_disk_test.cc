@@ -19,8 +19,8 @@ class NodeDiskTest : public NodeTest {
       const Heartbeat heartbeat = *Decode<Heartbeat>(request);
       if (heartbeat.node.info.name == "a") report_ = heartbeat;
       disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
-      HeartbeatReply answer{.session = 1, .promise = Ballot{1, 0}, .vouches = has_proof_, .held_ms = 0};
-      if (is_older_release_) answer.held_ms.reset();
+      HeartbeatReply answer{
+          .session = 1, .promise = Ballot{1, 0}, .vouches = has_proof_, .held_ms = held_ / 1ms};
       if (heartbeat.known != control_.catalog.stamp) answer.catalog = Encode(control_.catalog);
       if (heartbeat.node.info.name != "a" || journey_ == 0ms) return reply(Encode(answer));
       leads_ = false;
@@ -64,7 +64,7 @@ class NodeDiskTest : public NodeTest {
 
   bool leads_ = true;
   bool has_proof_ = true;
-  bool is_older_release_ = false;     // the leader does not say how long it held a heartbeat
+  Duration held_{};                   // how much of the journey the leader says that it held a heartbeat
   Duration journey_{};                // if set, the next answer to a takes this long, and is the last
   std::map<std::string, Uid> disks_;  // of the witness records
   Heartbeat report_;                  // the last of a
@@ -254,25 +254,14 @@ TEST_F(NodeDiskTest, ANodesLeaseCountsFromWhenTheLeaderAnswered) {
   EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
 }
 
-TEST_F(NodeDiskTest, AnOlderLeadersHeldAnswerGivesAWholeLeaseAndNoMore) {
-  is_older_release_ = true;
+TEST_F(NodeDiskTest, AHeldAnswerGivesAWholeLeaseAndNoMore) {
+  held_ = kHeartbeatHold;
   LeaveAWithOnlyTheLeader();
   journey_ = kHeartbeatHold;
   while (leads_) simulator_.RunFor(1ms);
   simulator_.RunFor(kHeartbeatHold + kHeartbeatTimeout);
   EXPECT_EQ(nodes_[0]->health(), Health::kServing);
   simulator_.RunFor(kNodeLease - kHeartbeatTimeout);
-  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
-}
-
-TEST_F(NodeDiskTest, KnownGapItsLateAnswerPassesForAHeldOneAndOutlastsTheLease) {
-  is_older_release_ = true;
-  LeaveAWithOnlyTheLeader();
-  journey_ = kHeartbeatTimeout - 100ms;
-  while (leads_) simulator_.RunFor(1ms);
-  simulator_.RunFor(kNodeLease);
-  EXPECT_EQ(nodes_[0]->health(), Health::kServing);
-  simulator_.RunFor(kHeartbeatHold);
   EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
 }
 
