@@ -81,7 +81,9 @@ struct PublishOptions {
   // Fixes the plan's lane count, for a publish that replaces every table. The cluster remembers it for later
   // plans; 0 gives the choice back to the planner.
   std::optional<uint32_t> lanes;
-  // Without this, a publish that would remove most of a table's rows is refused.
+  // Without this, a publish that would remove most of a table's rows is refused. So is a table with both
+  // fewer files and fewer rows than before, unless a list of checksums, an index or a total shows that it is
+  // whole.
   bool allow_shrink = false;
   // Without this, a table keeps its dimension and element type.
   bool allow_reshape = false;
@@ -97,6 +99,9 @@ struct PublishOptions {
   bool hold = false;
   // Added to the current version's, unless the publish replaces every table. At most 8 KiB in all.
   std::map<std::string, std::string> meta;
+  // The predecessor: a table that is new to this model must have the IDs, files and list of checksums that it
+  // had in that one. By default it is the newest model whose name differs only in digits. A notice names it.
+  std::string like;
 };
 
 struct DraftSpec {

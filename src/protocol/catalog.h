@@ -71,6 +71,18 @@ struct NumberSet {
 // Where a table's IDs came from. Format 1 did not record it.
 enum class IdOrigin : uint8_t { kUnknown = 0, kGiven = 1, kNumbered = 2 };
 
+// What a trainer's files had, when a table was last published from some (control/input_records.h). Each is
+// unknown until then.
+struct InputRecord {
+  std::optional<uint32_t> files;  // of the whole table
+  // Whether a list of checksums came with the whole table, and with a delta.
+  std::optional<bool> whole_listed;
+  std::optional<bool> delta_listed;
+  SHEAF_FIELDS(files, whole_listed, delta_listed)
+
+  bool operator==(const InputRecord&) const = default;
+};
+
 struct TableRecord {
   Digest digest;            // of the whole table, counted once however many lanes hold it
   uint64_t changed_in = 0;  // the last version that changed it; a rebalance changes nothing
@@ -78,7 +90,8 @@ struct TableRecord {
   bool rolled_back = false;  // that version was a rollback
   uint64_t replaced_in = 0;  // the last version that changed it other than by a delta
   bool overtook = false;     // `changed_in` withdrew changes that were made after its own base
-  SHEAF_FIELDS(digest, changed_in, ids, rolled_back, replaced_in, overtook)
+  InputRecord input;
+  SHEAF_FIELDS(digest, changed_in, ids, rolled_back, replaced_in, overtook, input)
 };
 
 enum class DraftKind : uint8_t {
@@ -167,7 +180,10 @@ struct DraftTerms {
   std::map<std::string, IdOrigin> ids;
   std::map<std::string, Digest> wholes;  // what each table that a diff patches must come to
   bool is_export = false;
-  SHEAF_FIELDS(allow_numbering, declared_rows, ids, wholes, is_export)
+  std::string predecessor;  // the model that its new tables take after, if any (control/predecessor.h)
+  // What it sets or inherits, for each of the draft's tables. Empty if that is nothing.
+  std::vector<InputRecord> inputs;
+  SHEAF_FIELDS(allow_numbering, declared_rows, ids, wholes, is_export, predecessor, inputs)
 };
 
 //   kWriting ──► kSealing ──► kProposed ──► published ──► retired

@@ -30,6 +30,15 @@ inline constexpr Duration kControlHold = 1s;
 inline constexpr Duration kDefaultIdleTimeout = 30s;
 inline constexpr size_t kRememberedKeys = 2000;  // of each model's published versions
 
+// The files from which a publisher reads one table.
+struct SourceFiles {
+  uint32_t count = 0;
+  bool listed = false;          // each is in a list of checksums
+  bool allow_unlisted = false;  // the caller said to do without that
+  bool complete = false;        // a list, an index, a total or a count of rows shows that none is missing
+  SHEAF_FIELDS(count, listed, allow_unlisted, complete)
+};
+
 struct TableChange {
   std::string name;
   ChangeKind change = ChangeKind::kReplace;
@@ -42,7 +51,8 @@ struct TableChange {
   // The rows came without IDs, and the writer numbers them from 0. FinishPart says so too, for writers that
   // only find out then.
   bool numbered = false;
-  SHEAF_FIELDS(name, change, shape, upserts, deletes, exact, numbered)
+  std::optional<SourceFiles> files;  // not for arrays, an export, or a draft that others write
+  SHEAF_FIELDS(name, change, shape, upserts, deletes, exact, numbered, files)
 };
 
 // One number for all that some writers sent, whatever its order and its split into parts: the numbers of
@@ -92,9 +102,10 @@ struct BeginDraft {
   Metadata meta;
   Ticket asked;            // the earliest in any answer to this call, so that a cancel ends its wait
   bool is_export = false;  // kPublish of rows that were served before, and may have changed since
+  std::string like;        // kPublish. PublishOptions describes it.
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
                idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff,
-               model, hold, meta, asked, is_export)
+               model, hold, meta, asked, is_export, like)
 };
 
 // Names a draft by `id`, or if that is empty, the newest draft with `key`. Give both when both are known.
@@ -202,9 +213,11 @@ struct DraftStatus {
   Ticket ticket;  // of this answer
   // If format 1 published it, and so kept no checksum of its input: a retained version with the same rows.
   std::optional<uint64_t> rows_kept_in;
+  // As in DraftTerms. In kOpen and kPlanned, except in a ClusterStatus.
+  std::string predecessor;
   SHEAF_FIELDS(id, key, label, kind, phase, detail, number, error, plan, tables, part_count, missing_parts,
                received_rows, idle_timeout, targets, current, traffic, queued, model, hold, ticket,
-               rows_kept_in)
+               rows_kept_in, predecessor)
 };
 
 // "publish", "rollback", "rebalance" or "promote"; "waiting", "open" and so on.
