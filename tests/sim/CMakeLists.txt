@@ -1,8 +1,12 @@
-sheaf_library(sim DEPS sheaf_control sheaf_shard EXCLUDE main.cc scale_check.cc)
-target_include_directories(sheaf_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+# What the read simulation needs too.
+add_library(sheaf_simulator STATIC simulator.cc seeds.cc)
+target_link_libraries(sheaf_simulator PUBLIC sheaf_cli)
+target_include_directories(sheaf_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+sheaf_library(sim DEPS sheaf_control sheaf_shard sheaf_simulator EXCLUDE main.cc scale_check.cc simulator.cc seeds.cc)
 
 add_executable(sheaf-sim main.cc)
-target_link_libraries(sheaf-sim PRIVATE sheaf_sim sheaf_cli)
+target_link_libraries(sheaf-sim PRIVATE sheaf_sim)
 set_target_properties(sheaf-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 if(SHEAF_TESTS)
