@@ -1,5 +1,6 @@
 #include "control/catalog_store.h"
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
 
@@ -20,8 +21,7 @@ constexpr size_t kBytesPerTransaction = size_t{512} << 10;
 // Before this format, the head's key held the whole catalog.
 constexpr uint32_t kFirstFormatWithRecords = 3;
 
-// It begins as a catalog does, so that an older release can tell why it cannot read it. Its level is the
-// writer's, whatever the catalog's: no older controller leads again, while older nodes may still follow.
+// It begins as a catalog does, so that an older release can tell why it cannot read it.
 struct Head {
   uint32_t format = 0;
   uint32_t level = 0;
@@ -31,7 +31,7 @@ struct Head {
 };
 
 // Revisions start again in an erased etcd, so the leader key's alone could be a later leader's too. The value
-// is the leader's level, which older releases leave out.
+// is the leader's level: a controller of level 3 deposes one that gives none.
 std::string KeyOfTerm(LeaseId lease) { return Cat("/sheaf/term/", lease); }
 
 std::string KeyOfRecord(uint64_t name) { return Cat(kCatalogKey, '/', name); }
@@ -65,18 +65,13 @@ Result<CatalogStore> CatalogStore::Campaign(KvStore& kv, const std::string& cont
   return store;
 }
 
-Result<CatalogStore> CatalogStore::Stand(KvStore& kv, const std::string& cluster_name, bool has_led) {
+Result<CatalogStore> CatalogStore::Stand(KvStore& kv, const std::string& cluster_name) {
   SHEAF_ASSIGN(const std::optional<KvEntry> leader, kv.Get(kLeaderKey));
   // A copy of etcd's keys, such as a mirror, has no leases.
   const bool is_leftover = leader && leader->lease == kNoLease;
   if (leader && !is_leftover) {
     SHEAF_ASSIGN(const bool overdue, kv.IsLeaseOverdue(leader->lease));
-    bool is_older = false;
-    if (has_led) {
-      SHEAF_ASSIGN(const std::optional<KvEntry> term, kv.Get(KeyOfTerm(leader->lease)));
-      is_older = !term || term->value.empty();
-    }
-    if (!overdue && !is_older) return Error(Code::kConflict, leader->value, " leads");
+    if (!overdue) return Error(Code::kConflict, leader->value, " leads");
     SHEAF_TRY(kv.RevokeLease(leader->lease));
   }
   SHEAF_TRY(CatalogStore(kv, kNoLease).Read(cluster_name));
@@ -158,7 +153,8 @@ Status CatalogStore::SaveCatalog(const Catalog& catalog, KvTransaction::Put epoc
     SHEAF_TRY(make_room(1, value.size()));
     write.puts.push_back({KeyOfRecord(name), value});
   }
-  const Bytes head = Encode(Head{catalog.format, kHighestLevel, tree.checksum, std::move(tree.root)});
+  const uint32_t level = std::max(catalog.level, kLowestServerLevel);
+  const Bytes head = Encode(Head{catalog.format, level, tree.checksum, std::move(tree.root)});
   SHEAF_TRY(make_room(2, head.size()));
   write.puts.push_back(std::move(epoch));
   write.puts.push_back({kCatalogKey, std::string(AsText(head))});

@@ -39,9 +39,8 @@ class CatalogStore {
                                        const std::string& cluster_name = "");
 
   // Campaign's two halves. The first takes a lease, which a caller can renew throughout the second. That
-  // resigns if it fails. A controller that `has_led` deposes a leader of an older release, which can have won
-  // only because etcd has gone back, and may be unable to read the nodes' catalog.
-  static Result<CatalogStore> Stand(KvStore& kv, const std::string& cluster_name, bool has_led = false);
+  // resigns if it fails.
+  static Result<CatalogStore> Stand(KvStore& kv, const std::string& cluster_name);
   Status Win(const std::string& controller, const std::string& cluster_name);
 
   // The catalog that `kv` holds now, or null.

@@ -20,27 +20,6 @@ size_t KeysAfterSaving(const EtcdRecord& record) {
   return etcd.List("/sheaf/catalog")->entries.size();
 }
 
-TEST(CatalogStore, AControllerThatHasLedDeposesOnlyALeaderOfAnOlderRelease) {
-  FakeKvStore etcd;
-  const LeaseId lease = *etcd.GrantLease(kLeaderLease);
-  etcd.Commit({.puts = {{"/sheaf/leader", "old", lease}, {Cat("/sheaf/term/", lease), "", lease}}});
-  EXPECT_EQ(CatalogStore::Stand(etcd, "").status().code(), Code::kConflict);
-  Result<CatalogStore> upgraded = CatalogStore::Stand(etcd, "", /*has_led=*/true);
-  ASSERT_TRUE(upgraded.ok());
-  ASSERT_TRUE(upgraded->Win("new", "").ok());
-  EXPECT_EQ(CatalogStore::Stand(etcd, "", /*has_led=*/true).status().code(), Code::kConflict);
-}
-
-// It fails once the bug is fixed.
-TEST(CatalogStore, KnownGapAnOlderControllerLeadsIfEtcdIsLostAndTheUpgradedOneRestarts) {
-  FakeKvStore etcd;
-  ASSERT_TRUE(CatalogStore::Campaign(etcd, "upgraded")->Save(WithSpares(1, 'a')).ok());
-  etcd.Restore({});
-  const LeaseId lease = *etcd.GrantLease(kLeaderLease);
-  etcd.Commit({.puts = {{"/sheaf/leader", "old", lease}, {Cat("/sheaf/term/", lease), "", lease}}});
-  EXPECT_EQ(CatalogStore::Campaign(etcd, "upgraded").status().code(), Code::kConflict);
-}
-
 TEST(CatalogStore, ALeaderThatStopsAtAnyStepOfALargeSaveLeavesOneWholeCatalog) {
   const EtcdRecord before = WithSpares(2000, 'a');
   const EtcdRecord after = WithSpares(7000, 'b');

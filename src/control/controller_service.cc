@@ -97,6 +97,7 @@ Status ControllerService::Listen(const std::string& address) {
   events.elected = [this](const EtcdRecord& found) {
     loop_.Call([&] {
       leader_.emplace(options_, found, RandomSeed(), Now());
+      leader_->OnControllers(roll_);
       last_notice_ = Now();
       Tick();
     });
@@ -155,8 +156,9 @@ void ControllerService::KeepRoll(const std::stop_token& stop, ControllerNote own
 }
 
 void ControllerService::OnRoll(std::vector<ControllerNote> notes) {
+  roll_ = std::move(notes);
   if (!leader_) return;
-  leader_->OnControllers(std::move(notes));
+  leader_->OnControllers(roll_);
   if (const std::optional<std::string> why = leader_->WhyMakeWay()) leadership_->MakeWay(*why);
 }
 

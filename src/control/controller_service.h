@@ -54,6 +54,7 @@ class ControllerService {
 
   // The loop's thread only.
   std::optional<Leader> leader_;
+  std::vector<ControllerNote> roll_;
   Uid founding_;
   EventLoop::Timer timer_;
   Time last_tick_;

@@ -7,6 +7,7 @@
 #include "control/admission.h"
 #include "control/fitness.h"
 #include "control/founding.h"
+#include "control/levels.h"
 #include "control/models.h"
 #include "control/placement.h"
 #include "control/proof.h"
@@ -256,6 +257,8 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
   for (const ForeignNode& node : recovery.foreign) warnings.push_back(node.why);
   if (std::string unreached = term.reach.DescribeUnreached(term.fleet); !unreached.empty())
     warnings.push_back(std::move(unreached));
+  if (const Status upgraded = CheckUpgraded(term, "new behaviour"); !upgraded.ok())
+    warnings.push_back(upgraded.message());
   AddTroubles(term, warnings);
   if (vacant > 0) {
     warnings.push_back(

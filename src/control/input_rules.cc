@@ -113,18 +113,6 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request) {
   return added.empty() ? Status() : CheckNewNames(added, UntouchedTables(catalog, request));
 }
 
-void MarkRollbacks(Catalog& catalog) {
-  std::set<uint64_t> rollbacks;
-  for (const DraftOutcome& outcome : catalog.history) {
-    if (outcome.kind == DraftKind::kRollback && outcome.number != 0) rollbacks.insert(outcome.number);
-  }
-  ForEachChecksummed(catalog, [&](VersionRecord& version) {
-    if (version.kind == DraftKind::kRollback) rollbacks.insert(version.manifest.number);
-    for (TableRecord& table : version.tables)
-      table.rolled_back = table.rolled_back || rollbacks.contains(table.changed_in);
-  });
-}
-
 DraftTerms TermsOf(const BeginDraft& request) {
   DraftTerms terms{.allow_numbering = request.allow_numbering, .is_export = request.is_export};
   for (const TableChange& change : request.tables) {
@@ -193,9 +181,6 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contes
   };
   for (const TableTally& tally : request.sent) note_origin(tally.table, IdOrigin::kGiven);
   for (const std::string& name : request.numbered) note_origin(name, IdOrigin::kNumbered);
-  for (const TableTally& tally : request.sent) {
-    if (CountsPatchedRows(draft, tally.table)) part.patched[tally.table] = tally.upserts;
-  }
   draft.terms.is_export |= request.is_export;
   draft.parts[request.number] = std::move(part);
   return {};
@@ -218,11 +203,7 @@ Status SettleIdOrigins(DraftRecord& draft) {
 }
 
 size_t PartBytes(const DraftRecord& draft) {
-  Part part{.input = 0};
-  for (const auto& [name, rows] : draft.terms.declared_rows) {
-    if (CountsPatchedRows(draft, name)) part.patched[name] = {};
-  }
-  return sizeof(uint32_t) + Encode(part).size() + draft.tables.size();
+  return sizeof(uint32_t) + Encode(Part{.input = 0}).size() + draft.tables.size();
 }
 
 bool CountsPatchedRows(const DraftRecord& draft, const std::string& name) {

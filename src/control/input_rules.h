@@ -13,9 +13,6 @@ namespace sheaf {
 // no IDs or for rows that were rolled back, and a new table that looks like a served one renamed.
 Status CheckIntent(const Catalog& catalog, const BeginDraft& request);
 
-// Format 1 did not mark the tables that were rolled back. This does, while the history still tells.
-void MarkRollbacks(Catalog& catalog);
-
 // What the checks below need to remember of the request.
 DraftTerms TermsOf(const BeginDraft& request);
 

@@ -62,7 +62,7 @@ void Leadership::Run() {
   NameThread("election");
   while (true) {
     const Time began = Now();
-    Result<CatalogStore> store = CatalogStore::Stand(kv_, cluster_name_, has_led_);
+    Result<CatalogStore> store = CatalogStore::Stand(kv_, cluster_name_);
     if (store.ok()) renewed_until_ = confirmed_until_ = began + kLeaderLease;
     store.ok() ? Lead(*store) : SetStanding(store.status());
     std::unique_lock lock(mutex_);
@@ -153,7 +153,6 @@ void Leadership::SaveUntilDeposed(CatalogStore& store) {
     }
     if (const Status saved = store.Save(record); !saved.ok()) return SetStanding(saved);
     catalog_revision_ = store.catalog_revision();
-    has_led_ |= record.catalog != nullptr;
     events_.saved();
     store.Compact();
   }

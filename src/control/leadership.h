@@ -54,7 +54,6 @@ class Leadership {
   const std::string controller_;
   const std::string cluster_name_;
   const Events events_;
-  bool has_led_ = false;  // far enough to save a catalog; for thread_ alone
   std::atomic<Time> renewed_until_{};
   std::atomic<Time> confirmed_until_{};        // by a quorum of etcd
   std::atomic<int64_t> catalog_revision_ = 0;  // the store's

@@ -190,23 +190,6 @@ TEST_F(ConfirmationTest, ARenewalThatWasSentWithoutAQuorumIsNotRedeemedByALaterR
   EXPECT_LE(lease_end, elected_at_ + (2 * kLeaderLease));
 }
 
-TEST(Leadership, OnceItHasSavedACatalogItDeposesAnOlderLeaderOfAnErasedEtcd) {
-  FakeKvStore etcd;
-  std::array<std::promise<void>, 2> elected;
-  size_t elections = 0;
-  const auto erase_etcd = [&] {
-    etcd.Restore({});
-    const LeaseId lease = *etcd.GrantLease(kLeaderLease);
-    etcd.Commit({.puts = {{"/sheaf/leader", "old", lease}, {Cat("/sheaf/term/", lease), "", lease}}});
-  };
-  const auto count = [&](const EtcdRecord&) { elected.at(elections++).set_value(); };
-  Leadership leadership(etcd, "controller", "", {count, erase_etcd, [] {}});
-  elected[0].get_future().wait();
-  leadership.Save({1, std::make_shared<const Catalog>(
-                          Catalog{.shard_count = 1, .replica_count = 1, .replicas = {{""}}})});
-  EXPECT_EQ(elected[1].get_future().wait_for(60s), std::future_status::ready);
-}
-
 // The leader's key outlasts a restore too, so only the catalog shows it.
 class LeaderKeepingKvStore : public LeaseKeepingKvStore {
  public:

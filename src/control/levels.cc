@@ -1,8 +1,12 @@
 #include "control/levels.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
+
+#include "protocol/catalog_changes.h"
 
 namespace sheaf {
 namespace {
@@ -34,6 +38,32 @@ Laggards FindLaggards(const Term& term) {
     if (!term.fleet.IsRouterUp(router.name)) found.away.push_back(router.name);
   }
   return found;
+}
+
+// Level 1 did not mark the tables that were rolled back.
+void MarkRollbacks(Catalog& catalog) {
+  std::set<uint64_t> rollbacks;
+  for (const DraftOutcome& outcome : catalog.history) {
+    if (outcome.kind == DraftKind::kRollback && outcome.number != 0) rollbacks.insert(outcome.number);
+  }
+  ForEachChecksummed(catalog, [&](VersionRecord& version) {
+    if (version.kind == DraftKind::kRollback) rollbacks.insert(version.manifest.number);
+    for (TableRecord& table : version.tables)
+      table.rolled_back = table.rolled_back || rollbacks.contains(table.changed_in);
+  });
+}
+
+// Level 2 did not list the numbers that a model has served.
+void ListServed(Catalog& catalog) {
+  std::map<std::string, NumberSet> lists;
+  for (const DraftOutcome& outcome : catalog.history) {
+    if (outcome.number != 0 && !outcome.held && !outcome.model_dropped)
+      lists[outcome.model].Add(outcome.number);
+  }
+  for (const auto& [model, numbers] : lists) {
+    if (catalog.HasModel(model) && catalog.Model(model).served.runs.empty())
+      catalog.EditModel(model).served = numbers;
+  }
 }
 
 // Level 2 has no `resumed_at`. Puts it above the versions that are from before the last recovery.
@@ -68,6 +98,8 @@ Status CheckUpgraded(const Term& term, std::string_view what) {
 }
 
 void UpgradeStored(Catalog& catalog) {
+  MarkRollbacks(catalog);
+  ListServed(catalog);
   if (catalog.level < kLowestServerLevel) RecoverGuardOnDeltas(catalog);
 }
 

@@ -7,12 +7,6 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
-struct Levelled {
-  uint32_t format = 0;
-  uint32_t level = 0;
-  SHEAF_FIELDS(format, level)
-};
-
 BeginDraft Replace(const std::string& key) { return TestCluster::Replace(key); }
 
 TEST(CatalogStore, OnlyOneControllerLeadsAndADeposedOneCannotWrite) {
@@ -276,30 +270,6 @@ TEST(Rebuild, ANodeOfAnotherClusterIsRefusedAndKeepsItsData) {
   EXPECT_FALSE(cluster.Saved().members.contains("stranger"));
   EXPECT_EQ(stranger.known.stamp.cluster, (Uid{7, 7}));
   EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
-}
-
-TEST(Upgrade, EtcdShutsOutOlderControllersAtOnceAndTheCatalogWaitsForEveryNode) {
-  TestCluster cluster(1);
-  FakeNode& spare = cluster.AddNode("spare");
-  spare.level = kLowestLevel;
-  cluster.Run(1s);
-  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
-  const std::string head = (*cluster.etcd.Get("/sheaf/catalog"))->value;
-  EXPECT_EQ(cluster.Saved().level, kLowestLevel);
-  EXPECT_EQ(Decode<Levelled>(AsBytes(head))->level, kHighestLevel);
-
-  spare.running = false;
-  cluster.Run(5s);
-  EXPECT_EQ(cluster.Saved().level, kLowestLevel);
-  spare.level = kHighestLevel;
-  cluster.Restart("spare");
-  cluster.Run(1s);
-  EXPECT_EQ(cluster.Saved().level, kHighestLevel);
-
-  cluster.AddNode("late").level = kLowestLevel;
-  cluster.Run(1s);
-  EXPECT_THAT(cluster.GetStatus().recovery.foreign, SizeIs(1));
-  EXPECT_FALSE(cluster.Saved().members.contains("late"));
 }
 
 TEST(Proof, ANodeWhoseDiskRulesOutTheCatalogIsRefusedByEachLeader) {

@@ -452,7 +452,6 @@ void Publication::OnSaved() {
   });
   // An earlier leader may have confirmed all that this one finds.
   if (terms_.revision == Revision()) terms_ = {saved.stamp.published, saved.stamp.revision};
-  if (decided_at_.empty() && long_decided_ == 0) MarkRollbacks(term_.catalog);
   NoteDecisions();
   NoteCurrent();
 }

@@ -23,11 +23,6 @@ NumberSet ServedNumbers(const Catalog& catalog, const std::string& model) {
     numbers.Add(version.manifest.number);
     for (const TableRecord& table : version.tables) numbers.Add(table.changed_in);
   }
-  // A catalog of release 6ff5b9c has no list.
-  for (const DraftOutcome& outcome : catalog.history) {
-    if (outcome.number != 0 && outcome.model == model && !outcome.held && !outcome.model_dropped)
-      numbers.Add(outcome.number);
-  }
   return numbers;
 }
 

@@ -48,6 +48,11 @@ std::optional<Refusal> CheckHello(const Hello& own, const Hello& peer) {
   if (own.highest_level < peer.lowest_level || peer.highest_level < own.lowest_level) {
     return Refusal{kOtherLevel, peer, Cat(Levels(peer), ", but ", Levels(own), ": upgrade the older one")};
   }
+  if (peer.role != Role::kClient && peer.highest_level < kLowestServerLevel) {
+    return Refusal{kOtherLevel, peer,
+                   Cat(Levels(peer), ", and ", own.Who(), " needs servers of level ", kLowestServerLevel,
+                       ": upgrade it, as the changelog says")};
+  }
   if (own.cluster.Contradicts(peer.cluster)) {
     return Refusal{kAnotherCluster, peer,
                    Cat("another cluster: ", peer.Who(), " belongs to ", peer.cluster.ToString(), ", and ",

@@ -123,8 +123,6 @@ bool CatalogKeeper::Offer(const BytePatch& patch, std::span<const CopyChecksum> 
   // A log starts from the snapshot's bytes, which lack any fields that only the leader knows.
   if (patches_ && patches_->empty() && patch.base != Checksum(Encode(CommonPart(*known_)).span()))
     patches_.reset();
-  // An older release may be started on these files, and would pass over the log.
-  if (known_->level < kHighestLevel) patches_.reset();
   if (patches_) patches_->push_back(patch);
   Adopt(*std::move(offered), std::move(common));
   Announce();

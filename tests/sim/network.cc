@@ -44,10 +44,9 @@ void Network::Call(const LifeHandle& caller, const std::string& address, uint16_
   const ReplyTask reply = [this, caller, from = server.life, finish](const Result<Bytes>& answer) {
     Carry(*from, caller, [finish, answer] { finish(answer); });
   };
-  const Bytes sent = rewrite ? rewrite(type, request) : request;
   Carry(
-      *caller, server.life, [handler = server.handler, type, sent, reply] { handler(type, sent, reply); },
-      delivery);
+      *caller, server.life,
+      [handler = server.handler, type, request, reply] { handler(type, request, reply); }, delivery);
 }
 
 }  // namespace sheaf::sim

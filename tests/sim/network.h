@@ -43,9 +43,6 @@ class Network {
   void MendAll() { cuts_.clear(); }
   bool IsCut(const std::string& from, const std::string& to) const;
 
-  // If set, it changes each request, as when its sender is of an older release.
-  std::function<Bytes(uint16_t type, const Bytes& request)> rewrite;
-
  private:
   struct Listener {
     LifeHandle life;

@@ -717,7 +717,6 @@ TEST_F(NodeTest, AWitnessRefusesLowerBallotsAndOlderSavesAlsoAfterAPowerCut) {
 class PatchedNodeTest : public NodeTest {
  protected:
   PatchedNodeTest() {
-    control_.catalog.level = kHighestLevel;
     for (int i = 0; i < 500; ++i) control_.catalog.members[Cat("spare", i)].node.info.address = "nowhere";
     network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
       const Heartbeat heartbeat = *Decode<Heartbeat>(request);
@@ -791,15 +790,6 @@ TEST_F(PatchedNodeTest, StoresThePatchesOfALeaderWithMoreFields) {
     simulator_.RunFor(5s);
     ASSERT_EQ(nodes_[0]->CatalogOnDisk().stamp, control_.catalog.stamp);
     base = next;
-  }
-}
-
-TEST_F(PatchedNodeTest, KeepsNoLogWhileAnOlderReleaseWouldOpenTheSnapshot) {
-  control_.catalog.level = kLowestLevel;
-  Change();
-  for (int change = 0; change < 3; ++change) {
-    Change();
-    EXPECT_EQ(SnapshotStamp(), control_.catalog.stamp);
   }
 }
 

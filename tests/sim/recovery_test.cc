@@ -457,21 +457,6 @@ TEST_P(RecoveryTest, ANodeThatHasLostOnlyTheLeaderStaysReadyAndRequiresEachVersi
   EXPECT_EQ(node.agent().Ready().ToString(), "ok");
 }
 
-TEST_P(RecoveryTest, KnownGapItIsStaleIfItsPeersAreOfAReleaseThatReportsNoLeases) {
-  Found({.shards = 1, .replicas = 3});
-  world_->network.rewrite = [](uint16_t type, const Bytes& request) {
-    if (type != kHeartbeat) return request;
-    Heartbeat heartbeat = *Decode<Heartbeat>(request);
-    heartbeat.leased.clear();
-    return Encode(heartbeat);
-  };
-  const SimNode& node = Node(Seated(0)[0]);
-  CutFromControllers(node.name());
-  bool was_stale = false;
-  for (int i = 0; i < 4; ++i) was_stale |= IsStaleAfterPublish(node);
-  EXPECT_TRUE(was_stale);
-}
-
 TEST_P(RecoveryTest, APublishOutwaitsTheLeasesThatAWitnessGaveBeforeItRestarted) {
   Found({.shards = 1, .replicas = 3});
   const Names seated = Seated(0);
