@@ -29,8 +29,8 @@ enum class LookupPath : uint8_t {
 
 enum class LogLevel : uint8_t { kInfo = 0, kWarning = 1 };
 
-// The tag changes with the layout of this header's types, so that a program built for another fails to link.
-struct [[gnu::abi_tag("v3")]] ClientOptions {
+// The tags change with the layout of this header's types, so that a program built for another fails to link.
+struct [[gnu::abi_tag("v4")]] ClientOptions {
   // A client configuration file, or the folder of a local cluster.
   std::string cluster;
   // The same as path = kDirect. False leaves the path as it is.
@@ -72,17 +72,19 @@ struct Output {
   const Pooling* pooling = nullptr;
 };
 
-struct Outcome {
+struct [[gnu::abi_tag("v4")]] Outcome {
   uint64_t version = 0;
   bool complete = true;
   std::vector<TableShape> shapes;  // one for each feature
   LookupStats stats;
+  bool in_doubt = false;  // see Answer::in_doubt()
 };
 
 struct VersionInfo {
   uint64_t version = 0;
   std::vector<TableInfo> tables;            // by name
   std::map<std::string, std::string> meta;  // what its publisher said, such as where its dense weights are
+  bool in_doubt = false;                    // see Answer::in_doubt()
 };
 
 // Something to look rows up in. All methods may be called from any thread, but the blocking ones not from a

@@ -101,6 +101,9 @@ class Answer {
   virtual Result<LookupStats> PoolTo(const Pooling& /*pooling*/, std::span<RowStatus> /*statuses*/) const {
     return status().ok() ? Status(Code::kInvalidArgument, "this answer cannot be pooled") : status();
   }
+  // True unless a server under lease confirmed the version. The rows are still exactly that version's, but a
+  // publish, a drop or a discard that returned before the lookup began may have replaced or removed it.
+  virtual bool in_doubt() const { return false; }
 
  protected:
   ~Answer() = default;

@@ -56,6 +56,7 @@ struct ClientMetrics {
   uint64_t cached_ids = 0;  // of those, the ones from the client's or a router's hot cache
   ClientCounters counters;
   std::vector<PeerMetrics> peers;  // those that it is connected to, or is trying to be, by name
+  uint64_t in_doubt = 0;           // of the lookups with kOk, the ones that were marked so
 };
 
 }  // namespace sheaf

@@ -149,6 +149,7 @@ typedef struct sheaf_outcome {
   uint64_t version; /* the one version that every row comes from */
   bool complete;    /* false if some ID is unavailable */
   size_t row_bytes; /* of all rows together */
+  bool in_doubt;    /* no server under lease confirmed the version, so it may be stale or removed */
 } sheaf_outcome;
 
 /* From best to worst. See sheaf/metrics.h. */
@@ -195,6 +196,7 @@ typedef struct sheaf_metrics {
   uint64_t cache_fetched_bytes;
   size_t peer_count;
   const sheaf_peer* peers;
+  uint64_t in_doubt; /* of the lookups with SHEAF_OK, the ones that were marked so */
 } sheaf_metrics;
 
 typedef struct sheaf_client sheaf_client;
@@ -234,6 +236,11 @@ uint64_t sheaf_floor(const sheaf_client* client);
 /* Release `*metrics` with sheaf_metrics_free, which accepts null. Not for use in a callback. */
 sheaf_code sheaf_read_metrics(const sheaf_client* client, const sheaf_metrics** metrics, sheaf_error* error);
 void sheaf_metrics_free(const sheaf_metrics* metrics);
+
+/* The version that a lookup would read now, and whether that is in doubt. The two functions below describe no
+ * older one afterwards. */
+sheaf_code sheaf_describe_version(sheaf_client* client, uint64_t* version, bool* in_doubt,
+                                  sheaf_error* error);
 
 /* The shape and row count of `table` in the version that a lookup would read now. `rows` may be null. */
 sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,

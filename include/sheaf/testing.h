@@ -24,12 +24,14 @@ struct InMemoryTable {
 // but a callback of one version may still be running when that of the next begins.
 class InMemoryClient : public Client {
  public:
-  static std::unique_ptr<InMemoryClient> Make();
+  [[gnu::abi_tag("v4")]] static std::unique_ptr<InMemoryClient> Make();  // the tag of ClientOptions
 
   // Copies the tables into a new version, and returns its number. Tables that are not named carry over.
   virtual Result<uint64_t> Publish(const std::vector<InMemoryTable>& tables) = 0;
   // Makes lookups of the table's IDs fail with kUnavailable, or with allow_partial have that status.
   virtual void SetUnavailable(const std::string& table, bool unavailable) = 0;
+  // Marks every answer and description from now on, also those of snapshots.
+  virtual void SetInDoubt(bool in_doubt) = 0;
 };
 
 }  // namespace sheaf

@@ -100,6 +100,8 @@ bool Batch::CachedRowsAreSound(size_t member) const {
 
 void Batch::SetDelays(size_t member, const RouterDelays& delays) { members_[member]->delays = delays; }
 
+void Batch::MarkInDoubt(size_t member) { members_[member]->is_in_doubt = true; }
+
 std::span<const Batch::Piece> Batch::PiecesOf(size_t member) const {
   return std::span(pieces_).subspan(members_[member]->first_piece, members_[member]->piece_count);
 }

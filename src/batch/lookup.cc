@@ -121,6 +121,7 @@ Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uin
   Buffer reply(ShardReplyBytes(answer.row_bytes(), call.id_count));
   ShardReplyHeader& header = *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, newest_version);
   header.flags = answer.complete() ? 0 : ShardReplyHeader::kPartial;
+  header.confirmation = answer.in_doubt() ? Confirmation::kInDoubt : Confirmation::kConfirmed;
   if (const auto* batched = dynamic_cast<const BatchAnswer*>(&answer)) header.router = batched->delays;
   SHEAF_ASSIGN(header.stats,
                answer.CopyTo(reply.span().subspan(sizeof header, answer.row_bytes()),

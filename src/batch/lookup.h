@@ -50,7 +50,7 @@ struct PendingLookup {
   // If it has a number, this version and no other. Without an identity, whichever has that number.
   VersionId exact;
   bool if_current = false;   // a server must let its version stand; if one requires a newer, it starts again
-  bool if_retained = false;  // in a router: likewise, but a newer version does not matter
+  bool if_retained = false;  // likewise, but a newer version does not matter
   // Optional. Set to the time, before `done` is called, if the only such servers said that they are cut off.
   std::atomic<Time>* doubted_at = nullptr;
   // Its caller names the model in each call, so only its floor shows that it means an earlier one of that

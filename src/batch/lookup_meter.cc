@@ -25,14 +25,19 @@ void LookupMeter::CountOutcome(Code code, bool is_whole) {
   Add(others_[static_cast<size_t>(static_cast<size_t>(code) < kCodes ? code : Code::kInternal)]);
 }
 
+void LookupMeter::CountInDoubt() { Add(in_doubt_); }
+
 void LookupMeter::CountIds(size_t ids, size_t cached_ids) {
   Add(ids_, ids);
   Add(cached_ids_, cached_ids);
 }
 
 ClientMetrics LookupMeter::Read() const {
-  ClientMetrics metrics{
-      .partial = others_[0], .total_latency = total_ns_ / 1000 * 1us, .ids = ids_, .cached_ids = cached_ids_};
+  ClientMetrics metrics{.partial = others_[0],
+                        .total_latency = total_ns_ / 1000 * 1us,
+                        .ids = ids_,
+                        .cached_ids = cached_ids_,
+                        .in_doubt = in_doubt_};
   for (size_t code = 0; code < kCodes; ++code) {
     if (const uint64_t count = code == 0 ? whole_ + metrics.partial : others_[code].load(); count > 0)
       metrics.outcomes[static_cast<Code>(code)] = count;

@@ -15,6 +15,7 @@ class alignas(kCacheLineBytes) LookupMeter {
  public:
   void CountLatency(Duration latency);
   void CountOutcome(Code code, bool is_whole);
+  void CountInDoubt();
   void CountIds(size_t ids, size_t cached_ids);
 
   // All but the counters and the peers.
@@ -31,6 +32,7 @@ class alignas(kCacheLineBytes) LookupMeter {
   Count total_ns_ = 0;
   std::array<Count, Histogram::kBounds.size() + 1> latencies_{};
   std::array<Count, kCodes> others_{};  // by Code; those with kOk were partial
+  Count in_doubt_ = 0;
 };
 
 }  // namespace sheaf

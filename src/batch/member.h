@@ -17,6 +17,7 @@ class Batch::Member final : public BatchAnswer {
   const Status& status() const override { return ok_; }
   uint64_t version() const override { return batch_.version().number(); }
   bool complete() const override { return whole; }
+  bool in_doubt() const override { return is_in_doubt; }
   std::span<const TableShape> shapes() const override {
     return schema ? schema->shapes : std::span<const TableShape>();
   }
@@ -46,6 +47,7 @@ class Batch::Member final : public BatchAnswer {
   std::vector<bool> lacking;  // by call; empty if it lacks none
   bool gets_no_rows = false;  // not even the cache's
   bool whole = true;
+  bool is_in_doubt = false;
 
  private:
   Result<LookupStats> Assemble(std::byte* rows, std::span<const Destination> features,

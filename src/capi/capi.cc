@@ -134,7 +134,8 @@ class Call {
     const Result<LookupStats> copied = Copy(answer, statuses);
     if (!copied.ok()) return Report(copied.status(), error);
     if (output_.shapes != nullptr) std::ranges::transform(answer.shapes(), output_.shapes, ToC);
-    Write({answer.version(), answer.complete(), answer.row_bytes()}, outcome, outcome_size);
+    Write({answer.version(), answer.complete(), answer.row_bytes(), answer.in_doubt()}, outcome,
+          outcome_size);
     return SHEAF_OK;
   }
 
@@ -231,6 +232,13 @@ Status CopyMetadata(Reader& reader, const char* key, std::span<char> value, uint
   return {};
 }
 
+Status Describe(Reader& reader, uint64_t& number, bool& in_doubt) {
+  SHEAF_ASSIGN(const VersionInfo version, reader.Describe());
+  number = version.version;
+  in_doubt = version.in_doubt;
+  return {};
+}
+
 Status Describe(Reader& reader, const char* table, sheaf_shape* shape, uint64_t* rows) {
   SHEAF_ASSIGN(const VersionInfo version, reader.Describe());
   for (const TableInfo& info : version.tables) {
@@ -266,6 +274,7 @@ class OwnedMetrics : public sheaf_metrics {
     cache_fetched_bytes = source_.counters.cache_fetched_bytes;
     peer_count = peers_.size();
     peers = peers_.data();
+    in_doubt = source_.in_doubt;
   }
 
  private:
@@ -318,6 +327,12 @@ sheaf_code sheaf_read_metrics(const sheaf_client* client, const sheaf_metrics** 
 
 void sheaf_metrics_free(const sheaf_metrics* metrics) {
   delete static_cast<const sheaf::OwnedMetrics*>(metrics);
+}
+
+sheaf_code sheaf_describe_version(sheaf_client* client, uint64_t* version, bool* in_doubt,
+                                  sheaf_error* error) {
+  return Report(UnlessOutOfMemory([&] { return sheaf::Describe(client->reader(), *version, *in_doubt); }),
+                error);
 }
 
 sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,

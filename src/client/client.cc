@@ -67,19 +67,28 @@ Result<VersionInfo> DescribeVersion(const Directory& directory, uint64_t version
   return info;
 }
 
-// The version that a lookup of no IDs reads, with any second opinion that this takes.
-Result<uint64_t> LookUpNothing(Engine& engine, const InterruptHook& interrupted) {
-  Result<uint64_t> version = uint64_t{0};
+struct VersionRead {
+  uint64_t number = 0;
+  bool in_doubt = true;
+};
+
+// What a lookup of no IDs reads, with any second opinion that this takes. `exact` 0 is the current version.
+Result<VersionRead> LookUpNothing(Engine& engine, uint64_t exact, const InterruptHook& interrupted) {
+  Result<VersionRead> version = VersionRead();
   OneShot finished;
   const std::stop_source stop;
   {
     const UseReserve reserve;
     PendingLookup lookup(
         {.deadline = kDescribeTimeout, .cancel = stop.get_token()}, Now(), [&](const AnswerPtr& answer) {
-          version = answer->status().ok() ? Result<uint64_t>(answer->version()) : answer->status();
+          version = answer->status().ok()
+                        ? Result<VersionRead>(VersionRead{answer->version(), answer->in_doubt()})
+                        : answer->status();
           finished.Fire();
         });
-    lookup.if_current = lookup.fills_cache = lookup.checksums = true;
+    lookup.exact.number = exact;
+    (exact == 0 ? lookup.if_current : lookup.if_retained) = true;
+    lookup.fills_cache = lookup.checksums = true;
     engine.Submit(std::move(lookup));
   }
   while (interrupted && !stop.stop_requested()) {
@@ -91,14 +100,14 @@ Result<uint64_t> LookUpNothing(Engine& engine, const InterruptHook& interrupted)
 }
 
 // Brings the view up to date, and gives the least number that the newest version has.
-Result<uint64_t> AskForCurrent(Engine& engine, const InterruptHook& interrupted) {
+Result<VersionRead> AskForCurrent(Engine& engine, const InterruptHook& interrupted) {
   const Time began = Now();
   Directory& directory = engine.directory();
   const Status unheard(Code::kUnavailable, "no server has said which version is the newest");
-  uint64_t current = 0;
+  VersionRead current;
   // A callback cannot wait for a lookup. A second lookup may go round routers that failed the first.
   for (; !engine.OwnsThisThread(); std::this_thread::sleep_for(50ms)) {
-    const Result<uint64_t> read = LookUpNothing(engine, interrupted);
+    const Result<VersionRead> read = LookUpNothing(engine, 0, interrupted);
     SHEAF_TRY(Heed(interrupted));
     if (read.ok()) current = *read;
     if (read.status().code() != Code::kUnavailable && read.status().code() != Code::kDeadlineExceeded) break;
@@ -107,7 +116,7 @@ Result<uint64_t> AskForCurrent(Engine& engine, const InterruptHook& interrupted)
       return Error(unheard.code(), unheard.message(), ": ", read.status().message());
   }
   SHEAF_ASSIGN(const bool has_heard, HearAServer(directory, interrupted));
-  if (current != 0) return current;
+  if (current.number != 0) return current;
   if (!has_heard) return unheard;
   SHEAF_TRY(WithReserve([&] { return directory.SeekSecondOpinion(began, kNever, interrupted); }));
   if (directory.IsInDoubtSince(began) && !directory.view()->has_model()) return unheard;
@@ -160,6 +169,10 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
         SHEAF_TRY(WithReserve([&] { return directory.SeekSecondOpinion(began, kNever, interrupted); }));
       const bool is_sure = has_heard && !directory.IsInDoubtSince(began);
       Result<VersionInfo> info = DescribeVersion(directory, version_, 0);
+      if (info.ok()) {
+        info->in_doubt = !has_heard || !IsConfirmed(interrupted);
+        SHEAF_TRY(Heed(interrupted));
+      }
       const Code code = info.status().code();
       if (is_sure || (code != Code::kVersionUnavailable && code != Code::kNotFound)) return info;
       return Error(Code::kUnavailable, "no server that is up to date has said whether version ", version_,
@@ -168,6 +181,13 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
   }
 
  private:
+  // A callback cannot wait for a lookup.
+  bool IsConfirmed(const InterruptHook& interrupted) const {
+    if (engine_.OwnsThisThread()) return false;
+    const Result<VersionRead> read = LookUpNothing(engine_, version_, interrupted);
+    return read.ok() && !read->in_doubt;
+  }
+
   Status Check(uint64_t min_version) const {
     if (version_ == 0) return Error(Code::kInvalidArgument, "versions count from 1");
     if (version_ < min_version)
@@ -227,10 +247,11 @@ class OrderedClient final : public Client, public InterruptibleReader {
   Result<VersionInfo> DescribeUnless(const InterruptHook& interrupted) override {
     return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
       SHEAF_TRY(process_.Check());
-      SHEAF_ASSIGN(const uint64_t current, AskForCurrent(*engine_, interrupted));
-      const uint64_t floor = std::max(current, gate_->newest_seen());
+      SHEAF_ASSIGN(const VersionRead current, AskForCurrent(*engine_, interrupted));
+      const uint64_t floor = std::max(current.number, gate_->newest_seen());
       SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor));
       gate_->AskFor(info.version);
+      info.in_doubt = current.in_doubt;
       return info;
     });
   }
@@ -264,7 +285,8 @@ Result<Outcome> CopyOut(const Answer& answer, const Output& output) {
     SHEAF_TRY(answer.status());
     Outcome outcome{.version = answer.version(),
                     .complete = answer.complete(),
-                    .shapes = {answer.shapes().begin(), answer.shapes().end()}};
+                    .shapes = {answer.shapes().begin(), answer.shapes().end()},
+                    .in_doubt = answer.in_doubt()};
     if (output.pooling != nullptr) {
       SHEAF_ASSIGN(outcome.stats, answer.PoolTo(*output.pooling, output.statuses));
       return outcome;

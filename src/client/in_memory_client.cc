@@ -39,7 +39,8 @@ Result<TablePtr> CopyOf(const InMemoryTable& given) {
 
 class MemoryAnswer final : public Answer {
  public:
-  MemoryAnswer(const Request& request, uint64_t version) : request_(request), version_(version) {}
+  MemoryAnswer(const Request& request, uint64_t version, bool in_doubt)
+      : request_(request), version_(version), in_doubt_(in_doubt) {}
 
   // The next feature's table, which is null if it is unavailable.
   void Add(TableShape shape, TablePtr table) {
@@ -53,6 +54,7 @@ class MemoryAnswer final : public Answer {
   const Status& status() const override { return ok_; }
   uint64_t version() const override { return version_; }
   bool complete() const override { return complete_; }
+  bool in_doubt() const override { return in_doubt_; }
   std::span<const TableShape> shapes() const override { return shapes_; }
   size_t row_bytes() const override { return row_bytes_; }
 
@@ -105,6 +107,7 @@ class MemoryAnswer final : public Answer {
 
   const Request& request_;
   uint64_t version_;
+  bool in_doubt_;
   std::vector<TableShape> shapes_;
   std::vector<TablePtr> tables_;
   size_t row_bytes_ = 0;
@@ -129,6 +132,11 @@ class MemoryClient final : public InMemoryClient {
   void SetUnavailable(const std::string& table, bool unavailable) override {
     const std::lock_guard lock(mutex_);
     unavailable_[table] = unavailable;
+  }
+
+  void SetInDoubt(bool in_doubt) override {
+    const std::lock_guard lock(mutex_);
+    in_doubt_ = in_doubt;
   }
 
   void LookupAsync(const Request& request, AnswerCallback done) override {
@@ -173,7 +181,7 @@ class MemoryClient final : public InMemoryClient {
 
   Result<VersionInfo> DescribeVersion(std::optional<uint64_t> exact) const {
     const std::lock_guard lock(mutex_);
-    VersionInfo info;
+    VersionInfo info{.in_doubt = in_doubt_};
     SHEAF_ASSIGN(info.version, Choose(exact, 0));
     for (const auto& [name, table] : versions_[info.version - 1])
       info.tables.push_back({name, table->shape, table->rows.size()});
@@ -191,7 +199,7 @@ class MemoryClient final : public InMemoryClient {
     const std::lock_guard lock(mutex_);
     SHEAF_ASSIGN(const uint64_t number, Choose(exact, request.min_version));
     const Version& version = versions_[number - 1];
-    auto answer = std::make_shared<MemoryAnswer>(request, number);
+    auto answer = std::make_shared<MemoryAnswer>(request, number, in_doubt_);
     for (const std::string& name : request.tables) {
       const auto table = version.find(name);
       if (table == version.end())
@@ -210,6 +218,7 @@ class MemoryClient final : public InMemoryClient {
   mutable std::mutex mutex_;
   std::vector<Version> versions_;            // guarded by mutex_; version 1 first
   std::map<std::string, bool> unavailable_;  // guarded by mutex_
+  bool in_doubt_ = false;                    // guarded by mutex_
   uint64_t floor_ = 0;                       // guarded by mutex_
 };
 

@@ -43,6 +43,8 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
     std::optional<Code> code() const {
       return answer ? std::optional(answer->status().code()) : std::nullopt;
     }
+    bool is_marked() const { return code() == Code::kOk && answer->in_doubt(); }
+    bool is_confirmed() const { return code() == Code::kOk && !answer->in_doubt(); }
   };
 
   ~BatchRunnerTest() override { runner_.reset(); }
@@ -157,6 +159,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
     std::ranges::fill(reply.span(), static_cast<std::byte>(RowStatus::kFound));
     std::ranges::fill(reply.span().last(lacking), static_cast<std::byte>(RowStatus::kUnavailable));
     *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, 0);
+    reply.as<ShardReplyHeader>()->confirmation = confirmation_;
     if (lacking > 0) reply.as<ShardReplyHeader>()->flags = ShardReplyHeader::kPartial;
     Reply(sent, std::move(reply).Freeze());
   }
@@ -194,6 +197,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   std::optional<PeerId> being_dialled_;
   std::optional<PeerId> cut_off_;
   Health routers_word_ = Health::kCutOff;  // if that is a router
+  Confirmation confirmation_ = Confirmation::kByHealth;
 
  private:
   void Advance() {
@@ -732,6 +736,7 @@ class PartlyCachedTest : public BatchRunnerTest {
     Go();
   }
   auto code() const { return asked_->code(); }
+  bool is_marked() const { return asked_->is_marked(); }
   void ExpectAnswer(RowStatus of_cached_id, std::byte its_bytes) {
     ASSERT_EQ(asked_->code(), Code::kOk);
     std::vector<std::byte> rows(asked_->answer->row_bytes());
@@ -748,6 +753,7 @@ class PartlyCachedTest : public BatchRunnerTest {
 TEST_F(PartlyCachedTest, APartHasNoCachedRowOnNobodysWord) {
   Wait(1s);
   ExpectAnswer(RowStatus::kUnavailable, std::byte{0});
+  EXPECT_TRUE(is_marked()) << "its number may be an old one";
 }
 
 TEST_F(PartlyCachedTest, AnotherShardIsAskedForTheWord) {
@@ -757,6 +763,7 @@ TEST_F(PartlyCachedTest, AnotherShardIsAskedForTheWord) {
   AnswerAll(silent);
   Wait(750ms);
   ExpectAnswer(RowStatus::kFound, std::byte{'x'});
+  EXPECT_FALSE(is_marked());
 }
 
 TEST_F(PartlyCachedTest, ABitThatFlipsInTheCacheWhileTheLookupWaitsIsNotServed) {
@@ -789,11 +796,43 @@ TEST_F(CutOffNodeTest, ItsWordMustDoOnlyNearEachLookupsOwnDeadline) {
   HearOnlyFromItFor(50ms);
   EXPECT_EQ(hasty.code(), std::nullopt);
   HearOnlyFromItFor(9ms);
-  EXPECT_EQ(hasty.code(), Code::kOk);
+  EXPECT_TRUE(hasty.is_marked());
   HearOnlyFromItFor(110ms);
   EXPECT_EQ(patient.code(), std::nullopt);
   HearOnlyFromItFor(20ms);
-  EXPECT_EQ(patient.code(), Code::kOk);
+  EXPECT_TRUE(patient.is_marked());
+}
+
+TEST_F(CutOffNodeTest, ItsRowsAndTheCachesAreMarkedUnlessAnotherConfirmsTheVersion) {
+  for (const bool is_cached : {false, true}) {
+    if (is_cached) CacheIdZero();
+    for (const bool is_alone : {true, false}) {
+      Disconnect(1);
+      const Asked& asked = Ask("wide", 1, {.deadline = 60ms});
+      Go();
+      if (!is_alone) Connect(1);
+      AnswerAll();
+      Wait(59ms);
+      EXPECT_TRUE(is_alone ? asked.is_marked() : asked.is_confirmed()) << is_cached << is_alone;
+    }
+  }
+}
+
+TEST_F(BatchRunnerTest, ARoutersAnswerBringsItsOwnMarkWhateverItsHealthHasBecome) {
+  Begin(LookupPath::kRouters);
+  routers_word_ = Health::kInDoubt;
+  const auto look_up = [&](Confirmation confirmation, std::optional<PeerId> unhealthy) -> const Asked& {
+    confirmation_ = confirmation;
+    cut_off_ = unhealthy;
+    const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+    Go();
+    AnswerAll();
+    return asked;
+  };
+  EXPECT_TRUE(look_up(Confirmation::kInDoubt, std::nullopt).is_marked());
+  EXPECT_TRUE(look_up(Confirmation::kByHealth, std::nullopt).is_confirmed());
+  EXPECT_TRUE(look_up(Confirmation::kConfirmed, kRouter).is_confirmed());
+  EXPECT_TRUE(look_up(Confirmation::kByHealth, kRouter).is_marked());
 }
 
 TEST_F(CutOffNodeTest, AnotherOverrulesItByTellingOfARemovalButNotByLackingTheCopy) {
@@ -862,7 +901,7 @@ TEST_F(CutOffNodeTest, ASnapshotAsksAHealthyOneWhetherItsVersionWasRemoved) {
   const Asked& retained = read_from_it();
   ASSERT_EQ(retained.code(), std::nullopt);
   AnswerAll();
-  EXPECT_EQ(retained.code(), Code::kOk);
+  EXPECT_TRUE(retained.is_confirmed());
   for (const Status& refusal : {RemovedError(1), RetiredError(1, 2)}) {
     const Asked& removed = read_from_it();
     for (int step = 0; step < 12; ++step, Wait(1ms)) {
@@ -883,7 +922,7 @@ TEST_F(CutOffNodeTest, ASnapshotAlsoAsksOneThatSaidSoOnlyEarlier) {
   EXPECT_THAT(AnswerAllInDoubt(), UnorderedElementsAre(0, 1));
 }
 
-TEST_F(CutOffNodeTest, KnownGapASnapshotDoesNotAskAnotherThatIsCutOffToo) {
+TEST_F(CutOffNodeTest, ASnapshotDoesNotAskAnotherThatIsCutOffTooButIsMarked) {
   Ask("wide", 1, {.deadline = 1s});
   Go();
   AnswerAllInDoubt();
@@ -891,7 +930,7 @@ TEST_F(CutOffNodeTest, KnownGapASnapshotDoesNotAskAnotherThatIsCutOffToo) {
   ready_.back().if_current = false;
   Go();
   EXPECT_THAT(AnswerAllInDoubt(), SizeIs(1));
-  EXPECT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.is_marked());
 }
 
 TEST_F(CutOffNodeTest, AnotherThatSaidSoOnlyEarlierIsAskedAgain) {
@@ -908,7 +947,7 @@ TEST_F(CutOffNodeTest, AnotherThatSaidSoOnlyEarlierIsAskedAgain) {
   EXPECT_THAT(look_up(), UnorderedElementsAre(0, 1));
 }
 
-TEST_F(CutOffNodeTest, KnownGapAnotherThatHasOnlyJustMendedIsNotAsked) {
+TEST_F(CutOffNodeTest, AnotherThatHasOnlyJustMendedIsNotAskedSoTheAnswerIsMarked) {
   Ask("wide", 1, {.deadline = 1s});
   Go();
   ASSERT_THAT(AnswerAllInDoubt(), UnorderedElementsAre(0, 1));
@@ -919,7 +958,7 @@ TEST_F(CutOffNodeTest, KnownGapAnotherThatHasOnlyJustMendedIsNotAsked) {
   cut_off_ = first.peer;
   Answer(first);
   EXPECT_THAT(sent_, SizeIs(0));
-  EXPECT_EQ(asked.code(), Code::kOk) << "on the word of the one that is still cut off";
+  EXPECT_TRUE(asked.is_marked()) << "on the word of the one that is still cut off";
 }
 
 TEST_F(CutOffNodeTest, KnownGapItsLastWordStaysInTheMetricsHoweverOld) {
@@ -1144,7 +1183,7 @@ TEST_F(BatchRunnerTest, ASnapshotDoesNotAwaitSuchAShardIfThatIsCutOffToo) {
   EXPECT_EQ(narrow.code(), Code::kOk);
 }
 
-TEST_F(BatchRunnerTest, KnownGapARouterInDoubtThatNeverServedTheModelCannotTellOfItsDrop) {
+TEST_F(BatchRunnerTest, ARouterInDoubtThatNeverServedTheModelLeavesItsDroppedRowsMarked) {
   Begin(LookupPath::kRouters);
   view_.routers = {{"router", "router"}, {"second", "second"}};
   ShowView();
@@ -1157,7 +1196,7 @@ TEST_F(BatchRunnerTest, KnownGapARouterInDoubtThatNeverServedTheModelCannotTellO
   cut_off_ = sent_.at(0).peer;
   Reply(std::exchange(sent_, {}).at(0), UnservedModelError());
   Wait(5ms);
-  EXPECT_EQ(asked.code(), Code::kOk) << "with the rows of the router that missed the drop";
+  EXPECT_TRUE(asked.is_marked()) << "with the rows of the router that missed the drop";
 }
 
 TEST_F(BatchRunnerTest, AfterItsOnlyRoutersDoubtALookupWaitsForANodeThatIsBeingDialled) {
@@ -1172,7 +1211,7 @@ TEST_F(BatchRunnerTest, AfterItsOnlyRoutersDoubtALookupWaitsForANodeThatIsBeingD
   Connect(2);
   EXPECT_EQ(asked.code(), std::nullopt);
   AnswerAll();
-  EXPECT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.is_confirmed());
 }
 
 // Every node, or else every router, has long said that it may be stale. One of them may know of version 2.
@@ -1339,14 +1378,14 @@ TEST_F(DialledOpinionTest, TheDoubtedWordWillDoOnceTheDialHasFailed) {
   const Asked& asked = AskAndBeDoubted({.deadline = 100ms});
   Disconnect(2);
   Wait(99ms);
-  EXPECT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.is_marked());
 }
 
 TEST_F(DialledOpinionTest, OrTheNodeDoubtsToo) {
   const Asked& asked = AskAndBeDoubted({.deadline = 100ms});
   Connect(2);
   AnswerAllInDoubt();
-  EXPECT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.is_marked());
 }
 
 TEST_F(DialledOpinionTest, OrTheDialHasMetWithSilence) {
@@ -1356,7 +1395,7 @@ TEST_F(DialledOpinionTest, OrTheDialHasMetWithSilence) {
   Go();
   AnswerAllInDoubt();
   Wait(99ms);
-  EXPECT_EQ(later.code(), Code::kOk);
+  EXPECT_TRUE(later.is_marked());
 }
 
 TEST_F(CutOffNodeTest, AQuestionDoesNotWaitForOneThatHasDoubtedAlready) {

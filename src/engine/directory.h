@@ -90,9 +90,10 @@ class Directory {
   }
   // Whether some server has answered such a request with a word that may be stale, and no node with a better.
   bool IsInDoubtSince(Time moment) const {
-    return doubted_ask_left_.load() >= moment && vouched_ask_left_.load() < moment;
+    return doubted_ask_left_.load() >= moment && !IsVouchedSince(moment);
   }
   bool IsInDoubt(Time now) const;  // the same, of late
+  bool IsVouchedSince(Time moment) const { return vouched_ask_left_.load() >= moment; }
   const EventLoop& loop() const { return *loop_; }
 
  private:

@@ -8,6 +8,7 @@ void LookupTally::Record(const Answer& answer) {
   const Status& status = answer.status();
   const bool is_whole = status.ok() && answer.complete();
   meter_.CountOutcome(status.code(), is_whole);
+  if (status.ok() && answer.in_doubt()) meter_.CountInDoubt();
   if (is_whole) return;
   const LookupEnd outcome = EndOf(status, /*complete=*/false);
   // One example of each kind is enough for a report.

@@ -46,7 +46,7 @@ class PendingBatch::Call final : public HedgedCaller::Call {
     const bool is_part = IsPart(header);
     if (is_part && reply.health != Health::kServing && reply.health != Health::kInDoubt)
       return {Code::kUnavailable, "the router cannot reach the shards"};
-    if (!number_ && owner_.heeds_doubt_ && MayBeStale(reply.health) &&
+    if (!number_ && owner_.heeds_doubt_ && header.IsInDoubt(reply.health) &&
         owner_.caller_.AwaitsAHealthyPeer(*this))
       return {Code::kUnavailable, "it is cut off, and another may know better"};
     has_only_part = is_part;
@@ -218,7 +218,7 @@ void PendingBatch::Hear(const ShardReplyHeader& header, Health health, PeerId pe
     has_news_ |= required || newer_.number == 0;
     newer_ = {.number = header.newest_version, .teller = peer, .required = required};
   }
-  word_ = std::max(word_, heeds_doubt_ && MayBeStale(health) ? Word::kDoubted : Word::kGiven);
+  word_ = std::max(word_, heeds_doubt_ && header.IsInDoubt(health) ? Word::kDoubted : Word::kGiven);
   if (word_ == Word::kDoubted) doubters_.push_back(peer);
   has_news_ |= word_ == Word::kDoubted && doubted_at_ == kNever;
 }
@@ -301,6 +301,7 @@ void PendingBatch::Settle(Time now, std::vector<Answered>& answered) {
     if (AnswerPtr answer = AnswerOf(entry, now)) {
       if (entry.lookup.relayed && answer->status().ok())
         batch_->SetDelays(entry.member, DelaysOf(entry, *answer, now));
+      if (word_ != Word::kGiven && answer->status().ok()) batch_->MarkInDoubt(entry.member);
       if (word_ == Word::kDoubted && entry.lookup.doubted_at != nullptr) *entry.lookup.doubted_at = now;
       answered.push_back({std::move(entry.lookup), std::move(answer), static_cast<uint32_t>(entry.member)});
       entry.lookup.done = nullptr;

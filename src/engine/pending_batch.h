@@ -22,6 +22,7 @@ namespace sheaf {
 // until one answers; if none does, the lookup fails. A node that says that it is cut off is believed only
 // if questions soon find nobody better, and not while a client has only just dialled another. Nor is it once
 // another has said that the version was removed: lookups then wait for the view that shows that, or fail.
+// An answer on such a node's word alone, or a part on nobody's, is in_doubt().
 class PendingBatch {
  public:
   struct Answered {

@@ -79,6 +79,13 @@ struct ReplyDelays {
   RouterDelays router;
 };
 
+// Whether a server under lease confirmed the version of a reply.
+enum class Confirmation : uint32_t {
+  kByHealth = 0,  // from a shard node, or a router of level 3
+  kConfirmed = 1,
+  kInDoubt = 2,
+};
+
 // With the frame's header this fills two cache lines, so rows start on one.
 struct ShardReplyHeader {
   // For kIfCurrent: no rows follow, and the caller must read `newest_version` or a later one.
@@ -97,9 +104,15 @@ struct ShardReplyHeader {
   uint32_t waited_us = 0;       // a shard node's: how long the call was in its queue
   uint32_t crowded = 0;         // likewise: 1 if callers should spread over the replicas (see LoadMeter)
   RouterDelays router;
-  std::array<uint32_t, 4> unused{};
+  Confirmation confirmation = Confirmation::kByHealth;  // not a flag, which readers of level 3 would refuse
+  std::array<uint32_t, 3> unused{};
 
   ReplyDelays delays() const { return {waited_us, router}; }
+  // `health` is that of the reply's frame.
+  bool IsInDoubt(Health health) const {
+    return confirmation == Confirmation::kByHealth ? MayBeStale(health)
+                                                   : confirmation != Confirmation::kConfirmed;
+  }
 
   // One that repeats what the call asked.
   static ShardReplyHeader For(const ShardCallHeader& call, uint64_t newest_version);
