@@ -117,6 +117,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   void Reply(const Sent& to, const Result<Bytes>& reply) {
     const Bytes payload = reply.ok() ? *reply : Bytes::Copy(AsBytes(reply.status().message()));
     Frame frame{.header = {.code = reply.status().code(), .call = to.attempt}, .payload = payload};
+    frame.reason = reply.status().reason();
     if (to.peer == cut_off_) frame.health = to.peer < kRouter ? Health::kCutOff : routers_word_;
     caller_.OnReply(to.peer, std::move(frame), now_);
     Advance();

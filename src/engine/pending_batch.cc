@@ -479,7 +479,7 @@ AnswerPtr PendingBatch::AnswerOf(const Entry& entry, Time now) {
 
 AnswerPtr PendingBatch::Failure(const PendingLookup& lookup, const Status& why) const {
   const Duration notable = (lookup.deadline - lookup.arrived) / kDeadlinePerNotableDelay;
-  return FailedAnswer({why.code(), why.message() + OwnDelays(lookup, notable)});
+  return FailedAnswer(Reworded(why, why.message(), OwnDelays(lookup, notable)));
 }
 
 Status PendingBatch::WhyUnconfirmed(Time now) const {
@@ -488,8 +488,8 @@ Status PendingBatch::WhyUnconfirmed(Time now) const {
                      : !questions_.empty() ? Explain(questions_.front(), now)
                      : !calls_.empty()     ? Explain(calls_.front(), now)
                                            : Status(Code::kUnavailable, "none can be reached");
-  return {why.code(), Cat(why.message(), "; so no server has said that version ", version().number(),
-                          wants_current() ? " is current" : " is retained")};
+  return Reworded(why, why.message(), "; so no server has said that version ", version().number(),
+                  wants_current() ? " is current" : " is retained");
 }
 
 Status PendingBatch::Explain(const Call& call, Time now) const {
@@ -498,7 +498,8 @@ Status PendingBatch::Explain(const Call& call, Time now) const {
   // One router's word that a shard is out of reach says more than the wait for the next router.
   const bool lacks_shard = call.is_routed() && ended.code() == Code::kDeadlineExceeded &&
                            HedgedCaller::LastRefusalOf(call) == Code::kUnavailable;
-  return Status(lacks_shard ? Code::kUnavailable : ended.code(), account.empty() ? ended.message() : account)
+  return Status(lacks_shard ? Code::kUnavailable : ended.code(), account.empty() ? ended.message() : account,
+                ended.reason())
       .Within(call.whom());
 }
 
