@@ -19,6 +19,7 @@ std::string SubjectOf(const ChangeNode& request) { return Cat("the node ", reque
 std::string SubjectOf(const KeepVersions&) { return "keep_versions"; }
 std::string SubjectOf(const LimitCaller& request) { return Cat("the caller ", request.name); }
 std::string SubjectOf(const Recover&) { return "recovery"; }
+std::string SubjectOf(const Init&) { return "the founding"; }
 
 bool WasDone(const Catalog& catalog, const CommandTicket& ticket) {
   return !ticket.attempt.empty() &&

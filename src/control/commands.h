@@ -18,6 +18,7 @@ std::string SubjectOf(const ChangeNode& request);
 std::string SubjectOf(const KeepVersions& request);
 std::string SubjectOf(const LimitCaller& request);
 std::string SubjectOf(const Recover& request);
+std::string SubjectOf(const Init& request);
 
 bool WasDone(const Catalog& catalog, const CommandTicket& ticket);
 

@@ -22,6 +22,7 @@ inline constexpr uint16_t kRecover = 123;       // Recover -> Empty
 inline constexpr uint16_t kKeepVersions = 129;  // KeepVersions -> KeepVersions
 inline constexpr uint16_t kDropModel = 151;     // DropModel -> Empty
 inline constexpr uint16_t kLimitCaller = 141;   // LimitCaller -> Empty
+inline constexpr uint16_t kInit = 142;          // Init -> Empty
 // This takes any right.
 inline constexpr uint16_t kGetHistory = 140;  // Empty -> EventList
 // This needs the publish right.
@@ -33,6 +34,20 @@ struct CommandTicket {
   std::optional<uint64_t> after;  // ClusterStatus::command_count, just before this repeat
   SHEAF_FIELDS(attempt, after)
 };
+
+// Founds a cluster; nothing else does. kConflict if etcd or a node has one.
+struct Init {
+  CommandTicket ticket;
+  // Only for a name that was just drawn. Otherwise the first number comes from the clock, so that a cluster
+  // which is made again repeats none.
+  bool from_one = false;
+  SHEAF_FIELDS(ticket, from_one)
+};
+
+// Why a leader that knows of no cluster changes nothing.
+inline constexpr const char* kNotFounded =
+    "the leader has no catalog yet: start the shard nodes that have it, or if the cluster is new, run sheaf "
+    "init";
 
 enum class VersionAction : uint8_t { kPin = 0, kUnpin = 1, kDiscard = 2 };
 

@@ -333,6 +333,8 @@ Status ControlClient::Limit(const LimitCaller& request) {
 
 Result<EventList> ControlClient::GetHistory() { return Call<EventList>(kGetHistory, Empty()); }
 
+Status ControlClient::Found(const Init& request) { return Command<Empty>(kInit, request).status(); }
+
 Status ControlClient::Decide(const Recover& request) { return Command<Empty>(kRecover, request).status(); }
 
 Status ControlClient::Change(uint64_t version, VersionAction action) {

@@ -76,6 +76,7 @@ class ControlClient {
 
   // Commands. After kUnknownOutcome one may take effect, until a later one on the same subject has. After any
   // other error it never will.
+  Status Found(const Init& request);
   Status Change(const ChangeNode& request);
   Status Change(uint64_t version, VersionAction action);
   Status Drop(const std::string& model, bool force);

@@ -13,6 +13,7 @@ void AddDraftCommands(Command& parent);
 void AddExplainCommand(Command& parent);
 void AddExportCommand(Command& parent);
 void AddHistoryCommand(Command& parent);
+void AddInitCommand(Command& parent);
 void AddLookupCommand(Command& parent);
 void AddModelCommands(Command& parent);
 void AddNodeCommands(Command& parent);

@@ -25,6 +25,7 @@ int main(int argc, char** argv) {
   AddClientCommands(root);
   AddExplainCommand(root);
   AddNodeCommands(root);
+  AddInitCommand(root);
   AddRecoverCommand(root);
   AddCertsCommand(root);
   AddRoleCommands(root);

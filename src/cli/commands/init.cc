@@ -1,0 +1,45 @@
+// sheaf init
+#include <iostream>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/common.h"
+#include "cli/json.h"
+#include "config/cluster_config.h"
+
+namespace sheaf {
+namespace {
+
+struct InitFlags : ClusterFlags {
+  bool if_new = false;
+  uint32_t wait_s = 20;
+};
+
+Status RunInit(const InitFlags& flags) {
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
+  SHEAF_ASSIGN(const auto control,
+               ControlClient::Connect(config, {.patience = std::chrono::seconds(flags.wait_s)}));
+  Status founded = control->Found({});
+  if (!founded.ok() && !(flags.if_new && founded.code() == Code::kConflict)) return founded;
+  SHEAF_ASSIGN(const ClusterStatus status,
+               founded.ok() ? control->GetStatusAfterChange() : control->GetStatus());
+  if (flags.json) {
+    PrintJson(Json::Object(
+        {{"founded", founded.ok()}, {"name", status.cluster_name}, {"id", status.cluster.ToString()}}));
+  } else {
+    std::cout << "The cluster " << ClusterId{status.cluster_name, status.cluster}.ToString()
+              << (founded.ok() ? " is founded\n" : " already exists\n");
+  }
+  return {};
+}
+
+}  // namespace
+
+void AddInitCommand(Command& parent) {
+  auto& flags = parent.MakeFlags<InitFlags>();
+  AddClusterCommand(parent, "init", "Found a new cluster on servers that run with empty disks", flags)
+      .Option("--if-new", &flags.if_new, "Succeed, and change nothing, if the cluster already exists")
+      .Option("--wait", &flags.wait_s, "Seconds to wait for a leader, and for a node in every seat")
+      .OnRun([&flags] { return RunInit(flags); });
+}
+
+}  // namespace sheaf
