@@ -185,7 +185,7 @@ bool HedgedCaller::AwaitsAFirstDial(const Call& call) {
 }
 
 Time HedgedCaller::StopsWaitingForAPeerAt(const Call& call) {
-  return AwaitsAFirstDial(call) ? call.deadline : call.give_up_at_;
+  return call.awaits_redial_ || AwaitsAFirstDial(call) ? call.deadline : call.give_up_at_;
 }
 
 HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
@@ -236,8 +236,28 @@ void HedgedCaller::LookAfter(PeerId id, Time now) {
   if (peer.attempts.empty()) {
     if (peer.health.TakeProbe(now)) Probe(id, now);
   } else if (peer.abandoned == peer.attempts.size() && SilenceOf(peer, now) > kSilenceBeforeReconnecting) {
-    peer = {.lost_at = now - SilenceOf(peer, now)};
-    transport_.Reconnect(id);
+    Replace(id, now);
+  }
+}
+
+// Its calls go on at their next tick.
+void HedgedCaller::Replace(PeerId id, Time now) {
+  const Time lost_at = now - SilenceOf(peers_[id], now);
+  for (const Attempt& attempt : std::exchange(peers_[id], {.lost_at = lost_at}).attempts) {
+    if (attempt.call == nullptr) continue;
+    attempt.call->waiting_on_ &= ~Bit(attempt.candidate);
+    attempt.call->awaits_redial_ = true;
+  }
+  transport_.Reconnect(id);
+}
+
+// A paused or busy peer keeps its connection while calls wait on it. But after a cut, TCP may take as long
+// again to try once more, and a stream of patient calls would keep that connection for all of that time.
+void HedgedCaller::ReplaceThoseCutOff(const Call& call, Time now) {
+  for (uint64_t awaited = call.waiting_on_; awaited != 0; awaited &= awaited - 1) {
+    const PeerId id = call.candidates[std::countr_zero(awaited)];
+    if (SilenceOf(peers_[id], now) > kSilenceBeforeReconnecting && transport_.LosesPackets(id))
+      Replace(id, now);
   }
 }
 
@@ -390,6 +410,7 @@ void HedgedCaller::Tick(Time now) {
   }
   next_tick_ = kNever;
   for (Call* call : active_) {
+    if (now >= call->act_at_) ReplaceThoseCutOff(*call, now);
     if (now >= call->act_at_ && call->waiting_on_ != 0) {
       Hedge(*call, now);
     } else if (now >= call->act_at_) {

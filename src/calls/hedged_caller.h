@@ -43,6 +43,8 @@ class HedgedCaller {
     virtual void Send(PeerId peer, uint64_t attempt, const Payload& payload) = 0;
     // The connection has been silent for long: replace it.
     virtual void Reconnect(PeerId peer) = 0;
+    // Of a connected peer: whether its machine has stopped acknowledging what is sent.
+    virtual bool LosesPackets(PeerId /*peer*/) const { return false; }
     // For messages: what to call a peer, and why it is not connected, if it has been tried.
     virtual std::string NameOf(PeerId peer) const;
     virtual Status FailureOf(PeerId /*peer*/) const { return {}; }
@@ -94,8 +96,9 @@ class HedgedCaller {
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
     uint64_t asked_ = 0;
-    uint64_t paid_for_ = 0;  // hedges that are refunded if they win
-    bool is_rare_ = false;   // no other call had started lately
+    uint64_t paid_for_ = 0;       // hedges that are refunded if they win
+    bool is_rare_ = false;        // no other call had started lately
+    bool awaits_redial_ = false;  // its connection was replaced under it
     Time started_;
     Time lonely_until_;  // before this, it is hedged only if its siblings have been answered
     Time act_at_;
@@ -228,6 +231,8 @@ class HedgedCaller {
   Standing StandingOf(PeerId id, Time now);
   int Choose(const Call& call, Time now);
   void LookAfter(PeerId id, Time now);
+  void Replace(PeerId id, Time now);
+  void ReplaceThoseCutOff(const Call& call, Time now);
   void Probe(PeerId id, Time now, const Payload& question = {});
   static bool CanGiveAnOpinion(const Peer& peer);
   static bool HasNothingToAdd(const Peer& peer, Time now);

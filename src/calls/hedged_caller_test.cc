@@ -46,6 +46,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     sent_.push_back({peer, attempt, payload.bytes.empty(), now_});
   }
   void Reconnect(PeerId peer) override { reconnected_.push_back(peer); }
+  bool LosesPackets(PeerId /*peer*/) const override { return loses_packets_; }
   Status FailureOf(PeerId peer) const override {
     return {Code::kUnavailable, peer == 0 ? "TLS: certificate verify failed" : "Connection refused"};
   }
@@ -101,6 +102,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   Time now_ = Time() + 1h;
   std::vector<PeerId> peers_ = {0, 1, 2};
   size_t last_resorts_ = 0;
+  bool loses_packets_ = false;
   std::vector<Sent> sent_;
   std::vector<PeerId> reconnected_;
   std::list<TestCall> calls_;
@@ -412,6 +414,19 @@ TEST_F(HedgedCallerTest, ALongSilentConnectionIsReplaced) {
   Wait(2s);
   Start();
   EXPECT_THAT(reconnected_, ElementsAre(0));
+}
+
+TEST_F(HedgedCallerTest, UnderAWaitingCallItIsReplacedOnlyIfItLosesPacketsAndTheCallOutwaitsTheCut) {
+  peers_ = {0};
+  const TestCall& call = Start(60s);
+  Wait(5s);
+  EXPECT_THAT(reconnected_, IsEmpty()) << "the peer may only be paused";
+  loses_packets_ = true;
+  Wait(20s);
+  ASSERT_THAT(reconnected_, ElementsAre(0));
+  caller_.OnConnected(0, PeerKind::kNode, now_);
+  Reply(sent_.back());
+  EXPECT_EQ(call.outcome, Code::kOk);
 }
 
 TEST_F(HedgedCallerTest, ANewCallerSoonLearnsThatItsNetworkIsSlow) {

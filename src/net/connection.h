@@ -84,6 +84,7 @@ class Connection final : public EventLoop::Watcher,
   void AwaitAlone() const { loop_->WakeOnlyFor(socket_.get()); }
   // All that was written has reached the peer's machine, whether or not its process has read it.
   bool Delivered() const { return socket_.valid() && AllAcknowledged(socket_); }
+  bool LosesPackets() const { return socket_.valid() && IsBackingOff(socket_); }
   Time last_arrival() const { return arrived_; }
   SendProgress send_progress() const { return SendProgressOf(socket_); }
   void LimitRate(std::optional<double> bytes_per_s) const { LimitSendRate(socket_, bytes_per_s); }

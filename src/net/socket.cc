@@ -109,6 +109,12 @@ bool AllAcknowledged(const Fd& socket) {
   return ioctl(socket.get(), SIOCOUTQ, &outstanding) == 0 && outstanding == 0;
 }
 
+bool IsBackingOff(const Fd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits >= 2;
+}
+
 SendProgress SendProgressOf(const Fd& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

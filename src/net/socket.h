@@ -44,6 +44,8 @@ Status SocketError();
 
 // Whether the peer's kernel has acknowledged all that was written to a connected socket.
 bool AllAcknowledged(const Fd& socket);
+// Whether TCP has timed out on the same packet twice or more. It then waits twice as long each time.
+bool IsBackingOff(const Fd& socket);
 
 // Of a socket that this side connected. All zero if the kernel does not say.
 SendProgress SendProgressOf(const Fd& socket);
