@@ -23,6 +23,11 @@ void Machine::Run(const sim::LifeHandle& life, Task task) {
   simulator_.After(life_, busy_until_ - simulator_.now(), [this] { RunNext(); });
 }
 
+void Machine::RunAfter(const sim::LifeHandle& life, Duration delay, Task task) {
+  simulator_.After(life, delay,
+                   [this, life, task = std::move(task)]() mutable { Run(life, std::move(task)); });
+}
+
 void Machine::RunNext() {
   busy_until_ = simulator_.now();
   auto [life, task] = std::move(ready_.front());
@@ -45,8 +50,7 @@ void Network::Send(const Process& from, const Process& to, Time& stream, size_t 
                    std::function<void(Time)> task) {
   from.machine->Spend(WorkFor(bytes));
   Time left = from.machine->Transmit(bytes) + from.lag;
-  for (Duration wait = kRetransmissionTimeout; left < std::max(from.cut_until, to.cut_until); wait *= 2)
-    left += wait;
+  for (Duration wait = kRetransmissionTimeout; left < CutUntil(from, to); wait *= 2) left += wait;
   const Duration flight = simulator_.Between(scenario_.round_trip / 2, scenario_.round_trip * 5 / 8);
   stream = std::max(stream, left + flight + RecoveryFromLosses(bytes));
   Task receive = [machine = to.machine, bytes, arrived = stream, task = std::move(task)] {
@@ -56,6 +60,20 @@ void Network::Send(const Process& from, const Process& to, Time& stream, size_t 
   simulator_.After(to.life, stream - simulator_.now(), [&to, receive = std::move(receive)]() mutable {
     to.machine->Run(to.life, std::move(receive));
   });
+}
+
+void Network::Post(const Process& from, const Process& to, Task task) {
+  if (simulator_.now() >= CutUntil(from, to)) to.Later(scenario_.round_trip / 2, std::move(task));
+}
+
+void Network::Cut(const Machine& one, const Machine& other, Duration length) {
+  Time& until = cut_until_[std::minmax({&one, &other})];
+  until = std::max(until, simulator_.now() + length);
+}
+
+Time Network::CutUntil(const Process& one, const Process& other) const {
+  const auto cut = cut_until_.find(std::minmax<const Machine*>({one.machine, other.machine}));
+  return std::max({one.cut_until, other.cut_until, cut != cut_until_.end() ? cut->second : Time()});
 }
 
 // A later packet shows up a loss within a round trip, but a lost tail waits for the timer. Real TCP would

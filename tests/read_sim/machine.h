@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "read_sim/scenario.h"
 #include "sim/simulator.h"
@@ -17,6 +18,7 @@ class Machine {
       : simulator_(simulator), link_bytes_per_s_(link_bytes_per_s) {}
 
   void Run(const sim::LifeHandle& life, Task task);
+  void RunAfter(const sim::LifeHandle& life, Duration delay, Task task);
   // From a task.
   void Spend(Duration work) { busy_until_ += work; }
   Time now() const { return busy_until_; }
@@ -35,6 +37,9 @@ class Machine {
 };
 
 struct Process {
+  void Later(Duration delay, Task task) const { machine->RunAfter(life, delay, std::move(task)); }
+  bool IsRunning(Time now) const { return life->alive && now >= life->paused_until; }
+
   Machine* machine = nullptr;
   sim::LifeHandle life = sim::NewLife("process");
   Time cut_until;  // its packets vanish
@@ -49,12 +54,23 @@ class Network {
   // `task` is told when the message reached the machine.
   void Send(const Process& from, const Process& to, Time& stream, size_t bytes,
             std::function<void(Time)> task);
+  // A small message that costs nothing, and is lost in a cut.
+  void Post(const Process& from, const Process& to, Task task);
+
+  // Packets between the two vanish.
+  void Cut(const Machine& one, const Machine& other, Duration length);
+  Time CutUntil(const Process& one, const Process& other) const;
+  // Whether `to` would answer now.
+  bool Reaches(const Process& from, const Process& to) const {
+    return to.IsRunning(simulator_.now()) && simulator_.now() >= CutUntil(from, to);
+  }
 
  private:
   Duration RecoveryFromLosses(size_t bytes);
 
   sim::Simulator& simulator_;
   const Scenario& scenario_;
+  std::map<std::pair<const Machine*, const Machine*>, Time> cut_until_;
 };
 
 }  // namespace sheaf::read_sim

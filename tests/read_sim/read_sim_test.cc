@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "read_sim/partitions.h"
 #include "read_sim/scenario.h"
 
 namespace sheaf::read_sim {
@@ -24,6 +25,19 @@ TEST(ReadSimTest, ASeedReplays) {
   EXPECT_EQ(Simulate(scenario).fingerprint, first.fingerprint);
   ++scenario.seed;
   EXPECT_NE(Simulate(scenario).fingerprint, first.fingerprint);
+}
+
+TEST(PartitionsTest, SeedsReplayAndReachStaleServers) {
+  std::map<std::string, uint64_t> counts;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    const sim::RunResult result = SimulatePartitions(seed);
+    EXPECT_EQ(result.failure, "") << seed;
+    for (const auto& [what, count] : result.counts) counts[what] += count;
+  }
+  EXPECT_GT(counts["events: commands that outwaited a lease"], 0);
+  EXPECT_GT(counts["lookups: marked, and stale"], 0);
+  EXPECT_GT(counts["lookups: held to their best"], 0);
+  EXPECT_EQ(SimulatePartitions(1).fingerprint, SimulatePartitions(1).fingerprint);
 }
 
 TEST(ReadSimTest, ASilentShardCostsOnlyTheLookupsThatNeedIt) {

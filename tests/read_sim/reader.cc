@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kHeaderBytes = 128;
 constexpr Duration kRoutingPerRow = 15ns;
 constexpr Duration kRedialInterval = 100ms;
-constexpr Duration kOverloadMemory = 100ms;
+constexpr Duration kDialTimeout = 5250ms;
+constexpr Duration kLongestWarming = 500ms;
 
 // On a plain plan, the real lookup's 60 calls are too small to pay, though a simulated one's 40 would.
 double RowWeight(const Scenario& scenario) {
@@ -19,46 +20,71 @@ double RowWeight(const Scenario& scenario) {
 
 }  // namespace
 
-Reader::Reader(World& world, const Process& process, std::optional<uint32_t> router_rank)
+Reader::Reader(World& world, const Process& process, const Options& options)
     : world_(world),
       process_(process),
-      turn_(router_rank.value_or(world.simulator.random().Below(1 << 20))),
-      links_(world.routes.peers->size()),
+      in_router_(options.router_rank.has_value()),
+      turn_(options.router_rank.value_or(world.simulator.random().Below(1 << 20))),
+      links_(world.catalog->routes.peers->size()),
+      views_(world, process, in_router_, /*polls_routers=*/options.path != LookupPath::kDirect,
+             std::bind_front(&Reader::Adopt, this)),
       caller_(*this, /*defences=*/true, world.counters),
-      paths_(caller_, {.path = router_rank ? LookupPath::kDirect : world.scenario.path,
-                       .all_lanes = router_rank.has_value(),
+      paths_(caller_, {.path = options.path,
+                       .zone = options.zone,
+                       .all_lanes = in_router_,
+                       .in_router = in_router_,
                        .row_weight = RowWeight(world.scenario)}),
       runner_(*this, caller_, paths_) {
-  if (!router_rank) routers_ = world.routes.routers;
+  world.readers.push_back(this);
+  if (!in_router_) routers_ = world.catalog->routes.routers;
   std::ranges::sort(routers_, {}, [&](PeerId router) { return Mix((turn_ << 20) + router); });
   const bool only_sparse =
-      router_rank && world.scenario.path == LookupPath::kAuto && !world.scenario.plain_plan;
+      in_router_ && world.scenario.path == LookupPath::kAuto && !world.scenario.plain_plan;
   bytes_per_id_ = kRealRowBytes * kRealRowsPerId[only_sparse ? kSparseTable : kDenseTable];
-  Later(0ns, [this] { TakeRoutes(); });
 }
 
 void Reader::Later(Duration delay, Task task) {
-  world_.simulator.After(process_.life, delay, [this, task = std::move(task)]() mutable {
-    process_.machine->Run(process_.life, [this, task = std::move(task)] {
-      task();
-      Advance();
-    });
+  process_.Later(delay, [this, task = std::move(task)] {
+    task();
+    Advance();
   });
 }
 
 // Views
 
-void Reader::SeekVersion() {
-  if (!std::exchange(seeking_, true)) Later(world_.scenario.round_trip + 200us, [this] { TakeRoutes(); });
+// A new version is warm once its cache is filled, which takes a while only with Scenario::leases.
+void Reader::Adopt(const CatalogPtr& catalog) {
+  if (catalog->sequence <= catalog_->sequence) return;
+  catalog_ = catalog;
+  if (model_ == 0 && catalog->routes.has_model) model_ = catalog->model;
+  if (warm_ && world_.scenario.leases) {
+    Later(world_.simulator.Between(0ns, kLongestWarming), [this] {
+      warm_ = catalog_;
+      ShareRoutes();
+    });
+  } else {
+    warm_ = catalog;
+  }
+  ShareRoutes();
+  Advance();
 }
 
-void Reader::TakeRoutes() {
-  seeking_ = false;
-  Routes routes = world_.routes;
+void Reader::ShareRoutes() {
+  Routes routes = catalog_->routes;
   routes.turn = turn_;
   routes.routers = routers_;
-  newest_version_ = routes.warm.number;
+  routes.warm = warm_->routes.warm;
+  routes.caches = warm_->routes.caches;
+  if (!in_router_ && model_ != 0 && !catalog_->Has(model_))
+    routes.outage = {Code::kNotFound, "the model was dropped"};
+  const VersionPtr pinned = routes.Pin(0);
+  warm_version_ = pinned ? pinned->number() : 0;
   runner_.SetRoutes(std::make_shared<const Routes>(std::move(routes)), now());
+}
+
+void Reader::PrepareForSecondOpinions() {
+  paths_.PrepareForSecondOpinions();
+  Advance();
 }
 
 // Lookups
@@ -85,8 +111,10 @@ void Reader::DecideSoon() {
 
 void Reader::Decide() {
   LookupQueue::Decisions decisions = queue_.Decide(now(), 0);
+  is_starting_ = true;
   for (LookupQueue::Dispatch& dispatch : decisions.dispatches)
     runner_.Start(std::move(dispatch.lookups), now());
+  is_starting_ = false;
   for (const PendingLookup& lookup : decisions.refused) lookup.Fail({Code::kOverloaded, "the queue is full"});
   const Time when = decisions.decide_again_at;
   if (when >= decide_at_) return;
@@ -99,13 +127,7 @@ void Reader::Decide() {
 
 void Reader::Advance() {
   runner_.Advance(now());
-  if (const std::optional<Links::Wanted> wanted = paths_.TakeWanted()) {
-    for (const std::vector<PeerId>* peers : {&wanted->all, &wanted->some}) {
-      for (const PeerId peer : *peers) {
-        if (!std::exchange(links_[peer].wanted, true)) Dial(peer, 0ns);
-      }
-    }
-  }
+  if (const std::optional<Links::Wanted> wanted = paths_.TakeWanted()) Keep(*wanted);
   const Time when = std::max(world_.simulator.now(), std::min(caller_.next_tick(), runner_.next_tick()));
   if (when >= tick_at_) return;
   tick_at_ = when;
@@ -118,33 +140,84 @@ void Reader::Advance() {
 
 // Links
 
+void Reader::Keep(const Links::Wanted& wanted) {
+  std::vector<bool> kept(links_.size());
+  for (const std::vector<PeerId>* peers : {&wanted.all, &wanted.some}) {
+    for (const PeerId peer : *peers) {
+      kept[peer] = true;
+      if (std::exchange(links_[peer].wanted, true)) continue;
+      caller_.OnFirstDial(peer, now());
+      Dial(peer, 0ns);
+    }
+  }
+  for (PeerId peer = 0; peer < links_.size(); ++peer) {
+    if (kept[peer] || !links_[peer].wanted) continue;
+    links_[peer] = {.generation = links_[peer].generation + 1};
+    caller_.OnDisconnected(peer, {Code::kUnavailable, "it is no longer wanted"}, now());
+  }
+}
+
+bool Reader::settled() const {
+  return std::ranges::none_of(
+      links_, [](const Link& link) { return link.dialled_at != kNever && link.failure.ok(); });
+}
+
+bool Reader::LosesPackets(PeerId peer) const {
+  const Link& link = links_[peer];
+  const bool was_cut = world_.network.CutUntil(process_, world_.servers[peer]->process) > link.opened_at;
+  return was_cut && std::max(link.outgoing, link.incoming) > now() + world_.scenario.round_trip;
+}
+
+Status Reader::FailureOf(PeerId peer) const {
+  const Link& link = links_[peer];
+  const bool is_slow = link.failure.ok() && link.dialled_at <= now() - HedgedCaller::kSilence;
+  return is_slow ? Status(Code::kUnavailable, "it does not greet") : link.failure;
+}
+
 void Reader::Dial(PeerId peer, Duration delay) {
+  links_[peer].dialled_at = std::min(links_[peer].dialled_at, now());
   Later(delay + (2 * world_.scenario.round_trip), [this, peer, generation = ++links_[peer].generation] {
     Link& link = links_[peer];
     const Process& server = world_.servers[peer]->process;
     if (generation != link.generation) return;
-    if (!server.life->alive || now() < std::max(server.cut_until, server.life->paused_until))
-      return Reconnect(peer);
-    link.outgoing = link.incoming = {};
-    caller_.OnConnected(peer, (*world_.routes.peers)[peer].kind, now());
+    if (!server.life->alive) return Fail(peer, "connection refused");
+    if (now() < std::max(world_.network.CutUntil(process_, server), server.life->paused_until))
+      return now() - link.dialled_at < kDialTimeout ? DialAgain(peer) : Fail(peer, "it does not greet");
+    link = {.wanted = true, .generation = generation, .opened_at = now()};
+    caller_.OnConnected(peer, world_.PeerAt(peer).kind, now());
   });
 }
 
-void Reader::Reconnect(PeerId peer) {
+void Reader::DialAgain(PeerId peer) {
   Dial(peer, world_.simulator.Between(kRedialInterval, 2 * kRedialInterval));
+}
+
+void Reader::Reconnect(PeerId peer) {
+  links_[peer].failure = {Code::kUnavailable, "it went silent"};
+  DialAgain(peer);
+}
+
+void Reader::Fail(PeerId peer, const char* why) {
+  links_[peer].failure = {Code::kUnavailable, why};
+  DialAgain(peer);
+  caller_.OnDisconnected(peer, links_[peer].failure, now());
 }
 
 void Reader::OnReset(PeerId peer) {
   if (!links_[peer].wanted) return;
   Later(world_.scenario.round_trip / 2, [this, peer] {
-    Reconnect(peer);
-    caller_.OnDisconnected(peer, {Code::kUnavailable, "connection reset"}, now());
+    if (links_[peer].wanted) Fail(peer, "connection reset");
   });
 }
 
 void Reader::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
   Server& server = *world_.servers[peer];
   const size_t rows = payload.bytes.empty() ? 0 : RealRowsOf(*ShardCall::Parse(payload.bytes));
+  if (payload.bytes.empty()) {
+    world_.simulator.Count("messages: probes");
+  } else if (rows == 0) {
+    world_.simulator.Count(is_starting_ ? "messages: first questions" : "messages: second opinions");
+  }
   const auto receive = [=, this, &server, call = payload.bytes,
                         generation = links_[peer].generation](Time arrived) {
     if (call.empty()) return SendReply(peer, generation, attempt, Bytes(), 0);
@@ -159,8 +232,9 @@ void Reader::SendReply(PeerId peer, uint32_t generation, uint64_t attempt, const
                        size_t rows) {
   const Server& server = *world_.servers[peer];
   const Frame frame{.header = {.code = reply.status().code(), .call = attempt},
-                    .payload = reply.ok() ? *reply : Bytes(),
-                    .health = server.health()};
+                    .payload = reply.ok() ? *reply : Bytes::Copy(AsBytes(reply.status().message())),
+                    .health = server.HealthAt(server.process.machine->now()),
+                    .reason = reply.status().reason()};
   world_.network.Send(server.process, process_, links_[peer].incoming, kHeaderBytes + (rows * kRealRowBytes),
                       [=, this](Time /*arrived*/) {
                         if (generation != links_[peer].generation) return;
@@ -168,28 +242,6 @@ void Reader::SendReply(PeerId peer, uint32_t generation, uint64_t attempt, const
                         caller_.OnReply(peer, frame, now());
                         Advance();
                       });
-}
-
-// Routers
-
-void Router::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond respond) {
-  const ShardCall call = *ShardCall::Parse(payload);
-  if (call.IsSuperseded(reader_.newest_version()))
-    return respond(call.SupersededReply(reader_.newest_version()), 0);
-  PendingLookup lookup({.ids = call.ids, .deadline = call.header.remaining_us * 1us}, arrived, nullptr);
-  lookup.relayed = true;
-  lookup.sections = call.sections;
-  lookup.exact = {.number = call.header.number, .identity = call.header.version};
-  lookup.caller = caller;
-  lookup.patience = call.header.patience_us * 1us;
-  lookup.done = [this, payload, call, respond = std::move(respond)](const AnswerPtr& answer) {
-    if (answer->status().code() == Code::kCancelled) return;  // the run is over
-    if (answer->status().code() == Code::kOverloaded)
-      overloaded_until_ = process.machine->now() + kOverloadMemory;
-    const Result<Bytes> reply = EncodeReply(call.header, *answer, reader_.newest_version());
-    respond(reply, reply.ok() ? RealRowsOf(call) : 0);
-  };
-  reader_.Submit(std::move(lookup));
 }
 
 }  // namespace sheaf::read_sim

@@ -20,18 +20,14 @@ constexpr double kNeverMs = std::numeric_limits<double>::infinity();
 class Run {
  public:
   explicit Run(const Scenario& scenario) : world_(scenario), start_(world_.simulator.now() + kWarmUp) {
-    for (uint32_t rank = 0; rank < scenario.routers; ++rank) {
-      world_.servers.push_back(&routers_.emplace_back(world_, rank));
-      readers_.push_back(&routers_.back().reader());
-    }
-    for (uint32_t i = 0; i < scenario.rankers; ++i) readers_.push_back(&rankers_.emplace_back(world_).reader);
+    for (uint32_t i = 0; i < scenario.rankers; ++i) rankers_.emplace_back(world_);
   }
 
   Outcome Finish() && {
     sim::Simulator& simulator = world_.simulator;
     simulator.After(life_, 10ms, [this] { Arrive(); });
     simulator.RunFor(kWarmUp);
-    ScheduleTrouble(world_, readers_);
+    ScheduleTrouble(world_);
     simulator.RunFor(scenario().length + scenario().deadline + 100ms);
     if (unanswered_ > 0) simulator.Fail(unanswered_, " lookups were never answered");
     simulator.DropEvents();
@@ -40,15 +36,15 @@ class Run {
 
  private:
   struct Ranker {
-    explicit Ranker(World& world) : process{.machine = &world.AddMachine(0)}, reader(world, process, {}) {}
+    explicit Ranker(World& world)
+        : process{.machine = &world.AddMachine(0)}, reader(world, process, {.path = world.scenario.path}) {}
 
     Process process;
     uint64_t floor = 0;
     Reader reader;
   };
   struct Asked {
-    std::array<uint32_t, 2> lengths;
-    std::vector<uint64_t> ids;
+    Ids ids;
     Time at;
     uint64_t floor;
   };
@@ -82,17 +78,14 @@ class Run {
     simulator.After(life_, Duration(static_cast<int64_t>(gap_s * 1e9)), [this] { Arrive(); });
 
     Ranker& ranker = simulator.Pick(rankers_);
-    const auto asked = std::make_shared<Asked>(Asked{{DrawDenseIds(), kSparseIds}, {}, now, ranker.floor});
-    asked->ids.resize(asked->lengths[kDenseTable] + kSparseIds);
-    for (uint64_t& id : asked->ids) id = random.Below(20) == 0 ? random.Below(kHotIds) : random.Next();
-    asked->ids.back() = random.Next();
-    PendingLookup lookup({.tables = tables_,
-                          .lengths = asked->lengths,
-                          .ids = asked->ids,
-                          .deadline = std::chrono::floor<std::chrono::microseconds>(scenario().deadline),
-                          .min_version = ranker.floor},
-                         now,
+    const auto asked = std::make_shared<Asked>(Asked{{{DrawDenseIds(), kSparseIds}, {}}, now, ranker.floor});
+    std::vector<uint64_t>& ids = asked->ids.values;
+    ids.resize(asked->ids.lengths[kDenseTable] + kSparseIds);
+    for (uint64_t& id : ids) id = random.Below(20) == 0 ? random.Below(kHotIds) : random.Next();
+    ids.back() = random.Next();
+    PendingLookup lookup(asked->ids.ToRequest(scenario().deadline), now,
                          [this, &ranker, asked](const AnswerPtr& answer) { Judge(ranker, *asked, *answer); });
+    lookup.request.min_version = ranker.floor;
     lookup.if_current = true;
     ++unanswered_;
     ranker.process.machine->Run(ranker.process.life, [&ranker, lookup] { ranker.reader.Submit(lookup); });
@@ -114,18 +107,10 @@ class Run {
 
   void Check(const Asked& asked, const Answer& answer) {
     sim::Simulator& simulator = world_.simulator;
-    std::vector<uint64_t> rows(asked.ids.size());
-    std::vector<RowStatus> statuses(asked.ids.size());
-    if (!answer.CopyTo(std::as_writable_bytes(std::span(rows)), statuses).ok())
-      return simulator.Fail("an answer has the wrong size");
+    if (const Status rows = asked.ids.Check(answer); !rows.ok()) simulator.Fail(rows.message());
+    if (!answer.complete()) simulator.Fail("an answer lacks rows");
     if (answer.version() < asked.floor)
       simulator.Fail("version ", answer.version(), " came after a newer one");
-    for (size_t i = 0; i < rows.size(); ++i) {
-      const uint32_t table = i < asked.lengths[kDenseTable] ? kDenseTable : kSparseTable;
-      const uint64_t row = RowOf(answer.version(), table, asked.ids[i]);
-      if (rows[i] != row || statuses[i] != (row != 0 ? RowStatus::kFound : RowStatus::kMissing))
-        simulator.Fail("a wrong row for ID ", asked.ids[i], " in version ", answer.version());
-    }
   }
 
   Outcome Summarise() {
@@ -151,10 +136,7 @@ class Run {
   World world_;
   const Time start_;
   const sim::LifeHandle life_ = sim::NewLife("load");
-  const std::vector<std::string> tables_ = {"dense", "sparse"};
-  std::deque<Router> routers_;
   std::deque<Ranker> rankers_;
-  std::vector<Reader*> readers_;
   uint64_t unanswered_ = 0;
   uint64_t refused_ = 0;
   std::vector<double> latencies_ms_;

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "config/cluster_config.h"
+#include "model/manifest.h"
 
 namespace sheaf::read_sim {
 
@@ -32,7 +33,8 @@ struct Scenario {
   Duration deadline = 12ms;
   Duration length = 4s;
   LookupPath path = LookupPath::kAuto;
-  bool plain_plan = false;      // every table is hashed over all 60 shards instead
+  Plan plan{.shards = 60, .lanes = 3, .wide_shards = 30};
+  bool plain_plan = false;      // every table is hashed over all the shards instead
   Duration router_lag{};        // added to all that a router sends
   uint32_t routers = 4;         // of one thread, each with a core and a link
   uint32_t shard_machines = 8;  // likewise; the shard nodes share them
@@ -41,6 +43,8 @@ struct Scenario {
   double packet_loss = 0;
   Trouble trouble = Trouble::kNone;
   double surge = 4;
+  // News of versions travels, and servers need a Leader's leases. Otherwise every server knows at once.
+  bool leases = false;
 };
 
 struct Outcome {

@@ -4,7 +4,10 @@ namespace sheaf::read_sim {
 namespace {
 
 constexpr Duration kPause = 50ms;
-constexpr uint32_t kDenseShards = World::kPlan.shards - World::kPlan.wide_shards;
+
+uint32_t DenseShards(const World& world) {
+  return world.scenario.plan.shards - world.scenario.plan.wide_shards;
+}
 
 class Schedule {
  public:
@@ -32,41 +35,41 @@ class Schedule {
   const sim::LifeHandle life_ = sim::NewLife("trouble");
 };
 
-void AddPlain(Schedule& plan, World& world, const std::vector<Reader*>& readers) {
+void AddPlain(Schedule& plan, World& world) {
   for (Duration time = 100ms; time < world.scenario.length; time += 250ms)
-    plan.Pause(time, plan.Below(World::kNodes));
-  plan.Pause(plan.Percent(10), world.simulator.Pick(world.routes.routers));
+    plan.Pause(time, plan.Below(world.nodes.size()));
+  plan.Pause(plan.Percent(10), world.simulator.Pick(world.catalog->routes.routers));
   const PeerId victim = plan.AnyReplicaOf(0);
   Process& process = plan.ProcessOf(victim);
-  plan.At(plan.Percent(25), [&readers, &process, victim] {
+  plan.At(plan.Percent(25), [&world, &process, victim] {
     process.life->alive = false;
-    for (Reader* reader : readers) reader->OnReset(victim);
+    for (Reader* reader : world.readers) reader->OnReset(victim);
   });
   plan.At(plan.Percent(75), [&process] { process.life = sim::NewLife("restarted"); });
-  plan.Cut(plan.Percent(42), plan.AnyReplicaOf(kDenseShards - 1), plan.Percent(35));
+  plan.Cut(plan.Percent(42), plan.AnyReplicaOf(DenseShards(world) - 1), plan.Percent(35));
   for (const int share : {17, 33, 50, 83}) plan.At(plan.Percent(share), [&world] { world.Publish(); });
 }
 
 void AddGray(Schedule& plan, const World& world) {
-  for (uint32_t shard = 1; shard < World::kPlan.shards; shard += 3) {
+  for (uint32_t shard = 1; shard < world.scenario.plan.shards; shard += 3) {
     Process& process = plan.ProcessOf(plan.AnyReplicaOf(shard));
     plan.At(plan.Percent(55), [&process] { process.lag = 5ms; });
     plan.At(plan.Percent(90), [&process] { process.lag = 0ms; });
   }
-  for (int i = 0; i < 8; ++i) plan.Pause(plan.Percent(20), plan.Below(World::kNodes));
-  const PeerId flapping = plan.AnyReplicaOf(kDenseShards / 2);
+  for (int i = 0; i < 8; ++i) plan.Pause(plan.Percent(20), plan.Below(world.nodes.size()));
+  const PeerId flapping = plan.AnyReplicaOf(DenseShards(world) / 2);
   for (Duration time = 300ms; time < world.scenario.length; time += 1s) plan.Cut(time, flapping, 500ms);
 }
 
 }  // namespace
 
-void ScheduleTrouble(World& world, const std::vector<Reader*>& readers) {
+void ScheduleTrouble(World& world) {
   Schedule plan(world);
   const Trouble trouble = world.scenario.trouble;
-  if (trouble == Trouble::kPlain || trouble == Trouble::kGusty) AddPlain(plan, world, readers);
+  if (trouble == Trouble::kPlain || trouble == Trouble::kGusty) AddPlain(plan, world);
   if (trouble == Trouble::kGusty) AddGray(plan, world);
   if (trouble != Trouble::kSilentShard) return;
-  for (PeerId node = World::kNodes - World::kReplicas; node < World::kNodes; ++node)
+  for (PeerId node = world.nodes.size() - World::kReplicas; node < world.nodes.size(); ++node)
     plan.Cut(plan.Percent(25), node, plan.Percent(50));
 }
 

@@ -6,6 +6,6 @@
 namespace sheaf::read_sim {
 
 // Schedules the scenario's, spread over its length from now. `readers` learn of deaths, and must last.
-void ScheduleTrouble(World& world, const std::vector<Reader*>& readers);
+void ScheduleTrouble(World& world);
 
 }  // namespace sheaf::read_sim

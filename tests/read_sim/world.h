@@ -13,6 +13,10 @@
 
 namespace sheaf::read_sim {
 
+class Node;
+class Reader;
+class Router;
+
 // Rows are 8 bytes and few, so that runs are quick. Each costs what the many that it stands for would.
 inline constexpr uint32_t kDenseTable = 0;
 inline constexpr uint32_t kSparseTable = 1;
@@ -27,6 +31,27 @@ inline uint64_t RowOf(uint64_t version, uint32_t table, uint64_t id) {
 
 size_t RealRowsOf(const ShardCall& call);
 
+// The IDs of one lookup.
+struct Ids {
+  std::array<uint32_t, 2> lengths{};  // by table
+  std::vector<uint64_t> values;
+
+  Request ToRequest(Duration deadline) const;
+  // Whether each row is the version's, or is marked unavailable in an answer that is not complete.
+  Status Check(const Answer& answer) const;
+};
+
+// What the leader has decided, of one model's name.
+struct Catalog {
+  uint64_t sequence = 0;
+  uint32_t model = 1;  // the serial of the last to have the name
+  Routes routes;       // each reader has a turn and an order of routers of its own
+
+  bool Has(uint32_t serial) const { return serial == model && routes.has_model; }
+  bool WasDropped(uint32_t serial) const { return serial <= model && !Has(serial); }
+};
+using CatalogPtr = std::shared_ptr<const Catalog>;
+
 // A shard node or a router.
 class Server {
  public:
@@ -36,34 +61,52 @@ class Server {
   virtual ~Server() = default;
   // From a task of its process. The call is not a probe.
   virtual void OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond respond) = 0;
-  virtual Health health() const { return Health::kServing; }
+  virtual Health HealthAt(Time now) const = 0;
+  virtual const CatalogPtr& catalog() const = 0;
 
   Process process;
 };
 
 class World {
  public:
-  static constexpr Plan kPlan{.shards = 60, .lanes = 3, .wide_shards = 30};
-  static constexpr uint32_t kReplicas = 3;
-  static constexpr uint32_t kNodes = kPlan.shards * kReplicas;
+  static constexpr uint32_t kReplicas = 3;  // one in each zone
 
-  // It has the shard nodes, and version 1. The routers are to be added to `servers`.
-  explicit World(const Scenario& asked);
+  // It has the servers, and version 1.
+  explicit World(const Scenario& asked, bool print = false);
+  ~World();
 
   Machine& AddMachine(double link_bytes_per_s) { return machines_.emplace_back(simulator, link_bytes_per_s); }
-  // Retires all but the last version.
+  // Retires all but the last version, or makes the model anew. With Scenario::leases, nobody is told.
   void Publish();
+  void Drop();
+  // Something has happened that readers may take a while to get over.
+  template <class... Parts>
+  void Disturb(const Parts&... what) {
+    disturbed_at = simulator.now();
+    simulator.Trace(what...);
+  }
+
+  const Peer& PeerAt(PeerId id) const { return (*catalog->routes.peers)[id]; }
+  static std::string ZoneOf(uint32_t position) { return Cat("zone-", position % kReplicas); }
+  std::span<const std::unique_ptr<Node>> ReplicasOf(uint32_t shard) const {
+    return std::span(nodes).subspan(size_t{shard} * kReplicas, kReplicas);
+  }
 
   const Scenario scenario;
   sim::Simulator simulator;
   Network network;
-  Routes routes;                 // the newest; each reader has a turn and an order of routers of its own
-  std::vector<Server*> servers;  // by PeerId
+  CatalogPtr catalog;  // the newest
+  Time disturbed_at;
   HedgedCaller::Counters counters;
 
  private:
   std::deque<Machine> machines_;
-  std::vector<std::unique_ptr<Server>> nodes_;
+
+ public:
+  std::vector<Reader*> readers;  // the routers' too
+  std::vector<Server*> servers;  // by PeerId: the nodes, shard by shard, and then the routers
+  std::vector<std::unique_ptr<Node>> nodes;
+  std::vector<std::unique_ptr<Router>> routers;
 };
 
 }  // namespace sheaf::read_sim

@@ -1,0 +1,61 @@
+#include "read_sim/node.h"
+
+#include "base/status.h"
+#include "model/refusals.h"
+
+namespace sheaf::read_sim {
+namespace {
+
+constexpr Duration kGatherPerRow = 22ns;
+
+}  // namespace
+
+void Node::Learn(const CatalogPtr& catalog, uint64_t overdue, Time now) {
+  if (!catalog_ || catalog->sequence > catalog_->sequence) catalog_ = catalog;
+  news_.Update(catalog_->routes.released, now, overdue);
+}
+
+Health Node::HealthAt(Time now) const {
+  if (now >= leased_until) return Health::kCutOff;
+  return held_through < catalog_->routes.released ? Health::kBehind : Health::kServing;
+}
+
+void Node::OnCall(const Bytes& payload, Time arrived, uint64_t /*caller*/, Respond respond) {
+  const ShardCall call = *ShardCall::Parse(payload);
+  const ShardCallHeader& asked = call.header;
+  const Time began = process.machine->now();
+  if (!refusal.ok()) return respond(refusal, 0);
+  if (began - arrived > asked.remaining_us * 1us)
+    return respond(Status(Code::kDeadlineExceeded, "it was read too late"), 0);
+  if (catalog_->WasDropped(asked.model)) return respond(RemovedError(asked.number), 0);
+  if (news_.Supersedes(call)) return respond(call.SupersededReply(news_.newest()), 0);
+  const VersionPtr version = catalog_->routes.Find({.number = asked.number, .identity = asked.version});
+  if (!version || asked.shard != shard || asked.number > held_through)
+    return respond(Status(Code::kVersionUnavailable, "not held"), 0);
+  const bool crowded = meter_.IsCrowded(began, [&] { return worked_; });
+  process.machine->Spend(kGatherPerRow * RealRowsOf(call));
+  respond(Gather(call, *version, began - arrived, crowded), RealRowsOf(call));
+  worked_ += process.machine->now() - began;
+}
+
+// An ID of another shard comes out missing, which the ranker's check finds.
+Bytes Node::Gather(const ShardCall& call, const VersionRoutes& version, Duration waited, bool crowded) const {
+  Buffer reply(ShardReplyBytes(call.ids.size_bytes(), call.ids.size()));
+  *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call.header, news_.newest());
+  reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
+  reply.as<ShardReplyHeader>()->crowded = crowded ? 1 : 0;
+  auto* const rows = reply.as<uint64_t>(sizeof(ShardReplyHeader));
+  auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + call.ids.size_bytes());
+  size_t i = 0;
+  for (const auto [table, count] : call.sections) {
+    const Placement& placement = version.placement(table);
+    for (const size_t end = i + count; i < end; ++i) {
+      const bool own = placement.ShardOf(call.ids[i], placement.CopyOn(shard).value_or(0)) == shard;
+      rows[i] = own ? RowOf(version.number(), table, call.ids[i]) : 0;
+      statuses[i] = rows[i] != 0 ? RowStatus::kFound : RowStatus::kMissing;
+    }
+  }
+  return std::move(reply).Freeze();
+}
+
+}  // namespace sheaf::read_sim
