@@ -78,8 +78,10 @@ void Playback::Record(Attempt& attempt, Time done, const Answered& answer) {
     SetFate(attempt, Fate::kBackwardVersion);
   } else if (!answer.complete) {
     SetFate(attempt, Fate::kPartial);
+  } else if (attempt.done - attempt.due > deadline_) {
+    SetFate(attempt, Fate::kLate);
   } else {
-    SetFate(attempt, attempt.done - attempt.due <= deadline_ ? Fate::kOnTime : Fate::kLate);
+    SetFate(attempt, answer.in_doubt ? Fate::kInDoubt : Fate::kOnTime);
   }
 }
 
@@ -90,7 +92,7 @@ void Playback::RecordFailure(Attempt& attempt, Fate fate) {
 
 void Playback::SetFate(Attempt& attempt, Fate fate) {
   attempt.fate = fate;
-  if (fate != Fate::kOnTime && attempt.due >= 0s) ++header_->misses;
+  if (fate != Fate::kOnTime && fate != Fate::kInDoubt && attempt.due >= 0s) ++header_->misses;
 }
 
 void Playback::RecordCounts(uint32_t client, const ReaderCounts& counts) {

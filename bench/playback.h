@@ -39,6 +39,7 @@ struct Answered {
   std::span<const std::byte> rows;
   std::span<const RowStatus> statuses;
   LookupStats stats;
+  bool in_doubt = false;
 };
 
 // What readers have done since they were made. Doubles, so that one which is not known can be not a number.
@@ -90,7 +91,8 @@ class Playback {
   uint64_t VersionAtAllClients() const;
   // The sum of what each client recorded last.
   ReaderCounts counts() const;
-  // Of the attempts so far that were not due before the start. The check has yet to find the wrong ones.
+  // Of the attempts so far that were not due before the start. Wrong answers, and those in doubt, are judged
+  // only afterwards.
   uint64_t misses() const { return header_->misses; }
 
  private:

@@ -208,6 +208,8 @@ Json ReportJson(const Tally& tally) {
       {"wrong", Wrong(tally)},
       {"errors", Errors(tally)},
       {"partial", tally.count(Fate::kPartial)},
+      {"in_doubt", tally.count(Fate::kInDoubt)},
+      {"in_doubt_excused", tally.excused_doubts},
       {"on_time_share", whole.on_time_share()},
       {"worst_cutover_on_time_share", WorstCutOverOnTime(tally)},
       {"worst_2s_on_time_share", WorstSpan(tally).on_time_share},
@@ -297,6 +299,9 @@ std::string Summary(const Tally& tally) {
           Percent(whole.cache_hit_share()), "\n  CPU a request: client ", cpu(tally.costs.client_cpu_s));
   for (const auto& [role, seconds] : tally.costs.server_cpu_s) text += Cat(", ", role, ' ', cpu(seconds));
   text += "\n" + DescribeMisses(tally);
+  if (tally.excused_doubts > 0)
+    text += Cat("  ", tally.excused_doubts,
+                " answers were in doubt during faults of the control plane, and count as on time\n");
   if (const Span worst = WorstSpan(tally); worst.on_time_share < 1)
     text += Cat("  the worst 2 s, from ", Round(worst.from_s, 2), " s, had ", Percent(worst.on_time_share),
                 " on time\n");

@@ -93,8 +93,9 @@ void DealToClients(uint32_t clients, Random& random, std::vector<Attempt>& sched
 
 std::string_view FateName(Fate fate) {
   constexpr std::array<std::string_view, kFates> kNames = {
-      "unanswered",      "on_time",  "late",      "partial", "wrong_bytes", "backward_version",
-      "unknown_version", "not_sent", "timed_out", "refused", "unavailable", "other_error"};
+      "unanswered",       "on_time",         "late",     "partial",   "wrong_bytes",
+      "backward_version", "unknown_version", "not_sent", "timed_out", "refused",
+      "unavailable",      "other_error",     "in_doubt"};
   return kNames.at(static_cast<size_t>(fate));
 }
 

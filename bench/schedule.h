@@ -25,8 +25,9 @@ enum class Fate : uint8_t {
   kRefused,
   kUnavailable,
   kOtherError,
+  kInDoubt,  // Otherwise on time.
 };
-inline constexpr size_t kFates = static_cast<size_t>(Fate::kOtherError) + 1;
+inline constexpr size_t kFates = static_cast<size_t>(Fate::kInDoubt) + 1;
 
 std::string_view FateName(Fate fate);
 

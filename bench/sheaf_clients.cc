@@ -113,7 +113,8 @@ void SheafClients::OnAnswer(Attempt& attempt, const Answer& answer) {
   const std::span<std::byte> rows = buffer.Reserve(answer.row_bytes());
   const Result<LookupStats> stats = answer.CopyTo(rows, statuses);
   if (!stats.ok()) return OnFailure(attempt, stats.status());
-  playback_->Record(attempt, Now(), {answer.version(), answer.complete(), rows, statuses, *stats});
+  playback_->Record(attempt, Now(),
+                    {answer.version(), answer.complete(), rows, statuses, *stats, answer.in_doubt()});
 }
 
 void SheafClients::OnFailure(Attempt& attempt, const Status& status) {

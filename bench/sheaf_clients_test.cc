@@ -19,6 +19,7 @@ struct Scripted final : Answer {
   const Status& status() const override { return outcome; }
   uint64_t version() const override { return number; }
   bool complete() const override { return is_complete; }
+  bool in_doubt() const override { return is_in_doubt; }
   std::span<const TableShape> shapes() const override { return {}; }
   size_t row_bytes() const override { return rows.size(); }
   Result<LookupStats> CopyTo(std::span<std::byte> out, std::span<RowStatus> statuses) const override {
@@ -31,6 +32,7 @@ struct Scripted final : Answer {
   uint64_t number;
   std::string rows, found;
   bool is_complete = true;
+  bool is_in_doubt = false;
   Status outcome;
 };
 
@@ -54,7 +56,7 @@ class ScriptedClient : public Client {
 };
 
 // Each script is one client's. The clients are asked one after another.
-Tally Play(const std::vector<std::vector<Scripted>>& scripts) {
+Tally Play(const std::vector<std::vector<Scripted>>& scripts, const std::vector<FaultEvent>& faults = {}) {
   const TestWorkload files;
   const Workload workload = *files.Open();
   std::vector<std::unique_ptr<Client>> clients;
@@ -71,7 +73,7 @@ Tally Play(const std::vector<std::vector<Scripted>>& scripts) {
   const VersionMap versions = {{11, 0}, {12, 1}, {13, 2}};
   Reference reference(workload);
   SHEAF_CHECK(CheckAnswers(workload, reference, versions, playback.attempts()).ok());
-  Tally tally{.duration_s = 1, .versions = std::vector<VersionTimes>(versions.size())};
+  Tally tally{.duration_s = 1, .versions = std::vector<VersionTimes>(versions.size()), .faults = faults};
   CountAttempts(workload, versions, shape.clients, playback.attempts(), tally);
   return tally;
 }
@@ -123,6 +125,32 @@ TEST(CheckTest, RefusalsAndPartialResultsAreMisses) {
   EXPECT_EQ(tally.count(Fate::kRefused), 1);
   EXPECT_EQ(tally.count(Fate::kPartial), 1);
   EXPECT_THAT(GateFailures(tally), testing::ElementsAre("only 50% of requests were on time"));
+}
+
+Scripted InDoubt(Scripted answer) {
+  answer.is_in_doubt = true;
+  return answer;
+}
+
+TEST(CheckTest, AnAnswerInDoubtIsCheckedLikeAnyOther) {
+  ExpectRunFails(InDoubt({12, "ca.CC..DE", "ff-f-f"}), Fate::kWrongBytes);
+}
+
+TEST(CheckTest, AnAnswerInDoubtIsAMissUnlessAFaultOfTheControlPlaneExplainsIt) {
+  const std::vector script = {RightV1(), InDoubt(RightV1())};
+  const Tally missed = Play({script}, {{.at_s = -1, .for_ms = 3000},
+                                       {.at_s = -9, .for_ms = 3000, .of_control_plane = true},
+                                       {.at_s = 0.5, .of_control_plane = true}});
+  EXPECT_EQ(missed.count(Fate::kInDoubt), 1);
+  EXPECT_THAT(GateFailures(missed), testing::ElementsAre("only 50% of requests were on time"));
+
+  Tally excused = Play({script}, {{.at_s = -7, .for_ms = 3000, .of_control_plane = true}});
+  EXPECT_EQ(excused.excused_doubts, 1);
+  EXPECT_THAT(GateFailures(excused), testing::IsEmpty());
+  ASSERT_TRUE(excused.Merge(Play({script})).ok()) << "a generator that knows of no fault";
+  EXPECT_EQ(excused.excused_doubts, 2);
+  EXPECT_EQ(excused.count(Fate::kOnTime), 4);
+  EXPECT_TRUE(std::isfinite(excused.slices[0].QuantileMs(1, 4)));
 }
 
 // Answers nothing until it has been asked three times.

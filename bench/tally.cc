@@ -12,9 +12,12 @@ namespace {
 constexpr double kFirstBinMs = 0.01;
 constexpr double kBinRatio = 1.01;
 constexpr double kSettleS = 2;
-constexpr std::string_view kFileMagic = "sheaf-bench tally 1\n";
+constexpr double kElectionS = 5;  // A new leader is promised its proof within this.
+constexpr std::string_view kFileMagic = "sheaf-bench tally 2\n";
 
-bool IsCompleteAnswer(Fate fate) { return fate == Fate::kOnTime || fate == Fate::kLate; }
+bool IsCompleteAnswer(Fate fate) {
+  return fate == Fate::kOnTime || fate == Fate::kLate || fate == Fate::kInDoubt;
+}
 
 void NoteSwitches(const VersionMap& versions, uint32_t clients, std::span<const Attempt> attempts,
                   Tally& tally) {
@@ -63,6 +66,7 @@ Counts& Counts::operator+=(const Counts& other) {
   ids += other.ids;
   cached_ids += other.cached_ids;
   shards += other.shards;
+  in_doubt += other.in_doubt;
   return *this;
 }
 
@@ -98,6 +102,27 @@ Counts Tally::Between(double from_s, double until_s) const {
   return sum;
 }
 
+void Tally::ExcuseDoubts() {
+  const double slice_s = Seconds(kTick * kTicksPerSlice);
+  for (size_t slice = 0; slice < slices_in_doubt.size(); ++slice) {
+    const double from_s = slice_s * static_cast<double>(slice);
+    const auto explains = [&](const FaultEvent& fault) {
+      return fault.of_control_plane && fault.at_s <= from_s &&
+             from_s < fault.at_s + (fault.for_ms / 1000) + kElectionS;
+    };
+    if (std::ranges::none_of(faults, explains)) continue;
+    slices[slice] += std::exchange(slices_in_doubt[slice], {});
+    for (size_t tick = slice * kTicksPerSlice; tick < std::min((slice + 1) * kTicksPerSlice, ticks.size());
+         ++tick) {
+      const uint64_t excused = std::exchange(ticks[tick].in_doubt, 0);
+      ticks[tick].on_time += excused;
+      excused_doubts += excused;
+      fates[static_cast<size_t>(Fate::kInDoubt)] -= excused;
+      fates[static_cast<size_t>(Fate::kOnTime)] += excused;
+    }
+  }
+}
+
 Status Tally::Merge(const Tally& other) {
   if (setup["workload"] != std::map(other.setup)["workload"] || duration_s != other.duration_s ||
       deadline_ms != other.deadline_ms || spike_factor != other.spike_factor ||
@@ -109,6 +134,8 @@ Status Tally::Merge(const Tally& other) {
   AddEach(fates, other.fates);
   AddEach(ticks, other.ticks);
   AddEach(slices, other.slices);
+  AddEach(slices_in_doubt, other.slices_in_doubt);
+  excused_doubts += other.excused_doubts;
   AddEach(cache_fetched_bytes, other.cache_fetched_bytes);
   shortest_repeat_s = std::min(shortest_repeat_s, other.shortest_repeat_s);
   is_void = is_void || other.is_void;
@@ -130,6 +157,7 @@ Status Tally::Merge(const Tally& other) {
     costs.server_cpu_s = other.costs.server_cpu_s;
     costs.peak_memory_bytes = other.costs.peak_memory_bytes;
   }
+  ExcuseDoubts();  // Only one generator knows of the faults.
   return {};
 }
 
@@ -174,6 +202,7 @@ void CountAttempts(const Workload& workload, const VersionMap& versions, uint32_
   const Duration duration = FromSeconds(tally.duration_s);
   tally.ticks.resize(static_cast<size_t>((duration + Tally::kTick - 1ns) / Tally::kTick));
   tally.slices.resize((tally.ticks.size() + Tally::kTicksPerSlice - 1) / Tally::kTicksPerSlice);
+  tally.slices_in_doubt.resize(tally.slices.size());
   for (const Attempt& attempt : attempts) {
     const bool in_run = attempt.due >= 0s && attempt.due < duration;
     if (in_run || IsWrong(attempt.fate)) ++tally.fates[static_cast<size_t>(attempt.fate)];
@@ -186,11 +215,14 @@ void CountAttempts(const Workload& workload, const VersionMap& versions, uint32_
     counts.ids += workload.ids(attempt.request).size();
     counts.cached_ids += attempt.cached_ids;
     counts.shards += attempt.shards;
-    if (attempt.fate != Fate::kOnTime) continue;
-    ++counts.on_time;
-    tally.slices[tick / Tally::kTicksPerSlice].Add(attempt.done - attempt.due);
+    if (attempt.fate == Fate::kLate) continue;
+    const bool in_doubt = attempt.fate == Fate::kInDoubt;
+    ++(in_doubt ? counts.in_doubt : counts.on_time);
+    (in_doubt ? tally.slices_in_doubt : tally.slices)[tick / Tally::kTicksPerSlice].Add(attempt.done -
+                                                                                        attempt.due);
   }
   NoteSwitches(versions, clients, attempts, tally);
+  tally.ExcuseDoubts();
 }
 
 }  // namespace sheaf::bench

@@ -48,7 +48,8 @@ struct Counts {
   uint64_t ids = 0;
   uint64_t cached_ids = 0;
   uint64_t shards = 0;
-  SHEAF_FIELDS(offered, on_time, answers, ids, cached_ids, shards)
+  uint64_t in_doubt = 0;  // Misses for that alone.
+  SHEAF_FIELDS(offered, on_time, answers, ids, cached_ids, shards, in_doubt)
 
   Counts& operator+=(const Counts& other);
   // Not a number if there is nothing to divide by.
@@ -73,7 +74,8 @@ struct FaultEvent {
   std::string action;
   std::string process;
   double rows_per_s = NAN;  // That a shard node served just before.
-  SHEAF_FIELDS(at_s, for_ms, action, process, rows_per_s)
+  bool of_control_plane = false;
+  SHEAF_FIELDS(at_s, for_ms, action, process, rows_per_s, of_control_plane)
 };
 
 // How evenly the shards were used, each over the mean.
@@ -122,12 +124,18 @@ struct Tally {
   double shortest_repeat_s = INFINITY;
   bool is_void = false;  // The host withheld too much of some generator's machine.
   bool stopped_early = false;
+  std::vector<Latencies> slices_in_doubt;  // Until they are excused.
+  uint64_t excused_doubts = 0;             // They count as on time.
   SHEAF_FIELDS(setup, rate, duration_s, deadline_ms, spike_factor, fates, ticks, slices, versions, faults,
-               problems, costs, balance, cache_fetched_bytes, shortest_repeat_s, is_void, stopped_early)
+               problems, costs, balance, cache_fetched_bytes, shortest_repeat_s, is_void, stopped_early,
+               slices_in_doubt, excused_doubts)
 
   uint64_t count(Fate fate) const { return fates[static_cast<size_t>(fate)]; }
   // Over the ticks that overlap [from_s, until_s).
   Counts Between(double from_s, double until_s) const;
+  // Takes for on time the answers that were in doubt during a fault of the control plane, or the election
+  // after it.
+  void ExcuseDoubts();
   // Adds another generator's part of the same run.
   Status Merge(const Tally& other);
 
@@ -142,8 +150,8 @@ using VersionMap = std::map<uint64_t, size_t>;
 Status CheckAnswers(const Workload& workload, Reference& reference, const VersionMap& versions,
                     std::span<Attempt> attempts);
 
-// Counts checked attempts into a tally whose duration and versions are set. Of those due outside the run,
-// only the wrong ones count.
+// Counts checked attempts into a tally whose duration, versions and faults are set. Of those due outside the
+// run, only the wrong ones count.
 void CountAttempts(const Workload& workload, const VersionMap& versions, uint32_t clients,
                    std::span<const Attempt> attempts, Tally& tally);
 

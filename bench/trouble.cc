@@ -178,7 +178,8 @@ void Trouble::NoteApplied(const FaultSpec& fault, const Victim& victim, Time beg
   const double took_ms = Seconds(Now() - began) * 1000;
   const std::lock_guard lock(mutex_);
   applied_.push_back({Seconds(began - start_), fault.for_ms > 0 ? took_ms : 0,
-                      std::string(FaultActionName(fault.action)), victim.process->name, rows_per_s});
+                      std::string(FaultActionName(fault.action)), victim.process->name, rows_per_s,
+                      fault.role == FaultRole::kControl});
 }
 
 Status Trouble::Pause(Victim& victim, Duration length) {
