@@ -163,6 +163,8 @@ class Connection {
     dynamic_cast<InMemoryClient&>(*Open()).SetUnavailable(table, unavailable);
   }
 
+  void SetInDoubt(bool in_doubt) const { dynamic_cast<InMemoryClient&>(*Open()).SetInDoubt(in_doubt); }
+
   uint64_t Floor() const { return Open()->floor(); }
 
   // In the order of the fields of sheaf.ClientMetrics.
@@ -184,7 +186,7 @@ class Connection {
     return nb::make_tuple(nb::make_tuple(outcomes, metrics.partial, latency, Seconds(metrics.total_latency),
                                          metrics.ids, metrics.cached_ids, counters.calls, counters.hedges,
                                          counters.refused, counters.cache_fetched_bytes),
-                          peers);
+                          peers, metrics.in_doubt);
   }
 
   nb::tuple Describe(std::optional<uint64_t> version) const {
@@ -197,7 +199,7 @@ class Connection {
       tables.append(
           nb::make_tuple(Text(table.name), table.shape.dim, static_cast<int>(table.shape.type), table.rows));
     }
-    return nb::make_tuple(info.version, tables, info.meta);
+    return nb::make_tuple(info.version, tables, info.meta, info.in_doubt);
   }
 
   // The tables' names, the reply, and the arrays of `out`.
@@ -298,6 +300,7 @@ void BindLookups(nb::module_& module) {
       .def(nb::init<>())
       .def("publish", &Connection::Publish)
       .def("set_unavailable", &Connection::SetUnavailable)
+      .def("set_in_doubt", &Connection::SetInDoubt)
       .def(nb::init<std::string, bool, int, uint64_t, double, std::optional<uint8_t>, std::optional<uint64_t>,
                     std::string>())
       .def("close", &Connection::Close)

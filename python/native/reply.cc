@@ -52,6 +52,7 @@ void Reply::Fill(const Query& query, const Answer& answer, std::span<const Desti
     SHEAF_TRY(answer.status());
     version_ = answer.version();
     complete_ = answer.complete();
+    in_doubt_ = answer.in_doubt();
     return query.pooled ? Pool(query, answer) : Copy(query.request(), answer, out);
   });
 }
@@ -133,6 +134,7 @@ void Reply::Bind(nb::module_& module) {
   nb::class_<Reply>(module, "Reply")
       .def_ro("version", &Reply::version_)
       .def_ro("complete", &Reply::complete_)
+      .def_ro("in_doubt", &Reply::in_doubt_)
       .def("rows", Rows)
       .def("statuses", Statuses)
       .def("row_statuses", RowStatuses)

@@ -46,6 +46,7 @@ class Reply {
   Status status_;
   uint64_t version_ = 0;
   bool complete_ = false;
+  bool in_doubt_ = false;
   Bytes data_;
   std::vector<Feature> features_;
 };

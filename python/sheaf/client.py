@@ -85,6 +85,7 @@ class VersionInfo:
     version: int
     tables: dict[str, TableInfo]
     meta: dict[str, str] = dataclasses.field(default_factory=dict)
+    in_doubt: bool = False  # as in LookupResult
 
 
 Request: TypeAlias = Mapping[str, ArrayLike] | Jagged
@@ -150,11 +151,12 @@ class Reader:
 
     def describe(self) -> VersionInfo:
         """The version that a lookup would read now, its tables and its metadata."""
-        version, tables, meta = self._connection.describe(self._version)
+        version, tables, meta, in_doubt = self._connection.describe(self._version)
         return VersionInfo(
             version,
             {name: TableInfo(dim, ELEMENT_TYPES[kind], rows) for name, dim, kind, rows in tables},
             meta,
+            in_doubt,
         )
 
 
@@ -195,13 +197,14 @@ class Client(Reader):
 
     def metrics(self) -> ClientMetrics:
         """Totals since the client connected, and the state of each server that it calls."""
-        totals, peers = self._connection.metrics()
+        totals, peers, in_doubt = self._connection.metrics()
         return ClientMetrics(
             *totals,
             [
                 Peer(name, address, router, PEER_STATES[state], why)
                 for name, address, router, state, why in peers
             ],
+            in_doubt,
         )
 
     def snapshot(self, version: int) -> Reader:

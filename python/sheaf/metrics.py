@@ -36,3 +36,4 @@ class ClientMetrics:
     refused: int  # lookups that the client itself refused for overload
     cache_fetched_bytes: int
     peers: list[Peer]
+    in_doubt: int = 0  # of the lookups that were "ok", the ones that were marked so

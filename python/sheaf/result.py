@@ -54,6 +54,11 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
         """False if some ID is UNAVAILABLE."""
         return self._reply.complete
 
+    @property
+    def in_doubt(self) -> bool:
+        """True unless a server under lease confirmed the version: it may have been replaced or removed."""
+        return self._reply.in_doubt
+
     def values(self) -> ValuesView[NDArray[Any]]:
         return self._by_name.values() if self._by_name else super().values()
 
@@ -97,7 +102,8 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
         return table in self._tables
 
     def __repr__(self) -> str:
-        return f"LookupResult(version={self.version}, complete={self.complete}, tables={list(self._tables)})"
+        marks = f"complete={self.complete}" + (", in_doubt=True" if self.in_doubt else "")
+        return f"LookupResult(version={self.version}, {marks}, tables={list(self._tables)})"
 
     def _find(self, table: str | int) -> NDArray[Any]:
         """`self[table]`, for a table that is not in `_by_name`."""

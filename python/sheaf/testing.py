@@ -36,3 +36,7 @@ class InMemoryClient(Client):
     def set_unavailable(self, table: str, unavailable: bool = True) -> None:
         """Makes lookups of the table's IDs raise UnavailableError, or with `allow_partial` be UNAVAILABLE."""
         self._connection.set_unavailable(table, unavailable)
+
+    def set_in_doubt(self, in_doubt: bool = True) -> None:
+        """Marks every result and description from now on, also those of snapshots."""
+        self._connection.set_in_doubt(in_doubt)

@@ -78,7 +78,7 @@ static void RowsLandInRequestOrder(sheaf_client* client) {
   sheaf_outcome outcome;
   CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_OK);
 
-  CHECK(outcome.version == 2 && outcome.complete && outcome.row_bytes == sizeof rows);
+  CHECK(outcome.version == 2 && outcome.complete && !outcome.in_doubt && outcome.row_bytes == sizeof rows);
   CHECK(IsRowOf(rows[0], 2, 90) && IsRowOf(rows[2], 2, 90) && IsRowOf(rows[3], 2, 7));
   CHECK(statuses[0] == SHEAF_ROW_FOUND && statuses[1] == SHEAF_ROW_MISSING && rows[1][0] == 0 &&
         rows[1][1] == 0);
@@ -155,6 +155,13 @@ static void StructuresOfOtherReleasesWork(sheaf_client* client) {
                              NULL) == (request.later == 0 ? SHEAF_OK : SHEAF_INVALID_ARGUMENT));
   }
   CHECK(outcome.known.version == 2 && outcome.later == 0);
+
+  /* The outcome of a program from before `in_doubt` ends where that begins. */
+  request.later = 0;
+  outcome.known.in_doubt = true;
+  CHECK(sheaf_lookup_sized(client, &request.known, sizeof request, &output, sizeof output, &outcome.known,
+                           offsetof(sheaf_outcome, in_doubt), NULL) == SHEAF_OK);
+  CHECK(offsetof(sheaf_outcome, in_doubt) == 24 && outcome.known.in_doubt);
 
   /* An older program has anything at all where the new fields are. */
   request.known.canceller = (sheaf_canceller*)&request;

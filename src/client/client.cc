@@ -351,6 +351,11 @@ Result<VersionInfo> DescribeUnless(Reader& reader, const std::function<bool()>& 
   });
 }
 
+std::string DoubtNotice(uint64_t version) {
+  return Cat("version ", version,
+             " is in doubt: no server under lease confirmed it, so it may have been replaced or removed");
+}
+
 void Reader::LookupAsync(const Request& request, Output output, std::function<void(Result<Outcome>)> done) {
   const auto copying = [&]() -> AnswerCallback {
     const UseReserve reserve;

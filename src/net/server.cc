@@ -56,7 +56,8 @@ struct Responder::Loan {
         header(request.header),
         arrived(request.arrived),
         rights(lender.peer_rights()),
-        was_cut_off(header.type == kShardCall && lender.health() == Health::kCutOff) {
+        was_cut_off((header.type == kShardCall || header.type == kGetView) &&
+                    lender.health() == Health::kCutOff) {
     connection->Borrow(header.payload_bytes);
   }
   Loan(const Loan&) = delete;
@@ -67,7 +68,7 @@ struct Responder::Loan {
   FrameHeader header;
   Time arrived;
   Rights rights;
-  bool was_cut_off;  // A server that heals during a lookup may have read stale rows.
+  bool was_cut_off;  // A server that heals meanwhile may have read stale rows, or a stale view.
 };
 
 Responder::Responder(Connection& connection, const Frame& request)

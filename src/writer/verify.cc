@@ -191,11 +191,11 @@ Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
                                 .reports_traffic = false,
                                 .interrupted = options.interrupted,
                                 .model = target.model}));
-  Verification result{.version = target.version.value_or(0)};
-  if (!target.version) {
-    SHEAF_ASSIGN(const VersionInfo newest, DescribeUnless(*client, options.interrupted));
-    result.version = newest.version;
-  }
+  const std::unique_ptr<Reader> named = target.version ? client->Snapshot(*target.version) : nullptr;
+  SHEAF_ASSIGN(const VersionInfo chosen, DescribeUnless(named ? *named : *client, options.interrupted));
+  Verification result{.version = chosen.version, .in_doubt = chosen.in_doubt};
+  if (chosen.in_doubt && options.on_progress)
+    options.on_progress({.stage = Progress::Stage::kNotice, .notice = DoubtNotice(chosen.version)});
   SHEAF_ASSIGN(result.tables, VerifyTables(*client->Snapshot(result.version), input, options));
   return result;
 }

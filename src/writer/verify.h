@@ -50,6 +50,7 @@ struct VerifyTarget {
 struct Verification {
   uint64_t version = 0;
   std::vector<TableVerdict> tables;
+  bool in_doubt = false;  // See Answer::in_doubt(). There is a notice too.
 
   // Ok if every table matches; otherwise kConflict, with the first difference.
   Status Verdict() const;

@@ -17,9 +17,9 @@ TEST(DataCommandsTest, PublishLookUpAndRollBack) {
   ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xb2, kRows)}), Prints(R"({"version": 2})"));
   EXPECT_THAT(
       cluster.Run("lookup", {"t=7,-1", "t=7"}),
-      Prints(
-          R"({"version": 2, "complete": true, "tables": {"t": [{"id": "7", "status": "found", "hex": "b207"}, )"
-          R"({"id": "-1", "status": "missing"}, {"id": "7", "status": "found", "hex": "b207"}]}})"));
+      Prints(R"({"version": 2, "complete": true, "in_doubt": false, )"
+             R"("tables": {"t": [{"id": "7", "status": "found", "hex": "b207"}, )"
+             R"({"id": "-1", "status": "missing"}, {"id": "7", "status": "found", "hex": "b207"}]}})"));
   EXPECT_TRUE(cluster.Serves(1, 0xa1, {"--version", "1"}));
   EXPECT_TRUE(cluster.Serves(2, 0xb2, {"--direct", "--min-version", "2"}));
 

@@ -85,7 +85,7 @@ std::string TestCluster::WriteVersion(uint8_t mark, uint32_t rows) const {
 ::testing::AssertionResult TestCluster::Serves(uint64_t version, uint8_t mark, Arguments flags,
                                                uint32_t rows) const {
   std::string ids;
-  std::string expected = Cat(R"({"version": )", version, R"(, "complete": true, "tables": {"t": [)");
+  std::string expected;
   for (uint32_t id = 0; id < rows; ++id) {
     ids += Cat(id, "\n");
     expected += Cat(id == 0 ? "" : ", ", R"({"id": ")", id, R"(", "status": "found", "hex": ")",
@@ -93,7 +93,11 @@ std::string TestCluster::WriteVersion(uint8_t mark, uint32_t rows) const {
   }
   flags.emplace_back("t=@-");
   const ProgramOutput output = Run("lookup", std::move(flags), ids);
-  if (output.exit_code == 0 && output.out == expected + "]}}\n") return ::testing::AssertionSuccess();
+  for (const char* in_doubt : {"false", "true"}) {  // Survivors serve too.
+    const std::string head = Cat(R"({"version": )", version, R"(, "complete": true, "in_doubt": )", in_doubt);
+    if (output.exit_code == 0 && output.out == Cat(head, R"(, "tables": {"t": [)", expected, "]}}\n"))
+      return ::testing::AssertionSuccess();
+  }
   return ::testing::AssertionFailure() << ::testing::PrintToString(output);
 }
 

@@ -240,7 +240,7 @@ def test_a_diff_of_laned_tables_outlasts_a_dead_replica(tmp_path: Path) -> None:
         save(tmp_path / "in" / "emptied", ids=IDS[:0], vectors=VECTORS[:0])
         run(SHEAF, "cluster", "stop", "--dir", own.folder, "--kill", own.processes("shard")[0]["name"])
         assert diff(own, tmp_path / "in", "--allow-shrink") == [(0, 1000), (1, 1)]
-        assert sheaf(own, "export", tmp_path / "out") == {"version": 2, "rows": 1000}
+        assert sheaf(own, "export", tmp_path / "out") == {"version": 2, "in_doubt": False, "rows": 1000}
         assert sheaf(own, "verify", tmp_path / "out")["matches"]
 
 

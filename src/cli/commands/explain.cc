@@ -8,6 +8,7 @@
 #include "cli/json.h"
 #include "cli/row_text.h"
 #include "cli/text_table.h"
+#include "client/describe.h"
 
 namespace sheaf {
 namespace {
@@ -30,8 +31,9 @@ bool Agree(const std::vector<NodeProbe::Reply>& replies) {
   return AnyAnswered(replies) && std::ranges::adjacent_find(answers, std::not_equal_to()) == answers.end();
 }
 
-void Print(const ExplainFlags& flags, const Manifest& manifest, const TableEntry& table, SpelledId id,
-           const std::vector<NodeProbe::Question>& questions, const std::vector<NodeProbe::Reply>& replies) {
+void Print(const ExplainFlags& flags, const Manifest& manifest, bool in_doubt, const TableEntry& table,
+           SpelledId id, const std::vector<NodeProbe::Question>& questions,
+           const std::vector<NodeProbe::Reply>& replies) {
   Json replicas = Json::Array();
   TextTable text({"SHARD", "NODE", "ADDRESS", "STATUS", "ROW"});
   for (size_t i = 0; i < questions.size(); ++i) {
@@ -55,6 +57,7 @@ void Print(const ExplainFlags& flags, const Manifest& manifest, const TableEntry
   }
   if (flags.json) {
     return PrintJson(Json::Object({{"version", manifest.number},
+                                   {"in_doubt", in_doubt},
                                    {"table", table.name},
                                    {"id", id.ToString()},
                                    {"placement", table.laned ? "laned" : "wide"},
@@ -91,7 +94,8 @@ Status RunExplain(const ExplainFlags& flags) {
     }
   }
   const std::vector<NodeProbe::Reply> replies = probe->Ask(manifest, questions);
-  Print(flags, manifest, manifest.tables[*table], id, questions, replies);
+  if (probe->in_doubt()) std::cerr << DoubtNotice(manifest.number) << '\n';
+  Print(flags, manifest, probe->in_doubt(), manifest.tables[*table], id, questions, replies);
   if (!AnyAnswered(replies)) return Error(Code::kUnavailable, "no replica answered");
   return Agree(replies) ? Status() : Error(Code::kCorrupt, "the replicas disagree");
 }

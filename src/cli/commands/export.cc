@@ -5,6 +5,7 @@
 #include "cli/commands/node_probe.h"
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
+#include "client/describe.h"
 #include "input/folder_writer.h"
 #include "writer/table_scan.h"
 
@@ -36,6 +37,8 @@ Status RunExport(const ExportFlags& flags) {
   NodeProbe probe(config, security);
   SHEAF_ASSIGN(HeldVersion held, Locate(probe, flags.version));
   const Manifest manifest = held.manifest;
+  const bool in_doubt = probe.in_doubt();
+  if (in_doubt) std::cerr << DoubtNotice(manifest.number) << '\n';
   if (manifest.tables.empty()) return Error(Code::kNotFound, "version ", manifest.number, " has no tables");
 
   // A view waits for every seed, so a new one is fetched only for a table that is in trouble.
@@ -63,7 +66,7 @@ Status RunExport(const ExportFlags& flags) {
   SHEAF_TRY(WriteVersionFolder(flags.out, manifest, fill));
   meter.EndLine();
   if (flags.json) {
-    PrintJson(Json::Object({{"version", manifest.number}, {"rows", total}}));
+    PrintJson(Json::Object({{"version", manifest.number}, {"in_doubt", in_doubt}, {"rows", total}}));
   } else {
     std::cout << "Exported version " << manifest.number << ", " << total << " rows, to " << flags.out << "\n";
   }

@@ -7,6 +7,7 @@
 #include "cli/json.h"
 #include "cli/row_text.h"
 #include "cli/text_table.h"
+#include "client/describe.h"
 #include "sheaf/client.h"
 
 namespace sheaf {
@@ -28,6 +29,7 @@ struct LookupFlags : ClusterFlags {
 struct Rows {
   uint64_t version = 0;
   bool complete = true;
+  bool in_doubt = false;
   std::vector<TableShape> shapes;
   std::vector<std::byte> bytes;
   std::vector<RowStatus> statuses;
@@ -55,6 +57,7 @@ Result<Rows> Read(Reader& reader, const std::vector<TableIds>& tables, const Loo
     if (!status.ok()) return;
     rows = {answer.version(),
             answer.complete(),
+            answer.in_doubt(),
             {answer.shapes().begin(), answer.shapes().end()},
             std::vector<std::byte>(answer.row_bytes()),
             std::vector<RowStatus>(ids.size())};
@@ -87,9 +90,13 @@ void Print(const std::vector<TableIds>& tables, const Rows& rows, bool json) {
     by_table.Set(tables[t].table, list);
   }
   if (json) {
-    PrintJson(Json::Object({{"version", rows.version}, {"complete", rows.complete}, {"tables", by_table}}));
+    PrintJson(Json::Object({{"version", rows.version},
+                            {"complete", rows.complete},
+                            {"in_doubt", rows.in_doubt},
+                            {"tables", by_table}}));
   } else {
-    std::cout << "version " << rows.version << (rows.complete ? "\n" : " (partial)\n") << text.ToString();
+    std::cout << "version " << rows.version << (rows.complete ? "" : " (partial)")
+              << (rows.in_doubt ? " (in doubt)\n" : "\n") << text.ToString();
   }
 }
 
@@ -107,6 +114,7 @@ Status RunLookup(const LookupFlags& flags) {
                                 .model = flags.model}));
   const std::unique_ptr<Reader> snapshot = flags.version ? client->Snapshot(*flags.version) : nullptr;
   SHEAF_ASSIGN(const Rows rows, Read(snapshot ? *snapshot : *client, tables, flags));
+  if (rows.in_doubt) std::cerr << DoubtNotice(rows.version) << '\n';
   Print(tables, rows, flags.json);
   return {};
 }

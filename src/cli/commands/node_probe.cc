@@ -63,10 +63,16 @@ NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
       model_(config.model),
       security_(std::move(security)),
       moved_seeds_(config.seeds),
-      rpc_(security_, {.on_hello = [this](const std::string& address, const Hello& hello) {
-             const std::lock_guard lock(mutex_);
-             hellos_[address] = hello;
-           }}) {
+      rpc_(security_, {.on_hello =
+                           [this](const std::string& address, const Hello& hello) {
+                             const std::lock_guard lock(mutex_);
+                             hellos_[address] = hello;
+                           },
+                       .on_health =
+                           [this](const std::string& address, Health health) {
+                             const std::lock_guard lock(mutex_);
+                             healths_[address] = health;
+                           }}) {
   security_.identity().BindToFirstAnswer(false);
   entry_points_.insert(entry_points_.end(), config.routers.begin(), config.routers.end());
 }
@@ -91,6 +97,7 @@ Result<std::vector<View>> NodeProbe::FetchAllViews() {
 Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& requests) {
   if (entry_points_.empty())
     return Error(Code::kInvalidArgument, "the configuration lists no seeds or routers");
+  in_doubt_ = true;
   Result<std::vector<View>> views = FetchFrom(entry_points_, requests);
   if (views.ok()) {
     // The seeds that answered may be cut off from the rest.
@@ -147,6 +154,7 @@ Result<std::vector<View>> NodeProbe::FetchFrom(const std::vector<std::string>& a
     SHEAF_TRY(Bind(offers));
     NoteHellos();
     if (offers.empty()) return failure;
+    for (const auto& [address, view] : offers) in_doubt_ = in_doubt_ && !IsANodeUnderLease(address);
     views.push_back(
         std::move(std::ranges::max_element(offers, IsOlder, &decltype(offers)::value_type::second)->second));
   }
@@ -198,6 +206,11 @@ std::vector<NodeProbe::Reply> NodeProbe::Ask(const Manifest& manifest,
         bytes.ok() ? DecodeReply(manifest, questions[asked[call]], *bytes) : bytes.status();
   }
   return replies;
+}
+
+bool NodeProbe::IsANodeUnderLease(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  return hellos_.at(address).role == Role::kShard && !MayBeStale(healths_.at(address));
 }
 
 bool NodeProbe::HasGreeted(const std::string& address) {

@@ -40,7 +40,9 @@ class NodeProbe {
   // The newest view of the configuration's model that any seed or configured router has. The first
   // binds `security` to its cluster, by a reader's rules. A seed that has moved has its new address there.
   Result<View> FetchView();
-  // The same for every model. It needs rights to all of them.
+  // Whether no node under lease answered the last fetch, so that its views may be stale.
+  bool in_doubt() const { return in_doubt_; }
+  // As FetchView(), for every model. It needs rights to all of them.
   Result<std::vector<View>> FetchAllViews();
 
   // Asks all at once. The replies are in the questions' order. A node that once gave none in time is not
@@ -62,6 +64,7 @@ class NodeProbe {
   // Unless it is bound already. Either way, it takes other clusters' views out of `offers`.
   Status Bind(std::map<std::string, View>& offers);
   void NoteHellos();
+  bool IsANodeUnderLease(const std::string& address);
   std::vector<std::string> SomeOtherNodes(const View& view) const;
   std::vector<Result<Bytes>> CallAll(uint16_t type, const std::vector<Call>& calls);
 
@@ -69,12 +72,14 @@ class NodeProbe {
   std::vector<std::string> routers_;
   std::vector<std::string> controllers_;
   std::string model_;
-  uint64_t mark_ = 0;             // of the last view that FetchView() gave
+  uint64_t mark_ = 0;  // of the last view that FetchView() gave
+  bool in_doubt_ = true;
   std::set<std::string> silent_;  // addresses
   Security security_;
   MovedSeeds moved_seeds_;
   std::mutex mutex_;
-  std::map<std::string, Hello> hellos_;  // by address; guarded by mutex_
+  std::map<std::string, Hello> hellos_;    // by address; guarded by mutex_
+  std::map<std::string, Health> healths_;  // the same
   BlockingRpc rpc_;
 };
 

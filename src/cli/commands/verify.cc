@@ -19,9 +19,10 @@ struct VerifyFlags : ClusterFlags {
   bool through_routers = false;
 };
 
-void PrintVerdicts(uint64_t version, bool matches, const std::vector<TableVerdict>& verdicts, bool json) {
+void PrintVerdicts(const Verification& result, bool json) {
+  const bool matches = result.Verdict().ok();
   Json tables = Json::Array();
-  for (const TableVerdict& verdict : verdicts) {
+  for (const TableVerdict& verdict : result.tables) {
     tables.Push(Json::Object({{"name", verdict.table},
                               {"checked", verdict.checked},
                               {"different", verdict.different},
@@ -35,9 +36,12 @@ void PrintVerdicts(uint64_t version, bool matches, const std::vector<TableVerdic
     for (const std::string& problem : verdict.problems) std::cout << "  " << problem << "\n";
   }
   if (json) {
-    PrintJson(Json::Object({{"version", version}, {"matches", matches}, {"tables", tables}}));
+    PrintJson(Json::Object({{"version", result.version},
+                            {"in_doubt", result.in_doubt},
+                            {"matches", matches},
+                            {"tables", tables}}));
   } else if (matches) {
-    std::cout << "Version " << version << " matches the files\n";
+    std::cout << "Version " << result.version << " matches the files\n";
   }
 }
 
@@ -47,7 +51,7 @@ Status RunVerify(const VerifyFlags& flags) {
   SHEAF_ASSIGN(const Verification result,
                VerifyInput({flags.cluster, flags.version, flags.through_routers, flags.model}, input,
                            {.on_progress = ReportOnStderr("checked")}));
-  PrintVerdicts(result.version, result.Verdict().ok(), result.tables, flags.json);
+  PrintVerdicts(result, flags.json);
   return result.Verdict();
 }
 
