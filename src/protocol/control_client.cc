@@ -196,9 +196,6 @@ Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
                  begun.id.empty() ? Call<DraftStatus>(needs_admin ? kBeginRebalance : kBeginDraft, request)
                                   : Get(begun));
     if (status.phase == DraftPhase::kAborted) return status.error;
-    // An older controller would skip these fields, and publish to all readers of the default model.
-    if (status.phase == DraftPhase::kOpen && (status.model != request.model || status.hold != request.hold))
-      return Error(Code::kInvalidArgument, "the controllers' release has no models or held versions");
     if (status.phase != DraftPhase::kWaiting) return status;
     begun = {status.id, status.key};
     if (request.asked == Ticket() || status.ticket < request.asked) request.asked = status.ticket;
