@@ -1,6 +1,7 @@
 #include "engine/cluster_judge.h"
 
 #include <algorithm>
+#include <set>
 
 #include "model/read_messages.h"
 
@@ -17,6 +18,11 @@ bool FirstViews::RestsOnOneNode() const {
 
 Result<View> FirstViews::Decide() {
   std::map<std::string, Offer> offers = std::exchange(offers_, {});
+  std::set<Uid> replaced;
+  for (const auto& [address, offer] : offers)
+    replaced.insert(offer.view.ancestors.begin(), offer.view.ancestors.end());
+  const auto is_replaced = [&](const auto& offer) { return replaced.contains(offer.second.view.cluster); };
+  if (!std::ranges::all_of(offers, is_replaced)) std::erase_if(offers, is_replaced);
   const auto is_routers = [](const auto& offer) { return offer.second.source == Source::kRouter; };
   if (!std::ranges::all_of(offers, is_routers)) std::erase_if(offers, is_routers);
   auto newest = offers.begin();
@@ -31,24 +37,48 @@ Result<View> FirstViews::Decide() {
   return std::move(newest->second.view);
 }
 
-void RollCall::OnStranger(Source source, const ClusterId& cluster) {
-  if (source == Source::kRouter) return;
-  strangers_disagree_ |= stranger_ && stranger_->Contradicts(cluster);
-  stranger_ = cluster;
-  (source == Source::kNode ? stranger_has_node_ : stranger_has_controller_) = true;
+void RollCall::OnStranger(Source source, const ClusterId& cluster, bool in_doubt) {
+  strangers_.push_back({source, cluster, in_doubt});
 }
 
 Status RollCall::Outage(const ClusterId& own) const {
-  if (any_own_ || !stranger_) return {};
-  return Error(Code::kUnavailable, "cluster ", own.ToString(), " is gone: cluster ", stranger_->ToString(),
-               " answers at its addresses");
+  const auto stranger =
+      std::ranges::find_if(strangers_, [](const Stranger& each) { return each.source != Source::kRouter; });
+  if (any_own_ || stranger == strangers_.end()) return {};
+  return Error(Code::kUnavailable, "cluster ", own.ToString(), " is gone: cluster ",
+               stranger->cluster.ToString(), " answers at its addresses");
+}
+
+std::optional<ClusterId> RollCall::Heir(const ClusterId& own) const {
+  if (any_own_) return std::nullopt;
+  std::set<Uid> replaced(own.ancestors.begin(), own.ancestors.end());
+  for (const Stranger& each : strangers_)
+    replaced.insert(each.cluster.ancestors.begin(), each.cluster.ancestors.end());
+  std::map<Uid, ClusterId> sure;
+  std::map<Uid, ClusterId> descendants;
+  for (const auto& [source, cluster, in_doubt] : strangers_) {
+    if (cluster.origin() != own.origin() || cluster.Contradicts({.name = own.name}) ||
+        replaced.contains(cluster.founding))
+      continue;
+    if (!in_doubt) sure[cluster.founding] = cluster;
+    if (cluster.DescendsFrom(own.founding)) descendants[cluster.founding] = cluster;
+  }
+  const auto& heirs = sure.empty() ? descendants : sure;
+  return heirs.size() == 1 ? std::optional(heirs.begin()->second) : std::nullopt;
 }
 
 std::optional<ClusterId> RollCall::Successor(const ClusterId& own, bool has_controllers) const {
-  const bool agreed =
-      !strangers_disagree_ && stranger_has_node_ && (stranger_has_controller_ || !has_controllers);
-  if (any_own_ || !stranger_ || !agreed || stranger_->Contradicts({.name = own.name})) return std::nullopt;
-  return stranger_;
+  const auto node = std::ranges::find(strangers_, Source::kNode, &Stranger::source);
+  if (any_own_ || node == strangers_.end() || node->cluster.Contradicts({.name = own.name}))
+    return std::nullopt;
+  const auto agrees = [&](const Stranger& each) {
+    return each.source == Source::kRouter || !each.cluster.Contradicts(node->cluster);
+  };
+  // Nodes of the same origin may have been left out of a restore.
+  const bool needs_controller = has_controllers || node->cluster.origin() == own.origin();
+  const bool has_controller = std::ranges::count(strangers_, Source::kController, &Stranger::source) > 0;
+  if (!std::ranges::all_of(strangers_, agrees) || (needs_controller && !has_controller)) return std::nullopt;
+  return node->cluster;
 }
 
 }  // namespace sheaf

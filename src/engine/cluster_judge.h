@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "model/view.h"
 
@@ -19,8 +20,9 @@ class FirstViews {
   bool empty() const { return offers_.empty(); }
   // One shard node alone may have another cluster's disk.
   bool RestsOnOneNode() const;
-  // Empties it, and gives the newest. Routers may have outlived their cluster, so they count only if nobody
-  // else has answered. It is an error if those that count disagree.
+  // Empties it, and gives the newest. A cluster does not count beside one that was restored from it. Routers
+  // may have outlived their cluster, so they count only if nobody else does. It is an error if those that
+  // count disagree.
   Result<View> Decide();
 
  private:
@@ -36,19 +38,27 @@ class FirstViews {
 class RollCall {
  public:
   void OnOwn() { any_own_ = true; }
-  void OnStranger(Source source, const ClusterId& cluster);
+  void OnStranger(Source source, const ClusterId& cluster, bool in_doubt = false);
 
+  bool any_own() const { return any_own_; }
   // Not ok if no server of the reader's cluster answered, and servers of another did.
   Status Outage(const ClusterId& own) const;
+  // The cluster that was restored in place of `own`, if that is gone, and there is only one. It may descend
+  // from `own`. Or it has the same origin, and a server that is not in doubt, since nothing says which of two
+  // such restores came later.
+  std::optional<ClusterId> Heir(const ClusterId& own) const;
   // The cluster that was made anew in place of `own`, if that is gone, and shard nodes and controllers agree.
   std::optional<ClusterId> Successor(const ClusterId& own, bool has_controllers) const;
 
  private:
+  struct Stranger {
+    Source source;
+    ClusterId cluster;
+    bool in_doubt;
+  };
+
   bool any_own_ = false;
-  std::optional<ClusterId> stranger_;
-  bool strangers_disagree_ = false;
-  bool stranger_has_node_ = false;
-  bool stranger_has_controller_ = false;
+  std::vector<Stranger> strangers_;
 };
 
 }  // namespace sheaf

@@ -49,5 +49,73 @@ TEST(RollCall, AClusterHasASuccessorOnlyIfNoneOfItAnswersAndTheStrangersAgree) {
   EXPECT_FALSE(roll_call.Successor(own, /*has_controllers=*/true));
 }
 
+const ClusterId kOriginal{"ads", kOld};
+const ClusterId kChild{"ads", kNew, {kOld}};
+const ClusterId kGrandchild{"ads", {3, 3}, {kOld, kNew}};
+const ClusterId kSecondChild{"ads", {4, 4}, {kOld}};
+
+View ViewOf(const ClusterId& cluster) {
+  return {.cluster = cluster.founding, .ancestors = cluster.ancestors};
+}
+
+RollCall Hearing(const std::vector<ClusterId>& sure, const std::vector<ClusterId>& in_doubt = {}) {
+  RollCall roll_call;
+  for (const ClusterId& cluster : sure) roll_call.OnStranger(Source::kNode, cluster);
+  for (const ClusterId& cluster : in_doubt) roll_call.OnStranger(Source::kNode, cluster, /*in_doubt=*/true);
+  return roll_call;
+}
+
+TEST(FirstViews, ARestoredClusterPrevailsOverItsAncestors) {
+  for (const Source source : {Source::kNode, Source::kRouter}) {
+    FirstViews views;
+    views.Add("seed-1", Source::kNode, ViewOf(kOld, 9));
+    views.Add("seed-2", source, ViewOf(kGrandchild));
+    views.Add("seed-3", Source::kNode, ViewOf(kChild));
+    EXPECT_EQ(*views.Decide(), ViewOf(kGrandchild));
+  }
+}
+
+TEST(FirstViews, TwoRestoresOfOneClusterDisagree) {
+  FirstViews views;
+  views.Add("seed-1", Source::kNode, ViewOf(kChild));
+  views.Add("seed-2", Source::kNode, ViewOf(kSecondChild));
+  EXPECT_THAT(views.Decide().status().message(), HasSubstr("disagree"));
+}
+
+TEST(RollCall, ADescendantIsFollowedOnAnyServersWordOnceNoneOfItsOwnAnswers) {
+  for (const ClusterId& descendant : {kChild, kGrandchild}) {
+    for (const Source source : {Source::kNode, Source::kRouter}) {
+      RollCall roll_call;
+      roll_call.OnStranger(source, descendant, /*in_doubt=*/true);
+      EXPECT_EQ(roll_call.Heir(kOriginal), descendant);
+      roll_call.OnOwn();
+      EXPECT_FALSE(roll_call.Heir(kOriginal));
+    }
+  }
+  EXPECT_EQ(Hearing({kChild}, {kGrandchild}).Heir(kOriginal), kGrandchild);
+}
+
+TEST(RollCall, AnotherRestoreOfTheSameOriginIsFollowedUnlessItIsInDoubt) {
+  for (const ClusterId& own : {kChild, kGrandchild}) {
+    EXPECT_EQ(Hearing({kSecondChild}).Heir(own), kSecondChild);
+    EXPECT_FALSE(Hearing({}, {kSecondChild}).Heir(own));
+  }
+  EXPECT_EQ(Hearing({kSecondChild}, {kChild}).Heir(kOriginal), kSecondChild);
+  EXPECT_FALSE(Hearing({kSecondChild, kChild}).Heir(kOriginal));
+}
+
+TEST(RollCall, NeitherAnAncestorNorAStrangerIsAnHeir) {
+  EXPECT_FALSE(Hearing({kOriginal, kChild}).Heir(kGrandchild));
+  EXPECT_FALSE(Hearing({{"ads", kNew}}).Heir(kOriginal));
+  EXPECT_FALSE(Hearing({{"search", kNew, {kOld}}}).Heir(kOriginal));
+}
+
+TEST(RollCall, ARouterReturnsToAnAncestorOnlyOnAControllersWord) {
+  RollCall roll_call = Hearing({kOriginal});
+  EXPECT_FALSE(roll_call.Successor(kChild, /*has_controllers=*/false));
+  roll_call.OnStranger(Source::kController, kOriginal);
+  EXPECT_EQ(roll_call.Successor(kChild, /*has_controllers=*/true), kOriginal);
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -335,7 +335,7 @@ void Directory::OnReply(const std::string& address, Time asked_at, Result<GetVie
   }
   if (status.ok() && reply->view)
     status = Consider(address, std::move(reply->view).value_or(View())).Within(address);
-  if (status.ok() && !view_ && first_views_.empty())
+  if (status.ok() && ((!view_ && first_views_.empty()) || has_left_view()))
     status = Error(Code::kUnavailable, address, " has not joined a cluster yet");
   Remember(address, asked_at, status.ok());
   if (view_ && moved_seeds_.MovesFrom(*view_) != moves_) Show(*view_);
@@ -385,10 +385,12 @@ Status Directory::Consider(const std::string& address, View view) {
   if (view.model != config_.model) return Error(Code::kUnavailable, "its release has no models");
   if (is_bound()) {
     if (view.cluster.empty()) return {};
-    if (view.cluster != view_->cluster) return Error(Code::kUnavailable, "it belongs to another cluster");
+    if (view.cluster != security_.identity().cluster().founding)
+      return Error(Code::kUnavailable, "it belongs to another cluster");
     // A node that loses the leader releases what the others hold back, so an older catalog can have a higher
     // mark. What that lacks was not dropped.
-    if (view.published >= view_->published && GetViewRequest::Knowing(*view_).IsOlderThan(view))
+    if (view.cluster != view_->cluster ||
+        (view.published >= view_->published && GetViewRequest::Knowing(*view_).IsOlderThan(view)))
       Adopt(std::move(view));
   } else if (view.mark() > 0) {
     if (first_views_.empty()) AwaitFirstViews();
@@ -417,7 +419,7 @@ void Directory::DecideFirstViews() {
   Result<View> view = first_views_.Decide();
   const Status status = view.status();
   if (status.ok()) {
-    if (chooses_cluster_) security_.identity().SetFounding(view->cluster);
+    if (chooses_cluster_) security_.identity().SetFounding(view->cluster, view->ancestors);
     Adopt(*std::move(view));
   }
   weighs_first_views_ = false;
@@ -434,6 +436,8 @@ void Directory::Adopt(View view) {
     dropped_ = Error(Code::kNotFound, "the model ", config_.model, " was dropped",
                      view.has_model() ? ": connect again to read the new one of that name" : "");
     SetOutage(dropped_);
+  } else {
+    dropped_ = {};  // A restore can bring the model back.
   }
   Show(view);
   encoded_view_ = view.mark() == 0 ? nullptr : std::make_shared<const EncodedView>(view);
@@ -449,14 +453,14 @@ void Directory::Show(View view) {
 // Another cluster
 
 void Directory::OnRefusal(const std::string& address, const Refusal& refusal) {
-  if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer.cluster);
+  if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer);
   if (view_) return;
   const std::lock_guard lock(mutex_);
   refusals_[address] = refusal.why;
   changed_.notify_all();
 }
 
-void Directory::OnStranger(const std::string& address, const ClusterId& cluster) {
+void Directory::OnStranger(const std::string& address, const Hello& stranger) {
   const Time now = Now();
   // One stranger among sound servers is not worth thousands of clients' calling everyone.
   const bool worried = in_router_ || unanswered_since_.load() < now - kCutOffAfter;
@@ -470,7 +474,7 @@ void Directory::OnStranger(const std::string& address, const ClusterId& cluster)
       loop_->After(kRollCallTime, [this] { FinishRollCall(); });
     });
   }
-  if (roll_call_) roll_call_->OnStranger(SourceAt(address), cluster);
+  if (roll_call_) roll_call_->OnStranger(SourceAt(address), stranger.cluster, stranger.in_doubt);
 }
 
 void Directory::FinishRollCall() {
@@ -478,14 +482,24 @@ void Directory::FinishRollCall() {
   const ClusterId own = security_.identity().cluster();
   const Status outage = roll_call.Outage(own);
   // While its own cluster answers, a stranger may stay for long.
-  next_roll_call_ = Now() + (outage.ok() ? 10 * kRollCallInterval : kRollCallInterval);
-  if (!has_lost_cluster()) SetOutage(outage);
-  const std::optional<ClusterId> successor = roll_call.Successor(own, !config_.controllers.empty());
-  if (!in_router_ || !chooses_cluster_ || !successor) return;
-  LogWarning(outage.message(), "; joining it");
-  Adopt({.cluster = successor->founding, .model = config_.model});
-  security_.identity().SetFounding(successor->founding);
-  SetOutage({});
+  next_roll_call_ = Now() + (roll_call.any_own() ? 10 * kRollCallInterval : kRollCallInterval);
+  if (!has_left_view()) SetOutage(outage);
+  if (!chooses_cluster_) return;
+  std::optional<ClusterId> next = roll_call.Heir(own);
+  if (!next && in_router_) next = roll_call.Successor(own, !config_.controllers.empty());
+  if (next) Join(*next);
+}
+
+// A client keeps its view until the new cluster gives one, since that has the addresses to ask.
+void Directory::Join(const ClusterId& cluster) {
+  const Status gone = Error(Code::kUnavailable, "cluster ", security_.identity().cluster().ToString(),
+                            " is gone: joining cluster ", cluster.ToString());
+  LogWarning(gone.message());
+  SetOutage(gone);
+  encoded_view_ = nullptr;
+  if (in_router_)
+    Adopt({.cluster = cluster.founding, .model = config_.model, .ancestors = cluster.ancestors});
+  security_.identity().SetFounding(cluster.founding, cluster.ancestors);
   AskSeveral();
 }
 

@@ -26,7 +26,8 @@ namespace sheaf {
 // reaches no node asks the controllers too, and so does a client that reaches no server, though seldom.
 //
 // The first views with a version bind it to their cluster, and from then on it takes only newer views of that
-// one. If that cluster is gone, a client says so, and a router joins the one made in its place. Of a router's
+// one. If that cluster is gone, it follows one that was restored in its place. Failing that, a client says
+// so, and a router joins the one that was made there. Of a router's
 // directories, which share one identity, only the default model's chooses a cluster. All methods may be
 // called from any thread.
 class Directory {
@@ -107,8 +108,10 @@ class Directory {
   void Fetch();
   void SeekNow();
   bool is_bound() const { return view_ && view_->mark() > 0; }
-  bool has_lost_cluster() const {
-    return !chooses_cluster_ && is_bound() && view_->cluster != security_.identity().cluster().founding;
+  bool has_lost_cluster() const { return !chooses_cluster_ && has_left_view(); }
+  // Whether the identity has moved to another cluster than the view's.
+  bool has_left_view() const {
+    return is_bound() && view_->cluster != security_.identity().cluster().founding;
   }
   Status BindToModel(Time deadline, const std::function<bool()>& interrupted);
   bool AllHaveRefused() const;  // needs mutex_
@@ -127,8 +130,9 @@ class Directory {
   void Adopt(View view);
   void Show(View view);
   void OnRefusal(const std::string& address, const Refusal& refusal);
-  void OnStranger(const std::string& address, const ClusterId& cluster);
+  void OnStranger(const std::string& address, const Hello& stranger);
   void FinishRollCall();
+  void Join(const ClusterId& cluster);
   void SetOutage(const Status& outage);
 
   Listener& listener_;

@@ -54,7 +54,8 @@ std::vector<PeerId> RouteMaker::RankRouters(const View& view) {
 }
 
 void RouteMaker::NoteIdentities(const View& view, Routes& routes) {
-  if (std::exchange(cluster_, view.cluster) != view.cluster) identities_.clear();
+  const Uid origin = view.cluster_id().origin();
+  if (std::exchange(origin_, origin) != origin) identities_.clear();
   routes.reused.clear();
   for (const VersionPtr& version : routes.AllVersions()) {
     const Manifest& manifest = version->manifest();

@@ -27,7 +27,7 @@ class RouteMaker {
   const std::vector<std::string> configured_routers_;
   const uint64_t seed_;
   PeerTable peer_table_;
-  Uid cluster_;
+  Uid origin_;
   std::map<uint64_t, Uid> identities_;  // the first seen under each recent number
 };
 

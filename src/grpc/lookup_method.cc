@@ -84,7 +84,7 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
     if (left <= 0us)
       return Fail(Error(Code::kDeadlineExceeded, "the deadline passed before the lookup began"));
     floor_ = floor;
-    asked_of_ = Founding();
+    asked_of_ = Origin();
     const auto take = [self = shared_from_this()](const Answer& answer) {
       self->answer_ = UnlessOutOfMemory([&] { return self->Copy(answer); });
       self->call_.Post([self] { self->OnAnswer(); });
@@ -111,9 +111,9 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
       return Fail(answer.status());
     }
     if (order == nullptr) return Fail(Error(Code::kCancelled, "the caller had gone"));
-    if (Founding() != asked_of_) return Ask(floor_);
+    if (Origin() != asked_of_) return Ask(floor_);
     const std::string cluster = asked_of_.ToString();
-    Uid& read = order->FoundingRead(lookup_.model);
+    Uid& read = order->OriginRead(lookup_.model);
     const bool means_another =
         lookup_.cluster.empty() ? !read.empty() && read != asked_of_ : lookup_.cluster != cluster;
     if (means_another && (lookup_.exact_version || lookup_.min_version != 0U)) {
@@ -138,7 +138,8 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
     lookup_.min_version ? order->Add(lookup_.model, answer->version, call_.id(), send) : send();
   }
 
-  Uid Founding() const { return security_.identity().Seen().first; }
+  // A restored cluster goes on with its ancestors' numbers, so to a caller they are all one.
+  Uid Origin() const { return security_.identity().origin(); }
 
   void Fail(const Status& why) {
     tally_.End(why, /*complete=*/false);
@@ -153,7 +154,7 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
   GrpcLookup lookup_;
   Time due_;
   uint64_t floor_ = 0;
-  Uid asked_of_;  // The cluster's founding at the last Ask.
+  Uid asked_of_;  // The cluster's origin at the last Ask.
   Result<CopiedAnswer> answer_ = CopiedAnswer();
 };
 

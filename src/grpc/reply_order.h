@@ -19,8 +19,8 @@ class ReplyOrder {
   uint64_t Floor(const std::string& model) const;
   // For a cluster that no longer has that version.
   void ResetFloor(const std::string& model) { models_[model].floor = 0; }
-  // The founding of the cluster whose numbers the caller knows. Empty until it has been answered.
-  Uid& FoundingRead(const std::string& model) { return models_[model].founding; }
+  // The origin of the cluster whose numbers the caller knows. Empty until it has been answered.
+  Uid& OriginRead(const std::string& model) { return models_[model].origin; }
   // The calls whose answers are being sent, and keep a newer one waiting.
   std::vector<int32_t> HoldingUp() const;
 
@@ -38,7 +38,7 @@ class ReplyOrder {
   };
   struct Model {
     uint64_t floor = 0;
-    Uid founding;
+    Uid origin;
     std::list<Answer> answers;  // in the order added
   };
 
