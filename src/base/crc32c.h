@@ -8,8 +8,15 @@
 
 namespace sheaf {
 
-// Both continue from `crc`, and invert nothing.
+// All continue from `crc`, and invert nothing.
 uint32_t PortableCrc32c(uint32_t crc, ByteSpan data);
+
+#ifdef __x86_64__
+inline constexpr size_t kFoldBytes = 64;
+inline constexpr size_t kFewestFolds = 3;  // that pay for the call
+// Of `folds` times kFoldBytes. It needs AVX-512 with carry-less multiplication.
+uint32_t FoldedCrc32c(uint32_t crc, const std::byte* data, size_t folds);
+#endif
 
 // With a constant size, this is one instruction for each eight bytes.
 [[gnu::always_inline]] inline uint32_t Crc32c(uint32_t crc, ByteSpan data) {
@@ -17,6 +24,11 @@ uint32_t PortableCrc32c(uint32_t crc, ByteSpan data);
   // In assembly, since an intrinsic cannot be inlined into code that older processors run too.
   if (__builtin_cpu_supports("sse4.2")) [[likely]] {
     uint64_t sum = crc;
+    if (data.size() >= kFewestFolds * kFoldBytes && __builtin_cpu_supports("avx512f") &&
+        __builtin_cpu_supports("vpclmulqdq")) {
+      sum = FoldedCrc32c(crc, data.data(), data.size() / kFoldBytes);
+      data = data.last(data.size() % kFoldBytes);
+    }
     size_t at = 0;
 #pragma GCC unroll 8
     for (; at + sizeof(uint64_t) <= data.size(); at += sizeof(uint64_t))

@@ -59,8 +59,9 @@ void TableTally::Add(const RecordBatch& batch) {
 
 uint64_t MemoryForRows(uint64_t rows, uint32_t row_bytes) {
   constexpr uint64_t kIndexBytesPerRow = 10;  // When a delta has just doubled the table. It is usually 6.5.
+  constexpr uint64_t kCheckBytes = 4;
   constexpr uint64_t kFixedBytes = 512;
-  return rows * (sizeof(uint64_t) + row_bytes + kIndexBytesPerRow) + kFixedBytes;
+  return rows * (sizeof(uint64_t) + row_bytes + kCheckBytes + kIndexBytesPerRow) + kFixedBytes;
 }
 
 }  // namespace sheaf

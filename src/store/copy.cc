@@ -63,8 +63,10 @@ double Copy::ShareIn(const Copy& other, uint32_t table) const {
   if (theirs == nullptr) return 0;
   // A page's rows are a random sample.
   const Snapshot& mine = *snapshots_[table];
+  if (!mine.view().HasSoundDirectory()) return 0;
   std::vector<SlotNumber> slots;
   for (size_t position = 0; position < mine.end() && slots.size() < kSamples;) {
+    if (!IndexPage(mine.view().directory[position]).IsSound()) return 0;
     position = mine.ListSlots(position, {}, slots);
   }
   double sampled = 0;

@@ -1,10 +1,7 @@
 // Bits flip in a node's memory. A lookup may then be refused, but is never answered wrongly.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
-#include <sys/prctl.h>
 
-#include <csignal>
 #include <numeric>
 
 #include "store/staged_table.h"
@@ -161,20 +158,54 @@ TEST(FlippedBit, InEitherVersionEndsAScanOfTheirDifference) {
   EXPECT_FALSE(copy->Scan({}, 1000, base.get()).damaged);
 }
 
-TEST(FlippedBit, KnownGapInAnIndexCrashesTheSamplingForAPeersOffer) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  const TwoVersions node;
+TEST(FlippedBit, InEitherVersionOnlyLowersTheShareInAPeersOffer) {
+  TwoVersions node;
   const CopyHandle base = node.store->Find(Key(1));
   const CopyHandle copy = node.store->Find(Key(2));
-  ASSERT_GT(copy->ShareIn(*base, 0), 0);
-  const auto sample_damaged = [&] {
-    prctl(PR_SET_DUMPABLE, 0);
-    for (const int fault : {SIGSEGV, SIGBUS})
-      std::ignore = std::signal(fault, SIG_DFL);  // or a sanitizer reports it
-    Flip(reinterpret_cast<const std::byte*>(&base->snapshots()[0]->view().directory), 55);
-    return copy->ShareIn(*base, 0);
-  };
-  EXPECT_DEATH(sample_damaged(), "");
+  const double share = copy->ShareIn(*base, 0);
+  ASSERT_GT(share, 0);
+  for (const auto& bytes :
+       {node.BytesOfSecond(), BytesOn(base->snapshots()[0]->view(), node.models[1]["t"].rows)}) {
+    for (size_t bit = 0; bit < bytes.size() * 8; ++bit) {
+      Flip(bytes[bit / 8], bit % 8);
+      const double damaged_share = copy->ShareIn(*base, 0);
+      Flip(bytes[bit / 8], bit % 8);
+      ASSERT_LE(damaged_share, share) << bit;
+    }
+  }
+}
+
+TEST(FlippedBit, InASlotIsHiddenByNoOther) {
+  for (const uint32_t row_bytes : {3, 64, 256}) {
+    TwoVersions node(row_bytes);
+    const CopyHandle copy = node.store->Find(Key(2));
+    const ModelTable& table = node.models[2]["t"];
+    const uint64_t id = 0;
+    const std::byte* slot = copy->Find(0, id) - sizeof id;
+    const size_t bits = SlotBytes(row_bytes) * 8;
+    for (size_t one = 0; one < bits; one += row_bytes / 4 + 1) {
+      for (size_t other = one + 1; other < bits; ++other) {
+        for (const size_t bit : {one, other}) Flip(slot, bit);
+        const Outcome outcome = Ask(*copy, table, {&id, 1});
+        for (const size_t bit : {one, other}) Flip(slot, bit);
+        ASSERT_EQ(outcome, Outcome::kRefused) << "bits " << one << " and " << other;
+      }
+    }
+  }
+}
+
+TEST(FlippedBit, InABucketIsHiddenByNoneOfItsNeighbours) {
+  TwoVersions node;
+  const TableView& view = node.store->Find(Key(2))->snapshots()[0]->view();
+  const auto* bucket = reinterpret_cast<const std::byte*>(view.Locate(0, IndexKey(0, view.seed)).bucket);
+  for (size_t one = 0; one < sizeof(Bucket) * 8; ++one) {
+    for (size_t other = one + 1; other < std::min(one + 16, sizeof(Bucket) * 8); ++other) {
+      for (const size_t bit : {one, other}) Flip(bucket, bit);
+      const Outcome outcome = node.AskFor(2, IdsBelow(1));
+      for (const size_t bit : {one, other}) Flip(bucket, bit);
+      ASSERT_EQ(outcome, Outcome::kRefused) << "bits " << one << " and " << other;
+    }
+  }
 }
 
 // One delta replaces or deletes every row. The other only adds, until the index is built anew.
@@ -255,11 +286,10 @@ TEST(FlippedBit, IsMendedAlsoWithNoRoomForTheTableTwice) {
   EXPECT_TRUE(node.ServesAll());
 }
 
-TEST(FlippedBit, ThatAnotherHidesWithdrawsTheCopyOnceTheScrubFindsIt) {
+TEST(FlippedBit, ThatItsCheckMissesWithdrawsTheCopyOnceTheScrubFindsIt) {
   TwoVersions node;
-  for (const size_t bit : {0, 1}) Flip(node.store->Find(Key(2))->Find(0, 0), bit);
-  // Open, so this is expected to fail: journal/bugs/damaged-row-is-served.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(node.AskFor(2, IdsBelow(1)), Outcome::kWrong), "kWrong");
+  FillSlot(const_cast<std::byte*>(node.store->Find(Key(2))->Find(0, 0)) - sizeof(uint64_t), 0,
+           AsBytes("bad"));
   node.env.on_read = [&] { EXPECT_EQ(node.store->Find(Key(2)), nullptr); };
   node.store->CheckMemory(std::array{Key(2)});
   EXPECT_TRUE(node.ServesAll());

@@ -127,7 +127,7 @@ class Window {
       const size_t bytes = RowBytes(i);
       if (matches_[i] != 0 && IdIn(slots_[i]) == ids[i]) [[likely]] {
         CopyRow(rows, RowIn(slots_[i]), bytes);
-        Vouch(SlotParity(slots_[i], bytes) == parities_[i]);
+        Vouch(IsSoundSlot(slots_[i], bytes));
       } else {
         doubts_[doubt_count_++] = {i, rows};
         Prefetch<Cache::kFirst>(buckets_[i] + (buckets_[i]->WasPassed() ? 1 : 0));
@@ -194,7 +194,6 @@ class Window {
     const uint16_t label = bucket.labels[entry] * (matches != 0 ? 1 : 0);
     const ExtentRef extent = tables_[i]->extents[masks_[i].ExtentOf(label)];
     matches_[i] = Vouch(extent.IsSound()) ? matches : 0;
-    parities_[i] = bucket.ParityOf(entry);
     slots_[i] = extent.At(bucket.places[entry] * SlotBytes(RowBytes(i)));
   }
 
@@ -263,7 +262,6 @@ class Window {
   std::array<uint16_t, kWindowIds> tags_;
   std::array<uint16_t, kWindowIds> matches_;
   std::array<const std::byte*, kWindowIds> slots_;
-  std::array<bool, kWindowIds> parities_;
   bool sound_;  // Nothing that it has read is damaged.
   size_t doubt_count_;
   std::array<Doubt, kWindowIds> doubts_;

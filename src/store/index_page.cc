@@ -61,7 +61,7 @@ bool IndexPage::IsSoundIn(const TableView& view) const {
 }
 
 void IndexPage::Erase(Bucket::Entry entry) const {
-  entry.bucket->Set(entry.number, 0, 0, false);
+  entry.bucket->Set(entry.number, 0, 0);
   counts().erased += entry.bucket->WasPassed() ? 1 : 0;
   --counts().rows;
 }

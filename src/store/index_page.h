@@ -29,7 +29,7 @@ class IndexPage {
   explicit IndexPage(PageRef ref) : ref_(ref) {}
 
   // The page lacks the key's ID and has an unused entry.
-  void Insert(uint64_t key, TagMask mask, SlotNumber slot, bool slot_parity) const;
+  void Insert(uint64_t key, TagMask mask, SlotNumber slot) const;
   void Erase(Bucket::Entry entry) const;
 
   // Adds the page's slots to `slots`, but for those that a page of `kin`, which has as many buckets and this
@@ -57,10 +57,10 @@ class IndexPage {
   PageRef ref_;
 };
 
-inline void IndexPage::Insert(uint64_t key, TagMask mask, SlotNumber slot, bool slot_parity) const {
+inline void IndexPage::Insert(uint64_t key, TagMask mask, SlotNumber slot) const {
   Bucket* bucket = ref_.Home(key);
   for (; bucket->unused() == 0; bucket = ref_.After(bucket)) bucket->NotePassedBy(key);
-  bucket->Set(std::countr_zero(bucket->unused()), mask.TagOf(key), slot, slot_parity);
+  bucket->Set(std::countr_zero(bucket->unused()), mask.TagOf(key), slot);
   ++counts().rows;
 }
 

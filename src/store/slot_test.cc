@@ -3,16 +3,16 @@
 #include <gtest/gtest.h>
 
 #include <array>
-#include <bit>
 
 namespace sheaf {
 namespace {
 
 // Only UBSan objects to a copy of no bytes from a null pointer.
 TEST(Slot, ARowOfNoBytesMayHaveNoAddress) {
-  std::array<std::byte, sizeof(uint64_t)> slot{};
+  std::array<std::byte, SlotBytes(0)> slot{};
   FillSlot(slot.data(), 7, {});
-  EXPECT_EQ(std::bit_cast<uint64_t>(slot), 7);
+  EXPECT_EQ(IdIn(slot.data()), 7);
+  EXPECT_TRUE(IsSoundSlot(slot.data(), 0));
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ Result<SnapshotEditor> SnapshotEditor::Adopt(PageHeap& heap, uint32_t row_bytes,
     const uint64_t key = IndexKey(IdIn(slot), view.seed);
     if (view.Find(IdIn(slot), key) != nullptr) return Error(Code::kConflict, "an ID is repeated");
     SHEAF_TRY(editor.MakeRoom(key));
-    IndexPage(view.Page(key)).Insert(key, view.mask, i, SlotParity(slot, row_bytes));
+    IndexPage(view.Page(key)).Insert(key, view.mask, i);
     editor.digest().Add(IdIn(slot), RowIn(slot), row_bytes);
   }
   return editor;
@@ -111,12 +111,11 @@ Status SnapshotEditor::Put(uint64_t id, const std::byte* row) {
   if (old.bucket == nullptr) SHEAF_TRY(MakeRoom(key));
   const SlotNumber number = arena().TakeSlot();
   FillSlot(arena().Slot(number), id, {row, view().row_bytes});
-  const bool parity = IsOdd(id) != IsOdd({row, view().row_bytes});
   if (old.bucket == nullptr) {
-    IndexPage(view().Page(key)).Insert(key, view().mask, number, parity);
+    IndexPage(view().Page(key)).Insert(key, view().mask, number);
   } else {
     digest().Remove(id, RowIn(view().Slot(old)), view().row_bytes);
-    old.bucket->Set(old.number, view().mask.TagOf(key), number, parity);
+    old.bucket->Set(old.number, view().mask.TagOf(key), number);
   }
   return {};
 }
@@ -208,9 +207,7 @@ Status SnapshotEditor::Rebuild(uint64_t key) {
     SHEAF_TRY(page);
     halves.push_back(*page);
   }
-  for (size_t i = 0; i < slots.size(); ++i)
-    halves[half_of(keys[i])].Insert(keys[i], view().mask, slots[i],
-                                    SlotParity(view().Slot(slots[i]), view().row_bytes));
+  for (size_t i = 0; i < slots.size(); ++i) halves[half_of(keys[i])].Insert(keys[i], view().mask, slots[i]);
   Point(key & ~split_bit, halves.front());
   Point(key | split_bit, halves.back());
   arena().GivePage(old.ref().data());

@@ -5,8 +5,8 @@
 // A lookup's cost goes with the memory that the index is spread over, so the index is small: about 6.5 bytes
 // a row. journal/a-small-index.md has the measurements.
 //
-// Each thing on that path has a parity bit, so one flipped bit anywhere on it is noticed before it
-// is used. A change keeps a failing check failing.
+// A slot has a CRC, a bucket 16 bits of parity, and each other thing on that path one. So a flipped bit
+// anywhere on it is noticed before it is used. A change keeps a failing check failing.
 #pragma once
 
 #ifdef __SSE2__
@@ -64,6 +64,18 @@ class TagMask {
   uint16_t bits_;
 };
 
+[[gnu::always_inline]] inline bool IsOdd(uint64_t bits) { return __builtin_parityll(bits) != 0; }
+
+// The exclusive or of all its 64-bit words.
+template <class T>
+[[gnu::always_inline]] inline uint64_t XorOfWords(const T& object) {
+  uint64_t sum = 0;
+  static_assert(sizeof object % sizeof sum == 0);
+  for (size_t at = 0; at < sizeof object; at += sizeof sum)
+    sum ^= Load<uint64_t>(reinterpret_cast<const std::byte*>(&object) + at);
+  return sum;
+}
+
 // Uses the top bit to make the number of ones odd.
 inline uint64_t WithParity(uint64_t bits) { return bits | uint64_t{!IsOdd(bits)} << 63; }
 
@@ -85,7 +97,8 @@ struct alignas(kCacheLineBytes) Bucket {
   static constexpr uint32_t kEntries = 15;
   static constexpr uint32_t kAllEntries = (1U << kEntries) - 1;
 
-  static constexpr uint16_t kOwnParity = 1U << kEntries;
+  // The exclusive or of its 16-bit words. It is not 0, so that a line of zeros or of ones is unsound.
+  static constexpr uint16_t kSoundSum = 1;
 
   // An entry of a bucket, or none.
   struct Entry {
@@ -96,11 +109,15 @@ struct alignas(kCacheLineBytes) Bucket {
 
   static Bucket Empty() {
     Bucket bucket{};
-    bucket.labels.back() = kOwnParity;
+    bucket.labels.back() = kSoundSum;
     return bucket;
   }
 
-  [[gnu::always_inline]] bool IsSound() const { return IsOdd(std::as_bytes(std::span(this, 1))); }
+  [[gnu::always_inline]] bool IsSound() const {
+    uint64_t sum = XorOfWords(*this);
+    sum ^= sum >> 32;
+    return static_cast<uint16_t>(sum ^ sum >> 16) == kSoundSum;
+  }
 
   // Bit e is set if these bits of entry e's label are the tag.
   uint32_t PortableMatches(uint16_t tag, uint16_t bits) const {
@@ -135,14 +152,12 @@ struct alignas(kCacheLineBytes) Bucket {
   SlotNumber Slot(uint32_t entry, TagMask mask) const {
     return mask.ExtentOf(labels[entry]) * kExtentSlots + places[entry];
   }
-  bool ParityOf(uint32_t entry) const { return (labels.back() >> entry & 1) != 0; }
-  void Set(uint32_t entry, uint16_t tag, SlotNumber slot, bool slot_parity) {
+  void Set(uint32_t entry, uint16_t tag, SlotNumber slot) {
     Change(labels[entry], tag | slot / kExtentSlots);
     Change(places[entry], slot % kExtentSlots);
-    if (ParityOf(entry) != slot_parity) labels.back() ^= kOwnParity | 1U << entry;
   }
   void Change(uint16_t& word, uint16_t value) {
-    if (IsOdd(word ^ value)) labels.back() ^= kOwnParity;
+    labels.back() ^= word ^ value;
     word = value;
   }
 
@@ -150,7 +165,7 @@ struct alignas(kCacheLineBytes) Bucket {
   bool WasPassedBy(uint64_t key) const { return (places.back() >> key % 16 & 1) != 0; }
   void NotePassedBy(uint64_t key) { Change(places.back(), places.back() | 1U << key % 16); }
 
-  std::array<uint16_t, kEntries + 1> labels;  // The last has each slot's parity, and the bucket's own.
+  std::array<uint16_t, kEntries + 1> labels;  // The last keeps the bucket sound.
   std::array<uint16_t, kEntries + 1> places;  // In the extents. The last holds the marks.
 };
 static_assert(sizeof(Bucket) == kCacheLineBytes && std::endian::native == std::endian::little);
@@ -196,7 +211,7 @@ struct alignas(kCacheLineBytes / 2) TableView {
   const std::byte* Slot(Bucket::Entry entry) const { return Slot(entry.bucket->Slot(entry.number, mask)); }
 
   // Of the fields here. Call UpdateCheck after changing a sound view.
-  bool IsSound() const { return !IsOdd(std::as_bytes(std::span(this, 1))); }
+  bool IsSound() const { return !IsOdd(XorOfWords(*this)); }
   void UpdateCheck() { check ^= IsSound() ? 0 : 1; }
 
   // The fields, the extents and the directory.
@@ -225,9 +240,7 @@ struct alignas(kCacheLineBytes / 2) TableView {
     return {};
   }
 
-  bool HasSoundSlot(Bucket::Entry entry) const {
-    return SlotParity(Slot(entry), row_bytes) == entry.bucket->ParityOf(entry.number);
-  }
+  bool HasSoundSlot(Bucket::Entry entry) const { return IsSoundSlot(Slot(entry), row_bytes); }
 
   // Checks every slot that it meets, since one with another ID may have had this one.
   Bucket::Entry Locate(uint64_t id, uint64_t key) const {
@@ -245,7 +258,7 @@ struct alignas(kCacheLineBytes / 2) TableView {
     const Bucket::Entry entry = Search(key, [&](Bucket::Entry other) { return IdIn(Slot(other)) == id; });
     return entry.bucket != nullptr ? RowIn(Slot(entry)) : nullptr;
   }
-  const std::byte* Find(uint64_t id) const { return Find(id, IndexKey(id, seed)); }
+  const std::byte* Find(uint64_t id) const { return IsSound() ? Find(id, IndexKey(id, seed)) : nullptr; }
 
   // Asks for every slot that a search for the key could read.
   [[gnu::always_inline]] void PrefetchSlots(uint64_t key) const {
