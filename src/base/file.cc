@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -56,6 +57,12 @@ Status MakeFolders(const std::string& path) {
   std::filesystem::create_directories(path, error);
   errno = error.value();
   return error ? ErrnoError(path) : Status();
+}
+
+Result<Fd> LockFolder(const std::string& path) {
+  Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder.valid() || flock(folder.get(), LOCK_EX) != 0) return ErrnoError(path);
+  return folder;
 }
 
 bool PathExists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }

@@ -43,6 +43,9 @@ Status WriteFile(const std::string& path, std::string_view contents, mode_t mode
 // Makes the folder and any parents that are missing.
 Status MakeFolders(const std::string& path);
 
+// Waits for an exclusive lock on a folder. It lasts until the descriptor is closed.
+Result<Fd> LockFolder(const std::string& path);
+
 bool PathExists(const std::string& path);
 
 // How many descriptors the process may have now.

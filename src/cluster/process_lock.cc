@@ -85,10 +85,4 @@ bool LockHolder::AwaitExit(Time deadline) const {
   }
 }
 
-Result<Fd> LockFolder(const std::string& path) {
-  Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder.valid() || flock(folder.get(), LOCK_EX) != 0) return ErrnoError(path);
-  return folder;
-}
-
 }  // namespace sheaf

@@ -44,7 +44,5 @@ class LockHolder {
   Fd handle_;  // a pidfd
 };
 
-// Waits for an exclusive lock on a folder. It lasts until the descriptor is closed.
-Result<Fd> LockFolder(const std::string& path);
 
 }  // namespace sheaf

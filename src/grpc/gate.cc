@@ -22,7 +22,7 @@ Status GrpcGate::Admit(Rights rights, Grant& grant) {
   }
   if (last_genuine_) {
     const int64_t notice_unix_s = last_genuine_->expires_unix_s - kNoticeS;
-    disowned_ = !verdict_.ok() && !keys->Trusts(*last_genuine_);
+    disowned_ = verdict_.ok() ? verdict_->is_revoked() : !keys->Trusts(*last_genuine_);
     expiring_ =
         time(nullptr) >= (began_unix_s_ < notice_unix_s ? notice_unix_s : last_genuine_->expires_unix_s);
   }

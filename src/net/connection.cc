@@ -254,7 +254,7 @@ Status Connection::ReviewCertificates(int64_t unix_s) {
 
   if (!open_) return {};
   const Grant& renewed = latest->own;
-  if (!renewed.SameButForExpiry(own)) {
+  if (!renewed.SameButForExpiry(own) || latest->ends->Limit(own).is_revoked()) {
     outdated_unix_s_ = unix_s;
   } else if (!outdated_unix_s_ && renewed.expires_unix_s != own.expires_unix_s) {
     const int64_t left_s = std::min(own.expires_unix_s, renewed.expires_unix_s) - unix_s;

@@ -15,6 +15,7 @@
 
 #include "base/metrics.h"
 #include "base/status.h"
+#include "net/revocations.h"
 
 namespace sheaf {
 namespace {
@@ -86,6 +87,7 @@ Grant Grant::Of(const stack_st_X509* chain) {
     grant.expires_unix_s = std::min<int64_t>(grant.expires_unix_s, timegm(&end));
   }
   grant.authority = KeyDigest(sk_X509_value(chain, sk_X509_num(chain) - 1));
+  grant.serial = SerialOf(own);
   return grant;
 }
 
@@ -104,6 +106,7 @@ bool Grant::SameButForExpiry(const Grant& other) const {
 Status Grant::CheckExpiry() const {
   const int64_t now = time(nullptr);
   if (now < expires_unix_s) return {};
+  if (is_revoked()) return Error(Code::kUnavailable, "the certificate of ", holder, ", or its authority's, is revoked");
   return Error(Code::kUnavailable, "the certificate of ", holder, ", or its authority's, expired ",
                now - expires_unix_s, " s ago");
 }

@@ -30,11 +30,14 @@ std::string DescribeRights(Rights rights);
 
 // The default is that of an insecure cluster.
 struct Grant {
+  static constexpr int64_t kRevoked = 0;  // as `expires_unix_s`
+
   Rights rights = kAnyRight;
   std::string holder;   // the common name
   std::string cluster;  // from the OU field "cluster:NAME", if there is one
   int64_t expires_unix_s = std::numeric_limits<int64_t>::max();  // the earliest in the chain
   std::string authority;                                         // the KeyDigest of the last in the chain
+  std::string serial;  // the holder's SerialOf
 
   // From the OU fields "model:PATTERN". Without one, it is the default model, or all for an administrator. A
   // server always has all.
@@ -44,8 +47,9 @@ struct Grant {
   // one with a field that is not text grants nothing.
   static Grant Of(const stack_st_X509* chain);
 
+  bool is_revoked() const { return expires_unix_s == kRevoked; }
   bool SameButForExpiry(const Grant& other) const;
-  // kUnavailable once it has expired.
+  // kUnavailable once it has expired, or is revoked.
   Status CheckExpiry() const;
 };
 

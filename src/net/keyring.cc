@@ -19,6 +19,7 @@
 #include "base/start_thread.h"
 #include "base/status.h"
 #include "base/thread.h"
+#include "net/revocations.h"
 #include "net/tls_stream.h"
 
 namespace sheaf {
@@ -192,9 +193,9 @@ int64_t ShownEnd(const Certificates& chain, const Certificates& authorities) {
 
 int VerifyInHandshake(X509_STORE_CTX* check, void* ends) try {
   if (X509_verify_cert(check) != 1) return 0;
-  const Grant peer = Grant::Of(X509_STORE_CTX_get0_chain(check));
-  if (static_cast<const AuthorityEnds*>(ends)->Limit(peer).CheckExpiry().ok()) return 1;
-  X509_STORE_CTX_set_error(check, X509_V_ERR_CERT_HAS_EXPIRED);
+  const Grant peer = static_cast<const AuthorityEnds*>(ends)->Limit(Grant::Of(X509_STORE_CTX_get0_chain(check)));
+  if (peer.CheckExpiry().ok()) return 1;
+  X509_STORE_CTX_set_error(check, peer.is_revoked() ? X509_V_ERR_CERT_REVOKED : X509_V_ERR_CERT_HAS_EXPIRED);
   return 0;
 } catch (const std::bad_alloc&) {
   X509_STORE_CTX_set_error(check, X509_V_ERR_OUT_OF_MEM);
@@ -258,6 +259,10 @@ void ExportEnds(const Keys& keys) {
       .Set(static_cast<double>(next_end_unix_s));
 }
 
+Status RevokedError(const Credentials& files, const Keys& keys) {
+  return Error(Code::kPermissionDenied, files.cert, ": ", keys.own.CheckExpiry().message());
+}
+
 // A client's standard error is its host's.
 bool MayLog(Role role) { return role != Role::kClient || thread_log_hook != nullptr; }
 
@@ -281,6 +286,7 @@ uint64_t PemTexts::Checksum() const {
 Grant AuthorityEnds::Limit(Grant peer) const {
   if (const auto end = unix_s.find(peer.authority); end != unix_s.end())
     peer.expires_unix_s = std::min(peer.expires_unix_s, end->second);
+  if (revoked.contains(peer.serial)) peer.expires_unix_s = Grant::kRevoked;
   return peer;
 }
 
@@ -292,6 +298,9 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
 
   SHEAF_ASSIGN(const Certificates authorities, ParseFile(files.ca, texts.ca));
   SHEAF_ASSIGN(const Certificates own, ParseFile(files.cert, texts.cert));
+  Result<std::set<std::string>> revoked = ParseRevocations(texts.ca);
+  if (!revoked.ok()) return Unusable(files.ca, revoked.status().message());
+  keys.ends->revoked = *std::move(revoked);
   X509_STORE* trusted = SSL_CTX_get_cert_store(context);
   X509_STORE_set_flags(trusted, X509_V_FLAG_PARTIAL_CHAIN);
   X509_STORE_set_depth(trusted, 0);  // An authority vouches only for what it signed itself.
@@ -307,7 +316,8 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
     keys.authorities.insert(KeyDigest(authority));
     if (begins > now_unix_s) continue;
     int64_t& end_unix_s = keys.ends->unix_s[KeyDigest(authority)];
-    end_unix_s = std::max(end_unix_s, ChainEnd(authority, own, authorities));
+    const bool is_revoked = keys.ends->revoked.contains(SerialOf(authority));
+    end_unix_s = std::max(end_unix_s, is_revoked ? Grant::kRevoked : ChainEnd(authority, own, authorities));
   }
 
   RenewBundle(own, authorities, now_unix_s);
@@ -347,6 +357,9 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
   }
   if (Status verified = verify("ssl_client"); !verified.ok() && (role != Role::kClient || renewal))
     return verified;
+  // A running process must take the list that revokes it, or it would go on serving the others on that list.
+  if (keys.ends->Limit(keys.own).is_revoked()) keys.own.expires_unix_s = Grant::kRevoked;
+  if (keys.own.is_revoked() && !renewal) return RevokedError(files, keys);
   return keys;
 }
 
@@ -421,6 +434,7 @@ Status Keyring::Take(const PemTexts& texts, const std::string& cluster_name) {
   Credentials files = files_;
   files.cluster = cluster_name;
   SHEAF_ASSIGN(Keys keys, Keys::Load(files, texts, role_, /*renewal=*/true));
+  if (keys.own.is_revoked() && !keys.ends->Limit(current()->own).is_revoked()) return RevokedError(files, keys);
   Adopt(std::move(keys));
   if (MayLog(role_)) LogInfo("reloaded ", files_.cert, " and ", files_.ca);
   return {};

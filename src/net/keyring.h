@@ -28,10 +28,11 @@ struct PemTexts {
 
 // When each trusted authority ends, with those above it. A verified chain stops at the peer's signer.
 struct AuthorityEnds {
-  // The grant, ending no later than its authority.
+  // The grant, ending no later than its authority, and revoked if either is.
   Grant Limit(Grant peer) const;
 
   std::map<std::string, int64_t> unix_s;  // by Grant::authority
+  std::set<std::string> revoked;  // by Grant::serial
 };
 
 // The three files, as they were at one time. Immutable.

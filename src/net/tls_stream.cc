@@ -167,7 +167,8 @@ Result<bool> TlsStream::Handshake() {
   const bool expired = verdict == X509_V_ERR_CERT_HAS_EXPIRED;
   if (expired) ExpiredCertificates().Add();
   const bool is_server = SSL_is_server(ssl_) == 1;
-  return Error(expired && !is_server ? Code::kUnavailable : Code::kPermissionDenied, "TLS: ", TakeTlsError(),
+  const bool has_ended = expired || verdict == X509_V_ERR_CERT_REVOKED;
+  return Error(has_ended && !is_server ? Code::kUnavailable : Code::kPermissionDenied, "TLS: ", TakeTlsError(),
                " for the ", is_server ? "caller" : "server", ": ", X509_verify_cert_error_string(verdict));
 }
 

@@ -1,26 +1,24 @@
 #include "pki/certificates.h"
 
 #include <openssl/bn.h>
-#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <array>
 #include <cctype>
-#include <memory>
 
 #include "base/file.h"
 #include "base/random.h"
 #include "base/status.h"
 #include "model/model_name.h"
+#include "pki/pem_files.h"
 
 namespace sheaf {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kAuthorityName = "ca";
 constexpr std::array<std::string_view, 6> kRights = {"read", "publish", "admin",
                                                      "node", "router",  "controller"};
 constexpr std::string_view kClusterField = "cluster:";
@@ -31,27 +29,6 @@ constexpr int kSerialBits = 127;
 constexpr size_t kMaxNameBytes = 64;  // X.509's limit on a common name.
 // A certificate starts a day early, so that a machine whose clock is behind accepts it.
 constexpr int kBackdateDays = 1;
-
-template <auto Free>
-struct Deleter {
-  void operator()(auto* object) const { Free(object); }
-};
-template <class T, auto Free>
-using Owned = std::unique_ptr<T, Deleter<Free>>;
-
-using Certificate = Owned<X509, X509_free>;
-
-struct Identity {
-  Certificate certificate;
-  Owned<EVP_PKEY, EVP_PKEY_free> key;
-};
-
-Status Checked(bool succeeded, std::string_view what) {
-  if (succeeded) return {};
-  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
-  ERR_clear_error();
-  return Error(Code::kInvalidArgument, "cannot ", what, ": ", reason != nullptr ? reason : "unknown cause");
-}
 
 bool IsPlainText(std::string_view text, std::string_view punctuation) {
   return !text.empty() && std::ranges::all_of(text, [punctuation](unsigned char c) {
@@ -169,12 +146,6 @@ Result<Identity> MakeIdentity(const CertificateRequest& request, const Identity*
   return made;
 }
 
-std::string_view Contents(BIO* memory) {
-  char* data = nullptr;
-  const long size = BIO_get_mem_data(memory, &data);
-  return {data, static_cast<size_t>(size)};
-}
-
 // The certificate is written last, so one that exists has its key.
 Status Save(const Identity& identity, const CertificateFiles& files) {
   const Owned<BIO, BIO_free> key(BIO_new(BIO_s_mem()));
@@ -186,27 +157,6 @@ Status Save(const Identity& identity, const CertificateFiles& files) {
                     Cat("encode ", files.cert)));
   SHEAF_TRY(WriteFile(files.key, Contents(key.get()), 0600));
   return WriteFile(files.cert, Contents(certificate.get()));
-}
-
-Result<Certificate> LoadCertificate(const std::string& path) {
-  SHEAF_ASSIGN(const std::string text, ReadFile(path));
-  const Owned<BIO, BIO_free> pem(BIO_new_mem_buf(text.c_str(), -1));
-  Certificate certificate(PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr));
-  SHEAF_TRY(Checked(certificate != nullptr, Cat("read ", path)));
-  return certificate;
-}
-
-Result<Identity> LoadAuthority(const fs::path& dir) {
-  const CertificateFiles files = CertificateFilesOf(dir, kAuthorityName);
-  Identity authority;
-  SHEAF_ASSIGN(authority.certificate, LoadCertificate(files.cert));
-  SHEAF_ASSIGN(const std::string text, ReadFile(files.key));
-  const Owned<BIO, BIO_free> pem(BIO_new_mem_buf(text.c_str(), -1));
-  authority.key.reset(PEM_read_bio_PrivateKey(pem.get(), nullptr, nullptr, nullptr));
-  SHEAF_TRY(Checked(authority.key != nullptr, Cat("read ", files.key)));
-  SHEAF_TRY(Checked(X509_check_private_key(authority.certificate.get(), authority.key.get()) == 1,
-                    Cat("sign with ", files.key)));
-  return authority;
 }
 
 // An existing certificate is kept, which must not hide that it lacks a host that was asked for.

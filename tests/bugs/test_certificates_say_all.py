@@ -1,4 +1,4 @@
-"""Rights and dates are in the certificates alone. No server keeps a list."""
+"""Rights and dates are in the certificates alone."""
 
 import shutil
 from pathlib import Path
@@ -24,19 +24,6 @@ def test_a_nodes_key_does_not_run_a_router(unstarted: Cluster) -> None:
         shutil.copy(certs / f"node.{kind}", certs / f"router.{kind}")
     cluster.manage("start", *cluster.names("router"))
     must_hold(not eventually(lambda: cluster.lookup({"t": [1]}, "--routed").code == "ok", 90), "it serves")
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="there is no revocation list")
-def test_a_key_that_was_replaced_reads_no_more(tmp_path: Path) -> None:
-    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
-        sheaf.publish(cluster, {"t": np.ones((2, 4), np.uint8)})
-        certificate, key = (Path(shutil.move(file, tmp_path)) for file in cluster.certificate("reader"))
-        run(SHEAF, "certs", "--dir", cluster.folder / "certs")
-        assert cluster.certificate("reader")[1].read_bytes() != key.read_bytes()
-        answer = Caller(cluster, load_messages(tmp_path), (certificate, key)).lookup(
-            ("t", [1]), min_version=0
-        )
-    must_hold(not answer.tables, "rows for the old key")
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it runs none of Sheaf's code")

@@ -5,6 +5,7 @@
 #include "cli/commands/commands.h"
 #include "cli/json.h"
 #include "pki/certificates.h"
+#include "pki/revoke.h"
 
 namespace sheaf {
 namespace {
@@ -19,6 +20,7 @@ struct CertsFlags {
   std::vector<std::string> rights;
   std::vector<std::string> models;
   std::optional<uint32_t> days;
+  std::vector<std::string> revoke;
   bool json = false;
 };
 
@@ -35,7 +37,21 @@ Result<CertificateFiles> MakeCertificates(const CertsFlags& flags) {
   return CertificateFilesOf(flags.dir, "admin");
 }
 
+Status Revoke(const CertsFlags& flags) {
+  if (!flags.name.empty() || !flags.hosts.empty() || !flags.cluster.empty() || !flags.rights.empty() || !flags.models.empty() || flags.days)
+    return Error(Code::kInvalidArgument, "--revoke makes no certificate, so it goes only with --dir and --json");
+  SHEAF_TRY(RevokeCertificates(flags.dir, flags.revoke));
+  const std::string ca = CertificateFilesOf(flags.dir, "").ca;
+  if (flags.json) {
+    PrintJson(Json::Object({{"ca", ca}}));
+  } else {
+    std::cout << "Revoked in " << ca << ". It takes effect on each server and client that gets this file.\n";
+  }
+  return {};
+}
+
 Status RunCerts(const CertsFlags& flags) {
+  if (!flags.revoke.empty()) return Revoke(flags);
   SHEAF_ASSIGN(const CertificateFiles files, MakeCertificates(flags));
   if (flags.json) {
     PrintJson(Json::Object({{"ca", files.ca}, {"cert", files.cert}, {"key", files.key}}));
@@ -50,7 +66,7 @@ Status RunCerts(const CertsFlags& flags) {
 }  // namespace
 
 void AddCertsCommand(Command& parent) {
-  Command& command = parent.Add("certs", "Make a cluster's certificates, or with --name one more");
+  Command& command = parent.Add("certs", "Make a cluster's certificates, or with --name one more, or revoke some");
   auto& flags = command.MakeFlags<CertsFlags>();
   command.Required("--dir", &flags.dir, "The folder of the certificates; files already there are kept")
       .Option("--host", &flags.hosts, "A name or IP address of an etcd member or a gRPC router; repeatable")
@@ -62,6 +78,7 @@ void AddCertsCommand(Command& parent) {
       .Option("--model", &flags.models,
               "With --name: a model that the rights cover, or a prefix and '*'; repeatable")
       .Option("--days", &flags.days, Cat("With --name: how long it is valid (default ", kDefaultDays, ")"))
+      .Option("--revoke", &flags.revoke, "List the certificate in this file as revoked, in ca.pem; repeatable")
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunCerts(flags); });
 }
