@@ -44,5 +44,4 @@ class LockHolder {
   Fd handle_;  // a pidfd
 };
 
-
 }  // namespace sheaf

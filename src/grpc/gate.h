@@ -21,7 +21,8 @@ class GrpcGate {
   }
   // Fails unless the caller has one of `rights`. It sets `grant` whenever the certificate is genuine.
   Status Admit(Rights rights, Grant& grant);
-  // As of the last Admit. The certificate was genuine on this connection, and has been revoked, or its authority removed.
+  // As of the last Admit. The certificate was genuine on this connection, and has been revoked, or its
+  // authority removed.
   bool is_disowned() const { return disowned_; }
   // As of the last Admit. It has expired, or has come close to that since the connection began.
   bool is_expiring() const { return expiring_; }

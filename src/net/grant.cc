@@ -106,7 +106,8 @@ bool Grant::SameButForExpiry(const Grant& other) const {
 Status Grant::CheckExpiry() const {
   const int64_t now = time(nullptr);
   if (now < expires_unix_s) return {};
-  if (is_revoked()) return Error(Code::kUnavailable, "the certificate of ", holder, ", or its authority's, is revoked");
+  if (is_revoked())
+    return Error(Code::kUnavailable, "the certificate of ", holder, ", or its authority's, is revoked");
   return Error(Code::kUnavailable, "the certificate of ", holder, ", or its authority's, expired ",
                now - expires_unix_s, " s ago");
 }

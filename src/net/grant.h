@@ -37,7 +37,7 @@ struct Grant {
   std::string cluster;  // from the OU field "cluster:NAME", if there is one
   int64_t expires_unix_s = std::numeric_limits<int64_t>::max();  // the earliest in the chain
   std::string authority;                                         // the KeyDigest of the last in the chain
-  std::string serial;  // the holder's SerialOf
+  std::string serial;                                            // the holder's SerialOf
 
   // From the OU fields "model:PATTERN". Without one, it is the default model, or all for an administrator. A
   // server always has all.

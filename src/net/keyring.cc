@@ -193,7 +193,8 @@ int64_t ShownEnd(const Certificates& chain, const Certificates& authorities) {
 
 int VerifyInHandshake(X509_STORE_CTX* check, void* ends) try {
   if (X509_verify_cert(check) != 1) return 0;
-  const Grant peer = static_cast<const AuthorityEnds*>(ends)->Limit(Grant::Of(X509_STORE_CTX_get0_chain(check)));
+  const Grant peer =
+      static_cast<const AuthorityEnds*>(ends)->Limit(Grant::Of(X509_STORE_CTX_get0_chain(check)));
   if (peer.CheckExpiry().ok()) return 1;
   X509_STORE_CTX_set_error(check, peer.is_revoked() ? X509_V_ERR_CERT_REVOKED : X509_V_ERR_CERT_HAS_EXPIRED);
   return 0;
@@ -434,7 +435,8 @@ Status Keyring::Take(const PemTexts& texts, const std::string& cluster_name) {
   Credentials files = files_;
   files.cluster = cluster_name;
   SHEAF_ASSIGN(Keys keys, Keys::Load(files, texts, role_, /*renewal=*/true));
-  if (keys.own.is_revoked() && !keys.ends->Limit(current()->own).is_revoked()) return RevokedError(files, keys);
+  if (keys.own.is_revoked() && !keys.ends->Limit(current()->own).is_revoked())
+    return RevokedError(files, keys);
   Adopt(std::move(keys));
   if (MayLog(role_)) LogInfo("reloaded ", files_.cert, " and ", files_.ca);
   return {};

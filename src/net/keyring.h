@@ -32,7 +32,7 @@ struct AuthorityEnds {
   Grant Limit(Grant peer) const;
 
   std::map<std::string, int64_t> unix_s;  // by Grant::authority
-  std::set<std::string> revoked;  // by Grant::serial
+  std::set<std::string> revoked;          // by Grant::serial
 };
 
 // The three files, as they were at one time. Immutable.

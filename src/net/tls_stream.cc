@@ -168,8 +168,9 @@ Result<bool> TlsStream::Handshake() {
   if (expired) ExpiredCertificates().Add();
   const bool is_server = SSL_is_server(ssl_) == 1;
   const bool has_ended = expired || verdict == X509_V_ERR_CERT_REVOKED;
-  return Error(has_ended && !is_server ? Code::kUnavailable : Code::kPermissionDenied, "TLS: ", TakeTlsError(),
-               " for the ", is_server ? "caller" : "server", ": ", X509_verify_cert_error_string(verdict));
+  return Error(has_ended && !is_server ? Code::kUnavailable : Code::kPermissionDenied,
+               "TLS: ", TakeTlsError(), " for the ", is_server ? "caller" : "server", ": ",
+               X509_verify_cert_error_string(verdict));
 }
 
 Grant TlsStream::peer() const { return Grant::Of(SSL_get0_verified_chain(ssl_)); }

@@ -26,8 +26,10 @@ Result<Certificate> LoadRevocable(const std::string& file, const Identity& autho
   SHEAF_ASSIGN(Certificate certificate, LoadCertificate(file));
   if (X509_verify(certificate.get(), authority.key.get()) != 1)
     return Error(Code::kInvalidArgument, file, " was not signed by the authority in that folder");
-  if (X509_NAME_get_index_by_NID(X509_get_subject_name(certificate.get()), NID_organizationalUnitName, -1) < 0) {
-    return Error(Code::kInvalidArgument, file, " is an authority's own, or for etcd, which reads no such list: replace its authority");
+  if (X509_NAME_get_index_by_NID(X509_get_subject_name(certificate.get()), NID_organizationalUnitName, -1) <
+      0) {
+    return Error(Code::kInvalidArgument, file,
+                 " is an authority's own, or for etcd, which reads no such list: replace its authority");
   }
   return certificate;
 }
@@ -35,7 +37,8 @@ Result<Certificate> LoadRevocable(const std::string& file, const Identity& autho
 bool Add(X509_CRL* list, X509* certificate, ASN1_TIME* now) {
   Owned<X509_REVOKED, X509_REVOKED_free> entry(X509_REVOKED_new());
   return entry && X509_REVOKED_set_serialNumber(entry.get(), X509_get_serialNumber(certificate)) == 1 &&
-         X509_REVOKED_set_revocationDate(entry.get(), now) == 1 && X509_CRL_add0_revoked(list, entry.release()) == 1;
+         X509_REVOKED_set_revocationDate(entry.get(), now) == 1 &&
+         X509_CRL_add0_revoked(list, entry.release()) == 1;
 }
 
 }  // namespace

@@ -158,7 +158,7 @@ TEST(Snapshot, ATableOfSeveralExtentsIsIndexedInSevenBytesARow) {
   for (uint64_t id = 0; id < kRows; ++id) values[id] = 1 + id % 255;
   const auto heap = std::make_shared<PageHeap>(0);
   const Version version = Edit(*heap, 4, {}, values);
-  EXPECT_LT(heap->used_bytes(), kRows * (8 + 4 + 7));
+  EXPECT_LT(heap->used_bytes(), kRows * (SlotBytes(4) + 7));
   ExpectGather({&version, 1}, kRows + 100, BestGatherLoop());
 }
 

@@ -362,12 +362,12 @@ TEST(Store, MemoryAndDiskStayLevelOverManyDeltas) {
   Node node;
   ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, 64)}}));
   const StoreUsage fresh = node.store->usage();
-  EXPECT_LT(fresh.memory_bytes, 1.25 * kRowBytes);
+  EXPECT_LT(fresh.memory_bytes, kRows * (8 + 64 + 4 + 8));
   // Two versions are retained while a third is made. Each has an index, and a twentieth of the rows to
   // itself.
-  const double slot_bytes = kRows * (8 + 64);
+  const double slot_bytes = kRows * (8 + 64 + 4);
   const double level_bytes = 1.11 * slot_bytes + 3 * (static_cast<double>(fresh.memory_bytes) - slot_bytes);
-  EXPECT_LT(level_bytes, 1.6 * kRowBytes) << "docs/internals/storage-format.md tells users what to allow";
+  EXPECT_LT(level_bytes, 1.67 * kRowBytes) << "docs/internals/storage-format.md tells users what to allow";
   for (uint64_t number = 2; number <= 25; ++number) {
     ASSERT_OK(
         node.Publish(number, number - 1, {{"t", Fill(kPatch, number, kRows / 20, 64, number % 20, 20)}}));

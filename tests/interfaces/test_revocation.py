@@ -18,7 +18,9 @@ ROWS = {"t": np.ones((2, 4), np.uint8)}
 
 def revoke(certs: Path, *files: Path) -> subprocess.CompletedProcess[str]:
     flags = [f"--revoke={file}" for file in files]
-    return subprocess.run([SHEAF, "certs", "--dir", certs, *flags], capture_output=True, text=True, check=False)
+    return subprocess.run(
+        [SHEAF, "certs", "--dir", certs, *flags], capture_output=True, text=True, check=False
+    )
 
 
 def reads(client: sheaf.Client) -> bool:
@@ -102,7 +104,9 @@ def test_revocations_add_up_and_mistakes_change_nothing(tmp_path: Path) -> None:
     trusted = (certs / "ca.pem").read_text()
     listed = run("openssl", "storeutl", "-crls", "-text", "-noout", certs / "ca.pem")
     for file in files:
-        assert run("openssl", "x509", "-serial", "-noout", "-in", file).strip().removeprefix("serial=") in listed
+        assert (
+            run("openssl", "x509", "-serial", "-noout", "-in", file).strip().removeprefix("serial=") in listed
+        )
 
     assert revoke(certs, *files).returncode == 0
     for file, cause in [

@@ -38,8 +38,10 @@ Result<CertificateFiles> MakeCertificates(const CertsFlags& flags) {
 }
 
 Status Revoke(const CertsFlags& flags) {
-  if (!flags.name.empty() || !flags.hosts.empty() || !flags.cluster.empty() || !flags.rights.empty() || !flags.models.empty() || flags.days)
-    return Error(Code::kInvalidArgument, "--revoke makes no certificate, so it goes only with --dir and --json");
+  if (!flags.name.empty() || !flags.hosts.empty() || !flags.cluster.empty() || !flags.rights.empty() ||
+      !flags.models.empty() || flags.days)
+    return Error(Code::kInvalidArgument,
+                 "--revoke makes no certificate, so it goes only with --dir and --json");
   SHEAF_TRY(RevokeCertificates(flags.dir, flags.revoke));
   const std::string ca = CertificateFilesOf(flags.dir, "").ca;
   if (flags.json) {
@@ -66,7 +68,8 @@ Status RunCerts(const CertsFlags& flags) {
 }  // namespace
 
 void AddCertsCommand(Command& parent) {
-  Command& command = parent.Add("certs", "Make a cluster's certificates, or with --name one more, or revoke some");
+  Command& command =
+      parent.Add("certs", "Make a cluster's certificates, or with --name one more, or revoke some");
   auto& flags = command.MakeFlags<CertsFlags>();
   command.Required("--dir", &flags.dir, "The folder of the certificates; files already there are kept")
       .Option("--host", &flags.hosts, "A name or IP address of an etcd member or a gRPC router; repeatable")
@@ -78,7 +81,8 @@ void AddCertsCommand(Command& parent) {
       .Option("--model", &flags.models,
               "With --name: a model that the rights cover, or a prefix and '*'; repeatable")
       .Option("--days", &flags.days, Cat("With --name: how long it is valid (default ", kDefaultDays, ")"))
-      .Option("--revoke", &flags.revoke, "List the certificate in this file as revoked, in ca.pem; repeatable")
+      .Option("--revoke", &flags.revoke,
+              "List the certificate in this file as revoked, in ca.pem; repeatable")
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunCerts(flags); });
 }
