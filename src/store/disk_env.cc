@@ -16,6 +16,7 @@
 
 #include "base/file.h"
 #include "base/huge_memory.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "base/status.h"
 #include "store/env.h"
@@ -253,28 +254,29 @@ Result<Fd> OpenFolder(const fs::path& path) {
   return fd;
 }
 
-Status MakeFolderDurably(const fs::path& path) {
+Status MakeFolder(const fs::path& path) {
   if (access(path.c_str(), F_OK) == 0) return {};
   const fs::path parent = path.has_parent_path() ? path.parent_path() : ".";
   if (parent != path) {
-    SHEAF_TRY(MakeFolderDurably(parent));
+    SHEAF_TRY(MakeFolder(parent));
   }
   if (mkdir(path.c_str(), S_IRWXU | S_IRGRP | S_IXGRP) != 0 && errno != EEXIST) {
     return DiskError("cannot create the folder " + path.string());
   }
-  SHEAF_ASSIGN(const Fd fd, OpenFolder(parent));
-  return fsync(fd.get()) == 0 ? Status() : DiskError("cannot sync " + parent.string());
+  return {};
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Env>> OpenDiskEnv(const std::string& path) {
-  SHEAF_TRY(MakeFolderDurably(path));
+  SHEAF_TRY(MakeFolder(path));
   SHEAF_ASSIGN(Fd folder, OpenFolder(path));
   if (flock(folder.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return Error(Code::kConflict, "another process is using the folder ", path);
     return DiskError("cannot lock the folder " + path);
   }
+  // The last replica must start even on a disk that cannot sync.
+  if (syncfs(folder.get()) != 0) LogWarning(DiskError("cannot sync the file system of " + path));
   return {std::make_unique<DiskEnv>(std::move(folder), path)};
 }
 

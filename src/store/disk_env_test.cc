@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -6,6 +7,21 @@
 #include "base/random.h"
 #include "store/env.h"
 #include "store/test_util.h"
+
+namespace {
+
+thread_local std::filesystem::path synced_through;
+thread_local int sync_error = 0;
+
+}  // namespace
+
+// Takes the place of the C library's in this program.
+extern "C" int syncfs(int fd) noexcept {
+  std::error_code ignored;
+  synced_through = std::filesystem::read_symlink(sheaf::Cat("/proc/self/fd/", fd), ignored);
+  errno = sync_error;
+  return sync_error == 0 ? 0 : -1;
+}
 
 namespace sheaf::store_test {
 namespace {
@@ -38,6 +54,17 @@ TEST(DiskEnv, AFileThatBypassesTheCacheReadsBackWholeWhereverItEnds) {
     std::string read(*reader->Size(), '\0');
     ASSERT_OK(reader->Read(0, read.size(), read.data()));
     EXPECT_TRUE(read == AsText(all)) << flushed;
+  }
+}
+
+TEST(DiskEnv, AFolderThatSomebodyElseMadeIsSyncedWithItsParentsAndOpensEvenIfThatFails) {
+  const TempDir folder;
+  for (const int error : {EIO, 0}) {
+    const std::filesystem::path path = std::filesystem::canonical(folder.path()) / Cat(error) / "data";
+    std::filesystem::create_directories(path);
+    sync_error = error;
+    ASSERT_OK(OpenDiskEnv(path).status());
+    EXPECT_EQ(synced_through, path);
   }
 }
 
