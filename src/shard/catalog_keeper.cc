@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "shard/folder_mark.h"
 #include "shard/shard_metrics.h"
 
 namespace sheaf {
@@ -16,10 +17,6 @@ struct Stored {
   Result<Catalog> catalog;
   DiskTraces traces;  // if that is damaged or missing
 };
-
-bool IsLost(const Status& status) {
-  return status.code() == Code::kNotFound || status.code() == Code::kCorrupt;
-}
 
 Stored ReadStored(Env& env) {
   // A process that was killed may have renamed the file into place without making that durable.
@@ -54,9 +51,9 @@ Status CatalogKeeper::TakeStored(Result<Catalog> catalog, bool synced, DiskTrace
     context_.host.Warn(Cat("the stored catalog is damaged, and will be fetched again: ", catalog.status()));
   }
   if (IsLost(catalog.status())) {
-    misfit_ = (traces.is_bound && traces.witnessed &&
-               traces.witnessed->Contradicts({context_.options.cluster_name, {}})) ||
-              (!empty() && traces.RuleOut(*known_));
+    misfit_ =
+        (traces.is_bound && traces.owner && traces.owner->Contradicts({context_.options.cluster_name, {}})) ||
+        (!empty() && traces.RuleOut(*known_));
     if (empty() || misfit_) traces_ = std::move(traces);
     return {};
   }
@@ -263,7 +260,7 @@ void CatalogKeeper::Write() {
 // have cost as much as one.
 std::function<Status()> CatalogKeeper::PrepareWrite() {
   if (!unread_.ok()) return [failure = unread_] { return failure; };
-  if (patches_) {
+  if (patches_ && known_->stamp.cluster == stored_->stamp.cluster) {
     const Bytes log = Encode(CatalogLog{*patches_, checksums_, known_->stamp});
     logged_bytes_ += log.size();
     if (logged_bytes_ < common_.size())
@@ -271,7 +268,10 @@ std::function<Status()> CatalogKeeper::PrepareWrite() {
   }
   patches_.emplace();
   logged_bytes_ = 0;
-  return [&env = env_, catalog = known_] { return WriteCatalogSnapshot(env, *catalog); };
+  return [&env = env_, catalog = known_]() -> Status {
+    if (!catalog->stamp.cluster.empty()) SHEAF_TRY(MarkFolder(env, catalog->stamp.cluster));
+    return WriteCatalogSnapshot(env, *catalog);
+  };
 }
 
 void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status) {

@@ -12,8 +12,7 @@ void DiskOwner::Search() {
       Lane::kCatalog, [&env = env_] { return DiskTraces::Read(env); },
       [this](const DiskTraces& traces) {
         searching_ = false;
-        owner_ = traces.witnessed;
-        if (!owner_ && traces.HasCopyOf(catalogs_.known())) owner_ = catalogs_.known().cluster();
+        owner_ = traces.owner;
       });
 }
 

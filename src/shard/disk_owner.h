@@ -7,8 +7,7 @@
 
 namespace sheaf {
 
-// The catalog in the witness record says so. Failing that, a copy of a version that the cluster made does.
-// It only reads.
+// The folder's mark or the witness record says so. It only reads.
 class DiskOwner {
  public:
   DiskOwner(NodeContext& context, Env& env, const CatalogKeeper& catalogs)

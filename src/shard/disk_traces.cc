@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "shard/folder_mark.h"
 #include "shard/witness.h"
 #include "store/copy_list.h"
 
@@ -18,10 +19,17 @@ Result<Catalog> ReadWitnessedCatalog(Env& env) {
 DiskTraces DiskTraces::Read(Env& env) {
   DiskTraces traces;
   if (const Result<Catalog> catalog = ReadWitnessedCatalog(env); catalog.ok()) {
-    traces.witnessed = catalog->cluster();
+    traces.owner = catalog->cluster();
     traces.is_bound = catalog->stamp.published > 0;
   } else if (MayReadLater(catalog.status())) {
     traces.unread = catalog.status();
+  }
+  if (const Result<Uid> mark = ReadFolderMark(env); !mark.ok()) {
+    traces.unread = mark.status();
+  } else if (!mark->empty()) {
+    traces.owner = {traces.owner.value_or(ClusterId()).name, *mark};
+    traces.is_bound = true;
+    return traces;
   }
   if (const Result<CopyList> list = ReadCopyList(env); list.ok()) {
     for (const CopyRecord& copy : list->copies) traces.versions.push_back(copy.key.version);
@@ -31,15 +39,9 @@ DiskTraces DiskTraces::Read(Env& env) {
   return traces;
 }
 
-bool DiskTraces::HasCopyOf(const Catalog& catalog) const {
-  return std::ranges::any_of(versions, [&](const Uid& version) {
-    return catalog.FindVersion(version) != nullptr ||
-           (catalog.lineage.Made(version) && catalog.lineage.HasMarked(version));
-  });
-}
-
 bool DiskTraces::RuleOut(const Catalog& catalog) const {
-  if (witnessed && is_bound) return witnessed->Contradicts(catalog.cluster());
+  if (owner && is_bound)
+    return owner->founding != catalog.stamp.cluster || owner->Contradicts(catalog.cluster());
   const auto may_be_its_own = [&](const Uid& version) {
     return catalog.FindVersion(version) != nullptr || catalog.lineage.Made(version) ||
            catalog.lineage.HasMarked(version);

@@ -15,15 +15,13 @@ struct DiskTraces {
 
   // Whether they say nothing of the owner only because a record could not be read.
   bool AreHidden() const { return !unread.ok() && !is_bound && versions.empty(); }
-  // Whether one of the copies is of a version of this catalog's history.
-  bool HasCopyOf(const Catalog& catalog) const;
   // Whether the disk has the data of a cluster other than this catalog's.
   bool RuleOut(const Catalog& catalog) const;
 
-  std::optional<ClusterId> witnessed;  // of the catalog in the witness record
-  bool is_bound = false;               // that catalog has had a version, so its cluster does not give way
-  Status unread;                       // of a record that may yet be read
-  std::vector<Uid> versions;           // of the copies
+  std::optional<ClusterId> owner;  // by the folder's mark, or else by the witness record
+  bool is_bound = false;           // that catalog has had a version, so its cluster does not give way
+  Status unread;                   // of a record that may yet be read
+  std::vector<Uid> versions;       // of the copies; all that an earlier release may have left to go by
 };
 
 }  // namespace sheaf

@@ -78,8 +78,8 @@ class Env {
   virtual Status SyncFolder() = 0;
 };
 
-// The real folder at `path`, which is created, durably, if needed. It stays locked while the Env lives: a
-// second Env on the same folder is refused.
+// The real folder at `path`, which is created if needed. It and its files are made durable, whoever made
+// them. It stays locked while the Env lives: a second Env on the same folder is refused.
 Result<std::unique_ptr<Env>> OpenDiskEnv(const std::string& path);
 
 // Replaces the small file `name` with `content` under a format number and a checksum, atomically and durably.
@@ -94,10 +94,14 @@ Status CommitCheckedFile(Env& env, const std::string& name);
 // is damaged, and with kInvalidArgument if a newer release wrote it.
 Result<std::string> ReadCheckedFile(Env& env, const std::string& name);
 
+// Whether ReadCheckedFile found the file absent or damaged.
+inline bool IsLost(const Status& failure) {
+  return failure.code() == Code::kNotFound || failure.code() == Code::kCorrupt;
+}
+
 // Whether ReadCheckedFile, having failed so, may yet give the content.
 inline bool MayReadLater(const Status& failure) {
-  return !failure.ok() && failure.code() != Code::kNotFound && failure.code() != Code::kCorrupt &&
-         failure.code() != Code::kInvalidArgument;
+  return !failure.ok() && !IsLost(failure) && failure.code() != Code::kInvalidArgument;
 }
 
 }  // namespace sheaf

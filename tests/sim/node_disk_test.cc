@@ -1,5 +1,6 @@
 // What a node keeps and says when records are out of date, and when its disk fails.
 #include "model/read_messages.h"
+#include "shard/folder_mark.h"
 #include "sim/strange_disk.h"
 #include "sim/test_nodes.h"
 
@@ -30,6 +31,15 @@ class NodeDiskTest : public NodeTest {
 
   MemoryEnv& disk() { return nodes_[0]->disk(); }
   bool Keeps(const Uid& version) { return nodes_[0]->CopiesOnDisk().contains({version, 0}); }
+
+  std::vector<std::string> FilesNamed(std::string_view prefix) {
+    std::vector<std::string> names = *disk().List();
+    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+    return names;
+  }
+
+  // Earlier releases left none.
+  void RemoveFolderMark() { ASSERT_TRUE(disk().Remove(FilesNamed("cluster-").at(0)).ok()); }
 
   void KillAll() {
     for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
@@ -454,6 +464,7 @@ TEST_F(NodeDiskTest, AnotherClustersDiskIsNotChangedThoughItsCatalogIsDamagedOrG
       disk().Corrupt(kCatalogSnapshotFile, 40);
       ASSERT_TRUE(!is_gone || disk().Remove(kCatalogSnapshotFile).ok());
       if (!is_witness) disk().Corrupt(Witness::kFileName, 40);
+      RemoveFolderMark();
       ASSERT_TRUE(disk().SyncFolder().ok());
       const auto records = [&] {
         const Result<Witness::Record> witness = Witness::ReadRecord(disk());
@@ -471,16 +482,34 @@ TEST_F(NodeDiskTest, AnotherClustersDiskIsNotChangedThoughItsCatalogIsDamagedOrG
   }
 }
 
-TEST_F(NodeDiskTest, KnownGapItIsTakenOverIfItsListAndWitnessRecordAreDamagedToo) {
+TEST_F(NodeDiskTest, NorIsItTakenOverIfItsListAndWitnessRecordAreDamagedToo) {
   StartLeader();
   StartNodes();
   const Uid ours = PublishMarked(100);
   nodes_[0]->Kill(/*power_cut=*/false);
   disk().CopyFrom(StrangeDisk(1, "theirs").disk());
   for (const char* file : {kCatalogSnapshotFile, Witness::kFileName, "copies"}) disk().Corrupt(file, 40);
+  const std::vector<std::string> segments = FilesNamed("segment-");
+  ASSERT_FALSE(segments.empty());
   nodes_[0]->Start();
   TellAllAndWait();
-  EXPECT_TRUE(Keeps(ours));
+  EXPECT_FALSE(Keeps(ours));
+  EXPECT_EQ(FilesNamed("segment-"), segments);
+  EXPECT_THAT(report_.disk_failure.message(), HasSubstr("another cluster's"));
+}
+
+TEST_F(NodeDiskTest, AnEarlierReleasesFolderIsMarkedWithTheNextCatalogEvenIfItsOwnIsDamaged) {
+  StartLeader();
+  StartNodes();
+  PublishMarked(100);
+  for (const bool is_damaged : {false, true}) {
+    nodes_[0]->Kill(/*power_cut=*/false);
+    RemoveFolderMark();
+    if (is_damaged) disk().Corrupt(kCatalogSnapshotFile, 40);
+    nodes_[0]->Start();
+    TellAllAndWait();
+    EXPECT_EQ(*ReadFolderMark(disk()), control_.catalog.stamp.cluster);
+  }
 }
 
 TEST_F(NodeDiskTest, ADiskWithADamagedCatalogIsNotTakenForEmptyWhileItsOtherRecordsCannotBeRead) {
@@ -506,7 +535,7 @@ TEST_F(NodeDiskTest, ADiskWithADamagedCatalogIsNotTakenForEmptyWhileItsOtherReco
   }
 }
 
-TEST_F(NodeDiskTest, ACopyOfARetiredVersionShowsThatADiskWithNoUsableCatalogIsTheClustersOwn) {
+TEST_F(NodeDiskTest, TheFolderMarkShowsThatADiskWithNoUsableCatalogIsTheClustersOwn) {
   StartLeader();
   StartNodes();
   PublishMarked(100);
@@ -524,7 +553,7 @@ TEST_F(NodeDiskTest, ACopyOfARetiredVersionShowsThatADiskWithNoUsableCatalogIsTh
   }
 }
 
-TEST_F(NodeDiskTest, KnownGapAnUnmarkedOneDoesNotAndItsNodeStaysBehind) {
+TEST_F(NodeDiskTest, ItDoesSoThoughItsCopiesCouldBeAnyClusters) {
   StartLeader();
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 100));
@@ -536,7 +565,7 @@ TEST_F(NodeDiskTest, KnownGapAnUnmarkedOneDoesNotAndItsNodeStaysBehind) {
   Restart(0);
   TellAllAndWait();
   ASSERT_EQ(Read(1, version), "201");
-  EXPECT_NE(Read(0, version), "201");
+  EXPECT_EQ(Read(0, version), "201");
 }
 
 TEST_F(NodeDiskTest, RecordsThatNeverReadAgainAreReplacedOnceALeaderDoesWithoutThem) {

@@ -2,6 +2,8 @@
 #include "model/read_messages.h"
 #include "protocol/draft_messages.h"
 #include "protocol/leader_notice.h"
+#include "protocol/restored_catalog.h"
+#include "shard/restored_folder.h"
 #include "shard/store_values.h"
 #include "sim/test_nodes.h"
 #include "store/test_util.h"
@@ -179,7 +181,8 @@ TEST_F(NodeTest, ANodeThatWasAwayShowsNoViewUntilItHasAskedItsPeers) {
 class TwoHistoriesTest : public NodeTest {
  protected:
   // The stray has gone on in epoch 9. The others were restored, and go on in epoch 5 with higher numbers.
-  void Part(size_t stray, uint64_t strays_version = 1) {
+  void Part(size_t stray, uint64_t strays_version = 1, bool stamps = false) {
+    constexpr Uid kRestored{7, 7};
     for (const NodeInfo& info : infos_) control_.catalog.witnesses.push_back({info.name, {1, 1}});
     StartNodes();
     Publish(ChangeKind::kReplace, CountingRows(10, 100));
@@ -187,9 +190,12 @@ class TwoHistoriesTest : public NodeTest {
     for (const bool is_stray : {true, false}) {
       for (size_t node = 0; node < nodes_.size(); ++node) {
         if (nodes_[node]->running()) nodes_[node]->Kill(/*power_cut=*/true);
-        if ((node == stray) == is_stray) nodes_[node]->Start();
+        if ((node == stray) != is_stray) continue;
+        ASSERT_TRUE(is_stray || !stamps || StampFolder(nodes_[node]->disk(), kRestored).ok());
+        nodes_[node]->Start();
       }
       control_.catalog = snapshot;
+      ASSERT_TRUE(is_stray || !stamps || Refound(control_.catalog, kRestored).ok());
       control_.catalog.lineage.Succeed(snapshot.stamp);
       control_.catalog.stamp.revision.epoch = is_stray ? 9 : 5;
       control_.catalog.stamp.published = is_stray ? strays_version : 999;
@@ -210,13 +216,15 @@ TEST_F(TwoHistoriesTest, TheOneWithLowerNumbersFallsSilentWhateverItsBallot) {
   EXPECT_EQ(Call(2, kGetView, request).status().code(), Code::kUnavailable);
 }
 
-TEST_F(TwoHistoriesTest, KnownGapTheStrayPrevailsIfTheRestoreWentOnBelowItsNumbers) {
-  Part(2, /*strays_version=*/2000);
+TEST_F(TwoHistoriesTest, AStrayWithHigherNumbersAndBallotsSilencesNoStampedNode) {
+  Part(2, /*strays_version=*/2000, /*stamps=*/true);
   nodes_[2]->Start();
   simulator_.RunFor(kAmpleTime);
-  const Bytes request = Encode(GetViewRequest());
-  EXPECT_EQ(Call(0, kGetView, request).status().code(), Code::kUnavailable);
-  EXPECT_TRUE(Call(2, kGetView, request).ok());
+  for (const size_t node : {0, 1}) {
+    const Result<Bytes> reply = Call(node, kGetView, Encode(GetViewRequest()));
+    ASSERT_TRUE(reply.ok()) << reply.status().message();
+    EXPECT_EQ(Decode<GetViewReply>(*reply)->view.value_or(View()).published, 999U);
+  }
 }
 
 TEST_F(TwoHistoriesTest, AWipedNodeJoinsTheOneWithHigherNumbersWhicheverSeedAnswersLast) {

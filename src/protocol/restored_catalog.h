@@ -1,0 +1,12 @@
+// What `sheaf restore` does to a stored catalog (control/restore.h).
+#pragma once
+
+#include "protocol/catalog.h"
+
+namespace sheaf {
+
+// Makes it a catalog of the cluster `founding`, which descends from its own. A repeat changes nothing.
+// kConflict if it has been in use under that founding.
+Status Refound(Catalog& catalog, const Uid& founding);
+
+}  // namespace sheaf

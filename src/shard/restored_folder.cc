@@ -1,0 +1,52 @@
+#include "shard/restored_folder.h"
+
+#include "protocol/restored_catalog.h"
+#include "shard/catalog_files.h"
+#include "shard/disk_traces.h"
+#include "shard/folder_mark.h"
+#include "shard/witness.h"
+
+namespace sheaf {
+namespace {
+
+// Nothing if there is no cluster's catalog to stamp.
+Result<std::optional<Catalog>> Stamped(Result<Catalog> catalog, const Uid& founding) {
+  if (IsLost(catalog.status()) || (catalog.ok() && catalog->stamp.cluster.empty()))
+    return std::optional<Catalog>();
+  SHEAF_TRY(catalog);
+  SHEAF_TRY(Refound(*catalog, founding));
+  return std::optional(*std::move(catalog));
+}
+
+Result<std::optional<Witness::Record>> StampedRecord(Env& env, const Uid& founding) {
+  Result<Witness::Record> record = Witness::ReadRecord(env);
+  if (IsLost(record.status()) || (record.ok() && record->catalog.empty()))
+    return std::optional<Witness::Record>();
+  SHEAF_TRY(record);
+  SHEAF_ASSIGN(const std::optional<Catalog> catalog, Stamped(ReadCatalog(record->catalog.span()), founding));
+  if (!catalog) return std::optional<Witness::Record>();
+  record->state.stored = catalog->stamp;
+  record->catalog = Encode(*catalog);
+  return std::optional(*std::move(record));
+}
+
+}  // namespace
+
+Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding) {
+  SHEAF_ASSIGN(std::optional<Catalog> catalog, Stamped(ReadStoredCatalog(env), founding));
+  SHEAF_ASSIGN(const std::optional<Witness::Record> record, StampedRecord(env, founding));
+  if (!catalog) {
+    const DiskTraces traces = DiskTraces::Read(env);
+    SHEAF_TRY(traces.unread);
+    if (!traces.owner && traces.versions.empty())
+      return Error(Code::kNotFound,
+                   "it has no shard node's data; a node with an empty folder needs no stamp");
+  }
+  // The record goes first. Then a node that is started too soon is refused, and does not lose its vote.
+  if (record) SHEAF_TRY(WriteCheckedFile(env, Witness::kFileName, AsText(Encode(*record))));
+  SHEAF_TRY(MarkFolder(env, founding));
+  if (catalog) SHEAF_TRY(WriteCatalogSnapshot(env, *catalog));
+  return catalog;
+}
+
+}  // namespace sheaf
