@@ -5,7 +5,7 @@ from pathlib import Path
 
 from tests.checker.answers import check_answers
 from tests.checker.availability import Limits, check_availability
-from tests.checker.freshness import check_freshness
+from tests.checker.freshness import check_confidence, check_freshness
 from tests.checker.history import History
 from tests.checker.obligations import Obligations
 from tests.checker.record import Record, clock_text
@@ -23,7 +23,8 @@ def check(folders: Sequence[Path], limits: Limits) -> Verdict:
     check_retention(record, history, verdict)
     obligations = Obligations(record, limits.skew_s, limits.busy)
     check_availability(record, obligations, limits, verdict)
-    check_freshness(record, history, obligations, verdict)
+    check_freshness(record, history, limits.skew_s, verdict)
+    check_confidence(record, obligations, verdict)
 
     verdict.figures["faults"] = len(record.events["fault"])
     for fault in record.events["fault"]:

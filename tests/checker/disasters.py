@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.checker.nemesis import LONG_HOLD_S, GaveUpError, Nemesis
-from tests.checker.record import EventLog, Harm
+from tests.checker.record import PATHS, EventLog
 from tests.checker.service import PATIENCE_S, LocalCluster, eventually, seats_of, version_of
 from tests.checker.workload import TABLES, Change
 
@@ -125,7 +125,7 @@ class Disasters:
         others = [name for name in self._cluster.names("shard") if name not in stale]
         before = self._status()
         kind = f"lose etcd after seats {'moved' if replaced else 'stayed'}"
-        nemesis.crash(kind, *others, *control_plane, harm=Harm.DISK)
+        nemesis.crash(kind, *others, *control_plane)
         for name in etcd:
             (self._cluster.restore if restore else self._cluster.wipe)(name)
         for name in wiped:
@@ -172,10 +172,9 @@ class Disasters:
         nemesis = self._nemesis
         name = self._cluster.names("shard")[0]
         source = self._random.choice(self._foreign_disks)
-        nemesis.crash("foreign disk", name, harm=Harm.DISK)
+        nemesis.crash("foreign disk", name)
         self._cluster.wipe(name)
         shutil.copytree(source, self._cluster.data(name), dirs_exist_ok=True)
-        nemesis.end_silence(name)
         self._cluster.manage("start", name)  # It may refuse.
         self._bring_newcomers()
 
@@ -197,12 +196,10 @@ class Disasters:
         for _ in range(ROUTER_RESTARTS):
             self._nemesis.crash("restart", router)
             self._nemesis.start(router)
-            for way in ([], ["--routed"], ["--direct"]) * NEW_CLIENTS:
-                reply = self._cluster.ask("lookup", *way, "--deadline-ms", 1000 * PATIENCE_S // 4, "tiny=0")
-                if reply.code != "ok":
+            for path in PATHS * NEW_CLIENTS:
+                if (reply := self._nemesis.readers.glance(path)).code != "ok":
                     self._trouble("foreign", f"beside another cluster's disk, a new client got: {reply.err}")
                     return
-                self._log.add("glance", version=reply.json()["version"])
 
     def _trouble(self, rule: str, text: str) -> None:
         self._log.add("trouble", rule=rule, text=text)

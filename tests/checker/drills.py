@@ -3,17 +3,21 @@
 Readers run throughout. No other publisher does, since its versions would hide what a step brings about.
 """
 
+import functools
+import time
 from collections.abc import Callable
 from typing import Any
 
 from tests.checker.nemesis import Nemesis
 from tests.checker.publishers import Publisher
-from tests.checker.record import EventLog
-from tests.checker.service import seats_of
+from tests.checker.record import PATHS, EventLog
+from tests.checker.service import eventually, seats_of
 
 CUT_OVERS = 4
 # Far longer than a client holds a newer answer back, and shorter than the longest asynchronous deadline.
 LATENESS_MS = 300
+# Long enough for the gRPC reader to come back to a router that has failed.
+SURVIVAL_S = 3
 
 
 class Drills:
@@ -26,6 +30,7 @@ class Drills:
         drills: dict[str, Callable[[dict[str, Any]], bool]] = {"unserved base": self._name_unserved_base}
         drills |= {"late answers": self._overtake_answers} if network else {}
         drills |= {"crash at a confirmation": self._crash_at_confirmation}
+        drills |= {"stale survivors": self._leave_stale_survivors}
         status = self._nemesis.heal()
         for name, drill in drills.items():
             if drill(status):
@@ -47,4 +52,29 @@ class Drills:
         nodes = self._nemesis.cluster.names("shard")
         published = self._publisher.publish_little()
         self._nemesis.crash("kill every node", *nodes)
+        return published
+
+    def _leave_stale_survivors(self, _: dict[str, Any]) -> bool:
+        """They miss a publish, a discard and a drop, and are then all that is left but for the routers."""
+        nemesis, publisher = self._nemesis, self._publisher
+        held, side = publisher.hold_little(), publisher.publish_side_model()
+        if not (held and side):
+            return False
+        survivors = [seats[0] for seats in seats_of(nemesis.heal())]
+        nemesis.crash("kill one replica of every shard", *survivors)
+        published = publisher.publish_little()
+        publisher.discard(held)
+        publisher.drop_side_model(force=True)
+        nemesis.crash("kill everything", *nemesis.cluster.processes())
+        nemesis.start(*survivors, *nemesis.cluster.names("router"))
+
+        def is_answered(path: str) -> bool:
+            return nemesis.readers.glance(path).code == "ok"
+
+        if not all(eventually(functools.partial(is_answered, path)) for path in PATHS):
+            return False
+        for path in PATHS:
+            nemesis.readers.audit(held, path)
+            nemesis.readers.audit(side, path)
+        time.sleep(SURVIVAL_S)
         return published

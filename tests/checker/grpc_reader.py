@@ -101,7 +101,7 @@ class Ranker:
                 self._channels[address], self._failed_at[address] = self._dial(address), time.monotonic()
             return code == Code.UNKNOWN_TABLE
         self._newest = max(self._newest, response.version)
-        read["flags"] |= response.complete * Flag.SAID_COMPLETE
+        read["flags"] |= response.complete * Flag.SAID_COMPLETE | response.in_doubt * Flag.IN_DOUBT
         self._add(read | {"version": response.version}, summarise(request, response))
         return True
 

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -76,6 +77,7 @@ class Version:
     held: bool
     model: str
     meta: dict[str, str]
+    lost: float  # when every disk was put back to before it, or infinity
 
 
 class History:
@@ -91,6 +93,7 @@ class History:
             if attempt["code"] in ("hung", "unexplained", "internal"):
                 verdict.violation("truthful", f"{attempt['key']} ended with: {attempt['message']}")
         self._foreign = {event["version"] for event in record.events["foreign"]}
+        self._restores = record.events["restore"]
         self.versions: dict[int, Version] = {}  # in order
         for number, key in sorted(self._claims()):
             self._apply(number, key)
@@ -121,10 +124,11 @@ class History:
             text = f"{key} and {self.versions[number].key} were both published as version {number}"
             return self._verdict.violation("numbered", text)
         operation = Operation.from_json(self._operations[key]["operation"])
-        served = self.served(operation.model)
+        begun = self._operations[key]["time"]
+        served = self.served(operation.model, begun)
         previous = served[-1] if served else None
         source = self.versions.get(operation.to) if operation.to else previous
-        if operation.to and not (source and source.model == operation.model):
+        if operation.to and not (source and source.model == operation.model and begun < source.lost):
             return wrong(f"rolls back to {operation.to}, which nobody published in its model")
         if operation.to and source and source.held != (operation.kind == "promote"):
             wrong(f"is a {operation.kind} of {source.number}, which is {'' if source.held else 'not '}held")
@@ -160,18 +164,23 @@ class History:
             key,
             tables,
             content,
-            self._operations[key]["time"],
+            begun,
             confirmed,
             operation.hold,
             operation.model,
             inherited | operation.meta,
+            next((each["time"] for each in self._restores if each["to"] < begun < each["time"]), math.inf),
         )
         kind = "hold" if operation.hold else "diff" if "--diff" in operation.options else operation.kind
         self._verdict.figures[f"versions: {'side model' if operation.model == SIDE_MODEL else kind}"] += 1
 
-    def served(self, model: str) -> list[Version]:
-        """Those that its readers may get without asking for their numbers."""
-        return [version for version in self.versions.values() if version.model == model and not version.held]
+    def served(self, model: str, at: float = -math.inf) -> list[Version]:
+        """Those that its readers may get without asking for their numbers, but for any lost before `at`."""
+        return [
+            each
+            for each in self.versions.values()
+            if each.model == model and not each.held and at < each.lost
+        ]
 
     def _check_order(self) -> None:
         for older, newer in itertools.pairwise(self.versions.values()):
@@ -191,8 +200,8 @@ class History:
                     )
 
     def _check_statuses(self, statuses: list[Event], model: str) -> None:
-        served = self.served(model)
         for event in statuses:
+            served = self.served(model, event["time"])
             status, when = event["status"], clock_text(event["start"])
             current = version_of(status, model)
             confirmed = [version.number for version in served if version.confirmed < event["start"]]
@@ -232,7 +241,7 @@ class History:
     def _check_glances(self, glances: list[Event]) -> None:
         """Single lookups by new clients with no floor, which are the easiest to mislead."""
         for glance in glances:
-            self._verdict.figures["new clients answered beside a foreign disk"] += 1
+            self._verdict.figures["new clients answered amid a disaster"] += 1
             if (number := glance["version"]) not in self.versions:
                 sighting = f"at {clock_text(glance['time'])} a new client got version {number}"
                 self.report_unknown(number, sighting, glance["time"])

@@ -17,7 +17,7 @@ from typing import Any
 from tests.checker.machines import Machines
 from tests.checker.publishers import Publisher
 from tests.checker.readers import Observer, Readers
-from tests.checker.record import PATHS, EventLog, Harm, way_of
+from tests.checker.record import PATHS, EventLog, way_of
 from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, eventually, is_healthy, seats_of
 
 FAULTS_A_ROUND = (2, 6)
@@ -91,7 +91,7 @@ class Nemesis:
         stall_s: float,
     ) -> None:
         self.cluster = cluster
-        self._readers = readers
+        self.readers = readers
         self.observer = observer
         self._confirmed = confirmed
         self._log = log
@@ -116,7 +116,6 @@ class Nemesis:
         self._first_of_round = 0
         self._down: set[str] = set()
         self._paused: set[str] = set()
-        self._silent_since: dict[str, float] = {}  # of those that are dead or paused
 
     def heal(self) -> dict[str, Any]:
         """Waits for full health, and returns the status that showed it."""
@@ -198,12 +197,12 @@ class Nemesis:
         awaited = {
             slot: count + ANSWERS_AWAITED
             for slot, (name, count) in enumerate(
-                zip(self._readers.processes, self._readers.answered(), strict=True)
+                zip(self.readers.processes, self.readers.answered(), strict=True)
             )
             if name not in self._paused
         }
         eventually(
-            lambda: all(self._readers.answered()[slot] >= count for slot, count in awaited.items()),
+            lambda: all(self.readers.answered()[slot] >= count for slot, count in awaited.items()),
             1.5 * self._stall_s,
         )
 
@@ -214,47 +213,36 @@ class Nemesis:
         if self._machines:
             self._machines.mend()
         self._check_alive()
-        self.end_silence(*self._paused)
-        for name in self._paused & set(self._readers.processes):
-            self._readers.processes[name].send_signal(signal.SIGCONT)
+        for name in self._paused & set(self.readers.processes):
+            self.readers.processes[name].send_signal(signal.SIGCONT)
         self.cluster.signal(signal.SIGCONT, *(self._paused & set(self._servers)))
         self._paused.clear()
         self.start(*self._down)
         self._log.add("lifted", faults=list(range(self._first_of_round, self.count)))
         self._first_of_round = self.count
 
-    def _note(self, kind: str, *targets: str, harm: Harm = Harm.PROCESS) -> None:
+    def _note(self, kind: str, *targets: str) -> None:
         """Called before the fault is applied."""
-        self._log.add("fault", id=self.count, kind=kind, targets=targets, harm=harm)
+        self._log.add("fault", id=self.count, kind=kind, targets=targets)
         self._touched.update(targets)
         self.count += 1
 
-    def _begin_silence(self, *names: str) -> None:
-        self._silent_since = dict.fromkeys(names, time.time()) | self._silent_since
-
-    def end_silence(self, *names: str) -> None:
-        """Called before they may run again."""
-        for name in self._silent_since.keys() & names:
-            self._log.add("silent", name=name, start=self._silent_since.pop(name))
-
     def start(self, *names: str) -> None:
-        self.end_silence(*names)
         if names and (reply := self.cluster.manage("start", *names)).code != "ok":
             self._give_up("alive", f"{names} did not start: {reply.err}")
         self._down.difference_update(names)
 
-    def crash(self, kind: str, *names: str, harm: Harm = Harm.PROCESS) -> None:
-        self._note(kind, *names, harm=harm)
+    def crash(self, kind: str, *names: str) -> None:
+        self._note(kind, *names)
         self._check_alive()
         self._down.update(names)
         self.cluster.kill(*names)
-        self._begin_silence(*names)
 
     def _pids(self) -> dict[str, int]:
         servers = {
             name: process["pid"] for name, process in self.cluster.processes().items() if process["pid"]
         }
-        return servers | {name: process.pid for name, process in self._readers.processes.items()}
+        return servers | {name: process.pid for name, process in self.readers.processes.items()}
 
     def _victim(self) -> str:
         """A server, which may be down already. Mostly one whose loss leaves reads owed."""
@@ -295,13 +283,12 @@ class Nemesis:
         self._note("pause", name)
         self._paused.add(name)
         self.cluster.signal(signal.SIGSTOP, name)
-        self._begin_silence(name)
 
     def _pause_reader(self) -> None:
-        name = self._random.choice(list(self._readers.processes))
+        name = self._random.choice(list(self.readers.processes))
         self._note("pause", name)
         self._paused.add(name)
-        self._readers.processes[name].send_signal(signal.SIGSTOP)
+        self.readers.processes[name].send_signal(signal.SIGSTOP)
 
     def _strike_leader(self) -> None:
         leader = self._status["leader"]
@@ -329,7 +316,7 @@ class Nemesis:
         self._leave_one_replica()
         self._stop_control_plane()
         for version in self._status["retained"]:
-            self._readers.audit(version, self._random.choice(PATHS), last_replicas=True)
+            self.readers.audit(version, self._random.choice(PATHS), last_replicas=True)
 
     def _crash_everything(self) -> None:
         if not self._spared:
@@ -353,7 +340,7 @@ class Nemesis:
     def _fill_disk(self) -> None:
         assert self._machines
         if (name := self._victim()) in self._nodes:
-            self._note("full disk", name, harm=Harm.DISK)
+            self._note("full disk", name)
             self._machines.fill_disk(name, self._random.choice(FREE_BYTES))
 
     def _fill_every_disk(self) -> None:
@@ -380,7 +367,7 @@ class Nemesis:
             self.crash("kill", name)
             self.cluster.back_up(name)
             return
-        self.crash(how, name, harm=Harm.DISK)
+        self.crash(how, name)
         self._lost_disks.add(name)
         if how == "wipe":
             self.cluster.back_up(name)
@@ -437,7 +424,7 @@ class Nemesis:
         name = self._status["leader"] if self._random.random() < 0.3 else self._victim()
         if name in self._machines.clocks():
             seconds = self._random.choice(SKEWS_S)
-            self._note(f"wrong clock: {seconds} s,", name, harm=Harm.NETWORK)  # Certificates may lapse.
+            self._note(f"wrong clock: {seconds} s,", name)
             self._machines.skew_clock(name, seconds)
 
     def _skew_every_clock(self) -> None:
@@ -449,14 +436,12 @@ class Nemesis:
 
     # Faults of the network. A cut between a reader and a server counts against the server alone.
 
-    def _cut(
-        self, kind: str, targets: list[str], rules: list[tuple[str, str, str, int]], harm: Harm = Harm.NETWORK
-    ) -> None:
+    def _cut(self, kind: str, targets: list[str], rules: list[tuple[str, str, str, int]]) -> None:
         """Each rule is a verb, a sender, a receiver and an amount."""
         assert self._network
         pids: dict[str, object] = {**self._pids(), "any": "any"}
         if rules := [rule for rule in rules if rule[1] in pids and rule[2] in pids]:
-            self._note(kind, *targets, harm=harm)
+            self._note(kind, *targets)
             for verb, sender, receiver, amount in rules:
                 self._network.order(verb, "round", pids[sender], pids[receiver], amount)
 
@@ -467,14 +452,13 @@ class Nemesis:
     def _cut_one_way(self) -> None:
         name = self._victim()
         others = self._random.choice(
-            (["any"], self._controllers, self._routers, list(self._readers.processes), self._nodes)
+            (["any"], self._controllers, self._routers, list(self.readers.processes), self._nodes)
         )
         pairs = [(name, other) for other in others if other != name and other not in self._spared]
         if self._random.random() < 0.5:
             pairs = [(receiver, sender) for sender, receiver in pairs]
-        harm = Harm.LEADERLESS if name in self._nodes and others == self._controllers else Harm.NETWORK
         rules = [("drop", *pair, 100) for pair in pairs]
-        self._cut(f"cut one way: {pairs[:1]} and the like,", [name], rules, harm)
+        self._cut(f"cut one way: {pairs[:1]} and the like,", [name], rules)
 
     def _degrade(self) -> None:
         name = self._victim()
@@ -483,7 +467,7 @@ class Nemesis:
 
     def _leave_one_way(self) -> None:
         """A reader on `auto` loses all nodes or all routers. It excuses none: the other way must do."""
-        readers = [name for name in self._readers.processes if name.endswith("-auto")]
+        readers = [name for name in self.readers.processes if name.endswith("-auto")]
         to, servers = self._random.choice((("nodes", self._nodes), ("routers", self._routers)))
         if readers and not any(way_of(name, "") in touched for name in readers for touched in self._touched):
             name = self._random.choice(readers)
@@ -496,7 +480,7 @@ class Nemesis:
 
     def delay_answers(self, nodes: list[str], milliseconds: int) -> None:
         """The leader and the publishers still hear them at once."""
-        pairs = itertools.product(nodes, (*self._readers.processes, *self._routers))
+        pairs = itertools.product(nodes, (*self.readers.processes, *self._routers))
         self._cut("delay answers", nodes, [("delay", *pair, milliseconds) for pair in pairs])
 
     def _split(self) -> None:

@@ -11,7 +11,7 @@ from typing import Any
 from tests.checker.nemesis import GaveUpError
 from tests.checker.publishers import Publisher
 from tests.checker.readers import Observer
-from tests.checker.record import EventLog, Harm
+from tests.checker.record import EventLog
 from tests.checker.service import PATIENCE_S, LocalCluster, Reply, eventually, is_healthy, seats_of
 
 REPLICAS = 3
@@ -72,9 +72,9 @@ class Operator:
         if not eventually(reached):
             self._give_up(f"no {what} within {PATIENCE_S} s: {self._status}")
 
-    def _note(self, kind: str, *targets: str, harm: Harm = Harm.DISK) -> None:
+    def _note(self, kind: str, *targets: str) -> None:
         self._faults.append(f"operator {len(self._faults)}")
-        self._log.add("fault", id=self._faults[-1], kind=kind, targets=targets, harm=harm)
+        self._log.add("fault", id=self._faults[-1], kind=kind, targets=targets)
 
     def _seated(self) -> list[str]:
         return [name for seats in seats_of(self._status) for name in seats]
@@ -121,7 +121,7 @@ class Operator:
 
     def _roll_restart(self) -> None:
         before = self._cluster.processes()
-        self._note("rolling restart", *before, harm=Harm.PROCESS)
+        self._note("rolling restart", *before)
         self._require(self._cluster.manage("restart"))
         for name, process in self._cluster.processes().items():
             if process["pid"] in (None, before[name]["pid"]):

@@ -80,6 +80,7 @@ class Publisher:
         self._last_replaced: dict[str, Change] = {}
         self._is_retry = False
         self.published = 0
+        self.last_number = 0
         self.rolls_out = False
         self.owns_side_model = False  # Only one may, since a drop forgets the model's retry keys.
 
@@ -113,13 +114,23 @@ class Publisher:
 
     def build_on_discarded_version(self) -> bool:
         """Returns whether it got to try. Nothing else is amiss, so only the base can get it refused."""
-        self.publish_little(hold=True)
-        held = [each["version"] for each in self._listing() if each["held"]]
-        if not (held and self.publish_little()):
+        if not ((held := self.hold_little()) and self.publish_little()):
             return False
-        self._retain("discard", held[0], "--version", held[0])
-        self.publish_little("users", base=held[0])
+        self.discard(held)
+        self.publish_little("users", base=held)
         return True
+
+    def hold_little(self) -> int | None:
+        return self.last_number if self.publish_little(hold=True) else None
+
+    def discard(self, number: int) -> None:
+        self._retain("discard", number, "--version", number)
+
+    def publish_side_model(self) -> int | None:
+        return self.last_number if self._perform(self._next_of_side_model(), calm=True) else None
+
+    def drop_side_model(self, force: bool) -> None:
+        self._retain("drop-model", None, *(["--force"] if force else []), SIDE_MODEL)
 
     def run(
         self,
@@ -174,10 +185,9 @@ class Publisher:
                 changes = [self._last_replaced.get(table) or self._replace(table) for table in tables]
                 return self._next(changes=changes, options=[*ALLOW, "--diff"], meta=self._metadata())
             case "side":
-                changes = [self._replace(table) for table in SIDE_TABLES]
-                return dataclasses.replace(self._next(changes=changes, options=[*ALLOW]), model=SIDE_MODEL)
+                return self._next_of_side_model()
             case "drop side":  # It is being read, so without force it is mostly refused.
-                self._retain("drop-model", None, *draw.choice(([], ["--force"])), SIDE_MODEL)
+                self.drop_side_model(force=draw.choice((False, True)))
             case "repin":  # which a late copy of the first command must not undo
                 number = draw.choice(pinned)
                 for action in ("unpin", "pin"):
@@ -199,6 +209,10 @@ class Publisher:
     def _next(self, **fields: Any) -> Operation:
         self._count += 1
         return Operation(f"{self._name}-{self._count}", model=self._service.model, **fields)
+
+    def _next_of_side_model(self) -> Operation:
+        changes = [self._replace(table) for table in SIDE_TABLES]
+        return dataclasses.replace(self._next(changes=changes, options=[*ALLOW]), model=SIDE_MODEL)
 
     def _metadata(self) -> dict[str, str]:
         return {self._random.choice(METADATA_KEYS): f"{self._name} {self._count}"}
@@ -310,6 +324,7 @@ class Publisher:
             reply = self._command(operation, calm, operation.kind, *operation.flags(), *folder)
         version = reply.json()["version"] if reply.code == "ok" else None
         if version:
+            self.last_number = version
             self._confirmed.set()
         self._log.add(
             "attempt", key=operation.key, start=start, code=reply.code, version=version, message=reply.err

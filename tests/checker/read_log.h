@@ -26,6 +26,7 @@ inline constexpr uint8_t kAllowedPartial = 1;
 inline constexpr uint8_t kSaidComplete = 2;
 inline constexpr uint8_t kBufferTouched = 4;  // by a lookup that failed, or after one had finished
 inline constexpr uint8_t kNotCalledOnce = 8;
+inline constexpr uint8_t kInDoubt = 16;
 
 // One lookup. Keep it in step with READ in record.py.
 struct Read {

@@ -313,7 +313,10 @@ class Ranker {
     std::vector<RowStatus> statuses(attempt.request.ids.size(), static_cast<RowStatus>(kPoison));
     const Result<LookupStats> stats = answer.CopyTo(rows, statuses);
     if (!stats.ok()) return LogFailure(read, stats.status());
-    NoteSuccess(read, {.version = answer.version(), .complete = answer.complete(), .stats = *stats});
+    NoteSuccess(read, {.version = answer.version(),
+                       .complete = answer.complete(),
+                       .stats = *stats,
+                       .in_doubt = answer.in_doubt()});
     const std::string summary = Summarise(attempt.request, answer.shapes(), rows, statuses);
     read.left = ++ticks_;
     log_.Add(read, summary);
@@ -323,6 +326,7 @@ class Ranker {
     read.version = outcome.version;
     read.cached_ids = outcome.stats.cached_ids;
     if (outcome.complete) read.flags |= kSaidComplete;
+    if (outcome.in_doubt) read.flags |= kInDoubt;
     if (read.style == Style::kSnapshot || read.style == Style::kSweep) return;
     Raise(newest_, read.version);
     Raise(Seen(), read.version);

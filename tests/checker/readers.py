@@ -16,7 +16,7 @@ import numpy as np
 
 from tests.checker import workload
 from tests.checker.record import GRPC, PATHS, EventLog
-from tests.checker.service import PATIENCE_S, PROGRAMS, ROOT, LocalCluster, Service
+from tests.checker.service import PATIENCE_S, PROGRAMS, ROOT, LocalCluster, Reply, Service
 
 SCOREBOARD_WORDS = 64
 SHORT_LIFE_MS = 5000
@@ -24,6 +24,7 @@ SIDE_LIFE_MS = 3000
 # Above the 256 KiB from which a cache is refilled by checksum, and too small for all that is asked.
 LARGE_CACHE_BYTES = 768 << 10
 STATUS_PERIOD_S = 0.7
+PATH_FLAGS = {"routers": ["--routed"], "direct": ["--direct"], "auto": []}
 
 
 def _digest_of(table: Path) -> int:
@@ -122,6 +123,17 @@ class Readers:
                 break
         error = f"exit code {done.returncode}, {done.stderr.strip()}" if done.returncode != 0 else None
         self._log.add("audit", start=start, version=version, error=error, last_replicas=last_replicas)
+
+    def glance(self, path: str) -> Reply:
+        """One lookup by a new client, which has no floor."""
+        start = time.time()
+        reply = self._service.ask(
+            "lookup", *PATH_FLAGS[path], "--deadline-ms", 1000 * PATIENCE_S // 4, "tiny=0"
+        )
+        if reply.code == "ok":
+            told = {name: reply.json()[name] for name in ("version", "in_doubt")}
+            self._log.add("glance", start=start, path=path, **told)
+        return reply
 
     def export(self, version: int) -> None:
         folder, start = self._folder / f"{self._name}.export", time.time()

@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-FORMAT = 5
+FORMAT = 6
 PATHS = ("routers", "direct", "auto")  # a reader's name ends with its own
 GRPC = "grpc"  # or with this
 Event = dict[str, Any]
@@ -52,6 +52,7 @@ class Flag(enum.IntEnum):
     SAID_COMPLETE = 2
     BUFFER_TOUCHED = 4
     NOT_CALLED_ONCE = 8
+    IN_DOUBT = 16
 
 
 class Code(enum.IntEnum):
@@ -66,15 +67,6 @@ class Code(enum.IntEnum):
     UNAVAILABLE = 21
     OVERLOADED = 22
     VERSION_UNAVAILABLE = 23
-
-
-class Harm(enum.StrEnum):
-    """The most that a fault does to its targets. One that does not say may do all of it."""
-
-    PROCESS = "process"  # stops them for a while
-    LEADERLESS = "leaderless"  # cuts them off from the controllers alone
-    NETWORK = "network"  # lets them run on, out of touch
-    DISK = "disk"  # makes them forget
 
 
 def way_of(reader: str, to: str) -> str:
@@ -136,6 +128,7 @@ class ReaderRecord:
 
     def describe(self, read: np.void) -> str:
         outcome = f"version {read['version']}{'' if read['flags'] & int(Flag.SAID_COMPLETE) else ', in part'}"
+        outcome += ", in doubt" if read["flags"] & int(Flag.IN_DOUBT) else ""
         if read["code"] != Code.OK:
             message = bytes(self.detail(int(read["detail"]))).decode(errors="replace")
             outcome = f"error {read['code']}, {message}"

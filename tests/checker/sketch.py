@@ -9,7 +9,7 @@ import numpy as np
 from tests.checker.availability import Limits
 from tests.checker.check import check
 from tests.checker.publishers import Operation
-from tests.checker.record import READ, Code, EventLog, Flag, Harm, Style
+from tests.checker.record import READ, Code, EventLog, Flag, Style
 from tests.checker.verdict import Verdict
 from tests.checker.workload import TABLES, Change, fingerprints, requests
 
@@ -32,6 +32,7 @@ class Sketch:
         self.log = EventLog(folder, "sketch")
         self._made: dict[int, tuple[float, Operation]] = {}
         self._retired: dict[int, float] = {}
+        self._lost: dict[int, float] = {}
         self._faults = 0
         self.publish(1, at=1)
         self.read(1, at=2)
@@ -54,6 +55,10 @@ class Sketch:
     def retire(self, number: int, at: float) -> None:
         self._retired[number] = at
 
+    def restore(self, to: float, at: float) -> None:
+        self.log.add("restore", time=at, to=to)
+        self._lost |= {number: at for number, (time, _) in self._made.items() if time > to}
+
     def command(self, action: str, version: int | None, at: float, code: str = "ok") -> None:
         self.log.add("retention", time=at, action=action, version=version, start=at - 0.1, code=code)
 
@@ -69,9 +74,9 @@ class Sketch:
         }
         self.log.add("listing", time=at, versions=[shown | fields])
 
-    def fault(self, harm: Harm, start: float, end: float, *targets: str) -> None:
+    def fault(self, start: float, end: float, *targets: str) -> None:
         self._faults += 1
-        self.log.add("fault", time=start, id=self._faults, kind=harm, targets=targets, harm=harm)
+        self.log.add("fault", time=start, id=self._faults, kind="any", targets=targets)
         self.log.add("lifted", time=end, faults=[self._faults])
 
     def read(
@@ -85,6 +90,7 @@ class Sketch:
         code: Code = Code.OK,
         style: Style = Style.PATIENT,
         lacking: slice = slice(1),
+        marked: bool = False,
     ) -> None:
         """Of the whole table, with 3 s. Its rows are those that `publish` gives that number by default."""
         name, (change,) = f"sketch-reader-{reader}", rows(version)
@@ -96,12 +102,12 @@ class Sketch:
         detail = np.array([3, 3], "<u4").tobytes() + hashes.tobytes() + statuses.tobytes()
         self.log.add("reader", time=0, name=name, model=model or self._model)
         with (self._folder / f"{name}.details").open("ab") as details:
-            flags = Flag.ALLOWED_PARTIAL if partial else Flag.SAID_COMPLETE
+            flags = (Flag.ALLOWED_PARTIAL if partial else Flag.SAID_COMPLETE) | marked * Flag.IN_DOUBT
             read = (
                 at * 1e9,
                 (at + took) * 1e9,
                 details.tell(),
-                0,
+                version if style == Style.SNAPSHOT else 0,
                 version,
                 0,
                 0,
@@ -117,7 +123,11 @@ class Sketch:
             reads.write(np.array([read], READ).tobytes())
 
     def status(self, at: float) -> dict[str, Any]:
-        made = {number: operation for number, (time, operation) in self._made.items() if time < at}
+        made = {
+            number: operation
+            for number, (time, operation) in self._made.items()
+            if time < at < self._lost.get(number, END_S)
+        }
         current = {operation.model: number for number, operation in made.items() if not operation.hold}
         return {
             "leader": "controller-0",
@@ -126,6 +136,7 @@ class Sketch:
             "retained": [number for number in made if at < self._retired.get(number, END_S)],
             "nodes": [{"name": name, "shard": 0, "state": "up"} for name in NODES],
             "routers": [{"name": "router-0", "state": "up"}],
+            "under_replicated": 0,
             "unavailable": 0,
             "awaited": [],
             "other_histories": [],

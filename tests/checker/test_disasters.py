@@ -9,5 +9,5 @@ def test_disasters_break_no_promise_and_need_no_administrator(tmp_path: Path) ->
     figures = run_checker(tmp_path, "--disasters=1")
 
     assert sum(name.startswith("disasters: ") for name in figures) == 4
-    assert figures["new clients answered beside a foreign disk"] > 0
+    assert figures["new clients answered amid a disaster"] > 0
     assert "losses of most witnesses accepted" not in figures

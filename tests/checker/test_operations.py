@@ -10,4 +10,5 @@ def test_live_operations_keep_every_promise_and_fail_no_lookup(tmp_path: Path) -
 
     assert sum(name.startswith("operations: ") for name in figures) == 9
     assert figures["lookups owed"] > 0
-    assert figures["next lookups that had to be fresh, model ctr"] > 0
+    assert figures["answers that had to be fresh, model ctr"] > 0
+    assert figures["answers while all was well"] > 0

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.checker.record import GRPC, PATHS, Code, Harm, Style
+from tests.checker.record import GRPC, PATHS, Code, Style
 from tests.checker.sketch import NODES, TABLE, Sketch, rows
 from tests.checker.workload import SIDE_MODEL, Change, digest, fingerprints, ids_of
 
@@ -32,76 +32,62 @@ def test_the_very_next_lookup_must_be_fresh(sketch: Sketch, path: str, at: float
     assert sketch.broken() == only("fresh", stale)
 
 
-@pytest.mark.parametrize(("lacking", "stale"), [(slice(1, None), True), (slice(None), False)])
-def test_a_part_must_be_fresh_if_it_tells_of_one_id(sketch: Sketch, lacking: slice, stale: bool) -> None:
+@pytest.mark.parametrize("lacking", [slice(1, None), slice(None)])
+def test_so_must_a_part_however_empty(sketch: Sketch, lacking: slice) -> None:
     sketch.publish(2, at=10)
     sketch.read(1, at=11, partial=True, style=Style.HASTY, lacking=lacking)
-    assert sketch.broken() == only("fresh", stale)
+    assert sketch.broken() == {"fresh"}
 
 
-@pytest.mark.parametrize(
-    ("harm", "target", "start", "end", "excuses"),
-    [
-        (Harm.NETWORK, NODE, 9, 30, True),
-        (Harm.PROCESS, NODE, 9, 19, True),
-        (Harm.NETWORK, "controller-0", 9, 30, False),  # The nodes still have each other.
-        (Harm.LEADERLESS, NODE, 9, 30, False),
-        (Harm.DISK, NODE, 15, 30, True),
-        (Harm.NETWORK, NODE, 15, 30, False),  # It had been told.
-        (Harm.NETWORK, NODE, 9, 12, False),  # It is long back.
-        (Harm.PROCESS, "controller-0", 9, 30, False),
-        (Harm.NETWORK, "router-0", 9, 30, False),
-        (Harm.NETWORK, "etcd-0", 9, 30, False),
-        (Harm.NETWORK, "sketch-reader-direct/nodes", 9, 30, False),
-    ],
-)
-def test_only_a_node_that_missed_the_publish_excuses_an_older_version(
-    sketch: Sketch, harm: Harm, target: str, start: float, end: float, excuses: bool
-) -> None:
-    sketch.publish(2, at=10)
-    sketch.fault(harm, start, end, target)
-    sketch.read(1, at=20)
-    assert sketch.broken() == only("fresh", not excuses)
+@pytest.mark.parametrize("marked", [False, True])
+class TestOnlyTheMarkExcuses:
+    """Whatever has befallen the servers and the machine."""
+
+    @pytest.fixture(autouse=True)
+    def havoc(self, sketch: Sketch) -> None:
+        sketch.fault(9, 30, *NODES, "router-0", "controller-0")
+        sketch.read(0, at=9, reader="auto", took=20, style=Style.STALL)
+
+    @pytest.mark.parametrize("path", [*PATHS, GRPC])
+    def test_an_older_version(self, sketch: Sketch, path: str, marked: bool) -> None:
+        sketch.publish(2, at=10)
+        sketch.read(1, 20, path, marked=marked)
+        assert sketch.broken() == only("fresh", not marked)
+
+    def test_a_new_clients_older_version(self, sketch: Sketch, marked: bool) -> None:
+        sketch.publish(2, at=10)
+        sketch.log.add("glance", time=21, start=20, path="auto", version=1, in_doubt=marked)
+        assert sketch.broken() == only("fresh", not marked)
+
+    @pytest.mark.parametrize(("at", "code"), [(20, "ok"), (9.95, "ok"), (20, "unknown_outcome")])
+    def test_a_discarded_version(self, sketch: Sketch, at: float, code: str, marked: bool) -> None:
+        sketch.publish(2, at=5, hold=True)
+        sketch.command("discard", 2, at=10, code=code)
+        sketch.read(2, at, style=Style.SNAPSHOT, marked=marked)
+        assert sketch.broken() == only("fresh", (at, code, marked) == (20, "ok", False))
+
+    @pytest.mark.parametrize("style", [Style.PATIENT, Style.SNAPSHOT])
+    def test_a_dropped_model(self, sketch: Sketch, style: Style, marked: bool) -> None:
+        sketch.publish(2, at=5, model=SIDE_MODEL)
+        sketch.command("drop-model", None, at=10)
+        sketch.read(2, 20, "side-auto", SIDE_MODEL, style=style, marked=marked)
+        sketch.publish(3, at=21, model=SIDE_MODEL)
+        sketch.read(3, 22, "side-auto", SIDE_MODEL, style=style)
+        assert sketch.broken() == only("fresh", not marked)
 
 
-@pytest.mark.parametrize(("harm", "target"), [(Harm.LEADERLESS, NODE), (Harm.NETWORK, "controller-0")])
-def test_a_node_that_may_have_lost_the_witnesses_as_well_as_the_leader_excuses_it(
-    sketch: Sketch, harm: Harm, target: str
-) -> None:
-    sketch.publish(2, at=10)
-    sketch.fault(harm, 9, 30, target)
-    sketch.fault(Harm.PROCESS, 9, 30, NODES[1])
-    sketch.log.add("silent", time=30, name=NODES[1], start=9.1)
-    sketch.read(1, at=20)
-    assert sketch.broken() == set()
+@pytest.mark.parametrize("path", [*PATHS, GRPC])
+@pytest.mark.parametrize(("at", "all_is_well"), [(8, True), (20, False), (31, False), (33, True)])
+def test_a_mark_needs_a_recent_fault(sketch: Sketch, path: str, at: float, all_is_well: bool) -> None:
+    sketch.fault(9, 30, NODE)
+    sketch.read(1, at, path, marked=True)
+    assert sketch.broken() == only("confident", all_is_well)
 
 
-@pytest.mark.parametrize("path", ["routers", "auto", GRPC])
-@pytest.mark.parametrize(("targets", "excuses"), [([NODE], False), ([NODE, "router-0"], True)])
-def test_a_node_alone_excuses_no_reader_that_has_routers(
-    sketch: Sketch, path: str, targets: list[str], excuses: bool
-) -> None:
-    sketch.publish(2, at=10)
-    sketch.fault(Harm.NETWORK, 9, 30, *targets)
-    sketch.read(1, 20, path)
-    assert sketch.broken() == only("fresh", not excuses)
-
-
-@pytest.mark.parametrize(("back_at", "excuses"), [(30, False), (19, True)])
-def test_a_dead_node_excuses_no_older_version(sketch: Sketch, back_at: float, excuses: bool) -> None:
-    sketch.publish(2, at=10)
-    sketch.fault(Harm.PROCESS, 9, 30, NODE)
-    sketch.log.add("silent", time=back_at, name=NODE, start=9.1)
-    sketch.read(1, at=20)
-    assert sketch.broken() == only("fresh", not excuses)
-
-
-@pytest.mark.parametrize(("took", "excuses"), [(1.9, False), (2.1, True)])
-def test_only_a_long_stall_excuses_an_older_version(sketch: Sketch, took: float, excuses: bool) -> None:
-    sketch.read(0, at=9.6, reader="auto", took=took, style=Style.STALL)
-    sketch.publish(2, at=10)
-    sketch.read(1, at=11)
-    assert sketch.broken() == only("fresh", not excuses)
+@pytest.mark.parametrize(("lacking", "has_rows"), [(slice(1, None), True), (slice(None), False)])
+def test_an_empty_part_may_always_be_marked(sketch: Sketch, lacking: slice, has_rows: bool) -> None:
+    sketch.read(1, at=11, partial=True, style=Style.HASTY, lacking=lacking, marked=True)
+    assert sketch.broken() == only("confident", has_rows)
 
 
 @pytest.mark.parametrize(("version", "stale"), [(2, True), (3, False)])
@@ -114,6 +100,39 @@ def test_each_model_is_fresh_by_its_own_versions(sketch: Sketch, version: int, s
     assert sketch.broken() == only("fresh", stale)
 
 
+class TestARestore:
+    """At 20 s every disk goes back to 5 s, and so loses version 2."""
+
+    @pytest.fixture(autouse=True)
+    def restore(self, sketch: Sketch) -> None:
+        sketch.publish(2, at=10)
+        sketch.restore(to=5, at=20)
+
+    @pytest.mark.parametrize(("at", "stale"), [(19, True), (21, False)])
+    def test_makes_the_older_version_current_again(self, sketch: Sketch, at: float, stale: bool) -> None:
+        sketch.read(1, at)
+        assert sketch.broken() == only("fresh", stale)
+
+    def test_leaves_the_lost_version_stale(self, sketch: Sketch) -> None:
+        sketch.publish(7, at=30)
+        sketch.read(2, at=31)
+        assert sketch.broken() == {"fresh"}
+
+    def test_frees_no_number(self, sketch: Sketch) -> None:
+        sketch.publish(2, at=30)
+        assert "numbered" in sketch.broken()
+
+    @pytest.mark.parametrize("number", [1, 2])
+    def test_leaves_nothing_lost_to_build_on(self, sketch: Sketch, number: int) -> None:
+        sketch.publish(7, at=30, changes=PATCH, base=number)
+        assert sketch.broken() == only("truthful", number == 2)
+
+    @pytest.mark.parametrize("number", [1, 2])
+    def test_leaves_nothing_lost_to_roll_back_to(self, sketch: Sketch, number: int) -> None:
+        sketch.publish(7, at=30, kind="rollback", to=number)
+        assert sketch.broken() == only("truthful", number == 2)
+
+
 # Owed lookups and deadlines.
 
 
@@ -122,20 +141,19 @@ def test_each_model_is_fresh_by_its_own_versions(sketch: Sketch, version: int, s
 def test_one_sound_replica_owes_every_row(
     sketch: Sketch, partial: bool, cut_off: tuple[str], owed: bool
 ) -> None:
-    sketch.fault(Harm.NETWORK, 10, 30, *cut_off)
+    sketch.fault(10, 30, *cut_off)
     sketch.read(1, at=20, partial=partial, code=Code.OK if partial else Code.UNAVAILABLE)
     assert sketch.broken() == only("available", owed)
 
 
-@pytest.mark.parametrize("harm", list(Harm))
-def test_no_fault_of_one_node_excuses_holding_an_owed_lookup_back(sketch: Sketch, harm: Harm) -> None:
-    sketch.fault(harm, 10, 30, NODE)
+def test_no_fault_of_one_node_excuses_holding_an_owed_lookup_back(sketch: Sketch) -> None:
+    sketch.fault(10, 30, NODE)
     sketch.read(1, at=20, code=Code.OVERLOADED)
     assert sketch.broken() == {"available"}
 
 
 def test_a_live_operation_excuses_no_lookup(sketch: Sketch) -> None:
-    sketch.fault(Harm.PROCESS, 10, 30, *NODES)
+    sketch.fault(10, 30, *NODES)
     sketch.log.add("operated", time=30, name="rolling restart", start=10)
     sketch.read(1, at=20, code=Code.UNAVAILABLE)
     assert sketch.broken() == {"available"}
@@ -143,7 +161,7 @@ def test_a_live_operation_excuses_no_lookup(sketch: Sketch) -> None:
 
 @pytest.mark.parametrize(("took", "late"), [(3.5, False), (4.1, True)])
 def test_no_fault_of_a_server_excuses_a_late_end(sketch: Sketch, took: float, late: bool) -> None:
-    sketch.fault(Harm.NETWORK, 10, 30, *NODES)
+    sketch.fault(10, 30, *NODES)
     sketch.read(1, at=20, took=took, code=Code.DEADLINE_EXCEEDED)
     assert sketch.broken() == only("punctual", late)
 
@@ -156,7 +174,7 @@ def test_only_a_stall_of_the_machine_at_that_time_excuses_a_lookup(
 ) -> None:
     sketch.read(0, at, reader="auto", took=1, style=Style.STALL)
     if was_paused:
-        sketch.fault(Harm.PROCESS, at, at + 1, "sketch-reader-auto")
+        sketch.fault(at, at + 1, "sketch-reader-auto")
     sketch.read(1, at=20, took=6, code=Code.DEADLINE_EXCEEDED)
     assert sketch.broken() == (set() if excuses else {"available", "punctual"})
 
@@ -168,7 +186,7 @@ def test_a_stall_excuses_nothing_unless_the_machine_is_busy(sketch: Sketch) -> N
 
 
 def test_stalls_do_not_excuse_a_long_outage(sketch: Sketch) -> None:
-    sketch.fault(Harm.PROCESS, 1, 40, NODE)
+    sketch.fault(1, 40, NODE)
     for at in range(3, 30):
         sketch.read(0, at, reader="auto", took=0.5, style=Style.STALL)
         sketch.read(1, at, code=Code.UNAVAILABLE)
@@ -234,7 +252,7 @@ def test_a_status_that_awaits_nodes_may_show_no_unpublished_version(sketch: Sket
 def test_a_publish_that_is_refused_in_full_health_is_caught(sketch: Sketch, healthy: bool) -> None:
     sketch.log.add("healed", time=5, start=4)
     if not healthy:
-        sketch.fault(Harm.PROCESS, 6, 20, NODE)
+        sketch.fault(6, 20, NODE)
     sketch.publish(None, at=10, code="unavailable")
     assert sketch.broken() == only("writable", healthy)
 
