@@ -1,20 +1,6 @@
 #include "model/caller_messages.h"
 
 namespace sheaf {
-namespace {
-
-constexpr std::string_view kOverLimit = " is over the limit that an administrator has set for it, of ";
-
-}  // namespace
-
-Status OverLimitError(std::string_view caller, uint64_t ids_per_s) {
-  return Error(Code::kOverloaded, "the caller ", caller, kOverLimit, ids_per_s,
-               " IDs a second at each server, and as many in one call: see sheaf clients");
-}
-
-bool IsOverLimit(const Status& status) {
-  return status.code() == Code::kOverloaded && status.message().find(kOverLimit) != std::string::npos;
-}
 
 LookupEnd EndOf(const Status& status, bool complete) {
   switch (status.code()) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/refusals.h"
 
 namespace sheaf {
 
@@ -21,11 +22,6 @@ inline constexpr Duration kCallerWindow = 2s;
 inline constexpr size_t kMaxCallerNameBytes = 128;
 inline constexpr size_t kMaxCallerErrorBytes = 300;
 inline constexpr size_t kMaxLimitedCallers = 256;
-
-// The refusal of a caller that is over its limit. It is kOverloaded, but says nothing of the server's load.
-Status OverLimitError(std::string_view caller, uint64_t ids_per_s);
-// Also with context before it.
-bool IsOverLimit(const Status& status);
 
 // How a lookup ended. The numbers are positions in a LookupReport.
 enum class LookupEnd : uint8_t {

@@ -1,6 +1,8 @@
-// The refusals of a shard call that tell a reader of a removal. They are told by their text. Nodes of
-// release 6ff5b9c never send RemovedError(), so they cannot overrule a server that is cut off.
+// The refusals of a shard call that a reader acts on. Readers below level 4 know them by their texts, so
+// those must not change.
 #pragma once
+
+#include <string_view>
 
 #include "model/identity.h"
 #include "sheaf/status.h"
@@ -13,6 +15,15 @@ Status RemovedError(uint64_t version);
 Status RetiredError(uint64_t version, uint64_t newest);
 // A router's, for a model that it has never served, which may be new.
 Status UnservedModelError();
+
+// For a caller that is over its limit. It is kOverloaded, but says nothing of the server's load.
+Status OverLimitError(std::string_view caller, uint64_t ids_per_s);
+inline bool IsOverLimit(const Status& status) { return status.reason() == Reason::kOverLimit; }
+
+// Peers below this level neither send a Reason nor expect one.
+inline constexpr uint32_t kFirstLevelWithReasons = 4;
+// What such a server meant by its refusal.
+Reason ReasonOfOlderServer(Code code, std::string_view message);
 
 // Whether a refusal outranks the word of a server that is cut off. Merely lacking a copy does not.
 bool TellsOfRemoval(const Status& refusal, Health refuser);

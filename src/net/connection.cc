@@ -10,6 +10,7 @@
 
 #include "base/random.h"
 #include "base/status.h"
+#include "model/refusals.h"
 #include "net/dialler.h"
 #include "net/handshake_pacer.h"
 #include "net/keyring.h"
@@ -286,7 +287,8 @@ Status Connection::AdvanceHandshake() {
 
 // Before any memory is set aside for the frame.
 Status Connection::Admit(const FrameHeader& header) {
-  if (!open_ && accepted_ && header.type != kHello) return RefuseOldPeer();
+  if (!open_ && accepted_ && header.type != kHello)
+    return Error(Code::kCorrupt, "the caller did not begin with a hello");
   size_t most = accepted_ && (peer_rights() & kBulkRights) == 0 ? kMaxReaderPayloadBytes : kMaxPayloadBytes;
   if (!open_ || header.type == kHello) most = kMaxHelloBytes;
   if (header.payload_bytes <= most) return {};
@@ -332,6 +334,8 @@ Status Connection::Deliver() {
     }
     SHEAF_TRY(Reconsider());
     frame->arrived = arrived_;
+    if (frame->header.code != Code::kOk && !peer_knows_reasons_)
+      frame->reason = ReasonOfOlderServer(frame->header.code, AsText(frame->payload));
     handlers_.on_frame(*this, std::move(*frame));
   }
   return {};
@@ -422,9 +426,11 @@ void Connection::UpdateEvents() {
 
 // Sending
 
-void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code code, bool was_cut_off) {
+void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code code, bool was_cut_off,
+                      Reason reason) {
   const Health word = was_cut_off ? Health::kCutOff : health();
-  Outgoing frame{.header = MakeFrameHeader(type, call, code, payload, word), .payload = payload.bytes};
+  Outgoing frame{.header = MakeFrameHeader(type, call, code, payload, word, reason),
+                 .payload = payload.bytes};
   const std::lock_guard lock(mutex_);
   if (closed_) return;
   if (open_) {
@@ -437,7 +443,8 @@ void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code
 
 void Connection::SendError(uint16_t type, uint64_t call, const Status& error, bool was_cut_off) {
   SHEAF_CHECK(!error.ok());
-  Send(type, call, Bytes::Copy(AsBytes(error.message())), error.code(), was_cut_off);
+  Send(type, call, Bytes::Copy(AsBytes(error.message())), error.code(), was_cut_off,
+       peer_knows_reasons_ ? error.reason() : Reason::kNone);
 }
 
 void Connection::Transmit(const Outgoing& frame) try {

@@ -69,7 +69,7 @@ class Connection final : public EventLoop::Watcher,
   // Any thread. Frames leave in order, once the connection is open; after it has closed they are dropped.
   // A reply carries health(), unless the server `was_cut_off` when it began to answer.
   void Send(uint16_t type, uint64_t call, const Payload& payload, Code code = Code::kOk,
-            bool was_cut_off = false);
+            bool was_cut_off = false, Reason reason = Reason::kNone);
   void SendError(uint16_t type, uint64_t call, const Status& error, bool was_cut_off = false);
   Health health() const { return accepted_ ? security_.identity().health() : Health::kServing; }
   size_t unsent_bytes() const { return unsent_bytes_.load(std::memory_order_relaxed); }
@@ -133,7 +133,6 @@ class Connection final : public EventLoop::Watcher,
   Status Reconsider();
   std::optional<Refusal> Judge(const Hello& peer) const;
   Status Refuse(const Refusal& refusal);
-  Status RefuseOldPeer();
   Status TakePlace();
   void BecomeOpen();
   Status Deliver();
@@ -194,6 +193,7 @@ class Connection final : public EventLoop::Watcher,
   uint32_t events_ = 0;
   std::vector<Outgoing> early_;  // sent before the connection opened
   std::deque<Bytes> unsent_;
+  std::atomic<bool> peer_knows_reasons_ = false;
   std::atomic<bool> paused_ = false;
   std::atomic<size_t> unsent_bytes_ = 0;
   // Every call touches these, so they lie together.

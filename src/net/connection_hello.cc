@@ -3,6 +3,7 @@
 
 #include "base/log.h"
 #include "base/status.h"
+#include "model/refusals.h"
 #include "net/connection.h"
 
 namespace sheaf {
@@ -40,8 +41,6 @@ bool Connection::AnnounceChange() {
 
 Status Connection::OnHello(const Frame& frame) {
   if (frame.header.type == kRefusal) SHEAF_TRY(frame.status());
-  // A server of format 1 takes the hello for a call that it does not serve.
-  if (!open_ && !accepted_ && frame.header.code == Code::kInvalidArgument) return RefuseOldPeer();
   if (frame.header.type != kHello) return Error(Code::kCorrupt, "the peer did not begin with a hello");
   SHEAF_ASSIGN(Hello peer, Decode<Hello>(frame.payload));
   // These go into logs and onto terminals.
@@ -58,6 +57,7 @@ Status Connection::OnHello(const Frame& frame) {
   {
     const std::lock_guard lock(mutex_);
     peer_ = std::move(peer);
+    peer_knows_reasons_ = peer_.highest_level >= kFirstLevelWithReasons;
   }
   if (open_) return {};
   SHEAF_TRY(TakePlace());
@@ -129,7 +129,7 @@ Status Connection::Reconsider() {
 }
 
 Status Connection::Refuse(const Refusal& refusal) {
-  if (refusal.peer.refusal.empty() && refusal.peer.highest_level > 1) {
+  if (refusal.peer.refusal.empty()) {
     const std::lock_guard lock(mutex_);
     Hello own = OwnHello();
     own.refusal = refusal.why.substr(0, kMaxHelloBytes / 2);
@@ -138,12 +138,6 @@ Status Connection::Refuse(const Refusal& refusal) {
   if (security_.identity().NoteRefusal(refusal) && accepted_) LogWarning("refused a caller: ", refusal.why);
   if (handlers_.on_refusal && (open_ || other_addresses_.empty())) handlers_.on_refusal(refusal);
   return {Code::kUnavailable, refusal.why};
-}
-
-Status Connection::RefuseOldPeer() {
-  const Refusal refusal = RefuseFormatOne(OwnHello(), /*peer_is_server=*/!accepted_);
-  if (accepted_) SendLastWord(refusal.why);
-  return Refuse(refusal);
 }
 
 }  // namespace sheaf

@@ -64,12 +64,4 @@ std::optional<Refusal> CheckHello(const Hello& own, const Hello& peer) {
   return std::nullopt;
 }
 
-Refusal RefuseFormatOne(const Hello& own, bool peer_is_server) {
-  return {.kind = Refusal::Kind::kOtherLevel,
-          .peer = {.lowest_level = 1, .highest_level = 1},
-          .why = Cat("the ", peer_is_server ? "server" : "caller",
-                     " is an older release of Sheaf, at protocol level 1, but ", Levels(own),
-                     ": upgrade every server and client together, as the changelog says")};
-}
-
 }  // namespace sheaf

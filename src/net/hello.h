@@ -55,14 +55,11 @@ struct Refusal {
   enum class Kind : uint8_t { kAnotherCluster, kWrongRole, kOtherLevel, kCertificate };
 
   Kind kind = Kind::kAnotherCluster;
-  Hello peer;       // of a peer too old to send one, only the levels mean anything
+  Hello peer;
   std::string why;  // names both sides' values, so it reads the same at either end
 };
 
 // Nothing if the two may talk.
 std::optional<Refusal> CheckHello(const Hello& own, const Hello& peer);
-
-// For a peer that knows no hello.
-Refusal RefuseFormatOne(const Hello& own, bool peer_is_server);
 
 }  // namespace sheaf
