@@ -1,10 +1,11 @@
-"""How rollout.tar.xz was made: with SHEAF_PROGRAMS naming a build of 6ff5b9c,
+"""How rollout*.tar.xz were made: with SHEAF_PROGRAMS naming a build of RELEASE,
 
-python -m tests.golden.make_rollout_archive
+python -m tests.golden.make_rollout_archive RELEASE
 """
 
 import json
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -50,7 +51,7 @@ def main() -> None:
         try:
             fill(cluster, scratch)
             save_etcd(cluster, scratch)
-            pack(cluster, scratch, contents.ARCHIVE, contents.ETCD_KEYS)
+            pack(cluster, scratch, contents.ARCHIVES[sys.argv[1]], contents.ETCD_KEYS)
         finally:
             cluster.remove()
 

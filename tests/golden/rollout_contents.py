@@ -1,10 +1,13 @@
-"""What release 6ff5b9c stored in rollout.tar.xz: models, metadata, keys, holds and pins. It never changes."""
+"""What releases stored in rollout*.tar.xz: models, metadata, keys, holds and pins. It never changes."""
 
 from pathlib import Path
 
 from tests.golden.contents import Publish, rows
 
-ARCHIVE = Path(__file__).with_name("rollout.tar.xz")
+ARCHIVES = {
+    "6ff5b9c": Path(__file__).with_name("rollout.tar.xz"),
+    "58e08e7": Path(__file__).with_name("rollout-58e08e7.tar.xz"),
+}
 # In the archive: etcd's keys that outlive a leader, and their values in base64.
 ETCD_KEYS = "etcd-keys.json"
 

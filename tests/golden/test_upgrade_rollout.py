@@ -1,4 +1,4 @@
-"""Today's programs, started on a cluster that 6ff5b9c stored in the middle of a rollout."""
+"""Today's programs, started on a cluster that an earlier release stored in the middle of a rollout."""
 
 import base64
 import json
@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.checker.service import eventually
 from tests.golden import rollout_contents as contents
 from tests.golden.contents import Publish, rows
 from tests.golden.rollout_contents import PUBLISHES, RETAINED
@@ -49,9 +50,9 @@ def carry_on(cluster: Cluster, scratch: Path) -> dict[int, tuple[str, Tables, di
     return made
 
 
-def upgrade(scratch: Path, etcd: str) -> None:
+def upgrade(scratch: Path, release: str, etcd: str) -> None:
     set_up_namespaces()
-    with tarfile.open(contents.ARCHIVE) as archive:
+    with tarfile.open(contents.ARCHIVES[release]) as archive:
         archive.extractall(scratch, filter="data")
     cluster = Cluster(scratch)
     if etcd == "intact":
@@ -66,6 +67,10 @@ def upgrade(scratch: Path, etcd: str) -> None:
     cluster.assert_serves(6, RETAINED[6][1], "--model", "ctr")
     assert cluster.lookup({"tag": [1]}, "--model", "gone").code == "not_found"
     assert_keys_are_remembered(cluster, scratch)
+    if release != "6ff5b9c":  # which did not mark them
+        dropped = cluster.ask("publish", *PUBLISHES[7].options, PUBLISHES[7].write(scratch / "v7"))
+        assert_refused(dropped, "conflict", "dropped")
+    assert eventually(lambda: "this release" not in str(cluster.status()["warnings"]))
     made = carry_on(cluster, scratch)
 
     cluster.kill(*cluster.processes())
@@ -77,9 +82,10 @@ def upgrade(scratch: Path, etcd: str) -> None:
 
 
 @pytest.mark.parametrize("etcd", ["intact", "lost"])
-def test_models_holds_and_pins_of_the_last_release_open_whole(tmp_path: Path, etcd: str) -> None:
-    run_in_namespaces("tests.golden.test_upgrade_rollout", tmp_path, etcd)
+@pytest.mark.parametrize("release", contents.ARCHIVES)
+def test_stored_models_holds_and_pins_open_whole(tmp_path: Path, release: str, etcd: str) -> None:
+    run_in_namespaces("tests.golden.test_upgrade_rollout", tmp_path, release, etcd)
 
 
 if __name__ == "__main__":
-    upgrade(Path(sys.argv[1]), sys.argv[2])
+    upgrade(Path(sys.argv[1]), sys.argv[2], sys.argv[3])

@@ -10,7 +10,7 @@ from tests.golden import contents, log_contents, rollout_contents
 from tests.scenarios.namespaces import run_in_namespaces, set_up_namespaces
 from tests.scenarios.support import Cluster
 
-ARCHIVES = [*contents.ARCHIVES.values(), rollout_contents.ARCHIVE, log_contents.ARCHIVE]
+ARCHIVES = [*contents.ARCHIVES.values(), *rollout_contents.ARCHIVES.values(), log_contents.ARCHIVE]
 
 
 def upgrade(scratch: Path, path: Path) -> None:
@@ -22,7 +22,7 @@ def upgrade(scratch: Path, path: Path) -> None:
         assert all((cluster.data(name) / "catalog-log").exists() for name in cluster.names("shard"))
         version = int((scratch / log_contents.LAST_VERSION).read_text())
         tables = log_contents.tables_of(version)
-    elif path == rollout_contents.ARCHIVE:
+    elif path in rollout_contents.ARCHIVES.values():
         version, tables = 4, rollout_contents.RETAINED[4][1]
     else:
         version, tables = 6, contents.RETAINED[6]

@@ -1,0 +1,156 @@
+"""Takes one cluster through the changelog's steps, one process at a time. Every lookup meanwhile is owed.
+
+`tests.checker` is that of the release which PYTHONPATH names, so this may use only what both releases' have.
+It runs in namespaces of its own, whose end is that of the servers.
+"""
+
+import argparse
+import random
+import re
+import subprocess
+import sys
+import time
+import urllib.request
+from pathlib import Path
+
+from tests.checker.availability import Limits
+from tests.checker.check import check
+from tests.checker.operations import AFTERMATH_S
+from tests.checker.run import Clients, Options
+from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, Service, eventually, is_healthy
+from tests.scenarios.namespaces import set_up_namespaces
+
+ROLES = ("shard", "router", "controller")
+SHAPE = ("--shards", 3, "--spares", 1, "--routers", 2, "--router-threads", 2)
+NAME = 'cluster = "upgraded"\n'
+UNFINISHED = "until every server runs this release"
+
+
+def run(*words: object) -> None:
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done
+
+
+class Deployment:
+    """A local cluster's files and etcd. Its servers are started as a service manager would start them."""
+
+    def __init__(self, folder: Path, old: Path, insecure: bool, unnamed: bool) -> None:
+        self.cluster = LocalCluster(folder)
+        self.client_file = folder / "client.toml"
+        self._running: dict[str, subprocess.Popen[bytes]] = {}
+        run(old, "cluster", "up", "--dir", folder, *SHAPE, *["--insecure"] * insecure)
+        run(old, "cluster", "down", "--dir", folder)
+        self.processes = self.cluster.processes()
+        for name in self.processes:
+            self.cluster.wipe(name)
+        if unnamed and not insecure:
+            for file in (folder / "certs").glob("*.*"):
+                file.unlink()
+            run(old, "certs", "--dir", folder / "certs")
+        run(old, "cluster", "start", "--dir", folder, *self.cluster.names("etcd"))
+        self.servers = self.cluster.names(*ROLES)
+        for file in (self.client_file, *map(self.cluster.config, self.servers)) if unnamed else ():
+            file.write_text(re.sub(r"(?m)^cluster = .*\n", "", file.read_text()))
+        for name in self.servers:
+            self.start(name, old)
+
+    def start(self, name: str, program: Path) -> subprocess.Popen[bytes]:
+        command = [program, self.processes[name]["role"], "--config", self.cluster.config(name)]
+        with (self.cluster.path / "logs" / f"{name}.log").open("ab") as log:
+            self._running[name] = subprocess.Popen(command, stdout=log, stderr=log)
+        return self._running[name]
+
+    def stop(self, name: str) -> None:
+        self._running[name].terminate()
+        assert self._running[name].wait(PATIENCE_S) == 0, self.cluster.log_tail(name)
+
+    def is_ready(self, name: str) -> bool:
+        assert self._running[name].poll() is None, self.cluster.log_tail(name)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            opener.open(f"http://{self.processes[name]['http_address']}/ready", timeout=PATIENCE_S).close()
+        except OSError:
+            return False
+        return True
+
+
+def add_name(file: Path) -> None:
+    file.write_text(NAME + file.read_text())
+
+
+def upgrade(deployment: Deployment, name: str, arguments: argparse.Namespace) -> None:
+    if arguments.unnamed:
+        add_name(deployment.cluster.config(name))
+    if deployment.processes[name]["role"] == "shard":
+        deployment.cluster.ask("safe-to-stop", "--wait-s", PATIENCE_S // 2, name).json()
+    deployment.stop(name)
+    deployment.start(name, arguments.new)
+    assert eventually(lambda: deployment.is_ready(name)), f"{name} did not become ready"
+
+
+def roll(deployment: Deployment, clients: Clients, arguments: argparse.Namespace) -> None:
+    names = random.Random(arguments.seed).sample(deployment.servers, len(deployment.servers))
+    if arguments.order:
+        names.sort(key=lambda name: arguments.order.index(deployment.processes[name]["role"]))
+
+    def await_publish() -> None:
+        before = clients.published()
+        assert eventually(lambda: clients.published() > before), deployment.cluster.ask("status")
+
+    def is_finished() -> bool:
+        status = clients.observer.status()
+        return bool(status and is_healthy(status) and UNFINISHED not in str(status["warnings"]))
+
+    start = time.time()
+    for name in names:
+        await_publish()  # so that every mixture makes a version
+        upgrade(deployment, name, arguments)
+    assert eventually(is_finished), deployment.cluster.ask("status")
+    await_publish()
+    time.sleep(AFTERMATH_S)
+    clients.log.add("operated", name="upgrade", start=start)
+
+
+def assert_level_has_risen(deployment: Deployment, old: Path) -> None:
+    name = deployment.cluster.names("shard")[0]
+    deployment.stop(name)
+    assert deployment.start(name, old).wait(PATIENCE_S) != 0
+    assert "this release reads up to" in deployment.cluster.log_tail(name)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser()
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--old", type=Path, required=True, help="the last release's sheaf")
+    parser.add_argument("--new", type=Path, required=True)
+    parser.add_argument("--order", nargs=len(ROLES), choices=ROLES, help="by default, the roles are mixed")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--insecure", action="store_true")
+    parser.add_argument("--unnamed", action="store_true")
+    arguments = parser.parse_args()
+    set_up_namespaces()
+    arguments.folder.mkdir(parents=True)
+
+    deployment = Deployment(arguments.folder / "cluster", arguments.old, arguments.insecure, arguments.unnamed)
+    if arguments.unnamed and arguments.insecure and PROGRAMS == arguments.new.parent:
+        add_name(deployment.client_file)
+    # A local cluster also gets a reader of gRPC, which needs TLS.
+    service = Service(deployment.client_file) if arguments.insecure else deployment.cluster
+    options = Options(arguments.folder, seed=arguments.seed, rollouts=True)
+    clients = Clients(service, options)
+    assert eventually(lambda: all(map(deployment.is_ready, deployment.servers)))
+    clients.publish_in_calm()
+    with clients.reading():
+        with clients.publishing(range(0)):
+            roll(deployment, clients, arguments)
+        clients.conclude()
+    assert_level_has_risen(deployment, arguments.old)
+    deployment.cluster.remove()
+
+    verdict = check([arguments.folder], Limits(options.stall_s))
+    print(verdict.report())
+    return 1 if verdict.broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
