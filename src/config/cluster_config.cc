@@ -54,6 +54,9 @@ ClusterConfig ClusterConfig::Read(const ConfigFile& file) {
   };
   const std::string cluster = file.String("cluster");
   if (const Status named = CheckClusterName(cluster); !named.ok()) file.Reject("cluster", named.message());
+  if (insecure && cluster.empty())
+    file.Reject("cluster",
+                "is required with insecure = true: give every server and client the cluster's name");
   return {.controllers = file.Strings("controllers"),
           .seeds = file.Strings("seeds"),
           .routers = file.Strings("routers"),
@@ -95,6 +98,13 @@ NodeConfig NodeConfig::Read(const ConfigFile& file) {
   }
   config.http_listen = file.String("http_listen");
   return config;
+}
+
+Result<Security> NodeConfig::LoadSecurity(Role role) const {
+  SHEAF_ASSIGN(Security security, Security::LoadForServer(credentials, role, name));
+  if (!security.identity().cluster().name.empty()) return security;
+  return Error(Code::kInvalidArgument, "a server needs its cluster's name, and ", credentials.cert,
+               " has none: give every server's configuration the same `cluster`");
 }
 
 }  // namespace sheaf

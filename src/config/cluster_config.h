@@ -39,6 +39,9 @@ struct NodeConfig : ClusterConfig {
   std::string http_listen;
 
   static NodeConfig Read(const ConfigFile& file);
+
+  // Fails unless the file or the certificate names the cluster.
+  Result<Security> LoadSecurity(Role role) const;
 };
 
 }  // namespace sheaf

@@ -70,8 +70,7 @@ Status RunController(const ConfigFile& file) {
   ControlOptions options = ReadOptions(file, node);
   const EtcdOptions etcd_options = ReadEtcdOptions(file, node);
   SHEAF_TRY(file.Check());
-  SHEAF_ASSIGN(const Security security,
-               Security::LoadForServer(node.credentials, Role::kController, node.name));
+  SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kController));
   options.cluster_name = security.identity().cluster().name;
   SHEAF_ASSIGN(const std::unique_ptr<KvStore> etcd, ConnectToEtcd(etcd_options));
   options.check_etcd = [etcd_options] {

@@ -1,14 +1,12 @@
 #include "protocol/control_client.h"
 
 #include <algorithm>
-#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
 #include <utility>
 
 #include "config/cluster_config.h"
-#include "net/greeting.h"
 #include "net/rpc_client.h"
 
 namespace sheaf {
@@ -29,33 +27,6 @@ bool HasEnded(const DraftStatus& status) { return status.idle_timeout == Duratio
 Status UnknownOutcome(const DraftRef& draft, const Status& why) {
   return Error(Code::kUnknownOutcome, "the outcome is unknown (", why.message(), "); a retry with the key ",
                draft.key, " is safe");
-}
-
-std::map<Uid, ClusterId> FoundingsAt(const std::vector<std::string>& addresses, const Security& security) {
-  constexpr Duration kPatience = 2s;
-  std::map<Uid, ClusterId> foundings;
-  for (const Result<Hello>& hello : GreetAll(addresses, security, kPatience)) {
-    if (hello.ok() && !hello->cluster.founding.empty()) foundings[hello->cluster.founding] = hello->cluster;
-  }
-  return foundings;
-}
-
-// With no name to go by, the first leader to answer would decide, so the seeds do if there are several.
-Status ChooseAmongClusters(const ClusterConfig& cluster, const Security& security) {
-  LocalIdentity& identity = security.identity();
-  if (!identity.cluster().name.empty() || cluster.controllers.size() < 2) return {};
-  identity.BindToFirstAnswer(false);
-  auto led = FoundingsAt(cluster.controllers, security);
-  if (led.size() > 1) {
-    const auto seeded = FoundingsAt(cluster.seeds, security);
-    std::erase_if(led, [&](const auto& each) { return !seeded.contains(each.first); });
-    if (led.size() != 1) {
-      return Error(Code::kUnavailable,
-                   "the controllers are of several clusters, and the seeds do not show which is meant");
-    }
-  }
-  led.empty() ? identity.BindToFirstAnswer(true) : identity.SetCluster(led.begin()->second);
-  return {};
 }
 
 class Controllers {
@@ -101,7 +72,6 @@ Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfi
   if (cluster.controllers.empty())
     return Error(Code::kInvalidArgument, "the configuration lists no controllers");
   SHEAF_ASSIGN(Security security, Security::Load(cluster.credentials));
-  SHEAF_TRY(ChooseAmongClusters(cluster, security));
   options.model = cluster.model;
   Transport transport = std::bind_front(
       &Controllers::Call, std::make_shared<Controllers>(std::move(security), cluster.controllers));

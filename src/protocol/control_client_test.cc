@@ -4,9 +4,6 @@
 
 #include <deque>
 
-#include "config/cluster_config.h"
-#include "net/server.h"
-
 namespace sheaf {
 namespace {
 
@@ -131,26 +128,6 @@ TEST(ControlClient, ALostLeaderDoesNotPassForTheFailureOfAConfirmedChange) {
   const auto nobody = [](auto&&...) -> Result<Bytes> { return Status(Code::kUnavailable, "down"); };
   ControlClient control(nobody, 1, {.patience = {}});
   EXPECT_EQ(control.GetStatusAfterChange().status().code(), Code::kUnknownOutcome);
-}
-
-TEST(ControlClientWithNoName, TakesTheNameOfTheClusterThatItChooses) {
-  EventLoop loop("leaders");
-  Server blank(
-      loop, Security::Insecure({.cluster = {.name = "other"}, .role = Role::kController, .name = "blank"}));
-  Server own(loop,
-             Security::Insecure(
-                 {.cluster = {.name = "ads", .founding = {1, 1}}, .role = Role::kController, .name = "own"}));
-  ClusterConfig config;
-  config.credentials.insecure = true;
-  for (Server* server : {&blank, &own}) {
-    ClusterStatus status;
-    status.leader = server == &own ? "own" : "blank";
-    server->Handle(kGetStatus, kAnyRight,
-                   [status](const Bytes&, const Responder& responder) { responder.Reply(status); });
-    ASSERT_TRUE(server->Listen("127.0.0.1:0").ok());
-    config.controllers.push_back(server->address());
-  }
-  EXPECT_EQ((*ControlClient::Connect(config, {}))->GetStatus()->leader, "own");
 }
 
 }  // namespace

@@ -188,7 +188,7 @@ class FakeCluster {
 
   std::unique_ptr<Client> Connect(ClientOptions options) {
     while (!options.direct && options.path != LookupPath::kDirect && routers.size() < 2) AddRouter();
-    std::string text = "insecure = true\nseeds = [";
+    std::string text = "insecure = true\ncluster = 'fake'\nseeds = [";
     for (const std::string& seed : config_.seeds) text += Cat("'", seed, "',");
     text += "]\nrouters = [";
     for (const auto& router : routers) text += router ? Cat("'", router->address(), "',") : "";

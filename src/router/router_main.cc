@@ -26,7 +26,7 @@ Status RunRouter(const ConfigFile& file) {
   const std::string grpc_listen = file.String("grpc_listen");
   if (node.seeds.empty()) file.Reject("seeds", "must list at least one shard node");
   SHEAF_TRY(file.Check());
-  SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kRouter, node.name));
+  SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kRouter));
 
   PrepareServerProcess();
   SHEAF_ASSIGN(const std::unique_ptr<Router> started, Router::Start(engine, security));

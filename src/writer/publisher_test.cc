@@ -40,7 +40,8 @@ class PublisherTest : public ::testing::Test {
     }
     StartController();
     folder_.Put("v/t/vectors.npy", PairsNpy("aabbcc"));
-    folder_.Put("client.toml", Cat("insecure = true\ncontrollers = [\"", controller_.address(), "\"]\n"));
+    folder_.Put("client.toml",
+                Cat("insecure = true\ncluster = 'fake'\ncontrollers = [\"", controller_.address(), "\"]\n"));
     options_ = {.cluster = folder_.path(), .on_progress = [this](const Progress& progress) {
                   if (progress.stage == Progress::Stage::kNotice) notices_.push_back(progress.notice);
                 }};

@@ -1,7 +1,5 @@
 """Disasters after which the servers that run cannot know, or do not have, what was published."""
 
-import re
-
 import pytest
 
 from tests.bugs.support import StillBrokenError, must_hold
@@ -80,29 +78,3 @@ def test_empty_nodes_found_no_second_cluster_although_they_are_each_others_seeds
 
     assert eventually(lambda: cluster.ask("status").code == "ok" and not cluster.status()["under_replicated"])
     must_hold(cluster.publish({"t": new_rows(range(10))}) > seen, "its number was given again")
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it looks like its own cluster's survivor")
-def test_a_node_with_no_cluster_name_writes_nothing_to_an_earlier_clusters_disk(unstarted: Cluster) -> None:
-    cluster, node = unstarted, "shard-0-0"
-
-    def found_anew() -> None:
-        cluster.kill(*cluster.processes())
-        for name in cluster.names("etcd", "shard"):
-            cluster.wipe(name)
-        cluster.start(*cluster.processes())  # `up` would put the name back.
-        cluster.publish({"t": new_rows(range(10))})
-        cluster.await_health()
-        cluster.kill(*cluster.processes())
-
-    cluster.up("--shards", 1, "--routers", 0, "--insecure")
-    for file in [cluster.path / "client.toml", *(cluster.path / "config").iterdir()]:
-        file.write_text(re.sub(r"(?m)^cluster = .*\n", "", file.read_text()))
-    found_anew()
-    cluster.back_up(node)
-    found_anew()
-    cluster.restore(node)
-    assert "cluster = " not in cluster.config(node).read_text()
-    before = cluster.data(node).stat().st_mtime_ns
-    cluster.start(node)
-    must_hold(not eventually(lambda: cluster.data(node).stat().st_mtime_ns != before, 90), "it wrote a file")

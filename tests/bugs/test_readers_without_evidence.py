@@ -9,7 +9,7 @@ import pytest
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import eventually
-from tests.interfaces.support import DEADLINE_MS, running_cluster
+from tests.interfaces.support import running_cluster
 from tests.scenarios.support import DEADLINE, Cluster, new_rows, replicas
 
 
@@ -30,21 +30,6 @@ def test_a_survivor_that_missed_a_publish_does_not_pass_for_current(unstarted: C
         return reply.code == "ok" and reply.json()["version"] < version
 
     must_hold(not eventually(passes_for_current), "the version before the publish")
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="with no name, nothing tells clusters apart")
-def test_a_reader_does_not_bind_to_the_only_seed_that_answers_if_that_is_foreign(tmp_path: Path) -> None:
-    with running_cluster(tmp_path / "foreign", "--shards", 1, "--routers", 0, "--insecure") as foreign:
-        sheaf.publish(foreign, {"t": np.ones((10, 4), np.uint8)})
-        seed = foreign.processes("shard")[0]["address"]
-        config = tmp_path / "client.toml"
-        config.write_text(f"insecure = true\nseeds = ['127.0.0.1:1', '{seed}']\n")
-        try:
-            with sheaf.Client(config, path="direct") as client:
-                version = client.lookup({"t": [1]}, deadline_ms=DEADLINE_MS).version
-        except sheaf.SheafError:
-            return
-    must_hold(False, f"the other cluster's version {version}")
 
 
 # Not strict: it depends on how many lookups begin before the silence is known.

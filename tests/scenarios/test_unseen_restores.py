@@ -1,6 +1,5 @@
 """Disks that went back in time, or came from another cluster, when nothing that runs can tell."""
 
-import re
 import signal
 import time
 
@@ -79,26 +78,6 @@ def test_a_backup_of_etcd_gives_no_proof_to_nodes_whose_loss_was_accepted(unstar
     unstarted.start(*lost, *unstarted.control_plane())
 
     assert unstarted.ask("publish", unstarted.folder({"t": new_rows(range(10))})).code != "ok"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the last survivor of a disaster")
-def test_a_cluster_with_no_name_refuses_a_disk_from_its_own_addresses(unstarted: Cluster) -> None:
-    unstarted.up("--shards", 1, "--routers", 0, "--insecure")
-    unstarted.kill(*unstarted.processes())
-    for file in [unstarted.path / "client.toml", *(unstarted.path / "config").iterdir()]:
-        file.write_text(re.sub(r"(?m)^cluster = .*\n", "", file.read_text()))
-    disks = unstarted.names("etcd", "shard")
-    for name in disks:
-        unstarted.wipe(name)
-    unstarted.up()
-    publish_another(unstarted)
-
-    unstarted.kill(*unstarted.processes())
-    for name in set(disks) - {"shard-0-0"}:
-        unstarted.wipe(name)
-    unstarted.start(*unstarted.processes())
-
-    assert not eventually(lambda: unstarted.lookup({"t": [1]}).code == "ok", 10)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="it looks like a power cut, after which the commit must end")
