@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 import sheaf
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.cuts import cut, output_in_own_network
 from tests.interfaces.grpc_caller import Caller, exit_without_clean_up, load_messages
 from tests.interfaces.support import running_cluster
@@ -41,7 +40,7 @@ def ask_the_zone(folder: Path) -> dict[str, Any]:
 @pytest.fixture(scope="module")
 def told(tmp_path_factory: pytest.TempPathFactory) -> Any:
     folder = tmp_path_factory.mktemp("zone")
-    return json.loads(output_in_own_network("tests.bugs.test_grpc_cut_off_zone", folder))
+    return json.loads(output_in_own_network("tests.scenarios.test_grpc_cut_off_zone", folder))
 
 
 def test_a_caller_that_knows_of_something_new_is_sent_to_another_router(told: Any) -> None:
@@ -52,9 +51,9 @@ def test_the_answer_says_that_it_is_in_doubt(told: Any) -> None:
     assert told["in_doubt"] == [True, True]
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="they may be the last survivors")
-def test_a_caller_that_ignores_the_doubt_gets_no_older_version(told: Any) -> None:
-    must_hold(not told["stale"], "it got the older version")
+def test_a_caller_that_ignores_the_mark_gets_the_older_version(told: Any) -> None:
+    """The zone must answer, since it would see the same if it had the last survivors."""
+    assert told["stale"]
 
 
 if __name__ == "__main__":
