@@ -12,10 +12,9 @@ constexpr Duration kSettlingTime = 5s;
 constexpr Duration kPatientDeadline = 1s;
 constexpr Duration kProcessingTime = 2ms;
 
-bool IsStale(const Asked& asked, const Answer& answer) {
-  const Routes& returned = asked.returned->routes;
-  if (!returned.has_model) return answer.version() <= returned.released;
-  return answer.version() < (asked.snapshot != 0 ? returned.first : returned.released);
+bool IsStale(const Asked& asked, const Answer& answer, const Catalog& by) {
+  if (!by.routes.has_model) return answer.version() <= by.routes.released;
+  return answer.version() < (asked.snapshot != 0 ? by.routes.first : by.routes.released);
 }
 
 bool Serves(const Node& node, uint64_t version) {
@@ -31,7 +30,7 @@ void Judge::OnAnswer(Ranker& ranker, const Asked& asked, const Answer& answer, b
                                   : Cat("version ", answer.version(), answer.complete() ? "" : ", in part",
                                         answer.in_doubt() ? ", in doubt" : "");
   fingerprint_ = Checksum(outcome, fingerprint_);
-  Count(asked, answer, took);
+  Count(ranker, asked, answer, took);
   Status verdict = answer.status().ok() ? CheckPromises(ranker, asked, answer) : Status();
   if (took > asked.allowed + kProcessingTime) verdict = Error(Code::kInternal, "it ended after its deadline");
   if (verdict.ok()) verdict = CheckEffort(ranker, asked, answer, is_calm);
@@ -43,7 +42,7 @@ void Judge::OnAnswer(Ranker& ranker, const Asked& asked, const Answer& answer, b
   verdict.ok() ? world_.simulator.Trace("  ", story) : world_.simulator.Fail(verdict.message(), ": ", story);
 }
 
-void Judge::Count(const Asked& asked, const Answer& answer, Duration took) {
+void Judge::Count(const Ranker& ranker, const Asked& asked, const Answer& answer, Duration took) {
   sim::Simulator& simulator = world_.simulator;
   simulator.Count("lookups");
   if (!answer.status().ok()) return simulator.Count("lookups: failed");
@@ -52,13 +51,17 @@ void Judge::Count(const Asked& asked, const Answer& answer, Duration took) {
     simulator.Count("lookups: whole, after most of 100 ms or more");
   if (!answer.in_doubt()) return;
   simulator.Count("lookups: marked");
-  if (IsStale(asked, answer)) simulator.Count("lookups: marked, and stale");
+  if (!IsStale(asked, answer, *asked.returned)) return;
+  simulator.Count("lookups: marked, and stale");
+  if (IsStale(asked, answer, *NewestInReach(ranker)))
+    simulator.Count("lookups: marked, and stale with the news in reach");
 }
 
 Status Judge::CheckPromises(Ranker& ranker, const Asked& asked, const Answer& answer) {
   SHEAF_TRY(asked.ids.Check(answer));
   if (!answer.complete() && !asked.allow_partial) return Error(Code::kInternal, "no part was allowed");
-  if (IsStale(asked, answer) && !answer.in_doubt()) return Error(Code::kInternal, "stale and not marked");
+  if (IsStale(asked, answer, *asked.returned) && !answer.in_doubt())
+    return Error(Code::kInternal, "stale and not marked");
   if (asked.snapshot != 0)
     return answer.version() == asked.snapshot ? Status() : Error(Code::kInternal, "another version");
   if (answer.version() < std::max(asked.min_version, std::exchange(ranker.last_version, answer.version())))
@@ -81,13 +84,20 @@ Status Judge::CheckEffort(const Ranker& ranker, const Asked& asked, const Answer
   return is_owed ? Error(Code::kInternal, lapse) : Status();
 }
 
-uint64_t Judge::VersionOwed(const Ranker& ranker, const Asked& asked) const {
+CatalogPtr Judge::NewestInReach(const Ranker& ranker) const {
   CatalogPtr newest = ranker.reader.catalog();
-  for (const Server* server : world_.servers) {
-    if (server->catalog()->sequence > newest->sequence &&
-        world_.network.Reaches(ranker.process, server->process))
-      newest = server->catalog();
+  for (PeerId id = 0; id < world_.servers.size(); ++id) {
+    const Server& server = *world_.servers[id];
+    if (ranker.path == (id < world_.nodes.size() ? LookupPath::kRouters : LookupPath::kDirect)) continue;
+    if (server.catalog()->sequence > newest->sequence &&
+        world_.network.Reaches(ranker.process, server.process))
+      newest = server.catalog();
   }
+  return newest;
+}
+
+uint64_t Judge::VersionOwed(const Ranker& ranker, const Asked& asked) const {
+  const CatalogPtr newest = NewestInReach(ranker);
   const uint64_t version = asked.snapshot != 0 ? asked.snapshot : newest->routes.released;
   const uint64_t floor = asked.snapshot != 0 ? 0 : std::max(asked.min_version, ranker.last_version);
   const bool exists = newest->Has(ranker.reader.model()) && newest->routes.Find({.number = version});

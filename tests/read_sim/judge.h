@@ -28,8 +28,9 @@ class Judge {
  private:
   static Status CheckPromises(Ranker& ranker, const Asked& asked, const Answer& answer);
   Status CheckEffort(const Ranker& ranker, const Asked& asked, const Answer& answer, bool is_calm);
-  void Count(const Asked& asked, const Answer& answer, Duration took);
-  // The version that it is owed, by the newest catalog in reach. 0 if there is none.
+  void Count(const Ranker& ranker, const Asked& asked, const Answer& answer, Duration took);
+  CatalogPtr NewestInReach(const Ranker& ranker) const;
+  // The version that it is owed, by that catalog. 0 if there is none.
   uint64_t VersionOwed(const Ranker& ranker, const Asked& asked) const;
   bool ReachesEveryShard(const Process& reader, uint64_t version) const;
   bool ReachesRows(const Ranker& ranker, uint64_t version) const;

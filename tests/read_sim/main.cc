@@ -50,8 +50,9 @@ Status Run(const Flags& flags) {
       capacity, 100 * outcome.on_time_share,
       100 * static_cast<double>(outcome.refused) / static_cast<double>(outcome.offered),
       100 * outcome.hedge_share, outcome.p50_ms, outcome.p99_ms, outcome.p999_ms);
-  std::printf("third quarter %.0f%% of capacity  last %.1f%%\n",
-              100 * outcome.settled_on_time_rate / capacity, 100 * outcome.last_on_time_share);
+  std::printf("third quarter %.0f%% of capacity  last %.1f%%  fingerprint %s\n",
+              100 * outcome.settled_on_time_rate / capacity, 100 * outcome.last_on_time_share,
+              Cat(outcome.fingerprint).c_str());
   return outcome.failure.empty() ? Status() : Error(Code::kInternal, outcome.failure);
 }
 
