@@ -41,7 +41,7 @@ Result<bool> HearAServer(Directory& directory, const InterruptHook& interrupted)
   for (; Now() < began + kDescribeTimeout; std::this_thread::sleep_for(10ms)) {
     SHEAF_TRY(Heed(interrupted));
     SHEAF_TRY(WithReserve([&] { return directory.Sync(kDescribeRound, interrupted); }));
-    if (directory.HasHeardSince(began)) return true;
+    if (directory.currency().HasHeardSince(began)) return true;
   }
   return false;
 }
@@ -119,7 +119,7 @@ Result<VersionRead> AskForCurrent(Engine& engine, const InterruptHook& interrupt
   if (current.number != 0) return current;
   if (!has_heard) return unheard;
   SHEAF_TRY(WithReserve([&] { return directory.SeekSecondOpinion(began, kNever, interrupted); }));
-  if (directory.IsInDoubtSince(began) && !directory.view()->has_model()) return unheard;
+  if (directory.currency().IsInDoubtSince(began) && !directory.view()->has_model()) return unheard;
   return current;
 }
 
@@ -167,7 +167,7 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
       SHEAF_ASSIGN(const bool has_heard, HearAServer(directory, interrupted));
       if (has_heard && directory.view()->Find(version_) == nullptr)
         SHEAF_TRY(WithReserve([&] { return directory.SeekSecondOpinion(began, kNever, interrupted); }));
-      const bool is_sure = has_heard && !directory.IsInDoubtSince(began);
+      const bool is_sure = has_heard && !directory.currency().IsInDoubtSince(began);
       Result<VersionInfo> info = DescribeVersion(directory, version_, 0);
       if (info.ok()) {
         info->in_doubt = !has_heard || !IsConfirmed(interrupted);

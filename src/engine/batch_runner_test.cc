@@ -23,7 +23,10 @@ using ::testing::SizeIs;
 using ::testing::UnorderedElementsAre;
 
 // Each shard has one node, whose PeerId is the shard's number. The router comes after them.
-class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, private BatchRunner::Host {
+class BatchRunnerTest : public testing::Test,
+                        private HedgedCaller::Transport,
+                        private BatchRunner::Host,
+                        private ViewSource {
  protected:
   static constexpr uint32_t kShards = 4;
   static constexpr PeerId kRouter = kShards;
@@ -51,7 +54,9 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
 
   void Begin(LookupPath path, Plan plan = {.shards = kShards}, uint32_t row_bytes = 8) {
     paths_.emplace(caller_, PathChooser::Options{.path = path, .in_router = in_router_});
-    runner_.emplace(static_cast<BatchRunner::Host&>(*this), caller_, *paths_);
+    currency_.emplace(in_router_);
+    runner_.emplace(static_cast<BatchRunner::Host&>(*this), static_cast<ViewSource&>(*this), caller_,
+                    *paths_);
     plan_ = plan;
     row_bytes_ = row_bytes;
     for (uint32_t shard = 0; shard < kShards; ++shard) view_.nodes.push_back({Cat("node-", shard), "node"});
@@ -191,8 +196,7 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
   std::vector<std::vector<PeerId>> wanted_;  // each time that it changed
   int views_asked_ = 0;
   std::string teller_;  // the last that was asked for its view
-  bool is_unanswered_ = false;
-  Time answered_ask_left_ = kNever;
+  std::optional<Currency> currency_;
   bool others_wait_ = false;
   bool in_router_ = false;
   std::optional<PeerId> being_dialled_;
@@ -213,13 +217,13 @@ class BatchRunnerTest : public testing::Test, private HedgedCaller::Transport, p
     return peer == being_dialled_ ? Status() : Status(Code::kUnavailable, "it is gone");
   }
   void OnNewer(const std::string& address, bool /*awaited*/) override { teller_ = address; }
-  void SeekVersion() override {}
-  void OnSlowCalls() override { ++views_asked_; }
+  void Seek() override {}
+  void FindNodes() override {}
+  const Currency& currency() const override { return *currency_; }
+  void Refresh() override { ++views_asked_; }
   void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
-  void Release(size_t /*bytes*/, size_t /*late_bytes*/) override {}
-  void Readmit(PendingLookup lookup) override { ready_.push_back(std::move(lookup)); }
-  bool IsUnanswered(Time /*now*/) const override { return is_unanswered_; }
-  bool HasHeardSince(Time moment) const override { return answered_ask_left_ >= moment; }
+  void Release(size_t /*thread*/, size_t /*bytes*/, size_t /*late_bytes*/) override {}
+  void Enqueue(PendingLookup lookup) override { ready_.push_back(std::move(lookup)); }
   bool OthersWait(Time /*now*/) const override { return others_wait_; }
 
   Plan plan_;
@@ -260,13 +264,13 @@ TEST_F(BatchRunnerTest, AnOldLookupThatIsSupersededWaitsForItsVersionUntilItsDea
 
 TEST_F(BatchRunnerTest, OnlyServersThatAnswerShowThatAFloorIsNotPublished) {
   Begin(LookupPath::kDirect);
-  is_unanswered_ = true;
+  currency_->OnAsked(now_ - 1s);
   const Asked& hasty = Ask("wide", 1, {.deadline = 2s, .min_version = 2});
   const Asked& patient = Ask("wide", 1, {.deadline = 60s, .min_version = 2});
   Go();
   Wait(5s);
   EXPECT_EQ(hasty.code(), Code::kUnavailable);
-  is_unanswered_ = false;
+  currency_->OnAnswer(Source::kNode, Health::kServing, now_, now_);
   Wait(900ms);
   EXPECT_EQ(patient.code(), std::nullopt);
   Wait(200ms);
@@ -276,7 +280,7 @@ TEST_F(BatchRunnerTest, OnlyServersThatAnswerShowThatAFloorIsNotPublished) {
 TEST_F(BatchRunnerTest, AShortWaitWithNoAnswerDoesNotShowThatAFloorIsNotPublished) {
   Begin(LookupPath::kDirect);
   for (const bool is_answered : {false, true}) {
-    answered_ask_left_ = is_answered ? now_ : now_ - 1ms;
+    currency_->OnAnswer(Source::kNode, Health::kServing, is_answered ? now_ : now_ - 1ms, now_);
     const Asked& asked = Ask("wide", 1, {.deadline = 12ms, .min_version = 2});
     Go();
     Wait(20ms);

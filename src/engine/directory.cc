@@ -22,10 +22,9 @@ constexpr int kMostNotices = 500;
 constexpr Duration kWaitForStragglers = 200ms;
 constexpr Duration kWaitForSecondOpinion = 1s;
 constexpr Duration kFindInterval = 2s;
-constexpr Duration kUnansweredAfter = 500ms;
 constexpr Duration kAfterFailures = 300ms;
 constexpr Duration kControllersInterval = 5s;
-constexpr Duration kCutOffAfter = 1s;
+constexpr Duration kSilenceBeforeRollCall = 1s;
 constexpr Duration kRollCallTime = 500ms;
 constexpr Duration kRollCallInterval = 1s;
 constexpr int kPollsPerFavourite = 8;  // one that is cut off from the rest would never have news
@@ -72,12 +71,6 @@ Status Directory::outage() const {
   const std::lock_guard lock(mutex_);
   return outage_;
 }
-
-bool Directory::IsCutOff(Time now) const { return now - node_answered_at_.load() > kCutOffAfter; }
-
-bool Directory::IsInDoubt(Time now) const { return IsInDoubtSince(now - kCutOffAfter); }
-
-bool Directory::IsUnanswered(Time now) const { return unanswered_since_.load() < now - kUnansweredAfter; }
 
 Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupted) {
   if (config_.seeds.empty() && config_.routers.empty()) {
@@ -129,12 +122,12 @@ Status Directory::BindToModel(Time deadline, const std::function<bool()>& interr
 
 Status Directory::SeekSecondOpinion(Time moment, Time deadline, const std::function<bool()>& interrupted) {
   const Time end = std::min(deadline, Now() + kWaitForSecondOpinion);
-  while (IsInDoubtSince(moment) && Now() < end) {
+  while (currency_.IsInDoubtSince(moment) && Now() < end) {
     if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
     loop_->Post([this] { AskNextNodes(); });
     std::unique_lock lock(mutex_);
     changed_.wait_until(lock, std::min(end, Now() + kSearchInterval),
-                        [&] { return !IsInDoubtSince(moment); });
+                        [&] { return !currency_.IsInDoubtSince(moment); });
   }
   return {};
 }
@@ -255,7 +248,7 @@ void Directory::Poll() {
     if (const std::vector<std::string> others = Candidates(false); !others.empty())
       Ask(favourite_ = others[random_.Below(others.size())]);
   }
-  const Duration usual = in_router_ || unanswered_since_.load() < Now() - kWaitForStragglers
+  const Duration usual = in_router_ || currency_.unanswered_since() < Now() - kWaitForStragglers
                              ? kRouterPollInterval
                              : kClientPollInterval;
   loop_->After(view_ ? usual : kSearchInterval, [this] { Poll(); });
@@ -271,7 +264,7 @@ void Directory::AskSeveral() {
     }
   };
   // Each further source costs a connection, and thousands of clients meet the same trouble together.
-  const Time since = unanswered_since_;
+  const Time since = currency_.unanswered_since();
   const bool in_trouble = since != kNever && (asking_.empty() || Now() - since > kWaitForStragglers);
   const bool is_first_round = asking_.empty();
   const size_t size = usual_source_ == Source::kRouter ? kRouterPanelSize : kPanelSize;
@@ -293,7 +286,7 @@ bool Directory::TakeTurnAtControllers(Time unanswered_since, bool all_failed) {
     return std::chrono::duration_cast<Duration>(least * (1 + (2 * turn_)));
   };
   if (Now() - unanswered_since < spread(all_failed ? kAfterFailures : kControllersInterval)) return false;
-  if (node_answered_at_.load() < asked_controllers_at_ &&
+  if (currency_.node_answered_at() < asked_controllers_at_ &&
       Now() < asked_controllers_at_ + spread(kControllersInterval))
     return false;
   asked_controllers_at_ = Now();
@@ -312,7 +305,7 @@ void Directory::Ask(const std::string& address) {
     const std::lock_guard lock(mutex_);
     if (!asking_.insert(address).second) return;
   }
-  unanswered_since_ = std::min(unanswered_since_.load(), Now());
+  currency_.OnAsked(Now());
   std::erase(panel_, address);  // it regains its place by answering
   GetViewRequest request = encoded_view_ ? encoded_view_->request() : GetViewRequest();
   request.model = config_.model;
@@ -357,15 +350,8 @@ void Directory::Remember(const std::string& address, Time asked_at, bool answere
     if (roll_call_) roll_call_->OnOwn();
     SetOutage({});
   }
-  if (answered && (source != Source::kRouter || !in_router_)) {
-    unanswered_since_ = kNever;
-    answered_ask_left_ = std::max(answered_ask_left_.load(), asked_at);
-  }
-  if (answered && source == Source::kNode) node_answered_at_ = Now();
+  if (answered) currency_.OnAnswer(source, last_health_, asked_at, Now());
   const bool doubts = answered && MayBeStale(last_health_);
-  if (doubts) doubted_ask_left_ = std::max(doubted_ask_left_.load(), asked_at);
-  if (answered && !doubts && source != Source::kRouter)
-    vouched_ask_left_ = std::max(vouched_ask_left_.load(), asked_at);
 
   const bool has_no_routers = view_ && view_->routers.empty() && config_.routers.empty();
   if (answered && (source == usual_source_ || (source == Source::kNode && has_no_routers))) {
@@ -402,7 +388,7 @@ Status Directory::Consider(const std::string& address, View view) {
 }
 
 void Directory::AwaitFirstViews() {
-  weighs_first_views_ = true;
+  currency_.SetWeighsFirstViews(true);
   first_views_timer_ = loop_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
 }
 
@@ -422,7 +408,7 @@ void Directory::DecideFirstViews() {
     if (chooses_cluster_) security_.identity().SetFounding(view->cluster, view->ancestors);
     Adopt(*std::move(view));
   }
-  weighs_first_views_ = false;
+  currency_.SetWeighsFirstViews(false);
   const std::lock_guard lock(mutex_);
   if (status.ok()) ++answers_;
   if (!status.ok()) last_error_ = status;
@@ -463,7 +449,7 @@ void Directory::OnRefusal(const std::string& address, const Refusal& refusal) {
 void Directory::OnStranger(const std::string& address, const Hello& stranger) {
   const Time now = Now();
   // One stranger among sound servers is not worth thousands of clients' calling everyone.
-  const bool worried = in_router_ || unanswered_since_.load() < now - kCutOffAfter;
+  const bool worried = in_router_ || currency_.unanswered_since() < now - kSilenceBeforeRollCall;
   if (!roll_call_ && is_bound() && worried && now >= next_roll_call_) {
     roll_call_.emplace();
     loop_->Post([this] {

@@ -14,6 +14,7 @@
 #include "config/cluster_config.h"
 #include "engine/cluster_judge.h"
 #include "engine/moved_seeds.h"
+#include "engine/view_source.h"
 #include "model/caller_messages.h"
 #include "model/encoded_view.h"
 #include "model/read_messages.h"
@@ -30,7 +31,7 @@ namespace sheaf {
 // so, and a router joins the one that was made there. Of a router's
 // directories, which share one identity, only the default model's chooses a cluster. All methods may be
 // called from any thread.
-class Directory {
+class Directory final : public ViewSource {
  public:
   // Runs on the directory's own thread, before view() or outage() shows the change.
   class Listener {
@@ -60,41 +61,26 @@ class Directory {
   // `interrupted`, if set, is polled under no lock, and ends the wait with kCancelled. A client's model is
   // the one that has the name when the first of these ends, or else the next to have it.
   Status Sync(Duration timeout, const std::function<bool()>& interrupted = {});
-  // Goes through the nodes while IsInDoubtSince(moment), for a second at most. It needs a view, and fails
-  // only if `interrupted`.
+  // Goes through the nodes while it is in doubt since `moment`, for a second at most. It needs a view, and
+  // fails only if `interrupted`.
   Status SeekSecondOpinion(Time moment, Time deadline, const std::function<bool()>& interrupted);
-  // Asks several sources, unless it just has.
-  void Refresh();
-  // The server at `address` has a newer view. Unless that is `awaited`, thousands of clients may have heard
-  // so at once, and each fetches it after a random delay.
-  void OnNewer(const std::string& address, bool awaited);
-  // Runs `task` when those clients all switch to the version, which may be at once. The loop's thread only.
-  void AtSwitch(EventLoop::Task task);
-  // For a version that the view lacks; repeat it meanwhile. Like Refresh(), but if that keeps bringing no
-  // news it goes through all the shard nodes, since a leader that stalls may have told only a few.
-  void Seek();
 
-  // A shard has no replica in reach. Asks every seed, unless it lately has, in case one has moved.
-  void FindNodes();
+  void Refresh() override;
+  void OnNewer(const std::string& address, bool awaited) override;
+  void Seek() override;
+  void FindNodes() override;
+  const Currency& currency() const override { return currency_; }
+  // Runs `task` when the clients that heard of a version together all switch to it, which may be at once. The
+  // loop's thread only.
+  void AtSwitch(EventLoop::Task task);
 
   // Null at first.
   std::shared_ptr<const View> view() const;
   // Not ok if the cluster is gone, or its model.
   Status outage() const;
-  // Whether no shard node has answered lately.
-  bool IsCutOff(Time now) const;
-  // Whether it has been asking for a while, and no server has answered.
-  bool IsUnanswered(Time now) const;
-  // Whether a server has answered a request that left at `moment` or later, and the view has its news.
-  bool HasHeardSince(Time moment) const {
-    return answered_ask_left_.load() >= moment && !weighs_first_views_;
-  }
-  // Whether some server has answered such a request with a word that may be stale, and no node with a better.
-  bool IsInDoubtSince(Time moment) const {
-    return doubted_ask_left_.load() >= moment && !IsVouchedSince(moment);
-  }
-  bool IsInDoubt(Time now) const;  // the same, of late
-  bool IsVouchedSince(Time moment) const { return vouched_ask_left_.load() >= moment; }
+  bool IsCutOff(Time now) const { return currency_.IsCutOff(now); }
+  bool IsInDoubt(Time now) const { return currency_.IsInDoubtSince(now - 1s); }
+  bool HasHeardSince(Time moment) const { return currency_.HasHeardSince(moment); }
   const EventLoop& loop() const { return *loop_; }
 
  private:
@@ -146,12 +132,7 @@ class Directory {
   std::atomic<bool> fetch_wanted_ = false;
   std::atomic<bool> find_wanted_ = false;
   std::atomic<int64_t> notices_left_ = 0;  // until the planned fetch is made early
-  std::atomic<Time> node_answered_at_{};
-  std::atomic<Time> unanswered_since_ = kNever;  // by any server of its own cluster
-  std::atomic<Time> answered_ask_left_{};
-  std::atomic<Time> doubted_ask_left_ = Time::min();
-  std::atomic<Time> vouched_ask_left_ = Time::min();
-  std::atomic<bool> weighs_first_views_ = false;
+  Currency currency_{in_router_};
   std::atomic<bool> keeps_model_ = in_router_;  // written by the loop's thread
 
   // The loop's thread only.

@@ -45,6 +45,10 @@ Result<std::unique_ptr<EventLoop>> Engine::StartLoop(const std::string& name) co
 }
 
 Status Engine::StartThreads(const Security& security) {
+  SHEAF_ASSIGN(std::unique_ptr<EventLoop> view_loop, StartLoop("sheaf-view"));
+  EventLoop& shared = *view_loop;
+  directory_ = std::make_unique<Directory>(static_cast<Directory::Listener&>(*this), std::move(view_loop),
+                                           options_.cluster, security, is_router());
   for (size_t thread = 0; std::cmp_less(thread, options_.threads); ++thread) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, StartLoop(Cat("sheaf-engine-", thread)));
     if (!options_.cpus.empty()) {
@@ -65,12 +69,9 @@ Status Engine::StartThreads(const Security& security) {
         .defences = options_.defences,
         .owns_loop = !is_router(),
         .counters = call_counters_};
-    workers_.push_back(std::make_unique<Worker>(static_cast<Worker::Host&>(*this), std::move(loop), options));
+    workers_.push_back(std::make_unique<Worker>(static_cast<BatchRunner::Host&>(*this), *directory_,
+                                                std::move(loop), options));
   }
-  SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, StartLoop("sheaf-view"));
-  EventLoop& shared = *loop;
-  directory_ = std::make_unique<Directory>(static_cast<Directory::Listener&>(*this), std::move(loop),
-                                           options_.cluster, security, is_router());
   upkeep_ = std::make_unique<CacheUpkeep>(
       static_cast<CacheKeeper::Host&>(*this), shared, security,
       CacheUpkeep::Options{.in_router = is_router(), .cache_bytes = options_.cluster.cache_bytes});
@@ -101,7 +102,7 @@ Status Engine::WaitUntilReady(Duration timeout, const std::function<bool()>& int
       options_.cluster.path == LookupPath::kDirect ? std::ssize(directory_->view()->nodes) : 0;
   Duration patience = 200ms + (kWaitPerNode * nodes);
   // Lookups will then need second opinions, and fail while a first dial is too young to count as silence.
-  if (directory_->IsInDoubtSince(Time())) {
+  if (currency().IsInDoubtSince(Time())) {
     for (const auto& worker : workers_) worker->PrepareForSecondOpinions();
     patience = std::max<Duration>(patience, HedgedCaller::kSilence + 10ms);
   }
@@ -248,6 +249,8 @@ void Engine::Release(size_t thread, size_t bytes, size_t late_bytes) {
   queue_.Release(thread, bytes, late_bytes);
   if (!queue_.empty()) Decide(std::move(lock));
 }
+
+void Engine::OnSlowLookup(const std::string& trace) { LogWarning(trace); }
 
 std::optional<size_t> Engine::OwnThread() const {
   const EventLoop* current = EventLoop::Current();

@@ -36,7 +36,7 @@ struct EngineOptions {
 // A lookup is answered from the warm version if that meets its min_version, and otherwise from the newest.
 // The engine keeps no floor: ordering answers is the client's job. All methods may be called from any thread.
 // Destroying it cancels its lookups.
-class Engine final : private Worker::Host, private Directory::Listener, private CacheKeeper::Host {
+class Engine final : private BatchRunner::Host, private Directory::Listener, private CacheKeeper::Host {
  public:
   // A shortage of threads, descriptors or memory is kNoSpace.
   static Result<std::unique_ptr<Engine>> Start(EngineOptions options, const Security& security);
@@ -56,6 +56,7 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   // Waits for each thread.
   ClientMetrics Metrics() const;
   Directory& directory() { return *directory_; }
+  const Currency& currency() const { return directory_->currency(); }
   CacheUpkeep& cache_upkeep() { return *upkeep_; }
   // The version that a lookup with no floor would now get, or 0.
   uint64_t warm_version() const { return warm_version_; }
@@ -77,18 +78,12 @@ class Engine final : private Worker::Host, private Directory::Listener, private 
   void OnCaches(const VersionId& warm, CacheKeeper::Caches caches) override;
   void ShareRoutes();
 
-  void OnNewer(const std::string& address, bool awaited) override { directory_->OnNewer(address, awaited); }
-  void SeekVersion() override { directory_->Seek(); }
-  void FindNodes() override { directory_->FindNodes(); }
-  void RefreshView() override { directory_->Refresh(); }
   void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) override {
     if (options_.reports_traffic) upkeep_->Sample(lookup, version, now);
   }
   void Release(size_t thread, size_t bytes, size_t late_bytes) override;
   void Enqueue(PendingLookup lookup) override;
-  bool IsUnanswered(Time now) const override { return directory_->IsUnanswered(now); }
-  bool HasHeardSince(Time moment) const override { return directory_->HasHeardSince(moment); }
-  bool IsInDoubtSince(Time moment) const override { return directory_->IsInDoubtSince(moment); }
+  void OnSlowLookup(const std::string& trace) override;
   bool OthersWait(Time now) const override { return is_queue_blocked_ || IsOverloaded(now); }
 
   void MakeCancellable(PendingLookup& lookup);

@@ -11,13 +11,6 @@ namespace {
 constexpr size_t kConnectedRouters = 3;
 constexpr size_t kMostRouters = 48;
 constexpr int kBatchesToDecide = 16;
-constexpr Duration kShortestStayInLane = 250ms;
-constexpr Duration kLongestStayInLane = 8s;
-constexpr Duration kLaneMemory = 2 * kLongestStayInLane;
-// A version that has gone leaves the view within this time.
-constexpr Duration kRefusalsToLeaveLane = 1s;
-// More than a router allows itself to fetch a view, and less than it holds a call that waits for one.
-constexpr Duration kLongestRouterLag = 750ms;
 
 std::atomic<size_t> connections_wanted_in_process = 0;
 
@@ -38,11 +31,12 @@ std::span<const PeerId> ReplicasAmong(const Candidates& candidates, const Versio
 
 }  // namespace
 
-PathChooser::~PathChooser() { connections_wanted_in_process -= connections_wanted_; }
+PathChooser::PathChooser(HedgedCaller& caller, Options options)
+    : caller_(caller),
+      options_(std::move(options)),
+      steering_({options_.path == LookupPath::kAuto, options_.all_lanes, options_.thread}) {}
 
-uint32_t PathChooser::OwnLane(const Plan& plan) const {
-  return static_cast<uint32_t>((routes_->turn + options_.thread + lanes_passed_) % plan.lanes);
-}
+PathChooser::~PathChooser() { connections_wanted_in_process -= connections_wanted_; }
 
 PathChooser::ShardRange PathChooser::ShardsOf(const Plan& plan, Group group, uint32_t lane) {
   const Placement placement(plan, {.laned = group == Group::kLaned});
@@ -53,17 +47,11 @@ void PathChooser::SetRoutes(std::shared_ptr<const Routes> routes) {
   const bool same_peers = routes->peers == routes_->peers && routes->turn == routes_->turn;
   const bool same_versions = routes->versions == routes_->versions && routes->coming == routes_->coming &&
                              routes->held == routes_->held;
-  const VersionPtr was_newest = routes_->Newest();
   routes_ = std::move(routes);
   if (same_peers && same_versions) return;
 
   const VersionPtr newest = routes_->Newest();
-  if (options_.path == LookupPath::kAuto && newest &&
-      (!was_newest || was_newest->manifest().plan != newest->manifest().plan)) {
-    detour_.emplace(Mix(routes_->turn) + options_.thread);
-  }
-  if (options_.path == LookupPath::kAuto && !options_.all_lanes && newest && !gathering_)
-    gathering_.emplace(routes_->turn);
+  steering_.SetRoutes(*routes_);
 
   routers_ = options_.path == LookupPath::kDirect ? std::vector<PeerId>() : routes_->routers;
   for (size_t thread = 0; thread <= options_.thread; ++thread)  // each takes the next few
@@ -121,7 +109,7 @@ bool PathChooser::IsAffordable(const VersionRoutes& version, Group group) const 
 }
 
 void PathChooser::FollowDetour(const VersionRoutes& version, Time now) {
-  if (!detour_ || detour_->NeedsShards(now) == wants_all_groups_) return;
+  if (steering_.MayDetour(now) == wants_all_groups_) return;
   const size_t more = ConnectionsFor(version, Group::kWide);
   const bool affordable =
       IsAffordable(version, Group::kWide) && connections_wanted_in_process + more <= options_.most_in_process;
@@ -130,61 +118,27 @@ void PathChooser::FollowDetour(const VersionRoutes& version, Time now) {
   wanted_changed_ = true;
 }
 
-void PathChooser::OnOutcome(const BatchPath& path, const Detour::Outcome& outcome, Time now) {
-  if (gathering_ && outcome.HasQueued()) gathering_->OnQueueInNode(now);
-  if (!detour_) return;
-  if (path.calls_a_router) {
-    detour_->OnRouted(outcome, now);
-  } else if (path.is_detour) {
-    detour_->OnDetoured(outcome, now);
-  }
-}
-
-PathChooser::Reach PathChooser::OnRoutersLackShard(const VersionRoutes& version,
-                                                   const ByGroup<Demand>& demand, Time now) {
-  if (!detour_) return Reach::kNone;
-  detour_->OnRoutersLackShard(now);
+PathChooser::Reach PathChooser::ReachOfDetour(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now) {
   FollowDetour(version, now);
   if (!wants_all_groups_) return Reach::kNone;
   const Plan& plan = version.manifest().plan;
   Reach reach = Reach::kNow;
   for (const Group group : kGroups) {
     if (demand[group].ids > 0)
-      reach = std::min(reach, ReachOf(version, ShardsOf(plan, group, OwnLane(plan)), now));
+      reach = std::min(reach, ReachOf(version, ShardsOf(plan, group, steering_.LaneOf(plan)), now));
   }
   return reach;
-}
-
-bool PathChooser::OnRoutersLackVersion(const VersionRoutes& version, Time asked, Time now) {
-  Time& since = known_.at(version.identity()).routers_lack_since;
-  since = std::min(since, asked);
-  return now - since >= kLongestRouterLag;
-}
-
-void PathChooser::OnRouterHasVersion(const VersionRoutes& version) {
-  known_.at(version.identity()).routers_lack_since = kNever;
 }
 
 void PathChooser::Want(const VersionRoutes& version, Group group) {
   wanted_changed_ |= !std::exchange(known_.at(version.identity()).called_directly[group], true);
 }
 
-void PathChooser::ForgetCandidates() {
-  for (auto& [identity, known] : known_) known.candidates = nullptr;
-}
-
-void PathChooser::OnCrowded(uint32_t shard, Time now) {
-  if (gathering_ && gathering_->OnCrowded(shard, now)) ForgetCandidates();
-}
-
 BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now) {
   const Plan& plan = version.manifest().plan;
-  if (options_.all_lanes) ++lanes_passed_;
-  if (now - left_lane_at_ >= kLaneMemory) wanted_changed_ |= std::exchange(keeps_last_lane_, false);
+  steering_.Advance(caller_.SeesOverload(now), now);
   FollowDetour(version, now);
-  if (gathering_ && caller_.SeesOverload(now)) gathering_->OnOverload(now);
-  if (gathering_ && gathering_->Advance(now)) ForgetCandidates();
-  BatchPath path{.lane = OwnLane(plan), .is_detour = wants_all_groups_ && detour_->IsTaken(now)};
+  BatchPath path{.lane = steering_.LaneOf(plan), .is_detour = wants_all_groups_ && steering_.IsOnDetour(now)};
   const bool routers_serve = options_.path == LookupPath::kRouters || AnyRouterIsUsable(now);
   for (const Group group : kGroups) {
     if (demand[group].ids == 0) {
@@ -286,26 +240,10 @@ void PathChooser::PrepareForSecondOpinions() {
   }
 }
 
-void PathChooser::OnShardLost(const VersionRoutes& version, uint32_t shard, bool refused, Time now) {
-  const Plan& plan = version.manifest().plan;
-  const ShardRange own = ShardsOf(plan, Group::kLaned, OwnLane(plan));
-  if (options_.all_lanes || plan.lanes == 1 || !own.Has(shard)) return;
-  if (const VersionPtr newest = routes_->Newest();
-      refused && (!newest || newest->identity() != version.identity())) {
-    Time& first = known_.at(version.identity()).first_refusal;
-    first = std::min(first, now);
-    if (now - first < kRefusalsToLeaveLane) return;
-  }
-  const Duration stayed = now - left_lane_at_;
-  if (stayed < least_stay_) return;
-  least_stay_ =
-      std::clamp(stayed < kLaneMemory ? 2 * least_stay_ : 0ns, kShortestStayInLane, kLongestStayInLane);
-  left_lane_at_ = now;
-  ++lanes_passed_;
-  keeps_last_lane_ = wanted_changed_ = true;
-}
-
 std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes& version) {
+  if (steering_.TakeGatheringChange()) {
+    for (auto& [identity, each] : known_) each.candidates = nullptr;
+  }
   std::shared_ptr<const Candidates>& known = known_.at(version.identity()).candidates;
   if (known) return known;
   Candidates made{.last_resorts = std::min(routers_.size(), connected_routers_)};
@@ -313,12 +251,12 @@ std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes&
   const uint64_t own_turn = routes_->turn / (options_.all_lanes ? 1 : version.manifest().plan.lanes);
   if (options_.path != LookupPath::kRouters)
     made.by_shard = version.Preferences(*routes_->peers, options_.zone, own_turn, options_.thread);
-  if (gathering_ && !made.by_shard.empty()) {
+  if (steering_.gathers() && !made.by_shard.empty()) {
     // Those who gather still differ in their second choice.
     std::vector<std::vector<PeerId>> shared =
         version.Preferences(*routes_->peers, options_.zone, 0, own_turn);
     for (uint32_t shard = 0; shard < shared.size(); ++shard) {
-      if (!gathering_->IsSpread(shard)) made.by_shard[shard] = std::move(shared[shard]);
+      if (steering_.GathersOn(shard)) made.by_shard[shard] = std::move(shared[shard]);
     }
   }
   for (std::vector<PeerId>& peers : made.by_shard) {
@@ -334,6 +272,7 @@ std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes&
 }
 
 std::optional<Links::Wanted> PathChooser::TakeWanted() {
+  wanted_changed_ |= steering_.TakeLaneChange();
   if (!std::exchange(wanted_changed_, false)) return std::nullopt;
   Links::Wanted wanted{.some = routers_, .enough = connected_routers_};
   for (const auto& [identity, known] : known_) {
@@ -341,9 +280,9 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
     for (const Group group : kGroups) {
       const bool for_detour = wants_all_groups_ && HasTables(known.version->manifest(), group);
       if (!known.called_directly[group] && !for_detour) continue;
-      for (uint32_t back = 0; back < (options_.all_lanes ? plan.lanes : 1 + uint32_t{keeps_last_lane_});
+      for (uint32_t back = 0; back < (options_.all_lanes ? plan.lanes : 1 + uint32_t{steering_.keeps_last_lane()});
            ++back) {
-        const ShardRange shards = ShardsOf(plan, group, (OwnLane(plan) + plan.lanes - back) % plan.lanes);
+        const ShardRange shards = ShardsOf(plan, group, (steering_.LaneOf(plan) + plan.lanes - back) % plan.lanes);
         for (const auto& holders : std::span(known.version->holders()).subspan(shards.first, shards.width))
           wanted.all.insert(wanted.all.end(), holders.begin(), holders.end());
         if (group == Group::kWide) break;

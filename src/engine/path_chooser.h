@@ -9,8 +9,7 @@
 #include "batch/batch.h"
 #include "calls/links.h"
 #include "config/cluster_config.h"
-#include "engine/detour.h"
-#include "engine/replica_gathering.h"
+#include "engine/steering.h"
 
 namespace sheaf {
 
@@ -51,20 +50,19 @@ class PathChooser {
     std::vector<PeerId> peers;  // best first
   };
 
-  PathChooser(HedgedCaller& caller, Options options) : caller_(caller), options_(std::move(options)) {}
+  PathChooser(HedgedCaller& caller, Options options);
   PathChooser(const PathChooser&) = delete;
   PathChooser& operator=(const PathChooser&) = delete;
   ~PathChooser();
 
   bool in_router() const { return options_.in_router; }
+  size_t thread() const { return options_.thread; }
+  const Routes& routes() const { return *routes_; }
+  Steering& steering() { return steering_; }
 
   void SetRoutes(std::shared_ptr<const Routes> routes);
   // The version must be one of the routes'.
   BatchPath Choose(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now);
-  // How a lookup fared on the path that Choose() gave.
-  void OnOutcome(const BatchPath& path, const Detour::Outcome& outcome, Time now);
-  // A replica of the shard has said so.
-  void OnCrowded(uint32_t shard, Time now);
   // Whom to ask for no rows, other than those `asked`: a shard, or kAnyShard. None if nobody else is in
   // reach or worth waiting for.
   std::optional<uint32_t> ChooseAny(const VersionRoutes& version, uint32_t lane,
@@ -82,15 +80,8 @@ class PathChooser {
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
   // Whether a routed call should be given up for direct ones.
   bool ShouldLeaveRouters(Time now) { return options_.path == LookupPath::kAuto && !AnyRouterIsUsable(now); }
-  // No router could give a batch all of its rows. Returns when it could be called directly instead.
-  Reach OnRoutersLackShard(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now);
-  // The routers have refused the version to a call that left at `asked`. Returns whether they have lacked it
-  // for longer than a cut-over explains, which counts as lacking a shard.
-  bool OnRoutersLackVersion(const VersionRoutes& version, Time asked, Time now);
-  void OnRouterHasVersion(const VersionRoutes& version);
-  // A call to the shard has failed: it was `refused`, or no replica was in reach. If the shard is of its own
-  // lane, it may move to the next. It stays longer each time, so that it comes to outwait any handshake.
-  void OnShardLost(const VersionRoutes& version, uint32_t shard, bool refused, Time now);
+  // When a batch could be called directly, if the steering asks for a detour.
+  Reach ReachOfDetour(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now);
 
   // If that has changed since it was last asked.
   std::optional<Links::Wanted> TakeWanted();
@@ -100,8 +91,6 @@ class PathChooser {
     VersionPtr version;
     ByGroup<bool> called_directly{};
     std::shared_ptr<const Candidates> candidates;  // made when first needed
-    Time first_refusal = kNever;
-    Time routers_lack_since = kNever;
   };
   struct ShardRange {
     uint32_t first;
@@ -111,13 +100,11 @@ class PathChooser {
   };
 
   static ShardRange ShardsOf(const Plan& plan, Group group, uint32_t lane);
-  uint32_t OwnLane(const Plan& plan) const;
   // The first shard that `suits`, trying its `own` before the rest.
   template <class Suits>
   std::optional<uint32_t> FindShard(const Plan& plan, ShardRange own, const Suits& suits) const;
   size_t ConnectionsFor(const VersionRoutes& version, Group group) const;
   void FollowDetour(const VersionRoutes& version, Time now);
-  void ForgetCandidates();
   bool AnyRouterIsUsable(Time now);
   Reach ReachOf(const VersionRoutes& version, ShardRange shards, Time now);
   bool IsInReach(const VersionRoutes& version, ShardRange shards, Time now) {
@@ -128,17 +115,12 @@ class PathChooser {
 
   HedgedCaller& caller_;
   const Options options_;
+  Steering steering_;
   std::shared_ptr<const Routes> routes_ = std::make_shared<Routes>();
   std::map<Uid, Known> known_;   // the routes' versions
   std::vector<PeerId> routers_;  // best first
   size_t connected_routers_ = 0;
   ByGroup<int> paid_lately_{};  // batches for which direct calls would have paid, less those for which not
-  uint32_t lanes_passed_ = 0;
-  Time left_lane_at_;
-  Duration least_stay_{};
-  bool keeps_last_lane_ = false;               // for the calls that are still out
-  std::optional<Detour> detour_;               // for the newest plan, on the automatic path
-  std::optional<ReplicaGathering> gathering_;  // of a quiet engine on the automatic path
   bool wants_all_groups_ = false;
   size_t connections_wanted_ = 0;
   bool wanted_changed_ = false;

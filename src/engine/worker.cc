@@ -2,27 +2,23 @@
 
 #include <algorithm>
 
-#include "base/log.h"
-
 namespace sheaf {
 
 struct Worker::Parts {
-  Parts(Worker& worker, const Options& options)
+  Parts(Worker& worker, BatchRunner::Host& host, ViewSource& views, const Options& options)
       : links(worker.loop(), worker, options.security, options.defences, options.counters),
         paths(links.caller(), options.paths),
-        runner(worker, links.caller(), paths) {}
+        runner(host, views, links.caller(), paths) {}
 
   Links links;
   PathChooser paths;
   BatchRunner runner;
 };
 
-Worker::Worker(Host& host, std::unique_ptr<EventLoop> loop, const Options& options)
-    : host_(host),
-      thread_(options.paths.thread),
-      dozes_(options.owns_loop),
+Worker::Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<EventLoop> loop, const Options& options)
+    : dozes_(options.owns_loop),
       loop_(std::move(loop)),
-      parts_(std::make_unique<Parts>(*this, options)) {}
+      parts_(std::make_unique<Parts>(*this, host, views, options)) {}
 
 Worker::~Worker() { Stop(); }
 
@@ -101,8 +97,6 @@ std::vector<PeerMetrics> Worker::PeerStates() {
   });
   return states;
 }
-
-void Worker::OnSlowLookup(const std::string& trace) { LogWarning(trace); }
 
 void Worker::Stop() {
   loop_->Call([this] {

@@ -12,27 +12,8 @@ namespace sheaf {
 
 // One thread does everything for a batch, so its rows stay in one processor's caches, and a stalled thread
 // holds up no other's. All methods may be called from any thread.
-class Worker final : private Links::Owner, private BatchRunner::Host {
+class Worker final : private Links::Owner {
  public:
-  // The engine. It is called on the worker's thread, and outlives it. See BatchRunner::Host.
-  class Host {
-   public:
-    virtual void OnNewer(const std::string& address, bool awaited) = 0;
-    virtual void SeekVersion() = 0;
-    virtual void RefreshView() = 0;
-    virtual void FindNodes() = 0;
-    virtual void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) = 0;
-    virtual void Release(size_t thread, size_t bytes, size_t late_bytes) = 0;
-    virtual void Enqueue(PendingLookup lookup) = 0;
-    virtual bool IsUnanswered(Time now) const = 0;
-    virtual bool HasHeardSince(Time moment) const = 0;
-    virtual bool IsInDoubtSince(Time moment) const = 0;
-    virtual bool OthersWait(Time now) const = 0;
-
-   protected:
-    ~Host() = default;
-  };
-
   struct Options {
     PathChooser::Options paths;
     Security security;
@@ -46,7 +27,8 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
     Status last_error;
   };
 
-  Worker(Host& host, std::unique_ptr<EventLoop> loop, const Options& options);
+  // The host is called on the worker's thread. It and `views` must last until Stop().
+  Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<EventLoop> loop, const Options& options);
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   ~Worker();
@@ -69,27 +51,11 @@ class Worker final : private Links::Owner, private BatchRunner::Host {
   struct Parts;
 
   void OnCallerNews() override { Advance(Now()); }
-  void OnNewer(const std::string& address, bool awaited) override { host_.OnNewer(address, awaited); }
-  void SeekVersion() override { host_.SeekVersion(); }
-  void OnSlowCalls() override { host_.RefreshView(); }
-  void OnShardOutOfReach() override { host_.FindNodes(); }
-  void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) override {
-    host_.Sample(lookup, version, now);
-  }
-  void Release(size_t bytes, size_t late_bytes) override { host_.Release(thread_, bytes, late_bytes); }
-  void Readmit(PendingLookup lookup) override { host_.Enqueue(std::move(lookup)); }
-  bool IsUnanswered(Time now) const override { return host_.IsUnanswered(now); }
-  bool HasHeardSince(Time moment) const override { return host_.HasHeardSince(moment); }
-  bool IsInDoubtSince(Time moment) const override { return host_.IsInDoubtSince(moment); }
-  bool OthersWait(Time now) const override { return host_.OthersWait(now); }
-  void OnSlowLookup(const std::string& trace) override;
 
   void Advance(Time now);
   void Review();
   void Tick();
 
-  Host& host_;
-  const size_t thread_;
   const bool dozes_;
   MergedTask review_{[this] { Review(); }};
   std::unique_ptr<EventLoop> loop_;

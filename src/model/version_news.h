@@ -11,7 +11,7 @@
 
 namespace sheaf {
 
-// How long the LeaseTerms in the answer to a router's heartbeat last. See router/lease.h.
+// How long the LeaseTerms in the answer to a router's heartbeat last. See engine/lease.h.
 inline constexpr Duration kRouterLease = 2s;
 
 // A server tells of a new version at once. If clients have been reading from it, it requires the version only

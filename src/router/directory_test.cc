@@ -110,7 +110,7 @@ TEST_F(DirectoryTest, AnAnswerIsNotHeardUntilItsNewsIsInTheView) {
   node_.SetView(ViewOf("new", 1, 1, 1));
   const Time published = Now();
   Start({.seeds = {node_.address(), slow->address()}, .model = "new"});
-  ASSERT_TRUE(Eventually([&] { return directory_->HasHeardSince(published); }));
+  ASSERT_TRUE(Eventually([&] { return directory_->currency().HasHeardSince(published); }));
   EXPECT_EQ(listener_.Get().published, 1);
 }
 
@@ -134,8 +134,9 @@ TEST_F(DirectoryTest, ASeekThatComesJustAfterAnotherIsPutOffAndNotDropped) {
   for (int seek = 0; seek < 20; ++seek) {
     const Time sought = Now();
     directory_->Seek();
-    while (!directory_->HasHeardSince(sought) && Now() < sought + 20s) std::this_thread::sleep_for(1ms);
-    ASSERT_TRUE(directory_->HasHeardSince(sought));
+    while (!directory_->currency().HasHeardSince(sought) && Now() < sought + 20s)
+      std::this_thread::sleep_for(1ms);
+    ASSERT_TRUE(directory_->currency().HasHeardSince(sought));
   }
 }
 

@@ -1,4 +1,4 @@
-#include "router/lease.h"
+#include "engine/lease.h"
 
 #include <gtest/gtest.h>
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "engine/lease.h"
 #include "net/server.h"
-#include "router/lease.h"
 #include "router/router_metrics.h"
 #include "router/served_models.h"
 

@@ -138,7 +138,7 @@ Result<Bytes> ServedModels::AnswerView(const GetViewRequest& request) {
   SHEAF_TRY(directory.outage());
   const std::shared_ptr<const View> listing = directory.view();
   Result<Bytes> reply = Encode(GetViewReply());
-  if (listing && directory.IsCutOff(Now()))
+  if (listing && directory.currency().IsCutOff(Now()))
     reply = Error(Code::kUnavailable, "the router reaches no shard node");
   bool is_learning = listing && listing->models.contains(request.model);
   const bool is_served = With(request.model, [&](ServedModel& model) {

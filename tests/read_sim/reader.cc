@@ -34,7 +34,7 @@ Reader::Reader(World& world, const Process& process, const Options& options)
                        .all_lanes = in_router_,
                        .in_router = in_router_,
                        .row_weight = RowWeight(world.scenario)}),
-      runner_(*this, caller_, paths_) {
+      runner_(*this, views_, caller_, paths_) {
   world.readers.push_back(this);
   if (!in_router_) routers_ = world.catalog->routes.routers;
   std::ranges::sort(routers_, {}, [&](PeerId router) { return Mix((turn_ << 20) + router); });
@@ -95,8 +95,8 @@ void Reader::Submit(PendingLookup lookup) {
   DecideSoon();
 }
 
-void Reader::Release(size_t bytes, size_t late_bytes) {
-  queue_.Release(0, bytes, late_bytes);
+void Reader::Release(size_t thread, size_t bytes, size_t late_bytes) {
+  queue_.Release(thread, bytes, late_bytes);
   if (!queue_.empty()) DecideSoon();
 }
 

@@ -50,15 +50,9 @@ class Reader final : private HedgedCaller::Transport, private BatchRunner::Host 
   bool LosesPackets(PeerId peer) const override;
   std::string NameOf(PeerId peer) const override { return world_.PeerAt(peer).info.name; }
   Status FailureOf(PeerId peer) const override;
-  void OnNewer(const std::string& address, bool awaited) override { views_.OnNewer(address, awaited); }
-  void SeekVersion() override { views_.Seek(); }
-  void OnSlowCalls() override { views_.Refresh(); }
-  bool IsUnanswered(Time now) const override { return currency().IsUnanswered(now); }
-  bool HasHeardSince(Time moment) const override { return currency().HasHeardSince(moment); }
-  bool IsInDoubtSince(Time moment) const override { return currency().IsInDoubtSince(moment); }
   void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
-  void Release(size_t bytes, size_t late_bytes) override;
-  void Readmit(PendingLookup lookup) override { Submit(std::move(lookup)); }
+  void Release(size_t thread, size_t bytes, size_t late_bytes) override;
+  void Enqueue(PendingLookup lookup) override { Submit(std::move(lookup)); }
 
   Time now() const { return process_.machine->now(); }
   // Runs the task on its processor, and then Advance().

@@ -3,25 +3,26 @@
 
 #include <map>
 
-#include "read_sim/currency.h"
+#include "engine/view_source.h"
 #include "read_sim/world.h"
 
 namespace sheaf::read_sim {
 
-// Without Scenario::leases, a reader that asks has the newest catalog after a round trip. The methods are
-// Directory's, and are called from a task of the process.
-class Views final {
+// Without Scenario::leases, a reader that asks has the newest catalog after a round trip. It is
+// called from a task of the process.
+class Views final : public ViewSource {
  public:
   using Listener = std::function<void(const CatalogPtr&)>;
 
   // `listener` may be given a catalog that it has, or an older one.
   Views(World& world, const Process& process, bool in_router, bool polls_routers, Listener listener);
 
-  void OnNewer(const std::string& address, bool awaited);
-  void Seek();
-  void Refresh();
+  void OnNewer(const std::string& address, bool awaited) override;
+  void Seek() override;
+  void Refresh() override;
+  void FindNodes() override {}
 
-  const Currency& currency() const { return currency_; }
+  const Currency& currency() const override { return currency_; }
 
  private:
   Time now() const { return process_.machine->now(); }

@@ -1,0 +1,98 @@
+#include "engine/parked_lookups.h"
+
+#include <algorithm>
+
+#include "model/refusals.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kAskForViewInterval = 20ms;
+constexpr Duration kLongestWaitForVersion = 1s;
+constexpr size_t kMaxParkedIds = size_t{8} << 20;
+constexpr size_t kParkedOverheadIds = 100;
+
+// A server has vouched for the version of a lookup that was superseded.
+Time StopWaitingAt(const PendingLookup& lookup) {
+  return lookup.superseded ? lookup.deadline
+                           : std::min(lookup.deadline, lookup.sought_since + kLongestWaitForVersion);
+}
+
+Status NoSuchVersion(const Routes& routes, const PendingLookup& lookup) {
+  if (!routes.has_model) return NoSuchModel(routes.model);
+  if (routes.versions.empty()) {
+    return {Code::kVersionUnavailable, routes.held.empty()
+                                           ? "no version has been published"
+                                           : "the model has only held versions, and they are read by number"};
+  }
+  const uint64_t newest = routes.versions.back()->number();
+  const uint64_t wanted =
+      lookup.exact.number != 0 ? lookup.exact.number : std::max(lookup.request.min_version, newest);
+  if (lookup.superseded && wanted > newest)
+    return Error(Code::kDeadlineExceeded, "version ", wanted,
+                 " is new, and its tables were not learned in time");
+  if (std::ranges::count(routes.reused, wanted) > 0) {
+    return Error(Code::kVersionUnavailable, "the number ", wanted,
+                 " has been given to two different versions, as happens when a cluster is restored; see "
+                 "sheaf recover --next-version");
+  }
+  if (lookup.exact.number == 0 && std::ranges::count(routes.held, wanted, &VersionRoutes::number) > 0)
+    return Error(Code::kVersionUnavailable, "version ", wanted,
+                 " is held, so it meets no floor; the newest is ", newest);
+  if (wanted <= std::max(newest, routes.released)) return RetiredError(wanted, newest);
+  return Error(Code::kVersionUnavailable, "version ", wanted, " is not published; the newest is ", newest);
+}
+
+}  // namespace
+
+void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now, std::vector<Answered>& answered) {
+  const VersionPtr newest = routes.Newest();
+  const bool hopeless =
+      (newest && std::max(lookup.exact.number, lookup.request.min_version) <= newest->number()) ||
+      (lookup.exact.number != 0 && lookup.exact.number <= routes.released);
+  if (hopeless || parked_ids_ > kMaxParkedIds) {
+    AnswerPtr answer = FailedAnswer(
+        hopeless ? NoSuchVersion(routes, lookup) : Status(Code::kOverloaded, "too many lookups wait for a version"));
+    return answered.push_back({std::move(lookup), std::move(answer)});
+  }
+  if (lookup.sought_since == Time()) lookup.sought_since = now;
+  review_at_ = parked_.empty() ? now : std::min(review_at_, StopWaitingAt(lookup));
+  parked_ids_ += lookup.request.ids.size() + kParkedOverheadIds;
+  parked_.push_back(std::move(lookup));
+}
+
+void ParkedLookups::Review(const Routes& routes, Time now, std::vector<Answered>& answered) {
+  if (parked_.empty()) return;
+  const Currency& currency = views_.currency();
+  const bool is_unanswered = currency.IsUnanswered(now);
+  // Whoever superseded a lookup has been asked already.
+  const auto needs_search = [&](const PendingLookup& lookup) {
+    return !lookup.superseded || now - lookup.sought_since >= kAskForViewInterval;
+  };
+  if (std::ranges::any_of(parked_, needs_search) || is_unanswered) views_.Seek();
+  review_at_ = now + kAskForViewInterval;
+  for (PendingLookup& lookup : std::exchange(parked_, {})) {
+    if (is_unanswered) lookup.sought_since = now;
+    if (now < StopWaitingAt(lookup) && !lookup.cancelled()) {
+      review_at_ = std::min(review_at_, StopWaitingAt(lookup));
+      parked_.push_back(std::move(lookup));
+      continue;
+    }
+    parked_ids_ -= lookup.request.ids.size() + kParkedOverheadIds;
+    const bool is_unheard = is_unanswered || (!lookup.superseded && !currency.HasHeardSince(lookup.arrived));
+    Status why = NoSuchVersion(routes, lookup);
+    if (is_unheard) why = Error(Code::kUnavailable, "no server answers; when one last did, ", why.message());
+    if (why.code() == Code::kNotFound && currency.IsInDoubtSince(lookup.arrived))
+      why =
+          Error(Code::kUnavailable, "the servers that answer are cut off, and by their word ", why.message());
+    AnswerPtr answer = lookup.cancelled() ? CancelledAnswer(lookup) : FailedAnswer(why);
+    answered.push_back({std::move(lookup), std::move(answer)});
+  }
+}
+
+std::vector<PendingLookup> ParkedLookups::TakeAll() {
+  parked_ids_ = 0;
+  return std::exchange(parked_, {});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,31 @@
+// Lookups that wait for a version which the view lacks. It owns no socket, thread or clock.
+#pragma once
+
+#include <vector>
+
+#include "engine/pending_batch.h"
+
+namespace sheaf {
+
+// It has the version sought meanwhile. A lookup fails once servers have answered for a while without it.
+class ParkedLookups {
+ public:
+  explicit ParkedLookups(ViewSource& views) : views_(views) {}
+
+  // Moves it to `answered` if the version cannot come, or too many wait.
+  void Park(PendingLookup lookup, const Routes& routes, Time now, std::vector<Answered>& answered);
+  // At review_at(), or earlier if a lookup has been cancelled.
+  void Review(const Routes& routes, Time now, std::vector<Answered>& answered);
+  // For when the routes have changed.
+  std::vector<PendingLookup> TakeAll();
+
+  Time review_at() const { return parked_.empty() ? kNever : review_at_; }
+
+ private:
+  ViewSource& views_;
+  std::vector<PendingLookup> parked_;
+  size_t parked_ids_ = 0;
+  Time review_at_ = kNever;
+};
+
+}  // namespace sheaf

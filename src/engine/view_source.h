@@ -1,0 +1,30 @@
+// What lookups may ask of whoever keeps a reader's view up to date.
+#pragma once
+
+#include <string>
+
+#include "engine/currency.h"
+
+namespace sheaf {
+
+// Any thread may call, and no method waits or calls back.
+class ViewSource {
+ public:
+  // Asks several servers, unless it just has.
+  virtual void Refresh() = 0;
+  // The server at `address` has a newer view. Unless that is `awaited`, thousands of clients may have heard
+  // so at once, and each fetches it after a random delay.
+  virtual void OnNewer(const std::string& address, bool awaited) = 0;
+  // For a version that the view lacks; repeat it meanwhile. Like Refresh(), but if that keeps bringing no
+  // news it goes through all the shard nodes, since a leader that stalls may have told only a few.
+  virtual void Seek() = 0;
+  // A shard has no replica in reach. Asks every seed, unless it lately has, in case one has moved.
+  virtual void FindNodes() = 0;
+
+  virtual const Currency& currency() const = 0;
+
+ protected:
+  ~ViewSource() = default;
+};
+
+}  // namespace sheaf
