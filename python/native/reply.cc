@@ -26,10 +26,18 @@ nb::object View(nb::handle owner, const std::byte* data, std::span<const npy_int
   return PyArray_ISALIGNED(array) ? view : Checked(PyArray_NewCopy(array, NPY_CORDER));
 }
 
-// `self[table]`: the entry of the dict `self._by_name`, or else `self._find(table)`.
+// `self[table]`: the entry of the dict `self._by_name`, or else `self._find(table)`. On another thread than
+// `self._thread`, it first calls `self._adopt()`.
 PyObject* Subscript(PyObject* self, PyObject* table) {
   static PyObject* const kByName = PyUnicode_InternFromString("_by_name");
   static PyObject* const kFind = PyUnicode_InternFromString("_find");
+  static PyObject* const kThread = PyUnicode_InternFromString("_thread");
+  static PyObject* const kAdopt = PyUnicode_InternFromString("_adopt");
+  const nb::object thread = nb::steal(PyObject_GetAttr(self, kThread));
+  if (!thread.is_valid()) return nullptr;
+  if (PyLong_AsUnsignedLong(thread.ptr()) != PyThread_get_thread_ident() &&
+      !nb::steal(PyObject_CallMethodNoArgs(self, kAdopt)).is_valid())
+    return nullptr;
   const nb::object by_name = nb::steal(PyObject_GetAttr(self, kByName));
   if (!by_name.is_valid()) return nullptr;
   if (PyObject* rows = PyDict_GetItemWithError(by_name.ptr(), table)) return Py_NewRef(rows);

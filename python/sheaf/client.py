@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from sheaf import _native
 from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType, about, as_weights
 from sheaf._inbox import current_inbox
+from sheaf._tracing import refuse_tracing
 from sheaf.errors import InvalidArgumentError
 from sheaf.metrics import PEER_STATES, ClientMetrics, Peer
 from sheaf.result import LookupResult
@@ -124,6 +125,7 @@ class Reader:
         raises a SheafError, or with `allow_partial` marks the late IDs UNAVAILABLE. With `out`, the rows are
         written straight into those arrays or tensors, only on success, and never after the call has ended.
         """
+        refuse_tracing()
         tables, reply, arrays = self._connection.lookup(
             request, deadline_ms, min_version, allow_partial, out, self._version
         )
@@ -139,15 +141,19 @@ class Reader:
         out: Out | None = None,
     ) -> LookupResult:
         """As `lookup`, for asyncio. It takes no thread, so many can be in flight, and it can be cancelled."""
-        inbox = current_inbox()
-        ticket = inbox.new_ticket()
-        tables, flight = self._connection.submit(
-            request, deadline_ms, min_version, allow_partial, out, self._version, inbox.mailbox, ticket
-        )
+        flight = None
+        # torch.compile cannot resume a coroutine, but leaves it alone if its first graph break is in a `try`.
         try:
+            refuse_tracing()
+            inbox = current_inbox()
+            ticket = inbox.new_ticket()
+            tables, flight = self._connection.submit(
+                request, deadline_ms, min_version, allow_partial, out, self._version, inbox.mailbox, ticket
+            )
             return LookupResult(tables, await inbox.expect(ticket), flight.arrays)
         finally:
-            flight.abandon()
+            if flight is not None:
+                flight.abandon()
 
     def describe(self) -> VersionInfo:
         """The version that a lookup would read now, its tables and its metadata."""

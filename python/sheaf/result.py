@@ -1,6 +1,7 @@
 """What a lookup returns."""
 
 import enum
+import threading
 from collections.abc import ItemsView, Iterator, Mapping, ValuesView
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 from sheaf import _native
 from sheaf._arrays import ELEMENT_TYPES, ElementType
 from sheaf._forks import NO_FORK
+from sheaf._tracing import refuse_tracing
 
 if TYPE_CHECKING:
     import torch
@@ -31,13 +33,14 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
     position in the request. The rows of a bfloat16 table need the package ml_dtypes.
     """
 
-    __slots__ = ("_by_name", "_by_position", "_positions", "_reply", "_tables")
+    __slots__ = ("_by_name", "_by_position", "_positions", "_reply", "_tables", "_thread")
 
     def __init__(
         self, tables: tuple[str, ...], reply: _native.Reply, out: list[NDArray[Any]] | None = None
     ) -> None:
         self._tables = tables
         self._reply = reply
+        self._thread = threading.get_ident()  # It is known not to be traced.
         # In the usual case, all that a ranker takes.
         self._by_name = {} if out else reply.rows_by_name(tables)
         # These are filled when first needed. A name that repeats has the position None.
@@ -60,13 +63,16 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
         return self._reply.in_doubt
 
     def values(self) -> ValuesView[NDArray[Any]]:
+        refuse_tracing()
         return self._by_name.values() if self._by_name else super().values()
 
     def items(self) -> ItemsView[str, NDArray[Any]]:
+        refuse_tracing()
         return self._by_name.items() if self._by_name else super().items()
 
     def tensor(self, table: str | int) -> "torch.Tensor":
         """The table's rows as a PyTorch tensor over the same memory."""
+        refuse_tracing()
         with NO_FORK:
             import torch
 
@@ -77,10 +83,12 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
 
     def status(self, table: str | int) -> NDArray[np.uint8]:
         """The RowStatus of each of the table's IDs."""
+        refuse_tracing()
         return self._reply.statuses(self._position(table))
 
     def bag_status(self, table: str | int) -> NDArray[np.uint8]:
         """For each pooled bag: UNAVAILABLE if any of its IDs is, and MISSING if none was found."""
+        refuse_tracing()
         return self._reply.row_statuses(self._position(table))
 
     def found(self, table: str | int) -> NDArray[np.bool_]:
@@ -104,6 +112,11 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
     def __repr__(self) -> str:
         marks = f"complete={self.complete}" + (", in_doubt=True" if self.in_doubt else "")
         return f"LookupResult(version={self.version}, {marks}, tables={list(self._tables)})"
+
+    def _adopt(self) -> None:
+        """Before `self[table]` on another thread, for which a pool or an event loop made the lookup."""
+        refuse_tracing()
+        self._thread = threading.get_ident()
 
     def _find(self, table: str | int) -> NDArray[Any]:
         """`self[table]`, for a table that is not in `_by_name`."""

@@ -1,0 +1,41 @@
+"""Keeps a ranker that PyTorch traces from having its rows frozen in (journal/bugs/trace-freezes-rows.md).
+
+A tracer records only PyTorch's own operations, so it takes a lookup's rows for constants. The IDs cannot show
+that, since they may have been through `.numpy()` or `.tolist()`: only the tracers' own state does.
+"""
+
+import sys
+import traceback
+from typing import Any
+
+from sheaf.errors import InvalidArgumentError
+
+_FX = "torch.fx._symbolic_trace"
+_CAUSE = (
+    "tracing cannot record a Sheaf lookup, and the traced model would keep these rows whatever its IDs. "
+    "Look the rows up outside the model, and pass them in as inputs"
+)
+
+
+def refuse_tracing() -> None:
+    """Raises if this thread is being traced. Other threads go on serving."""
+    torch: Any = sys.modules.get("torch")
+    if torch is None:
+        return
+    try:
+        compiling = torch.compiler.is_dynamo_compiling()
+        tracing = not compiling and torch.jit.is_tracing()
+    except AttributeError:
+        return  # Another thread is still importing it.
+    if compiling:
+        # torch.compile then runs the lookup between two graphs. If it must make one, it fails with this.
+        torch._dynamo.graph_break(msg=_CAUSE)
+    elif tracing:
+        raise InvalidArgumentError(f"called under torch.jit.trace or ONNX export: {_CAUSE}")
+    elif getattr(sys.modules.get(_FX), "_is_fx_tracing_flag", False) and _is_called_by_fx():
+        raise InvalidArgumentError(f"called under torch.export, make_fx or torch.fx: {_CAUSE}")
+
+
+def _is_called_by_fx() -> bool:
+    """Its flag is for the whole process."""
+    return any(frame.f_globals.get("__name__") == _FX for frame, _ in traceback.walk_stack(sys._getframe()))
