@@ -78,7 +78,9 @@ class Suspicion {
     const auto says = [&](std::string_view role, std::string_view advice) {
       return Cat(other.place, " may hold ", role, " of table '", table_.name, "'; ", advice);
     };
-    std::string scales = says("the scales", "join them to its rows, or publish them as a table too");
+    std::string scales = says(
+        "the scales",
+        "Sheaf applies none, and pooling would add up the unscaled values, so apply them and publish floats");
     if (SpeaksOfScales(rest) && (named || quantised)) return scales;
     if (incomplete && CouldListIds(other, rest, inside)) {
       const std::string_view list = table_.numbered ? "ids" : "deleted";
