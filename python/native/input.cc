@@ -25,6 +25,8 @@
 #include "input/part_names.h"
 #include "input/partial_paths.h"
 #include "input/recorded_sums.h"
+#include "input/seal.h"
+#include "input/source_survey.h"
 #include "input/version_folder.h"
 #include "input/words.h"
 #include "input/writers.h"
@@ -106,14 +108,15 @@ void Scan(Input& self, const Path& path, const std::map<std::string, uint8_t>& t
 }
 
 void AddTable(Input& self, std::string name, const Path& origin, uint32_t dim, uint8_t type, uint64_t rows,
-              bool numbered, nb::object source, const Ids& deleted) {
+              bool numbered, nb::object source, const Ids& deleted, std::optional<SourceFiles> files) {
   self.tables.push_back({.name = std::move(name),
                          .origin = origin.native(),
                          .shape = {dim, ElementType{type}},
                          .rows = rows,
                          .deletes = deleted.size(),
                          .numbered = numbered,
-                         .source = std::make_shared<PythonSource>(std::move(source), deleted)});
+                         .source = std::make_shared<PythonSource>(std::move(source), deleted),
+                         .files = files});
 }
 
 std::tuple<Paths, Paths, Paths, Paths> List(Input& self, const Path& folder) {
@@ -142,9 +145,21 @@ void CheckFiles(const Input& self, bool quickly) {
       [&] { return self.watch.Check(quickly ? WriterSearch::ByLeaseAlone() : WriterSearch()); });
 }
 
-std::set<Path> CheckRecords(Input& self, const Path& path, const Paths& files, const Paths& folders,
-                            const std::set<std::string>& skip, bool may_have_leftovers) {
-  RecordedSums sums = *RunWithoutGil([&] { return CheckRecordedSums(files, folders, skip, Interrupted); });
+RecordedSums CheckSums(const Paths& files, const Paths& folders, const std::set<std::string>& skip) {
+  return *RunWithoutGil([&] { return CheckRecordedSums(files, folders, skip, Interrupted); });
+}
+
+SourceFiles Survey(const RecordedSums& sums, const std::string& table, const Path& path, const Paths& parts,
+                   bool counted, const std::set<std::string>& skip) {
+  return SurveySource({table, path, path, {parts.begin(), parts.end()}, counted}, sums, skip);
+}
+
+void Seal(const Path& folder) {
+  std::ignore = RunWithoutGil([&] { return SealFolder(folder, Interrupted); });
+}
+
+void CheckMarkers(Input& self, const Path& path, const Paths& files, const Paths& folders,
+                  const RecordedSums& sums, const std::set<std::string>& skip, bool may_have_leftovers) {
   std::ignore = RunWithoutGil([&] { return CheckMarkersAreLast(files, folders, sums, skip); });
   std::ignore = RunWithoutGil([&]() -> Status {
     std::map<Path, FileStamp> parts;
@@ -159,7 +174,6 @@ std::set<Path> CheckRecords(Input& self, const Path& path, const Paths& files, c
     return CheckUnmarkedTables({parts}, self.watch, sums, skip);
   });
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
-  return std::move(sums.records);
 }
 
 void PassOver(Input& self, const Paths& entries, const std::string& reason) {
@@ -223,17 +237,22 @@ std::vector<std::pair<uint32_t, uint32_t>> TotalsIn(const Path& name) {
 }  // namespace
 
 void BindInput(nb::module_& module) {
+  nb::class_<SourceFiles>(module, "SourceFiles").def_ro("complete", &SourceFiles::complete);
+  nb::class_<RecordedSums>(module, "RecordedSums")
+      .def_ro("records", &RecordedSums::records)
+      .def("survey", Survey);
   nb::class_<Input>(module, "Input")
       .def("__init__", Construct)
       .def_ro("delta", &Input::delta)
       .def("scan", Scan)
-      .def("add_table", AddTable)
+      .def("add_table", AddTable, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+           nb::arg(), nb::arg().none())
       .def("list_folder", List)
       .def("share_events_of", [](Input& self, const Input& other) { self.watch.ShareEventsOf(other.watch); })
       .def("watch", Watch)
       .def("watch_mapped", WatchMapped)
       .def("check_files", CheckFiles, nb::arg("quickly") = false)
-      .def("check_records", CheckRecords)
+      .def("check_markers", CheckMarkers)
       .def("pass_over", PassOver)
       .def("dry_run", Try)
       .def("publish", Publish)
@@ -244,6 +263,8 @@ void BindInput(nb::module_& module) {
     std::ignore = RunWithoutGil([&] { return CheckDeltaHasNoOldTable(tables); });
   });
   module.def("check_no_other_rank_has", CheckOtherRanks);
+  module.def("check_sums", CheckSums);
+  module.def("seal", Seal);
   module.def("totals_in", TotalsIn);
   module.def("has_hole", HasHole);
   module.def("names_record", [](const std::vector<std::string>& skip, const Path& name) {

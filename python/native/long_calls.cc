@@ -62,7 +62,7 @@ PublisherOptions OptionsFor(const Target& target) {
 }
 
 PublishOptions OptionsOf(const OptionFields& fields) {
-  const auto& [key, label, base, shrink, reshape, numbering, similar_names, hold, meta] = fields;
+  const auto& [key, label, base, shrink, reshape, numbering, similar_names, hold, meta, like] = fields;
   return {.key = key,
           .label = label,
           .base = base,
@@ -71,7 +71,8 @@ PublishOptions OptionsOf(const OptionFields& fields) {
           .allow_numbering = numbering,
           .allow_similar_names = similar_names,
           .hold = hold,
-          .meta = meta};
+          .meta = meta,
+          .like = like};
 }
 
 }  // namespace sheaf::python

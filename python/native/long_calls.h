@@ -23,9 +23,10 @@ namespace sheaf::python {
 
 using Ids = nb::ndarray<const uint64_t, nb::ndim<1>, nb::c_contig, nb::device::cpu>;
 using Rows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
-// Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold and metadata.
-using OptionFields =
-    std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool, bool, Metadata>;
+// Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold, metadata and
+// the predecessor.
+using OptionFields = std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool,
+                                bool, Metadata, std::string>;
 // The cluster, the model, and the patience in milliseconds.
 using Target = std::tuple<std::string, std::string, double>;
 

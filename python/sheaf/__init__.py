@@ -23,7 +23,7 @@ from sheaf.errors import (
 )
 from sheaf.metrics import ClientMetrics, Peer
 from sheaf.parquet import ParquetTable
-from sheaf.publishing import WholePublishOptions, publish, publish_files, publish_parquet
+from sheaf.publishing import WholePublishOptions, publish, publish_files, publish_parquet, seal
 from sheaf.result import LookupResult, RowStatus
 from sheaf.rollout import ModelInfo, discard, drop_model, models, pin, promote, rollback, unpin, watch_models
 from sheaf.verifying import verify
@@ -72,6 +72,7 @@ __all__ = [
     "publish_files",
     "publish_parquet",
     "rollback",
+    "seal",
     "unpin",
     "verify",
     "watch_models",

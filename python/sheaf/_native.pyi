@@ -9,8 +9,8 @@ __version__: str
 
 # Name, mode, dimension, element type, expected rows, and whether those are an estimate.
 TableFields: TypeAlias = tuple[str, int, int, int, int, bool]
-# Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold and metadata.
-OptionFields: TypeAlias = tuple[str, str, int | None, bool, bool, bool, bool, bool, dict[str, str]]
+# Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold, metadata, like.
+OptionFields: TypeAlias = tuple[str, str, int | None, bool, bool, bool, bool, bool, dict[str, str], str]
 # The cluster, the model, and the patience in milliseconds.
 Target: TypeAlias = tuple[str, str, float]
 # Table, action, shape, rows now, writes and deletes.
@@ -115,6 +115,18 @@ class Publisher:
     def commit(self, key: str, /) -> int: ...
     def discard(self, key: str, draft_id: str, /) -> None: ...
 
+class SourceFiles:
+    @property
+    def complete(self) -> bool: ...
+
+class RecordedSums:
+    @property
+    def records(self) -> set[Path]: ...
+    # `counted` says that something other than a list of checksums shows that no part is missing.
+    def survey(
+        self, table: str, path: Path, parts: Sequence[Path], counted: bool, skip: set[str], /
+    ) -> SourceFiles: ...
+
 class Input:
     def __init__(self, delta: bool, drop: Sequence[str], /) -> None: ...
     # Reads a version folder's headers, in place of any tables added so far. In `types` and `dims`, the
@@ -133,6 +145,7 @@ class Input:
         numbered: bool,
         source: object,
         deleted: NDArray[np.uint64],
+        files: SourceFiles | None,
         /,
     ) -> None: ...
     @property
@@ -145,16 +158,16 @@ class Input:
     def watch_mapped(self, file: Path, name: Path, /) -> None: ...
     # Raises if a watched file has changed, or has a writer. `quickly` reads no process's maps.
     def check_files(self, quickly: bool = False) -> None: ...
-    # Gives the files of checksums that it used.
-    def check_records(
+    def check_markers(
         self,
         path: Path,
         files: Sequence[Path],
         folders: Sequence[Path],
+        sums: RecordedSums,
         skip: set[str],
         may_have_leftovers: bool,
         /,
-    ) -> set[Path]: ...
+    ) -> None: ...
     def pass_over(self, entries: Sequence[Path | str], reason: str, /) -> None: ...
     def dry_run(self, target: Target, options: OptionFields, /) -> list[ChangeFields]: ...
     def publish(
@@ -175,6 +188,8 @@ def check_all_parts_present(folder: Path, numbers: Sequence[tuple[int, int]], /)
 # Each table's files, and its patterns to skip.
 def check_delta_has_no_old_table(tables: Sequence[tuple[Sequence[Path], set[str]]], /) -> None: ...
 def check_no_other_rank_has(parts: Sequence[Path], path: Path, skip: set[str], /) -> None: ...
+def check_sums(files: Sequence[Path], folders: Sequence[Path], skip: set[str], /) -> RecordedSums: ...
+def seal(folder: str, /) -> None: ...
 def totals_in(name: str, /) -> list[tuple[int, int]]: ...
 def files_beside(file: Path, /) -> list[Path]: ...
 def has_hole(file: Path, start: int, stop: int, /) -> bool: ...

@@ -18,7 +18,7 @@ from sheaf._arrays import ElementType, as_float32, as_ids
 from sheaf._parquet_columns import OtherColumns
 from sheaf._parquet_folder import ParquetFolder, skip_option
 from sheaf._parquet_footer import RowGroups, row_groups_of
-from sheaf._parquet_records import check_complete, check_is_of_all_ranks
+from sheaf._parquet_records import check_complete, check_is_of_all_ranks, check_lists
 from sheaf._sources import Chunk
 from sheaf.errors import InvalidArgumentError
 
@@ -42,6 +42,7 @@ class ParquetFiles:
     """Checks the folder and every part's footer when made, and every row while it is read."""
 
     numbered = False
+    files: _native.SourceFiles | None
 
     def __init__(self, name: str, table: "ParquetTable", opened: _native.Input) -> None:
         self._delta = opened.delta
@@ -72,15 +73,8 @@ class ParquetFiles:
             raise InvalidArgumentError(
                 f"{table.path}: has {self.rows} rows, not the {table.expected_rows} expected"
             )
-        summaries = check_complete(
-            self._folder, row_groups, counted=table.expected_rows is not None, delta=self._delta
-        )
-        self._check_by_products()
-        may_have_leftovers = self._delta and not summaries and table.expected_rows is None
-        files, skip = self._folder.parts + summaries, set(table._patterns())
-        if not self._delta and table.expected_rows is None:
-            check_is_of_all_ranks(self._folder, skip)
-        used = opened.check_records(self._folder.path, files, self._folder.folders, skip, may_have_leftovers)
+        skip = set(table._patterns())
+        used = self._check_records(name, row_groups, table.expected_rows is not None, skip, opened)
         # An old table has its own `_metadata`, but hardly the rows that the caller expects.
         self.dated = self._folder.parts, skip if self.rows and table.expected_rows is None else {"*:time"}
         unused = [entry for entry in self._folder.not_data if Path(os.path.abspath(entry)) not in used]
@@ -98,6 +92,31 @@ class ParquetFiles:
                     yield chunk
             finally:
                 wait([ahead])
+
+    def _check_records(
+        self,
+        name: str,
+        row_groups: dict[Path, RowGroups],
+        counted: bool,
+        skip: set[str],
+        opened: _native.Input,
+    ) -> set[Path]:
+        """Holds the parts to all that their writer left, and gives the files of checksums that it used."""
+        folder = self._folder
+        summaries = check_lists(folder, row_groups)
+        files = folder.parts + summaries
+        sums = _native.check_sums(files, folder.folders, skip)
+        sealed = sums.survey(name, folder.path, folder.parts, False, skip).complete
+        has_total = check_complete(
+            folder, counted=counted, listed=sealed or bool(summaries), delta=self._delta
+        )
+        self._check_by_products()
+        if not (self._delta or counted):
+            check_is_of_all_ranks(folder, skip)
+        is_exact = counted or bool(summaries)
+        opened.check_markers(folder.path, files, folder.folders, sums, skip, self._delta and not is_exact)
+        self.files = sums.survey(name, folder.path, folder.parts, is_exact or has_total, skip)
+        return sums.records
 
     def _check_by_products(self) -> None:
         may_lack = self._delta or self.dtype in _QUANTISED

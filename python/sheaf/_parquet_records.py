@@ -55,13 +55,28 @@ def _agree(recorded: Iterable[RowGroup], found: Iterable[RowGroup]) -> bool:
     )
 
 
-def check_complete(
-    folder: ParquetFolder, row_groups: Mapping[Path, RowGroups], counted: bool, delta: bool
-) -> list[Path]:
-    """Refuses a folder that has lost or gained a part, or that nothing shows to be finished.
+def check_lists(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups]) -> list[Path]:
+    """Refuses a folder whose parts differ from its writer's lists. Gives each `_metadata` that has them all.
 
-    `counted` says that it has as many rows as the caller expected. Only a `_metadata` needs `row_groups`.
-    A `delta` may be one rank's own. Gives each `_metadata` that lists all the parts.
+    Only a `_metadata` needs `row_groups`.
+    """
+    summaries: list[Path] = []
+    for record in sorted(folder.records) if folder.path.is_dir() else ():
+        if record.name == "_metadata":
+            if _check_summary(record, folder.path, row_groups):
+                summaries.append(record)
+        elif record.name == "_SUCCESS":
+            _check_manifest(record)
+        elif (crc := _CRC_NAME.fullmatch(record.name)) and not record.with_name(crc["part"]).exists():
+            raise InvalidArgumentError(f"{record.parent} lacks {crc['part']}, whose .crc file is there")
+    return summaries
+
+
+def check_complete(folder: ParquetFolder, *, counted: bool, listed: bool, delta: bool) -> bool:
+    """Refuses a folder whose names show a lost or foreign part, or that nothing shows to be finished.
+
+    `counted` says that it has as many rows as the caller expected, and `listed` that one list has all its
+    parts. A `delta` may be one rank's own. Says whether a total or a commit shows that no part is missing.
     """
     name = _COUNTED_NAME.match(Path(os.path.abspath(folder.path)).name)
     # A folder may as well be one of several epochs or folds.
@@ -73,23 +88,14 @@ def check_complete(
             f"{folder.path} is only one part of a table: give the folder of all the parts, or {_VOUCH}"
         )
     if not folder.path.is_dir():
-        return []
-    listed: list[Path] = []
-    finished = counted or (folder.path / "_SUCCESS").exists()
-    for record in sorted(folder.records):
-        if record.name == "_metadata":
-            if _check_summary(record, folder.path, row_groups):
-                listed.append(record)
-        elif record.name == "_SUCCESS":
-            _check_manifest(record)
-        elif (crc := _CRC_NAME.fullmatch(record.name)) and not record.with_name(crc["part"]).exists():
-            raise InvalidArgumentError(f"{record.parent} lacks {crc['part']}, whose .crc file is there")
+        return False
+    has_total = False
     for parent, parts in itertools.groupby(sorted(folder.parts, key=_parent), _parent):
         names = [part.name for part in parts]
-        stems = _check_counts(parent, names, may_repeat=counted or bool(listed), delta=delta)
+        stems = _check_counts(parent, names, may_repeat=counted or listed, delta=delta)
         # Each of several ranks may count its own files.
         counts_all = len(stems) == 1 and (delta or not _ONE_WRITER.search(stems[0]))
-        finished |= counts_all and len(names) == len(folder.parts) and parent == folder.path
+        has_total |= counts_all and len(names) == len(folder.parts) and parent == folder.path
         if not counted:
             # Dask numbers a partitioned dataset's files across all its folders.
             whole = parent == folder.path and "=" not in parent.name
@@ -105,12 +111,24 @@ def check_complete(
         if not delta:
             _check_lone_writer(folder)
         _check_one_kind(folder)
-    if not (finished or listed):
+    if not (counted or listed or has_total or (folder.path / "_SUCCESS").exists()):
         raise InvalidArgumentError(
             f"{folder.path}: there is no _SUCCESS file, so the job that writes it may not have finished; if "
-            f"its writer makes none, {_VOUCH}"
+            f"its writer makes none, end that job with sheaf.seal(path), or {_VOUCH}"
         )
-    return listed
+    return (
+        has_total
+        or _counts_its_folders(folder)
+        or all(part in folder.committed and part.parent == folder.path for part in folder.parts)
+    )
+
+
+def _counts_its_folders(folder: ParquetFolder) -> bool:
+    """Whether each part is alone in one of a series of folders such as `rank-3-of-8`."""
+    steps = [part.relative_to(folder.path).parts for part in folder.parts]
+    names = {each[0] for each in steps if len(each) > 1 and "=" not in each[0]}
+    stems = {match["stem"] if (match := _COUNTED_NAME.match(name)) else None for name in names}
+    return len(names) == len(steps) and len(stems) == 1 and None not in stems
 
 
 def check_is_of_all_ranks(folder: ParquetFolder, skip: set[str]) -> None:

@@ -26,6 +26,7 @@ class Source(Protocol):
     dtype: ElementType
     rows: int
     numbered: bool  # the rows came without IDs
+    files: _native.SourceFiles | None
 
     def chunks(self) -> Iterator[Chunk]:
         """From the start, in the same order every time."""
@@ -39,6 +40,7 @@ class NoRows:
     dtype: ElementType = "float32"
     rows = 0
     numbered = False
+    files: _native.SourceFiles | None = None
 
     def chunks(self) -> Iterator[Chunk]:
         return iter(())
@@ -46,6 +48,8 @@ class NoRows:
 
 class Arrays:
     """A table in memory: `(ids, vectors)`, or vectors alone if row i has the ID i."""
+
+    files: _native.SourceFiles | None = None
 
     def __init__(self, name: str, table: ArrayLike, declared: ElementType | None) -> None:
         ids, vectors = _split(table)

@@ -20,7 +20,7 @@ class ParquetTable:
     path: str | os.PathLike[str]
     id_column: str = "id"
     vector_column: str = "vector"
-    # Shows that no part is missing, which few writers record. A folder then needs no `_SUCCESS`.
+    # Shows that no part is missing, as a seal does. A folder then needs no `_SUCCESS`.
     expected_rows: int | None = None
     # Round float64 vectors to float32, instead of refusing them.
     narrow_float64: bool = False

@@ -79,6 +79,15 @@ def publish_files(
     return call.run(files)
 
 
+def seal(path: str | os.PathLike[str]) -> None:
+    """Marks a folder as finished, with a list of its files' checksums, as `sheaf seal` does.
+
+    Call it in the job that writes the folder, once every file is closed. A publish then refuses a file that
+    is lost, added or changed, and the next publish of those tables refuses a folder that is not sealed.
+    """
+    _native.seal(os.fspath(path))
+
+
 def open_input(
     tables: Mapping[str, Table],
     deleted: Mapping[str, ArrayLike] | None,
@@ -110,7 +119,7 @@ def open_input(
         Arrays.check_files(gone, opened)
         ids = as_ids(gone, name)
         shape = source.dim, element_type_number(source.dtype)
-        opened.add_table(name, source.origin, *shape, source.rows, source.numbered, source, ids)
+        opened.add_table(name, source.origin, *shape, source.rows, source.numbered, source, ids, source.files)
     return opened
 
 

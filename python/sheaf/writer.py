@@ -55,11 +55,12 @@ class PublishOptions(TypedDict, total=False):
 
     key: str  # names the publish, so that repeating it never applies it twice; by default random
     model: str  # its first publish makes it; by default "default"
+    like: str | None  # a new model's predecessor; by default the newest whose name differs only in digits
     hold: bool  # the version is not made current, and is read only by its number until it is promoted
     meta: Mapping[str, str]  # for readers; added to the current version's, unless every table is replaced
     label: str
     base: int | None  # publish only if no table that it touches has changed since this version
-    allow_shrink: bool  # let it remove most of a table's rows
+    allow_shrink: bool  # let it remove most of a table's rows, or both files and rows
     allow_reshape: bool  # let it change a table's dimension or element type
     allow_numbering: bool  # let rows without IDs replace a table that has IDs
     allow_similar_names: bool  # let it add "module.user" beside a served "user"
@@ -91,6 +92,7 @@ def native_options(
         options.get("allow_similar_names", False),
         options.get("hold", False),
         meta,
+        options.get("like") or "",
     )
     patience_ms = options.get("patience_ms", _DEFAULT_PATIENCE_MS)
     return native_target(cluster, options.get("model", DEFAULT_MODEL), patience_ms), fields

@@ -42,6 +42,7 @@ struct ArrayFile {
   bool opaque = false;      // A Python object, which could hold anything.
   bool needs_skip = false;  // It could be any table, so no choice of tables passes it over.
   bool exported = false;    // `sheaf export` wrote its file.
+  bool indexed = false;     // An index places it in its file.
   // If set, the elements are in these, sorted by row, and `layout` has only their type and the whole shape.
   std::optional<std::vector<ArrayPiece>> pieces;
 

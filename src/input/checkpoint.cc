@@ -63,7 +63,7 @@ void ApplyNotes(TensorFile& file, const std::set<std::string>& skip) {
 }
 
 // Returns the index's own notes. If its files have all the bytes that it counts, they leave `maybe_pieces`.
-Result<Notes> CheckIndex(const fs::path& path, const std::vector<ArrayFile>& arrays,
+Result<Notes> CheckIndex(const fs::path& path, std::vector<ArrayFile>& arrays,
                          std::set<fs::path>& maybe_pieces) {
   SHEAF_ASSIGN(const std::string text, ReadInputText(path, kMaxIndexBytes));
   const Json index = Json::parse(text, nullptr, /*allow_exceptions=*/false);
@@ -75,10 +75,11 @@ Result<Notes> CheckIndex(const fs::path& path, const std::vector<ArrayFile>& arr
   const auto files = places->get<Notes>();
   Notes unseen = files;
   uint64_t bytes = 0;
-  for (const ArrayFile& array : arrays) {
+  for (ArrayFile& array : arrays) {
     const auto place = files.find(array.tensor);
     if (place != files.end() && array.path.filename() == place->second) {
       unseen.erase(array.tensor);
+      array.indexed = true;
       SHEAF_ASSIGN(const uint64_t own_bytes, array.layout.DataBytes());
       bytes += own_bytes;
     } else if (place != files.end() || ParsePartName(array.path.stem().string()).stem == stem) {

@@ -10,12 +10,8 @@
 
 namespace sheaf {
 
-// Lists every other file.
-inline constexpr std::string_view kExportSums = "SHA256SUMS";
-// Starts that list, in every release.
+// Starts its list of checksums (seal.h), in every release.
 inline constexpr std::string_view kExportSumsTitle = "# Sheaf version ";
-// Starts its second line, and is followed by the number of files listed. Earlier releases wrote no such line.
-inline constexpr std::string_view kExportSumsCount = "# Sheaf files: ";
 // Holds the version's metadata, if it has any.
 inline constexpr std::string_view kExportMetadata = "sheaf-metadata.json";
 // Starts the padding of each array's header, so that any one file of a partial copy asks for the list. To

@@ -87,7 +87,7 @@ Status FileWatch::CheckFile(const fs::path& path, const FileStamp& stamp, Writer
   const WriterSearch::Outcome writer = writers.Find(path);
   if (writer == WriterSearch::Outcome::kWriter) {
     return Error(Code::kInvalidArgument, name,
-                 " is still open for writing; close it, or delete its np.memmap, and publish again");
+                 " is still open for writing; close it, or delete its np.memmap, and try again");
   }
   // A writer that is gone by now has left its event by now.
   const WriteEvents::Verdict events = events_->About(path);
@@ -100,7 +100,7 @@ Status FileWatch::CheckFile(const fs::path& path, const FileStamp& stamp, Writer
     return Error(
         Code::kInvalidArgument, path,
         " has blocks that were never written, and read as zeros; did its writer die? If the zeros are "
-        "meant, record the file's checksum beside it: sha256sum ",
+        "meant, seal its folder, or record the file's checksum beside it: sha256sum ",
         path.filename(), " > ", path.filename(), ".sha256");
   }
   return {};

@@ -10,6 +10,7 @@
 #include "input/export_format.h"
 #include "input/file_digest.h"
 #include "input/listing.h"
+#include "input/seal.h"
 #include "input/version_folder.h"
 
 namespace sheaf {
@@ -58,16 +59,13 @@ struct ArraySpec {
   uint64_t bytes = 0;
 };
 
-Status Sync(const fs::path& path) {
-  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  return file.valid() && fsync(file.get()) == 0 ? Status() : ErrnoError(Cat("cannot write ", path));
-}
+using Digests = std::map<std::string, std::string>;
 
 class ArrayWriter {
  public:
   // A table whose name a folder cannot have becomes named tensors, in files that `number` tells apart.
   Status Open(const fs::path& folder, const std::string& table, size_t number, const ArraySpec& array) {
-    const bool in_folder = CanNameTableFolder(table) && table != kExportSums && table != kExportMetadata;
+    const bool in_folder = CanNameTableFolder(table) && table != kSumsFile && table != kExportMetadata;
     const bool as_npy = in_folder && !array.type.npy.empty();
     name_ = in_folder ? Cat(table, "/", array.role) : Cat(number, "-", array.role);
     name_ += as_npy ? ".npy" : ".safetensors";
@@ -84,12 +82,12 @@ class ArrayWriter {
     return Put(bytes);
   }
 
-  // Returns its line of the checksums.
-  Result<std::string> Finish() {
+  Status Finish(Digests& digests) {
     if (left_ != 0) return Error(Code::kCorrupt, path_, " did not get the expected number of rows");
     if (fsync(file_.get()) != 0) return ErrnoError(Cat("cannot write ", path_));
-    SHEAF_TRY(Sync(path_.parent_path()));
-    return Cat(digest_.Hex(), "  ./", name_, "\n");
+    SHEAF_TRY(SyncPath(path_.parent_path()));
+    digests[name_] = digest_.Hex();
+    return {};
   }
 
  private:
@@ -123,7 +121,7 @@ class ArrayWriter {
 // The readers' rules for names decide, so a name that they would change is found now and not in a restore.
 Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables) {
   SHEAF_ASSIGN(const std::vector<InputTable> read,
-               TablesInFolder(folder, {.skip = {std::string(kExportSums)}}));
+               TablesInFolder(folder, {.skip = {std::string(kSumsFile)}}));
   for (const TableEntry& table : tables) {
     const auto found = std::ranges::find(read, table.name, &InputTable::name);
     if (found == read.end() || found->shape != table.shape || found->rows != table.rows)
@@ -132,23 +130,22 @@ Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables
   return {};
 }
 
-// Returns its line of the checksums.
+// Returns its digest.
 Result<std::string> WriteMetadata(const fs::path& folder, const Metadata& meta) {
   const std::string text = ExportMetadataText(meta);
   SHEAF_TRY(WriteFile(folder / kExportMetadata, text));
-  SHEAF_TRY(Sync(folder / kExportMetadata));
+  SHEAF_TRY(SyncPath(folder / kExportMetadata));
   FileDigest digest(EVP_sha256());
   digest.Add(text);
-  return Cat(digest.Hex(), "  ./", kExportMetadata, "\n");
+  return digest.Hex();
 }
 
 Status WriteTables(const fs::path& folder, const Manifest& version,
                    const std::function<Status(const TableEntry&, const RowSink&)>& fill) {
   const std::span<const TableEntry> tables = version.tables;
-  std::string sums;
+  Digests digests;
   if (!version.meta.empty()) {
-    SHEAF_ASSIGN(const std::string line, WriteMetadata(folder, version.meta));
-    sums += line;
+    SHEAF_ASSIGN(digests[std::string(kExportMetadata)], WriteMetadata(folder, version.meta));
   }
   for (size_t i = 0; i < tables.size(); ++i) {
     const TableEntry& table = tables[i];
@@ -165,17 +162,11 @@ Status WriteTables(const fs::path& folder, const Manifest& version,
       SHEAF_TRY(ids.Append(some_ids));
       return vectors.Append(rows);
     }));
-    for (ArrayWriter* array : {&ids, &vectors}) {
-      SHEAF_ASSIGN(const std::string line, array->Finish());
-      sums += line;
-    }
+    for (ArrayWriter* array : {&ids, &vectors}) SHEAF_TRY(array->Finish(digests));
   }
-  SHEAF_TRY(WriteFile(folder / kExportSums, Cat(kExportSumsTitle, version.number, "\n", kExportSumsCount,
-                                                std::ranges::count(sums, '\n'), "\n", sums)));
-  SHEAF_TRY(Sync(folder / kExportSums));
-  SHEAF_TRY(Sync(folder));
+  SHEAF_TRY(WriteSums(folder, digests, Cat(kExportSumsTitle, version.number, "\n")));
   if (rmdir((folder / kMarker).c_str()) != 0) return ErrnoError(Cat("cannot write ", folder));
-  SHEAF_TRY(Sync(folder));
+  SHEAF_TRY(SyncPath(folder));
   return CheckReadsBack(folder, tables);
 }
 
@@ -190,7 +181,7 @@ Status WriteVersionFolder(const fs::path& folder, const Manifest& version,
     return error ? Error(Code::kIoError, "cannot write ", folder, ": ", error.message())
                  : Error(Code::kInvalidArgument, folder, " is not empty; give a new folder");
   }
-  Status status = Sync(folder);
+  Status status = SyncPath(folder);
   if (status.ok()) status = WriteTables(folder, version, fill);
   if (status.ok()) return {};
   for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {

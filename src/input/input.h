@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,6 +15,7 @@
 #include "base/status.h"
 #include "input/file_watch.h"
 #include "model/model_name.h"
+#include "model/source_files.h"
 #include "sheaf/table.h"
 
 namespace sheaf {
@@ -49,6 +51,7 @@ struct InputTable {
   uint64_t deletes = 0;
   bool numbered = false;  // The rows came without IDs.
   std::shared_ptr<const RowSource> source;
+  std::optional<SourceFiles> files;  // Unless it comes from arrays or an export.
 
   // As the source's, but they fail if it breaks the counts or the shape above.
   Status VisitRows(const RowVisitor& visit, size_t chunk_bytes = kChunkBytes) const;

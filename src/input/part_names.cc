@@ -193,7 +193,8 @@ Status CheckAllPartsPresent(const std::filesystem::path& folder, std::span<const
   if (count == 0 && !marked_finished) {
     return Error(Code::kInvalidArgument, where, " has parts 0 to ", highest, ", and nothing shows that part ",
                  highest + 1,
-                 " is not missing: name the parts like vectors-3-of-8.npy, or create a file _SUCCESS there "
+                 " is not missing: name the parts like vectors-3-of-8.npy, or seal the folder or create a "
+                 "file _SUCCESS there "
                  "once all are written");
   }
   return {};

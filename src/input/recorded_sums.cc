@@ -16,6 +16,7 @@
 #include "input/export_format.h"
 #include "input/file_digest.h"
 #include "input/not_data.h"
+#include "input/seal.h"
 #include "input/storage.h"
 
 namespace sheaf {
@@ -34,6 +35,12 @@ constexpr std::string_view kCrcMagic("crc\0", 4);
 struct Entry {
   std::string digest;
   fs::path name;
+};
+
+struct Claim {
+  fs::path record;
+  fs::path file;
+  std::string digest;
 };
 
 // By its length, since SHA*SUMS may be any of them.
@@ -110,10 +117,8 @@ uint32_t BigEndian(std::string_view bytes) {
   return value;
 }
 
-bool HasThisDigest(Stream& data, const std::string& digest) {
-  FileDigest found(AlgorithmOf(digest));
-  while (data.has_more()) found.Add(data.Take(kBlockBytes));
-  return std::ranges::equal(found.Hex(), digest, {}, {}, [](unsigned char c) { return std::tolower(c); });
+Status Mismatch(const fs::path& record, const fs::path& file) {
+  return Error(Code::kInvalidArgument, NormalPath(file), " does not match its checksums in ", record);
 }
 
 // `sums` has a CRC-32 for each `step` bytes.
@@ -133,13 +138,6 @@ bool HasTheseCrcs(Stream& data, Stream& sums, size_t step) {
 }
 
 bool IsFile(const fs::path& path) { return InputExists(path) && InputIsFile(path); }
-
-// What "day1.sha256" or Hadoop's ".day1.crc" is named after.
-fs::path SubjectOf(const fs::path& record) {
-  const std::string stem = record.stem().string();
-  return record.parent_path() /
-         (record.extension() == ".crc" && stem.starts_with('.') ? stem.substr(1) : stem);
-}
 
 std::string NameToSkipRest(const fs::path& record) { return Cat(record.filename(), ":rest"); }
 
@@ -177,7 +175,13 @@ class SumChecker {
     const std::set<fs::path> vouched = result_.matched;
     for (const auto& [record, entries] : from_inside_)
       SHEAF_TRY(Advise(record, CheckFromInside(record, entries, vouched)));
-    for (const auto& [record, listed] : result_.lists) SHEAF_TRY(CheckNoneLeftOut(record, listed));
+    SHEAF_TRY(ForEachFile(to_read_, interrupted_, [this](size_t position, const GoOn& go_on) {
+      return Advise(claims_[position].record, CheckClaim(position, go_on));
+    }));
+    for (const auto& [record, listed] : result_.lists) {
+      SHEAF_TRY(CheckNoneLeftOut(record, listed));
+      result_.is_partial |= NamesRecord(skip_, NameToSkipRest(record));
+    }
     return std::move(result_);
   }
 
@@ -209,7 +213,26 @@ class SumChecker {
         if (IsChecksumFile(path) && !NamesRecord(skip_, path.filename())) records.insert(path);
       }
     }
+    if (!NamesRecord(skip_, std::string(kSumsFile))) AddSealsAbove(records);
     return records;
+  }
+
+  // Not in S3, where that would list every prefix up to the bucket. Nor other lists, whose names may have
+  // been taken in any folder.
+  void AddSealsAbove(std::set<fs::path>& records) const {
+    std::set<fs::path> seen;
+    for (const fs::path& place : places_) seen.insert(RealPath(place));
+    std::set<fs::path> climbed;
+    for (fs::path place : places_) {
+      while (!IsInS3(place) && climbed.insert(place).second) {
+        place = place.parent_path();
+        if (!seen.insert(RealPath(place)).second) continue;
+        Stream list(place / kSumsFile, [] { return Status(); });
+        const std::string start = list.Take(std::max(kSumsCount.size(), kExportSumsTitle.size()));
+        if (start.starts_with(kSumsCount) || start.starts_with(kExportSumsTitle))
+          records.insert(place / kSumsFile);
+      }
+    }
   }
 
   bool IsInput(const fs::path& real) const { return files_.contains(real) || folders_.contains(real); }
@@ -234,25 +257,30 @@ class SumChecker {
                            " is cut short, or has checksums in a form that Sheaf cannot check");
     const bool concerns = Concerns(record);
     const bool could_concern = !IsAboutSomethingElse(record);
+    const bool is_far = std::ranges::find(places_, record.parent_path()) == places_.end();
     size_t entries = 0;
-    size_t exported = 0;
+    size_t counted = 0;
     for (std::string line; std::getline(lines, line);) {
-      if (line.starts_with(kExportSumsCount))
-        std::from_chars(line.data() + kExportSumsCount.size(), line.data() + line.size(), exported);
+      if (line.starts_with(kSumsCount))
+        std::from_chars(line.data() + kSumsCount.size(), line.data() + line.size(), counted);
       if (line.empty() || line.starts_with('#')) continue;
       const std::optional<Entry> entry = ParseLine(line);
       // A list that was cut short may end in the start of a digest.
       const bool is_cut = line.find_first_not_of(kHexDigits) == std::string::npos;
       if (entry && (record.has_extension() || !entry->name.empty())) {
-        ++entries;
-        SHEAF_TRY(CheckEntry(record, *entry, could_concern && !concerns));
+        // What is left of a name may be that of a folder.
+        if (counted == 0 || !lines.eof()) ++entries;
+        SHEAF_TRY(is_far ? CheckDigest(record, record.parent_path() / entry->name, *entry)
+                         : CheckEntry(record, *entry, could_concern && !concerns));
       } else if ((concerns && (is_cut || HasDigest(line))) || (could_concern && NamesAFile(line))) {
         return unknown;
       }
     }
+    if (counted > 0 && concerns) result_.lists.try_emplace(record);
     result_.of_export |= text->starts_with(kExportSumsTitle) && result_.lists.contains(record);
-    if (entries < exported && result_.lists.contains(record) && !NamesRecord(skip_, NameToSkipRest(record))) {
-      return Error(Code::kInvalidArgument, record, " lists ", entries, " of the export's ", exported,
+    if (entries < counted && result_.lists.contains(record) && !NamesRecord(skip_, NameToSkipRest(record))) {
+      return Error(Code::kInvalidArgument, record, " lists ", entries, " of the ",
+                   result_.of_export ? "export" : "seal", "'s ", counted,
                    " files. If the others were left out on purpose, give ", SkipFlag(NameToSkipRest(record)));
     }
     return concerns && entries == 0 ? unknown : Status();
@@ -269,9 +297,13 @@ class SumChecker {
     const uint32_t step = BigEndian(sums.Take(sizeof(uint32_t)));
     // Hadoop ignores any other, too.
     if (!has_magic || step == 0 || !record.stem().string().starts_with('.')) return sums.status();
-    const Status checked =
-        CheckFile(record, SubjectOf(record), [&](Stream& data) { return HasTheseCrcs(data, sums, step); });
-    return sums.status().ok() ? checked : sums.status();
+    const fs::path* name = Match(record, SubjectOf(record));
+    if (name == nullptr) return CheckNotLost(record, SubjectOf(record));
+    Stream data(*name, [this] { return Poll(); });
+    const bool same = HasTheseCrcs(data, sums, step);
+    SHEAF_TRY(sums.status());
+    SHEAF_TRY(data.status());
+    return same ? Status() : Mismatch(record, SubjectOf(record));
   }
 
   // The list may have been made in a folder further up, before its own was moved, or inside the folder that
@@ -341,25 +373,36 @@ class SumChecker {
     return false;
   }
 
+  // The file is read later, beside the others.
   Status CheckDigest(const fs::path& record, const fs::path& file, const Entry& entry) {
-    return CheckFile(record, file, [&](Stream& data) { return HasThisDigest(data, entry.digest); });
+    const fs::path* name = Match(record, file);
+    if (name == nullptr) return CheckNotLost(record, file);
+    to_read_.push_back(*name);
+    claims_.push_back({record, file, entry.digest});
+    return {};
   }
 
-  Status CheckFile(const fs::path& record, const fs::path& file,
-                   const std::function<bool(Stream&)>& matches) {
-    if (const auto read = files_.find(RealPath(file)); read != files_.end()) {
-      Stream data(read->second[0], [this] { return Poll(); });
-      const bool same = matches(data);
-      SHEAF_TRY(data.status());
-      if (!same)
-        return Error(Code::kInvalidArgument, NormalPath(file), " does not match its checksums in ", record);
-      result_.records.insert(record);
-      result_.matched.insert(read->second.begin(), read->second.end());
-      if (RealPath(SubjectOf(record)) != read->first) {
-        for (const fs::path& name : read->second) result_.lists[record].insert(NormalPath(name));
-      }
-      return {};
+  Status CheckClaim(size_t position, const GoOn& go_on) const {
+    const auto& [record, file, digest] = claims_[position];
+    SHEAF_ASSIGN(const std::unique_ptr<InputFile> opened, OpenDataFile(to_read_[position]));
+    SHEAF_ASSIGN(const std::string found, DigestOfFile(*opened, AlgorithmOf(digest), go_on));
+    const auto lower = [](unsigned char c) { return std::tolower(c); };
+    return std::ranges::equal(found, digest, {}, {}, lower) ? Status() : Mismatch(record, file);
+  }
+
+  // If the file is one of the input's, notes that the record has it, and gives the caller's name for it.
+  const fs::path* Match(const fs::path& record, const fs::path& file) {
+    const auto read = files_.find(RealPath(file));
+    if (read == files_.end()) return nullptr;
+    result_.records.insert(record);
+    result_.matched.insert(read->second.begin(), read->second.end());
+    if (RealPath(SubjectOf(record)) != read->first) {
+      for (const fs::path& name : read->second) result_.lists[record].insert(NormalPath(name));
     }
+    return read->second.data();
+  }
+
+  Status CheckNotLost(const fs::path& record, const fs::path& file) const {
     if (!LiesInInput(file) || InputExists(file) || CannotBeData(file, false) ||
         MatchesAny(skip_, file.filename()))
       return {};
@@ -378,6 +421,8 @@ class SumChecker {
   fs::path top_;  // The folder that holds the others, if there are any.
   std::vector<fs::path> places_;
   std::map<fs::path, std::vector<Entry>> from_inside_;
+  std::vector<fs::path> to_read_;
+  std::vector<Claim> claims_;  // For each of those.
   RecordedSums result_;
 };
 
@@ -387,6 +432,12 @@ bool IsChecksumFile(const fs::path& file) {
   return NameMatches(file,
                      {"*.crc", "*.md5", "*.md5sum", "*.sha1", "*.sha256", "*.sha512", "*.sha*sum", "MD5SUMS",
                       "MD5SUMS.txt", "SHA*SUMS", "SHA*SUMS.txt", "CHECKSUMS", "CHECKSUMS.txt"});
+}
+
+fs::path SubjectOf(const fs::path& record) {
+  const std::string stem = record.stem().string();
+  return record.parent_path() /
+         (record.extension() == ".crc" && stem.starts_with('.') ? stem.substr(1) : stem);
 }
 
 Result<RecordedSums> CheckRecordedSums(const std::vector<fs::path>& files,

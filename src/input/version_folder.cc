@@ -8,8 +8,11 @@
 #include "input/listing.h"
 #include "input/markers.h"
 #include "input/not_data.h"
+#include "input/part_names.h"
 #include "input/partial_paths.h"
 #include "input/recorded_sums.h"
+#include "input/seal.h"
+#include "input/source_survey.h"
 #include "input/table_choice.h"
 #include "input/table_folder.h"
 #include "input/tensor_tables.h"
@@ -401,10 +404,31 @@ Status CheckFilesWithoutSums(const PartsByTable& found, const RecordedSums& sums
     if (array.exported && of_partial_export == nullptr) of_partial_export = &array;
     if (!array.layout.has_crc() && !array.pieces) watch.RequireNoHole(array.path);
   });
-  if (of_partial_export == nullptr || NamesRecord(options.skip, std::string(kExportSums))) return {};
-  return Error(Code::kInvalidArgument, of_partial_export->path, " is of an export, but no ", kExportSums,
+  if (of_partial_export == nullptr || NamesRecord(options.skip, std::string(kSumsFile))) return {};
+  return Error(Code::kInvalidArgument, of_partial_export->path, " is of an export, but no ", kSumsFile,
                " lists it, so the copy may lack files or tables. To publish it all the same, give ",
-               SkipFlag(kExportSums));
+               SkipFlag(kSumsFile));
+}
+
+// An index or a total inside one part's folder says nothing of the other parts.
+TableSource SourceOf(const fs::path& path, const FoundTable& table, const std::set<std::string>& skip) {
+  TableSource source{.name = table.source,
+                     .path = path,
+                     .home = table.folder.empty() ? path : table.folder,
+                     .counted = !InputIsFile(path)};
+  ForEachArray(table, [&](const ArrayFile& array) {
+    const fs::path below = NormalPath(array.path).lexically_relative(NormalPath(source.home));
+    const bool is_indexed = (array.indexed || array.pieces) && !below.has_parent_path();
+    const bool has_total =
+        ParseCountedName(below.begin()->native()).number && !NamesRecord(skip, Cat(*below.begin(), ":count"));
+    source.counted = source.counted && (is_indexed || has_total);
+    if (!array.pieces) {
+      source.files.insert(array.path);
+      return;
+    }
+    for (const ArrayPiece& piece : *array.pieces) source.files.insert(piece.path);
+  });
+  return source;
 }
 
 Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& options, Bystanders& bystanders,
@@ -465,6 +489,9 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   if (options.delta) SHEAF_TRY(CheckDeltaHasNoLeftovers(tables, sums, options.skip));
   SHEAF_TRY(CheckUnmarkedTables(tables, input.watch, sums, options.skip));
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
+  if (input.is_export) return input;
+  for (InputTable& table : input.tables)
+    table.files = SurveySource(SourceOf(path, found.at(table.name), options.skip), sums, options.skip);
   return input;
 }
 

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "model/source_files.h"
 #include "protocol/catalog.h"
 
 namespace sheaf {
@@ -29,15 +30,6 @@ inline constexpr uint16_t kBeginRebalance = 115;  // BeginDraft -> DraftStatus
 inline constexpr Duration kControlHold = 1s;
 inline constexpr Duration kDefaultIdleTimeout = 30s;
 inline constexpr size_t kRememberedKeys = 2000;  // of each model's published versions
-
-// The files from which a publisher reads one table.
-struct SourceFiles {
-  uint32_t count = 0;
-  bool listed = false;          // each is in a list of checksums
-  bool allow_unlisted = false;  // the caller said to do without that
-  bool complete = false;        // a list, an index, a total or a count of rows shows that none is missing
-  SHEAF_FIELDS(count, listed, allow_unlisted, complete)
-};
 
 struct TableChange {
   std::string name;

@@ -17,7 +17,8 @@ BeginDraft RequestWith(const PublishOptions& options) {
           .allow_numbering = options.allow_numbering,
           .allow_similar_names = options.allow_similar_names,
           .hold = options.hold,
-          .meta = options.meta};
+          .meta = options.meta,
+          .like = options.like};
 }
 
 std::optional<TableShape> KnownShape(TableShape shape) {
@@ -59,7 +60,8 @@ BeginDraft MakeBeginRequest(const Input& input, const PublishOptions& options) {
                               .shape = KnownShape(table.shape),
                               .upserts = table.rows,
                               .deletes = table.deletes,
-                              .numbered = table.numbered && table.rows > 0});
+                              .numbered = table.numbered && table.rows > 0,
+                              .files = table.files});
   }
   for (const std::string& name : input.drop)
     request.tables.push_back({.name = name, .change = ChangeKind::kDrop});

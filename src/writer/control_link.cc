@@ -32,6 +32,24 @@ Status ControlLink::Admit(const Input& input) const {
   return {};
 }
 
+Result<DraftStatus> ControlLink::Begin(const BeginDraft& request) {
+  SHEAF_ASSIGN(DraftStatus draft, control_->Begin(request));
+  const bool makes_model =
+      !draft.current && (draft.phase == DraftPhase::kOpen || draft.phase == DraftPhase::kPlanned);
+  if (makes_model && !request.like.empty() && draft.predecessor != request.like) {
+    return Error(Code::kConflict, "the draft does not take after ", request.like,
+                 ": an earlier attempt began it otherwise, or the controllers are not upgraded");
+  }
+  if (!draft.predecessor.empty()) {
+    Notice(Cat("model ", draft.model, " takes after ", draft.predecessor,
+               ": its new tables must have the IDs, files and lists of checksums that they had there"));
+  } else if (makes_model && draft.model != kDefaultModelName) {
+    Notice(Cat("found no predecessor for the new model ", draft.model,
+               ", so nothing shows whether its tables have lost IDs or files; --like names one"));
+  }
+  return draft;
+}
+
 Status ControlLink::CheckInterrupt() {
   if (!options_.interrupted || !options_.interrupted()) return {};
   interrupted_ = true;

@@ -27,6 +27,8 @@ class ControlLink {
   void Notice(std::string text) const;
   // Checks an input before anything is done with it, and gives its notices.
   Status Admit(const Input& input) const;
+  // ControlClient::Begin, with a notice of which model a new one takes after.
+  Result<DraftStatus> Begin(const BeginDraft& request);
   // Fails with kCancelled if the user wants to stop.
   Status CheckInterrupt();
   // Whether that happened since the last call.

@@ -13,10 +13,10 @@ std::string_view ActionName(ChangeKind change, bool exists) {
 
 }  // namespace
 
-Result<DryRun> TryWithoutPublishing(ControlClient& control, BeginDraft request) {
+Result<DryRun> TryWithoutPublishing(ControlLink& link, BeginDraft request) {
   request.dry_run = true;
-  SHEAF_ASSIGN(const DraftStatus planned, control.Begin(request));
-  if (const Result<DraftStatus> earlier = control.Get({.key = request.key});
+  SHEAF_ASSIGN(const DraftStatus planned, link.Begin(request));
+  if (const Result<DraftStatus> earlier = link.control().Get({.key = request.key});
       earlier.ok() && earlier->number > 0) {
     return Error(Code::kConflict, "the key ", request.key, " already made version ", earlier->number,
                  ", so this would publish nothing");

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/control_client.h"
 #include "sheaf/table.h"
+#include "writer/control_link.h"
 
 namespace sheaf {
 
@@ -28,6 +28,6 @@ struct DryRun {
 };
 
 // Fails as the publish would on beginning, or if its key has already made a version.
-Result<DryRun> TryWithoutPublishing(ControlClient& control, BeginDraft request);
+Result<DryRun> TryWithoutPublishing(ControlLink& link, BeginDraft request);
 
 }  // namespace sheaf

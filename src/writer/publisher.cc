@@ -26,7 +26,7 @@ class ClusterPublisher final : public Publisher {
       : link_(std::move(link)), paths_(paths ? std::move(paths) : std::make_shared<PathMemory>()) {}
 
   Result<DraftInfo> Begin(const DraftSpec& spec) override {
-    SHEAF_ASSIGN(const DraftStatus draft, link_->control().Begin(MakeBeginRequest(spec)));
+    SHEAF_ASSIGN(const DraftStatus draft, link_->Begin(MakeBeginRequest(spec)));
     begun_[draft.key] = draft.id;
     DraftInfo info{.key = draft.key, .id = draft.id.ToString()};
     if (IsCommitted(draft.phase)) {
@@ -79,7 +79,7 @@ class ClusterPublisher final : public Publisher {
     BeginDraft request = MakeBeginRequest(input, options);
     request.attempt = Uid::New();
     begun_.erase(request.key);
-    const Result<DraftStatus> draft = link_->control().Begin(request);
+    const Result<DraftStatus> draft = link_->Begin(request);
     if (!draft.ok()) {
       if (link_->TakeInterrupted()) (void)Withdraw({.key = request.key}, request.attempt);
       return draft.status();
@@ -230,7 +230,7 @@ Result<DryRun> DryRunInput(const PublisherOptions& publisher, const Input& input
     SHEAF_ASSIGN(const auto link, ControlLink::Connect(publisher));
     SHEAF_TRY(CheckOptions(input, options));
     SHEAF_TRY(link->Admit(input));
-    return TryWithoutPublishing(link->control(), MakeBeginRequest(input, options));
+    return TryWithoutPublishing(*link, MakeBeginRequest(input, options));
   });
 }
 

@@ -22,6 +22,7 @@ void AddPublishCommand(Command& parent);
 void AddRecoverCommand(Command& parent);
 void AddRepublishCommands(Command& parent);
 void AddRoleCommands(Command& parent);
+void AddSealCommand(Command& parent);
 void AddStatusCommands(Command& parent);
 void AddVerifyCommand(Command& parent);
 

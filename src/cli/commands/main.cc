@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   sheaf::Command root("sheaf", "Sheaf: a versioned, sharded embedding lookup service");
   AddClusterCommands(root);
   AddLookupCommand(root);
+  AddSealCommand(root);
   AddPublishCommand(root);
   AddDraftCommands(root);
   AddVerifyCommand(root);

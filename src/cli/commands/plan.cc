@@ -110,6 +110,7 @@ Result<Proposal> AskCluster(const PlanFlags& flags, const Input& files, const Tr
                                                 .allow_reshape = true,
                                                 .allow_numbering = true,
                                                 .allow_similar_names = true});
+  for (TableChange& table : request.tables) table.files.reset();
   request.dry_run = true;
   request.traffic = traffic;
   if (files.tables.empty()) {

@@ -111,7 +111,11 @@ void AddPublishFlags(Command& command, PublishOptions& options, std::vector<std:
               "Do not make the version current: it is read by number until it is promoted")
       .Option("--base", &options.base, "Fail if a table that this touches has changed since version N")
       .Option("--lanes", &options.lanes, "Fix the lane count, when replacing every table; 0 for automatic")
-      .Option("--allow-shrink", &options.allow_shrink, "Let a table lose more than half of its rows")
+      .Option("--like", &options.like,
+              "The model whose input new tables are held to; by default the newest whose name differs only "
+              "in digits")
+      .Option("--allow-shrink", &options.allow_shrink,
+              "Let a table lose more than half of its rows, or both files and rows")
       .Option("--allow-reshape", &options.allow_reshape, "Let a table change its dimension or element type")
       .Option("--allow-numbering", &options.allow_numbering,
               "Let rows numbered from 0 replace a table that has IDs")

@@ -1,0 +1,123 @@
+#include "input/seal.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "input/test_files.h"
+#include "input/version_folder.h"
+
+namespace sheaf::test {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+// A folder with the tables a and b.
+class SealTest : public ::testing::Test {
+ protected:
+  SealTest() { out_.Put("a/vectors.npy", PairsNpy("ab")).Put("b/vectors.npy", PairsNpy("cd")); }
+
+  fs::path Path(const std::string& name) const { return fs::path(out_.path()) / name; }
+  std::string List() const { return *ReadFile(Path("SHA256SUMS")); }
+  std::string Seal(const std::string& folder = "") const {
+    return SealFolder(Path(folder)).status().message();
+  }
+  std::string Scan(const std::string& folder = "", const FolderOptions& options = {}) const {
+    return ScanVersionFolder(Path(folder), options).status().message();
+  }
+
+  Folder out_;
+};
+
+TEST_F(SealTest, ShowsAFileThatIsChangedAddedOrLost) {
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(Scan(), "");
+  out_.Put("a/vectors.npy", PairsNpy("xy"));
+  EXPECT_THAT(Scan(), HasSubstr("does not match"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(Scan(), "");
+  out_.Put("c/vectors.npy", PairsNpy("xy"));
+  EXPECT_THAT(Scan("", {.only = {"c"}}), HasSubstr("does not list"));
+  fs::remove_all(Path("c"));
+  fs::remove_all(Path("b"));
+  EXPECT_THAT(Scan(), HasSubstr("is missing"));
+}
+
+TEST_F(SealTest, ShowsATableThatIsLostWithTheEndOfTheList) {
+  ASSERT_EQ(Seal(), "");
+  const std::string list = List();
+  fs::remove_all(Path("b"));
+  for (size_t length = 0; length <= list.size(); ++length) {
+    out_.Put("SHA256SUMS", list.substr(0, length));
+    EXPECT_NE(Scan(), "") << length;
+  }
+}
+
+TEST_F(SealTest, HoldsAtAnyDepthButNotForAFolderThatCameLater) {
+  out_.Put("run/model/tables/t/vectors.npy", PairsNpy("ab"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_TRUE(ScanVersionFolder(Path("run/model/tables"), {})->tables[0].files->listed);
+  out_.Put("run/model/tables/t/vectors.npy", PairsNpy("xy"))
+      .Put("run/model/later/a/vectors.npy", PairsNpy("xy"));
+  EXPECT_THAT(Scan("run/model/tables"), HasSubstr("does not match"));
+  EXPECT_EQ(Scan("run/model/tables", {.skip = {"SHA256SUMS"}}), "");
+  EXPECT_FALSE(ScanVersionFolder(Path("run/model/later"), {})->tables[0].files->listed);
+}
+
+TEST_F(SealTest, StandsInForAMarker) {
+  out_.Put("c/vectors-0.npy", PairsNpy("ab")).Put("c/vectors-1.npy", PairsNpy("cd"));
+  EXPECT_THAT(Scan(), HasSubstr("seal the folder"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(Scan(), "");
+}
+
+TEST_F(SealTest, AFailureLeavesTheEarlierList) {
+  ASSERT_EQ(Seal(), "");
+  const std::string earlier = List();
+  out_.Put("a/vectors.npy", PairsNpy("xy"));
+  for (const auto& [name, cause] : {std::pair("a/ids.npy.tmp", "unfinished"),
+                                    {"two\nlines", "line break"},
+                                    {"space ", "ends in a space"}}) {
+    out_.Put(name, "");
+    EXPECT_THAT(Seal(), HasSubstr(cause));
+    fs::remove(Path(name));
+  }
+  EXPECT_EQ(SealFolder(Path(""), [] { return true; }).status().code(), Code::kCancelled);
+  const Fd writer(open(Path("b/vectors.npy").c_str(), O_WRONLY | O_CLOEXEC));
+  EXPECT_THAT(Seal(), HasSubstr("still open for writing"));
+  EXPECT_EQ(List(), earlier);
+}
+
+TEST_F(SealTest, RefusesWhatIsNoLocalFolderWithData) {
+  out_.Put("empty/_SUCCESS", "");
+  EXPECT_THAT(Seal("empty"), HasSubstr("nothing to seal"));
+  EXPECT_THAT(Seal("a/vectors.npy"), HasSubstr("not a folder"));
+  EXPECT_THAT(Seal("absent"), HasSubstr("No such file"));
+  EXPECT_THAT(SealFolder("s3://bucket/day1").status().message(), HasSubstr("only a local folder"));
+}
+
+TEST_F(SealTest, LeavesOutOpenLogsToolsFoldersAndWhatACrashLeft) {
+  out_.Put("open.log", "").Put("closed.log", "").Put(".git/HEAD", "").Put("._SHA256SUMS.1", "cut sho");
+  fs::create_directory_symlink(".", Path("latest"));
+  const Fd writer(open(Path("open.log").c_str(), O_WRONLY | O_CLOEXEC));
+  EXPECT_EQ(SealFolder(Path(""))->files, 3);
+  EXPECT_THAT(List(), Not(HasSubstr("open.log")));
+  EXPECT_EQ(Scan("", {.skip = {"*.log", "latest"}}), "");
+}
+
+TEST_F(SealTest, EveryRankMaySealAtOnce) {
+  for (int part = 0; part < 100; ++part)
+    out_.Put(Cat("c/vectors-", part, ".npy"), PairsNpy(Cat(1000 + part)));
+  std::vector<std::future<std::string>> ranks(4);
+  for (auto& rank : ranks) rank = std::async(std::launch::async, [this] { return Seal(); });
+  for (auto& rank : ranks) EXPECT_EQ(rank.get(), "");
+  EXPECT_THAT(List(), HasSubstr("files: 102\n"));
+  EXPECT_EQ(Scan(), "");
+}
+
+}  // namespace
+}  // namespace sheaf::test
