@@ -20,8 +20,9 @@ template <Cache kCache = Cache::kSecond>
 
 template <Cache kCache = Cache::kSecond>
 [[gnu::always_inline]] inline void PrefetchSlot(const std::byte* slot, size_t row_bytes) {
-  PrefetchRow<kCache>(slot, row_bytes);
-  Prefetch<kCache>(slot, SlotBytes(std::min(row_bytes, kMaxPrefetchBytes)) - 1);
+  const size_t bytes = SlotBytes(std::min(row_bytes, kMaxPrefetchBytes));
+  PrefetchBytes<kCache>(slot, bytes);
+  Prefetch<kCache>(slot, bytes - 1);
 }
 
 }  // namespace sheaf
