@@ -85,7 +85,13 @@ Result<Struct> Read(const char* name, const Struct* theirs, size_t size) {
   return ours;
 }
 
-void Write(const sheaf_outcome& ours, void* theirs, size_t size) {
+void WriteOutcome(const Answer& answer, void* theirs, size_t size) {
+  sheaf_outcome ours;
+  std::memset(&ours, 0, sizeof ours);  // A later header may have fields in the padding.
+  ours.version = answer.version();
+  ours.complete = answer.complete();
+  ours.row_bytes = answer.row_bytes();
+  ours.in_doubt = answer.in_doubt();
   std::memset(theirs, 0, size);
   std::memcpy(theirs, &ours, std::min(size, sizeof ours));
 }
@@ -134,8 +140,7 @@ class Call {
     const Result<LookupStats> copied = Copy(answer, statuses);
     if (!copied.ok()) return Report(copied.status(), error);
     if (output_.shapes != nullptr) std::ranges::transform(answer.shapes(), output_.shapes, ToC);
-    Write({answer.version(), answer.complete(), answer.row_bytes(), answer.in_doubt()}, outcome,
-          outcome_size);
+    WriteOutcome(answer, outcome, outcome_size);
     return SHEAF_OK;
   }
 
