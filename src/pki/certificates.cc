@@ -246,6 +246,15 @@ Result<CertificateFiles> IssueCertificate(const fs::path& dir, const Certificate
   return files;
 }
 
+// To renew a set, its certificates may all have been deleted, but etcd's key stays.
+bool IsNewSet(const fs::path& dir) {
+  const auto exists = [&](const CertificateRequest& member) {
+    return PathExists(CertificateFilesOf(dir, member.name).cert);
+  };
+  return !PathExists(dir / kClusterNameFile) && !PathExists(CertificateFilesOf(dir / "etcd", "member").key) &&
+         std::ranges::none_of(ClusterSet(), exists);
+}
+
 Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::string>& hosts,
                                const std::string& cluster) {
   std::vector<CertificateRequest> requests = ClusterSet(hosts);

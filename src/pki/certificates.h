@@ -36,6 +36,9 @@ struct CertificateFiles {
 Status MakeClusterCertificates(const std::filesystem::path& dir, const std::vector<std::string>& hosts = {},
                                const std::string& cluster = "");
 
+// Whether MakeClusterCertificates has yet to make a set in `dir`, which may hold an authority of the user's.
+bool IsNewSet(const std::filesystem::path& dir);
+
 // Whether a certificate's subject can hold it. It may be empty.
 Status CheckClusterName(std::string_view name);
 

@@ -7,16 +7,15 @@
 namespace sheaf {
 namespace {
 
-constexpr std::string_view kPrefix = "cluster-";
-
-std::string FileOf(const Uid& founding) { return Cat(kPrefix, founding); }
+std::string FileOf(const Uid& founding) { return Cat(kFolderMarkPrefix, founding); }
 
 Result<std::vector<Uid>> ListMarks(Env& env) {
   SHEAF_ASSIGN(const std::vector<std::string> names, env.List());
   std::vector<Uid> marks;
   for (const std::string_view name : names) {
-    if (!name.starts_with(kPrefix)) continue;
-    if (const std::optional<Uid> mark = Uid::Parse(name.substr(kPrefix.size()))) marks.push_back(*mark);
+    if (!name.starts_with(kFolderMarkPrefix)) continue;
+    if (const std::optional<Uid> mark = Uid::Parse(name.substr(kFolderMarkPrefix.size())))
+      marks.push_back(*mark);
   }
   return marks;
 }

@@ -2,12 +2,13 @@
 
 import re
 import shutil
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from tests.checker.service import Service, eventually
+from tests.checker.service import Service, eventually, finish, spawn
 from tests.scenarios.support import Cluster, assert_refused, new_rows
 
 SHAPE = "--shards", 1, "--routers", 0, "--insecure"
@@ -65,6 +66,35 @@ def test_no_plain_text_server_starts_without_a_name(unstarted: Cluster) -> None:
         unstarted.kill(server)
         remove_name(unstarted.config(server))
         assert_refused(unstarted.manage("start", server), "unavailable", "cluster's name")
+
+
+def make_certificates(folder: Path) -> str:
+    """The name of their cluster, if any."""
+    finish(spawn("certs", "--dir", folder, "--json")).json()
+    subject = subprocess.check_output(["openssl", "x509", "-noout", "-subject", "-in", folder / "node.pem"])
+    return "".join(re.findall(r"cluster:([\w-]+)", subject.decode()))
+
+
+def test_each_new_set_of_certificates_draws_a_name_and_keeps_it(tmp_path: Path) -> None:
+    name = make_certificates(tmp_path / "a")
+    assert name not in ("", make_certificates(tmp_path / "b"))
+    (tmp_path / "a/node.pem").unlink()
+    assert make_certificates(tmp_path / "a") == name
+
+
+def test_a_server_takes_its_name_from_its_file_or_its_certificate(unstarted: Cluster) -> None:
+    cluster, certs = unstarted, unstarted.path / "certs"
+    cluster.up("--shards", 1, "--routers", 0)
+    cluster.kill("shard-0-0", "shard-0-1")
+    remove_name(cluster.config("shard-0-0"))
+    cluster.start("shard-0-0")
+
+    cluster.kill("shard-0-0")
+    for file in {certs / "cluster-name", *certs.glob("*.pem")} - {certs / "ca.pem"}:
+        file.unlink()
+    assert make_certificates(certs) == ""  # as when an older set is renewed
+    cluster.start("shard-0-1")
+    assert_refused(cluster.manage("start", "shard-0-0"), "unavailable", "cluster's name")
 
 
 @pytest.mark.parametrize("named", [True, False])

@@ -1,6 +1,7 @@
 // sheaf certs
 #include <iostream>
 
+#include "base/random.h"
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/json.h"
@@ -33,7 +34,10 @@ Result<CertificateFiles> MakeCertificates(const CertsFlags& flags) {
   }
   if (!flags.rights.empty() || !flags.models.empty() || flags.days)
     return Error(Code::kInvalidArgument, "--right, --model and --days need --name");
-  SHEAF_TRY(MakeClusterCertificates(flags.dir, flags.hosts, flags.cluster));
+  // An older set with no name keeps none, since its servers' files give one.
+  const bool draws_name = flags.cluster.empty() && IsNewSet(flags.dir);
+  const std::string cluster = draws_name ? "sheaf-" + Uid::New().ToString().substr(0, 12) : flags.cluster;
+  SHEAF_TRY(MakeClusterCertificates(flags.dir, flags.hosts, cluster));
   return CertificateFilesOf(flags.dir, "admin");
 }
 
@@ -74,7 +78,7 @@ void AddCertsCommand(Command& parent) {
   command.Required("--dir", &flags.dir, "The folder of the certificates; files already there are kept")
       .Option("--host", &flags.hosts, "A name or IP address of an etcd member or a gRPC router; repeatable")
       .Option("--cluster-name", &flags.cluster,
-              "Make the certificates valid for the cluster of this name only (default: as the folder's)")
+              "The cluster that they are valid for (default: the folder's, or for a new set a random name)")
       .Option("--name", &flags.name, "Sign one more certificate, as NAME.pem and NAME.key")
       .Option("--right", &flags.rights,
               "With --name: read, publish, admin, node, router or controller; repeatable")
