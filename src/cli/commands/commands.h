@@ -21,6 +21,7 @@ void AddPlanCommand(Command& parent);
 void AddPublishCommand(Command& parent);
 void AddRecoverCommand(Command& parent);
 void AddRepublishCommands(Command& parent);
+void AddRestoreCommand(Command& parent);
 void AddRoleCommands(Command& parent);
 void AddSealCommand(Command& parent);
 void AddStatusCommands(Command& parent);

@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
   AddNodeCommands(root);
   AddInitCommand(root);
   AddRecoverCommand(root);
+  AddRestoreCommand(root);
   AddCertsCommand(root);
   AddRoleCommands(root);
   root.Version("sheaf " + sheaf::OwnRelease());
