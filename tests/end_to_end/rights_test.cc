@@ -28,6 +28,7 @@ TEST(RightsTest, EachCommandNeedsItsRight) {
   const std::string version = cluster.WriteVersion(0xa1);
 
   EXPECT_THAT(RunAs(cluster, reader, "publish", {version}), FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, publisher, "init", {"--if-new"}), FailsWith("permission_denied"));
   EXPECT_THAT(RunAs(cluster, Holder("certs/router"), "publish", {version}), FailsWith("permission_denied"));
   EXPECT_THAT(RunAs(cluster, Holder("certs/node"), "publish", {version}), FailsWith("permission_denied"));
   ASSERT_THAT(RunAs(cluster, publisher, "publish", {version}), Prints(R"({"version": 1})"));
@@ -70,7 +71,7 @@ TEST(RightsTest, WithNoLeaderStatusDoesNotTakeARefusalOfItsCallerForAnOutage) {
   EXPECT_THAT(status, Prints("its copies were not checked"));
 
   const std::string wrong = cluster.dir() + "/wrong";
-  ASSERT_THAT(Sheaf({"certs", "--dir", wrong}), Succeeds());
+  ASSERT_THAT(Sheaf({"certs", "--dir", wrong, "--cluster-name", cluster->name()}), Succeeds());
   ASSERT_OK(cluster->Stop({"shard-0-2"}));
   EventLoop loop("stranger");
   Server stranger(loop,
@@ -101,7 +102,8 @@ TEST(RightsTest, ACallerWithoutThisClustersCertificateIsRefused) {
   ASSERT_OK(cluster->Up());
   const std::string version = cluster.WriteVersion(0xa1);
   ASSERT_THAT(cluster.Run("publish", {version}), Succeeds());
-  ASSERT_THAT(Sheaf({"certs", "--dir", cluster.dir() + "/other"}), Succeeds());
+  ASSERT_THAT(Sheaf({"certs", "--dir", cluster.dir() + "/other", "--cluster-name", cluster->name()}),
+              Succeeds());
 
   for (const std::string& caller :
        {std::string("insecure = true\n"), Holder("other/admin"), Holder("certs/etcd/controller")}) {

@@ -231,7 +231,7 @@ def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
         sheaf.publish(cluster, {"t": ROWS})
         certs, old, new = cluster.folder / "certs", tmp_path / "old", tmp_path / "new"
         shutil.copytree(certs, old)
-        run(SHEAF, "certs", "--dir", new)
+        run(SHEAF, "certs", "--dir", new, "--cluster-name", (old / "cluster-name").read_text().strip())
         servers = [process for process in cluster.processes() if process["role"] != "etcd"]
 
         def install(files: dict[str, str]) -> None:

@@ -105,7 +105,8 @@ def test_failures_that_no_server_causes_are_listed_too(cluster: Cluster, tmp_pat
         seen = await_caller(cluster, "mistaken", "failed_lookups_per_s")
     assert "no_such_table" in seen["last_error"]["message"]
 
-    run(SHEAF, "certs", "--dir", tmp_path)
+    name = (cluster.folder / "certs/cluster-name").read_text().strip()
+    run(SHEAF, "certs", "--dir", tmp_path, "--cluster-name", name)
     text = (cluster.folder / "client.toml").read_text().replace("certs/admin", f"{tmp_path}/admin")
     (cluster.folder / "stranger.toml").write_text(text)
     with pytest.raises(sheaf.SheafError):

@@ -25,7 +25,8 @@ def test_an_export_goes_on_past_a_replica_that_it_does_not_trust(cluster: Cluste
     cluster.await_health()
     cluster.kill(*cluster.names("controller"), "shard-0-0")
     other = tmp_path / "other"
-    assert finish(spawn("certs", "--dir", other)).code == "ok"
+    named = "--cluster-name", (cluster.path / "certs/cluster-name").read_text().strip()
+    assert finish(spawn("certs", "--dir", other, *named)).code == "ok"
     text = cluster.config("shard-0-0").read_text()
     for key, name in ("tls_ca", "ca.pem"), ("tls_cert", "node.pem"), ("tls_key", "node.key"):
         text = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{other / name}"', text)
