@@ -257,8 +257,7 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
   for (const ForeignNode& node : recovery.foreign) warnings.push_back(node.why);
   if (std::string unreached = term.reach.DescribeUnreached(term.fleet); !unreached.empty())
     warnings.push_back(std::move(unreached));
-  if (const Status upgraded = CheckUpgraded(term, "new behaviour"); !upgraded.ok())
-    warnings.push_back(upgraded.message());
+  if (std::optional<std::string> laggards = DescribeLaggards(term)) warnings.push_back(*std::move(laggards));
   AddTroubles(term, warnings);
   if (vacant > 0) {
     warnings.push_back(

@@ -1,6 +1,6 @@
 #include "control/input_rules.h"
 
-#include "control/publication.h"
+#include "control/levels.h"
 #include "control/renamings.h"
 #include "control/test_cluster.h"
 
@@ -86,12 +86,11 @@ TEST_F(InputRulesTest, ThePartsThatCountSayWhetherATableHasIdsAndMustAgree) {
 TEST_F(InputRulesTest, ARollbackOfFormat1OutlastsTheHistory) {
   ASSERT_THAT(cluster_.Publish(Replace()), IsVersion(2));
   ASSERT_THAT(cluster_.Publish(TestCluster::Rollback("back", 1)), IsVersion(3));
-  Term term{.random = Random(1), .fleet = Fleet(1, Time()), .catalog = cluster_.Saved()};
-  term.catalog.versions.back().tables[0].rolled_back = false;
-  term.saved = std::make_shared<const Catalog>(term.catalog);
-  Publication(term).OnSaved();
-  term.catalog.history.clear();
-  EXPECT_EQ(CheckIntent(term.catalog, Patch()).code(), Code::kConflict);
+  Catalog catalog = cluster_.Saved();
+  catalog.versions.back().tables[0].rolled_back = false;
+  UpgradeStored(catalog);
+  catalog.history.clear();
+  EXPECT_EQ(CheckIntent(catalog, Patch()).code(), Code::kConflict);
 }
 
 TEST_F(InputRulesTest, ATableOfFormat1MayHaveIds) {

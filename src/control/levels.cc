@@ -16,6 +16,11 @@ struct Laggards {
   std::vector<std::string> away;  // members, which may come back with the release that they had
 
   bool empty() const { return older.empty() && away.empty(); }
+
+  std::string Advice() const {
+    return Cat(older.empty() ? "" : "; upgrade ", JoinNames(older), away.empty() ? "" : "; start or forget ",
+               JoinNames(away));
+  }
 };
 
 Laggards FindLaggards(const Term& term) {
@@ -30,7 +35,7 @@ Laggards FindLaggards(const Term& term) {
   for (const ControllerNote& note : term.controllers) {
     if (note.level < kHighestLevel) found.older.push_back(note.name);
   }
-  if (!term.saved || term.saved->stamp.cluster.empty()) return found;
+  if (term.catalog.IsUpgraded() || !term.saved || term.saved->stamp.cluster.empty()) return found;
   for (const auto& [name, member] : term.catalog.members) {
     if (!term.fleet.IsUp(name)) found.away.push_back(name);
   }
@@ -91,10 +96,13 @@ Status CheckUpgraded(const Term& term, std::string_view what) {
   if (term.catalog.IsUpgraded()) return {};
   const Laggards laggards = FindLaggards(term);
   if (laggards.empty()) return {};  // The save that follows raises the level.
-  std::string why = Cat(what, " must wait until every server runs this release");
-  if (!laggards.older.empty()) why += Cat("; upgrade ", JoinNames(laggards.older));
-  if (!laggards.away.empty()) why += Cat("; start or forget ", JoinNames(laggards.away));
-  return {Code::kConflict, why};
+  return Error(Code::kConflict, what, " must wait until every server runs this release", laggards.Advice());
+}
+
+std::optional<std::string> DescribeLaggards(const Term& term) {
+  const Laggards laggards = FindLaggards(term);
+  if (laggards.empty()) return std::nullopt;
+  return Cat("the upgrade is not finished", laggards.Advice());
 }
 
 void UpgradeStored(Catalog& catalog) {

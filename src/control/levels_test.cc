@@ -59,7 +59,7 @@ class Levels : public ::testing::Test, protected TestCluster {
     Run(1s);
     EXPECT_EQ(Saved().level, kHighestLevel);
     EXPECT_EQ(LevelInEtcd(), kHighestLevel);
-    EXPECT_THAT(GetStatus().warnings, Not(Contains(HasSubstr("this release"))));
+    EXPECT_THAT(GetStatus().warnings, Not(Contains(HasSubstr("upgrade"))));
   }
 };
 
@@ -104,6 +104,15 @@ TEST_F(Levels, ItWaitsForEveryRunningController) {
   ExpectHeldBack("upgrade standby");
   leader().OnControllers({{.name = "standby", .level = kHighestLevel}});
   ExpectUpgraded();
+}
+
+TEST_F(Levels, ACommandThatNeedsTheLevelNamesWhoHoldsItBack) {
+  Term term{.random = Random(1), .fleet = Fleet(1, now), .controllers = {{.name = "standby"}}};
+  EXPECT_EQ(CheckUpgraded(term, "this").ToString(),
+            "conflict: this must wait until every server runs this release; upgrade standby");
+  term.catalog.level = kHighestLevel;
+  EXPECT_TRUE(CheckUpgraded(term, "this").ok());
+  EXPECT_EQ(DescribeLaggards(term), "the upgrade is not finished; upgrade standby");
 }
 
 TEST_F(Levels, EtcdShutsOutControllersOfLevel2WhateverTheCatalogsLevel) {

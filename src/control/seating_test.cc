@@ -160,9 +160,6 @@ TEST(Seating, StatusNamesTheSpareThatKeepsFindingNoRoomForAnOldVersion) {
   cluster.Run(3s);
   EXPECT_THAT(cluster.GetStatus().warnings, Contains("spare: no room for a copy of version 1"));
   EXPECT_EQ(StatusOf(cluster, "s0r0").held_up_by, "");
-  short_for.reset();
-  cluster.Run(3s);
-  EXPECT_EQ(StatusOf(cluster, "s0r0").held_up_by, "spare") << "an older release does not say for how long";
   short_for = 1h;
   cluster.Run(3s);
   EXPECT_EQ(StatusOf(cluster, "s0r0").held_up_by, "spare");

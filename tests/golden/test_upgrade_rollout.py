@@ -70,7 +70,7 @@ def upgrade(scratch: Path, release: str, etcd: str) -> None:
     if release != "6ff5b9c":  # which did not mark them
         dropped = cluster.ask("publish", *PUBLISHES[7].options, PUBLISHES[7].write(scratch / "v7"))
         assert_refused(dropped, "conflict", "dropped")
-    assert eventually(lambda: "this release" not in str(cluster.status()["warnings"]))
+    assert eventually(lambda: "upgrade" not in str(cluster.status()["warnings"]))
     made = carry_on(cluster, scratch)
 
     cluster.kill(*cluster.processes())

@@ -71,7 +71,8 @@ def main() -> int:
     old_tree = (arguments.old or build_last_release()).resolve()
     with ThreadPoolExecutor(arguments.at_once) as pool:
         runs = [
-            pool.submit(perform, name, arguments.folder.resolve(), old_tree) for name in arguments.names or RUNS
+            pool.submit(perform, name, arguments.folder.resolve(), old_tree)
+            for name in arguments.names or RUNS
         ]
     return 0 if all(run.result() for run in runs) else 1
 

@@ -23,7 +23,7 @@ from tests.scenarios.namespaces import set_up_namespaces
 ROLES = ("shard", "router", "controller")
 SHAPE = ("--shards", 3, "--spares", 1, "--routers", 2, "--router-threads", 2)
 NAME = 'cluster = "upgraded"\n'
-UNFINISHED = "until every server runs this release"
+UNFINISHED = "the upgrade is not finished"
 
 
 def run(*words: object) -> None:
@@ -131,7 +131,9 @@ def main() -> int:
     set_up_namespaces()
     arguments.folder.mkdir(parents=True)
 
-    deployment = Deployment(arguments.folder / "cluster", arguments.old, arguments.insecure, arguments.unnamed)
+    deployment = Deployment(
+        arguments.folder / "cluster", arguments.old, arguments.insecure, arguments.unnamed
+    )
     if arguments.unnamed and arguments.insecure and PROGRAMS == arguments.new.parent:
         add_name(deployment.client_file)
     # A local cluster also gets a reader of gRPC, which needs TLS.
