@@ -1,7 +1,7 @@
 #include "control/init.h"
 
-#include "control/fitness.h"
 #include "control/history.h"
+#include "control/numbering.h"
 #include "control/recovery.h"
 
 namespace sheaf {
@@ -44,8 +44,7 @@ Status ApplyInit(Term& term, const Init& request) {
   SHEAF_TRY(CheckSeatsAreTaken(term));
   catalog.stamp.cluster = Uid::New(term.random);
   if (!request.from_one) {
-    const int64_t unix_s = NodesUnixSeconds(term).value_or(term.unix_s);
-    catalog.next_number = unix_s > 0 ? static_cast<uint64_t>(unix_s) * 1000 : DrawSkip(term);
+    catalog.next_number = FreshNumber(term, catalog.next_number);
   }
   RecordEvent(term, catalog, {.action = "init", .detail = Cat("the first version is ", catalog.next_number)});
   return {};

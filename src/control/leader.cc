@@ -14,6 +14,7 @@
 #include "control/levels.h"
 #include "control/membership.h"
 #include "control/models.h"
+#include "control/numbering.h"
 #include "control/proof.h"
 #include "control/publication.h"
 #include "control/recovery.h"
@@ -92,7 +93,6 @@ class Leader::Impl {
     if (MayEdit()) {
       if (now >= upkeep_at_) Upkeep();
       if (early_restore_) ApplyEarlyRestore();
-      if (!term_.catalog.drafts.empty()) SkipSeenNumbers();
       publication_->Tick();
       if (!term_.catalog.drafts.empty()) MaintainHolders(term_);
       SaveEdits();
@@ -278,15 +278,10 @@ class Leader::Impl {
     }
     HeartbeatReply refusal;
     if (Status admitted = proof_.Admit(heartbeat, refusal); !admitted.ok()) {
-      if (admitted.code() == kOtherHistory) {
-        NoteSeen({.seen_by_readers = std::max(heartbeat.known.published, heartbeat.known.proposed),
-                  .seen_in = heartbeat.known.cluster});
-      }
       if (refusal.refusal.ok()) return admitted;
       reply(Encode(refusal));
       return {};
     }
-    NoteSeen(heartbeat.vitals);
     SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
     const Fleet::Node& node = term_.fleet.nodes().at(name);
     const HeartbeatReply nothing_new{.session = node.session, .held_ms = 0};
@@ -365,37 +360,11 @@ class Leader::Impl {
 
   Status OnRouterHeartbeat(RouterHeartbeat heartbeat, const Reply& reply) {
     if (heartbeat.router.name.empty()) return Error(Code::kInvalidArgument, "a router needs a name");
-    NoteSeen(heartbeat.vitals);
     const auto terms =
         MayEdit() && SurelyLeads() ? publication_->TermsFor(heartbeat.router.name) : std::nullopt;
     term_.fleet.OnRouterHeartbeat(std::move(heartbeat));
-    reply(Encode(RouterHeartbeatReply{ControllerAddresses(), terms}));
+    reply(Encode(RouterHeartbeatReply{ControllerAddresses(), terms, term_.catalog.Skipped()}));
     return {};
-  }
-
-  void NoteSeen(const Vitals& vitals) {
-    named_by_readers_ = std::max(named_by_readers_, vitals.named_by_readers);
-    if (founding().empty() || vitals.seen_in != founding()) return;
-    if (vitals.seen_by_readers <= kHighestNextVersion)
-      term_.seen_by_readers = std::max(term_.seen_by_readers, vitals.seen_by_readers);
-    for (const uint64_t seen : vitals.seen_below) {
-      if (seen < term_.catalog.next_number && term_.catalog.NeverMade(seen)) seen_in_gap_ = seen;
-    }
-  }
-
-  // Only for a draft, or once an administrator has chosen a number that is too low. Anyone who may read can
-  // claim a version, so after the first in a term, a claim only leaves a gap before a number that is near.
-  void SkipSeenNumbers() {
-    uint64_t& next = term_.catalog.next_number;
-    const uint64_t seen =
-        term_.catalog.NeverMade(term_.seen_by_readers) ? term_.seen_by_readers : seen_in_gap_;
-    if (seen == 0 || !term_.catalog.NeverMade(seen)) return;
-    if (!std::exchange(has_skipped_seen_, true)) {
-      SkipPast(term_, seen);
-    } else if (seen >= next && seen - next < kSkippedAtLoss) {
-      next = seen + kSkippedAtLoss;
-    }
-    upkeep_unsaved_ = true;
   }
 
   // For readers whose seeds have all been replaced.
@@ -417,13 +386,7 @@ class Leader::Impl {
   Status OnBegin(BeginDraft request, const Reply& reply) {
     SHEAF_TRY(scope_.Check(request.model));
     if (term_.catalog.stamp.cluster.empty()) Upkeep();
-    if (!request.dry_run) {
-      SkipSeenNumbers();
-      if (term_.catalog.stamp.published == first_published_) {
-        for (const uint64_t named : {request.base.value_or(0), request.rollback_to, named_by_readers_})
-          SkipNamedNumber(term_, named);
-      }
-    }
+    GuardDeltasAfterLostVersions(term_, proof_.outsiders());
     const Result<std::optional<DraftStatus>> begun = publication_->Begin(request);
     if (!begun.ok()) return AnswerOnceSaved(begun.status(), reply);
     if (*begun) return AnswerOnceSaved(Encode(**begun), reply);
@@ -634,7 +597,6 @@ class Leader::Impl {
       early_restore_.reset();
       ApplyRecovery(term_, proof_.outsiders(), request);
       asked_next_ = asked;
-      if (!request.discard_histories.empty()) SkipSeenNumbers();  // Nothing will show its numbers after this.
       return {};
     };
     return Command(request, apply, Just(Encode(Empty())), reply);
@@ -721,7 +683,6 @@ class Leader::Impl {
     round_ = std::min(kLongestCatalogRound,
                       kCatalogTurn * (term_.fleet.IsBeingRead() ? std::ssize(term_.fleet.nodes()) : 0));
     const std::shared_ptr<const Catalog> before = std::exchange(last_saved_, term_.saved);
-    if (!before || before->stamp.ballot() != term_.ballot) first_published_ = last_saved_->stamp.published;
     const bool retired = before && before->drafts.empty() && last_saved_->drafts.empty() &&
                          last_saved_->versions.size() < before->versions.size() &&
                          last_saved_->removals == before->removals;
@@ -753,8 +714,7 @@ class Leader::Impl {
     upkeep_at_ = term_.now() + kUpkeepInterval;
     term_.awaited_seeds = FindAwaitedSeeds(term_, proof_.outsiders());
     OutrankRouters(term_);
-    if (asked_next_ && IsJustRecovered(term_.catalog) && term_.seen_by_readers >= term_.catalog.next_number)
-      SkipSeenNumbers();
+    GuardDeltasAfterLostVersions(term_, proof_.outsiders());
     CollectChecksums(term_);
     MaintainMembers(term_);
     MaintainHolders(term_);
@@ -784,11 +744,7 @@ class Leader::Impl {
   std::optional<Publication> publication_{term_};
   Proof proof_;
   CatalogFeed feed_;
-  bool has_skipped_seen_ = false;
-  uint64_t seen_in_gap_ = 0;  // by a reader, among numbers that were passed over
   Time lease_end_ = kNever;
-  uint64_t named_by_readers_ = 0;
-  uint64_t first_published_ = 0;          // in the catalog that this ballot began with
   std::optional<Recover> early_restore_;  // until it is saved
   std::string early_restorer_;
   std::optional<uint64_t> asked_next_;                    // by the last recovery that this leader applied

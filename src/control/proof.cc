@@ -7,10 +7,10 @@
 #include "control/history.h"
 #include "control/levels.h"
 #include "control/membership.h"
+#include "control/numbering.h"
 #include "control/publication.h"
 #include "control/recovery.h"
 #include "control/repair_note.h"
-#include "control/witnesses.h"
 #include "protocol/catalog_changes.h"
 
 namespace sheaf {
@@ -20,8 +20,6 @@ namespace {
 constexpr Duration kSyncGrace = 2s;
 // How long the new witnesses get to store an accepted loss, before another is accepted or refused.
 constexpr Duration kLossGrace = 20s;
-// How long readers get to show that they have seen a version which only absent witnesses have.
-constexpr Duration kReadersGrace = 3s;
 // Proof usually comes sooner, and makes a repair note needless.
 constexpr Duration kFirstNoteDelay = 1s;
 constexpr Duration kNoteInterval = 200ms;
@@ -78,7 +76,6 @@ Proof::Proof(Term& term, const EtcdRecord& found, Events events)
 void Proof::StartOver(uint64_t above_epoch) {
   term_.ballot = {std::max(above_epoch, term_.ballot.epoch) + 1, term_.random.Next()};
   ballot_at_ = term_.now();
-  majority_since_.reset();
   pending_ = nullptr;
   const bool had_saved = std::exchange(term_.saved, nullptr) != nullptr;
   UpdateHeld();
@@ -151,7 +148,7 @@ bool Proof::IsOfCopy(const Catalog& offered) const {
 
 bool Proof::IsEtcdBehind() const {
   if (!newest_ || newest_->stamp.cluster.empty()) return false;
-  return !in_etcd_ || !newest_->Follows(in_etcd_->stamp) || newest_->NeverMade(term_.seen_by_readers) ||
+  return !in_etcd_ || !newest_->Follows(in_etcd_->stamp) ||
          (term_.in_force && IsNewer(term_.in_force->stamp, in_etcd_->stamp));
 }
 
@@ -304,13 +301,23 @@ bool Proof::HaveAllWitnessesReported() const {
   return NameWitnesses(*newest_, may_know_better).empty();
 }
 
-// A disk goes back in time only while its node is stopped, and readers need a moment to find it again.
-bool Proof::HaveReadersHadTheirSay() const {
-  const auto has_just_started = [&](const WitnessId& witness) {
-    const Heartbeat* report = term_.fleet.LiveReport(witness.name);
-    return report != nullptr && report->vitals.uptime < kReadersGrace;
-  };
-  return term_.now() - *majority_since_ >= kReadersGrace || NameWitnesses(*newest_, has_just_started).empty();
+// Only live witnesses may pass.
+bool Proof::HasCaughtUpMajority(const WitnessFilter& passes) const {
+  return HasMajority(*newest_, [&](const WitnessId& witness) {
+    return passes(witness) && !term_.fleet.LiveReport(witness.name)->catching_up;
+  });
+}
+
+bool Proof::IsColdStart() const {
+  return newest_ && !HasCaughtUpMajority(std::bind_front(&Proof::HasPromised, this));
+}
+
+bool Proof::HasEnoughPromises() const {
+  if (!HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this))) return false;
+  // That a restarted witness was quicker to promise than the others makes no cold start.
+  const auto is_live = [&](const WitnessId& witness) { return IsLiveWitness(term_, *newest_, witness); };
+  if (IsColdStart() && HasCaughtUpMajority(is_live) && term_.now() - ballot_at_ < kSyncGrace) return false;
+  return !NeedsEveryWitness() || HaveAllWitnessesReported();
 }
 
 std::vector<std::string> Proof::Awaited() const {
@@ -346,12 +353,7 @@ void Proof::UpdateHeld() {
 void Proof::SeekProof() {
   if (epoch_in_etcd_ != term_.ballot.epoch || AwaitsCatalog()) return;
   const bool upgrades = newest_ && newest_->stamp.unwitnessed && !newest_->stamp.cluster.empty();
-  const auto has_promises = [&] {
-    if (!HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this))) return false;
-    if (!majority_since_) majority_since_ = term_.now();
-    return HaveAllWitnessesReported() || (!IsEtcdBehind() && HaveReadersHadTheirSay());
-  };
-  const bool proven = upgrades ? Awaited().empty() : !newest_ || has_promises();
+  const bool proven = upgrades ? Awaited().empty() : !newest_ || HasEnoughPromises();
   if (!proven) {
     const auto is_lost = [&](const std::string& name) { return Lists(*accepted_loss_, name); };
     if (!accepted_loss_ || !std::ranges::all_of(Awaited(), is_lost)) return;
@@ -376,6 +378,8 @@ void Proof::SeekProof() {
     loss_settles_by_ = term_.now() + kLossGrace;
   } else if (upgrades) {
     Upgrade(catalog, found);
+  } else if (IsColdStart()) {
+    GoOnAfterColdStart(catalog);
   }
   accepted_loss_.reset();
   restored_next_.reset();
@@ -383,6 +387,14 @@ void Proof::SeekProof() {
   if (catalog.stamp.cluster.empty()) DealAllSeats(term_, catalog);
   AdvanceSequence(catalog);
   Send(std::move(catalog));
+}
+
+void Proof::GoOnAfterColdStart(Catalog& catalog) {
+  if (catalog.next_number == 1)
+    return;  // A local cluster's first version is 1, however often it has started.
+  SkipToFreshNumber(term_, catalog);
+  RecordEvent(term_, catalog,
+              {.action = "cold-start", .detail = Cat("the next version is ", catalog.next_number)});
 }
 
 void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
@@ -396,9 +408,8 @@ void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
       "an administrator accepted the loss of nodes that may have published this draft, and the "
       "cluster goes on without it");
   while (!catalog.drafts.empty()) AbortDraft(term_, catalog, catalog.drafts.front(), doubt);
-  const uint64_t skipped = IsEtcdBehind() ? DrawSkip(term_) : kSkippedAtLoss;
-  BranchOff(catalog, found, term_.ballot,
-            restored_next_ ? std::max(*restored_next_, catalog.next_number) : catalog.next_number + skipped);
+  SkipToFreshNumber(term_, catalog);
+  BranchOff(catalog, found, term_.ballot, std::max(restored_next_.value_or(0), catalog.next_number));
   RecordEvent(term_, catalog,
               {.who = accepted_by_,
                .action = "recover",
@@ -586,7 +597,7 @@ Status Proof::AcceptLoss(const std::vector<std::string>& lost, const std::vector
 }
 
 Status Proof::GoOnAfterRestore(uint64_t next_version) {
-  const bool lacks_only_reports = !term_.saved && !pending_ && !AwaitsCatalog() && IsEtcdBehind() &&
+  const bool lacks_only_reports = !term_.saved && !pending_ && !AwaitsCatalog() && NeedsEveryWitness() &&
                                   !newest_->stamp.unwitnessed &&
                                   HasMajority(*newest_, std::bind_front(&Proof::HasPromised, this));
   if (!lacks_only_reports) return {};

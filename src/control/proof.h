@@ -8,9 +8,11 @@
 // A save goes to a majority of its witnesses and then to etcd. Only then is it in force. So a majority that
 // has promised, and knows of nothing newer, proves that nothing newer is in force or ever will be.
 //
-// A witness on an old disk has forgotten saves, and only etcd makes up for that. So if etcd is seen to lack a
-// catalog that is in force, or a version that a reader has seen, proof also needs a report from the node of
-// every witness.
+// A witness on an old disk has forgotten saves. Restoring a disk takes a restart, so a witness is trusted to
+// remember only once it has caught up: taken a proven leader's catalog since it started. Without a majority
+// of those, the election is a cold start. Proof then also needs a report from the node of every witness, as
+// it does if etcd is seen to be behind. All of them may have gone back, so the first save of a cold start
+// moves the numbers on (numbering.h).
 #pragma once
 
 #include <functional>
@@ -24,6 +26,7 @@
 #include "control/catalog_store.h"
 #include "control/outsiders.h"
 #include "control/term.h"
+#include "control/witnesses.h"
 
 namespace sheaf {
 
@@ -108,9 +111,13 @@ class Proof {
   bool HaveLiveNodesPromised() const;
   bool HaveAllWitnessesReported() const;
   bool AreMostWitnessesBack(const Catalog& later, const WitnessId& caller) const;
-  bool HaveReadersHadTheirSay() const;
+  bool HasCaughtUpMajority(const WitnessFilter& passes) const;
+  bool IsColdStart() const;
+  bool NeedsEveryWitness() const { return IsEtcdBehind() || IsColdStart(); }
+  bool HasEnoughPromises() const;
   Status CheckSeeds(const std::vector<std::string>& lost, const std::vector<std::string>& seeds) const;
   void SeekProof();
+  void GoOnAfterColdStart(Catalog& catalog);
   void GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found);
   void Upgrade(Catalog& catalog, const CatalogStamp& found);
   void AdvanceSequence(Catalog& catalog) const;
@@ -132,7 +139,6 @@ class Proof {
 
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;
-  std::optional<Time> majority_since_;                     // of promises to this ballot
   std::optional<std::vector<std::string>> accepted_loss_;  // until the next save
   std::optional<uint64_t> restored_next_;                  // likewise
   std::string accepted_by_;

@@ -3,14 +3,11 @@
 #include <algorithm>
 
 #include "control/history.h"
+#include "control/numbering.h"
 #include "control/publication.h"
 
 namespace sheaf {
 namespace {
-
-// Beyond any accepted loss, and yet so little that false claims cannot use up the numbers.
-constexpr uint64_t kFarthestBelieved = uint64_t{1} << 38;
-constexpr uint32_t kMostStepsAtLoss = 100'000;
 
 bool IsOfHistory(const Outsiders::Node& node, const std::string& id) {
   return node.refusal.code() == kOtherHistory && HistoryId(node.stamp.ballot()) == id;
@@ -44,14 +41,11 @@ void GoOnAfterRestore(Term& term, uint64_t next_number) {
 
 }  // namespace
 
-uint64_t DrawSkip(Term& term) { return (2 + term.random.Below(kMostStepsAtLoss)) * kSkippedAtLoss; }
-
 void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number) {
   catalog.lineage.branches.push_back(
       {parent, ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
   catalog.next_serial += kSkippedAtLoss;
   catalog.resumed_at = catalog.next_number = next_number;
-  catalog.passed_from = catalog.passed_to = 0;
   // Readers order views by the highest number published, so those of a lost history would outrank this one's.
   if (catalog.stamp.published > 0) catalog.stamp.published = next_number - 1;
 }
@@ -94,17 +88,6 @@ void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& reques
               {.action = "recover", .detail = Cat("the next version is ", catalog.next_number)});
 }
 
-void SkipPast(Term& term, uint64_t seen) {
-  const uint64_t next = term.catalog.next_number;
-  const uint64_t past = std::min(seen, next + kFarthestBelieved) + kSkippedAtLoss;
-  GoOnAfterRestore(term, std::max(next, std::min(past, kHighestNextVersion)));
-  RecordEvent(term, term.catalog,
-              {.who = term.options.name,
-               .action = "recover",
-               .detail = Cat("a reader or node has seen version ", seen,
-                             ", which is lost; the next version is ", term.catalog.next_number)});
-}
-
 bool IsJustRecovered(const Catalog& catalog) {
   return catalog.stamp.published > 0 && catalog.stamp.published < catalog.resumed_at;
 }
@@ -115,25 +98,10 @@ void OutrankRouters(Term& term) {
   for (const auto& [name, router] : term.fleet.routers()) {
     const RouterHeartbeat& report = router.last;
     if (report.vitals.seen_in != catalog.stamp.cluster) continue;
-    if (report.version >= catalog.next_number && report.version < kHighestNextVersion - kSkippedAtLoss) {
-      SkipPast(term, report.version);
-    } else if (report.revision.epoch > std::max(term.ballot.epoch, catalog.least_epoch)) {
+    if (report.revision.epoch > std::max(term.ballot.epoch, catalog.least_epoch)) {
       catalog.least_epoch = report.revision.epoch + DrawSkip(term);
     }
   }
-}
-
-void SkipNamedNumber(Term& term, uint64_t named) {
-  Catalog& catalog = term.catalog;
-  if (catalog.stamp.published == 0 || named < catalog.next_number) return;
-  if (named - catalog.next_number >= kSkippedAtLoss || named + kSkippedAtLoss > kHighestNextVersion) return;
-  if (catalog.passed_to != catalog.next_number) catalog.passed_from = catalog.next_number;
-  catalog.passed_to = catalog.next_number = named + kSkippedAtLoss;
-  RecordEvent(term, catalog,
-              {.who = term.options.name,
-               .action = "recover",
-               .detail = Cat("a caller named version ", named, ", which may be lost; the next version is ",
-                             catalog.next_number)});
 }
 
 }  // namespace sheaf

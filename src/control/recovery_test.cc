@@ -35,22 +35,6 @@ class Recovery : public ::testing::Test, protected TestCluster {
     EraseEtcd();
   }
 
-  // etcd and s0r0 go back to version 1, s0r2 never left it, and s0r1 is away.
-  void OutvoteTheWitnessOfVersion2() {
-    ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-    nodes["s0r2"].running = false;
-    Run(2s);
-    const FakeNode old_disk = nodes["s0r0"];
-    const auto old_etcd = etcd.Backup();
-    ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
-    nodes["s0r1"].running = false;
-    nodes["s0r0"] = old_disk;
-    for (const char* name : {"s0r0", "s0r2"}) Restart(name);
-    etcd.Restore(old_etcd);
-    Elect();
-    Run(1s);
-  }
-
   // Empty nodes that have the seated ones for seeds fill every seat, and etcd is lost.
   void ReplaceAllButTheSeeds() {
     for (auto& [name, node] : nodes) node.running = false;
@@ -356,113 +340,6 @@ TEST_F(Recovery, PromotingWhatWasHeldBeforeARestoreLeavesDeltasGuarded) {
               FailsWith(Code::kConflict, "pass --base"));
 }
 
-TEST_F(Recovery, AReadersFarNumberIsSkippedTooAndADeltaThenNeedsItsBase) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  nodes["s0r0"].vitals = {.seen_by_readers = 5'000'003, .seen_in = nodes["s0r0"].known.stamp.cluster};
-  Run(1s);
-  const BeginDraft delta{.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
-  EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "rows that were lost"));
-  EXPECT_THAT(Publish(Replace("whole")), IsVersion(6'000'003));
-
-  nodes["s0r1"].vitals = {.seen_by_readers = 6'000'004, .seen_in = nodes["s0r1"].known.stamp.cluster};
-  Run(1s);
-  EXPECT_THAT(Publish(Replace("after a later reader")), IsVersion(7'000'004));
-}
-
-TEST_F(Recovery, KnownGapANumberIsGivenAgainIfItsReaderSpeaksTooLate) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  Run(1s);
-  const std::map<std::string, FakeNode> snapshot = nodes;
-  for (const char* key : {"lost", "other"}) {
-    Restore(snapshot);
-    nodes["s0r0"].vitals = {.seen_by_readers = 2, .seen_in = nodes["s0r0"].known.stamp.cluster};
-    Run(1s);
-    EXPECT_THAT(Publish(Replace(key)), IsVersion(2 + kSkippedAtLoss));
-  }
-}
-
-TEST_F(Recovery, KnownGapAWitnessThatReturnsAfterTheFirstSaveDoesNotBringItsVersionBack) {
-  OutvoteTheWitnessOfVersion2();
-  Run(1min);
-  Restart("s0r1");
-  Run(1min);
-  EXPECT_EQ(GetStatus().version, 1U);
-  EXPECT_EQ(GetStatus().recovery.other_histories.size(), 1U);
-}
-
-TEST_F(Recovery, AFalseClaimAbortsNoDraft) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  const DraftRef draft = *Write(Replace("two"));
-  nodes["s0r0"].vitals = {.seen_by_readers = 5, .seen_in = nodes["s0r0"].known.stamp.cluster};
-  Run(1s);
-  // Open, so this is expected to fail: journal/bugs/skip-forgets-lost-deltas.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Commit(draft).status().message(), ""), "the cluster was restored");
-}
-
-TEST_F(Recovery, AFalseClaimDoesNotStopPublishingWhileAWitnessIsAway) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  nodes["s0r2"].running = false;
-  nodes["s0r0"].vitals = {.seen_by_readers = 5, .seen_in = nodes["s0r0"].known.stamp.cluster};
-  Elect();
-  Run(1min);
-  // Open, so this is expected to fail: journal/bugs/claim-forfeits-absent-witness.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre()), "s0r2");
-}
-
-TEST_F(Recovery, AFalseClaimCannotUseUpTheNumbers) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  nodes["s0r0"].vitals = {.seen_by_readers = uint64_t{1} << 52, .seen_in = nodes["s0r0"].known.stamp.cluster};
-  Run(1s);
-  const uint64_t second = *Publish(Replace("two"));
-  EXPECT_LT(second, uint64_t{1} << 39);
-  EXPECT_THAT(Publish(Replace("three")), IsVersion(second + 1));
-}
-
-TEST_F(Recovery, AVersionThatARouterKeptFromAnotherClusterShowsNoRestore) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  router_version = 4;
-  nodes["s0r0"].vitals = {.seen_by_readers = 4, .seen_in = {7, 7}};
-  Run(1s);
-  EXPECT_THAT(Publish(Replace("two")), IsVersion(2));
-}
-
-TEST_F(Recovery, AVersionThatReadersHaveSeenIsAwaitedWhileAWitnessIsAway) {
-  OutvoteTheWitnessOfVersion2();
-  nodes["s0r2"].vitals = {.seen_by_readers = 2, .seen_in = nodes["s0r2"].known.stamp.cluster};
-  Run(1min);
-  EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r1"));
-  EXPECT_FALSE(Publish(Replace("other", {"b"})).ok());
-
-  Restart("s0r1");
-  Run(5s);
-  EXPECT_EQ(GetStatus().version, 2U);
-  EXPECT_THAT(Publish(Replace("other", {"b"})), IsVersion(3));
-}
-
-TEST_F(Recovery, ANumberThatANodeOfAnotherHistoryHasIsNotGivenAgain) {
-  for (const bool is_discarded : {false, true}) {
-    const uint64_t before = *Publish(Replace(Cat("kept", is_discarded)));
-    Run(1s);
-    const std::map<std::string, FakeNode> snapshot = nodes;
-    const std::string spare = Cat("spare", is_discarded);
-    AddNode(spare);
-    ASSERT_THAT(Publish(Replace(Cat("lost", is_discarded))), IsVersion(before + 1));
-    Run(2s);
-    Restore(snapshot);
-    for (int election = 0; election < 2; ++election) EraseEtcd();
-    Restart(spare);
-    Run(1s);
-    ASSERT_EQ(GetStatus().recovery.other_histories.size(), 1U);
-    if (is_discarded) {
-      ASSERT_TRUE(Decide({.discard_histories = {GetStatus().recovery.other_histories[0].id}}).ok());
-      nodes[spare].running = false;
-      Elect();
-    }
-    EXPECT_THAT(Publish(Replace(Cat("other", is_discarded))), IsVersion(before + 1 + kSkippedAtLoss));
-    nodes[spare].running = false;
-  }
-}
-
 TEST_F(Recovery, HistoryNamesWhoAcceptedALossOrAskedForARestoreEarly) {
   const auto ask = [&](const Recover& request) {
     leader().Handle(kRecover, Encode(request), now, [](const Result<Bytes>&) {}, "operator");
@@ -480,44 +357,6 @@ TEST_F(Recovery, HistoryNamesWhoAcceptedALossOrAskedForARestoreEarly) {
   EXPECT_EQ(by_operator(), 2);
 }
 
-TEST_F(Recovery, ABaseThatWasLostInARestoreNeverComesToNameOtherRows) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  Run(1s);
-  const std::map<std::string, FakeNode> snapshot = nodes;
-  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
-  Restore(snapshot);
-  const BeginDraft delta{.key = "delta", .base = 2, .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
-  EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "does not exist"));
-  Elect();
-  EXPECT_THAT(Publish(Replace("other", {"b"})), IsVersion(1'000'002));
-  EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "lost in a restore"));
-
-  // A leader that has published knows that no restore came since.
-  EXPECT_FALSE(Publish(Rollback("typo", 1'000'003)).ok());
-  EXPECT_THAT(Publish(Replace("next")), IsVersion(1'000'003));
-}
-
-TEST_F(Recovery, PassingOverANamedNumberDisarmsNeitherAReaderNorAnAdministrator) {
-  ASSERT_THAT(Publish(Replace("first")), IsVersion(1));
-  for (const bool by_reader : {true, false}) {
-    const uint64_t lost = *Publish(Replace(Cat("whole", by_reader))) + 2;
-    BeginDraft delta{.key = Cat("delta", by_reader),
-                     .base = lost,
-                     .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
-    Elect();
-    EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "does not exist"));
-    Elect();
-    if (by_reader) {
-      nodes["s0r0"].vitals = {.seen_by_readers = lost, .seen_in = nodes["s0r0"].known.stamp.cluster};
-      Run(2s);
-    } else {
-      EXPECT_TRUE(Decide({.next_version = lost + 1}).ok());
-    }
-    delta.base.reset();
-    EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "rows that were lost"));
-  }
-}
-
 TEST_F(Recovery, AnExportThatBringsBackADroppedTableLeavesItsDeltasGuarded) {
   ASSERT_THAT(Publish(Replace("one", {"a", "b"})), IsVersion(1));
   ASSERT_THAT(Publish({.key = "drop", .tables = {{.name = "a", .change = ChangeKind::kDrop}}, .parts = 0}),
@@ -527,17 +366,6 @@ TEST_F(Recovery, AnExportThatBringsBackADroppedTableLeavesItsDeltasGuarded) {
   ASSERT_THAT(Publish(backup), IsVersion(3));
   EXPECT_THAT(Publish({.key = "hourly", .tables = {{.name = "a", .change = ChangeKind::kPatch}}}),
               FailsWith(Code::kConflict, "--base 3"));
-}
-
-TEST_F(Recovery, AFloorThatNamesNoFoundingIsPassedOverButAbortsNothing) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  const DraftRef open = *Write(Replace("open", {"b"}));
-  nodes["s0r0"].vitals.named_by_readers = 5;
-  Elect();
-  Run(2s);
-  const BeginDraft delta{.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
-  EXPECT_THAT(Publish(delta), IsVersion(1'000'005));
-  EXPECT_THAT(Commit(open), IsVersion(1'000'006));
 }
 
 TEST_F(Recovery, AnExportThatTakesATableBackLeavesItsDeltasGuarded) {
@@ -559,17 +387,6 @@ TEST_F(Recovery, AnExportThatTakesATableBackLeavesItsDeltasGuarded) {
   checksum_of_next_table = 8;
   ASSERT_THAT(restore("older rows"), IsVersion(1004));
   EXPECT_THAT(patch("later"), FailsWith(Code::kConflict, "--base 1004"));
-}
-
-TEST_F(Recovery, ANumberThatARouterHasSeenIsNotGivenAgain) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  Run(1s);
-  const std::map<std::string, FakeNode> snapshot = nodes;
-  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
-  Restore(snapshot);
-  nodes["s0r0"].vitals = {.seen_by_readers = 2, .seen_in = nodes["s0r0"].known.stamp.cluster};
-  Run(1s);
-  EXPECT_THAT(Publish(Replace("other")), IsVersion(1'000'002));
 }
 
 }  // namespace

@@ -68,22 +68,6 @@ class RestoreEvidence : public ::testing::Test, protected TestCluster {
     return snapshot;
   }
 
-  void PassThroughOlderLeader() {
-    Run(2s);
-    Catalog stripped = Saved();
-    stripped.resumed_at = 0;
-    etcd.Restore({});
-    CatalogStore older = *CatalogStore::Campaign(etcd, "older");
-    ASSERT_TRUE(older.Save({stripped.stamp.revision.epoch, std::make_shared<const Catalog>(stripped)}).ok());
-    older.Resign();
-    Elect();
-    Run(5s);
-  }
-
-  static BeginDraft DeltaWithoutBase() {
-    return {.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
-  }
-
   void ExpectWarning(const std::string& part) {
     EXPECT_THAT(GetStatus().warnings, ::testing::Contains(::testing::HasSubstr(part)));
   }
@@ -463,43 +447,6 @@ TEST_F(RestoreEvidence, ARestoreGoesOnAboveAViewThatOnlyNodesHaveBeenShown) {
   EXPECT_TRUE(GoOnAt(1000).ok()) << "the manual has it run twice";
 }
 
-TEST_F(RestoreEvidence, TheGuardOnDeltasOutlastsALeaderOfAnOlderRelease) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  ASSERT_TRUE(GoOnAt(1000).ok());
-  BeginDraft delta{.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
-  PassThroughOlderLeader();
-  EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "rows that were lost"));
-  ASSERT_THAT(Publish(Replace("two")), IsVersion(1000));
-  PassThroughOlderLeader();
-  delta.key = "next";
-  EXPECT_THAT(Publish(delta), IsVersion(1001));
-}
-
-// It reads any catalog below the highest level, and applies the same rule to the fields that it knows.
-TEST_F(RestoreEvidence, KnownGapTheOlderLeaderItselfTakesADeltaThatNeedsABase) {
-  for (auto& [name, node] : nodes) node.level = 2;
-  Run(2s);
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  ASSERT_TRUE(GoOnAt(1000).ok());
-  Run(2s);
-  Catalog catalog = Saved();
-  ASSERT_EQ(CheckIntent(catalog, DeltaWithoutBase()).code(), Code::kConflict);
-  EXPECT_EQ(catalog.level, 2U);
-  catalog.resumed_at = 0;
-  EXPECT_TRUE(CheckIntent(catalog, DeltaWithoutBase()).ok());
-}
-
-TEST_F(RestoreEvidence, KnownGapItErasesTheGuardForGoodOnceTheRestoredVersionsHaveRetired) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  ASSERT_TRUE(GoOnAt(1000).ok());
-  for (const char* key : {"two", "three"}) ASSERT_TRUE(Publish(Replace(key, {"b"})).ok());
-  Run(2 * options.retire_after);
-  ASSERT_THAT(Retained(), ::testing::ElementsAre(1000, 1001));
-  ASSERT_THAT(Publish(DeltaWithoutBase()), FailsWith(Code::kConflict, "rows that were lost"));
-  PassThroughOlderLeader();
-  EXPECT_THAT(Publish(DeltaWithoutBase()), IsVersion(1002));
-}
-
 // A controller looks for a restore every 400 ms, and nothing holds the leader's answers until then.
 TEST_F(RestoreEvidence, KnownGapALeaderThatOutlivesARestoreSendsAnEarlyNodeTheLostCatalog) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
@@ -519,53 +466,6 @@ TEST_F(RestoreEvidence, KnownGapALeaderThatOutlivesARestoreSendsAnEarlyNodeTheLo
     Run(300ms);
     EXPECT_EQ(nodes["s0r0"].stored.stamp.published, outlives ? 2U : 1U);
   }
-}
-
-TEST_F(RestoreEvidence, KnownGapTwoLossesThatAreAcceptedOnOneBackupOfEtcdTakeTheSameNumber) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  Run(2s);
-  const KvRange backup = etcd.Backup();
-  for (const auto& [survivor, other] : {std::pair("s0r0", "s0r1"), std::pair("s0r1", "s0r0")}) {
-    for (auto& [name, node] : nodes) node.running = false;
-    etcd.Restore(backup);
-    Elect();
-    Restart(survivor);
-    for (const char* spare : {"a", "b"}) AddNode(Cat(survivor, spare));
-    Run(5s);
-    ASSERT_TRUE(Call<Empty>(kRecover, Recover{.accept_loss = {other, "s0r2"}}).ok());
-    Run(2 * options.replace_after);
-    EXPECT_THAT(Publish(Replace(survivor)), IsVersion(1'000'002));
-  }
-}
-
-TEST_F(RestoreEvidence, KnownGapADeltaNeedsNoBaseIfOnlyAGrpcCallersFloorShowsTheRestore) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  nodes["s0r0"].vitals.named_by_readers = 5;
-  Elect();
-  Run(2s);
-  EXPECT_THAT(Publish(DeltaWithoutBase()), IsVersion(1'000'005));
-}
-
-TEST_F(RestoreEvidence, KnownGapAnotherCallersAbsurdFloorHidesThatOne) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  nodes["s0r0"].vitals.named_by_readers = 5;
-  nodes["s0r1"].vitals.named_by_readers = 5'000'000;
-  Elect();
-  Run(2s);
-  EXPECT_THAT(Publish(Replace("two")), IsVersion(2));
-}
-
-TEST_F(RestoreEvidence, AReadersLostVersionStillCountsOnceAHigherOneIsPublished) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  Elect();
-  BeginDraft delta{.key = "delta", .base = 3, .tables = {{.name = "a", .change = ChangeKind::kPatch}}};
-  EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "does not exist"));
-  const uint64_t other = *Publish(Replace("other", {"b"}));
-  delta.base.reset();
-  Vitals& vitals = nodes["s0r0"].vitals;
-  vitals = {.seen_by_readers = other, .seen_in = Saved().stamp.cluster, .seen_below = {1, 3}};
-  Run(2s);
-  EXPECT_THAT(Publish(delta), FailsWith(Code::kConflict, "rows that were lost"));
 }
 
 }  // namespace

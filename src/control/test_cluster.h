@@ -56,6 +56,7 @@ struct FakeNode {
   uint64_t session = 0;
   HeartbeatReply last_reply;
   bool waiting = false;
+  bool catching_up = true;
   Bytes last_report;
 };
 
@@ -86,6 +87,7 @@ class TestCluster {
     node.known = node.stored;
     node.incarnation = Uid::New(random_);
     node.session = 0;
+    node.catching_up = true;
     node.waiting = false;
   }
 
@@ -380,6 +382,7 @@ class TestCluster {
         node.known = *offered;
       }
     }
+    if (reply.vouches && !node.known.stamp.cluster.empty()) node.catching_up = false;
     if (!node.syncs_witness) return;
     if (reply.promise) node.witness.Promise(*reply.promise);
     if (const Result<Catalog> offered = ReadCatalog(reply.to_witness.span());
@@ -394,6 +397,7 @@ class TestCluster {
     if (checks_addresses) report.process = node.incarnation.high;
     report.sequence = ++node.sequence;
     report.session = node.session;
+    report.catching_up = node.catching_up && node.level > kLowestServerLevel;
     if (node.last_reply.send_catalog && node.sends_catalogs) report.catalog = node.known;
     if (node.last_reply.send_witnessed && node.sends_catalogs) report.witnessed = node.witnessed;
     node.waiting = true;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/number_set.h"
 #include "base/patch.h"
 #include "model/view.h"
 
@@ -92,8 +93,11 @@ struct Vitals {
   uint64_t seen_by_readers = 0;       // the highest version that a caller has had in a view of `seen_in`
   Uid seen_in;                        // a founding
   uint64_t named_by_readers = 0;      // the highest that a caller has named with no founding, as gRPC's do
-  std::set<uint64_t> seen_below;      // the next few below `seen_by_readers`
-  SHEAF_FIELDS(unix_s, troubles, uptime, seen_by_readers, seen_in, named_by_readers, seen_below)
+  std::set<uint64_t> unused;          // keeps the place of a field that level 3 sends
+  uint64_t named_skipped = 0;         // the highest of Catalog::Skipped() that a caller has seen or named
+  uint16_t past_second_ms = 0;        // what its clock shows beyond `unix_s`
+  SHEAF_FIELDS(unix_s, troubles, uptime, seen_by_readers, seen_in, named_by_readers, unused, named_skipped,
+               past_second_ms)
 };
 
 // The leader's answer to a router's heartbeat.
@@ -108,7 +112,8 @@ struct LeaseTerms {
 struct RouterHeartbeatReply {
   std::vector<std::string> controllers;  // the addresses of those that are running
   std::optional<LeaseTerms> lease;       // from a leader with proof, to a router that its catalog lists
-  SHEAF_FIELDS(controllers, lease)
+  NumberSet skipped;                     // as in the catalog
+  SHEAF_FIELDS(controllers, lease, skipped)
 };
 
 struct RouterHeartbeat {

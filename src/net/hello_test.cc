@@ -84,15 +84,27 @@ TEST_F(HelloTest, AnotherFoundingIsRefused) {
 
 TEST_F(HelloTest, WhatCallersHaveSeenCountsOnlyWithinOneFounding) {
   LocalIdentity& identity = node_.identity();
+  identity.SetSkipped({{{2, 5}}});
+  identity.NoteSeen(kSecond, 4);
   identity.NoteSeen(kFirst, 7);
   identity.NoteSeen(kFirst, 3);
   identity.NoteSeen({}, 9);
   EXPECT_EQ(identity.highest_seen(), 7);
-  EXPECT_EQ(identity.SeenBelow(), std::set<uint64_t>{3});
+  EXPECT_EQ(identity.NamedSkipped(), 3);
   EXPECT_EQ(identity.highest_named(), 9);
   identity.SetFounding(kSecond);
   EXPECT_EQ(identity.highest_seen(), 0);
-  EXPECT_TRUE(identity.SeenBelow().empty());
+  EXPECT_EQ(identity.NamedSkipped(), 0);
+}
+
+TEST_F(HelloTest, AnAbsurdFloorHidesNoSkippedNumberThatIsNamedBeforeOrAfterIt) {
+  LocalIdentity& identity = node_.identity();
+  identity.SetSkipped({{{2, 99}}});
+  identity.NoteSeen({}, 4);
+  identity.NoteSeen({}, UINT64_MAX);
+  EXPECT_EQ(identity.NamedSkipped(), 4);
+  for (const uint64_t floor : {1, 5, 100}) identity.NoteSeen({}, floor);
+  EXPECT_EQ(identity.NamedSkipped(), 5);
 }
 
 TEST_F(HelloTest, AnUnexpectedRoleIsRefused) {

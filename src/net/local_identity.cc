@@ -31,7 +31,8 @@ void LocalIdentity::Change(Edit edit) {
     edit(self_.cluster);
     if (self_.cluster == before) return;
     highest_seen_ = highest_named_ = 0;
-    seen_below_.clear();
+    named_skipped_ = 0;
+    skipped_ = {};
     founded_ = !self_.cluster.founding.empty();
     changes_.fetch_add(1, std::memory_order_release);
     observers = observers_;
@@ -59,19 +60,24 @@ Health LocalIdentity::health(Time now) const {
 }
 
 void LocalIdentity::NoteSeen(const Uid& founding, uint64_t version) {
-  constexpr size_t kMostSeenBelow = 8;
-  if (founding.empty() ? version <= highest_named() : version == highest_seen()) return;
+  std::atomic<uint64_t>& highest = founding.empty() ? highest_named_ : highest_seen_;
+  if (version == 0 || version == highest.load(std::memory_order_relaxed)) return;
   const std::lock_guard lock(mutex_);
-  if (founding.empty()) highest_named_ = std::max(highest_named(), version);
-  if (!founded() || founding != self_.cluster.founding || version == highest_seen()) return;
-  if (const uint64_t lower = std::min(highest_seen(), version); lower != 0) seen_below_.insert(lower);
-  if (seen_below_.size() > kMostSeenBelow) seen_below_.erase(seen_below_.begin());
-  highest_seen_ = std::max(highest_seen(), version);
+  if (!founding.empty() && founding != self_.cluster.founding) return;
+  for (const uint64_t number : {highest.load(), version}) {
+    if (skipped_.Contains(number)) named_skipped_ = std::max(named_skipped_, number);
+  }
+  highest = std::max(highest.load(), version);
 }
 
-std::set<uint64_t> LocalIdentity::SeenBelow() const {
+void LocalIdentity::SetSkipped(NumberSet skipped) {
   const std::lock_guard lock(mutex_);
-  return seen_below_;
+  skipped_ = std::move(skipped);
+}
+
+uint64_t LocalIdentity::NamedSkipped() const {
+  const std::lock_guard lock(mutex_);
+  return named_skipped_;
 }
 
 std::pair<Uid, uint64_t> LocalIdentity::Seen() const {

@@ -5,10 +5,10 @@
 #include <deque>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "base/number_set.h"
 #include "net/hello.h"
 #include "net/pause_watch.h"
 
@@ -59,8 +59,10 @@ class LocalIdentity {
   uint64_t highest_seen() const { return highest_seen_.load(std::memory_order_relaxed); }
   // The same, with the founding that it belongs to.
   std::pair<Uid, uint64_t> Seen() const;
-  // The next few below it. One of them may be lost although the highest is not.
-  std::set<uint64_t> SeenBelow() const;
+  // Which numbers the cluster has skipped.
+  void SetSkipped(NumberSet skipped);
+  // The highest of those that a caller has since seen or named, so that no higher claim hides it.
+  uint64_t NamedSkipped() const;
 
   // The peers that were refused at the hello in the last few minutes, oldest first, each once.
   std::vector<Refusal> RecentRefusals() const;
@@ -78,7 +80,8 @@ class LocalIdentity {
 
   mutable std::mutex mutex_;
   Hello self_;                                      // guarded by mutex_
-  std::set<uint64_t> seen_below_;                   // guarded by mutex_
+  NumberSet skipped_;                               // guarded by mutex_
+  uint64_t named_skipped_ = 0;                      // guarded by mutex_
   bool binds_;                                      // guarded by mutex_
   std::deque<std::pair<Time, Refusal>> refusals_;   // guarded by mutex_
   std::vector<std::weak_ptr<Observer>> observers_;  // guarded by mutex_; the dead are swept out now and then

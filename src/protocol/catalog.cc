@@ -72,23 +72,6 @@ auto* FindIf(const Range& range, Predicate predicate) {
 
 }  // namespace
 
-bool NumberSet::Contains(uint64_t number) const {
-  const auto after = runs.upper_bound(number);
-  return after != runs.begin() && std::prev(after)->second >= number;
-}
-
-void NumberSet::Add(uint64_t number) {
-  if (Contains(number)) return;
-  uint64_t last = number;
-  if (auto following = runs.extract(number + 1)) last = following.mapped();
-  const auto after = runs.upper_bound(number);
-  if (after != runs.begin() && std::prev(after)->second + 1 == number) {
-    std::prev(after)->second = last;
-  } else {
-    runs.emplace(number, last);
-  }
-}
-
 uint64_t ShardChecksum(std::span<const Digest> tables) {
   uint64_t checksum = tables.size();
   for (const Digest& table : tables) checksum = Mix(Mix(checksum ^ table.rows) ^ table.checksum);
@@ -106,6 +89,23 @@ const DraftTable* DraftRecord::FindTable(std::string_view name) const {
       std::ranges::lower_bound(tables, name, std::less<>(),
                                [](const DraftTable& table) -> std::string_view { return table.entry.name; });
   return found != tables.end() && found->entry.name == name ? &*found : nullptr;
+}
+
+NumberSet Catalog::Skipped() const {
+  NumberSet skipped = skipped_earlier;
+  if (skipped_from < skipped_to) skipped.runs[skipped_from] = skipped_to - 1;
+  return skipped;
+}
+
+void Catalog::SkipTo(uint64_t number) {
+  constexpr size_t kRememberedRuns = 64;
+  if (skipped_to != next_number) {
+    if (IsUpgraded()) skipped_earlier = Skipped();
+    if (skipped_earlier.runs.size() > kRememberedRuns)
+      skipped_earlier.runs.erase(skipped_earlier.runs.begin());
+    skipped_from = next_number;
+  }
+  skipped_to = next_number = number;
 }
 
 bool Catalog::HasWitness(const WitnessId& witness) const {

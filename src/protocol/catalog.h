@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/number_set.h"
 #include "model/identity.h"
 #include "model/read_messages.h"
 #include "model/records.h"
@@ -57,15 +58,6 @@ struct Member {
   NodeDescription node;
   bool draining = false;
   SHEAF_FIELDS(node, draining)
-};
-
-// A set of numbers that are mostly consecutive.
-struct NumberSet {
-  std::map<uint64_t, uint64_t> runs;  // first -> last; neither overlapping nor adjacent
-  SHEAF_FIELDS(runs)
-
-  bool Contains(uint64_t number) const;
-  void Add(uint64_t number);
 };
 
 // Where a table's IDs came from. Format 1 did not record it.
@@ -394,25 +386,29 @@ struct Catalog {
   uint64_t least_epoch = 0;             // after a restore: above any that the lost history can have reached
   std::vector<CommandRecord> commands;  // recent, oldest first
   uint64_t command_count = 0;           // of all that there have been
-  // The last numbers that were skipped on a caller's word alone, from the first up to the second.
-  uint64_t passed_from = 0;
-  uint64_t passed_to = 0;
+  // The last run of Skipped(), from the first up to the second. Level 3 has room for no other.
+  uint64_t skipped_from = 0;
+  uint64_t skipped_to = 0;
   // These three are a restore's (control/restore.h).
   Uid awaited_founding;        // of a blank catalog: the only one that may take its place
   std::vector<Uid> ancestors;  // as in ClusterId
   bool just_restored = false;  // no leader has saved it since it got its founding
+  NumberSet skipped_earlier;
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
                next_serial, discarded, history, used_keys, default_model.fixed_lanes, default_model.traffic,
                default_model.dropped_in, default_model.drops_forgotten_in, tried_keys, keep_versions, events,
                caller_limits, default_model.shard_count, models, removals, default_model.served,
                default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
-               commands, command_count, passed_from, passed_to, awaited_founding, ancestors, just_restored)
+               commands, command_count, skipped_from, skipped_to, awaited_founding, ancestors, just_restored,
+               skipped_earlier)
 
-  // Whether a version with this number can only be of a history that the cluster has not yet left behind.
-  bool NeverMade(uint64_t number) const {
-    return number >= next_number || (passed_from <= number && number < passed_to);
-  }
+  // The numbers that recent cold starts and accepted losses passed over. A lost history may have given them.
+  NumberSet Skipped() const;
+  // Raises next_number, and adds to those.
+  void SkipTo(uint64_t number);
+  // Whether a version with this number can only be of another history.
+  bool NeverMade(uint64_t number) const { return number >= next_number || Skipped().Contains(number); }
   // Until then an older server may drop the highest level's fields, so nothing may rely on them.
   bool IsUpgraded() const { return level >= kHighestLevel; }
   ClusterId cluster() const { return {cluster_name, stamp.cluster, ancestors}; }

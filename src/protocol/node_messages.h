@@ -154,10 +154,12 @@ struct Heartbeat {
   // A leader has called this process, or it cannot call itself at the address that it advertises.
   bool misses_are_faults = false;
   bool storing_seat = false;  // as HasUnstoredSeat says
+  // This process has yet to take a proven leader's catalog, so its disk may have gone back in time.
+  bool catching_up = false;
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, is_stranger, failed_sends, unheard_seeds, process,
-               ruled_out, leased, misses_are_faults, storing_seat)
+               ruled_out, leased, misses_are_faults, storing_seat, catching_up)
 };
 
 // Whether the node knows of a seat of its own that a restart would make it forget.

@@ -338,6 +338,7 @@ void Router::Beat() {
                     bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();
                 if (!reply.ok()) return;
                 if (!reply->controllers.empty()) named_controllers_ = reply->controllers;
+                security_.identity().SetSkipped(reply->skipped);
                 if (!reply->lease) return;
                 beats_without_lease_ = 0;
                 led_at_ = sent;

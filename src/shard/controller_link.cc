@@ -92,6 +92,7 @@ Heartbeat ControllerLink::Compose() const {
   heartbeat.ruled_out = catalogs_.ruled_out();
   heartbeat.process = context_.options.process;
   heartbeat.storing_seat = HasUnstoredSeat(catalogs_.known(), catalogs_.stored(), context_.name());
+  heartbeat.catching_up = catching_up_;
   describe_(heartbeat);
   return heartbeat;
 }
@@ -167,6 +168,9 @@ bool ControllerLink::Obey(const HeartbeatReply& reply) {
   const bool held = reply.hold_after && catalogs_.HoldAfter(*reply.hold_after);
   const bool promised = reply.promise && witness_.Promise(*reply.promise);
   const bool stored = !to_witness.empty() && witness_.Store(to_witness, catalogs_.known().stamp);
+  const bool took_all = (adopted || (!reply.catalog_patch && reply.catalog.empty())) &&
+                        (stored || (!reply.to_witness_patch && reply.to_witness.empty()));
+  if (reply.vouches && took_all && !catalogs_.known().stamp.cluster.empty()) catching_up_ = false;
   return held || adopted || promised || stored;
 }
 

@@ -70,6 +70,7 @@ class ControllerLink {
   uint64_t news_sent_ = 0;  // NewsIn the last heartbeat
   bool send_catalog_ = false;
   bool send_witnessed_ = false;
+  bool catching_up_ = true;
   bool nudged_ = false;
   bool backing_off_ = false;
   std::optional<Time> heard_at_;

@@ -352,7 +352,7 @@ void NodeAgent::UpdateMetrics() const {
 }
 
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
-  heartbeat.vitals = context_.options.vitals();
+  heartbeat.vitals = context_.options.vitals(catalogs_.known());
   heartbeat.is_stranger = SeemsStranger(context_.options, catalogs_.known(), gossip_);
   heartbeat.unheard_seeds = seeds_.Unheard();
   heartbeat.misses_are_faults = context_.options.misses_are_faults();

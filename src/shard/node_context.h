@@ -25,7 +25,7 @@ struct NodeOptions {
   uint32_t scan_bytes = uint32_t{1} << 20;            // one step of a repair or a rebalance
   Duration scrub_interval = 1h;                       // one pass over all of the node's disk and memory
   uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
-  std::function<Vitals()> vitals = [] { return Vitals(); };
+  std::function<Vitals(const Catalog& known)> vitals = [](const Catalog&) { return Vitals(); };
   std::function<bool()> misses_are_faults = [] { return false; };  // as AddressGuard says
 
   // The least time that a bulk copy takes for this much, so that lookups pass it.

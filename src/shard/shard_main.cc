@@ -66,7 +66,10 @@ Status RunShard(const ConfigFile& file) {
   SHEAF_TRY(file.Check());
   SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kShard, node.name));
   settings.node.cluster_name = security.identity().cluster().name;
-  settings.node.vitals = [security] { return TakeVitals(security); };
+  settings.node.vitals = [security](const Catalog& known) {
+    security.identity().SetSkipped(known.Skipped());
+    return TakeVitals(security);
+  };
 
   PrepareServerProcess();
   SHEAF_ASSIGN(Security guard_security, Security::Load(node.credentials));
