@@ -8,8 +8,10 @@
 #include "control/candidate.h"
 #include "control/fitness.h"
 #include "control/founding.h"
+#include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/placement.h"
+#include "control/predecessor.h"
 #include "control/retention.h"
 #include "control/retry_keys.h"
 #include "control/room.h"
@@ -159,7 +161,7 @@ Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, 
   return {};
 }
 
-Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& draft) {
+Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope& scope, DraftRecord& draft) {
   const Catalog& catalog = term.catalog;
   if (request.tables.empty()) return Error(Code::kInvalidArgument, "a publish needs at least one table");
   for (const TableChange& change : request.tables) {
@@ -170,8 +172,10 @@ Status PlanPublish(const Term& term, const BeginDraft& request, DraftRecord& dra
   if (const auto twice = std::ranges::adjacent_find(draft.tables, {}, name_of); twice != draft.tables.end()) {
     return Error(Code::kInvalidArgument, "table ", twice->entry.name, " is named twice");
   }
-  SHEAF_TRY(CheckIntent(catalog, request));
   draft.terms = TermsOf(request);
+  SHEAF_ASSIGN(draft.terms.predecessor, ChoosePredecessor(term, request, scope));
+  SHEAF_TRY(CheckIntent(catalog, request, draft.terms.predecessor));
+  RecordFiles(catalog, request, draft);
   draft.part_count = request.parts;
   // New lanes move every row.
   if (request.diff && request.parts == 1 && !request.lanes) PatchWherePossible(catalog, draft);
@@ -464,7 +468,7 @@ std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog
              std::lround(planned->estimate.cost), ": run sheaf rebalance");
 }
 
-Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {
+Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const ModelScope& scope) {
   SHEAF_TRY(CheckLimits(term.catalog, request));
   SHEAF_TRY(CheckBase(term.catalog, request));
   DraftRecord draft;
@@ -481,7 +485,7 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request) {
   draft.allow_shrink = request.allow_shrink;
   draft.idle_timeout = request.idle_timeout;
   if (request.kind == DraftKind::kPublish) {
-    SHEAF_TRY(PlanPublish(term, request, draft));
+    SHEAF_TRY(PlanPublish(term, request, scope, draft));
   } else if (Restores(request.kind)) {
     SHEAF_TRY(PlanRestore(term.catalog, request, draft));
   } else if (request.kind == DraftKind::kRebalance) {

@@ -17,8 +17,8 @@ Traffic PlanningTraffic(const Term& term, const BeginDraft& request);
 // Why the current version should be rebalanced, if it should: a plan outlives its tables and its traffic.
 std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog, const std::string& model);
 
-// Checks the request and chooses its plan. The draft has no id or holders yet.
-Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request);
+// Checks the request and chooses its plan. The draft has no id or holders yet. `scope` is the caller's.
+Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const ModelScope& scope);
 
 struct Obstacle {
   std::string detail;

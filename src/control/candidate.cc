@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "control/input_records.h"
 #include "control/input_rules.h"
 
 namespace sheaf {
@@ -68,9 +69,12 @@ Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable&
     return Error(Code::kConflict, "table ", name, " was changed by version ", last,
                  ", after this publish's base, version ", draft.began_at);
   }
+  const InputRecord input =
+      RecordAfter(draft, change, found == tables.end() ? InputRecord() : found->second.record.input);
   if (change.change == ChangeKind::kReplace) {
     const auto ids = draft.terms.ids.find(name);
-    const TableRecord record{.ids = ids == draft.terms.ids.end() ? IdOrigin::kUnknown : ids->second};
+    const TableRecord record{.ids = ids == draft.terms.ids.end() ? IdOrigin::kUnknown : ids->second,
+                             .input = input};
     tables[name] = {change.entry, record, draft.plan};
     return {};
   }
@@ -83,6 +87,7 @@ Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable&
   if (const auto ids = draft.terms.ids.find(name);
       ids != draft.terms.ids.end() && draft.terms.wholes.contains(name))
     found->second.record.ids = ids->second;
+  found->second.record.input = input;
   const TableEntry& patched = found->second.entry;
   const bool same_places = patched.laned == change.entry.laned && Fits(found->second, draft.plan);
   return same_places ? Status() : PlanChanged();
@@ -286,6 +291,7 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
                       old.digest == table.digest;
     table.changed_in = same ? old.changed_in : number;
     table.replaced_in = same || (written && !IsRebuilt(draft, entry.name)) ? old.replaced_in : number;
+    if (draft.kind == DraftKind::kRollback) table.input = RecordAfterRollback(table.input, old.input);
     table.rolled_back = same ? old.rolled_back : draft.kind == DraftKind::kRollback;
     if (same) {
       table.overtook = old.overtook;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "control/input_records.h"
 #include "control/renamings.h"
 #include "protocol/catalog_changes.h"
 
@@ -15,16 +16,9 @@ namespace {
 
 std::string Describe(TableShape shape) { return Cat(shape.dim, " x ", ElementTypeName(shape.type)); }
 
-struct Served {
-  const TableEntry& entry;
-  const TableRecord& record;
-};
-
-std::optional<Served> FindServed(const Catalog& catalog, std::string_view model, std::string_view name) {
-  const VersionRecord* current = catalog.Current(model);
-  const auto position = current == nullptr ? std::nullopt : current->manifest.FindTable(name);
-  if (!position) return std::nullopt;
-  return Served{current->manifest.tables[*position], current->tables[*position]};
+std::optional<EarlierTable> FindServed(const Catalog& catalog, std::string_view model,
+                                       std::string_view name) {
+  return FindEarlierTable(catalog, model, /*predecessor=*/{}, name, /*shape=*/{});
 }
 
 Status CheckRowLoss(const TableEntry& before, uint64_t rows_after) {
@@ -34,7 +28,7 @@ Status CheckRowLoss(const TableEntry& before, uint64_t rows_after) {
 }
 
 // For rows that came without IDs.
-Status CheckNumbering(const Served& served, ChangeKind change, bool allowed) {
+Status CheckNumbering(const EarlierTable& served, ChangeKind change, bool allowed) {
   const std::string& name = served.entry.name;
   if (change == ChangeKind::kPatch) {
     return Error(Code::kInvalidArgument, "the delta for table ", name,
@@ -42,14 +36,14 @@ Status CheckNumbering(const Served& served, ChangeKind change, bool allowed) {
   }
   if (allowed || served.record.ids == IdOrigin::kNumbered || served.entry.rows == 0) return {};
   return Error(
-      Code::kInvalidArgument, "table ", name,
+      Code::kInvalidArgument, "table ", name, served.where,
       served.record.ids == IdOrigin::kGiven ? " has IDs" : " may have IDs (an earlier release published it)",
       ", but its new rows have none and would be numbered from 0: if that is meant, pass "
       "--allow-numbering");
 }
 
 Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const TableChange& change,
-                        const Served& served) {
+                        const EarlierTable& served) {
   const TableShape shape = change.shape.value_or(served.entry.shape);
   if (change.change == ChangeKind::kPatch) {
     if (shape != served.entry.shape) {
@@ -83,8 +77,7 @@ Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const
     }
     if (change.upserts && !request.allow_shrink) SHEAF_TRY(CheckRowLoss(served.entry, *change.upserts));
   }
-  if (!change.numbered || change.upserts == 0) return {};
-  return CheckNumbering(served, change.change, request.allow_numbering);
+  return {};
 }
 
 std::vector<std::string_view> UntouchedTables(const Catalog& catalog, const BeginDraft& request) {
@@ -100,16 +93,21 @@ std::vector<std::string_view> UntouchedTables(const Catalog& catalog, const Begi
 
 }  // namespace
 
-Status CheckIntent(const Catalog& catalog, const BeginDraft& request) {
+Status CheckIntent(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor) {
   std::vector<std::string_view> added;
   for (const TableChange& change : request.tables) {
     if (change.change == ChangeKind::kDrop) continue;
-    if (const std::optional<Served> served = FindServed(catalog, request.model, change.name)) {
+    if (const std::optional<EarlierTable> served = FindServed(catalog, request.model, change.name)) {
       SHEAF_TRY(CheckServedTable(catalog, request, change, *served));
     } else if (!request.allow_similar_names) {
       added.push_back(change.name);
     }
+    if (!change.numbered || change.upserts == 0) continue;
+    if (const auto earlier = FindEarlierTable(catalog, request.model, predecessor, change.name,
+                                              change.shape.value_or(TableShape())))
+      SHEAF_TRY(CheckNumbering(*earlier, change.change, request.allow_numbering));
   }
+  SHEAF_TRY(CheckFiles(catalog, request, predecessor));
   return added.empty() ? Status() : CheckNewNames(added, UntouchedTables(catalog, request));
 }
 
@@ -124,7 +122,7 @@ DraftTerms TermsOf(const BeginDraft& request) {
 
 void PatchWherePossible(const Catalog& catalog, DraftRecord& draft) {
   for (DraftTable& table : draft.tables) {
-    const std::optional<Served> served = FindServed(catalog, draft.model, table.entry.name);
+    const std::optional<EarlierTable> served = FindServed(catalog, draft.model, table.entry.name);
     if (table.change != ChangeKind::kReplace || !served || served->entry.shape != table.entry.shape) continue;
     table.change = ChangeKind::kPatch;
     table.entry.rows = 0;  // Nobody knows yet how many have changed.
@@ -157,8 +155,9 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contes
   for (const std::string& name : request.numbered) {
     const DraftTable* table = draft.FindTable(name);
     if (table == nullptr) return Error(Code::kUnknownTable, "the draft does not write table ", name);
-    if (const std::optional<Served> served = FindServed(catalog, draft.model, name))
-      SHEAF_TRY(CheckNumbering(*served,
+    if (const auto earlier =
+            FindEarlierTable(catalog, draft.model, draft.terms.predecessor, name, table->entry.shape))
+      SHEAF_TRY(CheckNumbering(*earlier,
                                draft.terms.wholes.contains(name) ? ChangeKind::kReplace : table->change,
                                draft.terms.allow_numbering));
   }

@@ -10,8 +10,9 @@
 namespace sheaf {
 
 // Refuses, before a row is sent: a table that changes shape, loses its IDs or most of its rows, a delta with
-// no IDs or for rows that were rolled back, and a new table that looks like a served one renamed.
-Status CheckIntent(const Catalog& catalog, const BeginDraft& request);
+// no IDs or for rows that were rolled back, and a new table that looks like a served one renamed. A new table
+// must have the IDs that it had in the `predecessor`, and all must pass CheckFiles.
+Status CheckIntent(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor = {});
 
 // What the checks below need to remember of the request.
 DraftTerms TermsOf(const BeginDraft& request);

@@ -6,6 +6,7 @@
 #include "control/admission.h"
 #include "control/candidate.h"
 #include "control/history.h"
+#include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/retry_keys.h"
 #include "control/room.h"
@@ -143,14 +144,17 @@ DraftRecord* Publication::FindOpen(const DraftRef& ref) {
   return &*found;
 }
 
-Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request) {
+Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request, const ModelScope& scope) {
   if (WasCancelled(term_.catalog, request)) return Cancelled();
   SHEAF_ASSIGN(const bool known, IsRetry(term_.catalog, request));
   if (known && !request.dry_run) {
-    Touch({{}, request.key, request.model});
+    // A rerun's files may differ from those with which the draft began.
+    const DraftRecord* open = FindOpen({{}, request.key, request.model});
+    if (open != nullptr && !open->commit_requested)
+      SHEAF_TRY(CheckFiles(term_.catalog, request, open->terms.predecessor));
     return std::optional<DraftStatus>();
   }
-  SHEAF_ASSIGN(DraftRecord draft, PlanDraft(term_, request));
+  SHEAF_ASSIGN(DraftRecord draft, PlanDraft(term_, request, scope));
   const std::optional<Obstacle> obstacle = FindObstacle(term_, draft);
   if (request.dry_run || obstacle) {
     DraftStatus status = Summarize(draft);
@@ -161,6 +165,7 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request)
     if (const VersionRecord* current = term_.catalog.Current(request.model))
       status.current = current->manifest;
     status.traffic = PlanningTraffic(term_, request);
+    status.predecessor = draft.terms.predecessor;
     status.ticket = term_.NewTicket();
     if (!request.dry_run) waiting_[{request.model, request.key}] = term_.now();
     return std::optional(std::move(status));

@@ -91,6 +91,7 @@ Result<DraftStatus> Publication::Describe(const DraftRef& ref) const {
       }
     }
     if (const VersionRecord* current = saved.Current(draft.model)) status.current = current->manifest;
+    status.predecessor = draft.terms.predecessor;
     status.traffic = draft.traffic.value_or(saved.Model(draft.model).traffic);
     return status;
   }

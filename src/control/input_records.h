@@ -1,0 +1,39 @@
+// A table's input may not lose what it had. A folder that lacks its last parts, or whose trainer died before
+// its list of checksums, looks sound by itself: only the publish before it shows the loss
+// (journal/input-records.md).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/draft_messages.h"
+
+namespace sheaf {
+
+// The table that a publish is held to.
+struct EarlierTable {
+  const TableEntry& entry;
+  const TableRecord& record;
+  std::string where;  // for messages: empty, or " in the predecessor, NAME,"
+};
+
+// The model's served table of that name, or else the predecessor's, if that has this shape.
+std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string_view model,
+                                             std::string_view predecessor, std::string_view name,
+                                             TableShape shape);
+
+// Refuses files that lack the earlier table's list, and a whole table with both fewer files and fewer rows if
+// nothing shows that none is missing.
+Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor);
+
+// Notes in the draft's terms what its files have, and what its new tables inherit.
+void RecordFiles(const Catalog& catalog, const BeginDraft& request, DraftRecord& draft);
+
+// The record of `table`, which is one of the draft's, once that is published.
+InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const InputRecord& before);
+
+// A rollback takes back the rows, but not the trainer's habit of writing a list.
+InputRecord RecordAfterRollback(InputRecord restored, const InputRecord& withdrawn);
+
+}  // namespace sheaf

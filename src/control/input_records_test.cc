@@ -1,0 +1,223 @@
+#include "control/input_records.h"
+
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kRows = 100;  // What the fake nodes count in every table.
+
+class InputRecordsTest : public testing::Test {
+ protected:
+  BeginDraft Whole(const std::string& model, std::optional<SourceFiles> files, uint64_t rows = kRows) {
+    BeginDraft request = TestCluster::Replace(Cat("key", ++keys_));
+    request.model = model;
+    request.tables[0].upserts = rows;
+    request.tables[0].files = files;
+    return request;
+  }
+
+  BeginDraft Delta(const std::string& model, std::optional<SourceFiles> files) {
+    BeginDraft request = Whole(model, files, 1);
+    request.tables[0].change = ChangeKind::kPatch;
+    return request;
+  }
+
+  BeginDraft Numbered(const std::string& model) {
+    BeginDraft request = Whole(model, kPlain);
+    request.tables[0].numbered = true;
+    return request;
+  }
+
+  void Publish(const BeginDraft& request) {
+    const Result<uint64_t> version = cluster_.Publish(request);
+    EXPECT_TRUE(version.ok()) << request.key << ": " << version.status().message();
+    if (version.ok()) last_ = *version;
+  }
+
+  void ExpectNeeds(BeginDraft request, const std::string& words) {
+    for (const bool dry_run : {true, false}) {
+      request.dry_run = dry_run;
+      EXPECT_THAT(cluster_.Publish(request), FailsWith(Code::kInvalidArgument, words)) << request.key;
+    }
+  }
+
+  Result<std::string> PredecessorOf(const std::string& model, const std::string& like = "",
+                                    const ModelScope& scope = {}) {
+    BeginDraft request = Whole(model, std::nullopt);
+    request.like = like;
+    request.dry_run = true;
+    SHEAF_ASSIGN(const Bytes reply, cluster_.CallOnce(kBeginDraft, request, scope));
+    return Decode<DraftStatus>(reply)->predecessor;
+  }
+
+  static constexpr SourceFiles kPlain{.count = 8};
+  static constexpr SourceFiles kFewer{.count = 7};
+  static constexpr SourceFiles kListed{.count = 8, .listed = true, .complete = true};
+  static constexpr SourceFiles kExcused{.count = 8, .allow_unlisted = true};
+
+  TestCluster cluster_;
+  int keys_ = 0;
+  uint64_t last_ = 0;
+};
+
+TEST_F(InputRecordsTest, OnlyFewerFilesWithFewerRowsNeedAFlag) {
+  Publish(Whole("m", kPlain));
+  ExpectNeeds(Whole("m", kFewer, kRows - 1), "--allow-shrink");
+  Publish(Whole("m", kPlain, kRows - 1));
+  Publish(Delta("m", SourceFiles{.count = 1}));
+  ExpectNeeds(Whole("m", kFewer, kRows - 1), "came in 8 files");
+  Publish(Whole("m", kFewer));
+  Publish(Whole("m", SourceFiles{.count = 6, .complete = true}, kRows - 1));
+  BeginDraft meant = Whole("m", SourceFiles{.count = 5}, kRows - 1);
+  ExpectNeeds(meant, "came in 6 files");
+  meant.allow_shrink = true;
+  Publish(meant);
+  Publish(Whole("m", SourceFiles{.count = 5}, kRows - 1));
+}
+
+TEST_F(InputRecordsTest, AJobThatStopsWritingItsListNeedsAFlagOnce) {
+  Publish(Whole("m", kListed));
+  BeginDraft unlisted = Whole("m", kPlain);
+  unlisted.allow_shrink = true;
+  ExpectNeeds(unlisted, "--skip SHA256SUMS");
+  Publish(Whole("m", kExcused));
+  Publish(Whole("m", kPlain));
+}
+
+TEST_F(InputRecordsTest, DeltasAndWholeTablesHaveListsOfTheirOwn) {
+  Publish(Whole("m", kListed));
+  Publish(Delta("m", kPlain));
+  ExpectNeeds(Whole("m", kPlain), "--skip SHA256SUMS");
+  Publish(Delta("m", kListed));
+  Publish(Whole("m", kExcused));
+  ExpectNeeds(Delta("m", kPlain), "the last delta for table a came with a list");
+}
+
+TEST_F(InputRecordsTest, ADiffCountsAsAWholeTable) {
+  Publish(Whole("m", kFewer));
+  BeginDraft diff = Whole("m", kListed);
+  diff.diff = true;
+  const DraftStatus open = *cluster_.Call<DraftStatus>(kBeginDraft, diff);
+  ASSERT_EQ(open.tables[0].change, ChangeKind::kPatch);
+  const DraftRef ref{open.id, open.key};
+  const Digest same = cluster_.Saved().Current("m")->tables[0].digest;
+  const FinishPart finish{.draft = ref, .part = {.upload = {1, 1}}, .wholes = {{"a", same}}};
+  ASSERT_TRUE(cluster_.Call<DraftStatus>(kFinishPart, finish).ok());
+  ASSERT_TRUE(cluster_.Commit(ref).ok());
+  EXPECT_EQ(cluster_.Saved().Current("m")->tables[0].input, (InputRecord{.files = 8, .whole_listed = true}));
+}
+
+TEST_F(InputRecordsTest, RowsThatComeFromNoFilesNeitherSetNorNeedARecord) {
+  Publish(Whole("m", kListed));
+  Publish(Delta("m", kListed));
+  Publish(Whole("m", std::nullopt, kRows - 1));
+  Publish(Delta("m", std::nullopt));
+  ExpectNeeds(Whole("m", kPlain), "--skip SHA256SUMS");
+  ExpectNeeds(Delta("m", kPlain), "--skip SHA256SUMS");
+  ExpectNeeds(Whole("m", SourceFiles{.count = 7, .listed = true}, kRows - 1), "--allow-shrink");
+}
+
+TEST_F(InputRecordsTest, ARecordOutlastsALeaderARebalanceAndARollback) {
+  Publish(Whole("default", kPlain));
+  const uint64_t first = last_;
+  const DraftRef delta = *cluster_.Write(Delta("default", kListed));
+  cluster_.Elect();
+  ASSERT_TRUE(cluster_.Commit(delta).ok());
+  Publish(TestCluster::Rollback("back", first));
+  Publish(TestCluster::Rebalance("move"));
+  ExpectNeeds(Delta("default", kPlain), "--skip SHA256SUMS");
+  ExpectNeeds(Whole("default", kFewer, kRows - 1), "--allow-shrink");
+}
+
+TEST_F(InputRecordsTest, ARerunThatJoinsAnOpenDraftIsCheckedToo) {
+  Publish(Whole("m", kListed));
+  BeginDraft request = Whole("m", kListed);
+  ASSERT_TRUE(cluster_.Call<DraftStatus>(kBeginDraft, request).ok());
+  request.tables[0].files = kPlain;
+  ExpectNeeds(request, "--skip SHA256SUMS");
+}
+
+TEST_F(InputRecordsTest, ANewModelIsHeldToItsPredecessorAndHandsItsRecordsOn) {
+  Publish(Whole("ctr-9", kListed));
+  Publish(Delta("ctr-9", kListed));
+  ExpectNeeds(Whole("ctr-10", kPlain), "table a in the predecessor, ctr-9, came with a list");
+  ExpectNeeds(Whole("ctr-10", SourceFiles{.count = 7, .listed = true}, kRows - 1), "--allow-shrink");
+  Publish(Whole("ctr-10", std::nullopt));
+  Publish(Whole("ctr-11", std::nullopt));
+  ExpectNeeds(Delta("ctr-11", kPlain), "--skip SHA256SUMS");
+  ExpectNeeds(Whole("ctr-12", kPlain), "ctr-11");
+}
+
+TEST_F(InputRecordsTest, ANewModelMayNotLoseItsPredecessorsIds) {
+  Publish(Whole("ctr-0105", kPlain));
+  ExpectNeeds(Numbered("ctr-0106"), "in the predecessor, ctr-0105, has IDs");
+  const DraftStatus open = *cluster_.Call<DraftStatus>(kBeginDraft, Whole("ctr-0106", std::nullopt));
+  EXPECT_EQ(open.predecessor, "ctr-0105");
+  const FinishPart finish{.draft = {open.id, open.key}, .part = {.upload = {1, 1}}, .numbered = {"a"}};
+  EXPECT_THAT(cluster_.Call<DraftStatus>(kFinishPart, finish),
+              FailsWith(Code::kInvalidArgument, "--allow-numbering"));
+  BeginDraft meant = Numbered("ctr-0107");
+  meant.allow_numbering = true;
+  Publish(meant);
+  Publish(Numbered("ctr-0108"));
+  Publish(Numbered("unrelated-0105"));
+}
+
+TEST_F(InputRecordsTest, AModelThatIsPublishedTableByTableInheritsForEach) {
+  Publish(Whole("ctr-1", kPlain));
+  BeginDraft other = Numbered("ctr-2");
+  other.tables[0].name = "other";
+  Publish(other);
+  ExpectNeeds(Numbered("ctr-2"), "--allow-numbering");
+}
+
+TEST_F(InputRecordsTest, NeitherAnotherShapeNorTheRuleOfHalfTheRowsInherits) {
+  Publish(Whole("ctr-1", kListed));
+  Publish(Whole("ctr-2", kListed, 1));
+  BeginDraft wider = Numbered("ctr-3");
+  wider.tables[0].shape->dim *= 2;
+  Publish(wider);
+}
+
+TEST_F(InputRecordsTest, ThePredecessorIsTheLastRelativeToBeMadeOrTheOneThatIsNamed) {
+  Publish(Whole("ctr-1231", kPlain));
+  BeginDraft held = Whole("ctr-0101", kPlain);
+  held.hold = true;
+  Publish(held);
+  Publish(Delta("ctr-1231", kPlain));
+  Publish(Whole("cvr-0101", kPlain));
+  EXPECT_EQ(*PredecessorOf("ctr-0102"), "ctr-0101");
+  ExpectNeeds(Numbered("ctr-0102"), "ctr-0101");
+  EXPECT_EQ(*PredecessorOf("ctr-new"), "");
+  EXPECT_EQ(*PredecessorOf("ctr-1231"), "");
+  EXPECT_EQ(*PredecessorOf("ctr-0102", "cvr-0101"), "cvr-0101");
+  EXPECT_THAT(PredecessorOf("ctr-0102", "typo"), FailsWith(Code::kNotFound, "typo"));
+  EXPECT_EQ(*PredecessorOf("ctr-1231", "dropped-since"), "");
+}
+
+TEST_F(InputRecordsTest, OnlyAModelThatTheCertificateCoversCanBeThePredecessor) {
+  Publish(Whole("team1-5", kPlain));
+  Publish(Whole("team2-5", kPlain));
+  const ModelScope scope{{"team1-*"}};
+  EXPECT_EQ(*PredecessorOf("team1-6", "", scope), "team1-5");
+  EXPECT_EQ(*PredecessorOf("team1-6", "", {{"team1-6"}}), "");
+  for (const char* like : {"team2-5", "team2-4"})
+    EXPECT_THAT(PredecessorOf("team1-6", like, scope), FailsWith(Code::kPermissionDenied, like));
+}
+
+TEST_F(InputRecordsTest, NothingIsRecordedOrInheritedUntilTheClusterIsUpgraded) {
+  uint32_t& level = cluster_.nodes.begin()->second.level;
+  level = kLowestServerLevel;
+  Publish(Whole("ctr-1", kListed));
+  ASSERT_FALSE(cluster_.Saved().IsUpgraded());
+  EXPECT_EQ(*PredecessorOf("ctr-2"), "");
+  EXPECT_THAT(PredecessorOf("ctr-2", "ctr-1"), FailsWith(Code::kConflict, "predecessor"));
+  level = kHighestLevel;
+  cluster_.RunUntil([&] { return cluster_.Saved().IsUpgraded(); });
+  ExpectNeeds(Numbered("ctr-2"), "--allow-numbering");
+  Publish(Whole("ctr-1", kFewer, kRows - 1));
+}
+
+}  // namespace
+}  // namespace sheaf

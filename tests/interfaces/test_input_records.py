@@ -1,0 +1,365 @@
+"""A table's input may not lose what it had, in its own model or in that model's successor.
+
+Each loss here leaves a folder that looks sound, and is published if nothing came before it.
+"""
+
+import itertools
+import os
+import shutil
+import string
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+from uuid import UUID
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import sheaf
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, run
+from tests.interfaces.test_checkpoints import UNREAD, unpack
+from tests.interfaces.test_trainer_outputs import write_file
+
+FAMILIES = ("".join(letters) for letters in itertools.product(string.ascii_lowercase, repeat=2))
+NEEDS_SHRINK = "nothing shows that none is lost.*allow.shrink"
+NEEDS_LIST = "came with a list of checksums.*SHA256SUMS"
+A, B = UUID(int=10), UUID(int=11)
+
+
+class Models:
+    """Yesterday's model and today's, whose names differ only in digits, and one that is no relative."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.family = next(FAMILIES)
+        self.old, self.new, self.other = (f"{self.family}-{end}" for end in ("0105", "0106", "other"))
+
+    def files(self, path: Path, model: str = "", **options: Any) -> int:
+        return sheaf.publish_files(self.cluster, path, model=model or self.old, **options)
+
+    def parquet(self, table: Path | sheaf.ParquetTable, model: str = "", **options: Any) -> int:
+        return sheaf.publish_parquet(self.cluster, {"t": table}, model=model or self.old, **options)
+
+    def command(self, *words: object) -> subprocess.CompletedProcess[str]:
+        line = [str(word) for word in (SHEAF, *words, "--cluster", self.cluster.folder)]
+        return subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
+
+    def only_relatives_refuse(
+        self, publish: Callable[..., int], path: Any, cause: str, **options: Any
+    ) -> None:
+        for model, dry_run in itertools.product((self.old, self.new), (True, False)):
+            with pytest.raises(sheaf.InvalidArgumentError, match=cause):
+                publish(path, model, dry_run=dry_run, **options)
+        publish(path, self.other, dry_run=True, **options)
+
+
+@pytest.fixture
+def models(cluster: Cluster) -> Iterator[Models]:
+    yield Models(cluster)
+    for model in sheaf.models(cluster):
+        sheaf.drop_model(cluster, model.name, force=True)
+
+
+def ids(part: int) -> Any:
+    return np.arange(10)[::-1] + 10 * part
+
+
+def vectors(part: int) -> Any:
+    return np.full((10, 4), part, np.float32)
+
+
+def write(folder: Path, *names: str, first: int = 0) -> Path:
+    """Each name gets ten rows of its own. One with no extension is a folder of two .npy files."""
+    for part, name in enumerate(names, first):
+        (file := folder / name).parent.mkdir(parents=True, exist_ok=True)
+        if file.suffix == ".parquet":
+            pq.write_table(pa.table({"id": ids(part), "vector": list(vectors(part))}), file)
+        elif file.suffix == ".npz":
+            np.savez(file, **{"t.ids": ids(part), "t.weight": vectors(part)})
+        else:
+            file.mkdir(exist_ok=True)
+            np.save(file / "ids.npy", ids(part))
+            np.save(file / "vectors.npy", vectors(part))
+    return folder
+
+
+def finished(folder: Path) -> Path:
+    (folder / "_SUCCESS").touch()
+    return folder
+
+
+def sealed(folder: Path) -> Path:
+    sheaf.seal(folder)
+    return folder
+
+
+def remove(path: Path) -> None:
+    (shutil.rmtree if path.is_dir() else os.unlink)(path)
+
+
+def test_the_loss_of_all_ids(models: Models, tmp_path: Path) -> None:
+    models.files(write(tmp_path, "t"))
+    (tmp_path / "t/ids.npy").unlink()
+    models.only_relatives_refuse(models.files, tmp_path, "has IDs.*allow_numbering=True")
+    with pytest.raises(sheaf.InvalidArgumentError, match=f"predecessor, {models.old}, has IDs"):
+        sheaf.publish(models.cluster, {"t": vectors(0)}, model=models.new)
+    draft = ("--model", models.new, "--key", "job")
+    assert models.old in models.command("draft", "begin", *draft, "t=4,float32").stderr
+    assert "--allow-numbering" in models.command("draft", "write", *draft, "--part", 0, tmp_path).stderr
+    assert models.files(tmp_path, models.new, allow_numbering=True)
+
+
+LOST_PARTS = {
+    "last": ([f"part-0000{n}.snappy.parquet" for n in range(3)], "part-00002.snappy.parquet"),
+    "first folder": ([f"shard={n}/a.parquet" for n in range(3)], "shard=0"),
+    "middle folder": ([f"tp{n}_pp0/a.parquet" for n in range(3)], "tp1_pp0"),
+    "first of a job": (
+        [f"part-0000{n}-{job}-c000.parquet" for n, job in ((0, A), (1, A), (0, B))],
+        f"part-00000-{A}-c000.parquet",
+    ),
+    "first of a rank": (
+        [f"part-1-{B}-0.parquet", f"part-1-{B}-1.parquet", f"part-0-{A}-0.parquet"],
+        f"part-1-{B}-0.parquet",
+    ),
+}
+
+
+@pytest.mark.parametrize(("names", "lost"), LOST_PARTS.values(), ids=LOST_PARTS)
+def test_a_lost_parquet_part(models: Models, tmp_path: Path, names: list[str], lost: str) -> None:
+    models.parquet(out := finished(write(tmp_path / "out", *names)))
+    remove(out / lost)
+    models.only_relatives_refuse(models.parquet, out, NEEDS_SHRINK)
+    assert models.parquet(sheaf.ParquetTable(out, expected_rows=20), models.new)
+    assert models.parquet(out, allow_shrink=True) < models.parquet(out)
+
+
+@pytest.mark.parametrize("name", ["t/part-{}", "t/rows-{}.npz"])
+@pytest.mark.parametrize("diff", [False, True])
+def test_a_lost_last_part_of_arrays(models: Models, tmp_path: Path, name: str, diff: bool) -> None:
+    models.files(finished(write(tmp_path, *map(name.format, range(3)))), diff=diff)
+    remove(tmp_path / name.format(2))
+    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, diff=diff)
+    assert "--allow-shrink" in models.command("publish", "--model", models.new, tmp_path).stderr
+    assert models.command("plan", "--model", models.old, tmp_path).returncode == 0
+
+
+def test_a_part_that_is_lost_with_its_own_list(models: Models, tmp_path: Path) -> None:
+    for part in (finished(write(tmp_path, "t/part-0", "t/part-1")) / "t").iterdir():
+        sheaf.seal(part)
+    models.files(tmp_path)
+    remove(tmp_path / "t/part-1")
+    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK)
+
+
+@pytest.mark.parametrize("with_list", [False, True])
+@pytest.mark.parametrize(
+    ("name", "first", "link"),
+    [
+        ("gpu{}", 0, ""),
+        ("rank{}/out/t", 0, ""),
+        ("rank{0}.{0}/m.npz", 0, ""),
+        ("rank{}/m.npz", 2026, ""),
+        ("rank{}/t", 0, "rank1"),
+    ],
+)
+def test_one_ranks_arrays_do_not_pass_for_all(
+    models: Models, tmp_path: Path, name: str, first: int, link: str, with_list: bool
+) -> None:
+    models.files(finished(write(tmp_path / "whole", "t/part-0", "t/part-1")))
+    path = (out := write(tmp_path / "out", name.format(first), name.format(first + 1))) / name.format(
+        first + 1
+    )
+    if with_list:
+        sheaf.seal(out)
+    if link:
+        (path := tmp_path / "latest").symlink_to(out / link)
+    models.only_relatives_refuse(models.files, path, NEEDS_SHRINK, tables=["t"])
+
+
+@pytest.mark.parametrize(
+    ("names", "path"),
+    [
+        (["rank0/north.parquet", "rank1/south.parquet"], "rank1/south.parquet"),
+        (["rank0/bucket=0/a.parquet", "rank1/bucket=1/a.parquet"], "rank1"),
+        ([f"rank0-{A}.parquet", f"rank1-{B}.parquet"], f"rank1-{B}.parquet"),
+        (["emb_shard1-0-of-2.parquet", "emb_shard1-1-of-2.parquet"], "."),
+        (["rank=2/a.parquet"], "."),
+    ],
+)
+def test_one_ranks_parquet_does_not_pass_for_all(
+    models: Models, tmp_path: Path, names: list[str], path: str
+) -> None:
+    files = 4 if "-of-" in names[0] else 2
+    models.parquet(finished(write(tmp_path / "whole", *(f"part-{n}.parquet" for n in range(files)))))
+    if (part := write(tmp_path / "out", *names) / path).is_dir():
+        finished(part)
+    models.only_relatives_refuse(models.parquet, part, NEEDS_SHRINK)
+
+
+def with_index(folder: Path, parts: int) -> Path:
+    tensors = {"t.ids": ids(0)[: 5 * parts].copy(), "t.weight": vectors(0)[: 5 * parts]}
+    places = {name: f"{'ab'[number % parts]}.safetensors" for number, name in enumerate(tensors)}
+    for file in set(places.values()):
+        write_file(folder / file, {name: tensors[name] for name in places if places[name] == file}, "t")
+    (folder / "model.safetensors.index.json").write_text(str({"weight_map": places}).replace("'", '"'))
+    return folder
+
+
+def named(name: str) -> Callable[[Path, int], Path]:
+    return lambda folder, parts: write(folder, *(name.format(part, parts) for part in range(parts)))
+
+
+COVERED: dict[str, Callable[[Path, int], Path]] = {
+    "index": with_index,
+    "files' total": named("t/rows-{}-of-{}.npz"),
+    "folders' total": named("t/part-{}-of-{}"),
+    "total in the path": named("model-{}-of-{}.npz"),
+    "seal": lambda folder, parts: sealed(named("t/part-{}")(folder, parts)),
+    "parquet total": named("train-{}-of-{}.parquet"),
+    "parquet folders' total": lambda folder, parts: finished(named("rank-{}-of-{}/a.parquet")(folder, parts)),
+    "parquet seal": lambda folder, parts: sealed(named("part-{}.parquet")(folder, parts)),
+    "parquet seal above": lambda folder, parts: sealed(named("t/part-{}.parquet")(folder, parts)) / "t",
+}
+
+
+@pytest.mark.parametrize("cover", COVERED)
+def test_a_smaller_job_needs_no_flag_if_it_shows_that_it_is_whole(
+    models: Models, tmp_path: Path, cover: str
+) -> None:
+    publish = models.parquet if "parquet" in cover else models.files
+    assert publish(COVERED[cover](tmp_path / "large", 2)) < publish(COVERED[cover](tmp_path / "small", 1))
+
+
+def tear(out: Path) -> Path:
+    np.load(out / "model/tables/t/vectors.npy", mmap_mode="r+")[:5] = 0
+    return out / "model/tables"
+
+
+def mix(out: Path) -> Path:
+    np.save(out / "model/tables/t/vectors.npy", vectors(9))
+    for old in out / "model/tables/t/ids.npy", finished(out) / "_SUCCESS":
+        os.utime(old, (1000, 1000))
+    return out / "model/tables/t"
+
+
+def overwrite_under_old_marker(out: Path) -> Path:
+    os.utime(finished(write(out / "model/tables", "t", first=5)) / "_SUCCESS", (1000, 1000))
+    return out / "model/tables/t"
+
+
+@pytest.mark.parametrize("die", [tear, mix, overwrite_under_old_marker])
+def test_a_trainer_that_seals_cannot_die_unnoticed(
+    models: Models, tmp_path: Path, die: Callable[[Path], Path]
+) -> None:
+    models.files(sealed(write(tmp_path, "model/tables/t")) / "model/tables")
+    path = die(tmp_path)
+    with pytest.raises(sheaf.InvalidArgumentError, match="does not match its checksums"):
+        models.files(path, models.other, tables=["t"])
+    (tmp_path / "SHA256SUMS").unlink()
+    models.only_relatives_refuse(models.files, path, NEEDS_LIST, tables=["t"])
+
+
+def test_a_copy_of_two_checkpoints(models: Models, tmp_path: Path) -> None:
+    options = {"tables": ["t=keyed"], "skip": UNREAD}
+    models.files(saved := sealed(unpack(tmp_path) / "distributed"), **options)
+    (copy := tmp_path / "copy").mkdir()
+    for file in sorted({*saved.iterdir()} - {saved / "SHA256SUMS"}, reverse=True):
+        shutil.copyfile(file, copy / file.name)
+    models.only_relatives_refuse(models.files, copy, NEEDS_LIST, **options)
+
+
+@pytest.mark.parametrize("lost", [0, 1, 2])
+def test_a_lost_file_that_had_a_table_of_its_own(models: Models, tmp_path: Path, lost: int) -> None:
+    for number, table in enumerate(("user", "item", "ad")):
+        np.savez(tmp_path / f"emb-{number}.npz", **{table: vectors(number)})
+    models.files(sealed(tmp_path))
+    (tmp_path / f"emb-{lost}.npz").unlink()
+    with pytest.raises(sheaf.InvalidArgumentError, match=f"emb-{lost}.npz is missing"):
+        models.files(tmp_path)
+    (tmp_path / "SHA256SUMS").unlink()
+    models.only_relatives_refuse(models.files, tmp_path, NEEDS_LIST)
+
+
+def test_a_delta_whose_trainer_died_before_its_deletes(models: Models, tmp_path: Path) -> None:
+    models.files(unfinished := write(tmp_path / "unfinished", "t"))
+    np.save(write(tmp_path / "delta", "t") / "t/deleted.npy", [77])
+    models.files(sealed(tmp_path / "delta"), delta=True)
+    for model in models.old, models.new:
+        models.files(unfinished, model)
+        with pytest.raises(sheaf.InvalidArgumentError, match=NEEDS_LIST):
+            models.files(unfinished, model, delta=True, skip=["*.crc", "SHA256SUMS:rest"])
+    assert models.files(unfinished, delta=True, skip=["SHA256SUMS"]) < models.files(unfinished, delta=True)
+
+
+@pytest.mark.parametrize("delta", [False, True])
+def test_parquet_may_not_lose_its_list(models: Models, tmp_path: Path, delta: bool) -> None:
+    models.parquet(finished(write(tmp_path, "part-0.parquet")))
+    models.parquet(sealed(tmp_path), delta=delta)
+    (tmp_path / "SHA256SUMS").unlink()
+    with pytest.raises(sheaf.InvalidArgumentError, match=NEEDS_LIST):
+        models.parquet(tmp_path, delta=delta)
+    excused = sheaf.ParquetTable(tmp_path, skip=["SHA256SUMS"])
+    assert models.parquet(excused, delta=delta) < models.parquet(tmp_path, delta=delta)
+
+
+def test_exports_drafts_and_arrays_neither_need_nor_change_the_records(
+    models: Models, tmp_path: Path
+) -> None:
+    models.files(sealed(write(tmp_path / "listed", "t/part-0", "t/part-1")))
+    sheaf.publish(models.cluster, {"t": (ids(0), vectors(0))}, model=models.old)
+    plain = write(tmp_path / "plain", "t")
+    for step in ("begin", "t=4,float32"), ("write", "--part", 0, plain), ("commit",):
+        models.command("draft", *step, "--model", models.old, "--key", "job").check_returncode()
+    models.command("export", "--model", models.old, export := tmp_path / "export").check_returncode()
+    with pytest.raises(sheaf.InvalidArgumentError, match=NEEDS_LIST):
+        models.files(plain)
+
+    models.files(finished(write(tmp_path / "parts", "t/part-0", "t/part-1")), models.other)
+    assert models.files(export, models.other) < models.files(plain, models.other)
+
+
+def test_a_publish_says_which_model_it_takes_after(
+    models: Models, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    def says(*flags: str) -> str:
+        return models.command("publish", *flags, tmp_path).stderr
+
+    write(tmp_path, "t")
+    assert "found no predecessor" in says("--model", models.old)
+    assert says("--model", models.old) == ""
+    assert f"takes after {models.old}" in says("--model", models.new, "--dry-run")
+    models.files(tmp_path, models.new)
+    assert f"takes after {models.old}" in caplog.text
+
+    (tmp_path / "t/ids.npy").unlink()
+    assert f"predecessor, {models.old}, has IDs" in says("--model", models.other, "--like", models.old)
+    with pytest.raises(sheaf.InvalidArgumentError, match=f"predecessor, {models.new}, has IDs"):
+        models.files(tmp_path, models.other, like=models.new)
+    with pytest.raises(sheaf.NotFoundError, match="predecessor, typo,"):
+        sheaf.Draft(models.cluster, {"t": sheaf.Replace(4, "float32")}, model=models.other, like="typo")
+
+
+@pytest.mark.parametrize("by_command", [False, True])
+def test_a_seal_is_what_sha256sum_checks(tmp_path: Path, by_command: bool) -> None:
+    write(tmp_path, "t", "a b/é\\*.parquet")
+    if by_command:
+        assert '"files":3' in run(SHEAF, "seal", "--json", ".", cwd=tmp_path).replace(" ", "")
+    else:
+        sheaf.seal(tmp_path)
+    assert run("sha256sum", "--check", "--strict", "SHA256SUMS", cwd=tmp_path).count(": OK") == 3
+
+
+def test_sealed_parquet_needs_no_marker_and_may_have_gaps_but_no_change(
+    models: Models, tmp_path: Path
+) -> None:
+    table = sealed(write(tmp_path, "t/part-00001.parquet", "t/part-00004.parquet")) / "t"
+    assert models.parquet(table)
+    for name, cause in ("part-00002.parquet", "does not list"), ("part-00004.parquet", "does not match"):
+        with pytest.raises(sheaf.InvalidArgumentError, match=cause):
+            models.parquet(write(table, name, first=5))
+        (table / name).unlink()
+    with pytest.raises(sheaf.InvalidArgumentError, match="is missing"):
+        models.parquet(table)
