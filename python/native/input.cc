@@ -265,6 +265,7 @@ void BindInput(nb::module_& module) {
   module.def("check_no_other_rank_has", CheckOtherRanks);
   module.def("check_sums", CheckSums);
   module.def("seal", Seal);
+  module.def("could_number_part", [](const Path& name) { return CouldNumberPart(name.native()); });
   module.def("totals_in", TotalsIn);
   module.def("has_hole", HasHole);
   module.def("names_record", [](const std::vector<std::string>& skip, const Path& name) {

@@ -89,13 +89,13 @@ def check_complete(folder: ParquetFolder, *, counted: bool, listed: bool, delta:
         )
     if not folder.path.is_dir():
         return False
-    has_total = False
+    finished = counted or listed or (folder.path / "_SUCCESS").exists()
     for parent, parts in itertools.groupby(sorted(folder.parts, key=_parent), _parent):
         names = [part.name for part in parts]
         stems = _check_counts(parent, names, may_repeat=counted or listed, delta=delta)
         # Each of several ranks may count its own files.
         counts_all = len(stems) == 1 and (delta or not _ONE_WRITER.search(stems[0]))
-        has_total |= counts_all and len(names) == len(folder.parts) and parent == folder.path
+        finished |= counts_all and len(names) == len(folder.parts) and parent == folder.path
         if not counted:
             # Dask numbers a partitioned dataset's files across all its folders.
             whole = parent == folder.path and "=" not in parent.name
@@ -111,24 +111,25 @@ def check_complete(folder: ParquetFolder, *, counted: bool, listed: bool, delta:
         if not delta:
             _check_lone_writer(folder)
         _check_one_kind(folder)
-    if not (counted or listed or has_total or (folder.path / "_SUCCESS").exists()):
+    if not finished:
         raise InvalidArgumentError(
             f"{folder.path}: there is no _SUCCESS file, so the job that writes it may not have finished; if "
             f"its writer makes none, end that job with sheaf.seal(path), or {_VOUCH}"
         )
-    return (
-        has_total
-        or _counts_its_folders(folder)
-        or all(part in folder.committed and part.parent == folder.path for part in folder.parts)
+    return _has_one_total(folder) or all(
+        part in folder.committed and part.parent == folder.path for part in folder.parts
     )
 
 
-def _counts_its_folders(folder: ParquetFolder) -> bool:
-    """Whether each part is alone in one of a series of folders such as `rank-3-of-8`."""
-    steps = [part.relative_to(folder.path).parts for part in folder.parts]
-    names = {each[0] for each in steps if len(each) > 1 and "=" not in each[0]}
-    stems = {match["stem"] if (match := _COUNTED_NAME.match(name)) else None for name in names}
-    return len(names) == len(steps) and len(stems) == 1 and None not in stems
+def _has_one_total(folder: ParquetFolder) -> bool:
+    """Whether the parts, or a folder for each, are one series like `train-3-of-8` that is no rank's own."""
+    names = {part.relative_to(folder.path).parts[0] for part in folder.parts}
+    stems = [match["stem"] for name in names if "=" not in name and (match := _COUNTED_NAME.match(name))]
+    return (
+        len(stems) == len(folder.parts)
+        and len({*stems}) == 1
+        and not _native.could_number_part(without_random(stems[0]))
+    )
 
 
 def check_is_of_all_ranks(folder: ParquetFolder, skip: set[str]) -> None:

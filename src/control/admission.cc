@@ -175,7 +175,7 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
   draft.terms = TermsOf(request);
   SHEAF_ASSIGN(draft.terms.predecessor, ChoosePredecessor(term, request, scope));
   SHEAF_TRY(CheckIntent(catalog, request, draft.terms.predecessor));
-  RecordFiles(catalog, request, draft);
+  RecordFiles(term, request, draft);
   draft.part_count = request.parts;
   // New lanes move every row.
   if (request.diff && request.parts == 1 && !request.lanes) PatchWherePossible(catalog, draft);

@@ -1,5 +1,6 @@
 #include "control/input_records.h"
 
+#include "control/levels.h"
 #include "control/predecessor.h"
 
 namespace sheaf {
@@ -62,11 +63,11 @@ Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string
   return {};
 }
 
-void RecordFiles(const Catalog& catalog, const BeginDraft& request, DraftRecord& draft) {
-  if (!catalog.IsUpgraded()) return;
+void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft) {
+  if (!CheckUpgraded(term, "a record of input").ok()) return;
   for (const TableChange& change : request.tables) {
     const std::optional<EarlierTable> earlier =
-        FindEarlierTable(catalog, request, draft.terms.predecessor, change);
+        FindEarlierTable(term.catalog, request, draft.terms.predecessor, change);
     // The served table's own record may still change before the commit.
     InputRecord record = earlier && !earlier->where.empty() ? earlier->record.input : InputRecord();
     if (change.files && change.change == ChangeKind::kPatch) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "control/term.h"
 #include "protocol/draft_messages.h"
 
 namespace sheaf {
@@ -27,8 +28,9 @@ std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string
 // nothing shows that none is missing.
 Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor);
 
-// Notes in the draft's terms what its files have, and what its new tables inherit.
-void RecordFiles(const Catalog& catalog, const BeginDraft& request, DraftRecord& draft);
+// Notes in the draft's terms what its files have, and what its new tables inherit, once the cluster is
+// upgraded.
+void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft);
 
 // The record of `table`, which is one of the draft's, once that is published.
 InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const InputRecord& before);

@@ -1,5 +1,7 @@
 #include "control/input_records.h"
 
+#include "control/admission.h"
+#include "control/candidate.h"
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -100,12 +102,9 @@ TEST_F(InputRecordsTest, ADiffCountsAsAWholeTable) {
   diff.diff = true;
   const DraftStatus open = *cluster_.Call<DraftStatus>(kBeginDraft, diff);
   ASSERT_EQ(open.tables[0].change, ChangeKind::kPatch);
-  const DraftRef ref{open.id, open.key};
-  const Digest same = cluster_.Saved().Current("m")->tables[0].digest;
-  const FinishPart finish{.draft = ref, .part = {.upload = {1, 1}}, .wholes = {{"a", same}}};
-  ASSERT_TRUE(cluster_.Call<DraftStatus>(kFinishPart, finish).ok());
-  ASSERT_TRUE(cluster_.Commit(ref).ok());
-  EXPECT_EQ(cluster_.Saved().Current("m")->tables[0].input, (InputRecord{.files = 8, .whole_listed = true}));
+  const Catalog saved = cluster_.Saved();
+  EXPECT_EQ(Compose(saved, saved.drafts[0])->version.tables[0].input,
+            (InputRecord{.files = 8, .whole_listed = true}));
 }
 
 TEST_F(InputRecordsTest, RowsThatComeFromNoFilesNeitherSetNorNeedARecord) {
@@ -126,7 +125,9 @@ TEST_F(InputRecordsTest, ARecordOutlastsALeaderARebalanceAndARollback) {
   ASSERT_TRUE(cluster_.Commit(delta).ok());
   Publish(TestCluster::Rollback("back", first));
   Publish(TestCluster::Rebalance("move"));
-  ExpectNeeds(Delta("default", kPlain), "--skip SHA256SUMS");
+  BeginDraft unlisted = Delta("default", kPlain);
+  unlisted.base = last_;
+  ExpectNeeds(unlisted, "--skip SHA256SUMS");
   ExpectNeeds(Whole("default", kFewer, kRows - 1), "--allow-shrink");
 }
 
@@ -207,16 +208,16 @@ TEST_F(InputRecordsTest, OnlyAModelThatTheCertificateCoversCanBeThePredecessor) 
 }
 
 TEST_F(InputRecordsTest, NothingIsRecordedOrInheritedUntilTheClusterIsUpgraded) {
-  uint32_t& level = cluster_.nodes.begin()->second.level;
-  level = kLowestServerLevel;
-  Publish(Whole("ctr-1", kListed));
-  ASSERT_FALSE(cluster_.Saved().IsUpgraded());
-  EXPECT_EQ(*PredecessorOf("ctr-2"), "");
-  EXPECT_THAT(PredecessorOf("ctr-2", "ctr-1"), FailsWith(Code::kConflict, "predecessor"));
-  level = kHighestLevel;
-  cluster_.RunUntil([&] { return cluster_.Saved().IsUpgraded(); });
-  ExpectNeeds(Numbered("ctr-2"), "--allow-numbering");
-  Publish(Whole("ctr-1", kFewer, kRows - 1));
+  Publish(Whole("ctr-1", std::nullopt));
+  Term term{.random = Random(1), .fleet = Fleet(1, Time()), .catalog = cluster_.Saved()};
+  term.catalog.level = kLowestServerLevel;
+  BeginDraft request = Whole("ctr-2", kListed);
+  const Result<DraftRecord> draft = PlanDraft(term, request, {});
+  ASSERT_TRUE(draft.ok());
+  EXPECT_EQ(draft->terms.predecessor, "");
+  EXPECT_TRUE(draft->terms.inputs.empty());
+  request.like = "ctr-1";
+  EXPECT_THAT(PlanDraft(term, request, {}), FailsWith(Code::kConflict, "predecessor"));
 }
 
 }  // namespace

@@ -410,7 +410,7 @@ Status CheckFilesWithoutSums(const PartsByTable& found, const RecordedSums& sums
                SkipFlag(kSumsFile));
 }
 
-// An index or a total inside one part's folder says nothing of the other parts.
+// An index or a total inside one part's folder, or after a rank's number, says nothing of the other parts.
 TableSource SourceOf(const fs::path& path, const FoundTable& table, const std::set<std::string>& skip) {
   TableSource source{.name = table.source,
                      .path = path,
@@ -419,8 +419,9 @@ TableSource SourceOf(const fs::path& path, const FoundTable& table, const std::s
   ForEachArray(table, [&](const ArrayFile& array) {
     const fs::path below = NormalPath(array.path).lexically_relative(NormalPath(source.home));
     const bool is_indexed = (array.indexed || array.pieces) && !below.has_parent_path();
+    const PartName part = ParseCountedName(below.begin()->native());
     const bool has_total =
-        ParseCountedName(below.begin()->native()).number && !NamesRecord(skip, Cat(*below.begin(), ":count"));
+        part.number && !CouldNumberPart(part.stem) && !NamesRecord(skip, Cat(*below.begin(), ":count"));
     source.counted = source.counted && (is_indexed || has_total);
     if (!array.pieces) {
       source.files.insert(array.path);

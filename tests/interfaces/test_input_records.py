@@ -60,7 +60,7 @@ class Models:
 def models(cluster: Cluster) -> Iterator[Models]:
     yield Models(cluster)
     for model in sheaf.models(cluster):
-        sheaf.drop_model(cluster, model.name, force=True)
+        sheaf.drop_model(cluster, model, force=True)
 
 
 def ids(part: int) -> Any:
@@ -107,7 +107,7 @@ def test_the_loss_of_all_ids(models: Models, tmp_path: Path) -> None:
     with pytest.raises(sheaf.InvalidArgumentError, match=f"predecessor, {models.old}, has IDs"):
         sheaf.publish(models.cluster, {"t": vectors(0)}, model=models.new)
     draft = ("--model", models.new, "--key", "job")
-    assert models.old in models.command("draft", "begin", *draft, "t=4,float32").stderr
+    assert models.old in models.command("draft", "begin", *draft, "--parts", 1, "t=4,float32").stderr
     assert "--allow-numbering" in models.command("draft", "write", *draft, "--part", 0, tmp_path).stderr
     assert models.files(tmp_path, models.new, allow_numbering=True)
 
@@ -199,6 +199,11 @@ def test_one_ranks_parquet_does_not_pass_for_all(
     models.only_relatives_refuse(models.parquet, part, NEEDS_SHRINK)
 
 
+def test_nor_does_one_ranks_own_total(models: Models, tmp_path: Path) -> None:
+    models.files(finished(named("t/rows-{}.npz")(tmp_path / "whole", 4)))
+    models.only_relatives_refuse(models.files, named("gpu1-{}-of-{}.npz")(tmp_path / "out", 2), NEEDS_SHRINK)
+
+
 def with_index(folder: Path, parts: int) -> Path:
     tensors = {"t.ids": ids(0)[: 5 * parts].copy(), "t.weight": vectors(0)[: 5 * parts]}
     places = {name: f"{'ab'[number % parts]}.safetensors" for number, name in enumerate(tensors)}
@@ -234,7 +239,7 @@ def test_a_smaller_job_needs_no_flag_if_it_shows_that_it_is_whole(
 
 
 def tear(out: Path) -> Path:
-    np.load(out / "model/tables/t/vectors.npy", mmap_mode="r+")[:5] = 0
+    np.load(out / "model/tables/t/vectors.npy", mmap_mode="r+")[:5] = 9
     return out / "model/tables"
 
 
@@ -311,7 +316,7 @@ def test_exports_drafts_and_arrays_neither_need_nor_change_the_records(
     models.files(sealed(write(tmp_path / "listed", "t/part-0", "t/part-1")))
     sheaf.publish(models.cluster, {"t": (ids(0), vectors(0))}, model=models.old)
     plain = write(tmp_path / "plain", "t")
-    for step in ("begin", "t=4,float32"), ("write", "--part", 0, plain), ("commit",):
+    for step in ("begin", "--parts", 1, "t=4,float32"), ("write", "--part", 0, plain), ("commit",):
         models.command("draft", *step, "--model", models.old, "--key", "job").check_returncode()
     models.command("export", "--model", models.old, export := tmp_path / "export").check_returncode()
     with pytest.raises(sheaf.InvalidArgumentError, match=NEEDS_LIST):
