@@ -40,6 +40,9 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--publishes", type=int, default=0, help="go on until there were this many")
     run.add_argument("--disasters", type=int, default=0, help="go on until each kind has struck this often")
     run.add_argument(
+        "--only", default="", metavar="PATTERN", help="leave out disasters whose names lack this"
+    )
+    run.add_argument(
         "--operations", type=int, default=0, help="instead of faults, do each live operation this often"
     )
     run.add_argument("--drills", action="store_true", help="first take fixed steps that chance seldom takes")

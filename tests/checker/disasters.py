@@ -1,25 +1,28 @@
 """Faults of several steps, which chance would never put in the right order. Each starts from full health.
 
-None destroys what promise 3 needs, or gets an administrator unless it wipes most of the witnesses
-(journal/bugs/most-witnesses-wiped.md).
+Those in cold_starts.py apart, none destroys what promise 3 needs, or gets an administrator unless it wipes
+most of the witnesses (journal/bugs/most-witnesses-wiped.md).
 """
 
+import functools
 import itertools
-import random
+import re
 import shutil
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from tests.checker.nemesis import LONG_HOLD_S, GaveUpError, Nemesis
+from tests.checker.cold_starts import ColdStarts
+from tests.checker.nemesis import LONG_HOLD_S, Nemesis
+from tests.checker.plot import Plot
 from tests.checker.record import PATHS, EventLog
-from tests.checker.service import PATIENCE_S, LocalCluster, eventually, seats_of, version_of
+from tests.checker.service import LocalCluster, eventually, seats_of
 from tests.checker.workload import TABLES, Change
 
-# Far ahead of any number in a run, where an accepted loss skips a million, so that whatever goes by numbers
-# alone prefers the other cluster.
-FOREIGN_VERSION = 500_000_000
+# Ahead of any number that a run takes from a clock, so that whatever goes by numbers alone prefers the other
+# cluster.
+FOREIGN_VERSION = 5_000_000_000_000
 ROUTER_RESTARTS = 5
 NEW_CLIENTS = 10  # on each path, after each restart
 REPLACEMENT_S = 30  # the longest wait for spares to take seats, since a rebalance may be using them
@@ -47,22 +50,31 @@ def _segments(disk: Path) -> dict[str, bytes]:
     return {path.name: path.read_bytes() for path in disk.glob("segment-*")}
 
 
-class Disasters:
-    def __init__(self, nemesis: Nemesis, foreign_disks: list[Path], log: EventLog, seed: int) -> None:
-        self._nemesis = nemesis
-        self._cluster = nemesis.cluster
-        self._foreign_disks = foreign_disks
-        self._log = log
-        self._random = random.Random(f"disasters {seed}")
-        self._kinds: dict[str, Callable[[dict[str, Any]], None]] = {
+class Disasters(Plot):
+    def __init__(
+        self,
+        nemesis: Nemesis,
+        foreign_disks: Callable[[], list[Path]],
+        cold_starts: ColdStarts,
+        only: str,
+        log: EventLog,
+        seed: int,
+    ) -> None:
+        super().__init__(nemesis, log, f"disasters {seed}")
+        self._foreign_disks = functools.cache(foreign_disks)
+        kinds: dict[str, Callable[[dict[str, Any]], None]] = {
             "zone down": self._lose_zone,
             "foreign disk": lambda _: self._insert_foreign_disk(),
             "stale nodes, etcd lost": lambda status: self._return_stale_nodes(status, restore=False),
             "stale nodes, etcd restored": lambda status: self._return_stale_nodes(status, restore=True),
         }
+        self._kinds = {
+            kind: act for kind, act in (kinds | cold_starts.kinds).items() if re.search(only, kind)
+        }
+        if not self._kinds:
+            raise ValueError(f"no disaster is named like '{only}'")
         self._turns = itertools.cycle(self._kinds)
         self._count = 0
-        self._troubled = False
 
     def rounds(self) -> int:
         """How often every kind has struck."""
@@ -73,32 +85,16 @@ class Disasters:
         kind = next(self._turns)
         self._kinds[kind](self._nemesis.heal())
         self._nemesis.lift()
-        if self._troubled:
-            raise GaveUpError
         self._count += 1
         self._log.add("disaster", kind=kind)
         return self._nemesis.heal()
-
-    def _status(self) -> dict[str, Any]:
-        return self._nemesis.observer.status() or {"version": 0, "models": [], "nodes": [], "foreign": []}
-
-    def _await_publish(self) -> bool:
-        """Waits for three new versions, since the first two may have been under way already."""
-        seen: set[int] = set()
-
-        def published() -> bool:
-            seen.add(version_of(self._status(), self._cluster.model))
-            return len(seen - {0}) > 3
-
-        return eventually(published)
 
     def _lose_zone(self, status: dict[str, Any]) -> None:
         """Recovery's caution may not stop publishing after an ordinary failure."""
         zone = [self._random.choice(seats) for seats in seats_of(status)]
         zone += [status["leader"], *(self._random.choice(self._cluster.names(r)) for r in ("etcd", "router"))]
         self._nemesis.crash("kill a zone with the leader", *zone)
-        if not self._await_publish():
-            self._trouble("writable", f"nothing was published for {PATIENCE_S} s without {zone}")
+        self._await_publish(f"without {zone}")
 
     def _return_stale_nodes(self, status: dict[str, Any], restore: bool) -> None:
         """Replicas miss some versions and lose their seats. They return to an etcd that knows no better,
@@ -118,8 +114,7 @@ class Disasters:
             lambda: any(node["name"] in stale and node["shard"] is None for node in self._status()["nodes"]),
             REPLACEMENT_S,
         )
-        if not self._await_publish():
-            return self._trouble("writable", f"nothing was published for {PATIENCE_S} s without {stale}")
+        self._await_publish(f"without {stale}")
 
         control_plane = self._cluster.names("controller", "etcd")
         others = [name for name in self._cluster.names("shard") if name not in stale]
@@ -137,7 +132,6 @@ class Disasters:
         if 2 * len(lost := witnesses.intersection(wiped)) > len(witnesses):
             nemesis.lift()
             self._accept_loss(sorted(lost))
-        return None
 
     def _accept_loss(self, lost: list[str]) -> None:
         """No proof can come, so the leader must await just these. The run still owes every version."""
@@ -147,31 +141,17 @@ class Disasters:
             return reply.code == "ok" and sorted(reply.json()["awaited"]) == lost
 
         if not eventually(named):
-            self._trouble("writable", f"`sheaf recover` does not await just the wiped witnesses, {lost}")
+            self._give_up("writable", f"`sheaf recover` does not await just the wiped witnesses, {lost}")
         elif (reply := self._cluster.ask("recover", "--accept-loss", *lost)).code != "ok":
-            self._trouble("heals", f"the loss of {lost} was not accepted: {reply.err}")
+            self._give_up("heals", f"the loss of {lost} was not accepted: {reply.err}")
         else:
             self._log.add("accepted", lost=lost)
-
-    def _check_awaited(self, lost: set[str]) -> None:
-        recovery: dict[str, list[str]] = {"awaited": [], "witnesses": []}
-
-        def has_a_catalog() -> bool:
-            reply = self._cluster.ask("recover")
-            recovery.update(reply.json() if reply.code == "ok" else {})
-            return bool(recovery["witnesses"])
-
-        eventually(has_a_catalog)
-        if not (awaited := recovery["awaited"]):
-            self._trouble("writable", "with every newer node away, `sheaf recover` awaits nobody")
-        elif present := set(awaited) - lost:
-            self._trouble("writable", f"`sheaf recover` awaits {sorted(present)}, which are up and intact")
 
     def _insert_foreign_disk(self) -> None:
         """The node is one that new readers ask first. Clients and routers start afresh meanwhile."""
         nemesis = self._nemesis
         name = self._cluster.names("shard")[0]
-        source = self._random.choice(self._foreign_disks)
+        source = self._random.choice(self._foreign_disks())
         nemesis.crash("foreign disk", name)
         self._cluster.wipe(name)
         shutil.copytree(source, self._cluster.data(name), dirs_exist_ok=True)
@@ -184,10 +164,10 @@ class Disasters:
             return not is_up and any(node["name"] == name for node in status["foreign"])
 
         if not eventually(shown):
-            self._trouble("foreign", f"status does not show that {name} has another cluster's disk")
+            self._give_up("foreign", f"status does not show that {name} has another cluster's disk")
         self._cluster.kill(name)
         if not _segments(source).items() <= _segments(self._cluster.data(name)).items():
-            self._trouble("foreign", f"{name} deleted or changed another cluster's rows")
+            self._give_up("foreign", f"{name} deleted or changed another cluster's rows")
         self._cluster.wipe(name)
 
     def _bring_newcomers(self) -> None:
@@ -198,9 +178,4 @@ class Disasters:
             self._nemesis.start(router)
             for path in PATHS * NEW_CLIENTS:
                 if (reply := self._nemesis.readers.glance(path)).code != "ok":
-                    self._trouble("foreign", f"beside another cluster's disk, a new client got: {reply.err}")
-                    return
-
-    def _trouble(self, rule: str, text: str) -> None:
-        self._log.add("trouble", rule=rule, text=text)
-        self._troubled = True
+                    self._give_up("foreign", f"beside another cluster's disk, a new client got: {reply.err}")

@@ -3,7 +3,6 @@
 Readers run throughout. No other publisher does, since its versions would hide what a step brings about.
 """
 
-import functools
 import time
 from collections.abc import Callable
 from typing import Any
@@ -11,7 +10,7 @@ from typing import Any
 from tests.checker.nemesis import Nemesis
 from tests.checker.publishers import Publisher
 from tests.checker.record import PATHS, EventLog
-from tests.checker.service import eventually, seats_of
+from tests.checker.service import seats_of
 
 CUT_OVERS = 4
 # Far longer than a client holds a newer answer back, and shorter than the longest asynchronous deadline.
@@ -67,11 +66,7 @@ class Drills:
         publisher.drop_side_model(force=True)
         nemesis.crash("kill everything", *nemesis.cluster.processes())
         nemesis.start(*survivors, *nemesis.cluster.names("router"))
-
-        def is_answered(path: str) -> bool:
-            return nemesis.readers.glance(path).code == "ok"
-
-        if not all(eventually(functools.partial(is_answered, path)) for path in PATHS):
+        if not nemesis.readers.glance_on_every_path():
             return False
         for path in PATHS:
             nemesis.readers.audit(held, path)

@@ -221,7 +221,7 @@ class Nemesis:
         self._log.add("lifted", faults=list(range(self._first_of_round, self.count)))
         self._first_of_round = self.count
 
-    def _note(self, kind: str, *targets: str) -> None:
+    def note(self, kind: str, *targets: str) -> None:
         """Called before the fault is applied."""
         self._log.add("fault", id=self.count, kind=kind, targets=targets)
         self._touched.update(targets)
@@ -233,7 +233,7 @@ class Nemesis:
         self._down.difference_update(names)
 
     def crash(self, kind: str, *names: str) -> None:
-        self._note(kind, *names)
+        self.note(kind, *names)
         self._check_alive()
         self._down.update(names)
         self.cluster.kill(*names)
@@ -269,7 +269,7 @@ class Nemesis:
 
     def _stop_gently(self) -> None:
         if (name := self._victim()) not in self._etcd:
-            self._note("terminate", name)
+            self.note("terminate", name)
             self._down.add(name)
             self.cluster.manage("stop", name).json()
 
@@ -280,13 +280,13 @@ class Nemesis:
 
     def _pause(self, name: str | None = None) -> None:
         name = name or self._victim()
-        self._note("pause", name)
+        self.note("pause", name)
         self._paused.add(name)
         self.cluster.signal(signal.SIGSTOP, name)
 
     def _pause_reader(self) -> None:
         name = self._random.choice(list(self.readers.processes))
-        self._note("pause", name)
+        self.note("pause", name)
         self._paused.add(name)
         self.readers.processes[name].send_signal(signal.SIGSTOP)
 
@@ -331,7 +331,7 @@ class Nemesis:
             if node["state"] == "drained":
                 self.cluster.ask("undrain", node["name"])
         name = self._random.choice(self._random.choice(self._seats()))
-        self._note("drain")
+        self.note("drain")
         if self.cluster.ask("drain", "--no-wait", name).code == "ok":
             self._touched.add(name)
 
@@ -340,7 +340,7 @@ class Nemesis:
     def _fill_disk(self) -> None:
         assert self._machines
         if (name := self._victim()) in self._nodes:
-            self._note("full disk", name)
+            self.note("full disk", name)
             self._machines.fill_disk(name, self._random.choice(FREE_BYTES))
 
     def _fill_every_disk(self) -> None:
@@ -348,7 +348,7 @@ class Nemesis:
         assert self._machines
         if self._touched or self._first_of_round != self.count:
             return
-        self._note("fill every disk")
+        self.note("fill every disk")
         for name in self._nodes:
             self._machines.fill_disk(name, 0)
         for way_out in (self._rescuer.roll_back, self._rescuer.drop_passing_table):
@@ -424,13 +424,13 @@ class Nemesis:
         name = self._status["leader"] if self._random.random() < 0.3 else self._victim()
         if name in self._machines.clocks():
             seconds = self._random.choice(SKEWS_S)
-            self._note(f"wrong clock: {seconds} s,", name)
+            self.note(f"wrong clock: {seconds} s,", name)
             self._machines.skew_clock(name, seconds)
 
     def _skew_every_clock(self) -> None:
         """It excuses no node and no router. A leader may make way."""
         assert self._machines
-        self._note("skew every clock", *self._controllers)
+        self.note("skew every clock", *self._controllers)
         for name in self._machines.clocks():
             self._machines.skew_clock(name, self._random.randint(-HOUR_S, HOUR_S))
 
@@ -441,7 +441,7 @@ class Nemesis:
         assert self._network
         pids: dict[str, object] = {**self._pids(), "any": "any"}
         if rules := [rule for rule in rules if rule[1] in pids and rule[2] in pids]:
-            self._note(kind, *targets)
+            self.note(kind, *targets)
             for verb, sender, receiver, amount in rules:
                 self._network.order(verb, "round", pids[sender], pids[receiver], amount)
 

@@ -81,6 +81,7 @@ class Publisher:
         self._is_retry = False
         self.published = 0
         self.last_number = 0
+        self.busy = threading.Lock()  # held by `run` during each operation
         self.rolls_out = False
         self.owns_side_model = False  # Only one may, since a drop forgets the model's retry keys.
 
@@ -94,6 +95,14 @@ class Publisher:
         changes = [self._replace(table)]
         tries = (self._next(changes=changes, options=[*ALLOW], **fields) for _ in range(3))
         return any(self._perform(operation, calm=True) for operation in tries)
+
+    def patch_little(self, base: int | None = None) -> bool:
+        """Likewise, as a delta, and with one try."""
+        table = next(each for each in self._service.ask("versions").json() if each["current"])["tables"][
+            "tiny"
+        ]
+        changes = [self._patch("tiny", (table["dim"], table["dtype"]))]
+        return self._perform(self._next(changes=changes, options=[*ALLOW], base=base), calm=True)
 
     def rebalance(self, *options: str) -> bool:
         """Likewise."""
@@ -142,14 +151,15 @@ class Publisher:
     ) -> None:
         """It mostly keeps to its own tables. A new plan chooses from `shards` and `lanes`."""
         while not stop.wait(self._random.uniform(0, 2 * pause_s)):
-            if versions := self._listing():
-                self._log.add("listing", versions=versions)
-                served = [version for version in versions if not version["held"]]
-                operation: Operation | None = self._choose(served, own_tables, shards, lanes)
-                if operation and self.rolls_out and self._random.random() < ROLLOUT_SHARE:
-                    operation = self._roll_out(operation, versions, served[-1]["version"])
-                if operation:
-                    self._perform(operation, calm=False)
+            with self.busy:
+                if versions := self._listing():
+                    self._log.add("listing", versions=versions)
+                    served = [version for version in versions if not version["held"]]
+                    operation: Operation | None = self._choose(served, own_tables, shards, lanes)
+                    if operation and self.rolls_out and self._random.random() < ROLLOUT_SHARE:
+                        operation = self._roll_out(operation, versions, served[-1]["version"])
+                    if operation:
+                        self._perform(operation, calm=False)
 
     def _listing(self) -> list[dict[str, Any]]:
         reply = self._service.ask("versions")

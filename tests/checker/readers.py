@@ -1,5 +1,6 @@
 """Runs the rankers (reader.cc), and watches the cluster's status."""
 
+import functools
 import itertools
 import json
 import os
@@ -16,7 +17,7 @@ import numpy as np
 
 from tests.checker import workload
 from tests.checker.record import GRPC, PATHS, EventLog
-from tests.checker.service import PATIENCE_S, PROGRAMS, ROOT, LocalCluster, Reply, Service
+from tests.checker.service import PATIENCE_S, PROGRAMS, ROOT, LocalCluster, Reply, Service, eventually
 
 SCOREBOARD_WORDS = 64
 SHORT_LIFE_MS = 5000
@@ -134,6 +135,14 @@ class Readers:
             told = {name: reply.json()[name] for name in ("version", "in_doubt")}
             self._log.add("glance", start=start, path=path, **told)
         return reply
+
+    def glance_on_every_path(self) -> bool:
+        """Returns whether each was answered at last."""
+
+        def is_answered(path: str) -> bool:
+            return self.glance(path).code == "ok"
+
+        return all(eventually(functools.partial(is_answered, path)) for path in PATHS)
 
     def export(self, version: int) -> None:
         folder, start = self._folder / f"{self._name}.export", time.time()

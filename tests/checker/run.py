@@ -3,6 +3,7 @@ someone else's faults.
 """
 
 import contextlib
+import functools
 import random
 import threading
 import time
@@ -12,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from tests.checker.cold_starts import ColdStarts
 from tests.checker.disasters import Disasters, make_foreign_disks
 from tests.checker.drills import Drills
 from tests.checker.machines import Machines
@@ -48,6 +50,7 @@ class Options:
     faults: int = 0
     publishes: int = 0
     disasters: int = 0  # of each kind
+    only: str = ""  # a pattern for those kinds
     operations: int = 0  # if not 0, rounds of the live operations take the place of faults
     readers: int = 6
     publishers: int = 3
@@ -111,6 +114,14 @@ class Clients:
                 stop.set()
         for task in tasks:
             task.result()
+
+    @contextlib.contextmanager
+    def intermission(self) -> Iterator[None]:
+        """Every publisher has learned how its last operation ended, and begins no other."""
+        with contextlib.ExitStack() as stack:
+            for publisher in self._publishers:
+                stack.enter_context(publisher.busy)
+            yield
 
     def publish_in_calm(self) -> None:
         if not any(self._publishers[0].publish_everything() for _ in range(3)):
@@ -209,12 +220,11 @@ def _new_nemesis(
 
 
 def _torment(nemesis: Nemesis, clients: Clients, options: Options) -> None:
-    disks = (
-        make_foreign_disks(options.folder, options.shards, options.model, clients.log)
-        if options.disasters
-        else []
+    disks = functools.partial(make_foreign_disks, options.folder, options.shards, options.model, clients.log)
+    cold_starts = ColdStarts(
+        nemesis, clients.new_publisher("restorer"), clients.intermission, clients.log, options.seed
     )
-    disasters = Disasters(nemesis, disks, clients.log, options.seed)
+    disasters = Disasters(nemesis, disks, cold_starts, options.only, clients.log, options.seed)
     draw = random.Random(options.seed)
     start = reported = time.monotonic()
     nemesis.heal()
