@@ -63,6 +63,10 @@ class Currency {
   }
 
   // Routers.
+  // Whether a node under lease has answered such a request.
+  bool IsConfirmedSince(Time moment, Time now) const {
+    return vouched_ask_left_.load() >= moment && HasHeardSince(moment) && !IsCutOff(now);
+  }
   bool Vouches(const Lease& lease, Time now) const { return lease.Holds(now) && !IsCutOff(now); }
   // Sets what the nodes must confirm for the lookup, which is nothing while the router vouches. It is refused
   // if their word would be worthless.

@@ -72,6 +72,7 @@ Result<CopiedAnswer> Pool(const Answer& answer, const GrpcLookup& request) {
   SHEAF_ASSIGN(const size_t floats, PooledFloats(pooling, request.lengths, answer.shapes()));
   CopiedAnswer copy{.version = answer.version(),
                     .complete = answer.complete(),
+                    .in_doubt = answer.in_doubt(),
                     .rows = Buffer(floats * sizeof(float)),
                     .statuses = Buffer(request.ids.size()),
                     .bag_statuses = Buffer(bags.lengths.size())};
@@ -83,11 +84,9 @@ Result<CopiedAnswer> Pool(const Answer& answer, const GrpcLookup& request) {
 }
 
 Result<CopiedAnswer> Copy(const Answer& answer, size_t id_count) {
-  CopiedAnswer copy{answer.version(),
-                    answer.complete(),
-                    {answer.shapes().begin(), answer.shapes().end()},
-                    Buffer(answer.row_bytes()),
-                    Buffer(id_count)};
+  CopiedAnswer copy{answer.version(),           answer.complete(),
+                    answer.in_doubt(),          {answer.shapes().begin(), answer.shapes().end()},
+                    Buffer(answer.row_bytes()), Buffer(id_count)};
   SHEAF_TRY(answer.CopyTo(copy.rows.span(), {copy.statuses.as<RowStatus>(), id_count}));
   return copy;
 }
@@ -135,8 +134,7 @@ Result<CopiedAnswer> CopyAnswer(const GrpcLookup& lookup, const Answer& answer) 
   return lookup.bags.features.empty() ? Copy(answer, lookup.ids.size()) : Pool(answer, lookup);
 }
 
-Bytes FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer, const std::string& cluster,
-                  bool in_doubt) {
+Bytes FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer, const std::string& cluster) {
   const Bags& bags = lookup.bags;
   v1::LookupResponse response;
   static_assert(v1::ELEMENT_TYPE_FLOAT32 == 1 + static_cast<int>(ElementType::kFloat32) &&
@@ -144,7 +142,7 @@ Bytes FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer, const st
   response.set_version(answer.version);
   response.set_complete(answer.complete);
   response.set_cluster(cluster);
-  response.set_in_doubt(in_doubt);
+  response.set_in_doubt(answer.in_doubt);
   const char* rows = answer.rows.as<char>();
   const char* statuses = answer.statuses.as<char>();
   const char* bag_statuses = answer.bag_statuses.as<char>();

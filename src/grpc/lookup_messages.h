@@ -40,6 +40,7 @@ Result<GrpcLookup> ParseLookup(const std::string& message);
 struct CopiedAnswer {
   uint64_t version = 0;
   bool complete = false;
+  bool in_doubt = false;
   std::vector<TableShape> shapes;
   Buffer rows;
   Buffer statuses;
@@ -51,7 +52,6 @@ Result<size_t> AnswerBytes(const GrpcLookup& lookup, const Answer& answer);
 // Pools the rows, if the lookup says so.
 Result<CopiedAnswer> CopyAnswer(const GrpcLookup& lookup, const Answer& answer);
 // The framed LookupResponse.
-Bytes FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer, const std::string& cluster,
-                  bool in_doubt);
+Bytes FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer, const std::string& cluster);
 
 }  // namespace sheaf

@@ -126,9 +126,8 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
     if (const uint64_t floor = order->Floor(lookup_.model); lookup_.min_version && answer->version < floor)
       return Ask(floor);
 
-    const bool in_doubt = MayBeStale(security_.identity().health());
-    Result<Bytes> reply = UnlessOutOfMemory(
-        [&]() -> Result<Bytes> { return FrameAnswer(lookup_, *answer, cluster, in_doubt); });
+    Result<Bytes> reply =
+        UnlessOutOfMemory([&]() -> Result<Bytes> { return FrameAnswer(lookup_, *answer, cluster); });
     if (!reply.ok()) return Fail(reply.status());
     tally_.End({}, answer->complete);
     const auto send = [call = call_, reply = *std::move(reply), charge = charge_] {

@@ -21,24 +21,28 @@ void List(const View& view, v1::ListModelsResponse& response) {
     model.mutable_meta()->insert(newest->manifest.meta.begin(), newest->manifest.meta.end());
 }
 
-Status ListModels(const GrpcService::Backend& backend, const Security& security, const GrpcCall& call,
-                  const std::string& /*message*/) {
-  const std::vector<std::shared_ptr<const View>> views = backend.views();
-  if (views.empty()) SHEAF_TRY(backend.ready());
-  v1::ListModelsResponse response;
-  response.set_in_doubt(MayBeStale(security.identity().health()));
-  for (const std::shared_ptr<const View>& view : views) {
-    if (call.caller().grant.models.Covers(view->model)) List(*view, response);
-  }
-  call.Send(response);
-  call.Finish({});
+Status ListModels(const GrpcService::Backend& backend, const GrpcCall& call, const std::string& /*message*/) {
+  const Time now = Now();
+  const Time wanted_by = call.deadline() ? now + ((call.deadline().value_or(now) - now) / 2) : kNever;
+  backend.list(wanted_by, [call, ready = backend.ready](const auto& views, bool in_doubt) {
+    const Status status = views.empty() ? ready() : Status();
+    v1::ListModelsResponse response;
+    response.set_in_doubt(in_doubt);
+    for (const std::shared_ptr<const View>& view : views) {
+      if (call.caller().grant.models.Covers(view->model)) List(*view, response);
+    }
+    call.Post([call, status, response = std::move(response)] {
+      if (status.ok()) call.Send(response);
+      call.Finish(status);
+    });
+  });
   return {};
 }
 
 GrpcMethods MethodsOf(const GrpcService::Backend& backend, const Security& security) {
   GrpcMethods methods;
   methods["/sheaf.v1.Sheaf/Lookup"] = LookupMethod(backend.callers, security, backend.lookup);
-  methods["/sheaf.v1.Sheaf/ListModels"] = {.serve = std::bind_front(ListModels, backend, security),
+  methods["/sheaf.v1.Sheaf/ListModels"] = {.serve = std::bind_front(ListModels, backend),
                                            .rights = kReadRight};
   AddHealthMethods(methods, "sheaf.v1.Sheaf", backend.ready);
   AddReflectionMethods(methods);

@@ -17,11 +17,13 @@ namespace sheaf {
 // It accepts, encrypts and judges certificates with the same code and keys as Sheaf's own port.
 class GrpcService {
  public:
+  // With one view for each model.
+  using OnListed = std::function<void(std::vector<std::shared_ptr<const View>>, bool in_doubt)>;
   // The functions are called from many threads.
   struct Backend {
     std::shared_ptr<Callers> callers;
     RouterLookup lookup;
-    std::function<std::vector<std::shared_ptr<const View>>()> views;  // one for each model
+    std::function<void(Time wanted_by, OnListed)> list;
     std::function<Status()> ready;
   };
 

@@ -48,12 +48,13 @@ uint64_t VersionOf(const TestCaller::Call& call) {
 
 class FakeAnswer final : public Answer {
  public:
-  FakeAnswer(Status status, uint64_t version, size_t ids)
-      : status_(std::move(status)), version_(version), ids_(ids) {}
+  FakeAnswer(Status status, uint64_t version, size_t ids, bool in_doubt = false)
+      : status_(std::move(status)), version_(version), ids_(ids), in_doubt_(in_doubt) {}
 
   const Status& status() const override { return status_; }
   uint64_t version() const override { return version_; }
   bool complete() const override { return true; }
+  bool in_doubt() const override { return in_doubt_; }
   std::span<const TableShape> shapes() const override { return {&shape_, 1}; }
   size_t row_bytes() const override { return ids_ * kRowBytes; }
   Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
@@ -66,6 +67,7 @@ class FakeAnswer final : public Answer {
   Status status_;
   uint64_t version_;
   size_t ids_;
+  bool in_doubt_;
   TableShape shape_{kRowBytes, ElementType::kUint8};
 };
 
@@ -89,6 +91,7 @@ class GrpcServiceTest : public testing::Test {
   }
   const std::string& address() const { return service_->address(); }
   void Refound() { security_.identity().SetFounding(Uid::New()); }
+  void SetHealth(Health health) { security_.identity().SetHealth(health); }
   void Stop() { service_.reset(); }
 
  private:
@@ -107,7 +110,7 @@ class GrpcServiceTest : public testing::Test {
       *GrpcService::Start("127.0.0.1:0", security_, 2,
                           {.callers = std::make_shared<Callers>(),
                            .lookup = std::bind_front(&GrpcServiceTest::OnLookup, this),
-                           .views = [] { return std::vector<std::shared_ptr<const View>>(); },
+                           .list = [](Time, const GrpcService::OnListed& done) { done({}, false); },
                            .ready = [] { return Status(); }},
                           {.connection_bytes = 4 << 20, .total_bytes = 16 << 20});
 };
@@ -125,6 +128,18 @@ TEST_F(GrpcServiceTest, ACallThatIsNotOneGetsAnError) {
   EXPECT_EQ(caller.Await(caller.Start("/no.Such/Method", LookupOf(1))).code, GrpcCode::kUnimplemented);
   EXPECT_EQ(caller.Await(caller.Start(kLookup, "")).code, GrpcCode::kInvalidArgument);
   EXPECT_EQ(caller.Await(caller.Start(kLookup, LookupOf(9).substr(0, 20))).code, GrpcCode::kInvalidArgument);
+}
+
+TEST_F(GrpcServiceTest, TheMarkIsTheAnswersWhateverTheRoutersHealthHasBecome) {
+  TestCaller caller(address());
+  for (const bool in_doubt : {true, false}) {
+    SetHealth(in_doubt ? Health::kServing : Health::kInDoubt);
+    const int32_t id = caller.Start(kLookup, LookupOf(1));
+    Next().done(FakeAnswer({}, 1, 1, in_doubt));
+    v1::LookupResponse response;
+    ASSERT_TRUE(response.ParseFromString(caller.Await(id).reply.substr(5)));
+    EXPECT_EQ(response.in_doubt(), in_doubt);
+  }
 }
 
 TEST_F(GrpcServiceTest, WaitingLookupsKeepNoOtherCallerOut) {

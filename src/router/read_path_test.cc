@@ -516,6 +516,45 @@ TEST(Paths, ANodeThatSaysItIsCutOffIsBelievedOnlyIfNobodyKnowsBetter) {
   EXPECT_EQ(Query({{"a", {IdOn(0, 2)}}}).Ask(*client)->version, 3);
 }
 
+// Before, while and after all nodes say that they are cut off. A router's health follows theirs only later.
+TEST_P(ReadPathTest, EveryKindOfAnswerIsMarkedExactlyWhileNoServerConfirmsIt) {
+  Query hot{{"a", {IdOn(2, 2)}}};
+  AwaitCached(hot, 1, 1);
+  Query cold{{"a", Range(100, 500)}};
+  const std::unique_ptr<Reader> snapshot = client_->Snapshot(1);
+  for (const bool in_doubt : {false, true, false}) {
+    for (const auto& node : cluster_.nodes) node->SetHealth(in_doubt ? Health::kCutOff : Health::kServing);
+    for (Reader* reader : {static_cast<Reader*>(client_.get()), snapshot.get()}) {
+      EXPECT_EQ(hot.Ask(*reader)->in_doubt, in_doubt);
+      EXPECT_EQ(cold.Ask(*reader)->in_doubt, in_doubt);
+      EXPECT_EQ(reader->Describe()->in_doubt, in_doubt);
+    }
+  }
+  EXPECT_EQ(client_->Metrics()->in_doubt, 4);
+}
+
+TEST(Routers, OneWithNoLeaseListsItsModelsUnmarkedOnlyOnASoundNodesWord) {
+  FakeCluster cluster;
+  Router& router = cluster.AddRouter();
+  const auto list = [&] {
+    const auto told = std::make_shared<std::promise<std::pair<uint64_t, bool>>>();
+    router.List(kNever, [told](const auto& views, bool in_doubt) {
+      told->set_value({views.front()->newest_number(), in_doubt});
+    });
+    return told->get_future().get();
+  };
+  for (uint64_t version = 2; version < 6; ++version) {
+    cluster.Publish();
+    Await([&] {
+      const auto [listed, in_doubt] = list();
+      EXPECT_TRUE(in_doubt || listed == version);
+      return !in_doubt;
+    });
+  }
+  for (const auto& node : cluster.nodes) node->SetHealth(Health::kCutOff);
+  EXPECT_TRUE(list().second);
+}
+
 TEST(Routers, OneThatHasOnlyTheWordOfNodesThatAreCutOffSaysSoInItsAnswer) {
   FakeCluster cluster;
   const std::unique_ptr<Client> client = cluster.Connect({.cache = false, .path = LookupPath::kRouters});

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kHealthInterval = 50ms;
 constexpr Duration kLongestWaitForModel = 500ms;
+constexpr Duration kListRetryInterval = 5ms;
 
 Status Stale() {
   return {Code::kUnavailable, "no shard node that the router reaches has heard of the newest version"};
@@ -144,6 +145,29 @@ std::vector<std::shared_ptr<const View>> Router::Views() {
   return views;
 }
 
+void Router::List(Time wanted_by, OnListed done) {
+  const Time now = Now();
+  if (KnowsWhatIsCurrent(models_->default_model(), now)) return done(Views(), /*in_doubt=*/false);
+  loop_.Post(std::bind_front(&Router::ListOnceConfirmed, this, now,
+                             std::min(wanted_by, now + kLongestWaitForModel), std::move(done)));
+}
+
+void Router::ListOnceConfirmed(Time asked_at, Time until, OnListed done) {
+  bool is_confirmed = true;
+  const auto check = [&](ServedModel& model) {
+    Directory& directory = model.engine.directory();
+    if (directory.currency().IsConfirmedSince(asked_at, Now())) return;
+    is_confirmed = false;
+    directory.Refresh();
+  };
+  check(models_->default_model());  // first, since its view says which others there are
+  models_->Follow();
+  models_->ForEach(check);
+  if (is_confirmed || Now() >= until) return done(Views(), !is_confirmed);
+  loop_.After(kListRetryInterval,
+              std::bind_front(&Router::ListOnceConfirmed, this, asked_at, until, std::move(done)));
+}
+
 void Router::OnCall(Bytes payload, const Responder& responder) {
   if (payload.empty()) return responder.Send({});
   const Result<ShardCall> call = ShardCall::Parse(payload);
@@ -165,6 +189,7 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   const ShardCallHeader& header = call.header;
   if (const Status allowed = responder.models().Check(model.name); !allowed.ok())
     return responder.Fail(allowed);
+  const bool is_under_lease = KnowsWhatIsCurrent(model, Now());
   if (model.news.Supersedes(call)) return responder.Send(call.SupersededReply(model.news.newest()));
 
   const std::chrono::microseconds remaining = header.remaining_us != 0 ? header.remaining_us * 1us : 1h;
@@ -181,7 +206,7 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   lookup.patience = header.patience_us * 1us;
   EventLoop::Current()->OfferPatience(lookup.patience);
   if (header.is_a_read()) model.reads.Note();
-  Submit(model, std::move(lookup),
+  Submit(model, is_under_lease, std::move(lookup),
          [this, &engine = model.engine, payload = std::move(payload), responder](const Answer& answer) {
            if (answer.status().code() == Code::kOverloaded) security_.identity().NoteOverload();
            const Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(engine, payload, answer); });
@@ -234,7 +259,7 @@ bool Router::MayHaveMissed(uint64_t version) const {
 void Router::Dispatch(NamedLookup named) {
   const auto submit = [&](ServedModel& model) {
     model.reads.Note();
-    Submit(model, std::move(named.lookup), std::move(named.done));
+    Submit(model, KnowsWhatIsCurrent(model, Now()), std::move(named.lookup), std::move(named.done));
   };
   if (models_->With(named.model, submit)) return;
   Directory& directory = engine_.directory();
@@ -259,9 +284,9 @@ std::vector<Router::NamedLookup> Router::TakeThoseOfUnknownModels() {
   return std::exchange(of_unknown_models_, {});
 }
 
-void Router::Submit(ServedModel& model, PendingLookup lookup, AnswerCallback done) {
+void Router::Submit(ServedModel& model, bool is_under_lease, PendingLookup lookup, AnswerCallback done) {
   if (lookup.if_current && lease_.is_stale()) return done(*FailedAnswer(Stale()));
-  lookup.if_retained = !KnowsWhatIsCurrent(model, Now());
+  lookup.if_retained = !is_under_lease;
   lookup.if_current = lookup.if_current && lookup.if_retained;
   model.asked_ids.Add(lookup.request.ids.size());
   lookup.done = [this, start = lookup.arrived, done = std::move(done)](const AnswerPtr& answer) {

@@ -35,6 +35,10 @@ class Router {
               const std::string& model = kDefaultModelName);
   // Any thread. Each model's view, as far as the router has them.
   std::vector<std::shared_ptr<const View>> Views();
+  using OnListed = std::function<void(std::vector<std::shared_ptr<const View>>, bool in_doubt)>;
+  // Any thread. The same, once they are known to be current. Without a lease that takes a node's word, for
+  // which it waits briefly, and not beyond `wanted_by`.
+  void List(Time wanted_by, OnListed done);
   Status Readiness();
   const std::shared_ptr<Callers>& callers() const { return callers_; }
 
@@ -56,7 +60,10 @@ class Router {
   // With no lease, it denies that the model exists only once a node has answered since the lookup came.
   void Dispatch(NamedLookup named);
   std::vector<NamedLookup> TakeThoseOfUnknownModels();
-  void Submit(ServedModel& model, PendingLookup lookup, AnswerCallback done);
+  void ListOnceConfirmed(Time asked_at, Time until, OnListed done);
+  // `is_under_lease` must be read before the model's news, which is then at least as new as the lease
+  // demands.
+  void Submit(ServedModel& model, bool is_under_lease, PendingLookup lookup, AnswerCallback done);
   bool KnowsWhatIsCurrent(const ServedModel& model, Time now) const;
   Status Soften(const Status& failure, uint64_t wanted);
   bool HasNoLeader() const;

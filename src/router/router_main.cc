@@ -48,7 +48,7 @@ Status RunRouter(const ConfigFile& file) {
     SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, security, engine.threads,
                                           {.callers = router.callers(),
                                            .lookup = std::bind_front(&Router::Lookup, &router),
-                                           .views = std::bind_front(&Router::Views, &router),
+                                           .list = std::bind_front(&Router::List, &router),
                                            .ready = ready}));
   }
   LogInfo("router ", node.name, " listens on ", router.address());

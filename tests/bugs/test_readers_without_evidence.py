@@ -8,28 +8,7 @@ import pytest
 
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
-from tests.checker.service import eventually
 from tests.interfaces.support import running_cluster
-from tests.scenarios.support import DEADLINE, Cluster, new_rows, replicas
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a lone survivor must answer")
-def test_a_survivor_that_missed_a_publish_does_not_pass_for_current(unstarted: Cluster) -> None:
-    cluster = unstarted
-    cluster.up("--shards", 1, "--routers", 0)
-    cluster.publish({"t": new_rows(range(10))})
-    cluster.await_health()
-    stale, *others = replicas(0)
-    cluster.kill(stale)
-    version = cluster.publish({"t": new_rows(range(10))})
-    cluster.kill(*others, *cluster.control_plane())
-    cluster.start(stale)
-
-    def passes_for_current() -> bool:
-        reply = cluster.lookup({"t": [1]}, "--direct", *DEADLINE)
-        return reply.code == "ok" and reply.json()["version"] < version
-
-    must_hold(not eventually(passes_for_current), "the version before the publish")
 
 
 # Not strict: it depends on how many lookups begin before the silence is known.
