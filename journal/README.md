@@ -53,7 +53,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
-| [checking-memory](checking-memory.md) | 2027-01-07 | Parity guards a node's rows and index, and a checksum each cached row. | `src/store` | Stands |
+| [checking-memory](checking-memory.md) | 2027-01-07 | Parity guards a node's rows and index, and a checksum each cached row. | `src/store` | Stands for the index |
+| [a-crc-for-each-row](a-crc-for-each-row.md) | 2027-01-08 | A row in memory has a CRC, in place of its parity bit. | `src/store/slot.h` | Stands |
 | [paged-layout](paged-layout.md) | 2027-01-07 | Versions share rows and index pages. | `src/store` | Stands, with [a smaller index](a-small-index.md) |
 | [a-small-index](a-small-index.md) | 2027-01-07 | An index entry has 32 bits. | `src/store/table_view.h` | Stands |
 | [private-index-seeds](private-index-seeds.md) | 2027-01-07 | Index hashes are private to a process. | `src/store`, `src/base/perfect_hash.h` | Stands |
@@ -88,6 +89,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [live-operations](live-operations.md) | 2027-01-05 | An operation asks afresh whether its next step is safe. | `src/control`, `src/cluster/rolling_restart.h` | Stands |
 | [who-is-asking](who-is-asking.md) | 2027-01-07 | Calls are counted by caller, and history is in the catalog. | `src/net/callers.h`, `src/control/history.h` | Stands |
 | [certificates](certificates.md) | 2027-01-05 | Rights are in certificates, and etcd has its own authority. | `src/pki`, `src/net/grant.h` | Stands |
+| [revoking-certificates](revoking-certificates.md) | 2027-01-08 | Revocation lists travel in the file of authorities. | `src/net/revocations.h` | Stands |
 | [losing-etcd](losing-etcd.md) | 2027-01-05 | A new leader waited for two replicas of a shard. | Gone | Replaced by [witnesses](witnesses.md) |
 
 ## Publishers and libraries

@@ -16,7 +16,7 @@ The last two were built.
 | Store the ID mixed with the row's hash | No memory, and no wrong row after wider damage either. But only the index's few bits could tell a damaged row from another ID's, so one flipped bit would now and then give "missing". |
 | Send each row's check to the reader | It covers the buffers too, but changes the protocol, and says nothing of the index. |
 | Check only the slots | A damaged index still says "missing", or leads to a sound row of the same ID in another version. |
-| A CRC-32C in each slot, and checks on the index | It finds nearly any damage, and was in use for some minutes. But it takes 4 bytes a row, so tables that fitted a node's limit were refused. It is in `experiments/row-checksums`. |
+| A CRC-32C in each slot, and checks on the index | It finds nearly any damage, and was in use for some minutes. But it takes 4 bytes a row, so tables that fitted a node's limit were refused. It [came back](a-crc-for-each-row.md). |
 | A parity bit for each thing that a lookup reads | Chosen. It finds every single flipped bit for no memory. Of wider damage it finds half, and the scrub the rest. |
 
 ## The checks
