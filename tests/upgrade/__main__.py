@@ -28,7 +28,7 @@ RUNS = {
     "controllers-first": Run("--order controller router shard --insecure"),
     "routers-first": Run("--order router controller shard --unnamed"),
     "controllers-last": Run("--order router shard controller --unnamed --insecure"),
-    "shuffled": Run("--seed 2 --unnamed --insecure"),
+    "shuffled": Run("--seed 10 --elections --unnamed --insecure"),
     "clients-first": Run("--seed 3", todays_clients=True),
     "unnamed-clients-first": Run("--order controller shard router --unnamed --insecure", todays_clients=True),
 }

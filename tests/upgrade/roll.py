@@ -7,6 +7,7 @@ It runs in namespaces of its own, whose end is that of the servers.
 import argparse
 import random
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -44,8 +45,7 @@ class Deployment:
         for name in self.processes:
             self.cluster.wipe(name)
         if unnamed and not insecure:
-            for file in (folder / "certs").glob("*.*"):
-                file.unlink()
+            shutil.rmtree(folder / "certs")
             run(old, "certs", "--dir", folder / "certs")
         run(old, "cluster", "start", "--dir", folder, *self.cluster.names("etcd"))
         self.servers = self.cluster.names(*ROLES)
@@ -63,6 +63,13 @@ class Deployment:
     def stop(self, name: str) -> None:
         self._running[name].terminate()
         assert self._running[name].wait(PATIENCE_S) == 0, self.cluster.log_tail(name)
+
+    def restart_leader(self) -> None:
+        """With the program that it had, so that either release may lead next."""
+        name = self.cluster.ask("status").json()["leader"]
+        program = Path(f"/proc/{self._running[name].pid}/exe").resolve()
+        self.stop(name)
+        self.start(name, program)
 
     def is_ready(self, name: str) -> bool:
         assert self._running[name].poll() is None, self.cluster.log_tail(name)
@@ -104,6 +111,9 @@ def roll(deployment: Deployment, clients: Clients, arguments: argparse.Namespace
     start = time.time()
     for name in names:
         await_publish()  # so that every mixture makes a version
+        if arguments.elections:
+            deployment.restart_leader()
+            await_publish()
         upgrade(deployment, name, arguments)
     assert eventually(is_finished), deployment.cluster.ask("status")
     await_publish()
@@ -125,6 +135,7 @@ def main() -> int:
     parser.add_argument("--new", type=Path, required=True)
     parser.add_argument("--order", nargs=len(ROLES), choices=ROLES, help="by default, the roles are mixed")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--elections", action="store_true", help="also change the leader before each step")
     parser.add_argument("--insecure", action="store_true")
     parser.add_argument("--unnamed", action="store_true")
     arguments = parser.parse_args()
@@ -134,7 +145,7 @@ def main() -> int:
     deployment = Deployment(
         arguments.folder / "cluster", arguments.old, arguments.insecure, arguments.unnamed
     )
-    if arguments.unnamed and arguments.insecure and PROGRAMS == arguments.new.parent:
+    if arguments.unnamed and arguments.insecure and arguments.new.parent == PROGRAMS:
         add_name(deployment.client_file)
     # A local cluster also gets a reader of gRPC, which needs TLS.
     service = Service(deployment.client_file) if arguments.insecure else deployment.cluster
