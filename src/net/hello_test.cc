@@ -8,6 +8,7 @@
 #include <future>
 
 #include "model/read_messages.h"
+#include "model/refusals.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
 #include "pki/certificates.h"
@@ -209,7 +210,7 @@ void SendHeader(const Fd& socket, uint16_t type, Code code) {
 }
 
 // A caller of format 1 begins with a call, and shows the text of a kRefusal frame.
-TEST_F(HelloTest, AnOlderCallerIsToldToUpgrade) {
+TEST_F(HelloTest, ACallerWithNoHelloIsToldWhyItIsRefused) {
   const SocketAddress address = *SocketAddress::Parse(server_.address());
   const Fd old(socket(AF_INET, SOCK_STREAM, 0));
   ASSERT_EQ(connect(old.get(), reinterpret_cast<const sockaddr*>(&address.storage), address.size), 0);
@@ -218,19 +219,45 @@ TEST_F(HelloTest, AnOlderCallerIsToldToUpgrade) {
   ASSERT_GT(recv(old.get(), reply.data(), reply.size(), MSG_WAITALL), sizeof(FrameHeader));
   EXPECT_EQ(Load<FrameHeader>(reply.data()).type, kRefusal);
   EXPECT_EQ(Load<FrameHeader>(reply.data()).code, Code::kPermissionDenied);
-  EXPECT_THAT(std::string(AsText(reply)), HasSubstr("upgrade"));
+  EXPECT_THAT(std::string(AsText(reply)), HasSubstr("another version of the protocol"));
   EXPECT_EQ(served_, 0);
 }
 
-// A server of format 1 refuses a call of a type that it does not know.
-TEST_F(HelloTest, AnOlderServerIsNamedAsSuch) {
-  Fd kept;
-  const auto old = *Listener::Open(loop_, "127.0.0.1:0", [&](Fd socket) {
-    SendHeader(socket, kHello, Code::kInvalidArgument);
-    kept = std::move(socket);
-  });
-  EXPECT_THAT(BlockingRpc(Security::Insecure()).Call(old->address(), kWork, {}, kPatience).status().message(),
-              AllOf(HasSubstr("older release"), HasSubstr("upgrade")));
+TEST_F(HelloTest, AClientOfLevel2IsAdmittedButNoServer) {
+  for (const Role role : {Role::kShard, Role::kRouter, Role::kController}) {
+    const Hello old{.highest_level = 2, .role = role, .name = "old"};
+    EXPECT_THAT(RefusalOf(old).why, HasSubstr("needs servers of level 3"));
+    Server server(loop_, Security::Insecure(old));
+    ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+    EXPECT_THAT(BlockingRpc(node_).Call(server.address(), kWork, {}, kPatience).status().message(),
+                HasSubstr("needs servers of level 3"));
+  }
+  EXPECT_TRUE(BlockingRpc(Security::Insecure({.highest_level = 2}))
+                  .Call(server_.address(), kLearn, {}, kPatience)
+                  .ok());
+}
+
+// A peer of level 3 would take a reason for ill health.
+TEST_F(HelloTest, ARefusalHasItsReasonWhateverItsTextOrByItsTextFromLevel3) {
+  const auto relay = [&](const Status& refusal, uint32_t server_level, uint32_t caller_level) {
+    Server server(loop_, Security::Insecure({.highest_level = server_level, .role = Role::kShard}));
+    server.Handle(kWork, kAnyRight,
+                  [&](const Bytes&, const Responder& responder) { responder.Fail(refusal); });
+    EXPECT_TRUE(server.Listen("127.0.0.1:0").ok());
+    return BlockingRpc(Security::Insecure({.highest_level = caller_level}))
+        .Call(server.address(), kWork, {}, kPatience)
+        .status()
+        .reason();
+  };
+  for (const Status& refusal :
+       {RemovedError(7), RetiredError(7, 9), UnservedModelError(), OverLimitError("a", 5)}) {
+    ASSERT_NE(refusal.reason(), Reason::kNone);
+    const Status only_text(refusal.code(), refusal.message());
+    EXPECT_EQ(relay(Reworded(refusal, "no"), kHighestLevel, kHighestLevel), refusal.reason());
+    EXPECT_EQ(relay(only_text, kHighestLevel, kHighestLevel), Reason::kNone);
+    EXPECT_EQ(relay(only_text, 3, kHighestLevel), refusal.reason());
+    EXPECT_EQ(relay(refusal, kHighestLevel, 3), Reason::kNone);
+  }
 }
 
 TEST(ClusterNameTest, ACertificateNamesItsClusterAndOpensNoOther) {
