@@ -211,6 +211,7 @@ TEST_F(InputRecordsTest, NothingIsRecordedOrInheritedUntilTheClusterIsUpgraded) 
   Publish(Whole("ctr-1", std::nullopt));
   Term term{.random = Random(1), .fleet = Fleet(1, Time()), .catalog = cluster_.Saved()};
   term.catalog.level = kLowestServerLevel;
+  term.controllers.push_back({.name = "older", .level = kLowestServerLevel});
   BeginDraft request = Whole("ctr-2", kListed);
   const Result<DraftRecord> draft = PlanDraft(term, request, {});
   ASSERT_TRUE(draft.ok());

@@ -43,12 +43,13 @@ std::string NewestRelative(const Catalog& catalog, const std::string& model, con
 Result<std::string> ChoosePredecessor(const Term& term, const BeginDraft& request, const ModelScope& scope) {
   const Catalog& catalog = term.catalog;
   const bool is_needed = request.kind == DraftKind::kPublish && AddsTable(catalog, request);
+  Status upgraded = CheckUpgraded(term, "naming a predecessor");
   if (request.like.empty())
-    return is_needed && catalog.IsUpgraded() ? NewestRelative(catalog, request.model, scope) : std::string();
+    return is_needed && upgraded.ok() ? NewestRelative(catalog, request.model, scope) : std::string();
   SHEAF_TRY(ValidateModelName(request.like).Within("the predecessor"));
   SHEAF_TRY(scope.Check(request.like).Within("the predecessor"));
   if (!is_needed) return std::string();
-  SHEAF_TRY(CheckUpgraded(term, "naming a predecessor"));
+  if (!upgraded.ok()) return upgraded;
   if (VersionToInherit(catalog, request.like) == nullptr)
     return Error(Code::kNotFound, "the predecessor, ", request.like, ", is not a model with a version");
   return request.like;

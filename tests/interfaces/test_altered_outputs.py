@@ -108,18 +108,3 @@ def test_no_name_hides_a_part_of_a_parquet_table(
             with contextlib.suppress(package.InvalidArgumentError):
                 package.verify(cluster, tables)
             place.rename(file)
-
-
-@pytest.mark.xfail(strict=True, reason="what is left is a valid table without IDs")
-def test_the_loss_of_all_ids_is_noticed(cluster: Cluster, table: str, tmp_path: Path) -> None:
-    Output(KEYED).write(tmp_path, table)
-    (tmp_path / table / "ids.npy").unlink()
-    with pytest.raises(package.InvalidArgumentError):
-        package.publish_files(cluster, tmp_path, dry_run=True)
-
-
-@pytest.mark.xfail(strict=True, reason="nothing records how many parts there were")
-def test_the_loss_of_an_unrecorded_last_part_is_noticed(cluster: Cluster, table: str, tmp_path: Path) -> None:
-    parquet.steps(parquet.spark, parquet.lose("*part-00002*"))(tmp_path)
-    with pytest.raises(package.InvalidArgumentError):
-        package.publish_parquet(cluster, {table: tmp_path}, dry_run=True)

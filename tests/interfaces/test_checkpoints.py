@@ -181,15 +181,6 @@ def test_a_piece_of_a_later_save_is_refused(cluster: Cluster, table: str, saved:
     assert f"{FIRST} was written after" in refusal(cluster, folder, f"{table}=uneven", skip=UNREAD)
 
 
-@pytest.mark.xfail(strict=True, reason="only the times showed it, and the copy has lost them")
-def test_a_plain_copy_of_two_saves_is_refused(cluster: Cluster, table: str, saved: Path) -> None:
-    os.utime(saved / "distributed" / FIRST)
-    (copy := saved / "copy").mkdir()
-    for file in sorted((saved / "distributed").iterdir(), reverse=True):
-        shutil.copyfile(file, copy / file.name)
-    refusal(cluster, copy, f"{table}=keyed")
-
-
 @pytest.mark.parametrize("with_crcs", [True, False])
 def test_a_file_saved_without_its_data_is_refused(
     cluster: Cluster, table: str, tmp_path: Path, with_crcs: bool

@@ -276,13 +276,15 @@ def test_a_copy_of_two_checkpoints(models: Models, tmp_path: Path) -> None:
     models.only_relatives_refuse(models.files, copy, NEEDS_LIST, **options)
 
 
-@pytest.mark.parametrize("lost", [0, 1, 2])
-def test_a_lost_file_that_had_a_table_of_its_own(models: Models, tmp_path: Path, lost: int) -> None:
+@pytest.mark.parametrize(("stem", "lost"), [("model-", 0), ("emb-", 1), ("model-rank", 2)])
+def test_a_lost_file_that_had_a_table_of_its_own(
+    models: Models, tmp_path: Path, stem: str, lost: int
+) -> None:
     for number, table in enumerate(("user", "item", "ad")):
-        np.savez(tmp_path / f"emb-{number}.npz", **{table: vectors(number)})
+        np.savez(tmp_path / f"{stem}{number}.npz", **{table: vectors(number)})
     models.files(sealed(tmp_path))
-    (tmp_path / f"emb-{lost}.npz").unlink()
-    with pytest.raises(sheaf.InvalidArgumentError, match=f"emb-{lost}.npz is missing"):
+    (tmp_path / f"{stem}{lost}.npz").unlink()
+    with pytest.raises(sheaf.InvalidArgumentError, match=f"{stem}{lost}.npz is missing"):
         models.files(tmp_path)
     (tmp_path / "SHA256SUMS").unlink()
     models.only_relatives_refuse(models.files, tmp_path, NEEDS_LIST)

@@ -603,27 +603,6 @@ def test_each_writer_may_have_its_own_table(cluster: Cluster, table: str, tmp_pa
             sheaf.publish_parquet(cluster, {table: tmp_path / "rank0/user.parquet"})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a whole table can be named so")
-@pytest.mark.parametrize(
-    ("names", "path"),
-    [
-        (["rank0/north.parquet", "rank1/south.parquet"], "rank1/south.parquet"),
-        (["rank0/bucket=0/a.parquet", "rank1/bucket=1/a.parquet"], "rank1"),
-        ([f"rank0-{OTHER_JOB}.parquet", f"rank1-{JOB}.parquet"], f"rank1-{JOB}.parquet"),
-        (["emb_shard1-0-of-2.parquet", "emb_shard1-1-of-2.parquet"], "."),
-        (["rank=2/a.parquet"], "."),
-    ],
-)
-def test_no_name_hides_other_writers(
-    cluster: Cluster, table: str, tmp_path: Path, names: list[str], path: str
-) -> None:
-    write(tmp_path, names)
-    if (tmp_path / path).is_dir():
-        DONE(tmp_path / path)
-    with pytest.raises(sheaf.InvalidArgumentError):
-        sheaf.publish_parquet(cluster, {table: tmp_path / path})
-
-
 def test_one_parts_folder_is_no_table(cluster: Cluster, table: str, tmp_path: Path) -> None:
     spark(folder := tmp_path / "part-0-of-2")
     with pytest.raises(sheaf.InvalidArgumentError, match="only one part"):

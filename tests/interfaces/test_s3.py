@@ -101,6 +101,28 @@ def test_the_input_rule_holds_on_every_page(cluster: Cluster, store: Store, tabl
     assert "z.csv could hold IDs" in refusal(cluster, store.environment(), url)
 
 
+def test_a_prefix_may_not_lose_its_parts_or_its_list(
+    cluster: Cluster, store: Store, table: str, tmp_path: Path
+) -> None:
+    def upload(day: int, parts: int, *, seal: bool = False) -> str:
+        (folder := tmp_path / str(day) / table).mkdir(parents=True)
+        for part in range(parts):
+            np.save(folder / f"vectors-{part}.npy", VECTORS[:10])
+        if seal:
+            package.seal(folder.parent)
+        url = store.upload(folder.parent, f"{table}/{day}")
+        assert store.send("PUT", f"{table}/{day}/_SUCCESS")
+        return url
+
+    environment = store.environment()
+    publish(cluster, environment, "--model", "ctr-1", upload(1, 4))
+    assert "--allow-shrink" in refusal(cluster, environment, upload(2, 3), "--model", "ctr-2")
+    publish(cluster, environment, "--model", "ctr-3", upload(3, 3, seal=True))
+    url = upload(4, 3)
+    assert "--skip SHA256SUMS" in refusal(cluster, environment, url, "--model", "ctr-3")
+    publish(cluster, environment, "--model", "ctr-3", "--skip", "SHA256SUMS", url)
+
+
 def test_an_odd_key_matters_only_inside_the_path(
     cluster: Cluster, store: Store, table: str, url: str
 ) -> None:

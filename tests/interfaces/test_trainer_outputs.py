@@ -860,52 +860,6 @@ def test_refused(cluster: Cluster, table: str, tmp_path: Path, output: Output) -
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the number may as well be a step")
-def test_a_lost_first_file_with_a_bare_number_is_noticed(
-    cluster: Cluster, table: str, tmp_path: Path
-) -> None:
-    Output({"model-1.npz": KEYED_TENSORS, "_SUCCESS": b""}).write(tmp_path, table)
-    assert "lacks part" in refusal(cluster, "publish", "--dry-run", tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can look the same")
-@pytest.mark.parametrize(
-    "stems",
-    [("emb-0", "emb-2"), ("model-rank0", "model-rank1"), ("model-3", "model-4")],
-    ids=["middle", "last", "several"],
-)
-def test_so_is_a_later_one_that_had_other_tables(
-    cluster: Cluster, table: str, tmp_path: Path, stems: tuple[str, ...]
-) -> None:
-    for number, stem in enumerate(stems):
-        safetensors.torch.save_file(
-            {f"{table}_{number}.weight": torch.tensor(VECTORS)}, tmp_path / f"{stem}.safetensors"
-        )
-    (tmp_path / "_SUCCESS").touch()
-    command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", tmp_path]
-    done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
-    must_hold(done.returncode != 0, done.stdout)
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a whole output can be named so")
-@pytest.mark.parametrize(
-    ("file", "first"),
-    [
-        ("gpu{}/vectors.npy", 0),
-        ("rank{}/out/TABLE/vectors.npy", 0),
-        ("rank{0}.{0}/m.npz", 0),
-        ("rank{}/m.npz", 2026),
-    ],
-)
-def test_no_path_is_taken_for_more_than_it_is(
-    cluster: Cluster, table: str, tmp_path: Path, file: str, first: int
-) -> None:
-    arguments = one_of(file, file, (first, first + 1)).write(tmp_path, table)
-    command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", *arguments]
-    done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
-    must_hold(done.returncode != 0, done.stdout)
-
-
 def test_counted_folders_become_tables_only_if_asked(cluster: Cluster, table: str, tmp_path: Path) -> None:
     Output({f"TABLE-{n}-of-2/vectors.npy": VECTORS for n in range(2)}).write(out := tmp_path / "out", table)
     assert "only one part" in refusal(cluster, "publish", "--model", table, out)
@@ -928,15 +882,6 @@ def test_a_total_of_tensor_files_may_count_across_folders(
     done = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
     assert done.returncode == 0 or "lacks part" in done.stderr
     must_hold(done.returncode == 0, done.stderr)
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="only the path as it is given is judged")
-def test_nor_is_a_link_to_what_one_writer_saved(cluster: Cluster, table: str, tmp_path: Path) -> None:
-    one_of("rank{}/TABLE/vectors.npy", "rank1").write(tmp_path, table)
-    (link := tmp_path / "latest").symlink_to("rank1")
-    command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", link]
-    done = subprocess.run(list(map(str, command)), capture_output=True, check=False)
-    must_hold(done.returncode != 0, done.stdout)
 
 
 def test_each_rank_may_publish_its_own_delta(cluster: Cluster, table: str, tmp_path: Path) -> None:

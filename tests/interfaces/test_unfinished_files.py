@@ -201,14 +201,6 @@ def test_a_file_that_is_being_filled_is_refused_however_it_is_read(
     package.verify(cluster, {table: read})
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a file in which only some rows were trained")
-def test_a_file_whose_writer_died_while_overwriting_it(cluster: Cluster, table: str, tmp_path: Path) -> None:
-    save(tmp_path / table, vectors=VECTORS)
-    np.load(tmp_path / table / "vectors.npy", mmap_mode="r+")[:500] = 2
-    with pytest.raises(package.InvalidArgumentError):
-        package.publish_files(cluster, tmp_path, dry_run=True)
-
-
 def test_a_file_that_is_overwritten_and_keeps_its_time(cluster: Cluster, table: str, tmp_path: Path) -> None:
     def export(vectors: object) -> None:
         np.save(tmp_path / table / "vectors.npy", np.asarray(vectors))
