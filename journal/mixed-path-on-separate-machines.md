@@ -64,7 +64,7 @@ trip of 2 ms or more, which is far slower than a data centre's network. It also 
 | 3 | 2 | etcd and a controller |
 | 1 | 4 | The publisher, and a ranker of 2 requests/s |
 
-- The workload has `--scale 0.1`: 2 million rows, and requests of the full size. A rebalance gave [3 lanes of 10 shards](../docs/use/publishing.md#placement), and 30 wide ones.
+- The workload has `--scale 0.1`: 2 million rows, and requests of the full size. A rebalance gave [3 lanes of 10 shards](../docs/reference/placement.md), and 30 wide ones.
 - A *full run* lasts 60 s, with all of [the benchmark's trouble](../docs/reference/benchmark.md#the-standard-workloads): 240 replica pauses, six router pauses, a wide shard's replica
   killed for 30 s, a laned one's isolated for 3 s, three deltas and a rebuild. The victims are not aimed at the busiest replica. A *probe* has only the pauses.
 - *Screened* machines are those of 109 that lost least time to their hosts in 10 s of the same load, before the series.

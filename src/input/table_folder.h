@@ -1,4 +1,4 @@
-// Finds the parts of one table in its folder. docs/use/publishing.md lists the layouts.
+// Finds the parts of one table in its folder. docs/reference/input-files.md lists the layouts.
 #pragma once
 
 #include <cstdint>

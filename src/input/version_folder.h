@@ -1,5 +1,5 @@
 // A trainer's output: a folder with a subfolder for each table, safetensors files of named tables, or both.
-// docs/use/publishing.md lists the layouts.
+// docs/reference/input-files.md lists the layouts.
 #pragma once
 
 #include <filesystem>
