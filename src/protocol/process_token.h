@@ -1,4 +1,4 @@
-// Which process answers at a shard node's address. Asked by the node itself, and by the leader.
+// Which process answers at a server's address. Asked by the server itself, its peers, and the leader.
 #pragma once
 
 #include <cstdint>
@@ -8,13 +8,26 @@
 
 namespace sheaf {
 
-// Empty from a leader, or a node's own ProcessToken -> ProcessToken. It needs the controller right.
-inline constexpr uint16_t kGetProcessToken = 910;
+// Both need the controller right, or on a router the router right.
+inline constexpr uint16_t kGetProcessToken = 910;  // Empty from a leader, or the caller's own -> ProcessToken
+inline constexpr uint16_t kCallBack = 911;         // CallBack -> CalledBack
 
 struct ProcessToken {
   std::string name;
   uint64_t draw = 0;  // new at each start
   SHEAF_FIELDS(name, draw)
+};
+
+// Asks a peer to send kGetProcessToken to the address.
+struct CallBack {
+  std::string address;
+  SHEAF_FIELDS(address)
+};
+
+struct CalledBack {
+  Status failure;
+  ProcessToken answerer;
+  SHEAF_FIELDS(failure, answerer)
 };
 
 }  // namespace sheaf

@@ -53,6 +53,9 @@ class CopyKeeper {
 
   // A candidate that is not held, not failed, and yet has an error waits for a long repair of its base.
   std::vector<CopyReport> Reports() const;
+  // As of the last Reconcile, and the report on one of them.
+  const std::vector<Duty>& duties() const { return duties_; }
+  CopyReport ReportOn(const Duty& duty) const;
   // Why the disk did not take a copy that is still wanted. Otherwise ok.
   Status DiskRefusal() const;
   Summary Summarize() const;
@@ -105,7 +108,6 @@ class CopyKeeper {
   void ChangeStore(std::function<void()> change, std::function<void()> done);
   bool IsHeld(const CopyKey& key) const;
   bool AwaitsLongRepair(const Duty& duty) const;
-  CopyReport ReportOn(const Duty& duty) const;
 
   void Pursue(const Duty& duty, Effort& effort, bool may_fetch);
   std::optional<SealSpec> PlanSeal(const Duty& duty) const;

@@ -27,6 +27,10 @@ Status DraftInlet::Write(const WriteRows& message) {
   SHEAF_TRY(store.Append({message.draft, message.shard}, message.upload.ToString(), message.sequence,
                          message.batches, message.part));
   received_rows += rows;
+  if (message.sequence == 0) {
+    const std::lock_guard lock(mutex);
+    begun[message.upload].part = message.part;
+  }
   return {};
 }
 

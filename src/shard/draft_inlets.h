@@ -5,10 +5,12 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <utility>
 
 #include "protocol/catalog.h"
 #include "protocol/write_messages.h"
+#include "shard/peer_messages.h"
 #include "store/store.h"
 
 namespace sheaf {
@@ -23,6 +25,8 @@ struct DraftInlet {
   ShardStore& store;
   const DraftRecord draft;
   std::atomic<uint64_t> received_rows = 0;
+  std::mutex mutex;
+  Uploads begun;  // those whose first message has come; guarded by `mutex`
 };
 
 // Every method is for Lane::kStore.

@@ -35,6 +35,10 @@ class DraftIntake {
   // that has some of a sealing draft's parts therefore gets the others from its peers, which answer with
   // this.
   void Replay(const ReplayUpload& request, ReplyTask reply);
+  // As in an UploadList.
+  Uploads ListUploads(const DraftKey& key) const;
+  // Gets uploads that `peer` has in full, while the draft is still being written.
+  void Regain(const DraftKey& key, Uploads uploads, const std::string& peer);
   // Whether a peer is sending it a part.
   bool IsGettingParts(const DraftKey& key) const;
 
@@ -51,6 +55,7 @@ class DraftIntake {
     Status error;
     bool awaits_deletions = false;  // it did not fit, and is opened again once the catalog is stored
     std::map<Uid, std::vector<TableTally>> finished_uploads;
+    Uploads to_regain;
     bool asks_peers = false;  // AskPeer is under way
     bool gets_parts = false;  // the last that it asked sent something
   };
@@ -58,7 +63,7 @@ class DraftIntake {
   void Open(const DraftRecord& draft, uint32_t shard);
   Result<OpenDraft*> FindOpen(const DraftKey& key);
   void AskPeer(ReplayUpload request, size_t peer);
-  void OnReplayed(const ReplayUpload& request, uint32_t part, size_t peer, ReplayedRows rows);
+  void OnReplayed(const ReplayUpload& request, std::optional<uint32_t> part, size_t peer, ReplayedRows rows);
   void AskNextPeer(const ReplayUpload& request, size_t peer, const Status& why);
   void OnDiskFailure(const DraftKey& key, const Status& failure);
 

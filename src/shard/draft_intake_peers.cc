@@ -1,9 +1,10 @@
-// How the holders of a sealing draft give each other the parts that they missed. A peer repeats the writer's
+// How the holders of a draft give each other the parts that they missed. A peer repeats the writer's
 // messages under their own numbers, so those that did arrive are not taken twice, and the seal checks the
 // writer's tally as ever.
 #include <algorithm>
 
 #include "shard/draft_intake.h"
+#include "shard/duty.h"
 #include "shard/store_values.h"
 
 namespace sheaf {
@@ -31,6 +32,32 @@ void DraftIntake::Replay(const ReplayUpload& request, ReplyTask reply) {
       std::move(reply));
 }
 
+Uploads DraftIntake::ListUploads(const DraftKey& key) const {
+  const auto found = drafts_.find(key);
+  if (found == drafts_.end() || !found->second.error.ok()) return {};
+  const OpenDraft& open = found->second;
+  const std::lock_guard lock(open.inlet->mutex);
+  Uploads uploads = open.inlet->begun;
+  for (auto& [upload, progress] : uploads) progress.finished = open.finished_uploads.contains(upload);
+  return uploads;
+}
+
+void DraftIntake::Regain(const DraftKey& key, Uploads uploads, const std::string& peer) {
+  const DraftRecord* draft = catalogs_.known().FindDraft(key.version);
+  const auto found = drafts_.find(key);
+  if (draft == nullptr || draft->state != DraftState::kWriting || found == drafts_.end()) return;
+  OpenDraft& open = found->second;
+  // A writer may have finished an upload whose first rows went to the process before this one.
+  const Uploads begun = ListUploads(key);
+  std::erase_if(open.finished_uploads, [&](const auto& upload) {
+    return uploads.contains(upload.first) && !begun.contains(upload.first);
+  });
+  open.to_regain = std::move(uploads);
+  const std::vector<std::string> peers = DraftPeers(*draft, key.shard, context_.name());
+  if (!std::exchange(open.asks_peers, true))
+    AskPeer({.draft = key}, std::ranges::find(peers, peer) - peers.begin());
+}
+
 bool DraftIntake::IsGettingParts(const DraftKey& key) const {
   const auto open = drafts_.find(key);
   return open != drafts_.end() && open->second.gets_parts;
@@ -43,25 +70,31 @@ void DraftIntake::AskPeer(ReplayUpload request, size_t peer) {
   const auto found = drafts_.find(request.draft);
   if (draft == nullptr || found == drafts_.end()) return;
   OpenDraft& open = found->second;
-  const auto has = [&](const auto& part) { return open.finished_uploads.contains(part.second.upload); };
-  const auto missing = std::ranges::find_if_not(draft->parts, has);
-  std::vector<std::string> peers = draft->holders[request.draft.shard];
-  std::erase(peers, context_.name());
-  // With no part at all, the sealed copy is no more to fetch.
-  if (missing == draft->parts.end() || std::ranges::none_of(draft->parts, has) || peers.empty() ||
-      !open.error.ok()) {
+  const auto has = [&](const Uid& upload) { return open.finished_uploads.contains(upload); };
+  std::vector<std::pair<Uid, std::optional<uint32_t>>> wanted;
+  if (draft->state == DraftState::kWriting) {
+    for (const auto& [upload, progress] : open.to_regain) wanted.emplace_back(upload, progress.part);
+  } else if (std::ranges::any_of(draft->parts, [&](const auto& part) { return has(part.second.upload); })) {
+    // With no part at all, the sealed copy is no more to fetch.
+    for (const auto& [number, part] : draft->parts) wanted.emplace_back(part.upload, number);
+  }
+  const auto missing =
+      std::ranges::find_if_not(wanted, [&](const auto& upload) { return has(upload.first); });
+  const std::vector<std::string> peers = DraftPeers(*draft, request.draft.shard, context_.name());
+  if (missing == wanted.end() || peers.empty() || !open.error.ok()) {
     open.asks_peers = open.gets_parts = false;
     return;
   }
-  if (request.upload != missing->second.upload) request = {request.draft, missing->second.upload};
-  const auto on_reply = [this, request, part = missing->first, peer](Result<ReplayedRows> rows) {
+  if (request.upload != missing->first) request = {request.draft, missing->first};
+  const auto on_reply = [this, request, part = missing->second, peer](Result<ReplayedRows> rows) {
     rows.ok() ? OnReplayed(request, part, peer, *std::move(rows)) : AskNextPeer(request, peer, rows.status());
   };
   context_.host.CallMessage<ReplayedRows>(catalog.members.at(peers[peer % peers.size()]).node.info.address,
                                           kReplayUpload, request, kReplayTimeout, on_reply);
 }
 
-void DraftIntake::OnReplayed(const ReplayUpload& request, uint32_t part, size_t peer, ReplayedRows rows) {
+void DraftIntake::OnReplayed(const ReplayUpload& request, std::optional<uint32_t> part, size_t peer,
+                             ReplayedRows rows) {
   const DraftKey key = request.draft;
   const auto open = drafts_.find(key);
   if (open == drafts_.end()) return;

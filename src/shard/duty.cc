@@ -69,16 +69,27 @@ std::optional<SealSpec> SealSpecIfEmpty(const Duty& duty) {
   return spec;
 }
 
-std::vector<std::string> PeersFor(const Catalog& catalog, const Duty& duty, std::string_view node) {
-  std::vector<std::string> addresses;
+std::vector<std::string> DraftPeers(const DraftRecord& draft, uint32_t shard, std::string_view node) {
+  if (shard >= draft.holders.size()) return {};
+  std::vector<std::string> names = draft.holders[shard];
+  std::erase(names, node);
+  return names;
+}
+
+std::vector<std::string> PeerNamesFor(const Catalog& catalog, const Duty& duty, std::string_view node) {
+  std::vector<std::string> names;
   for (const Holders* group : {&duty.record->holders, &duty.record->released}) {
     for (const std::string& name : (*group)[duty.key.shard]) {
-      const auto member = catalog.members.find(name);
-      if (name != node && member != catalog.members.end())
-        addresses.push_back(member->second.node.info.address);
+      if (name != node && catalog.members.contains(name)) names.push_back(name);
     }
   }
-  return addresses;
+  return names;
+}
+
+std::vector<std::string> PeersFor(const Catalog& catalog, const Duty& duty, std::string_view node) {
+  std::vector<std::string> peers = PeerNamesFor(catalog, duty, node);
+  for (std::string& peer : peers) peer = catalog.members.at(peer).node.info.address;
+  return peers;
 }
 
 std::vector<Uid> VersionsLike(const Catalog& catalog, const Duty& duty) {

@@ -36,7 +36,11 @@ SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers);
 // How a published copy is made from nothing, if its checksum shows that it has no rows.
 std::optional<SealSpec> SealSpecIfEmpty(const Duty& duty);
 
-// The addresses of the other nodes that may have the copy.
+// The other nodes that take the shard's rows.
+std::vector<std::string> DraftPeers(const DraftRecord& draft, uint32_t shard, std::string_view node);
+
+// The other nodes that may have the copy, and their addresses.
+std::vector<std::string> PeerNamesFor(const Catalog& catalog, const Duty& duty, std::string_view node);
 std::vector<std::string> PeersFor(const Catalog& catalog, const Duty& duty, std::string_view node);
 
 // The other retained versions, those likely to share the most rows with the duty's first.

@@ -18,7 +18,8 @@ inline constexpr uint16_t kScanCopy = 902;         // ScanCopy -> ScanChunk, or 
 inline constexpr uint16_t kKeepCopies = 903;       // KeepCopies -> Empty, or kNotFound
 inline constexpr uint16_t kConfirmCopies = 904;    // NodeCopies -> NodeCopies
 inline constexpr uint16_t kReplayUpload = 905;     // ReplayUpload -> ReplayedRows, or kNotFound
-// 910 is in protocol/process_token.h.
+inline constexpr uint16_t kListUploads = 906;      // a draft's CopyKey -> UploadList
+// 910 and 911 are in protocol/process_token.h.
 
 inline constexpr Duration kKeepCopiesFor = 10s;
 
@@ -71,6 +72,19 @@ struct ScanCopy {
   ScanCursor cursor;
   uint32_t max_bytes = 0;
   SHEAF_FIELDS(key, tables, base, patched, cursor, max_bytes)
+};
+
+struct UploadProgress {
+  std::optional<uint32_t> part;
+  bool finished = false;
+  SHEAF_FIELDS(part, finished)
+};
+using Uploads = std::map<Uid, UploadProgress>;
+
+// Those whose rows the node has had from the first.
+struct UploadList {
+  Uploads uploads;
+  SHEAF_FIELDS(uploads)
 };
 
 // Asks for one WriteRows of an upload that the peer has in full. Any such peer can send the next.

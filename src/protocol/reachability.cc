@@ -1,0 +1,97 @@
+#include "protocol/reachability.h"
+
+#include <utility>
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kConfirmations = 3;
+constexpr size_t kMostSilences = 8;
+constexpr Duration kCallPatience = 1s;
+constexpr Duration kPeerPatience = 2s;
+constexpr Duration kPauseBetweenRounds = 500ms;
+
+}  // namespace
+
+Reachability::Reachability(Security security, Role role, const NodeInfo& self)
+    : role_(role),
+      address_(self.address),
+      token_{self.name, RandomSeed()},
+      verdict_(Error(Code::kUnavailable, "finding out whether others reach it at ", self.address)),
+      rpc_(loop_, std::move(security), {.expected = AnyOf(role)}) {}
+
+void Reachability::Route(Server& server) {
+  const Rights rights = role_ == Role::kRouter ? kRouterRight : kControllerRight;
+  server.Handle(kGetProcessToken, rights, [this](const Bytes& asker, const Responder& responder) {
+    const Result<ProcessToken> theirs = Decode<ProcessToken>(asker);
+    if (theirs.ok() && theirs->name.empty()) NoteCalled();
+    responder.Reply(token_);
+  });
+  server.HandleMessage<CallBack>(
+      kCallBack, rights, [this](const CallBack& request, const Responder& responder) {
+        Call(request.address, [this, responder](const Result<ProcessToken>& answer) {
+          rpc_.CloseUnused();  // The next call must go where the address leads then.
+          responder.Reply(CalledBack{answer.status(), answer.ok() ? *answer : ProcessToken()});
+        });
+      });
+  server.AllowUnfounded({kGetProcessToken, kCallBack});
+}
+
+void Reachability::SetPeers(std::vector<NodeInfo> peers) {
+  std::erase_if(peers,
+                [&](const NodeInfo& peer) { return peer.name == token_.name || peer.address == address_; });
+  loop_.Post([this, peers = std::move(peers)] {
+    if (!std::exchange(peers_, peers)) BeginRound();
+  });
+}
+
+void Reachability::Call(const std::string& address, std::function<void(const Result<ProcessToken>&)> done) {
+  rpc_.CallMessage<ProcessToken>(address, kGetProcessToken, token_, kCallPatience, std::move(done));
+}
+
+Status Reachability::Check() const {
+  const std::lock_guard lock(mutex_);
+  return verdict_;
+}
+
+void Reachability::BeginRound() {
+  unasked_ = *peers_;
+  confirmations_ = silences_ = 0;
+  AskNextPeer();
+}
+
+void Reachability::AskNextPeer() {
+  if (unasked_.empty() || confirmations_ == kConfirmations || silences_ == kMostSilences)
+    return confirmations_ > 0 || was_called_ ? EndRound({}) : CallItself();
+  const auto drawn = unasked_.begin() + random_.Below(static_cast<uint32_t>(unasked_.size()));
+  const auto on_reply = [this, name = drawn->name](const Result<CalledBack>& reply) {
+    if (reply.ok()) {
+      const Status verdict = reply->failure.ok() ? Judge(reply->answerer, name) : Judge(reply->failure, name);
+      if (!verdict.ok()) return EndRound(verdict);
+    }
+    ++(reply.ok() ? confirmations_ : silences_);
+    AskNextPeer();
+  };
+  rpc_.CallMessage<CalledBack>(drawn->address, kCallBack, CallBack{address_}, kPeerPatience, on_reply);
+  unasked_.erase(drawn);
+}
+
+void Reachability::CallItself() {
+  Call(address_, [this](const Result<ProcessToken>& answer) { EndRound(Judge(answer, token_.name)); });
+}
+
+Status Reachability::Judge(const Result<ProcessToken>& answer, const std::string& caller) const {
+  if (answer.ok() && answer->draw == token_.draw) return {};
+  return Error(Code::kUnavailable, "it must be reachable at its `advertise` address before it is ready, but ",
+               caller, " called ", address_, " and found: ",
+               answer.ok() ? Cat("another process, named ", answer->name) : answer.status().message());
+}
+
+void Reachability::EndRound(const Status& verdict) {
+  rpc_.CloseUnused();
+  if (!verdict.ok()) loop_.After(kPauseBetweenRounds, [this] { BeginRound(); });
+  const std::lock_guard lock(mutex_);
+  verdict_ = verdict;
+}
+
+}  // namespace sheaf

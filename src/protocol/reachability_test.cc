@@ -1,0 +1,70 @@
+#include "protocol/reachability.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+namespace sheaf {
+namespace {
+
+// A router that advertises the address of `front_`, and has one peer.
+class ReachabilityTest : public testing::Test {
+ protected:
+  ReachabilityTest() {
+    front_.Handle(kGetProcessToken, kAnyRight, [this](const Bytes&, const Responder& responder) {
+      responder.Reply(ProcessToken{"router", seen_by_itself_});
+    });
+    peer_.Handle(kCallBack, kAnyRight, [this](const Bytes&, const Responder& responder) {
+      responder.Reply(CalledBack{.answerer = {"router", seen_by_peer_}});
+    });
+    SHEAF_CHECK(front_.Listen("127.0.0.1:0").ok() && peer_.Listen("127.0.0.1:0").ok() &&
+                older_peer_.Listen("127.0.0.1:0").ok());
+    reachability_.emplace(Security::Insecure(), Role::kRouter, NodeInfo{"router", front_.address()});
+  }
+
+  // An empty text stands for success.
+  bool ComesToSay(const std::string& text) {
+    for (const Time end = Now() + 1min; Now() < end; std::this_thread::sleep_for(1ms)) {
+      const Status verdict = reachability_->Check();
+      if (verdict.ok()) return text.empty();
+      if (!text.empty() && verdict.message().find(text) != std::string::npos) return true;
+    }
+    return false;
+  }
+
+  std::atomic<uint64_t> seen_by_itself_ = 0;
+  std::atomic<uint64_t> seen_by_peer_ = 0;
+  EventLoop loop_{"routers"};
+  const Security security_ = Security::Insecure({.role = Role::kRouter, .name = "any"});
+  Server front_{loop_, security_};
+  Server peer_{loop_, security_};
+  Server older_peer_{loop_, security_};
+  std::optional<Reachability> reachability_;
+};
+
+TEST_F(ReachabilityTest, APeersCallOutweighsTheServersOwn) {
+  seen_by_itself_ = reachability_->token().draw;
+  reachability_->NoteCalled();
+  reachability_->SetPeers({{"peer", peer_.address()}, {"older", older_peer_.address()}});
+  EXPECT_TRUE(ComesToSay("peer called"));
+  seen_by_itself_ = 0;
+  seen_by_peer_ = reachability_->token().draw;
+  EXPECT_TRUE(ComesToSay(""));
+}
+
+TEST_F(ReachabilityTest, WithNoPeerThatCanTellItsOwnCallIsEnough) {
+  reachability_->SetPeers({{"older", older_peer_.address()}});
+  EXPECT_TRUE(ComesToSay("router called"));
+  seen_by_itself_ = reachability_->token().draw;
+  EXPECT_TRUE(ComesToSay(""));
+}
+
+TEST_F(ReachabilityTest, AndSoIsThatOfAnyOtherServer) {
+  reachability_->SetPeers({});
+  EXPECT_TRUE(ComesToSay("router called"));
+  reachability_->NoteCalled();
+  EXPECT_TRUE(ComesToSay(""));
+}
+
+}  // namespace
+}  // namespace sheaf
