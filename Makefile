@@ -1,7 +1,6 @@
 # Each target first installs the Debian packages that it lacks. CONTRIBUTING.md describes them all.
 JOBS ?= $(shell nproc)
-# Most tests wait on processes and sockets, and a few start whole clusters.
-TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 8 ? 8 : $(JOBS) )))
+TEST_JOBS ?= $(JOBS)
 FUZZ_SECONDS ?= 5
 
 # Runs the rest of the line in the environment of environment.yml.
@@ -14,10 +13,10 @@ WITH_PYTHON = -U '*Python*' -U 'nanobind*' -U 'NB_*' -DSHEAF_PYTHON=ON \
 
 # $(call build,PRESET,TARGETS[,OPTIONS]) and $(call ctest,PRESET)
 build = cmake --preset $(1) --log-level=WARNING $(3) && cmake --build --preset $(1) -j$(JOBS) --target $(2)
-ctest = $(IN_ENV) ctest --test-dir build/$(1) -j$(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
+ctest = $(IN_ENV) scripts/ctest.sh build/$(1) -j$(TEST_JOBS)
 
 .PHONY: build check check-hosts check-planted demo env python package lint format fuzz time-interfaces clean
-.PHONY: tools build-asan build-tsan test test-cpp test-python test-asan test-tsan test-package
+.PHONY: tools libraries build-asan build-tsan test test-cpp test-simulations test-python test-asan test-tsan test-package
 .NOTPARALLEL:
 
 build:
@@ -33,12 +32,14 @@ env:
 tools: env
 	@$(INSTALL) build test lint python package
 
-test: test-cpp test-python
+test: test-cpp test-simulations test-python
 
-test-cpp: env
-	@$(INSTALL) build test
-	$(call build,release,all)
-	$(call ctest,release)
+test-cpp: python
+	@$(INSTALL) test
+	$(call ctest,release) --label-exclude release_only
+
+test-simulations: python
+	$(call ctest,release) --label-regex release_only
 
 python: env
 	@$(INSTALL) build
@@ -46,7 +47,7 @@ python: env
 
 test-python: python
 	@$(INSTALL) test
-	$(IN_ENV) pytest --numprocesses $(TEST_JOBS) --dist loadfile
+	$(IN_ENV) pytest --numprocesses $(TEST_JOBS) --dist loadgroup --no-loadscope-reorder
 
 time-interfaces: python
 	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.timing.compare_interfaces
@@ -84,9 +85,12 @@ check-planted: env
 fuzz: build-asan
 	scripts/fuzz.sh build/asan $(FUZZ_SECONDS) $(JOBS)
 
-package: env
-	@$(INSTALL) build python package
-	$(call build,release,sheaf sheaf-bench sheaf_shared sheaf_bundled)
+libraries:
+	@$(INSTALL) build
+	$(call build,release,sheaf_shared sheaf_bundled)
+
+package: env build libraries
+	@$(INSTALL) python package
 	rm -rf dist
 	cd build/release && cpack
 	mkdir dist && mv build/release/*.deb dist/

@@ -1,10 +1,10 @@
-# sheaf_add_gtest(PROGRAM)
+# sheaf_add_gtest(PROGRAM [PROPERTIES name value...])
 #
-# CTest shows a program that left a test out as skipped, not as passed. The pattern is GoogleTest's last line,
-# so it cannot hide a failure, which is listed after it.
+# Each test runs in a process of its own, so that those which wait do so side by side.
+include(GoogleTest)
 function(sheaf_add_gtest program)
-  add_test(NAME ${program} COMMAND ${program})
-  set_tests_properties(${program} PROPERTIES SKIP_REGULAR_EXPRESSION ". +SKIPPED . [^\n]*\n$")
+  gtest_discover_tests(${program} TEST_PREFIX ${program}/ NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 300 ${ARGN})
 endfunction()
 
 # sheaf_library(NAME [DEPS target...] [TEST_DEPS target...] [EXCLUDE file...])

@@ -1,4 +1,7 @@
-"""No run passes by skipping. Only the want of root may leave a test out, and the run ends by saying so."""
+"""How tests are dealt to workers, and that no run passes by skipping.
+
+Only the want of root may leave a test out, and the run ends by saying so.
+"""
 
 from collections.abc import Generator
 from typing import TypeVar
@@ -8,6 +11,19 @@ import pytest
 EXCUSE = "NEEDS ROOT"
 
 Report = TypeVar("Report", pytest.TestReport, pytest.CollectReport)
+
+
+def _shares_a_fixture(item: pytest.Item) -> bool:
+    fixtures = item._fixtureinfo.name2fixturedefs.values() if isinstance(item, pytest.Function) else []
+    return any(definitions[-1].scope == "module" for definitions in fixtures)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """A file's tests that share a cluster run in order on one worker, and so start first."""
+    items.sort(key=lambda item: not _shares_a_fixture(item))
+    for item in filter(_shares_a_fixture, items):
+        item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 def _reason(report: Report) -> str:
