@@ -15,7 +15,7 @@ WITH_PYTHON = -U '*Python*' -U 'nanobind*' -U 'NB_*' -DSHEAF_PYTHON=ON \
 build = cmake --preset $(1) --log-level=WARNING $(3) && cmake --build --preset $(1) -j$(JOBS) --target $(2)
 ctest = $(IN_ENV) scripts/ctest.sh build/$(1) -j$(TEST_JOBS)
 
-.PHONY: build check check-hosts check-planted demo env python package lint format fuzz time-interfaces clean
+.PHONY: build check check-hosts check-planted check-upgrade demo env python package lint format fuzz time-interfaces clean
 .PHONY: tools libraries build-asan build-tsan test test-cpp test-simulations test-python test-asan test-tsan test-package
 .NOTPARALLEL:
 
@@ -81,6 +81,11 @@ check-hosts: env
 check-planted: env
 	@$(INSTALL) build test lint
 	$(IN_ENV) python -m tests.checker.plant --jobs $(JOBS)
+
+check-upgrade: python
+	@$(INSTALL) test
+	rm -rf build/check-upgrade
+	$(IN_ENV) python -m tests.upgrade build/check-upgrade --at-once 4
 
 fuzz: build-asan
 	scripts/fuzz.sh build/asan $(FUZZ_SECONDS) $(JOBS)
