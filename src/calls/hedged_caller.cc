@@ -5,7 +5,6 @@
 
 #include "base/status.h"
 #include "model/caller_messages.h"
-#include "model/refusals.h"
 
 namespace sheaf {
 namespace {
@@ -25,15 +24,6 @@ constexpr size_t kMaxAbandoned = 256;
 constexpr size_t kLargestBurst = 64;
 
 uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
-
-template <class Header>
-bool HasFlag(ByteSpan message, uint16_t flag) {
-  return message.size() >= sizeof(Header) && (Load<Header>(message.data()).flags & flag) != 0;
-}
-
-bool AsksIfCurrent(const Payload& call) {
-  return HasFlag<ShardCallHeader>(call.bytes, ShardCallHeader::kIfCurrent);
-}
 
 }  // namespace
 
@@ -92,29 +82,6 @@ void HedgedCaller::End(Call& call, const Status& outcome, Time now) {
 std::optional<PeerId> HedgedCaller::OnlyPeerOf(const Call& call) {
   if (!std::has_single_bit(call.waiting_on_)) return std::nullopt;
   return call.candidates[std::countr_zero(call.waiting_on_)];
-}
-
-bool HedgedCaller::AwaitsAHealthyPeer(const Call& call) const {
-  for (uint64_t awaited = call.waiting_on_; awaited != 0; awaited &= awaited - 1) {
-    if (!peers_[call.candidates[std::countr_zero(awaited)]].health.says_broken()) return true;
-  }
-  return false;
-}
-
-bool HedgedCaller::AllJustSaidBroken(const Call& call, Time now) const {
-  return std::ranges::all_of(call.candidates, [&](PeerId id) {
-    return id < peers_.size() && peers_[id].health.says_broken() && !peers_[id].health.MayHaveMended(now);
-  });
-}
-
-bool HedgedCaller::NoneMayKnowBetter(const Call& call, Time now) const {
-  return std::ranges::all_of(
-      call.candidates, [&](PeerId id) { return id < peers_.size() && HasNothingToAdd(peers_[id], now); });
-}
-
-bool HedgedCaller::HasANewCandidate(const Call& call, Time now) const {
-  return std::ranges::any_of(call.candidates,
-                             [&](PeerId id) { return id < peers_.size() && now < peers_[id].new_until; });
 }
 
 bool HedgedCaller::IsOutOfReach(const Call& call) const {
@@ -203,33 +170,6 @@ HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
 
 bool HedgedCaller::IsUsable(PeerId peer, Time now) { return StandingOf(peer, now) <= Standing::kDoubted; }
 
-// Of one that says that it is broken. A router that is cut off or behind would only hold the question.
-bool HedgedCaller::CanGiveAnOpinion(const Peer& peer) {
-  return peer.kind == PeerKind::kNode || peer.health.said() == Health::kInDoubt;
-}
-
-bool HedgedCaller::HasNothingToAdd(const Peer& peer, Time now) {
-  if (!peer.health.says_broken()) return false;
-  return CanGiveAnOpinion(peer) ? peer.health.JustKnewNoBetter(now) : !peer.health.MayHaveMended(now);
-}
-
-bool HedgedCaller::MayKnowBetter(PeerId peer, Time now) {
-  return Answers(peer, now) && !HasNothingToAdd(peers_[peer], now);
-}
-
-bool HedgedCaller::NeedsSounding(PeerId id, Time now) {
-  const Peer& peer = PeerAt(id);
-  return peer.connected && peer.health.says_broken() && CanGiveAnOpinion(peer) &&
-         !peer.health.JustKnewNoBetter(now) && std::ranges::none_of(peer.attempts, &Attempt::asks_if_current);
-}
-
-void HedgedCaller::RenewOldWords(Time now) {
-  for (PeerId id = 0; id < peers_.size(); ++id) {
-    const Peer& peer = peers_[id];
-    if (peer.connected && peer.attempts.empty() && peer.health.MayHaveMended(now)) Probe(id, now);
-  }
-}
-
 // Gives a peer that is being avoided its way back.
 void HedgedCaller::LookAfter(PeerId id, Time now) {
   Peer& peer = peers_[id];
@@ -261,15 +201,11 @@ void HedgedCaller::ReplaceThoseCutOff(const Call& call, Time now) {
   }
 }
 
-void HedgedCaller::Probe(PeerId id, Time now, const Payload& question) {
-  peers_[id].attempts.push_back({.id = ++attempts_made_,
-                                 .call = nullptr,
-                                 .candidate = 0,
-                                 .probe = true,
-                                 .asks_if_current = AsksIfCurrent(question),
-                                 .sent = now});
+void HedgedCaller::Probe(PeerId id, Time now) {
+  peers_[id].attempts.push_back(
+      {.id = ++attempts_made_, .call = nullptr, .candidate = 0, .probe = true, .sent = now});
   ++peers_[id].abandoned;
-  transport_.Send(id, attempts_made_, question);
+  transport_.Send(id, attempts_made_, {});
 }
 
 // The best candidate that the call has not tried, or -1.
@@ -304,12 +240,6 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   peer.attempts.erase(found);
   peer.new_until = {};
   peer.health.OnWord(frame.health, now);
-  const bool is_refusal = frame.header.code != Code::kOk;
-  const bool is_removed = is_refusal && TellsOfRemoval(frame.status(), frame.health);
-  const bool is_superseded =
-      !is_refusal && HasFlag<ShardReplyHeader>(frame.payload, ShardReplyHeader::kSuperseded);
-  if (attempt.asks_if_current && (!is_refusal || !IsOverLimit(frame.status())))
-    peer.health.OnOpinion(is_removed || is_superseded, now);
   const Duration latency = now - attempt.sent;
   const Duration late_after = LateAfter(peer);
   if (frame.header.code == Code::kOverloaded) peer.health.OnShed(latency);
@@ -330,7 +260,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   Call& call = *attempt.call;
   call.waiting_on_ &= ~Bit(attempt.candidate);
   Status status = frame.status();
-  if (is_removed) call.OnRemoved(status, id);
+  if (!status.ok()) call.OnRefused(status, frame.health, id);
   if (status.ok()) status = call.Accept(std::move(frame), id);
   if (!status.ok()) {
     Note(id, latency, status, {}, now);
@@ -377,7 +307,7 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   const PeerId id = call.candidates[candidate];  // and no reference, since peers_ may grow
   if (why.code() == Code::kUnavailable || why.code() == Code::kDeadlineExceeded)
     peers_[id].health.OnLapse(now);
-  if (IsFinal(why.code()) || IsOverLimit(why) ||
+  if (call.ends_at_a_refusal || IsFinal(why.code()) || IsOverLimit(why) ||
       (now >= StopsWaitingForAPeerAt(call) && AllHaveRefused(call)))
     return End(call, why, now);
   if (call.waiting_on_ != 0) return;
@@ -434,7 +364,6 @@ void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
                            .call = &call,
                            .candidate = static_cast<uint32_t>(candidate),
                            .probe = false,
-                           .asks_if_current = AsksIfCurrent(call.payload),
                            .sent = now});
   call.waiting_on_ |= Bit(candidate);
   call.asked_ |= Bit(candidate);

@@ -65,7 +65,7 @@ class HedgedCaller {
    public:
     // Takes a reply, or rejects it, which counts as a refusal. No method may call the HedgedCaller.
     virtual Status Accept(Frame reply, PeerId peer) = 0;
-    virtual void OnRemoved(const Status& /*refusal*/, PeerId /*peer*/) {}  // see TellsOfRemoval()
+    virtual void OnRefused(const Status& /*refusal*/, Health /*health*/, PeerId /*peer*/) {}
     virtual void OnEnd(const Status& outcome) = 0;
 
     std::span<const PeerId> candidates;  // best first
@@ -81,6 +81,7 @@ class HedgedCaller {
     // While a candidate's first dial is under way, it neither gives way nor gives up before its deadline: a
     // peer that is slow to greet has not failed. This may be changed later too.
     bool awaits_first_dials = false;
+    bool ends_at_a_refusal = false;
     // For Accept() to set: the best reply that it has taken lacks rows. The call will end well in any case.
     bool has_only_part = false;
 
@@ -135,15 +136,6 @@ class HedgedCaller {
   // The peer that the call waits for, if there is exactly one.
   static std::optional<PeerId> OnlyPeerOf(const Call& call);
 
-  // Whether it waits for a peer that does not say that it is broken. Accept() may ask this.
-  bool AwaitsAHealthyPeer(const Call& call) const;
-  // Whether each of its candidates has lately said that it is broken.
-  bool AllJustSaidBroken(const Call& call, Time now) const;
-  // Whether each of its candidates says that it is broken, and has lately shown that it knows no better.
-  bool NoneMayKnowBetter(const Call& call, Time now) const;
-  // Whether one of them was first dialled too lately to count as silent, and has neither failed nor replied.
-  bool HasANewCandidate(const Call& call, Time now) const;
-
   // Whether none of its candidates is connected, but for last resorts.
   bool IsOutOfReach(const Call& call) const;
 
@@ -157,18 +149,12 @@ class HedgedCaller {
   bool IsUsable(PeerId peer, Time now);
   // Whether it is connected and not silent, whatever it says of itself.
   bool Answers(PeerId peer, Time now) { return StandingOf(peer, now) <= Standing::kSaysBroken; }
-  // Whether it is usable, or says that it is broken but has not lately shown that it knows no newer version.
-  bool MayKnowBetter(PeerId peer, Time now);
-  // Whether it is usable, or is taken for broken only by a word that is no longer fresh.
-  bool MayBeUsable(PeerId peer, Time now) {
-    return IsUsable(peer, now) || (Answers(peer, now) && peers_[peer].health.MayHaveMended(now));
-  }
-  // Probes all the peers whose word that they are broken is no longer fresh.
-  void RenewOldWords(Time now);
-  // Broken peers are sounded all at once, so that calls need not go to them one by one. That is a probe with
-  // a `question`, after whose reply MayKnowBetter() holds only if the peer has mended or does know better.
-  bool NeedsSounding(PeerId id, Time now);
-  void Sound(PeerId peer, const Payload& question, Time now) { Probe(peer, now, question); }
+  // Whether it says that it is serving, and is not late.
+  bool IsTrusted(PeerId peer, Time now) { return StandingOf(peer, now) == Standing::kTrusted; }
+  // Whether it was first dialled too lately to count as silent, and has neither failed nor replied.
+  bool IsNew(PeerId peer, Time now) { return now < PeerAt(peer).new_until; }
+  // Valid until the next call.
+  const PeerHealth& HealthOf(PeerId peer) { return PeerAt(peer).health; }
   // Whether it is not connected, and no dial has failed or been slow yet.
   bool MayConnectSoon(PeerId peer) { return !PeerAt(peer).connected && transport_.FailureOf(peer).ok(); }
 
@@ -199,7 +185,6 @@ class HedgedCaller {
     Call* call;  // null for a probe, or once the call is over
     uint32_t candidate;
     bool probe;
-    bool asks_if_current;
     Time sent;
     Time due = kNever;  // if its call got no answer: the throttle hears of a reply after this
   };
@@ -233,9 +218,7 @@ class HedgedCaller {
   void LookAfter(PeerId id, Time now);
   void Replace(PeerId id, Time now);
   void ReplaceThoseCutOff(const Call& call, Time now);
-  void Probe(PeerId id, Time now, const Payload& question = {});
-  static bool CanGiveAnOpinion(const Peer& peer);
-  static bool HasNothingToAdd(const Peer& peer, Time now);
+  void Probe(PeerId id, Time now);
   static Duration SilenceOf(const Peer& peer, Time now);
   bool IsLongLost(PeerId id, const Call& call, Time now);
   bool IsHopeless(const Call& call, Time now);

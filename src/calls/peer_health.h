@@ -19,10 +19,6 @@ class PeerHealth {
     said_ = word;
     heard_at_ = now;
   }
-  // It has replied to a call that asked whether a version is current.
-  void OnOpinion(bool knows_better, Time now) {
-    opinion_lasts_until_ = knows_better ? Time() : now + kSilence;
-  }
   // It was late with a call, or failed one.
   void OnLapse(Time now) {
     if (!std::exchange(suspect_, true)) PutOffProbe(now);
@@ -50,7 +46,6 @@ class PeerHealth {
   bool trusted() const { return !suspect_ && said_ == Health::kServing; }
   bool says_broken() const { return said_ != Health::kServing && said_ != Health::kOverloaded; }
   bool MayHaveMended(Time now) const { return says_broken() && now - heard_at_ >= kSilence; }
-  bool JustKnewNoBetter(Time now) const { return now < opinion_lasts_until_; }
   // Not if its word or its last call shows that the wait is a queue: leaving would only lengthen the others'.
   bool IsSilentAfter(Duration wait, Time now) const {
     const bool says_overloaded = said_ == Health::kOverloaded && now - heard_at_ < kWordLasts;
@@ -75,7 +70,6 @@ class PeerHealth {
   int doublings_ = 0;
   Time busy_until_;
   Time heard_at_;
-  Time opinion_lasts_until_;
   Time probe_at_;
 };
 

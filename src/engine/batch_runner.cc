@@ -56,6 +56,7 @@ BatchRunner::~BatchRunner() {
 void BatchRunner::SetRoutes(std::shared_ptr<const Routes> routes, Time now) {
   routes_ = std::move(routes);
   context_.paths.SetRoutes(routes_);
+  opinions_.ForgetAllBut(*routes_);
   batches_.remove_if([&](PendingBatch& batch) {
     const bool retired = !routes_->outage.ok() || !routes_->Find(batch.version().manifest().id());
     if (retired) StartAgain(batch, 0);
@@ -140,6 +141,11 @@ void BatchRunner::ReviewAll(Time now) {
 }
 
 void BatchRunner::Advance(Time now) {
+  if (opinions_.TakeNews()) {
+    for (PendingBatch& batch : batches_) {
+      if (batch.word() == Word::kDoubted) batch.NoteNews();
+    }
+  }
   do {
     if (!again_.empty()) Start(std::exchange(again_, {}), now);
     for (auto batch = batches_.begin(); batch != batches_.end();) {
@@ -176,7 +182,8 @@ void BatchRunner::NoteOutcomes(const PendingBatch& batch, std::span<const Answer
     const PendingLookup& lookup = answered.lookup;
     if (lookup.fills_cache) continue;
     if (SlowLookups::IsSlow(lookup, now) && !lookup.cancelled()) {
-      if (const std::optional<std::string> line = slow_lookups_.Report(batch, answered, now)) host_.OnSlowLookup(*line);
+      if (const std::optional<std::string> line = slow_lookups_.Report(batch, answered, now))
+        host_.OnSlowLookup(*line);
     }
     const Status& status = answered.answer->status();
     const bool is_late = status.code() == Code::kOverloaded || status.code() == Code::kDeadlineExceeded;
@@ -184,8 +191,9 @@ void BatchRunner::NoteOutcomes(const PendingBatch& batch, std::span<const Answer
     if (is_late && batch.calls().size() > 1 && IsOverLimit(status)) steering_.OnOverLimit(status, now);
     const Duration allowed = lookup.deadline - lookup.arrived;
     const bool only_sparse = batch.version().manifest().plan.split() && !batch.path().routed[Group::kLaned];
-    steering_.OnOutcome(batch.path(),
-                        {allowed, is_late ? allowed : now - lookup.arrived, batch.timings.node_wait, only_sparse}, now);
+    steering_.OnOutcome(
+        batch.path(),
+        {allowed, is_late ? allowed : now - lookup.arrived, batch.timings.node_wait, only_sparse}, now);
   }
 }
 
@@ -211,14 +219,16 @@ void BatchRunner::HandOver(Time now) {
     if (lookup.meter != nullptr && answer->status().ok()) lookup.meter->CountLatency(now - lookup.arrived);
     released_bytes_ += lookup.admitted_bytes;
     if (lookup.IsNearlyOutOfTime(now)) late_bytes += lookup.admitted_bytes;
-    if (lookup.relayed && answer->status().code() == Code::kDeadlineExceeded && context_.caller.SeesOverload(now))
+    if (lookup.relayed && answer->status().code() == Code::kDeadlineExceeded &&
+        context_.caller.SeesOverload(now))
       answer = FailedAnswer(
           Error(Code::kOverloaded, "the shard nodes are answering too late: ", answer->status().message()));
     lookup.done(std::move(answer));
   }
   answered_.clear();
   // Only now, so that a slow callback counts as load.
-  if (released_bytes_ > 0) host_.Release(context_.paths.thread(), std::exchange(released_bytes_, 0), late_bytes);
+  if (released_bytes_ > 0)
+    host_.Release(context_.paths.thread(), std::exchange(released_bytes_, 0), late_bytes);
 }
 
 Time BatchRunner::next_tick() const {

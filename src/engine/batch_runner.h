@@ -8,6 +8,7 @@
 #include "engine/explanations.h"
 #include "engine/parked_lookups.h"
 #include "engine/pending_batch.h"
+#include "engine/second_opinions.h"
 
 namespace sheaf {
 
@@ -36,7 +37,11 @@ class BatchRunner {
   };
 
   BatchRunner(Host& host, ViewSource& views, HedgedCaller& caller, PathChooser& paths)
-      : host_(host), context_{caller, paths, views}, steering_(paths.steering()), parked_(views) {}
+      : host_(host),
+        opinions_(caller, paths),
+        context_{caller, paths, opinions_, views},
+        steering_(paths.steering()),
+        parked_(views) {}
   BatchRunner(const BatchRunner&) = delete;
   BatchRunner& operator=(const BatchRunner&) = delete;
   // Fails its lookups with kCancelled.
@@ -73,6 +78,7 @@ class BatchRunner {
   void HandOver(Time now);
 
   Host& host_;
+  SecondOpinions opinions_;
   const BatchContext context_;
   Steering& steering_;
   std::shared_ptr<const Routes> routes_ = std::make_shared<Routes>();

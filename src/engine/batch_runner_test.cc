@@ -927,15 +927,17 @@ TEST_F(CutOffNodeTest, ASnapshotAlsoAsksOneThatSaidSoOnlyEarlier) {
   EXPECT_THAT(AnswerAllInDoubt(), UnorderedElementsAre(0, 1));
 }
 
-TEST_F(CutOffNodeTest, ASnapshotDoesNotAskAnotherThatIsCutOffTooButIsMarked) {
+TEST_F(CutOffNodeTest, ASnapshotAsksAnotherThatIsCutOffTooOnlyOnceAndIsMarked) {
   Ask("wide", 1, {.deadline = 1s});
   Go();
   AnswerAllInDoubt();
-  const Asked& asked = Ask("wide", 1, {.deadline = 1s});
-  ready_.back().if_current = false;
-  Go();
-  EXPECT_THAT(AnswerAllInDoubt(), SizeIs(1));
-  EXPECT_TRUE(asked.is_marked());
+  for (const size_t called : {2, 1}) {
+    const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+    ready_.back().if_current = false;
+    Go();
+    EXPECT_THAT(AnswerAllInDoubt(), SizeIs(called));
+    EXPECT_TRUE(asked.is_marked());
+  }
 }
 
 TEST_F(CutOffNodeTest, AnotherThatSaidSoOnlyEarlierIsAskedAgain) {
@@ -970,8 +972,8 @@ TEST_F(CutOffNodeTest, KnownGapItsLastWordStaysInTheMetricsHoweverOld) {
   Ask("wide", 1, {.deadline = 1s});
   Go();
   ASSERT_THAT(AnswerAllInDoubt(), UnorderedElementsAre(0, 1));
-  cut_off_.reset();
-  for (int minute = 0; minute < 10; ++minute, Wait(1min)) {
+  // The first choice mends a minute before the other.
+  for (int minute = 0; minute < 10; ++minute, Wait(1min), cut_off_.reset()) {
     Ask("wide", 1, {.deadline = 1s});
     Go();
     AnswerAll();
@@ -1018,7 +1020,7 @@ TEST_F(BatchRunnerTest, ACachedLookupAsksOneRouterAfterAnotherWhileTheyDoubt) {
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
-TEST_F(BatchRunnerTest, RoutersAndNodesTakeTurnsAtSecondOpinions) {
+TEST_F(BatchRunnerTest, RoutersAndNodesAreAskedForSecondOpinionsTogether) {
   Begin(LookupPath::kAuto);
   view_.routers = {{"router", "router"}, {"second", "second"}, {"third", "third"}};
   Connect(kRouter + 1);
@@ -1026,9 +1028,12 @@ TEST_F(BatchRunnerTest, RoutersAndNodesTakeTurnsAtSecondOpinions) {
   CacheIdZero();
   Ask("wide", 1, {.deadline = 1s});
   Go();
+  cut_off_ = sent_.at(0).peer;
+  Answer(std::exchange(sent_, {}).at(0));
   std::string kinds;
-  for (const PeerId peer : AnswerAllInDoubt()) kinds += peer < kRouter ? 'n' : 'r';
-  EXPECT_EQ(kinds, "rnrnrnn");
+  for (const Sent& sent : sent_) kinds += sent.peer < kRouter ? 'n' : 'r';
+  EXPECT_EQ(kinds, "rrnn");
+  EXPECT_THAT(AnswerAllInDoubt(), SizeIs(2 + kShards));
 }
 
 TEST_F(BatchRunnerTest, KnownGapTheFirstLookupOfAVersionThatNoRouterHasHeardOfFails) {
@@ -1084,7 +1089,8 @@ TEST_P(RefusedOpinionTest, ARouterThatShedsAQuestionLateFailsTheLookupUnlessItIs
     Connect(kRouter);
     cut_off_ = sent_.at(0).peer;
     Answer(std::exchange(sent_, {}).at(0));
-    const Sent question = std::exchange(sent_, {}).at(0);
+    const Sent question = sent_.at(0);
+    sent_.erase(sent_.begin());
     EXPECT_EQ(question.peer, kRouter);
     for (int step = 0; step < 20; ++step, Wait(1ms)) AnswerAllInDoubt();
     cut_off_ = is_in_doubt ? kRouter : 0;
@@ -1125,7 +1131,9 @@ TEST_P(RefusedOpinionTest, AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLo
   cut_off_ = sent_.at(0).peer;
   Answer(std::exchange(sent_, {}).at(0));
   cut_off_ = sent_.at(0).peer;
-  Reply(std::exchange(sent_, {}).at(0), Status(Code::kVersionUnavailable, "this node does not hold it"));
+  const Sent question = sent_.at(0);
+  sent_.erase(sent_.begin());
+  Reply(question, Status(Code::kVersionUnavailable, "this node does not hold it"));
   Wait(5ms);
   EXPECT_EQ(asked.code(), std::nullopt);
   EXPECT_THAT(AnswerAllInDoubt(), SizeIs(kShards - 2));
@@ -1407,13 +1415,40 @@ TEST_F(CutOffNodeTest, AQuestionDoesNotWaitForOneThatHasDoubtedAlready) {
   CacheIdZero();
   const Asked& asked = Ask("wide", 1, {.deadline = 1s});
   Go();
-  for (size_t reply = 0; reply < 2; ++reply) {
-    Wait(100ms);
-    ASSERT_THAT(sent_, SizeIs(reply + 2)) << "both are being asked";
-    cut_off_ = sent_[reply].peer;
-    Answer(sent_[reply]);
+  Wait(100ms);
+  ASSERT_THAT(sent_, SizeIs(2)) << "both are being asked";
+  const Sent first = sent_[0];
+  cut_off_ = first.peer;
+  Answer(first);
+  Wait(100ms);
+  EXPECT_EQ(asked.code(), std::nullopt);
+  AnswerAllInDoubt(/*silent=*/first.peer);
+  EXPECT_TRUE(asked.is_marked());
+}
+
+TEST_F(CutOffNodeTest, LookupsShareASecondOpinionOnlyIfItWasAskedForAfterTheyBegan) {
+  const auto start = [&]() -> const Asked& {
+    const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+    Go();
+    return asked;
+  };
+  Disconnect(1);
+  const Asked& first = start();
+  const Asked& second = start();
+  Connect(1);
+  for (const Sent& call : std::exchange(sent_, {})) Answer(call);
+  ASSERT_THAT(sent_, SizeIs(1));
+  const Sent question = std::exchange(sent_, {}).at(0);
+  const Asked& later = start();
+  HearOnlyFromItFor(20ms);
+  Answer(question);
+  for (const Asked* asked : {&first, &second}) {
+    EXPECT_EQ(asked->code(), Code::kOk);
+    EXPECT_FALSE(asked->is_marked());
   }
-  EXPECT_EQ(asked.code(), Code::kOk);
+  EXPECT_EQ(later.code(), std::nullopt);
+  AnswerAllInDoubt();
+  EXPECT_TRUE(later.is_marked());
 }
 
 TEST_F(CutOffNodeTest, ItsReplyToAHedgeDoesNotEndAQuestion) {

@@ -118,7 +118,8 @@ void PathChooser::FollowDetour(const VersionRoutes& version, Time now) {
   wanted_changed_ = true;
 }
 
-PathChooser::Reach PathChooser::ReachOfDetour(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now) {
+PathChooser::Reach PathChooser::ReachOfDetour(const VersionRoutes& version, const ByGroup<Demand>& demand,
+                                              Time now) {
   FollowDetour(version, now);
   if (!wants_all_groups_) return Reach::kNone;
   const Plan& plan = version.manifest().plan;
@@ -193,32 +194,13 @@ std::optional<uint32_t> PathChooser::ChooseAny(const VersionRoutes& version, uin
   return !routers_serve && is_new(own.first) ? std::optional(own.first) : std::nullopt;
 }
 
-std::optional<PathChooser::SecondOpinion> PathChooser::ChooseSecondOpinion(const VersionRoutes& version,
-                                                                           uint32_t lane,
-                                                                           std::span<const uint32_t> asked,
-                                                                           std::span<const PeerId> doubters,
-                                                                           Whom whom, Time now) {
-  caller_.RenewOldWords(now);
-  std::vector<PeerId> chosen;
-  const auto choose = [&](uint32_t shard, std::span<const PeerId> peers, bool are_dialled) {
-    if (std::ranges::count(asked, shard) > 0) return false;
-    std::ranges::copy_if(peers, std::back_inserter(chosen), [&](PeerId peer) {
-      const bool counts =
-          whom.only_healthy ? caller_.MayBeUsable(peer, now) : caller_.MayKnowBetter(peer, now);
-      return (counts || (are_dialled && caller_.MayConnectSoon(peer))) &&
-             std::ranges::count(doubters, peer) == 0;
-    });
-    return !chosen.empty();
-  };
+std::vector<PathChooser::Server> PathChooser::ServersToAsk(const VersionRoutes& version, uint32_t lane,
+                                                           Time now) {
+  std::vector<Server> servers;
+  servers.reserve(routes_->peers->size());
   // A router is dialled in the place of each that is not usable.
-  const auto from_routers = [&] {
-    return choose(kAnyShard, routers_, /*are_dialled=*/true) ? std::optional(SecondOpinion{kAnyShard, chosen})
-                                                             : std::nullopt;
-  };
-  if (options_.path == LookupPath::kRouters) return from_routers();
-  if (whom.routers_first) {
-    if (std::optional<SecondOpinion> opinion = from_routers()) return opinion;
-  }
+  for (const PeerId router : routers_) servers.push_back({router, kAnyShard, /*is_dialled=*/true});
+  if (options_.path == LookupPath::kRouters) return servers;
 
   const Plan& plan = version.manifest().plan;
   const Group group = GroupForQuestions(version.manifest());
@@ -226,10 +208,15 @@ std::optional<PathChooser::SecondOpinion> PathChooser::ChooseSecondOpinion(const
   const bool dials_own = known_.at(version.identity()).called_directly[group];
   const ShardRange own = ShardsOf(plan, group, lane);
   const std::shared_ptr<const Candidates> candidates = CandidatesOf(version);
-  const std::optional<uint32_t> found = FindShard(plan, own, [&](uint32_t shard) {
-    return choose(shard, ReplicasAmong(*candidates, version, shard), dials_own && own.Has(shard));
+  std::vector<bool> is_listed(routes_->peers->size());
+  FindShard(plan, own, [&](uint32_t shard) {
+    for (const PeerId node : ReplicasAmong(*candidates, version, shard)) {
+      if (!is_listed[node]) servers.push_back({node, shard, dials_own && own.Has(shard)});
+      is_listed[node] = true;
+    }
+    return false;
   });
-  return found ? std::optional(SecondOpinion{*found, chosen}) : from_routers();
+  return servers;
 }
 
 void PathChooser::PrepareForSecondOpinions() {
@@ -280,9 +267,10 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
     for (const Group group : kGroups) {
       const bool for_detour = wants_all_groups_ && HasTables(known.version->manifest(), group);
       if (!known.called_directly[group] && !for_detour) continue;
-      for (uint32_t back = 0; back < (options_.all_lanes ? plan.lanes : 1 + uint32_t{steering_.keeps_last_lane()});
-           ++back) {
-        const ShardRange shards = ShardsOf(plan, group, (steering_.LaneOf(plan) + plan.lanes - back) % plan.lanes);
+      for (uint32_t back = 0;
+           back < (options_.all_lanes ? plan.lanes : 1 + uint32_t{steering_.keeps_last_lane()}); ++back) {
+        const ShardRange shards =
+            ShardsOf(plan, group, (steering_.LaneOf(plan) + plan.lanes - back) % plan.lanes);
         for (const auto& holders : std::span(known.version->holders()).subspan(shards.first, shards.width))
           wanted.all.insert(wanted.all.end(), holders.begin(), holders.end());
         if (group == Group::kWide) break;

@@ -45,9 +45,10 @@ class PathChooser {
   // From worst to best.
   enum class Reach : uint8_t { kNone, kSoon, kNow };
 
-  struct SecondOpinion {
-    uint32_t shard;             // or kAnyShard
-    std::vector<PeerId> peers;  // best first
+  struct Server {
+    PeerId peer;
+    uint32_t shard;   // one that it holds, or kAnyShard
+    bool is_dialled;  // or will be
   };
 
   PathChooser(HedgedCaller& caller, Options options);
@@ -67,15 +68,9 @@ class PathChooser {
   // reach or worth waiting for.
   std::optional<uint32_t> ChooseAny(const VersionRoutes& version, uint32_t lane,
                                     std::span<const uint32_t> asked, Time now);
-  struct Whom {
-    bool routers_first = false;
-    bool only_healthy = false;
-  };
-  // Likewise, who may know better than the `doubters`, which have said that they are cut off.
-  std::optional<SecondOpinion> ChooseSecondOpinion(const VersionRoutes& version, uint32_t lane,
-                                                   std::span<const uint32_t> asked,
-                                                   std::span<const PeerId> doubters, Whom whom, Time now);
-  // Wants the nodes that ChooseSecondOpinion() would, for each version, if they are affordable.
+  // Each that can give a second opinion, best first. With no usable router, its lane's nodes are then wanted.
+  std::vector<Server> ServersToAsk(const VersionRoutes& version, uint32_t lane, Time now);
+  // Wants the nodes that ServersToAsk() would, for each version, if they are affordable.
   void PrepareForSecondOpinions();
   std::shared_ptr<const Candidates> CandidatesOf(const VersionRoutes& version);
   // Whether a routed call should be given up for direct ones.

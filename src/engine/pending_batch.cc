@@ -4,6 +4,7 @@
 
 #include "engine/explanations.h"
 #include "engine/recovery.h"
+#include "model/refusals.h"
 
 namespace sheaf {
 namespace {
@@ -20,9 +21,11 @@ Duration TimeFor(uint32_t shard, Duration remaining) {
 
 }  // namespace
 
-PendingBatch::PendingBatch(const BatchContext& context, VersionPtr version, std::shared_ptr<const HotCache> cache,
-                           uint16_t flags)
-    : context_(context), flags_(flags), batch_(std::make_shared<Batch>(std::move(version), std::move(cache), flags)) {}
+PendingBatch::PendingBatch(const BatchContext& context, VersionPtr version,
+                           std::shared_ptr<const HotCache> cache, uint16_t flags)
+    : context_(context),
+      flags_(flags),
+      batch_(std::make_shared<Batch>(std::move(version), std::move(cache), flags)) {}
 
 PendingBatch::~PendingBatch() {
   for (Call& call : calls_) context_.caller.Cancel(call);
@@ -66,12 +69,14 @@ void PendingBatch::Plan(size_t router_turn, Duration patience, Time now) {
     }
   }
   started_ = now;
+  opinions_before_ = context_.opinions.asked();
   review_at_ = std::min(earliest_deadline_, now + kFirstReview);
   if (need_ == Need::kNothing) {
     word_ = Word::kGiven;
   } else {
     review_at_ = std::min(review_at_, now + QuestionInterval());
-    const auto shard = calls_.empty() ? context_.paths.ChooseAny(version(), path_.lane, {}, now) : std::nullopt;
+    const auto shard =
+        calls_.empty() ? context_.paths.ChooseAny(version(), path_.lane, {}, now) : std::nullopt;
     if (shard) Ask(AddQuestion(*shard), now);
   }
   has_news_ = (calls_.empty() && questions_.empty()) || members_ < entries_.size();
@@ -129,7 +134,8 @@ Bytes PendingBatch::EncodeQuestion(uint32_t shard, Duration remaining) const {
 }
 
 Duration PendingBatch::QuestionInterval() const {
-  return std::clamp<Duration>((earliest_deadline_ - started_) / kDeadlinePerQuestion, 1ms, HedgedCaller::kSilence);
+  return std::clamp<Duration>((earliest_deadline_ - started_) / kDeadlinePerQuestion, 1ms,
+                              HedgedCaller::kSilence);
 }
 
 Status PendingBatch::OnReply(Call& call, Frame& reply, PeerId peer) {
@@ -143,11 +149,14 @@ Status PendingBatch::OnReply(Call& call, Frame& reply, PeerId peer) {
   timings.node_wait = std::max<Duration>(timings.node_wait, header.waited_us * 1us);
   if (header.crowded != 0) crowded_shards_.push_back(header.shard);
   word_ = std::max(word_, Currency::WordOf(header, reply.health, need_));
-  const bool is_usual = word_ == Word::kGiven && header.flags == 0 && header.newest_version <= version().number();
+  const bool is_usual =
+      word_ == Word::kGiven && header.flags == 0 && header.newest_version <= version().number();
   return is_usual && !recovery_ ? Status() : recovery().OnReply(call, header, reply, peer);
 }
 
-void PendingBatch::Call::OnRemoved(const Status& refusal, PeerId peer) { owner_.recovery().OnRemoved(refusal, peer); }
+void PendingBatch::Call::OnRefused(const Status& refusal, Health health, PeerId peer) {
+  if (TellsOfRemoval(refusal, health)) owner_.recovery().OnRemoved(refusal, peer);
+}
 
 void PendingBatch::OnEnd(Call& call, const Status& ended) {
   call.outcome = ended;

@@ -15,11 +15,13 @@
 namespace sheaf {
 
 class Recovery;
+class SecondOpinions;
 
 // What one thread's batches share. It outlives them.
 struct BatchContext {
   HedgedCaller& caller;
   PathChooser& paths;
+  SecondOpinions& opinions;
   ViewSource& views;
   const Currency& currency = views.currency();
 };
@@ -56,7 +58,7 @@ class PendingBatch {
 
    private:
     Status Accept(Frame reply, PeerId peer) override { return owner_.OnReply(*this, reply, peer); }
-    void OnRemoved(const Status& refusal, PeerId peer) override;
+    void OnRefused(const Status& refusal, Health health, PeerId peer) override;
     void OnEnd(const Status& ended) override { owner_.OnEnd(*this, ended); }
 
     PendingBatch& owner_;
@@ -100,7 +102,7 @@ class PendingBatch {
   // Those whose replicas have said so since this was last asked.
   std::vector<uint32_t> TakeCrowdedShards() { return std::exchange(crowded_shards_, {}); }
 
-  // Made when it is first needed. The next six are for it.
+  // Made when it is first needed. The rest of this group is for it.
   Recovery& recovery();
   // `answer` is a failure, or comes from rows().
   void Give(Entry& entry, AnswerPtr answer, Time now, std::vector<Answered>& answered);
@@ -110,6 +112,7 @@ class PendingBatch {
   // While others wait, no call does for a shard that has long been silent. With kAllowPartial none ever does.
   // A client's calls wait for first dials all the same, unless that holds up other lookups or rows.
   void GiveWay(bool others_wait);
+  void NoteWordGiven() { word_ = Word::kGiven; }
   void NoteNews() { has_news_ = true; }
   // The next is at `when`, or at the earliest deadline of the lookups that are left.
   void EndReview(Time when);
@@ -119,6 +122,8 @@ class PendingBatch {
   bool empty() const { return waiting_ == 0; }
   size_t waiting() const { return waiting_; }
   Time started() const { return started_; }
+  // How many second opinions had been asked for by then.
+  uint64_t opinions_before() const { return opinions_before_; }
   Time earliest_deadline() const { return earliest_deadline_; }
   Time latest_deadline() const { return latest_deadline_; }
   // How long it waits for the word before it asks somebody else.
@@ -174,6 +179,7 @@ class PendingBatch {
   size_t calls_answered_ = 0;
   std::vector<uint32_t> crowded_shards_;
   Time started_;
+  uint64_t opinions_before_ = 0;
   Time review_at_;
   bool has_news_ = false;
   std::unique_ptr<Recovery> recovery_;

@@ -21,17 +21,11 @@ Status Recovery::OnReply(Call& call, const ShardReplyHeader& header, Frame& repl
   const bool is_part = (header.flags & ShardReplyHeader::kPartial) != 0;
   if (call.number && is_part) KeepPart(*call.number, header, std::move(reply.payload));
   if (call.number && !is_part) parts_.erase(*call.number);
-
-  const bool required = (header.flags & ShardReplyHeader::kSuperseded) != 0;
-  if (header.newest_version > batch_.version().number() && !newer_.required) {
-    if (required || newer_.number == 0) batch_.NoteNews();
-    newer_ = {.number = header.newest_version, .teller = peer, .required = required};
-  }
-  const Status heeded = inquiry_.OnWord(call, Currency::WordOf(header, reply.health, batch_.need()), peer);
+  inquiry_.OnReply(header, peer);
   if (is_part && reply.health != Health::kServing && reply.health != Health::kInDoubt)
     return {Code::kUnavailable, "the router cannot reach the shards"};
-  if (heeded.ok()) call.has_only_part = is_part;
-  return heeded;
+  call.has_only_part = is_part;
+  return {};
 }
 
 void Recovery::OnEnd(Call& call, const Status& ended) {
@@ -59,8 +53,7 @@ void Recovery::UsePart(uint32_t call, Part& part) {
 // What to do
 
 std::optional<Recovery::StartAgain> Recovery::Decide(Time now, std::vector<Answered>& answered) {
-  FetchNews();
-  if (newer_.required) return StartAgain{newer_.number};
+  if (const std::optional<uint64_t> required = inquiry_.Review(now)) return StartAgain{*required};
   const std::vector<LostShard> lost = std::exchange(lost_shards_, {});
   for (const auto& [shard, refused] : lost)
     context_.paths.steering().OnShardLost(batch_.version(), shard, refused, now);
@@ -75,17 +68,6 @@ std::optional<Recovery::StartAgain> Recovery::Decide(Time now, std::vector<Answe
   Settle(now, answered);
   if (!batch_.empty() && AwaitsARouter() && context_.paths.ShouldLeaveRouters(now)) return StartAgain();
   return std::nullopt;
-}
-
-void Recovery::FetchNews() {
-  const Routes& routes = context_.paths.routes();
-  const auto fetch = [&](PeerId teller, bool awaited) {
-    context_.views.OnNewer((*routes.peers)[teller].info.address, awaited);
-  };
-  if (newer_.number > (routes.versions.empty() ? 0 : routes.versions.back()->number()))
-    fetch(newer_.teller, newer_.required);
-  if (newer_.required) return;
-  if (const std::optional<PeerId> teller = inquiry_.TakeOverruler()) fetch(*teller, /*awaited=*/true);
 }
 
 Reach Recovery::WayRoundRouters(Time now) {
@@ -138,7 +120,7 @@ AnswerPtr Recovery::AnswerOf(const PendingBatch::Entry& entry, Time now) {
   if (lookup.cancelled()) return CancelledAnswer(lookup);
   const bool has_time = now < lookup.deadline;
   if ((has_time && awaits_nodes_) || inquiry_.Holds(lookup, now)) return nullptr;
-  if (AnswerPtr objection = inquiry_.ObjectionTo(lookup, now)) return objection;
+  if (AnswerPtr objection = inquiry_.ObjectionTo(lookup)) return objection;
   const bool has_word = inquiry_.HasWordFor(lookup, now);
   const auto fail = [&](const Status& why) { return FailureOf(batch_, lookup, why); };
   if (!entry.refusal.ok()) return has_word ? FailedAnswer(entry.refusal) : fail(WhyUnconfirmed(batch_, now));
@@ -181,7 +163,8 @@ bool Recovery::RoutersLackAShard(Time now) const {
     if (!call.is_routed()) return false;
     const Code ended = call.outcome ? call.outcome->code() : Code::kOk;
     // A router gives up this early only after it has waited for seconds.
-    if (ended == Code::kDeadlineExceeded && batch_.latest_deadline() - now > HedgedCaller::kSilence) return true;
+    if (ended == Code::kDeadlineExceeded && batch_.latest_deadline() - now > HedgedCaller::kSilence)
+      return true;
     const bool lacks = call.has_only_part ||
                        (!call.is_answered() && HedgedCaller::LastRefusalOf(call) == Code::kUnavailable);
     return lacks && (ended != Code::kOk || context_.caller.AllHaveRefused(call));
@@ -197,7 +180,8 @@ bool Recovery::RoutersLackTheVersion() const {
 }
 
 bool Recovery::CallsAShardOutOfReach() const {
-  return batch_.AnyCall([&](const Call& call) { return !call.is_routed() && context_.caller.IsOutOfReach(call); });
+  return batch_.AnyCall(
+      [&](const Call& call) { return !call.is_routed() && context_.caller.IsOutOfReach(call); });
 }
 
 bool Recovery::CallsRoutersThatMoved() const {

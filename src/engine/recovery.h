@@ -10,8 +10,8 @@
 
 namespace sheaf {
 
-// A batch makes one at its first anomaly: a reply that is partial, doubted or tells of a newer version, a call
-// that fails, a lookup that is refused or cancelled, or its timer.
+// A batch makes one at its first anomaly: a reply that is partial, doubted or tells of a newer version, a
+// call that fails, a lookup that is refused or cancelled, or its timer.
 //
 // From then on each lookup is answered as soon as its own calls are, and Inquiry lets it. The batch starts
 // again if its version is superseded, if its servers have moved, or if the nodes can give what the routers
@@ -36,12 +36,6 @@ class Recovery {
   std::optional<StartAgain> Decide(Time now, std::vector<Answered>& answered);
 
  private:
-  // A server has told of a later version than the batch's.
-  struct Newer {
-    uint64_t number = 0;
-    PeerId teller = 0;
-    bool required = false;
-  };
   struct LostShard {
     uint32_t shard;
     bool refused;  // or else out of reach
@@ -54,7 +48,6 @@ class Recovery {
 
   void KeepPart(uint32_t call, const ShardReplyHeader& header, Bytes reply);
   void UsePart(uint32_t call, Part& part);
-  void FetchNews();
   // For a batch that every router has let down: when it could call the shards instead.
   PathChooser::Reach WayRoundRouters(Time now);
   bool ShouldPlanAgain(Time now);
@@ -77,7 +70,6 @@ class Recovery {
   PendingBatch& batch_;
   const BatchContext& context_;
   Inquiry inquiry_;
-  Newer newer_;
   std::map<uint32_t, Part> parts_;      // by call
   std::vector<LostShard> lost_shards_;  // since the last review
   bool awaits_nodes_ = false;           // connections are being made that would let it start again

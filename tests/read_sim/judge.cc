@@ -45,7 +45,8 @@ void Judge::OnAnswer(Ranker& ranker, const Asked& asked, const Answer& answer, b
 void Judge::Count(const Ranker& ranker, const Asked& asked, const Answer& answer, Duration took) {
   sim::Simulator& simulator = world_.simulator;
   simulator.Count("lookups");
-  if (!answer.status().ok()) return simulator.Count("lookups: failed");
+  if (!answer.status().ok())
+    return simulator.Count(Cat("lookups: failed with ", CodeName(answer.status().code())));
   if (!answer.complete()) simulator.Count("lookups: in part");
   if (answer.complete() && 2 * took > asked.allowed && asked.allowed >= 100ms)
     simulator.Count("lookups: whole, after most of 100 ms or more");
@@ -123,12 +124,13 @@ bool Judge::ReachesRows(const Ranker& ranker, uint64_t version) const {
          (ranker.path != LookupPath::kDirect && std::ranges::any_of(world_.routers, serves));
 }
 
-// A reader dials the nodes of only one lane for their word, so each must have one.
+// A reader dials the nodes of only one lane for their word, so each must have one. A router that lacks a
+// shard holds its calls, and so passes for silent.
 bool Judge::ReachesALease(const Ranker& ranker, uint64_t version) const {
   const Time now = world_.simulator.now();
   const auto router_vouches = [&](const auto& router) {
     return world_.network.Reaches(ranker.process, router->process) &&
-           router->currency().Vouches(router->lease(), now);
+           router->currency().Vouches(router->lease(), now) && ReachesEveryShard(router->process, version);
   };
   if (ranker.path != LookupPath::kDirect && std::ranges::any_of(world_.routers, router_vouches)) return true;
   const Plan& plan = world_.scenario.plan;
