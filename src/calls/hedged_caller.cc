@@ -27,6 +27,8 @@ uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
 
 }  // namespace
 
+std::string HedgedCaller::Transport::NameOf(PeerId peer) const { return Cat("peer ", peer); }
+
 bool HedgedCaller::IsFinal(Code code) {
   return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge;
 }
@@ -98,7 +100,10 @@ bool HedgedCaller::Admits(Duration allowed, Time now) {
 // Peers
 
 HedgedCaller::Peer& HedgedCaller::PeerAt(PeerId peer) {
-  if (peer >= peers_.size()) peers_.resize(peer + 1);
+  if (peer >= peers_.size()) {
+    peers_.resize(peer + 1);
+    remarks_.resize(peer + 1);
+  }
   return peers_[peer];
 }
 
@@ -245,7 +250,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   if (frame.header.code == Code::kOverloaded) peer.health.OnShed(latency);
   if (attempt.call == nullptr) {
     --peer.abandoned;
-    if (!attempt.probe) Note(id, latency, frame.status(), frame.payload, now);
+    if (!attempt.probe) remarks_[id] = Remark::Of(frame.status(), frame.payload, latency, now);
     if (attempt.probe && latency <= late_after) peer.health.OnPromptProbe();
     // A node gives this refusal only for a call that waited in its queue. A router may have waited for a
     // shard.
@@ -263,7 +268,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   if (!status.ok()) call.OnRefused(status, frame.health, id);
   if (status.ok()) status = call.Accept(std::move(frame), id);
   if (!status.ok()) {
-    Note(id, latency, status, {}, now);
+    remarks_[id] = Remark::Of(status, {}, latency, now);
     if (call.has_only_part) return SeekWhole(call, attempt.candidate, now);
     return OnRefusal(call, attempt.candidate, status, now);
   }

@@ -14,10 +14,9 @@
 #include "calls/latency_estimate.h"
 #include "calls/peer_health.h"
 #include "calls/peers.h"
+#include "calls/remark.h"
 #include "calls/throttle.h"
-#include "model/shard_call.h"
 #include "net/frame.h"
-#include "sheaf/metrics.h"
 
 namespace sheaf {
 
@@ -89,6 +88,7 @@ class HedgedCaller {
     ~Call() = default;
 
    private:
+    friend class CallExplainer;
     friend class HedgedCaller;
     static constexpr size_t kIdle = ~size_t{0};
 
@@ -165,18 +165,9 @@ class HedgedCaller {
     return call.ever_refused_by_ != 0 ? call.last_refusal_.code() : Code::kOk;
   }
 
-  struct Condition {
-    PeerState state;
-    std::string text;
-  };
-  std::string NameOf(PeerId id) const { return transport_.NameOf(id); }
-  Condition ConditionOf(PeerId id, Time now) const;
-  // Names the peers that have not answered the call, which may have ended, and says what is known of each.
-  std::string AccountOf(const Call& call, Time now, std::optional<PeerId> answerer = std::nullopt) const;
-  // A clause about the last reply that came too late or was a refusal, if there was one.
-  std::string WhyHeldBack(Time now) const;
-
  private:
+  friend class CallExplainer;
+
   // From best to worst.
   enum class Standing : uint8_t { kTrusted, kDoubted, kSaysBroken, kSilent, kRefused, kOutOfReach };
 
@@ -199,17 +190,6 @@ class HedgedCaller {
     std::vector<Attempt> attempts;  // oldest first
   };
 
-  // A peer's last refusal or late reply. A short deadline is over before the reason arrives, so the reason
-  // is given for the next call that the peer holds up.
-  struct Remark {
-    Time at;
-    Duration latency{};
-    std::string refusal;
-    ReplyDelays delays;
-  };
-
-  void Note(PeerId id, Duration latency, const Status& refusal, ByteSpan reply, Time now);
-  std::string RemarkText(PeerId id) const;
   Peer& PeerAt(PeerId peer);
   LatencyEstimate& LatencyOf(const Peer& peer) { return latencies_[static_cast<size_t>(peer.kind)]; }
   Duration LateAfter(const Peer& peer);

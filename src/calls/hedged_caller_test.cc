@@ -8,6 +8,8 @@
 #include <map>
 #include <optional>
 
+#include "calls/call_explainer.h"
+
 namespace sheaf {
 namespace {
 
@@ -108,6 +110,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   std::list<TestCall> calls_;
   HedgedCaller::Counters counters_;
   HedgedCaller caller_;
+  const CallExplainer explainer_{caller_};
 };
 
 TEST_F(HedgedCallerTest, APromptReplyNeedsNoHedge) {
@@ -614,7 +617,7 @@ TEST_F(HedgedCallerTest, PeersThatWereLostBeforeTheCallAreNamedWithTheirCauses) 
   for (const PeerId peer : peers_) caller_.OnDisconnected(peer, FailureOf(peer), now_);
   const TestCall& call = Start();
   Wait(12ms);
-  EXPECT_EQ(caller_.AccountOf(call, now_),
+  EXPECT_EQ(explainer_.AccountOf(call, now_),
             "peer 0: unreachable: TLS: certificate verify failed; "
             "peer 1 and peer 2: unreachable: Connection refused");
 }
@@ -623,11 +626,11 @@ TEST_F(HedgedCallerTest, ASilentPeerIsToldFromOneThatIsOnlyLate) {
   peers_ = {0};
   const TestCall& first = Start();
   Wait(12ms);
-  EXPECT_EQ(caller_.AccountOf(first, now_), "peer 0: no reply for 12.0 ms");
+  EXPECT_EQ(explainer_.AccountOf(first, now_), "peer 0: no reply for 12.0 ms");
   Wait(300ms);
   const TestCall& second = Start();
   Wait(12ms);
-  EXPECT_EQ(caller_.AccountOf(second, now_), "peer 0: connected, but silent for 324.0 ms");
+  EXPECT_EQ(explainer_.AccountOf(second, now_), "peer 0: connected, but silent for 324.0 ms");
 }
 
 TEST_F(HedgedCallerTest, ALateReplyTellsASlowNetworkFromAQueue) {
@@ -644,8 +647,8 @@ TEST_F(HedgedCallerTest, ALateReplyTellsASlowNetworkFromAQueue) {
     const char* const expected = waited_us == 100
                                      ? "after 0.1 ms in its queue, which leaves 29.9 ms for the network"
                                      : "after 29.0 ms in its queue, which leaves 1.0 ms";
-    EXPECT_THAT(caller_.AccountOf(calls_.back(), now_), HasSubstr(expected));
-    EXPECT_THAT(caller_.WhyHeldBack(now_), HasSubstr(expected));
+    EXPECT_THAT(explainer_.AccountOf(calls_.back(), now_), HasSubstr(expected));
+    EXPECT_THAT(explainer_.WhyHeldBack(now_), HasSubstr(expected));
   }
 }
 
@@ -659,10 +662,11 @@ TEST_F(HedgedCallerTest, AReasonThatComesAfterTheDeadlineExplainsTheNextCallAndI
                   now_);
   const TestCall& next = Start();
   Wait(12ms);
-  EXPECT_THAT(caller_.AccountOf(next, now_), HasSubstr("it last said, after 13.0 ms: [shard 3 is silent]"));
+  EXPECT_THAT(explainer_.AccountOf(next, now_),
+              HasSubstr("it last said, after 13.0 ms: [shard 3 is silent]"));
   for (const Sent sent : std::vector(sent_)) Reply(sent);
   Wait(3s);
-  EXPECT_EQ(caller_.AccountOf(Start(), now_), "peer 0: no reply for 0.0 ms");
+  EXPECT_EQ(explainer_.AccountOf(Start(), now_), "peer 0: no reply for 0.0 ms");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/status.h"
+#include "calls/call_explainer.h"
 #include "model/read_messages.h"
 
 namespace sheaf {
@@ -131,7 +132,7 @@ std::vector<PeerMetrics> Links::States(Time now) const {
   for (PeerId peer = 0; peer < links_.size(); ++peer) {
     const Link& link = links_[peer];
     if (!link.connection && link.failure.ok()) continue;
-    auto [state, text] = caller_.ConditionOf(peer, now);
+    auto [state, text] = CallExplainer(caller_).ConditionOf(peer, now);
     states.push_back({.name = link.peer.info.name,
                       .address = link.peer.info.address,
                       .is_router = link.peer.kind == PeerKind::kRouter,

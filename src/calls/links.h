@@ -9,6 +9,7 @@
 #include "net/backoff.h"
 #include "net/connection.h"
 #include "net/handshake_pacer.h"
+#include "sheaf/metrics.h"
 
 namespace sheaf {
 

@@ -4,6 +4,7 @@
 
 #include "base/out_of_memory.h"
 #include "batch/lookup_meter.h"
+#include "calls/call_explainer.h"
 #include "calls/delay_text.h"
 #include "engine/recovery.h"
 #include "model/caller_messages.h"
@@ -113,7 +114,7 @@ Status BatchRunner::WhyHeldBack(const PendingLookup& lookup, Time now) {
   if (const Status* refusal = steering_.OverLimit(now)) return *refusal;
   if (context_.caller.Admits(lookup.deadline - now, now)) return {};
   return Error(Code::kOverloaded, "held back, since the servers have lately been answering too late",
-               context_.caller.WhyHeldBack(now));
+               CallExplainer(context_.caller).WhyHeldBack(now));
 }
 
 template <class Work>

@@ -9,6 +9,7 @@
 #include <numeric>
 #include <set>
 
+#include "calls/call_explainer.h"
 #include "engine/route_maker.h"
 #include "model/caller_messages.h"
 #include "model/refusals.h"
@@ -178,7 +179,7 @@ class BatchRunnerTest : public testing::Test,
   }
   void Disconnect(PeerId peer) { caller_.OnDisconnected(peer, {Code::kUnavailable, "reset"}, now_); }
   void DialForTheFirstTime(PeerId peer) { caller_.OnFirstDial(peer, now_); }
-  PeerState StateOf(PeerId peer) const { return caller_.ConditionOf(peer, now_).state; }
+  PeerState StateOf(PeerId peer) const { return CallExplainer(caller_).ConditionOf(peer, now_).state; }
   static ShardCallHeader HeaderOf(const Sent& sent) { return ShardCall::Parse(sent.payload)->header; }
   PeerId OwnLanesNode() {
     Ask("laned", 1, {.deadline = 1s});

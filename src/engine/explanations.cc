@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "calls/call_explainer.h"
 #include "calls/delay_text.h"
 
 namespace sheaf {
@@ -48,9 +49,9 @@ std::string Trace(const PendingBatch& batch, const Answered& answered, Time now)
   const PendingBatch::Timings& timings = batch.timings;
   if (timings.last_call == nullptr) return Cat("all from the cache", own);
   const Call& last = *timings.last_call;
-  const HedgedCaller& caller = batch.context().caller;
-  const std::string others = caller.AccountOf(last, now, timings.last_peer);
-  const std::string from = caller.NameOf(timings.last_peer);
+  const CallExplainer explainer(batch.context().caller);
+  const std::string others = explainer.AccountOf(last, now, timings.last_peer);
+  const std::string from = explainer.NameOf(timings.last_peer);
   // A hedge left later than the batch's calls did, so the time is not its server's.
   if (!others.empty())
     return Cat(Whom(last), ": ", others, "; ", from, " was asked too, and answered",
@@ -64,7 +65,7 @@ std::string Trace(const PendingBatch& batch, const Answered& answered, Time now)
 Status WhyUnanswered(const PendingBatch& batch, const Call& call, Time now) {
   const Status ended = call.outcome.value_or(Status(Code::kDeadlineExceeded, "no reply before the deadline"));
   const std::string account =
-      HedgedCaller::IsFinal(ended.code()) ? "" : batch.context().caller.AccountOf(call, now);
+      HedgedCaller::IsFinal(ended.code()) ? "" : CallExplainer(batch.context().caller).AccountOf(call, now);
   // One router's word that a shard is out of reach says more than the wait for the next router.
   const bool lacks_shard = call.is_routed() && ended.code() == Code::kDeadlineExceeded &&
                            HedgedCaller::LastRefusalOf(call) == Code::kUnavailable;
@@ -104,14 +105,15 @@ RouterDelays DelaysOf(const PendingBatch& batch, const PendingBatch::Entry& entr
   return delays;
 }
 
-std::optional<std::string> SlowLookups::Report(const PendingBatch& batch, const Answered& answered, Time now) {
+std::optional<std::string> SlowLookups::Report(const PendingBatch& batch, const Answered& answered,
+                                               Time now) {
   const PendingLookup& lookup = answered.lookup;
   ++unreported_;
   if (now < next_at_) return std::nullopt;
   next_at_ = now + kSlowReportInterval;
   const uint64_t others = std::exchange(unreported_, 0) - 1;
-  return Cat("slow lookup of ", lookup.request.ids.size(), " IDs, ", DurationText(now - lookup.arrived), " of ",
-             DurationText(lookup.deadline - lookup.arrived),
+  return Cat("slow lookup of ", lookup.request.ids.size(), " IDs, ", DurationText(now - lookup.arrived),
+             " of ", DurationText(lookup.deadline - lookup.arrived),
              others > 0 ? Cat(" (and ", others, " more since the last line)") : "", ": ",
              Trace(batch, answered, now));
 }

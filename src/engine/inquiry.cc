@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "calls/call_explainer.h"
 #include "engine/explanations.h"
 #include "model/caller_messages.h"
 
@@ -123,7 +124,9 @@ AnswerPtr Inquiry::ObjectionTo(const PendingLookup& lookup) const {
   if (!is_doubted()) return nullptr;
   if (removal_) return FailedAnswer(removal_->why);
   const std::optional<SecondOpinions::Refusal>& shed = findings_.shed;
-  return shed ? FailureOf(batch_, lookup, shed->why.Within(context_.caller.NameOf(shed->teller))) : nullptr;
+  return shed ? FailureOf(batch_, lookup,
+                          shed->why.Within(CallExplainer(context_.caller).NameOf(shed->teller)))
+              : nullptr;
 }
 
 bool Inquiry::HasWordFor(const PendingLookup& lookup, Time now) const {

@@ -1,17 +1,15 @@
-// How a HedgedCaller says who held a call up, and why. None of it runs for a call that goes well.
+#include "calls/call_explainer.h"
+
 #include <algorithm>
 
 #include "base/text.h"
 #include "calls/delay_text.h"
-#include "calls/hedged_caller.h"
 
 namespace sheaf {
 namespace {
 
 // How long a peer's last late reply may stand for the calls that it has not answered yet.
 constexpr Duration kRemarkLasts = 2s;
-// A router's reason names its own peers, so these keep a message from growing with the cluster.
-constexpr size_t kMostQuotedBytes = 400;
 constexpr size_t kMostPeersNamed = 6;
 
 std::string_view WordOf(Health health) {
@@ -29,33 +27,23 @@ std::string_view WordOf(Health health) {
   }
 }
 
-}  // namespace
-
-std::string HedgedCaller::Transport::NameOf(PeerId peer) const { return Cat("peer ", peer); }
-
-void HedgedCaller::Note(PeerId id, Duration latency, const Status& refusal, ByteSpan reply, Time now) {
-  if (id >= remarks_.size()) remarks_.resize(id + 1);
-  remarks_[id] = {.at = now, .latency = latency, .refusal = refusal.message().substr(0, kMostQuotedBytes)};
-  if (refusal.ok() && reply.size() >= sizeof(ShardReplyHeader))
-    remarks_[id].delays = Load<ShardReplyHeader>(reply.data()).delays();
-}
-
-std::string HedgedCaller::RemarkText(PeerId id) const {
-  const Remark& remark = remarks_[id];
+std::string TextOf(const Remark& remark) {
   if (remark.refusal.empty()) return Cat("a recent reply ", ReplyDelayText(remark.latency, remark.delays));
   return Cat("it last said, after ", DurationText(remark.latency), ": [", remark.refusal, "]");
 }
 
-HedgedCaller::Condition HedgedCaller::ConditionOf(PeerId id, Time now) const {
-  if (id >= peers_.size() || !peers_[id].connected) {
-    const Status failure = transport_.FailureOf(id);
+}  // namespace
+
+CallExplainer::Condition CallExplainer::ConditionOf(PeerId id, Time now) const {
+  if (id >= caller_.peers_.size() || !caller_.peers_[id].connected) {
+    const Status failure = caller_.transport_.FailureOf(id);
     if (failure.ok()) return {PeerState::kConnecting, "not connected yet"};
     return {PeerState::kUnreachable, Cat("unreachable: ", failure.message())};
   }
-  const Peer& peer = peers_[id];
+  const HedgedCaller::Peer& peer = caller_.peers_[id];
   const PeerHealth& health = peer.health;
   const Duration wait = peer.attempts.empty() ? 0ns : now - peer.attempts.front().sent;
-  const Duration quiet = SilenceOf(peer, now);
+  const Duration quiet = HedgedCaller::SilenceOf(peer, now);
   if (health.IsSilentAfter(quiet, now))
     return {PeerState::kSilent, Cat("connected, but silent for ", DurationText(quiet))};
 
@@ -69,12 +57,14 @@ HedgedCaller::Condition HedgedCaller::ConditionOf(PeerId id, Time now) const {
     add(WordOf(health.said()));
   }
   if (condition.text.empty()) add("late");
-  if (id < remarks_.size() && remarks_[id].at != Time() && now - remarks_[id].at < kRemarkLasts)
-    add(RemarkText(id));
+  if (id < caller_.remarks_.size() && caller_.remarks_[id].at != Time() &&
+      now - caller_.remarks_[id].at < kRemarkLasts)
+    add(TextOf(caller_.remarks_[id]));
   return condition;
 }
 
-std::string HedgedCaller::AccountOf(const Call& call, Time now, std::optional<PeerId> answerer) const {
+std::string CallExplainer::AccountOf(const HedgedCaller::Call& call, Time now,
+                                     std::optional<PeerId> answerer) const {
   struct Group {
     std::string names;
     std::string text;
@@ -91,14 +81,15 @@ std::string HedgedCaller::AccountOf(const Call& call, Time now, std::optional<Pe
       const bool matters = condition.state >= PeerState::kSilent ||
                            (condition.state == PeerState::kConnecting && call.asked_ == 0);
       if (!asked && (answerer || i >= own || !matters)) continue;
-      if (((call.ever_refused_by_ >> i) & 1) != 0 && id < remarks_.size() && !remarks_[id].refusal.empty())
-        condition.text = Cat("refused: [", remarks_[id].refusal, "]");
+      if (((call.ever_refused_by_ >> i) & 1) != 0 && id < caller_.remarks_.size() &&
+          !caller_.remarks_[id].refusal.empty())
+        condition.text = Cat("refused: [", caller_.remarks_[id].refusal, "]");
       ++named;
       const auto same = std::ranges::find(groups, condition.text, &Group::text);
       if (same == groups.end()) {
-        groups.push_back({transport_.NameOf(id), std::move(condition.text)});
+        groups.push_back({NameOf(id), std::move(condition.text)});
       } else {
-        same->names += Cat(" and ", transport_.NameOf(id));
+        same->names += Cat(" and ", NameOf(id));
       }
     }
   }
@@ -108,11 +99,11 @@ std::string HedgedCaller::AccountOf(const Call& call, Time now, std::optional<Pe
   return account;
 }
 
-std::string HedgedCaller::WhyHeldBack(Time now) const {
-  const auto latest = std::ranges::max_element(remarks_, {}, &Remark::at);
-  if (latest == remarks_.end() || latest->at == Time()) return {};
-  const auto id = static_cast<PeerId>(latest - remarks_.begin());
-  return Cat("; ", DurationText(now - latest->at), " ago, ", transport_.NameOf(id), ": ", RemarkText(id));
+std::string CallExplainer::WhyHeldBack(Time now) const {
+  const auto latest = std::ranges::max_element(caller_.remarks_, {}, &Remark::at);
+  if (latest == caller_.remarks_.end() || latest->at == Time()) return {};
+  const auto id = static_cast<PeerId>(latest - caller_.remarks_.begin());
+  return Cat("; ", DurationText(now - latest->at), " ago, ", NameOf(id), ": ", TextOf(caller_.remarks_[id]));
 }
 
 }  // namespace sheaf

@@ -1,0 +1,28 @@
+// A peer's last refusal or late reply. A short deadline is over before the reason arrives, so the reason is
+// given for the next call that the peer holds up.
+#pragma once
+
+#include <string>
+
+#include "base/clock.h"
+#include "model/shard_call.h"
+
+namespace sheaf {
+
+struct Remark {
+  // A router's reason names its own peers, so this keeps a message from growing with the cluster.
+  static constexpr size_t kMostQuotedBytes = 400;
+
+  static Remark Of(const Status& refusal, ByteSpan reply, Duration latency, Time now) {
+    const bool has_header = refusal.ok() && reply.size() >= sizeof(ShardReplyHeader);
+    return {now, latency, refusal.message().substr(0, kMostQuotedBytes),
+            has_header ? Load<ShardReplyHeader>(reply.data()).delays() : ReplyDelays()};
+  }
+
+  Time at;
+  Duration latency{};
+  std::string refusal;
+  ReplyDelays delays;
+};
+
+}  // namespace sheaf
