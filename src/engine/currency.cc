@@ -34,9 +34,9 @@ bool Currency::IsCutOff(Time now) const { return now - node_answered_at() > kCut
 
 bool Currency::IsUnanswered(Time now) const { return unanswered_since() < now - kUnansweredAfter; }
 
-Status Currency::Admit(const Lease& lease, PendingLookup& lookup, Time now) const {
+Status Currency::Admit(const Lease& lease, bool vouches, PendingLookup& lookup) {
   if (lookup.if_current && lease.is_stale()) return Stale();
-  lookup.if_retained = !Vouches(lease, now);
+  lookup.if_retained = !vouches;
   lookup.if_current = lookup.if_current && lookup.if_retained;
   return {};
 }

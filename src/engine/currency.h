@@ -68,9 +68,9 @@ class Currency {
     return vouched_ask_left_.load() >= moment && HasHeardSince(moment) && !IsCutOff(now);
   }
   bool Vouches(const Lease& lease, Time now) const { return lease.Holds(now) && !IsCutOff(now); }
-  // Sets what the nodes must confirm for the lookup, which is nothing while the router vouches. It is refused
+  // Sets what the nodes must confirm for the lookup, which is nothing if the router `vouches`. It is refused
   // if their word would be worthless.
-  Status Admit(const Lease& lease, PendingLookup& lookup, Time now) const;
+  static Status Admit(const Lease& lease, bool vouches, PendingLookup& lookup);
   // Why the router can speak for no version, or ok.
   Status CheckContact(const Lease& lease, Time now) const;
   // kServing, kInDoubt or kCutOff.

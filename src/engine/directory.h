@@ -78,9 +78,6 @@ class Directory final : public ViewSource {
   std::shared_ptr<const View> view() const;
   // Not ok if the cluster is gone, or its model.
   Status outage() const;
-  bool IsCutOff(Time now) const { return currency_.IsCutOff(now); }
-  bool IsInDoubt(Time now) const { return currency_.IsInDoubtSince(now - 1s); }
-  bool HasHeardSince(Time moment) const { return currency_.HasHeardSince(moment); }
   const EventLoop& loop() const { return *loop_; }
 
  private:

@@ -15,10 +15,6 @@ constexpr Duration kHealthInterval = 50ms;
 constexpr Duration kLongestWaitForModel = 500ms;
 constexpr Duration kListRetryInterval = 5ms;
 
-Status Stale() {
-  return {Code::kUnavailable, "no shard node that the router reaches has heard of the newest version"};
-}
-
 Result<Bytes> ReplyTo(Engine& engine, ByteSpan payload, const Answer& answer) {
   const auto header = Load<ShardCallHeader>(payload.data());
   SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, engine.warm_version()));
@@ -147,7 +143,7 @@ std::vector<std::shared_ptr<const View>> Router::Views() {
 
 void Router::List(Time wanted_by, OnListed done) {
   const Time now = Now();
-  if (KnowsWhatIsCurrent(models_->default_model(), now)) return done(Views(), /*in_doubt=*/false);
+  if (engine_.currency().Vouches(lease_, now)) return done(Views(), /*in_doubt=*/false);
   loop_.Post(std::bind_front(&Router::ListOnceConfirmed, this, now,
                              std::min(wanted_by, now + kLongestWaitForModel), std::move(done)));
 }
@@ -180,7 +176,7 @@ void Router::OnCall(Bytes payload, const Responder& responder) {
     return;
   engine_.directory().Refresh();
   // One that reaches no node may have missed a restore.
-  const bool is_gone = models_->WasDropped(header.model) && !engine_.directory().IsCutOff(Now());
+  const bool is_gone = models_->WasDropped(header.model) && !engine_.currency().IsCutOff(Now());
   responder.Fail(is_gone ? RemovedError(header.number) : UnservedModelError());
 }
 
@@ -189,7 +185,7 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   const ShardCallHeader& header = call.header;
   if (const Status allowed = responder.models().Check(model.name); !allowed.ok())
     return responder.Fail(allowed);
-  const bool is_under_lease = KnowsWhatIsCurrent(model, Now());
+  const bool vouches = model.engine.currency().Vouches(lease_, Now());
   if (model.news.Supersedes(call)) return responder.Send(call.SupersededReply(model.news.newest()));
 
   const std::chrono::microseconds remaining = header.remaining_us != 0 ? header.remaining_us * 1us : 1h;
@@ -206,7 +202,7 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   lookup.patience = header.patience_us * 1us;
   EventLoop::Current()->OfferPatience(lookup.patience);
   if (header.is_a_read()) model.reads.Note();
-  Submit(model, is_under_lease, std::move(lookup),
+  Submit(model, vouches, std::move(lookup),
          [this, &engine = model.engine, payload = std::move(payload), responder](const Answer& answer) {
            if (answer.status().code() == Code::kOverloaded) security_.identity().NoteOverload();
            const Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(engine, payload, answer); });
@@ -259,14 +255,15 @@ bool Router::MayHaveMissed(uint64_t version) const {
 void Router::Dispatch(NamedLookup named) {
   const auto submit = [&](ServedModel& model) {
     model.reads.Note();
-    Submit(model, KnowsWhatIsCurrent(model, Now()), std::move(named.lookup), std::move(named.done));
+    Submit(model, model.engine.currency().Vouches(lease_, Now()), std::move(named.lookup),
+           std::move(named.done));
   };
   if (models_->With(named.model, submit)) return;
   Directory& directory = engine_.directory();
   const Time now = Now();
   // Before the view is taken, which is then at least as new.
   const bool is_informed =
-      (lease_.Holds(now) && !directory.IsCutOff(now)) || directory.HasHeardSince(named.lookup.arrived);
+      engine_.currency().Vouches(lease_, now) || engine_.currency().HasHeardSince(named.lookup.arrived);
   const std::shared_ptr<const View> view = directory.view();
   if (view && !view->models.contains(named.model) && !lease_.is_stale()) {
     if (is_informed) return named.done(*FailedAnswer(NoSuchModel(named.model)));
@@ -284,20 +281,15 @@ std::vector<Router::NamedLookup> Router::TakeThoseOfUnknownModels() {
   return std::exchange(of_unknown_models_, {});
 }
 
-void Router::Submit(ServedModel& model, bool is_under_lease, PendingLookup lookup, AnswerCallback done) {
-  if (lookup.if_current && lease_.is_stale()) return done(*FailedAnswer(Stale()));
-  lookup.if_retained = !is_under_lease;
-  lookup.if_current = lookup.if_current && lookup.if_retained;
+void Router::Submit(ServedModel& model, bool vouches, PendingLookup lookup, AnswerCallback done) {
+  if (const Status admitted = Currency::Admit(lease_, vouches, lookup); !admitted.ok())
+    return done(*FailedAnswer(admitted));
   model.asked_ids.Add(lookup.request.ids.size());
   lookup.done = [this, start = lookup.arrived, done = std::move(done)](const AnswerPtr& answer) {
     done(*answer);
     metrics_.Record(*answer, Now() - start);
   };
   model.engine.Submit(std::move(lookup));
-}
-
-bool Router::KnowsWhatIsCurrent(const ServedModel& model, Time now) const {
-  return lease_.Holds(now) && !model.engine.directory().IsCutOff(now);
 }
 
 void Router::UpdateLease() {
@@ -311,10 +303,11 @@ void Router::UpdateHealth() {
   UpdateLease();
   const Time now = Now();
   const Directory& directory = engine_.directory();
+  const Health word = engine_.currency().HealthOf(lease_, now);
+  if (word == Health::kInDoubt) security_.identity().doubted_at() = now;
   Health health = engine_.IsOverloaded(now) ? Health::kOverloaded : Health::kServing;
-  if (directory.IsCutOff(now) || lease_.is_stale()) health = Health::kCutOff;
+  if (word == Health::kCutOff) health = word;
   if (!directory.view()) health = Health::kBehind;
-  if (!lease_.Holds(now) && directory.IsInDoubt(now)) security_.identity().doubted_at() = now;
   security_.identity().SetHealth(health);
   if (const std::shared_ptr<const View> view = directory.view()) callers_->SetLimits(view->caller_limits);
   for (NamedLookup& named : TakeThoseOfUnknownModels()) Dispatch(std::move(named));
@@ -325,8 +318,7 @@ Status Router::Readiness() {
   const Directory& directory = engine_.directory();
   SHEAF_TRY(directory.outage());
   if (!directory.view()) return {Code::kUnavailable, "no shard node has answered yet"};
-  if (directory.IsCutOff(Now())) return {Code::kUnavailable, "no shard node has answered for a second"};
-  return lease_.is_stale() ? Stale() : Status();
+  return engine_.currency().CheckContact(lease_, Now());
 }
 
 void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {

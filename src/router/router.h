@@ -61,10 +61,9 @@ class Router {
   void Dispatch(NamedLookup named);
   std::vector<NamedLookup> TakeThoseOfUnknownModels();
   void ListOnceConfirmed(Time asked_at, Time until, OnListed done);
-  // `is_under_lease` must be read before the model's news, which is then at least as new as the lease
+  // `vouches` must be read before the model's news, which is then at least as new as the lease
   // demands.
-  void Submit(ServedModel& model, bool is_under_lease, PendingLookup lookup, AnswerCallback done);
-  bool KnowsWhatIsCurrent(const ServedModel& model, Time now) const;
+  void Submit(ServedModel& model, bool vouches, PendingLookup lookup, AnswerCallback done);
   Status Soften(const Status& failure, uint64_t wanted);
   bool HasNoLeader() const;
   bool MayHaveMissed(uint64_t version) const;

@@ -44,8 +44,8 @@ void Router::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond
   lookup.patience = header.patience_us * 1us;
   if (world_.scenario.leases) {
     lookup.if_current = (header.flags & ShardCallHeader::kIfCurrent) != 0;
-    if (const Status admitted = currency().Admit(lease_, lookup, now()); !admitted.ok())
-      return respond(admitted, 0);
+    const Status admitted = Currency::Admit(lease_, currency().Vouches(lease_, now()), lookup);
+    if (!admitted.ok()) return respond(admitted, 0);
   }
   lookup.done = [this, payload, call, respond = std::move(respond)](const AnswerPtr& answer) {
     if (answer->status().code() == Code::kCancelled) return;  // the run is over
