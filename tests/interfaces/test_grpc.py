@@ -182,17 +182,3 @@ def test_health_checks_on_an_insecure_cluster(tmp_path: Path) -> None:
         wait_until(lambda: call("grpc.health.v1.Health/Check", "{}") == {"status": "SERVING"})
         assert call("grpc.health.v1.Health/Check", '{"service": "sheaf.v1.Sheaf"}') == {"status": "SERVING"}
         assert call("sheaf.v1.Sheaf/Lookup", '{"min_version": 0}')["version"] == "1"
-
-
-def test_a_new_leader_passes_over_a_number_that_a_caller_has_named(tmp_path: Path, messages: Any) -> None:
-    """It cannot tell this from a restore that lost version 5."""
-    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
-        assert sheaf.publish(cluster, {"t": BYTES}) == 1
-        caller = Caller(cluster, messages, cluster.certificate("reader"))
-        with caller.channel:
-            caller.failure(("t", [0]), min_version=5)
-        for controller in cluster.processes("controller"):
-            run(SHEAF, "cluster", "stop", "--dir", cluster.folder, controller["name"])
-        run(SHEAF, "cluster", "up", "--dir", cluster.folder)
-        wait_until(lambda: [router["state"] for router in cluster.status()["routers"]] == ["up"])
-        assert sheaf.publish(cluster, {"t": BYTES + 1}) == 1_000_005

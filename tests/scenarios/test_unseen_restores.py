@@ -3,10 +3,8 @@
 import signal
 import time
 
-import pytest
-
 from tests.checker.service import eventually, finish
-from tests.scenarios.support import Cluster, new_rows, replicas
+from tests.scenarios.support import Cluster, assert_refused, new_rows, replicas
 
 
 def start_with_one_version(cluster: Cluster) -> None:
@@ -25,7 +23,13 @@ def back_up(cluster: Cluster, names: list[str]) -> None:
     cluster.up()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every disk is as it was at the snapshot")
+def back_up_paused(cluster: Cluster, names: list[str]) -> None:
+    cluster.signal(signal.SIGSTOP, *names)
+    for name in names:
+        cluster.back_up(name)
+    cluster.signal(signal.SIGCONT, *names)
+
+
 def test_a_restore_that_no_reader_outlives_reuses_no_number(unstarted: Cluster) -> None:
     start_with_one_version(unstarted)
     back_up(unstarted, disks := unstarted.names("etcd", "shard"))
@@ -39,17 +43,11 @@ def test_a_restore_that_no_reader_outlives_reuses_no_number(unstarted: Cluster) 
     assert publish_another(unstarted) > seen
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks as if nothing had been published since"
-)
 def test_etcd_and_a_disk_of_the_same_moment_outvote_no_witness(unstarted: Cluster) -> None:
     start_with_one_version(unstarted)
     old, away, stale = replicas(0)
     unstarted.kill(stale)
-    unstarted.kill(old, *unstarted.control_plane())
-    for name in (disks := [old, *unstarted.names("etcd")]):
-        unstarted.back_up(name)
-    unstarted.start(old, *unstarted.control_plane())
+    back_up_paused(unstarted, disks := [old, *unstarted.names("etcd")])
     seen = publish_another(unstarted)
 
     unstarted.kill(old, away, *unstarted.control_plane())
@@ -57,11 +55,14 @@ def test_etcd_and_a_disk_of_the_same_moment_outvote_no_witness(unstarted: Cluste
         unstarted.restore(name)
     unstarted.start(old, stale, *unstarted.control_plane())
 
-    reply = unstarted.ask("publish", unstarted.folder({"t": new_rows(range(10))}))
-    assert reply.code != "ok" or reply.json()["version"] > seen
+    assert_refused(
+        unstarted.ask("publish", unstarted.folder({"t": new_rows(range(10))})), "unavailable", away
+    )
+    unstarted.start(away)
+    assert eventually(lambda: unstarted.status()["version"] == seen)
+    assert publish_another(unstarted) > seen
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all that runs is as it was before the loss")
 def test_a_backup_of_etcd_gives_no_proof_to_nodes_whose_loss_was_accepted(unstarted: Cluster) -> None:
     start_with_one_version(unstarted)
     survivor, *lost = replicas(0)
@@ -80,8 +81,7 @@ def test_a_backup_of_etcd_gives_no_proof_to_nodes_whose_loss_was_accepted(unstar
     assert unstarted.ask("publish", unstarted.folder({"t": new_rows(range(10))})).code != "ok"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it looks like a power cut, after which the commit must end")
-def test_a_commit_in_the_snapshots_waits_for_the_operator(unstarted: Cluster) -> None:
+def test_a_commit_in_the_snapshots_takes_a_new_number(unstarted: Cluster) -> None:
     unstarted.up("--shards", 2, "--routers", 0)
     publish_another(unstarted)
     cancelled, kept = ({"t": new_rows(range(10))} for _ in range(2))
@@ -104,4 +104,6 @@ def test_a_commit_in_the_snapshots_waits_for_the_operator(unstarted: Cluster) ->
         unstarted.restore(name)
     unstarted.up()
 
-    assert not eventually(lambda: unstarted.status()["version"] == seen, 5)
+    assert eventually(lambda: not unstarted.status()["drafts"])
+    assert unstarted.status()["version"] != seen
+    assert publish_another(unstarted) > seen
