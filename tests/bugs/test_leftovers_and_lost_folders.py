@@ -47,7 +47,7 @@ def write_part(folder: Path, row_id: int) -> Path:
 
 
 def test_a_marker_further_up_shows_that_a_save_died_between_vectors_and_ids(
-    shared: Cluster, tmp_path: Path, between: str
+    shared: Cluster, tmp_path: Path
 ) -> None:
     save(folder := tmp_path / "tables" / "deep", new_rows([1, 2]))
     sheaf.publish_files(shared, folder, tables=["deep"])
