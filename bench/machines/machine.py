@@ -62,6 +62,7 @@ def await_formation(deployment: Deployment, folders: Folders, client: Path) -> N
         with contextlib.suppress(RuntimeError):
             status = ask(folders, client, "status")
             states = Counter(server["state"] for server in status["nodes"] + status["routers"])
+    ask(folders, client, "init", "--if-new")
     print(f"formed in {time.monotonic() - began:.1f} s")
 
 

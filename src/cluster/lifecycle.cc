@@ -5,11 +5,13 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/log.h"
 #include "base/status.h"
 #include "base/subprocess.h"
 #include "base/thread.h"
 #include "cluster/etcd_member.h"
 #include "cluster/local_cluster.h"
+#include "cluster/local_init.h"
 #include "cluster/ports.h"
 #include "cluster/process_lock.h"
 #include "cluster/readiness.h"
@@ -126,6 +128,13 @@ Status LocalCluster::Launch(const std::vector<std::string>& names) const {
 }
 
 Status LocalCluster::Start(const std::vector<std::string>& names) const {
+  SHEAF_TRY(StartProcesses(names));
+  if (const Status founded = IsDueForInit(*this) ? InitIfBlank(*this) : Status(); !founded.ok())
+    LogWarning("the processes have started, but ", founded.message());
+  return {};
+}
+
+Status LocalCluster::StartProcesses(const std::vector<std::string>& names) const {
   SHEAF_TRY(Launch(names));
   const Time deadline = Now() + kStartTimeout;
   for (const std::string& name : names) {
@@ -150,10 +159,11 @@ Status LocalCluster::Up() const {
   for (auto next = names.begin(); next != names.end();) {
     const std::vector<std::string> wave(next, next + std::min(wave_size, names.end() - next));
     next += std::ssize(wave);
-    SHEAF_TRY(Start(wave));
+    SHEAF_TRY(StartProcesses(wave));
     if (next != names.end()) std::ignore = AwaitJoined(*this, wave, kWavePatience);  // Checked below.
   }
   SHEAF_TRY(AwaitJoined(*this, names));
+  SHEAF_TRY(InitIfBlank(*this));
   return AwaitCaughtUp(*this);
 }
 

@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/status.h"
 #include "cluster/config_files.h"
+#include "cluster/local_init.h"
 #include "cluster/ports.h"
 #include "cluster/process_lock.h"
 #include "config/config_file.h"
@@ -125,6 +126,7 @@ Result<LocalCluster> LocalCluster::Create(const fs::path& dir, const LocalCluste
   cluster.processes_ = std::move(processes);
 
   if (!options.insecure) SHEAF_TRY(MakeClusterCertificates(cluster.CertsDir(), {}, cluster.name_));
+  SHEAF_TRY(MarkAsNew(cluster));
   SHEAF_TRY(cluster.Save());
   return cluster;
 }

@@ -63,6 +63,7 @@ struct LocalClusterOptions {
 // A cluster of real, detached processes on loopback, described wholly by one folder:
 //
 //   DIR/layout             the processes and their ports
+//   DIR/new                until its first cluster is founded, whose versions start at 1
 //   DIR/client.toml        what clients pass as --cluster; has the read, publish and admin rights
 //   DIR/certs/             as MakeClusterCertificates leaves it
 //   DIR/config/NAME.toml   edits stay, and take effect at the process's next start
@@ -90,7 +91,8 @@ class LocalCluster {
   Status Up() const;
 
   // Starts the named processes unless they are running, and returns once each is listening. Works with an
-  // erased data folder, and with the rest of the cluster down.
+  // erased data folder, and with the rest of the cluster down. If every data folder is empty, and enough now
+  // runs, it founds a cluster, or warns that it cannot.
   //
   // An erased etcd member rejoins as soon as the others have a quorum. If two were erased, the third is
   // restarted as a cluster of one for them to join. If all were, they form a new, empty cluster.
@@ -135,6 +137,7 @@ class LocalCluster {
  private:
   LocalCluster(const std::filesystem::path& dir, const std::filesystem::path& program);
 
+  Status StartProcesses(const std::vector<std::string>& names) const;
   // Writes the configuration files, or updates the addresses in those that exist, then the layout.
   Status Save() const;
   Status SaveLayout() const;

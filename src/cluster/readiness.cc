@@ -31,10 +31,7 @@ Status CheckAllJoined(const LocalCluster& cluster, const std::vector<std::string
       return Error(Code::kUnavailable, process.name, " has not joined: see ", cluster.LogPath(process.name));
     }
   }
-  if (status.asking_seeds.empty()) return {};
-  const std::string& name = status.asking_seeds.front();
-  return Error(Code::kUnavailable, name, " has not heard all of its running seeds: see ",
-               cluster.LogPath(name));
+  return {};
 }
 
 bool IsCaughtUp(const ClusterStatus& status) {

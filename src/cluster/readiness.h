@@ -11,8 +11,8 @@ namespace sheaf {
 
 Result<std::unique_ptr<ControlClient>> ConnectToControl(const LocalCluster& cluster, Duration patience);
 
-// Waits until a controller leads and has heard from the shard nodes and routers among `names`, and the nodes
-// of a new cluster have heard their running seeds. Fails early if one of `names` exits.
+// Waits until a controller leads and has heard from the shard nodes and routers among `names`. Fails early if
+// one of `names` exits.
 Status AwaitJoined(const LocalCluster& cluster, const std::vector<std::string>& names,
                    Duration timeout = 120s);
 

@@ -7,7 +7,6 @@
 
 #include "control/candidate.h"
 #include "control/fitness.h"
-#include "control/founding.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/placement.h"
@@ -284,20 +283,12 @@ bool IsWayOut(const DraftRecord& draft) {
 
 std::optional<std::string> FindMissingReplicas(const Term& term, uint32_t shards) {
   const Catalog& catalog = term.catalog;
-  // While nodes are still finding this leader, one of them may be about to bring a catalog that etcd has
-  // lost.
-  const bool forming = catalog.stamp.cluster.empty();
-  const uint32_t needed = forming && term.fleet.InElectionGrace() ? catalog.replica_count : Quorum(catalog);
+  const uint32_t needed = Quorum(catalog);
   for (uint32_t shard = 0; shard < std::min<size_t>(shards, catalog.replicas.size()); ++shard) {
     const std::vector<std::string>& names = catalog.replicas[shard];
-    if (forming && Lists(names, "")) {
-      return Cat("shard ", shard, " lacks nodes: each of ", shards, " shards needs ", catalog.replica_count,
-                 " on different machines, and ", catalog.members.size(), " have joined");
-    }
     const uint32_t up = CountNodes(names, [&](const std::string& name) { return term.fleet.IsUp(name); });
     if (up < needed) return Cat("shard ", shard, " has ", up, " live replicas, and a publish needs ", needed);
   }
-  if (!term.awaited_seeds.empty()) return DescribeAwaitedSeeds(term.awaited_seeds);
   return std::nullopt;
 }
 
@@ -527,7 +518,6 @@ Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Stat
 Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) {
   Catalog next = term.catalog;
   SHEAF_TRY(SeatNewShards(term, draft, next));
-  if (next.stamp.cluster.empty()) next.stamp.cluster = Uid::New(term.random);
   const Uid id{term.random.Next(), next.next_serial++};
   draft.id = id;
   draft.author = term.caller;

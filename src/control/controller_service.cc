@@ -26,7 +26,7 @@ constexpr Duration kNoticeInterval = 3s;
 constexpr Duration kRollInterval = 1s;
 constexpr Duration kEtcdCheckInterval = 30s;
 
-constexpr std::array<std::pair<uint16_t, Rights>, 18> kRoutes = {{
+constexpr std::array<std::pair<uint16_t, Rights>, 19> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
@@ -41,6 +41,7 @@ constexpr std::array<std::pair<uint16_t, Rights>, 18> kRoutes = {{
     {kCheckStop, kAnyRight},
     {kChangeNode, kAdminRight},
     {kGetView, kAnyRight},
+    {kInit, kAdminRight},
     {kRecover, kAdminRight},
     {kKeepVersions, kAdminRight},
     {kLimitCaller, kAdminRight},
@@ -51,10 +52,9 @@ int64_t UnixSeconds() { return std::chrono::system_clock::now().time_since_epoch
 
 // A leader with no catalog knows neither the witnesses nor which shards have rows.
 size_t CountAwaited(const ClusterStatus& status) {
-  const bool is_blind =
-      std::ranges::none_of(status.nodes, &NodeStatus::up) && !CheckKnowsVersions(status).ok();
-  return is_blind ? std::max<size_t>(size_t{status.shards} * status.replicas, 1)
-                  : status.recovery.awaited.size();
+  if (!status.cluster.empty()) return status.recovery.awaited.size();
+  const int64_t seats = int64_t{status.shards} * status.replicas;
+  return std::max<int64_t>(seats - std::ranges::count(status.nodes, true, &NodeStatus::up), 1);
 }
 
 Counter& Publishes(bool published) {

@@ -6,7 +6,6 @@
 
 #include "control/admission.h"
 #include "control/fitness.h"
-#include "control/founding.h"
 #include "control/levels.h"
 #include "control/models.h"
 #include "control/placement.h"
@@ -249,7 +248,7 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
   }
   std::vector<std::string> warnings = term.fleet.NameClashes();
   if (!term.saved || !recovery.awaited.empty()) warnings.push_back(DescribeAwaited(recovery.awaited));
-  if (!term.awaited_seeds.empty()) warnings.push_back(DescribeAwaitedSeeds(term.awaited_seeds));
+  if (catalog.stamp.cluster.empty()) warnings.emplace_back(kNotFounded);
   for (const OtherHistory& history : recovery.other_histories) {
     warnings.push_back(Cat("another history, ", history.id, ", reached version ", history.version,
                            " and is kept on ", JoinNames(history.nodes), ": see sheaf recover"));
@@ -318,8 +317,6 @@ ClusterStatus DescribeCluster(const Term& term, const Publication& publication, 
   status.history = catalog.history;
   status.warnings = FindWarnings(term, recovery, scope);
   status.recovery = std::move(recovery);
-  std::ranges::copy(term.awaited_seeds, std::back_inserter(status.recovery.awaited));
-  status.asking_seeds = FindNodesAskingSeeds(term);
   Restrict(status, scope);
   return status;
 }

@@ -2,7 +2,6 @@
 
 #include "control/history.h"
 #include "control/numbering.h"
-#include "control/recovery.h"
 
 namespace sheaf {
 namespace {
@@ -48,6 +47,13 @@ Status ApplyInit(Term& term, const Init& request) {
   }
   RecordEvent(term, catalog, {.action = "init", .detail = Cat("the first version is ", catalog.next_number)});
   return {};
+}
+
+bool HaveLiveNodesJoined(const Term& term) {
+  return std::ranges::all_of(term.fleet.nodes(), [&](const auto& node) {
+    const Heartbeat* report = term.fleet.LiveReport(node.first);
+    return report == nullptr || report->stored.cluster == term.catalog.stamp.cluster;
+  });
 }
 
 }  // namespace sheaf

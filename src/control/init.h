@@ -14,4 +14,7 @@ Status CheckBlank(const Catalog& catalog);
 // again, until every seat has a live node and every node that has reported has shown an empty disk.
 Status ApplyInit(Term& term, const Init& request);
 
+// Whether every live node has the cluster's catalog on its disk, so that any of them would stop another init.
+bool HaveLiveNodesJoined(const Term& term);
+
 }  // namespace sheaf

@@ -8,9 +8,9 @@
 #include "control/catalog_feed.h"
 #include "control/commands.h"
 #include "control/fitness.h"
-#include "control/founding.h"
 #include "control/health.h"
 #include "control/history.h"
+#include "control/init.h"
 #include "control/levels.h"
 #include "control/membership.h"
 #include "control/models.h"
@@ -53,9 +53,6 @@ Catalog NewCatalog(const ControlOptions& options) {
   catalog.replica_count = options.replicas;
   return catalog;
 }
-
-std::vector<std::string> AcceptedLoss(const Recover& request) { return request.accept_loss; }
-std::vector<std::string> AcceptedLoss(const auto&) { return {}; }
 
 bool IsRemoval(const ChangeVersion& request) { return request.action == VersionAction::kDiscard; }
 bool IsRemoval(const DropModel&) { return true; }
@@ -189,11 +186,14 @@ class Leader::Impl {
 
   bool MayEdit() const { return proof_.held() && !proof_.AwaitsCatalog(); }
 
+  bool AwaitsInit() const { return MayEdit() && term_.catalog.stamp.cluster.empty(); }
+
   bool SurelyLeads() const { return term_.now() < lease_end_; }
   // Whether a successor may have stopped waiting for the nodes that this leader answers.
   bool MayBeOutwaited() const { return term_.now() - kDeposedLeaderLingers >= lease_end_; }
 
   std::string WhyNotReady() const {
+    if (HasPicture() && AwaitsInit()) return kNotFounded;
     const std::vector<std::string> awaited = HasPicture() ? proof_.Awaited() : std::vector<std::string>();
     std::string why = DescribeAwaited(awaited);
     for (const std::string& name : awaited) {
@@ -203,13 +203,14 @@ class Leader::Impl {
     return why;
   }
 
-  // Without proof the leader can tell nobody how a draft stands, so it has them ask again.
+  // Without proof or a cluster the leader can tell nobody how a draft stands, so it has them ask again.
   Status Refuse(uint16_t type, ByteSpan payload, const Reply& reply) {
     if (type == kGetDraft && term_.saved) {
       if (const Result<DraftRef> ref = Decode<DraftRef>(payload); ref.ok() && Admit(*ref).ok())
         publication_->Touch(*ref);
     }
-    if (HasPicture() && proof_.LackedFor() > kProofPatience && !proof_.IsAcceptingLoss()) {
+    if (HasPicture() &&
+        (AwaitsInit() || (proof_.LackedFor() > kProofPatience && !proof_.IsAcceptingLoss()))) {
       if (type == kBeginDraft || type == kBeginRebalance) {
         reply(Encode(DraftStatus{
             .phase = DraftPhase::kWaiting, .detail = WhyNotReady(), .ticket = term_.NewTicket()}));
@@ -231,8 +232,8 @@ class Leader::Impl {
     // Callers take kNotLeader to mean "nothing happened: ask again".
     if (!SurelyLeads()) return {Code::kNotLeader, kLeaseInDoubt};
     const bool needs_proof =
-        type != kGetStatus && type != kCheckStop && type != kRecover && type != kGetHistory;
-    if (!HasPicture() || (needs_proof && !MayEdit())) return Refuse(type, payload, reply);
+        type != kGetStatus && type != kCheckStop && type != kRecover && type != kGetHistory && type != kInit;
+    if (!HasPicture() || (needs_proof && (!MayEdit() || AwaitsInit()))) return Refuse(type, payload, reply);
     switch (type) {
       case kBeginDraft:
         return With(payload, &Impl::OnBeginDraft, reply);
@@ -263,6 +264,8 @@ class Leader::Impl {
       case kGetHistory:
         reply(Encode(term_.in_force ? ListEvents(*term_.in_force, scope_) : EventList()));
         return {};
+      case kInit:
+        return With(payload, &Impl::OnInit, reply);
       case kRecover:
         return With(payload, &Impl::OnRecover, reply);
       default:
@@ -385,9 +388,8 @@ class Leader::Impl {
 
   Status OnBegin(BeginDraft request, const Reply& reply) {
     SHEAF_TRY(scope_.Check(request.model));
-    if (term_.catalog.stamp.cluster.empty()) Upkeep();
     GuardDeltasAfterLostVersions(term_, proof_.outsiders());
-    const Result<std::optional<DraftStatus>> begun = publication_->Begin(request);
+    const Result<std::optional<DraftStatus>> begun = publication_->Begin(request, scope_);
     if (!begun.ok()) return AnswerOnceSaved(begun.status(), reply);
     if (*begun) return AnswerOnceSaved(Encode(**begun), reply);
     // Once the model is dropped, its key names no draft.
@@ -476,28 +478,31 @@ class Leader::Impl {
     if (!WasDone(term_.catalog, request.ticket)) {
       const std::string subject = SubjectOf(request);
       SHEAF_TRY(CheckNotOvertaken(term_.catalog, request.ticket, subject));
-      // A blank catalog may yet give way to the nodes' own, and has no witnesses to outlast etcd. Changes to
-      // its nodes must not fix the seats.
-      const bool founds = term_.catalog.stamp.cluster.empty() && !std::is_same_v<Request, ChangeNode>;
-      if (founds) {
-        Upkeep();
-        SHEAF_TRY(CheckFounding(term_, AcceptedLoss(request)));
-      }
       if (const Status refusal = apply(); !refusal.ok()) {
         // To whoever runs an interrupted removal again, this is its confirmation.
         const std::vector<Uid>& earlier = term_.catalog.removals;
         const bool is_gone = IsRemoval(request) && refusal.code() == Code::kNotFound && !earlier.empty();
         return Await(is_gone ? OnceHeard(earlier.back(), refusal) : Just(refusal), reply);
       }
-      if (founds) {
-        term_.catalog.stamp.cluster = Uid::New(term_.random);
-        term_.awaited_seeds.clear();
-      }
       RecordCommand(term_.catalog, request.ticket, subject);
     }
     SHEAF_TRY(Await(std::move(answer), reply));
     calls_.back().is_command = true;
     return {};
+  }
+
+  Status OnInit(Init request, const Reply& reply) {
+    SHEAF_TRY(CheckWholeScope());
+    if (!MayEdit()) {
+      if (term_.in_force && !WasDone(*term_.in_force, request.ticket)) SHEAF_TRY(CheckBlank(*term_.in_force));
+      return Refuse(kInit, {}, reply);
+    }
+    if (AwaitsInit()) Upkeep();
+    const auto once_stored = [this](bool overdue) {
+      return overdue || HaveLiveNodesJoined(term_) ? std::optional<Result<Bytes>>(Encode(Empty()))
+                                                   : std::nullopt;
+    };
+    return Command(request, [&] { return ApplyInit(term_, request); }, once_stored, reply);
   }
 
   Status OnChangeNode(ChangeNode request, const Reply& reply) {
@@ -549,9 +554,8 @@ class Leader::Impl {
 
   void ApplyEarlyRestore() {
     const Recover& request = *early_restore_;
-    if (term_.catalog.stamp.cluster.empty()) {
-      if (CheckFounding(term_).ok()) early_restore_.reset();
-    } else if (WasDone(term_.catalog, request.ticket)) {
+    if (AwaitsInit()) return;
+    if (WasDone(term_.catalog, request.ticket)) {
       if (WasDone(*term_.saved, request.ticket)) early_restore_.reset();
     } else if (CheckRecovery(term_.catalog, proof_.outsiders(), request).ok()) {
       term_.caller = early_restorer_;
@@ -587,8 +591,8 @@ class Leader::Impl {
       }
       return Refuse(kRecover, {}, reply);
     }
-    if (request.next_version && request.accept_loss.empty() && term_.catalog.stamp.cluster.empty() &&
-        !CheckFounding(term_).ok()) {
+    if (AwaitsInit()) {
+      if (!request.next_version || !request.accept_loss.empty()) return Refuse(kRecover, {}, reply);
       SHEAF_TRY(check(term_.catalog));
       return RestoreEarly(request);
     }
@@ -701,7 +705,6 @@ class Leader::Impl {
   // Forgets everything that was decided under the old ballot.
   void OnStartedOver() {
     publication_.emplace(term_);
-    term_.awaited_seeds.clear();
     upkeep_at_ = term_.now();
     std::erase_if(calls_, [](const Call& call) {
       if (call.stage != Call::kReadOnly) call.Abandon(DescribeAwaited({}));
@@ -712,7 +715,6 @@ class Leader::Impl {
   void Upkeep() {
     if (term_.now() - upkeep_at_ > kLongestUpkeepGap) retention_ = {};
     upkeep_at_ = term_.now() + kUpkeepInterval;
-    term_.awaited_seeds = FindAwaitedSeeds(term_, proof_.outsiders());
     OutrankRouters(term_);
     GuardDeltasAfterLostVersions(term_, proof_.outsiders());
     CollectChecksums(term_);

@@ -5,7 +5,6 @@
 #include <set>
 #include <utility>
 
-#include "control/founding.h"
 #include "control/history.h"
 #include "control/placement.h"
 #include "control/seating.h"
@@ -17,7 +16,7 @@ namespace {
 // is no other.
 constexpr Duration kForgetRouterAfter = 1min;
 constexpr Duration kForgetLastRoutersAfter = 10min;
-// Until the first draft, seats are dealt afresh among the nodes that were heard this lately.
+// Until the cluster is founded, seats are dealt afresh among the nodes that were heard this lately.
 constexpr Duration kFormationSilence = 10s;
 
 NodeFilter UpNodes(const Term& term) {
@@ -232,11 +231,6 @@ Status CheckParkedCopiesCanMove(const Term& term, const std::string& name) {
   return {};
 }
 
-// A blank catalog may yet give way to the nodes' own, and a change to it would be lost.
-Status CheckCatalogStays(const Term& term) {
-  return term.catalog.stamp.cluster.empty() ? CheckFounding(term) : Status();
-}
-
 Status Drain(Term& term, const std::string& name) {
   if (!term.catalog.members.at(name).draining) SHEAF_TRY(CheckParkedCopiesCanMove(term, name));
   const auto seats = SeatsByNode(term.catalog);
@@ -244,17 +238,7 @@ Status Drain(Term& term, const std::string& name) {
   if (seat != seats.end()) {
     const auto spare = ChooseSuccessor(term, seat->second);
     if (!spare) return NoSpare(seat->second.shard, name);
-    SHEAF_TRY(CheckCatalogStays(term));
     Reseat(term, seat->second, *spare, "is draining");
-  } else if (term.catalog.stamp.cluster.empty()) {
-    // Until the first draft, a node that is away has no seat, though it may be needed for one.
-    const size_t others = std::ranges::count_if(term.catalog.members, [&](const auto& member) {
-      return member.first != name && !member.second.draining;
-    });
-    if (others < term.catalog.replicas.size() * term.catalog.replica_count)
-      return Error(Code::kConflict, "no spare can take the seat that ", name,
-                   " would have: start another shard node");
-    SHEAF_TRY(CheckCatalogStays(term));
   }
   if (!std::exchange(term.catalog.members.at(name).draining, true))
     RecordEvent(term, term.catalog, {.action = "drain", .detail = name});
@@ -358,8 +342,7 @@ Status ApplyNodeChange(Term& term, const ChangeNode& request) {
     case NodeAction::kDrain:
       return Drain(term, request.node);
     case NodeAction::kUndrain:
-      // A new cluster may need the node that it drained.
-      if (!std::exchange(member->second.draining, false)) return CheckCatalogStays(term);
+      if (!std::exchange(member->second.draining, false)) return {};
       RecordEvent(term, term.catalog, {.action = "undrain", .detail = request.node});
       return {};
     case NodeAction::kForget:

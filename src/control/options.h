@@ -11,8 +11,8 @@
 namespace sheaf {
 
 struct ControlOptions {
-  std::string name;          // this controller's
-  std::string cluster_name;  // empty if the configuration gives none
+  std::string name;  // this controller's
+  std::string cluster_name;
 
   std::string address;  // where others reach it; by default where it listens
 

@@ -1,7 +1,6 @@
 #include "control/proof.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "control/history.h"
@@ -92,28 +91,22 @@ bool Proof::Outranks(const CatalogStamp& other) const {
   if (other.cluster.empty()) return false;
   if (!newest_ || newest_->stamp.cluster.empty()) return true;
   if (!SettledFounding().empty()) return false;
-  const auto rank = [&](const CatalogStamp& stamp) {
-    bool published = stamp.published > 0;
-    size_t nodes = 0;
-    const auto count = [&](const CatalogStamp& theirs) {
-      if (theirs.cluster != stamp.cluster) return;
-      published = published || theirs.published > 0;
-      ++nodes;
+  const auto count_nodes = [&](const Uid& cluster) {
+    const auto is_member = [&](const auto& node) {
+      return term_.fleet.IsUp(node.first) && Allegiance(*node.second.report).cluster == cluster;
     };
-    for (const auto& [name, node] : term_.fleet.nodes()) {
-      if (term_.fleet.IsUp(name)) count(Allegiance(*node.report));
-    }
-    for (const auto& [name, node] : outsiders_.nodes()) {
-      if (node.may_be_right) count(node.stamp);
-    }
-    return std::tuple(published, stamp.cluster == own_cluster_, nodes);
+    const auto is_outside = [&](const auto& node) {
+      return node.second.may_be_right && node.second.stamp.cluster == cluster;
+    };
+    return std::ranges::count_if(term_.fleet.nodes(), is_member) +
+           std::ranges::count_if(outsiders_.nodes(), is_outside);
   };
-  return rank(other) > rank(newest_->stamp);
+  return count_nodes(other.cluster) > count_nodes(newest_->stamp.cluster);
 }
 
 Uid Proof::SettledFounding() const {
   const CatalogHandle& shown = term_.in_force;
-  return shown && shown->stamp.cluster == own_cluster_ && shown->stamp.published > 0 ? own_cluster_ : Uid();
+  return shown && shown->stamp.cluster == own_cluster_ ? own_cluster_ : Uid();
 }
 
 bool Proof::IsAhead(const CatalogStamp& stamp) const {
@@ -195,14 +188,16 @@ Status Proof::Judge(const Heartbeat& heartbeat) const {
                  ", and the catalog needs level ", newest_->level, ": upgrade it");
   }
   // Under another ballot the history may be another, so the node is shown the catalog again.
-  if (heartbeat.ruled_out.published > 0 && heartbeat.ruled_out.ballot() == newest_->stamp.ballot()) {
+  if (!heartbeat.ruled_out.cluster.empty() && heartbeat.ruled_out.ballot() == newest_->stamp.ballot()) {
     return Error(kOtherCluster, name,
                  " has no sound catalog, and its disk's other records are another cluster's: ",
                  "give it its own disk or an empty one");
   }
   const CatalogStamp& theirs = Allegiance(heartbeat);
   if (theirs.cluster != newest_->stamp.cluster) {
-    if (theirs.published == 0 || Outranks(theirs)) return {};
+    // A witness may have stored a founding that never came into force.
+    const bool is_free = heartbeat.known.cluster.empty() && theirs.published == 0;
+    if (is_free || Outranks(theirs)) return {};
     return Error(kOtherCluster, name, " has the disk of cluster ",
                  ClusterId{heartbeat.cluster_name, theirs.cluster}.ToString(), ", and this is ",
                  newest_->cluster().ToString());
@@ -216,8 +211,7 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
   const std::string& name = heartbeat.node.info.name;
   const ClusterId theirs{heartbeat.cluster_name, Allegiance(heartbeat).cluster};
   const ClusterId configured{term_.options.cluster_name, {}};
-  const bool is_stranger = heartbeat.is_stranger && theirs.founding != own_cluster_;
-  const bool may_be_right = !is_stranger && !theirs.Contradicts(configured);
+  const bool may_be_right = !theirs.Contradicts(configured);
   Status refusal;
   if (may_be_right) {
     for (const auto& [catalog, in_force] :
@@ -228,8 +222,6 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
       catalog->reset();
     }
     refusal = Judge(heartbeat);
-  } else if (is_stranger) {
-    refusal = {kOtherCluster, StrangerError(name).message()};
   } else {
     refusal = Error(kOtherCluster, name, " has the disk of cluster ", theirs.ToString(), ", and this is ",
                     configured.ToString());

@@ -240,10 +240,6 @@ Result<std::optional<DraftStatus>> Publication::Cancel(const CancelDraft& reques
       (request.attempt.empty() ? open->asked < request.before : open->attempt == request.attempt))
     AbortDraft(term_, catalog, *open, Cancelled());
   RememberCancel(catalog, request);
-  // It has no witnesses, and may yet give way to the nodes' own, in which the key has a draft or a version.
-  if (catalog.stamp.cluster.empty())
-    return Error(Code::kUnknownOutcome,
-                 "the leader has no catalog yet: cancel again once the shard nodes are up");
   status.phase = DraftPhase::kAborted;
   status.error = Cancelled();
   return std::optional(std::move(status));

@@ -196,27 +196,6 @@ TEST_F(UnreachedNode, ComesLastForTheSeatsOfANewShard) {
   EXPECT_THAT(Saved().replicas[1], ::testing::IsSupersetOf({"c", "spare"}));
 }
 
-TEST(NewCluster, ExpectsNobodyToHearAnUnreachedSeed) {
-  TestCluster cluster(1);
-  cluster.checks_addresses = true;
-  cluster.nodes["s0r0"].takes_calls = false;
-  cluster.Restart("s0r0");
-  cluster.AddNode("a").unheard_seeds = {"s0r0:1"};
-  cluster.AddNode("b").unheard_seeds = {"s0r0:1", "s0r1:1"};
-  cluster.Run(20s);
-  EXPECT_THAT(cluster.GetStatus().asking_seeds, ::testing::ElementsAre("b"));
-}
-
-// It fails once the bug is fixed.
-TEST(NewCluster, KnownGapASpareThatJoinsAfterASeedDiedMakesTheNextLeaderAwaitIt) {
-  TestCluster cluster(1);
-  cluster.nodes["s0r1"].running = false;
-  cluster.Elect();
-  cluster.AddNode("spare").unheard_seeds = {"s0r1:1"};
-  cluster.Run(20s);
-  EXPECT_THAT(cluster.GetStatus().recovery.awaited, ::testing::ElementsAre("s0r1:1"));
-}
-
 TEST(NewCluster, SeatsNoUnreachedNodeWhileAnotherIsFree) {
   TestCluster cluster(1);
   cluster.checks_addresses = true;

@@ -73,17 +73,8 @@ void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& reques
     }
     RecordEvent(term, catalog, {.action = "recover", .detail = Cat("discarded the history ", id)});
   }
-  if (!term.awaited_seeds.empty()) {
-    if (!request.next_version) catalog.resumed_at = catalog.next_number += DrawSkip(term);
-    RecordEvent(term, catalog,
-                {.action = "recover", .detail = Cat("founding without ", JoinNames(term.awaited_seeds))});
-  }
   if (!request.next_version || !catalog.NeverMade(*request.next_version)) return;
-  if (catalog.stamp.cluster.empty()) {
-    catalog.resumed_at = catalog.next_number = *request.next_version;
-  } else {
-    GoOnAfterRestore(term, std::max(*request.next_version, catalog.next_number));
-  }
+  GoOnAfterRestore(term, std::max(*request.next_version, catalog.next_number));
   RecordEvent(term, catalog,
               {.action = "recover", .detail = Cat("the next version is ", catalog.next_number)});
 }

@@ -17,7 +17,7 @@ void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint
 // Every reason to refuse the next version or the histories to discard. `catalog` is the newest known.
 Status CheckRecovery(const Catalog& catalog, const Outsiders& outsiders, const Recover& request);
 
-// Edits term.catalog for those two, and for the loss of awaited seeds, once CheckRecovery has passed.
+// Edits term.catalog for those two, once CheckRecovery has passed.
 void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& request);
 
 // Whether a restore or a loss was accepted, and nothing has been published since.

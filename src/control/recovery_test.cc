@@ -35,14 +35,6 @@ class Recovery : public ::testing::Test, protected TestCluster {
     EraseEtcd();
   }
 
-  // Empty nodes that have the seated ones for seeds fill every seat, and etcd is lost.
-  void ReplaceAllButTheSeeds() {
-    for (auto& [name, node] : nodes) node.running = false;
-    for (const char* name : {"new0", "new1", "new2"})
-      AddNode(name).unheard_seeds = {"s0r0:1", "s0r1:1", "s0r2:1"};
-    EraseEtcd();
-  }
-
   void LeaveOnly(const std::string& survivor) {
     for (auto& [name, node] : nodes) node.running = name == survivor;
     Run(5s);
@@ -92,91 +84,9 @@ TEST_F(Recovery, SoMustOneThatEtcdLacksSinceItMayBeABackup) {
   EXPECT_THAT(Call<Empty>(kRecover, request), FailsWith(Code::kConflict, "the seeds newer:1 have not"));
 }
 
-TEST_F(Recovery, EmptyNodesFoundNoClusterUntilEverySeedHasReported) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  ReplaceAllButTheSeeds();
-  Wipe("s0r0");
-  Wipe("s0r1");
-  Run(1min);
-  EXPECT_THAT(Publish(Replace("two")).status().message(), HasSubstr("s0r2:1 may have one"));
-  EXPECT_EQ(Call<Empty>(kKeepVersions, KeepVersions{.count = 3}).status().code(), Code::kConflict);
-  EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r2:1"));
-  EXPECT_EQ(CheckKnowsVersions(GetStatus()).code(), Code::kUnavailable);
-
-  Restart("s0r2");
-  Run(5s);
-  EXPECT_EQ(GetStatus().version, 1U);
-}
-
-TEST_F(Recovery, SparesThatSawASeedEmptyLongAgoDoNotExcuseItForOtherNodes) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  ReplaceAllButTheSeeds();
-  for (auto& [name, node] : nodes) node.unheard_seeds.clear();
-  Wipe("s0r0");
-  nodes.at("s0r0").unheard_seeds = {"s0r1:1"};
-  Run(1min);
-  EXPECT_THAT(Publish(Replace("two")).status().message(), HasSubstr("s0r1:1 may have one"));
-}
-
-TEST_F(Recovery, ANodeThatDiedBeforeItSentItsCatalogIsAwaitedThoughItIsNoSeed) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  for (const char* name : {"new0", "new1", "new2"}) AddNode(name);
-  for (auto& [name, node] : nodes) node.running = name == "s0r0" || name.starts_with("new");
-  for (const char* name : {"new0", "new1", "new2"}) Wipe(name);
-  nodes.at("s0r0").sends_catalogs = false;
-  EraseEtcd();
-  nodes.at("s0r0").running = false;
-  Run(1min);
-  EXPECT_THAT(Publish(Replace("two")).status().message(), HasSubstr("s0r0:1 may have one"));
-}
-
-TEST_F(Recovery, FoundingWithoutSeedsNeedsAllTheirAddressesAndSkipsNumbers) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  ReplaceAllButTheSeeds();
-  EXPECT_EQ(Decide({.accept_loss = {"s0r0:1", "s0r1:1"}}).code(), Code::kConflict);
-  EXPECT_TRUE(Decide({.accept_loss = {"s0r0:1", "s0r1:1", "s0r2:1"}}).ok());
-  const Result<uint64_t> number = Publish(Replace("two"));
-  ASSERT_TRUE(number.ok());
-  EXPECT_GT(*number, 2 * kSkippedAtLoss);
-}
-
-TEST_F(Recovery, ASeedThatWasSeenEmptyNeedNotBeUpForTheFirstPublish) {
-  AddNode("spare");
-  nodes.at("s0r0").unheard_seeds = {"s0r1:1", "spare:1"};
-  Run(1s);
-  nodes.at("spare").running = false;
-  Run(1min);
-  EXPECT_THAT(Publish(Replace("one")), IsVersion(1));
-}
-
-// It fails once the bug is fixed.
-TEST_F(Recovery, KnownGapASeedThatWasSeenEmptyIsAwaitedOnceTheLeaderAndANodeHaveRestarted) {
-  AddNode("spare");
-  Run(1s);
-  nodes.at("spare").running = false;
-  Restart("s0r0");
-  nodes.at("s0r0").unheard_seeds = {"spare:1"};
-  Run(1min);
-  ASSERT_THAT(GetStatus().recovery.awaited, ElementsAre());
-  Elect();
-  Run(1min);
-  EXPECT_THAT(Publish(Replace("one")).status().message(), HasSubstr("spare:1 may have one"));
-}
-
-TEST_F(Recovery, StatusNamesTheNodesThatHaveYetToHearARunningSeed) {
-  AddNode("spare");
-  nodes.at("s0r0").unheard_seeds = {"s0r1:1"};
-  nodes.at("s0r1").unheard_seeds = {"spare:1"};
-  Run(1s);
-  EXPECT_THAT(GetStatus().asking_seeds, ElementsAre("s0r0", "s0r1"));
-  nodes.at("spare").running = false;
-  Run(1min);
-  EXPECT_THAT(GetStatus().asking_seeds, ElementsAre("s0r0"));
-}
-
 TEST_F(Recovery, ANewClustersNextVersionOutlastsEtcd) {
-  EXPECT_TRUE(CheckKnowsVersions(GetStatus()).ok());
   ASSERT_TRUE(Decide({.next_version = 1000}).ok());
+  EXPECT_TRUE(CheckKnowsVersions(GetStatus()).ok());
   EraseEtcd();
   EXPECT_THAT(Publish(Replace("one")), IsVersion(1000));
 }
@@ -187,8 +97,9 @@ TEST_F(Recovery, ALeaderThatHasHeardNoNodeConfirmsNothing) {
   EraseEtcd();
   EXPECT_EQ(CheckKnowsVersions(GetStatus()).code(), Code::kUnavailable);
   EXPECT_EQ(CallOnce(kRecover, Recover{.next_version = 1000}).status().code(), Code::kUnavailable);
-  EXPECT_THAT(Call<KeepVersions>(kKeepVersions, KeepVersions{5}), FailsWith(Code::kConflict, "lacks nodes"));
-  EXPECT_THAT(Call<Empty>(kChangeVersion, ChangeVersion{1}), FailsWith(Code::kConflict, "lacks nodes"));
+  EXPECT_THAT(Call<KeepVersions>(kKeepVersions, KeepVersions{5}),
+              FailsWith(Code::kConflict, "no catalog yet"));
+  EXPECT_THAT(Call<Empty>(kChangeVersion, ChangeVersion{1}), FailsWith(Code::kConflict, "no catalog yet"));
 }
 
 TEST_F(Recovery, ASpareOfTheAbandonedHistoryDisplacesNothingAndCanDiscardItsCopies) {

@@ -335,7 +335,6 @@ TEST_F(RestoreEvidence, BlankNodesFoundNoClusterWhileTheirSeedIsRefused) {
   StartInTurn({"spare0"});
   for (const char* name : {"s0r0", "s0r1", "s0r2"}) {
     Wipe(name);
-    nodes[name].unheard_seeds = {"spare0:1"};
   }
   Run(10s);
   ExpectWarning("spare0 may have been left out");

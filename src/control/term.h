@@ -36,7 +36,6 @@ struct Term {
   std::shared_ptr<const Catalog> in_force;
   Ballot ballot;
   uint64_t tickets = 0;                       // how many it has given
-  std::vector<std::string> awaited_seeds;     // as FindAwaitedSeeds last said
   std::map<std::string, Takeover> takeovers;  // by the node that took the seat
   // The nodes that this leader has unseated, each with its shard, until they are released from it.
   std::set<std::pair<std::string, uint32_t>> unseated;

@@ -37,7 +37,6 @@ struct FakeNode {
   Status refusal;       // of each draft and candidate
   Status send_failure;  // of each part of a rebalance
   Vitals vitals;
-  std::vector<std::string> unheard_seeds;
   LeasedVersions leased;
   Duration disk_failing_for{};
   std::map<Uid, std::optional<Duration>> short_of_memory_for;  // by version
@@ -141,11 +140,13 @@ class TestCluster {
   // Sends a request, and does not wait for the answer.
   template <class Request>
   void Send(uint16_t type, const Request& request) {
+    InitBefore(type);
     leader_->Handle(type, Encode(request), now, [](const Result<Bytes>&) {});
   }
 
   template <class Request>
   Result<Bytes> CallOnce(uint16_t type, const Request& request, const ModelScope& scope = {}) {
+    InitBefore(type);
     std::optional<Result<Bytes>> reply;
     leader_->Handle(
         type, Encode(request), now, [&](Result<Bytes> answer) { reply = std::move(answer); }, {}, scope);
@@ -255,10 +256,17 @@ class TestCluster {
   Time now = Time() + 1h;
   int64_t unix_s = 0;
   bool checks_addresses = false;
+  bool needs_init = true;  // until the cluster has been founded once
   int writes = 0;
 
  private:
   static constexpr Duration kPatience = 90s;
+
+  // As late as can be, so that a test can first choose its nodes.
+  void InitBefore(uint16_t type) {
+    if (!needs_init || type == kInit || type == kGetStatus || type == kCheckStop) return;
+    needs_init = CallOnce(kInit, Init{.from_one = true}).status().code() == Code::kNotLeader;
+  }
 
   void CheckAddresses() {
     for (const AddressCheck& check : leader_->TakeAddressChecks()) {
@@ -349,7 +357,6 @@ class TestCluster {
     report.usage.memory_bytes = node.memory_bytes;
     report.usage.memory_limit_bytes = node.memory_limit_bytes;
     report.vitals = node.vitals;
-    if (node.known.stamp.cluster.empty()) report.unheard_seeds = node.unheard_seeds;
     report.level = node.level;
     report.misses_are_faults = node.misses_are_faults;
     if (IsDiskFailure(node.refusal)) report.disk_failure = node.refusal;

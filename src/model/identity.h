@@ -18,8 +18,8 @@ inline constexpr uint32_t kLowestServerLevel = 3;
 inline constexpr uint32_t kHighestLevel = 4;
 
 struct ClusterId {
-  std::string name;  // from the configuration; empty if it gives none
-  Uid founding;      // drawn when the first draft begins, and kept with the data; empty until known
+  std::string name;  // from the configuration or the certificate; a client with TLS may have none
+  Uid founding;      // drawn by `sheaf init`, and kept with the data; empty until known
   // The foundings of the clusters that it was restored from, oldest first: the first, and the last few.
   std::vector<Uid> ancestors;
   SHEAF_FIELDS(name, founding, ancestors)

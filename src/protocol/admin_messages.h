@@ -197,12 +197,11 @@ struct ClusterStatus {
   RecoveryStatus recovery;
   // By name. This, the versions, the drafts and the history leave out models that the caller's rights do.
   std::vector<ModelStatus> models;
-  uint64_t command_count = 0;  // for a CommandTicket
-  // Before a cluster is founded: the nodes that have yet to hear one of their running seeds.
-  std::vector<std::string> asking_seeds;
+  uint64_t command_count = 0;       // for a CommandTicket
+  std::vector<std::string> unused;  // keeps the place of a field that level 3 sends
   SHEAF_FIELDS(cluster, leader, revision, version, shards, replicas, under_replicated, unavailable, nodes,
                routers, versions, drafts, history, warnings, cluster_name, recovery, models, command_count,
-               asking_seeds)
+               unused)
 };
 
 // Asks whether these shard nodes can stop together. kNotFound for an unknown name.

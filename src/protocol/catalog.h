@@ -350,7 +350,7 @@ struct Catalog {
   std::string cluster_name;  // from the first leader whose configuration gave one
 
   // A majority of these, and of any incoming ones, has stored the catalog (control/proof.h). Both are sorted,
-  // and empty until the first draft.
+  // and empty until the cluster is founded.
   std::vector<WitnessId> witnesses;
   std::vector<WitnessId> incoming;
   Lineage lineage;

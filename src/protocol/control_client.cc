@@ -61,10 +61,7 @@ class Controllers {
 }  // namespace
 
 Status CheckKnowsVersions(const ClusterStatus& status) {
-  const bool has_all_nodes =
-      !status.nodes.empty() && status.under_replicated == 0 && status.recovery.awaited.empty();
-  if (!status.cluster.empty() || has_all_nodes) return {};
-  return {Code::kUnavailable, "the leader has no catalog yet, and lacks nodes: start the shard nodes first"};
+  return status.cluster.empty() ? Status(Code::kUnavailable, kNotFounded) : Status();
 }
 
 Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfig& cluster,

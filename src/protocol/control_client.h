@@ -25,7 +25,7 @@ struct ControlClientOptions {
   std::string model = kDefaultModelName;
 };
 
-// kUnavailable if the status is a leader's that has no catalog and lacks nodes. It then lists no model or
+// kUnavailable if the status is a leader's that has no catalog. It then lists no model or
 // version, though there may be some.
 Status CheckKnowsVersions(const ClusterStatus& status);
 

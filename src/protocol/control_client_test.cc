@@ -115,12 +115,14 @@ TEST_F(ControlClientTest, ACommandIsRefusedOnlyIfNoTryCanHaveBeenAccepted) {
 }
 
 // So it is before its first save, when it has dealt no seats and so counts no shard as short.
-TEST(CheckKnowsVersions, ALeaderWithNoCatalogAndNoNodeDoesNot) {
+TEST(CheckKnowsVersions, ALeaderWithNoCatalogDoesNot) {
   ClusterStatus status;
   status.leader = "controller";
   status.shards = 6;
   EXPECT_EQ(CheckKnowsVersions(status).code(), Code::kUnavailable);
   status.nodes.emplace_back();
+  EXPECT_EQ(CheckKnowsVersions(status).code(), Code::kUnavailable);
+  status.cluster = {1, 1};
   EXPECT_TRUE(CheckKnowsVersions(status).ok());
 }
 

@@ -33,15 +33,8 @@ Uid Marked(const std::vector<Lineage::Branch>& branches, Uid identity) {
 
 bool IsNewer(const CatalogStamp& a, const CatalogStamp& b) { return PlaceOf(a) > PlaceOf(b); }
 
-bool AreRivals(const CatalogStamp& a, const CatalogStamp& b) {
-  return a.cluster != b.cluster && a.published > 0 && b.published > 0;
-}
-
 bool Supersedes(const CatalogStamp& offered, const CatalogStamp& held) {
-  if (offered.cluster != held.cluster) {
-    if (offered.cluster.empty() || held.published > 0) return false;
-    if (held.cluster.empty() || offered.published > 0) return true;
-  }
+  if (offered.cluster != held.cluster) return held.cluster.empty();
   return std::pair(PlaceOf(offered), offered.noted) > std::pair(PlaceOf(held), held.noted);
 }
 

@@ -22,7 +22,7 @@ struct Ballot {
 };
 
 struct CatalogStamp {
-  Uid cluster;             // the founding; empty until the first draft begins
+  Uid cluster;             // the founding; empty until `sheaf init`
   Revision revision;       // the sequence keeps rising across epochs
   uint64_t term = 0;       // of the ballot
   uint64_t published = 0;  // the highest number published, in any model, even if that version is gone
@@ -40,10 +40,6 @@ struct CatalogStamp {
 
 // The order of one cluster's catalogs: by ballot, then by sequence.
 bool IsNewer(const CatalogStamp& a, const CatalogStamp& b);
-
-// Whether these are two clusters that must be kept apart. One that has published nothing gives way, since it
-// may have been founded by mistake while etcd was lost.
-bool AreRivals(const CatalogStamp& a, const CatalogStamp& b);
 
 // Whether a node that has the catalog `held` should look at `offered`. This fences off an old leader, a
 // restored etcd and another cluster; MayReplace (catalog.h) also fences off another history.

@@ -12,7 +12,8 @@ bool WitnessState::Store(const Catalog& catalog, const std::string& node, const 
   const CatalogStamp& stamp = catalog.stamp;
   if (!catalog.HasWitness({node, disk}) || stamp.ballot() < promised) return false;
   if (!stored.cluster.empty() && (stamp.cluster != stored.cluster || !IsNewer(stamp, stored))) return false;
-  if (AreRivals(stamp, in_force) || IsOtherHistory(catalog, in_force, node)) return false;
+  if (!in_force.cluster.empty() && stamp.cluster != in_force.cluster) return false;
+  if (IsOtherHistory(catalog, in_force, node)) return false;
   promised = stamp.ballot();
   stored = stamp;
   return true;
@@ -29,22 +30,6 @@ bool HasUnstoredSeat(const Catalog& known, const Catalog& stored, std::string_vi
       return shard >= stored.replicas.size() || !Lists(stored.replicas[shard], node);
   }
   return false;
-}
-
-bool IsStranger(const Catalog& catalog, const std::string& cluster_name, const NodeInfo& self,
-                const std::vector<std::string>& seeds) {
-  return cluster_name.empty() && catalog.stamp.published > 0 && !seeds.empty() &&
-         std::ranges::none_of(catalog.members, [&](const auto& member) {
-           const std::string& address = member.second.node.info.address;
-           return address == self.address || Lists(seeds, address);
-         });
-}
-
-Status StrangerError(const std::string& node) {
-  return Error(
-      Code::kUnavailable, node,
-      " has the disk of a cluster at other addresses: give it an empty one, or if this is that cluster, "
-      "give every server a `cluster` name");
 }
 
 std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,

@@ -144,11 +144,11 @@ struct Heartbeat {
 
   uint64_t hold_after = 0;              // as it was last told
   uint32_t level = kLowestServerLevel;  // the highest of a catalog that it can read
-  bool is_stranger = false;             // as IsStranger says, and no seed has borne its catalog out
+  bool unused_flag = false;             // keeps the place of a field that level 3 sends
   // The parts of rebalances that it has failed to send several times, with the last error.
   std::vector<DraftReport> failed_sends;
-  std::vector<std::string> unheard_seeds;  // while it has no cluster: those that may have one
-  uint64_t process = 0;                    // the draw of its ProcessToken, or 0 if it has none
+  std::vector<std::string> unused_list;  // as `unused_flag`
+  uint64_t process = 0;                  // the draw of its ProcessToken, or 0 if it has none
   CatalogStamp ruled_out;  // of the last catalog that it refused because its disk has another's records
   LeasedVersions leased;   // to the peers that it has answered within kPeerLease
   // A leader has called this process, or it cannot call itself at the address that it advertises.
@@ -158,18 +158,12 @@ struct Heartbeat {
   bool catching_up = false;
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
-               disk_failing_for, hold_after, level, is_stranger, failed_sends, unheard_seeds, process,
+               disk_failing_for, hold_after, level, unused_flag, failed_sends, unused_list, process,
                ruled_out, leased, misses_are_faults, storing_seat, catching_up)
 };
 
 // Whether the node knows of a seat of its own that a restart would make it forget.
 bool HasUnstoredSeat(const Catalog& known, const Catalog& stored, std::string_view node);
-
-// Whether a disk with this catalog seems to have come from another cluster: the node's configuration names no
-// cluster, and the catalog has neither its address nor any of its seeds.
-bool IsStranger(const Catalog& catalog, const std::string& cluster_name, const NodeInfo& self,
-                const std::vector<std::string>& seeds);
-Status StrangerError(const std::string& node);
 
 // The addresses of both lists, in order, each once.
 std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,

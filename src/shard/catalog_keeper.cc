@@ -161,9 +161,9 @@ bool CatalogKeeper::MayAdopt(const Result<Catalog>& offered) {
     return false;
   }
   if (traces_.RuleOut(*offered)) {
-    // A cluster with no version may yet give way to the witnessed one, which then needs this witness.
-    const bool is_final = !traces_.is_bound || offered->stamp.published > 0;
-    if (offered->stamp.published > 0) ruled_out_ = offered->stamp;
+    // A blank catalog may yet give way to the disk's cluster, which then needs this witness.
+    const bool is_final = !traces_.is_bound || !offered->stamp.cluster.empty();
+    if (!offered->stamp.cluster.empty()) ruled_out_ = offered->stamp;
     if (is_final && !std::exchange(misfit_, true)) on_change_();
     return false;
   }

@@ -19,7 +19,7 @@ struct DiskTraces {
   bool RuleOut(const Catalog& catalog) const;
 
   std::optional<ClusterId> owner;  // by the folder's mark, or else by the witness record
-  bool is_bound = false;           // that catalog has had a version, so its cluster does not give way
+  bool is_bound = false;           // otherwise the witnessed founding may never have come into force
   Status unread;                   // of a record that may yet be read
   std::vector<Uid> versions;       // of the copies; all that an earlier release may have left to go by
 };

@@ -70,7 +70,7 @@ bool Gossip::IsOfCopy(const DiskAddresses& witnesses) const {
 
 CatalogNews Gossip::OnAsked(CatalogNews news) {
   const Catalog& known = catalogs_.known();
-  if (!news.lessee.empty() && (news.stamp.cluster == known.stamp.cluster || news.stamp.published == 0))
+  if (!news.lessee.empty() && (news.stamp.cluster == known.stamp.cluster || news.stamp.cluster.empty()))
     leases_.Grant(news.lessee, news.stamp.published, known.stamp.published, context_.host.Now());
   if (!news.catalog.empty() && news.stamp.cluster == known.stamp.cluster && HasBetterSources()) {
     const Result<Catalog> offered = ReadCatalog(news.catalog.span());
@@ -175,7 +175,7 @@ void Gossip::Learn(const CatalogNews& news) {
   strangers_interval_ = {};
 }
 
-// The first catalog with a version binds the disk for good, so one peer's word is not enough.
+// A cluster's catalog binds the disk for good, so one peer's word is not enough.
 bool Gossip::MayJoin(const CatalogNews& news) {
   if (link_.vouched()) return false;
   for (const auto& [address, cluster] : seeds_clusters_) {
@@ -185,12 +185,7 @@ bool Gossip::MayJoin(const CatalogNews& news) {
           Cat("the seed ", address, " and another peer are of different clusters; waiting for a controller"));
     return false;
   }
-  if (!context_.options.cluster_name.empty()) return true;
-  const Result<Catalog> catalog = ReadCatalog(news.catalog.span());
-  if (!catalog.ok()) return false;
-  const auto self = catalog->members.find(context_.name());
-  return self != catalog->members.end() &&
-         self->second.node.info.address == context_.options.self.info.address;
+  return true;
 }
 
 void Gossip::BeginRound() {
@@ -225,7 +220,7 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
   const auto on_reply = [this, address, stranger, round](const Result<CatalogNews>& theirs) {
     seeds_clusters_.erase(address);
     if (theirs.ok()) {
-      if (theirs->stamp.published > 0 && Lists(context_.options.seeds, address))
+      if (!theirs->stamp.cluster.empty() && Lists(context_.options.seeds, address))
         seeds_clusters_[address] = theirs->stamp.cluster;
       round->anyone_answered = true;
       round->stranger_answered = round->stranger_answered || stranger;

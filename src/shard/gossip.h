@@ -20,8 +20,7 @@ namespace sheaf {
 // other members, and the seeds. It also asks the catalog's witnesses, in each round. Whichever side is
 // behind takes the other's catalog.
 //
-// A node that has no version yet takes a peer's cluster for its own only if no seed is of another, and,
-// unless the configuration names the cluster, that catalog has the node at its address.
+// A node that has no cluster yet takes a peer's for its own only if no seed is of another.
 //
 // It keeps to the same strangers for a while. Each new one costs both sides a TLS handshake, and on busy
 // machines that many handshakes starve the controllers, so that no leader returns to end the gossip.
@@ -113,7 +112,7 @@ class Gossip {
 
   bool asked_seeds_ = false;
   bool warned_of_seeds_ = false;
-  std::map<std::string, Uid> seeds_clusters_;  // by each seed's last answer, if it has a version
+  std::map<std::string, Uid> seeds_clusters_;  // by each seed's last answer, if it has one
   std::map<Uid, CatalogNews> early_news_;  // of other clusters than its own, until the seeds have answered
 };
 

@@ -59,10 +59,6 @@ Status AnswerFromMemory(NodeHost& host, const ShardStore& store, const CopySourc
   return {};
 }
 
-bool SeemsStranger(const NodeOptions& options, const Catalog& catalog, const Gossip& gossip) {
-  return !gossip.seed_agrees() && IsStranger(catalog, options.cluster_name, options.self.info, options.seeds);
-}
-
 }  // namespace
 
 // The parts that need the store.
@@ -91,8 +87,7 @@ NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t see
       catalogs_(context_, env_, [this] { OnCatalogChanged(); }),
       witness_(context_, env_, [this] { link_.Nudge(); }),
       link_(context_, catalogs_, witness_, [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
-      gossip_(context_, catalogs_, witness_, link_),
-      seeds_(context_, catalogs_, link_) {}
+      gossip_(context_, catalogs_, witness_, link_) {}
 
 NodeAgent::~NodeAgent() = default;
 
@@ -116,7 +111,6 @@ Status NodeAgent::Start() {
   }
   LoadWhenDue();
   gossip_.Start();
-  seeds_.KeepAsking();
   KeepWatchingDisk();
   return {};
 }
@@ -128,7 +122,6 @@ Status NodeAgent::Belongs() const {
                  context_.options.cluster_name, ", but has the disk of cluster ",
                  catalogs_.known().cluster().ToString());
   }
-  if (SeemsStranger(context_.options, catalogs_.known(), gossip_)) return StrangerError(context_.name());
   const Status& refusal = link_.refusal();
   // If the seeds side with the node, it is the controllers that are wrong, and reads must not depend on them.
   if (refusal.code() == kOtherHistory || (!refusal.ok() && !gossip_.seed_agrees()))
@@ -172,7 +165,7 @@ void NodeAgent::Declare() {
   const Health health = !belongs || withholds || gossip_.cut_off() ? Health::kCutOff
                         : HoldsCurrent().ok()                      ? Health::kServing
                                                                    : Health::kBehind;
-  context_.host.Declare(shown.published > 0 && !catalogs_.foreign() ? shown.cluster : Uid(), health);
+  context_.host.Declare(!catalogs_.foreign() ? shown.cluster : Uid(), health);
 }
 
 void NodeAgent::Tell(uint64_t newest, uint64_t overdue) {
@@ -203,8 +196,7 @@ bool NodeAgent::MayHaveForeignDisk() const {
   if (catalogs_.foreign() || !catalogs_.DiskFits().ok()) return true;
   if (!catalogs_.unread().ok()) return !owner_.IsOurs();
   if (!catalogs_.found_at_start() || link_.in_contact() || gossip_.seed_agrees()) return false;
-  return link_.refusal().code() == kOtherCluster ||
-         SeemsStranger(context_.options, catalogs_.known(), gossip_);
+  return link_.refusal().code() == kOtherCluster;
 }
 
 void NodeAgent::GuardDisk() {
@@ -353,8 +345,6 @@ void NodeAgent::UpdateMetrics() const {
 
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.vitals = context_.options.vitals(catalogs_.known());
-  heartbeat.is_stranger = SeemsStranger(context_.options, catalogs_.known(), gossip_);
-  heartbeat.unheard_seeds = seeds_.Unheard();
   heartbeat.misses_are_faults = context_.options.misses_are_faults();
   disk_watch_.Describe(heartbeat);
   if (!witness_.unread().ok()) heartbeat.vitals.troubles.push_back(witness_.unread().message());

@@ -14,7 +14,6 @@
 #include "shard/draft_inlets.h"
 #include "shard/gossip.h"
 #include "shard/read_path.h"
-#include "shard/seed_roll.h"
 #include "shard/witness.h"
 
 namespace sheaf {
@@ -52,7 +51,6 @@ class NodeAgent {
   // The process at this address would not connect, since it is of another cluster.
   void OnOtherCluster(const std::string& address, const std::string& why) {
     link_.OnOtherCluster(address, why);
-    seeds_.Excuse(address);
   }
 
   // The one that readers are shown.
@@ -97,7 +95,6 @@ class NodeAgent {
   CatalogStamp joined_;  // the last catalog that the witness was told of
   ControllerLink link_;
   Gossip gossip_;
-  SeedRoll seeds_;
   ReadPath read_path_;
   ReadMostly<std::shared_ptr<const ShownView>> view_;
   DraftInlets inlets_;

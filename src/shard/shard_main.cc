@@ -64,7 +64,7 @@ Status RunShard(const ConfigFile& file) {
     file.Reject("machine",
                 "is required here: this container hides the kernel's boot ID, so its host is unknown");
   SHEAF_TRY(file.Check());
-  SHEAF_ASSIGN(const Security security, Security::LoadForServer(node.credentials, Role::kShard, node.name));
+  SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kShard));
   settings.node.cluster_name = security.identity().cluster().name;
   settings.node.vitals = [security](const Catalog& known) {
     security.identity().SetSkipped(known.Skipped());

@@ -5,7 +5,6 @@ import pytest
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import eventually
 from tests.scenarios.support import Cluster, Table, new_rows, replicas
-from tests.scenarios.test_founding import set_seeds
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="no node could take a third copy")
@@ -62,19 +61,3 @@ def test_snapshots_of_different_moments_keep_the_only_version_that_they_have_who
     assert is_on_the_disks(old)
     cluster.start(*nodes)
     must_hold(not eventually(lambda: not is_on_the_disks(old), 90), "shard 1 has deleted version 1")
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="nothing that runs has heard of the others")
-def test_empty_nodes_found_no_second_cluster_although_they_are_each_others_seeds(unstarted: Cluster) -> None:
-    cluster, new = unstarted, [f"spare-{number}" for number in range(3)]
-    cluster.up("--shards", 1, "--routers", 0, "--spares", 3)
-    seen = cluster.publish({"t": new_rows(range(10))})
-    cluster.kill(*cluster.processes())
-    for name in *new, *cluster.names("etcd"):
-        cluster.wipe(name)
-    for name in new:
-        set_seeds(cluster, name, [cluster.processes()[seed]["address"] for seed in new])
-    cluster.start(*cluster.control_plane(), *new)
-
-    assert eventually(lambda: cluster.ask("status").code == "ok" and not cluster.status()["under_replicated"])
-    must_hold(cluster.publish({"t": new_rows(range(10))}) > seen, "its number was given again")

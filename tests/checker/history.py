@@ -93,6 +93,7 @@ class History:
             if attempt["code"] in ("hung", "unexplained", "internal"):
                 verdict.violation("truthful", f"{attempt['key']} ended with: {attempt['message']}")
         self._foreign = {event["version"] for event in record.events["foreign"]}
+        self._first = next((event["version"] for event in record.events["init"]), 1)
         self._restores = record.events["restore"]
         self.versions: dict[int, Version] = {}  # in order
         for number, key in sorted(self._claims()):
@@ -139,7 +140,7 @@ class History:
                 (previous.tables, previous.meta) != (each.tables, each.meta) for each in (built_on, since)
             ):
                 wrong(f"promotes {source.number} over the changes up to {previous.number}")
-        if not self.versions and number != 1:
+        if not self.versions and number != self._first:
             wrong("is the first")
         tables = dict(source.tables) if source else {}
         base = next((each for each in served if each.number == operation.base), None)

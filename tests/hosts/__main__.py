@@ -26,6 +26,8 @@ def record(options: Options, rounds: int, ignore_syncs: bool) -> None:
     clients = Clients(deployment.service, options)
     faults = Faults(deployment, clients, options.seed)
     faults.heal()
+    deployment.service.ask("init").json()
+    clients.log.add("init", version=deployment.service.ask("recover").json()["next_version"])
     clients.publish_in_calm()
     with clients.reading():
         for number in range(rounds):

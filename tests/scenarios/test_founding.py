@@ -1,10 +1,10 @@
-"""A leader with no catalog founds a cluster only when none of the nodes' seeds can have an earlier one."""
+"""Only `sheaf init` founds a cluster, and only where no disk has one."""
 
 import json
 import re
 
-from tests.checker.service import eventually
-from tests.scenarios.support import Cluster, new_rows, replicas
+from tests.checker.service import eventually, finish
+from tests.scenarios.support import Cluster, assert_refused, new_rows, replicas
 
 
 def set_seeds(cluster: Cluster, name: str, addresses: list[str]) -> None:
@@ -14,31 +14,94 @@ def set_seeds(cluster: Cluster, name: str, addresses: list[str]) -> None:
     )
 
 
-def test_empty_nodes_found_no_cluster_while_their_seeds_are_silent(unstarted: Cluster) -> None:
-    cluster = unstarted
+def erase(cluster: Cluster) -> None:
+    cluster.kill(*cluster.processes())
+    for name in cluster.names("etcd", "shard"):
+        cluster.wipe(name)
+
+
+def launch(cluster: Cluster, *names: str) -> None:
+    """As a service manager would, with no init."""
+    cluster.manage("launch", *names).json()
+
+
+def test_of_many_inits_one_founds_the_cluster_and_the_rest_say_so(unstarted: Cluster) -> None:
+    cluster, tables = unstarted, {"t": new_rows(range(10))}
+    cluster.up("--shards", 1, "--routers", 1, "--router-threads", 1)
+    erase(cluster)
+    launch(cluster, *set(cluster.processes()) - {"shard-0-2"})
+    assert eventually(
+        lambda: (reply := cluster.ask("status")).code == "ok" and len(reply.json()["nodes"]) == 2
+    )
+    assert_refused(cluster.ask("init", "--if-new", "--wait", 1), "unavailable", "lacks nodes")
+    launch(cluster, "shard-0-2")
+    cluster.await_health()
+    assert "sheaf init" in "".join(cluster.status()["warnings"])
+    assert_refused(cluster.ask("keep-versions", "--set", 3), "conflict", "sheaf init")
+    assert_refused(cluster.ask("versions"), "unavailable", "sheaf init")
+
+    running = [cluster.begin("init", "--if-new") for _ in range(6)]
+    replies = [finish(each).json() for each in running]
+    assert sum(reply["founded"] for reply in replies) == 1
+    [identity] = {reply["id"] for reply in replies}
+    version = cluster.publish(tables)
+    assert len(str(version)) == 13
+
+    cluster.kill(*cluster.control_plane(), "shard-0-0")
+    for name in *cluster.names("etcd"), "shard-0-0":
+        cluster.wipe(name)
+    launch(cluster, *cluster.control_plane(), "shard-0-0")
+    assert_refused(cluster.ask("init", "--wait", 100), "conflict", identity)
+    assert cluster.ask("init", "--if-new").json() == replies[0] | {"founded": False}
+    cluster.await_health()
+    cluster.assert_serves(version, tables)
+
+
+def test_empty_nodes_found_no_second_cluster_although_they_are_each_others_seeds(unstarted: Cluster) -> None:
+    cluster, new = unstarted, [f"spare-{number}" for number in range(3)]
     cluster.up("--shards", 1, "--routers", 0, "--spares", 3)
-    old, new = replicas(0), [f"spare-{number}" for number in range(3)]
-    seeds = sorted(cluster.processes()[name]["address"] for name in old)
-    cluster.publish({"t": new_rows(range(10))})
+    cluster.publish(tables := {"t": new_rows(range(10))})
     cluster.kill(*cluster.processes())
     for name in *new, *cluster.names("etcd"):
         cluster.wipe(name)
     for name in new:
-        set_seeds(cluster, name, seeds)
+        set_seeds(cluster, name, [cluster.processes()[seed]["address"] for seed in new])
     cluster.start(*cluster.control_plane(), *new)
 
-    def stands_ready() -> bool:
-        status = cluster.status()
-        return bool(status["under_replicated"] == 0 and status["awaited"] == seeds)
+    assert eventually(lambda: cluster.ask("status").code == "ok" and not cluster.status()["under_replicated"])
+    assert_refused(cluster.ask("publish", cluster.folder(tables)), "unavailable", "no catalog yet")
+    assert_refused(cluster.ask("keep-versions", "--set", 3), "conflict", "no catalog yet")
 
-    assert eventually(stands_ready)
-    refusal = cluster.ask("keep-versions", "--set", 3)
-    assert refusal.exit_code == 1
-    assert seeds[0] in refusal.err
-
-    cluster.start(*old)
+    cluster.start(*replicas(0))
     assert eventually(lambda: cluster.status()["version"] == 1)
-    assert cluster.publish({"t": new_rows(range(10))}) == 2
+    assert cluster.publish({"t": new_rows(range(10))}) > 1
+
+
+def test_an_erased_local_cluster_is_founded_anew_and_repeats_no_number(unstarted: Cluster) -> None:
+    cluster = unstarted
+    cluster.up("--shards", 1, "--routers", 0)
+    first = cluster.publish({"t": new_rows(range(10))})
+    erase(cluster)
+    cluster.up()
+    second = cluster.publish({"t": new_rows(range(10))})
+    erase(cluster)
+    cluster.start(*cluster.control_plane())
+    for name in replicas(0):
+        cluster.start(name)
+    assert 1 == first < second < cluster.publish({"t": new_rows(range(10))})
+
+
+def test_up_founds_a_cluster_whose_nodes_have_run_without_one(unstarted: Cluster) -> None:
+    """Earlier releases left a folder so until its first publish."""
+    cluster = unstarted
+    cluster.up("--shards", 1, "--routers", 0)
+    erase(cluster)
+    launch(cluster, *cluster.processes())
+    cluster.await_health()
+    cluster.kill(*cluster.processes())
+    cluster.up()
+    tables = {"t": new_rows(range(10))}
+    cluster.assert_serves(cluster.publish(tables), tables)
 
 
 def test_a_cluster_that_is_up_publishes_without_its_first_leader_and_a_seed(unstarted: Cluster) -> None:

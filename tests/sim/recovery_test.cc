@@ -325,12 +325,12 @@ TEST_P(RecoveryTest, AClusterRestoredFromASnapshotGoesOnFromTheNumberThatItIsTol
   EXPECT_GT(GetStatus().revision.epoch, seen_by_readers.epoch);
 }
 
-TEST_P(RecoveryTest, AnotherClustersDiskIsNamedAndLeftAloneWithOrWithoutNamesAndEtcd) {
+TEST_P(RecoveryTest, AnotherClustersDiskIsNamedAndLeftAloneWhateverItsNameAndWithOrWithoutEtcd) {
   const bool named = GetParam() % 2 == 0;
-  Found({.shards = 1, .replicas = 3, .cluster_name = named ? "ours" : ""});
+  Found({.shards = 1, .replicas = 3, .cluster_name = "ours"});
   const std::string name = Seated(0)[0];
   Destroy(name);
-  const StrangeDisk strange(GetParam(), named ? "theirs" : "");
+  const StrangeDisk strange(GetParam(), named ? "theirs" : "ours");
   Node(name).disk().CopyFrom(strange.disk());
   const std::set<CopyKey> copies = Node(name).CopiesOnDisk();
   ASSERT_THAT(copies, testing::Not(IsEmpty()));
@@ -348,13 +348,13 @@ TEST_P(RecoveryTest, AnotherClustersDiskIsNamedAndLeftAloneWithOrWithoutNamesAnd
   Node(name).disk().FailAfter(2);  // It would leave a probe behind.
   Wait();
   EXPECT_THAT(*Node(name).disk().List(), testing::Not(testing::Contains(GuardedDisk::kProbeFileName)));
-  // With neither a name nor etcd, the leader may have tried that cluster, and got a promise from its witness.
+  // With one name and no etcd, the leader may have tried that cluster, and got a promise from its witness.
   EXPECT_TRUE(!named || strange.Matches(Node(name).disk()));
 }
 
-TEST_P(RecoveryTest, ANewClusterWithNoNameLeavesADiskFromOtherAddressesAlone) {
-  world_.emplace(GetParam(), /*print=*/false, Shape{.cluster_name = ""});
-  const StrangeDisk strange(GetParam(), "", "elsewhere");
+TEST_P(RecoveryTest, ANewClusterLeavesAnEarlierOnesDiskFromTheSameAddressesAlone) {
+  world_.emplace(GetParam(), /*print=*/false, Shape());
+  const StrangeDisk strange(GetParam(), "earlier");
   Destroy("node0");
   Node("node0").disk().CopyFrom(strange.disk());
   world_->checker.SetForeign("node0", true);
@@ -363,8 +363,9 @@ TEST_P(RecoveryTest, ANewClusterWithNoNameLeavesADiskFromOtherAddressesAlone) {
       kAmpleTime, [&] { return Node("node0").agent().TryView(Encode(GetViewRequest())).has_value(); }));
   EXPECT_EQ(GetStatus().version, 0);
   EXPECT_THAT(GetStatus().recovery.foreign,
-              ElementsAre(testing::Field(&ForeignNode::why, HasSubstr("other addresses"))));
+              ElementsAre(testing::Field(&ForeignNode::why, HasSubstr("the disk of cluster earlier"))));
   EXPECT_TRUE(Node("node1").agent().catalog().stamp.cluster.empty());
+  EXPECT_TRUE(strange.Matches(Node("node0").disk()));
 }
 
 TEST_P(RecoveryTest, KnownGapASpareThatReachesNoPeerKeepsItsSeatThoughAnotherIsFree) {
@@ -408,17 +409,17 @@ TEST_P(RecoveryTest, AReplacedNodeThatReturnsWithTheLastCopyServesItAndRefillsTh
 }
 
 TEST_P(RecoveryTest, ABlankNodeTakesNoForeignSeedsCatalog) {
-  Found({.shards = 1, .replicas = 3, .cluster_name = ""});
+  Found({.shards = 1, .replicas = 3, .cluster_name = "ours"});
   const Names seated = Seated(0);
   const Uid ours = world_->checker.newest().stamp.cluster;
   for (const auto& controller : world_->controllers) controller->Kill();
   Destroy(seated[0]);
   Destroy(seated[1]);
-  const StrangeDisk strange(GetParam(), "");
+  // Either another seed disagrees, or the foreign one is alone and has another name.
+  const bool alone = GetParam() % 2 == 0;
+  const StrangeDisk strange(GetParam(), alone ? "theirs" : "ours");
   Node(seated[0]).disk().CopyFrom(strange.disk());
   world_->checker.SetForeign(seated[0], true);
-  // Either another seed disagrees, or the foreign one is alone and does not know the node at its address.
-  const bool alone = GetParam() % 2 == 0;
   if (alone) {
     Kill({seated[2]});
     Node(seated[1]).set_address("elsewhere");

@@ -23,9 +23,8 @@ uint64_t ChecksumFiles(const MemoryEnv& disk) {
 
 }  // namespace
 
-StrangeDisk::StrangeDisk(uint64_t seed, const std::string& cluster_name, const std::string& hosts) {
-  World world(Mix(~seed), /*print=*/false,
-              Shape{.shards = 1, .replicas = 3, .cluster_name = cluster_name, .hosts = hosts});
+StrangeDisk::StrangeDisk(uint64_t seed, const std::string& cluster_name) {
+  World world(Mix(~seed), /*print=*/false, Shape{.shards = 1, .replicas = 3, .cluster_name = cluster_name});
   Publisher publisher(world, "stranger");
   publisher.Retire();
   publisher.PublishOnce();

@@ -10,7 +10,7 @@ namespace sheaf::sim {
 
 class StrangeDisk {
  public:
-  StrangeDisk(uint64_t seed, const std::string& cluster_name, const std::string& hosts = Shape().hosts);
+  StrangeDisk(uint64_t seed, const std::string& cluster_name);
 
   const MemoryEnv& disk() const { return disk_; }
   // Whether `other` has exactly this disk's files.

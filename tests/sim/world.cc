@@ -65,7 +65,7 @@ World::World(uint64_t seed, bool print, const std::optional<Shape>& given)
     };
   }
   const uint32_t node_count = control.shards * control.replicas + shape.spares;
-  for (uint32_t i = 0; i < node_count; ++i) options.seeds.push_back(Cat(shape.hosts, i));
+  for (uint32_t i = 0; i < node_count; ++i) options.seeds.push_back(Cat("host", i));
   for (uint32_t i = 0; i < node_count; ++i) {
     const std::string name = Cat("node", i);
     options.self = {.info = {.name = name, .address = options.seeds[i], .zone = Cat("zone", i % shape.zones)},
@@ -84,6 +84,7 @@ World::World(uint64_t seed, bool print, const std::optional<Shape>& given)
   for (const auto& controller : controllers) controller->Start();
   for (const auto& node : nodes) node->Start();
   TickEtcd();
+  RunInit();
 }
 
 World::~World() {
@@ -97,6 +98,13 @@ void World::OnCatalog(const std::string& node, const Catalog& catalog) {
   if (on_news && Supersedes(catalog.stamp, checker.newest().stamp)) on_news();
   commands.OnCatalog(catalog);
   checker.OnCatalog(node, catalog);
+}
+
+// Like an installer's job, it repeats the call until it is told that there is a cluster.
+void World::RunInit() {
+  CallLeader(outside, kInit, Encode(Init{.from_one = true}), [this](const Result<Bytes>& reply) {
+    if (!reply.ok() && reply.status().code() != Code::kConflict) simulator.Fail("init: ", reply.status());
+  });
 }
 
 void World::TickEtcd() {

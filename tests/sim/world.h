@@ -20,7 +20,6 @@ struct Shape {
   uint32_t zones = 1;
   std::string cluster_name = "simulated";
   Duration replace_after = 5s;
-  std::string hosts = "host";  // how the nodes' addresses begin
 };
 
 // Whether the caller should try again.
@@ -65,6 +64,7 @@ struct World {
   void CallFrom(size_t controller, const LifeHandle& caller, uint16_t type, const Bytes& request,
                 const LeaderReplyTask& done);
   void OnCatalog(const std::string& node, const Catalog& catalog);
+  void RunInit();
   void TickEtcd();
 
   size_t last_leader_ = 0;  // where a call begins; each then goes round by itself

@@ -121,11 +121,12 @@ Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::optio
   const std::string& why = unknown.message();
   Result<ClusterStatus> from_nodes = AskShardNodes(config, /*of_all_models=*/!model);
   if (from_leader.ok() && (!from_nodes.ok() || from_nodes->cluster.empty())) {
-    // A leader that has heard no node knows of none to name.
-    if (from_leader->nodes.empty() && from_leader->recovery.awaited.empty()) {
-      from_leader->recovery.awaited = config.seeds;
-      from_leader->warnings.push_back(Cat("versions may exist that are not shown: ", why));
+    // The leader knows of no node to name, and the silent seeds may have the catalog.
+    std::vector<std::string>& silent = from_leader->recovery.awaited = config.seeds;
+    for (const NodeStatus& each : from_leader->nodes) {
+      if (each.up) std::erase(silent, each.node.info.address);
     }
+    if (!silent.empty()) from_leader->warnings.emplace_back("versions may exist that are not shown");
     return from_leader;
   }
   if (!from_nodes.ok()) return Error(unknown.code(), why, "; ", from_nodes.status().message());

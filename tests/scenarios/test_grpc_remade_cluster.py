@@ -5,16 +5,13 @@ from pathlib import Path
 import grpc
 import pytest
 
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import PROGRAMS, eventually
 from tests.interfaces import support
 from tests.interfaces.grpc_caller import Caller, load_messages
 from tests.scenarios.support import Cluster, new_rows
 
-ONLY_A_NUMBER = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a right request")
 
-
-@pytest.mark.parametrize("names_cluster", [True, pytest.param(False, marks=ONLY_A_NUMBER)])
+@pytest.mark.parametrize("names_cluster", [True, False])
 def test_a_new_connection_does_not_meet_the_old_clusters_number(
     unstarted: Cluster, tmp_path: Path, names_cluster: bool
 ) -> None:
@@ -38,12 +35,13 @@ def test_a_new_connection_does_not_meet_the_old_clusters_number(
     caller = dial()
     named = old.cluster if names_cluster else ""
     for field in ("min_version", "exact_version"):
-        try:
-            new = caller.send(caller.request(("t", [1]), cluster=named, **{field: old.version}))
-        except grpc.RpcError as error:
-            refusal = error.details()
-        else:
-            must_hold(new.tables == old.tables, "other rows under the same number")
-        assert "made anew" in refusal
+        request = caller.request(("t", [1]), cluster=named, **{field: old.version})
+        if field == "min_version" and not names_cluster:
+            assert caller.send(request).version > old.version
+            continue
+        with pytest.raises(grpc.RpcError) as refusal:
+            caller.send(request)
+        assert refusal.value.code() == grpc.StatusCode.FAILED_PRECONDITION
+        assert not names_cluster or "made anew" in refusal.value.details()
     new = caller.lookup(("t", [1]), min_version=0, cluster=old.cluster)
     assert caller.lookup(("t", [1]), min_version=new.version, cluster=new.cluster) == new
