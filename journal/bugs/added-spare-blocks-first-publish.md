@@ -25,3 +25,5 @@ The leader finds the same keys in etcd, and gets the same reports. To publish in
 Only the operator knows which history it is, and the refusal says how to tell the cluster: start the seed, take it out of `seeds`, or give it up with `sheaf recover`.
 
 **Tests.** `NewCluster.KnownGapASpareThatJoinsAfterASeedDiedMakesTheNextLeaderAwaitIt` pins the refusal, and `Recovery.SparesThatSawASeedEmptyLongAgoDoNotExcuseItForOtherNodes` what it protects.
+
+**Since closed** [by design](../founding-on-request.md). Only `sheaf init` founds a cluster, and no seed is awaited.

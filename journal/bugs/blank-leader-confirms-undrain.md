@@ -11,3 +11,5 @@ that has a catalog but no proof already refused both commands.
 **Left.** A catalog has no witnesses until the cluster is founded, so a drain from before that is lost with etcd. No node has rows then. `Seating.KnownGapADrainFromBefore…` pins it.
 
 **Test.** `Seating.ALeaderThatHasLostItsCatalogConfirmsNoUndrain`.
+
+**Since closed** [by design](../founding-on-request.md). A blank leader takes no command but `sheaf init`.

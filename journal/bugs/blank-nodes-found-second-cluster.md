@@ -26,3 +26,5 @@ is the way out, and skips numbers as any loss without etcd does. Two siblings ar
 **Tests.** `Recovery.EmptyNodesFoundNoClusterUntilEverySeedHasReported` and the three after it, and `tests/scenarios/test_founding.py`.
 
 At first the guard also [refused a new cluster's first publish](new-cluster-awaits-stopped-seed.md).
+
+**Since closed** [by design](../founding-on-request.md). Only `sheaf init` founds a cluster, and no seed is awaited.

@@ -17,3 +17,5 @@ Waiting for a leader would keep a cluster's own nodes from repairing without one
 One test had all three records unreadable and expected them to be replaced, which is this bug seen from the other side. It is now two tests, each with one record that reads.
 
 **Cost.** A node whose disk cannot show its owner stays failing until it gets an empty one. A node that the controllers take for another cluster's, and that no seed sides with, repairs nothing.
+
+**Since closed** [by design](../founding-on-request.md). Servers and plain-text clients must name their cluster.

@@ -12,3 +12,5 @@ It costs 34 bytes each way.
 redial, and requiring the field would refuse every existing program.
 
 **Tests.** `GrpcServiceTest.ANumberThatAConnectionHasReadIsNotMetByAnotherCluster`, and `test_grpc_remade_cluster.py`, whose case without the field is expected to fail.
+
+**Since closed** [by design](../founding-on-request.md). A remade cluster's first number comes from the clock.

@@ -20,3 +20,5 @@ So it is where nodes are started by other means, if it and the leader stop withi
 
 **Tests.** `Recovery.StatusNamesTheNodesThatHaveYetToHearARunningSeed` and `test_a_cluster_that_is_up_publishes_without_its_first_leader_and_a_seed`.
 `Recovery.KnownGapASeedThatWasSeenEmptyIsAwaitedOnceTheLeaderAndANodeHaveRestarted` pins the case of the two restarts.
+
+**Since closed** [by design](../founding-on-request.md). Only `sheaf init` founds a cluster, and no seed is awaited.

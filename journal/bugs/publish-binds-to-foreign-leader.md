@@ -12,3 +12,5 @@ The first attempt still let the first hello give the name. A foreign standby did
 **Left.** If the only leader that answers in that time is foreign, it is believed. Letting the seeds overrule it was rejected: a new cluster whose seeds have old disks looks the same, and its administrator needs `status` and `recover` just then.
 
 **Test.** `tests/bugs/test_foreign_controller.py`. Its last case is expected to fail.
+
+**Since closed** [by design](../founding-on-request.md). Servers and plain-text clients must name their cluster.

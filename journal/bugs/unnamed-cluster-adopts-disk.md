@@ -15,3 +15,5 @@ Seen to fail in a build with the fixes taken out.
 **What is left.** An earlier cluster at the same addresses, with the same name or none, leaves no evidence. The same goes for a blank node whose only answering seed has such a disk: it already
 requires that catalog to have it at its address, and all seeds that answer to agree. A name of its own for each cluster closes both.
 `test_unseen_restores.py` shows it, and is expected to fail.
+
+**Since closed** [by design](../founding-on-request.md). Servers and plain-text clients must name their cluster.

@@ -12,6 +12,7 @@ constexpr int64_t kToday = 1'800'000'000;
 
 TEST(Fitness, StatusNamesTheNodeWhoseClockDiffersFromMost) {
   TestCluster cluster(1);
+  ASSERT_TRUE(cluster.CallOnce(kInit, Init{.from_one = true}).ok());
   for (auto& [name, node] : cluster.nodes) node.vitals.unix_s = kToday;
   cluster.nodes["s0r2"].vitals.unix_s -= 3600;
   EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(HasSubstr("s0r2: its clock is 3600 s behind")));

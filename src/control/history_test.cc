@@ -34,10 +34,11 @@ TEST(History, ARepeatedRequestIsRecordedOnceAndANewLeaderKeepsItAll) {
     ASSERT_TRUE(cluster.Call<Empty>(kLimitCaller, LimitCaller{"ranker", 5}).ok());
   }
   cluster.Elect();
-  EXPECT_THAT(HistoryOf(cluster),
-              ElementsAre("publish 1: replaced a, b, c, d and 2 more", "rollback 2: to version 1",
-                          "move 0: spare takes over shard 0 from s0r1, which is draining", "drain 0: s0r1",
-                          "limit 0: ranker may ask each server for 5 IDs a second"));
+  EXPECT_THAT(
+      HistoryOf(cluster),
+      ElementsAre("init 0: the first version is 1", "publish 1: replaced a, b, c, d and 2 more",
+                  "rollback 2: to version 1", "move 0: spare takes over shard 0 from s0r1, which is draining",
+                  "drain 0: s0r1", "limit 0: ranker may ask each server for 5 IDs a second"));
 }
 
 TEST(History, IsBoundedAndNeitherKindOfEventFlushesTheOther) {

@@ -234,8 +234,8 @@ TEST_F(LateRequestsTest, ALeaderWithNoCatalogConfirmsNoCancel) {
   Elect();
   Run(10s);
   ASSERT_EQ(Call<DraftStatus>(kBeginDraft, Replace("job"))->phase, DraftPhase::kWaiting);
-  EXPECT_THAT(Call<DraftStatus>(kCancelDraft, CancelOf("job")),
-              FailsWith(Code::kUnknownOutcome, "no catalog"));
+  EXPECT_THAT(CallOnce(kCancelDraft, CancelDraft{{{}, "job"}, /*attempt=*/{1, 1}}),
+              FailsWith(Code::kNotLeader, "no catalog"));
 }
 
 TEST_F(LateRequestsTest, AnOpenDraftIsStillOpenAtANewLeaderThatAwaitsANode) {

@@ -61,6 +61,7 @@ TEST(Membership, AnIdleClusterWritesNothing) {
 
 TEST(Membership, ANodeMayChangeAddressButTwoMayNotShareAName) {
   TestCluster cluster;
+  ASSERT_TRUE(cluster.CallOnce(kInit, Init{.from_one = true}).ok());
   FakeNode& twin = cluster.AddNode("twin");
   twin.description.info.name = "s0r0";
   cluster.Run(5s);

@@ -92,6 +92,7 @@ TEST(Publication, ParksAThirdCopyBeforeCommittingUntilTheOwnerHasIt) {
 
 TEST(Publication, AReplicaThatIsKnownToBeDownCostsNoWaitAndItsStandInGetsTheRows) {
   TestCluster cluster;
+  ASSERT_TRUE(cluster.CallOnce(kInit, Init{.from_one = true}).ok());
   cluster.Run(5s);
   cluster.nodes["s0r2"].running = false;
   cluster.Run(3s);

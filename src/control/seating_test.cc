@@ -199,6 +199,7 @@ TEST(Seating, AStandInIsDrainedOnlyIfAnotherSpareCanTakeTheSilentSeat) {
 
 TEST(Seating, ANewClusterCannotDrainANodeThatItsSeatsWillNeed) {
   TestCluster cluster(1);
+  ASSERT_TRUE(cluster.CallOnce(kInit, Init{.from_one = true}).ok());
   cluster.nodes["s0r2"].running = false;
   cluster.Run(15s);
   EXPECT_THAT(Drain(cluster, "s0r2"), FailsWith(Code::kConflict, "no spare"));
@@ -220,21 +221,6 @@ TEST(Seating, ALeaderThatHasLostItsCatalogConfirmsNoUndrain) {
   cluster.Run(5s);
   EXPECT_THAT(cluster.Call<Empty>(kChangeNode, ChangeNode{"spare", NodeAction::kUndrain}),
               FailsWith(Code::kConflict, "no catalog"));
-}
-
-TEST(Seating, KnownGapADrainFromBeforeTheFirstPublishIsLostWithEtcd) {
-  for (const bool is_lost : {false, true}) {
-    TestCluster cluster(1);
-    cluster.AddNode("spare");
-    cluster.Run(1s);
-    ASSERT_TRUE(Drain(cluster, "s0r0").ok());
-    cluster.Run(5s);
-    if (is_lost) cluster.etcd.Restore({});
-    cluster.Elect();
-    cluster.Run(5s);
-    ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
-    EXPECT_EQ(cluster.Holds("s0r0", 1, 0), is_lost);
-  }
 }
 
 TEST(Seating, WithoutProofASpareCopiesAShardThatOnlyAnOlderVersionUses) {

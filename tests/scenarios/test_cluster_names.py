@@ -103,7 +103,7 @@ def test_a_new_cluster_neither_serves_nor_changes_an_earlier_clusters_disk(
 ) -> None:
     """Both had the same addresses."""
     cluster, node = unstarted, "shard-0-0"
-    cluster.up(*SHAPE, "--spares", 1)
+    cluster.up("--shards", 1, "--spares", 1, "--routers", 1, "--router-threads", 1, "--insecure")
     cluster.publish({"t": new_rows(range(10))})
     cluster.await_health()
     cluster.kill(*cluster.processes())

@@ -94,7 +94,7 @@ def test_an_erased_local_cluster_is_founded_anew_and_repeats_no_number(unstarted
 def test_up_founds_a_cluster_whose_nodes_have_run_without_one(unstarted: Cluster) -> None:
     """Earlier releases left a folder so until its first publish."""
     cluster = unstarted
-    cluster.up("--shards", 1, "--routers", 0)
+    cluster.up("--shards", 1, "--routers", 1, "--router-threads", 1)
     erase(cluster)
     launch(cluster, *cluster.processes())
     cluster.await_health()
