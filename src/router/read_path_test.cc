@@ -581,6 +581,8 @@ TEST(Routers, OneWithNoLeaseDeniesAModelOnlyOnANodesWord) {
     return code->get_future().get();
   };
   Await([&] { return ask() == Code::kNotFound; });
+  for (auto& node : cluster.nodes) node->SetHealth(Health::kCutOff);
+  EXPECT_EQ(ask(), Code::kUnavailable);
   for (auto& node : cluster.nodes) node.reset();
   EXPECT_EQ(ask(), Code::kUnavailable);
 }

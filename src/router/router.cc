@@ -262,8 +262,8 @@ void Router::Dispatch(NamedLookup named) {
   Directory& directory = engine_.directory();
   const Time now = Now();
   // Before the view is taken, which is then at least as new.
-  const bool is_informed =
-      engine_.currency().Vouches(lease_, now) || engine_.currency().HasHeardSince(named.lookup.arrived);
+  const bool is_informed = engine_.currency().Vouches(lease_, now) ||
+                           engine_.currency().IsConfirmedSince(named.lookup.arrived, now);
   const std::shared_ptr<const View> view = directory.view();
   if (view && !view->models.contains(named.model) && !lease_.is_stale()) {
     if (is_informed) return named.done(*FailedAnswer(NoSuchModel(named.model)));

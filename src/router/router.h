@@ -57,7 +57,8 @@ class Router {
   void OnCall(Bytes payload, const Responder& responder);
   void Relay(ServedModel& model, const ShardCall& call, Bytes payload, const Responder& responder);
   void AddHotListRoutes();
-  // With no lease, it denies that the model exists only once a node has answered since the lookup came.
+  // With no lease, it denies that the model exists only once a node under lease has answered since the lookup
+  // came.
   void Dispatch(NamedLookup named);
   std::vector<NamedLookup> TakeThoseOfUnknownModels();
   void ListOnceConfirmed(Time asked_at, Time until, OnListed done);
