@@ -173,24 +173,20 @@ void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view wh
                .detail = Cat(spare, " takes over shard ", seat.shard, " from ", name, ", which ", why)});
   term.unseated.emplace(name, seat.shard);
   term.takeovers.erase(name);
-  term.takeovers[spare] = {term.now(), term.catalog.stamp};
+  term.takeovers[spare] = term.now();
   name = spare;
 }
 
 bool HasJustMoved(const Term& term, uint32_t shard) {
   return std::ranges::all_of(term.catalog.replicas[shard], [&](const std::string& name) {
     const auto moved = term.takeovers.find(name);
-    return moved != term.takeovers.end() && term.now() - moved->second.at < kMoveReachesReaders;
+    return moved != term.takeovers.end() && term.now() - moved->second < kMoveReachesReaders;
   });
 }
 
 bool IsStoringSeat(const Term& term, const std::string& name) {
   const Heartbeat* report = term.fleet.LiveReport(name);
-  if (report == nullptr) return false;
-  if (report->storing_seat) return true;
-  const auto moved = term.takeovers.find(name);
-  return moved != term.takeovers.end() && report->stored != report->known &&
-         !IsNewer(report->stored, moved->second.after);
+  return report != nullptr && report->storing_seat;
 }
 
 void ImproveSeats(Term& term, uint32_t shard, bool settled) {

@@ -15,12 +15,6 @@
 
 namespace sheaf {
 
-// When a node took over another's seat.
-struct Takeover {
-  Time at;
-  CatalogStamp after;  // the last catalog without it
-};
-
 struct Term {
   ControlOptions options;
   Random random;
@@ -35,8 +29,8 @@ struct Term {
   // carry a repair note.
   std::shared_ptr<const Catalog> in_force;
   Ballot ballot;
-  uint64_t tickets = 0;                       // how many it has given
-  std::map<std::string, Takeover> takeovers;  // by the node that took the seat
+  uint64_t tickets = 0;                   // how many it has given
+  std::map<std::string, Time> takeovers;  // when each node took over another's seat
   // The nodes that this leader has unseated, each with its shard, until they are released from it.
   std::set<std::pair<std::string, uint32_t>> unseated;
 

@@ -79,7 +79,8 @@ Status Connection::TakePlace() {
 
 std::optional<Refusal> Connection::Judge(const Hello& peer) const {
   const Hello own = OwnHello();
-  if (std::optional<Refusal> refusal = CheckHello(own, peer)) return refusal;
+  if (std::optional<Refusal> refusal = CheckHello(own, peer, security_.identity().catalog_level()))
+    return refusal;
   if (own.cluster.Contradicts({.name = peer_grant_.cluster})) {
     return Refusal{Refusal::Kind::kCertificate, peer,
                    Cat("the certificate of ", peer.Who(), " is for the cluster ", peer_grant_.cluster,

@@ -43,14 +43,15 @@ std::string Hello::Who() const {
   return name.empty() ? Cat("a ", DescribeRoles(AnyOf(role))) : Cat(DescribeRoles(AnyOf(role)), " ", name);
 }
 
-std::optional<Refusal> CheckHello(const Hello& own, const Hello& peer) {
+std::optional<Refusal> CheckHello(const Hello& own, const Hello& peer, uint32_t catalog_level) {
   using enum Refusal::Kind;
   if (own.highest_level < peer.lowest_level || peer.highest_level < own.lowest_level) {
     return Refusal{kOtherLevel, peer, Cat(Levels(peer), ", but ", Levels(own), ": upgrade the older one")};
   }
-  if (peer.role != Role::kClient && peer.highest_level < kLowestServerLevel) {
+  const uint32_t needed = std::max(kLowestServerLevel, peer.role == Role::kController ? catalog_level : 0);
+  if (peer.role != Role::kClient && peer.highest_level < needed) {
     return Refusal{kOtherLevel, peer,
-                   Cat(Levels(peer), ", and ", own.Who(), " needs servers of level ", kLowestServerLevel,
+                   Cat(Levels(peer), ", and ", own.Who(), " needs servers of level ", needed,
                        ": upgrade it, as the changelog says")};
   }
   if (own.cluster.Contradicts(peer.cluster)) {

@@ -60,6 +60,6 @@ struct Refusal {
 };
 
 // Nothing if the two may talk.
-std::optional<Refusal> CheckHello(const Hello& own, const Hello& peer);
+std::optional<Refusal> CheckHello(const Hello& own, const Hello& peer, uint32_t catalog_level = kLowestLevel);
 
 }  // namespace sheaf

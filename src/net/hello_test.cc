@@ -237,6 +237,19 @@ TEST_F(HelloTest, AClientOfLevel2IsAdmittedButNoServer) {
                   .ok());
 }
 
+TEST_F(HelloTest, AControllerBelowTheCatalogsLevelIsRefusedEvenOnAnOpenConnection) {
+  BlockingRpc controller(Security::Insecure({.highest_level = 3, .role = Role::kController}));
+  BlockingRpc router(Security::Insecure({.highest_level = 3, .role = Role::kRouter}));
+  const auto is_served = [&](BlockingRpc& rpc) {
+    return rpc.Call(server_.address(), kLearn, {}, kPatience).ok();
+  };
+  EXPECT_TRUE(is_served(controller));
+  EXPECT_TRUE(is_served(router));
+  node_.identity().SetCatalogLevel(4);
+  EXPECT_FALSE(is_served(controller));
+  EXPECT_TRUE(is_served(router));
+}
+
 // A peer of level 3 would take a reason for ill health.
 TEST_F(HelloTest, ARefusalHasItsReasonWhateverItsTextOrByItsTextFromLevel3) {
   const auto relay = [&](const Status& refusal, uint32_t server_level, uint32_t caller_level) {

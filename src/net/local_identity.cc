@@ -42,6 +42,10 @@ void LocalIdentity::Change(Edit edit) {
   }
 }
 
+void LocalIdentity::SetCatalogLevel(uint32_t level) {
+  if (catalog_level_.exchange(level) != level) changes_.fetch_add(1, std::memory_order_release);
+}
+
 void LocalIdentity::SetCluster(const ClusterId& cluster) {
   Change([&](ClusterId& own) { own = cluster; });
 }

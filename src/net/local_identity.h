@@ -37,6 +37,10 @@ class LocalIdentity {
   void SetCluster(const ClusterId& cluster);
   void SetFounding(Uid founding, std::vector<Uid> ancestors = {});
 
+  // A shard node's. It refuses controllers below that, so that one which cannot read its catalog makes way.
+  void SetCatalogLevel(uint32_t level);
+  uint32_t catalog_level() const { return catalog_level_; }
+
   // Whether the first server that knows what this side does not, the name or the founding, settles it. So it
   // is for clients and routers, unless they turn it off to decide for themselves.
   void BindToFirstAnswer(bool bind);
@@ -89,6 +93,7 @@ class LocalIdentity {
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> highest_named_ = 0;  // written under mutex_
   std::atomic<uint64_t> highest_seen_ = 0;   // written under mutex_
+  std::atomic<uint32_t> catalog_level_ = kLowestLevel;
   std::atomic<bool> founded_;
   std::atomic<Health> health_ = Health::kServing;
   std::atomic<Time> doubted_at_ = Time::min();

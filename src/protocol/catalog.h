@@ -158,11 +158,11 @@ struct Part {
   uint64_t deletes = 0;
   // The controllers' own, from FinishPart: its InputChecksum.
   std::optional<uint64_t> input;
-  std::map<std::string, Digest> patched;  // and its rows for deltas that declared a count
-  Ticket opened;                          // from the DraftStatus on which the attempt began
-  bool contested = false;                 // the controllers' own: there may be another attempt at the part
+  std::map<std::string, Digest> unused;  // keeps the place of a field that is stored
+  Ticket opened;                         // from the DraftStatus on which the attempt began
+  bool contested = false;                // the controllers' own: there may be another attempt at the part
   std::vector<IdOrigin> ids;  // theirs too: of its rows for each of the draft's tables, if it has any
-  SHEAF_FIELDS(upload, upserts, deletes, input, patched, opened, contested, ids)
+  SHEAF_FIELDS(upload, upserts, deletes, input, unused, opened, contested, ids)
 };
 
 // What a publish said of its rows, by table.
@@ -343,8 +343,7 @@ struct CommandRecord {
 
 struct Catalog {
   uint32_t format = kCatalogFormat;
-  // A release below it must not read the catalog, or it would drop fields. It rises once every member can
-  // read the next. Until then, a copy that has passed through a node may lack all of that level's fields.
+  // A release below it must not read the catalog, or it would drop fields. See control/levels.h.
   uint32_t level = kLowestLevel;
   CatalogStamp stamp;
   std::string cluster_name;  // from the first leader whose configuration gave one

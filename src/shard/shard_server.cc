@@ -249,6 +249,7 @@ void ShardServer::Declare(const Uid& founding, Health health) {
   if (std::exchange(founding_, founding) != founding)
     security_.identity().SetFounding(founding,
                                      founding.empty() ? std::vector<Uid>() : agent_.catalog().ancestors);
+  security_.identity().SetCatalogLevel(agent_.catalog().level);
   security_.identity().SetHealth(health);
   callers_->SetLimits(agent_.catalog().caller_limits);
 }

@@ -121,6 +121,25 @@ def roll(deployment: Deployment, clients: Clients, arguments: argparse.Namespace
     clients.log.add("operated", name="upgrade", start=start)
 
 
+def assert_an_old_leader_makes_way(deployment: Deployment, clients: Clients, old: Path) -> None:
+    """A controller goes back to the last release, and is the first to find that etcd was erased."""
+    cluster = deployment.cluster
+    programs = {name: deployment.stop(name) for name in cluster.names("controller")}
+    cluster.kill(*cluster.names("etcd"))
+    for name in cluster.names("etcd"):
+        cluster.wipe(name)
+    client_text = deployment.client_file.read_text()
+    run(old, "cluster", "start", "--dir", cluster.path, *cluster.names("etcd"))
+    deployment.client_file.write_text(client_text)  # to which that may have added the folder's name
+    leader, _ = programs.popitem()
+    deployment.start(leader, old)
+    assert eventually(lambda: deployment.is_ready(leader))
+    for name, program in programs.items():
+        deployment.start(name, program)
+    assert eventually(lambda: f"upgrade {leader}" in cluster.ask("status").out), cluster.ask("status")
+    clients.conclude()
+
+
 def assert_level_has_risen(deployment: Deployment, old: Path) -> None:
     name = deployment.cluster.names("shard")[0]
     deployment.stop(name)
@@ -157,6 +176,7 @@ def main() -> int:
         with clients.publishing(range(0)):
             roll(deployment, clients, arguments)
         clients.conclude()
+    assert_an_old_leader_makes_way(deployment, clients, arguments.old)
     assert_level_has_risen(deployment, arguments.old)
     deployment.cluster.remove()
 
