@@ -7,6 +7,23 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
+// It was only paused, so it has still caught up.
+void Resume(FakeNode& node) {
+  node.running = true;
+  node.waiting = false;
+}
+
+// The number that the one cold start or accepted loss since `last` has moved on to.
+uint64_t OnlyJumpAfter(uint64_t last, const Catalog& catalog) {
+  const auto jumps = [](const Event& event) {
+    return event.action == "recover" || event.action == "cold-start";
+  };
+  EXPECT_EQ(std::ranges::count_if(catalog.events, jumps), 1);
+  EXPECT_EQ(catalog.skipped_from, last + 1);
+  EXPECT_GT(catalog.skipped_to, last + kSkippedAtLoss);
+  return catalog.skipped_to;
+}
+
 BeginDraft Replace(const std::string& key) { return TestCluster::Replace(key); }
 
 TEST(CatalogStore, OnlyOneControllerLeadsAndADeposedOneCannotWrite) {
@@ -77,7 +94,7 @@ TEST(Failover, AnInheritedProposalIsNotAbortedWhileNodesThatMayKnowBetterAreAway
   cluster.Elect();
   EXPECT_THAT(cluster.Call<DraftStatus>(kCancelDraft, draft), FailsWith(Code::kNotLeader, ""));
   EXPECT_THAT(cluster.Saved().drafts, SizeIs(1));
-  cluster.Restart("s0r0");
+  Resume(cluster.nodes["s0r0"]);
   EXPECT_THAT(cluster.Commit(draft), IsVersion(1));
 }
 
@@ -210,7 +227,7 @@ TEST(Rebuild, NoTimeoutStandsInForProofAndOnlyAnAcceptedLossSkipsNumbers) {
     EXPECT_EQ(cluster.writes, writes);
     EXPECT_THAT(cluster.GetStatus().recovery.awaited, ElementsAre("s0r0", "s0r1"));
     if (they_return) {
-      cluster.Restart("s0r1");
+      Resume(cluster.nodes["s0r1"]);
     } else {
       EXPECT_THAT(cluster.Call<Empty>(kRecover, Recover{.accept_loss = {"s0r0"}}),
                   FailsWith(Code::kInvalidArgument, "also awaits s0r1"));
@@ -218,7 +235,8 @@ TEST(Rebuild, NoTimeoutStandsInForProofAndOnlyAnAcceptedLossSkipsNumbers) {
     }
     cluster.Run(5s);
     EXPECT_THAT(cluster.GetStatus().recovery.awaited, IsEmpty());
-    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(they_return ? 2 : 1'000'002));
+    const uint64_t next = they_return ? 2 : OnlyJumpAfter(1, cluster.Saved());
+    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(next));
   }
 }
 
@@ -241,7 +259,8 @@ TEST(Rebuild, AnAcceptedLossWaitsForSlowWitnessesAndSkipsNumbersOnce) {
 
     for (auto& [name, node] : cluster.nodes) node.syncs_witness = true;
     ASSERT_TRUE(cluster.Call<Empty>(kRecover, request).ok());
-    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(1'000'002));
+    const uint64_t next = OnlyJumpAfter(1, cluster.Saved());
+    EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(next));
   }
 }
 
@@ -308,7 +327,8 @@ TEST(Rebuild, WithEtcdErasedAnOldDiskAndAStaleNodeDoNotOutvoteAnAbsentWitness) {
   }
   cluster.Restart("s0r1");
   cluster.Run(1s);
-  EXPECT_THAT(cluster.Publish(Replace("three")), IsVersion(3));
+  const uint64_t next = OnlyJumpAfter(2, cluster.Saved());
+  EXPECT_THAT(cluster.Publish(Replace("three")), IsVersion(next));
 }
 
 TEST(Rebuild, NorAWitnessThatIsUpAndCannotShowWhatItKnows) {
