@@ -269,9 +269,7 @@ void ControllerService::NotifySilent() {
   silent_.CloseUnused();
   const Result<ClusterStatus> status = GetStatus();
   if (!status.ok()) return;
-  const std::optional<LeaderNotice> message = leader_->NoticeFrom(AdvertisedAddress());
-  if (!message) return;
-  const Payload notice = Encode(*message);
+  const Payload notice = Encode(leader_->NoticeFrom(AdvertisedAddress()));
   const auto notify = [&](const NodeInfo& process) {
     silent_.Call(process.address, kLeaderNotice, notice, kRouterTimeout, [](const Result<Bytes>&) {});
   };

@@ -2,6 +2,7 @@
 
 #include "control/history.h"
 #include "control/numbering.h"
+#include "control/restore.h"
 
 namespace sheaf {
 namespace {
@@ -40,6 +41,8 @@ Status ApplyInit(Term& term, const Init& request) {
   Catalog& catalog = term.catalog;
   SHEAF_TRY(CheckBlank(catalog));
   SHEAF_TRY(CheckDisksAreEmpty(term.fleet));
+  if (request.restore) return AwaitRestore(term);
+  if (!catalog.awaited_founding.empty()) return {Code::kConflict, DescribeRestore(catalog.awaited_founding)};
   SHEAF_TRY(CheckSeatsAreTaken(term));
   catalog.stamp.cluster = Uid::New(term.random);
   if (!request.from_one) {

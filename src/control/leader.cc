@@ -89,7 +89,6 @@ class Leader::Impl {
     proof_.Tick();
     if (MayEdit()) {
       if (now >= upkeep_at_) Upkeep();
-      if (early_restore_) ApplyEarlyRestore();
       publication_->Tick();
       if (!term_.catalog.drafts.empty()) MaintainHolders(term_);
       SaveEdits();
@@ -115,9 +114,8 @@ class Leader::Impl {
 
   Uid founding() const { return proof_.SettledFounding(); }
 
-  std::optional<LeaderNotice> NoticeFrom(const std::string& address) const {
-    if (early_restore_) return std::nullopt;
-    return LeaderNotice{address, term_.in_force ? LocateWitnesses(*term_.in_force) : DiskAddresses()};
+  LeaderNotice NoticeFrom(const std::string& address) const {
+    return {address, term_.in_force ? LocateWitnesses(*term_.in_force) : DiskAddresses()};
   }
 
   Result<ClusterStatus> GetStatus() const {
@@ -275,10 +273,6 @@ class Leader::Impl {
 
   Status OnHeartbeat(Heartbeat heartbeat, const Reply& reply) {
     const std::string name = heartbeat.node.info.name;
-    if (const auto refused = early_restore_ ? proof_.RefuseIfNotRestored(heartbeat) : std::nullopt) {
-      reply(Encode(*refused));
-      return {};
-    }
     HeartbeatReply refusal;
     if (Status admitted = proof_.Admit(heartbeat, refusal); !admitted.ok()) {
       if (refusal.refusal.ok()) return admitted;
@@ -541,42 +535,8 @@ class Leader::Impl {
     return Command(request, [&] { return ApplyCallerLimit(term_, request); }, Just(Encode(Empty())), reply);
   }
 
-  // Once a restored cluster has proof, it goes on with the snapshot's drafts by itself. So the next version
-  // can be asked for before that, though it cannot be saved or confirmed.
-  Status RestoreEarly(const Recover& request) {
-    early_restore_ = request;
-    early_restorer_ = term_.caller;
-    if (request.ticket.attempt.empty()) early_restore_->ticket.attempt = Uid::New(term_.random);
-    return {Code::kUnavailable,
-            "this leader will set the next version first of all: start the shard nodes, and then repeat the "
-            "command"};
-  }
-
-  void ApplyEarlyRestore() {
-    const Recover& request = *early_restore_;
-    if (AwaitsInit()) return;
-    if (WasDone(term_.catalog, request.ticket)) {
-      if (WasDone(*term_.saved, request.ticket)) early_restore_.reset();
-    } else if (CheckRecovery(term_.catalog, proof_.outsiders(), request).ok()) {
-      term_.caller = early_restorer_;
-      ApplyRecovery(term_, proof_.outsiders(), request);
-      asked_next_ = request.next_version;
-      term_.caller.clear();
-      RecordCommand(term_.catalog, request.ticket, SubjectOf(request));
-      upkeep_unsaved_ = true;
-    } else {
-      // A router's version may have made the leader go past it already.
-      asked_next_ = request.next_version;
-      early_restore_.reset();
-    }
-  }
-
   Status OnRecover(Recover request, const Reply& reply) {
     SHEAF_TRY(CheckWholeScope());
-    const std::optional<uint64_t> asked = request.next_version;
-    // The leader may have had to go on above what the same command asked for a moment ago.
-    if (request.next_version && request.next_version == asked_next_ && IsJustRecovered(term_.catalog))
-      request.next_version = std::max(*request.next_version, term_.catalog.next_number);
     const auto check = [&](const Catalog& catalog) {
       return CheckRecovery(catalog, proof_.outsiders(), request);
     };
@@ -587,20 +547,13 @@ class Leader::Impl {
         SHEAF_TRY(check(found));
         SHEAF_TRY(request.accept_loss.empty() ? proof_.GoOnAfterRestore(*request.next_version)
                                               : proof_.AcceptLoss(request.accept_loss, request.seeds));
-        if (request.accept_loss.empty()) return RestoreEarly(request);
       }
       return Refuse(kRecover, {}, reply);
     }
-    if (AwaitsInit()) {
-      if (!request.next_version || !request.accept_loss.empty()) return Refuse(kRecover, {}, reply);
-      SHEAF_TRY(check(term_.catalog));
-      return RestoreEarly(request);
-    }
+    if (AwaitsInit()) return Refuse(kRecover, {}, reply);
     const auto apply = [&]() -> Status {
       SHEAF_TRY(check(term_.catalog));
-      early_restore_.reset();
       ApplyRecovery(term_, proof_.outsiders(), request);
-      asked_next_ = asked;
       return {};
     };
     return Command(request, apply, Just(Encode(Empty())), reply);
@@ -715,7 +668,6 @@ class Leader::Impl {
   void Upkeep() {
     if (term_.now() - upkeep_at_ > kLongestUpkeepGap) retention_ = {};
     upkeep_at_ = term_.now() + kUpkeepInterval;
-    OutrankRouters(term_);
     GuardDeltasAfterLostVersions(term_, proof_.outsiders());
     CollectChecksums(term_);
     MaintainMembers(term_);
@@ -747,9 +699,6 @@ class Leader::Impl {
   Proof proof_;
   CatalogFeed feed_;
   Time lease_end_ = kNever;
-  std::optional<Recover> early_restore_;  // until it is saved
-  std::string early_restorer_;
-  std::optional<uint64_t> asked_next_;                    // by the last recovery that this leader applied
   std::map<std::string, Time> models_made_at_;            // those that this leader made
   std::map<Uid, std::shared_ptr<RemovalWait>> removals_;  // by attempt
   Retention retention_;
@@ -780,9 +729,7 @@ void Leader::Tick(Time now, int64_t unix_s) { impl_->Tick(now, unix_s); }
 bool Leader::busy() const { return impl_->busy(); }
 std::optional<EtcdRecord> Leader::TakeWrite() { return impl_->TakeWrite(); }
 Uid Leader::founding() const { return impl_->founding(); }
-std::optional<LeaderNotice> Leader::NoticeFrom(const std::string& address) const {
-  return impl_->NoticeFrom(address);
-}
+LeaderNotice Leader::NoticeFrom(const std::string& address) const { return impl_->NoticeFrom(address); }
 void Leader::OnSaved(Time now) { impl_->OnSaved(now); }
 Result<ClusterStatus> Leader::GetStatus() const { return impl_->GetStatus(); }
 

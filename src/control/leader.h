@@ -55,8 +55,8 @@ class Leader {
 
   // What the controller's connections should demand of peers. Empty while it could still change.
   Uid founding() const;
-  // What to send to silent nodes and routers. Nothing while a restore has yet to be saved.
-  std::optional<LeaderNotice> NoticeFrom(const std::string& address) const;
+  // What to send to silent nodes and routers.
+  LeaderNotice NoticeFrom(const std::string& address) const;
 
   // The live routers that a publish is waiting for. Asking them for kGetRouterState hurries them, and is
   // quicker than their next heartbeat. `version` is empty if the router could not be reached.

@@ -16,7 +16,6 @@ class Outsiders {
     bool may_be_right = false;  // its cluster's name does not rule out that it is the leader's own
     Time heard;
     std::string address;
-    Uid offered_vote;             // its disk, if a restore would hear it once enough other witnesses are back
     uint64_t highest_serial = 0;  // of the copies that it reports
   };
 

@@ -10,6 +10,7 @@
 #include "control/publication.h"
 #include "control/recovery.h"
 #include "control/repair_note.h"
+#include "control/restore.h"
 #include "protocol/catalog_changes.h"
 
 namespace sheaf {
@@ -44,19 +45,6 @@ std::vector<std::string> SeatedNodes(const Catalog& catalog) {
   return names;
 }
 
-// Whether the two serve the same versions from the same nodes, and let nodes delete the same copies.
-bool HaveSameData(const Catalog& a, const Catalog& b) {
-  const auto data_of = [](const Catalog& whole) {
-    Catalog data;
-    data.replicas = whole.replicas;
-    data.versions = whole.versions;
-    data.discarded = whole.discarded;
-    data.next_number = whole.next_number;
-    return Encode(CommonPart(std::move(data)));
-  };
-  return SameBytes(data_of(a), data_of(b));
-}
-
 }  // namespace
 
 Proof::Proof(Term& term, const EtcdRecord& found, Events events)
@@ -89,6 +77,7 @@ void Proof::ReachLeastEpoch() {
 // that most nodes have.
 bool Proof::Outranks(const CatalogStamp& other) const {
   if (other.cluster.empty()) return false;
+  if (!AwaitedFounding().empty()) return other.cluster == AwaitedFounding();
   if (!newest_ || newest_->stamp.cluster.empty()) return true;
   if (!SettledFounding().empty()) return false;
   const auto count_nodes = [&](const Uid& cluster) {
@@ -105,6 +94,7 @@ bool Proof::Outranks(const CatalogStamp& other) const {
 }
 
 Uid Proof::SettledFounding() const {
+  if (!AwaitedFounding().empty()) return AwaitedFounding();
   const CatalogHandle& shown = term_.in_force;
   return shown && shown->stamp.cluster == own_cluster_ ? own_cluster_ : Uid();
 }
@@ -198,9 +188,10 @@ Status Proof::Judge(const Heartbeat& heartbeat) const {
     // A witness may have stored a founding that never came into force.
     const bool is_free = heartbeat.known.cluster.empty() && theirs.published == 0;
     if (is_free || Outranks(theirs)) return {};
+    const Uid own = AwaitedFounding().empty() ? newest_->stamp.cluster : AwaitedFounding();
     return Error(kOtherCluster, name, " has the disk of cluster ",
                  ClusterId{heartbeat.cluster_name, theirs.cluster}.ToString(), ", and this is ",
-                 newest_->cluster().ToString());
+                 ClusterId{newest_->cluster_name, own}.ToString());
   }
   if (IsAhead(theirs) || !IsOtherHistory(*newest_, heartbeat.known, name)) return {};
   return Error(kOtherHistory, name, " is at version ", heartbeat.known.published, " of another history, ",
@@ -373,6 +364,7 @@ void Proof::SeekProof() {
   } else if (IsColdStart()) {
     GoOnAfterColdStart(catalog);
   }
+  if (catalog.just_restored) FinishRestore(term_, *newest_, catalog);
   accepted_loss_.reset();
   restored_next_.reset();
   term_.Log("leading in epoch ", term_.ballot.epoch, ", at version ", catalog.stamp.published);
@@ -518,54 +510,6 @@ Status Proof::CheckSeeds(const std::vector<std::string>& lost, const std::vector
                " have not reported. They may know a later one: start them, or add them to --accept-loss");
 }
 
-// A later catalog may name disks that the restore has overwritten.
-bool Proof::AreMostWitnessesBack(const Catalog& later, const WitnessId& caller) const {
-  return HasMajority(later, [&](const WitnessId& witness) {
-    const auto waiting = outsiders_.nodes().find(witness.name);
-    return witness == caller || IsLiveWitness(term_, later, witness) ||
-           (waiting != outsiders_.nodes().end() && waiting->second.offered_vote == witness.disk);
-  });
-}
-
-std::optional<HeartbeatReply> Proof::RefuseIfNotRestored(const Heartbeat& heartbeat) {
-  const NodeInfo& node = heartbeat.node.info;
-  const CatalogStamp& theirs = Allegiance(heartbeat);
-  // The restore itself, while it is being saved, is above every version.
-  const CatalogHandle& own = term_.saved ? term_.saved : newest_;
-  const bool has_catalog = own && !own->stamp.cluster.empty();
-  if (has_catalog) {
-    const bool is_later = theirs.ballot() != term_.ballot &&
-                          (theirs.published > own->stamp.published || IsNewer(theirs, own->stamp));
-    if (theirs.cluster != own->stamp.cluster || !is_later || Lists(SeatedNodes(*own), node.name))
-      return std::nullopt;
-  }
-  if (theirs.published == 0) return std::nullopt;
-  if (heartbeat.catalog) shown_in_restore_[heartbeat.incarnation] = *heartbeat.catalog;
-  const auto shown = shown_in_restore_.find(heartbeat.incarnation);
-  const bool is_judged = shown != shown_in_restore_.end();
-  Uid offered_vote;
-  if (is_judged && has_catalog) {
-    const Catalog& catalog = shown->second;
-    if (!IsNewer(theirs, catalog.stamp) && catalog.Follows(own->stamp) && HaveSameData(catalog, *own) &&
-        catalog.keep_versions >= own->keep_versions) {
-      offered_vote = heartbeat.witness.synced.disk;
-      if ((catalog.witnesses == own->witnesses && catalog.incoming == own->incoming) ||
-          AreMostWitnessesBack(catalog, {node.name, offered_vote}))
-        return std::nullopt;
-    }
-  } else if (is_judged) {
-    if (Lists(SeatedNodes(shown->second), node.name)) return std::nullopt;
-  }
-  const std::string why =
-      Cat(node.name, " may have been left out of the restore, and waits for the nodes that have seats. ",
-          "If all were replaced since etcd's snapshot, restore again with an empty etcd. ",
-          "If some run and no more will, repeat the command with --accept-loss");
-  // Listed as foreign, since its history cannot be discarded yet.
-  outsiders_.Note(node.name, {theirs, {kOtherCluster, why}, true, term_.now(), node.address, offered_vote});
-  // A node of another history does not pass its catalog to its peers either.
-  return HeartbeatReply{.send_catalog = !is_judged, .refusal = {kOtherHistory, why}};
-}
-
 Status Proof::AcceptLoss(const std::vector<std::string>& lost, const std::vector<std::string>& seeds) {
   if (held_) return {};
   const std::string asking = "the leader is asking the live shard nodes what they know";
@@ -599,7 +543,7 @@ Status Proof::GoOnAfterRestore(uint64_t next_version) {
 }
 
 RecoveryStatus Proof::Describe() const {
-  RecoveryStatus status{.awaited = Awaited()};
+  RecoveryStatus status{.awaited = Awaited(), .awaited_founding = AwaitedFounding()};
   if (newest_) {
     status.witnesses = NameWitnesses(*newest_, [](const WitnessId&) { return true; });
     status.next_version = newest_->next_number;

@@ -16,7 +16,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -78,10 +77,6 @@ class Proof {
   // After a restore, goes on at that number without the reports of absent witnesses, if most have promised.
   // kUnavailable if it is doing so.
   Status GoOnAfterRestore(uint64_t next_version);
-  // During a restore, the answer to a node that may have been left out of it: one whose catalog is later than
-  // the leader's. It is heard if it has a seat in the leader's, or if its own changes no data and has the
-  // same witnesses, or most of them back. A leader with no catalog hears a node that has a seat in its own.
-  std::optional<HeartbeatReply> RefuseIfNotRestored(const Heartbeat& heartbeat);
   bool IsAcceptingLoss() const { return !held_ && term_.now() < loss_settles_by_; }
   // Starts over if term.saved asks for a higher epoch.
   void ReachLeastEpoch();
@@ -103,6 +98,7 @@ class Proof {
   bool IsOfCopy(const Catalog& offered) const;
   bool IsEtcdBehind() const;
   bool HasNews(const CatalogStamp& known) const;
+  Uid AwaitedFounding() const { return in_etcd_ ? in_etcd_->awaited_founding : Uid(); }
   bool Outranks(const CatalogStamp& other) const;
   Status Judge(const Heartbeat& heartbeat) const;
 
@@ -110,7 +106,6 @@ class Proof {
   bool HasStored(const WitnessId& witness) const;
   bool HaveLiveNodesPromised() const;
   bool HaveAllWitnessesReported() const;
-  bool AreMostWitnessesBack(const Catalog& later, const WitnessId& caller) const;
   bool HasCaughtUpMajority(const WitnessFilter& passes) const;
   bool IsColdStart() const;
   bool NeedsEveryWitness() const { return IsEtcdBehind() || IsColdStart(); }
@@ -134,8 +129,6 @@ class Proof {
   Uid own_cluster_;          // the one that etcd names, or that has been proven
   CatalogHandle in_etcd_;    // null if it has none
   std::set<Ballot> rivals_;  // of catalogs that are newer by their stamps, but of another history
-
-  std::map<Uid, Catalog> shown_in_restore_;  // by the incarnation of a node that was asked for it
 
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;

@@ -29,17 +29,22 @@ uint64_t DrawRestoredEpoch(Term& term) {
   return std::max(by_clock, term.ballot.epoch + (2 * kSkippedAtLoss)) + term.random.Below(kSkippedAtLoss);
 }
 
+// For disks that nobody stamped, so that the cluster is still the same one.
 void GoOnAfterRestore(Term& term, uint64_t next_number) {
   Catalog& catalog = term.catalog;
-  const Status doubt(
-      Code::kUnknownOutcome,
-      "the cluster was restored, and the lost history may have published or cancelled this draft");
-  while (!catalog.drafts.empty()) AbortDraft(term, catalog, catalog.drafts.front(), doubt);
+  AbortRestoredDrafts(term, catalog);
   BranchOff(catalog, term.saved->stamp, term.ballot, next_number);
   catalog.least_epoch = DrawRestoredEpoch(term);
 }
 
 }  // namespace
+
+void AbortRestoredDrafts(Term& term, Catalog& catalog) {
+  const Status doubt(
+      Code::kUnknownOutcome,
+      "the cluster was restored, and the lost history may have published or cancelled this draft");
+  while (!catalog.drafts.empty()) AbortDraft(term, catalog, catalog.drafts.front(), doubt);
+}
 
 void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number) {
   catalog.lineage.branches.push_back(
@@ -77,22 +82,6 @@ void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& reques
   GoOnAfterRestore(term, std::max(*request.next_version, catalog.next_number));
   RecordEvent(term, catalog,
               {.action = "recover", .detail = Cat("the next version is ", catalog.next_number)});
-}
-
-bool IsJustRecovered(const Catalog& catalog) {
-  return catalog.stamp.published > 0 && catalog.stamp.published < catalog.resumed_at;
-}
-
-void OutrankRouters(Term& term) {
-  Catalog& catalog = term.catalog;
-  if (!IsJustRecovered(catalog)) return;
-  for (const auto& [name, router] : term.fleet.routers()) {
-    const RouterHeartbeat& report = router.last;
-    if (report.vitals.seen_in != catalog.stamp.cluster) continue;
-    if (report.revision.epoch > std::max(term.ballot.epoch, catalog.least_epoch)) {
-      catalog.least_epoch = report.revision.epoch + DrawSkip(term);
-    }
-  }
 }
 
 }  // namespace sheaf

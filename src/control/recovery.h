@@ -10,6 +10,9 @@ namespace sheaf {
 inline constexpr uint64_t kHighestNextVersion = uint64_t{1}
                                                 << 53;  // JSON readers keep numbers exact up to here
 
+// Their outcome is unknown.
+void AbortRestoredDrafts(Term& term, Catalog& catalog);
+
 // Sets `catalog` apart from whatever else has followed `parent`, and has it go on at `next_number`. No draft
 // may have a number.
 void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number);
@@ -19,12 +22,5 @@ Status CheckRecovery(const Catalog& catalog, const Outsiders& outsiders, const R
 
 // Edits term.catalog for those two, once CheckRecovery has passed.
 void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& request);
-
-// Whether a restore or a loss was accepted, and nothing has been published since.
-bool IsJustRecovered(const Catalog& catalog);
-
-// An earlier recovery may have left a router with a view that outranks this one's. Once an administrator has
-// chosen this history, it goes on above every router's.
-void OutrankRouters(Term& term);
 
 }  // namespace sheaf

@@ -96,7 +96,8 @@ TEST_F(Recovery, ALeaderThatHasHeardNoNodeConfirmsNothing) {
   LeaveOnly("none");
   EraseEtcd();
   EXPECT_EQ(CheckKnowsVersions(GetStatus()).code(), Code::kUnavailable);
-  EXPECT_EQ(CallOnce(kRecover, Recover{.next_version = 1000}).status().code(), Code::kUnavailable);
+  EXPECT_THAT(Call<Empty>(kRecover, Recover{.next_version = 1000}),
+              FailsWith(Code::kConflict, "no catalog yet"));
   EXPECT_THAT(Call<KeepVersions>(kKeepVersions, KeepVersions{5}),
               FailsWith(Code::kConflict, "no catalog yet"));
   EXPECT_THAT(Call<Empty>(kChangeVersion, ChangeVersion{1}), FailsWith(Code::kConflict, "no catalog yet"));
@@ -217,29 +218,6 @@ TEST_F(Recovery, ADraftThatHasALowerNumberIsNotPublishedAfterTheNextVersionIsSet
   EXPECT_THAT(Publish(Replace("two")), IsVersion(100));
 }
 
-TEST_F(Recovery, ANextVersionThatIsAskedForBeforeTheNodesStartComesBeforeTheSnapshotsCommit) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  for (const bool erases : {false, true}) {
-    const uint64_t next = Saved().next_number + 100;
-    const DraftRef draft = *Write(Replace(Cat("sealing ", next)));
-    for (auto& [name, node] : nodes) node.stalled = true;
-    Send(kCommitDraft, CommitDraft{draft, true});
-    Run(1s);
-    LeaveOnly("none");
-    if (erases) etcd.Restore({});
-    Elect();
-    Run(5s);
-    EXPECT_EQ(CallOnce(kRecover, Recover{.next_version = next}).status().code(), Code::kUnavailable);
-    for (const std::string& name : kSeated) {
-      nodes[name].stalled = false;
-      Restart(name);
-    }
-    Run(5s);
-    EXPECT_THAT(Retained(), ElementsAre(1));
-    EXPECT_EQ(Saved().next_number, next);
-  }
-}
-
 TEST_F(Recovery, PromotingWhatWasHeldBeforeARestoreLeavesDeltasGuarded) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   BeginDraft held = Replace("held");
@@ -251,15 +229,13 @@ TEST_F(Recovery, PromotingWhatWasHeldBeforeARestoreLeavesDeltasGuarded) {
               FailsWith(Code::kConflict, "pass --base"));
 }
 
-TEST_F(Recovery, HistoryNamesWhoAcceptedALossOrAskedForARestoreEarly) {
+TEST_F(Recovery, HistoryNamesWhoAcceptedALossOrSetTheNextVersion) {
   const auto ask = [&](const Recover& request) {
     leader().Handle(kRecover, Encode(request), now, [](const Result<Bytes>&) {}, "operator");
   };
   const auto by_operator = [&] { return std::ranges::count(Saved().events, "operator", &Event::who); };
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  LeaveOnly("nobody");
   ask({.next_version = 1000});
-  for (const std::string& name : kSeated) Restart(name);
   Run(5s);
   EXPECT_EQ(by_operator(), 1);
   LeaveOnly("s0r2");

@@ -41,7 +41,8 @@ struct Init {
   // Only for a name that was just drawn. Otherwise the first number comes from the clock, so that a cluster
   // which is made again repeats none.
   bool from_one = false;
-  SHEAF_FIELDS(ticket, from_one)
+  bool restore = false;  // only draws the founding, for restored disks (control/restore.h)
+  SHEAF_FIELDS(ticket, from_one, restore)
 };
 
 // Why a leader that knows of no cluster changes nothing.
@@ -160,7 +161,8 @@ struct RecoveryStatus {
   uint64_t next_version = 0;
   std::vector<OtherHistory> other_histories;
   std::vector<ForeignNode> foreign;
-  SHEAF_FIELDS(awaited, witnesses, next_version, other_histories, foreign)
+  Uid awaited_founding;  // of a restore that has yet to end
+  SHEAF_FIELDS(awaited, witnesses, next_version, other_histories, foreign, awaited_founding)
 };
 
 // An administrator's decisions, taken in this order. If one is refused, none is taken.

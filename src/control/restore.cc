@@ -1,0 +1,34 @@
+#include "control/restore.h"
+
+#include "control/history.h"
+#include "control/levels.h"
+#include "control/numbering.h"
+#include "control/recovery.h"
+
+namespace sheaf {
+
+Status AwaitRestore(Term& term) {
+  SHEAF_TRY(CheckUpgraded(term, "a restore"));
+  Catalog& catalog = term.catalog;
+  if (catalog.awaited_founding.empty()) catalog.awaited_founding = Uid::New(term.random);
+  catalog.level = kHighestLevel;  // An older leader would take any node's catalog.
+  return {};
+}
+
+std::string DescribeRestore(const Uid& founding) {
+  return Cat("a restore is under way: stamp each restored folder with sheaf restore --id ", founding,
+             " DATA_DIR, and start its node");
+}
+
+void FinishRestore(Term& term, const Catalog& found, Catalog& catalog) {
+  catalog.just_restored = false;
+  if (catalog.next_number == found.next_number) SkipToFreshNumber(term, catalog);
+  AbortRestoredDrafts(term, catalog);
+  BranchOff(catalog, found.stamp, term.ballot, catalog.next_number);
+  RecordEvent(
+      term, catalog,
+      {.action = "restore",
+       .detail = Cat("as cluster ", catalog.stamp.cluster, "; the next version is ", catalog.next_number)});
+}
+
+}  // namespace sheaf

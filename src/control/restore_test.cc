@@ -1,0 +1,346 @@
+#include "control/test_cluster.h"
+#include "model/caller_messages.h"
+#include "protocol/restored_catalog.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::UnorderedElementsAre;
+
+using Disks = std::map<std::string, FakeNode>;
+using Names = std::vector<std::string>;
+
+class Restore : public ::testing::Test, protected TestCluster {
+ protected:
+  using TestCluster::Run;
+
+  Restore() : TestCluster(1) { EXPECT_THAT(Publish(Replace("one")), IsVersion(1)); }
+
+  Disks Snapshot(const Names& names = {"s0r0", "s0r1", "s0r2"}) {
+    Run(2s);
+    Disks disks;
+    for (const std::string& name : names) disks[name] = nodes.at(name);
+    return disks;
+  }
+
+  void StopAllAndEraseEtcd() {
+    for (auto& [name, node] : nodes) node.running = false;
+    etcd.Restore({});
+    Elect();
+  }
+
+  Result<Uid> InitRestore() {
+    SHEAF_TRY(Call<Empty>(kInit, Init{.restore = true}));
+    return GetStatus().recovery.awaited_founding;
+  }
+
+  void PutBack(const Disks& disks, const Uid& founding) {
+    for (const auto& [name, disk] : disks) {
+      FakeNode& node = nodes[name] = disk;
+      node.running = false;
+      ASSERT_TRUE(Refound(node.stored, founding).ok());
+      if (node.witness.stored.cluster.empty()) continue;
+      ASSERT_TRUE(Refound(node.witnessed, founding).ok());
+      node.witness.stored = node.witnessed.stamp;
+    }
+  }
+
+  void StartInTurn(const Names& names) {
+    for (const std::string& name : names) {
+      Restart(name);
+      Run(1s);
+    }
+    Run(8s);
+  }
+
+  // The manual's steps, but the nodes that were left out keep their disks.
+  Uid RestoreFrom(const Disks& disks, const Names& started = {"s0r0", "s0r1", "s0r2"}) {
+    StopAllAndEraseEtcd();
+    const Uid founding = *InitRestore();
+    PutBack(disks, founding);
+    StartInTurn(started);
+    return founding;
+  }
+
+  // Moves the seats of the first `count` nodes to new0, new1 and so on.
+  void ReplaceNodes(int count) {
+    for (int i = 0; i < count; ++i) {
+      AddNode(Cat("new", i));
+      Run(2s);
+      ASSERT_TRUE(
+          Call<Empty>(kChangeNode, ChangeNode{.node = Cat("s0r", i), .action = NodeAction::kDrain}).ok());
+      Run(3s);
+    }
+  }
+
+  void AddTwoSparesAsWitnesses() {
+    AddNode("spare0");
+    AddNode("spare1");
+    Run(7s);
+    ASSERT_EQ(Saved().witnesses.size(), 5U);
+  }
+
+  void ExpectRestored(const std::vector<uint64_t>& versions = {1}) {
+    EXPECT_EQ(Retained(), versions);
+    EXPECT_FALSE(Saved().just_restored);
+    const Result<uint64_t> next = Publish(Replace("next"));
+    ASSERT_TRUE(next.ok()) << next.status().message();
+    EXPECT_GT(*next, kSkippedAtLoss);
+  }
+
+  bool IsRefused(const std::string& name) { return nodes[name].last_reply.refusal.code() == kOtherCluster; }
+};
+
+TEST_F(Restore, ItMakesAChildWhoseFirstSaveEndsTheDraftsAndGuardsDeltas) {
+  const Uid parent = Saved().stamp.cluster;
+  const DraftRef draft = *Write(Replace("under way"));
+  RunUntilProposed(draft);
+  const Uid child = RestoreFrom(Disks(nodes));
+  EXPECT_EQ(Saved().stamp.cluster, child);
+  EXPECT_THAT(MakeView(Saved()).ancestors, ElementsAre(parent));
+  EXPECT_THAT(Commit(draft), FailsWith(Code::kUnknownOutcome, "was restored"));
+  EXPECT_THAT(Publish({.key = "delta", .tables = {{.name = "a", .change = ChangeKind::kPatch}}}),
+              FailsWith(Code::kConflict, "rows that were lost"));
+  ExpectRestored();
+}
+
+TEST_F(Restore, ItIsRefusedWhileEtcdOrARunningNodeHasACatalog) {
+  EXPECT_THAT(InitRestore(), FailsWith(Code::kConflict, "already exists"));
+  StopAllAndEraseEtcd();
+  StartInTurn({"s0r0"});
+  EXPECT_THAT(InitRestore(), FailsWith(Code::kConflict, "already exists"));
+}
+
+TEST_F(Restore, ItsFoundingOutlastsARepeatAnElectionAndAPlainInit) {
+  StopAllAndEraseEtcd();
+  const Uid founding = *InitRestore();
+  Elect();
+  EXPECT_EQ(leader().founding(), founding);
+  StartInTurn({"s0r0", "s0r1", "s0r2"});
+  EXPECT_TRUE(IsRefused("s0r0"));
+  EXPECT_EQ(*InitRestore(), founding);
+  for (const char* name : {"s0r0", "s0r1", "s0r2"}) Wipe(name);
+  Run(5s);
+  EXPECT_THAT(Call<Empty>(kInit, Init()), FailsWith(Code::kConflict, founding.ToString()));
+  EXPECT_FALSE(Publish(Replace("two")).ok());
+  EXPECT_TRUE(Saved().stamp.cluster.empty());
+}
+
+TEST_F(Restore, ItEndsOnlyOnceThoughEtcdIsLostBeforeAndAfter) {
+  RestoreFrom(Snapshot(), {});
+  StopAllAndEraseEtcd();
+  StartInTurn({"s0r0", "s0r1", "s0r2"});
+  EXPECT_EQ(Saved().resumed_at, Saved().next_number);
+  const DraftRef draft = *Write(Replace("two"));
+  etcd.Restore({});
+  Elect();
+  Run(8s);
+  EXPECT_NE(Saved().FindDraft(draft.id), nullptr);
+}
+
+TEST_F(Restore, ASpareThatWasLeftOutBringsNoLaterVersionEvenIfItParksACopy) {
+  const Disks disks = Snapshot();
+  AddNode("spare");
+  nodes["s0r0"].running = false;
+  Run(5s);
+  ASSERT_THAT(Publish(Replace("bad")), IsVersion(2));
+  Run(2s);
+  ASSERT_TRUE(Holds("spare", 2, 0));
+  RestoreFrom(disks, {"spare", "s0r0", "s0r1", "s0r2"});
+  EXPECT_THAT(GetStatus().warnings, ::testing::Contains(HasSubstr("spare has the disk of cluster")));
+  ExpectRestored();
+}
+
+TEST_F(Restore, NorALaterDropLimitOrCountToKeep) {
+  AddNode("spare");
+  ASSERT_TRUE(Call<KeepVersions>(kKeepVersions, KeepVersions{5}).ok());
+  for (int i = 2; i <= 5; ++i) ASSERT_THAT(Publish(Replace(Cat("key", i))), IsVersion(i));
+  BeginDraft named = Replace("named");
+  named.model = "ctr";
+  ASSERT_THAT(Publish(named), IsVersion(6));
+  const Disks disks = Snapshot();
+  ASSERT_TRUE(Call<Empty>(kLimitCaller, LimitCaller{"ranker", 5}).ok());
+  Disks later{{"limit", Snapshot({"spare"}).at("spare")}};
+  ASSERT_TRUE(Call<KeepVersions>(kKeepVersions, KeepVersions{4}).ok());
+  later["count"] = Snapshot({"spare"}).at("spare");
+  ASSERT_TRUE(Call<Empty>(kDropModel, DropModel{.model = "ctr", .force = true}).ok());
+  later["drop"] = Snapshot({"spare"}).at("spare");
+  for (const auto& [change, spare] : later) {
+    SCOPED_TRACE(change);
+    nodes["spare"] = spare;
+    RestoreFrom(disks, {"spare", "s0r0", "s0r1", "s0r2"});
+    Run(2 * options.retire_after);
+    EXPECT_TRUE(Saved().caller_limits.empty());
+    ExpectRestored({1, 2, 3, 4, 5, 6});
+  }
+}
+
+TEST_F(Restore, NorWitnessesWhoseDisksTheRestoreHasOverwritten) {
+  AddNode("spare");
+  const Disks disks = Snapshot();
+  for (const char* name : {"s0r0", "s0r1"}) {
+    Wipe(name);
+    Run(10s);
+  }
+  RestoreFrom(disks, {"spare", "s0r0", "s0r1", "s0r2"});
+  ExpectRestored();
+}
+
+TEST_F(Restore, NodesThatHaveTakenEverySeatSinceDoNotUndoIt) {
+  const Disks disks = Snapshot();
+  ReplaceNodes(3);
+  ASSERT_THAT(Publish(Replace("bad")), IsVersion(2));
+  RestoreFrom(disks, {"new0", "new1", "new2", "s0r0", "s0r1", "s0r2"});
+  EXPECT_THAT(Saved().replicas[0], UnorderedElementsAre("s0r0", "s0r1", "s0r2"));
+  EXPECT_TRUE(Holds("s0r0", 1, 0));
+  ExpectRestored();
+}
+
+TEST_F(Restore, ItHearsRestoredNodesHoweverManySeatsHaveChangedHands) {
+  ReplaceNodes(3);
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  RestoreFrom(Snapshot({"new0", "new1", "new2"}), {"s0r0", "new0", "new1", "new2"});
+  ExpectRestored({1, 2});
+}
+
+TEST_F(Restore, ItGoesOnWithoutADeadWitnessOnceAnAdministratorSaysSo) {
+  ReplaceNodes(2);
+  const Disks disks = Snapshot({"new0", "new1"});
+  for (const Recover& decision : {Recover{.accept_loss = {"s0r2"}}, Recover{.next_version = 1000}}) {
+    RestoreFrom(disks, {"new0", "new1"});
+    EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r2"));
+    ASSERT_EQ(Call<Empty>(kRecover, decision).status().message(), "");
+    ExpectRestored();
+  }
+}
+
+TEST_F(Restore, WitnessesThatWereLeftOutJoinItOnceTheyAreWiped) {
+  AddTwoSparesAsWitnesses();
+  const Uid child = RestoreFrom(Snapshot());
+  EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("spare0", "spare1"));
+  for (const char* name : {"spare0", "spare1"}) Wipe(name);
+  Run(5s);
+  EXPECT_EQ(nodes["spare0"].stored.stamp.cluster, child);
+  ExpectRestored();
+}
+
+TEST_F(Restore, WithAMinorityOfTheWitnessesItGoesOnOnceTheLossIsAccepted) {
+  AddTwoSparesAsWitnesses();
+  const Disks disks = Snapshot({"s0r1", "s0r2"});
+  ASSERT_THAT(Publish(Replace("bad")), IsVersion(2));
+  RestoreFrom(disks, {"spare0", "s0r1", "s0r2", "spare1"});
+  EXPECT_FALSE(Publish(Replace("early")).ok());
+  ASSERT_TRUE(Call<Empty>(kRecover, Recover{.accept_loss = {"s0r0", "spare0", "spare1"}}).ok());
+  ExpectRestored();
+}
+
+TEST_F(Restore, ALaterSnapshotCountsOnlyIfItsNodeStartsBeforeTheFirstSave) {
+  AddNode("spare");
+  Disks disks = Snapshot();
+  for (int election = 0; election < 5; ++election) {
+    Elect();
+    Run(3s);
+  }
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  disks.merge(Snapshot({"spare"}));
+  RestoreFrom(disks, {"spare", "s0r0", "s0r1", "s0r2"});
+  EXPECT_THAT(Retained(), ElementsAre(1, 2));
+
+  RestoreFrom(disks);
+  const uint64_t confirmed = *Publish(Replace("confirmed"));
+  StartInTurn({"spare"});
+  EXPECT_THAT(Retained(), ElementsAre(1, confirmed));
+  const std::vector<OtherHistory> others = GetStatus().recovery.other_histories;
+  ASSERT_EQ(others.size(), 1U);
+  ASSERT_TRUE(Call<Empty>(kRecover, Recover{.discard_histories = {others[0].id}}).ok());
+  Run(3s);
+  EXPECT_EQ(nodes["spare"].stored.stamp.published, confirmed);
+}
+
+TEST_F(Restore, ALeaderThatOutlivesItSendsAnEarlyNodeNothing) {
+  const Disks disks = Snapshot();
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  PutBack(disks, {7, 7});
+  etcd.Restore({});
+  Restart("s0r0");
+  Run(300ms);
+  EXPECT_TRUE(IsRefused("s0r0"));
+  EXPECT_EQ(nodes["s0r0"].stored.stamp.published, 1U);
+}
+
+TEST_F(Restore, ANodeOfAnEarlierRestoreDoesNotPrevailThoughTheClockWentBackAndEtcdIsLost) {
+  Disks disks = Snapshot();
+  const auto restore_at = [&](int64_t clock) {
+    for (auto& [name, disk] : disks) disk.vitals.unix_s = unix_s = clock;
+    return RestoreFrom(disks);
+  };
+  restore_at(1'800'000'000);
+  const uint64_t bad = *Publish(Replace("bad"));
+  const FakeNode left = Snapshot().at("s0r0");
+  const Uid later = restore_at(1'800'000'000 - 3600);
+  ASSERT_LT(Saved().next_number, bad);
+  nodes["s0r0"] = left;
+  StopAllAndEraseEtcd();
+  StartInTurn({"s0r0", "s0r1", "s0r2"});
+  EXPECT_EQ(Saved().stamp.cluster, later);
+  EXPECT_TRUE(IsRefused("s0r0"));
+  ExpectRestored();
+}
+
+TEST_F(Restore, AChildsSnapshotsCanBeRestoredInTurnAlsoBesideItsParents) {
+  const Uid original = Saved().stamp.cluster;
+  Disks disks = Snapshot();
+  const Uid child = RestoreFrom(disks);
+  const uint64_t second = *Publish(Replace("two"));
+  disks["s0r2"] = Snapshot().at("s0r2");
+  ASSERT_TRUE(Publish(Replace("bad")).ok());
+  RestoreFrom(disks);
+  EXPECT_THAT(nodes["s0r0"].stored.ancestors, ElementsAre(original, child));
+  ExpectRestored({1, second});
+}
+
+TEST_F(Restore, ACommitThatWasSealingInTheSnapshotsIsNotPublished) {
+  const DraftRef draft = *Write(Replace("sealing"));
+  for (auto& [name, node] : nodes) node.stalled = true;
+  Send(kCommitDraft, CommitDraft{draft, true});
+  Disks disks = Snapshot();
+  for (auto& [name, disk] : disks) disk.stalled = false;
+  RestoreFrom(disks);
+  ExpectRestored();
+}
+
+class UnstampedRestore : public Restore {
+ protected:
+  void RestoreUnstamped(const Disks& disks, const Names& started = {"s0r0", "s0r1", "s0r2"}) {
+    for (const auto& [name, disk] : disks) nodes[name] = disk;
+    StopAllAndEraseEtcd();
+    StartInTurn(started);
+    ASSERT_TRUE(Call<Empty>(kRecover, Recover{.next_version = uint64_t{1} << 50}).ok());
+    Run(3s);
+  }
+};
+
+TEST_F(UnstampedRestore, ALaterOneOutranksAnEarlierOneThatNobodyReports) {
+  const Disks disks = Snapshot();
+  unix_s = 1'800'000'000;
+  for (int restore = 0; restore < 8; ++restore) {
+    const GetViewRequest reader = GetViewRequest::Knowing(MakeView(Saved()));
+    unix_s += 10;
+    RestoreUnstamped(disks);
+    EXPECT_TRUE(reader.IsOlderThan(MakeView(Saved()))) << restore;
+  }
+}
+
+// An assumption (docs/start/guarantees.md): it looks as if the others had only missed a publish.
+TEST_F(UnstampedRestore, ANodeThatWasLeftOutBringsItsLaterCatalog) {
+  const Disks disks = Snapshot();
+  ReplaceNodes(3);
+  ASSERT_THAT(Publish(Replace("later")), IsVersion(2));
+  RestoreUnstamped(disks, {"new0", "s0r0", "s0r1", "s0r2", "new1", "new2"});
+  EXPECT_THAT(Retained(), ::testing::Contains(2));
+}
+
+}  // namespace
+}  // namespace sheaf
