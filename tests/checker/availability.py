@@ -6,9 +6,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tests.checker.obligations import SETTLE_S, Obligations, overlaps
+from tests.checker.history import History
+from tests.checker.obligations import SETTLE_S, Mask, Obligations, inside, overlaps
 from tests.checker.record import GRPC, Code, Flag, ReaderRecord, Record, Style, clock_text
+from tests.checker.retention import dropped_at
 from tests.checker.verdict import Verdict
+from tests.checker.workload import SIDE_MODEL
 
 # A reader may take this long past its deadline to end a lookup, since it shares its processors.
 OVERRUN_S = 1.0
@@ -23,11 +26,14 @@ class Limits:
     busy: bool = False  # the machine runs other work, so its stalls are an excuse
 
 
-def check_availability(record: Record, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:
+def check_availability(
+    record: Record, history: History, obligations: Obligations, limits: Limits, verdict: Verdict
+) -> None:
     for reader in record.readers:
-        _check_progress(reader, obligations, limits, verdict)
+        answered = _answered(record, history, reader)
+        _check_progress(reader, answered, obligations, limits, verdict)
         if reader.path != GRPC:  # whose every lookup rests on one router, and on its library's timers
-            _check_owed(reader, obligations, verdict)
+            _check_owed(reader, answered, obligations, verdict)
             _check_deadlines(reader, obligations, verdict)
     for audit in record.events["audit"]:
         verdict.figures["versions read in full"] += not audit["error"]
@@ -43,10 +49,23 @@ def check_availability(record: Record, obligations: Obligations, limits: Limits,
     _check_refusals(record, obligations, verdict)
 
 
-def _check_progress(reader: ReaderRecord, obligations: Obligations, limits: Limits, verdict: Verdict) -> None:
-    reads = reader.reads[reader.of_style(Style.PATIENT, Style.CONNECT)]
+def _answered(record: Record, history: History, reader: ReaderRecord) -> Mask:
+    """Servers in doubt may not deny a model, so while there is none, `unavailable` is an answer too."""
+    codes = reader.reads["code"]
+    answered = np.isin(codes, ANSWERS)
+    if reader.model == SIDE_MODEL:
+        lives = [(each.confirmed, dropped_at(record, each)) for each in history.served(SIDE_MODEL)]
+        exists = inside(lives, reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9)
+        answered |= (codes == Code.UNAVAILABLE) & ~exists & ~reader.of_style(Style.CONNECT)
+    return answered
+
+
+def _check_progress(
+    reader: ReaderRecord, answered: Mask, obligations: Obligations, limits: Limits, verdict: Verdict
+) -> None:
+    patient = reader.of_style(Style.PATIENT, Style.CONNECT)
+    reads, answered = reader.reads[patient], answered[patient]
     starts, ends = reads["start_ns"] / 1e9, reads["end_ns"] / 1e9
-    answered = np.isin(reads["code"], ANSWERS)
     whole = (reads["code"] != Code.OK) | (reads["flags"] & int(Flag.SAID_COMPLETE) != 0)
     successes = np.sort(ends[answered & whole])
     edges = np.concatenate((starts[:1], successes, ends[-1:]))
@@ -61,7 +80,7 @@ def _check_progress(reader: ReaderRecord, obligations: Obligations, limits: Limi
             verdict.violation("durable", text + obligations.faults_at(start, start + limits.stall_s))
 
 
-def _check_owed(reader: ReaderRecord, obligations: Obligations, verdict: Verdict) -> None:
+def _check_owed(reader: ReaderRecord, answered: Mask, obligations: Obligations, verdict: Verdict) -> None:
     """A partial answer is a failure too, since every shard has a sound replica."""
     reads = reader.reads
     starts, ends = reads["start_ns"] / 1e9, reads["end_ns"] / 1e9
@@ -73,7 +92,7 @@ def _check_owed(reader: ReaderRecord, obligations: Obligations, verdict: Verdict
     # Readers guess at older versions, and some of those are retired or were never made.
     owed[snapshots] &= obligations.retained_at(reads["wanted"][snapshots], ends[snapshots])
     verdict.figures["lookups owed"] += int(owed.sum())
-    failed = ~np.isin(reads["code"], ANSWERS) | (reader.succeeded & ~reader.flagged(Flag.SAID_COMPLETE))
+    failed = ~answered | (reader.succeeded & ~reader.flagged(Flag.SAID_COMPLETE))
     reported = -math.inf
     for index in np.flatnonzero(owed & failed):
         if starts[index] > reported + SETTLE_S:  # one example of each burst

@@ -22,7 +22,7 @@ def check(folders: Sequence[Path], limits: Limits) -> Verdict:
     check_answers(record, history, verdict)
     check_retention(record, history, verdict)
     obligations = Obligations(record, limits.skew_s, limits.busy)
-    check_availability(record, obligations, limits, verdict)
+    check_availability(record, history, obligations, limits, verdict)
     check_freshness(record, history, limits.skew_s, verdict)
     check_confidence(record, obligations, verdict)
 

@@ -187,7 +187,8 @@ class Ranker {
   std::atomic<uint64_t>& Seen() { return flags_.side ? newest_ : scoreboard_.newest; }
 
   void CountIfAnswered(Code code) {
-    if (IsAnswered(code) || (flags_.side && code == Code::kNotFound)) ++scoreboard_.answered.at(flags_.slot);
+    const bool may_lack_model = code == Code::kNotFound || (code == Code::kUnavailable && newest_ == 0);
+    if (IsAnswered(code) || (flags_.side && may_lack_model)) ++scoreboard_.answered.at(flags_.slot);
   }
 
   std::unique_ptr<Client> Connect(uint64_t floor) {

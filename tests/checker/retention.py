@@ -2,7 +2,7 @@
 
 import math
 
-from tests.checker.history import History
+from tests.checker.history import History, Version
 from tests.checker.publishers import UNCERTAIN
 from tests.checker.record import Event, Record, clock_text
 from tests.checker.verdict import Verdict
@@ -17,6 +17,15 @@ def unrefused(record: Record, action: str, version: int | None = None) -> list[E
         if (command["action"], command["version"]) == (action, version)
         and command["code"] in ("ok", *UNCERTAIN)
     ]
+
+
+def dropped_at(record: Record, version: Version) -> float:
+    """The earliest that this version of the side model can have been dropped, or infinity."""
+    drops = unrefused(record, "drop-model")
+    return min(
+        (drop["start"] for drop in drops if drop["time"] > version.begun or drop["code"] != "ok"),
+        default=math.inf,
+    )
 
 
 def check_retention(record: Record, history: History, verdict: Verdict) -> None:
@@ -42,8 +51,7 @@ def check_retention(record: Record, history: History, verdict: Verdict) -> None:
             ends += [event["time"] for event in promotions if event["operation"]["to"] == number]
             require(number, "held", version.confirmed, ends)
         if version.model == SIDE_MODEL:
-            drops = unrefused(record, "drop-model")
-            ends = [drop["start"] for drop in drops if drop["time"] > version.begun or drop["code"] != "ok"]
+            ends = [dropped_at(record, version)]
             ends += [later.begun for later in history.served(SIDE_MODEL) if later.number > number]
             require(number, "current", version.confirmed, ends)
         for pin in unrefused(record, "pin", number):

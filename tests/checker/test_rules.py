@@ -152,6 +152,14 @@ def test_no_fault_of_one_node_excuses_holding_an_owed_lookup_back(sketch: Sketch
     assert sketch.broken() == {"available"}
 
 
+@pytest.mark.parametrize(("at", "owed"), [(8, False), (15, True), (25, False)])
+def test_a_lookup_is_owed_only_while_its_model_exists(sketch: Sketch, at: float, owed: bool) -> None:
+    sketch.publish(2, at=10, model=SIDE_MODEL)
+    sketch.command("drop-model", None, at=20)
+    sketch.read(0, at, "side-auto", SIDE_MODEL, code=Code.UNAVAILABLE)
+    assert sketch.broken() == only("available", owed)
+
+
 def test_a_live_operation_excuses_no_lookup(sketch: Sketch) -> None:
     sketch.fault(10, 30, *NODES)
     sketch.log.add("operated", time=30, name="rolling restart", start=10)
