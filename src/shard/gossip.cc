@@ -89,7 +89,8 @@ CatalogNews Gossip::Compare(const CatalogNews& news) {
           .catalog = Supersedes(stamp, news.stamp) && !IsGivenUp() ? Encode(catalogs_.known()) : Bytes(),
           .checksums = catalogs_.checksums(),
           .disk = witness_.report().synced.disk,
-          .in_doubt = IsInDoubt()};
+          .in_doubt = IsInDoubt(),
+          .catching_up = catching_up_};
 }
 
 bool Gossip::IsGivenUp() const {
@@ -110,38 +111,43 @@ bool Gossip::IsCorroborated() const {
 bool Gossip::up_to_date() const { return IsCorroborated() && IsBorneOut(); }
 
 bool Gossip::cut_off() const {
-  return !IsCorroborated() || (!link_.vouched() && !HeardWitnessesWithin(ControllerLink::kContactTimeout));
+  return !IsCorroborated() ||
+         (!link_.vouched() && !HeardWitnessesWithin(ControllerLink::kContactTimeout, Counting::kCaughtUp));
 }
 
 bool Gossip::IsBorneOut() const {
-  return link_.vouched() || context_.host.Now() < vouched_until_ || HeardWitnessesWithin(kWitnessesWordLasts);
+  return link_.vouched() || context_.host.Now() < vouched_until_ ||
+         HeardWitnessesWithin(kWitnessesWordLasts, Counting::kAny);
 }
 
 // A witness whose node answers from another disk knows nothing, but there is no use in waiting for it either.
-bool Gossip::HeardWitnessesWithin(Duration time) const {
+bool Gossip::HeardWitnessesWithin(Duration time, Counting counting) const {
   const Catalog& catalog = catalogs_.known();
   bool all_answered = true;
   bool most_know = true;
   for (const auto* group : {&catalog.witnesses, &catalog.incoming}) {
     size_t knowing = 0;
     for (const WitnessId& witness : *group) {
-      const std::optional<Uid> disk = DiskHeardWithin(witness.name, time);
-      all_answered = all_answered && disk.has_value();
-      if (disk == witness.disk) ++knowing;
+      const std::optional<Answer> answer = HeardWithin(witness.name, time);
+      all_answered = all_answered && answer.has_value();
+      if (answer && answer->disk == witness.disk && (counting == Counting::kAny || !answer->catching_up))
+        ++knowing;
     }
     most_know = most_know && (group->empty() || 2 * knowing > group->size());
   }
   return all_answered || most_know;
 }
 
-std::optional<Uid> Gossip::DiskHeardWithin(const std::string& name, Duration time) const {
-  if (name == context_.name())
-    return IsInDoubt() ? std::nullopt : std::optional(witness_.report().synced.disk);
+std::optional<Gossip::Answer> Gossip::HeardWithin(const std::string& name, Duration time) const {
+  if (name == context_.name()) {
+    if (IsInDoubt()) return std::nullopt;
+    return Answer{witness_.report().synced.disk, context_.host.Now(), catching_up_};
+  }
   const auto member = catalogs_.known().members.find(name);
   if (member == catalogs_.known().members.end()) return std::nullopt;
   const auto answer = answers_.find(member->second.node.info.address);
   if (answer == answers_.end() || context_.host.Now() - answer->second.at >= time) return std::nullopt;
-  return answer->second.disk;
+  return answer->second;
 }
 
 std::set<std::string> Gossip::ChooseWitnesses() const {
@@ -190,6 +196,7 @@ bool Gossip::MayJoin(const CatalogNews& news) {
 
 void Gossip::BeginRound() {
   leases_.Expire(context_.host.Now());
+  catching_up_ = catching_up_ && cut_off();
   if (link_.vouched() && !catalogs_.empty()) {
     compared_ = true;
     outnumbered_by_ = {};
@@ -247,7 +254,7 @@ void Gossip::NoteAnswer(const std::string& address, const CatalogNews& theirs) {
   std::erase_if(answers_, [&](const auto& entry) { return now - entry.second.at > kWitnessesWordLasts; });
   const CatalogStamp& ours = catalogs_.known().stamp;
   if (!theirs.in_doubt && !Supersedes(theirs.stamp, ours) && !Outnumbers(theirs.stamp, ours))
-    answers_[address] = {theirs.disk, now};
+    answers_[address] = {theirs.disk, now, theirs.catching_up};
   if (theirs.stamp.cluster.empty() || theirs.stamp.cluster != catalogs_.known().stamp.cluster) return;
   lonely_rounds_ = 0;
   if (Lists(context_.options.seeds, address)) seed_agrees_until_ = now + 2 * kLongestStrangersInterval;

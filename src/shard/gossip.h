@@ -49,7 +49,9 @@ class Gossip {
   // its catalog. Other peers may have missed the same versions.
   bool up_to_date() const;
   // Whether versions may be published that it will not hear of. True within kNodeLease of the cut. No leader
-  // publishes without most witnesses, or beside the one that answers this node.
+  // publishes without most witnesses, or beside the one that answers this node. A witness that has restarted
+  // may have forgotten a publish, so until it has had a lease its word counts only together with all the
+  // others'.
   bool cut_off() const;
   // For the leader, whose publishes must outwait the peers that this node has kept from saying so.
   LeasedVersions leased() const { return leases_.Outstanding(context_.host.Now()); }
@@ -69,7 +71,9 @@ class Gossip {
   struct Answer {
     Uid disk;
     Time at;
+    bool catching_up = false;
   };
+  enum class Counting : uint8_t { kAny, kCaughtUp };
 
   CatalogNews Compare(const CatalogNews& news);
   void BeginRound();
@@ -82,8 +86,8 @@ class Gossip {
   bool IsBorneOut() const;
   bool HasBetterSources() const;
   bool IsInDoubt() const;
-  bool HeardWitnessesWithin(Duration time) const;
-  std::optional<Uid> DiskHeardWithin(const std::string& name, Duration time) const;
+  bool HeardWitnessesWithin(Duration time, Counting counting) const;
+  std::optional<Answer> HeardWithin(const std::string& name, Duration time) const;
   std::set<std::string> ChooseWitnesses() const;
   void Learn(const CatalogNews& news);
   bool MayJoin(const CatalogNews& news);
@@ -98,6 +102,7 @@ class Gossip {
   const ControllerLink& link_;
 
   bool compared_ = false;
+  bool catching_up_ = true;
   uint32_t rounds_ = 0;
   uint32_t lonely_rounds_ = kMostLonelyRounds;  // in a row, in which no peer of its cluster answered
   Time vouched_until_;

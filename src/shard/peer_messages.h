@@ -30,7 +30,8 @@ struct CatalogNews {
   Uid disk;                             // of the sender's witness record
   bool in_doubt = false;                // it has yet to read its catalog or its witness record
   std::string lessee;                   // the name of a caller that may take the answer for a lease
-  SHEAF_FIELDS(stamp, catalog, checksums, disk, in_doubt, lessee)
+  bool catching_up = false;             // it has had no lease since it started, perhaps on an old disk
+  SHEAF_FIELDS(stamp, catalog, checksums, disk, in_doubt, lessee, catching_up)
 };
 
 struct FindCopy {

@@ -306,6 +306,30 @@ TEST_F(NodeDiskTest, NodesThatAreCutOffTogetherSaySoWithinTheirLeaseButNotWithMo
   for (const auto& node : nodes_) EXPECT_EQ(node->health(), Health::kServing);
 }
 
+// Their disks may be old, and the one that is away may know of a later version.
+TEST_F(NodeDiskTest, RestartedWitnessesVouchAsAMajorityOnlyOnceTheyHaveHeardFromAll) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  control_.catalog.witnesses = {{"a", disks_["a"]}, {"b", disks_["b"]}, {"c", disks_["c"]}};
+  TellAllAndWait();
+  leads_ = false;
+  const auto expect_two_to_be = [&](Health health) {
+    simulator_.RunFor(kAmpleTime);
+    for (const size_t node : {0, 1}) EXPECT_EQ(nodes_[node]->health(), health);
+  };
+  nodes_[2]->Kill(/*power_cut=*/false);
+  expect_two_to_be(Health::kServing);
+  for (const size_t restarted : {0, 1}) {
+    Restart(restarted);
+    expect_two_to_be(Health::kCutOff);
+  }
+  nodes_[2]->Start();
+  expect_two_to_be(Health::kServing);
+  nodes_[2]->Kill(/*power_cut=*/false);
+  expect_two_to_be(Health::kServing);
+}
+
 TEST_F(NodeDiskTest, ANodeWithNoLeaderSaysThatItIsCutOffUntilItsHungDiskLetsItShowANewVersion) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 100));
