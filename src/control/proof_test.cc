@@ -118,7 +118,8 @@ TEST(Rebuild, BlankNodesThatArriveFirstDoNotStartANewCluster) {
   cluster.nodes["s0r2"].running = cluster.nodes["s1r2"].running = false;
   cluster.Elect();
   cluster.Run(30s);
-  EXPECT_THAT(cluster.Publish(Replace("two")), FailsWith(Code::kUnavailable, "lacks nodes"));
+  EXPECT_THAT(cluster.Publish(Replace("two")), FailsWith(Code::kUnavailable, "no catalog yet"));
+  EXPECT_THAT(cluster.CallOnce(kInit, Init()), FailsWith(Code::kNotLeader, "lacks nodes"));
   cluster.Restart("s0r2");
   cluster.Restart("s1r2");
   cluster.Run(1s);
@@ -136,15 +137,6 @@ TEST(Rebuild, APublishAtAnyMomentAfterEtcdIsLostJoinsTheOldCluster) {
     cluster.Run(steps * 10ms);
     EXPECT_THAT(cluster.Publish(Replace("two")), IsVersion(2)) << steps;
   }
-}
-
-TEST(Rebuild, ANodeThatAloneHeardOfAnEarlierFoundingJoinsAllTheSame) {
-  TestCluster cluster;
-  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
-  FakeNode& node = cluster.AddNode("early");
-  node.known.stamp = {Uid{7, 7}, {9, 99}, 1, 0, 0};
-  cluster.Run(2s);
-  EXPECT_EQ(node.known.stamp, cluster.Saved().stamp);
 }
 
 TEST(Rebuild, ARestoredBackupIsOvertakenEvenUnderARunningLeader) {

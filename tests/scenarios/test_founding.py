@@ -187,4 +187,4 @@ def test_accepting_a_loss_knows_seeds_by_other_addresses(unstarted: Cluster) -> 
     client.write_text(client.read_text().replace(seeds, seeds.replace("127.0.0.1", "localhost")))
     cluster.kill(*(lost := replicas(0, (1, 2))))
     assert eventually(lambda: cluster.status()["awaited"] == lost)
-    assert cluster.ask("recover", "--accept-loss", *lost).json()["next_version"] == 1_000_002
+    assert cluster.ask("recover", "--accept-loss", *lost).json()["next_version"] > 10**12

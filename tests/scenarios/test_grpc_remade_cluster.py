@@ -30,6 +30,8 @@ def test_a_new_connection_does_not_meet_the_old_clusters_number(
     cluster.kill(*cluster.processes())
     for name in cluster.names("etcd", "shard"):
         cluster.wipe(name)
+    if names_cluster:  # That must be enough even if the numbers repeat.
+        (cluster.path / "new").touch()
     cluster.up()
 
     caller = dial()

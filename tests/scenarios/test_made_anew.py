@@ -18,6 +18,15 @@ def read(client: sheaf.Client) -> Table:
     return {row_id: row.tobytes() for row_id, row in zip(IDS, rows, strict=True)}
 
 
+def make_anew(cluster: Cluster) -> None:
+    erased = cluster.names("etcd", "controller", "shard")
+    cluster.kill(*erased)
+    for name in erased:
+        cluster.wipe(name)
+    (cluster.path / "new").touch()  # So that it repeats the numbers, which is the harder case.
+    cluster.start(*erased)
+
+
 def test_two_clusters_first_versions_are_never_taken_for_each_other(cluster: Cluster) -> None:
     old, new = new_rows(IDS), new_rows(IDS)
     cluster.publish({"t": old})
@@ -25,11 +34,7 @@ def test_two_clusters_first_versions_are_never_taken_for_each_other(cluster: Clu
     for client in clients * WARMING_LOOKUPS:
         assert read(client) == old
 
-    erased = cluster.names("etcd", "controller", "shard")
-    cluster.kill(*erased)
-    for name in erased:
-        cluster.wipe(name)
-    cluster.start(*erased)
+    make_anew(cluster)
     assert cluster.publish({"t": new}) == 1
 
     def the_router_has_joined() -> bool:
@@ -54,11 +59,7 @@ def test_a_router_with_named_models_joins_the_new_cluster(cluster: Cluster) -> N
     for model in models:
         cluster.publish({"t": new_rows(IDS)}, *model)
 
-    erased = cluster.names("etcd", "controller", "shard")
-    cluster.kill(*erased)
-    for name in erased:
-        cluster.wipe(name)
-    cluster.start(*erased)
+    make_anew(cluster)
     for version, model in enumerate(models, 1):
         new = {"t": new_rows(IDS)}
         assert cluster.publish(new, *model) == version
