@@ -47,7 +47,7 @@ Result<std::string> ChoosePredecessor(const Term& term, const BeginDraft& reques
   if (request.like.empty())
     return is_needed && upgraded.ok() ? NewestRelative(catalog, request.model, scope) : std::string();
   SHEAF_TRY(ValidateModelName(request.like).Within("the predecessor"));
-  SHEAF_TRY(scope.Check(request.like).Within("the predecessor"));
+  SHEAF_TRY(scope.Check(request.like).Within(Cat("the predecessor, ", request.like)));
   if (!is_needed) return std::string();
   if (!upgraded.ok()) return upgraded;
   if (VersionToInherit(catalog, request.like) == nullptr)

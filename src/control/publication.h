@@ -24,7 +24,7 @@ class Publication {
   // Each request edits the catalog. Once that is saved, Describe gives the answer.
   //
   // Begin returns a status instead if there is no draft to describe: for a dry run, or while it has to wait.
-  Result<std::optional<DraftStatus>> Begin(const BeginDraft& request, const ModelScope& scope = {});
+  Result<std::optional<DraftStatus>> Begin(const BeginDraft& request, const ModelScope& scope);
   void Touch(const DraftRef& ref, std::optional<uint32_t> opens_part = std::nullopt);
   Status Finish(const FinishPart& request);
   Status Commit(const CommitDraft& request);

@@ -13,14 +13,16 @@ namespace sheaf {
 
 inline constexpr uint16_t kScanTable = 210;  // ScanTable -> ScannedRows, or kNotFound
 
-// The node keeps nothing for the caller, so any holder of the same rows can send the next chunk.
+// The node keeps no cursor for the caller, so any holder of the same rows can send the next chunk.
 struct ScanTable {
   Uid version;
   uint32_t shard = 0;
   std::string table;
   bool checksums_only = false;  // in place of each row, the 8 bytes that it adds to a Digest
   Bytes cursor;                 // empty, or the last reply's `next`
-  SHEAF_FIELDS(version, shard, table, checksums_only, cursor)
+  Uid job;                // the same in all of one export's calls; its model counts as read until it ends
+  bool ends_job = false;  // asks for no rows
+  SHEAF_FIELDS(version, shard, table, checksums_only, cursor, job, ends_job)
 };
 
 struct ScannedRows {

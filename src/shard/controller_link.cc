@@ -78,6 +78,12 @@ void ControllerLink::Nudge() {
   });
 }
 
+uint64_t ControllerLink::SendNow() {
+  const uint64_t next = sequence_ + 1;
+  if (in_contact() && !backing_off_) Send();
+  return next;
+}
+
 Heartbeat ControllerLink::Compose() const {
   Heartbeat heartbeat{.node = context_.options.self,
                       .incarnation = incarnation_,

@@ -24,6 +24,9 @@ class ControllerLink {
 
   // Sends a heartbeat early if the node has anything new to say.
   void Nudge();
+  // Sends one at once, if a leader is in contact. Returns the number of the first that is sent from now on.
+  uint64_t SendNow();
+  bool WasAnswered(uint64_t heartbeat) const { return answered_ >= heartbeat; }
 
   // Whether a leader has answered lately.
   bool in_contact() const;

@@ -357,6 +357,7 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
   heartbeat.usage.has_clients = read_path_.news().HasClients(context_.host.Now());
   heartbeat.usage.read_models = read_path_.models().ReadInLastMinute(context_.host.Now());
+  exports_.AddModels(heartbeat.usage.read_models);
   if (holdings_ == nullptr) {
     for (const Duty& duty : ListDuties(catalogs_.known(), context_.name())) {
       heartbeat.copies.push_back(
@@ -478,12 +479,19 @@ Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const 
     case kScanCopy:
       holdings_->upkeep.Poke();
       return AnswerFromMemory(context_.host, *holdings_->store, source_, &CopySource::Scan, request, reply);
-    case kScanTable:
+    case kScanTable: {
+      SHEAF_ASSIGN(const auto scan, DecodeRequest<ScanTable>(request));
+      if (scan.ends_job) {
+        exports_.End(scan.job, [reply] { reply(Encode(ScannedRows())); });
+        return {};
+      }
+      exports_.NoteScan(catalogs_.known(), scan);
       if (holdings_->copies.has_wrong_copy())
         return Error(Code::kUnavailable, context_.name(), " is setting a wrong copy aside");
       holdings_->upkeep.Poke();
       return AnswerFromMemory(context_.host, *holdings_->store, source_, &CopySource::ScanForWriter, request,
                               reply);
+    }
     default:
       return Error(Code::kInvalidArgument, "a shard node does not serve messages of type ", type);
   }

@@ -14,6 +14,7 @@
 #include "shard/draft_inlets.h"
 #include "shard/gossip.h"
 #include "shard/read_path.h"
+#include "shard/running_exports.h"
 #include "shard/witness.h"
 
 namespace sheaf {
@@ -99,6 +100,7 @@ class NodeAgent {
   ReadMostly<std::shared_ptr<const ShownView>> view_;
   DraftInlets inlets_;
   CopySource source_{read_path_};
+  RunningExports exports_{context_.host, link_};
   Time started_at_;
   Time probe_works_since_;
   bool witness_postponed_ = false;

@@ -78,7 +78,8 @@ Status TableScanner::Scan(const std::string& table, Content content, const Visit
       Ask(scans.emplace_back(ShardScan{
           .request = {.shard = placement.FirstShard(0) + begun++,
                       .table = table,
-                      .checksums_only = checksums_only},
+                      .checksums_only = checksums_only,
+                      .job = options_.job},
           .row_bytes = static_cast<uint32_t>(checksums_only ? sizeof(uint64_t) : entry.shape.row_bytes()),
           .timeout = kShortestTimeout + kSortingPerRow * (entry.rows / placement.width())}));
       continue;
@@ -97,6 +98,19 @@ Status TableScanner::Scan(const std::string& table, Content content, const Visit
   return Error(Code::kCorrupt, "the nodes gave ", rows, " of the ", entry.rows, " rows of table ", table);
 }
 
+void TableScanner::EndJob() {
+  const ScanTable request{.version = version_.manifest.identity, .job = options_.job, .ends_job = true};
+  std::vector<std::future<void>> replies;
+  for (const std::string& address : std::exchange(asked_, {})) {
+    const auto promise = std::make_shared<std::promise<void>>();
+    replies.push_back(promise->get_future());
+    rpc_.async().CallMessage<ScannedRows>(address, kScanTable, request, kShortestTimeout,
+                                          [promise](const Result<ScannedRows>&) { promise->set_value(); });
+  }
+  const Time give_up = Now() + kShortestTimeout;
+  for (const std::future<void>& reply : replies) reply.wait_for(give_up - Now());
+}
+
 std::vector<NodeInfo> TableScanner::HoldersOf(uint32_t shard) const {
   // After a rebalance there may be fewer shards. The node then refuses, or its digest differs.
   std::vector<NodeInfo> holders = version_.holders[shard % version_.holders.size()];
@@ -109,6 +123,7 @@ std::vector<NodeInfo> TableScanner::HoldersOf(uint32_t shard) const {
 void TableScanner::Ask(ShardScan& scan) {
   if (scan.untried.empty()) scan.untried = HoldersOf(scan.request.shard);
   scan.request.version = version_.manifest.identity;
+  asked_.insert(scan.untried.front().address);
   const auto promise = std::make_shared<std::promise<TimedReply>>();
   scan.reply = promise->get_future();
   rpc_.async().CallMessage<ScannedRows>(scan.untried.front().address, kScanTable, scan.request,

@@ -27,6 +27,8 @@ class TableScanner {
     std::function<Result<HeldVersion>()> locate;
     Duration patience{};           // for a shard that no holder serves
     std::function<Status()> poll;  // several times a second; a failure ends the scan
+    // If set, the nodes count the model as read until EndJob, or until they have heard nothing for a minute.
+    Uid job;
   };
   enum class Content : uint8_t { kRows, kChecksums };
   using Visitor = std::function<Status(const RecordBatch&)>;
@@ -35,6 +37,8 @@ class TableScanner {
 
   // Succeeds only if the visitor got each row once, and they add up to the nodes' own digests.
   Status Scan(const std::string& table, Content content, const Visitor& visit);
+  // Tells the nodes that were asked, and waits a little for each to tell the leader.
+  void EndJob();
 
  private:
   struct ShardScan;
@@ -48,6 +52,7 @@ class TableScanner {
 
   Options options_;
   HeldVersion version_;
+  std::set<std::string> asked_;         // Their addresses.
   std::set<std::string> failed_nodes_;  // They are asked last.
   std::set<std::string> prompt_nodes_;  // Their last rows came in time, so they go first among equals.
   // Until some shard's holders have all failed, a late one is left for another. Then it may be this side's

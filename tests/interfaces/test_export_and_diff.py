@@ -13,7 +13,16 @@ import pytest
 import safetensors.torch
 
 import sheaf as package
-from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, paused, run, running_cluster, wait_until
+from tests.interfaces.support import (
+    PATIENCE_S,
+    SHEAF,
+    Cluster,
+    has_stopped,
+    paused,
+    run,
+    running_cluster,
+    wait_until,
+)
 from tests.interfaces.test_trainer_files import random_bits, refusal, save, sheaf
 
 IDS = np.arange(-500, 500) * 3
@@ -169,14 +178,18 @@ def test_a_refused_export_leaves_nothing(cluster: Cluster, table: str, tmp_path:
     assert sorted(path.name for path in tmp_path.rglob("*")) == ["keep", "out"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes count only lookups as reads")
 def test_a_model_is_not_dropped_while_it_is_exported(cluster: Cluster, tmp_path: Path) -> None:
     package.publish(cluster, {f"t{number}": VECTORS for number in range(100)}, model="leaving")
     words = [SHEAF, "export", "--cluster", cluster.folder, "--model", "leaving", tmp_path]
     refused = ""
-    with subprocess.Popen([str(word) for word in words]) as export:
-        wait_until(lambda: len(list(tmp_path.iterdir())) > 1)
+    first = tmp_path / "t0" / "vectors.npy"
+    # So the export has begun to read, and cannot have ended.
+    with cluster.shard_paused(1):
+        export = subprocess.Popen([str(word) for word in words])
+        wait_until(lambda: first.exists() and first.read_bytes().partition(b"\n")[2])
         export.send_signal(signal.SIGSTOP)
+        wait_until(lambda: has_stopped(export.pid))
+    with export:
         try:
             package.publish(cluster, {"t0": VECTORS}, model="leaving")  # The nodes report during a publish.
             package.drop_model(cluster, "leaving")
@@ -185,6 +198,8 @@ def test_a_model_is_not_dropped_while_it_is_exported(cluster: Cluster, tmp_path:
         finally:
             export.send_signal(signal.SIGCONT)
     assert "was read" in refused
+    assert export.returncode == 0
+    package.drop_model(cluster, "leaving")
 
 
 def test_a_diff_sends_only_what_changed(cluster: Cluster, table: str, tmp_path: Path) -> None:

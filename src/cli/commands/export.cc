@@ -50,7 +50,8 @@ Status RunExport(const ExportFlags& flags) {
     return Error(Code::kConflict, "the cluster now has another version ", manifest.number);
   };
   const auto poll = [&] { return user.interrupted() ? Error(Code::kCancelled, "interrupted") : Status(); };
-  TableScanner scanner(std::move(security), {.locate = locate, .patience = user.patience, .poll = poll});
+  TableScanner scanner(std::move(security),
+                       {.locate = locate, .patience = user.patience, .poll = poll, .job = Uid::New()});
 
   uint64_t done = 0;
   uint64_t total = 0;
@@ -63,7 +64,9 @@ Status RunExport(const ExportFlags& flags) {
       return sink(batch.ids, batch.rows);
     });
   };
-  SHEAF_TRY(WriteVersionFolder(flags.out, manifest, fill));
+  const Status written = WriteVersionFolder(flags.out, manifest, fill);
+  scanner.EndJob();
+  SHEAF_TRY(written);
   meter.EndLine();
   if (flags.json) {
     PrintJson(Json::Object({{"version", manifest.number}, {"in_doubt", in_doubt}, {"rows", total}}));
