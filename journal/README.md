@@ -44,6 +44,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
+| [dealing-seats](dealing-seats.md) | 2027-01-08 | All open seats are dealt together, by a minimum-cost flow. | `src/control/deal.h` | Stands |
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | 2027-01-07 | The planner minimises a quiet client's calls. | `src/planner` | Stands |
 | [cheaper-calls-by-plan](cheaper-calls-by-plan.md) | 2027-01-07 | Quiet clients gather on one replica, and the first plan may have lanes. | `src/engine/replica_gathering.h`, `src/planner` | Stands |
 | [lanes-against-plain-hashing](lanes-against-plain-hashing.md) | 2027-01-05 | Lanes pay, though routers merge calls. | `src/planner` | Stands; its threshold does not |

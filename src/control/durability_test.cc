@@ -69,9 +69,9 @@ TEST(Durability, AReplicaCountsWhileTheLeaderMovesItsSeatToAnotherZone) {
   }
   cluster.Run(3s);
   cluster.AddSlowSpare("spare", "c");
-  cluster.RunUntil([&] { return cluster.Saved().replicas[0][0] == "spare"; });
+  cluster.RunUntil([&] { return Lists(cluster.Saved().replicas[0], "spare"); });
   cluster.Run(1s);
-  cluster.nodes["s0r1"].running = false;
+  cluster.nodes[Lists(cluster.Saved().replicas[0], "s0r1") ? "s0r1" : "s0r0"].running = false;
   cluster.Run(3s);
   cluster.CommitFor(Cluster::Rollback("back", 1), 9s);
   EXPECT_THAT(cluster.Retained(), Contains(3));

@@ -312,9 +312,8 @@ void MaintainMembers(Term& term) {
   if (catalog.stamp.cluster.empty()) return DealAllSeats(term, catalog);
   FitSeatsToPlans(catalog);
   FillSeats(term, catalog);
-  if (catalog.members.size() <= catalog.replicas.size() * catalog.replica_count) return;  // No spares.
-  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard)
-    ImproveSeats(term, shard, IsSettled(term, shard));
+  ReplaceUnfit(term);
+  term.spreader.Step(term, [&](uint32_t shard) { return IsSettled(term, shard); });
 }
 
 void MaintainHolders(Term& term) {

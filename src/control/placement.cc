@@ -1,30 +1,12 @@
 #include "control/placement.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 #include <utility>
 
 namespace sheaf {
 namespace {
-
-using Nodes = std::vector<const NodeDescription*>;
-
-// With how many of some other nodes one shares its machine, and its zone.
-struct Overlap {
-  int machine = 0;
-  int zone = 0;
-
-  auto operator<=>(const Overlap&) const = default;
-};
-
-Overlap OverlapOf(const NodeDescription& node, const Nodes& others) {
-  Overlap overlap;
-  for (const NodeDescription* other : others) {
-    overlap.machine += ShareMachine(*other, node) ? 1 : 0;
-    overlap.zone += other->info.zone == node.info.zone ? 1 : 0;
-  }
-  return overlap;
-}
 
 const NodeDescription& Occupant(const Catalog& catalog, Seat seat) {
   return catalog.members.at(catalog.replicas[seat.shard][seat.replica]).node;
@@ -40,6 +22,45 @@ Nodes Neighbours(const Catalog& catalog, Seat seat) {
   return nodes;
 }
 
+bool WishesForVacancy(const Catalog& catalog, const NodeDescription& node) {
+  const std::optional<Seat>& wish = node.wish;
+  return wish && wish->shard < catalog.replicas.size() && wish->replica < catalog.replica_count &&
+         catalog.replicas[wish->shard][wish->replica].empty();
+}
+
+struct Spare {
+  const NodeDescription* node = nullptr;
+  uint32_t tier = 0;
+};
+
+// Grants the wishes of the tiers up to `last_wishing`, and deals the other seats.
+uint32_t Fill(Catalog& catalog, const std::vector<Spare>& spares, uint32_t last_wishing) {
+  Nodes nodes;
+  std::vector<uint32_t> tiers;
+  for (const auto& [node, tier] : spares) {
+    if (tier <= last_wishing && WishesForVacancy(catalog, *node)) {
+      catalog.replicas[node->wish->shard][node->wish->replica] = node->info.name;
+    } else {
+      nodes.push_back(node);
+      tiers.push_back(tier);
+    }
+  }
+  std::vector<Seat> vacant;
+  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
+    for (uint32_t replica = 0; replica < catalog.replica_count; ++replica) {
+      if (catalog.replicas[shard][replica].empty()) vacant.push_back({shard, replica});
+    }
+  }
+  const std::vector<Move> moves = Deal(catalog, vacant, nodes, [&](size_t node, uint32_t shard) {
+    const std::optional<Seat>& wish = nodes[node]->wish;
+    return Merit{tiers[node], wish && wish->shard == shard ? 0U : 1U};
+  });
+  for (const auto& [seat, node] : moves) catalog.replicas[seat.shard][seat.replica] = node;
+  return static_cast<uint32_t>(vacant.size() - moves.size());
+}
+
+}  // namespace
+
 Nodes Spares(const Catalog& catalog, const NodeFilter& usable) {
   const auto seats = SeatsByNode(catalog);
   Nodes spares;
@@ -47,66 +68,6 @@ Nodes Spares(const Catalog& catalog, const NodeFilter& usable) {
     if (!seats.contains(name) && !member.draining && usable(name)) spares.push_back(&member.node);
   }
   return spares;
-}
-
-bool WishesForVacancy(const Catalog& catalog, const NodeDescription& node) {
-  const std::optional<Seat>& wish = node.wish;
-  return wish && wish->shard < catalog.replicas.size() && wish->replica < catalog.replica_count &&
-         catalog.replicas[wish->shard][wish->replica].empty();
-}
-
-// Whether its wish would put the node on one machine with a replica that has been dealt a seat since
-// `before`.
-bool WishComesTooLate(const Catalog& catalog, const Holders& before, const NodeDescription& node) {
-  if (!WishesForVacancy(catalog, node)) return false;
-  for (Seat seat{node.wish->shard, 0}; seat.replica < catalog.replica_count; ++seat.replica) {
-    if (catalog.replicas[seat.shard][seat.replica] == before[seat.shard][seat.replica]) continue;
-    const NodeDescription& other = Occupant(catalog, seat);
-    if (other.wish != seat && ShareMachine(other, node)) return true;
-  }
-  return false;
-}
-
-// Deals out spares. Drawing from the fullest zone and machine leaves the most choice for the seats that
-// follow.
-class Dealer {
- public:
-  explicit Dealer(const Nodes& spares) {
-    for (const NodeDescription* node : spares) {
-      spares_.push_back({node, &++in_zone_[node->info.zone],
-                         &++on_machine_[node->boot.empty() ? node->machine : node->boot]});
-    }
-  }
-
-  // Null if every spare that is left shares a machine with a neighbour.
-  const NodeDescription* Take(const Nodes& neighbours) {
-    const auto best = std::ranges::min_element(spares_, {}, [&](const Spare& spare) {
-      return std::tuple(OverlapOf(*spare.node, neighbours), -*spare.in_zone, -*spare.on_machine);
-    });
-    if (best == spares_.end() || OverlapOf(*best->node, neighbours).machine > 0) return nullptr;
-    const Spare taken = *best;
-    spares_.erase(best);
-    --*taken.in_zone;
-    --*taken.on_machine;
-    return taken.node;
-  }
-
- private:
-  struct Spare {
-    const NodeDescription* node;
-    int* in_zone;
-    int* on_machine;
-  };
-
-  std::map<std::string, int> in_zone_;
-  std::map<std::string, int> on_machine_;
-  std::vector<Spare> spares_;
-};
-
-}  // namespace
-
-bool ShareMachine(const NodeDescription& a, const NodeDescription& b) {
-  return a.machine == b.machine || (!a.boot.empty() && a.boot == b.boot);
 }
 
 std::map<std::string, Seat> SeatsByNode(const Catalog& catalog) {
@@ -121,76 +82,33 @@ std::map<std::string, Seat> SeatsByNode(const Catalog& catalog) {
 }
 
 uint32_t FillVacancies(Catalog& catalog, const NodeFilter& usable) {
-  Nodes spares;
-  for (const NodeDescription* node : Spares(catalog, usable)) {
-    if (WishesForVacancy(catalog, *node)) {
-      catalog.replicas[node->wish->shard][node->wish->replica] = node->info.name;
-    } else {
-      spares.push_back(node);
-    }
-  }
-  Dealer dealer(spares);
-  uint32_t vacant = 0;
-  for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
-    for (uint32_t replica = 0; replica < catalog.replica_count; ++replica) {
-      std::string& name = catalog.replicas[shard][replica];
-      if (!name.empty()) continue;
-      if (const NodeDescription* node = dealer.Take(Neighbours(catalog, {shard, replica}))) {
-        name = node->info.name;
-      } else {
-        ++vacant;
-      }
-    }
-  }
-  return vacant;
+  return FillVacanciesInTiers(catalog, {usable});
 }
 
-uint32_t FillVacanciesInTiers(Catalog& catalog, std::vector<NodeFilter> tiers) {
-  const auto spares_in = [&](const NodeFilter& tier) { return Spares(catalog, tier); };
-  tiers.erase(std::ranges::unique(tiers, {}, spares_in).begin(), tiers.end());
+uint32_t FillVacanciesInTiers(Catalog& catalog, const std::vector<NodeFilter>& tiers) {
+  std::vector<Spare> spares;
+  std::set<uint32_t> wishing_tiers;
+  for (const NodeDescription* node : Spares(catalog, tiers.back())) {
+    const auto tier =
+        std::ranges::find_if(tiers, [&](const NodeFilter& has) { return has(node->info.name); });
+    spares.push_back({node, static_cast<uint32_t>(tier - tiers.begin())});
+    if (node->wish) wishing_tiers.insert(spares.back().tier);
+  }
+  wishing_tiers.insert(spares.empty() ? 0 : std::ranges::min(spares, {}, &Spare::tier).tier);
   const Holders before = catalog.replicas;
-  const auto fill_from = [&](const NodeFilter& tier) {
-    return FillVacancies(catalog, [&](const std::string& name) {
-      return tier(name) && !WishComesTooLate(catalog, before, catalog.members.at(name).node);
-    });
-  };
   uint32_t vacant = 0;
-  for (size_t last = 0; last < tiers.size(); ++last) {
-    for (size_t first = 0; first <= last; ++first) {
-      catalog.replicas = before;
-      for (size_t tier = first; tier <= last; ++tier) vacant = fill_from(tiers[tier]);
-      if (vacant == 0) return 0;
-    }
+  for (const uint32_t last_wishing : wishing_tiers) {
+    catalog.replicas = before;
+    vacant = Fill(catalog, spares, last_wishing);
+    if (vacant == 0) break;
   }
   return vacant;
 }
 
-std::optional<std::string> ChooseReplacement(const Catalog& catalog, Seat seat, const NodeFilter& usable) {
-  const Nodes neighbours = Neighbours(catalog, seat);
-  const Nodes spares = Spares(catalog, usable);
-  const auto best = std::ranges::min_element(spares, {}, [&](const NodeDescription* spare) {
-    return std::tuple(OverlapOf(*spare, neighbours), spare->wish != seat, spare->wish.has_value());
-  });
-  if (best == spares.end() ||
-      OverlapOf(**best, neighbours).machine > OverlapOf(Occupant(catalog, seat), neighbours).machine) {
-    return std::nullopt;
-  }
-  return (*best)->info.name;
-}
-
-std::optional<std::string> ChooseBetterPlace(const Catalog& catalog, Seat seat, const NodeFilter& usable) {
-  const NodeDescription& occupant = Occupant(catalog, seat);
-  const Nodes neighbours = Neighbours(catalog, seat);
-  const Overlap overlap = OverlapOf(occupant, neighbours);
-  const auto is_elsewhere = [&](const auto& member) {
-    return member.second.node.info.zone != occupant.info.zone;
-  };
-  const bool may_improve =
-      overlap.machine > 0 || (overlap.zone > 0 && std::ranges::any_of(catalog.members, is_elsewhere));
-  if (!may_improve || occupant.wish == seat) return std::nullopt;
-  return ChooseReplacement(catalog, seat, [&](const std::string& name) {
-    return OverlapOf(catalog.members.at(name).node, neighbours) < overlap && usable(name);
-  });
+bool KeepsSpread(const Catalog& catalog, const Move& move) {
+  const Nodes neighbours = Neighbours(catalog, move.seat);
+  return OverlapOf(catalog.members.at(move.node).node, neighbours) <=
+         OverlapOf(Occupant(catalog, move.seat), neighbours);
 }
 
 std::optional<std::string> ChooseStandIn(const Catalog& catalog, const Holders& holders, uint32_t shard,

@@ -6,31 +6,24 @@
 #include <string>
 #include <vector>
 
-#include "protocol/catalog.h"
+#include "control/deal.h"
 
 namespace sheaf {
 
 using NodeFilter = std::function<bool(const std::string& name)>;
 
-// Whether two nodes name the same machine, or run on one kernel, as containers on one host do.
-bool ShareMachine(const NodeDescription& a, const NodeDescription& b);
+// The usable nodes that have no seat and are not draining.
+Nodes Spares(const Catalog& catalog, const NodeFilter& usable);
 
-// Gives vacant seats to usable spares: first to those that wish for them, then so that no shard has two
-// replicas on one machine, nor in one zone if that can be helped. Returns the number of seats that stay
-// vacant.
+// Gives vacant seats to usable spares: first to those that wish for them, and the rest by a Deal. Returns the
+// number of seats that stay vacant.
 uint32_t FillVacancies(Catalog& catalog, const NodeFilter& usable);
-// The same, where each tier includes the better ones before it. It reaches no further down than it must, and
-// uses up the better tiers first, unless that leaves a seat vacant. Tiers outrank zones and wishes, but not
-// machines.
-uint32_t FillVacanciesInTiers(Catalog& catalog, std::vector<NodeFilter> tiers);
+// The same, where each tier includes the better ones before it. It takes as many nodes from the better tiers
+// as can be seated. Below the best, a wish is only a preference, unless that leaves a seat vacant.
+uint32_t FillVacanciesInTiers(Catalog& catalog, const std::vector<NodeFilter>& tiers);
 
-// The best spare to take an occupied seat, if one does not put more replicas on one machine than there are
-// now.
-std::optional<std::string> ChooseReplacement(const Catalog& catalog, Seat seat, const NodeFilter& usable);
-
-// A spare that would spread the shard over more machines, or else more zones, by taking the seat. A seat that
-// was wished for stays.
-std::optional<std::string> ChooseBetterPlace(const Catalog& catalog, Seat seat, const NodeFilter& usable);
+// Whether a move into an occupied seat leaves its shard as spread as it is.
+bool KeepsSpread(const Catalog& catalog, const Move& move);
 
 // A node to park a copy of `shard` on, other than its `holders[shard]`. It should fail apart from the holders
 // that are usable, so in order of weight it has another machine, another zone, no seat, few other copies, and

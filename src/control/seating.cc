@@ -8,7 +8,6 @@
 #include "control/candidate.h"
 #include "control/fitness.h"
 #include "control/history.h"
-#include "control/placement.h"
 #include "model/caller_messages.h"
 #include "planner/sizing.h"
 
@@ -93,66 +92,101 @@ uint64_t MemoryLikeReplicas(const Term& term, uint32_t shard) {
   return std::max(least - least / kEqualLimitParts, *steps.lower_bound(least));
 }
 
-// Of a live node.
-bool HasMemory(const Term& term, const std::string& name, uint64_t bytes) {
-  const uint64_t limit = term.fleet.LiveReport(name)->usage.memory_limit_bytes;
-  return limit == 0 || limit >= bytes;
-}
-
 // The sound nodes that reach each step, and then all live ones.
 std::vector<NodeFilter> TiersByMemory(const Term& term, const MemorySteps& steps) {
   std::vector<NodeFilter> tiers;
   for (const uint64_t bytes : steps) {
     tiers.emplace_back([&term, bytes](const std::string& name) {
-      return IsSound(term, name) && HasMemory(term, name, bytes);
+      return IsSound(term, name) && MemoryOf(term, name) >= bytes;
     });
   }
   tiers.emplace_back([&term](const std::string& name) { return term.fleet.IsUp(name); });
   return tiers;
 }
 
-// Empty if the replica may stay.
-std::string_view WhyUnfit(const Term& term, const std::string& name, uint32_t shard) {
-  if (term.fleet.SilentFor(name) > term.options.replace_after) return "is silent";
-  if (!term.fleet.IsUp(name)) return {};
-  if (const auto unreached_for = term.reach.UnreachedFor(name, term.fleet))
-    return *unreached_for > term.options.replace_after ? "does not answer at its address" : "";
-  if (!HasSickDisk(term, name))
-    return IsFitFor(term, term.catalog, name, shard) ? "" : "has too little memory";
-  // If the other replicas' disks are full too, so would a spare's be.
-  const auto is_sound = [&](const std::string& other) { return IsSound(term, other); };
-  const bool is_alone = CountNodes(term.catalog.replicas[shard], is_sound) >= Quorum(term.catalog);
-  const bool lasts = term.fleet.LiveReport(name)->disk_failing_for > term.options.replace_after;
-  return is_alone && lasts ? "has a full or failing disk" : "";
+std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& seats,
+                                   const std::string& except) {
+  struct Needs {
+    uint64_t least_bytes = 0;
+    MemorySteps steps;
+  };
+  struct Means {
+    uint64_t bytes = 0;
+    std::set<uint32_t> held_shards;  // of any version
+  };
+  const Catalog& catalog = term.catalog;
+  const Nodes spares =
+      Spares(catalog, [&](const std::string& name) { return name != except && IsSound(term, name); });
+  if (spares.empty()) return {};
+  std::map<uint32_t, Needs> needs;
+  const uint64_t even_share = EvenShare(catalog);
+  for (const auto [shard, replica] : seats) {
+    needs[shard] = {NeededMemory(term, catalog, shard),
+                    StepsFor(term, {ShareOf(catalog, shard), even_share})};
+    needs[shard].steps.insert(MemoryLikeReplicas(term, shard));
+  }
+  std::vector<Means> means;
+  for (const NodeDescription* spare : spares) {
+    means.push_back({.bytes = MemoryOf(term, spare->info.name)});
+    for (const CopyReport& copy : term.fleet.LiveReport(spare->info.name)->copies) {
+      if (copy.state == CopyState::kHeld) means.back().held_shards.insert(copy.shard);
+    }
+  }
+  return Deal(catalog, seats, spares, [&](size_t node, uint32_t shard) -> std::optional<Merit> {
+    const NodeDescription& spare = *spares[node];
+    const auto& [least_bytes, steps] = needs.at(shard);
+    const bool has_copy = means[node].held_shards.contains(shard);
+    if (means[node].bytes < least_bytes && !(has_copy && HoldsAll(term, catalog, spare.info.name, shard)))
+      return std::nullopt;
+    const auto tier =
+        static_cast<uint32_t>(std::distance(steps.begin(), steps.lower_bound(means[node].bytes)));
+    return Merit{tier, has_copy ? 0U : !spare.wish ? 2U : spare.wish->shard == shard ? 1U : 3U};
+  });
+}
+
+// How many shards, from the first, some version or draft has rows on.
+size_t CountShardsInUse(const Catalog& catalog) {
+  size_t count = 0;
+  for (const VersionRecord& version : catalog.versions) count = std::max(count, version.holders.size());
+  for (const DraftRecord& draft : catalog.drafts) count = std::max<size_t>(count, draft.plan.shards);
+  return count;
 }
 
 }  // namespace
 
+NodeFilter SoundNodes(const Term& term) {
+  return [&term](const std::string& name) { return IsSound(term, name); };
+}
+
+uint64_t MemoryOf(const Term& term, const std::string& name) {
+  const uint64_t limit = term.fleet.LiveReport(name)->usage.memory_limit_bytes;
+  return limit == 0 ? UINT64_MAX : limit;
+}
+
+uint64_t MemoryAsGoodAsReplicas(const Term& term, uint32_t shard) {
+  const uint64_t alike = MemoryLikeReplicas(term, shard);
+  return std::max(alike, NeededMemory(term, term.catalog, shard));
+}
+
+uint64_t MemoryToRebuild(const Term& term, uint32_t shard) {
+  const uint64_t share = ShareOf(term.catalog, shard);
+  return std::max(NeededMemory(term, term.catalog, shard), share) + share;
+}
+
 bool IsFitFor(const Term& term, const Catalog& catalog, const std::string& name, uint32_t shard) {
   return IsSound(term, name) &&
-         (HoldsAll(term, catalog, name, shard) || HasMemory(term, name, NeededMemory(term, catalog, shard)));
+         (HoldsAll(term, catalog, name, shard) || MemoryOf(term, name) >= NeededMemory(term, catalog, shard));
 }
 
 std::optional<std::string> ChooseSuccessor(const Term& term, Seat seat, const std::string& except) {
-  MemorySteps steps = StepsFor(term, {ShareOf(term.catalog, seat.shard), EvenShare(term.catalog)});
-  steps.insert(MemoryLikeReplicas(term, seat.shard));
-  for (const NodeFilter& tier : TiersByMemory(term, steps)) {
-    const NodeFilter is_fit = [&](const std::string& name) {
-      return name != except && tier(name) && IsFitFor(term, term.catalog, name, seat.shard);
-    };
-    const NodeFilter has_a_copy = [&](const std::string& name) {
-      return is_fit(name) && std::ranges::any_of(term.catalog.versions, [&](const VersionRecord& version) {
-               return term.fleet.Holds(name, version.manifest.identity, seat.shard);
-             });
-    };
-    if (const auto spare = ChooseReplacement(term.catalog, seat, is_fit))
-      return ChooseReplacement(term.catalog, seat, has_a_copy).value_or(*spare);
-  }
-  return std::nullopt;
+  const std::vector<Move> moves = ChooseSuccessors(term, {seat}, except);
+  return moves.empty() ? std::nullopt : std::optional(moves.front().node);
 }
 
 void FillSeats(const Term& term, Catalog& catalog) {
   if (std::ranges::none_of(catalog.replicas, [](const auto& names) { return Lists(names, ""); })) return;
+  for (size_t shard = CountShardsInUse(catalog); shard < catalog.replicas.size(); ++shard)
+    std::ranges::fill(catalog.replicas[shard], "");
   FillVacanciesInTiers(catalog, TiersByMemory(term, StepsFor(term, {EvenShare(catalog)})));
 }
 
@@ -189,21 +223,35 @@ bool IsStoringSeat(const Term& term, const std::string& name) {
   return report != nullptr && report->storing_seat;
 }
 
-void ImproveSeats(Term& term, uint32_t shard, bool settled) {
-  const std::vector<std::string>& names = term.catalog.replicas[shard];
-  const NodeFilter is_as_good = [&](const std::string& name) {
-    return IsFitFor(term, term.catalog, name, shard) &&
-           HasMemory(term, name, MemoryLikeReplicas(term, shard));
-  };
-  for (uint32_t replica = 0; replica < names.size(); ++replica) {
-    const Seat seat{shard, replica};
-    if (names[replica].empty()) continue;
-    if (const std::string_view why = WhyUnfit(term, names[replica], shard); !why.empty()) {
-      if (const auto spare = ChooseSuccessor(term, seat)) Reseat(term, seat, *spare, why);
-    } else if (const auto spare =
-                   settled ? ChooseBetterPlace(term.catalog, seat, is_as_good) : std::nullopt) {
-      return Reseat(term, seat, *spare, "shares a machine or a zone with another replica");
-    }
+std::string_view WhyUnfit(const Term& term, const std::string& name, uint32_t shard) {
+  if (term.fleet.SilentFor(name) > term.options.replace_after) return "is silent";
+  if (!term.fleet.IsUp(name)) return {};
+  if (const auto unreached_for = term.reach.UnreachedFor(name, term.fleet))
+    return *unreached_for > term.options.replace_after ? "does not answer at its address" : "";
+  if (!HasSickDisk(term, name))
+    return IsFitFor(term, term.catalog, name, shard) ? "" : "has too little memory";
+  // If the other replicas' disks are full too, so would a spare's be.
+  const auto is_sound = [&](const std::string& other) { return IsSound(term, other); };
+  const bool is_alone = CountNodes(term.catalog.replicas[shard], is_sound) >= Quorum(term.catalog);
+  const bool lasts = term.fleet.LiveReport(name)->disk_failing_for > term.options.replace_after;
+  return is_alone && lasts ? "has a full or failing disk" : "";
+}
+
+void ReplaceUnfit(Term& term) {
+  std::vector<Seat> seats;
+  std::map<std::string, std::string_view> reasons;
+  for (const auto& [name, seat] : SeatsByNode(term.catalog)) {
+    const std::string_view why = WhyUnfit(term, name, seat.shard);
+    if (!why.empty()) reasons[name] = why;
+    // Nodes that die together fall silent a moment apart, and the first must leave spares that suit the rest.
+    if (!why.empty() ||
+        term.fleet.SilentFor(name) > std::max(term.options.replace_after - kHeartbeatTimeout, 0ns))
+      seats.push_back(seat);
+  }
+  if (reasons.empty()) return;
+  for (const auto& [seat, spare] : ChooseSuccessors(term, seats, "")) {
+    if (const auto why = reasons.find(term.catalog.replicas[seat.shard][seat.replica]); why != reasons.end())
+      Reseat(term, seat, spare, why->second);
   }
 }
 

@@ -1,25 +1,38 @@
-// Which node should have a seat, judged by what the fleet reports now. placement.h has the rules on machines
-// and zones.
+// Which node should have a seat, judged by what the fleet reports now. deal.h has the rules on machines and
+// zones.
 #pragma once
 
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "control/placement.h"
 #include "control/term.h"
 
 namespace sheaf {
 
-// Whether the node is up, has a sound disk, and has the memory for the shard's retained versions.
+// Those that are up, have a sound disk, and answer at their address.
+NodeFilter SoundNodes(const Term& term);
+
+// The limit of a live node.
+uint64_t MemoryOf(const Term& term, const std::string& name);
+// The least with which a node serves the shard as well as its replicas do.
+uint64_t MemoryAsGoodAsReplicas(const Term& term, uint32_t shard);
+// What the shard takes while it is rebuilt beside its retained versions.
+uint64_t MemoryToRebuild(const Term& term, uint32_t shard);
+
+// Whether the node is sound, and has the memory for the shard's retained versions.
 bool IsFitFor(const Term& term, const Catalog& catalog, const std::string& name, uint32_t shard);
 
 // Every choice of a node for a seat ranks sound spares alike: first those with the memory to rebuild the
 // shard, then to hold it twice, then once.
 
-// The best fit spare other than `except`. About as much memory as the replicas have is one more rank. Within
-// a rank, those that already hold the shard come first.
+// The best fit spare other than `except`. About as much memory as the replicas have is one more rank. Of
+// those that spread the shard equally, one that already holds it comes first.
 std::optional<std::string> ChooseSuccessor(const Term& term, Seat seat, const std::string& except = "");
 
-// Fills vacant seats with live spares, the sound ones first.
+// Fills vacant seats with live spares, the sound ones first. Shards that hold nothing yet are then dealt
+// afresh.
 void FillSeats(const Term& term, Catalog& catalog);
 
 // The same for a plan that has more shards, sized for the draft's largest new shard and for the other models,
@@ -35,8 +48,10 @@ bool HasJustMoved(const Term& term, uint32_t shard);
 // release's node, only the leader that moved the seat can tell.
 bool IsStoringSeat(const Term& term, const std::string& name);
 
-// Moves the seats of replicas that stay silent, stay sick or are too small. If the shard is `settled`, it
-// also moves one that shares a machine or a zone.
-void ImproveSeats(Term& term, uint32_t shard, bool settled);
+// Empty if the replica may stay: it has not stayed silent or sick, and is not too small.
+std::string_view WhyUnfit(const Term& term, const std::string& name, uint32_t shard);
+
+// Gives the seats of unfit replicas to spares.
+void ReplaceUnfit(Term& term);
 
 }  // namespace sheaf

@@ -11,6 +11,7 @@
 #include "control/fleet.h"
 #include "control/options.h"
 #include "control/reach.h"
+#include "control/spreading.h"
 #include "protocol/catalog.h"
 
 namespace sheaf {
@@ -20,6 +21,7 @@ struct Term {
   Random random;
   Fleet fleet;
   Reach reach;
+  Spreader spreader;
 
   // Every part edits this freely; the leader notices and saves it.
   Catalog catalog;
