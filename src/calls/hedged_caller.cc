@@ -59,7 +59,7 @@ void HedgedCaller::Release(Call& call, bool watch) {
     Attempt& attempt = *std::ranges::find(peer.attempts, &call, &Attempt::call);
     attempt.call = nullptr;
     if (std::exchange(watch, false)) attempt.due = call.deadline;
-    ++peer.abandoned;
+    Abandon(peer, attempt.sent);
   }
   active_[call.position_] = active_.back();
   active_.back()->position_ = call.position_;
@@ -196,20 +196,26 @@ void HedgedCaller::Replace(PeerId id, Time now) {
   transport_.Reconnect(id);
 }
 
-// A paused or busy peer keeps its connection while calls wait on it. But after a cut, TCP may take as long
-// again to try once more, and a stream of patient calls would keep that connection for all of that time.
-void HedgedCaller::ReplaceThoseCutOff(const Call& call, Time now) {
-  for (uint64_t awaited = call.waiting_on_; awaited != 0; awaited &= awaited - 1) {
-    const PeerId id = call.candidates[std::countr_zero(awaited)];
+// After a cut, TCP may take as long again to try once more. So such a connection is replaced whether or not
+// calls wait on it, and before the next needs it. A paused or busy peer loses no packets.
+void HedgedCaller::ReplaceThoseCutOff(Time now) {
+  sweep_at_ = kNever;
+  for (PeerId id = 0; id < peers_.size(); ++id) {
     if (SilenceOf(peers_[id], now) > kSilenceBeforeReconnecting && transport_.LosesPackets(id))
       Replace(id, now);
+    if (peers_[id].abandoned > 0) sweep_at_ = now + kSilence;
   }
+}
+
+void HedgedCaller::Abandon(Peer& peer, Time sent) {
+  ++peer.abandoned;
+  sweep_at_ = std::min(sweep_at_, sent + kSilenceBeforeReconnecting);
 }
 
 void HedgedCaller::Probe(PeerId id, Time now) {
   peers_[id].attempts.push_back(
       {.id = ++attempts_made_, .call = nullptr, .candidate = 0, .probe = true, .sent = now});
-  ++peers_[id].abandoned;
+  Abandon(peers_[id], now);
   transport_.Send(id, attempts_made_, {});
 }
 
@@ -282,8 +288,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
 
 void HedgedCaller::SeekWhole(Call& call, uint32_t passed, Time now) {
   call.ever_refused_by_ |= Bit(passed);
-  if (EndIfPartMustDo(call, now)) return;
-  call.waiting_on_ == 0 ? Advance(call, now) : Schedule(call, call.act_at_);
+  if (!EndIfPartMustDo(call, now)) Advance(call, now);
 }
 
 bool HedgedCaller::AnyMayDoBetter(const Call& call, Time now) {
@@ -334,6 +339,7 @@ bool HedgedCaller::AllHaveRefused(const Call& call) {
 // Time
 
 void HedgedCaller::Tick(Time now) {
+  if (now >= sweep_at_) ReplaceThoseCutOff(now);
   for (size_t i = active_.size(); i-- > 0;) {
     Call& call = *active_[i];
     if (EndIfPartMustDo(call, now)) continue;
@@ -345,7 +351,6 @@ void HedgedCaller::Tick(Time now) {
   }
   next_tick_ = kNever;
   for (Call* call : active_) {
-    if (now >= call->act_at_) ReplaceThoseCutOff(*call, now);
     if (now >= call->act_at_ && call->waiting_on_ != 0) {
       Hedge(*call, now);
     } else if (now >= call->act_at_) {
@@ -382,7 +387,7 @@ void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
   Schedule(call, defences_ ? now + delay : kNever);
 }
 
-// For a call with nothing in flight.
+// For a call that may go to one more candidate for free.
 void HedgedCaller::Advance(Call& call, Time now) {
   const int next = Choose(call, now);
   if (IsHopeless(call, now) || (call.has_only_part && !AnyMayDoBetter(call, now))) return Schedule(call, now);

@@ -131,7 +131,7 @@ class HedgedCaller {
   void OnReply(PeerId peer, Frame frame, Time now);
   // Call at next_tick(), after passing on every reply that arrived before `now`.
   void Tick(Time now);
-  Time next_tick() const { return active_.empty() ? kNever : next_tick_; }
+  Time next_tick() const { return std::min(sweep_at_, active_.empty() ? kNever : next_tick_); }
 
   // The peer that the call waits for, if there is exactly one.
   static std::optional<PeerId> OnlyPeerOf(const Call& call);
@@ -197,7 +197,8 @@ class HedgedCaller {
   int Choose(const Call& call, Time now);
   void LookAfter(PeerId id, Time now);
   void Replace(PeerId id, Time now);
-  void ReplaceThoseCutOff(const Call& call, Time now);
+  void ReplaceThoseCutOff(Time now);
+  void Abandon(Peer& peer, Time sent);
   void Probe(PeerId id, Time now);
   static Duration SilenceOf(const Peer& peer, Time now);
   bool IsLongLost(PeerId id, const Call& call, Time now);
@@ -223,6 +224,7 @@ class HedgedCaller {
   std::vector<Peer> peers_;
   std::vector<Call*> active_;
   Time next_tick_ = kNever;
+  Time sweep_at_ = kNever;  // while some peer owes a reply that no call awaits
   Time last_start_;
   Time believes_parts_until_;
   uint64_t attempts_made_ = 0;

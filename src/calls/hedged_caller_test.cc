@@ -432,6 +432,16 @@ TEST_F(HedgedCallerTest, UnderAWaitingCallItIsReplacedOnlyIfItLosesPacketsAndThe
   EXPECT_EQ(call.outcome, Code::kOk);
 }
 
+TEST_F(HedgedCallerTest, OneThatLosesPacketsIsReplacedBeforeTheNextCallNeedsIt) {
+  Start();
+  Wait(4ms);
+  Reply(sent_[1]);
+  loses_packets_ = true;
+  Wait(2s);
+  EXPECT_THAT(reconnected_, ElementsAre(0));
+  EXPECT_EQ(caller_.next_tick(), kNever);
+}
+
 TEST_F(HedgedCallerTest, ANewCallerSoonLearnsThatItsNetworkIsSlow) {
   for (int i = 0; i < 100; ++i) {
     sent_.clear();

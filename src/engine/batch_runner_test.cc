@@ -499,6 +499,13 @@ TEST_F(ThreeRoutersTest, APartDoesNotEndTheWaitForAHedge) {
   EXPECT_EQ(LackedBy(asked), 0);
 }
 
+TEST_F(ThreeRoutersTest, AfterAPartTheThirdIsAskedThoughTheSecondStillHoldsItsCall) {
+  AskForAnyPart();
+  while (sent_.size() < 2) Wait(1ms);
+  Answer(Sent(sent_[0]), 3);
+  EXPECT_THAT(sent_, SizeIs(3));
+}
+
 TEST_F(ThreeRoutersTest, TheWholeReplyCountsThoughTheBatchHasAnsweredAnotherLookupMeanwhile) {
   const Asked& empty = Ask("wide", 0, {.deadline = 3s, .allow_partial = true});
   const Asked& asked = AskForAnyPart();
@@ -587,6 +594,19 @@ TEST_P(HalfBlindRoutersTest, TheLookupAndTheNextGoToTheNodesButOnlyForAWhile) {
     EXPECT_EQ(CallsOnlyNodes(), pause == 1s);
     AnswerAll();
   }
+}
+
+TEST_P(HalfBlindRoutersTest, ItGoesToThemAlsoIfTheySayThatTheyAreCutOff) {
+  for (const PeerId router : {kRouter, kRouter + 1}) Disconnect(router);
+  Ask("wide", 100, {.deadline = 3s});
+  Go();
+  AnswerAllInDoubt();
+  for (const PeerId router : {kRouter, kRouter + 1}) Connect(router);
+  const Asked& asked = AskAndBeLetDownBy(2);
+  ASSERT_TRUE(CallsOnlyNodes());
+  AnswerAllInDoubt();
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.answer->complete());
 }
 
 TEST_P(HalfBlindRoutersTest, OneOfThemIsNoReasonToLeave) {
@@ -1514,6 +1534,25 @@ TEST_F(BatchRunnerTest, ARouterIsAskedWhenTheOnlyHolderInReachLacksTheRows) {
   Reply(first, Error(Code::kVersionUnavailable, "not held"));
   ASSERT_THAT(sent_, SizeIs(1));
   EXPECT_EQ(sent_[0].peer, kRouter);
+}
+
+TEST_F(BatchRunnerTest, AnyOfManyRoutersIsALastResortThoughItIsInDoubt) {
+  constexpr PeerId kRouters = 6;
+  Begin(LookupPath::kAuto);
+  for (PeerId i = 1; i < kRouters; ++i) view_.routers.push_back({Cat("router-", i), Cat("router-", i)});
+  ShowView();
+  routers_word_ = Health::kInDoubt;
+  for (PeerId survivor = kRouter; survivor < kRouter + kRouters; ++survivor) {
+    for (PeerId peer = 0; peer < kRouter + kRouters; ++peer) Disconnect(peer);
+    Connect(survivor);
+    // The first reply tells the caller that the survivor is in doubt.
+    for (int lookup = 0; lookup < 2; ++lookup) {
+      const Asked& asked = Ask("wide", 2, {.deadline = 1s});
+      Go();
+      AnswerAllInDoubt();
+      EXPECT_TRUE(asked.is_marked()) << survivor;
+    }
+  }
 }
 
 // Lanes

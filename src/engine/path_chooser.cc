@@ -85,12 +85,16 @@ bool PathChooser::AnyRouterIsUsable(Time now) {
   return std::ranges::any_of(routers_, [&](PeerId router) { return caller_.IsUsable(router, now); });
 }
 
-PathChooser::Reach PathChooser::ReachOf(const VersionRoutes& version, ShardRange shards, Time now) {
+PathChooser::Reach PathChooser::ReachOf(const VersionRoutes& version, ShardRange shards, Survivors survivors,
+                                        Time now) {
+  const auto counts = [&](PeerId node) {
+    return survivors == Survivors::kCount ? caller_.Answers(node, now) : caller_.IsUsable(node, now);
+  };
   const std::shared_ptr<const Candidates> candidates = CandidatesOf(version);
   Reach reach = Reach::kNow;
   for (uint32_t shard = shards.first; shard < shards.first + shards.width; ++shard) {
     const std::span replicas = ReplicasAmong(*candidates, version, shard);
-    if (std::ranges::any_of(replicas, [&](PeerId node) { return caller_.IsUsable(node, now); })) continue;
+    if (std::ranges::any_of(replicas, counts)) continue;
     if (std::ranges::none_of(replicas, [&](PeerId node) { return caller_.MayConnectSoon(node); }))
       return Reach::kNone;
     reach = Reach::kSoon;
@@ -126,7 +130,8 @@ PathChooser::Reach PathChooser::ReachOfDetour(const VersionRoutes& version, cons
   Reach reach = Reach::kNow;
   for (const Group group : kGroups) {
     if (demand[group].ids > 0)
-      reach = std::min(reach, ReachOf(version, ShardsOf(plan, group, steering_.LaneOf(plan)), now));
+      reach = std::min(
+          reach, ReachOf(version, ShardsOf(plan, group, steering_.LaneOf(plan)), Survivors::kCount, now));
   }
   return reach;
 }
@@ -155,7 +160,9 @@ BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand
     int& paid = paid_lately_[group];
     paid = std::clamp(paid + (pays && more_calls + 1 == shards.width ? 1 : -1), 0, kBatchesToDecide);
     if (!routers_serve || (paid == kBatchesToDecide && IsAffordable(version, group))) Want(version, group);
-    path.routed[group] = routers_serve && !((pays || path.is_detour) && IsInReach(version, shards, now));
+    const Survivors survivors = path.is_detour ? Survivors::kCount : Survivors::kIgnored;
+    path.routed[group] = routers_serve && !((pays || path.is_detour) &&
+                                            ReachOf(version, shards, survivors, now) == Reach::kNow);
     path.calls_a_router |= path.routed[group];
   }
   return path;
@@ -182,15 +189,13 @@ std::optional<uint32_t> PathChooser::ChooseAny(const VersionRoutes& version, uin
   const Group group = GroupForQuestions(version.manifest());
   if (!routers_serve) Want(version, group);
   const ShardRange own = ShardsOf(plan, group, lane);
-  const auto suits = [&](uint32_t shard) { return is_new(shard) && IsInReach(version, {shard, 1}, now); };
-  if (const std::optional<uint32_t> shard = FindShard(plan, own, suits)) return shard;
-  // Survivors say that they are cut off. A router that says so is any shard's last resort.
-  const auto answers = [&](PeerId node) { return caller_.Answers(node, now); };
-  const std::shared_ptr<const Candidates> candidates = CandidatesOf(version);
-  const auto survives = [&](uint32_t shard) {
-    return is_new(shard) && std::ranges::any_of(ReplicasAmong(*candidates, version, shard), answers);
-  };
-  if (const std::optional<uint32_t> shard = FindShard(plan, own, survives)) return shard;
+  for (const Survivors survivors : {Survivors::kIgnored, Survivors::kCount}) {
+    const auto suits = [&](uint32_t shard) {
+      return is_new(shard) && ReachOf(version, {shard, 1}, survivors, now) == Reach::kNow;
+    };
+    if (const std::optional<uint32_t> shard = FindShard(plan, own, suits)) return shard;
+  }
+  // A router that says that it is cut off is any shard's last resort.
   return !routers_serve && is_new(own.first) ? std::optional(own.first) : std::nullopt;
 }
 
@@ -233,7 +238,7 @@ std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes&
   }
   std::shared_ptr<const Candidates>& known = known_.at(version.identity()).candidates;
   if (known) return known;
-  Candidates made{.last_resorts = std::min(routers_.size(), connected_routers_)};
+  Candidates made{.last_resorts = routers_.size()};
   // The remainder has picked the lane. Were it to pick the replica too, a lane's readers could all share one.
   const uint64_t own_turn = routes_->turn / (options_.all_lanes ? 1 : version.manifest().plan.lanes);
   if (options_.path != LookupPath::kRouters)

@@ -101,10 +101,9 @@ class PathChooser {
   size_t ConnectionsFor(const VersionRoutes& version, Group group) const;
   void FollowDetour(const VersionRoutes& version, Time now);
   bool AnyRouterIsUsable(Time now);
-  Reach ReachOf(const VersionRoutes& version, ShardRange shards, Time now);
-  bool IsInReach(const VersionRoutes& version, ShardRange shards, Time now) {
-    return ReachOf(version, shards, now) == Reach::kNow;
-  }
+  // A survivor is a node that answers, but says that it is cut off or behind.
+  enum class Survivors : uint8_t { kIgnored, kCount };
+  Reach ReachOf(const VersionRoutes& version, ShardRange shards, Survivors survivors, Time now);
   bool IsAffordable(const VersionRoutes& version, Group group) const;
   void Want(const VersionRoutes& version, Group group);
 
