@@ -60,16 +60,17 @@ class Deployment:
             self._running[name] = subprocess.Popen(command, stdout=log, stderr=log)
         return self._running[name]
 
-    def stop(self, name: str) -> None:
+    def stop(self, name: str) -> Path:
+        """Returns the program that it ran."""
+        program = Path(f"/proc/{self._running[name].pid}/exe").resolve()
         self._running[name].terminate()
         assert self._running[name].wait(PATIENCE_S) == 0, self.cluster.log_tail(name)
+        return program
 
     def restart_leader(self) -> None:
         """With the program that it had, so that either release may lead next."""
         name = self.cluster.ask("status").json()["leader"]
-        program = Path(f"/proc/{self._running[name].pid}/exe").resolve()
-        self.stop(name)
-        self.start(name, program)
+        self.start(name, self.stop(name))
 
     def is_ready(self, name: str) -> bool:
         assert self._running[name].poll() is None, self.cluster.log_tail(name)
