@@ -1,6 +1,7 @@
 #include "sim/checker.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/shard_call.h"
 
@@ -51,7 +52,13 @@ Probe Probe::For(const Manifest& manifest, uint32_t shard) {
   return probe;
 }
 
+std::vector<uint64_t> Checker::Numbers() const {
+  const auto numbers = std::views::keys(versions_);
+  return {numbers.begin(), numbers.end()};
+}
+
 void Checker::OnWritten(const Catalog& catalog) {
+  if (!has_one_history_ && !catalog.stamp.cluster.empty()) newest_ = catalog;
   // Not from its versions: one save can hold both a publish and the drop that takes it.
   for (const DraftOutcome& outcome : catalog.history) {
     if (outcome.number != 0) written_keys_.try_emplace(outcome.number, outcome.label);
@@ -59,8 +66,11 @@ void Checker::OnWritten(const Catalog& catalog) {
 }
 
 void Checker::OnCatalog(const std::string& node, const Catalog& catalog) {
-  if (Supersedes(catalog.stamp, newest_.stamp) || catalog.stamp.published > newest_.stamp.published)
+  if (!has_one_history_) {
+    current_.clear();
+  } else if (Supersedes(catalog.stamp, newest_.stamp) || catalog.stamp.published > newest_.stamp.published) {
     newest_ = catalog;
+  }
   for (const VersionRecord& record : catalog.versions) {
     const auto known = versions_.find(record.manifest.number);
     if (known == versions_.end()) {
@@ -69,7 +79,9 @@ void Checker::OnCatalog(const std::string& node, const Catalog& catalog) {
       simulator_.Fail("number ", known->first, " names both ", known->second.manifest.label, " and ",
                       record.manifest.label);
     }
+    if (!has_one_history_) current_[record.manifest.model_serial] = record.manifest.number;
   }
+  if (!has_one_history_) return;
   CheckRetention(catalog);
   NoteRecords(catalog);
   NoteListings(node, catalog);
@@ -139,11 +151,11 @@ void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
   simulator_.Count(Cat("versions: ", DraftKindName(intent.request.kind)));
   if (std::ranges::any_of(manifest.tables, &TableEntry::laned)) simulator_.Count("versions with lanes");
   if (manifest.plan.split()) simulator_.Count(Cat("split plans: ", DraftKindName(intent.request.kind)));
-  if (manifest.number < last_number())
+  if (has_one_history_ && manifest.number < last_number())
     simulator_.Fail("version ", manifest.number, " came after ", last_number());
-  if (std::exchange(published_keys_[manifest.label], manifest.number) != 0)
+  if (std::exchange(published_keys_[manifest.label], manifest.number) != 0 && has_one_history_)
     simulator_.Fail(manifest.label, " was applied twice");
-  if (aborted_keys_.contains(manifest.label))
+  if (has_one_history_ && aborted_keys_.contains(manifest.label))
     simulator_.Fail(manifest.label, " was published after its abort was told");
   if (intent.contradictory) simulator_.Fail(manifest.label, " was published with two rows for one ID");
 
@@ -248,6 +260,11 @@ void Checker::NoteListings(const std::string& node, const Catalog& catalog) {
 }
 
 void Checker::OnToldPublished(const std::string& key, uint64_t number) {
+  if (!has_one_history_) {
+    if (written_keys_[number] != key)
+      simulator_.Fail(key, " was told of version ", number, ", which is another's");
+    return;
+  }
   const auto found = published_keys_.find(key);
   if (found == published_keys_.end() || found->second != number) {
     // A drop can take a version before any node has shown it.
@@ -275,7 +292,7 @@ void Checker::OnToldAborted(const std::string& key, const Status& why) {
   if (blames_input || why.code() == Code::kCorrupt || why.code() == Code::kInternal) {
     simulator_.Fail(key, " failed for no good reason: ", why);
   }
-  if (why.code() == Code::kUnknownOutcome) return;
+  if (why.code() == Code::kUnknownOutcome || !has_one_history_) return;
   aborted_keys_.insert(key);
   if (published_keys_.contains(key)) simulator_.Fail(key, " was told that it failed, but it is published");
 }
@@ -368,6 +385,7 @@ void Checker::CheckDeletions(const SimNode& node, const std::set<CopyKey>& on_di
 }
 
 void Checker::OnStoreChanged(const SimNode& node, Time decided) {
+  if (!has_one_history_) return;
   if (std::ranges::all_of(served_[node.name()], std::bind_front(&SimNode::Serves, &node))) return;
   // A full disk frees what is over before it can store, and so show, the catalog that says so.
   const Catalog& known = node.catalogs().known();

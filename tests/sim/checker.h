@@ -67,6 +67,11 @@ class Checker {
 
   // The node's disk is another cluster's, so its catalog and copies are not judged.
   void SetForeign(const std::string& node, bool foreign);
+  bool IsForeign(const std::string& node) const { return foreign_.contains(node); }
+  // From now on versions may be lost, and several histories go on. That leaves to judge that a number names
+  // one version, whose rows follow from the one before it in its own history.
+  void ExpectLostHistories() { has_one_history_ = false; }
+  bool has_one_history() const { return has_one_history_; }
   // An administrator has gone back to this version. Catalogs that have later ones are no longer judged.
   void GiveUpVersionsAfter(uint64_t number);
   bool Counts(const std::string& node, const Catalog& catalog) const;
@@ -79,6 +84,8 @@ class Checker {
   // The latest catalog that has reached a node.
   const Catalog& newest() const { return newest_; }
   uint64_t last_number() const { return versions_.empty() ? 0 : versions_.rbegin()->first; }
+  // Of all versions, in order.
+  std::vector<uint64_t> Numbers() const;
   // The newest version that a publisher has been told of.
   uint64_t last_confirmed() const { return last_confirmed_; }
 
@@ -116,6 +123,7 @@ class Checker {
   std::map<uint64_t, std::string> written_keys_;  // by the number of their version
   std::map<std::string, uint64_t> published_keys_;
   std::set<std::string> aborted_keys_;
+  bool has_one_history_ = true;
   Catalog newest_;
   uint64_t last_confirmed_ = 0;
 

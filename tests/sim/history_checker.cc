@@ -26,11 +26,14 @@ void HistoryChecker::OnWritten(const Catalog& catalog) {
       simulator_.Fail(Describe(catalog.stamp), " came into force before most of its witnesses had it");
   }
   const VersionRecord* current = catalog.versions.empty() ? nullptr : &catalog.versions.back();
-  if (current != nullptr && !numbers_.contains({catalog.stamp.cluster, current->manifest.number}))
+  if (current != nullptr && !numbers_.contains(current->manifest.number))
     simulator_.Fail("version ", current->manifest.number, " was published in the save that took its number");
   Catalog& last = last_written_[catalog.stamp.ballot()];
   if (!last.witnesses.empty() && catalog.witnesses != last.witnesses && catalog.witnesses != last.incoming)
     simulator_.Fail(Describe(catalog.stamp), " has witnesses that were never incoming");
+  if (last.witnesses.empty() && !catalog.events.empty() && catalog.events.back().action == "cold-start" &&
+      jumps_.insert(catalog.skipped_to).second)
+    simulator_.Count("cold starts");
   last = catalog;
   if (!catalog.incoming.empty()) simulator_.Count("changes of witnesses");
   OnInForce(catalog);
@@ -43,10 +46,10 @@ void HistoryChecker::OnInForce(const Catalog& catalog) {
   for (const DraftRecord& draft : catalog.drafts) {
     if (draft.proposed_in == 0) continue;
     const Manifest& manifest = draft.candidate->manifest;
-    if (numbers_.try_emplace({stamp.cluster, manifest.number}, manifest.identity).first->second !=
-        manifest.identity)
+    if (numbers_.try_emplace(manifest.number, manifest.identity).first->second != manifest.identity)
       simulator_.Fail("number ", manifest.number, " was taken twice");
   }
+  if (!has_one_history_) return;
   std::vector<Catalog>& line = lines_[stamp.cluster];
   const auto later =
       std::ranges::find_if(line, [&](const Catalog& known) { return !IsNewer(stamp, known.stamp); });
@@ -60,7 +63,7 @@ void HistoryChecker::CheckSuccession(const Catalog& earlier, const Catalog& late
   const std::string pair = Cat(Describe(later.stamp), " after ", Describe(earlier.stamp), ": ");
   if (later.next_number < earlier.next_number || later.next_serial < earlier.next_serial)
     return simulator_.Fail(pair, "a number or a serial that was taken is free again");
-  if (later.next_number >= earlier.next_number + kSkippedAtLoss / 2) return;
+  if (later.next_serial >= earlier.next_serial + kSkippedAtLoss / 2) return;  // A loss was accepted.
   if (later.stamp.published < earlier.stamp.published) return simulator_.Fail(pair, "a version is lost");
   for (const auto& [first, last] : earlier.discarded.runs) {
     if (!later.discarded.Contains(first) || !later.discarded.Contains(last))

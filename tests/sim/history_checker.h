@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,13 +28,17 @@ class HistoryChecker {
 
   // Every disk has gone back in time, so what follows is judged afresh.
   void Forget() { lines_.clear(); }
+  // From now on the line may fork anywhere. Still no number is given twice.
+  void ExpectLostHistories() { has_one_history_ = false; }
 
  private:
   void CheckSuccession(const Catalog& earlier, const Catalog& later);
 
   Simulator& simulator_;
   std::map<Uid, std::vector<Catalog>> lines_;  // by cluster, oldest first
-  std::map<std::pair<Uid, uint64_t>, Uid> numbers_;
+  bool has_one_history_ = true;
+  std::map<uint64_t, Uid> numbers_;
+  std::set<uint64_t> jumps_;
   std::map<Ballot, Catalog> last_written_;
   std::map<WitnessId, std::vector<CatalogStamp>> witnessed_;
 };

@@ -60,14 +60,9 @@ Nemesis::Nemesis(World& world, bool old_disk_meets_lost_etcd)
   const Fault certain = simulator_.Pick(faults_);
   std::erase_if(faults_, [&](const Fault&) { return !simulator_.Chance(kFaultInUseChance); });
   faults_.push_back(certain);
-  // Nothing shows that a backup of etcd and a disk are equally old, nor that most witnesses have all
-  // forgotten a save. So these runs only erase etcd, and destroy the disk of only one node.
+  // A save is lost if etcd and every witness that had it forget it, so these runs destroy only one node's
+  // disk.
   if (old_disk_meets_lost_etcd) {
-    std::erase_if(faults_, [](const Fault& fault) {
-      return std::ranges::count(std::array{&Nemesis::RestoreEtcd, &Nemesis::LoseLeaderAndEtcd,
-                                           &Nemesis::ForkEtcd, &Nemesis::StrandTheStale},
-                                fault.inject) > 0;
-    });
     only_victim_ = &AnyNode();
     faults_.insert(faults_.end(), {{"etcd lost", &Nemesis::LoseEtcd},
                                    {"old disk", &Nemesis::RestoreOldDisk},
@@ -370,11 +365,13 @@ void Nemesis::StrandTheStale() {
 }
 
 // Half of the witnesses miss a few saves. Then they and a node whose disk goes back to before those are all
-// that a leader hears, and etcd is empty.
+// that a leader hears, and etcd is empty or as old as that disk.
 void Nemesis::OutvoteWithOldDisk() {
   if (only_victim_ == stranger_) return;
   const auto backup = std::make_shared<MemoryEnv>();
   backup->CopyFrom(only_victim_->disk());
+  const bool erases = simulator_.Chance(0.5);
+  const KvRange etcd = erases ? KvRange() : world_.etcd.Backup();
   std::vector<SimNode*> stale;
   std::vector<SimNode*> others;
   const std::vector<WitnessId>& witnesses = world_.checker.newest().witnesses;
@@ -386,14 +383,15 @@ void Nemesis::OutvoteWithOldDisk() {
   for (SimNode* node : stale) node->Kill(false);
   simulator_.After(life_, kShortOutage + Outage(), [=, this] {
     if (only_victim_ != stranger_ && StopVictim() != nullptr) {
-      simulator_.Count("old disks beside an erased etcd");
+      simulator_.Count(erases ? "old disks beside an erased etcd" : "old disks beside as old an etcd");
       only_victim_->disk().CopyFrom(*backup);
       for (SimNode* node : others) {
         node->Kill(false);
         simulator_.After(life_, (2 * kShortOutage) + Outage(), [node] { node->Start(); });
       }
       KillController();
-      LoseEtcd();
+      world_.etcd.DeliverDelayed();
+      world_.etcd.Restore(etcd);
       only_victim_->Start();
     }
     for (SimNode* node : stale) node->Start();

@@ -92,6 +92,12 @@ void Publisher::Start() {
 
 void Publisher::PublishOnce() { Take(Replacement(kTables.front())); }
 
+void Publisher::RebuildOnce() {
+  Intent intent = BlankIntent();
+  for (const char* table : kTables) AddChange(intent, table, ChangeKind::kReplace);
+  Take(std::move(intent));
+}
+
 void Publisher::HoldOnce() {
   Intent intent = Replacement(kTables.front());
   intent.request.hold = true;
@@ -149,12 +155,16 @@ Intent Publisher::NewIntent() {
   Intent intent = BlankIntent();
   BeginDraft& request = intent.request;
   const uint64_t newest = world_.checker.last_number();
+  const std::vector<uint64_t> numbers = world_.checker.Numbers();
+  // It may also be one that was skipped, or is yet to come.
+  const auto any_number = [&] { return numbers.empty() ? 1 : simulator_.Pick(numbers) + random.Below(2); };
   if (rolls_out_ && ChooseRollout(request)) return intent;
   const double eagerness = world_.splits_plans ? 2.5 : 1;  // for new plans
   if (newest > 0 && simulator_.Chance(kRollbackChance)) {
     request.kind = DraftKind::kRollback;
-    request.rollback_to = newest - std::min<uint64_t>(newest - 1, random.Below(kRollbackReach));
-    if (simulator_.Chance(kAnyBaseChance)) request.rollback_to = 1 + random.Below(newest);
+    request.rollback_to =
+        numbers.rbegin()[std::min<size_t>(numbers.size() - 1, random.Below(kRollbackReach))];
+    if (simulator_.Chance(kAnyBaseChance)) request.rollback_to = any_number();
   } else if (repeated_ != 0 && simulator_.Chance(kUndoRepeatChance)) {
     request.kind = DraftKind::kRollback;
     request.model = last_rebuild_->request.model;
@@ -185,8 +195,7 @@ Intent Publisher::NewIntent() {
     request.meta[Cat("key ", random.Below(3))] = request.key;
     if (simulator_.Chance(0.3)) request.base = world_.checker.newest().CurrentNumber(request.model);
   }
-  if (request.kind == DraftKind::kPublish && simulator_.Chance(kAnyBaseChance))
-    request.base = 1 + random.Below(newest + 1);
+  if (request.kind == DraftKind::kPublish && simulator_.Chance(kAnyBaseChance)) request.base = any_number();
   if (world_.splits_plans && request.lanes) {
     request.traffic.requests = 1;
     for (const char* table : kTables) request.traffic.ids[table] = random.Below(kMostIdsPerTable);

@@ -24,6 +24,7 @@ class Publisher {
   // After Retire: one plain publish.
   void PublishOnce();
   // These too are for after Retire.
+  void RebuildOnce();
   void HoldOnce();
   void BuildOn(uint64_t base);  // changes a table that those two do not
   void RepeatRows();            // that it last published, with other metadata

@@ -21,19 +21,25 @@ void Reader::Start() {
 void Reader::Refresh() {
   const std::string& address = world_.simulator.Pick(world_.nodes)->address();
   const EncodedView known(view_);
-  world_.network.Call(
-      life_, address, kGetView, Encode(known.request()), kTimeout, [this, known](const Result<Bytes>& reply) {
-        if (!reply.ok()) return;
-        const std::optional<View> view = known.Complete(*Decode<GetViewReply>(*reply))->view;
-        if (!view || !GetViewRequest::Knowing(view_).IsOlderThan(*view)) return;
-        if (const Status valid = view->Validate(); !valid.ok()) world_.simulator.Fail(valid);
-        if (!view->versions.empty() && view->cluster != world_.checker.newest().stamp.cluster)
-          world_.simulator.Fail("a reader was given another cluster's view");
-        if (view->model != view_.model) world_.simulator.Fail("a reader was given another model's view");
-        if (view->model_serial == view_.model_serial && view->newest_number() < view_.newest_number())
-          world_.simulator.Fail("a reader's current version went back");
-        view_ = *view;
-      });
+  world_.network.Call(life_, address, kGetView, Encode(known.request()), kTimeout,
+                      [this, known](const Result<Bytes>& reply) {
+                        if (!reply.ok()) return;
+                        const std::optional<View> view = known.Complete(*Decode<GetViewReply>(*reply))->view;
+                        if (!view || !GetViewRequest::Knowing(view_).IsOlderThan(*view)) return;
+                        if (const Status valid = view->Validate(); !valid.ok()) world_.simulator.Fail(valid);
+                        // After a loss, it is the client's floor that refuses an older version, or the hello
+                        // another cluster.
+                        const bool has_one_history = world_.checker.has_one_history();
+                        if (has_one_history && !view->versions.empty() &&
+                            view->cluster != world_.checker.newest().stamp.cluster)
+                          world_.simulator.Fail("a reader was given another cluster's view");
+                        if (view->model != view_.model)
+                          world_.simulator.Fail("a reader was given another model's view");
+                        if (has_one_history && view->model_serial == view_.model_serial &&
+                            view->newest_number() < view_.newest_number())
+                          world_.simulator.Fail("a reader's current version went back");
+                        view_ = *view;
+                      });
 }
 
 void Reader::Read() {

@@ -6,6 +6,7 @@
 namespace sheaf::sim {
 namespace {
 
+constexpr int64_t kFirstUnixMs = 1'800'000'000'000;
 constexpr Duration kUsualJobTime = 10ms;
 constexpr Duration kSlowJobTime = 1500ms;
 constexpr double kSlowJobChance = 0.01;
@@ -20,7 +21,14 @@ SimNode::SimNode(Simulator& simulator, Network& network, NodeOptions options,
     : simulator_(simulator),
       network_(network),
       options_(std::move(options)),
-      on_catalog_(std::move(on_catalog)) {}
+      on_catalog_(std::move(on_catalog)) {
+  options_.vitals = [this](const Catalog&) {
+    return Vitals{.unix_s = static_cast<int64_t>(UnixMs() / 1000),
+                  .past_second_ms = static_cast<uint16_t>(UnixMs() % 1000)};
+  };
+}
+
+uint64_t SimNode::UnixMs() const { return kFirstUnixMs + ((Now().time_since_epoch() + clock_error_) / 1ms); }
 
 void SimNode::Start() {
   if (running()) return;

@@ -29,6 +29,10 @@ class SimNode final : private NodeHost {
   void set_memory_limit(uint64_t bytes) { options_.memory_limit_bytes = bytes; }
   uint64_t memory_limit() const { return options_.memory_limit_bytes; }
 
+  // Its wall clock.
+  uint64_t UnixMs() const;
+  void MoveClock(Duration by) { clock_error_ += by; }
+
   bool running() const { return agent_ != nullptr; }
   const NodeAgent& agent() const { return *agent_; }
   Health health() const { return health_; }
@@ -83,6 +87,7 @@ class SimNode final : private NodeHost {
   std::function<void(const Catalog&)> on_catalog_;
 
   MemoryEnv disk_;
+  Duration clock_error_{};
   LifeHandle life_;
   std::unique_ptr<NodeAgent> agent_;
   std::array<Time, 3> lane_free_at_{};

@@ -10,6 +10,7 @@
 #include "sim/nemesis.h"
 #include "sim/publisher.h"
 #include "sim/reader.h"
+#include "sim/restore_run.h"
 
 namespace sheaf::sim {
 namespace {
@@ -22,7 +23,6 @@ constexpr double kBystanderChance = 0.3;
 constexpr double kLastCopyChance = 0.25;
 constexpr double kGoneVersionChance = 0.3;
 constexpr double kMemoryCheckChance = 0.3;
-constexpr Duration kRecoveryLimit = 90s;
 constexpr Duration kLongestReturn = 10s;
 constexpr Duration kReportTime = 2s;
 constexpr uint64_t kEmptyTableBytes = 192;
@@ -70,12 +70,6 @@ class Run {
     simulator_.After(world_.outside, kAuditInterval, [this] { Audit(); });
   }
 
-  // `lack` says what is still wrong, or nothing.
-  void Await(const std::string& goal, const std::function<std::string()>& lack) {
-    if (!simulator_.RunUntil(kRecoveryLimit, [&] { return lack().empty(); }))
-      simulator_.Fail(goal, ": ", lack());
-  }
-
   // Every machine loses power. One holder of each shard and a few bystanders come back, one of them with an
   // empty disk, and with no controller they must serve everything.
   void Blackout() {
@@ -100,7 +94,7 @@ class Run {
         Destroy(*node, /*with_records=*/true);
       node->Start();
     }
-    Await("with no controller", [&] { return FindUnservedDuty(best.stamp.published); });
+    world_.Await("with no controller", [&] { return FindUnservedDuty(best.stamp.published); });
   }
 
   // Whether it alone could show a leader that another disk is old. See the limits in
@@ -151,17 +145,16 @@ class Run {
   }
 
   void Converge() {
-    simulator_.Trace("everything restarts");
-    for (const auto& controller : world_.controllers) controller->Start();
-    for (const auto& node : world_.nodes) node->Start();
+    world_.StartAll();
     administrator_.Start();
-    Await("after the faults", [&] { return FindUnfinishedWork(); });
+    world_.Await("after the faults", [&] { return FindUnfinishedWork(); });
     if (simulator_.Chance(kMemoryCheckChance) && simulator_.failure().empty()) CompareMemory();
     curator_.CleanUp();
-    if (world_.nodes.front()->memory_limit() != 0) Await("to make room", [&] { return FindOldVersions(); });
+    if (world_.nodes.front()->memory_limit() != 0)
+      world_.Await("to make room", [&] { return FindOldVersions(); });
     Publish();
-    Await("after a last publish", [&] { return FindUnfinishedWork(); });
-    Await("at rest", [&] { return FindLeftovers(); });
+    world_.Await("after a last publish", [&] { return FindUnfinishedWork(); });
+    world_.Await("at rest", [&] { return FindLeftovers(); });
   }
 
   void TakeALastStep() {
@@ -195,7 +188,7 @@ class Run {
   }
 
   bool AwaitGone(uint64_t number) {
-    Await(Cat("version ", number), [&] {
+    world_.Await(Cat("version ", number), [&] {
       return world_.checker.newest().FindVersion(number) == nullptr ? "" : "it is still retained";
     });
     return simulator_.failure().empty();
@@ -208,7 +201,7 @@ class Run {
 
   Status AwaitOutcome() {
     const Publisher& publisher = publishers_.front();
-    Await("a publish", [&] { return publisher.idle() ? "" : "it has had no outcome"; });
+    world_.Await("a publish", [&] { return publisher.idle() ? "" : "it has had no outcome"; });
     return publisher.outcome();
   }
 
@@ -230,7 +223,7 @@ class Run {
   // Whether all work is done, and reported.
   bool Settle(const std::string& when) {
     simulator_.RunFor(kReportTime);
-    Await(when, [&] { return FindUnfinishedWork(); });
+    world_.Await(when, [&] { return FindUnfinishedWork(); });
     simulator_.RunFor(kReportTime);
     return simulator_.failure().empty();
   }
@@ -289,7 +282,7 @@ class Run {
     if (retires) {
       for (int i = 0; i < 2; ++i) Publish();
     }
-    Await("with a replica away", [&] {
+    world_.Await("with a replica away", [&] {
       return MayDropCopy(catalog, absent.name(), key.version, key.shard) ? "" : "no record lets its copy go";
     });
     simulator_.Count(retires ? "last copies: retired" : "last copies: released");
@@ -309,7 +302,7 @@ class Run {
     absent.Start();
     simulator_.RunFor(kLongestReturn);
     for (const auto& controller : world_.controllers) controller->Start();
-    if (!retires) Await("from a last copy", [&] { return FindUnfinishedWork(); });
+    if (!retires) world_.Await("from a last copy", [&] { return FindUnfinishedWork(); });
   }
 
   std::string FindUnfinishedWork() {
@@ -377,6 +370,8 @@ class Run {
 
 }  // namespace
 
-RunResult Simulate(uint64_t seed, bool print) { return Run(seed, print).Play(); }
+RunResult Simulate(uint64_t seed, bool print) {
+  return seed >= kFirstRestoreSeed ? SimulateRestores(seed, print) : Run(seed, print).Play();
+}
 
 }  // namespace sheaf::sim

@@ -18,6 +18,8 @@ inline constexpr uint64_t kFirstOldDiskSeed = 2'000'000;
 inline constexpr uint64_t kFirstReadErrorSeed = 3'000'000;
 // From this one on, nodes have memory limits too, and half of the runs add the old disk.
 inline constexpr uint64_t kFirstMemorySeed = 4'000'000;
+// From this one on, disks and etcd go back to older moments (restore_run.h).
+inline constexpr uint64_t kFirstRestoreSeed = 5'000'000;
 
 struct RunResult {
   std::string failure;  // empty if every promise held

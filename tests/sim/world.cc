@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "sim/simulation.h"
+
 namespace sheaf::sim {
 namespace {
 
@@ -18,6 +20,7 @@ constexpr double kTwoReplicasChance = 0.1;
 constexpr std::array<uint32_t, 3> kScanBytes = {64, 500, 1 << 20};
 // A save has several witnesses, and should draw no more ambushes than its coming into force does.
 constexpr double kWitnessNewsChance = 0.2;
+constexpr Duration kRecoveryLimit = 90s;
 constexpr Duration kEtcdTick = 200ms;
 constexpr Duration kCallTimeout = kControlHold + 1s;
 constexpr Duration kRetryPause = 100ms;
@@ -84,12 +87,27 @@ World::World(uint64_t seed, bool print, const std::optional<Shape>& given)
   for (const auto& controller : controllers) controller->Start();
   for (const auto& node : nodes) node->Start();
   TickEtcd();
-  RunInit();
+  RunInit(/*from_one=*/given || seed < kFirstRolloutSeed);
 }
 
 World::~World() {
   for (const auto& controller : controllers) controller->Kill();
   simulator.DropEvents();
+}
+
+void World::StartAll() {
+  simulator.Trace("everything restarts");
+  for (const auto& controller : controllers) controller->Start();
+  for (const auto& node : nodes) node->Start();
+}
+
+void World::Await(const std::string& goal, const std::function<std::string()>& lack) {
+  if (!simulator.RunUntil(kRecoveryLimit, [&] { return lack().empty(); })) simulator.Fail(goal, ": ", lack());
+}
+
+void World::ExpectLostHistories() {
+  checker.ExpectLostHistories();
+  history.ExpectLostHistories();
 }
 
 void World::OnCatalog(const std::string& node, const Catalog& catalog) {
@@ -101,8 +119,8 @@ void World::OnCatalog(const std::string& node, const Catalog& catalog) {
 }
 
 // Like an installer's job, it repeats the call until it is told that there is a cluster.
-void World::RunInit() {
-  CallLeader(outside, kInit, Encode(Init{.from_one = true}), [this](const Result<Bytes>& reply) {
+void World::RunInit(bool from_one) {
+  CallLeader(outside, kInit, Encode(Init{.from_one = from_one}), [this](const Result<Bytes>& reply) {
     if (!reply.ok() && reply.status().code() != Code::kConflict) simulator.Fail("init: ", reply.status());
   });
 }

@@ -41,6 +41,12 @@ struct World {
   // From a controller that leads, if one does. Never from a paused one, whose status is out of date.
   Result<ClusterStatus> GetStatus() const;
 
+  void StartAll();
+  // Runs until `lack` no longer says what is wrong, and fails the run if that takes too long.
+  void Await(const std::string& goal, const std::function<std::string()>& lack);
+  // As in Checker.
+  void ExpectLostHistories();
+
   const bool splits_plans;  // whether the planner takes any chance to split a plan
   const bool stages_saves;  // whether etcd takes so few writes at once that most saves need several
   Simulator simulator;
@@ -64,7 +70,7 @@ struct World {
   void CallFrom(size_t controller, const LifeHandle& caller, uint16_t type, const Bytes& request,
                 const LeaderReplyTask& done);
   void OnCatalog(const std::string& node, const Catalog& catalog);
-  void RunInit();
+  void RunInit(bool from_one);
   void TickEtcd();
 
   size_t last_leader_ = 0;  // where a call begins; each then goes round by itself
