@@ -111,10 +111,34 @@ TEST_F(ColdStart, NorDoesARestartedWitnessThatIsQuickerToPromise) {
   EXPECT_THAT(Publish(Replace("two")), IsVersion(2));
 }
 
-TEST_F(ColdStart, NodesOfAnOlderReleaseCountAsCaughtUp) {
-  Heartbeat sent{.catching_up = true};
-  ASSERT_TRUE(Decode<Heartbeat>(Encode(sent))->catching_up);
+TEST_F(ColdStart, ANodeWhoseReleaseLacksTheFieldCountsAsCaughtUp) {
   EXPECT_FALSE(Decode<Heartbeat>(Encode(Empty()))->catching_up);
+}
+
+// An assumption, as is the next: nothing tells these runs from a power cut.
+TEST_F(ColdStart, ClocksThatRepeatTheVeryMillisecondRepeatTheNumber) {
+  const Moment moment = Snapshot();
+  StartFrom(moment);
+  const uint64_t lost = *Publish(Replace("lost"));
+  SetClocks(kNoonS);
+  StartFrom(moment);
+  EXPECT_THAT(Publish(Replace("other")), IsVersion(lost));
+}
+
+TEST_F(ColdStart, ADeltaNeedsNoBaseIfNothingShowsTheRestore) {
+  LoseVersion2();
+  EXPECT_THAT(*Patch("delta"), IsByClock());
+}
+
+TEST(ColdStartBeforeAnyVersion, MovesTheNumberUnlessItIs1) {
+  for (const uint64_t first : {1, 1000}) {
+    TestCluster cluster(1);
+    ASSERT_TRUE(cluster.Call<Empty>(kRecover, Recover{.next_version = first}).ok());
+    cluster.Run(2s);
+    for (const auto& [name, node] : cluster.nodes) cluster.Restart(name);
+    cluster.Elect();
+    EXPECT_EQ(*cluster.Publish(TestCluster::Replace("one")) == first, first == 1);
+  }
 }
 
 TEST_F(ColdStart, NoRestoreGivesANumberAgainThoughNoReaderSpeaks) {

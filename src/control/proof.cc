@@ -412,6 +412,7 @@ void Proof::Upgrade(Catalog& catalog, const CatalogStamp& found) {
   }
   catalog.lineage.branches.push_back({found, term_.ballot, catalog.next_serial, catalog.next_serial});
   term_.Log("converting the catalog to format ", kCatalogFormat);
+  GoOnAfterColdStart(catalog);
 }
 
 // Past any repair note too, so that readers take the next view.

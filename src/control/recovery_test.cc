@@ -11,6 +11,7 @@ using ::testing::Field;
 using ::testing::HasSubstr;
 
 const std::vector<std::string> kSeated = {"s0r0", "s0r1", "s0r2"};
+constexpr uint64_t kAboveAnySkip = 9'000'000'000'000;
 
 class Recovery : public ::testing::Test, protected TestCluster {
  protected:
@@ -48,7 +49,8 @@ TEST_F(Recovery, ARefusedArgumentAcceptsNoLossAndALowNextVersionIsNoError) {
   Run(5s);
   EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r0", "s0r1"));
   EXPECT_TRUE(Decide({.accept_loss = {"s0r0", "s0r1"}, .next_version = 1000}).ok());
-  EXPECT_EQ(Saved().next_number, 1'000'002U);
+  EXPECT_GT(Saved().next_number, 1'000'002U);
+  EXPECT_EQ(Saved().next_number, Saved().skipped_to);
 }
 
 TEST_F(Recovery, TwoSidesThatAcceptEachOthersLossTakeDifferentNumbers) {
@@ -116,14 +118,14 @@ TEST_F(Recovery, ASpareOfTheAbandonedHistoryDisplacesNothingAndCanDiscardItsCopi
   const Uid abandoned = Saved().Current()->manifest.identity;
 
   Restore(snapshot);
-  ASSERT_TRUE(Decide({.next_version = 100}).ok());
-  ASSERT_THAT(Publish(Replace("restored")), IsVersion(100));
+  ASSERT_TRUE(Decide({.next_version = kAboveAnySkip}).ok());
+  ASSERT_THAT(Publish(Replace("restored")), IsVersion(kAboveAnySkip));
   ASSERT_TRUE(IsNewer(spare.known.stamp, Saved().stamp));
   Restart("spare");
   Run(5s);
   ASSERT_THAT(GetStatus().recovery.other_histories,
               ElementsAre(Field(&OtherHistory::nodes, ElementsAre("spare"))));
-  EXPECT_THAT(Publish(Replace("next")), IsVersion(101));
+  EXPECT_THAT(Publish(Replace("next")), IsVersion(kAboveAnySkip + 1));
 
   EXPECT_TRUE(spare.copies.contains({abandoned, 0}));
   ASSERT_TRUE(Decide({.discard_histories = {GetStatus().recovery.other_histories[0].id}}).ok());
@@ -141,8 +143,8 @@ TEST_F(Recovery, ASpareThatHasTheCatalogOfARestoredCopyDisplacesNoProvenLeader) 
   std::map<std::string, FakeNode> copy = original;
   for (const std::string& name : kSeated) copy[name].description.info.address = name + ":2";
   Restore(copy);
-  ASSERT_TRUE(Decide({.next_version = 100}).ok());
-  ASSERT_THAT(Publish(Replace("rehearsal")), IsVersion(100));
+  ASSERT_TRUE(Decide({.next_version = kAboveAnySkip}).ok());
+  ASSERT_THAT(Publish(Replace("rehearsal")), IsVersion(kAboveAnySkip));
   const Catalog rehearsed = Saved();
 
   nodes = original;
@@ -172,8 +174,8 @@ TEST_F(Recovery, AnAdministratorsNextVersionStandsInForAWitnessThatWasNotRestore
   EraseEtcd();
   Run(5s);
   ASSERT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r2"));
-  ASSERT_TRUE(Decide({.next_version = 100}).ok());
-  EXPECT_THAT(Publish(Replace("restored")), IsVersion(100));
+  ASSERT_TRUE(Decide({.next_version = kAboveAnySkip}).ok());
+  EXPECT_THAT(Publish(Replace("restored")), IsVersion(kAboveAnySkip));
   Restart("s0r2");
   Run(1s);
   EXPECT_THAT(GetStatus().recovery.other_histories, ElementsAre(Field(&OtherHistory::version, 2)));
