@@ -26,6 +26,8 @@ class HistoryChecker {
   // Notes what is on the node's disk.
   void OnWitnessed(const std::string& node, const WitnessState& durable);
 
+  uint64_t highest_taken() const { return numbers_.empty() ? 0 : numbers_.rbegin()->first; }
+
   // Every disk has gone back in time, so what follows is judged afresh.
   void Forget() { lines_.clear(); }
   // From now on the line may fork anywhere. Still no number is given twice.

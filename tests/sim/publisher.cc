@@ -362,6 +362,9 @@ void Publisher::Ask(uint16_t type, const Bytes& request, const StatusTask& undec
     if (!reply.ok()) {
       // A refusal says nothing of earlier attempts. Any other error means that etcd has lost something.
       simulator_.Trace(name_, ": ", reply.status());
+      // A restored draft may have a part whose ticket is from the lost history, and outranks any new one.
+      if (reply.status().code() == Code::kConflict && !world_.checker.has_one_history())
+        return End(reply.status());
       return type == kBeginDraft || type == kBeginRebalance ? End(reply.status()) : Attempt();
     }
     const DraftStatus draft = *Decode<DraftStatus>(*reply);

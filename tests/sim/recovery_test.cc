@@ -44,6 +44,17 @@ class RecoveryTest : public testing::TestWithParam<uint64_t> {
     return world_->checker.last_confirmed();
   }
 
+  // A publish takes the number that the clock showed a moment ago, and only the numbers after `last` are
+  // skipped.
+  uint64_t ExpectJumpAfter(uint64_t last) {
+    const uint64_t now_ms = world_->nodes.front()->UnixMs();
+    const uint64_t number = Publish();
+    EXPECT_GT(number, now_ms - (kAmpleTime / 1ms));
+    EXPECT_LE(number, world_->nodes.front()->UnixMs());
+    EXPECT_THAT(world_->checker.newest().Skipped().runs, ElementsAre(testing::Pair(last + 1, number - 1)));
+    return number;
+  }
+
   // Whether a publisher that waits for readers would be told that the last draft is done.
   bool HasReturned() {
     std::optional<bool> returned;
@@ -160,7 +171,7 @@ TEST_P(RecoveryTest, ReplicasWhoseSeatsWereTakenProveNothingOnceEtcdIsLost) {
   EXPECT_EQ(Publish(), 0);
   EXPECT_EQ(GetStatus().recovery.awaited, AllBut(stale));
   Start(AllBut(stale));
-  EXPECT_EQ(Publish(), 3);
+  ExpectJumpAfter(2);
 }
 
 TEST_P(RecoveryTest, OneOfTwoReplicasAndARestoredEtcdProveNothing) {
@@ -169,7 +180,7 @@ TEST_P(RecoveryTest, OneOfTwoReplicasAndARestoredEtcdProveNothing) {
   StrandWith(stale, world_->etcd.Backup());
   EXPECT_EQ(Publish(), 0);
   Start(AllBut(stale));
-  EXPECT_EQ(Publish(), 3);
+  ExpectJumpAfter(2);
 }
 
 TEST_P(RecoveryTest, AWipedNodeDoesNotVouchForAStaleOne) {
@@ -181,7 +192,7 @@ TEST_P(RecoveryTest, AWipedNodeDoesNotVouchForAStaleOne) {
   EXPECT_EQ(Publish(), 0);
   EXPECT_THAT(Node(seated[0]).agent().catalog().versions, SizeIs(1));
   Start({seated[2]});
-  EXPECT_EQ(Publish(), 3);
+  ExpectJumpAfter(2);
 }
 
 TEST_P(RecoveryTest, ALeaderThatDiesWithItsZoneIsFollowedByOneWithProofWithinFiveSeconds) {
@@ -213,7 +224,7 @@ TEST_P(RecoveryTest, WithMostWitnessesGoneReplicationHealsAndPublishesAwaitAnAdm
   const Names awaited = GetStatus().recovery.awaited;
   ASSERT_THAT(awaited, testing::UnorderedElementsAre(seated[0], seated[1]));
   ASSERT_EQ(Decide({.accept_loss = awaited}).ToString(), "ok");
-  EXPECT_EQ(Publish(), kSkippedAtLoss + 2);
+  ExpectJumpAfter(1);
 }
 
 TEST_P(RecoveryTest, NodesThatReturnAfterTheirLossWasAcceptedKeepTheirRowsUntilTheirHistoryIsDiscarded) {
@@ -224,9 +235,7 @@ TEST_P(RecoveryTest, NodesThatReturnAfterTheirLossWasAcceptedKeepTheirRowsUntilT
   Wait();
   world_->checker.GiveUpVersionsAfter(1);
   ASSERT_EQ(Decide({.accept_loss = AllBut(stale)}).ToString(), "ok");
-  const uint64_t resumed = Publish();
-  ASSERT_GT(resumed, kSkippedAtLoss);
-  ASSERT_EQ(resumed % kSkippedAtLoss, 2);
+  const uint64_t resumed = ExpectJumpAfter(1);
 
   Start(AllBut(stale));
   Wait();
@@ -282,7 +291,7 @@ TEST_P(RecoveryTest, OldDisksDoNoHarmWhileEtcdIsSound) {
   Wait();
   EXPECT_EQ(GetStatus().version, 2);
   Start(AllBut(old));
-  EXPECT_EQ(Publish(), 3);
+  ExpectJumpAfter(2);
 }
 
 TEST_P(RecoveryTest, PublishesGoOnWhileEveryDiskIsWipedInTurn) {
@@ -320,8 +329,9 @@ TEST_P(RecoveryTest, AClusterRestoredFromASnapshotGoesOnFromTheNumberThatItIsTol
   ReplaceEtcd(etcd);
   Start(AllBut({}));
   EXPECT_THAT(Decide({.next_version = 1}).message(), HasSubstr("can only rise"));
-  ASSERT_EQ(Decide({.next_version = 100}).ToString(), "ok");
-  EXPECT_EQ(Publish(), 100);
+  const uint64_t next = 2 * world_->nodes.front()->UnixMs();
+  ASSERT_EQ(Decide({.next_version = next}).ToString(), "ok");
+  EXPECT_EQ(Publish(), next);
   EXPECT_GT(GetStatus().revision.epoch, seen_by_readers.epoch);
 }
 

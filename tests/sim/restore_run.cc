@@ -33,10 +33,11 @@ class RestoreRun {
     simulator_.RunFor(simulator_.Between(kShortestTrouble, kLongestTrouble));
     nemesis_.Stop();
     time_machine_.Stop();
+    if (!is_hasty) Administer();
+    if (simulator_.Chance(0.4)) time_machine_.RestoreWithStamps();
     for (Publisher& publisher : publishers_) publisher.Retire();
 
     world_.StartAll();
-    if (!is_hasty) Administer();
     Rebuild();
     if (world_.checker.newest().stamp.published < world_.checker.last_number()) GoOnAboveAll();
     world_.Await("after a rebuild", [&] {

@@ -1,6 +1,7 @@
 // A seeded run in which a TimeMachine joins the other faults.
 //
-//   faults and restores ──► an administrator gives up what is lost ──► a rebuild reaches the reader
+//   faults and restores ──► a stamped restore, in some runs
+//     ──► an administrator gives up what is lost ──► a rebuild reaches the reader
 #pragma once
 
 #include "sim/simulation.h"

@@ -7,13 +7,19 @@
 namespace sheaf::sim {
 namespace {
 
-TEST(Simulation, KeepsEveryPromise) {
+// Returns what happened in them, and how often.
+std::map<std::string, uint64_t> ExpectToPass(uint64_t first_seed, uint64_t seeds) {
   std::map<std::string, uint64_t> counts;
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + seeds; ++seed) {
     const RunResult result = Simulate(seed);
     EXPECT_EQ(result.failure, "") << "sheaf-sim --replay " << seed;
     for (const auto& [what, count] : result.counts) counts[what] += count;
   }
+  return counts;
+}
+
+TEST(Simulation, KeepsEveryPromise) {
+  auto counts = ExpectToPass(1, 40);
   for (const char* what :
        {"versions: publish", "versions: rollback", "versions: rebalance", "versions with parked copies",
         "versions with lanes", "split plans: publish", "reads checked", "blackouts", "changes of witnesses",
@@ -24,14 +30,16 @@ TEST(Simulation, KeepsEveryPromise) {
 }
 
 TEST(Simulation, KeepsEveryPromiseThroughRollouts) {
-  std::map<std::string, uint64_t> counts;
-  for (uint64_t seed = kFirstRolloutSeed; seed < kFirstRolloutSeed + 15; ++seed) {
-    const RunResult result = Simulate(seed);
-    EXPECT_EQ(result.failure, "") << "sheaf-sim --replay " << seed;
-    for (const auto& [what, count] : result.counts) counts[what] += count;
-  }
+  auto counts = ExpectToPass(kFirstRolloutSeed, 15);
   for (const char* what : {"held versions", "versions: promote", "pins", "discards", "models dropped",
                            "commands refused", "bases checked"})
+    EXPECT_GT(counts[what], 0) << what;
+}
+
+TEST(Simulation, GivesNoNumberTwiceThroughRestores) {
+  auto counts = ExpectToPass(kFirstRestoreSeed, 15);
+  for (const char* what : {"cold starts", "restores of all disks", "restores of some disks, mixed",
+                           "clocks set back", "losses accepted", "stamped restores", "reads checked"})
     EXPECT_GT(counts[what], 0) << what;
 }
 

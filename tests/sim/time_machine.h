@@ -19,23 +19,33 @@ class TimeMachine {
   // Dead processes stay dead, and wrong clocks wrong.
   void Stop() { life_->alive = false; }
 
+  // After Stop, and with no other fault: restores one snapshot as the manual says, and runs until that is
+  // done. It needs an administrator to accept the loss of disks that were missing from the snapshot.
+  void RestoreWithStamps();
+
   bool changed_clocks() const { return changed_clocks_; }
 
  private:
   struct Moment {
     std::map<std::string, MemoryEnv> disks;
     KvRange etcd;
+    uint64_t highest_taken = 0;  // of all numbers
+    uint64_t confirmed = 0;      // the last, unless versions had already been lost
   };
 
+  template <class Process>
+  void StartSoon(Process& process, const LifeHandle& starter);
   void TakeSnapshot();
   void Restore();
   void PutBack(SimNode& node, const Moment& moment);
   void ChangeClocks();
+  Uid BeginRestore();
 
   World& world_;
   Simulator& simulator_;
   LifeHandle life_ = NewLife("time machine");
   std::deque<Moment> moments_;
+  Uid drawn_;  // by init --restore
   bool changed_clocks_ = false;
 };
 
