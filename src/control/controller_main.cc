@@ -79,8 +79,12 @@ Status RunController(const ConfigFile& file) {
     return troubles;
   };
 
+  SHEAF_ASSIGN(Security caller, Security::Load(node.credentials));
+  Reachability reachability(std::move(caller), Role::kController,
+                            {.name = node.name, .address = node.advertise});
   EventLoop loop("control");
   ControllerService service(loop, security, *etcd, std::move(options));
+  service.AwaitArrival(reachability);
   SHEAF_TRY(service.Listen(node.listen));
   HttpHandlers pages;
   pages.ready = [&] {

@@ -92,6 +92,11 @@ ControllerService::~ControllerService() {
   leadership_.reset();
 }
 
+void ControllerService::AwaitArrival(Reachability& reachability) {
+  reachability.Route(*server_);
+  reachability_ = &reachability;
+}
+
 Status ControllerService::Listen(const std::string& address) {
   Leadership::Events events;
   events.elected = [this](const EtcdRecord& found) {
@@ -156,6 +161,13 @@ void ControllerService::KeepRoll(const std::stop_token& stop, ControllerNote own
 }
 
 void ControllerService::OnRoll(std::vector<ControllerNote> notes) {
+  if (reachability_ != nullptr) {
+    std::vector<NodeInfo> controllers;
+    controllers.reserve(notes.size());
+    for (const ControllerNote& note : notes)
+      controllers.push_back({.name = note.name, .address = note.address});
+    reachability_->SetPeers(std::move(controllers));
+  }
   roll_ = std::move(notes);
   if (!leader_) return;
   leader_->OnControllers(roll_);
@@ -170,7 +182,8 @@ Status ControllerService::NotLeader() const {
 
 Status ControllerService::Ready() const {
   const Status standing = leadership_->standing();
-  return standing.code() == Code::kConflict ? Status() : standing;
+  if (standing.code() != Code::kConflict) SHEAF_TRY(standing);
+  return reachability_ != nullptr ? reachability_->Check() : Status();
 }
 
 Result<ClusterStatus> ControllerService::GetStatus() const {
@@ -192,6 +205,7 @@ void ControllerService::ReportRefusals() {
 }
 
 void ControllerService::Handle(uint16_t type, const Bytes& payload, const Responder& responder) {
+  if (reachability_ != nullptr && type == kHeartbeat) reachability_->NoteCalled();
   if (!leader_ && type == kHeartbeat) {
     if (const Result<Heartbeat> stray = Decode<Heartbeat>(payload); stray.ok())
       self_check_.OnStray(stray->node.info.name, Now());

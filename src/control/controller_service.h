@@ -13,6 +13,7 @@
 #include "control/leadership.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
+#include "protocol/reachability.h"
 
 namespace sheaf {
 
@@ -22,6 +23,8 @@ class ControllerService {
   ControllerService(EventLoop& loop, const Security& security, KvStore& kv, ControlOptions options);
   ~ControllerService();
 
+  // Before Listen. Readiness then waits until others reach the controller. `reachability` must outlive it.
+  void AwaitArrival(Reachability& reachability);
   // Starts to serve and to campaign.
   Status Listen(const std::string& address);
   const std::string& address() const { return server_->address(); }
@@ -51,6 +54,7 @@ class ControllerService {
   KvStore& kv_;
   const ControlOptions options_;
   const Security security_;
+  Reachability* reachability_ = nullptr;
 
   // The loop's thread only.
   std::optional<Leader> leader_;

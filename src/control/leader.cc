@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "control/absence.h"
 #include "control/caller_limits.h"
 #include "control/catalog_feed.h"
 #include "control/commands.h"
@@ -315,6 +316,7 @@ class Leader::Impl {
           busy_ = true;
           return false;
         }
+        answer.absent_peers = FindAbsentPeers(term_, *report);
         if (is_behind) answer.catalog = proof_.in_force_bytes();
         feed_.Follow(term_.in_force);
         feed_.Shorten(*report, proof_.pending(), answer);

@@ -14,8 +14,7 @@
 namespace sheaf {
 namespace {
 
-// A client asks for the view once in each window.
-constexpr Duration kMoveReachesReaders = 2 * kCallerWindow;
+static_assert(kMoveReachesReaders >= 2 * kCallerWindow);
 // The default limits of equal machines differ a little, so one part in this many is no difference.
 constexpr uint64_t kEqualLimitParts = 64;
 

@@ -31,6 +31,9 @@ inline constexpr Duration kNodeLease = kHeartbeatTimeout + 1250ms;
 inline constexpr Duration kCompareTimeout = 1s;
 inline constexpr Duration kPeerLease = kCompareTimeout + kNodeLease;
 
+// Within this long, running readers hear of a new address or seat. A client asks once in each kCallerWindow.
+inline constexpr Duration kMoveReachesReaders = 4s;
+
 // By a node's name, the oldest version that it may call current on the strength of a peer's answers.
 using LeasedVersions = std::map<std::string, uint64_t>;
 // Stands for those that a witness may have answered before it restarted.
@@ -198,8 +201,10 @@ struct HeartbeatReply {
   std::optional<uint64_t> hold_after;
   // How long the leader had the heartbeat.
   std::optional<uint64_t> held_ms;
+  // Of the nodes from which this one awaits rows, those that have been silent for long enough to lose a seat.
+  std::set<std::string> absent_peers;
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
-               catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms)
+               catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms, absent_peers)
 };
 
 }  // namespace sheaf

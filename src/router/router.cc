@@ -62,6 +62,7 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
     responder.Reply(state);
   });
   server_->Handle(kGetTraffic, kAnyRight, [this](const Bytes&, const Responder& responder) {
+    if (Reachability* const reachability = arriving_) reachability->NoteCalled();
     AllTraffic all;
     models_->ForEach([&](ServedModel& model) {
       if (!responder.models().Covers(model.name)) return;
@@ -301,6 +302,7 @@ void Router::UpdateLease() {
 
 void Router::UpdateHealth() {
   UpdateLease();
+  UpdateArrival();
   const Time now = Now();
   const Directory& directory = engine_.directory();
   const Health word = engine_.currency().HealthOf(lease_, now);
@@ -314,11 +316,43 @@ void Router::UpdateHealth() {
   loop_.After(kHealthInterval, [this] { UpdateHealth(); });
 }
 
+void Router::AwaitArrival(Reachability& reachability) {
+  reachability.Route(*server_);
+  arriving_ = &reachability;
+}
+
+void Router::UpdateArrival() {
+  Reachability* const reachability = arriving_;
+  const std::shared_ptr<const View> view = engine_.directory().view();
+  if (reachability == nullptr || self_.name.empty() || !view) return;
+  reachability->SetPeers(view->routers);
+  const bool is_listed = std::ranges::count(view->routers, self_.address, &NodeInfo::address) > 0;
+  // With no leader to list it, the router is still of use to gRPC callers.
+  if (!is_listed && led_at_.load() != kNever && !HasNoLeader()) {
+    found_by_clients_at_ = kNever;
+  } else if (found_by_clients_at_.load() == kNever) {
+    found_by_clients_at_ = Now() + (is_listed && view->published > 0 ? kMoveReachesReaders : 0s);
+  }
+  if (CheckArrived().ok()) arriving_ = nullptr;
+}
+
+Status Router::CheckArrived() {
+  const Reachability* const reachability = arriving_;
+  if (reachability == nullptr) return {};
+  SHEAF_TRY(reachability->Check());
+  if (Now() < found_by_clients_at_.load())
+    return {Code::kUnavailable, "a controller has yet to record its address, or clients to hear of it"};
+  const std::shared_ptr<const View> view = engine_.directory().view();
+  if (view && Views().size() > view->models.size()) return {};
+  return {Code::kUnavailable, "it does not serve every model yet"};
+}
+
 Status Router::Readiness() {
   const Directory& directory = engine_.directory();
   SHEAF_TRY(directory.outage());
   if (!directory.view()) return {Code::kUnavailable, "no shard node has answered yet"};
-  return engine_.currency().CheckContact(lease_, Now());
+  SHEAF_TRY(engine_.currency().CheckContact(lease_, Now()));
+  return CheckArrived();
 }
 
 void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {

@@ -7,6 +7,7 @@
 
 #include "engine/lease.h"
 #include "net/server.h"
+#include "protocol/reachability.h"
 #include "router/router_metrics.h"
 #include "router/served_models.h"
 
@@ -25,6 +26,9 @@ class Router {
   Status WaitUntilConnected(Duration timeout);
   // Before Listen(), so that a restart causes no burst of misses.
   void FillCache(const std::string& own_name);
+  // Before Listen(). Readiness then waits until clients can find and reach the router. `reachability` must
+  // outlive it.
+  void AwaitArrival(Reachability& reachability);
   Status Listen(const std::string& address) { return server_->Listen(address); }
   const std::string& address() const { return server_->address(); }
   // Tells the controllers every second that this router exists, so that clients come to know of it.
@@ -68,6 +72,8 @@ class Router {
   Status Soften(const Status& failure, uint64_t wanted);
   bool HasNoLeader() const;
   bool MayHaveMissed(uint64_t version) const;
+  void UpdateArrival();
+  Status CheckArrived();
   void UpdateLease();
   void UpdateHealth();
   void Beat();
@@ -83,6 +89,8 @@ class Router {
   const std::unique_ptr<ServedModels> models_;
   Engine& engine_;  // the default model's
   NodeInfo self_;
+  std::atomic<Reachability*> arriving_ = nullptr;  // null once it has arrived
+  std::atomic<Time> found_by_clients_at_{};
   std::vector<std::string> controllers_;
   std::vector<std::string> named_controllers_;  // by the last leader
   std::vector<std::string> noticed_leader_;     // Empty, or the address in the last LeaderNotice.

@@ -29,6 +29,9 @@ Status RunRouter(const ConfigFile& file) {
   SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kRouter));
 
   PrepareServerProcess();
+  const NodeInfo self{.name = node.name, .address = node.advertise, .zone = node.zone};
+  SHEAF_ASSIGN(Security caller, Security::Load(node.credentials));
+  Reachability reachability(std::move(caller), Role::kRouter, self);
   SHEAF_ASSIGN(const std::unique_ptr<Router> started, Router::Start(engine, security));
   Router& router = *started;
   // Clients come back as soon as the port opens, and their lookups would wait behind the handshakes.
@@ -36,13 +39,13 @@ Status RunRouter(const ConfigFile& file) {
     LogWarning("listening, but not ready: ", connected);
   }
   if (engine.cluster.cache_bytes != 0U) router.FillCache(node.name);
+  router.AwaitArrival(reachability);
   SHEAF_TRY(router.Listen(node.listen));
-  router.Announce({.name = node.name, .address = node.advertise, .zone = node.zone}, node.controllers);
+  router.Announce(self, node.controllers);
   const auto ready = [&] {
     SHEAF_TRY(security.CheckExpiry());
     return router.Readiness();
   };
-  SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen, {.ready = ready}));
   std::unique_ptr<GrpcService> grpc;
   if (!grpc_listen.empty()) {
     SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, security, engine.threads,
@@ -51,6 +54,7 @@ Status RunRouter(const ConfigFile& file) {
                                            .list = std::bind_front(&Router::List, &router),
                                            .ready = ready}));
   }
+  SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen, {.ready = ready}));
   LogInfo("router ", node.name, " listens on ", router.address());
   WaitForStopSignal();
   return {};

@@ -5,13 +5,9 @@
 
 #include <atomic>
 #include <functional>
-#include <memory>
 #include <string>
 
-#include "model/view.h"
-#include "net/rpc_client.h"
-#include "net/server.h"
-#include "protocol/process_token.h"
+#include "protocol/reachability.h"
 
 namespace sheaf {
 
@@ -21,12 +17,10 @@ class AddressGuard {
   AddressGuard(const NodeInfo& self, Security security);
   AddressGuard(const AddressGuard&) = delete;
   AddressGuard& operator=(const AddressGuard&) = delete;
-  ~AddressGuard() { loop_.Stop(); }
+  ~AddressGuard() { reachability_.loop().Stop(); }
 
-  uint64_t draw() const { return token_.draw; }
+  Reachability& reachability() { return reachability_; }
 
-  // Lets the server answer guards and leaders. Before it listens.
-  void Route(Server& server) const;
   // kConflict if another process answers under this name. An address that is silent proves nothing.
   Status Check();
   // Checks from now on. `on_taken` runs at most once, on the guard's thread.
@@ -36,20 +30,15 @@ class AddressGuard {
 
   // Whether a leader has called this process, or Watch's last call did not reach it. Then a leader's missed
   // calls are not explained by a firewall that has always kept controllers out. For any thread.
-  bool MissesAreFaults() const { return *called_by_leader_ || missed_itself_; }
+  bool MissesAreFaults() const { return reachability_.was_called() || missed_itself_; }
 
  private:
-  void Ask(std::function<void(const Result<ProcessToken>&)> done);
   Status Judge(const Result<ProcessToken>& answer) const;
 
   const std::string address_;
-  const ProcessToken token_;
-  // Shared with the server, which may outlive this.
-  const std::shared_ptr<std::atomic<bool>> called_by_leader_ = std::make_shared<std::atomic<bool>>();
   std::atomic<bool> missed_itself_ = false;
   Status found_;  // for the loop's thread, until it has stopped
-  EventLoop loop_{"address"};
-  RpcClient rpc_;
+  Reachability reachability_;
 };
 
 }  // namespace sheaf

@@ -11,7 +11,7 @@ namespace {
 class AddressGuardTest : public testing::Test {
  protected:
   AddressGuardTest() {
-    guard_.Route(server_);
+    guard_.reachability().Route(server_);
     SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
   }
 

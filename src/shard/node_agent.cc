@@ -2,6 +2,7 @@
 
 #include "model/read_messages.h"
 #include "protocol/leader_notice.h"
+#include "shard/catch_up.h"
 #include "shard/copy_keeper.h"
 #include "shard/rebalancer.h"
 #include "shard/upkeep.h"
@@ -10,6 +11,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kDeclareInterval = 500ms;
+constexpr Duration kReturnInterval = 100ms;
 constexpr Duration kLoadRetryPause = 1s;
 // For a record that cannot be read, on a disk that otherwise works.
 constexpr Duration kUnreadPatience = 10s;
@@ -68,12 +70,14 @@ struct NodeAgent::Holdings {
         intake(agent.context_, agent.catalogs_, *store, agent.inlets_, [&agent] { agent.Reconcile(); }),
         copies(agent.context_, agent.catalogs_, agent.link_, intake, *store, keys,
                [&agent] { agent.Reconcile(); }),
+        catch_up(agent.context_, agent.catalogs_, agent.link_, copies, intake),
         rebalancer(agent.context_, agent.catalogs_, agent.link_, copies, agent.read_path_),
         upkeep(agent.context_, *store, [&agent](const ScrubProgress& step) { agent.OnScrubbed(step); }) {}
 
   std::unique_ptr<ShardStore> store;
   DraftIntake intake;
   CopyKeeper copies;
+  CatchUp catch_up;
   Rebalancer rebalancer;
   Upkeep upkeep;
   uint64_t store_changes_seen = 0;
@@ -112,6 +116,7 @@ Status NodeAgent::Start() {
   LoadWhenDue();
   gossip_.Start();
   KeepWatchingDisk();
+  AwaitReturn();
   return {};
 }
 
@@ -163,7 +168,7 @@ void NodeAgent::Declare() {
   // Its disk may keep it from telling readers of that publish.
   const bool withholds = std::max(shown.published, overdue) < known_without_leader_;
   const Health health = !belongs || withholds || gossip_.cut_off() ? Health::kCutOff
-                        : HoldsCurrent().ok()                      ? Health::kServing
+                        : HoldsCurrent()                           ? Health::kServing
                                                                    : Health::kBehind;
   context_.host.Declare(!catalogs_.foreign() ? shown.cluster : Uid(), health);
 }
@@ -180,6 +185,12 @@ void NodeAgent::Tell(uint64_t newest, uint64_t overdue) {
 void NodeAgent::KeepDeclaring() {
   Declare();
   context_.host.After(kDeclareInterval, [this] { KeepDeclaring(); });
+}
+
+void NodeAgent::AwaitReturn() {
+  NoteListing();
+  if (CheckReturned().ok()) return holdings_->catch_up.OnReturned();
+  context_.host.After(kReturnInterval, [this] { AwaitReturn(); });
 }
 
 void NodeAgent::KeepWatchingDisk() {
@@ -229,6 +240,7 @@ void NodeAgent::TendUnreadRecords() {
 }
 
 void NodeAgent::OnCatalogChanged() {
+  NoteListing();
   GuardDisk();
   LoadWhenDue();
   const CatalogStamp& known = catalogs_.known().stamp;
@@ -322,6 +334,7 @@ void NodeAgent::Reconcile() {
   read_path_.Serve(holdings.copies.has_wrong_copy() ? nullptr : holdings.store.get());
   CheckMemoryAfterDisagreement();
   holdings.intake.Reconcile();
+  holdings.catch_up.Review();
   holdings.rebalancer.Reconcile();
   holdings.upkeep.SetYielding(!holdings.intake.idle());
   const uint64_t store_changes = holdings.copies.store_changes();
@@ -392,22 +405,47 @@ NodeCopies NodeAgent::Confirm(NodeCopies asked) const {
 
 Status NodeAgent::Ready() const {
   SHEAF_TRY(Belongs());
-  if (catalogs_.empty() || !gossip_.has_compared() || gossip_.up_to_date()) return HoldsCurrent();
-  return Error(Code::kUnavailable, "neither a controller nor most of the witnesses can say whether version ",
-               catalogs_.known().stamp.published, " is still the newest");
+  SHEAF_TRY(KnowsItsDuties());
+  if (!holdings_->catch_up.has_returned()) SHEAF_TRY(CheckReturned());
+  return holdings_->catch_up.verdict();
+}
+
+Status NodeAgent::KnowsItsDuties() const {
+  if (holdings_ == nullptr) return Error(Code::kUnavailable, "loading the data folder");
+  if (!catalogs_.empty() && gossip_.has_compared()) return {};
+  return Error(Code::kUnavailable, "waiting for the catalog from a controller or a peer");
+}
+
+void NodeAgent::NoteListing() {
+  const std::map<std::string, Member>& members = catalogs_.known().members;
+  const auto listed = members.find(context_.name());
+  if (listed != members.end() && listed->second.node.info.address != context_.options.self.info.address)
+    found_by_readers_at_ = context_.host.Now() + kMoveReachesReaders;
+}
+
+Status NodeAgent::CheckReturned() const {
+  SHEAF_TRY(Belongs());
+  SHEAF_TRY(KnowsItsDuties());
+  const Catalog& catalog = catalogs_.known();
+  if (!gossip_.up_to_date()) {
+    return Error(Code::kUnavailable,
+                 "neither a controller nor most of the witnesses can say whether version ",
+                 catalog.stamp.published, " is still the newest");
+  }
+  if (context_.host.Now() < found_by_readers_at_)
+    return Error(Code::kUnavailable,
+                 "a controller has yet to record its new address, or readers to hear of it");
+  const auto is_former_disk = [&](const WitnessId& id) {
+    return id.name == context_.name() && id.disk != witness_.report().synced.disk;
+  };
+  if (link_.vouched() && witness_.unread().ok() && std::ranges::any_of(catalog.witnesses, is_former_disk))
+    return Error(Code::kUnavailable, "the leader has yet to replace its former disk as a witness");
+  return context_.options.check_reached(catalog);
 }
 
 // As far as the node knows what that is.
-Status NodeAgent::HoldsCurrent() const {
-  if (holdings_ == nullptr) return Error(Code::kUnavailable, "loading the data folder");
-  if (catalogs_.empty() || !gossip_.has_compared()) {
-    return Error(Code::kUnavailable, "waiting for the catalog from a controller or a peer");
-  }
-  if (!holdings_->copies.Summarize().holds_current) {
-    return Error(Code::kUnavailable, "fetching version ", catalogs_.known().stamp.published,
-                 " from its peers");
-  }
-  return {};
+bool NodeAgent::HoldsCurrent() const {
+  return KnowsItsDuties().ok() && holdings_->copies.Summarize().holds_current;
 }
 
 void NodeAgent::Handle(uint16_t type, const Bytes& request, const ReplyTask& reply) {
@@ -459,6 +497,11 @@ Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const 
     case kReplayUpload: {
       SHEAF_ASSIGN(const auto message, DecodeRequest<ReplayUpload>(request));
       holdings_->intake.Replay(message, reply);
+      return {};
+    }
+    case kListUploads: {
+      SHEAF_ASSIGN(const auto draft, DecodeRequest<DraftKey>(request));
+      reply(Encode(UploadList{holdings_->intake.ListUploads(draft)}));
       return {};
     }
     case kFindCopy:

@@ -44,9 +44,9 @@ class NodeAgent {
   // For Lane::kStore. The host may offer it a kWriteRows first, which saves two changes of thread.
   DraftInlets& inlets() { return inlets_; }
 
-  // Ok while a leader or most witnesses bear out the node's catalog, and it holds all that the current
-  // version asks of it. A node that is alone still serves, since it may be the last, but says that it is cut
-  // off.
+  // Ok once the next node may be restarted: a leader or most witnesses have borne out this one's catalog,
+  // others reach it, and it has caught up (catch_up.h). It stays so if it is left alone. A node that is not
+  // ready still serves what it has.
   Status Ready() const;
 
   // The process at this address would not connect, since it is of another cluster.
@@ -77,10 +77,14 @@ class NodeAgent {
   void Reconcile();
   Status Belongs() const;
   Status MayShowView() const;
-  Status HoldsCurrent() const;
+  Status KnowsItsDuties() const;
+  void NoteListing();
+  Status CheckReturned() const;
+  bool HoldsCurrent() const;
   void Declare();
   void Tell(uint64_t newest, uint64_t overdue);
   void KeepDeclaring();
+  void AwaitReturn();
   void KeepWatchingDisk();
   void UpdateMetrics() const;
   void Describe(Heartbeat& heartbeat) const;
@@ -102,6 +106,7 @@ class NodeAgent {
   CopySource source_{read_path_};
   RunningExports exports_{context_.host, link_};
   Time started_at_;
+  Time found_by_readers_at_;
   Time probe_works_since_;
   bool witness_postponed_ = false;
   std::optional<Revision> first_vouched_;  // of the catalogs that it has known since

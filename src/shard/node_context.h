@@ -27,6 +27,8 @@ struct NodeOptions {
   uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
   std::function<Vitals(const Catalog& known)> vitals = [](const Catalog&) { return Vitals(); };
   std::function<bool()> misses_are_faults = [] { return false; };  // as AddressGuard says
+  // Whether the catalog's other nodes have reached this one at its address. It is asked until they have.
+  std::function<Status(const Catalog&)> check_reached = [](const Catalog&) { return Status(); };
 
   // The least time that a bulk copy takes for this much, so that lookups pass it.
   Duration BulkTime(uint64_t bytes) const {

@@ -10,6 +10,7 @@
 #include "base/thread.h"
 #include "config/cluster_config.h"
 #include "net/vitals.h"
+#include "shard/address_guard.h"
 #include "shard/shard_server.h"
 
 namespace sheaf {
@@ -49,6 +50,14 @@ NodeOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
   return options;
 }
 
+Status CheckReached(Reachability& reachability, const Catalog& catalog) {
+  std::vector<NodeInfo> nodes;
+  nodes.reserve(catalog.members.size());
+  for (const auto& [name, member] : catalog.members) nodes.push_back(member.node.info);
+  reachability.SetPeers(std::move(nodes));
+  return reachability.Check();
+}
+
 }  // namespace
 
 Status RunShard(const ConfigFile& file) {
@@ -75,8 +84,9 @@ Status RunShard(const ConfigFile& file) {
   SHEAF_ASSIGN(Security guard_security, Security::Load(node.credentials));
   AddressGuard guard(settings.node.self.info, std::move(guard_security));
   SHEAF_TRY(guard.Check());
-  settings.guard = &guard;
-  settings.node.process = guard.draw();
+  settings.reachability = &guard.reachability();
+  settings.node.check_reached = std::bind_front(CheckReached, std::ref(guard.reachability()));
+  settings.node.process = guard.reachability().token().draw;
   settings.node.misses_are_faults = [&guard] { return guard.MissesAreFaults(); };
   const auto halt = [] { kill(getpid(), SIGTERM); };
   SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, halt));

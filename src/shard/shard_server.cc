@@ -104,7 +104,7 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
   while (serving_loops_.size() < settings.threads)
     serving_loops_.push_back(std::make_unique<EventLoop>("serve"));
   AddRoutes();
-  if (settings.guard != nullptr) settings.guard->Route(*server_);
+  if (settings.reachability != nullptr) settings.reachability->Route(*server_);
 }
 
 ShardServer::~ShardServer() { std::ignore = Stop(); }
@@ -168,6 +168,7 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kLeaderNotice, kControllerRight, {});
   RouteToAgent(kFindCopy, kNodeRight, {});
   RouteToAgent(kKeepCopies, kNodeRight, {});
+  RouteToAgent(kListUploads, kNodeRight, {});
   RouteToAgent(kConfirmCopies, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
   RouteToAgent(kReplayUpload, kNodeRight, {&bulk_loop_});

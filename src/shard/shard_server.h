@@ -10,7 +10,7 @@
 #include "http/endpoint.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
-#include "shard/address_guard.h"
+#include "protocol/reachability.h"
 #include "shard/node_agent.h"
 
 namespace sheaf {
@@ -21,7 +21,7 @@ struct ShardSettings {
   std::string http_listen;  // may be empty
   std::string data_dir;
   size_t threads = 1;
-  const AddressGuard* guard = nullptr;  // one whose question the server answers
+  Reachability* reachability = nullptr;  // one whose calls the server answers
 };
 
 // Threads:

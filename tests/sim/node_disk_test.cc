@@ -797,7 +797,7 @@ TEST_F(NodeDiskTest, TwoNodesAreReadyWithoutALeaderOnlyOnTheWordOfMostWitnesses)
   TellAllAndWait();
   leads_ = false;
   nodes_[2]->Kill(/*power_cut=*/false);
-  simulator_.RunFor(kAmpleTime);
+  for (const size_t node : {0, 1}) Restart(node);
   for (const size_t node : {0, 1})
     EXPECT_THAT(nodes_[node]->agent().Ready().message(), HasSubstr("still the newest"));
   Restart(2);

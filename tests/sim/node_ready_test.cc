@@ -1,0 +1,203 @@
+// When a node says that the next one may be restarted.
+#include "sim/test_nodes.h"
+
+namespace sheaf::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class NodeReadyTest : public NodeTest {
+ protected:
+  // A copy of 1,000 rows takes 8 s.
+  NodeReadyTest() { options_.repair_bytes_per_s = 2000; }
+
+  void StartLeader() {
+    network_.Listen("nobody", life_, [this](uint16_t, const Bytes&, const ReplyTask& reply) {
+      reply(Encode(HeartbeatReply{.session = 1, .absent_peers = absent_}));
+    });
+  }
+
+  std::string WhyUnready(size_t node) { return nodes_[node]->agent().Ready().message(); }
+
+  bool BecomesReady(size_t node) {
+    return simulator_.RunUntil(5 * kAmpleTime, [&] { return WhyUnready(node).empty(); });
+  }
+  bool StaysReady(size_t node) {
+    return !simulator_.RunUntil(kAmpleTime, [&] { return !WhyUnready(node).empty(); });
+  }
+
+  void Roll(bool wipe) {
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      nodes_[node]->Kill(/*power_cut=*/true);
+      if (wipe) nodes_[node]->disk().Wipe();
+      nodes_[node]->Start();
+      ASSERT_TRUE(BecomesReady(node)) << WhyUnready(node);
+    }
+  }
+
+  void Send(uint16_t type, const Bytes& message, const std::vector<size_t>& nodes = {0, 1, 2}) {
+    for (const size_t node : nodes) ASSERT_TRUE(Call(node, type, message).ok());
+  }
+
+  Uid Open(const TestRows& rows = CountingRows(10, 100)) {
+    const Uid draft = control_.Open(ChangeKind::kReplace, rows);
+    TellAll();
+    return draft;
+  }
+
+  void ExpectAllSeal(const Uid& draft) {
+    control_.Seal();
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    for (size_t node = 0; node < nodes_.size(); ++node) EXPECT_EQ(Read(node, draft), "101");
+  }
+
+  std::set<std::string> absent_;
+};
+
+TEST_F(NodeReadyTest, ARollOntoEmptyDisksKeepsEveryVersionAndASealedDraft) {
+  StartNodes();
+  const Uid older = Publish(ChangeKind::kReplace, CountingRows(1000, 1000));
+  const Uid current = Publish(ChangeKind::kReplace, CountingRows(1000, 2000));
+  const Uid sealed = Seal(ChangeKind::kReplace, CountingRows(1000, 3000));
+  Roll(/*wipe=*/true);
+  for (size_t node = 0; node < nodes_.size(); ++node)
+    EXPECT_EQ(Cat(Read(node, older), ' ', Read(node, current), ' ', Read(node, sealed)), "1001 2001 3001");
+}
+
+TEST_F(NodeReadyTest, ARollHandsOnTheRowsOfAnOpenDraft) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  const Uid draft = Open();
+  Roll(/*wipe=*/false);  // It has no rows to wait for yet.
+  Send(kWriteRows, Encode(control_.Rows()));
+  Send(kFinishUpload, Encode(control_.Tally()));
+  Roll(/*wipe=*/false);
+  ExpectAllSeal(draft);
+}
+
+TEST_F(NodeReadyTest, AnUploadThatWasUnderWayIsAwaitedAndThenRegained) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  const Uid draft = Open();
+  Send(kWriteRows, Encode(control_.Rows()));
+  Restart(2);
+  EXPECT_THAT(WhyUnready(2), HasSubstr("open draft"));
+  Send(kFinishUpload, Encode(control_.Tally()));  // The writer has not noticed the restart.
+  ASSERT_TRUE(BecomesReady(2));
+  Roll(/*wipe=*/false);
+  ExpectAllSeal(draft);
+}
+
+TEST_F(NodeReadyTest, ADeadWritersRowsAreAwaitedUntilTheDraftEnds) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  Open();
+  Send(kWriteRows, Encode(control_.Rows()));
+  Restart(2);
+  EXPECT_FALSE(BecomesReady(2));
+  control_.catalog.drafts.clear();
+  TellAll();
+  EXPECT_TRUE(BecomesReady(2));
+}
+
+TEST_F(NodeReadyTest, AColdStartDoesNotWaitForRowsThatEveryNodeLost) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  Open();
+  Send(kWriteRows, Encode(control_.Rows()));
+  for (const bool is_sealing : {false, true}) {
+    if (is_sealing) control_.Seal();
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
+    for (const auto& node : nodes_) node->Start();
+    TellAll();
+    for (size_t node = 0; node < nodes_.size(); ++node) EXPECT_TRUE(BecomesReady(node)) << WhyUnready(node);
+  }
+}
+
+TEST_F(NodeReadyTest, AVersionThatNoPeerHasIsExcusedAlsoWhileOneIsAway) {
+  StartNodes();
+  control_.Open(ChangeKind::kReplace, CountingRows(10, 0));
+  control_.Seal();
+  control_.Publish();
+  TellAll();
+  ASSERT_TRUE(BecomesReady(0)) << WhyUnready(0);
+  nodes_[1]->Kill(/*power_cut=*/false);
+  EXPECT_TRUE(StaysReady(0)) << WhyUnready(0);
+}
+
+TEST_F(NodeReadyTest, ASilentPeersVersionIsAwaitedUntilALeaderCallsItAbsentAndAgainOnItsReturn) {
+  StartLeader();
+  StartNodes();
+  const Uid version = Publish(ChangeKind::kReplace, CountingRows(1000, 1000));
+  nodes_[2]->Kill(/*power_cut=*/false);
+  for (const size_t node : {0, 1}) WipeAndStart(node);
+  TellAll();
+  EXPECT_FALSE(BecomesReady(0));
+  absent_ = {"c"};
+  ASSERT_TRUE(BecomesReady(0)) << WhyUnready(0);
+  absent_.clear();  // A new leader begins to count again.
+  EXPECT_TRUE(StaysReady(0));
+  nodes_[2]->Start();
+  EXPECT_FALSE(StaysReady(0));
+  ASSERT_TRUE(BecomesReady(0));
+  EXPECT_EQ(Read(0, version), "1001");
+}
+
+TEST_F(NodeReadyTest, TheLastNodeStaysReady) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  Open();
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  EXPECT_TRUE(StaysReady(0)) << WhyUnready(0);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+}
+
+TEST_F(NodeReadyTest, ANodeThatAPublishOutrunsStaysReadyButNotOneThatIsGivenAShard) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  const Uid version = Open(CountingRows(1000, 1000));
+  Send(kWriteRows, Encode(control_.Rows()), {1, 2});
+  Send(kFinishUpload, Encode(control_.Tally()), {1, 2});
+  control_.Seal();
+  TellAll();
+  simulator_.RunFor(3s);
+  control_.Publish();
+  TellAll();
+  ASSERT_EQ(Read(0, version), kRefused);
+  EXPECT_TRUE(StaysReady(0)) << WhyUnready(0);
+
+  // As a spare does that is given a seat.
+  control_.catalog.replica_count = 2;
+  VersionRecord& record = control_.catalog.versions.back();
+  record.holders = control_.catalog.replicas = {{"b", "c"}};
+  record.released = {{"a"}};
+  TellAll();
+  EXPECT_TRUE(StaysReady(0));
+  record.holders = {{"b", "c", "a"}};
+  record.released = {{}};
+  TellAll();
+  EXPECT_THAT(WhyUnready(0), HasSubstr("fetching version 2"));
+}
+
+TEST_F(NodeReadyTest, ANodeWaitsUntilItsAddressIsRecordedAndReached) {
+  Status reached(Code::kUnavailable, "the name is stale");
+  options_.check_reached = [&](const Catalog&) { return reached; };
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  EXPECT_EQ(WhyUnready(0), "the name is stale");
+  std::string& listed = control_.catalog.members["a"].node.info.address;
+  listed = "old-host";
+  TellAll();
+  reached = {};
+  EXPECT_FALSE(BecomesReady(0));
+  EXPECT_THAT(WhyUnready(0), HasSubstr("new address"));
+  listed = infos_[0].address;
+  TellAll();
+  EXPECT_TRUE(BecomesReady(0));
+}
+
+}  // namespace
+}  // namespace sheaf::sim
