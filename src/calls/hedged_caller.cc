@@ -259,9 +259,10 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
     if (!attempt.probe) remarks_[id] = Remark::Of(frame.status(), frame.payload, latency, now);
     if (attempt.probe && latency <= late_after) peer.health.OnPromptProbe();
     // A node gives this refusal only for a call that waited in its queue. A router may have waited for a
-    // shard.
+    // shard instead, and so has one that sends a part.
     const Code code = frame.header.code;
-    const bool was_queued = code == Code::kOk || code == Code::kOverloaded ||
+    const bool was_queued = (code == Code::kOk && remarks_[id].delays.router.unanswered == 0) ||
+                            code == Code::kOverloaded ||
                             (code == Code::kDeadlineExceeded && peer.kind == PeerKind::kNode);
     if (was_queued && !attempt.probe) peer.health.OnServed(latency, now);
     if (was_queued && now > attempt.due) throttle_.OnTooLate(latency, attempt.due - attempt.sent, now);

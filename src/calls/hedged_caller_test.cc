@@ -70,7 +70,8 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     now_ = until;
   }
   void Reply(Sent to, Code code = Code::kOk, Health health = Health::kServing) {
-    caller_.OnReply(to.peer, {.header = {.code = code, .call = to.attempt}, .health = health}, now_);
+    caller_.OnReply(
+        to.peer, {.header = {.code = code, .call = to.attempt}, .payload = reply_, .health = health}, now_);
   }
   PeerId Served(Duration latency, Duration deadline = 12ms) {
     Start(deadline);
@@ -105,6 +106,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   std::vector<PeerId> peers_ = {0, 1, 2};
   size_t last_resorts_ = 0;
   bool loses_packets_ = false;
+  Bytes reply_;
   std::vector<Sent> sent_;
   std::vector<PeerId> reconnected_;
   std::list<TestCall> calls_;
@@ -503,6 +505,12 @@ TEST_F(ThrottledCallerTest, ARouterThatWaitedForASilentShardHoldsNothingBack) {
   kind_ = PeerKind::kRouter;
   for (const PeerId peer : peers_) caller_.OnConnected(peer, kind_, now_);
   EXPECT_EQ(HeldBackOf(500, 13ms, Code::kDeadlineExceeded), 0);
+}
+
+TEST_F(ThrottledCallerTest, NorDoesThePartThatItThenSendsTooLate) {
+  const ShardReplyHeader header{.flags = ShardReplyHeader::kPartial, .router = {.unanswered = 1}};
+  reply_ = Bytes::Copy(std::as_bytes(std::span(&header, 1)));
+  EXPECT_EQ(HeldBackOf(500, 13ms), 0);
 }
 
 TEST_F(ThrottledCallerTest, OneMissInTenHoldsNothingBack) {
