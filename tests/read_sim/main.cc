@@ -26,11 +26,10 @@ struct Flags {
 Status Run(const Flags& flags) {
   const std::map<std::string, LookupPath> paths = {
       {"auto", LookupPath::kAuto}, {"routers", LookupPath::kRouters}, {"direct", LookupPath::kDirect}};
-  const std::map<std::string, Trouble> troubles = {{"none", Trouble::kNone},
-                                                   {"plain", Trouble::kPlain},
-                                                   {"gusty", Trouble::kGusty},
-                                                   {"silent-shard", Trouble::kSilentShard},
-                                                   {"surge", Trouble::kSurge}};
+  const std::map<std::string, Trouble> troubles = {
+      {"none", Trouble::kNone},   {"plain", Trouble::kPlain},
+      {"gusty", Trouble::kGusty}, {"silent-shard", Trouble::kSilentShard},
+      {"surge", Trouble::kSurge}, {"doubt", Trouble::kDoubt}};
   if (!paths.contains(flags.path) || !troubles.contains(flags.trouble))
     return Error(Code::kInvalidArgument, "no such path or trouble; see --help");
   Scenario scenario = flags.scenario;
@@ -69,7 +68,7 @@ int main(int argc, char** argv) {
       .Option("--path", &flags.path, "auto, routers or direct")
       .Option("--plain-plan", &flags.scenario.plain_plan, "Hash every table over all the shards")
       .Option("--router-lag-us", &flags.router_lag_us, "Added to all that a router sends")
-      .Option("--trouble", &flags.trouble, "none, plain, gusty, silent-shard or surge")
+      .Option("--trouble", &flags.trouble, "none, plain, gusty, silent-shard, surge or doubt")
       .Option("--surge", &flags.scenario.surge, "How many times the load a surge is")
       .Option("--deadline-ms", &flags.deadline_ms, "Of each lookup")
       .Option("--length-ms", &flags.length_ms, "Of the run, in simulated time")

@@ -40,6 +40,19 @@ TEST(PartitionsTest, SeedsReplayAndReachStaleServers) {
   EXPECT_EQ(SimulatePartitions(1).fingerprint, SimulatePartitions(1).fingerprint);
 }
 
+TEST(ReadSimTest, SecondOpinionsDoNotSwampAClusterThatIsAllInDoubt) {
+  const Outcome outcome = Simulate({.rankers = 20,
+                                    .rate = 2000,
+                                    .length = 1s,
+                                    .path = LookupPath::kDirect,
+                                    .routers = 1,
+                                    .shard_machines = 1,
+                                    .trouble = Trouble::kDoubt});
+  EXPECT_EQ(outcome.failure, "");
+  EXPECT_EQ(outcome.refused, 0);
+  EXPECT_GT(outcome.on_time_share, 0.99);
+}
+
 TEST(ReadSimTest, ASilentShardCostsOnlyTheLookupsThatNeedIt) {
   for (const LookupPath path : {LookupPath::kAuto, LookupPath::kDirect}) {
     Scenario scenario = Small(path);

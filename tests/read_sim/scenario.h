@@ -22,6 +22,8 @@ enum class Trouble : uint8_t {
   kSilentShard,
   // For the middle half of the run, the load is `surge` times as high.
   kSurge,
+  // For the middle half of the run, every node says that it is cut off.
+  kDoubt,
 };
 
 // 60 shards of three replicas. A lookup stands for 4,000 rows of 64 bytes from one of three lanes of ten

@@ -1,5 +1,7 @@
 #include "read_sim/trouble.h"
 
+#include "read_sim/node.h"
+
 namespace sheaf::read_sim {
 namespace {
 
@@ -61,6 +63,13 @@ void AddGray(Schedule& plan, const World& world) {
   for (Duration time = 300ms; time < world.scenario.length; time += 1s) plan.Cut(time, flapping, 500ms);
 }
 
+void AddDoubt(Schedule& plan, const World& world) {
+  for (const auto& node : world.nodes) {
+    plan.At(plan.Percent(25), [&node] { node->leased_until = {}; });
+    plan.At(plan.Percent(75), [&node] { node->leased_until = kNever; });
+  }
+}
+
 }  // namespace
 
 void ScheduleTrouble(World& world) {
@@ -68,6 +77,7 @@ void ScheduleTrouble(World& world) {
   const Trouble trouble = world.scenario.trouble;
   if (trouble == Trouble::kPlain || trouble == Trouble::kGusty) AddPlain(plan, world);
   if (trouble == Trouble::kGusty) AddGray(plan, world);
+  if (trouble == Trouble::kDoubt) AddDoubt(plan, world);
   if (trouble != Trouble::kSilentShard) return;
   for (PeerId node = world.nodes.size() - World::kReplicas; node < world.nodes.size(); ++node)
     plan.Cut(plan.Percent(25), node, plan.Percent(50));
