@@ -41,6 +41,7 @@ Status RunInit(const InitFlags& flags) {
   if (!founded.ok() && !(flags.if_new && founded.code() == Code::kConflict)) return founded;
   SHEAF_ASSIGN(const ClusterStatus status,
                founded.ok() ? control->GetStatusAfterChange() : control->GetStatus());
+  if (!founded.ok() && status.cluster.empty()) return founded;  // A restore is under way.
   if (flags.json) {
     PrintJson(Json::Object(
         {{"founded", founded.ok()}, {"name", status.cluster_name}, {"id", status.cluster.ToString()}}));
