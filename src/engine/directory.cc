@@ -373,10 +373,14 @@ Status Directory::Consider(const std::string& address, View view) {
     if (view.cluster.empty()) return {};
     if (view.cluster != security_.identity().cluster().founding)
       return Error(Code::kUnavailable, "it belongs to another cluster");
+    if (view.cluster != view_->cluster) {
+      Adopt(std::move(view));
+      SetOutage({});
+      return {};
+    }
     // A node that loses the leader releases what the others hold back, so an older catalog can have a higher
     // mark. What that lacks was not dropped.
-    if (view.cluster != view_->cluster ||
-        (view.published >= view_->published && GetViewRequest::Knowing(*view_).IsOlderThan(view)))
+    if (view.published >= view_->published && GetViewRequest::Knowing(*view_).IsOlderThan(view))
       Adopt(std::move(view));
   } else if (view.mark() > 0) {
     if (first_views_.empty()) AwaitFirstViews();

@@ -102,6 +102,42 @@ TEST_F(DirectoryTest, ANewReaderThatReachesOnlyACutOffNodeKeepsToThatNodesModel)
   EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
 }
 
+class DirectoryAfterRestores : public DirectoryTest {
+ protected:
+  // The view lists no server, so the reader asks only what its configuration names.
+  void Become(const ClusterId& cluster, uint64_t published) {
+    node_.SetFounding(cluster.founding, cluster.ancestors);
+    node_.SetView({.cluster = cluster.founding,
+                   .revision = {published, 1},
+                   .published = published,
+                   .released = published,
+                   .ancestors = cluster.ancestors});
+  }
+
+  // A child, the same snapshots again, and then a child of that. Each view ranks below the last.
+  void ExpectToFollowEach(ClusterConfig config) {
+    uint64_t published = 100;
+    Become({.founding = kOld}, published);
+    Start(std::move(config));
+    ASSERT_TRUE(directory_->Sync(60s).ok());
+    for (const ClusterId& restored : {ClusterId{"", kNew, {kOld}}, ClusterId{"", {3, 3}, {kOld}},
+                                      ClusterId{"", {4, 4}, {kOld, {3, 3}}}}) {
+      Become(restored, --published);
+      ASSERT_TRUE(Eventually([&] {
+        return listener_.Get().cluster_id() == restored && directory_->outage().ok();
+      })) << directory_->outage().message();
+    }
+  }
+};
+
+TEST_F(DirectoryAfterRestores, AClientFollowsEachThoughTheClockWentBack) {
+  ExpectToFollowEach({.seeds = {node_.address()}});
+}
+
+TEST_F(DirectoryAfterRestores, SoDoesOneThatReachesOnlyARouter) {
+  ExpectToFollowEach({.routers = {node_.address()}});
+}
+
 // A seed that is slow keeps the reader weighing the first view that has a version.
 TEST_F(DirectoryTest, AnAnswerIsNotHeardUntilItsNewsIsInTheView) {
   EventLoop loop("slow");

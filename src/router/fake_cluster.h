@@ -41,7 +41,9 @@ class FakeNode {
       if (hears_news) shown_ = view;
     });
   }
-  void SetFounding(Uid founding) { security_.identity().SetFounding(founding); }
+  void SetFounding(Uid founding, std::vector<Uid> ancestors = {}) {
+    security_.identity().SetFounding(founding, std::move(ancestors));
+  }
   void SetHealth(Health health) { security_.identity().SetHealth(health); }
   // Keeps the replies to calls of this version, until Release().
   void Hold(uint64_t version) {
