@@ -15,3 +15,5 @@ The guess at a speed, and the use of the start, [have since been deleted](input-
 **What remains.** A copy of a mixed folder that does not keep the times has no evidence left, nor has a save within 3 s of the last.
 
 Test: `test_a_piece_of_a_later_save_is_refused`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

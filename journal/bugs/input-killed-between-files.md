@@ -9,3 +9,5 @@ Times were compared only under a marker. Now the files of a table that no marker
 **What remains.** What remains of that rule, and a writer that died between two tables, which looks like one that left a table alone. [Parquet](parquet-half-overwritten.md) is now held to it too.
 
 Test: `MarkersTest.WithNoMarkerEachTableMustBeOfOneSave`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -11,3 +11,5 @@ Holding it to the whole rule would refuse sound input: a table or file that is a
 **What remains.** A marker more than [two levels up](input-marker-two-levels-up.md), or older than all of the table's files, says nothing. So none does for a PATH that is one file. `tests/bugs/test_leftovers_and_lost_folders.py` shows both.
 
 Tests: `MarkersTest.AMarkerBesideThePathMustNotComeBetweenATablesFiles` and `test_a_marker_beside_the_folder_shows_two_saves`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

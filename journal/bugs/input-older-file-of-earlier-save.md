@@ -14,3 +14,5 @@ At first only files in one folder were compared, to spare unchanged tables. The 
 **What remains.** Saves under 30 minutes apart, an old partition, and an old `ids.npy`. The last two are also what appending, or a fixed list of IDs, looks like.
 
 Tests: `ACopiedMarkerDoesNotVouchForAFileOfAnEarlierSave` and `AMarkerOfAnotherNameCountsToo` in `MarkersTest`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -14,3 +14,5 @@ Applying the older rule to all formats was rejected, since it goes by names alon
 **What remains.** Folders further up, and names such as `gpu1`, are not judged. `test_no_path_is_taken_for_more_than_it_is` is expected to fail for them.
 
 **Tests.** The cases made by `one_of`, both refused and published, and `test_each_rank_may_publish_its_own_delta`, in `tests/interfaces/test_trainer_outputs.py`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -11,3 +11,5 @@
 **What remains.** A link to one rank's folder passes. So does one rank's Parquet if the ranks have different partitions or UUIDs after their numbers, or if it is a lone `emb_shard1`. `test_nor_is_a_link_to_what_one_writer_saved` and `test_no_name_hides_other_writers` show these.
 
 **Tests.** "host1_rank1 of ...", in `tests/interfaces/test_trainer_outputs.py`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

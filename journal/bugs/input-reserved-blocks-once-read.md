@@ -12,3 +12,5 @@ caller's own array, and is not watched. A map of the whole file must also have n
 **What remains.** On tmpfs, reading a hole through a map allocates it, and then nothing tells it from written zeros. Nor does anything after a copy that writes the zeros out.
 
 Tests: `test_a_file_whose_blocks_were_reserved_and_not_filled_is_refused_once_read_too` and the next.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

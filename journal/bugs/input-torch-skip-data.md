@@ -11,3 +11,5 @@ A tensor without a CRC gets the check for holes.
 **What remains.** With CRCs off as well, a copy that fills the holes is byte for byte a checkpoint of zeros.
 
 Test: `test_a_file_saved_without_its_data_is_refused`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -20,3 +20,5 @@ ask would stop every setup with two users. Neither was built.
 **What remains.** A writer that died while overwriting a full file or inside its last block, or that has paused on another machine, leaves a file like any other.
 
 Tests: `test_unfinished_files.py`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -8,3 +8,5 @@ It was already refused if the served table has IDs, another part has them, or a 
 
 With no trace, a new table's folder is byte for byte the documented layout of a table without IDs, so no check can refuse one and take the other. The
 publish prints that it numbers the rows. `test_the_loss_of_all_ids_is_noticed` is expected to fail.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -12,3 +12,5 @@ Judging each folder by itself would refuse `rank=1/rank1.parquet`.
 **What remains.** After another word, only `rank0` and `rank1` count, since `als_rank64` is a size.
 
 **Tests.** `first_rank_alone_unfinished` and `only_*`, in `tests/interfaces/test_python_parquet_exports.py`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -11,3 +11,5 @@ Found by a model tester of the clients and connectors. Each published without an
 **What remains.** A job of which one part is left cannot be told from a writer that gives each file its own UUID. `tests/bugs/test_leftovers_and_lost_folders.py` shows it.
 
 Tests: `spark_gap_that_another_job_fills` and the next two, and `test_so_may_an_empty_part_or_a_single_files_neighbour`, in `test_python_parquet_exports.py`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

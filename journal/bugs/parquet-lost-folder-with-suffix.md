@@ -7,3 +7,5 @@
 **What remains.** A series needs its 0, so these spellings do not show a lost rank 0. `expected_rows` does.
 
 **Tests.** The `lost_folder_*` cases in `test_python_parquet_exports.py`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

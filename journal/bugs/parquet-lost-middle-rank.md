@@ -7,3 +7,5 @@ Counts now finish a folder only if they are one series, and several series must 
 **What remains.** The loss of that 0, [except `rank=0`](parquet-lost-first-rank.md). `test_a_lost_ranks_folder_is_missed` shows it.
 
 Tests: `lost_rank_that_counts_its_files`, `ranks_that_count_their_files_unfinished` and `lost_folder_*` in `test_python_parquet_exports.py`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -10,3 +10,5 @@ Found by a model tester of recent fixes, whose script was lost; the cases were r
 **What remains.** If a rank of two files loses its first, `part-0-UUID-0` and `part-1-UUID-1` are left, which is also a whole export. `tests/bugs/test_leftovers_and_lost_folders.py` shows it.
 
 Tests: `a_uuid_for_each_rank`, `folder_of_one_fold` and `counted_folders_beside_another` in `test_python_parquet_exports.py`. `spark_job_of_which_one_task_is_left` must still be refused.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.

@@ -14,3 +14,5 @@ now count, and a by-product that starts as Parquet does is a part.
 Only `expected_rows` tells them apart. `test_the_loss_of_an_unrecorded_last_part_is_noticed` is expected to fail.
 
 Tests: `spark_lost_middle_part` and its neighbours in `test_python_parquet_exports.py`.
+
+**Since then,** what was left is [refused after an earlier publish](../input-records.md) that had the IDs, the files or a list, and `test_input_records.py` has its tests.
