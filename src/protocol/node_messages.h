@@ -203,8 +203,10 @@ struct HeartbeatReply {
   std::optional<uint64_t> held_ms;
   // Of the nodes from which this one awaits rows, those that have been silent for long enough to lose a seat.
   std::set<std::string> absent_peers;
+  bool witnesses_lost = false;  // so many are absent or wiped that none can be replaced
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
-               catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms, absent_peers)
+               catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms, absent_peers,
+               witnesses_lost)
 };
 
 }  // namespace sheaf
