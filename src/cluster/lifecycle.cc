@@ -15,6 +15,7 @@
 #include "cluster/ports.h"
 #include "cluster/process_lock.h"
 #include "cluster/readiness.h"
+#include "cluster/ready_probe.h"
 
 namespace sheaf {
 namespace {
@@ -164,7 +165,9 @@ Status LocalCluster::Up() const {
   }
   SHEAF_TRY(AwaitJoined(*this, names));
   SHEAF_TRY(InitIfBlank(*this));
-  return AwaitCaughtUp(*this);
+  SHEAF_TRY(AwaitCaughtUp(*this));
+  AwaitReady(processes());
+  return {};
 }
 
 Status LocalCluster::Stop(const std::vector<std::string>& names) const {
