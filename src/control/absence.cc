@@ -1,6 +1,15 @@
 #include "control/absence.h"
 
+#include "control/witnesses.h"
+
 namespace sheaf {
+namespace {
+
+bool IsAbsent(const Term& term, const std::string& name) {
+  return term.fleet.SilentFor(name) > term.options.replace_after;
+}
+
+}  // namespace
 
 std::set<std::string> FindAbsentPeers(const Term& term, const Heartbeat& report) {
   std::set<std::string> absent;
@@ -8,7 +17,7 @@ std::set<std::string> FindAbsentPeers(const Term& term, const Heartbeat& report)
   const auto add = [&](const Holders& holders, uint32_t shard) {
     if (shard >= holders.size()) return;
     for (const std::string& name : holders[shard]) {
-      if (term.fleet.SilentFor(name) > term.options.replace_after) absent.insert(name);
+      if (IsAbsent(term, name)) absent.insert(name);
     }
   };
   for (const CopyReport& copy : report.copies) {
@@ -22,6 +31,14 @@ std::set<std::string> FindAbsentPeers(const Term& term, const Heartbeat& report)
     if (const DraftRecord* draft = term.in_force->FindDraft(open.draft)) add(draft->holders, open.shard);
   }
   return absent;
+}
+
+bool AreWitnessesLost(const Term& term) {
+  const auto may_count = [&](const WitnessId& witness) {
+    return term.fleet.IsUp(witness.name) ? IsLiveWitness(term, *term.in_force, witness)
+                                         : !IsAbsent(term, witness.name);
+  };
+  return term.in_force && !HasMajority(*term.in_force, may_count);
 }
 
 }  // namespace sheaf

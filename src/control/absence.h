@@ -13,4 +13,7 @@ namespace sheaf {
 // silent for long enough to lose a seat.
 std::set<std::string> FindAbsentPeers(const Term& term, const Heartbeat& report);
 
+// Whether those that are neither wiped nor silent for that long are no majority.
+bool AreWitnessesLost(const Term& term);
+
 }  // namespace sheaf

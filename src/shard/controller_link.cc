@@ -153,6 +153,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
     controllers_ = WithoutRepeats(reply.controllers, context_.options.controllers);
   send_witnessed_ = reply.send_witnessed;
   absent_peers_ = reply.absent_peers;
+  witnesses_lost_ = reply.witnesses_lost;
   fruitful = std::exchange(session_, reply.session) != reply.session || fruitful;
 
   if (fruitful || (sequence == sequence_ && took >= kFruitlessInterval)) {

@@ -39,6 +39,7 @@ class ControllerLink {
   // The last that a leader has named (HeartbeatReply).
   uint64_t overdue() const { return overdue_; }
   const std::set<std::string>& absent_peers() const { return absent_peers_; }
+  bool witnesses_lost() const { return witnesses_lost_; }
   // Why the last leader would not use this node: kOtherCluster or kOtherHistory. Otherwise ok.
   const Status& refusal() const { return refusal_; }
   // The process at this address would not connect, since it is of another cluster.
@@ -73,6 +74,7 @@ class ControllerLink {
   uint64_t session_ = 0;
   uint64_t overdue_ = 0;
   std::set<std::string> absent_peers_;
+  bool witnesses_lost_ = false;
   uint64_t news_sent_ = 0;  // NewsIn the last heartbeat
   bool send_catalog_ = false;
   bool send_witnessed_ = false;
