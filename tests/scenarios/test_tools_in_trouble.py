@@ -32,7 +32,7 @@ def test_an_export_goes_on_past_a_replica_that_it_does_not_trust(cluster: Cluste
         text = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{other / name}"', text)
     cluster.config("shard-0-0").write_text(text)
     cluster.start("shard-0-0")
-    assert cluster.ask("export", tmp_path / "backup").json() == {"version": 1, "rows": 100}
+    assert cluster.ask("export", tmp_path / "backup").json() == {"version": 1, "in_doubt": False, "rows": 100}
 
 
 def test_up_fails_if_a_shard_cannot_be_served(cluster: Cluster) -> None:
