@@ -8,14 +8,16 @@ from pathlib import Path
 
 import pytest
 
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import eventually
+from tests.scenarios.restoring import start_stamped
 from tests.scenarios.support import Cluster, new_rows, replicas
 
 REAL = {"t": new_rows(range(10))}
 SEATED = replicas(0)
 SHAPE = ("--shards", 1, "--routers", 1, "--router-threads", 1, "--insecure")
 GOSSIP_S = 8
+STAMPED = pytest.mark.parametrize("stamped", [True])
+UNSTAMPED = pytest.mark.parametrize("stamped", [False])
 
 
 @pytest.fixture
@@ -26,7 +28,7 @@ def live(unstarted: Cluster) -> Cluster:
 
 
 @pytest.fixture
-def copy(live: Cluster, tmp_path: Path) -> Iterator[Cluster]:
+def copy(live: Cluster, stamped: bool, tmp_path: Path) -> Iterator[Cluster]:
     """With rows of its own. The spare is not restored, so the catalog keeps the live one's address."""
     (tmp_path / "copy").mkdir()
     copy = Cluster(tmp_path / "copy")
@@ -45,11 +47,13 @@ def copy(live: Cluster, tmp_path: Path) -> Iterator[Cluster]:
         live.start(*SEATED)
         live.await_health()
 
-        copy.start(*copy.control_plane())
-        assert copy.ask("recover", "--next-version", 100).code == "unknown_outcome"
-        copy.start(*copy.names("shard", "router"))
-        copy.ask("recover", "--next-version", 100).json()
-        assert copy.publish({"t": new_rows(range(10))}) == 100
+        if stamped:
+            start_stamped(copy, SEATED)
+        else:
+            copy.start(*copy.control_plane(), *SEATED)
+            copy.ask("recover", "--next-version", 100).json()
+        copy.start(*copy.names("router"))
+        copy.publish({"t": new_rows(range(10))})
         yield copy
     finally:
         copy.remove()
@@ -60,6 +64,7 @@ def spare_of(live: Cluster) -> str:
     return spare
 
 
+@UNSTAMPED
 def test_the_gossip_of_a_copy_changes_nothing(live: Cluster, copy: Cluster) -> None:
     for cluster in (copy, live):
         cluster.kill(*cluster.names("controller"))
@@ -70,6 +75,7 @@ def test_the_gossip_of_a_copy_changes_nothing(live: Cluster, copy: Cluster) -> N
     live.assert_serves(1, REAL)
 
 
+@UNSTAMPED
 def test_a_node_that_has_lost_its_leader_does_not_turn_to_the_copys(live: Cluster, copy: Cluster) -> None:
     live.kill(*live.names("controller"))
     time.sleep(GOSSIP_S)
@@ -80,24 +86,48 @@ def test_a_node_that_has_lost_its_leader_does_not_turn_to_the_copys(live: Cluste
     live.assert_serves(1, REAL)
 
 
-@pytest.mark.xfail(raises=StillBrokenError, reason="it looks like a restore after the original was lost")
+def has_refused_the_copy(live: Cluster, name: str, caller: str) -> bool:
+    return f"refused a caller: another cluster: {caller}" in (live.path / "logs" / f"{name}.log").read_text()
+
+
+def let_the_copy_call_a_lone_spare(live: Cluster, copy: Cluster) -> None:
+    """A node with no leader calls the other members as soon as it starts."""
+    spare = spare_of(live)
+    copy.kill(*copy.processes())
+    live.kill(*live.names("shard", "controller"))
+    (live.path / "logs" / f"{spare}.log").write_text("")
+    live.start(spare)
+    copy.start(*SEATED)
+    assert eventually(
+        lambda: (
+            has_refused_the_copy(live, spare, "shard node") or live.metric(spare, "sheaf_shard_version") > 1
+        )
+    )
+
+
+@STAMPED
 def test_a_copy_does_not_replace_a_cluster_whose_witnesses_were_down(live: Cluster, copy: Cluster) -> None:
-    live.kill(*SEATED, *live.names("controller"))
-    copy.kill(*copy.names("controller"))
-    eventually(lambda: live.metric(spare_of(live), "sheaf_shard_version") != 1, 40)
+    let_the_copy_call_a_lone_spare(live, copy)
+    assert live.metric(spare_of(live), "sheaf_shard_version") == 1
     live.start(*SEATED)
     time.sleep(GOSSIP_S)
     live.start(*live.names("controller"))
 
-    assert eventually(lambda: live.ask("status").code == "ok")
-    must_hold(live.status()["version"] == 1, live.status())
+    live.await_health()
+    live.assert_serves(1, REAL)
 
 
-@pytest.mark.xfail(raises=StillBrokenError, reason="the copy's router looks like one that outlived a restore")
+@UNSTAMPED
+def test_by_assumption_a_lone_spare_takes_an_unstamped_copy_for_its_own(live: Cluster, copy: Cluster) -> None:
+    let_the_copy_call_a_lone_spare(live, copy)
+    assert live.metric(spare_of(live), "sheaf_shard_version") > 1
+
+
+@STAMPED
 def test_a_copy_does_not_disturb_the_next_publish(live: Cluster, copy: Cluster) -> None:
+    assert eventually(lambda: has_refused_the_copy(live, spare_of(live), "router"))
     time.sleep(GOSSIP_S)
-    copy.kill(*copy.processes())
 
-    reply = live.ask("publish", live.folder(REAL))
-    assert reply.code in ("ok", "unknown_outcome"), reply
-    must_hold(reply.code == "ok" and reply.json()["version"] == 2, reply)
+    rows = {"t": new_rows(range(10))}
+    assert live.publish(rows, "--delta") == 2
+    live.assert_serves(2, rows)
