@@ -31,6 +31,7 @@ class FakeNode {
     server_.Handle(kGetView, kReadRight, [this](const Bytes&, const Responder& responder) {
       responder.Reply(GetViewReply{shown_});
     });
+    server_.AllowUnfounded({kGetView});
     SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
   }
 
