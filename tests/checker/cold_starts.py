@@ -80,6 +80,7 @@ class ColdStarts(Plot):
         with self._snapshot_outdated() as status:
             nemesis.crash("restore every node's disk", *self._nodes, *control_plane)
             self._restore(status, *self._nodes)
+            cluster.discard_backups()  # They are of another cluster from now on.
             for name in self._etcd:
                 cluster.wipe(name)
             nemesis.start(*control_plane)

@@ -186,6 +186,9 @@ class LocalCluster(Service):
         self.wipe(name)
         shutil.copytree(self._backup(name), self.data(name), dirs_exist_ok=True)
 
+    def discard_backups(self) -> None:
+        shutil.rmtree(self.path / "backups")
+
     def has_backup(self, name: str) -> bool:
         return self._backup(name).exists()
 
