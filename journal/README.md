@@ -83,7 +83,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [founding-on-request](founding-on-request.md) | 2027-01-08 | Clusters are named, and only `sheaf init` founds one. | `src/control/init.h`, `src/cluster/local_init.h` | Stands |
 | [ordering-commands](ordering-commands.md) | 2027-01-07 | Each command is recorded, so a late copy does nothing. | `src/control/commands.h` | Stands |
 | [tickets](tickets.md) | 2027-01-07 | Tickets order the attempts at a draft or a part. | `src/control` | Stands |
-| [level-three](level-three.md) | 2027-01-07 | The level rises without stopping a rolling upgrade. | `src/control/catalog_store.h` | Stands |
+| [level-three](level-three.md) | 2027-01-07 | The level rises without stopping a rolling upgrade. | `src/control/catalog_store.h` | Replaced by [level 4](level-four.md) |
+| [level-four](level-four.md) | 2027-01-08 | New behaviour waits for every server, and refusals carry reasons. | `src/control/levels.h`, `src/model/refusals.h` | Stands |
 | [publishes-that-look-wrong](publishes-that-look-wrong.md) | 2027-01-07 | Inherited metadata and reruns without a key are no bugs. | `src/control` | Stands |
 | [models](models.md) | 2027-01-07 | Models, holds and pins share one list of versions. | `src/control/models.h` | Stands |
 | [rules-on-input](rules-on-input.md) | 2027-01-07 | The controller checks counts, shapes and retries. | `src/control/input_rules.h` | Stands |

@@ -14,3 +14,5 @@ At first only the leader that had moved the seat waited. On real processes, with
 **What is left.** A spare of an earlier release does not say so, and a new leader does not wait for it. `Drain.KnownGapOnlyTheLeader…` pins that.
 
 **Tests.** `NodeTest.StoresAtOnceThatItHasBecomeAHolder`, `NodeDiskTest.ANodeSaysThatItHasYetToStoreItsSeat`, `Drain.WaitsUntilTheSuccessorHasStoredItsSeat` and `ANewLeaderWaitsForThatToo`.
+
+**Since.** What was left for upgrades needed a server of `6ff5b9c`, and those are [now refused](../level-four.md).

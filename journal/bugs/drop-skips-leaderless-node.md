@@ -26,3 +26,5 @@ If most witnesses are lost during the wait, the command ends with `unknown_outco
 **Left.** A node that is wholly cut off still has the rows, as it has older versions. During an upgrade, the bug remains until the leader, the node and the witnesses report and heed peers' leases.
 
 **Tests.** `RemovalTest` and `test_drop_beside_leaderless_node.py`.
+
+**Since.** What was left for upgrades needed a server of `6ff5b9c`, and those are [now refused](../level-four.md).

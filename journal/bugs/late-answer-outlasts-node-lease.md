@@ -19,3 +19,5 @@ for the journey. An older leader does not say, and is taken to have held it for 
 the witnesses' answers so as not to say that it is cut off. The bug remains until both the node and the leader are upgraded. `NodeDiskTest.KnownGapItsLateAnswer…` pins that.
 
 **Test.** `NodeDiskTest.ANodesLeaseCountsFromWhenTheLeaderAnswered`, `LeaseTermsTest.AnAnswerSaysHowLongTheHeartbeatWasHeld`, and the tester's check on real processes.
+
+**Since.** What was left for upgrades needed a server of `6ff5b9c`, and those are [now refused](../level-four.md).

@@ -13,3 +13,5 @@
 **What is left.** The older controller takes such a delta while it leads. A table is not guarded if every version from before the recovery that had it is retired. `KnownGapTheOlderLeaderItself…` and the next in `RestoreEvidence` pin both, with today's rule on a catalog that lacks the field. The first was also shown with the programs of `6ff5b9c`.
 
 **Test.** `RestoreEvidence.TheGuardOnDeltasOutlastsALeaderOfAnOlderRelease`.
+
+**Since.** What was left for upgrades needed a server of `6ff5b9c`, and those are [now refused](../level-four.md).

@@ -23,3 +23,5 @@ A witness that has restarted has forgotten whom it answered, and lists all nodes
 **A wrong guess.** The first form also made the publish check that most witnesses knew the version. Its test showed that this already follows: a leader without proof tells nobody how a draft stands.
 
 **Tests.** `RecoveryTest.ANodeThatHasLostOnlyTheLeader…`, `RecoveryTest.APublishOutwaitsTheLeasesThatAWitnessGaveBeforeItRestarted`, `LeaseTermsTest.APublishWaitsWhileASilentNodeHasAPeersLeaseOnAnOlderVersion`, `NodeDiskTest.ANodeWithNoLeaderGivesItsClientsNoGrace`, `PeerLeases` and `test_cut_off_nodes.py`.
+
+**Since.** What was left for upgrades needed a server of `6ff5b9c`, and those are [now refused](../level-four.md).

@@ -24,3 +24,5 @@ history no longer shows the successor's first ones, and their keys are refused t
 the history is not seen. Upgrading the nodes before the controllers avoids all this, and the changelog gives that order.
 
 **Tests.** `Recovery.ACatalogThatPassedThroughAnOlderReleaseIsTakenFromAnUpgradedWitness` and `Recovery.WithTheNewerFieldsLost*`, of which the one of a cancel is expected to fail. They strip the fields as an older node does; none runs one.
+
+**Since.** What was left for upgrades needed a server of `6ff5b9c`, and those are [now refused](../level-four.md).

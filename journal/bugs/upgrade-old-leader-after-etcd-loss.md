@@ -14,3 +14,5 @@ catalog, and kept its lease, so nothing was published and nothing said why.
 **Test.** `CatalogStore.AControllerThatHasLedDeposesOnlyALeaderOfAnOlderRelease`.
 
 **Without the fix** `AControllerThatHasLed…` fails. If the controller never says that it has led, that passes, and `Leadership.OnceItHasSavedACatalogItDeposesAnOlderLeaderOfAnErasedEtcd` fails.
+
+**Since.** Nodes [refuse such a controller](../level-four.md#what-failed), so it makes way, and nobody deposes it.
