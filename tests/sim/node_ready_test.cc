@@ -13,7 +13,8 @@ class NodeReadyTest : public NodeTest {
 
   void StartLeader() {
     network_.Listen("nobody", life_, [this](uint16_t, const Bytes&, const ReplyTask& reply) {
-      reply(Encode(HeartbeatReply{.session = 1, .absent_peers = absent_}));
+      reply(Encode(HeartbeatReply{
+          .session = 1, .vouches = vouches_, .absent_peers = absent_, .witnesses_lost = witnesses_lost_}));
     });
   }
 
@@ -53,6 +54,8 @@ class NodeReadyTest : public NodeTest {
   }
 
   std::set<std::string> absent_;
+  bool vouches_ = false;
+  bool witnesses_lost_ = false;
 };
 
 TEST_F(NodeReadyTest, ARollOntoEmptyDisksKeepsEveryVersionAndASealedDraft) {
@@ -144,6 +147,27 @@ TEST_F(NodeReadyTest, ASilentPeersVersionIsAwaitedUntilALeaderCallsItAbsentAndAg
   EXPECT_FALSE(StaysReady(0));
   ASSERT_TRUE(BecomesReady(0));
   EXPECT_EQ(Read(0, version), "1001");
+}
+
+TEST_F(NodeReadyTest, AWitnessWithANewDiskWaitsToBeReplacedIfThatCanHappen) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  const std::vector<std::function<void()>> ends = {[&] { control_.catalog.witnesses = {{"b", {9, 9}}}; },
+                                                   [&] { witnesses_lost_ = true; },
+                                                   [&] { vouches_ = false; }};
+  for (const auto& end : ends) {
+    vouches_ = true;
+    witnesses_lost_ = false;
+    control_.catalog.witnesses = {{"a", {9, 9}}};
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    Restart(0);
+    EXPECT_THAT(WhyUnready(0), HasSubstr("former disk"));
+    end();
+    TellAll();
+    EXPECT_TRUE(BecomesReady(0)) << WhyUnready(0);
+  }
 }
 
 TEST_F(NodeReadyTest, TheLastNodeStaysReady) {

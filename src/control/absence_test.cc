@@ -1,0 +1,26 @@
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+TEST(Absence, AWipedNodeIsToldToWaitNoLongerOnceItsPeerWouldLoseItsSeat) {
+  TestCluster cluster(1);
+  ASSERT_TRUE(cluster.Publish(TestCluster::Replace("one")).ok());
+  FakeNode& wiped = cluster.nodes["s0r0"];
+  wiped.lost = {cluster.Saved().Current()->manifest.identity};
+  cluster.Wipe("s0r0");
+  cluster.nodes["s0r1"].running = false;
+  cluster.Run(cluster.options.replace_after - 5s);
+  EXPECT_THAT(wiped.last_reply.absent_peers, IsEmpty());
+  EXPECT_FALSE(wiped.last_reply.witnesses_lost);
+  cluster.Run(10s);
+  EXPECT_THAT(wiped.last_reply.absent_peers, ElementsAre("s0r1"));
+  EXPECT_TRUE(wiped.last_reply.witnesses_lost);
+  EXPECT_THAT(cluster.nodes["s0r2"].last_reply.absent_peers, IsEmpty()) << "it awaits nothing";
+}
+
+}  // namespace
+}  // namespace sheaf
