@@ -268,7 +268,7 @@ def test_a_trainer_that_seals_cannot_die_unnoticed(
 
 
 def test_a_copy_of_two_checkpoints(models: Models, tmp_path: Path) -> None:
-    options = {"tables": ["t=keyed"], "skip": UNREAD}
+    options: dict[str, Any] = {"tables": ["t=keyed"], "skip": UNREAD}
     models.files(saved := sealed(unpack(tmp_path) / "distributed"), **options)
     (copy := tmp_path / "copy").mkdir()
     for file in sorted({*saved.iterdir()} - {saved / "SHA256SUMS"}, reverse=True):

@@ -53,10 +53,9 @@ FETCHES: dict[str, Fetch] = {
     "out": into_out,
     "asyncio": awaited,
 }
-TORCH: Any = torch  # Most of its tracers have no annotations.
 TRACERS: dict[str, Callable[[torch.nn.Module], Any]] = {
-    "jit": lambda ranker: TORCH.jit.trace(ranker, FIRST),
-    "onnx": lambda ranker: TORCH.onnx.export(ranker, (FIRST,), io.BytesIO(), dynamo=False),
+    "jit": lambda ranker: torch.jit.trace(ranker, FIRST),
+    "onnx": lambda ranker: torch.onnx.export(ranker, (FIRST,), io.BytesIO(), dynamo=False),
     "fx": torch.fx.symbolic_trace,
     "make_fx": lambda ranker: make_fx(ranker)(FIRST),
     "make_fx before dispatch": lambda ranker: make_fx(ranker, pre_dispatch=True)(FIRST),
@@ -66,10 +65,10 @@ TRACERS: dict[str, Callable[[torch.nn.Module], Any]] = {
 }
 
 
-class Ranker(torch.nn.Module):
+class Ranker(torch.nn.Module):  # type: ignore[misc]
     def __init__(self, reader: sheaf.Reader, fetch: Fetch) -> None:
         super().__init__()
-        self.rows_of = lambda ids: fetch(reader, ids)
+        self.rows_of: Callable[[Any], torch.Tensor] = lambda ids: fetch(reader, ids)
 
     def forward(self, ids: torch.Tensor) -> Any:
         return self.rows_of(ids).sum(1)
