@@ -39,7 +39,8 @@ class RestoreRun {
 
     world_.StartAll();
     Rebuild();
-    if (world_.checker.newest().stamp.published < world_.checker.last_number()) GoOnAboveAll();
+    const uint64_t highest = std::max(world_.checker.last_number(), reader_.view().mark());
+    if (world_.checker.newest().stamp.published < highest) GoOnAbove(highest);
     world_.Await("after a rebuild", [&] {
       return reader_.view().newest_number() == world_.checker.last_number() ? "" : "the reader is stuck";
     });
@@ -97,10 +98,10 @@ class RestoreRun {
 
   // The reader may have a higher version than the cluster, but only if some number did not come from a right
   // clock.
-  void GoOnAboveAll() {
-    const uint64_t next = world_.checker.last_number() + 1;
+  void GoOnAbove(uint64_t highest) {
+    const uint64_t next = highest + 1;
     if (!time_machine_.changed_clocks() && next <= world_.nodes.front()->UnixMs())
-      return simulator_.Fail("a restore went on below version ", next - 1, ", though the clocks are right");
+      return simulator_.Fail("a restore went on below version ", highest, ", though the clocks are right");
     simulator_.Count(time_machine_.changed_clocks() ? "next versions set"
                                                     : "next versions set with right clocks");
     Decide({.next_version = next + kSkippedAtLoss});
