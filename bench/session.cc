@@ -185,20 +185,20 @@ class Session::Run {
   void PublishAndAwait(Playback& playback, UsageMeter& usage) {
     for (size_t v = spec_.preloaded(); v < tally_.versions.size(); ++v) {
       if (session_.options_.follow) {
-        session_.versions_[session_.version() + 1] = v;
+        session_.versions_[session_.NextNumber()] = v;
         continue;
       }
       if (!abandoned_.SleepUntil(playback.start() +
                                  FromSeconds(Rescaled(spec_.versions[v].at_s.value_or(0)))))
         return;
       const Time began = Now();
-      awaited_version_ = session_.version() + 1;
+      awaited_version_ = session_.NextNumber();
       const Result<Published> published =
           session_.cluster_->Publish(session_.workload_, v, session_.versions_);
       if (!published.ok()) {
         tally_.problems.push_back(
             Cat("could not publish ", spec_.versions[v].dir, ": ", published.status().message()));
-        session_.versions_[session_.version() + 1] = v;  // It may have been published all the same.
+        session_.versions_[session_.NextNumber()] = v;  // It may have been published all the same.
         return playback.EndAt(FromSeconds(plan_.duration_s));
       }
       session_.versions_[published->version] = v;
@@ -299,7 +299,10 @@ Status Session::OpenSheaf(ClientSpec& spec) {
     return static_cast<uint64_t>(share * static_cast<double>(row_bytes));
   };
   SHEAF_ASSIGN(cluster_, SheafCluster::Open(options_, layout_, bytes(layout_.router_cache_share)));
-  if (options_.loaded) versions_[*options_.loaded] = preloaded_.size() - 1;
+  if (options_.loaded) {
+    versions_[*options_.loaded] = preloaded_.size() - 1;
+    SHEAF_ASSIGN(next_after_load_, cluster_->GetNextNumber());
+  }
   for (size_t v = 0; !options_.loaded && v < preloaded_.size(); ++v) {
     LogInfo("publishing ", preloaded_[v].name);
     const Time began = Now();

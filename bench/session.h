@@ -50,6 +50,7 @@ class Session {
           NetworkFaults* network);
 
   Status OpenPeers(ClientSpec& spec);
+  uint64_t NextNumber() const { return std::max(version() + 1, next_after_load_); }
   Status OpenSheaf(ClientSpec& spec);
   Status Rebalance(double rate);
   Status WarmUp(double rate, double duration_s);
@@ -62,6 +63,7 @@ class Session {
   NetworkFaults* const network_;
   Layout layout_;
   VersionMap versions_;
+  uint64_t next_after_load_ = 0;  // A cold start since `load` has moved the numbers on.
   std::vector<VersionTimes> preloaded_;
   std::vector<Fate> wrong_in_warm_up_;     // Held against the next run.
   std::unique_ptr<SheafCluster> cluster_;  // Either this,

@@ -142,6 +142,12 @@ Result<VersionState> SheafCluster::GetVersion() const {
   });
 }
 
+Result<uint64_t> SheafCluster::GetNextNumber() const {
+  return RunSheaf<uint64_t>({"recover"}, [](const nlohmann::json& printed, double /*cpu_s*/) {
+    return printed.at("next_version").get<uint64_t>();
+  });
+}
+
 Result<Published> SheafCluster::PublishSeeded(const Workload& workload, size_t version,
                                               const VersionMap& earlier) const {
   const VersionSpec& spec = workload.spec().versions[version];

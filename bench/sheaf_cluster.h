@@ -59,6 +59,7 @@ class SheafCluster {
   // These run the `sheaf` program, as a user would.
   Result<ClusterState> GetState() const;
   Result<VersionState> GetVersion() const;
+  Result<uint64_t> GetNextNumber() const;
   // `earlier` has the versions that are published so far.
   Result<Published> Publish(const Workload& workload, size_t version, const VersionMap& earlier) const;
   Result<Published> Rebalance(std::optional<uint32_t> lanes) const;

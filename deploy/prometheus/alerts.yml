@@ -75,7 +75,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Router {{ $labels.instance }} still serves version {{ $value }}"
+          summary: 'Router {{ $labels.instance }} still serves version {{ $value | printf "%.0f" }}'
 
       - alert: SheafNoRecentPublish
         expr: time() - (max by (model) (sheaf_controller_model_published_timestamp_seconds) > 0) > 3 * 3600

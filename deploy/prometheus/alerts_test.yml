@@ -118,18 +118,18 @@ tests:
     input_series:
       - {series: 'sheaf_controller_version{instance="c"}', values: 3x200}
       - {series: 'sheaf_controller_model_version{instance="c",model="default"}', values: 3x200}
-      - {series: 'sheaf_controller_model_version{instance="c",model="ctr"}', values: 8x200}
+      - {series: 'sheaf_controller_model_version{instance="c",model="ctr"}', values: 1800000000008x200}
       - {series: 'sheaf_controller_last_publish_timestamp_seconds{instance="c"}', values: 60+60x200}
       - {series: 'sheaf_controller_model_published_timestamp_seconds{instance="c",model="ctr"}', values: 60+60x200}
       - {series: 'sheaf_controller_model_published_timestamp_seconds{instance="c",model="default"}', values: 60x200}
-      - {series: 'sheaf_router_version{instance="r0"}', values: 7 8x199}
-      - {series: 'sheaf_router_version{instance="r1"}', values: 7x200}
+      - {series: 'sheaf_router_version{instance="r0"}', values: 1800000000007 1800000000008x199}
+      - {series: 'sheaf_router_version{instance="r1"}', values: 1800000000007x200}
     alert_rule_test:
       - eval_time: 10m
         alertname: SheafRouterStale
         exp_alerts:
           - exp_labels: {severity: ticket, instance: r1}
-            exp_annotations: {summary: Router r1 still serves version 7}
+            exp_annotations: {summary: Router r1 still serves version 1800000000007}
       - {eval_time: 170m, alertname: SheafNoRecentPublish, exp_alerts: []}
       - eval_time: 190m
         alertname: SheafNoRecentPublish

@@ -21,12 +21,21 @@ bool EventuallyPrints(TestCluster& cluster, const std::string& command, const st
   return Eventually([&] { return Value(cluster.Run(command), Prints(text)); });
 }
 
+uint64_t Publish(TestCluster& cluster, const std::string& folder) {
+  const ProgramOutput output = cluster.Run("publish", {folder});
+  EXPECT_THAT(output, Succeeds());
+  return std::strtoull(output.out.c_str() + (output.out.find(' ') + 1), nullptr, 10);
+}
+
+uint64_t UnixMs() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
 TEST(RecoverTest, PublishesAwaitLostWitnessesUntilTheLossIsAccepted) {
   TestCluster cluster({.shards = 1, .routers = 1});
   ASSERT_OK(cluster->Up());
   ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xa1)}), Succeeds());
   EXPECT_THAT(cluster.Run("recover"), Prints(R"("awaited": [])"));
 
+  const uint64_t before_loss = UnixMs();
   cluster.Wipe({"shard-0-0", "shard-0-1"});
   ASSERT_THAT(cluster.Control("start", {"shard-0-0", "shard-0-1"}), Succeeds());
   EXPECT_TRUE(EventuallyPrints(cluster, "recover", R"("awaited": ["shard-0-0", "shard-0-1"])"));
@@ -38,8 +47,9 @@ TEST(RecoverTest, PublishesAwaitLostWitnessesUntilTheLossIsAccepted) {
   EXPECT_THAT(cluster.Run("recover", {"--accept-loss", "shard-0-0"}), FailsWith("also awaits shard-0-1"));
   ASSERT_THAT(cluster.Run("recover", {"--accept-loss", "shard-0-0", "shard-0-1"}),
               Prints(R"("awaited": [])"));
-  ASSERT_THAT(cluster.Run("publish", {second}), Prints(R"({"version": 1000002})"));
-  EXPECT_TRUE(cluster.Serves(1'000'002, 0xb2));
+  const uint64_t resumed = Publish(cluster, second);
+  EXPECT_GT(resumed, before_loss);
+  EXPECT_TRUE(cluster.Serves(resumed, 0xb2));
 }
 
 TEST(RecoverTest, AClusterRestoredFromASnapshotGoesOnFromTheGivenNumberUnderItsOldRouter) {
@@ -55,16 +65,18 @@ TEST(RecoverTest, AClusterRestoredFromASnapshotGoesOnFromTheGivenNumberUnderItsO
   ASSERT_OK(cluster->Kill(stateful));
   CopyFolder(data, snapshot);
   ASSERT_OK(cluster->Up());
-  ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xb2)}), Prints(R"({"version": 2})"));
-  ASSERT_TRUE(cluster.Serves(2, 0xb2, {"--routed"}));
+  const uint64_t lost = Publish(cluster, cluster.WriteVersion(0xb2));
+  ASSERT_TRUE(cluster.Serves(lost, 0xb2, {"--routed"}));
 
   ASSERT_OK(cluster->Kill(stateful));
   CopyFolder(snapshot, data);
   ASSERT_THAT(cluster.Control("start", stateful), Succeeds());
-  ASSERT_THAT(cluster.Run("recover", {"--next-version", "10"}), Prints(R"("next_version": 10)"));
-  EXPECT_THAT(cluster.Run("recover", {"--next-version", "9"}), FailsWith("can only rise"));
-  ASSERT_THAT(cluster.Run("publish", {cluster.WriteVersion(0xc3)}), Prints(R"({"version": 10})"));
-  EXPECT_TRUE(cluster.Serves(10, 0xc3, {"--routed"}));
+  const uint64_t next = 2 * lost;
+  ASSERT_THAT(cluster.Run("recover", {"--next-version", Cat(next)}),
+              Prints(Cat(R"("next_version": )", next)));
+  EXPECT_THAT(cluster.Run("recover", {"--next-version", Cat(next - 1)}), FailsWith("can only rise"));
+  ASSERT_EQ(Publish(cluster, cluster.WriteVersion(0xc3)), next);
+  EXPECT_TRUE(cluster.Serves(next, 0xc3, {"--routed"}));
 }
 
 TEST(RecoverTest, StatusNamesANodeOnAnotherClustersDisk) {

@@ -10,5 +10,5 @@ def test_a_successful_recover_awaits_no_live_witness(unstarted: Cluster) -> None
     cluster.publish({"t": new_rows(range(10))})
     cluster.kill(*lost)
     assert eventually(lambda: cluster.status()["awaited"] == lost)
-    report = cluster.ask("recover", "--next-version", 5_000_000, "--accept-loss", *lost).json()
-    assert (report["awaited"], report["next_version"]) == ([], 5_000_000)
+    report = cluster.ask("recover", "--next-version", 5 * 10**12, "--accept-loss", *lost).json()
+    assert (report["awaited"], report["next_version"]) == ([], 5 * 10**12)
