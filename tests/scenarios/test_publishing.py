@@ -188,11 +188,14 @@ def small_disks(cluster: Cluster) -> Iterator[Cluster]:
     mounted = []
     try:
         for name in replicas(0):
+            files = {path: path.read_bytes() for path in cluster.data(name).iterdir()}
             if subprocess.run(
                 ["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", cluster.data(name)]
             ).returncode:
                 pytest.skip("NEEDS ROOT with the right to mount")
             mounted.append(cluster.data(name))
+            for path, content in files.items():
+                path.write_bytes(content)
         cluster.up()
         yield cluster
     finally:
