@@ -1,6 +1,7 @@
 // How the controllers know of each other: each keeps a note in etcd, under a lease of its own.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,11 +15,12 @@ struct ControllerNote {
   std::string name;
   std::string address;
   std::string cluster_name;
-  std::vector<std::string> troubles;    // in words, for `status`
-  bool unfit = false;                   // by its clock it may refuse sound certificates
-  std::vector<std::string> strays;      // shard nodes that keep calling it, and so do not reach the leader
-  uint32_t level = kLowestServerLevel;  // its highest
-  SHEAF_FIELDS(name, address, cluster_name, troubles, unfit, strays, level)
+  std::vector<std::string> troubles;     // in words, for `status`
+  bool unfit = false;                    // by its clock it may refuse sound certificates
+  std::vector<std::string> strays;       // shard nodes that keep calling it, and so do not reach the leader
+  uint32_t level = kLowestServerLevel;   // its highest
+  std::map<std::string, Uid> foundings;  // of the strays that have one
+  SHEAF_FIELDS(name, address, cluster_name, troubles, unfit, strays, level, foundings)
 
   bool operator==(const ControllerNote&) const = default;
 };

@@ -208,7 +208,7 @@ void ControllerService::Handle(uint16_t type, const Bytes& payload, const Respon
   if (reachability_ != nullptr && type == kHeartbeat) reachability_->NoteCalled();
   if (!leader_ && type == kHeartbeat) {
     if (const Result<Heartbeat> stray = Decode<Heartbeat>(payload); stray.ok())
-      self_check_.OnStray(stray->node.info.name, Now());
+      self_check_.OnStray(stray->node.info.name, stray->known.cluster, Now());
   }
   if (!leader_) return responder.Fail(NotLeader());
   if (type == kGetStatus) ReportRefusals();

@@ -72,6 +72,12 @@ bool HasSickDisk(const Term& term, const std::string& name) {
   return report != nullptr && !report->disk_failure.ok();
 }
 
+void DropForeignStrays(const Uid& founding, ControllerNote& note) {
+  for (const auto& [name, theirs] : note.foundings) {
+    if (!founding.empty() && theirs != founding) std::erase(note.strays, name);
+  }
+}
+
 std::optional<std::string> WhyMakeWay(const Term& term, bool has_proof) {
   if (term.fleet.Age() < kStrayAfter) return std::nullopt;
   const auto own = std::ranges::find(term.controllers, term.options.name, &ControllerNote::name);
@@ -91,9 +97,10 @@ void SelfCheck::OnNodesClock(int64_t unix_s, Time now) {
   last_right_ = now;
 }
 
-void SelfCheck::OnStray(const std::string& node, Time now) {
-  if (strays_.size() < kMostStrays || strays_.contains(node))
-    strays_.try_emplace(node, Calls{now, now}).first->second.last = now;
+void SelfCheck::OnStray(const std::string& node, const Uid& founding, Time now) {
+  if (strays_.size() >= kMostStrays && !strays_.contains(node)) return;
+  Calls& calls = strays_.try_emplace(node, Calls{now}).first->second;
+  calls = {calls.first, now, founding};
 }
 
 void SelfCheck::Describe(const Vitals& own, Time now, ControllerNote& note) {
@@ -108,8 +115,11 @@ void SelfCheck::Describe(const Vitals& own, Time now, ControllerNote& note) {
 
   std::erase_if(strays_, [&](const auto& stray) { return now - stray.second.last > kStrayAfter; });
   note.strays.clear();
+  note.foundings.clear();
   for (const auto& [name, calls] : strays_) {
-    if (calls.last - calls.first >= kStrayAfter) note.strays.push_back(name);
+    if (calls.last - calls.first < kStrayAfter) continue;
+    note.strays.push_back(name);
+    if (!calls.founding.empty()) note.foundings[name] = calls.founding;
   }
 }
 

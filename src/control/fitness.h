@@ -22,12 +22,15 @@ bool HasSickDisk(const Term& term, const std::string& name);
 // Why another controller would lead better, if one would.
 std::optional<std::string> WhyMakeWay(const Term& term, bool has_proof);
 
+// Another cluster's nodes call the standbys because the leader refuses them, as any other leader would.
+void DropForeignStrays(const Uid& founding, ControllerNote& note);
+
 // What a controller, leading or not, finds out about itself.
 class SelfCheck {
  public:
   void OnNodesClock(int64_t unix_s, Time now);
   // A shard node has called this controller, which does not lead.
-  void OnStray(const std::string& node, Time now);
+  void OnStray(const std::string& node, const Uid& founding, Time now);
   // Fills in the troubles, `unfit` and the strays.
   void Describe(const Vitals& own, Time now, ControllerNote& note);
 
@@ -35,6 +38,7 @@ class SelfCheck {
   struct Calls {
     Time first;
     Time last;
+    Uid founding;
   };
 
   std::optional<int64_t> right_offset_s_;  // of the wall clock from the steady one

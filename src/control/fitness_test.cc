@@ -32,6 +32,22 @@ TEST(Fitness, ALeaderMakesWayOnlyIfItCannotPublishAndAnotherHearsMore) {
   EXPECT_FALSE(cluster.leader().WhyMakeWay());
 }
 
+TEST(Fitness, ALeaderDoesNotMakeWayForNodesThatWereLeftOutOfARestore) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  cluster.nodes["s0r0"].running = cluster.nodes["s0r1"].running = false;
+  cluster.Run(10s);
+  for (const bool is_own : {true, false}) {
+    SelfCheck standby;
+    for (const Time at : {cluster.now - 10s, cluster.now})
+      standby.OnStray("s0r0", is_own ? cluster.leader().founding() : Uid{7, 7}, at);
+    ControllerNote note{.name = "other"};
+    standby.Describe({kToday}, cluster.now, note);
+    cluster.leader().OnControllers({note});
+    EXPECT_EQ(cluster.leader().WhyMakeWay().has_value(), is_own);
+  }
+}
+
 TEST(Fitness, ALeaderWhoseClockJumpsMakesWayOnlyForASoundController) {
   TestCluster cluster(1);
   cluster.Run(10s);

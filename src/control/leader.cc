@@ -295,6 +295,7 @@ void Leader::SetLeaseEnd(Time end) { impl_->SetLeaseEnd(end); }
 void Leader::OnRefused(std::vector<ForeignNode> servers) { impl_->OnRefused(std::move(servers)); }
 
 void Leader::OnControllers(std::vector<ControllerNote> notes) {
+  for (ControllerNote& note : notes) DropForeignStrays(founding(), note);
   impl_->term().controllers = std::move(notes);
 }
 std::optional<int64_t> Leader::NodesUnixSeconds() const { return sheaf::NodesUnixSeconds(impl_->term()); }
