@@ -14,6 +14,7 @@ from tests.checker.service import eventually
 from tests.golden import contents
 from tests.golden.contents import PUBLISHES, RETAINED, Publish, rows
 from tests.scenarios.namespaces import run_in_namespaces, set_up_namespaces
+from tests.scenarios.restoring import start_stamped
 from tests.scenarios.support import Cluster, Tables, assert_refused
 
 # Every ID that any table ever had, those of the draft that was never committed too.
@@ -73,6 +74,8 @@ def upgrade(scratch: Path, stored_format: int, etcd: str) -> None:
     cluster = Cluster(scratch)
     if etcd == "intact":
         restore_etcd(cluster, {contents.CATALOG_KEY: (scratch / contents.ETCD_CATALOG).read_bytes()})
+    elif etcd == "erased for a restore":
+        start_stamped(cluster, cluster.names("shard"))
     cluster.up()
     cluster.await_health()
 
@@ -91,7 +94,7 @@ def upgrade(scratch: Path, stored_format: int, etcd: str) -> None:
     cluster.remove()
 
 
-@pytest.mark.parametrize("etcd", ["intact", "lost"])
+@pytest.mark.parametrize("etcd", ["intact", "lost", "erased for a restore"])
 @pytest.mark.parametrize("stored_format", contents.ARCHIVES)
 def test_a_cluster_of_an_earlier_release_opens_whole(tmp_path: Path, stored_format: int, etcd: str) -> None:
     run_in_namespaces("tests.golden.test_upgrade", tmp_path, str(stored_format), etcd)
