@@ -39,13 +39,18 @@ The roll call, the strangers, the seeds' vote and "a cluster with no version giv
 | | `conflict`, or with `--if-new` success and `"founded": false` | Chosen. |
 | How does `cluster start` know that folders are empty? | They hold no file | Fails when nodes start one by one: a node stores its witness record and the blank catalog at once. |
 | | Always ask the leader | Rejected. `start` must work with the control plane down. |
-| | No folder bears a founding's mark | Chosen. `up` has a leader and every node, so it just asks. That also founds an older release's folder that never published. |
+| | No folder has rows, and no stopped node's bears a founding's mark; then ask the leader | Chosen. `up` has a leader and every node, so it just asks. That also founds an older release's folder that never published. |
 
-## A wrong guess
+## Wrong guesses
 
 "Gives way" looked as if it could go altogether. But `init` is a save, and a leader can die when one witness has it. If that witness is away, the retry founds another cluster, and the witness would be foreign
 for ever because of a founding that nobody was told of. So a witness record with no version, beside no catalog in force, still binds nothing.
 `Founding.TheOnlyWitnessOfAnInterruptedInitJoinsTheClusterOfTheNext` holds that.
+
+Founding at `cluster up` looked invisible to whoever then publishes. But three model-written checks mount small disks over the nodes' folders first, and `init` had already made the old disks witnesses, so the publish awaited them.
+A leader could go on by itself while its catalog has no version, but a backup of etcd from before the first publish shows it the same. So the leader is unchanged, and `cluster up` and `start` accept that loss, only for a folder's first cluster while it has given no number.
+
+A drawn name also breaks the old way to replace an authority, "make a new set in another folder". That step now needs `--cluster-name`. Without it servers refuse the new files, and keep the old.
 
 ## What is left
 

@@ -1,1 +1,1 @@
-sheaf_library(cluster DEPS sheaf_config sheaf_etcd_client sheaf_pki sheaf_protocol)
+sheaf_library(cluster DEPS sheaf_config sheaf_etcd_client sheaf_pki sheaf_protocol sheaf_store)

@@ -129,8 +129,10 @@ Status LocalCluster::Launch(const std::vector<std::string>& names) const {
 }
 
 Status LocalCluster::Start(const std::vector<std::string>& names) const {
+  const std::vector<std::string> empty_nodes = FindEmptyNodes(*this);
   SHEAF_TRY(StartProcesses(names));
-  if (const Status founded = IsDueForInit(*this) ? InitIfBlank(*this) : Status(); !founded.ok())
+  if (empty_nodes.empty() || !IsDueForInit(*this)) return {};
+  if (const Status founded = InitIfUnused(*this, empty_nodes); !founded.ok())
     LogWarning("the processes have started, but ", founded.message());
   return {};
 }
@@ -153,6 +155,7 @@ Status LocalCluster::StartProcesses(const std::vector<std::string>& names) const
 
 Status LocalCluster::Up() const {
   SHEAF_TRY(NameIfUnnamed());
+  const std::vector<std::string> empty_nodes = FindEmptyNodes(*this);
   // Hundreds of nodes that all look for a leader at once would leave etcd and the controllers no time to
   // elect one. So they start in waves, the control plane in the first.
   const std::vector<std::string> names = NamesOf(processes_);
@@ -164,7 +167,7 @@ Status LocalCluster::Up() const {
     if (next != names.end()) std::ignore = AwaitJoined(*this, wave, kWavePatience);  // Checked below.
   }
   SHEAF_TRY(AwaitJoined(*this, names));
-  SHEAF_TRY(InitIfBlank(*this));
+  SHEAF_TRY(InitIfUnused(*this, empty_nodes));
   SHEAF_TRY(AwaitCaughtUp(*this));
   AwaitReady(processes());
   return {};

@@ -84,6 +84,8 @@ def readiness(process: dict[str, Any]) -> str:
     except urllib.error.HTTPError as error:
         with error:
             return error.read().decode()
+    except urllib.error.URLError:  # A router opens this port just after the one that `cluster start` awaits.
+        return "not listening"
 
 
 def test_an_intermediate_authority_admits_no_siblings_reader(tmp_path: Path, messages: Any) -> None:

@@ -91,6 +91,32 @@ def test_an_erased_local_cluster_is_founded_anew_and_repeats_no_number(unstarted
     assert 1 == first < second < cluster.publish({"t": new_rows(range(10))})
 
 
+def test_a_local_cluster_gives_up_erased_disks_by_itself_only_while_it_is_unused(unstarted: Cluster) -> None:
+    cluster, erased = unstarted, replicas(0, (0, 1))
+
+    def replace_disks() -> None:
+        cluster.kill(*erased)
+        for name in erased:
+            cluster.wipe(name)
+
+    cluster.up("--shards", 1, "--routers", 0)
+    replace_disks()
+    cluster.start(*erased)
+    cluster.publish({"t": new_rows(range(10))})
+    cluster.await_health()
+    replace_disks()
+    cluster.up()
+    assert cluster.status()["awaited"] == erased
+
+
+def test_an_installers_init_does_not_take_an_awaited_restore_for_a_cluster(unstarted: Cluster) -> None:
+    unstarted.up("--shards", 1, "--routers", 0)
+    erase(unstarted)
+    unstarted.start(*unstarted.control_plane())
+    identity = unstarted.ask("init", "--restore", "--wait", 100).json()["id"]
+    assert_refused(unstarted.ask("init", "--if-new"), "conflict", identity)
+
+
 def test_up_founds_a_cluster_whose_nodes_have_run_without_one(unstarted: Cluster) -> None:
     """Earlier releases left a folder so until its first publish."""
     cluster = unstarted
