@@ -83,8 +83,10 @@ class Disasters(Plot):
     def strike(self) -> dict[str, Any]:
         """Returns the status that showed full health again."""
         kind = next(self._turns)
-        self._kinds[kind](self._nemesis.heal())
-        self._nemesis.lift()
+        try:
+            self._kinds[kind](self._nemesis.heal())
+        finally:
+            self._nemesis.lift()  # Even a run that gives up waits for its publishers to learn their outcomes.
         self._count += 1
         self._log.add("disaster", kind=kind)
         return self._nemesis.heal()
