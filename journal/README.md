@@ -15,6 +15,9 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |
 | [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/engine/detour.h` | Stands |
 | [read-policy](read-policy.md) | 2027-01-07 | A few rules for hedging and overload, judged by simulation. | `src/calls` | Stands |
+| [partition-simulation](partition-simulation.md) | 2027-01-08 | Readers are simulated under partitions, against a leader that keeps only its contract. | `tests/read_sim` | Stands |
+| [one-seam](one-seam.md) | 2027-01-08 | A healthy lookup is a short path, and all else is a `Recovery`. | `src/engine/recovery.h` | Stands |
+| [simpler-read-rules](simpler-read-rules.md) | 2027-01-08 | Batches share second opinions. The other rules stay. | `src/engine/second_opinions.h` | Stands |
 | [saying-why](saying-why.md) | 2027-01-07 | A failure's cause is kept with the peer. | `src/calls/delay_text.h` | Stands |
 | [pooling](pooling.md) | 2027-01-07 | The reader pools, not the shard nodes. | `src/batch/pooler.h` | Stands |
 | [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands, but OpenSSL does the records again |
