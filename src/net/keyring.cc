@@ -156,6 +156,16 @@ int64_t ChainEnd(X509* holder, const Certificates& own, const Certificates& auth
   return std::min(end_unix_s, above.value_or(end_unix_s));
 }
 
+// Whether every way from `authority` up through `all` meets a revoked certificate.
+bool IsRevoked(X509* authority, const Certificates& all, const std::set<std::string>& serials,
+               int steps = 6) {
+  if (serials.contains(SerialOf(authority))) return true;
+  const auto signed_it = [&](X509* issuer) { return Signed(issuer, authority); };
+  if (steps == 0 || IsRoot(authority) || !Any(all, signed_it)) return false;
+  return !Any(all,
+              [&](X509* issuer) { return signed_it(issuer) && !IsRevoked(issuer, all, serials, steps - 1); });
+}
+
 // A caller that holds only the root relies on the chain that it is shown. So the chain stays under that root
 // for as long as it is of any use.
 void RenewBundle(const Certificates& chain, const Certificates& authorities, int64_t now_unix_s) {
@@ -317,7 +327,7 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
     keys.authorities.insert(KeyDigest(authority));
     if (begins > now_unix_s) continue;
     int64_t& end_unix_s = keys.ends->unix_s[KeyDigest(authority)];
-    const bool is_revoked = keys.ends->revoked.contains(SerialOf(authority));
+    const bool is_revoked = IsRevoked(authority, authorities, keys.ends->revoked);
     end_unix_s = std::max(end_unix_s, is_revoked ? Grant::kRevoked : ChainEnd(authority, own, authorities));
   }
 

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include "base/file.h"
 #include "base/status.h"
@@ -26,8 +27,9 @@ Result<Certificate> LoadRevocable(const std::string& file, const Identity& autho
   SHEAF_ASSIGN(Certificate certificate, LoadCertificate(file));
   if (X509_verify(certificate.get(), authority.key.get()) != 1)
     return Error(Code::kInvalidArgument, file, " was not signed by the authority in that folder");
-  if (X509_NAME_get_index_by_NID(X509_get_subject_name(certificate.get()), NID_organizationalUnitName, -1) <
-      0) {
+  if (X509_check_ca(certificate.get()) != 0 ||
+      X509_NAME_get_index_by_NID(X509_get_subject_name(certificate.get()), NID_organizationalUnitName, -1) <
+          0) {
     return Error(Code::kInvalidArgument, file,
                  " is an authority's own, or for etcd, which reads no such list: replace its authority");
   }

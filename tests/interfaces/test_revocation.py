@@ -4,6 +4,7 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Literal
 
 import grpc
 import numpy as np
@@ -12,8 +13,10 @@ import pytest
 import sheaf
 from tests.interfaces.grpc_caller import Caller, load_messages
 from tests.interfaces.support import DEADLINE_MS, SHEAF, Cluster, run, running_cluster, wait_until
+from tests.interfaces.test_authorities import append, make_authority
 
 ROWS = {"t": np.ones((2, 4), np.uint8)}
+PATHS: tuple[Literal["direct", "routers"], ...] = ("direct", "routers")
 
 
 def revoke(certs: Path, *files: Path) -> subprocess.CompletedProcess[str]:
@@ -58,8 +61,8 @@ def test_a_key_that_was_replaced_and_revoked_reads_no_more(tmp_path: Path) -> No
         (old_file := old.parent / "client.toml").write_text(settings)
         messages, pair = load_messages(tmp_path), (old / "admin.pem", old / "admin.key")
         caller = Caller(cluster, messages, pair)
-        thieves = [sheaf.Client(old_file, path=path) for path in ("direct", "routers")]
-        owners = [sheaf.Client(cluster, path=path) for path in ("direct", "routers")]
+        thieves = [sheaf.Client(old_file, path=path) for path in PATHS]
+        owners = [sheaf.Client(cluster, path=path) for path in PATHS]
         assert all(map(reads, thieves + owners))
         assert not is_refused(caller)
 
@@ -130,3 +133,45 @@ def test_a_damaged_list_is_not_passed_over(cluster: Cluster, tmp_path: Path) -> 
     (certs / "ca.pem").write_text("".join(lines[:-3] + lines[-2:]))
     with pytest.raises(sheaf.SheafError, match="revocation list is damaged"):
         sheaf.Client(tmp_path / "client.toml")
+
+
+def test_an_authority_with_a_unit_in_its_name_does_not_revoke_itself(tmp_path: Path) -> None:
+    certs = make_authority(tmp_path / "certs")
+    run("openssl", "req", "-x509", "-subj", "/OU=Ads/CN=ca", "-key", "ca.key", "-out", "ca.pem", cwd=certs)
+    assert "an authority's own" in revoke(certs, certs / "ca.pem").stderr
+
+
+@pytest.mark.parametrize("revoked", ["admin", "certs", "division"])
+def test_a_companys_own_list_ends_all_that_is_below_what_it_names(tmp_path: Path, revoked: str) -> None:
+    root = make_authority(tmp_path / "root")
+    division = make_authority(tmp_path / "division", root)
+    certs = make_authority(tmp_path / "cluster/certs", division)
+    issuer, file = {
+        "admin": (certs, certs / "admin.pem"),
+        "certs": (division, certs / "ca.pem"),
+        "division": (root, division / "ca.pem"),
+    }[revoked]
+    (issuer / "issued").touch()
+    (issuer / "settings").write_text("[signer]\ndatabase = issued\ndefault_md = sha256\n")
+    signer = [
+        "openssl",
+        "ca",
+        "-config",
+        "settings",
+        "-name",
+        "signer",
+        "-cert",
+        "ca.pem",
+        "-keyfile",
+        "ca.key",
+    ]
+    with running_cluster(certs.parent, "--shards", 1, "--routers", 1) as cluster:
+        sheaf.publish(cluster, ROWS)
+        client = sheaf.Client(cluster)
+        assert reads(client)
+        run(*signer, "-revoke", file, cwd=issuer)
+        run(*signer, "-gencrl", "-crldays", 1, "-out", "list.pem", cwd=issuer)
+        append(certs / "ca.pem", issuer / "list.pem")
+        with pytest.raises(sheaf.SheafError, match="revoked"):
+            sheaf.Client(cluster)
+        wait_until(lambda: not reads(client))
