@@ -24,6 +24,9 @@ def refuse_tracing() -> None:
         return
     try:
         compiling = torch.compiler.is_dynamo_compiling()
+    except AttributeError:
+        compiling = False  # PyTorch is older than that function.
+    try:
         tracing = not compiling and torch.jit.is_tracing()
     except AttributeError:
         return  # Another thread is still importing it.

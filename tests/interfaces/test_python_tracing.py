@@ -157,6 +157,15 @@ def test_a_thread_serves_while_another_traces_a_dense_model(fake: sheaf.Reader, 
         traced.result()
 
 
+@pytest.mark.parametrize("tracer", ["jit", "fx"])
+def test_an_older_pytorch_is_refused_too(
+    fake: sheaf.Reader, tracer: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delattr(torch.compiler, "is_dynamo_compiling")
+    with pytest.raises(sheaf.InvalidArgumentError, match=CAUSE):
+        TRACERS[tracer](Ranker(fake, FETCHES["tensor"]))
+
+
 def test_a_lookup_does_not_import_pytorch() -> None:
     program = """
 import sys, numpy, sheaf.testing
