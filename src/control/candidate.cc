@@ -297,6 +297,7 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
       table.overtook = old.overtook;
     } else if (draft.kind == DraftKind::kPromotion) {
       const VersionRecord& held = *catalog.FindVersion(draft.source);
+      table.input = RecordAfterPromotion(table.input, held.manifest.number, old);
       table.overtook = held.tables[i].overtook || held.manifest.number < catalog.resumed_at ||
                        old.changed_in > held.manifest.number ||
                        (found == before.end() && LastChange(catalog, draft.model) > held.manifest.number);

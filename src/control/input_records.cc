@@ -1,5 +1,7 @@
 #include "control/input_records.h"
 
+#include <ranges>
+
 #include "control/levels.h"
 #include "control/predecessor.h"
 
@@ -46,6 +48,13 @@ std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string
                                              std::string_view predecessor, std::string_view name,
                                              TableShape shape) {
   if (std::optional<EarlierTable> served = FindIn(catalog.Current(model), name)) return served;
+  for (const VersionRecord& version : catalog.versions | std::views::reverse) {
+    if (version.manifest.model != model || !version.manifest.held) continue;
+    std::optional<EarlierTable> held = FindIn(&version, name);
+    if (!held || held->entry.shape != shape) continue;
+    held->where = Cat(" in the held version ", version.manifest.number);
+    return held;
+  }
   std::optional<EarlierTable> inherited = FindIn(VersionToInherit(catalog, predecessor), name);
   if (!inherited || inherited->entry.shape != shape) return std::nullopt;
   inherited->where = Cat(" in the predecessor, ", predecessor, ",");
@@ -95,6 +104,13 @@ InputRecord RecordAfterRollback(InputRecord restored, const InputRecord& withdra
   if (withdrawn.whole_listed.value_or(false)) restored.whole_listed = true;
   if (withdrawn.delta_listed.value_or(false)) restored.delta_listed = true;
   return restored;
+}
+
+InputRecord RecordAfterPromotion(const InputRecord& promoted, uint64_t held, const TableRecord& withdrawn) {
+  InputRecord since = withdrawn.input;
+  if (withdrawn.replaced_in <= held) since.whole_listed.reset();
+  if (withdrawn.changed_in <= held) since.delta_listed.reset();
+  return RecordAfterRollback(promoted, since);
 }
 
 }  // namespace sheaf

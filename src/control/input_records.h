@@ -16,10 +16,11 @@ namespace sheaf {
 struct EarlierTable {
   const TableEntry& entry;
   const TableRecord& record;
-  std::string where;  // for messages: empty, or " in the predecessor, NAME,"
+  std::string where;  // for messages: empty for a served table, or as " in the predecessor, NAME,"
 };
 
-// The model's served table of that name, or else the predecessor's, if that has this shape.
+// The model's served table of that name. Or else one of this shape: its newest held one, or the
+// predecessor's.
 std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string_view model,
                                              std::string_view predecessor, std::string_view name,
                                              TableShape shape);
@@ -37,5 +38,8 @@ InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const
 
 // A rollback takes back the rows, but not the trainer's habit of writing a list.
 InputRecord RecordAfterRollback(InputRecord restored, const InputRecord& withdrawn);
+
+// Nor does a promotion, for what was published since the version numbered `held`.
+InputRecord RecordAfterPromotion(const InputRecord& promoted, uint64_t held, const TableRecord& withdrawn);
 
 }  // namespace sheaf

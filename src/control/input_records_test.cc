@@ -131,6 +131,40 @@ TEST_F(InputRecordsTest, ARecordOutlastsALeaderARebalanceAndARollback) {
   ExpectNeeds(Whole("default", kFewer, kRows - 1), "--allow-shrink");
 }
 
+TEST_F(InputRecordsTest, ATableThatIsOnlyHeldMayNotLoseWhatItHadEither) {
+  BeginDraft held = Whole("m", kListed);
+  held.hold = true;
+  Publish(held);
+  ExpectNeeds(Numbered("m"), Cat("in the held version ", last_, " has IDs"));
+  ExpectNeeds(Whole("m", kPlain), "--skip SHA256SUMS");
+  ExpectNeeds(Whole("m", SourceFiles{.count = 7, .listed = true}, kRows - 1), "--allow-shrink");
+  held = Whole("m", kExcused);
+  held.hold = true;
+  Publish(held);
+  Publish(Whole("m", kPlain));
+}
+
+TEST_F(InputRecordsTest, APromotionKeepsTheListsThatCameAfterItsVersionWasHeld) {
+  const auto promote_over = [&](const BeginDraft& meanwhile) {
+    BeginDraft held = Whole("default", kExcused);
+    held.hold = true;
+    Publish(held);
+    BeginDraft promotion = TestCluster::Rollback(Cat("key", ++keys_), last_);
+    promotion.kind = DraftKind::kPromotion;
+    Publish(meanwhile);
+    promotion.base = last_;
+    Publish(promotion);
+  };
+  Publish(Whole("default", kListed));
+  promote_over(Delta("default", kListed));
+  BeginDraft unlisted = Delta("default", kPlain);
+  unlisted.base = last_;
+  ExpectNeeds(unlisted, "--skip SHA256SUMS");
+  Publish(Whole("default", kPlain));
+  promote_over(Whole("default", kListed));
+  ExpectNeeds(Whole("default", kPlain), "--skip SHA256SUMS");
+}
+
 TEST_F(InputRecordsTest, ARerunThatJoinsAnOpenDraftIsCheckedToo) {
   Publish(Whole("m", kListed));
   BeginDraft request = Whole("m", kListed);
