@@ -154,6 +154,10 @@ SourceFiles Survey(const RecordedSums& sums, const std::string& table, const Pat
   return SurveySource({table, path, path, {parts.begin(), parts.end()}, counted}, sums, skip);
 }
 
+bool Seals(const RecordedSums& sums, const std::string& table, const Path& path, const Paths& parts) {
+  return IsSealed({table, path, path, {parts.begin(), parts.end()}}, sums);
+}
+
 void Seal(const Path& folder) {
   std::ignore = RunWithoutGil([&] { return SealFolder(folder, Interrupted); });
 }
@@ -237,9 +241,10 @@ std::vector<std::pair<uint32_t, uint32_t>> TotalsIn(const Path& name) {
 }  // namespace
 
 void BindInput(nb::module_& module) {
-  nb::class_<SourceFiles>(module, "SourceFiles").def_ro("complete", &SourceFiles::complete);
+  std::ignore = nb::class_<SourceFiles>(module, "SourceFiles");
   nb::class_<RecordedSums>(module, "RecordedSums")
       .def_ro("records", &RecordedSums::records)
+      .def("seals", Seals)
       .def("survey", Survey);
   nb::class_<Input>(module, "Input")
       .def("__init__", Construct)

@@ -106,9 +106,9 @@ class ParquetFiles:
         summaries = check_lists(folder, row_groups)
         files = folder.parts + summaries
         sums = _native.check_sums(files, folder.folders, skip)
-        sealed = sums.survey(name, folder.path, folder.parts, False, skip).complete
+        sealed = sums.seals(name, folder.path, folder.parts)
         has_total = check_complete(
-            folder, counted=counted, listed=sealed or bool(summaries), delta=self._delta
+            folder, counted=counted, listed=bool(summaries), sealed=sealed, delta=self._delta
         )
         self._check_by_products()
         if not (self._delta or counted):

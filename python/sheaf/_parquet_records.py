@@ -72,11 +72,12 @@ def check_lists(folder: ParquetFolder, row_groups: Mapping[Path, RowGroups]) -> 
     return summaries
 
 
-def check_complete(folder: ParquetFolder, *, counted: bool, listed: bool, delta: bool) -> bool:
+def check_complete(folder: ParquetFolder, *, counted: bool, listed: bool, sealed: bool, delta: bool) -> bool:
     """Refuses a folder whose names show a lost or foreign part, or that nothing shows to be finished.
 
-    `counted` says that it has as many rows as the caller expected, and `listed` that one list has all its
-    parts. A `delta` may be one rank's own. Says whether a total or a commit shows that no part is missing.
+    `counted` says that it has as many rows as the caller expected, and `listed` that its writer lists all
+    its parts. Being `sealed` shows only that it is finished, since a seal lists whatever it finds. A `delta`
+    may be one rank's own. Says whether a total or a commit shows that no part is missing.
     """
     name = _COUNTED_NAME.match(Path(os.path.abspath(folder.path)).name)
     # A folder may as well be one of several epochs or folds.
@@ -89,7 +90,7 @@ def check_complete(folder: ParquetFolder, *, counted: bool, listed: bool, delta:
         )
     if not folder.path.is_dir():
         return False
-    finished = counted or listed or (folder.path / "_SUCCESS").exists()
+    finished = counted or listed or sealed or (folder.path / "_SUCCESS").exists()
     for parent, parts in itertools.groupby(sorted(folder.parts, key=_parent), _parent):
         names = [part.name for part in parts]
         stems = _check_counts(parent, names, may_repeat=counted or listed, delta=delta)

@@ -9,7 +9,6 @@
 #include "input/checkpoint.h"
 #include "input/not_data.h"
 #include "input/part_names.h"
-#include "input/seal.h"
 
 namespace sheaf {
 namespace {
@@ -56,7 +55,7 @@ Result<Listing> ListAsItIs(const fs::path& folder) {
   SHEAF_ASSIGN(const std::vector<StoredEntry> entries, StorageOf(folder).List(folder));
   for (const StoredEntry& entry : entries) {
     const auto& [path, is_folder] = entry;
-    if (path.filename() == "_SUCCESS" || path.filename() == kSumsFile) listing.marked_finished = true;
+    if (path.filename() == "_SUCCESS") listing.marked_finished = true;
     const bool not_data = path.filename() == "_temporary" ? EndedBefore(entry, folder / "_SUCCESS")
                                                           : CannotBeData(path, is_folder);
     if (not_data || IsByProduct(path, is_folder)) {

@@ -20,7 +20,7 @@ struct Listing {
   // The rest, by the lists in not_data.h.
   std::vector<std::filesystem::path> not_data;
   std::vector<std::filesystem::path> by_products;
-  bool marked_finished = false;  // It has a file _SUCCESS or SHA256SUMS.
+  bool marked_finished = false;  // It has a file _SUCCESS.
 };
 
 // Fails if the folder shows signs of a writer that has not finished. Adds the folder to `watch`; its files

@@ -141,6 +141,10 @@ bool IsFile(const fs::path& path) { return InputExists(path) && InputIsFile(path
 
 std::string NameToSkipRest(const fs::path& record) { return Cat(record.filename(), ":rest"); }
 
+bool IsSeal(std::string_view list) {
+  return list.find(kSumsCount) != std::string_view::npos && !list.starts_with(kExportSumsTitle);
+}
+
 // Files and folders are known by their real paths, whichever way a list or the caller spells them.
 class SumChecker {
  public:
@@ -226,11 +230,7 @@ class SumChecker {
     for (fs::path place : places_) {
       while (!IsInS3(place) && climbed.insert(place).second) {
         place = place.parent_path();
-        if (!seen.insert(RealPath(place)).second) continue;
-        Stream list(place / kSumsFile, [] { return Status(); });
-        const std::string start = list.Take(std::max(kSumsCount.size(), kExportSumsTitle.size()));
-        if (start.starts_with(kSumsCount) || start.starts_with(kExportSumsTitle))
-          records.insert(place / kSumsFile);
+        if (seen.insert(RealPath(place)).second && HasSeal(place, {})) records.insert(place / kSumsFile);
       }
     }
   }
@@ -258,7 +258,7 @@ class SumChecker {
     const bool concerns = Concerns(record);
     const bool could_concern = !IsAboutSomethingElse(record);
     const bool is_far = std::ranges::find(places_, record.parent_path()) == places_.end();
-    size_t entries = 0;
+    std::set<fs::path> names;
     size_t counted = 0;
     for (std::string line; std::getline(lines, line);) {
       if (line.starts_with(kSumsCount))
@@ -268,15 +268,20 @@ class SumChecker {
       // A list that was cut short may end in the start of a digest.
       const bool is_cut = line.find_first_not_of(kHexDigits) == std::string::npos;
       if (entry && (record.has_extension() || !entry->name.empty())) {
-        // What is left of a name may be that of a folder.
-        if (counted == 0 || !lines.eof()) ++entries;
+        // What is left of a name may be that of a folder, or of an earlier file.
+        if (counted == 0 || !lines.eof() || IsFile(record.parent_path() / entry->name))
+          names.insert(entry->name);
         SHEAF_TRY(is_far ? CheckDigest(record, record.parent_path() / entry->name, *entry)
                          : CheckEntry(record, *entry, could_concern && !concerns));
       } else if ((concerns && (is_cut || HasDigest(line))) || (could_concern && NamesAFile(line))) {
         return unknown;
       }
     }
-    if (counted > 0 && concerns) result_.lists.try_emplace(record);
+    if (IsSeal(*text) && (concerns || result_.lists.contains(record))) {
+      result_.lists.try_emplace(record);
+      result_.seals.insert(record);
+    }
+    const size_t entries = names.size();
     result_.of_export |= text->starts_with(kExportSumsTitle) && result_.lists.contains(record);
     if (entries < counted && result_.lists.contains(record) && !NamesRecord(skip_, NameToSkipRest(record))) {
       return Error(Code::kInvalidArgument, record, " lists ", entries, " of the ",
@@ -351,11 +356,18 @@ class SumChecker {
     const auto is_inside = [&](const fs::path& path) {
       return path.native().starts_with((scope / "").native());
     };
+    // A seal follows links to folders, which other lists may not.
+    const auto is_reached = [&](const fs::path& file) {
+      for (fs::path step = NormalPath(file); step.has_relative_path(); step = step.parent_path()) {
+        if (is_inside(RealPath(step.parent_path()) / step.filename())) return true;
+        if (IsInS3(file) || !result_.seals.contains(record)) break;
+      }
+      return false;
+    };
     for (const auto& [real, names] : files_) {
       const fs::path& file = names[0];
       if (result_.matched.contains(file) || DescribesFiles(file)) continue;
-      if (!is_inside(real) && !is_inside(RealPath(NormalPath(file).parent_path()) / file.filename()))
-        continue;
+      if (!is_inside(real) && !is_reached(file)) continue;
       return Error(
           Code::kInvalidArgument, record, " does not list ", file,
           ", so it may be cut short, or that file may be of another run. If it is meant to list only "
@@ -438,6 +450,13 @@ fs::path SubjectOf(const fs::path& record) {
   const std::string stem = record.stem().string();
   return record.parent_path() /
          (record.extension() == ".crc" && stem.starts_with('.') ? stem.substr(1) : stem);
+}
+
+bool HasSeal(const fs::path& folder, const std::set<std::string>& skip) {
+  const fs::path list = folder / kSumsFile;
+  if (NamesRecord(skip, list.filename()) || NamesRecord(skip, NameToSkipRest(list))) return false;
+  const Result<std::string> text = ReadInputText(list, kMaxListBytes);
+  return text.ok() && IsSeal(*text);
 }
 
 Result<RecordedSums> CheckRecordedSums(const std::vector<fs::path>& files,

@@ -18,15 +18,20 @@ bool IsChecksumFile(const std::filesystem::path& file);
 // What "day1.sha256" or Hadoop's ".day1.crc" is named after.
 std::filesystem::path SubjectOf(const std::filesystem::path& record);
 
+// Whether the folder has a list from SealFolder, none of whose checks is skipped. Only that shows that a save
+// has ended: any other list may be one that each rank adds to.
+bool HasSeal(const std::filesystem::path& folder, const std::set<std::string>& skip);
+
 struct RecordedSums {
   std::set<std::filesystem::path>
       records;  // The files of checksums that were used, as NormalPath gives them.
   std::set<std::filesystem::path> matched;  // The files that have a checksum, as the caller named them.
   // For each list, its files, as NormalPath gives them. A checksum that is named after its file is no list.
   std::map<std::filesystem::path, std::set<std::filesystem::path>> lists;
-  bool is_partial = false;           // The caller said that one of those lists leaves files out.
-  bool of_export = false;            // One of those lists is an export's.
-  std::vector<std::string> notices;  // About places that are closed to the caller.
+  std::set<std::filesystem::path> seals;  // Those lists that are from SealFolder.
+  bool is_partial = false;                // The caller said that one of those lists leaves files out.
+  bool of_export = false;                 // One of those lists is an export's.
+  std::vector<std::string> notices;       // About places that are closed to the caller.
 };
 
 // `files` are those that will be read, and `folders` those that are part of the input. Checksums are looked

@@ -75,6 +75,42 @@ TEST_F(SealTest, StandsInForAMarker) {
   EXPECT_EQ(Scan(), "");
 }
 
+TEST_F(SealTest, NoOtherListStandsInForAMarkerNorOneThatIsSkipped) {
+  out_.Put("c/vectors-0.npy", PairsNpy("ab")).Put("c/vectors-1.npy", PairsNpy("cd"));
+  for (const std::string folder : {"", "c/"}) {
+    ASSERT_EQ(Seal(folder), "");
+    EXPECT_EQ(Scan(), "");
+    for (const char* skipped : {"SHA256SUMS", "SHA256SUMS:rest"})
+      EXPECT_THAT(Scan("", {.skip = {skipped}}), HasSubstr("nothing shows")) << skipped;
+    // As when each rank adds a line for its own file.
+    const std::string list = *ReadFile(Path(folder + "SHA256SUMS"));
+    out_.Put(folder + "SHA256SUMS", list.substr(list.find('\n') + 1));
+    EXPECT_THAT(Scan(), HasSubstr("nothing shows"));
+    fs::remove(Path(folder + "SHA256SUMS"));
+  }
+}
+
+TEST_F(SealTest, ShowsAFileThatIsAddedBehindALink) {
+  fs::create_directory(Path("linked"));
+  fs::create_directory_symlink("../a", Path("linked/a"));
+  ASSERT_EQ(Seal("linked"), "");
+  EXPECT_EQ(Scan("linked"), "");
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  EXPECT_THAT(Scan("linked"), HasSubstr("does not list"));
+}
+
+TEST_F(SealTest, HoldsAfterAnEditorHasSavedTheList) {
+  out_.Put("run/model/t/vectors.npy", PairsNpy("ab"));
+  ASSERT_EQ(Seal(), "");
+  const std::string list = List();
+  for (const std::string& saved : {list.substr(0, list.size() - 1), "\xEF\xBB\xBF" + list}) {
+    out_.Put("SHA256SUMS", saved).Put("run/model/t/vectors.npy", PairsNpy("ab"));
+    EXPECT_EQ(Scan("run/model"), "");
+    out_.Put("run/model/t/vectors.npy", PairsNpy("xy"));
+    EXPECT_THAT(Scan("run/model"), HasSubstr("does not match"));
+  }
+}
+
 TEST_F(SealTest, AFailureLeavesTheEarlierList) {
   ASSERT_EQ(Seal(), "");
   const std::string earlier = List();

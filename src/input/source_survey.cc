@@ -22,7 +22,17 @@ bool SpeaksForWholeTable(const fs::path& list, const TableSource& table) {
   return NormalPath(table.path).filename() == table.name && home.parent_path() == place;
 }
 
+// Whether the list shows that the table has lost no file.
+bool Covers(const fs::path& list, const TableSource& table, const RecordedSums& sums) {
+  const auto is_listed = [&](const fs::path& file) { return sums.lists.at(list).contains(NormalPath(file)); };
+  return !sums.is_partial && std::ranges::all_of(table.files, is_listed) && SpeaksForWholeTable(list, table);
+}
+
 }  // namespace
+
+bool IsSealed(const TableSource& table, const RecordedSums& sums) {
+  return std::ranges::any_of(sums.seals, [&](const fs::path& seal) { return Covers(seal, table, sums); });
+}
 
 SourceFiles SurveySource(const TableSource& table, const RecordedSums& sums,
                          const std::set<std::string>& skip) {
@@ -34,9 +44,7 @@ SourceFiles SurveySource(const TableSource& table, const RecordedSums& sums,
   std::set<fs::path> unlisted = files;
   for (const auto& [list, listed] : sums.lists) {
     std::erase_if(unlisted, [&](const fs::path& file) { return listed.contains(file); });
-    const bool has_all =
-        std::ranges::all_of(files, [&](const fs::path& file) { return listed.contains(file); });
-    survey.complete = survey.complete || (has_all && SpeaksForWholeTable(list, table));
+    survey.complete = survey.complete || Covers(list, table, sums);
   }
   survey.listed = unlisted.empty() && !sums.lists.empty();
   return survey;

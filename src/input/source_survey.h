@@ -18,6 +18,9 @@ struct TableSource {
   bool counted = false;  // An index, a total or a count of rows shows that none of them is missing.
 };
 
+// Whether one seal shows that the whole table was finished.
+bool IsSealed(const TableSource& table, const RecordedSums& sums);
+
 SourceFiles SurveySource(const TableSource& table, const RecordedSums& sums,
                          const std::set<std::string>& skip);
 

@@ -8,6 +8,7 @@
 #include "input/listing.h"
 #include "input/not_data.h"
 #include "input/part_names.h"
+#include "input/recorded_sums.h"
 #include "input/tensor_tables.h"
 
 namespace sheaf {
@@ -33,10 +34,10 @@ class PartFinder {
     for (const fs::path& subfolder : listing.folders) SHEAF_TRY(AddPartFolder(subfolder));
     if (parts_.empty()) return NoData(folder_, listing);
 
+    marked_finished = marked_finished || listing.marked_finished || HasSeal(folder_, bystanders_.patterns());
     if (counts_differ_) series_["/*"] = counted_in_folders_;
     for (const auto& [name, numbers] : series_) {
-      SHEAF_TRY(CheckAllPartsPresent(folder_, std::vector(numbers.begin(), numbers.end()),
-                                     marked_finished || listing.marked_finished));
+      SHEAF_TRY(CheckAllPartsPresent(folder_, std::vector(numbers.begin(), numbers.end()), marked_finished));
     }
     // Two complete series, such as of files and of folders, are two exports.
     std::vector<PartNumber> all;

@@ -78,6 +78,7 @@ class TableFinder {
     SHEAF_ASSIGN(is_folder_, StorageOf(path_).IsFolder(path_));
     if (is_folder_) {
       SHEAF_ASSIGN(listing_, ListFolder(path_, watch_));
+      listing_.marked_finished = listing_.marked_finished || HasSeal(path_, options_.skip);
       return {};
     }
     listing_.files = {path_};
@@ -410,6 +411,15 @@ Status CheckFilesWithoutSums(const PartsByTable& found, const RecordedSums& sums
                SkipFlag(kSumsFile));
 }
 
+// A trainer's tables may lie beside an export's.
+bool IsExported(const FoundTable& table, const RecordedSums& sums) {
+  bool exported = false;
+  ForEachArray(table, [&](const ArrayFile& array) {
+    exported |= array.exported || (sums.of_export && sums.matched.contains(array.path));
+  });
+  return exported;
+}
+
 // An index or a total inside one part's folder, or after a rank's number, says nothing of the other parts.
 TableSource SourceOf(const fs::path& path, const FoundTable& table, const std::set<std::string>& skip) {
   TableSource source{.name = table.source,
@@ -490,9 +500,10 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   if (options.delta) SHEAF_TRY(CheckDeltaHasNoLeftovers(tables, sums, options.skip));
   SHEAF_TRY(CheckUnmarkedTables(tables, input.watch, sums, options.skip));
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
-  if (input.is_export) return input;
-  for (InputTable& table : input.tables)
-    table.files = SurveySource(SourceOf(path, found.at(table.name), options.skip), sums, options.skip);
+  for (InputTable& table : input.tables) {
+    if (const FoundTable& own = found.at(table.name); !IsExported(own, sums))
+      table.files = SurveySource(SourceOf(path, own, options.skip), sums, options.skip);
+  }
   return input;
 }
 

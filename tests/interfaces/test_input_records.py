@@ -359,12 +359,55 @@ def test_a_seal_is_what_sha256sum_checks(tmp_path: Path, by_command: bool) -> No
     assert run("sha256sum", "--check", "--strict", "SHA256SUMS", cwd=tmp_path).count(": OK") == 3
 
 
-def test_sealed_parquet_needs_no_marker_and_may_have_gaps_but_no_change(
+@pytest.mark.parametrize(
+    ("names", "cause"),
+    [
+        (["user.parquet", "item.parquet"], "not named as parts of one export"),
+        (["user/part-0.parquet", "item/part-0.parquet"], "not named as parts of one export"),
+        (["part-00001.parquet", "part-00004.parquet"], "lacks the part before"),
+        (["rank=0/a.parquet", "rank=2/a.parquet"], "lacks the part before"),
+        (["rank-0-of-4/a.parquet", "rank-1-of-4/a.parquet"], "lacks part"),
+    ],
+)
+def test_a_seal_does_not_make_one_whole_table_of_what_it_finds(
+    models: Models, tmp_path: Path, names: list[str], cause: str
+) -> None:
+    with pytest.raises(sheaf.InvalidArgumentError, match=cause):
+        models.parquet(sealed(write(tmp_path, *names)))
+    assert models.parquet(sheaf.ParquetTable(tmp_path, expected_rows=20))
+
+
+def test_a_list_that_each_rank_adds_to_does_not_show_that_the_job_ended(
     models: Models, tmp_path: Path
 ) -> None:
-    table = sealed(write(tmp_path, "t/part-00001.parquet", "t/part-00004.parquet")) / "t"
+    line = run("sha256sum", "part-0.parquet", cwd=write(tmp_path, "part-0.parquet"))
+    (tmp_path / "SHA256SUMS").write_text(line)
+    with pytest.raises(sheaf.InvalidArgumentError, match="no _SUCCESS"):
+        models.parquet(tmp_path)
+
+
+def test_a_list_of_only_some_files_covers_no_table(models: Models, tmp_path: Path) -> None:
+    finished(write(tmp_path, "t/rows-0.npz", "t/rows-1.npz"))
+    (tmp_path / "SHA256SUMS").write_text(run("sha256sum", "t/rows-0.npz", cwd=tmp_path))
+    models.files(tmp_path, skip=["SHA256SUMS:rest"])
+    remove(tmp_path / "t/rows-1.npz")
+    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, skip=["SHA256SUMS:rest"])
+
+
+def test_a_trainers_table_beside_an_exported_one_is_no_export(models: Models, tmp_path: Path) -> None:
+    sheaf.publish(models.cluster, {"frozen": (ids(0), vectors(0))}, model=models.old)
+    models.command("export", "--model", models.old, tmp_path).check_returncode()
+    finished(write(tmp_path, "t/part-0", "t/part-1"))
+    models.files(tmp_path, skip=["SHA256SUMS:rest"])
+    remove(tmp_path / "t/part-1")
+    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, skip=["SHA256SUMS:rest"])
+    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, tables=["t"])
+
+
+def test_sealed_parquet_needs_no_marker_but_may_not_change(models: Models, tmp_path: Path) -> None:
+    table = sealed(write(tmp_path, "t/part-00000.parquet", "t/part-00001.parquet")) / "t"
     assert models.parquet(table)
-    for name, cause in ("part-00002.parquet", "does not list"), ("part-00004.parquet", "does not match"):
+    for name, cause in ("part-00002.parquet", "does not list"), ("part-00001.parquet", "does not match"):
         with pytest.raises(sheaf.InvalidArgumentError, match=cause):
             models.parquet(write(table, name, first=5))
         (table / name).unlink()
