@@ -51,9 +51,16 @@ A table may shrink without a flag if a list, an index or a total covers it. Beli
 `sheaf seal` writes plain `SHA256SUMS`, so that `sha256sum -c` and earlier releases read it, with the line that counts the files, as an export has. The command, Python and
 exports share the writer. The data is synced first: after a power cut, a list without its files would only be refused, but the trainer was told that it had saved.
 
-A test that cuts the list at every byte found that the count was not enough. A line that is cut to `DIGEST  ./` still counted, and named a folder that exists. Only a whole line counts now.
+A test that cuts the list at every byte found that the count was not enough. A line that is cut to `DIGEST  ./` still counted, and named a folder that exists. Counting only lines with a line break
+then refused a list that an editor had saved without its last one. A last line now counts if it names a file that no other line does.
 
-A seal stands in for `_SUCCESS`, and excuses gaps among Parquet parts, as `_metadata` does. On a disk it is found at any height above the path. In S3 that would
+A seal stands in for `_SUCCESS`. The first version went further, and a model tester found that it took folders which `58e08e7` had refused:
+
+- **Any file named `SHA256SUMS` was a marker,** even one that was skipped or listed only a README. Ranks may each add a line to a plain list, so only a seal that is checked whole counts now.
+- **A list excused Parquet's names and gaps,** as `_metadata` does. But `_metadata` says what the writer meant, and a seal only what it found. So `user.parquet` and `item.parquet`
+  became one table, and so did `rank-0-of-4` alone. Such folders need `expected_rows` again.
+
+On a disk a seal is found at any height above the path. In S3 that would
 list every prefix up to the bucket, so there it must lie in the path or beside it.
 
 Seconds, from the page cache on ext4, in three alternating runs of an `-O1` build. The 32 cores were shared, with a load of 40 to 68, so these are upper bounds.
@@ -72,4 +79,5 @@ A tree hash would spread one large file over the cores, but no common tool would
 ## What is left
 
 With no earlier table and no list, a broken save that looks sound is published. That is now [an assumption](../docs/start/guarantees.md#assumptions), and the tests of lost files in
-`test_input_records.py` pin it, by trying the same folder in an unrelated model. So is a folder that was sealed after it broke. A held version's records count in its own model only once it is promoted.
+`test_input_records.py` pin it, by trying the same folder in an unrelated model. So is a folder that was sealed after it broke. A held version's records count in its own model only for tables that it does not serve,
+or a held trial would stop the daily job. At first they did not count at all, and a new model's second `--hold` could lose its IDs. A table that the predecessor lacks is held to no older relative.
