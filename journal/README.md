@@ -84,6 +84,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [catalog-changes](catalog-changes.md) | 2027-01-07 | Only what changed is stored and sent. | `src/control/catalog_store.h`, `src/protocol/catalog_changes.h` | Stands |
 | [witnesses](witnesses.md) | 2027-01-07 | A leader needs proof from witnesses before any change. | `src/control/proof.h` | Stands |
 | [founding-on-request](founding-on-request.md) | 2027-01-08 | Clusters are named, and only `sheaf init` founds one. | `src/control/init.h`, `src/cluster/local_init.h` | Stands |
+| [a-restore-makes-a-new-cluster](a-restore-makes-a-new-cluster.md) | 2027-01-08 | Restored disks are stamped with a new founding, which readers follow. | `src/control/restore.h`, `src/engine/cluster_judge.h` | Stands |
 | [ordering-commands](ordering-commands.md) | 2027-01-07 | Each command is recorded, so a late copy does nothing. | `src/control/commands.h` | Stands |
 | [tickets](tickets.md) | 2027-01-07 | Tickets order the attempts at a draft or a part. | `src/control` | Stands |
 | [level-three](level-three.md) | 2027-01-07 | The level rises without stopping a rolling upgrade. | `src/control/catalog_store.h` | Replaced by [level 4](level-four.md) |

@@ -13,3 +13,5 @@ and the leader may need that witness to prove one.
 **Left.** Until it is offered a catalog, the node tends the disk, unless its witness record has another cluster's name. A disk with neither record counts as empty, which `NodeDiskTest.KnownGapItIsTakenOver…` pins.
 
 **Test.** `NodeDiskTest.AnotherClustersDiskIsNotChangedThoughItsCatalogIsDamagedOrGone`.
+
+**Since closed** by [a mark on the folder](../a-restore-makes-a-new-cluster.md#the-folders-mark).

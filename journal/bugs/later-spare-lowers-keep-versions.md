@@ -13,3 +13,5 @@
 **Left as it is.** Later limits on callers still come in. They delete nothing and can be set again, while a refusal can hold up the restore. `RestoreEvidence.KnownGapASpareBrings…` pins it.
 
 **Test.** `RestoreEvidence.ASpareThatKnowsOfALowerCountToKeepRetiresNoRestoredVersion`.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

@@ -11,3 +11,5 @@
 **Cost.** The leader keeps a copy of each suspect's catalog for its term. Spares that know of later data are still refused. If the restore needs their votes it takes `--accept-loss`, which the refusal now names.
 
 **Tests.** `RestoreEvidence.SparesWhoseSnapshotsAreLaterByOnlyAnElectionAreHeard`, `SparesAreNotRefusedForWitnessingTheRestoreItself` and `ARestoreThatLacksSparesWithLaterVersionsGoesOnOnceTheirLossIsAccepted`.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

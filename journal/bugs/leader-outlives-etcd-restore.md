@@ -18,3 +18,5 @@ The manual now also says to stop the controllers.
 **What is left.** A node that reports before the first read has ended still gets the remembered catalog. That takes running controllers, and nodes that start with etcd, both against the manual. `RestoreEvidence.KnownGapALeaderThatOutlives…` pins it.
 
 **Test.** `Leadership.AnIdleLeaderStepsDownOnceEtcdHasGoneBack`.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

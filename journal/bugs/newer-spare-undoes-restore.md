@@ -18,3 +18,5 @@ restore is being saved, that is above the spare's too.
 **What is left.** A seated node that was not restored still prevails, and so can a spare that cannot reach the leader. The manual has such nodes start last.
 
 **Test.** `RestoreEvidence.ANodeThatHasNoSnapshotDoesNotUndoARestoreByStartingFirst`.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

@@ -20,3 +20,5 @@ Two fixes were built, and run on two real shards with `keep_versions = 1` and me
 | Keep it until every shard confirms the successor | Failed. The rows stayed, but the full publish that cures the lost shard got `no_space`. Without the change it succeeds. |
 | The same, unless a draft is open | Failed. The cure went through, but a draft that was only begun and cancelled deleted the rows. |
 | Free its memory, and keep its files until the disk is full | Not built. Like the others, it has each node ask every shard before it deletes a retired copy. |
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

@@ -22,3 +22,5 @@ nodes whose loss was accepted must still give way. The first two guards at first
 **Open.** To a node that hears neither its leader nor most witnesses, the copy looks like a real restore, and it passes that on when they return. A test is marked
 as expected to fail. So is one in which the copy's router shows its version to live nodes: the live leader then skips numbers and ends open drafts.
 A router cannot judge a notice, and follows any. A copy is not recognized unless most of the original's witnesses are its own too.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

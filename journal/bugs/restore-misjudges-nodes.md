@@ -18,3 +18,5 @@ nodes, and the way on: an empty etcd. Hearing the nodes of the third case at onc
 **What is left.** If no live node has a seat in both catalogs, the restore waits, and must be repeated with an empty etcd. A node of an earlier release is judged by its copies.
 
 **Tests.** `RestoreEvidence.NorDoesOneThatKnowsOnlyOfADrop`, `NorDoesOneThatParksACopy`, `KnownGapNodesThatReplacedAllInEtcdsSnapshotAreHeardOnlyOnceItIsEmpty` and `KnownGapARestoreWaitsIfTheOnlyNodeThatKeptItsSeatIsDead`.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

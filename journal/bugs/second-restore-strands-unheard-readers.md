@@ -16,3 +16,5 @@
 **Cost.** Epochs have sixteen digits after a restore.
 
 **Tests.** `RestoreEvidence.ALaterRestoreOutranksAnEarlierOneThatNobodyReports` and `ARestoreGoesOnAboveAViewThatOnlyNodesHaveBeenShown`.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

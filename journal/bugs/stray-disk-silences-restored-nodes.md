@@ -15,3 +15,5 @@ That peer in turn gives no view and is not ready, unless a leader or its own wit
 **What is left.** If `--next-version` was below the stray's numbers, its higher ballot still wins until a leader returns. `TwoHistoriesTest.KnownGap…` pins that.
 
 **Test.** `TwoHistoriesTest.TheOneWithLowerNumbersFallsSilentWhateverItsBallot`.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.

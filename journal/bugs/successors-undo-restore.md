@@ -15,3 +15,5 @@
 **What is left.** With an empty etcd, the first node that has a seat in its own catalog is believed, even if it was not restored.
 
 **Tests.** `RestoreEvidence.NorDoThoseThatHaveTakenEverySeatSince`. `KnownGapNodesThatReplacedAllInEtcdsSnapshotAreHeardOnlyOnceItIsEmpty` pins the cost, and `KnownGapWithAnEmptyEtcdASeatedNodeThatHasNoSnapshotUndoesARestore` what is left.
+
+**Since closed** [by design](../a-restore-makes-a-new-cluster.md). A restore makes a new cluster, which refuses whatever was not stamped for it.
