@@ -55,6 +55,8 @@ chains and rings.
 - Nothing of the plan is stored. A spare's move costs 2 and a replica's 3, so each step, opening a ring too, lowers the cost of the best plan.
   With equal costs, the plan after an opening could be another ring, opened by the node that had just been freed, for ever.
 
+A real cluster that `58e08e7` had dealt `abc abc abc aaa`, with no spare, was upgraded one process at a time under that release's clients. It became `abc abc aac aab`, and none of 3,379 lookups failed.
+
 For 1,000 nodes seated without regard to zones, a plan took 45 to 75 ms. At first each step planned anew, at 80 to 230 ms a time on a busier
 machine. Now the rest of a plan is kept while nothing else changes, and a pass takes 3 to 5 ms. A cluster in which no shard could be better plans nothing.
 

@@ -21,7 +21,7 @@ On a local cluster with one small table, a restart until ready now takes 0.4 s f
 
 ## Reachable
 
-A node already called its own address, and using that would have passed the test with stale names. But a pod has its own name in `/etc/hosts`, so it
+A node already called its own address, and using that would have passed the test with stale names. But a pod has its own name in `/etc/hosts` (no pods were run for this), so it
 reaches itself while everyone else still gets the old address. So up to three peers call it back. They are of its own role: if a firewall parts two controllers, the question does not
 arrive either, and silence is no verdict. With no verdict, its own call decides, or one from another server.
 
@@ -43,6 +43,7 @@ view took 450 ms over one lookup. So a server that has moved waits two polling p
 
 A test that rolled three nodes onto empty disks, in about a second, ended with a cluster that could not publish. The nodes had their rows back sooner than the leader replaced their old disks
 as witnesses, so the third restart took the last of them. Nobody had listed that among the things that a restart loses. A node now waits for that too, while a leader with proof is there to do it.
+The first form of that rule would have waited for good once most witnesses were gone, so the leader says when they are. With no leader at all, a rollout onto empty disks keeps every row, but can still use up the witnesses.
 
 ## What cannot be told apart
 
