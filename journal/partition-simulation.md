@@ -37,6 +37,7 @@ It found no stale answer without a mark. It found six ways to miss rows that wer
 | 1 of 14,000 | A router's part that came just after a short deadline counted as overload. | It does not, if the router waited for a shard in vain. |
 
 The middle four were mended together, and their seeds were sorted by reading the traces. Together they took the misses from 36,500 to 36,300.
+After the last, seeds 1 to 30,000 pass. Half of those had not been run before.
 
 Replacing every silent connection was the first idea. It would fail a patient lookup whose only server is paused, so the kernel's word is needed.
 

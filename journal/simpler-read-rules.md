@@ -21,7 +21,7 @@ Variants that should not matter show the noise: about 3% in marks and 5% in stal
 
 | | Failed seeds | Marks | Stale | Misses | Slow | Opinions | Probes and hedges |
 |---|---|---|---|---|---|---|---|
-| Each batch goes through the servers in turn, as before | 1* | 4,321 | 279 | 38,574 | 17,943 | 1,287,642 | 1,711,582 |
+| Each batch goes through the servers in turn, as before | 0 | 4,096 | 279 | 38,576 | 17,944 | 1,287,731 | 1,711,601 |
 | Shared, four healthy servers at a time | 0 | 1,727 | 285 | 36,600 | 18,861 | 1,813,312 | 1,453,571 |
 | **And no probes to renew old words** | 0 | 1,749 | 270 | 36,529 | 19,250 | 1,804,468 | 1,175,020 |
 | One at a time | 0 | 1,884 | 299 | 37,327 | 19,622 | 1,722,232 | 1,422,650 |
@@ -35,7 +35,7 @@ Variants that should not matter show the noise: about 3% in marks and 5% in stal
 | Likewise after a refusal | 0 | 1,878 | 286 | 33,957 | 19,032 | 1,814,977 | 1,452,437 |
 | Wait half of the time left, not seven eighths | 0 | 1,788 | 309 | 36,538 | 16,555 | 1,816,085 | 1,426,261 |
 
-\* By the judge's rule that was later found wrong. Rows after the second each change one thing in it.
+Rows after the second each change one thing in it.
 
 It sends about as many messages in all. With all of 180 nodes cut off under 4,000 direct lookups a second (`sheaf-read-sim --trouble doubt`), p99 fell from
 10.6 ms to 1.3, and p99.9 from 10.7 to 9.6. `HedgedCaller` no longer knows of versions.
@@ -49,7 +49,7 @@ It sends about as many messages in all. With all of 180 nodes cut off under 4,00
 
 - The first sketch had each batch ask everybody by itself. A batch that ends first takes its questions with it, so under overload nobody would ever learn who knows no better. It was not built.
 - Questions were first matched to batches by time. A thread's "now" can be the start of its loop's turn, and two things can happen at one instant. A serial number needs no clock.
-- A call's object was reused for the next question, and remembered who had refused it. Only scripted tests saw that: the simulation counted it as 300 more marks.
+- A call's object was reused for the next question, and remembered who had refused it. Only scripted tests saw that, since it cost only time and marks.
 - Any refusal for overload first failed the lookup. Asking more servers meets more of those, and misses rose to 40,130. A server that is in doubt itself could not have vouched, so its refusal no longer counts.
 
 ## The other rules
