@@ -29,7 +29,7 @@ The early restore, the leader's judgement of nodes and its outranking of routers
 
 | Question | Option | Verdict |
 |---|---|---|
-| Where does the new founding wait? | Nowhere: the command only prints it | Rejected. An empty etcd takes the first cluster that reports. With the binding and the new founding taken out, 10 of the 16 `Restore` tests fail. |
+| Where does the new founding wait? | Nowhere: the command only prints it | Rejected. An empty etcd takes the first cluster that reports. With the binding and the new founding taken out, 11 of the 17 `Restore` tests fail. |
 | | In the leader's memory | Rejected. An election forgot the old early restore in just that way. |
 | | In the blank catalog | Chosen. A repeat prints the same ID. |
 | What tells the leader to end the restore? | That record in etcd | Rejected. etcd can be lost again before the nodes start. |
