@@ -385,6 +385,10 @@ void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
   RegisterNodes(term_, catalog);
   catalog.witnesses.clear();
   catalog.incoming.clear();
+  if (ChooseWitnesses(term_, catalog).empty()) {
+    // All that are left may be draining, and nobody can undrain them without proof.
+    for (auto& [name, member] : catalog.members) member.draining = member.draining && !term_.fleet.IsUp(name);
+  }
   catalog.witnesses = ChooseWitnesses(term_, catalog);
   if (catalog.witnesses.empty()) return;
   const Status doubt(
@@ -427,6 +431,8 @@ bool Proof::Save() {
   if (!catalog.stamp.cluster.empty() && catalog.witnesses.empty()) {
     if (HaveLiveNodesPromised() || term_.now() - ballot_at_ > kSyncGrace)
       catalog.witnesses = ChooseWitnesses(term_, catalog);
+    // Alone, a witness of a founding that was given up could later prove it, beside the next.
+    if (catalog.witnesses.size() < Quorum(catalog)) catalog.witnesses.clear();
     if (catalog.witnesses.empty()) return false;
     catalog.lineage.branches = {{.parent = term_.saved->stamp, .ballot = term_.ballot}};
   }

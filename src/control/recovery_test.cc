@@ -53,6 +53,17 @@ TEST_F(Recovery, ARefusedArgumentAcceptsNoLossAndALowNextVersionIsNoError) {
   EXPECT_EQ(Saved().next_number, Saved().skipped_to);
 }
 
+TEST_F(Recovery, ALossCanBeAcceptedThoughOnlyADrainedNodeIsLeft) {
+  AddNode("spare");
+  Run(2s);
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  ASSERT_TRUE(Call<Empty>(kChangeNode, ChangeNode{"s0r0", NodeAction::kDrain}).ok());
+  Run(2s);
+  LeaveOnly("s0r0");
+  EXPECT_EQ(Decide({.accept_loss = GetStatus().recovery.awaited}).message(), "");
+  EXPECT_THAT(GetStatus().recovery.witnesses, ElementsAre("s0r0"));
+}
+
 TEST_F(Recovery, TwoSidesThatAcceptEachOthersLossTakeDifferentNumbers) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   std::set<uint64_t> millions;

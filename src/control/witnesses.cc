@@ -106,7 +106,9 @@ std::vector<WitnessId> PickBest(const Catalog& catalog, const std::vector<Candid
     }
   }
   const auto seated = static_cast<size_t>(std::ranges::count(candidates, false, &Candidate::spare));
-  const size_t count = std::max(fewest, std::clamp<size_t>(seated, 1, 2));
+  // A lone witness has nobody to show that its disk went back, so a spare is better than that.
+  const size_t count = std::max(
+      {fewest, std::clamp<size_t>(seated, 1, 2), std::min<size_t>(candidates.size(), Quorum(catalog))});
   std::vector<WitnessId> picked = Pick(candidates, count, Spread::kNone, count);
   for (const WitnessId& silent : catalog.witnesses) {
     const bool is_picked = std::ranges::find(picked, silent.name, &WitnessId::name) != picked.end();

@@ -142,5 +142,28 @@ TEST(Witnesses, ACatalogOfFormatOneNeedsEverySeatedNode) {
   EXPECT_THAT(Witnesses(cluster), SizeIs(5));
 }
 
+TEST(TwoReplicas, KeepASpareAsWitnessWhileOneCannotReadItsRecord) {
+  TestCluster cluster(1, 2);
+  cluster.AddNode("spare");
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("one")), IsVersion(1));
+  cluster.Run(2s);
+  cluster.nodes["s0r1"].witness = {};
+  cluster.Run(3s);
+  EXPECT_THAT(cluster.GetStatus().recovery.witnesses, ::testing::ElementsAre("s0r0", "spare"));
+}
+
+TEST(FirstWitnesses, AreAtLeastTwo) {
+  TestCluster cluster(1);
+  for (const char* name : {"s0r0", "s0r1"}) cluster.nodes[name].syncs_witness = false;
+  cluster.Elect();
+  cluster.Run(5s);
+  cluster.Send(kInit, Init());
+  cluster.Run(5s);
+  EXPECT_TRUE(cluster.nodes["s0r2"].witness.stored.cluster.empty());
+  cluster.nodes["s0r1"].syncs_witness = true;
+  cluster.Run(5s);
+  EXPECT_EQ(cluster.Saved().witnesses.size(), 2U);
+}
+
 }  // namespace
 }  // namespace sheaf

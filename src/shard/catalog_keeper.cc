@@ -21,14 +21,23 @@ struct Stored {
 Stored ReadStored(Env& env) {
   // A process that was killed may have renamed the file into place without making that durable.
   Stored stored{.synced = env.SyncFolder().ok(), .catalog = ReadStoredCatalog(env)};
+  // A folder can be stamped for a restore when only its witness record has the cluster.
+  if (stored.catalog.ok() && stored.catalog->stamp.cluster.empty()) {
+    if (const Result<Uid> mark = ReadFolderMark(env); mark.ok() && !mark->empty())
+      stored.catalog = Error(Code::kNotFound, "the catalog is older than the folder's cluster");
+  }
   if (IsLost(stored.catalog.status())) stored.traces = DiskTraces::Read(env);
   return stored;
 }
 
 }  // namespace
 
-CatalogKeeper::CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change)
-    : context_(context), env_(env), on_change_(std::move(on_change)) {}
+CatalogKeeper::CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change,
+                             std::function<bool(const CatalogStamp&)> is_left_behind)
+    : context_(context),
+      env_(env),
+      on_change_(std::move(on_change)),
+      is_left_behind_(std::move(is_left_behind)) {}
 
 Status CatalogKeeper::Load() {
   Stored found = ReadStored(env_);
@@ -160,7 +169,9 @@ bool CatalogKeeper::MayAdopt(const Result<Catalog>& offered) {
     }
     return false;
   }
+  if (is_left_behind_(offered->stamp)) return false;
   if (traces_.RuleOut(*offered)) {
+    if (traces_.owner && traces_.owner->DescendsFrom(offered->stamp.cluster)) return false;
     // A blank catalog may yet give way to the disk's cluster, which then needs this witness.
     const bool is_final = !traces_.is_bound || !offered->stamp.cluster.empty();
     if (!offered->stamp.cluster.empty()) ruled_out_ = offered->stamp;

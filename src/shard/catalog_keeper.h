@@ -25,8 +25,10 @@ namespace sheaf {
 // syncs.
 class CatalogKeeper {
  public:
-  // `on_change` is called after known(), stored() or disk_full() has changed.
-  CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change);
+  // `on_change` is called after known(), stored() or disk_full() has changed. No catalog is taken
+  // that `is_left_behind`.
+  CatalogKeeper(NodeContext& context, Env& env, std::function<void()> on_change,
+                std::function<bool(const CatalogStamp&)> is_left_behind);
 
   // Reads the files, on the calling thread. If one is damaged, there is no catalog, and only one that fits
   // the disk's other records is taken. Fails if they come from a newer release.
@@ -121,6 +123,7 @@ class CatalogKeeper {
   NodeContext& context_;
   Env& env_;
   std::function<void()> on_change_;
+  std::function<bool(const CatalogStamp&)> is_left_behind_;
 
   std::shared_ptr<const Catalog> known_ = std::make_shared<Catalog>();
   std::shared_ptr<const Catalog> stored_ = known_;

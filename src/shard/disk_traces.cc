@@ -27,7 +27,8 @@ DiskTraces DiskTraces::Read(Env& env) {
   if (const Result<Uid> mark = ReadFolderMark(env); !mark.ok()) {
     traces.unread = mark.status();
   } else if (!mark->empty()) {
-    traces.owner = {traces.owner.value_or(ClusterId()).name, *mark};
+    if (!traces.owner || traces.owner->founding != *mark)
+      traces.owner = {traces.owner.value_or(ClusterId()).name, *mark};
     traces.is_bound = true;
     return traces;
   }

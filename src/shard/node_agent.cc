@@ -90,7 +90,9 @@ struct NodeAgent::Holdings {
 NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t seed)
     : context_{host, std::move(options), Random(seed)},
       env_(env),
-      catalogs_(context_, env_, [this] { OnCatalogChanged(); }),
+      catalogs_(
+          context_, env_, [this] { OnCatalogChanged(); },
+          [this](const CatalogStamp& stamp) { return witness_.HasLeftBehind(stamp); }),
       witness_(context_, env_, [this] { link_.Nudge(); }),
       link_(context_, catalogs_, witness_, [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
       gossip_(context_, catalogs_, witness_, link_) {}

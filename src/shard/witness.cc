@@ -79,6 +79,13 @@ void Witness::BeginAgain() {
   synced_ = {};
 }
 
+bool Witness::HasLeftBehind(const CatalogStamp& stamp) const {
+  const CatalogStamp& stored = synced_.state.stored;
+  if (stamp.cluster != stored.cluster || stamp.ballot() >= stored.ballot()) return false;
+  const Result<Catalog> catalog = ReadCatalog(synced_.catalog.span());
+  return catalog.ok() && !catalog->Follows(stamp);
+}
+
 bool Witness::Promise(Ballot ballot) {
   if (!unread_.ok() || !taken_.state.Promise(ballot)) return false;
   Write();

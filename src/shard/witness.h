@@ -55,6 +55,8 @@ class Witness {
 
   WitnessReport report() const { return {synced_.state, taken_.state, failing_ || !unread_.ok()}; }
   const Bytes& synced_catalog() const { return synced_.catalog; }
+  // Whether that catalog is of a later history. A node with both would be of no use to either.
+  bool HasLeftBehind(const CatalogStamp& stamp) const;
 
  private:
   Status Take(const Result<Record>& record);

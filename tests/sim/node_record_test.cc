@@ -1,0 +1,59 @@
+// Which catalogs a node takes when its witness record is ahead of its own.
+#include "shard/catalog_files.h"
+#include "shard/restored_folder.h"
+#include "sim/test_nodes.h"
+
+namespace sheaf::sim {
+namespace {
+
+class NodeRecordTest : public NodeTest {
+ protected:
+  NodeRecordTest() {
+    StartNodes();
+    Publish(ChangeKind::kReplace, CountingRows(10, 100));
+    for (const auto& each : nodes_) each->Kill(/*power_cut=*/false);
+  }
+
+  SimNode& node() { return *nodes_[0]; }
+
+  void WriteRecord(const Catalog& catalog) {
+    const Witness::Record record{{{5, 5}, catalog.stamp.ballot(), catalog.stamp}, Encode(catalog)};
+    ASSERT_TRUE(WriteCheckedFile(node().disk(), Witness::kFileName, AsText(Encode(record))).ok());
+  }
+
+  bool Takes(const Catalog& catalog) {
+    control_.catalog = catalog;
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    return node().agent().catalog().stamp == control_.catalog.stamp;
+  }
+
+  Catalog UnderNextLeader(uint64_t epoch) const {
+    Catalog catalog = control_.catalog;
+    catalog.lineage.Succeed(catalog.stamp);
+    catalog.stamp.revision.epoch = epoch;
+    return catalog;
+  }
+};
+
+TEST_F(NodeRecordTest, ItTakesNoneOfAHistoryThatTheRecordHasLeftBehind) {
+  const Catalog left_behind = UnderNextLeader(10);
+  const Catalog witnessed = UnderNextLeader(20);
+  WriteRecord(witnessed);
+  Restart(0);
+  EXPECT_FALSE(Takes(left_behind));
+  EXPECT_TRUE(Takes(witnessed));
+}
+
+TEST_F(NodeRecordTest, AStampHoldsThoughOnlyTheRecordHadTheCluster) {
+  node().disk().Wipe();
+  ASSERT_TRUE(WriteCatalogSnapshot(node().disk(), Catalog()).ok());
+  WriteRecord(control_.catalog);
+  ASSERT_TRUE(StampFolder(node().disk(), {7, 7}).ok());
+  Restart(0);
+  EXPECT_FALSE(Takes(control_.catalog));
+  EXPECT_EQ(node().catalogs().DiskFits().message(), "");
+}
+
+}  // namespace
+}  // namespace sheaf::sim
