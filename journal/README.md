@@ -83,6 +83,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [one-catalog](one-catalog.md) | 2027-01-05 | One catalog, to which each node fits its disk. | `src/protocol/catalog.h`, `src/control` | Stands, sent as [patches](catalog-changes.md) |
 | [catalog-changes](catalog-changes.md) | 2027-01-07 | Only what changed is stored and sent. | `src/control/catalog_store.h`, `src/protocol/catalog_changes.h` | Stands |
 | [witnesses](witnesses.md) | 2027-01-07 | A leader needs proof from witnesses before any change. | `src/control/proof.h` | Stands |
+| [cold-starts](cold-starts.md) | 2027-01-08 | A restarted witness catches up before it counts, and a cold start moves the numbers to the clock. | `src/control/proof.h`, `src/control/numbering.h` | Stands |
 | [founding-on-request](founding-on-request.md) | 2027-01-08 | Clusters are named, and only `sheaf init` founds one. | `src/control/init.h`, `src/cluster/local_init.h` | Stands |
 | [a-restore-makes-a-new-cluster](a-restore-makes-a-new-cluster.md) | 2027-01-08 | Restored disks are stamped with a new founding, which readers follow. | `src/control/restore.h`, `src/engine/cluster_judge.h` | Stands |
 | [ordering-commands](ordering-commands.md) | 2027-01-07 | Each command is recorded, so a late copy does nothing. | `src/control/commands.h` | Stands |

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 from typing import NamedTuple
 
-FIRST_SEEDS = 1, 1_000_000, 2_000_000, 3_000_000, 4_000_000
+FIRST_SEEDS = 1, 1_000_000, 2_000_000, 3_000_000, 4_000_000, 5_000_000
 ROUNDS = 0, 5, 20, 60, 120, 200  # how many seeds from each have been run, when it looks for a failure
 SCENARIOS = "tests/sim/sim_test", "src/control/control_test"
 JOBS = "6"
@@ -286,8 +286,14 @@ MUTANTS = [
     Mutant(
         "old disk: an erased etcd needs only a majority",
         "src/control/proof.cc",
-        "(!IsEtcdBehind() &&",
-        "(true &&",
+        "!NeedsEveryWitness() ||",
+        "true ||",
+    ),
+    Mutant(
+        "restores: a cold start moves no number",
+        "src/control/proof.cc",
+        "else if (IsColdStart())",
+        "else if (false)",
     ),
     Mutant(
         "reads: a failed one is taken for damage",

@@ -13,3 +13,5 @@ Drawing a multiple in every case, as with etcd lost, was tried in `Proof::GoOnAf
 It was left out because it changes that promise, not because it cannot work.
 
 **Test.** `Recovery.SoMustOneThatEtcdLacksSinceItMayBeABackup`.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

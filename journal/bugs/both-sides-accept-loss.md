@@ -10,3 +10,5 @@
 The first failed in a build with the fixes taken out.
 
 **Cost.** Such numbers have up to 12 digits. Two sides draw the same once in 100,000 times, and both skip one million if each has an up-to-date copy of etcd.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

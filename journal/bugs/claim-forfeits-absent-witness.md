@@ -19,3 +19,5 @@ the promised 5 s.
 **What is left.** Readers that are heard later than that. The number is then skipped, and the version stays on the witness as another history.
 
 **Test.** `Recovery.AVersionThatReadersHaveSeenIsAwaitedWhileAWitnessIsAway`.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

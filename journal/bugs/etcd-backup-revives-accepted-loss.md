@@ -1,4 +1,4 @@
-# A backup of etcd gives proof to nodes whose loss was accepted (open)
+# A backup of etcd gives proof to nodes whose loss was accepted
 
 **Found by** a model tester of the operator's tools. Two of three witnesses were given up, and the cluster went on. Later etcd was restored from before that, and the two lost machines booted first. They proved the backup's catalog
 and confirmed a publish, which the present nodes' history displaced when they returned.
@@ -16,3 +16,5 @@ Only a running router or reader can tell, and [its word is now heeded](claim-for
 An empty etcd does show itself, so the manual no longer calls a backup harmless. That is a weaker promise, and no fix.
 
 **Test.** `test_a_backup_of_etcd_gives_no_proof_to_nodes_whose_loss_was_accepted` is expected to fail.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

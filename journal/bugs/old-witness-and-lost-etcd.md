@@ -20,3 +20,5 @@ The three new tests failed in a build with the fixes taken out. At first no seed
 **What is left.** If etcd and one disk go back to the same moment, and the witnesses that know better are away, the leader sees exactly what it sees when nothing was published since. It could refuse only by
 awaiting every witness at every election, so that one dead node would stop publishing. The same holds if every witness that had a save has lost it.
 `test_unseen_restores.py` shows it, and is expected to fail.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

@@ -12,3 +12,5 @@
 meanwhile, and the other nodes take no catalog that does not descend from theirs. `Recovery.KnownGapAWitnessThatReturns…` pins that.
 
 **Test.** `Recovery.ANumberThatANodeOfAnotherHistoryHasIsNotGivenAgain`.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

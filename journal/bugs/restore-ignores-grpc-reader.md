@@ -15,3 +15,5 @@ so an absurd caller that uses every router would still hide the rest. Servers wo
 
 **Without the fix** in the leader, that test fails. Without the line in the gRPC service it passes, and
 `test_a_new_leader_passes_over_a_number_that_a_caller_has_named` fails.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

@@ -18,3 +18,5 @@ so after that it can only be a mistake, or comes too late.
 **Cost.** A mistaken base just after an election leaves a gap in the numbers.
 
 **Test.** `Recovery.ABaseThatWasLostInARestoreNeverComesToNameOtherRows`.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

@@ -12,3 +12,5 @@ and is run again once the nodes are up.
 **What is left.** If the nodes start first, as in the tester's check, or the leader changes in between, the number is still reused: the cluster is exactly as after a power cut, and an accepted commit must then run to its end.
 Holding back an inherited commit until its caller asks again would close this, and break that promise; it was not tried. It is [a restore that no reader outlives](snapshot-restore-reuses-number.md).
 `test_unseen_restores.py` shows it, and is expected to fail.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

@@ -9,3 +9,5 @@
 **Test.** `Recovery.AReadersFarNumberIsSkippedTooAndADeltaThenNeedsItsBase`. The tester's check showed the failure; this test was not run without the fix.
 
 **What is left.** A number that is given before its reader speaks is reused. `Recovery.KnownGapANumberIsGivenAgain…` pins that.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

@@ -7,3 +7,5 @@
 **Fix.** Any number that is yet to be given counts. The leader goes on above it, by at most 2^38.
 
 **Test.** [As for the deltas](skip-forgets-lost-deltas.md), and `Recovery.AFalseClaimCannotUseUpTheNumbers`.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.

@@ -17,3 +17,5 @@ The first failed in a build with the fixes taken out.
 
 **What is left.** If no reader or router outlives the restore, or none is heard before the publish, every byte that the cluster can see is as it was at the snapshot. Only the operator can tell it.
 `test_unseen_restores.py` shows it, and is expected to fail.
+
+**Since.** The rules of a [cold start](../cold-starts.md) have replaced this, and close what was left. The tests are in `ColdStart` and `test_unseen_restores.py`.
