@@ -52,6 +52,11 @@ A leader could go on by itself while its catalog has no version, but a backup of
 
 A drawn name also breaks the old way to replace an authority, "make a new set in another folder". That step now needs `--cluster-name`. Without it servers refuse the new files, and keep the old.
 
+## Tests
+
+`src/control/init_test.cc` has the leader's rules, and kills the leader at each step of an `init`. In `tests/scenarios`, `test_founding.py`, `test_cluster_names.py` and `test_grpc_remade_cluster.py` use real processes.
+Run with the programs of `58e08e7`, those show a second version 1, a foreign cluster's row, a publish in a foreign cluster, and a remade cluster's version 1.
+
 ## What is left
 
 - `init` on a cluster whose etcd is erased, whose disks are all away, and whose seats empty nodes have filled, founds a second cluster. That is also how one starts again after a total loss. It reuses no number, and the old disks stay as they are.
