@@ -65,6 +65,9 @@ class LargeCluster {
     options_.retire_after = 1s;
     Elect();
     Run(4s);
+    leader_->Handle(kInit, Encode(Init{.from_one = true}), now_,
+                    [](const Result<Bytes>& reply) { EXPECT_TRUE(reply.ok()); });
+    Run(1s);
   }
 
   void Elect() {
